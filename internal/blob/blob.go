@@ -1,0 +1,125 @@
+// Package blob stores immutable byte strings under slash-separated keys, in a
+// folder or in any S3-compatible store. Capline keeps only ciphertext and
+// public records there, so the store is trusted for durability alone.
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// UnknownSize tells Put to read until the end of its reader.
+const UnknownSize int64 = -1
+
+// Errors that every Store reports alike. Test for them with errors.Is.
+var (
+	ErrNotFound = errors.New("blob not found")
+	ErrRange    = errors.New("range lies outside the blob")
+	ErrSize     = errors.New("upload differs from its stated size")
+	ErrKey      = errors.New("invalid blob key")
+)
+
+// Info describes one stored blob.
+type Info struct {
+	Key  string
+	Size int64
+}
+
+// Store is a flat set of blobs, safe for concurrent use by many processes.
+//
+// A key is one or more segments joined by "/". A segment holds letters, digits,
+// "-", "_" and ".", and does not start with ".". No key may also be a prefix of
+// another. A prefix is whole segments with an optional final "/", so "jobs/1"
+// covers "jobs/1/pack" and never "jobs/10/pack".
+type Store interface {
+	// Put stores all of r, which holds exactly size bytes unless size is
+	// UnknownSize. The blob is durable when Put returns nil, and readers see
+	// either all of it or what was there before.
+	Put(ctx context.Context, key string, r io.Reader, size int64) error
+	// Get streams a blob. The caller closes the reader.
+	Get(ctx context.Context, key string) (io.ReadCloser, error)
+	// ReadAt fills p from offset off, or fails with ErrRange.
+	ReadAt(ctx context.Context, key string, p []byte, off int64) error
+	// Stat describes a blob without reading it.
+	Stat(ctx context.Context, key string) (Info, error)
+	// Delete removes a blob. Removing an absent blob succeeds.
+	Delete(ctx context.Context, key string) error
+	// List yields the blobs under prefix in no set order, and stops after an
+	// error. The empty prefix covers the whole store.
+	List(ctx context.Context, prefix string) iter.Seq2[Info, error]
+	// DeletePrefix removes every blob under prefix, which must not be empty.
+	DeletePrefix(ctx context.Context, prefix string) error
+}
+
+// Local is a Store whose blobs are files on this machine.
+type Local interface {
+	Store
+	// Path returns the file that holds key, if that blob exists. The store
+	// never writes to a blob's file in place, so it is safe to map.
+	Path(key string) (string, error)
+}
+
+// Open returns the store at location, which is one of
+//
+//	/a/folder
+//	file:///a/folder
+//	s3://bucket/prefix?endpoint=http://host:port&region=name
+//
+// A folder is created if need be; a bucket must exist. Opening an S3 store
+// makes no request, so a server can start while its store is down.
+func Open(location string) (Store, error) {
+	if location == "" {
+		return nil, errors.New("no blob store given: name a folder or s3://bucket/prefix")
+	}
+	if !strings.Contains(location, "://") {
+		return openFolder(location)
+	}
+	u, err := url.Parse(location)
+	if err != nil {
+		// The parser's own error repeats the URL, which may hold a password.
+		return nil, errors.New("the blob store's URL is malformed: expected file:///folder or s3://bucket/prefix")
+	}
+	switch {
+	case u.Scheme == "s3":
+		return openS3(u)
+	case u.Scheme == "file" && u.Host == "" && u.Path != "":
+		if filepath.VolumeName(u.Path[1:]) != "" { // file:///C:/folder
+			return openFolder(u.Path[1:])
+		}
+		return openFolder(u.Path)
+	}
+	return nil, fmt.Errorf("unsupported blob store %q: expected a folder, file:///folder or s3://bucket/prefix", u.Redacted())
+}
+
+const maxKeyBytes = 512
+
+var keyPattern = regexp.MustCompile(`^[\w-][\w.-]*(/[\w-][\w.-]*)*$`)
+
+// checkKey admits only keys that mean the same to every back end and cannot
+// leave the store's folder.
+func checkKey(key string) error {
+	if len(key) > maxKeyBytes || !keyPattern.MatchString(key) {
+		return fmt.Errorf("%w %.80q", ErrKey, key)
+	}
+	return nil
+}
+
+// folderOf returns prefix with exactly one final slash.
+func folderOf(prefix string) (string, error) {
+	prefix = strings.TrimSuffix(prefix, "/")
+	return prefix + "/", checkKey(prefix)
+}
+
+func blobError(key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("blob %s: %w", key, err)
+}

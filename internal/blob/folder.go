@@ -1,0 +1,255 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// stagingName holds uploads in progress. No key can name it.
+	stagingName = ".staging"
+	// abandonedAfter is how long a staged file must lie untouched before it is
+	// taken for a crash's leftover: other processes share the folder.
+	abandonedAfter = 24 * time.Hour
+)
+
+// folder keeps each blob in a file named by its key.
+type folder struct{ root string }
+
+func openFolder(path string) (Store, error) {
+	root, err := filepath.Abs(path)
+	if err == nil {
+		err = makeFolderDurably(filepath.Join(root, stagingName))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the blob folder: %w", err)
+	}
+	f := folder{root}
+	f.sweepStaging()
+	return f, nil
+}
+
+// sweepStaging only reclaims space, so its failures do not matter.
+func (f folder) sweepStaging() {
+	entries, _ := os.ReadDir(f.file(stagingName))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(filepath.Join(f.root, stagingName, entry.Name()))
+		}
+	}
+}
+
+func (f folder) file(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
+
+func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	source, err := newUpload(ctx, r, size)
+	if err != nil {
+		return blobError(key, err)
+	}
+	staged, err := os.CreateTemp(f.file(stagingName), "")
+	if err != nil {
+		return blobError(key, err)
+	}
+	if _, err = io.Copy(staged, source); err == nil {
+		err = staged.Sync()
+	}
+	if err = errors.Join(err, staged.Close()); err == nil {
+		err = f.publish(staged.Name(), f.file(key))
+	}
+	if err != nil {
+		_ = os.Remove(staged.Name()) // Otherwise sweepStaging will.
+	}
+	return blobError(key, err)
+}
+
+// publish syncs every folder above the blob, not just those it creates: a
+// concurrent Put may have made one and not yet synced it.
+func (f folder) publish(staged, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(staged, path); err != nil {
+		return err
+	}
+	for path != f.root {
+		path = filepath.Dir(path)
+		if err := syncFolder(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	file, err := f.open(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (f folder) open(ctx context.Context, key string) (*os.File, error) {
+	if _, err := f.Stat(ctx, key); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(f.file(key))
+	return file, fileError(key, err)
+}
+
+func (f folder) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	if off < 0 {
+		return blobError(key, ErrRange)
+	}
+	file, err := f.open(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	if _, err = file.ReadAt(p, off); err == io.EOF {
+		err = ErrRange
+	}
+	return blobError(key, err)
+}
+
+func (f folder) Stat(ctx context.Context, key string) (Info, error) {
+	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
+		return Info{}, err
+	}
+	info, err := os.Stat(f.file(key))
+	if err != nil {
+		return Info{}, fileError(key, err)
+	}
+	if info.IsDir() {
+		return Info{}, blobError(key, ErrNotFound)
+	}
+	return Info{key, info.Size()}, nil
+}
+
+func (f folder) Path(key string) (string, error) {
+	if _, err := f.Stat(context.Background(), key); err != nil {
+		return "", err
+	}
+	return f.file(key), nil
+}
+
+func (f folder) Delete(ctx context.Context, key string) error {
+	_, err := f.Stat(ctx, key)
+	if err == nil {
+		err = fileError(key, removeDurably(f.file(key)))
+	}
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (f folder) DeletePrefix(ctx context.Context, prefix string) error {
+	prefix, err := folderOf(prefix)
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return err
+	}
+	info, err := os.Stat(f.file(prefix))
+	if err == nil && info.IsDir() {
+		err = removeDurably(f.file(prefix))
+	}
+	if isAbsent(err) {
+		return nil
+	}
+	return blobError(prefix, err)
+}
+
+func (f folder) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
+	return func(yield func(Info, error) bool) {
+		start, err := "", error(nil)
+		if prefix != "" {
+			start, err = folderOf(prefix)
+		}
+		if err != nil {
+			yield(Info{}, err)
+			return
+		}
+		f.walk(ctx, start, yield)
+	}
+}
+
+// walk yields the blobs under prefix, and reports whether to go on. Blobs
+// deleted meanwhile, and files that no key names, are passed over.
+func (f folder) walk(ctx context.Context, prefix string, yield func(Info, error) bool) bool {
+	entries, err := os.ReadDir(f.file(prefix))
+	if err != nil && !isAbsent(err) {
+		yield(Info{}, blobError(prefix, err))
+		return false
+	}
+	for _, entry := range entries {
+		key := prefix + entry.Name()
+		switch {
+		case checkKey(key) != nil:
+		case entry.IsDir():
+			if !f.walk(ctx, key+"/", yield) {
+				return false
+			}
+		default:
+			info, err := f.Stat(ctx, key)
+			if !errors.Is(err, ErrNotFound) && (!yield(info, err) || err != nil) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+func fileError(key string, err error) error {
+	if isAbsent(err) {
+		err = ErrNotFound
+	}
+	return blobError(key, err)
+}
+
+func removeDurably(path string) error {
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func makeFolderDurably(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := makeFolderDurably(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncFolder(parent)
+}
+
+// syncFolder makes a folder's entries durable. Windows has no such call.
+func syncFolder(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,220 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// partBytes is the buffer behind an upload of unknown size. The library's
+	// default, sized for 5 TiB objects, is over 500 MiB.
+	partBytes = 16 << 20
+	// idleConnections lets a placer's parallel reads reuse their connections.
+	idleConnections = 128
+	// attempts is small because callers know better how long to keep trying.
+	attempts        = 3
+	parallelDeletes = 16
+)
+
+// bucket keeps each blob in the object named root + key.
+type bucket struct {
+	core *minio.Core
+	name string
+	root string
+}
+
+func openS3(u *url.URL) (Store, error) {
+	b := bucket{name: u.Host}
+	if err := s3utils.CheckValidBucketName(b.name); err != nil {
+		return nil, fmt.Errorf("blob store bucket %q: %w", b.name, err)
+	}
+	if root := strings.Trim(u.Path, "/"); root != "" {
+		b.root = root + "/"
+	}
+	endpoint, err := s3Endpoint(u)
+	if err != nil {
+		return nil, err
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = idleConnections
+	b.core, err = minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:      credentials.NewEnvAWS(),
+		Secure:     secure,
+		Transport:  transport,
+		Region:     cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
+		MaxRetries: attempts,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("blob store endpoint: %w", err)
+	}
+	return b, nil
+}
+
+// s3Endpoint refuses unknown options, since a misspelt "endpoint" would
+// otherwise send the data to Amazon.
+func s3Endpoint(u *url.URL) (*url.URL, error) {
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("blob store options: %w", err)
+	}
+	for option := range query {
+		if option != "endpoint" && option != "region" {
+			return nil, fmt.Errorf("unknown blob store option %q: the options are endpoint and region", option)
+		}
+	}
+	endpoint := &url.URL{Scheme: "https", Host: "s3.amazonaws.com"}
+	if query.Has("endpoint") {
+		endpoint, err = url.Parse(query.Get("endpoint"))
+	}
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("the blob store's endpoint must look like https://host:port or http://host:port")
+	}
+	if u.User != nil || endpoint.User != nil {
+		return nil, errors.New("take the credentials out of the blob store's URL and set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return endpoint, nil
+}
+
+func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	source, err := newUpload(ctx, r, size)
+	if err != nil {
+		return blobError(key, err)
+	}
+	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), minio.PutObjectOptions{PartSize: partBytes})
+	return b.explain(key, err)
+}
+
+func (b bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	body, _, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
+	return body, b.explain(key, err)
+}
+
+func (b bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	if off < 0 {
+		return blobError(key, ErrRange)
+	}
+	if len(p) == 0 { // HTTP cannot express an empty range.
+		_, err := b.Stat(ctx, key)
+		return err
+	}
+	var options minio.GetObjectOptions
+	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
+		return blobError(key, ErrRange)
+	}
+	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, options)
+	if err != nil {
+		return b.explain(key, err)
+	}
+	defer func() { _ = body.Close() }()
+	if info.Size != int64(len(p)) {
+		return blobError(key, ErrRange)
+	}
+	_, err = io.ReadFull(body, p)
+	return blobError(key, err)
+}
+
+func (b bucket) Stat(ctx context.Context, key string) (Info, error) {
+	if err := checkKey(key); err != nil {
+		return Info{}, err
+	}
+	info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
+	if err != nil {
+		return Info{}, b.explain(key, err)
+	}
+	return Info{key, info.Size}, nil
+}
+
+func (b bucket) Delete(ctx context.Context, key string) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	err := b.explain(key, b.core.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{}))
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (b bucket) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
+	return func(yield func(Info, error) bool) {
+		start, err := "", error(nil)
+		if prefix != "" {
+			start, err = folderOf(prefix)
+		}
+		if err != nil {
+			yield(Info{}, err)
+			return
+		}
+		for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.root + start, Recursive: true}) {
+			if object.Err != nil {
+				yield(Info{}, b.explain(start, object.Err))
+				return
+			}
+			key := strings.TrimPrefix(object.Key, b.root)
+			if checkKey(key) == nil && !yield(Info{key, object.Size}, nil) {
+				return
+			}
+		}
+		// The library ends a cancelled listing as if it were complete.
+		if err := ctx.Err(); err != nil {
+			yield(Info{}, err)
+		}
+	}
+}
+
+// DeletePrefix deletes one object at a time, since not every S3-compatible
+// store has the bulk call.
+func (b bucket) DeletePrefix(ctx context.Context, prefix string) error {
+	if _, err := folderOf(prefix); err != nil {
+		return err
+	}
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(parallelDeletes)
+	for info, err := range b.List(ctx, prefix) {
+		if err != nil {
+			return cmp.Or(deletes.Wait(), err)
+		}
+		deletes.Go(func() error { return b.Delete(ctx, info.Key) })
+	}
+	return deletes.Wait()
+}
+
+// explain turns the store's error codes into this package's errors, or advice.
+func (b bucket) explain(key string, err error) error {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
+		err = ErrNotFound
+	case "InvalidRange":
+		err = ErrRange
+	case minio.NoSuchBucket:
+		err = fmt.Errorf("bucket %q does not exist: create it in the store first", b.name)
+	case minio.AccessDenied, "InvalidAccessKeyId", "SignatureDoesNotMatch":
+		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)", err)
+	}
+	return blobError(key, err)
+}
