@@ -1,0 +1,88 @@
+package intake
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"unicode/utf8"
+)
+
+// jsonParser reads JSON Lines, taking each object's keys as its header.
+type jsonParser struct {
+	options Options
+	object  map[string]json.RawMessage
+	// keys and header are the previous line's, and usually this line's too.
+	keys      []string
+	header    header
+	headerErr error
+	fields    [][]byte
+}
+
+func (p *jsonParser) next(lines *lineReader) (record, error) {
+	line, offset, err := lines.nextRecord()
+	if err != nil {
+		return record{offset: offset}, err
+	}
+	r, problem := p.parse(line)
+	if r.offset = offset; problem != nil {
+		r.problem = problem
+	}
+	return r, nil
+}
+
+func (p *jsonParser) parse(line []byte) (record, error) {
+	if !utf8.Valid(line) { // encoding/json would silently replace the bytes.
+		return record{}, fmt.Errorf("the line %w", errNotUTF8)
+	}
+	clear(p.object)
+	if err := json.Unmarshal(line, &p.object); err != nil {
+		return record{}, fmt.Errorf("the line is not one whole JSON object: %w", err)
+	}
+	if !p.hasSameKeys() {
+		p.keys = slices.Sorted(maps.Keys(p.object))
+		p.header, p.headerErr = readHeader(p.keys, p.options)
+		p.fields = make([][]byte, len(p.keys))
+	}
+	if p.headerErr != nil {
+		return record{}, p.headerErr
+	}
+	for _, i := range [...]int{p.header.id, p.header.text, p.header.path, p.header.family} {
+		if i == absent {
+			continue
+		}
+		var ok bool
+		if p.fields[i], ok = scalar(p.object[p.keys[i]]); !ok {
+			return record{}, fmt.Errorf("%q must be a string or a number", p.keys[i])
+		}
+	}
+	return p.header.record(p.fields), nil
+}
+
+func (p *jsonParser) hasSameKeys() bool {
+	for _, key := range p.keys {
+		if _, found := p.object[key]; !found {
+			return false
+		}
+	}
+	return len(p.keys) == len(p.object) && len(p.keys) > 0
+}
+
+// scalar returns a string's contents, or a number as it is written, so that a
+// long ID keeps every digit. Null is empty.
+func scalar(value json.RawMessage) (text []byte, ok bool) {
+	switch value[0] {
+	case '"':
+		if !slices.Contains(value, '\\') {
+			return value[1 : len(value)-1], true
+		}
+		var unescaped string
+		err := json.Unmarshal(value, &unescaped)
+		return []byte(unescaped), err == nil
+	case 'n':
+		return nil, true
+	case '{', '[', 't', 'f':
+		return nil, false
+	}
+	return value, true
+}

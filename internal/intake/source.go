@@ -1,0 +1,178 @@
+package intake
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252")
+
+// source is a file of records that can be read from any record's offset. An
+// input that is not such a file already (a folder, a pipe, another encoding) is
+// first written to a scratch file that is.
+type source struct {
+	path          string
+	file          *os.File
+	removeOnClose bool
+	isFolder      bool
+	skipped       int
+	// start is the offset of the first record.
+	start     int64
+	newParser func() parser
+	// roots are the folders that a record's path may start from and lead into.
+	roots []string
+}
+
+func openSource(ctx context.Context, path string, options Options) (*source, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the input: %w", err)
+	}
+	s := &source{path: path, isFolder: info.IsDir()}
+	if s.isFolder {
+		err = s.openFolder(ctx)
+	} else {
+		err = s.openFile(info.Mode().IsRegular(), options)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+func (s *source) openFile(seekable bool, options Options) (err error) {
+	for _, root := range []string{filepath.Dir(s.path), options.Root} {
+		if root == "" {
+			continue
+		}
+		if root, err = filepath.Abs(root); err != nil {
+			return err
+		}
+		s.roots = append(s.roots, root)
+	}
+	if s.file, err = os.Open(s.path); err != nil {
+		return fmt.Errorf("cannot read the input: %w", err)
+	}
+	buffered := bufio.NewReader(s.file)
+	head, _ := buffered.Peek(buffered.Size()) // A read error recurs below.
+	charset, err := encodingOf(head, options.Encoding)
+	if err != nil {
+		return err
+	}
+	if charset != encoding.Nop || !seekable {
+		original := s.file
+		err := s.useScratch(func(w io.Writer) error {
+			_, err := io.Copy(w, transform.NewReader(buffered, charset.NewDecoder()))
+			return err
+		})
+		if err = errors.Join(err, original.Close()); err != nil {
+			return err
+		}
+	}
+	return s.chooseParser(options)
+}
+
+// encodingOf goes only by what the file or the user declares. Other bytes are
+// left as they are, since a document may be in any encoding.
+func encodingOf(head []byte, name string) (encoding.Encoding, error) {
+	switch {
+	case bytes.HasPrefix(head, []byte("\xfe\xff")), bytes.HasPrefix(head, []byte("\xff\xfe")):
+		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM), nil
+	case bytes.HasPrefix(head, byteOrderMark):
+		return encoding.Nop, nil
+	case name != "":
+		charset, err := htmlindex.Get(name)
+		if err != nil {
+			return nil, fmt.Errorf("unknown --encoding %q: try windows-1252, utf-16le or shift_jis", name)
+		}
+		if charset == unicode.UTF8 {
+			return encoding.Nop, nil
+		}
+		return charset, nil
+	case bytes.Contains(head, []byte("\xfe\x14\xfe")): // Concordance's þ, in one byte
+		return charmap.Windows1252, nil
+	}
+	return encoding.Nop, nil
+}
+
+func (s *source) chooseParser(options Options) error {
+	lines := newLineReader(s.file, 0)
+	head, _ := lines.buffer.Peek(lines.buffer.Size())
+	head = bytes.TrimLeft(head, "\ufeff \t\r\n")
+	switch {
+	case len(head) == 0:
+		return fmt.Errorf("%s holds no documents", s.path)
+	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0")):
+		return fmt.Errorf("%s is a workbook or an archive: save it as CSV, or unpack it", s.path)
+	case bytes.HasPrefix(head, []byte("\x1f\x8b")):
+		return fmt.Errorf("%s is compressed: unpack it first", s.path)
+	case head[0] == '[' && bytes.HasPrefix(bytes.TrimSpace(head[1:]), []byte("{")):
+		return fmt.Errorf("%s is one JSON array: write one object on each line, as jq -c '.[]' does", s.path)
+	case head[0] == '{':
+		s.newParser = func() parser { return &jsonParser{options: options} }
+		return nil
+	}
+	table, err := findTable(lines, options)
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
+	s.start = lines.offset
+	s.newParser = table.newParser
+	table.resolveTextOrPath(s.newReader(), options)
+	return nil
+}
+
+// useScratch makes what write writes the source's file. Where the system allows,
+// the file has no name, so that not even a crash leaves documents behind.
+func (s *source) useScratch(write func(io.Writer) error) (err error) {
+	if s.file, err = os.CreateTemp("", "capline-input-"); err != nil {
+		return fmt.Errorf("%w; set TMPDIR to a folder with room", err)
+	}
+	s.removeOnClose = os.Remove(s.file.Name()) != nil
+	buffered := bufio.NewWriterSize(s.file, 1<<16)
+	return cmp.Or(write(buffered), buffered.Flush())
+}
+
+func (s *source) close() error {
+	if s.file == nil {
+		return nil
+	}
+	err := s.file.Close()
+	if s.removeOnClose {
+		err = errors.Join(err, os.Remove(s.file.Name()))
+	}
+	return err
+}
+
+// locate names the record at offset for an error message.
+func (s *source) locate(offset int64) string {
+	if s.isFolder {
+		return s.path
+	}
+	return fmt.Sprintf("%s line %d", s.path, s.lineOf(offset))
+}
+
+// lineOf counts lines afresh: only errors need it, so rows do not carry one.
+func (s *source) lineOf(offset int64) int {
+	before := io.NewSectionReader(s.file, 0, offset)
+	chunk := make([]byte, 1<<16)
+	for line := 1; ; {
+		n, err := before.Read(chunk)
+		if line += bytes.Count(chunk[:n], []byte("\n")); err != nil {
+			return line
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// maxFields bounds a row of nothing but separators. It is Excel's own limit.
+const maxFields = 16384
+
+// dialect is how a load file separates and quotes its fields.
+type dialect struct {
+	separator, quote []byte
+	// loneQuotes is set if a quote within a field is not doubled. Such a quote
+	// (in a DAT file, the letter þ) ends a field only before a separator or line end.
+	loneQuotes bool
+	// padded is set if spaces follow each separator.
+	padded bool
+}
+
+var dialects = []dialect{
+	{separator: []byte("\x14"), quote: []byte("þ"), loneQuotes: true},
+	{separator: []byte("¶"), quote: []byte("þ"), loneQuotes: true},
+	{separator: []byte(","), quote: []byte(`"`)},
+	{separator: []byte("\t"), quote: []byte(`"`)},
+	{separator: []byte(";"), quote: []byte(`"`)},
+	{separator: []byte("|"), quote: []byte("^"), loneQuotes: true},
+	{separator: []byte("|"), quote: []byte(`"`)},
+}
+
+// splitter divides rows into fields. encoding/csv has no choice of quote, and
+// can only accept a quote inside a bare field by also accepting an unclosed one,
+// which swallows the rows after it.
+type splitter struct {
+	dialect
+	// fields is the last row read.
+	fields [][]byte
+	data   []byte
+	ends   []int
+}
+
+// read reads the next row that is not a blank line, and returns its offset.
+func (s *splitter) read(lines *lineReader) (offset int64, err error) {
+	line, offset, err := lines.nextRecord()
+	if err != nil {
+		return offset, err
+	}
+	s.data, s.ends, s.fields = s.data[:0], s.ends[:0], s.fields[:0]
+	for more := true; more; {
+		if len(s.ends) == maxFields {
+			return offset, fmt.Errorf("the row has more than %d fields", maxFields)
+		}
+		if s.padded {
+			line = bytes.TrimLeft(line, " ")
+		}
+		var field []byte
+		if rest, isQuoted := bytes.CutPrefix(line, s.quote); isQuoted {
+			if line, err = s.readQuoted(rest, lines); err != nil {
+				return offset, err
+			}
+			line, more = bytes.CutPrefix(line, s.separator)
+		} else {
+			field, line, more = bytes.Cut(line, s.separator)
+		}
+		s.data = append(s.data, field...)
+		s.ends = append(s.ends, len(s.data))
+	}
+	start := 0
+	for _, end := range s.ends {
+		s.fields, start = append(s.fields, s.data[start:end]), end
+	}
+	return offset, nil
+}
+
+// readQuoted copies a field up to its closing quote, and returns the rest of the
+// line that it ends on. A line break in the field becomes LF, so that a document
+// does not depend on which system saved the load file.
+func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err error) {
+	for len(s.data) <= maxRecordBytes {
+		text, rest, found := bytes.Cut(line, s.quote)
+		s.data = append(s.data, text...)
+		if !found {
+			s.data = append(s.data, '\n')
+			if line, err = lines.next(); err == io.EOF {
+				return nil, errors.New("a quote in this row is never closed")
+			} else if err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if after := bytes.TrimLeft(rest, " "); len(after) == 0 || bytes.HasPrefix(after, s.separator) {
+			return after, nil
+		}
+		if line = rest; !s.loneQuotes {
+			if line, found = bytes.CutPrefix(rest, s.quote); !found {
+				return nil, errors.New(`a quoted field has text after its closing quote: write a quote within it as ""`)
+			}
+		}
+		s.data = append(s.data, s.quote...)
+	}
+	return nil, errLongRecord
+}
