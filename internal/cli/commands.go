@@ -1,0 +1,20 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+// A section is a heading of the top-level help, with the commands under it.
+type section struct {
+	title    string
+	commands []*cobra.Command
+}
+
+// sections lists every command, in the order that the help shows them.
+func (a *app) sections() []section {
+	return []section{
+		{"Try it", []*cobra.Command{}},
+		{"Customers", []*cobra.Command{}},
+		{"Volunteers", []*cobra.Command{}},
+		{"Operators", []*cobra.Command{}},
+		{"Servers", []*cobra.Command{}},
+	}
+}

@@ -1,0 +1,132 @@
+// Package cli is the capline command. Each subcommand has a file, and commands.go lists them.
+//
+// Results go to standard output, as text or, with --json, as JSON. Progress, notes, logs and errors go to
+// standard error. Text from other people passes through [printable] before it reaches a terminal.
+package cli
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/cli/profile"
+)
+
+// version is set by scripts/release.
+var version string
+
+// An app is one run of the command: its streams and its global flags.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	json     bool
+	home     string
+	token    string
+	logLevel slog.Level
+}
+
+// Main runs the command line of this process and returns its exit code.
+// The first interrupt cancels the command's context, and a second one ends the process at once.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
+}
+
+// Run runs one command line and returns its exit code.
+func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := a.rootCommand()
+	root.SetArgs(args)
+	accepted := false
+	markAccepted(root, &accepted)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	switch {
+	case err == nil:
+		return exitOK
+	case !accepted:
+		err = usageErrorf("%w; see `%s --help`", err, cmd.CommandPath())
+	case ctx.Err() != nil:
+		err = interrupted(err)
+	}
+	return a.report(err)
+}
+
+func (a *app) rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "capline",
+		Short: "Run jobs on volunteers' machines while capping what any one owner can read",
+		Long: "Capline runs split jobs on volunteers' machines, and caps how much of a job any one owner can ever read.\n\n" +
+			exitCodeHelp,
+		Example: `  capline demo                      see a whole cluster run a job
+  capline up                        start a cluster on this machine
+  capline submit ./mail --wait      seal, upload and run a job`,
+		Version:       buildVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(a.stdin)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+
+	flags := root.PersistentFlags()
+	flags.BoolVar(&a.json, "json", false, "print results, errors and logs as JSON")
+	flags.StringVar(&a.home, "home", "", "`folder` for tokens and job secrets (default $CAPLINE_HOME, or capline in your configuration folder)")
+	flags.TextVar(&a.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
+
+	for _, s := range a.sections() {
+		root.AddGroup(&cobra.Group{ID: s.title, Title: s.title + ":"})
+		for _, cmd := range s.commands {
+			cmd.GroupID = s.title
+			root.AddCommand(cmd)
+		}
+	}
+	return root
+}
+
+// markAccepted sets *accepted once cobra has passed a command's flags and arguments, which is the only way to
+// tell its complaints from the command's own errors. It also makes a mistyped subcommand an error.
+func markAccepted(cmd *cobra.Command, accepted *bool) {
+	if cmd.HasParent() && !cmd.Runnable() {
+		cmd.Args = cobra.NoArgs
+		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*accepted = true
+			return run(cmd, args)
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		markAccepted(sub, accepted)
+	}
+}
+
+// logger returns the log of a long-running command.
+func (a *app) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: a.logLevel}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+// profile returns the folder that keeps this user's tokens and job secrets.
+func (a *app) profile() (profile.Profile, error) { return profile.Locate(a.home) }
+
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}

@@ -1,0 +1,58 @@
+// Package safefile writes small private files so that a crash leaves the old contents or the new, never a part.
+package safefile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// Write replaces the file at path with data, durably. Only the user can read the file and any folder made for it.
+func Write(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := MkdirAll(dir); err != nil {
+		return err
+	}
+	staged, err := os.CreateTemp(dir, ".writing-*")
+	if err != nil {
+		return err
+	}
+	if _, err = staged.Write(data); err == nil {
+		err = staged.Sync()
+	}
+	if err = errors.Join(err, staged.Close()); err == nil {
+		err = os.Rename(staged.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(staged.Name()))
+	}
+	return SyncDir(dir)
+}
+
+// MkdirAll makes a private folder and its missing parents, durably.
+func MkdirAll(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); err == nil || parent == dir {
+		return err
+	}
+	if err := MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// SyncDir makes the names in a folder durable. Windows has no such call.
+func SyncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
