@@ -1,0 +1,108 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+// handshakeTimeout is long enough for a server that a whole fleet reconnects to at once.
+const handshakeTimeout = 30 * time.Second
+
+// A Client dials a cluster's servers.
+type Client struct {
+	root       Root
+	credential *Credential
+}
+
+// Client returns a client with no certificate, for machines and customers. It ignores certificates' dates:
+// a volunteer's clock may be anything, and nothing that it sends through a placer depends on the placer's honesty.
+func (r Root) Client() Client { return Client{root: r} }
+
+// Client returns a client that shows this credential, and refuses expired peers.
+func (c *Credential) Client() Client { return Client{root: c.root, credential: c} }
+
+// DialTCP makes every outbound connection. It goes through the SOCKS5 proxy in ALL_PROXY, if that is set.
+func DialTCP(ctx context.Context, addr string) (net.Conn, error) { return proxy.Dial(ctx, "tcp", addr) }
+
+// Dial connects to a server that has the role, and agrees on the protocol.
+func (c Client) Dial(ctx context.Context, addr string, role Role, protocol string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	raw, err := DialTCP(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, c.TLS(role, protocol))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, fmt.Errorf("%s %s: %w", role, addr, err)
+	}
+	return conn, nil
+}
+
+// TLS returns the configuration that Dial uses.
+func (c Client) TLS(role Role, protocol string) *tls.Config {
+	config := baseConfig()
+	config.NextProtos = []string{protocol}
+	// This turns off only the check of host names against the system's roots. VerifyConnection does the work.
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.root.verify(state.PeerCertificates[0], c.credential != nil); err != nil {
+			return err
+		}
+		if got := PeerRole(&state); got != role {
+			return fmt.Errorf("the server is a %s, not a %s: check the address", got, role)
+		}
+		return nil
+	}
+	if c.credential != nil {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.credential.current.Load(), nil
+		}
+	}
+	return config
+}
+
+// HTTP returns a client for https://ADDR/... at servers that have the role. Requests end only with their context.
+// Servers use HTTP/2, so that thousands of relayed calls share a connection.
+// Customers use HTTP/1.1, so that parallel uploads each get their own.
+func (c Client) HTTP(role Role) *http.Client {
+	protocol, protocols := protocolHTTP1, new(http.Protocols)
+	protocols.SetHTTP1(true)
+	if c.credential != nil {
+		protocol = protocolHTTP2
+		protocols.SetHTTP2(true)
+	}
+	return &http.Client{Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			conn, err := c.Dial(ctx, addr, role, protocol)
+			if err != nil {
+				return nil, err
+			}
+			return conn, nil
+		},
+		Protocols:           protocols,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 3 * time.Second},
+		MaxConnsPerHost:     256,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     idleTimeout / 2,
+		DisableCompression:  true,
+	}}
+}
+
+func baseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// Resumption would save one signature, and cost a ticket on every connection.
+		SessionTicketsDisabled: true,
+		// Small first records suit browsers. Here they would only add system calls.
+		DynamicRecordSizingDisabled: true,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+	}
+}
