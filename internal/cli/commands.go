@@ -12,7 +12,7 @@ type section struct {
 func (a *app) sections() []section {
 	return []section{
 		{"Try it", []*cobra.Command{}},
-		{"Customers", []*cobra.Command{}},
+		{"Customers", []*cobra.Command{a.tryCommand()}},
 		{"Volunteers", []*cobra.Command{}},
 		{"Operators", []*cobra.Command{}},
 		{"Servers", []*cobra.Command{}},

@@ -34,6 +34,13 @@ func (a *app) notef(format string, args ...any) {
 	}
 }
 
+// notePage is notef for a whole page.
+func (a *app) notePage(text func(p *page)) {
+	var p page
+	text(&p)
+	a.notef("%s", bytes.TrimSuffix(p.bytes(), []byte("\n")))
+}
+
 // A page collects text for a person. Whatever is put on it is made safe for a terminal.
 type page struct {
 	text  bytes.Buffer
@@ -121,4 +128,14 @@ func writeJSON(w io.Writer, value any) error {
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// terminalSafe passes on a stream of someone else's text, such as a module's standard error.
+type terminalSafe struct{ out io.Writer }
+
+func (t terminalSafe) Write(data []byte) (int, error) {
+	if _, err := io.WriteString(t.out, printableLines(strings.ReplaceAll(string(data), "\t", "    "))); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"capline/internal/function"
+	"capline/internal/function/spec"
+	"capline/internal/intake"
+)
+
+const inputHelp = `PATH is a folder of documents, a JSON Lines file, or a load file (CSV, TSV, pipe-separated or Concordance DAT)
+with an ID and either the text or a path to it. Rows of one family stay in one group.`
+
+// inputFlags say how to read a customer's documents.
+type inputFlags struct{ options intake.Options }
+
+func (f *inputFlags) addTo(cmd *cobra.Command) {
+	flags, o := cmd.Flags(), &f.options
+	flags.IntVar(&o.DocsPerGroup, "docs-per-group", intake.DefaultDocsPerGroup, "documents in a group, the unit that the cap counts (also --group-size)")
+	flags.StringVar(&o.IDColumn, "id-column", "", "`name` of the column or JSON key with the document's ID")
+	flags.StringVar(&o.TextColumn, "text-column", "", "`name` of the column or JSON key with the text")
+	flags.StringVar(&o.PathColumn, "path-column", "", "`name` of the column or JSON key with a path to the text")
+	flags.StringVar(&o.FamilyColumn, "family-column", "", "`name` of the column or JSON key with the family")
+	flags.BoolVar(&o.NoFamilies, "no-families", false, "ignore any family column")
+	flags.StringVar(&o.Encoding, "encoding", "", "`encoding` of a load file with no byte-order mark, such as windows-1252")
+	flags.StringVar(&o.Root, "root", "", "a further `folder` that a load file's paths may lead into")
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "group-size" {
+			name = "docs-per-group"
+		}
+		return pflag.NormalizedName(name)
+	})
+}
+
+// scan reads and checks a whole input, and says what it found. The caller closes it.
+func (a *app) scan(ctx context.Context, path string, flags inputFlags) (*intake.Input, error) {
+	if flags.options.DocsPerGroup == 0 {
+		return nil, usageErrorf("--docs-per-group must be 1 to %d, not 0", spec.MaxGroupDocs)
+	}
+	progress := a.progressLine()
+	flags.options.Progress = func(documents int) { progress.showf("Checking: %s", count(documents, "document")) }
+	in, err := intake.Scan(ctx, path, flags.options)
+	progress.clear()
+	if err != nil {
+		return nil, exitError{exitUsage, err}
+	}
+	a.notef("Read %s (%s) in %s.", count(in.Documents, "document"), humanize.Bytes(uint64(in.Bytes)), count(in.Groups, "group"))
+	if in.Skipped > 0 {
+		a.notef("Left out %s.", count(in.Skipped, "hidden or system file"))
+	}
+	return in, nil
+}
+
+// functionFlags choose the function that a job runs.
+type functionFlags struct {
+	path            string
+	cost, memoryMiB uint32
+	timeLimit       time.Duration
+}
+
+func (f *functionFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.path, "function", "", "a WASI module (`FILE.wasm`) to run in place of the built-in classifier")
+	flags.Uint32Var(&f.cost, "cost", spec.DefaultCost, "multiplies the built-in classifier's work")
+	flags.Uint32Var(&f.memoryMiB, "function-memory", spec.DefaultMemoryMiB, "`MiB` of memory that the module may use on one group")
+	flags.DurationVar(&f.timeLimit, "function-time", spec.DefaultSeconds*time.Second, "time that the module may take on one group")
+	cmd.MarkFlagsMutuallyExclusive("function", "cost")
+}
+
+// A chosenFunction is a function that is known to load. The built-in has no module.
+type chosenFunction struct {
+	spec    spec.Spec
+	module  []byte
+	program function.Program
+}
+
+// load checks the flags and compiles the module, whose own messages will go to stderr.
+func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chosenFunction, err error) {
+	if f.cost == 0 || f.memoryMiB == 0 || f.timeLimit < time.Second || f.timeLimit > spec.MaxSeconds*time.Second {
+		return chosen, usageErrorf("--cost and --function-memory must be at least 1, and --function-time 1s to %ds", spec.MaxSeconds)
+	}
+	chosen.spec = spec.Spec{Cost: f.cost}
+	if f.path != "" {
+		if chosen.module, err = readModule(f.path); err != nil {
+			return chosen, usageErrorf("--function: %w", err)
+		}
+		chosen.spec = function.ModuleSpec(chosen.module)
+		chosen.spec.MemoryMiB, chosen.spec.Seconds = f.memoryMiB, uint32(f.timeLimit.Seconds())
+	}
+	loader := &function.Loader{Stderr: stderr}
+	chosen.program, err = loader.Load(ctx, chosen.spec, func(context.Context) ([]byte, error) { return chosen.module, nil })
+	if err != nil {
+		return chosen, exitError{exitUsage, err}
+	}
+	return chosen, nil
+}
+
+func readModule(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > spec.MaxModuleBytes) {
+		return nil, usageErrorf("%s is not a file of at most %s", path, humanize.IBytes(spec.MaxModuleBytes))
+	}
+	return os.ReadFile(path)
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/function"
+	"capline/internal/intake"
+)
+
+func (a *app) tryCommand() *cobra.Command {
+	var (
+		input  inputFlags
+		run    functionFlags
+		labels labelFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "try PATH",
+		Short: "Run a function on local files, with no cluster",
+		Long: `Run a function on local files, in the same sandbox and groups as volunteers would.
+The output is what "capline results" gives for the same files. Nothing leaves this machine.`,
+		Example: `  capline try ./mail
+  capline try export.dat --function topics.wasm -o labels.csv`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx := cmd.Context()
+			chosen, err := run.load(ctx, terminalSafe{a.stderr})
+			if err != nil {
+				return err
+			}
+			in, err := a.scan(ctx, args[0], input)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = in.Close() }() // It was only read.
+			report, err := a.writeLabels(labels, func(write func(labelRow) error) (int, function.Summary, error) {
+				summary, err := runLocally(ctx, chosen.program, in, write)
+				return in.Documents, summary, err
+			})
+			if err == nil && report.Problems > 0 {
+				return exitErrorf(exitIncomplete, "the function failed on %s; the column \"problem\" says why", count(report.Problems, "document"))
+			}
+			return err
+		},
+	}
+	input.addTo(cmd)
+	run.addTo(cmd)
+	labels.addTo(cmd)
+	return cmd
+}
+
+// A localRun is one group on its way through the function.
+type localRun struct {
+	docs   []intake.Document
+	done   chan struct{}
+	result []byte
+	labels []string
+	err    error
+}
+
+func (r *localRun) run(ctx context.Context, program function.Program) {
+	defer close(r.done)
+	texts := make([][]byte, len(r.docs))
+	for i, doc := range r.docs {
+		texts[i] = doc.Bytes
+	}
+	if r.result, r.err = program.Run(ctx, texts); r.err == nil {
+		r.labels, r.err = program.Labels(r.result)
+	}
+}
+
+func (r *localRun) row(i int) labelRow {
+	if r.err != nil {
+		return labelRow{ID: r.docs[i].ID, Problem: r.err.Error()}
+	}
+	return labelRow{ID: r.docs[i].ID, Label: r.labels[i]}
+}
+
+// localRuns bounds the groups in flight, each of which may use all the memory that a module is allowed.
+var localRuns = min(runtime.GOMAXPROCS(0), 16)
+
+// runLocally runs groups side by side, and writes their rows in the input's order.
+func runLocally(ctx context.Context, program function.Program, in *intake.Input, write func(labelRow) error) (function.Summary, error) {
+	var results [][]byte
+	queue := make(chan *localRun, localRuns-1)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(queue)
+		for docs, err := range in.All(groupCtx) {
+			if err != nil {
+				return err
+			}
+			r := &localRun{docs: docs, done: make(chan struct{})}
+			select {
+			case queue <- r:
+				group.Go(func() error { r.run(groupCtx, program); return nil })
+			case <-groupCtx.Done():
+				return groupCtx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for r := range queue {
+			if <-r.done; groupCtx.Err() != nil {
+				return groupCtx.Err()
+			}
+			if r.err == nil {
+				results = append(results, r.result)
+			}
+			for i := range r.docs {
+				if err := write(r.row(i)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil || len(results) == 0 {
+		return function.Summary{}, err
+	}
+	summary, err := program.Summarize(ctx, results)
+	if err != nil {
+		return summary, fmt.Errorf("combining the results: %w", err)
+	}
+	return summary, nil
+}
