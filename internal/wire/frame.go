@@ -1,0 +1,131 @@
+// Package wire is the framing and the messages of Capline's two hot connections:
+// a machine's to its placer, and a placer's link to each ledger node.
+//
+// A frame is a 4-byte big-endian length, a Kind, and a body in package codec's encoding.
+// Nothing here is secret from a placer: requests and replies cross it sealed.
+// Decoders alias their input, and allocate no more than its length justifies.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"iter"
+)
+
+// The ALPN names of the two protocols. They carry the version.
+const (
+	MachineProtocol = "capline-machine/1"
+	LinkProtocol    = "capline-link/1"
+)
+
+// A Kind says which message a frame holds.
+type Kind uint8
+
+// A Message can be framed.
+type Message interface {
+	// Append appends the message, as a whole frame, to dst.
+	Append(dst []byte) []byte
+}
+
+const lengthSize = 4
+
+// ErrFrameSize reports a frame that is empty, or longer than its reader allows.
+var ErrFrameSize = errors.New("frame is empty or over the size limit")
+
+// begin starts a frame whose length finish fills in.
+func begin(dst []byte, kind Kind) (out []byte, start int) {
+	return append(dst, 0, 0, 0, 0, byte(kind)), len(dst)
+}
+
+func finish(dst []byte, start int) []byte {
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-lengthSize))
+	return dst
+}
+
+// Append appends a frame with no body, for the kinds that have none.
+func (k Kind) Append(dst []byte) []byte { return finish(begin(dst, k)) }
+
+// A Batch is a run of whole frames, as a Reader returns it.
+type Batch []byte
+
+// All yields each frame's kind and body.
+func (b Batch) All() iter.Seq2[Kind, []byte] {
+	return func(yield func(Kind, []byte) bool) {
+		for rest := b; len(rest) > 0; {
+			end := lengthSize + int(binary.BigEndian.Uint32(rest))
+			if !yield(Kind(rest[lengthSize]), rest[lengthSize+1:end:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
+	}
+}
+
+// A Reader cuts a stream into batches. It keeps a buffer of a fixed size. A longer frame gets a larger one
+// for that frame alone, which grows as the bytes arrive, so a false length costs its sender as much as us.
+type Reader struct {
+	source     io.Reader
+	limit      int
+	home, buf  []byte
+	start, end int // buf[start:end] is read but not yet returned
+}
+
+// NewReader returns a Reader that keeps size bytes and refuses frames longer than limit.
+func NewReader(source io.Reader, size, limit int) *Reader {
+	home := make([]byte, max(size, 2*lengthSize))
+	return &Reader{source: source, limit: limit, home: home, buf: home}
+}
+
+// Next waits for one whole frame, and returns it with all others that have arrived.
+// The batch is valid until the next call. After a timeout, Next may be called again and loses nothing.
+func (r *Reader) Next() (Batch, error) {
+	for {
+		whole, needed, err := r.scan()
+		if whole > 0 {
+			r.start += whole
+			return r.buf[r.start-whole : r.start], nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		r.makeRoom(needed)
+		n, err := r.source.Read(r.buf[r.end:])
+		r.end += n
+		if n == 0 && err != nil {
+			return nil, err
+		}
+	}
+}
+
+// scan measures the whole frames in hand, and the full size of the partial frame after them.
+func (r *Reader) scan() (whole, needed int, err error) {
+	for {
+		rest := r.buf[r.start+whole : r.end]
+		if len(rest) < lengthSize {
+			return whole, lengthSize, nil
+		}
+		length := binary.BigEndian.Uint32(rest)
+		if length == 0 || uint64(length) > uint64(r.limit) {
+			return whole, 0, ErrFrameSize
+		}
+		if needed = lengthSize + int(length); needed > len(rest) {
+			return whole, needed, nil
+		}
+		whole += needed
+	}
+}
+
+// makeRoom moves the partial frame to the front of a buffer that has space for more of it.
+func (r *Reader) makeRoom(needed int) {
+	partial, into := r.buf[r.start:r.end], r.buf
+	switch {
+	case needed <= len(r.home):
+		into = r.home
+	case len(partial) == len(r.buf):
+		into = make([]byte, min(needed, 8*len(r.buf)))
+	case r.start == 0:
+		return
+	}
+	r.buf, r.start, r.end = into, 0, copy(into, partial)
+}

@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// sendBacklog is how many unwritten bytes make a Sender refuse more.
+	sendBacklog = 64 << 20
+	// keptBuffer is the largest buffer that a Sender keeps after a burst.
+	keptBuffer = 1 << 20
+	// sendTimeout is how long a peer may take over one write before its link is closed.
+	sendTimeout = 10 * time.Second
+)
+
+// A Sender writes frames to a link for many goroutines, and never blocks them.
+// Frames that arrive during one write leave together in the next, so batches grow with the load
+// and a lone frame waits for nothing.
+type Sender struct {
+	conn net.Conn
+
+	mu     sync.Mutex
+	queued sync.Cond
+	buf    []byte
+	closed bool
+}
+
+// NewSender starts a Sender that owns the writing side of conn. It closes conn when a write fails.
+func NewSender(conn net.Conn) *Sender {
+	s := &Sender{conn: conn}
+	s.queued.L = &s.mu
+	go s.run()
+	return s
+}
+
+// Send queues a copy of one or more whole frames. If the peer is too far behind, Send closes the link,
+// so that the peer never waits for a frame that was dropped. It reports whether the link is still open.
+func (s *Sender) Send(frames []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed && len(s.buf) > sendBacklog {
+		s.closeLocked()
+	}
+	if !s.closed {
+		s.buf = append(s.buf, frames...)
+		s.queued.Signal()
+	}
+	return !s.closed
+}
+
+// Close drops what is queued, and closes the connection soon after.
+func (s *Sender) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closeLocked()
+}
+
+func (s *Sender) closeLocked() {
+	s.closed, s.buf = true, nil
+	_ = s.conn.SetWriteDeadline(time.Now()) // ends a blocked write; fails only if already closed
+	s.queued.Signal()
+}
+
+func (s *Sender) run() {
+	defer func() { _ = s.conn.Close() }()
+	var batch []byte
+	for {
+		if batch = s.swap(batch); batch == nil {
+			return
+		}
+		if _, err := s.conn.Write(batch); err != nil {
+			s.Close()
+			return
+		}
+		if cap(batch) > keptBuffer {
+			batch = nil
+		}
+	}
+}
+
+// swap waits for frames and trades them for an empty buffer. It returns nil once the Sender is closed.
+func (s *Sender) swap(spare []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.buf) == 0 && !s.closed {
+		s.queued.Wait()
+	}
+	if s.closed {
+		return nil
+	}
+	_ = s.conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // the write reports a closed connection
+	batch := s.buf
+	s.buf = spare[:0]
+	return batch
+}
