@@ -100,7 +100,8 @@ func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) er
 		return blobError(key, err)
 	}
 	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), minio.PutObjectOptions{PartSize: partBytes})
-	return b.explain(key, err)
+	// The library blames the store for some failures of the source.
+	return b.explain(key, cmp.Or(source.err(), err))
 }
 
 func (b bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 )
 
 // upload guards the reader given to Put. It fails rather than deliver the last
@@ -26,17 +27,25 @@ func newUpload(ctx context.Context, r io.Reader, size int64) (*upload, error) {
 }
 
 func (u *upload) Read(p []byte) (int, error) {
-	if u.err != nil {
-		return 0, u.err
+	if err := u.err(); err != nil {
+		return 0, err
 	}
 	n, err := u.next(p)
 	if err != nil && err != io.EOF {
 		// Wrapped, because minio-go takes a bare io.ErrUnexpectedEOF, which is
 		// what a dropped connection gives, for the end of the data.
-		u.err = fmt.Errorf("reading the upload: %w", err)
-		return 0, u.err
+		u.failure.Store(new(fmt.Errorf("reading the upload: %w", err)))
+		return 0, u.err()
 	}
 	return n, err
+}
+
+// err returns the source's failure, if any, which every later Read repeats.
+func (u *upload) err() error {
+	if failure := u.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 func (u *upload) next(p []byte) (int, error) {

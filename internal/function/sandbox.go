@@ -39,9 +39,13 @@ func compile(ctx context.Context, wasm []byte, limits spec.Spec, stderr io.Write
 	if len(wasm) > spec.MaxModuleBytes {
 		return nil, fmt.Errorf("%w: it is larger than %d MiB", ErrBadModule, spec.MaxModuleBytes>>20)
 	}
+	wasm, err := confine(wasm)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadModule, err)
+	}
 	config := wazero.NewRuntimeConfig().WithCloseOnContextDone(true).WithDebugInfoEnabled(false)
 	m := &compiledModule{runtime: wazero.NewRuntimeWithConfig(ctx, config)}
-	_, err := wasi_snapshot_preview1.Instantiate(ctx, m.runtime)
+	_, err = wasi_snapshot_preview1.Instantiate(ctx, m.runtime)
 	if err == nil {
 		m.code, err = m.runtime.CompileModule(ctx, wasm)
 	}
@@ -96,8 +100,10 @@ func (s sandbox) call(ctx context.Context, operation string, items [][]byte) ([]
 	limited, stop := context.WithTimeout(ctx, time.Duration(s.limits.Seconds)*time.Second)
 	defer stop()
 	stdout := &boundedOutput{stop: stop}
+	clock := new(fakeClock)
 	config := wazero.NewModuleConfig().WithName("").WithArgs("function", operation).
-		WithStdin(frame(items)).WithStdout(stdout)
+		WithStdin(frame(items)).WithStdout(stdout).
+		WithNanotime(clock.read, sys.ClockResolution(clockTick)).WithNanosleep(clock.sleep)
 	if s.stderr != nil {
 		// Hidden behind an interface: given an *os.File, wazero would let the
 		// module stat, truncate and close it.
@@ -143,6 +149,19 @@ func frame(items [][]byte) io.Reader {
 	}
 	return &stream
 }
+
+// fakeClock is the monotonic clock. Sleeping advances it; wazero's own fake does
+// not, so a sleeping module spins until enough readings have gone by.
+type fakeClock struct{ now int64 }
+
+const clockTick = time.Microsecond
+
+func (c *fakeClock) read() int64 {
+	c.now += int64(clockTick)
+	return c.now
+}
+
+func (c *fakeClock) sleep(nanoseconds int64) { c.now += nanoseconds }
 
 // boundedOutput collects standard output, and stops a module that floods it.
 type boundedOutput struct {

@@ -1,0 +1,47 @@
+// Package functiontest builds WASI modules for tests, with the go tool.
+package functiontest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+)
+
+var built struct {
+	sync.Mutex
+	modules map[string][]byte
+}
+
+// Example returns the module in examples/topics.
+func Example(t testing.TB) []byte {
+	t.Helper()
+	return Build(t, "capline/examples/topics")
+}
+
+// Build compiles a main package for WASI, once in each test binary. The caller
+// must not change the bytes.
+func Build(t testing.TB, pkg string) []byte {
+	t.Helper()
+	built.Lock()
+	defer built.Unlock()
+	if wasm, ok := built.modules[pkg]; ok {
+		return wasm
+	}
+	path := filepath.Join(t.TempDir(), "module.wasm")
+	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path, pkg)
+	build.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOFLAGS=")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building %s for WASI: %v\n%s", pkg, err, output)
+	}
+	wasm, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if built.modules == nil {
+		built.modules = map[string][]byte{}
+	}
+	built.modules[pkg] = wasm
+	return wasm
+}
