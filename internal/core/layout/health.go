@@ -1,0 +1,123 @@
+package layout
+
+import (
+	"fmt"
+	"slices"
+
+	"capline/internal/ident"
+)
+
+// Health is what every ledger that answers says of itself. Gathering it needs no quorum.
+type Health struct {
+	// Layout is the newest that any of them knows.
+	Layout Layout       `json:"layout"`
+	Nodes  []NodeHealth `json:"nodes"`
+}
+
+// NodeHealth is one node's account of itself.
+type NodeHealth struct {
+	Node
+	// Error says why the node did not answer.
+	Error string `json:"error,omitempty"`
+	// BlobError says why it cannot reach the blob store.
+	BlobError string    `json:"blob_error,omitempty"`
+	Placers   int       `json:"placers"`
+	Replicas  []Replica `json:"replicas"`
+}
+
+// A Replica is one node's copy of one group.
+type Replica struct {
+	Group   ident.Shard `json:"group"`
+	Role    string      `json:"role"`
+	Leading bool        `json:"leading"`
+	// Cleared is true once it holds all that it may have promised before its node started.
+	Cleared bool `json:"cleared"`
+	// Waiting says what keeps it from serving.
+	Waiting   string `json:"waiting,omitempty"`
+	Term      uint64 `json:"term"`
+	Applied   uint64 `json:"applied"`
+	DiskBytes int64  `json:"disk_bytes"`
+	// Voters and Learners are the group's membership, as this replica sees it.
+	Voters   []NodeID `json:"voters"`
+	Learners []NodeID `json:"learners,omitempty"`
+}
+
+// Replica returns a node's copy of a group.
+func (h Health) Replica(node NodeID, group ident.Shard) (Replica, bool) {
+	for _, n := range h.Nodes {
+		if i := slices.IndexFunc(n.Replicas, func(r Replica) bool { return r.Group == group }); n.ID == node && i >= 0 {
+			return n.Replicas[i], true
+		}
+	}
+	return Replica{}, false
+}
+
+// Leader returns the node that leads a group in the highest term, or zero.
+func (h Health) Leader(group ident.Shard) NodeID {
+	var leader NodeID
+	var term uint64
+	for _, node := range h.Nodes {
+		if r, _ := h.Replica(node.ID, group); r.Leading && r.Term >= term {
+			leader, term = node.ID, r.Term
+		}
+	}
+	return leader
+}
+
+// GroupName gives "the directory" or "shard 3".
+func GroupName(group ident.Shard) string {
+	if group == Directory {
+		return "the directory"
+	}
+	return fmt.Sprintf("shard %d", group)
+}
+
+// Problems says in words what differs from a whole cluster at rest. With none, any one node may be restarted.
+func (h Health) Problems() []string {
+	var problems []string
+	for _, node := range h.Nodes {
+		switch {
+		case node.Leaving:
+			problems = append(problems, fmt.Sprintf("ledger %d is being removed", node.ID))
+		case node.Error != "":
+			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
+		case node.BlobError != "":
+			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
+		}
+	}
+	for _, group := range h.Layout.Groups {
+		problems = append(problems, h.groupProblems(group)...)
+	}
+	return problems
+}
+
+// Settled reports whether a group has a leader, and exactly the members that it should.
+func (h Health) Settled(group Group) bool {
+	lead, led := h.Replica(h.Leader(group.ID), group.ID)
+	return led && len(lead.Learners) == 0 &&
+		slices.Equal(slices.Sorted(slices.Values(lead.Voters)), slices.Sorted(slices.Values(group.Members)))
+}
+
+func (h Health) groupProblems(group Group) []string {
+	var problems []string
+	name := GroupName(group.ID)
+	switch {
+	case group.Creating:
+		return []string{fmt.Sprintf("%s is being created, and needs all of ledgers %v", name, group.Members)}
+	case h.Leader(group.ID) == 0:
+		problems = append(problems, name+" has no leader")
+	case !h.Settled(group):
+		problems = append(problems, fmt.Sprintf("%s is moving to ledgers %v", name, group.Members))
+	}
+	for _, node := range h.Nodes {
+		switch r, held := h.Replica(node.ID, group.ID); {
+		case held && r.Waiting != "":
+			problems = append(problems, fmt.Sprintf("%s on ledger %d is %s: %s", name, node.ID, r.Role, r.Waiting))
+		case held && !r.Cleared:
+			problems = append(problems, fmt.Sprintf("%s on ledger %d is %s", name, node.ID, r.Role))
+		case !held && node.Error == "" && slices.Contains(group.Members, node.ID):
+			problems = append(problems, fmt.Sprintf("ledger %d has not opened %s yet", node.ID, name))
+		}
+	}
+	return problems
+}

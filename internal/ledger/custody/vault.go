@@ -1,0 +1,124 @@
+// Package custody holds the cluster secret, and is the only code on a server that can produce a job's keys.
+//
+// Keys leave through Release alone, and Release takes nothing but the outcome of a committed entry.
+package custody
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+
+	"github.com/tink-crypto/tink-go/v2/streamingaead/subtle"
+
+	"capline/internal/ident"
+	"capline/internal/keys"
+	"capline/internal/pki"
+)
+
+const archiveSegment = 1 << 20
+
+// A Secret is the root of all of a cluster's keys.
+type Secret [32]byte
+
+// NewSecret returns a fresh secret.
+func NewSecret() Secret {
+	var secret Secret
+	rand.Read(secret[:])
+	return secret
+}
+
+// String keeps the secret out of logs and errors.
+func (Secret) String() string { return "[cluster secret]" }
+
+// A Vault derives a cluster's keys. It is safe for concurrent use.
+type Vault struct {
+	secret      Secret
+	incarnation ident.Hash
+	machineRoot [32]byte
+	wrapper     cipher.AEAD
+	channels    channelCache
+	jobs        jobCache
+}
+
+// NewVault returns the vault of one incarnation of a cluster. A restore from backup starts a new incarnation.
+func NewVault(secret Secret, incarnation ident.Hash) *Vault {
+	v := &Vault{secret: secret, incarnation: incarnation}
+	v.machineRoot = v.Derive("machines " + incarnation.String())
+	wrapping := v.Derive("job secrets")
+	v.wrapper = must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(wrapping[:]))))
+	return v
+}
+
+// Derive returns the key for one purpose. It is the same in every incarnation.
+func (v *Vault) Derive(purpose string) [32]byte { return expand(v.secret, "capline "+purpose) }
+
+// Incarnation names this life of the cluster.
+func (v *Vault) Incarnation() ident.Hash { return v.incarnation }
+
+// Authority returns the signer of the cluster's certificates.
+func (v *Vault) Authority() *pki.Authority { return pki.NewAuthority(v.Derive("authority")) }
+
+// Root returns the authority's public key.
+func (v *Vault) Root() pki.Root { return v.Authority().Root() }
+
+// EnvelopeKey returns the key that opens customers', operators' and enrolling machines' calls.
+func (v *Vault) EnvelopeKey() hpke.PrivateKey {
+	seed := v.Derive("envelopes")
+	return must(hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(seed[:]))
+}
+
+// AttestSeed returns the seed of the VRF and checkpoint keys.
+func (v *Vault) AttestSeed() [32]byte { return v.Derive("attestation") }
+
+// TicketKey returns the key that signs upload tickets.
+func (v *Vault) TicketKey() ed25519.PrivateKey {
+	seed := v.Derive("upload tickets")
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// MachineSecret returns what a machine shares with the ledger. It covers the enrollment,
+// so a request that opens under it proves whom to charge.
+func (v *Vault) MachineSecret(machine ident.Machine, enrollment ident.Enrollment) keys.MachineSecret {
+	numbers := binary.BigEndian.AppendUint64(nil, uint64(machine)<<32|uint64(enrollment))
+	return expand(v.machineRoot, string(numbers))
+}
+
+// WrapJobSecret encrypts a job's secret for job.Order, bound to the job's ID.
+func (v *Vault) WrapJobSecret(secret keys.JobSecret) []byte {
+	id := secret.ID()
+	return v.wrapper.Seal(nil, nil, secret[:], id[:])
+}
+
+// SealArchive encrypts a stream, bound to its label. The stream is whole only once the writer is closed.
+func (v *Vault) SealArchive(w io.Writer, label string) (io.WriteCloser, error) {
+	return v.archiveCipher().NewEncryptingWriter(w, []byte(label))
+}
+
+// OpenArchive reverses SealArchive. Reading fails if the stream was changed or cut short.
+func (v *Vault) OpenArchive(r io.Reader, label string) (io.Reader, error) {
+	return v.archiveCipher().NewDecryptingReader(r, []byte(label))
+}
+
+func (v *Vault) archiveCipher() *subtle.AESGCMHKDF {
+	key := v.Derive("archives")
+	return must(subtle.NewAESGCMHKDF(key[:], "SHA256", len(key), archiveSegment, 0))
+}
+
+func expand(key [32]byte, info string) [32]byte {
+	return [32]byte(must(hkdf.Expand(sha256.New, key[:], info, 32)))
+}
+
+// must is for constructors that fail only on a wrong key size, which the key types rule out.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

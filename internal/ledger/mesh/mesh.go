@@ -1,0 +1,186 @@
+// Package mesh lets a ledger call whichever node leads a group, itself included, without knowing which that is.
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+	"capline/internal/pki"
+	"capline/internal/replica"
+)
+
+// MaxMessage bounds a request or a reply.
+const MaxMessage = 256 << 20
+
+const (
+	leaderHeader = "Capline-Leader"
+	firstPause   = 2 * time.Millisecond
+	longestPause = 100 * time.Millisecond
+)
+
+// ErrNotHere tells the caller of a handler to try another node.
+var ErrNotHere = errors.New("this ledger does not lead that group")
+
+// A RemoteError is a handler's own error, which trying again would not cure.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+// A Mesh is one process's view of the ledgers.
+type Mesh struct {
+	client *http.Client
+
+	mu     sync.Mutex
+	layout layout.Layout
+	routes map[ident.Shard]*route
+}
+
+// A route is the node last known to lead a group. Its context ends when another is known to,
+// which frees the calls that wait on a frozen leader.
+type route struct {
+	addr   string
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// New returns a mesh that starts from a layout, which may be out of date.
+func New(client pki.Client, known layout.Layout) *Mesh {
+	return &Mesh{client: client.HTTP(pki.Ledger), layout: known, routes: map[ident.Shard]*route{}}
+}
+
+// Close drops the idle connections.
+func (m *Mesh) Close() { m.client.CloseIdleConnections() }
+
+// Layout returns the newest layout that the mesh has learnt.
+func (m *Mesh) Layout() layout.Layout {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.layout
+}
+
+// Learn adopts a layout if it is newer.
+func (m *Mesh) Learn(l layout.Layout) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l.Version > m.layout.Version {
+		m.layout = l
+	}
+}
+
+// NoteLeader records that a node leads a group, and redirects the calls that wait on another.
+func (m *Mesh) NoteLeader(group ident.Shard, addr string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	old := m.routes[group]
+	if old != nil && old.addr == addr {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	m.routes[group] = &route{addr, ctx, cancel}
+	if old != nil {
+		old.cancel()
+	}
+}
+
+// candidates lists the nodes to try, best first, with a context that ends when better is known.
+func (m *Mesh) candidates(group ident.Shard) ([]string, context.Context) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.routes[group] == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		m.routes[group] = &route{"", ctx, cancel}
+	}
+	best := m.routes[group]
+	var addrs []string
+	if best.addr != "" {
+		addrs = append(addrs, best.addr)
+	}
+	for _, node := range append(m.layout.Members(group), m.layout.Nodes...) {
+		if !slices.Contains(addrs, node.Addr) {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	return addrs, best.ctx
+}
+
+// Post sends body to the Handle at path on the group's leader, and tries until it is answered or ctx ends.
+// The handler may run more than once.
+func (m *Mesh) Post(ctx context.Context, group ident.Shard, path string, body []byte) ([]byte, error) {
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		reply, err := m.round(ctx, group, path, body)
+		if _, final := errors.AsType[RemoteError](err); err == nil || final {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%s has no leader that answers (%v): %w", layout.GroupName(group), err, ctx.Err())
+		case <-time.After(pause):
+		}
+	}
+}
+
+// round tries each node at most once, and goes next wherever the last one points.
+func (m *Mesh) round(ctx context.Context, group ident.Shard, path string, body []byte) (reply []byte, err error) {
+	addrs, current := m.candidates(group)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current, cancel)()
+	for i := range addrs {
+		reply, err = m.PostTo(ctx, addrs[i], path, body)
+		if err == nil {
+			m.NoteLeader(group, addrs[i])
+		}
+		if _, final := errors.AsType[RemoteError](err); err == nil || final || ctx.Err() != nil {
+			break
+		}
+		if moved, ok := errors.AsType[*replica.NotLeaderError](err); ok {
+			if next := slices.Index(addrs, moved.Leader.Addr); next > i {
+				addrs[i+1], addrs[next] = addrs[next], addrs[i+1]
+			}
+		}
+	}
+	return reply, err
+}
+
+// PostTo sends body to one node, once.
+func (m *Mesh) PostTo(ctx context.Context, addr, path string, body []byte) ([]byte, error) {
+	stream, err := m.Stream(ctx, addr, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stream.Close() }()
+	return io.ReadAll(http.MaxBytesReader(nil, stream, MaxMessage))
+}
+
+// Stream is PostTo for a reply of any size. The caller closes it.
+func (m *Mesh) Stream(ctx context.Context, addr, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := m.client.Do(request)
+	if err != nil {
+		return nil, errors.Unwrap(err) // without the method and URL, which mean nothing to an operator
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	if leader := response.Header.Get(leaderHeader); leader != "" {
+		return nil, &replica.NotLeaderError{Leader: replica.Member{Addr: leader}}
+	}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10))
+	if response.StatusCode == http.StatusUnprocessableEntity {
+		return nil, RemoteError(bytes.TrimSpace(text))
+	}
+	return nil, fmt.Errorf("%s: %s", addr, bytes.TrimSpace(text))
+}

@@ -1,0 +1,57 @@
+package mesh
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"capline/internal/core/layout"
+)
+
+// ReportPath is where a ledger serves its Report.
+const ReportPath = "/v1/node/report"
+
+const surveyTimeout = 1500 * time.Millisecond
+
+// A Report is what one ledger knows without asking any other.
+type Report struct {
+	Layout layout.Layout     `json:"layout"`
+	Health layout.NodeHealth `json:"health"`
+}
+
+// Survey asks every ledger for its report, and learns the newest layout and the leaders from them.
+func (m *Mesh) Survey(ctx context.Context) layout.Health {
+	for {
+		health := layout.Health{Layout: m.Layout()}
+		health.Nodes = make([]layout.NodeHealth, len(health.Layout.Nodes))
+		var wg sync.WaitGroup
+		for i, node := range health.Layout.Nodes {
+			wg.Go(func() { health.Nodes[i] = m.Ask(ctx, node) })
+		}
+		wg.Wait()
+		if m.Layout().Version == health.Layout.Version || ctx.Err() != nil {
+			return health
+		}
+	}
+}
+
+// Ask gets one ledger's report, and learns its layout.
+func (m *Mesh) Ask(ctx context.Context, node layout.Node) layout.NodeHealth {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var report Report
+	body, err := m.PostTo(ctx, node.Addr, ReportPath, nil)
+	if err == nil {
+		err = json.Unmarshal(body, &report)
+	}
+	switch {
+	case err != nil:
+		return layout.NodeHealth{Node: node, Error: err.Error()}
+	case report.Health.ID != node.ID:
+		return layout.NodeHealth{Node: node, Error: "another ledger's config is running at " + node.Addr}
+	}
+	m.Learn(report.Layout)
+	report.Health.Node = node
+	return report.Health
+}
