@@ -15,7 +15,8 @@ type upload struct {
 	r    io.Reader
 	size int64
 	read int64
-	err  error // the first failure, which every later Read repeats
+	// failure is atomic because net/http reads on a goroutine of its own.
+	failure atomic.Pointer[error]
 }
 
 func newUpload(ctx context.Context, r io.Reader, size int64) (*upload, error) {
