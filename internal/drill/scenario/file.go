@@ -1,0 +1,183 @@
+// Package scenario reads a drill file, and draws from its seed everything that the file leaves to chance:
+// the machines, the jobs and their documents. It also works out the ideal time. See docs/drills.md for the format.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// A File is a drill as it is written, with its defaults filled in.
+type File struct {
+	About    string       `json:"about,omitempty"`
+	Seed     int64        `json:"seed"`
+	Cluster  Cluster      `json:"cluster"`
+	Fleet    []OwnerClass `json:"fleet"`
+	Jobs     []JobClass   `json:"jobs"`
+	Events   []Event      `json:"events"`
+	Deadline Seconds      `json:"deadline_s"`
+}
+
+// Cluster says which servers to start.
+type Cluster struct {
+	Ledgers int `json:"ledgers"`
+	Placers int `json:"placers"`
+	// Replicas is how many ledgers hold each shard. Zero leaves it to the product.
+	Replicas int `json:"replicas,omitempty"`
+}
+
+// An OwnerClass is a number of enrollments whose machines behave alike.
+type OwnerClass struct {
+	Name     string `json:"name"`
+	Owners   int    `json:"owners"`
+	Machines Range  `json:"machines"`
+	Speed    Range  `json:"speed"`
+	// JoinAt is nil for a class that enrolls before the start.
+	JoinAt  *Moment `json:"join_at,omitempty"`
+	On      Seconds `json:"on_s,omitempty"`
+	Off     Seconds `json:"off_s,omitempty"`
+	Lie     float64 `json:"lie,omitempty"`
+	Collude bool    `json:"collude,omitempty"`
+	Fail    float64 `json:"fail,omitempty"`
+	Abandon float64 `json:"abandon,omitempty"`
+	Replay  float64 `json:"replay,omitempty"`
+}
+
+// A JobClass is one customer's jobs.
+type JobClass struct {
+	Name         string  `json:"name"`
+	Count        int     `json:"count"`
+	Groups       Range   `json:"groups"`
+	DocsPerGroup Range   `json:"docs_per_group"`
+	DocBytes     Range   `json:"doc_bytes"`
+	Cap          float64 `json:"cap"`
+	MergeMargin  uint32  `json:"merge_margin,omitempty"`
+	Combine      bool    `json:"combine"`
+	WorkMs       Range   `json:"work_ms"`
+	Weight       float64 `json:"weight"`
+	SubmitAt     Moment  `json:"submit_at"`
+	Expect       []State `json:"expect"`
+	// FinishWithin and MaxReadsPerGroup are nil for no limit.
+	FinishWithin     *Seconds `json:"finish_within_s,omitempty"`
+	MaxReadsPerGroup *float64 `json:"max_reads_per_group,omitempty"`
+}
+
+// A State is where a job stands, as its customer sees it.
+type State string
+
+// The states that a drill may expect, and the others that it may find.
+const (
+	Finished State = "finished"
+	Held     State = "held"
+	Refused  State = "refused"
+
+	Running     State = "running"
+	Unsubmitted State = "unsubmitted"
+)
+
+// An Event is one fault or merge.
+type Event struct {
+	At *Moment `json:"at"`
+	Do Action  `json:"do"`
+	// For is nil for a fault that stays.
+	For    *Seconds `json:"for_s,omitempty"`
+	Share  *float64 `json:"share,omitempty"`
+	Class  string   `json:"class,omitempty"`
+	Owners []string `json:"owners,omitempty"`
+	Target Target   `json:"target,omitempty"`
+	Age    *Seconds `json:"age_s,omitempty"`
+}
+
+func (e Event) String() string {
+	if e.Target != "" {
+		return fmt.Sprintf("%s %s at %s", e.Do, e.Target, e.At)
+	}
+	return fmt.Sprintf("%s at %s", e.Do, e.At)
+}
+
+// An Action is what an event does.
+type Action string
+
+// The actions.
+const (
+	PauseMachines Action = "pause_machines"
+	DropMachines  Action = "drop_machines"
+	Merge         Action = "merge"
+	Kill          Action = "kill"
+	Pause         Action = "pause"
+	Isolate       Action = "isolate"
+	Wipe          Action = "wipe"
+	Rollback      Action = "rollback"
+)
+
+// A Target names the servers that a fault hits.
+type Target string
+
+// The targets.
+const (
+	Leader     Target = "leader"
+	Follower   Target = "follower"
+	AllLedgers Target = "ledgers"
+	OnePlacer  Target = "placer"
+	AllPlacers Target = "placers"
+)
+
+// Seconds is a length of time as a drill file gives it.
+type Seconds float64
+
+// Duration converts the time.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Parse reads and validates a drill file.
+func Parse(data []byte) (*File, error) {
+	file := &File{Cluster: Cluster{Ledgers: 3, Placers: 2}, Deadline: 600}
+	if err := decodeStrictly(bytes.TrimPrefix(data, []byte("\uFEFF")), file); err != nil {
+		return nil, err
+	}
+	return file, file.Validate()
+}
+
+// NewOwnerClass returns a class with the format's defaults.
+func NewOwnerClass(name string, owners int) OwnerClass {
+	return OwnerClass{Name: name, Owners: owners, Machines: Exactly(1), Speed: Exactly(1)}
+}
+
+// UnmarshalJSON reads the class over its defaults.
+func (c *OwnerClass) UnmarshalJSON(data []byte) error {
+	type plain OwnerClass
+	*c = NewOwnerClass("", 0)
+	return decodeStrictly(data, (*plain)(c))
+}
+
+// NewJobClass returns a class with the format's defaults.
+func NewJobClass(name string, groups Range) JobClass {
+	return JobClass{
+		Name: name, Count: 1, Groups: groups, DocsPerGroup: Exactly(5), DocBytes: Range{100, 400},
+		Cap: 0.005, Combine: true, Weight: 1, Expect: []State{Finished},
+	}
+}
+
+// UnmarshalJSON reads the class over its defaults.
+func (c *JobClass) UnmarshalJSON(data []byte) error {
+	type plain JobClass
+	*c = NewJobClass("", Range{})
+	return decodeStrictly(data, (*plain)(c))
+}
+
+func decodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); errors.Is(err, io.EOF) {
+		return errors.New("the file is empty")
+	} else if err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("there is more text after the drill's closing brace")
+	}
+	return nil
+}
