@@ -12,9 +12,9 @@ type section struct {
 func (a *app) sections() []section {
 	return []section{
 		{"Try it", []*cobra.Command{}},
-		{"Customers", []*cobra.Command{a.tryCommand()}},
+		{"Customers", []*cobra.Command{a.loginCommand(), a.tryCommand()}},
 		{"Volunteers", []*cobra.Command{}},
-		{"Operators", []*cobra.Command{}},
+		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand()}},
 		{"Servers", []*cobra.Command{}},
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+
+	"capline/internal/api"
 )
 
 // Exit codes. Scripts depend on them, so they never change meaning.
@@ -57,6 +59,18 @@ func interrupted(err error) error {
 func exitCode(err error) int {
 	if e, ok := errors.AsType[exitError](err); ok {
 		return e.code
+	}
+	switch api.CodeOf(err) {
+	case api.Invalid:
+		return exitUsage
+	case api.Unauthorized, api.Forbidden, api.Barred:
+		return exitDenied
+	case api.NotFound:
+		return exitNotFound
+	case api.Unavailable:
+		return exitUnreachable
+	case api.Refused:
+		return exitHeld
 	}
 	return exitFailed
 }

@@ -13,6 +13,7 @@ import (
 	"capline/internal/function"
 	"capline/internal/function/spec"
 	"capline/internal/intake"
+	"capline/internal/words"
 )
 
 const inputHelp = `PATH is a folder of documents, a JSON Lines file, or a load file (CSV, TSV, pipe-separated or Concordance DAT)
@@ -45,15 +46,15 @@ func (a *app) scan(ctx context.Context, path string, flags inputFlags) (*intake.
 		return nil, usageErrorf("--docs-per-group must be 1 to %d, not 0", spec.MaxGroupDocs)
 	}
 	progress := a.progressLine()
-	flags.options.Progress = func(documents int) { progress.showf("Checking: %s", count(documents, "document")) }
+	flags.options.Progress = func(documents int) { progress.showf("Checking: %s", words.Count(documents, "document")) }
 	in, err := intake.Scan(ctx, path, flags.options)
 	progress.clear()
 	if err != nil {
 		return nil, exitError{exitUsage, err}
 	}
-	a.notef("Read %s (%s) in %s.", count(in.Documents, "document"), humanize.Bytes(uint64(in.Bytes)), count(in.Groups, "group"))
+	a.notef("Read %s (%s) in %s.", words.Count(in.Documents, "document"), humanize.Bytes(uint64(in.Bytes)), words.Count(in.Groups, "group"))
 	if in.Skipped > 0 {
-		a.notef("Left out %s.", count(in.Skipped, "hidden or system file"))
+		a.notef("Left out %s.", words.Count(in.Skipped, "hidden or system file"))
 	}
 	return in, nil
 }

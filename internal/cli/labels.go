@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/function"
+	"capline/internal/words"
 )
 
 // A labelRow is the outcome for one document. Problem says why it has no label, or why the label is in doubt.
@@ -122,7 +123,7 @@ func (r labelReport) print(p *page) {
 	if r.File != "" {
 		where = ", in " + r.File
 	}
-	p.linef("%s of %s labelled%s.", number(r.Labelled), count(r.Documents, "document"), where)
+	p.linef("%s of %s labelled%s.", words.Number(r.Labelled), words.Count(r.Documents, "document"), where)
 	printSummary(p, r.Summary)
 }
 
@@ -137,10 +138,10 @@ func printSummary(p *page, summary function.Summary) {
 		return cmp.Or(cmp.Compare(summary.Counts[b], summary.Counts[a]), cmp.Compare(a, b))
 	})
 	for _, label := range labels[:min(len(labels), summaryLines)] {
-		p.row("  "+label, number(summary.Counts[label]))
+		p.row("  "+label, words.Number(summary.Counts[label]))
 	}
 	if more := len(labels) - summaryLines; more > 0 {
-		p.linef("  and %s, which --summary --json lists", count(more, "rarer label"))
+		p.linef("  and %s, which --summary --json lists", words.Count(more, "rarer label"))
 	}
 }
 

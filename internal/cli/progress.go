@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"capline/internal/words"
+
 	"golang.org/x/term"
 )
 
@@ -76,7 +78,7 @@ func (l *progressLine) draw(text []rune) {
 }
 
 // bar draws "[======      ] 50%".
-func bar[N integer](part, whole N) string {
+func bar[N words.Integer](part, whole N) string {
 	hundredths := min(100, int(uint64(part)*100/max(1, uint64(whole))))
 	return fmt.Sprintf("[%-*s] %3d%%", barWidth, strings.Repeat("=", hundredths*barWidth/100), hundredths)
 }

@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,7 @@ type app struct {
 	json     bool
 	home     string
 	token    string
+	patience time.Duration
 	logLevel slog.Level
 }
 

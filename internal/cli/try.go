@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/function"
 	"capline/internal/intake"
+	"capline/internal/words"
 )
 
 func (a *app) tryCommand() *cobra.Command {
@@ -42,7 +43,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 				return in.Documents, summary, err
 			})
 			if err == nil && report.Problems > 0 {
-				return exitErrorf(exitIncomplete, "the function failed on %s; the column \"problem\" says why", count(report.Problems, "document"))
+				return exitErrorf(exitIncomplete, "the function failed on %s; the column \"problem\" says why", words.Count(report.Problems, "document"))
 			}
 			return err
 		},

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/api"
+	"capline/internal/cli/profile"
+	"capline/internal/ident"
+)
+
+func (a *app) ownersCommand() *cobra.Command {
+	cmd := a.accountsCommand(api.Owner, "alice", "List, suspend, revoke and merge the owners of volunteer machines")
+	cmd.AddCommand(a.mergeCommand(), a.mergesCommand(), a.hintsCommand())
+	return cmd
+}
+
+func (a *app) customersCommand() *cobra.Command {
+	return a.accountsCommand(api.Customer, "smith-llp", "List, suspend and revoke customers")
+}
+
+func (a *app) operatorsCommand() *cobra.Command {
+	return a.accountsCommand(api.Operator, "night-shift", "List, suspend and revoke operators")
+}
+
+func (a *app) accountsCommand(role api.Role, example, short string) *cobra.Command {
+	plural := string(role) + "s"
+	cmd := &cobra.Command{
+		Use: plural, Short: short,
+		Example: fmt.Sprintf("  capline %s list\n  capline %[1]s suspend %s", plural, example),
+	}
+	cmd.AddCommand(&cobra.Command{
+		Use: "list", Short: "List " + plural, Example: "  capline " + plural + " list --json", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return a.listAccounts(cmd.Context(), role) },
+	})
+	cmd.AddCommand(a.standingCommands(plural, "NAME", example, func(names []string) (api.StandingRequest, error) {
+		return api.StandingRequest{Role: role, Names: names}, nil
+	})...)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) listAccounts(ctx context.Context, role api.Role) error {
+	caller, err := a.caller(profile.Operator)
+	if err != nil {
+		return err
+	}
+	accounts := []api.Account{}
+	for request := (api.AccountsRequest{Role: role}); ; {
+		list, err := api.Accounts.Call(ctx, caller, request)
+		if err != nil {
+			return err
+		}
+		accounts = append(accounts, list.Accounts...)
+		if request.After = list.Next; list.Next == 0 {
+			break
+		}
+	}
+	return a.emit(map[string]any{string(role) + "s": accounts}, func(p *page) {
+		switch {
+		case len(accounts) == 0:
+			p.linef("There are no %ss yet. Add one with `capline invite --role %[1]s NAME`.", role)
+		case role == api.Owner:
+			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "PRESENCE", "MERGED INTO")
+			for _, o := range accounts {
+				p.row(o.ID, o.Name, o.Standing, o.Machines, o.Presence, o.MergedInto)
+			}
+		default:
+			p.row("NAME", "STANDING")
+			for _, account := range accounts {
+				p.row(account.Name, account.Standing)
+			}
+		}
+	})
+}
+
+func (a *app) machinesCommand() *cobra.Command {
+	var owner string
+	cmd := &cobra.Command{
+		Use: "machines", Short: "List, suspend and revoke volunteer machines",
+		Example: "  capline machines list --owner alice\n  capline machines suspend 17",
+	}
+	list := &cobra.Command{
+		Use: "list", Short: "List machines", Example: "  capline machines list --owner alice", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return a.listMachines(cmd.Context(), owner) },
+	}
+	list.Flags().StringVar(&owner, "owner", "", "only those that joined with the invitation of this `name`")
+	cmd.AddCommand(list)
+	cmd.AddCommand(a.standingCommands("machines", "NUMBER", "17", parseMachines)...)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func parseMachines(args []string) (request api.StandingRequest, err error) {
+	for _, arg := range args {
+		n, err := strconv.ParseUint(arg, 10, 32)
+		if err != nil {
+			return request, usageErrorf("%q is not a machine's number, which `capline machines list` shows", arg)
+		}
+		request.Machines = append(request.Machines, ident.Machine(n))
+	}
+	return request, nil
+}
+
+func (a *app) listMachines(ctx context.Context, owner string) error {
+	caller, err := a.caller(profile.Operator)
+	if err != nil {
+		return err
+	}
+	machines := []api.Machine{}
+	for request := (api.MachinesRequest{Owner: owner}); ; {
+		list, err := api.Machines.Call(ctx, caller, request)
+		if err != nil {
+			return err
+		}
+		machines = append(machines, list.Machines...)
+		if request.After = list.Next; list.Next == 0 {
+			break
+		}
+	}
+	return a.emit(map[string]any{"machines": machines}, func(p *page) {
+		if len(machines) == 0 {
+			p.linef("No machine has joined. An owner joins with `capline worker INVITATION`.")
+			return
+		}
+		p.row("NUMBER", "OWNER", "STANDING", "ONLINE")
+		for _, m := range machines {
+			p.row(m.ID, m.Owner, m.Standing, map[bool]string{true: "yes", false: "no"}[m.Online])
+		}
+	})
+}
+
+// standingCommands makes suspend, unsuspend and revoke for one kind of thing.
+func (a *app) standingCommands(plural, argument, example string, parse func([]string) (api.StandingRequest, error)) []*cobra.Command {
+	var commands []*cobra.Command
+	for _, change := range []struct {
+		verb, short string
+		to          api.Standing
+	}{
+		{"suspend", "Shut %s out until they are unsuspended", api.Suspended},
+		{"unsuspend", "Let suspended %s back in", api.Active},
+		{"revoke", "Shut %s out for good", api.Revoked},
+	} {
+		commands = append(commands, &cobra.Command{
+			Use:     change.verb + " " + argument + "...",
+			Short:   fmt.Sprintf(change.short, plural),
+			Long:    fmt.Sprintf(change.short, plural) + ". The command returns once every shard obeys.",
+			Example: fmt.Sprintf("  capline %s %s %s", plural, change.verb, example),
+			Args:    cobra.MinimumNArgs(1),
+			RunE: func(cmd *cobra.Command, args []string) error {
+				request, err := parse(args)
+				if err != nil {
+					return err
+				}
+				request.Standing = change.to
+				return a.setStanding(cmd.Context(), request, args)
+			},
+		})
+	}
+	return commands
+}
+
+func (a *app) setStanding(ctx context.Context, request api.StandingRequest, names []string) error {
+	caller, err := a.caller(profile.Operator)
+	if err != nil {
+		return err
+	}
+	if _, err := api.SetStanding.Call(ctx, caller, request); err != nil {
+		return err
+	}
+	return a.emit(request, func(p *page) {
+		p.linef("Now %s: %s. Every shard has acknowledged it.", request.Standing, strings.Join(names, ", "))
+		if request.Standing == api.Revoked && len(request.Machines) > 0 {
+			p.linef("The owner's invitation can still add machines. To stop that, use `capline owners revoke`.")
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"capline/internal/api"
+	"capline/internal/cli/profile"
+	"capline/internal/ident"
+)
+
+// An invitation is a new account, as invite prints it.
+type invitation struct {
+	Name       string           `json:"name"`
+	Role       api.Role         `json:"role"`
+	Enrollment ident.Enrollment `json:"enrollment,omitempty"`
+	Token      string           `json:"token"`
+}
+
+func (a *app) inviteCommand() *cobra.Command {
+	var (
+		role  string
+		names nameFlags
+		addrs []string
+	)
+	cmd := &cobra.Command{
+		Use:   "invite NAME...",
+		Short: "Make an invitation for an owner, or a token for a customer or operator",
+		Long: `Make an account for each name, and print its token. The cluster keeps only a hash, so a token is shown once.
+
+The cap binds owners as you know them. Give each person or organisation one invitation, however many machines
+they have. If two invitations turn out to be one owner, use "capline owners merge".`,
+		Example: `  capline invite alice
+  capline invite --role customer smith-llp
+  capline invite --names-from owners.txt --json > invitations.json`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !api.Role(role).Valid() {
+				return usageErrorf("--role must be owner, customer or operator, not %q", role)
+			}
+			all, err := names.read(args)
+			if err != nil {
+				return err
+			}
+			return a.invite(cmd.Context(), api.Role(role), all, addrs)
+		},
+	}
+	cmd.Flags().StringVar(&role, "role", string(api.Owner), "owner, customer or operator")
+	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the token, if not those in your own (repeatable)")
+	names.addTo(cmd)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) error {
+	caller, err := a.caller(profile.Operator)
+	if err != nil {
+		return err
+	}
+	if err := checkAddrs(addrs); err != nil {
+		return err
+	}
+	// Accounts made before an error are printed too, since their tokens exist nowhere else.
+	made, err := caller.Invite(ctx, role, names...)
+	if len(made) == 0 {
+		return err
+	}
+	invitations := make([]invitation, len(made))
+	for i, m := range made {
+		if len(addrs) > 0 {
+			m.Token.Addrs = addrs
+		}
+		invitations[i] = invitation{m.Name, role, m.Enrollment, m.Token.Encode()}
+	}
+	err = errors.Join(err, a.emit(map[string]any{"invitations": invitations}, func(p *page) {
+		for _, in := range invitations {
+			if len(names) == 1 {
+				p.linef("%s", in.Token)
+			} else {
+				p.row(in.Name, in.Token)
+			}
+		}
+	}))
+	next := map[api.Role]string{api.Owner: "worker", api.Customer: "login", api.Operator: "login"}
+	a.notef("A token is a secret and cannot be shown again. Its holder gives it to `capline %s`.", next[role])
+	return err
+}
+
+func checkAddrs(addrs []string) error {
+	for _, addr := range addrs {
+		if host, port, err := net.SplitHostPort(addr); err != nil || host == "" || port == "" || len(addr) > 255 {
+			return usageErrorf("--addr %q is not a host:port", addr)
+		}
+	}
+	if len(addrs) > api.MaxAddrs {
+		return usageErrorf("a token holds at most %d addresses", api.MaxAddrs)
+	}
+	return nil
+}
+
+// nameFlags let a long list of names come from a file.
+type nameFlags struct{ path string }
+
+func (f *nameFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.path, "names-from", "", "take further names from this `file`, one to a line")
+}
+
+func (f nameFlags) read(args []string) ([]string, error) {
+	if f.path != "" {
+		file, err := os.Open(f.path)
+		if err != nil {
+			return nil, usageErrorf("--names-from: %w", err)
+		}
+		defer func() { _ = file.Close() }() // It is only read.
+		lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+		for lines.Scan() {
+			if name := strings.TrimSpace(lines.Text()); name != "" {
+				args = append(args, name)
+			}
+		}
+		if err := lines.Err(); err != nil {
+			return nil, usageErrorf("--names-from: %w", err)
+		}
+	}
+	if len(args) == 0 {
+		return nil, usageErrorf("give at least one name, as an argument or with --names-from")
+	}
+	return args, nil
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/api"
+	"capline/internal/cli/profile"
+	"capline/internal/words"
+)
+
+func (a *app) mergeCommand() *cobra.Command {
+	var (
+		names  nameFlags
+		dryRun bool
+	)
+	cmd := &cobra.Command{
+		Use:   "merge NAME NAME...",
+		Short: "Declare enrollments to be one owner, for good",
+		Long: `Declare enrollments to be one owner. This cannot be undone, so look first with --dry-run.
+
+In every job, their exposure becomes the union of what they have read. A job in which that is over the cap is held,
+and its customer is told. Work on which they checked each other is checked again.
+The merge is pending until every shard has applied it, and is then acknowledged.`,
+		Example: `  capline owners merge alice alice-lab --dry-run
+  capline owners merge alice alice-lab`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			all, err := names.read(args)
+			if err != nil {
+				return err
+			}
+			if len(all) < 2 {
+				return usageErrorf("a merge takes at least two names")
+			}
+			return a.merge(cmd.Context(), api.MergeRequest{Names: all, DryRun: dryRun})
+		},
+	}
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what the merge would do to each job, and change nothing")
+	names.addTo(cmd)
+	return cmd
+}
+
+func (a *app) merge(ctx context.Context, request api.MergeRequest) error {
+	caller, err := a.caller(profile.Operator)
+	if err != nil {
+		return err
+	}
+	reply, err := api.Merge.Call(ctx, caller, request)
+	if err != nil {
+		return err
+	}
+	if request.DryRun {
+		return a.emit(reply, func(p *page) { printMergePreview(p, reply) })
+	}
+	if !reply.Acknowledged {
+		a.notef("The merge is recorded, and pending at shards %s.", words.List(reply.Pending))
+	}
+	for deadline := time.Now().Add(a.patience); !reply.Acknowledged && time.Now().Before(deadline); {
+		if err := sleep(ctx, 250*time.Millisecond); err != nil {
+			return err
+		}
+		if reply, err = api.Merge.Call(ctx, caller, request); err != nil {
+			return err
+		}
+	}
+	err = a.emit(reply, func(p *page) {
+		p.linef("Merge %s: %s are one owner.", mergeState(reply.Acknowledged), strings.Join(reply.Names, ", "))
+	})
+	if err == nil && !reply.Acknowledged {
+		return exitErrorf(exitUnreachable, "shards %s have not applied the merge yet, and will when they are back: see `capline cluster status` and `capline owners merges`", words.List(reply.Pending))
+	}
+	return err
+}
+
+func mergeState(acknowledged bool) string {
+	if acknowledged {
+		return "acknowledged"
+	}
+	return "pending"
+}
+
+func printMergePreview(p *page, reply api.MergeReply) {
+	p.linef("Dry run: %s would be one owner. Nothing has changed.", strings.Join(reply.Names, ", "))
+	if len(reply.Effects) == 0 {
+		p.linef("They have read nothing of any job.")
+		return
+	}
+	p.row("JOB", "CUSTOMER", "STATE", "WOULD HAVE READ", "CAP", "DEPENDENT TASKS", "OUTCOME")
+	for _, e := range reply.Effects {
+		outcome := "within the cap"
+		switch {
+		case e.Problem != "":
+			outcome = "unknown: " + e.Problem
+		case e.Exposure > e.Cap && e.State.Ended():
+			outcome = "OVER THE CAP: reported to the customer"
+		case e.Exposure > e.Cap:
+			outcome = "OVER THE CAP: the job would be held"
+		}
+		p.row(words.ShortID(e.Job), e.Customer, e.State, words.Number(e.Exposure), words.Number(e.Cap), words.Number(e.Dependent), outcome)
+	}
+}
+
+func (a *app) mergesCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "merges", Short: "List merges, pending and acknowledged", Example: "  capline owners merges", Args: cobra.NoArgs,
+		RunE: operatorQuery(a, api.Merges, func(p *page, list api.MergeList) {
+			if len(list.Merges) == 0 {
+				p.linef("No enrollments have been merged.")
+			}
+			for _, merge := range list.Merges {
+				p.row(mergeState(merge.Acknowledged), strings.Join(merge.Names, ", "))
+			}
+		}),
+	}
+}
+
+func (a *app) hintsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "hints",
+		Short: "Show signs that two enrollments may be one owner",
+		Long: `Show shared addresses and cloned identities. A hint never merges anything: strangers can share an address.
+Ask the owners, and then use "capline owners merge".`,
+		Example: "  capline owners hints",
+		Args:    cobra.NoArgs,
+		RunE: operatorQuery(a, api.Hints, func(p *page, list api.HintList) {
+			if len(list.Hints) == 0 {
+				p.linef("There are no hints.")
+			}
+			for _, hint := range list.Hints {
+				p.linef("%s: %s", strings.ReplaceAll(hint.Kind, "_", " "), hint.Detail)
+				p.linef("  %s", strings.Join(hint.Names, ", "))
+			}
+		}),
+	}
+}
+
+// operatorQuery is the body of a command that makes one call and prints the reply.
+func operatorQuery[R any](a *app, method api.Method[api.None, R], text func(*page, R)) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		caller, err := a.caller(profile.Operator)
+		if err != nil {
+			return err
+		}
+		reply, err := method.Call(cmd.Context(), caller, api.None{})
+		if err != nil {
+			return err
+		}
+		return a.emit(reply, func(p *page) { text(p, reply) })
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}
