@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 
 	"capline/internal/function/spec"
 )
@@ -25,6 +26,8 @@ const (
 	MaxDocuments = 100_000_000
 	// MaxIDBytes is the length of the longest document ID.
 	MaxIDBytes = 1024
+
+	manyDocuments = 1_000_000
 )
 
 // ErrChanged means that a document is no longer what Scan read.
@@ -89,6 +92,11 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 	in := &Input{source: source, Skipped: source.skipped}
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
+	}
+	if in.Documents >= manyDocuments {
+		// Half of the heap has just become garbage. Left alone, the collector
+		// would let the upload's garbage grow to twice the scan's peak.
+		runtime.GC()
 	}
 	return in, nil
 }
