@@ -4,6 +4,7 @@ package roster
 import (
 	"slices"
 
+	"capline/internal/core/image"
 	"capline/internal/ident"
 )
 
@@ -149,4 +150,19 @@ func Grow[T any, I ~uint32](table []T, index I) []T {
 		return append(table, make([]T, missing)...)
 	}
 	return table
+}
+
+// Visit saves the roster, or loads an empty one.
+func (r *Roster) Visit(im *image.Image) {
+	image.Table(im, &r.standings, func(im *image.Image, s *Standing) {
+		image.Int(im, &s.Presence)
+		image.Bools(im, &s.Barred, &s.Suspect)
+	})
+	merges := r.merges
+	image.Slice(im, &merges, func(im *image.Image, merge *Merge) {
+		image.Slice(im, (*[]ident.Enrollment)(merge), image.Int)
+		if im.Loading() && im.Check(len(*merge) > 0 && slices.Max(*merge) <= ident.MaxEnrollment) {
+			r.Merge(*merge)
+		}
+	})
 }

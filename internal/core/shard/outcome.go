@@ -35,7 +35,7 @@ const (
 	NotDry Dry = iota
 	// Empty means that no job has a card now.
 	Empty
-	// Spent means that the owner has no budget in any job with cards. That lasts until the bulletin's Epoch changes.
+	// Spent means that the owner has no budget in any job that is dealing. That lasts until the bulletin's Epoch changes.
 	Spent
 	// Resting means that the machine is benched or barred, or may take none of the present cards. It may ask after Rest.
 	Resting

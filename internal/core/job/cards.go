@@ -1,0 +1,95 @@
+package job
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"capline/internal/core/deck"
+	"capline/internal/core/transcript"
+	"capline/internal/ident"
+)
+
+// longestWait bounds how long a new card stays out of the deck.
+const longestWait = 100 * time.Millisecond
+
+// cards is the work that is yet to be dealt.
+type cards struct {
+	groupDeck, combineDeck *deck.Deck
+	// waiting cards go into their decks at releaseAt, a moment that no machine can predict. Otherwise an owner could
+	// add a card to an empty deck with a report, and have an accomplice's request arrive right behind it.
+	waiting   []ident.Task
+	releaseAt time.Duration
+	// cardReads is what dealing every card, waiting or not, to a new reader would cost.
+	cardReads int64
+	// lastDealt is the last time that a card was drawn, or that there was none to draw.
+	lastDealt time.Duration
+	// lastRedealt is the last time that a group got a card beyond its first ones.
+	lastRedealt time.Duration
+}
+
+func (c *cards) deckOf(id ident.Task) *deck.Deck {
+	if id.IsCombine() {
+		return c.combineDeck
+	}
+	return c.groupDeck
+}
+
+func (c *cards) inDecks() int { return c.groupDeck.Len() + c.combineDeck.Len() }
+
+// Cards is how many cards may be dealt now.
+func (j *Job) Cards() int {
+	if !j.Dealing() {
+		return 0
+	}
+	return j.inDecks()
+}
+
+// Undealt is how long the job has had cards and dealt none.
+func (j *Job) Undealt() time.Duration { return j.world.Now - j.lastDealt }
+
+// Redealing reports whether a group has lately been put back in the deck.
+func (j *Job) Redealing() bool { return j.lastRedealt > 0 && j.world.Now-j.lastRedealt < time.Second }
+
+// setCards adds or withdraws cards until the task has so many.
+func (j *Job) setCards(id ident.Task, want int) {
+	t := j.task(id)
+	j.cardReads += int64(want-int(t.cards)) * int64(j.cost(id))
+	for ; int(t.cards) < want; t.cards++ {
+		if len(j.waiting) == 0 {
+			j.releaseAt = j.world.Now + j.secretWait()
+		}
+		j.waiting = append(j.waiting, id)
+	}
+	for ; int(t.cards) > want; t.cards-- {
+		if at := slices.Index(j.waiting, id); at >= 0 {
+			j.waiting = slices.Delete(j.waiting, at, at+1)
+		} else {
+			j.deckOf(id).Withdraw(id)
+			j.note(transcript.Event{Kind: transcript.Withdraw, Task: id})
+		}
+	}
+}
+
+func (j *Job) secretWait() time.Duration {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(j.order.Seed[:], uint64(j.world.Now)))
+	return time.Duration(binary.BigEndian.Uint64(sum[:]) % uint64(longestWait))
+}
+
+func (j *Job) releaseCards() {
+	if j.inDecks() == 0 {
+		j.lastDealt = j.world.Now
+	}
+	if j.world.Now < j.releaseAt {
+		return
+	}
+	for _, id := range j.waiting {
+		j.deckOf(id).Add(id)
+		j.note(transcript.Event{Kind: transcript.AddCard, Task: id})
+		if !id.IsCombine() {
+			j.lastRedealt = j.world.Now
+		}
+	}
+	j.waiting = j.waiting[:0]
+}

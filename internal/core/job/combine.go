@@ -1,0 +1,130 @@
+package job
+
+import (
+	"slices"
+
+	"capline/internal/core/transcript"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+// Splitting waits for this many surveys in a row to find the combines stuck. A combine that has a reader
+// waits longer, because that reader has to do its parts again.
+const (
+	splitPatience     = 2
+	splitReadPatience = 8
+)
+
+// combines is how accepted results are gathered into combine tasks.
+type combines struct {
+	// pooled lists the accepted groups in the order of acceptance, of which the first covered are under a combine.
+	pooled  []uint32
+	covered uint32
+	// spans gives each combine's inputs as a stretch of pooled.
+	spans []span
+	fanIn uint32
+
+	// Since the last survey: draws of combines, and owners with room who could take none.
+	combineDraws, refusals int
+	// refusedRoom is the most room that any of those owners has had, over stuckSurveys surveys.
+	refusedRoom  uint32
+	stuckSurveys int
+}
+
+type span struct{ start, length uint32 }
+
+func (c *combines) inputs(combine ident.Task) []uint32 {
+	s := c.spans[combine.Index()]
+	return c.pooled[s.start : s.start+s.length]
+}
+
+// chooseFanIn keeps combines small beside the room that an average owner has left, so that most can afford one,
+// and beside the number of owners, so that most have read none of its inputs.
+func (j *Job) chooseFanIn(owners int) {
+	room := int64(j.limit) - j.reads/int64(max(1, owners))
+	j.fanIn = uint32(max(1, min(exchange.MaxFanIn, room/3, int64(owners/(8*j.quorum())))))
+}
+
+func (j *Job) pool(group uint32) {
+	if !j.terms().Combine {
+		return
+	}
+	if len(j.pooled) == cap(j.pooled) {
+		j.pooled = slices.Grow(j.pooled, min(len(j.pooled)+1, int(j.terms().Groups)-len(j.pooled)))
+	}
+	j.pooled = append(j.pooled, group)
+	j.formCombines()
+}
+
+func (j *Job) formCombines() {
+	noMore := j.acceptedGroups+j.failedGroups == j.terms().Groups
+	for {
+		length := min(j.fanIn, uint32(len(j.pooled))-j.covered)
+		if length == 0 || length < j.fanIn && !noMore {
+			return
+		}
+		j.settle(j.newCombine(span{j.covered, length}))
+		j.covered += length
+	}
+}
+
+func (j *Job) newCombine(inputs span) ident.Task {
+	id := ident.CombineTask(uint32(len(j.spans)))
+	j.spans, j.combineTasks = append(j.spans, inputs), append(j.combineTasks, task{})
+	j.unsettled++
+	for _, group := range j.inputs(id) {
+		j.groupTasks[group].combine = id.Index() + 1
+	}
+	j.note(transcript.Event{Kind: transcript.Combine, Task: id, List: j.inputs(id)})
+	return id
+}
+
+func (j *Job) noteRefusal(room uint32) {
+	if room > 0 && j.combineDeck.Len() > 0 {
+		j.refusals++
+		j.refusedRoom = max(j.refusedRoom, room)
+	}
+}
+
+// splitStuckCombines cuts combines down when the owners who ask are mostly turned away from them.
+func (j *Job) splitStuckCombines() {
+	refused, drawn := j.refusals, j.combineDraws
+	j.refusals, j.combineDraws = 0, 0
+	if j.combineDeck.Len() == 0 || drawn > 0 && refused <= 4*drawn || j.refusedRoom == 0 {
+		j.stuckSurveys, j.refusedRoom = 0, 0
+		return
+	}
+	if j.stuckSurveys++; j.stuckSurveys < splitPatience {
+		return
+	}
+	for _, id := range j.combineDeck.Tasks(1 << 16) {
+		t, length := j.task(id), j.cost(id)
+		if t.cards > 0 && t.verdict == open && length > 1 && (t.count == 0 || j.stuckSurveys >= splitReadPatience) {
+			j.split(id, min(j.refusedRoom, (length+1)/2))
+		}
+	}
+}
+
+// split replaces a combine with smaller ones. Its readers have paid for every group under it,
+// so each part is theirs free, and the split leaves the job needing no more reads than before.
+func (j *Job) split(id ident.Task, length uint32) {
+	j.setCards(id, 0)
+	j.setVerdict(j.task(id), split)
+	j.note(transcript.Event{Kind: transcript.Split, Task: id})
+	readers, whole := slices.Clone(j.attempts(id)), j.spans[id.Index()]
+	for start := whole.start; start < whole.start+whole.length; start += length {
+		part := j.newCombine(span{start, min(length, whole.start+whole.length-start)})
+		for _, a := range readers {
+			switch a.stage() {
+			case holding, reported:
+				j.addAttempt(part, newAttempt(a.enrollment()))
+				j.Overdue(a.enrollment(), part)
+			case void:
+				j.addAttempt(part, attempt{word: a.word, answer: noAnswer})
+			default:
+				j.addAttempt(part, a)
+			}
+		}
+		j.settle(part)
+	}
+}

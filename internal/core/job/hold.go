@@ -1,0 +1,145 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"capline/internal/core/transcript"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+// The least evidence on which a job is held because its function fails or is not deterministic.
+const (
+	leastFailures    = 16
+	leastComparisons = 48
+	leastGivenUp     = 8
+)
+
+// holds is every reason for which a job may wait.
+type holds struct {
+	// admitted is set once the fleet has been enough to start.
+	admitted   bool
+	shortage   *shortage
+	nextSurvey time.Duration
+
+	// notice counts the findings that have needed the customer.
+	notice   uint32
+	overruns []Overrun
+	// doubted lists, with repeats, the accepted tasks that a merge has ever put in doubt.
+	doubted    []ident.Task
+	newDispute bool
+
+	// failing is why the function seems broken, until the customer chooses to tolerate that.
+	failing   string
+	tolerated bool
+	health    health
+}
+
+// health is the evidence about the job's function.
+type health struct {
+	Failures      uint64                        `json:"failures"`
+	FailingOwners uint32                        `json:"failing_owners"`
+	Causes        [exchange.FailureKinds]uint64 `json:"causes"`
+	// Comparisons counts tasks that have had a second report, and Disagreements those where it differed.
+	Comparisons   uint32                        `json:"comparisons"`
+	Disagreements uint32                        `json:"disagreements"`
+	GivenUp       uint32                        `json:"given_up"`
+	GivenUpCauses [exchange.FailureKinds]uint64 `json:"given_up_causes"`
+}
+
+func commonest(causes [exchange.FailureKinds]uint64) exchange.Failure {
+	return exchange.Failure(slices.Index(causes[:], slices.Max(causes[:])))
+}
+
+// Dealing reports whether the job hands out its cards. One that has merely stalled does, since that is how it gets going.
+func (j *Job) Dealing() bool {
+	return !j.Ended() && j.customerHold() == "" && (j.shortage == nil || !j.shortage.Hopeless)
+}
+
+func (h *holds) hold() Hold {
+	if hold := h.customerHold(); hold != "" || h.shortage == nil {
+		return hold
+	}
+	return HoldOwners
+}
+
+func (h *holds) customerHold() Hold {
+	switch {
+	case h.newOverrun() != nil:
+		return HoldOverrun
+	case h.newDispute:
+		return HoldDisputed
+	case h.failing != "":
+		return HoldFailing
+	}
+	return ""
+}
+
+func (h *holds) newOverrun() *Overrun {
+	for i := range h.overruns {
+		if !h.overruns[i].Acknowledged {
+			return &h.overruns[i]
+		}
+	}
+	return nil
+}
+
+// Resume goes on after the holds up to the given notice. An owner who is over the cap stays shut out, and the cap stays.
+func (j *Job) Resume(notice uint32) {
+	if j.Ended() || notice != j.notice || j.customerHold() == "" {
+		return
+	}
+	for i := range j.overruns {
+		j.overruns[i].Acknowledged = true
+	}
+	j.tolerated = j.tolerated || j.failing != ""
+	j.newDispute, j.failing = false, ""
+	j.lastDealt = j.world.Now
+	j.note(transcript.Event{Kind: transcript.Resume})
+	j.survey()
+	j.finishIfDone()
+}
+
+// noteFailure holds the job when most of what was dealt has failed, for most owners. Counting against
+// what was dealt, and not what was reported, keeps a few broken machines that fail at once from looking like most.
+func (j *Job) noteFailure(owner ident.Enrollment, failure exchange.Failure) {
+	h := &j.health
+	h.Failures++
+	h.Causes[failure]++
+	if j.accounts[owner]&hasFailed == 0 {
+		j.accounts[owner] |= hasFailed
+		h.FailingOwners++
+	}
+	if h.Failures >= leastFailures && 2*h.Failures > j.grants && 2*h.FailingOwners > j.readers && h.FailingOwners >= hopelessFaults {
+		j.holdFailing("%d of the %d attempts so far failed, for %d owners: %v", h.Failures, j.grants, h.FailingOwners, commonest(h.Causes))
+	}
+}
+
+// noteComparison holds the job when four pairs in five disagree. It would take over half the fleet lying to cause that.
+func (j *Job) noteComparison(agreed bool) {
+	h := &j.health
+	if h.Comparisons++; !agreed {
+		h.Disagreements++
+	}
+	if h.Comparisons >= leastComparisons && 5*uint64(h.Disagreements) > 4*uint64(h.Comparisons) {
+		j.holdFailing("in %d of the %d tasks compared so far, %v", h.Disagreements, h.Comparisons, exchange.Disagreed)
+	}
+}
+
+func (j *Job) noteGivenUp(failure exchange.Failure) {
+	h := &j.health
+	h.GivenUp++
+	h.GivenUpCauses[failure]++
+	if h.GivenUp >= leastGivenUp && h.GivenUp > j.acceptedGroups {
+		j.holdFailing("%d tasks were given up and only %d accepted: %v", h.GivenUp, j.acceptedGroups, commonest(h.GivenUpCauses))
+	}
+}
+
+func (j *Job) holdFailing(format string, args ...any) {
+	if j.failing == "" && !j.tolerated {
+		j.failing = fmt.Sprintf(format, args...)
+		j.notice++
+	}
+}

@@ -1,0 +1,230 @@
+package job
+
+import (
+	"bytes"
+	"slices"
+
+	"capline/internal/core/transcript"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+// A task is given up when it needs another reader after this many faults, or this many readers of any kind.
+// Fewer would give up sound tasks where a third of the fleet lies.
+const (
+	MaxFaults  = 11
+	MaxReaders = 24
+)
+
+// Report takes the outcome of a task that the enrollment's machine was dealt. Only an owner's first report counts.
+func (j *Job) Report(e ident.Enrollment, machine ident.Machine, report *exchange.Report) {
+	id := report.Task
+	if report.Failure == exchange.Disowned {
+		j.Lapse(e, id)
+		return
+	}
+	a := j.attemptOf(j.owner(e), id)
+	if j.Ended() || a == nil || !a.awaited() || j.task(id).verdict == split {
+		return
+	}
+	if a.stage() == lapsed {
+		j.unanswered -= int64(j.cost(id))
+	}
+	if report.Failure != exchange.NoFailure {
+		j.fail(e, id, a, report.Failure)
+	} else {
+		j.record(e, machine, id, a, report.Sealed)
+	}
+	j.settle(id)
+	j.finishIfDone()
+}
+
+func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a *attempt, sealed []byte) {
+	attempts := j.attempts(id)
+	earlier, agreed := 0, false
+	for _, other := range attempts {
+		// A void attempt keeps its answer, since that may be the accepted one.
+		if other.stage() == reported || other.stage() == void && other.answer != noAnswer {
+			if earlier++; !agreed && bytes.Equal(j.answers.sealed(other.answer), sealed) {
+				a.answer, agreed = other.answer, true
+			}
+		}
+	}
+	if !agreed {
+		place, fits := j.answers.add(machine, sealed)
+		if !fits {
+			j.fail(e, id, a, exchange.ResultTooLarge)
+			return
+		}
+		a.answer = place
+	}
+	a.setStage(reported)
+	j.noteAttempt(transcript.Report, e, id, answerNumber(attempts, a.answer))
+	if earlier == 1 {
+		j.noteComparison(agreed)
+	}
+}
+
+// noAnswer is the answer of a void attempt that never reported.
+const noAnswer = ^uint32(0)
+
+// answerNumber ranks an answer among a task's distinct answers by age, so that it never changes.
+func answerNumber(attempts []attempt, answer uint32) uint32 {
+	var older []uint32
+	for _, a := range attempts {
+		if (a.stage() == reported || a.stage() == void) && a.answer < answer && !slices.Contains(older, a.answer) {
+			older = append(older, a.answer)
+		}
+	}
+	return uint32(len(older))
+}
+
+func (j *Job) fail(e ident.Enrollment, id ident.Task, a *attempt, failure exchange.Failure) {
+	a.answer = uint32(failure)
+	a.setStage(failed)
+	j.noteAttempt(transcript.Fail, e, id, uint32(failure))
+	j.noteUnanswered(e, id)
+	j.noteFailure(j.owner(e), failure)
+}
+
+// A tally sums up a task's attempts.
+type tally struct {
+	// leader is an attempt with the most common answer, which votes owners have given.
+	leader, votes int
+	holding       int
+	// faults counts failures, and reports that differ from the leader's.
+	faults  int
+	failure exchange.Failure
+}
+
+func count(attempts []attempt) tally {
+	t := tally{failure: exchange.Disowned}
+	failures := 0
+	for i, a := range attempts {
+		switch a.stage() {
+		case holding:
+			t.holding++
+		case failed:
+			failures++
+			t.failure = exchange.Failure(a.answer)
+		case reported:
+			t.faults++
+			if n := votesFor(attempts, a.answer); n > t.votes {
+				t.leader, t.votes = i, n
+			}
+		}
+	}
+	if t.faults -= t.votes; t.faults > failures {
+		t.failure = exchange.Disagreed
+	}
+	t.faults += failures
+	return t
+}
+
+func votesFor(attempts []attempt, answer uint32) int {
+	votes := 0
+	for _, a := range attempts {
+		if a.stage() == reported && a.answer == answer {
+			votes++
+		}
+	}
+	return votes
+}
+
+// settle brings a task's verdict and cards in line with its attempts. Every change to an attempt ends here.
+func (j *Job) settle(id ident.Task) {
+	t, attempts := j.task(id), j.attempts(id)
+	tally := count(attempts)
+	switch t.verdict {
+	case open:
+		if tally.votes >= j.quorum() && !j.Ended() {
+			j.accept(id, tally.leader)
+		}
+	case accepted, rechecking:
+		j.rejudge(id, votesFor(attempts, attempts[t.decided].answer), tally.votes)
+	}
+	if j.Ended() {
+		return
+	}
+	wanted := 0
+	if t.verdict.needsWork() {
+		wanted = max(0, j.quorum()-tally.votes-tally.holding)
+	}
+	if wanted > 0 && (tally.faults >= MaxFaults || len(attempts)+wanted > MaxReaders) {
+		j.giveUp(id, tally.failure)
+	} else {
+		j.setCards(id, wanted)
+	}
+}
+
+func (j *Job) accept(id ident.Task, leader int) {
+	t, attempts := j.task(id), j.attempts(id)
+	t.decided = uint8(leader)
+	j.setVerdict(t, accepted)
+	answer := attempts[leader].answer
+	j.note(transcript.Event{Kind: transcript.Accept, Task: id, Number: answerNumber(attempts, answer)})
+	for _, a := range attempts {
+		if a.stage() == reported && a.answer != answer {
+			j.world.Liars = append(j.world.Liars, j.answers.machine(a.answer))
+		}
+	}
+	if id.IsCombine() {
+		j.acceptedCombines++
+		return
+	}
+	j.acceptedGroups++
+	j.pool(id.Index())
+}
+
+// rejudge follows the support for a result that is already accepted. Its bytes stay, whatever happens.
+func (j *Job) rejudge(id ident.Task, votes, mostVotes int) {
+	t := j.task(id)
+	switch {
+	case votes >= j.quorum():
+		j.setVerdict(t, accepted)
+	case mostVotes >= j.quorum():
+		j.dispute(id)
+	case t.verdict == accepted:
+		j.setVerdict(t, rechecking)
+		j.doubted = append(j.doubted, id)
+	}
+}
+
+func (j *Job) dispute(id ident.Task) {
+	j.setVerdict(j.task(id), disputed)
+	j.doubted = append(j.doubted, id)
+	j.note(transcript.Event{Kind: transcript.Dispute, Task: id})
+	j.newDispute = true
+	j.notice++
+}
+
+func (j *Job) giveUp(id ident.Task, failure exchange.Failure) {
+	j.setCards(id, 0)
+	t := j.task(id)
+	if t.verdict == rechecking {
+		j.dispute(id)
+		return
+	}
+	t.decided = uint8(failure)
+	j.setVerdict(t, givenUp)
+	j.note(transcript.Event{Kind: transcript.GiveUp, Task: id, Number: uint32(failure)})
+	j.noteGivenUp(failure)
+	if !id.IsCombine() {
+		j.failedGroups++
+		j.formCombines()
+	}
+}
+
+func (ts *tasks) setVerdict(t *task, v verdict) {
+	if t.verdict.needsWork() {
+		ts.unsettled--
+	}
+	if t.verdict = v; v.needsWork() {
+		ts.unsettled++
+	}
+}
+
+// result returns the accepted bytes of a task that has them.
+func (ts *tasks) result(id ident.Task) []byte {
+	return ts.answers.sealed(ts.attempts(id)[ts.task(id).decided].answer)
+}

@@ -1,0 +1,148 @@
+package job
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/core/transcript"
+	"capline/internal/ident"
+)
+
+const (
+	// LostAfter is how long past its deadline an attempt is dealt again whatever that costs.
+	LostAfter = 120 * time.Second
+	// handoverGrace is how long the owner's other machines have an overdue attempt to themselves.
+	handoverGrace = time.Second
+)
+
+// overdue is the attempts that are past their deadline. A retry spends budget for good, so it comes last:
+// after the late result itself, and after a free hand-over to another machine of the same owner.
+type overdue struct {
+	// claims is in order of age. Some are stale, and are dropped when they are next looked at.
+	claims []claim
+	// offers lists, by owner, the attempts that any of its machines may take over.
+	offers map[ident.Enrollment][]ident.Task
+	// unanswered is at least the reads that owners could still save by taking up again what they left.
+	unanswered int64
+}
+
+type claim struct {
+	enrollment ident.Enrollment
+	task       ident.Task
+	since      time.Duration
+	// handedOver is the attempt's flag when the claim was made. A hand-over since then brought a new deadline.
+	handedOver bool
+}
+
+// held returns the attempt at a task that the job is waiting for from the enrollment's owner, or nil.
+func (j *Job) held(e ident.Enrollment, id ident.Task) *attempt {
+	if a := j.attemptOf(j.owner(e), id); a != nil && a.stage() == holding && !j.Ended() && j.task(id).verdict.needsWork() {
+		return a
+	}
+	return nil
+}
+
+// Overdue notes that an attempt has passed its deadline. That does not cancel it.
+func (j *Job) Overdue(e ident.Enrollment, id ident.Task) {
+	if a := j.held(e, id); a != nil {
+		c := claim{enrollment: e, task: id, since: j.world.Now, handedOver: a.has(handedOver)}
+		j.claims = append(j.claims, c)
+		j.offer(c)
+	}
+}
+
+func (j *Job) offer(c claim) {
+	if owner := j.owner(c.enrollment); !c.handedOver && !j.overCap(owner) {
+		j.offers[owner] = append(j.offers[owner], c.task)
+	}
+}
+
+// HandOver appends up to n of the owner's overdue attempts to hand. They cost nothing, as it has read them already.
+func (j *Job) HandOver(e ident.Enrollment, hand []ident.Task, n int) []ident.Task {
+	owner := j.owner(e)
+	offers := j.offers[owner]
+	if len(offers) == 0 {
+		return hand
+	}
+	for reads := uint32(0); len(offers) > 0 && n > 0 && reads < handReads; offers = offers[1:] {
+		id := offers[0]
+		if a := j.held(e, id); a != nil && !a.has(handedOver) && !j.overCap(owner) {
+			a.word |= handedOver
+			j.noteAttempt(transcript.Handover, e, id, 0)
+			hand, n, reads = append(hand, id), n-1, reads+j.cost(id)
+		}
+	}
+	if j.offers[owner] = offers; len(offers) == 0 {
+		delete(j.offers, owner)
+	}
+	return hand
+}
+
+// Offering reports whether HandOver may have something for any owner.
+func (j *Job) Offering() bool { return len(j.offers) > 0 }
+
+// AppendCalled appends enrollments whose owners have offers, from at most limit claims. Each turn shows other claims.
+func (j *Job) AppendCalled(called []ident.Enrollment, turn, limit int) []ident.Enrollment {
+	for i := range min(limit, len(j.claims)) {
+		if e := j.claims[(turn*limit+i)%len(j.claims)].enrollment; len(j.offers[j.owner(e)]) > 0 {
+			called = append(called, e)
+		}
+	}
+	return called
+}
+
+// Lapse stops waiting for an attempt, and puts a card back for its task. The charge stays.
+func (j *Job) Lapse(e ident.Enrollment, id ident.Task) {
+	if a := j.held(e, id); a != nil {
+		a.setStage(lapsed)
+		j.noteAttempt(transcript.Lapse, e, id, 0)
+		j.noteUnanswered(e, id)
+		j.settle(id)
+	}
+}
+
+func (j *Job) noteUnanswered(e ident.Enrollment, id ident.Task) {
+	j.accounts[j.owner(e)] |= mayRetake
+	j.unanswered += int64(j.cost(id))
+}
+
+// chaseOverdue deals again what is lost and, once the fresh cards are gone, what the spare budget can pay for.
+func (j *Job) chaseOverdue() {
+	if len(j.claims) == 0 {
+		return
+	}
+	var spare int64
+	if j.groupDeck.Len() == 0 && j.Dealing() {
+		spare = j.spare()
+	}
+	j.claims = slices.DeleteFunc(j.claims, func(c claim) bool {
+		if a := j.held(c.enrollment, c.task); a == nil || a.has(handedOver) != c.handedOver {
+			return true
+		}
+		age, cost := j.world.Now-c.since, int64(j.cost(c.task))
+		if age < LostAfter && (age < handoverGrace || cost > spare) {
+			return false
+		}
+		spare -= cost
+		j.Lapse(c.enrollment, c.task)
+		return true
+	})
+	j.rebuildOffers()
+}
+
+func (j *Job) rebuildOffers() {
+	clear(j.offers)
+	for _, c := range j.claims {
+		j.offer(c)
+	}
+}
+
+// spare is the reachable owners' headroom beyond what guarantees the finish. See Terms.enoughOwners.
+func (j *Job) spare() int64 {
+	reserved := j.readsNeeded()
+	if j.limit < j.terms().Groups {
+		reserved += int64(j.terms().ReadsPerGroup()-1) * int64(j.limit)
+	}
+	wanted := reserved + int64(len(j.claims))*int64(j.fanIn)
+	return j.headroom(j.world.Roster.Census().Reachable, j.limit, wanted) - reserved
+}

@@ -1,0 +1,147 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"capline/internal/core/deck"
+	"capline/internal/ident"
+)
+
+const (
+	surveyEvery = 200 * time.Millisecond
+	// stallAfter is how long cards lie undealt before the survey asks whether anyone could take them.
+	stallAfter = time.Second
+	// hopelessFaults is how many faults end a task that no known owner is left to try.
+	hopelessFaults = 3
+)
+
+// A shortage is the survey's finding that the job lacks owners.
+type shortage struct {
+	Missing int    `json:"missing"`
+	Reason  string `json:"reason"`
+	// Hopeless jobs could not finish even if every owner seen lately came back, so reading more would be exposure for nothing.
+	Hopeless bool `json:"hopeless"`
+}
+
+// survey compares what the job needs with the owners that there are. It lifts the limit, or holds the job, or frees it.
+func (j *Job) survey() {
+	j.nextSurvey = j.world.Now + surveyEvery
+	census := j.world.Roster.Census()
+	j.shortage = nil
+	if j.admitted || j.admit(len(census.Seen), len(census.Reachable)) {
+		j.reconsider(census.Seen, census.Reachable)
+	}
+	j.chooseFanIn(len(census.Reachable))
+}
+
+func (j *Job) admit(seen, reachable int) bool {
+	plan := j.terms().Plan(seen)
+	if plan.OwnersMissing > 0 {
+		j.shortage = &shortage{Missing: plan.OwnersMissing, Reason: plan.shortfall(), Hopeless: true}
+		return false
+	}
+	if j.limit == 0 || reachable >= plan.OwnersNeeded && reachable < plan.OwnersForMargin {
+		j.lift()
+	}
+	j.admitted, j.lastDealt = true, j.world.Now
+	return true
+}
+
+func (j *Job) lift() {
+	if highest := j.terms().highestLimit(); j.limit < highest {
+		j.setLimit(highest)
+	}
+}
+
+func (j *Job) reconsider(seen, reachable []ident.Enrollment) {
+	needed, highest := j.readsNeeded(), j.terms().highestLimit()
+	// Holds and lifts go by the least that the job may need, so that neither comes too soon.
+	least := needed - j.unanswered
+	if room := j.headroom(seen, highest, least); room < least {
+		j.shortage = j.short(needed, room, "seen in the last day")
+		j.shortage.Hopeless = true
+		return
+	}
+	stalled := j.customerHold() == "" && j.Undealt() >= stallAfter && !j.anyoneMayDraw(reachable)
+	if j.limit < highest && (stalled || j.headroom(reachable, j.limit, least) < least) &&
+		j.headroom(reachable, highest, least) >= least {
+		j.lift()
+		return
+	}
+	if stalled {
+		j.giveUpHopeless(seen)
+		j.shortage = j.short(needed, j.headroom(reachable, highest, 1<<62), "reachable now")
+	}
+}
+
+// readsNeeded is what the rest of the job costs if every card goes to a new reader who answers.
+func (j *Job) readsNeeded() int64 {
+	if !j.terms().Combine {
+		return j.cardReads
+	}
+	return j.cardReads + int64(j.quorum())*int64(j.terms().Groups-j.failedGroups-j.covered)
+}
+
+func (j *Job) short(needed, room int64, which string) *shortage {
+	limit := j.terms().highestLimit()
+	missing := ownersFor(max(0, needed-room), limit) + j.terms().ReadsPerGroup() - 1
+	if limit >= j.terms().Groups {
+		missing = j.terms().ReadsPerGroup()
+	}
+	missing = int(max(1, min(int64(missing), needed)))
+	reason := fmt.Sprintf("the job needs %d more reads, and the owners %s have room for %d at no more than %d groups each", needed, which, room, limit)
+	if room >= needed {
+		reason += ", but have already read the groups that are left"
+	}
+	return &shortage{Missing: missing, Reason: fmt.Sprintf("%s; %d more owners would be enough", reason, missing)}
+}
+
+// anyoneMayDraw reports whether any of the owners may take some card, or could once combines are split.
+func (j *Job) anyoneMayDraw(owners []ident.Enrollment) bool {
+	takers := j.takersAmong(owners, j.limit)
+	return j.inDecks() == 0 || slices.ContainsFunc(j.someCards(), takers)
+}
+
+// giveUpHopeless ends the tasks that have failed for every known owner who could try them, as in a very small fleet.
+func (j *Job) giveUpHopeless(seen []ident.Enrollment) {
+	takers := j.takersAmong(seen, j.terms().highestLimit())
+	for _, id := range j.someCards() {
+		if tally := count(j.attempts(id)); tally.faults >= hopelessFaults && tally.holding == 0 && !takers(id) {
+			j.giveUp(id, tally.failure)
+		}
+	}
+}
+
+func (j *Job) someCards() []ident.Task {
+	tasks := append(j.groupDeck.Tasks(deck.SearchLimit), j.combineDeck.Tasks(deck.SearchLimit)...)
+	return slices.DeleteFunc(tasks, func(id ident.Task) bool { return j.task(id).cards == 0 })
+}
+
+// takersAmong returns a test of whether any of the owners, which are in order, could work on a task under a limit.
+func (j *Job) takersAmong(owners []ident.Enrollment, limit uint32) func(ident.Task) bool {
+	// A group and its combine cannot have more readers than this, so one more owner with room settles the matter.
+	const enough = 2*MaxReaders + 1
+	var roomy []ident.Enrollment
+	for _, owner := range owners {
+		if j.room(owner, limit) > 0 {
+			if roomy = append(roomy, owner); len(roomy) == enough {
+				break
+			}
+		}
+	}
+	return func(id ident.Task) bool {
+		splittable := j.cost(id) > 1 && j.task(id).verdict == open
+		for _, owner := range roomy {
+			if j.attemptOf(owner, id) == nil && (splittable || j.cost(id) <= j.room(owner, limit) && !j.crosses(owner, id)) {
+				return true
+			}
+		}
+		return slices.ContainsFunc(j.attempts(id), func(a attempt) bool {
+			owner := j.owner(a.enrollment())
+			_, present := slices.BinarySearch(owners, owner)
+			return present && a.retakable() && !j.overCap(owner)
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package shard
+
+import "time"
+
+// What each offence adds to a machine's strikes. A failure may be the task's fault, so it counts least.
+const (
+	failing  = 1
+	hoarding = 2
+	lying    = 3
+)
+
+const (
+	// A machine is benched for firstBench, doubled for each strike. maxStrikes makes that about four minutes at most.
+	firstBench = 125 * time.Millisecond
+	maxStrikes = 11
+	// suspectStrikes is where jobs stop counting on the owner's headroom.
+	suspectStrikes = 4
+	// A lie is found out long after it is told, so clean hands earn back a strike only this often.
+	forgiveEvery = 5 * time.Second
+)
+
+// conduct is a machine's record.
+type conduct struct {
+	strikes                 uint8
+	benchedUntil, forgiveAt time.Duration
+}
+
+func (s *State) strike(m *session, strikes uint8) {
+	m.strikes = min(m.strikes+strikes, maxStrikes)
+	m.benchedUntil = max(m.benchedUntil, s.world.Now+firstBench<<m.strikes)
+	m.lastHand = 0
+	if strikes > failing {
+		m.forgiveAt = m.benchedUntil + forgiveEvery
+	}
+	if m.strikes >= suspectStrikes {
+		s.suspect(m.enrollment, true)
+	}
+}
+
+// credit is for a hand that came back whole.
+func (s *State) credit(m *session) {
+	if m.strikes > 0 && s.world.Now >= m.forgiveAt {
+		m.strikes--
+		if m.strikes >= lying {
+			m.forgiveAt = s.world.Now + forgiveEvery
+		}
+	}
+	if m.strikes < suspectStrikes {
+		s.suspect(m.enrollment, false)
+	}
+}
+
+func (s *State) benchLiars() {
+	for _, machine := range s.world.Liars {
+		s.strike(&s.sessions[machine], lying)
+	}
+	s.world.Liars = s.world.Liars[:0]
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"time"
+
+	"capline/internal/core/job"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+// All of this is integer arithmetic, because processors round floating point differently and replicas must agree.
+const (
+	// handTime is how much work a hand should be.
+	handTime = 2 * time.Second
+	// handGrowth is how much larger than its last hand a machine's next may be.
+	handGrowth = 4
+	// An attempt is overdue after deadlineFactor times its expected time, plus deadlineSlack.
+	deadlineFactor = 4
+	deadlineSlack  = 2 * time.Second
+	// blindDeadline applies to a job of which no hand has come back yet.
+	blindDeadline = 60 * time.Second
+	sweepEvery    = 100 * time.Millisecond
+
+	// evenPace is the pace of a machine that takes the job's mean time.
+	evenPace = 1 << 10
+	// paceWindow and timeWindow are how many hands a machine's pace and a job's times are averaged over.
+	paceWindow = 16
+	timeWindow = 512
+)
+
+// A run is a job, and what the shard has measured of it.
+type run struct {
+	job       *job.Job
+	openHands int
+
+	firstDealt time.Duration
+	// taskTime and handTime are running means over the last samples hands.
+	taskTime, handTime time.Duration
+	samples            int64
+	// fastPace tracks the pace that a quarter of the job's hands beat.
+	fastPace int64
+	// lastLimit is dealingLimit as of the last command.
+	lastLimit uint32
+}
+
+// speed is what the shard has measured of a machine, by its own clock and not the machine's word.
+type speed struct {
+	// pace is the machine's time for a task, where evenPace is the mean of whatever job it was on.
+	pace     int64
+	paces    uint8
+	lastHand uint8
+}
+
+func (s *speed) expected(taskTime time.Duration) time.Duration {
+	if s.paces == 0 {
+		return taskTime
+	}
+	return taskTime * time.Duration(s.pace) / evenPace
+}
+
+// measure takes in a finished hand. One that was paused on the way counts as merely slow.
+func (r *run) measure(s *speed, took time.Duration, rounds uint8) {
+	perTask := max(time.Microsecond, took/time.Duration(rounds))
+	if r.samples > 0 {
+		perTask = min(perTask, deadlineFactor*r.taskTime+deadlineSlack)
+	}
+	r.samples = min(r.samples+1, timeWindow)
+	r.taskTime += (perTask - r.taskTime) / time.Duration(r.samples)
+	r.handTime += (perTask*time.Duration(rounds) - r.handTime) / time.Duration(r.samples)
+
+	s.paces = min(s.paces+1, paceWindow)
+	s.pace += (min(int64(perTask*evenPace/r.taskTime), 64*evenPace) - s.pace) / int64(s.paces)
+	if r.job.Cards() > r.openHands {
+		if r.fastPace++; s.pace < r.fastPace {
+			r.fastPace -= 4
+		}
+	}
+}
+
+// handSize is a few seconds of the machine's work. It starts at one task, and shrinks as the deck empties.
+func (r *run) handSize(s *speed, want, cores uint8) int {
+	n := int(cores)
+	if r.samples > 0 {
+		n *= int(min(exchange.MaxHand, max(1, handTime/max(1, s.expected(r.taskTime)))))
+	}
+	fairPart := r.job.Cards() / (r.openHands + 1)
+	return max(1, min(n, int(want), exchange.MaxHand, handGrowth*int(s.lastHand), max(fairPart/2, min(fairPart, int(cores)))))
+}
+
+// tooSlow reports whether the machine would likely finish a card after the fast machines could have finished them all.
+// It gives way as soon as cards lie undealt, and it never applies to a card that somebody's report put back.
+func (r *run) tooSlow(s *speed) bool {
+	cards := int64(r.job.Cards())
+	if r.taskTime < 500*time.Millisecond || s.paces < paceWindow/4 || r.job.Undealt() > 300*time.Millisecond || r.job.Redealing() {
+		return false
+	}
+	// The deck lasts cards/openHands mean tasks, and a long task takes about two.
+	return s.pace > r.fastPace+r.fastPace/8+evenPace*cards/int64(2*r.openHands+1)
+}
+
+// share is how often the job should be dealt from, so that the fleet's time is divided by weight.
+func (r *run) share(now time.Duration) uint64 {
+	typical := r.handTime
+	if r.samples == 0 {
+		typical = handTime / 8
+		if r.firstDealt > 0 {
+			typical = max(typical, now-r.firstDealt)
+		}
+	}
+	weight := uint64(r.job.Order().Terms.Weight * job.MaxWeight)
+	return 1 + weight*uint64(time.Hour/max(typical, 5*time.Millisecond))
+}
+
+// dealingLimit changes whenever an owner who was spent may no longer be.
+func (r *run) dealingLimit() uint32 {
+	if r.job.Dealing() {
+		return r.job.Limit()
+	}
+	return 0
+}
+
+// sweep finds the hands that are past their deadlines. A deadline is worked out only when the earliest possible one
+// has passed, so that it uses what has been learned of the job since the hand was dealt.
+func (s *State) sweep() {
+	now := s.world.Now
+	if now < s.nextSweep || len(s.runs) == 0 {
+		return
+	}
+	s.nextSweep = now + sweepEvery
+	for machine, due := range s.due {
+		if due != 0 && due <= now {
+			s.checkDeadline(ident.Machine(machine))
+		}
+	}
+}
+
+func (s *State) checkDeadline(machine ident.Machine) {
+	m, now := &s.sessions[machine], s.world.Now
+	allowed := blindDeadline
+	if m.run.samples > 0 {
+		expected := max(m.expected(m.run.taskTime), m.run.taskTime/2)
+		allowed = deadlineSlack + deadlineFactor*expected*time.Duration(m.rounds)
+	}
+	if deadline := m.dealtAt + allowed; now < deadline {
+		s.due[machine] = min(deadline, now+2*deadlineSlack)
+		return
+	}
+	s.due[machine], m.lastHand = 0, 0
+	for _, id := range m.hand {
+		m.run.job.Overdue(m.enrollment, id)
+	}
+}
