@@ -25,7 +25,7 @@ type Manifest struct {
 	Terms job.Terms `json:"terms"`
 	// Incarnation is the cluster's when the job was first submitted. After a restore it no longer matches,
 	// so the job cannot open a second budget.
-	Incarnation string `json:"incarnation"`
+	Incarnation ident.Hash `json:"incarnation"`
 	// Nonce is the customer's part of the seed.
 	Nonce ident.Hash `json:"nonce"`
 	// Packs hold the groups in order, from group 0.

@@ -1,0 +1,82 @@
+package supply
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"capline/internal/ident"
+	"capline/internal/pack"
+)
+
+// moduleBytes bounds the kept modules. Every machine that joins a job asks for the same one.
+const moduleBytes = 128 << 20
+
+type moduleCache struct {
+	reading singleflight.Group
+
+	mu    sync.Mutex
+	kept  []keptModule // oldest first
+	bytes int
+}
+
+type keptModule struct {
+	key  string
+	wasm []byte
+}
+
+// Module returns a job's WASI module, checked against its hash. The caller must not change it.
+func (s *Supply) Module(ctx context.Context, job ident.Job, hash ident.Hash) ([]byte, error) {
+	key := pack.Modules.Key(job, hash)
+	if wasm := s.modules.get(key); wasm != nil {
+		return wasm, nil
+	}
+	var wasm []byte
+	err := s.singles.run(ctx, func(context.Context) error {
+		read, err, _ := s.modules.reading.Do(key, func() (any, error) { return s.readModule(job, hash) })
+		wasm, _ = read.([]byte)
+		return err
+	})
+	return wasm, err
+}
+
+func (s *Supply) readModule(job ident.Job, hash ident.Hash) ([]byte, error) {
+	key := pack.Modules.Key(job, hash)
+	if wasm := s.modules.get(key); wasm != nil {
+		return wasm, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	defer cancel()
+	wasm, err := pack.Modules.Read(ctx, s.store, job, hash)
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(wasm) != hash {
+		return nil, fmt.Errorf("blob %s is damaged: restore it from a backup, or cancel the job and submit it anew", key)
+	}
+	s.modules.keep(key, wasm)
+	return wasm, nil
+}
+
+func (c *moduleCache) get(key string) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.kept, func(m keptModule) bool { return m.key == key }); i >= 0 {
+		return c.kept[i].wasm
+	}
+	return nil
+}
+
+func (c *moduleCache) keep(key string, wasm []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kept, c.bytes = append(c.kept, keptModule{key, wasm}), c.bytes+cap(wasm)
+	for c.bytes > moduleBytes {
+		c.bytes -= cap(c.kept[0].wasm)
+		c.kept = slices.Delete(c.kept, 0, 1)
+	}
+}

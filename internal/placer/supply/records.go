@@ -1,0 +1,231 @@
+package supply
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/blob"
+	"capline/internal/codec"
+	"capline/internal/pack"
+)
+
+// readsPerHand is how many of one hand's records are read from the store at once.
+const readsPerHand = 8
+
+// TryAppend appends the record of each group to dst as codec.AppendBytes does, without waiting for the store.
+// A record that would take the hand past MaxAttached is left empty. If any record is not at hand,
+// TryAppend returns dst as it was and false: call Append then.
+func (s *Supply) TryAppend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
+	if len(groups) == 0 {
+		return dst, true
+	}
+	k := (*s.stocks.Load())[job]
+	if k == nil {
+		return dst, false
+	}
+	full, err := k.appendResident(dst, groups, MaxAttached)
+	if err != nil {
+		return dst, false
+	}
+	k.reads.Add(int64(len(groups)))
+	return full, true
+}
+
+// Append is TryAppend that waits for the store, for a bounded time. It appends something for every group even
+// when it fails: a record that could not be read is left empty, and the error tells why.
+func (s *Supply) Append(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
+	if full, ok := s.TryAppend(dst, job, groups); ok {
+		return full, nil
+	}
+	records := make([]*buffer, len(groups))
+	err := s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, job, groups, records) })
+	if err != nil && ctx.Err() == nil {
+		s.warn("records could not be attached; machines will ask for them again", "job", job.ID, "error", err)
+	}
+	for _, record := range records {
+		if record == nil {
+			dst = codec.AppendLen(dst, 0)
+			continue
+		}
+		dst = codec.AppendBytes(dst, record.bytes)
+		record.release()
+	}
+	return dst, err
+}
+
+// gather fills in the records that it can read and that fit in a hand.
+func (s *Supply) gather(ctx context.Context, job Job, groups []uint32, records []*buffer) error {
+	k, err := s.open(ctx, job)
+	if err != nil {
+		return err
+	}
+	k.reads.Add(int64(len(groups)))
+	room := &budget{limit: MaxAttached}
+	var reads errgroup.Group
+	reads.SetLimit(readsPerHand)
+	for i, group := range groups {
+		reads.Go(func() (err error) {
+			records[i], err = s.read(ctx, k, group, room)
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+// read returns a group's record from wherever is cheapest, or nil if there is no room for it.
+func (s *Supply) read(ctx context.Context, k *stock, group uint32, room *budget) (*buffer, error) {
+	f := k.shelfOf(group)
+	if f == nil {
+		return nil, errNoSuchGroup
+	}
+	record, err := k.copyResident(group, MaxAttached)
+	if err == nil {
+		if !room.take(int64(len(record.bytes))) {
+			record.release()
+			return nil, nil
+		}
+		return record, nil
+	}
+	if errors.Is(err, pack.ErrDamaged) {
+		s.distrust(k, f)
+	}
+	record, err = s.readRanged(ctx, k, f, group, room)
+	if record != nil {
+		s.chargeRent(k, f, len(record.bytes))
+	}
+	return record, err
+}
+
+func (k *stock) copyResident(group uint32, room int) (*buffer, error) {
+	record := newBuffer()
+	framed, err := k.appendResident(record.space[:0], []uint32{group}, room)
+	if err != nil {
+		record.release()
+		return nil, err
+	}
+	r := codec.NewReader(framed)
+	record.space, record.bytes = framed, r.Bytes(room)
+	return record, nil
+}
+
+// readRanged reads one record from the store, or returns nil if there is no room for it.
+func (s *Supply) readRanged(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
+	entry, err := s.locate(ctx, k, f, group)
+	if err != nil {
+		return nil, s.explain(k, f, group, err)
+	}
+	if !room.take(int64(entry.RecordLen())) {
+		return nil, nil
+	}
+	record := newBuffer()
+	record.space = slices.Grow(record.space[:0], entry.Len())[:entry.Len()]
+	s.ranged.Add(1)
+	if err = s.store.ReadAt(ctx, f.key(), record.space, int64(entry.Start)); err == nil {
+		record.bytes, err = f.Record(group, record.space)
+	}
+	if err != nil {
+		record.release()
+		return nil, s.explain(k, f, group, err)
+	}
+	return record, nil
+}
+
+// explain words a failed read. After damage it drops the kept index, which may be what is damaged.
+func (s *Supply) explain(k *stock, f *shelf, group uint32, err error) error {
+	if !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, blob.ErrRange) {
+		return fmt.Errorf("reading group %d: %w", group, err)
+	}
+	s.damaged.Add(1)
+	s.distrust(k, f)
+	return fmt.Errorf("group %d in blob %s: %w; restore that blob from a backup, or cancel the job and submit it anew", group, f.key(), pack.ErrDamaged)
+}
+
+// locate finds a group's entry, and keeps the pack's index if there is room.
+func (s *Supply) locate(ctx context.Context, k *stock, f *shelf, group uint32) (pack.Range, error) {
+	k.mu.RLock()
+	head := f.head
+	k.mu.RUnlock()
+	if head != nil {
+		return f.Entry(f.Offsets(group).Of(head))
+	}
+	size := int64(f.Head().Len())
+	if !s.indexes.take(size) {
+		offsets, err := s.readRange(ctx, f, f.Offsets(group))
+		if err != nil {
+			return pack.Range{}, err
+		}
+		return f.Entry(offsets)
+	}
+	head, err := s.readRange(ctx, f, f.Head())
+	if err != nil || !k.place(&f.head, head) {
+		s.indexes.give(size)
+	}
+	if err != nil {
+		return pack.Range{}, err
+	}
+	return f.Entry(f.Offsets(group).Of(head))
+}
+
+func (s *Supply) readRange(ctx context.Context, f *shelf, part pack.Range) ([]byte, error) {
+	s.ranged.Add(1)
+	data := make([]byte, part.Len())
+	return data, s.store.ReadAt(ctx, f.key(), data, int64(part.Start))
+}
+
+// Refetch appends one record of any size as TryAppend does, for a machine that got none or could not open it.
+// It reads from the store, and drops a resident pack that disagrees. A sound pack stays, so machines cannot
+// flush the cache. After an error it returns dst as it was.
+func (s *Supply) Refetch(ctx context.Context, dst []byte, job Job, group uint32) ([]byte, error) {
+	err := s.singles.run(ctx, func(ctx context.Context) error {
+		k, err := s.open(ctx, job)
+		if err != nil {
+			return err
+		}
+		f := k.shelfOf(group)
+		if f == nil {
+			return errNoSuchGroup
+		}
+		k.reads.Add(1)
+		stored, err := s.readRanged(ctx, k, f, group, &budget{limit: pack.MaxRecord})
+		if err != nil {
+			s.warn("a record could not be read", "job", job.ID, "error", err)
+			return err
+		}
+		defer stored.release()
+		if !k.agrees(group, stored.bytes) {
+			s.distrust(k, f)
+		}
+		dst = codec.AppendBytes(dst, stored.bytes)
+		return nil
+	})
+	return dst, err
+}
+
+// agrees reports whether the resident copy of a record, if there is one, equals the stored one.
+func (k *stock) agrees(group uint32, stored []byte) bool {
+	resident, err := k.copyResident(group, pack.MaxRecord)
+	if err != nil {
+		return errors.Is(err, errNotResident)
+	}
+	defer resident.release()
+	return bytes.Equal(resident.bytes, stored)
+}
+
+// A buffer is pooled space, and the bytes of interest within it.
+type buffer struct{ space, bytes []byte }
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+func newBuffer() *buffer { return buffers.Get().(*buffer) }
+
+func (b *buffer) release() {
+	if cap(b.space) <= 1<<20 { // A rare huge record must not pin its space.
+		buffers.Put(b)
+	}
+}

@@ -1,0 +1,226 @@
+package supply
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"capline/internal/pack"
+)
+
+const (
+	tendEvery = time.Second
+	// idleTendings is how long a job goes unread before it is let go. That also frees a deleted job's files.
+	idleTendings = 60
+	// cooling is the share of a job's heat that is left after one tending.
+	cooling = 0.75
+	// displaceRatio is how much hotter a job must be to take another's room. The gap keeps two from taking turns.
+	displaceRatio = 4
+	// penaltyReads is how many ranged reads a pack that failed must serve before it is loaded again.
+	penaltyReads = 64
+)
+
+// chargeRent counts a ranged read, and starts to load the pack once such reads have cost as much as that will.
+func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
+	price := int64(f.Size)
+	if s.folder != nil {
+		price = 0 // A mapping copies nothing.
+	}
+	if f.rent.Add(int64(requestBytes+recordBytes)) < price || !f.loading.CompareAndSwap(false, true) {
+		return
+	}
+	if !s.loads.take(1) {
+		f.loading.Store(false)
+		return
+	}
+	done := func() { s.loads.give(1); f.loading.Store(false) }
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil || !s.reserve(k, f) {
+		done()
+		return
+	}
+	s.background.Go(func() {
+		defer done()
+		s.load(k, f)
+	})
+}
+
+func (s *Supply) reserve(k *stock, f *shelf) bool {
+	if s.packCount.take(1) {
+		if s.packBytes.take(int64(f.Size)) {
+			return true
+		}
+		s.packCount.give(1)
+	}
+	k.refused.Store(true)
+	return false
+}
+
+// free gives back what reserve took, and the pack's memory if it got any.
+func (s *Supply) free(f *shelf, data []byte) {
+	if data != nil {
+		unmap(data)
+	}
+	s.packBytes.give(int64(f.Size))
+	s.packCount.give(1)
+}
+
+func (s *Supply) load(k *stock, f *shelf) {
+	data, err := s.readWhole(f)
+	if err != nil {
+		f.rent.Store(-penaltyReads * requestBytes)
+		if s.ctx.Err() == nil {
+			s.warn("a pack could not be cached", "blob", f.key(), "error", err)
+		}
+	}
+	if err != nil || !k.place(&f.data, data) {
+		s.free(f, data)
+		return
+	}
+	s.loaded.Add(1)
+}
+
+// readWhole returns memory that needs unmap, also with an error.
+func (s *Supply) readWhole(f *shelf) ([]byte, error) {
+	if s.folder != nil {
+		path, err := s.folder.Path(f.key())
+		if err != nil {
+			return nil, err
+		}
+		return mapFile(path, int(f.Size))
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	defer cancel()
+	body, err := s.store.Get(ctx, f.key())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = body.Close() }()
+	data, err := mapMemory(int(f.Size))
+	if err == nil {
+		_, err = io.ReadFull(body, data)
+	}
+	return data, err
+}
+
+// place stores data in one of the stock's empty slots, and reports whether it did.
+func (k *stock) place(slot *[]byte, data []byte) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.retired || *slot != nil {
+		return false
+	}
+	*slot = data
+	return true
+}
+
+// take empties one of the stock's slots, and returns what no reader holds any longer.
+func (k *stock) take(slot *[]byte) []byte {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	data := *slot
+	*slot = nil
+	return data
+}
+
+// evict drops a resident pack, and returns how many bytes that freed.
+func (s *Supply) evict(k *stock, f *shelf) int {
+	data := k.take(&f.data)
+	if data != nil {
+		f.rent.Store(0)
+		s.free(f, data)
+	}
+	return len(data)
+}
+
+// forget drops all that is held of a pack.
+func (s *Supply) forget(k *stock, f *shelf) {
+	s.evict(k, f)
+	s.indexes.give(int64(len(k.take(&f.head))))
+}
+
+// distrust forgets a pack that showed damage, and is in no hurry to load it again: the store's copy may be the cause.
+func (s *Supply) distrust(k *stock, f *shelf) {
+	s.forget(k, f)
+	f.rent.Store(-penaltyReads * requestBytes)
+}
+
+// retire lets a job go. Reads that still hold its stock carry on from the store.
+func (s *Supply) retire(k *stock) {
+	s.mu.Lock()
+	stocks := maps.Clone(*s.stocks.Load())
+	delete(stocks, k.job)
+	s.stocks.Store(&stocks)
+	s.mu.Unlock()
+
+	k.mu.Lock()
+	k.retired = true
+	k.mu.Unlock()
+	for i := range k.shelves {
+		s.forget(k, &k.shelves[i])
+	}
+}
+
+func (s *Supply) tend() {
+	ticker := time.NewTicker(tendEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+			s.makeRoom(s.measure())
+		}
+	}
+}
+
+// measure updates each job's heat, retires the idle ones, and returns the others, coldest first.
+func (s *Supply) measure() []*stock {
+	var live []*stock
+	for _, k := range *s.stocks.Load() {
+		reads := k.reads.Swap(0)
+		k.heat = cooling*k.heat + float64(reads)/float64(k.bytes)
+		if k.idle++; reads > 0 {
+			k.idle = 0
+		}
+		if k.idle >= idleTendings {
+			s.retire(k)
+		} else {
+			live = append(live, k)
+		}
+	}
+	slices.SortFunc(live, func(a, b *stock) int { return cmp.Compare(a.heat, b.heat) })
+	return live
+}
+
+// makeRoom evicts packs of much colder jobs for the hottest job that found no room.
+func (s *Supply) makeRoom(coldestFirst []*stock) {
+	var claimant *stock
+	for _, k := range coldestFirst {
+		if k.refused.Swap(false) {
+			claimant = k
+		}
+	}
+	if claimant == nil {
+		return
+	}
+	wanted := max(claimant.absentBytes(), pack.TargetBytes)
+	for _, k := range coldestFirst {
+		for i := 0; i < len(k.shelves) && wanted > 0 && k.heat*displaceRatio < claimant.heat; i++ {
+			wanted -= int64(s.evict(k, &k.shelves[i]))
+		}
+	}
+}
+
+func (k *stock) absentBytes() (absent int64) {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	for i := range k.shelves {
+		absent += int64(k.shelves[i].Size) - int64(len(k.shelves[i].data))
+	}
+	return absent
+}

@@ -1,0 +1,152 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"capline/internal/codec"
+	"capline/internal/ident"
+	"capline/internal/pack"
+)
+
+var (
+	errNotResident = errors.New("the pack is not resident")
+	errNoSuchGroup = errors.New("the job has no such group")
+)
+
+// A stock is what the placer holds of one job.
+type stock struct {
+	job     Job
+	groups  uint32
+	bytes   uint64
+	firsts  []uint32 // the first group of each shelf, packed for searching
+	shelves []shelf
+
+	// mu guards retired and the shelves' data and head. Memory is unmapped only once no reader can hold it.
+	mu      sync.RWMutex
+	retired bool
+	// reads counts records asked for, and refused tells that a pack found no room, since the last tending.
+	reads   atomic.Int64
+	refused atomic.Bool
+
+	// heat is a moving average of reads for each byte of the job. It and idle belong to the tending goroutine.
+	heat float64
+	idle int
+}
+
+// A shelf is the place for one pack.
+type shelf struct {
+	pack.Layout
+	// data is the whole pack while it is resident. Otherwise head may be its header and index.
+	data, head []byte
+	hash       ident.Hash
+	// rent is what ranged reads of the pack have cost, in bytes.
+	rent    atomic.Int64
+	loading atomic.Bool
+}
+
+// open returns the job's stock, and reads its manifest if need be.
+func (s *Supply) open(ctx context.Context, job Job) (*stock, error) {
+	if known := (*s.stocks.Load())[job]; known != nil {
+		return known, nil
+	}
+	// The read is shared, so it must not end with the context of whichever caller came first.
+	opened := s.opening.DoChan(string(job.ID[:])+string(job.Manifest[:]), func() (any, error) {
+		ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+		defer cancel()
+		manifest, err := pack.LoadManifest(ctx, s.store, job.ID, job.Manifest)
+		if err != nil {
+			return nil, err
+		}
+		return s.adopt(newStock(job, manifest)), nil
+	})
+	select {
+	case result := <-opened:
+		known, _ := result.Val.(*stock)
+		return known, result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func newStock(job Job, manifest *pack.Manifest) *stock {
+	k := &stock{job: job, groups: manifest.Terms.Groups, bytes: manifest.InputBytes(), shelves: make([]shelf, len(manifest.Packs))}
+	for i, layout := range manifest.Layouts() {
+		k.firsts = append(k.firsts, layout.First)
+		k.shelves[i].Layout, k.shelves[i].hash = layout, manifest.Packs[i].Hash
+	}
+	return k
+}
+
+// adopt returns the stock of fresh's job, which is fresh unless there already is one.
+func (s *Supply) adopt(fresh *stock) *stock {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stocks := maps.Clone(*s.stocks.Load())
+	if stocks[fresh.job] == nil {
+		stocks[fresh.job] = fresh
+	}
+	s.stocks.Store(&stocks)
+	return stocks[fresh.job]
+}
+
+// shelfOf returns the shelf that holds a group, or nil.
+func (k *stock) shelfOf(group uint32) *shelf {
+	if group >= k.groups {
+		return nil
+	}
+	i, found := slices.BinarySearch(k.firsts, group)
+	if !found {
+		i--
+	}
+	return &k.shelves[i]
+}
+
+func (f *shelf) key() string { return pack.Packs.Key(f.Job, f.hash) }
+
+// appendResident appends the records of groups from resident packs, as TryAppend describes, up to room bytes in all.
+// After an error, what it returns is of no use.
+func (k *stock) appendResident(dst []byte, groups []uint32, room int) (_ []byte, err error) {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	// A mapped file that was cut short, or whose disk fails, faults when it is read.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			if _, fault := cause.(interface{ Addr() uintptr }); !fault {
+				panic(cause)
+			}
+			err = pack.ErrDamaged
+		}
+	}()
+	for _, group := range groups {
+		f := k.shelfOf(group)
+		if f == nil || f.data == nil {
+			return nil, errNotResident
+		}
+		entry, err := f.Entry(f.Offsets(group).Of(f.data))
+		if err != nil {
+			return nil, err
+		}
+		if entry.RecordLen() > room {
+			dst = codec.AppendLen(dst, 0)
+			continue
+		}
+		room -= entry.RecordLen()
+		dst = codec.AppendLen(dst, entry.RecordLen())
+		start := len(dst)
+		// It is the copy that is checked, because a mapped file can change at any moment.
+		dst = append(dst, entry.Of(f.data)...)
+		record, err := f.Record(group, dst[start:])
+		if err != nil {
+			return nil, err
+		}
+		dst = dst[:start+len(record)]
+	}
+	return dst, nil
+}

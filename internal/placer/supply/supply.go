@@ -1,0 +1,129 @@
+// Package supply moves ciphertext through a placer: from customers into the blob store, and from there to machines.
+//
+// Draws are uniform over a whole job, so recency predicts nothing and an LRU cache smaller than the job would only
+// thrash. Instead a pack is read record by record until that has cost as much as reading it whole. Then it becomes
+// resident, if there is room, and stays until its job goes idle or a much busier job needs the room. A resident
+// pack is a mapping of the file for a folder store, and a copy outside the Go heap for any other.
+//
+// Every record is checked on its way out, so damage to a disk or to the cache is never passed on.
+package supply
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"capline/internal/blob"
+	"capline/internal/ident"
+)
+
+const (
+	// MaxAttached is the most bytes of records in one hand. A machine fetches the rest one at a time.
+	MaxAttached = 16 << 20
+	// DefaultCacheBytes is the memory for packs from an S3 store.
+	DefaultCacheBytes = 2 << 30
+
+	// maxResident keeps well under Linux's default of 65,530 mappings a process. A mapping holds no file open.
+	maxResident = 30_000
+	// indexBytes is the memory for the indexes of packs that are not resident. It covers 64 million groups.
+	indexBytes = 256 << 20
+	// requestBytes is how many bytes an S3 store delivers for the CPU that one more request costs.
+	requestBytes = 256 << 10
+
+	parallelLoads = 4
+	storeTimeout  = 30 * time.Second
+)
+
+// A Job names the input of one job.
+type Job struct {
+	ID       ident.Job
+	Manifest ident.Hash
+}
+
+// Options adjust a Supply. The zero value suits most placers.
+type Options struct {
+	// CacheBytes bounds the resident packs. The default is DefaultCacheBytes, or for a folder store,
+	// whose pages all processes share and the kernel can reclaim, half of the machine's memory.
+	CacheBytes int64
+	Log        *slog.Logger
+}
+
+// A Supply delivers records. It is safe for concurrent use.
+type Supply struct {
+	store blob.Store
+	// folder is the store again, if its files can be mapped.
+	folder blob.Local
+	log    *slog.Logger
+
+	// stocks is replaced, never changed, so the fast path takes no lock that all jobs share.
+	stocks  atomic.Pointer[map[Job]*stock]
+	opening singleflight.Group
+	// mu orders changes to stocks, and the start of background work against Close.
+	mu sync.Mutex
+
+	packBytes, packCount, indexes, loads budget
+	hands, singles                       *line
+	modules                              moduleCache
+
+	ranged, loaded, damaged atomic.Uint64
+	lastWarning             atomic.Int64
+
+	ctx        context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// New returns a Supply that reads from store. Close it when done.
+func New(store blob.Store, options Options) *Supply {
+	s := &Supply{store: store, log: cmp.Or(options.Log, slog.Default())}
+	s.packBytes.limit = cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	if folder, ok := store.(blob.Local); ok && canMap {
+		s.folder, s.packBytes.limit = folder, cmp.Or(options.CacheBytes, machineMemory()/2)
+	}
+	s.packCount.limit, s.indexes.limit, s.loads.limit = maxResident, indexBytes, parallelLoads
+	s.hands, s.singles = newLine(128, 16384), newLine(16, 4096)
+	s.stocks.Store(&map[Job]*stock{})
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.background.Go(s.tend)
+	return s
+}
+
+// Close stops background reads and frees the cache.
+func (s *Supply) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.background.Wait()
+	for _, stock := range *s.stocks.Load() {
+		s.retire(stock)
+	}
+}
+
+// Stats describe a Supply for its placer's metrics.
+type Stats struct {
+	Jobs                         int
+	ResidentPacks, ResidentBytes int64
+	// RangedReads, PackLoads and DamagedRecords count from the start.
+	RangedReads, PackLoads, DamagedRecords uint64
+}
+
+// Stats returns the current figures.
+func (s *Supply) Stats() Stats {
+	return Stats{
+		Jobs: len(*s.stocks.Load()), ResidentPacks: s.packCount.used.Load(), ResidentBytes: s.packBytes.used.Load(),
+		RangedReads: s.ranged.Load(), PackLoads: s.loaded.Load(), DamagedRecords: s.damaged.Load(),
+	}
+}
+
+// warn logs at most once a second, since a store that is down fails every read.
+func (s *Supply) warn(message string, args ...any) {
+	now := time.Now().Unix()
+	if s.lastWarning.Swap(now) != now {
+		s.log.Warn(message, args...)
+	}
+}
