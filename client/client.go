@@ -1,0 +1,61 @@
+// Package client runs sealed jobs on a Capline cluster. The capline command is built on it.
+//
+// A job takes three steps. [NewJob] makes the job's secret and saves it in a local folder. [Client.Submit] seals
+// each group of documents under its own key, uploads the ciphertext and opens the job. [Client.Labels] and
+// [Client.Summary] open the results.
+//
+// The folder holds the only lasting copy of the secret, and of the documents' IDs, which never leave this machine.
+// Losing the folder loses the results.
+//
+// Every call is safe to repeat, and rides out dead placers and elections by itself. [CodeOf] tells errors apart.
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/function"
+	"capline/internal/pki"
+)
+
+// Options adjust a Client. The zero value suits most uses.
+type Options struct {
+	// Placers, as host:port, replace the addresses in the token.
+	Placers []string
+	// Patience is how long a call or an upload keeps trying while the cluster does not answer. The default is a minute.
+	Patience time.Duration
+}
+
+// A Client makes calls under one customer's or operator's token. It is safe for concurrent use.
+type Client struct {
+	caller *api.Caller
+	loader function.Loader
+}
+
+// New returns a Client for the cluster that issued the token. It does not connect yet.
+func New(token string, options Options) (*Client, error) {
+	parsed, err := api.ParseToken(token)
+	if err != nil {
+		return nil, err
+	}
+	if len(options.Placers) > 0 {
+		parsed.Addrs = slices.Clone(options.Placers)
+	}
+	caller := api.NewCallerWith(parsed, pki.Root(parsed.Cluster.CA).Client().HTTP(pki.Placer))
+	caller.Patience = cmp.Or(options.Patience, caller.Patience)
+	return &Client{caller: caller}, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.caller.Close() }
+
+// Caller returns what makes the client's calls, for Capline's own tools.
+func (c *Client) Caller() *api.Caller { return c.caller }
+
+// WhoAmI describes the holder of the token.
+func (c *Client) WhoAmI(ctx context.Context) (Who, error) {
+	return api.WhoAmI.Call(ctx, c.caller, api.None{})
+}

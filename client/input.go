@@ -1,0 +1,91 @@
+package client
+
+import (
+	"cmp"
+	"iter"
+
+	"capline/internal/api"
+	"capline/internal/core/job"
+	"capline/internal/function"
+	"capline/internal/function/spec"
+)
+
+// DefaultCap is the share of a job that one owner may read, unless the customer says otherwise.
+const DefaultCap = 0.005
+
+// MaxNameBytes is the length of the longest name of a job.
+const MaxNameBytes = 200
+
+// An Input is a job's documents, in groups. One volunteer sees a whole group at a time.
+type Input struct {
+	// Groups is how many groups All yields.
+	Groups int
+	// All yields the groups in the same order each time. It may reuse its buffers from one group to the next.
+	All iter.Seq2[[]Document, error]
+	// Fingerprint, if set, identifies the documents, their IDs and their grouping, for FindUnsubmitted.
+	Fingerprint [32]byte
+}
+
+// InputOf returns the Input of groups that are in memory.
+func InputOf(groups [][]Document) Input {
+	return Input{Groups: len(groups), All: func(yield func([]Document, error) bool) {
+		for _, group := range groups {
+			if !yield(group, nil) {
+				return
+			}
+		}
+	}}
+}
+
+// JobOptions say how to run a job. Only Cap is required.
+type JobOptions struct {
+	// Name is a label, which the operator can see.
+	Name string
+	// Cap is the share of the job's groups that one owner may ever read: above 0 and at most 1, such as DefaultCap.
+	Cap float64
+	// MergeMargin k deals an owner at most 1/k of the cap, strictly. By default an owner is dealt half the cap,
+	// and the whole cap only if the job cannot finish otherwise.
+	MergeMargin uint32
+	// Checks is how many further owners must agree with each result. The default is 1.
+	Checks uint32
+	// NoCombine leaves all the summing up to Summary, which halves how much volunteers read.
+	NoCombine bool
+	// Weight is the job's share of the fleet, relative to other jobs. The default is 1.
+	Weight float64
+	// Module is a WASI module to run in place of the built-in classifier.
+	Module []byte
+	// Function sets the classifier's cost, or the module's limits. Its Module field is filled in.
+	Function Function
+	// DiscardIDs keeps no document IDs, for a caller that reads results by group.
+	DiscardIDs bool
+}
+
+// Terms returns what the options ask of the cluster for a job of so many groups.
+func (o JobOptions) Terms(groups int) (Terms, error) {
+	switch {
+	case groups < 0 || groups > job.MaxGroups:
+		return Terms{}, api.Errorf(Invalid, "the job has %d groups, and the limit is %d: put more documents in a group, or split the job", groups, job.MaxGroups)
+	case len(o.Module) > spec.MaxModuleBytes:
+		return Terms{}, api.Errorf(Invalid, "the module has %d bytes, and the limit is %d", len(o.Module), spec.MaxModuleBytes)
+	case len(o.Name) > MaxNameBytes:
+		return Terms{}, api.Errorf(Invalid, "the job's name has %d bytes, and the limit is %d", len(o.Name), MaxNameBytes)
+	}
+	terms := Terms{
+		Groups: uint32(groups), MergeMargin: o.MergeMargin, Checks: cmp.Or(o.Checks, 1),
+		Combine: !o.NoCombine, Weight: cmp.Or(o.Weight, 1), Function: o.Function,
+	}
+	if len(o.Module) > 0 {
+		terms.Function.Module = function.ModuleSpec(o.Module).Module
+	} else if !o.Function.IsBuiltIn() {
+		return Terms{}, api.Errorf(Invalid, "the function names a module, but the options do not hold it")
+	}
+	terms.Function = terms.Function.WithDefaults()
+	var err error
+	if terms.Cap, err = job.CapGroups(o.Cap, terms.Groups); err == nil {
+		err = terms.Validate()
+	}
+	if err != nil {
+		return Terms{}, api.Errorf(Invalid, "%v", err)
+	}
+	return terms, nil
+}

@@ -1,0 +1,177 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"capline/internal/api"
+	"capline/internal/function"
+	"capline/internal/ident"
+	"capline/internal/keys"
+	"capline/internal/safefile"
+)
+
+// What a job's folder holds.
+const (
+	recordFile = "job.json"
+	moduleFile = "module.wasm"
+	partsDir   = "parts"
+	spoolDir   = "spool"
+
+	recordFormat  = "capline-job"
+	recordVersion = 1
+)
+
+// A Job is the customer's own side of a job: a folder with its secret and its documents' IDs.
+// It is safe for concurrent use.
+type Job struct {
+	dir    string
+	id     JobID
+	record jobRecord
+
+	// sealing lets one Seal or Submit run at a time, and guards course.
+	sealing sync.Mutex
+	course  jobCourse
+}
+
+// A jobRecord is what never changes about a job.
+type jobRecord struct {
+	Format      string     `json:"format"`
+	Version     int        `json:"version"`
+	ID          JobID      `json:"id"`
+	Secret      api.Secret `json:"secret"`
+	Nonce       ident.Hash `json:"nonce"`
+	Name        string     `json:"name,omitempty"`
+	Terms       Terms      `json:"terms"`
+	Fingerprint ident.Hash `json:"input_fingerprint,omitzero"`
+	DiscardIDs  bool       `json:"discard_ids,omitempty"`
+}
+
+// A jobCourse is how far a job's submission has come.
+type jobCourse struct {
+	// Uploading tells that the cluster may have some of the packs.
+	Uploading bool `json:"uploading,omitempty"`
+	// Incarnation is the cluster's when the job was first offered to it. No other cluster, and no restored copy
+	// of this one, is offered the same secret, since that would open a second budget for the same keys.
+	Incarnation ident.Hash `json:"incarnation,omitzero"`
+	// Settled tells that the job was opened, or never can be.
+	Settled bool `json:"settled,omitempty"`
+}
+
+type storedJob struct {
+	jobRecord
+	jobCourse
+}
+
+// NewJob makes a job's secret and saves it, durably and for this user alone, in a new folder under root
+// that is named by the job's ID. It does not read the input.
+func NewJob(root string, in Input, options JobOptions) (*Job, error) {
+	terms, err := options.Terms(in.Groups)
+	if err != nil {
+		return nil, err
+	}
+	secret := keys.NewJobSecret()
+	j := &Job{dir: filepath.Join(root, secret.ID().String()), id: secret.ID(), record: jobRecord{
+		Format: recordFormat, Version: recordVersion, ID: secret.ID(), Secret: api.Secret(secret), Nonce: ident.Hash(api.NewSecret()),
+		Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs,
+	}}
+	if len(options.Module) > 0 {
+		if err := safefile.Write(j.path(moduleFile), options.Module); err != nil {
+			return nil, fmt.Errorf("saving the job's module: %w", err)
+		}
+	}
+	if err := j.save(jobCourse{}); err != nil {
+		return nil, err
+	}
+	return j, nil
+}
+
+// OpenJob reads a folder that NewJob made, wherever it has been moved to.
+func OpenJob(dir string) (*Job, error) {
+	path := filepath.Join(dir, recordFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, api.Errorf(NotFound, "%s does not hold the job's secret, without which its results cannot be opened: copy the job's folder from the machine that submitted it", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	var stored storedJob
+	err = json.Unmarshal(data, &stored)
+	if stored.Format == recordFormat && stored.Version != recordVersion {
+		return nil, api.Errorf(Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, recordVersion)
+	}
+	if err != nil || stored.Format != recordFormat || keys.JobSecret(stored.Secret).ID() != stored.ID || stored.Terms.Validate() != nil {
+		return nil, damagedFile(path)
+	}
+	return &Job{dir: dir, id: stored.ID, record: stored.jobRecord, course: stored.jobCourse}, nil
+}
+
+func damagedFile(path string) error {
+	return api.Errorf(Damaged, "%s is damaged: restore the job's folder from a backup, or submit the documents as a new job", path)
+}
+
+// FindUnsubmitted returns a job under root that was made for the same input and options and whose submission
+// was interrupted, or nil. Only an input with a Fingerprint is ever found.
+func FindUnsubmitted(root string, in Input, options JobOptions) (*Job, error) {
+	terms, err := options.Terms(in.Groups)
+	if err != nil || in.Fingerprint == [32]byte{} {
+		return nil, err
+	}
+	entries, err := os.ReadDir(root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		// A folder that cannot be read is some other job's trouble.
+		j, err := OpenJob(filepath.Join(root, entry.Name()))
+		if err == nil && !j.course.Settled && j.record.Fingerprint == in.Fingerprint && j.record.Terms == terms &&
+			j.record.Name == options.Name && j.record.DiscardIDs == options.DiscardIDs {
+			return j, nil
+		}
+	}
+	return nil, nil
+}
+
+// ID names the job at the cluster.
+func (j *Job) ID() JobID { return j.id }
+
+// Dir is the job's folder.
+func (j *Job) Dir() string { return j.dir }
+
+// Terms are what the job asks of the cluster.
+func (j *Job) Terms() Terms { return j.record.Terms }
+
+func (j *Job) String() string { return "job " + j.id.String() }
+
+func (j *Job) path(names ...string) string {
+	return filepath.Join(append([]string{j.dir}, names...)...)
+}
+
+func (j *Job) keys() *keys.Job { return keys.JobSecret(j.record.Secret).Keys() }
+
+func (j *Job) save(course jobCourse) error {
+	data, err := json.MarshalIndent(storedJob{j.record, course}, "", "  ")
+	if err == nil {
+		err = safefile.Write(j.path(recordFile), append(data, '\n'))
+	}
+	if err != nil {
+		return fmt.Errorf("saving the job's secret: %w", err)
+	}
+	j.course = course
+	return nil
+}
+
+// module returns the WASI module that the job's terms pin.
+func (j *Job) module(context.Context) ([]byte, error) {
+	wasm, err := os.ReadFile(j.path(moduleFile))
+	if err == nil && function.ModuleSpec(wasm).Module != j.record.Terms.Function.Module {
+		return nil, damagedFile(j.path(moduleFile))
+	}
+	return wasm, err
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"iter"
+	"os"
+	"slices"
+
+	"capline/internal/api"
+	"capline/internal/codec"
+	"capline/internal/function/spec"
+	"capline/internal/ident"
+	"capline/internal/pack"
+	"capline/internal/safefile"
+)
+
+const (
+	partMagic   = "CLPART\x00"
+	partVersion = 1
+)
+
+// A part is the customer's record of one pack. It is saved before the pack leaves the machine,
+// so no group is ever uploaded with two different contents.
+type part struct {
+	number int
+	first  uint32
+	pack.Ref
+	// digest covers the groups' plaintext and IDs.
+	digest [16]byte
+	// ids has each group's count of documents, followed by their IDs.
+	ids []byte
+}
+
+func partName(number int) string { return fmt.Sprintf("%06d", number) }
+
+func (p *part) encode(job JobID) []byte {
+	data := append(append([]byte(partMagic), partVersion), job[:]...)
+	data = codec.AppendUint(codec.AppendUint(codec.AppendUint(data, p.first), p.Groups), p.Size)
+	data = append(append(append(data, p.Hash[:]...), p.digest[:]...), p.ids...)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+var errPartVersion = errors.New("unknown version")
+
+func (p *part) decode(job JobID, data []byte) error {
+	end := len(data) - crc32.Size
+	if end <= len(partMagic) || string(data[:len(partMagic)]) != partMagic || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return codec.ErrMalformed
+	}
+	if data[len(partMagic)] != partVersion {
+		return errPartVersion
+	}
+	r := codec.NewReader(data[len(partMagic)+1 : end])
+	var owner ident.Job
+	r.Fill(owner[:])
+	p.first, p.Groups, p.Size = codec.Uint[uint32](&r), codec.Uint[uint32](&r), codec.Uint[uint32](&r)
+	r.Fill(p.Hash[:])
+	r.Fill(p.digest[:])
+	if p.ids = r.Rest(); owner != job || p.Groups == 0 {
+		r.Fail()
+	}
+	return r.Done()
+}
+
+func (j *Job) savePart(p *part) error {
+	return safefile.Write(j.path(partsDir, partName(p.number)), p.encode(j.id))
+}
+
+// loadPart returns nil for a part that was never saved.
+func (j *Job) loadPart(number int) (*part, error) {
+	path := j.path(partsDir, partName(number))
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	p := &part{number: number}
+	if err := p.decode(j.id, data); errors.Is(err, errPartVersion) {
+		return nil, api.Errorf(Invalid, "%s is not in format version %d: upgrade capline", path, partVersion)
+	} else if err != nil {
+		return nil, damagedFile(path)
+	}
+	return p, nil
+}
+
+// parts yields the parts of a job that has been sealed in full.
+func (j *Job) parts() iter.Seq2[*part, error] {
+	return func(yield func(*part, error) bool) {
+		for number, first := 0, uint32(0); first < j.record.Terms.Groups; number++ {
+			p, err := j.loadPart(number)
+			switch {
+			case err != nil:
+			case p == nil:
+				err = api.Errorf(Incomplete, "the folder %s lacks part %d: submit the job again with its input, or restore the folder from a backup", j.dir, number)
+			case p.first != first || p.Groups > j.record.Terms.Groups-first:
+				err = damagedFile(j.path(partsDir, partName(number)))
+			}
+			if !yield(p, err) || err != nil {
+				return
+			}
+			first += p.Groups
+		}
+	}
+}
+
+// A groupIDs is the IDs of one group's documents.
+type groupIDs struct {
+	group uint32
+	ids   []string
+}
+
+func appendIDs(dst []byte, docs []Document) []byte {
+	dst = codec.AppendLen(dst, len(docs))
+	for _, doc := range docs {
+		dst = append(codec.AppendLen(dst, len(doc.ID)), doc.ID...)
+	}
+	return dst
+}
+
+// groups yields the IDs of every group in turn. It reuses their slice.
+func (j *Job) groups() iter.Seq2[groupIDs, error] {
+	return func(yield func(groupIDs, error) bool) {
+		if j.record.DiscardIDs {
+			yield(groupIDs{}, api.Errorf(Invalid, "the job was sealed without its documents' IDs: read its results by group"))
+			return
+		}
+		var g groupIDs
+		for p, err := range j.parts() {
+			if err != nil {
+				yield(groupIDs{}, err)
+				return
+			}
+			r := codec.NewReader(p.ids)
+			for g.group = p.first; g.group < p.first+p.Groups; g.group++ {
+				g.ids = g.ids[:0]
+				for range r.Len(spec.MaxGroupDocs) {
+					g.ids = append(g.ids, string(r.Bytes(len(p.ids))))
+				}
+				if r.Err() != nil {
+					yield(groupIDs{}, damagedFile(j.path(partsDir, partName(p.number))))
+					return
+				}
+				if !yield(g, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// DocumentIDs returns the IDs of the documents in each of the given groups, such as those that an overrun names.
+func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
+	found := make(map[uint32][]string, len(groups))
+	wanted := slices.Compact(slices.Sorted(slices.Values(groups)))
+	for g, err := range j.groups() {
+		if err != nil {
+			return nil, err
+		}
+		if len(wanted) > 0 && g.group == wanted[0] {
+			found[g.group], wanted = slices.Clone(g.ids), wanted[1:]
+		}
+		if len(wanted) == 0 {
+			return found, nil
+		}
+	}
+	return nil, api.Errorf(Invalid, "the job has no group %d", wanted[0])
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/core/job"
+)
+
+const followEvery = 250 * time.Millisecond
+
+// Plan says whether the owners seen in the last day are enough for a job of so many groups. It changes nothing.
+func (c *Client) Plan(ctx context.Context, groups int, options JobOptions) (Plan, error) {
+	terms, err := options.Terms(groups)
+	if err != nil {
+		return Plan{}, err
+	}
+	return api.Plan.Call(ctx, c.caller, terms)
+}
+
+// Jobs lists the customer's jobs, oldest first. For an operator it lists everyone's.
+func (c *Client) Jobs(ctx context.Context) ([]JobStatus, error) {
+	return allPages(func(skip int) ([]JobStatus, int, error) {
+		page, err := api.Jobs.Call(ctx, c.caller, api.JobsRequest{Skip: skip})
+		return page.Jobs, page.Next, err
+	})
+}
+
+// allPages joins the pages of a list whose cursor is zero at the start and after the end.
+func allPages[T any, Cursor comparable](fetch func(Cursor) ([]T, Cursor, error)) ([]T, error) {
+	all := []T{}
+	var cursor, zero Cursor
+	for {
+		page, next, err := fetch(cursor)
+		if err != nil {
+			return nil, err
+		}
+		if all, cursor = append(all, page...), next; cursor == zero {
+			return all, nil
+		}
+	}
+}
+
+// Status returns where a job stands.
+func (c *Client) Status(ctx context.Context, id JobID) (JobStatus, error) {
+	return api.Status.Call(ctx, c.caller, api.JobRef{Job: id})
+}
+
+// Exposures returns the top owners by how much of a job they could read, or all of them if top is zero.
+func (c *Client) Exposures(ctx context.Context, id JobID, top int) (ExposureList, error) {
+	return api.Exposures.Call(ctx, c.caller, api.ExposuresRequest{Job: id, Top: top})
+}
+
+// Follow yields a job's status a few times a second, until the job has ended or after an error.
+func (c *Client) Follow(ctx context.Context, id JobID) iter.Seq2[JobStatus, error] {
+	return func(yield func(JobStatus, error) bool) {
+		for {
+			status, err := c.Status(ctx, id)
+			if !yield(status, err) || err != nil || status.State.Ended() {
+				return
+			}
+			select {
+			case <-ctx.Done():
+				yield(status, ctx.Err())
+				return
+			case <-time.After(followEvery):
+			}
+		}
+	}
+}
+
+// Wait returns once a job has ended, or is held until the customer resumes or cancels it.
+// It waits out a lack of owners, since that hold lifts by itself.
+func (c *Client) Wait(ctx context.Context, id JobID) (status JobStatus, err error) {
+	for status, err = range c.Follow(ctx, id) {
+		if status.State == Held && status.Hold != job.HoldOwners {
+			break
+		}
+	}
+	return status, err
+}
+
+// Cancel ends a job and keeps the results so far. It leaves a job that has already ended as it is.
+func (c *Client) Cancel(ctx context.Context, id JobID) (JobStatus, error) {
+	return api.Cancel.Call(ctx, c.caller, api.JobRef{Job: id})
+}
+
+// Resume answers the hold of a status that had this Notice, and no later one. It never raises the cap.
+func (c *Client) Resume(ctx context.Context, id JobID, notice uint32) (JobStatus, error) {
+	return api.Resume.Call(ctx, c.caller, api.ResumeRequest{Job: id, Notice: notice})
+}
+
+// Delete ends a job if need be, and removes its input, results and transcript from the cluster.
+// It leaves the job's folder.
+func (c *Client) Delete(ctx context.Context, id JobID) error {
+	_, err := api.Delete.Call(ctx, c.caller, api.JobRef{Job: id})
+	return err
+}
+
+// A Transcript is the record of a job's draws, charges, verdicts and merges, as far as its checkpoint covers it.
+type Transcript struct {
+	Head    TranscriptHead
+	Records [][]byte
+}
+
+// Transcript fetches all that an audit of a job needs. It checks only that the keys are those that the token pins.
+func (c *Client) Transcript(ctx context.Context, id JobID) (Transcript, error) {
+	head, err := api.Transcript.Call(ctx, c.caller, api.JobRef{Job: id})
+	if err != nil {
+		return Transcript{}, err
+	}
+	if api.AttestPin(head.Attest) != c.caller.Token().Cluster.Attest {
+		return Transcript{}, api.Errorf(Damaged, "the transcript is signed with other keys than the token names: do not rely on it, and tell the operator")
+	}
+	t := Transcript{Head: head}
+	for len(t.Records) < head.Records {
+		page, err := api.Records.Call(ctx, c.caller, api.RecordsRequest{Job: id, From: len(t.Records), To: head.Records})
+		if err != nil {
+			return Transcript{}, err
+		}
+		if len(page.Records) == 0 {
+			return Transcript{}, api.Errorf(Damaged, "the cluster signed %d records of the transcript, but has only %d", head.Records, len(t.Records))
+		}
+		t.Records = append(t.Records, page.Records...)
+	}
+	return t, nil
+}
