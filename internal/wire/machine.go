@@ -13,7 +13,6 @@ const (
 	KindRequest
 	// KindIdle has no body. The machine has nothing to do, and waits to be woken.
 	KindIdle
-	// KindWantModule is a Pointer. It asks for the WASI module of the hand that the shard last dealt on this connection.
 	KindWantModule
 	// KindPing has no body. A placer answers it with KindPong.
 	KindPing
@@ -24,7 +23,6 @@ const (
 	KindNotice Kind = iota + 16
 	KindAnswer
 	KindPiece
-	// KindWake is a Pointer. It is the machine's turn to ask that shard.
 	KindWake
 	// KindPong has no body.
 	KindPong
@@ -109,7 +107,7 @@ func (q *Request) Decode(body []byte) error {
 type Answer struct {
 	Shard  ident.Shard
 	Status Status
-	// Next is the shard to ask when the granted work is done. It is zero if there is none.
+	// Next is a shard to ask at once, for a machine that asked and got nothing. If it is zero, that machine is parked.
 	Next   ident.Shard
 	Sealed []byte
 }
@@ -158,21 +156,40 @@ func (p *Piece) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Pointer is a message that only names a shard: KindWake or KindWantModule.
-type Pointer struct {
-	Kind  Kind
-	Shard ident.Shard
+// A Wake tells a machine that it is its turn to ask a shard.
+type Wake struct{ Shard ident.Shard }
+
+// Append implements Message.
+func (w *Wake) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindWake)
+	return finish(codec.AppendUint(dst, w.Shard), start)
+}
+
+// Decode reads a frame's body.
+func (w *Wake) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	w.Shard = readShard(&r)
+	return r.Done()
+}
+
+// A WantModule asks for the WASI module of a hand from Shard. It comes in Pieces.
+type WantModule struct {
+	Shard  ident.Shard
+	Job    ident.Job
+	Module ident.Hash
 }
 
 // Append implements Message.
-func (p *Pointer) Append(dst []byte) []byte {
-	dst, start := begin(dst, p.Kind)
-	return finish(codec.AppendUint(dst, p.Shard), start)
+func (w *WantModule) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindWantModule)
+	return finish(append(append(codec.AppendUint(dst, w.Shard), w.Job[:]...), w.Module[:]...), start)
 }
 
-// Decode reads a frame's body, and leaves Kind alone.
-func (p *Pointer) Decode(body []byte) error {
+// Decode reads a frame's body.
+func (w *WantModule) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	p.Shard = readShard(&r)
+	w.Shard = readShard(&r)
+	r.Fill(w.Job[:])
+	r.Fill(w.Module[:])
 	return r.Done()
 }

@@ -1,0 +1,176 @@
+package placer
+
+import (
+	"errors"
+	"slices"
+
+	"capline/internal/codec"
+	"capline/internal/ident"
+	"capline/internal/placer/supply"
+	"capline/internal/wire"
+)
+
+const (
+	// inlineRecords is the most bytes of records that go out in one write with their answer.
+	inlineRecords = 64 << 10
+	// pieceSize bounds a transfer's share of its socket's backlog, and how long it keeps other frames waiting.
+	pieceSize = 256 << 10
+	// mostTransfers is more than an honest machine causes, which is one for each hand that it holds.
+	mostTransfers = 16
+)
+
+func (s *session) answer(answer *wire.Answer) {
+	frames := newBuffer()
+	frames.bytes = answer.Append(frames.bytes)
+	s.send(frames.bytes)
+	frames.release()
+}
+
+// grant sends an answer and the records of its groups. It waits for neither the store nor the machine:
+// records that are large or not at hand follow from a goroutine of their own.
+func (s *session) grant(answer *wire.Answer, verdict *wire.Verdict) {
+	if len(verdict.Groups) == 0 {
+		s.answer(answer)
+		return
+	}
+	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, records: newBuffer()}
+	t.records.bytes, t.atHand = s.placer.supply.TryAppend(t.records.bytes, t.job, verdict.Groups)
+	if t.atHand && len(t.records.bytes) <= inlineRecords && t.sendInline(answer, verdict.Groups) {
+		t.records.release()
+		return
+	}
+	s.answer(answer)
+	s.startRecords(t, slices.Clone(verdict.Groups))
+}
+
+func (s *session) startRecords(t transfer, groups []uint32) {
+	s.startTransfer(func() { t.sendRecords(groups) })
+}
+
+func (s *session) startTransfer(run func()) {
+	if s.transfers.Add(1) > mostTransfers {
+		s.placer.counters.dropped.Add(1)
+		s.socket.abort()
+		return
+	}
+	go func() {
+		defer s.transfers.Add(-1)
+		run()
+	}()
+}
+
+// A transfer takes the records of one hand, or a module, to a machine.
+type transfer struct {
+	session *session
+	shard   ident.Shard
+	job     supply.Job
+	// records is as package supply appends them, once atHand is set.
+	records *buffer
+	atHand  bool
+}
+
+// sendInline writes the answer and its records together, unless a record is missing.
+func (t *transfer) sendInline(answer *wire.Answer, groups []uint32) bool {
+	frames, records := newBuffer(), codec.NewReader(t.records.bytes)
+	defer frames.release()
+	frames.bytes = answer.Append(frames.bytes)
+	for _, group := range groups {
+		record := records.Bytes(wire.MaxInput)
+		if len(record) == 0 {
+			return false
+		}
+		frames.bytes = (&wire.Piece{Shard: t.shard, Item: group, Size: uint32(len(record)), Data: record}).Append(frames.bytes)
+	}
+	t.session.send(frames.bytes)
+	t.session.placer.counters.inputBytes.Add(uint64(len(t.records.bytes)))
+	return true
+}
+
+func (t *transfer) sendRecords(groups []uint32) {
+	p := t.session.placer
+	defer t.records.release()
+	var failure error
+	if !t.atHand {
+		t.records.bytes, failure = p.supply.Append(p.ctx, t.records.bytes, t.job, groups)
+	}
+	if !t.hold(t.records.bytes) {
+		return
+	}
+	defer p.outbound.give(len(t.records.bytes))
+	records := codec.NewReader(t.records.bytes)
+	for _, group := range groups {
+		record := records.Bytes(wire.MaxInput)
+		sent := false
+		if len(record) > 0 || failure != nil {
+			sent = t.sendItem(group, record)
+		} else {
+			sent = t.sendAlone(group)
+		}
+		if !sent {
+			return
+		}
+	}
+}
+
+// sendAlone reads and sends a record that was too large to come with the rest of its hand.
+func (t *transfer) sendAlone(group uint32) bool {
+	p := t.session.placer
+	record, _ := p.supply.Refetch(p.ctx, nil, t.job, group) // a failure leaves it empty, which the machine is told
+	if !t.hold(record) {
+		return false
+	}
+	defer p.outbound.give(len(record))
+	entry := codec.NewReader(record)
+	return t.sendItem(group, entry.Bytes(wire.MaxInput))
+}
+
+// hold charges for data that stays in memory while a machine reads it. If there is no room it drops the machine,
+// which gets the same hand again, free, from another placer.
+func (t *transfer) hold(data []byte) bool {
+	held := t.session.placer.outbound.take(len(data))
+	if !held {
+		t.session.placer.counters.dropped.Add(1)
+		t.session.socket.abort()
+	}
+	return held
+}
+
+// sendItem sends data in pieces, at the machine's pace. Empty data tells the machine that the item is missing.
+func (t *transfer) sendItem(item uint32, data []byte) bool {
+	s, frame := t.session, newBuffer()
+	defer frame.release()
+	if len(data) == 0 {
+		s.placer.counters.missing.Add(1)
+	}
+	for rest := data; ; {
+		piece := wire.Piece{Shard: t.shard, Item: item, Size: uint32(len(data)), Data: rest[:min(len(rest), pieceSize)]}
+		frame.bytes, rest = piece.Append(frame.bytes[:0]), rest[len(piece.Data):]
+		if !s.send(frame.bytes) {
+			return false
+		}
+		s.placer.counters.inputBytes.Add(uint64(len(piece.Data)))
+		if s.socket.flush(); len(rest) == 0 {
+			return true
+		}
+	}
+}
+
+func (s *session) wantModule(body []byte) error {
+	var want wire.WantModule
+	if err := want.Decode(body); err != nil {
+		return err
+	}
+	if !s.vouched.Load() {
+		return errors.New("a machine asked for a module before any work")
+	}
+	s.pace(moduleCost)
+	s.startTransfer(func() {
+		p := s.placer
+		module, err := p.supply.Module(p.ctx, want.Job, want.Module)
+		if err != nil {
+			p.log.Debug("cannot read a module", "job", want.Job, "error", err)
+		}
+		(&transfer{session: s, shard: want.Shard}).sendItem(wire.ModuleItem, module)
+	})
+	return nil
+}

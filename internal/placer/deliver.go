@@ -1,0 +1,90 @@
+package placer
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"capline/internal/ident"
+	"capline/internal/wire"
+)
+
+// inlineVerdicts is how many verdicts a link's reader delivers itself, since waking a deliverer would cost more.
+const inlineVerdicts = 16
+
+// A verdictBatch is a copy of some frames from a link.
+type verdictBatch struct {
+	from   *link
+	frames *buffer
+}
+
+// A delivery is a verdict and where it goes. One with no session goes nowhere.
+type delivery struct {
+	verdict     wire.Verdict
+	to          *session
+	shard, next ident.Shard
+}
+
+var deliveryLists = sync.Pool{New: func() any { return new([]delivery) }}
+
+// startDeliverers lets more than one core write the answers that come over one link.
+func (p *placer) startDeliverers() {
+	count := min(runtime.GOMAXPROCS(0), 8)
+	p.verdicts = make(chan verdictBatch, 4*count)
+	for range count {
+		p.tasks.Go(func() {
+			for {
+				select {
+				case <-p.ctx.Done():
+					return
+				case batch := <-p.verdicts:
+					p.deliver(batch.from, batch.frames.bytes)
+					batch.frames.release()
+				}
+			}
+		})
+	}
+}
+
+func (p *placer) dispatch(from *link, frames wire.Batch, verdicts int) {
+	if verdicts <= inlineVerdicts {
+		p.deliver(from, frames)
+		return
+	}
+	batch := verdictBatch{from, newBuffer()}
+	batch.frames.bytes = append(batch.frames.bytes, frames...)
+	select {
+	case p.verdicts <- batch:
+	case <-p.ctx.Done():
+	}
+}
+
+// deliver settles a batch of verdicts under one hold of the lock, and then writes to each machine.
+func (p *placer) deliver(from *link, frames wire.Batch) {
+	list := deliveryLists.Get().(*[]delivery)
+	defer deliveryLists.Put(list)
+	deliveries := (*list)[:0]
+	for kind, body := range frames.All() {
+		if kind != wire.KindVerdict {
+			continue
+		}
+		deliveries = slices.Grow(deliveries, 1)[:len(deliveries)+1] // and not append, to reuse its list of groups
+		if err := deliveries[len(deliveries)-1].verdict.Decode(body); err != nil {
+			p.log.Error("closing a link that sent a malformed verdict", "ledger", from.address)
+			from.sender.Close()
+			return
+		}
+	}
+	*list = deliveries
+	p.board.settle(from, deliveries, p.now())
+	grants := 0
+	for i := range deliveries {
+		d := &deliveries[i]
+		if d.to != nil {
+			grants += int(d.verdict.Grants)
+			d.to.grant(&wire.Answer{Shard: d.shard, Status: d.verdict.Status, Next: d.next, Sealed: d.verdict.Sealed}, &d.verdict)
+		}
+		d.to, d.verdict.Sealed = nil, nil
+	}
+	p.counters.grants.Add(uint64(grants))
+}

@@ -1,0 +1,217 @@
+package placer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/pki"
+	"capline/internal/placer/lottery"
+	"capline/internal/wire"
+)
+
+const (
+	// quietAfter is the silence after which a link is not counted on, and deadAfter that after which it is closed.
+	// Failing over waits for neither: a new leader announces itself on its own link.
+	quietAfter, deadAfter = 6 * wire.PulseEvery, 12 * wire.PulseEvery
+	// A lost link is dialled again after a gap that doubles between these.
+	shortestRedial, longestRedial = 20 * time.Millisecond, 200 * time.Millisecond
+)
+
+var ping = wire.KindPing.Append(nil)
+
+// A link is one connection to a ledger node.
+type link struct {
+	address string
+	sender  *wire.Sender
+	// ctx ends when the link does.
+	ctx   context.Context
+	heard atomic.Int64 // a lottery.Moment
+}
+
+func (l *link) lively(now lottery.Moment) bool {
+	return now-lottery.Moment(l.heard.Load()) < quietAfter
+}
+
+// A linkSet keeps a link to every ledger node.
+type linkSet struct {
+	placer *placer
+
+	mu sync.Mutex
+	// named holds the time at which each address was last named as a member.
+	named map[string]lottery.Moment
+	open  map[string]*link
+}
+
+// forgetAfter is how long an address is dialled after the other nodes have stopped naming it.
+const forgetAfter = time.Minute
+
+func newLinkSet(p *placer) *linkSet {
+	return &linkSet{placer: p, named: map[string]lottery.Moment{}, open: map[string]*link{}}
+}
+
+// follow starts linking to any of the addresses that are new.
+func (ls *linkSet) follow(addresses []string) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	known := len(ls.named)
+	for _, address := range addresses {
+		if _, followed := ls.named[address]; !followed {
+			ls.placer.tasks.Go(func() { ls.maintain(address) })
+		}
+		ls.named[address] = ls.placer.now()
+	}
+	if len(ls.named) != known {
+		ls.reportChange()
+	}
+}
+
+// forget drops an address that does not answer, if it is not a seed and the nodes that do answer no longer name it.
+func (ls *linkSet) forget(address string) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	latest := slices.Max(slices.Collect(maps.Values(ls.named)))
+	if latest-ls.named[address] < forgetAfter || slices.Contains(ls.placer.config.Ledgers, address) {
+		return false
+	}
+	delete(ls.named, address)
+	ls.reportChange()
+	return true
+}
+
+func (ls *linkSet) reportChange() {
+	if tell := ls.placer.config.LedgersChanged; tell != nil {
+		tell(slices.Sorted(maps.Keys(ls.named)))
+	}
+}
+
+// lively returns the links that have been heard from lately, in a random order.
+func (ls *linkSet) lively(now lottery.Moment) (links []*link) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for _, l := range ls.open {
+		if l.lively(now) {
+			links = append(links, l)
+		}
+	}
+	rand.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	return links
+}
+
+func (ls *linkSet) anyHeard(now lottery.Moment) bool { return len(ls.lively(now)) > 0 }
+
+func (ls *linkSet) setOpen(address string, l *link) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.open[address] = l; l == nil {
+		delete(ls.open, address)
+	}
+}
+
+func (ls *linkSet) maintain(address string) {
+	p := ls.placer
+	for gap, worthLogging := shortestRedial, true; !ls.forget(address); gap = min(2*gap, longestRedial) {
+		linked, err := ls.connect(address)
+		if linked {
+			gap, worthLogging = shortestRedial, true
+		}
+		if worthLogging && p.ctx.Err() == nil {
+			p.log.Warn("no link to a ledger; still trying", "ledger", address, "reason", err)
+			worthLogging = false
+		}
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-time.After(gap):
+		}
+	}
+}
+
+// connect runs one link until it fails, and reports whether the node was ever heard on it.
+func (ls *linkSet) connect(address string) (linked bool, err error) {
+	p := ls.placer
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	dialing, stopDialing := context.WithTimeout(ctx, deadAfter)
+	conn, err := p.config.Credential.Client().Dial(dialing, address, pki.Ledger, wire.LinkProtocol)
+	stopDialing()
+	if err != nil {
+		return false, err
+	}
+	l := &link{address: address, sender: wire.NewSender(conn), ctx: ctx}
+	defer func() {
+		ls.setOpen(address, nil)
+		p.board.unplug(l, p.now())
+	}()
+	l.heard.Store(int64(p.now()))
+	p.tasks.Go(func() {
+		ls.watch(l)
+		_ = conn.NetConn().Close()
+		l.sender.Close()
+	})
+	for frames := wire.NewReader(conn, wire.LinkBuffer, wire.MaxReplyFrame); ; linked = true {
+		batch, err := frames.Next()
+		if err == nil {
+			err = ls.receive(l, batch)
+		}
+		if err != nil {
+			return linked, err
+		}
+		if !linked {
+			ls.setOpen(address, l)
+		}
+	}
+}
+
+// watch pings a link until it ends or falls silent. It counts ticks and not time,
+// so that a placer that was itself paused does not blame the ledger.
+func (ls *linkSet) watch(l *link) {
+	ticker := time.NewTicker(wire.PulseEvery)
+	defer ticker.Stop()
+	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ping); silence += wire.PulseEvery {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if heard := l.heard.Load(); heard != last {
+			last, silence = heard, 0
+		}
+	}
+}
+
+func (ls *linkSet) receive(l *link, batch wire.Batch) error {
+	p, verdicts := ls.placer, 0
+	now := p.now()
+	l.heard.Store(int64(now))
+	for kind, body := range batch.All() {
+		switch kind {
+		case wire.KindVerdict:
+			verdicts++
+		case wire.KindBulletin:
+			var bulletin wire.Bulletin
+			if err := bulletin.Decode(body); err != nil {
+				return err
+			}
+			p.board.post(l, &bulletin, now)
+		case wire.KindPulse:
+			var pulse wire.Pulse
+			if err := pulse.Decode(body); err != nil {
+				return err
+			}
+			p.board.setPlacers(int(pulse.Placers))
+			ls.follow(pulse.Ledgers)
+		default:
+			return fmt.Errorf("unknown frame %d: the ledger runs another version of capline", kind)
+		}
+	}
+	if verdicts > 0 {
+		p.dispatch(l, batch, verdicts)
+	}
+	return nil
+}

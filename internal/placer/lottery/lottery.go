@@ -1,0 +1,227 @@
+// Package lottery decides whose turn it is to draw, and at which shard.
+//
+// Idle machines are parked. While a shard has cards, parked machines that may be able to take them are woken
+// uniformly at random, and a machine that walks in unbidden draws only if none is left waiting.
+// So asking often, or at a chosen moment, buys no better chance at any card.
+//
+// The package has no I/O, clock or lock. Its caller serialises all calls and passes the time.
+package lottery
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+// A Moment is a reading of a monotonic clock.
+type Moment = time.Duration
+
+const (
+	// TickEvery is how often the caller should call Tick.
+	TickEvery = 10 * time.Millisecond
+	// turnLasts is how long a woken machine has to ask. It is short, so that a turn cannot be saved for a better deck.
+	turnLasts = time.Second
+	// A rest is clamped to these. The ledger keeps a longer one, and will say so again.
+	shortestRest, longestRest = TickEvery, time.Minute
+)
+
+// A Lottery holds one placer's machines. H is the caller's handle for a machine's connection.
+type Lottery[H any] struct {
+	random  *rand.Rand
+	wake    func(H, ident.Shard)
+	placers uint64
+	// tables is indexed by shard, and holds nil for a shard that has made no offer.
+	tables     []*table[H]
+	households map[ident.Enrollment]*household[H]
+	// parked holds one ticket a machine, however many connections it opens.
+	parked  map[ident.Machine]*Ticket[H]
+	resting restQueue[H]
+	// reaction is a running mean of the time from a wake to its answer.
+	reaction time.Duration
+}
+
+// New returns a Lottery that calls wake, from within its own methods, for each machine whose turn has come.
+func New[H any](random *rand.Rand, wake func(H, ident.Shard)) *Lottery[H] {
+	return &Lottery[H]{
+		random: random, wake: wake, placers: 1,
+		households: map[ident.Enrollment]*household[H]{}, parked: map[ident.Machine]*Ticket[H]{},
+	}
+}
+
+// Parked is how many machines are waiting.
+func (l *Lottery[H]) Parked() int { return len(l.parked) }
+
+// SetPlacers says how many placers share the shards' cards.
+func (l *Lottery[H]) SetPlacers(n int) { l.placers = uint64(max(n, 1)) }
+
+// Join admits a ticket whose numbers the ledger has vouched for. Until then it is never woken.
+func (l *Lottery[H]) Join(t *Ticket[H], machine ident.Machine, enrollment ident.Enrollment, now Moment) {
+	home := l.households[enrollment]
+	if home == nil {
+		home = &household[H]{enrollment: enrollment}
+		l.households[enrollment] = home
+	}
+	home.members++
+	t.machine, t.home = machine, home
+	if t.idle {
+		l.Park(t, now)
+	}
+}
+
+// Leave forgets a ticket whose connection has closed.
+func (l *Lottery[H]) Leave(t *Ticket[H]) {
+	l.unpark(t)
+	l.endTurn(t)
+	l.seat(t, nil)
+	if t.home != nil {
+		if t.home.members--; t.home.members == 0 {
+			delete(l.households, t.home.enrollment)
+		}
+	}
+	*t = Ticket[H]{}
+}
+
+// Ask reports whether a machine's request to a shard may draw, and if so whether the shard is likely to deal.
+// The caller must follow it with Settle.
+func (l *Lottery[H]) Ask(t *Ticket[H], id ident.Shard, now Moment) (mayDraw, promising bool) {
+	l.unpark(t)
+	at := l.table(id)
+	if at == nil {
+		return false, false
+	}
+	t.place(id).generation = at.generation
+	if t.turn.at == at && now < t.turn.since+turnLasts {
+		return true, at.offer.Cards > 0 || at.calls[t.home.enrollment] != nil
+	}
+	l.endTurn(t)
+	if len(at.pool) > 0 || l.shouldMove(t, at, now) {
+		return false, false
+	}
+	return true, at.admits(t, now)
+}
+
+// An Outcome is the part of a shard's answer that a placer can see. The zero Outcome is an ask that did not draw.
+type Outcome struct {
+	Grants int
+	Dry    shard.Dry
+	Rest   time.Duration
+}
+
+// Settle records the outcome of an ask. A machine that got nothing is parked, unless it is sent to the shard returned.
+func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now Moment) (next ident.Shard) {
+	at := l.table(id)
+	if at != nil && t.home != nil {
+		l.learn(t, at, outcome, now)
+	}
+	l.endTurn(t)
+	if outcome.Grants > 0 {
+		l.unpark(t)
+		l.seat(t, at)
+		l.draw(at, now)
+		return 0
+	}
+	l.seat(t, nil)
+	l.draw(at, now)
+	if to := l.destination(t, now); to != nil {
+		l.unpark(t)
+		l.giveTurn(t, to, now)
+		return to.id
+	}
+	l.Park(t, now)
+	return 0
+}
+
+// learn marks who is dry, and adjusts how many machines the shard's cards are offered to.
+func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Moment) {
+	woken := t.turn.at == at && t.turn.awaited
+	if woken {
+		l.reaction += (now - t.turn.since - l.reaction) / 16
+	}
+	switch {
+	case outcome.Grants > 0:
+		at.dealt(outcome.Grants, t.home.enrollment, now)
+		return
+	case outcome.Dry == shard.Empty:
+		at.foundEmpty(now)
+		return
+	case outcome.Dry == shard.Spent:
+		// The mark names the offer that was known when the ask left. If a newer one has come since, it is void already.
+		*grow(&t.home.spentIn, at.id) = t.place(at.id).generation
+		at.anySpent = true
+	case outcome.Dry == shard.Resting:
+		l.rest(t, at, now+min(max(outcome.Rest, shortestRest), longestRest))
+	default:
+		return
+	}
+	if woken {
+		at.widen(widenPerDry)
+	}
+}
+
+// Park enters an idle machine in the lottery of every shard where it is not known to be dry.
+func (l *Lottery[H]) Park(t *Ticket[H], now Moment) {
+	if t.parked {
+		return
+	}
+	l.endTurn(t)
+	l.seat(t, nil)
+	if t.idle = true; t.home == nil {
+		return
+	}
+	if twin := l.parked[t.machine]; twin != nil {
+		l.unpark(twin)
+	}
+	t.parked, l.parked[t.machine] = true, t
+	t.home.add(t)
+	for _, at := range l.tables {
+		if at != nil && at.eligible(t, now) {
+			at.add(t)
+		}
+	}
+	l.drawAll(now)
+}
+
+func (l *Lottery[H]) unpark(t *Ticket[H]) {
+	if t.idle = false; !t.parked {
+		return
+	}
+	t.parked = false
+	delete(l.parked, t.machine)
+	t.home.remove(t)
+	for id := range t.places {
+		if t.places[id].position != 0 {
+			l.tables[id].remove(t)
+		}
+	}
+}
+
+// Tick lets rests end, and wakes others in place of machines that did not answer.
+func (l *Lottery[H]) Tick(now Moment) {
+	l.endRests(now)
+	for _, at := range l.tables {
+		if at != nil {
+			at.taken = 0
+			l.giveUpOnSleepers(at, now)
+			l.doubtMarks(at, now)
+			l.call(at, now)
+		}
+	}
+	l.drawAll(now)
+}
+
+func (l *Lottery[H]) table(id ident.Shard) *table[H] {
+	if int(id) < len(l.tables) {
+		return l.tables[id]
+	}
+	return nil
+}
+
+// grow returns a shard's element of a list, which it lengthens as needed.
+func grow[T any](list *[]T, id ident.Shard) *T {
+	if missing := int(id) + 1 - len(*list); missing > 0 {
+		*list = append(*list, make([]T, missing)...)
+	}
+	return &(*list)[id]
+}

@@ -1,0 +1,95 @@
+package lottery
+
+// Shards share the fleet by weight. Choosing a shard afresh for every hand would do that, but a machine that
+// changes shards needs two requests: one to report and one to ask. So a machine stays where it is, and is moved
+// only while its shard has more than its share of the seats and another has less.
+
+func (l *Lottery[H]) seat(t *Ticket[H], at *table[H]) {
+	if t.seat != nil {
+		t.seat.seated--
+	}
+	if t.seat = at; at != nil {
+		at.seated++
+	}
+}
+
+// seatsPerWeight is the fair number of seats for a unit of weight, once the extra machines have sat down.
+func (l *Lottery[H]) seatsPerWeight(extra int) float64 {
+	seats, weight := extra, 0.0
+	for _, at := range l.tables {
+		if at != nil && at.offer.Cards > 0 {
+			seats += at.seated
+			weight += at.weight()
+		}
+	}
+	return float64(seats) / max(weight, leastWeight)
+}
+
+// leastWeight keeps a shard that offers cards with no weight from starving.
+const leastWeight = 1e-6
+
+func (at *table[H]) weight() float64 { return max(at.offer.Weight, leastWeight) }
+
+// shortfall is how many more machines the shard should have, and could use.
+func (l *Lottery[H]) shortfall(at *table[H], seatsPerWeight float64) float64 {
+	return max(0, min(at.weight()*seatsPerWeight-float64(at.seated), float64(l.share(at))))
+}
+
+// shouldMove reports whether a machine that asks at one shard is needed more at another.
+func (l *Lottery[H]) shouldMove(t *Ticket[H], from *table[H], now Moment) bool {
+	if t.home == nil || t.seat != from {
+		return false
+	}
+	if to := l.calling(t, now); to != nil {
+		return to != from
+	}
+	fair := l.seatsPerWeight(0)
+	surplus := float64(from.seated) - from.weight()*fair
+	if surplus <= 0 {
+		return false
+	}
+	needed := 0.0
+	for _, to := range l.tables {
+		if to != nil && to != from && to.admits(t, now) {
+			needed = max(needed, l.shortfall(to, fair))
+		}
+	}
+	// A part of a machine moves by chance. That hardly stirs a large fleet, and shares a fleet of one.
+	movers := min(surplus, needed)
+	return movers >= 1 || l.random.Float64()*float64(from.seated) < movers
+}
+
+// destination picks a shard that a machine with no work may walk in to, or nil.
+func (l *Lottery[H]) destination(t *Ticket[H], now Moment) (chosen *table[H]) {
+	if t.home == nil {
+		return nil
+	}
+	if to := l.calling(t, now); to != nil {
+		to.calls[t.home.enrollment].made(now)
+		return to
+	}
+	fair, total := l.seatsPerWeight(1), 0.0
+	for _, to := range l.tables {
+		if to == nil || !to.admits(t, now) || l.share(to)+to.extra <= 0 {
+			continue
+		}
+		// The second term decides when every shard that would have this machine has its share already.
+		odds := l.shortfall(to, fair) + to.weight()*leastWeight
+		if total += odds; l.random.Float64()*total <= odds {
+			chosen = to
+		}
+	}
+	return chosen
+}
+
+// calling returns a shard that is due to call the machine's enrollment, or nil.
+func (l *Lottery[H]) calling(t *Ticket[H], now Moment) *table[H] {
+	for _, at := range l.tables {
+		if at != nil && len(at.calls) > 0 {
+			if c := at.calls[t.home.enrollment]; c != nil && c.due <= now {
+				return at
+			}
+		}
+	}
+	return nil
+}

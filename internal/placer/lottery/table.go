@@ -1,0 +1,256 @@
+package lottery
+
+import (
+	"time"
+
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+const (
+	// widenPerDry makes the search for a machine that can take a last card grow fourfold each round trip.
+	widenPerDry = 3
+	mostWidened = 1 << 16
+	// A woken machine is waited for twice the usual reaction, within these bounds.
+	leastPatience, mostPatience = 2 * TickEvery, 250 * time.Millisecond
+	// longestLull is the longest pause in waking for a shard that offers cards and deals none.
+	longestLull = 500 * time.Millisecond
+	// marksLast is how long Spent marks may keep cards undealt before they are all tested again.
+	marksLast = 10 * time.Second
+	// An enrollment that is called in vain is called again after a gap that doubles between these.
+	shortestCallGap, longestCallGap = 50 * time.Millisecond, 2 * time.Second
+)
+
+// A table is the lottery of one shard.
+type table[H any] struct {
+	id    ident.Shard
+	offer shard.Bulletin
+	// pool holds the parked tickets that are not known to be dry here. Those whose household
+	// has been found Spent since are dropped when drawn.
+	pool []*Ticket[H]
+	// seated counts the machines that work for this shard.
+	seated int
+
+	// generation changes whenever Spent marks may be out of date. It is never zero.
+	generation uint32
+	anySpent   bool
+	// dealing is the last time at which cards were dealt, or there were none.
+	dealing Moment
+
+	// awaited counts woken machines that may yet take a card, and sleepers lists them, oldest first.
+	awaited  int
+	sleepers []sleeper[H]
+	// taken counts the cards dealt since the offer was last read, and extra the wakes allowed beyond the cards.
+	taken, extra int
+	lull         time.Duration
+	lullEnds     Moment
+
+	calls map[ident.Enrollment]*call
+}
+
+type sleeper[H any] struct {
+	ticket *Ticket[H]
+	since  Moment
+}
+
+// A call paces the waking of one enrollment that has work waiting for it.
+type call struct {
+	due Moment
+	gap time.Duration
+}
+
+func (c *call) made(now Moment) {
+	c.gap = min(max(2*c.gap, shortestCallGap), longestCallGap)
+	c.due = now + c.gap
+}
+
+// Offer takes a shard's bulletin, and wakes machines for it.
+func (l *Lottery[H]) Offer(id ident.Shard, offer shard.Bulletin, now Moment) {
+	slot := grow(&l.tables, id)
+	fresh := *slot == nil
+	if fresh {
+		*slot = &table[H]{id: id}
+	}
+	at := *slot
+	if fresh || offer.Epoch != at.offer.Epoch {
+		l.clearMarks(at, fresh, now)
+	}
+	if offer.Cards == 0 {
+		at.extra = 0
+	}
+	at.offer, at.taken, at.lull, at.lullEnds = offer, 0, 0, 0
+	at.setCalls(offer.Called)
+	l.call(at, now)
+	l.draw(at, now)
+}
+
+// Withdraw records that a shard has no leader to deal its cards.
+func (l *Lottery[H]) Withdraw(id ident.Shard, now Moment) {
+	if at := l.table(id); at != nil {
+		l.Offer(id, shard.Bulletin{Epoch: at.offer.Epoch}, now)
+	}
+}
+
+// clearMarks voids the shard's Spent marks, and returns the machines that they kept out to its pool.
+func (l *Lottery[H]) clearMarks(at *table[H], fresh bool, now Moment) {
+	at.generation++
+	if fresh || at.anySpent {
+		for _, t := range l.parked {
+			if at.eligible(t, now) {
+				at.add(t)
+			}
+		}
+	}
+	at.anySpent, at.dealing = false, now
+}
+
+// doubtMarks makes sure that a wrong mark, whatever its cause, can delay a card but never strand it.
+func (l *Lottery[H]) doubtMarks(at *table[H], now Moment) {
+	if at.offer.Cards == 0 {
+		at.dealing = now
+	} else if now-at.dealing > marksLast {
+		l.clearMarks(at, false, now)
+	}
+}
+
+func (at *table[H]) eligible(t *Ticket[H], now Moment) bool {
+	if t.home != nil && *grow(&t.home.spentIn, at.id) == at.generation {
+		return false
+	}
+	return t.place(at.id).restsUntil <= now
+}
+
+// admits reports whether a machine that walks in now may expect a card.
+func (at *table[H]) admits(t *Ticket[H], now Moment) bool {
+	return at.offer.Cards > 0 && len(at.pool) == 0 && now >= at.lullEnds && at.eligible(t, now)
+}
+
+func (at *table[H]) add(t *Ticket[H]) {
+	if place := t.place(at.id); place.position == 0 {
+		at.pool = append(at.pool, t)
+		place.position = int32(len(at.pool))
+	}
+}
+
+func (at *table[H]) remove(t *Ticket[H]) {
+	end := len(at.pool) - 1
+	last, position := at.pool[end], t.places[at.id].position
+	at.pool[position-1], last.places[at.id].position = last, position
+	at.pool[end], t.places[at.id].position = nil, 0
+	at.pool = at.pool[:end]
+}
+
+func (at *table[H]) widen(by int) { at.extra = min(at.extra+by, mostWidened) }
+
+func (at *table[H]) dealt(cards int, to ident.Enrollment, now Moment) {
+	at.taken += cards
+	at.extra /= 2
+	at.lull, at.dealing = 0, now
+	if c := at.calls[to]; c != nil {
+		*c = call{}
+	}
+}
+
+// foundEmpty pauses the waking until the next offer, or for a time that grows while none comes.
+func (at *table[H]) foundEmpty(now Moment) {
+	if at.extra = 0; now >= at.lullEnds {
+		at.lull = min(max(2*at.lull, TickEvery), longestLull)
+		at.lullEnds = now + at.lull
+	}
+}
+
+// share is how many of the shard's cards still want a machine from this placer.
+func (l *Lottery[H]) share(at *table[H]) int {
+	return int((min(at.offer.Cards, 1<<30)+l.placers-1)/l.placers) - at.taken - at.awaited
+}
+
+// wants reports whether the shard should have another machine woken.
+func (l *Lottery[H]) wants(at *table[H], now Moment) bool {
+	return at != nil && at.offer.Cards > 0 && len(at.pool) > 0 && now >= at.lullEnds && l.share(at)+at.extra > 0
+}
+
+func (l *Lottery[H]) draw(at *table[H], now Moment) {
+	for l.wants(at, now) {
+		l.drawOne(at, now)
+	}
+}
+
+// drawAll serves the shards in rotation from a random start, so that none gets all the machines for being first.
+func (l *Lottery[H]) drawAll(now Moment) {
+	n := len(l.tables)
+	for next, unwanted := l.random.IntN(n+1), 0; unwanted < n; next++ {
+		if at := l.tables[next%n]; l.wants(at, now) {
+			l.drawOne(at, now)
+			unwanted = 0
+		} else {
+			unwanted++
+		}
+	}
+}
+
+func (l *Lottery[H]) drawOne(at *table[H], now Moment) {
+	if t := at.pool[l.random.IntN(len(at.pool))]; at.eligible(t, now) {
+		l.wakeFor(t, at, now)
+	} else {
+		at.remove(t)
+	}
+}
+
+func (l *Lottery[H]) wakeFor(t *Ticket[H], at *table[H], now Moment) {
+	l.unpark(t)
+	l.giveTurn(t, at, now)
+	l.wake(t.Holder, at.id)
+}
+
+func (l *Lottery[H]) giveTurn(t *Ticket[H], at *table[H], now Moment) {
+	t.turn = turn[H]{at: at, since: now, awaited: true}
+	at.awaited++
+	at.sleepers = append(at.sleepers, sleeper[H]{t, now})
+	l.seat(t, at)
+}
+
+func (l *Lottery[H]) endTurn(t *Ticket[H]) {
+	if t.turn.awaited {
+		t.turn.at.awaited--
+	}
+	t.turn = turn[H]{}
+}
+
+// giveUpOnSleepers stops counting on woken machines that are slow or frozen. They keep their turn while it lasts.
+func (l *Lottery[H]) giveUpOnSleepers(at *table[H], now Moment) {
+	patience := min(max(2*l.reaction, leastPatience), mostPatience)
+	for len(at.sleepers) > 0 && now-at.sleepers[0].since >= patience {
+		oldest := at.sleepers[0]
+		at.sleepers[0], at.sleepers = sleeper[H]{}, at.sleepers[1:]
+		if turn := &oldest.ticket.turn; turn.awaited && turn.at == at && turn.since == oldest.since {
+			turn.awaited = false
+			at.awaited--
+			at.widen(1)
+			l.reaction += (patience - l.reaction) / 256 // or a fleet that is far away would never be waited for
+		}
+	}
+}
+
+func (at *table[H]) setCalls(called []ident.Enrollment) {
+	previous := at.calls
+	if at.calls = nil; len(called) == 0 {
+		return
+	}
+	at.calls = make(map[ident.Enrollment]*call, len(called))
+	for _, enrollment := range called {
+		if at.calls[enrollment] = previous[enrollment]; at.calls[enrollment] == nil {
+			at.calls[enrollment] = new(call)
+		}
+	}
+}
+
+// call wakes a parked machine of each called enrollment. Which one is random, since some may be frozen.
+func (l *Lottery[H]) call(at *table[H], now Moment) {
+	for _, enrollment := range at.offer.Called {
+		c, home := at.calls[enrollment], l.households[enrollment]
+		if c.due <= now && home != nil && len(home.parked) > 0 {
+			c.made(now)
+			l.wakeFor(home.parked[l.random.IntN(len(home.parked))], at, now)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package lottery
+
+import (
+	"container/heap"
+
+	"capline/internal/ident"
+)
+
+// A Ticket is one connection's standing in the lottery. The zero value with a Holder is ready.
+type Ticket[H any] struct {
+	Holder H
+
+	machine ident.Machine
+	// home is nil until the ticket has joined.
+	home         *household[H]
+	homePosition int
+	// idle machines want to be parked, and are once they have joined.
+	idle, parked bool
+	// seat is the shard that the machine works for, or is on its way to.
+	seat   *table[H]
+	turn   turn[H]
+	places []place // by shard
+}
+
+// A turn is leave to draw at one shard.
+type turn[H any] struct {
+	at    *table[H]
+	since Moment
+	// awaited turns count against the shard's cards.
+	awaited bool
+}
+
+// A place is a ticket's standing at one shard.
+type place struct {
+	// position is 1 more than the ticket's index in the shard's pool, or 0.
+	position int32
+	// generation is the shard's at the time of the ticket's last ask.
+	generation uint32
+	restsUntil Moment
+}
+
+func (t *Ticket[H]) place(id ident.Shard) *place { return grow(&t.places, id) }
+
+// A household is the connected machines of one enrollment. They share a budget, so one's Spent holds for all.
+type household[H any] struct {
+	enrollment ident.Enrollment
+	members    int
+	parked     []*Ticket[H]
+	// spentIn holds, by shard, the generation in which the enrollment was last found Spent.
+	spentIn []uint32
+}
+
+func (h *household[H]) add(t *Ticket[H]) {
+	t.homePosition = len(h.parked)
+	h.parked = append(h.parked, t)
+}
+
+func (h *household[H]) remove(t *Ticket[H]) {
+	end := len(h.parked) - 1
+	last := h.parked[end]
+	h.parked[t.homePosition], last.homePosition = last, t.homePosition
+	h.parked[end] = nil
+	h.parked = h.parked[:end]
+}
+
+// A rest is the time at which a ticket returns to a shard's pool.
+type rest[H any] struct {
+	until  Moment
+	ticket *Ticket[H]
+	at     *table[H]
+}
+
+// restQueue is a heap of rests, the soonest first.
+type restQueue[H any] []rest[H]
+
+func (q restQueue[H]) Len() int           { return len(q) }
+func (q restQueue[H]) Less(i, j int) bool { return q[i].until < q[j].until }
+func (q restQueue[H]) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *restQueue[H]) Push(x any)        { *q = append(*q, x.(rest[H])) }
+
+func (q *restQueue[H]) Pop() any {
+	end := len(*q) - 1
+	last := (*q)[end]
+	(*q)[end] = rest[H]{}
+	*q = (*q)[:end]
+	return last
+}
+
+// rest keeps a ticket out of a shard's pool for a while. A rest that is under way stands,
+// so a machine that keeps asking adds nothing to the queue.
+func (l *Lottery[H]) rest(t *Ticket[H], at *table[H], until Moment) {
+	if place := t.place(at.id); place.restsUntil == 0 {
+		place.restsUntil = until
+		heap.Push(&l.resting, rest[H]{until, t, at})
+	}
+}
+
+func (l *Lottery[H]) endRests(now Moment) {
+	for len(l.resting) > 0 && l.resting[0].until <= now {
+		ended := heap.Pop(&l.resting).(rest[H])
+		t := ended.ticket
+		t.place(ended.at.id).restsUntil = 0
+		if t.parked && ended.at.eligible(t, now) {
+			ended.at.add(t)
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package placer
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// counters count from the placer's start.
+type counters struct {
+	forwarded, bounced, resent, grants, wakes atomic.Uint64
+	inputBytes, missing, calls                atomic.Uint64
+	slowed, dropped                           atomic.Uint64
+}
+
+// collector reads the placer's state at each scrape, so that the hot path pays only for its counters.
+type collector struct{ placer *placer }
+
+func (c collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType, name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("capline_placer_"+name, help, nil, nil), kind, value)
+	}
+	gauge := func(name, help string, value int64) { emit(prometheus.GaugeValue, name, help, float64(value)) }
+	count := func(name, help string, value uint64) {
+		emit(prometheus.CounterValue, name+"_total", help, float64(value))
+	}
+
+	p, n := c.placer, &c.placer.counters
+	p.board.mu.Lock()
+	machines, parked, open := len(p.board.sessions), p.board.lottery.Parked(), len(p.board.requests)
+	p.board.mu.Unlock()
+	gauge("machines", "Connected machines.", int64(machines))
+	gauge("machines_parked", "Idle machines that wait to be woken.", int64(parked))
+	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
+	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
+	gauge("outbound_bytes", "Bytes that wait for machines to read them.", p.outbound.used.Load())
+	count("requests_forwarded", "Requests and heartbeats passed to a ledger.", n.forwarded.Load())
+	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())
+	count("requests_resent", "Requests sent again, to a new or a busy leader.", n.resent.Load())
+	count("grants", "Tasks passed to machines, resends included.", n.grants.Load())
+	count("wakes", "Parked machines woken.", n.wakes.Load())
+	count("input_bytes", "Bytes of records and modules sent to machines.", n.inputBytes.Load())
+	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())
+	count("calls", "Sealed calls relayed.", n.calls.Load())
+	count("frames_slowed", "Frames delayed because their machine was flooding.", n.slowed.Load())
+	count("machines_dropped", "Connections closed for breaking the protocol or a limit.", n.dropped.Load())
+
+	cache := p.supply.Stats()
+	gauge("cache_bytes", "Bytes of resident packs.", cache.ResidentBytes)
+	count("ranged_reads", "Records read from the blob store one at a time.", cache.RangedReads)
+	count("pack_loads", "Packs read whole.", cache.PackLoads)
+	count("damaged_records", "Records that failed their checksum.", cache.DamagedRecords)
+}

@@ -1,0 +1,170 @@
+// Package placer is the stateless server that volunteers' machines connect to.
+//
+// A placer faces the internet, so it is not trusted. Requests and replies cross it sealed, and it imports
+// nothing that could open them. It batches requests to each shard's leader, parks idle machines and wakes them
+// by lottery, attaches ciphertext to grants, and relays customers' sealed calls.
+//
+// Each connection has one goroutine, which only reads. Whoever has a frame for a machine writes it,
+// through a socket that never blocks, so a cycle costs one read, one write and no hand-over between goroutines.
+package placer
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"capline/internal/api"
+	"capline/internal/api/ticket"
+	"capline/internal/blob"
+	"capline/internal/ident"
+	"capline/internal/pack"
+	"capline/internal/pki"
+	"capline/internal/placer/lottery"
+	"capline/internal/placer/supply"
+	"capline/internal/wire"
+)
+
+// Config is what a placer needs. None of it can open a customer's data.
+type Config struct {
+	Listener net.Listener
+	// Credential is the placer's certificate, which the caller keeps fresh.
+	Credential *pki.Credential
+	// Ledgers are the addresses to start from. The placer learns the rest from them.
+	Ledgers []string
+	Blobs   blob.Store
+	// TicketKey checks the tickets that uploads bear.
+	TicketKey ed25519.PublicKey
+	// CacheBytes is supply.Options.CacheBytes.
+	CacheBytes int64
+
+	// The rest are optional.
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Ready is told whenever the placer gains or loses the ledgers.
+	Ready func(bool)
+	// LedgersChanged is told the ledgers' addresses whenever they change.
+	LedgersChanged func([]string)
+}
+
+// Bounds on the memory that machines can make a placer hold, beyond a few KiB each.
+const (
+	inboundBytes  = 128 << 20 // requests that are half read
+	pendingBytes  = 128 << 20 // requests that wait for a ledger
+	outboundBytes = 1 << 30   // replies and records that wait for a slow reader
+)
+
+type placer struct {
+	config Config
+	log    *slog.Logger
+	// ctx ends when the placer stops.
+	ctx     context.Context
+	started time.Time
+	tasks   sync.WaitGroup
+
+	supply   *supply.Supply
+	board    *switchboard
+	links    *linkSet
+	counters counters
+	verdicts chan verdictBatch
+
+	inbound, pending, outbound budget
+}
+
+// Run serves until ctx ends, and then closes the listener and every connection.
+func Run(ctx context.Context, config Config) error {
+	if config.Listener == nil || config.Credential == nil || config.Blobs == nil || len(config.Ledgers) == 0 {
+		return errors.New("a placer needs a listener, a certificate, a blob store and the address of a ledger")
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p := newPlacer(ctx, config)
+	defer p.supply.Close()
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(collector{p}); err != nil {
+			return err
+		}
+		defer config.Metrics.Unregister(collector{p})
+	}
+	p.startDeliverers()
+	p.links.follow(config.Ledgers)
+	p.tasks.Go(p.keepTime)
+
+	server := pki.Server{
+		Credential: config.Credential,
+		Protocols:  map[string]pki.Protocol{wire.MachineProtocol: {Serve: p.serveMachine}},
+		HTTP:       p.routes(),
+		Logger:     p.log,
+	}
+	err := server.Serve(ctx, listener{config.Listener, &p.outbound})
+	stop()
+	for _, s := range p.board.shutDown() {
+		s.socket.abort()
+	}
+	p.tasks.Wait()
+	return err
+}
+
+func newPlacer(ctx context.Context, config Config) *placer {
+	p := &placer{config: config, log: cmp.Or(config.Logger, slog.Default()), ctx: ctx, started: time.Now()}
+	p.inbound.limit, p.pending.limit, p.outbound.limit = inboundBytes, pendingBytes, outboundBytes
+	p.supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Log: p.log})
+	p.board, p.links = newSwitchboard(p), newLinkSet(p)
+	return p
+}
+
+// now reads the monotonic clock.
+func (p *placer) now() lottery.Moment { return time.Since(p.started) }
+
+func (p *placer) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+api.CallPath, newRelay(p))
+	mux.Handle(pack.UploadRoot, supply.NewUploads(p.config.Blobs, p.checkTicket, p.log))
+	return mux
+}
+
+func (p *placer) checkTicket(text string, job ident.Job) error {
+	granted, err := ticket.Verify(p.config.TicketKey, text, time.Now())
+	if err == nil && granted != job {
+		return errors.New("the upload ticket is for another job")
+	}
+	return err
+}
+
+// keepTime drives everything that waits, so that no request needs a timer of its own.
+func (p *placer) keepTime() {
+	ticker := time.NewTicker(lottery.TickEvery)
+	defer ticker.Stop()
+	for serving := false; ; {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := p.now()
+		p.board.tick(now)
+		if heard := p.links.anyHeard(now); heard != serving {
+			serving = heard
+			p.announce(serving)
+		}
+	}
+}
+
+func (p *placer) announce(serving bool) {
+	if serving {
+		p.log.Info("serving machines")
+	} else {
+		p.log.Warn("no ledger answers, so machines are being sent to other placers")
+	}
+	p.board.setServing(serving)
+	if p.config.Ready != nil {
+		p.config.Ready(serving)
+	}
+}

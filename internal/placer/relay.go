@@ -1,0 +1,100 @@
+package placer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/pki"
+)
+
+const (
+	// relayBytes bounds the calls in progress, each counted as its body and callOverhead.
+	relayBytes   = 512 << 20
+	callOverhead = 32 << 10
+	// bodyLimit is how long a caller may take to send its call, and replyLimit to read the reply.
+	bodyLimit, replyLimit = time.Minute, 5 * time.Minute
+)
+
+// A relay passes sealed calls to a ledger, and the sealed replies back. Every call is safe to repeat.
+type relay struct {
+	placer *placer
+	client *http.Client
+	memory budget
+}
+
+func newRelay(p *placer) *relay {
+	r := &relay{placer: p, client: p.config.Credential.Client().HTTP(pki.Ledger)}
+	r.memory.limit = relayBytes
+	context.AfterFunc(p.ctx, r.client.CloseIdleConnections)
+	return r
+}
+
+func (r *relay) ServeHTTP(w http.ResponseWriter, call *http.Request) {
+	if call.ContentLength < 0 || call.ContentLength > api.MaxCall {
+		http.Error(w, fmt.Sprintf("a call must state its length, which is at most %d bytes", api.MaxCall), http.StatusRequestEntityTooLarge)
+		return
+	}
+	cost := callOverhead + int(call.ContentLength)
+	if !r.memory.take(cost) {
+		http.Error(w, "this placer is busy: try another", http.StatusServiceUnavailable)
+		return
+	}
+	defer r.memory.give(cost)
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyLimit)) // these fail only on a closed connection
+	_ = control.SetWriteDeadline(time.Now().Add(replyLimit))
+	body := make([]byte, call.ContentLength)
+	if _, err := io.ReadFull(call.Body, body); err != nil {
+		http.Error(w, "the call was cut short", http.StatusBadRequest)
+		return
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	r.placer.counters.calls.Add(1)
+	err := errors.New("none is linked")
+	for _, ledger := range r.candidates() {
+		if err = r.try(w, call, body, ledger); err == nil || call.Context().Err() != nil {
+			return
+		}
+	}
+	r.placer.log.Debug("cannot relay a call", "error", err)
+	http.Error(w, "this placer cannot reach a ledger: try another", http.StatusServiceUnavailable)
+}
+
+// candidates puts the directory's leader first, since any other node would pass the call on to it.
+func (r *relay) candidates() []*link {
+	links := r.placer.links.lively(r.placer.now())
+	if i := slices.Index(links, r.placer.board.directoryLeader()); i > 0 {
+		links[0], links[i] = links[i], links[0]
+	}
+	return links[:min(len(links), 3)]
+}
+
+// try relays the call to one ledger. It returns an error only if nothing has been written to w.
+func (r *relay) try(w http.ResponseWriter, call *http.Request, body []byte, ledger *link) error {
+	ctx, cancel := context.WithCancel(call.Context())
+	defer cancel()
+	defer context.AfterFunc(ledger.ctx, cancel)() // a frozen node's link is closed long before the caller gives up
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+ledger.address+api.CallPath, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set(api.ClientHeader, host(call.RemoteAddr))
+	reply, err := r.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reply.Body.Close() }()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.WriteHeader(reply.StatusCode)
+	if _, err := io.Copy(w, io.LimitReader(reply.Body, api.MaxReply)); err != nil {
+		panic(http.ErrAbortHandler) // so that the caller sees a broken reply, and not a short one
+	}
+	return nil
+}

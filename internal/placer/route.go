@@ -1,0 +1,185 @@
+package placer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"capline/internal/ident"
+	"capline/internal/placer/lottery"
+	"capline/internal/wire"
+)
+
+const (
+	// A request that its leader turned away is sent again after a gap that doubles between these.
+	// A new leader gets it at once.
+	shortestRetry, longestRetry = 10 * time.Millisecond, 320 * time.Millisecond
+	// strandedAfter is how long a machine waits on one shard before it is offered to the others.
+	strandedAfter = 2 * time.Second
+)
+
+// A route is the way to one shard's leader, or for shard 0 the directory's.
+type route struct {
+	// leader is nil while there is none. term is the highest in which any node has claimed to lead.
+	leader *link
+	term   uint64
+	// waiting holds the open requests, in no order. Each knows its own index.
+	waiting []*request
+	// retries counts those of them that are due to be sent again.
+	retries    int
+	reviewedAt lottery.Moment
+}
+
+// A request is a Forward that has no final Verdict yet. It is kept, framed, to be sent again.
+type request struct {
+	id      uint64
+	session *session
+	shard   ident.Shard
+	index   int
+	// asks is set while the machine waits on this request for work.
+	asks    bool
+	frame   []byte
+	opened  lottery.Moment
+	retryAt lottery.Moment // or zero
+	gap     time.Duration
+}
+
+var requests = sync.Pool{New: func() any { return new(request) }}
+
+func (r *request) cost() int { return max(0, len(r.frame)-freeBytes) }
+
+func (b *switchboard) route(shard ident.Shard) *route {
+	for len(b.routes) <= int(shard) {
+		b.routes = append(b.routes, new(route))
+	}
+	return b.routes[shard]
+}
+
+func (b *switchboard) open(s *session, forward *wire.Forward, asks bool, now lottery.Moment) error {
+	b.lastID++
+	forward.ID = b.lastID
+	route, r := b.route(forward.Shard), requests.Get().(*request)
+	*r = request{
+		id: forward.ID, session: s, shard: forward.Shard, index: len(route.waiting),
+		asks: asks, frame: forward.Append(r.frame[:0]), opened: now,
+	}
+	if cost := r.cost(); cost > 0 && !b.placer.pending.take(cost) {
+		return errOverloaded
+	}
+	b.requests[r.id], s.open, route.waiting = r, append(s.open, r), append(route.waiting, r)
+	b.placer.counters.forwarded.Add(1)
+	route.send(r)
+	return nil
+}
+
+func (b *switchboard) close(r *request) {
+	route := b.routes[r.shard]
+	route.cancelRetry(r)
+	end := len(route.waiting) - 1
+	last := route.waiting[end]
+	route.waiting[r.index], last.index = last, r.index
+	route.waiting[end] = nil
+	route.waiting = route.waiting[:end]
+
+	delete(b.requests, r.id)
+	r.session.open = slices.DeleteFunc(r.session.open, func(other *request) bool { return other == r })
+	if r.session = nil; r.cost() > 0 {
+		b.placer.pending.give(r.cost())
+	} else {
+		requests.Put(r)
+	}
+}
+
+// send hands a request to the leader's link. If there is none, or the link fails, the next leader gets it.
+func (rt *route) send(r *request) {
+	rt.cancelRetry(r)
+	if rt.leader != nil {
+		rt.leader.sender.Send(r.frame)
+	}
+}
+
+func (rt *route) cancelRetry(r *request) {
+	if r.retryAt != 0 {
+		r.retryAt = 0
+		rt.retries--
+	}
+}
+
+func (b *switchboard) retryLater(r *request, from *link, now lottery.Moment) {
+	if route := b.routes[r.shard]; route.leader == from && r.retryAt == 0 {
+		r.gap = min(max(2*r.gap, shortestRetry), longestRetry)
+		r.retryAt = now + r.gap
+		route.retries++
+	}
+}
+
+// review sends the retries that are due, and frees for other shards the machines that have waited too long.
+func (b *switchboard) review(route *route, now lottery.Moment) {
+	if route.retries == 0 && now-route.reviewedAt < strandedAfter/4 {
+		return
+	}
+	route.reviewedAt = now
+	for _, r := range route.waiting {
+		if r.retryAt != 0 && r.retryAt <= now {
+			b.placer.counters.resent.Add(1)
+			route.send(r)
+		}
+		if r.asks && now-r.opened > strandedAfter {
+			r.asks = false
+			b.lottery.Park(&r.session.ticket, now)
+		}
+	}
+}
+
+// post takes a node's word on a shard.
+func (b *switchboard) post(from *link, bulletin *wire.Bulletin, now lottery.Moment) {
+	b.mu.Lock()
+	defer b.unlock()
+	route := b.route(bulletin.Shard)
+	switch {
+	case !bulletin.Leading:
+		if route.leader == from {
+			b.vacate(bulletin.Shard, now)
+		}
+		return
+	// With no leader any claim is worth a try, since a restored cluster starts its terms anew.
+	case route.leader != nil && route.leader != from && bulletin.Term < route.term:
+		return
+	case route.leader != from || route.term != bulletin.Term:
+		route.leader, route.term = from, bulletin.Term
+		b.placer.counters.resent.Add(uint64(len(route.waiting)))
+		for _, r := range route.waiting {
+			route.send(r)
+		}
+	}
+	if bulletin.Shard > b.notice.Shards {
+		b.notice.Shards = bulletin.Shard
+		b.broadcast()
+	}
+	if bulletin.Shard != 0 {
+		b.lottery.Offer(bulletin.Shard, bulletin.Offer, now)
+	}
+}
+
+// unplug forgets what a link led.
+func (b *switchboard) unplug(l *link, now lottery.Moment) {
+	b.mu.Lock()
+	defer b.unlock()
+	for shard, route := range b.routes {
+		if route.leader == l {
+			b.vacate(ident.Shard(shard), now)
+		}
+	}
+}
+
+func (b *switchboard) vacate(shard ident.Shard, now lottery.Moment) {
+	b.routes[shard].leader = nil
+	b.lottery.Withdraw(shard, now)
+}
+
+// directoryLeader returns the link to the directory's leader, or nil.
+func (b *switchboard) directoryLeader() *link {
+	b.mu.Lock()
+	defer b.unlock()
+	return b.route(0).leader
+}

@@ -1,0 +1,132 @@
+package placer
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// stallLimit is how long a machine may take none of its backlog, and stallLimitWhenTight
+	// the same while slow readers together hold much of the placer's memory.
+	stallLimit, stallLimitWhenTight = 30 * time.Second, time.Second
+	// leastProgress is the bytes a second below which a reader counts as stalled.
+	leastProgress = 8 << 10
+	// mostBacklog is a backlog that an honest machine cannot cause: it asks again only after it has read.
+	mostBacklog = 48 << 20
+)
+
+var errSlowReader = errors.New("the machine does not read what it is sent")
+
+// listener wraps each connection in a socket, under TLS.
+type listener struct {
+	net.Listener
+	backlogs *budget
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &socket{Conn: conn, backlogs: l.backlogs}, nil
+}
+
+// A socket is a plain connection until unblock is called. From then on Write never waits: what the kernel
+// will not take goes to a backlog, which a goroutine drains for as long as there is one.
+type socket struct {
+	net.Conn
+	backlogs *budget
+
+	mu      sync.Mutex
+	eager   *eagerWriter
+	backlog net.Buffers
+	// held counts the backlog's bytes, those being written too.
+	held int
+	// drained is nil unless there is a backlog, and is closed when it has gone.
+	drained chan struct{}
+	failed  bool
+}
+
+func (s *socket) unblock() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.eager = newEagerWriter(s.Conn)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	if s.eager == nil {
+		s.mu.Unlock()
+		return s.Conn.Write(p)
+	}
+	defer s.mu.Unlock()
+	rest := p
+	if s.drained == nil && !s.failed {
+		if rest = p[s.eager.write(p):]; len(rest) == 0 {
+			return len(p), nil
+		}
+	}
+	if s.failed || s.held > mostBacklog || !s.backlogs.take(len(rest)) {
+		s.failed = true
+		return 0, errSlowReader
+	}
+	s.backlog, s.held = append(s.backlog, append([]byte(nil), rest...)), s.held+len(rest)
+	if s.drained == nil {
+		s.drained = make(chan struct{})
+		go s.drain()
+	}
+	return len(p), nil
+}
+
+// flush waits until the backlog has gone, or the connection has failed.
+func (s *socket) flush() {
+	s.mu.Lock()
+	drained := s.drained
+	s.mu.Unlock()
+	if drained != nil {
+		<-drained
+	}
+}
+
+// abort closes the connection without TLS's farewell, which its reader notices.
+func (s *socket) abort() { _ = s.Close() }
+
+func (s *socket) drain() {
+	var stalled time.Duration
+	for batch := s.nextBatch(nil, 0); len(batch) > 0; {
+		_ = s.SetWriteDeadline(time.Now().Add(time.Second)) // the write reports a closed connection
+		n, err := batch.WriteTo(s.Conn)
+		if stalled += time.Second; err == nil || n >= leastProgress {
+			stalled = 0
+		}
+		tooSlow := stalled >= stallLimit || stalled >= stallLimitWhenTight && s.backlogs.tight()
+		if tooSlow || err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			s.abort()
+			s.mu.Lock()
+			s.failed = true
+			s.mu.Unlock()
+		}
+		batch = s.nextBatch(batch, int(n))
+	}
+}
+
+// nextBatch accounts for the bytes written, and returns what is left to write. If that is nothing, the drain is over.
+func (s *socket) nextBatch(unwritten net.Buffers, written int) net.Buffers {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch := append(unwritten, s.backlog...)
+	if s.backlog = nil; s.failed {
+		batch, written = nil, s.held
+	}
+	s.held -= written
+	s.backlogs.give(written)
+	if len(batch) == 0 {
+		_ = s.SetWriteDeadline(time.Time{}) // or it would fail the next eager write
+		close(s.drained)
+		s.drained = nil
+	}
+	return batch
+}

@@ -1,0 +1,227 @@
+package placer
+
+import (
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+
+	"capline/internal/ident"
+	"capline/internal/placer/lottery"
+	"capline/internal/wire"
+)
+
+const (
+	// maxSessions is the most machines at one placer. The limit on open files usually comes first.
+	maxSessions = 200_000
+	// spareLanes is how many requests a connection may have open beyond one for each shard that the placer knows.
+	spareLanes = 4
+	// signalsPerGoroutine spreads the waking of a whole fleet over the cores.
+	signalsPerGoroutine = 128
+)
+
+// The switchboard joins machines to shards. One lock guards the lottery, the routes and the open requests.
+// It is held for well under a microsecond a request, and never during a write to a machine.
+type switchboard struct {
+	placer *placer
+
+	mu       sync.Mutex
+	sessions map[*session]struct{}
+	stopped  bool
+	lottery  *lottery.Lottery[*session]
+	// routes is indexed by shard, and requests by ID.
+	routes   []*route
+	requests map[uint64]*request
+	lastID   uint64
+	notice   wire.Notice
+	// signals wait here to be sent until the lock is released.
+	signals []signal
+}
+
+// A signal is a small frame for one machine: a wake, or with shard 0 the present notice.
+type signal struct {
+	to    *session
+	shard ident.Shard
+}
+
+func newSwitchboard(p *placer) *switchboard {
+	b := &switchboard{placer: p, sessions: map[*session]struct{}{}, requests: map[uint64]*request{}}
+	var seed [32]byte
+	rand.Read(seed[:])
+	b.lottery = lottery.New(mathrand.New(mathrand.NewChaCha8(seed)), func(s *session, shard ident.Shard) {
+		b.signals = append(b.signals, signal{s, shard})
+	})
+	return b
+}
+
+// unlock releases the lock, and then sends the signals that were raised under it.
+func (b *switchboard) unlock() {
+	signals := b.signals
+	b.signals = nil
+	b.mu.Unlock()
+	for chunk := range slices.Chunk(signals, signalsPerGoroutine) {
+		if len(signals) > signalsPerGoroutine/8 {
+			go b.send(chunk)
+		} else {
+			b.send(chunk)
+		}
+	}
+}
+
+func (b *switchboard) send(signals []signal) {
+	frame := newBuffer()
+	defer frame.release()
+	for _, signal := range signals {
+		if signal.shard == 0 {
+			b.sendNotice(signal.to)
+			continue
+		}
+		b.placer.counters.wakes.Add(1)
+		frame.bytes = (&wire.Wake{Shard: signal.shard}).Append(frame.bytes[:0])
+		signal.to.send(frame.bytes)
+	}
+}
+
+// sendNotice sends the notice until it has sent the current one, since an older one may race with it.
+func (b *switchboard) sendNotice(to *session) {
+	current := func() wire.Notice {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return b.notice
+	}
+	for notice := current(); to.send(notice.Append(nil)); {
+		sent := notice
+		if notice = current(); notice == sent {
+			return
+		}
+	}
+}
+
+func (b *switchboard) enter(s *session) error {
+	b.mu.Lock()
+	defer b.unlock()
+	if b.stopped || len(b.sessions) >= maxSessions {
+		return errors.New("the placer is full or stopping")
+	}
+	b.sessions[s] = struct{}{}
+	b.signals = append(b.signals, signal{to: s})
+	return nil
+}
+
+func (b *switchboard) leave(s *session) {
+	b.mu.Lock()
+	defer b.unlock()
+	for len(s.open) > 0 {
+		b.close(s.open[0])
+	}
+	b.lottery.Leave(&s.ticket)
+	delete(b.sessions, s)
+}
+
+func (b *switchboard) park(s *session, now lottery.Moment) {
+	b.mu.Lock()
+	defer b.unlock()
+	b.lottery.Park(&s.ticket, now)
+}
+
+// submit forwards a machine's request, or bounces an ask that would only waste the ledger's time.
+func (b *switchboard) submit(s *session, asked *wire.Request, forward *wire.Forward, now lottery.Moment) error {
+	b.mu.Lock()
+	twice := slices.ContainsFunc(s.open, func(r *request) bool { return r.shard == asked.Shard })
+	if twice || len(s.open) > int(b.notice.Shards)+spareLanes {
+		b.unlock()
+		return errors.New("the machine has more than one request open at a shard")
+	}
+	mayDraw, promising := false, false
+	if asked.Asks {
+		mayDraw, promising = b.lottery.Ask(&s.ticket, asked.Shard, now)
+	}
+	if asked.Asks && asked.Bounceable && !promising {
+		answer := wire.Answer{Shard: asked.Shard, Status: wire.Bounced}
+		answer.Next = b.lottery.Settle(&s.ticket, asked.Shard, lottery.Outcome{}, now)
+		b.unlock()
+		b.placer.counters.bounced.Add(1)
+		s.answer(&answer)
+		return nil
+	}
+	defer b.unlock()
+	forward.NoDraw = !mayDraw
+	return b.open(s, forward, asked.Asks, now)
+}
+
+// settle closes the requests that a ledger has answered, and fills in where each answer goes.
+func (b *switchboard) settle(from *link, deliveries []delivery, now lottery.Moment) {
+	b.mu.Lock()
+	defer b.unlock()
+	for i := range deliveries {
+		d := &deliveries[i]
+		r := b.requests[d.verdict.ID]
+		switch {
+		case r == nil: // answered by another node already, or its machine has gone
+		case d.verdict.Status == wire.Retry:
+			b.retryLater(r, from, now)
+		default:
+			d.to, d.shard = r.session, r.shard
+			d.next = b.conclude(r, &d.verdict, now)
+			b.close(r)
+		}
+	}
+}
+
+// conclude tells the lottery how a request ended, and returns the shard that the machine should ask next, if any.
+func (b *switchboard) conclude(r *request, verdict *wire.Verdict, now lottery.Moment) ident.Shard {
+	s := r.session
+	if verdict.Status != wire.Answered {
+		s.pacer.owed.Add(int64(refusalCost))
+		return 0
+	}
+	if !s.vouched.Load() {
+		s.vouched.Store(true)
+		b.lottery.Join(&s.ticket, s.hello.Machine, s.hello.Enrollment, now)
+	}
+	if !r.asks && verdict.Grants == 0 {
+		return 0
+	}
+	outcome := lottery.Outcome{Grants: int(verdict.Grants), Dry: verdict.Dry, Rest: verdict.Rest}
+	return b.lottery.Settle(&s.ticket, r.shard, outcome, now)
+}
+
+func (b *switchboard) tick(now lottery.Moment) {
+	b.mu.Lock()
+	defer b.unlock()
+	for _, route := range b.routes {
+		b.review(route, now)
+	}
+	b.lottery.Tick(now)
+}
+
+func (b *switchboard) setPlacers(n int) {
+	b.mu.Lock()
+	defer b.unlock()
+	b.lottery.SetPlacers(n)
+}
+
+func (b *switchboard) setServing(serving bool) {
+	b.mu.Lock()
+	defer b.unlock()
+	b.notice.Serving = serving
+	b.broadcast()
+}
+
+func (b *switchboard) broadcast() {
+	for s := range b.sessions {
+		b.signals = append(b.signals, signal{to: s})
+	}
+}
+
+// shutDown admits no more sessions, and returns those that there are.
+func (b *switchboard) shutDown() (sessions []*session) {
+	b.mu.Lock()
+	defer b.unlock()
+	b.stopped = true
+	for s := range b.sessions {
+		sessions = append(sessions, s)
+	}
+	return sessions
+}
