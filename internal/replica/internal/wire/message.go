@@ -1,0 +1,125 @@
+package wire
+
+import (
+	"math"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Message is what one replica sends to another: a Raft message or a Report.
+type Message struct {
+	Group GroupID
+	// From is not encoded: the connection says who is speaking.
+	From NodeID
+	// FromBoot and ToBoot are the random numbers that the two replicas drew when
+	// they started. A message with the right ToBoot was made after the receiver's
+	// boot, so the number serves as the nonce of recovery.
+	FromBoot, ToBoot uint64
+	// Lineage and MembershipIndex identify the newest membership the sender knows.
+	Lineage, MembershipIndex uint64
+	// Fit says that the sender is cleared and has applied nearly all it holds.
+	Fit bool
+
+	Raft   *pb.Message
+	Report *Report
+}
+
+// Report is a replica's account of itself, from which others recover.
+type Report struct {
+	// Ask requests a report in return.
+	Ask   bool
+	Leads bool
+	// Lost says that the sender's disk was empty or damaged and has not caught up.
+	Lost bool
+	Term uint64
+	Last Position
+	// Known is the newest membership that the sender knows to be committed, and
+	// Pending lists the voters of any later ones in its log.
+	Known   Membership
+	Pending []Member
+	// Barrier, if not zero, is an entry that the sender appended after it learnt
+	// of the receiver's boot, and has committed.
+	Barrier Position
+}
+
+const (
+	flagFit = 1 << iota
+	flagReport
+	flagAsk
+	flagLeads
+	flagLost
+	flagReject
+)
+
+func flagIf(set bool, flag uint64) uint64 {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// Bulk reports whether m may be large, and so must not delay heartbeats.
+func (m *Message) Bulk() bool { return m.Raft.GetType() == pb.MsgApp }
+
+// Append appends the encoding of m. A snapshot travels apart from its message.
+func (m *Message) Append(b []byte) []byte {
+	b = AppendUints(b, uint64(m.Group), m.FromBoot, m.ToBoot, m.Lineage, m.MembershipIndex)
+	flags := flagIf(m.Fit, flagFit)
+	if r := m.Report; r != nil {
+		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost)
+		b = AppendUints(b, flags, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
+		return appendMembers(AppendMembership(b, r.Known), r.Pending)
+	}
+	r := m.Raft
+	b = AppendUints(b, flags|flagIf(r.GetReject(), flagReject), uint64(r.GetType()),
+		r.GetTerm(), r.GetLogTerm(), r.GetIndex(), r.GetCommit(), r.GetRejectHint())
+	return AppendEntries(appendBytes(b, r.GetContext()), r.GetEntries())
+}
+
+// DecodeMessage decodes what node from sent to node to. The result points into b.
+func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
+	d := NewDecoder(b)
+	m := &Message{
+		Group: GroupID(d.atMost(math.MaxUint32)), From: from,
+		FromBoot: d.Uint(), ToBoot: d.Uint(), Lineage: d.Uint(), MembershipIndex: d.Uint(),
+	}
+	flags := d.Uint()
+	m.Fit = flags&flagFit != 0
+	if flags&flagReport != 0 {
+		m.Report = &Report{
+			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0,
+			Term: d.Uint(), Last: d.Position(), Barrier: d.Position(), Known: d.Membership(), Pending: d.members(),
+		}
+	} else {
+		m.Raft = d.raftMessage(from, to, flags&flagReject != 0)
+	}
+	return m, d.Finish()
+}
+
+func (d *Decoder) raftMessage(from, to NodeID, reject bool) *pb.Message {
+	// One allocation holds the message and the fields that it points to.
+	box := &struct {
+		message                                      pb.Message
+		kind                                         pb.MessageType
+		from, to, term, logTerm, index, commit, hint uint64
+		reject                                       bool
+	}{
+		kind: pb.MessageType(d.atMost(math.MaxInt32)), from: uint64(from), to: uint64(to), reject: reject,
+		term: d.Uint(), logTerm: d.Uint(), index: d.Uint(), commit: d.Uint(), hint: d.Uint(),
+	}
+	m := &box.message
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &box.kind, &box.from, &box.to, &box.term, &box.logTerm
+	m.Index, m.Commit, m.RejectHint, m.Reject = &box.index, &box.commit, &box.hint, &box.reject
+	m.Context = d.bytes()
+	m.Entries = d.Entries(box.index)
+	switch box.kind {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgSnap, pb.MsgTimeoutNow,
+		pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp:
+	default:
+		d.fail()
+	}
+	if box.term == 0 { // Raft would take it for a message from this node
+		d.fail()
+	}
+	return m
+}
