@@ -111,10 +111,13 @@ func checkKey(key string) error {
 	return nil
 }
 
-// folderOf returns prefix with exactly one final slash.
+// folderOf returns prefix with exactly one final slash, or "" and an error.
 func folderOf(prefix string) (string, error) {
 	prefix = strings.TrimSuffix(prefix, "/")
-	return prefix + "/", checkKey(prefix)
+	if err := checkKey(prefix); err != nil {
+		return "", err
+	}
+	return prefix + "/", nil
 }
 
 func blobError(key string, err error) error {

@@ -172,11 +172,8 @@ func (f folder) DeletePrefix(ctx context.Context, prefix string) error {
 
 func (f folder) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		start, err := "", error(nil)
-		if prefix != "" {
-			start, err = folderOf(prefix)
-		}
-		if err != nil {
+		start, err := folderOf(prefix)
+		if err != nil && prefix != "" {
 			yield(Info{}, err)
 			return
 		}

@@ -163,11 +163,8 @@ func (b bucket) Delete(ctx context.Context, key string) error {
 
 func (b bucket) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		start, err := "", error(nil)
-		if prefix != "" {
-			start, err = folderOf(prefix)
-		}
-		if err != nil {
+		start, err := folderOf(prefix)
+		if err != nil && prefix != "" {
 			yield(Info{}, err)
 			return
 		}

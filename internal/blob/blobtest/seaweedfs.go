@@ -95,8 +95,8 @@ func start(t testing.TB, dir string) (endpoint string) {
 	return endpoint
 }
 
-// prepare makes the bucket and proves it writable: the S3 port opens before
-// there is a volume to write to.
+// prepare makes the bucket and proves it writable. The S3 port opens before there
+// is a volume to write to, and the second write stalls until 15 s after start.
 func prepare(t testing.TB, endpoint, location string) error {
 	client, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewEnvAWS(), MaxRetries: 1})
 	if err != nil {
@@ -111,5 +111,10 @@ func prepare(t testing.TB, endpoint, location string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.Put(t.Context(), "ready", strings.NewReader("x"), 1), store.Delete(t.Context(), "ready"))
+	for range 2 {
+		if err := store.Put(t.Context(), "ready", strings.NewReader("x"), 1); err != nil {
+			return err
+		}
+	}
+	return store.Delete(t.Context(), "ready")
 }

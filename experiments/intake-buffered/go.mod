@@ -1,0 +1,3 @@
+module capline/experiments/intake-buffered
+
+go 1.26.8
