@@ -19,6 +19,8 @@ type election struct {
 	former  wire.NodeID
 	// polledAt is when this replica last asked for pre-votes.
 	polledAt ticks
+	// yieldUntil is how long this replica stands aside for a rival that it supports.
+	yieldUntil ticks
 	// candidacies counts real elections since there was last a leader.
 	candidacies int
 	// changedAt is when this replica last began or ceased to lead.
@@ -29,7 +31,7 @@ type election struct {
 
 func (r *Replica[T]) heardLeader(node wire.NodeID) {
 	e := &r.election
-	e.former, e.heardAt, e.due, e.candidacies = node, r.now, r.now+campaignAfter, 0
+	e.former, e.heardAt, e.due, e.yieldUntil, e.candidacies = node, r.now, r.now+campaignAfter, 0, 0
 }
 
 // PeerClosed reports that a node's connection was closed from its side, which
@@ -45,6 +47,7 @@ func (r *Replica[T]) PeerClosed(node wire.NodeID) {
 		if wire.NodeID(r.soft.Lead) == node {
 			_ = r.raft.ForgetLeader() // never fails
 			r.election.due = r.now + 1
+			r.peer(node).buriedUntil = r.now + 2*heartbeatEvery
 		}
 	})
 }
@@ -113,7 +116,7 @@ func (r *Replica[T]) considerCandidate(request *pb.Message) {
 	theirs, ours := candidateLog(request), r.log.Last()
 	if request.GetType() == pb.MsgVote {
 		if request.GetTerm() > r.hard.Term && !theirs.Before(ours) {
-			r.election.due = r.now + campaignAfter
+			r.yield(campaignAfter)
 		}
 		r.step(request)
 		return
@@ -127,13 +130,21 @@ func (r *Replica[T]) considerCandidate(request *pb.Message) {
 	switch {
 	case r.soft.Lead != raft.None || r.soft.RaftState == raft.StateCandidate:
 	case theirs.Before(ours):
-		if r.election.due <= r.now+2*pollAgainAfter { // not while a vote just given is being counted
+		if !r.yielding() {
+			r.election.polledAt = r.now
 			r.campaign()
 		}
 	default:
-		r.election.due = max(r.election.due, r.now+pollAgainAfter)
+		r.yield(pollAgainAfter)
 	}
 }
+
+func (r *Replica[T]) yield(wait ticks) {
+	e := &r.election
+	e.due, e.yieldUntil = max(e.due, r.now+wait), max(e.yieldUntil, r.now+wait)
+}
+
+func (r *Replica[T]) yielding() bool { return r.now < r.election.yieldUntil }
 
 func (r *Replica[T]) changeRole(next raft.SoftState) {
 	previous, e := r.soft, &r.election

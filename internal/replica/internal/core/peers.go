@@ -16,6 +16,9 @@ type peer struct {
 	membershipIndex uint64
 	fit             bool
 	fitSince        ticks
+	// buriedUntil keeps a dead leader's last messages, which may arrive after the
+	// news of its death, from passing for signs of life.
+	buriedUntil ticks
 	// foreign is set if the peer belongs to another creation of the group.
 	foreign bool
 	// report is the latest that the peer made after this replica's boot.
@@ -114,11 +117,18 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 		if r.mayVoteFor(message) {
 			r.considerCandidate(message)
 		}
+	case pb.MsgPreVoteResp:
+		if message.GetReject() || !r.yielding() {
+			r.step(message)
+		}
 	case pb.MsgTimeoutNow:
 		if r.mayCampaign() {
 			r.step(message)
 		}
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		if r.now < r.peer(m.From).buriedUntil {
+			return
+		}
 		if message.GetTerm() >= r.hard.Term {
 			r.heardLeader(m.From)
 		}
