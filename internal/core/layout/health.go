@@ -102,6 +102,8 @@ func (h Health) groupProblems(group Group) []string {
 	var problems []string
 	name := GroupName(group.ID)
 	switch {
+	case group.Abandoned():
+		return nil
 	case group.Creating:
 		return []string{fmt.Sprintf("%s is being created, and needs all of ledgers %v", name, group.Members)}
 	case h.Leader(group.ID) == 0:

@@ -43,6 +43,9 @@ type Group struct {
 	Creating bool `json:"creating,omitempty"`
 }
 
+// Abandoned reports a shard that lost a member before it was made. It never held a job, and its number stays unused.
+func (g Group) Abandoned() bool { return g.Creating && len(g.Members) == 0 }
+
 // A Layout is never changed in place: each change returns the next Version.
 type Layout struct {
 	Version  uint64 `json:"version"`
@@ -155,7 +158,8 @@ func (l Layout) Validate() error {
 		return errors.New("the layout needs a directory, a shard and no more than the most ledgers allowed")
 	}
 	for i, group := range l.Groups {
-		if int(group.ID) != i || len(slices.Compact(slices.Sorted(slices.Values(group.Members)))) != l.Replicas || l.Replicas < 3 {
+		distinct := len(slices.Compact(slices.Sorted(slices.Values(group.Members))))
+		if int(group.ID) != i || l.Replicas < 3 || distinct != l.Replicas && !group.Abandoned() {
 			return fmt.Errorf("the layout's group %d is malformed", i)
 		}
 		for _, id := range group.Members {

@@ -40,25 +40,26 @@ func (v *Vault) Admit(order *job.Order) error {
 // Forget drops the secret of a job that has ended, or that this node no longer leads.
 func (v *Vault) Forget(id ident.Job) { v.jobs.schedules.Delete(id) }
 
-// Genuine reports whether every input that a request's reports speak of is the customer's.
-// No input of a job that is not admitted is.
-func (v *Vault) Genuine(request *exchange.Request) bool {
-	if len(request.Reports) == 0 {
-		return true
+// Sift removes the reports whose input was not the customer's, or whose job is not admitted.
+// It then marks the request as spent, so that those tasks are sent again free and nothing is disowned.
+// It returns how many it removed.
+func (v *Vault) Sift(request *exchange.Request) int {
+	sent := len(request.Reports)
+	if sent == 0 {
+		return 0
 	}
-	schedules := v.jobs.get(request.Job)
-	if schedules == nil {
-		return false
-	}
-	schedule := schedules.Get().(*keys.Job)
-	defer schedules.Put(schedule)
-	for i := range request.Reports {
-		if report := &request.Reports[i]; report.Witnessed() && !schedule.Genuine(report.Task.Index(), report.Witness) {
-			return false
+	kept := request.Reports[:0]
+	if schedules := v.jobs.get(request.Job); schedules != nil {
+		schedule := schedules.Get().(*keys.Job)
+		for _, report := range request.Reports {
+			if !report.Witnessed() || schedule.Genuine(report.Task.Index(), report.Witness) {
+				kept = append(kept, report)
+			}
 		}
+		schedules.Put(schedule)
 	}
-	return true
+	if request.Reports = kept; len(kept) < sent {
+		request.Seq = 0
+	}
+	return sent - len(kept)
 }
-
-// Admitted reports whether the vault holds a job's secret.
-func (v *Vault) Admitted(id ident.Job) bool { return v.jobs.get(id) != nil }

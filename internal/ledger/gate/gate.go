@@ -1,0 +1,163 @@
+// Package gate is the ledger's hot path. It turns the requests that placers forward into Raft entries,
+// and the outcomes of committed entries into sealed replies.
+//
+//	link ──► batch ──► Raft ──► shard.Apply ──► custody.Release ──► link
+//	one goroutine     one entry    the apply       one goroutine
+//	for each placer   per batch    goroutine       for each entry
+//
+// The apply goroutine is a shard's only serial step, so all cryptography happens before it or after it.
+// Nothing is allocated, timed or scheduled for a single request. Every queue is bounded, and a request
+// that does not fit is answered with wire.Retry.
+package gate
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"capline/internal/ident"
+	"capline/internal/ledger/custody"
+	"capline/internal/wire"
+)
+
+// A Beat is a machine's heartbeat, authenticated. Its slices are valid only during the call that gets it.
+type Beat struct {
+	Machine    ident.Machine
+	Enrollment ident.Enrollment
+	// Address is the machine's IP address, as its placer claims.
+	Address   []byte
+	Plaintext []byte
+}
+
+// Config is what a Gate needs from its node.
+type Config struct {
+	Vault *custody.Vault
+	// Heartbeat appends the reply to a heartbeat to dst, without blocking. An error that is codec.ErrMalformed
+	// refuses the heartbeat, and any other sends it elsewhere.
+	Heartbeat func(dst []byte, beat Beat) ([]byte, error)
+	// Ledgers lists the cluster's addresses, for placers.
+	Ledgers func() []string
+	// BlobsUp reports whether machines can get their input.
+	BlobsUp func() bool
+	Logger  *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// A Gate serves one node's links to placers.
+type Gate struct {
+	config  Config
+	metrics *metrics
+	shards  [wire.MaxShard + 1]atomic.Pointer[Shard]
+	placers atomic.Int32
+
+	answerers sync.Pool
+	answering chan struct{}
+
+	mu     sync.Mutex
+	links  map[*link]struct{}
+	claims map[ident.Shard][]byte // the last bulletin of each group that this node leads
+	closed bool
+}
+
+// New returns a Gate with no shards.
+func New(config Config) *Gate {
+	return &Gate{
+		config:    config,
+		metrics:   newMetrics(config.Metrics),
+		answerers: sync.Pool{New: func() any { return &answerer{releaser: config.Vault.Releaser()} }},
+		answering: make(chan struct{}, maxAnswering),
+		links:     map[*link]struct{}{},
+		claims:    map[ident.Shard][]byte{},
+	}
+}
+
+// Placers counts the placers that were heard from lately.
+func (g *Gate) Placers() int { return int(g.placers.Load()) }
+
+// Run pulses the links until ctx ends, and then closes them.
+func (g *Gate) Run(ctx context.Context) {
+	for tick := time.Tick(wire.PulseEvery); ; {
+		select {
+		case <-tick:
+			g.pulse()
+		case <-ctx.Done():
+			g.closeLinks()
+			return
+		}
+	}
+}
+
+// Announce tells every placer, now and to come, whether this node leads a group and what the group offers.
+func (g *Gate) Announce(bulletin wire.Bulletin) {
+	frame := bulletin.Append(nil)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if bulletin.Leading {
+		g.claims[bulletin.Shard] = frame
+	} else {
+		delete(g.claims, bulletin.Shard)
+	}
+	for l := range g.links {
+		l.out.Send(frame)
+	}
+}
+
+func (g *Gate) pulse() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var alive int32
+	for l := range g.links {
+		switch silence := l.silentPulses.Add(1); {
+		case silence > deadAfterPulses:
+			l.out.Close()
+		case silence <= absentAfterPulses:
+			alive++
+		}
+	}
+	g.placers.Store(alive)
+	g.metrics.placers.Set(float64(alive))
+	frame := g.pulseFrame()
+	for l := range g.links {
+		l.out.Send(frame)
+	}
+}
+
+func (g *Gate) pulseFrame() []byte {
+	return (&wire.Pulse{Placers: uint32(g.Placers()), Ledgers: g.config.Ledgers()}).Append(nil)
+}
+
+func (g *Gate) attach(l *link) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed || len(g.links) >= maxLinks {
+		return false
+	}
+	g.links[l] = struct{}{}
+	g.placers.Add(1)
+	var greeting []byte
+	for _, claim := range g.claims {
+		greeting = append(greeting, claim...)
+	}
+	l.out.Send(append(greeting, g.pulseFrame()...))
+	return true
+}
+
+func (g *Gate) detach(l *link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.links, l)
+}
+
+func (g *Gate) closeLinks() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closed = true
+	for l := range g.links {
+		l.out.Close()
+	}
+}

@@ -1,0 +1,33 @@
+package gate
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests, grants, retries, refusals, sifted, withheld prometheus.Counter
+	placers                                               prometheus.Gauge
+	commit                                                prometheus.Histogram
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	const prefix = "capline_ledger_"
+	add := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return add.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
+	}
+	return &metrics{
+		requests: counter("requests", "Machines' requests that were committed and answered."),
+		grants:   counter("grants", "Tasks whose keys were released, resends included."),
+		retries:  counter("retries", "Requests turned back by overload or a change of leader."),
+		refusals: counter("refusals", "Requests that were forged or malformed."),
+		sifted:   counter("dropped_reports", "Reports on a forged input, or on a job that had ended."),
+		withheld: counter("withheld_replies", "Replies that failed the last check before a key leaves. Any is a bug."),
+		placers:  add.NewGauge(prometheus.GaugeOpts{Name: prefix + "placers", Help: "Placers heard from in the last second."}),
+		commit: add.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "commit_seconds", Help: "Time from proposing a shard's entry to applying it.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+		}),
+	}
+}

@@ -1,0 +1,54 @@
+package mesh
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"reflect"
+	"time"
+
+	"capline/internal/core/layout"
+)
+
+// Paths that a group's leader serves.
+const (
+	LayoutPath = "/v1/node/layout"
+	// SnapshotPath is followed by a group's number.
+	SnapshotPath = "/v1/node/snapshot/"
+)
+
+const writeTimeout = 15 * time.Second
+
+// ErrConflict reports that the layout changed between a read and a write.
+var ErrConflict = errors.New("the cluster's layout changed meanwhile: see `capline cluster status`, and try again")
+
+// ReadLayout returns the directory's layout, with every change that was committed before the call.
+func (m *Mesh) ReadLayout(ctx context.Context) (layout.Layout, error) {
+	return m.exchangeLayout(ctx, nil)
+}
+
+// WriteLayout commits next, if it directly follows the directory's layout.
+func (m *Mesh) WriteLayout(ctx context.Context, next layout.Layout) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	body, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	current, err := m.exchangeLayout(ctx, body)
+	if err == nil && !reflect.DeepEqual(current, next) {
+		return ErrConflict
+	}
+	return err
+}
+
+func (m *Mesh) exchangeLayout(ctx context.Context, body []byte) (current layout.Layout, err error) {
+	reply, err := m.Post(ctx, layout.Directory, LayoutPath, body)
+	if err == nil {
+		err = json.Unmarshal(reply, &current)
+	}
+	if err == nil {
+		m.Learn(current)
+	}
+	return current, err
+}
