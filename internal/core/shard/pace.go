@@ -17,8 +17,8 @@ const (
 	// An attempt is overdue after deadlineFactor times its expected time, plus deadlineSlack.
 	deadlineFactor = 4
 	deadlineSlack  = 2 * time.Second
-	// blindDeadline applies to a job of which no hand has come back yet.
-	blindDeadline = 60 * time.Second
+	// blindDeadline, on top of the function's own time limit, applies to a job of which no hand has come back yet.
+	blindDeadline = 90 * time.Second
 	sweepEvery    = 100 * time.Millisecond
 
 	// evenPace is the pace of a machine that takes the job's mean time.
@@ -136,7 +136,7 @@ func (s *State) sweep() {
 
 func (s *State) checkDeadline(machine ident.Machine) {
 	m, now := &s.sessions[machine], s.world.Now
-	allowed := blindDeadline
+	allowed := blindDeadline + time.Duration(m.run.job.Order().Terms.Function.WithDefaults().Seconds)*time.Second
 	if m.run.samples > 0 {
 		expected := max(m.expected(m.run.taskTime), m.run.taskTime/2)
 		allowed = deadlineSlack + deadlineFactor*expected*time.Duration(m.rounds)

@@ -79,7 +79,13 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		}
 	}
 	complete := len(left) == 0
-	left = slices.DeleteFunc(left, func(id ident.Task) bool { return !j.Holds(m.enrollment, id) })
+	left = slices.DeleteFunc(left, func(id ident.Task) bool {
+		if j.Holds(m.enrollment, id) {
+			return false
+		}
+		j.Lapse(m.enrollment, id) // out of the hand it has no deadline, so nothing may wait for it
+		return true
+	})
 	m.hand = m.hand[:copy(m.hand, left)]
 	switch {
 	case len(left) > 0 && !fresh:
