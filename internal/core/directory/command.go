@@ -1,0 +1,143 @@
+package directory
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"capline/internal/codec"
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+)
+
+// A Command is one change. Exactly one field is set. It takes effect whole or not at all, and repeating it changes nothing.
+type Command struct {
+	Invite   *Invite        `json:"invite,omitempty"`
+	Enroll   *Enroll        `json:"enroll,omitempty"`
+	Leave    *Leave         `json:"leave,omitempty"`
+	Standing *SetStanding   `json:"standing,omitempty"`
+	Presence *SetPresence   `json:"presence,omitempty"`
+	Merge    *Merge         `json:"merge,omitempty"`
+	Bind     *Bind          `json:"bind,omitempty"`
+	Archive  *Archive       `json:"archive,omitempty"`
+	Delete   *Delete        `json:"delete,omitempty"`
+	Progress *Progress      `json:"progress,omitempty"`
+	Layout   *layout.Layout `json:"layout,omitempty"`
+}
+
+// An Outcome is the answer to one Command.
+type Outcome struct {
+	// Err wraps one of this package's errors if the command was refused.
+	Err error
+	// Version is the one that shards must apply for the command to be in force.
+	Version uint64
+	// IDs numbers the accounts of an Invite.
+	IDs []uint32
+	// Machine answers an Enroll, and New tells that it was not enrolled before.
+	Machine ident.Machine
+	New     bool
+}
+
+// The kinds of refusal.
+var (
+	ErrInvalid  = errors.New("invalid")
+	ErrNotFound = errors.New("not found")
+	ErrConflict = errors.New("conflict")
+	ErrBarred   = errors.New("barred")
+)
+
+type refusal struct {
+	kind  error
+	words string
+}
+
+func (r refusal) Error() string { return r.words }
+func (r refusal) Unwrap() error { return r.kind }
+
+func errorf(kind error, format string, args ...any) error {
+	return refusal{kind, fmt.Sprintf(format, args...)}
+}
+
+func refuse(kind error, format string, args ...any) Outcome {
+	return Outcome{Err: errorf(kind, format, args...)}
+}
+
+// Do applies one command.
+func (s *State) Do(c Command) Outcome {
+	switch {
+	case c.Invite != nil:
+		return s.invite(c.Invite)
+	case c.Enroll != nil:
+		return s.enroll(c.Enroll)
+	case c.Leave != nil:
+		return s.leave(c.Leave)
+	case c.Standing != nil:
+		return s.setStanding(c.Standing)
+	case c.Presence != nil:
+		return s.setPresence(c.Presence)
+	case c.Merge != nil:
+		return s.merge(c.Merge)
+	case c.Bind != nil:
+		return s.bind(c.Bind)
+	case c.Archive != nil:
+		return s.archive(c.Archive)
+	case c.Delete != nil:
+		return s.delete(c.Delete)
+	case c.Progress != nil:
+		return s.progress(c.Progress)
+	case c.Layout != nil:
+		return s.setLayout(*c.Layout)
+	}
+	return refuse(ErrInvalid, "the command is empty")
+}
+
+const entryVersion = 1
+
+// Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
+func Encode(commands ...Command) []byte {
+	entry := []byte{entryVersion}
+	for _, c := range commands {
+		entry = c.Append(entry)
+	}
+	return entry
+}
+
+// Append adds the command to an entry that Encode began.
+func (c Command) Append(entry []byte) []byte {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		panic(err) // terms come from JSON and so hold no NaN, and nothing else can fail
+	}
+	return codec.AppendBytes(entry, encoded)
+}
+
+// Decode reads what Encode wrote.
+func Decode(entry []byte) ([]Command, error) {
+	r := codec.NewReader(entry)
+	if version := codec.Uint[uint8](&r); version != entryVersion {
+		return nil, fmt.Errorf("the directory's log has an entry of version %d, and this program reads version %d", version, entryVersion)
+	}
+	var commands []Command
+	for r.More() {
+		var c Command
+		if err := json.Unmarshal(r.Bytes(len(entry)), &c); err != nil {
+			return nil, fmt.Errorf("the directory's log has a malformed command: %w", err)
+		}
+		commands = append(commands, c)
+	}
+	return commands, nil
+}
+
+// Apply executes a committed entry, and returns an outcome for each of its commands.
+// It panics on an entry that it cannot read, since a replica that skipped one would differ from the others.
+func (s *State) Apply(entry []byte, _ bool) []Outcome {
+	commands, err := Decode(entry)
+	if err != nil {
+		panic(err)
+	}
+	outcomes := make([]Outcome, len(commands))
+	for i, c := range commands {
+		outcomes[i] = s.Do(c)
+	}
+	return outcomes
+}
