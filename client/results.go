@@ -46,7 +46,6 @@ func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]Sea
 			var page []SealedResult
 			if err == nil {
 				err = job.ReadResults(reply.Page, func(result SealedResult) error {
-					result.Inputs = slices.Clone(result.Inputs)
 					page = append(page, result)
 					return nil
 				})

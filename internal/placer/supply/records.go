@@ -116,9 +116,29 @@ func (k *stock) copyResident(group uint32, room int) (*buffer, error) {
 
 // readRanged reads one record from the store, or returns nil if there is no room for it.
 func (s *Supply) readRanged(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
+	record, err := s.readEntry(ctx, k, f, group, room)
+	if isDamage(err) { // The fault may lie in the kept index, or have happened on the way.
+		s.distrust(k, f)
+		record, err = s.readEntry(ctx, k, f, group, room)
+	}
+	switch {
+	case isDamage(err):
+		s.damaged.Add(1)
+		return nil, fmt.Errorf("group %d in blob %s: %w; restore that blob from a backup, or cancel the job and submit it anew", group, f.key(), pack.ErrDamaged)
+	case err != nil:
+		return nil, fmt.Errorf("reading group %d: %w", group, err)
+	}
+	return record, nil
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, blob.ErrRange)
+}
+
+func (s *Supply) readEntry(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
 	entry, err := s.locate(ctx, k, f, group)
 	if err != nil {
-		return nil, s.explain(k, f, group, err)
+		return nil, err
 	}
 	if !room.take(int64(entry.RecordLen())) {
 		return nil, nil
@@ -131,19 +151,10 @@ func (s *Supply) readRanged(ctx context.Context, k *stock, f *shelf, group uint3
 	}
 	if err != nil {
 		record.release()
-		return nil, s.explain(k, f, group, err)
+		room.give(int64(entry.RecordLen()))
+		return nil, err
 	}
 	return record, nil
-}
-
-// explain words a failed read. After damage it drops the kept index, which may be what is damaged.
-func (s *Supply) explain(k *stock, f *shelf, group uint32, err error) error {
-	if !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, blob.ErrRange) {
-		return fmt.Errorf("reading group %d: %w", group, err)
-	}
-	s.damaged.Add(1)
-	s.distrust(k, f)
-	return fmt.Errorf("group %d in blob %s: %w; restore that blob from a backup, or cancel the job and submit it anew", group, f.key(), pack.ErrDamaged)
 }
 
 // locate finds a group's entry, and keeps the pack's index if there is room.

@@ -29,24 +29,26 @@ func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
 	if s.folder != nil {
 		price = 0 // A mapping copies nothing.
 	}
-	if f.rent.Add(int64(requestBytes+recordBytes)) < price || !f.loading.CompareAndSwap(false, true) {
-		return
+	if f.rent.Add(int64(requestBytes+recordBytes)) >= price && f.claimed.CompareAndSwap(false, true) && !s.startLoad(k, f) {
+		f.claimed.Store(false)
 	}
-	if !s.loads.take(1) {
-		f.loading.Store(false)
-		return
-	}
-	done := func() { s.loads.give(1); f.loading.Store(false) }
+}
+
+func (s *Supply) startLoad(k *stock, f *shelf) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() != nil || !s.reserve(k, f) {
-		done()
-		return
+	if s.ctx.Err() != nil || !s.loads.take(1) {
+		return false
+	}
+	if !s.reserve(k, f) {
+		s.loads.give(1)
+		return false
 	}
 	s.background.Go(func() {
-		defer done()
+		defer s.loads.give(1)
 		s.load(k, f)
 	})
+	return true
 }
 
 func (s *Supply) reserve(k *stock, f *shelf) bool {
@@ -67,6 +69,7 @@ func (s *Supply) free(f *shelf, data []byte) {
 	}
 	s.packBytes.give(int64(f.Size))
 	s.packCount.give(1)
+	f.claimed.Store(false)
 }
 
 func (s *Supply) load(k *stock, f *shelf) {
@@ -81,6 +84,7 @@ func (s *Supply) load(k *stock, f *shelf) {
 		s.free(f, data)
 		return
 	}
+	s.indexes.give(int64(len(k.take(&f.head))))
 	s.loaded.Add(1)
 }
 

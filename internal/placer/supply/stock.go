@@ -46,8 +46,9 @@ type shelf struct {
 	data, head []byte
 	hash       ident.Hash
 	// rent is what ranged reads of the pack have cost, in bytes.
-	rent    atomic.Int64
-	loading atomic.Bool
+	rent atomic.Int64
+	// claimed tells that the pack is resident or being loaded.
+	claimed atomic.Bool
 }
 
 // open returns the job's stock, and reads its manifest if need be.

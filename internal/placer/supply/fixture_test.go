@@ -1,0 +1,161 @@
+package supply
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/internal/blob"
+	"capline/internal/codec"
+	"capline/internal/ident"
+	"capline/internal/pack"
+	"capline/internal/pack/packtest"
+)
+
+var (
+	quiet   = slog.New(slog.DiscardHandler)
+	errDown = errors.New("the store at 10.1.2.3 is down")
+)
+
+// remote hides that a store is a folder, and can fail or hang.
+type remote struct {
+	blob.Store
+	down, hung atomic.Bool
+}
+
+func (r *remote) trouble(ctx context.Context) error {
+	if r.hung.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	if r.down.Load() {
+		return errDown
+	}
+	return nil
+}
+
+func (r *remote) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if err := r.trouble(ctx); err != nil {
+		return nil, err
+	}
+	return r.Store.Get(ctx, key)
+}
+
+func (r *remote) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	if err := r.trouble(ctx); err != nil {
+		return err
+	}
+	return r.Store.ReadAt(ctx, key, p, off)
+}
+
+func (r *remote) Put(ctx context.Context, key string, body io.Reader, size int64) error {
+	if err := r.trouble(ctx); err != nil {
+		return err
+	}
+	return r.Store.Put(ctx, key, body, size)
+}
+
+type fixture struct {
+	testing.TB
+	*Supply
+	files  blob.Local
+	remote *remote
+}
+
+func newFolder(t testing.TB) blob.Local {
+	store, err := blob.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store.(blob.Local)
+}
+
+func newFixture(t testing.TB, mapped bool, cacheBytes int64) *fixture {
+	f := &fixture{TB: t, files: newFolder(t)}
+	f.remote = &remote{Store: f.files}
+	var store blob.Store = f.remote
+	if mapped {
+		store = f.files
+	}
+	f.Supply = New(store, Options{CacheBytes: cacheBytes, Log: quiet})
+	t.Cleanup(f.Close)
+	return f
+}
+
+func onBothStores(t *testing.T, test func(t *testing.T, f *fixture)) {
+	t.Run("folder", func(t *testing.T) { test(t, newFixture(t, true, 0)) })
+	t.Run("remote", func(t *testing.T) { test(t, newFixture(t, false, 0)) })
+}
+
+type storedJob struct {
+	packtest.Job
+	name     Job
+	manifest *pack.Manifest
+}
+
+func (f *fixture) storeJob(number byte, groups uint32, recordBytes, packBytes int) storedJob {
+	j := packtest.Job{ID: ident.Job{number}, Groups: groups, PackBytes: packBytes, Size: func(group uint32) int { return recordBytes + int(group%13) }}
+	manifest, hash, err := j.Store(f.Context(), f.files)
+	if err != nil {
+		f.Fatal(err)
+	}
+	return storedJob{j, Job{j.ID, hash}, manifest}
+}
+
+func (j storedJob) want(groups ...uint32) []byte {
+	want := []byte("before")
+	for _, group := range groups {
+		want = codec.AppendBytes(want, j.AppendRecord(nil, group))
+	}
+	return want
+}
+
+// deliver checks that Append gives the right records.
+func (f *fixture) deliver(j storedJob, groups ...uint32) {
+	f.Helper()
+	if got, err := f.Append(f.Context(), []byte("before"), j.name, groups); err != nil || !bytes.Equal(got, j.want(groups...)) {
+		f.Errorf("groups %v: got %d bytes that are not the %d wanted, %v", groups, len(got), len(j.want(groups...)), err)
+	}
+}
+
+// sweep delivers each group of a job, and lets every load that this starts finish.
+func (f *fixture) sweep(j storedJob) {
+	f.Helper()
+	for group := range j.Groups {
+		f.deliver(j, group)
+		for f.loads.used.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func (f *fixture) isResident(j storedJob, group uint32) bool {
+	got, ok := f.TryAppend([]byte("before"), j.name, []uint32{group})
+	if ok && !bytes.Equal(got, j.want(group)) || !ok && string(got) != "before" {
+		f.Errorf("group %d: TryAppend gave wrong bytes, and %v", group, ok)
+	}
+	return ok
+}
+
+func (f *fixture) packFile(j storedJob, number int) (path string, data []byte) {
+	path, err := f.files.Path(pack.Packs.Key(j.ID, j.manifest.Packs[number].Hash))
+	if err == nil {
+		data, err = os.ReadFile(path)
+	}
+	if err != nil {
+		f.Fatal(err)
+	}
+	return path, data
+}
+
+func (f *fixture) write(path string, data []byte) {
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		f.Fatal(err)
+	}
+}
