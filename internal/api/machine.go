@@ -23,6 +23,14 @@ type MachineRef struct {
 // MachineOf returns the reference of the machine whose private key comes from seed.
 func MachineOf(seed Secret) MachineRef { return MachineRef{EnvelopePublic(EnvelopeKey(seed))} }
 
+// Validate reports a missing key.
+func (m MachineRef) Validate() error {
+	if m.Key == (ident.Hash{}) {
+		return Errorf(Invalid, "the call names no machine key")
+	}
+	return nil
+}
+
 // An Enrolled machine has its numbers and the secret of its channel, which last until the cluster is restored.
 type Enrolled struct {
 	Machine    ident.Machine    `json:"machine"`

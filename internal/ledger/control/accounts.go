@@ -1,0 +1,199 @@
+package control
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+var (
+	apiStandings = []api.Standing{
+		directory.Active: api.Active, directory.Suspended: api.Suspended, directory.Revoked: api.Revoked, directory.Left: api.Left,
+	}
+	presenceWords = []string{roster.Absent: "absent", roster.Seen: "seen", roster.Reachable: "reachable"}
+)
+
+func roleOf(role api.Role) (directory.Role, error) {
+	i := slices.Index(apiRoles, role)
+	if i < 0 {
+		return 0, api.Errorf(api.Invalid, "%.40q is not a role: use one of %v", role, apiRoles)
+	}
+	return directory.Role(i), nil
+}
+
+// checkBatch keeps what goes in the log within bounds.
+func checkBatch(names []string, others int) error {
+	if count := len(names) + others; count == 0 || count > api.MaxBatch {
+		return api.Errorf(api.Invalid, "the call names %d accounts or machines, but must name 1 to %d", count, api.MaxBatch)
+	}
+	for _, name := range names {
+		if err := directory.CheckName(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *caller) invite(ctx context.Context, request api.InviteRequest) (api.InviteReply, error) {
+	role, err := roleOf(request.Role)
+	if err != nil {
+		return api.InviteReply{}, err
+	}
+	invite := directory.Invite{Role: role}
+	var names []string
+	for _, invitee := range request.Invitees {
+		invite.Invitees, names = append(invite.Invitees, directory.Invitee(invitee)), append(names, invitee.Name)
+	}
+	if err := checkBatch(names, 0); err != nil {
+		return api.InviteReply{}, err
+	}
+	outcome, err := c.directory.commit(ctx, directory.Command{Invite: &invite}, nil)
+	if err == nil {
+		c.Logger.Info("accounts invited", "by", c.name, "role", role, "count", len(names), "first", names[0])
+	}
+	return api.InviteReply{IDs: outcome.IDs}, err
+}
+
+func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list api.AccountList, err error) {
+	role, err := roleOf(request.Role)
+	if err != nil {
+		return list, err
+	}
+	c.directory.inspect(func(state *directory.State) {
+		all := state.Accounts(role)
+		for i := int(request.After); i < len(all); i++ {
+			if len(list.Accounts) == api.MaxPage {
+				list.Next = uint32(i)
+				return
+			}
+			account := api.Account{ID: uint32(i + 1), Name: all[i].Name, Standing: apiStandings[all[i].Standing]}
+			if role == directory.Owner {
+				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
+				if owner := state.OwnerOf(ident.Enrollment(account.ID)); uint32(owner) != account.ID {
+					account.MergedInto = all[owner-1].Name
+				}
+			}
+			list.Accounts = append(list.Accounts, account)
+		}
+	})
+	return list, nil
+}
+
+func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list api.MachineList, err error) {
+	sightings, now := c.directory.sightings()
+	c.directory.inspect(func(state *directory.State) {
+		var only []uint32
+		if request.Owner != "" {
+			if only, err = state.Find(directory.Owner, []string{request.Owner}, c.seen); err != nil {
+				return
+			}
+		}
+		for i, all := int(request.After), state.Machines(); i < len(all); i++ {
+			id, owner := ident.Machine(i+1), uint32(all[i].Enrollment)
+			if only != nil && owner != only[0] {
+				continue
+			}
+			if len(list.Machines) == api.MaxPage {
+				list.Next = id - 1
+				return
+			}
+			list.Machines = append(list.Machines, api.Machine{
+				ID: id, Owner: state.Account(directory.Owner, owner).Name, Standing: apiStandings[all[i].Standing],
+				Online: all[i].Standing == directory.Active && online(sightings, id, now),
+			})
+		}
+	})
+	return list, err
+}
+
+func online(sightings []sighting, id ident.Machine, now tick) bool {
+	return int(id) < len(sightings) && sightings[id].heard.within(shard.LostAfter, now)
+}
+
+func (c *caller) fleet(context.Context, api.None) (summary api.FleetSummary, _ error) {
+	sightings, now := c.directory.sightings()
+	c.directory.inspect(func(state *directory.State) {
+		summary.Owners, summary.OwnersSeen, summary.OwnersReachable = state.Census()
+		summary.Enrollments, summary.Customers = len(state.Accounts(directory.Owner)), len(state.Accounts(directory.Customer))
+		for _, owner := range state.Accounts(directory.Owner) {
+			if owner.Standing != directory.Active {
+				summary.Barred++
+			}
+		}
+		for i, machine := range state.Machines() {
+			if machine.Standing == directory.Active || machine.Standing == directory.Suspended {
+				summary.Machines++
+			}
+			if machine.Standing == directory.Active && online(sightings, ident.Machine(i+1), now) {
+				summary.MachinesOnline++
+			}
+		}
+		for _, record := range state.MergeRecords() {
+			if summary.Merges++; !state.Acknowledged(record.Version) {
+				summary.MergesPending++
+			}
+		}
+	})
+	return summary, nil
+}
+
+func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (api.None, error) {
+	command, err := c.standingCommand(request)
+	if err != nil {
+		return api.None{}, err
+	}
+	outcome, err := c.directory.commit(ctx, directory.Command{Standing: command}, nil)
+	if err != nil {
+		return api.None{}, err
+	}
+	c.Logger.Info("standing set", "by", c.name, "standing", command.Standing, "role", command.Role, "names", command.Names, "machines", command.Machines)
+	if command.Role == directory.Customer && command.Standing == directory.Revoked {
+		if err := c.cancelJobsOf(ctx, command.Names); err != nil {
+			return api.None{}, err
+		}
+	}
+	acknowledged, pending, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
+	if err == nil && !acknowledged {
+		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", pending)
+	}
+	return api.None{}, err
+}
+
+func (c *caller) standingCommand(request api.StandingRequest) (command *directory.SetStanding, err error) {
+	standing := slices.Index(apiStandings[:directory.Left], request.Standing)
+	if standing < 0 {
+		return nil, api.Errorf(api.Invalid, "%.40q is not a standing: use one of %v", request.Standing, apiStandings[:directory.Left])
+	}
+	command = &directory.SetStanding{By: c.id, Seen: c.seen, Standing: directory.Standing(standing), Names: request.Names, Machines: request.Machines}
+	if len(request.Names) > 0 {
+		if command.Role, err = roleOf(request.Role); err != nil {
+			return nil, err
+		}
+	}
+	return command, checkBatch(request.Names, len(request.Machines))
+}
+
+// cancelJobsOf ends revoked customers' jobs, which would otherwise go on giving out keys for results that nobody may read.
+func (c *caller) cancelJobsOf(ctx context.Context, names []string) error {
+	var customers []uint32
+	var err error
+	if c.directory.inspect(func(state *directory.State) { customers, err = state.Find(directory.Customer, names, c.seen) }); err != nil {
+		return err
+	}
+	// A job may have been submitted between the operator's look and the revocation.
+	now := *c
+	now.seen = math.MaxUint64
+	ids := now.jobIDs(func(j *directory.Job) bool {
+		return j.Place == directory.Live && slices.Contains(customers, j.Customer)
+	})
+	_, err = eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobStatus, error) {
+		return now.statusAfter(ctx, id, shard.AppendCancel(nil, id, "the operator revoked the job's customer"))
+	})
+	return err
+}

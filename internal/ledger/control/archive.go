@@ -1,0 +1,254 @@
+package control
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/blob"
+	"capline/internal/core/directory"
+	"capline/internal/core/job"
+	"capline/internal/core/layout"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+const (
+	// archiveTimeout bounds the writing or the loading of one archive.
+	archiveTimeout = 10 * time.Minute
+	archiveRetry   = 5 * time.Second
+)
+
+var (
+	// recordRPC has the directory record an archive.
+	recordRPC = rpc[*directory.Archive, bool]("/v1/control/record")
+	// mergesRPC returns the directory's merges from a number on.
+	mergesRPC = rpc[int, []roster.Merge]("/v1/control/merges")
+)
+
+func (s *Server) serveRecord(ctx context.Context, archive *directory.Archive) (bool, error) {
+	d, err := s.leadingDirectory()
+	if err == nil {
+		_, err = d.commit(ctx, directory.Command{Archive: archive}, nil)
+	}
+	return err == nil, err
+}
+
+func (s *Server) serveMerges(ctx context.Context, from int) (merges []roster.Merge, err error) {
+	d, err := s.leadingDirectory()
+	if err == nil {
+		err = d.barrier(ctx, func(state *directory.State) { merges = state.Merges() })
+	}
+	return merges[max(0, min(from, len(merges))):], err
+}
+
+func archivePrefix(id ident.Job) string { return "archives/" + id.String() }
+
+// archiveEnded moves a shard's ended jobs to the blob store, one at a time, while this node leads it.
+func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct{}) {
+	// recorded has the jobs that the directory knows to be archived, and that the shard has yet to drop.
+	recorded := map[ident.Job]bool{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ended:
+		}
+		var waiting []ident.Job
+		if sh.Do(ctx, nil, func(state *shard.State) {
+			maps.DeleteFunc(recorded, func(id ident.Job, _ bool) bool { return state.Job(id) == nil })
+			for _, j := range state.Jobs() {
+				if j.State().Ended() && !recorded[j.Order().ID] {
+					waiting = append(waiting, j.Order().ID)
+				}
+			}
+		}) != nil {
+			continue
+		}
+		for _, id := range waiting {
+			err := s.archive(ctx, sh, id)
+			if recorded[id] = err == nil; err != nil && ctx.Err() == nil {
+				s.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
+				pause(ctx, archiveRetry)
+			}
+		}
+	}
+}
+
+// archive writes a job, reads it back, and only then has the directory tell the shard to drop it.
+func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	// Each attempt has its own key, so a deposed leader's write can never replace one that was verified.
+	archive := &directory.Archive{Job: id, Key: archivePrefix(id) + "/" + rand.Text()}
+	var write func(io.Writer) error
+	var status job.Status
+	err := sh.Do(ctx, nil, func(state *shard.State) {
+		if j := state.Job(id); j != nil {
+			write, status, archive.Merges = j.Snapshot(), j.Status(), state.MergeCount()
+		}
+	})
+	if err != nil || write == nil {
+		return err
+	}
+	if isBrief(&status) {
+		archive.Status = &status
+	}
+	if err = s.writeArchive(ctx, archive, write); err == nil {
+		err = s.verifyArchive(ctx, archive, &status)
+	}
+	if err != nil {
+		s.discard(ctx, archive)
+		return err
+	}
+	_, err = recordRPC.call(ctx, s.Mesh, layout.Directory, archive)
+	if api.CodeOf(err) == api.Conflict {
+		// An earlier leader archived the job, or its customer deleted it.
+		s.discard(ctx, archive)
+		return nil
+	}
+	if err == nil {
+		s.Logger.Info("job archived", "job", id, "state", status.State, "bytes", archive.Bytes)
+	}
+	return err
+}
+
+// isBrief reports whether a status is small enough to keep for every job.
+func isBrief(status *job.Status) bool {
+	return len(status.Overruns)+len(status.Dependent)+len(status.Disputed) == 0
+}
+
+// discard removes an archive that the directory has certainly not recorded.
+func (s *Server) discard(ctx context.Context, archive *directory.Archive) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveRetry)
+	defer cancel()
+	if err := s.Blobs.Delete(ctx, archive.Key); err != nil {
+		s.Logger.Warn("cannot remove an unused archive", "key", archive.Key, "error", err)
+	}
+}
+
+func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, write func(io.Writer) error) error {
+	from, to := io.Pipe()
+	go func() {
+		sealed, err := s.Vault.SealArchive(to, archive.Key)
+		if err == nil {
+			err = write(sealed)
+		}
+		if err == nil {
+			err = sealed.Close()
+		}
+		to.CloseWithError(err)
+	}()
+	err := s.Blobs.Put(ctx, archive.Key, from, blob.UnknownSize)
+	from.CloseWithError(err)
+	if err != nil {
+		return err
+	}
+	info, err := s.Blobs.Stat(ctx, archive.Key)
+	archive.Bytes = info.Size
+	return err
+}
+
+func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) error {
+	loaded, err := s.loadArchive(ctx, archive)
+	if err != nil {
+		return err
+	}
+	if got := loaded.Status(); loaded.Order().ID != archive.Job || got.State != want.State || got.Accepted != want.Accepted ||
+		got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants {
+		return errors.New("the archive reads back as another job than was written")
+	}
+	return nil
+}
+
+// loadArchive reads an archive, and applies at least the merges that the job had seen.
+func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (*job.Job, error) {
+	merges, err := s.mergesUpTo(ctx, archive.Merges)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.Blobs.Get(ctx, archive.Key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, damagedArchive(archive, err)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stored.Close() }()
+	source := &watchedReader{r: stored}
+	loaded, err := s.decodeArchive(source, archive.Key, merges)
+	switch {
+	case source.err != nil:
+		return nil, fmt.Errorf("the blob store failed while reading the archive of job %s: %w", archive.Job, source.err)
+	case err != nil:
+		return nil, damagedArchive(archive, err)
+	}
+	return loaded, nil
+}
+
+func (s *Server) decodeArchive(sealed io.Reader, key string, merges []roster.Merge) (*job.Job, error) {
+	plain, err := s.Vault.OpenArchive(sealed, key)
+	if err != nil {
+		return nil, err
+	}
+	buffered := bufio.NewReader(plain)
+	loaded, err := job.LoadArchive(buffered, merges)
+	if err == nil {
+		// Only the end of the stream shows that it is whole.
+		_, err = io.Copy(io.Discard, buffered)
+	}
+	return loaded, err
+}
+
+func damagedArchive(archive *directory.Archive, cause error) error {
+	return api.Errorf(api.Damaged, "the archive of job %s is missing or damaged (%v): the operator must put %s back in the blob store from a copy",
+		archive.Job, cause, archive.Key)
+}
+
+// A watchedReader tells a store that failed from bytes that are wrong.
+type watchedReader struct {
+	r   io.Reader
+	err error
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	n, err := w.r.Read(p)
+	if err != nil && err != io.EOF {
+		w.err = err
+	}
+	return n, err
+}
+
+// mergesUpTo returns the directory's merges, at least the first count of them.
+func (s *Server) mergesUpTo(ctx context.Context, count int) ([]roster.Merge, error) {
+	var known []roster.Merge
+	if cached := s.knownMerges.Load(); cached != nil {
+		known = *cached
+	}
+	if len(known) >= count {
+		return known, nil
+	}
+	later, err := mergesRPC.call(ctx, s.Mesh, layout.Directory, len(known))
+	if err != nil {
+		return nil, err
+	}
+	known = slices.Concat(known, later)
+	s.knownMerges.Store(&known)
+	return known, nil
+}
+
+// readArchive runs read on an archived job that has seen at least so many merges.
+func (s *Server) readArchive(ctx context.Context, archive *directory.Archive, mergeCount int, read func(*job.Job)) error {
+	merges, err := s.mergesUpTo(ctx, mergeCount)
+	if err != nil {
+		return err
+	}
+	return s.archives.read(ctx, archive, merges, read)
+}

@@ -1,0 +1,164 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"capline/internal/core/directory"
+	"capline/internal/replica"
+)
+
+const (
+	// maxWaiting bounds the commands and barriers that wait for the directory's next entry.
+	maxWaiting = 2 * maxCalls
+	// entryBytes closes an entry. With the largest command after it, it is still under replica.MaxCommand.
+	entryBytes = 1 << 20
+)
+
+// A localDirectory is this node's replica of the directory. It keeps one entry in flight, and whatever
+// arrives meanwhile shares the next, so a thousand enrollments or status calls cost one fsync.
+type localDirectory struct {
+	group    *replica.Group[[]directory.Outcome]
+	state    *directory.State
+	waiting  chan *proposal
+	view     atomic.Pointer[view]
+	presence atomic.Pointer[presence]
+}
+
+// A view is how far the directory and its followers were after one of this node's entries.
+type view struct {
+	pressing  uint64
+	followers directory.Followers
+	// stale closes when there is a view that differs.
+	stale chan struct{}
+}
+
+type proposal struct {
+	// command is encoded, or is empty for a barrier.
+	command []byte
+	done    chan struct{}
+	outcome directory.Outcome
+	err     error
+
+	// mu keeps read from running once its caller has given up.
+	mu   sync.Mutex
+	read func(*directory.State, directory.Outcome)
+}
+
+func newLocalDirectory(group *replica.Group[[]directory.Outcome], state *directory.State) *localDirectory {
+	d := &localDirectory{group: group, state: state, waiting: make(chan *proposal, maxWaiting)}
+	d.view.Store(&view{stale: make(chan struct{})})
+	return d
+}
+
+// commit applies a command. If it is not refused, then runs right after its entry, on the apply goroutine.
+func (d *localDirectory) commit(ctx context.Context, c directory.Command, then func(*directory.State, directory.Outcome)) (directory.Outcome, error) {
+	return d.propose(ctx, &proposal{command: c.Append(nil), read: then})
+}
+
+// barrier proves that this node leads, and runs read on a state that is therefore current.
+func (d *localDirectory) barrier(ctx context.Context, read func(*directory.State)) error {
+	_, err := d.propose(ctx, &proposal{read: func(s *directory.State, _ directory.Outcome) { read(s) }})
+	return err
+}
+
+// inspect reads the local state, which is at least as new as any barrier that has returned.
+func (d *localDirectory) inspect(read func(*directory.State)) {
+	d.group.Inspect(func() { read(d.state) })
+}
+
+func (d *localDirectory) propose(ctx context.Context, p *proposal) (directory.Outcome, error) {
+	p.done = make(chan struct{})
+	select {
+	case d.waiting <- p:
+	default:
+		return directory.Outcome{}, replica.ErrOverloaded
+	}
+	select {
+	case <-p.done:
+		return p.outcome, p.err
+	case <-ctx.Done():
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.read = nil
+		return directory.Outcome{}, ctx.Err()
+	}
+}
+
+// await waits until a view satisfies reached, for as long as this node leads.
+func (d *localDirectory) await(ctx context.Context, reached func(*view) bool) error {
+	for {
+		v := d.view.Load()
+		if reached(v) {
+			return nil
+		}
+		_, changed := d.group.Leader()
+		if err := leads(d.group); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-changed:
+		case <-v.stale:
+		}
+	}
+}
+
+func (d *localDirectory) run(ctx context.Context) {
+	for {
+		var batch []*proposal
+		select {
+		case <-ctx.Done():
+			return
+		case p := <-d.waiting:
+			batch = append(batch, p)
+		}
+		entry := append(directory.Encode(), batch[0].command...)
+		for len(d.waiting) > 0 && len(entry) < entryBytes && len(batch) < maxWaiting {
+			p := <-d.waiting
+			batch, entry = append(batch, p), append(entry, p.command...)
+		}
+		settled := make(chan struct{})
+		d.group.Propose(entry, func(applied replica.Applied[[]directory.Outcome], err error) {
+			d.settle(batch, applied.Outcome(), err)
+			close(settled)
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case <-settled:
+		}
+	}
+}
+
+func (d *localDirectory) settle(batch []*proposal, outcomes []directory.Outcome, err error) {
+	if err == nil {
+		d.publish()
+	}
+	for _, p := range batch {
+		if p.err = err; err == nil && len(p.command) > 0 {
+			p.outcome, outcomes = outcomes[0], outcomes[1:]
+			p.err = p.outcome.Err
+		}
+		p.mu.Lock()
+		if p.err == nil && p.read != nil {
+			p.read(d.state, p.outcome)
+		}
+		p.mu.Unlock()
+		close(p.done)
+	}
+}
+
+func (d *localDirectory) publish() {
+	old, next := d.view.Load(), &view{pressing: d.state.LastPressing(), followers: d.state.Following()}
+	if next.pressing == old.pressing && slices.Equal(next.followers.Applied, old.followers.Applied) &&
+		next.followers.Acknowledged == old.followers.Acknowledged {
+		return
+	}
+	next.stale = make(chan struct{})
+	d.view.Store(next)
+	close(old.stale)
+}

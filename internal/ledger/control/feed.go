@@ -1,0 +1,132 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"capline/internal/core/directory"
+	"capline/internal/core/feed"
+	"capline/internal/core/job"
+	"capline/internal/core/layout"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+const (
+	// pollWait is the longest that a poll waits for pressing news, and so the most that presence lags.
+	pollWait = 500 * time.Millisecond
+	// pollTimeout gives up on a frozen directory leader long before the shard would stop granting.
+	pollTimeout = 3 * time.Second
+	// standingsPerEntry keeps an update for a very large fleet under replica.MaxCommand.
+	standingsPerEntry = 50_000
+	retryPause        = 50 * time.Millisecond
+)
+
+// A poll says what a shard has applied, and asks for what came after.
+var pollRPC = rpc[directory.Progress, feed.Update]("/v1/control/poll")
+
+func (s *Server) servePoll(ctx context.Context, poll directory.Progress) (update feed.Update, err error) {
+	d, err := s.leadingDirectory()
+	if err != nil {
+		return update, err
+	}
+	progress := directory.Command{Progress: &poll}
+	if v := d.view.Load(); !v.followers.Has(poll.Shard, min(poll.Version, v.pressing)) {
+		// Someone may be waiting for this, so it does not wait for the news.
+		if _, err := d.commit(ctx, progress, nil); err != nil {
+			return update, err
+		}
+	}
+	waiting, cancel := context.WithTimeout(ctx, pollWait)
+	defer cancel()
+	if err := d.await(waiting, func(v *view) bool { return v.pressing > poll.Version }); deposed(err) {
+		return update, err
+	}
+	// The update comes from a committed entry, so a deposed leader cannot keep a shard granting.
+	_, err = d.commit(ctx, progress, func(state *directory.State, _ directory.Outcome) {
+		update = state.Update(poll.Shard, poll.Version)
+	})
+	return update, err
+}
+
+// follow keeps a shard that this node leads up to date with the directory, and signals when it holds an ended job.
+func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
+	progress := directory.Progress{Shard: sh.ID()}
+	read := func(state *shard.State) {
+		progress.Version = state.Version()
+		if slices.ContainsFunc(state.Jobs(), func(j *job.Job) bool { return j.State().Ended() }) {
+			select {
+			case ended <- struct{}{}:
+			default:
+			}
+		}
+	}
+	for sh.Do(ctx, nil, read) != nil {
+		if !pause(ctx, retryPause) {
+			return
+		}
+	}
+	for failing := false; ctx.Err() == nil; {
+		err := s.sync(ctx, sh, progress, read)
+		if err != nil && !failing && ctx.Err() == nil && !deposed(err) {
+			s.Logger.Warn("shard cannot follow the directory", "shard", sh.ID(), "error", err)
+		} else if err == nil && failing {
+			s.Logger.Info("shard follows the directory again", "shard", sh.ID())
+		}
+		if failing = err != nil; failing {
+			pause(ctx, retryPause)
+		}
+	}
+}
+
+func (s *Server) sync(ctx context.Context, sh Shard, progress directory.Progress, read func(*shard.State)) error {
+	polling, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	update, err := pollRPC.call(polling, s.Mesh, layout.Directory, progress)
+	for _, part := range splitUpdate(update) {
+		if err == nil {
+			err = sh.Do(ctx, shard.AppendSync(nil, &part), read)
+		}
+	}
+	return err
+}
+
+// splitUpdate moves the bulk of a large update into earlier ones that leave the shard's version as it is.
+// Standings are states and not changes, so it does no harm to apply some early or twice.
+func splitUpdate(update feed.Update) []feed.Update {
+	var parts []feed.Update
+	for len(update.Enrollments) > standingsPerEntry {
+		parts = append(parts, feed.Update{From: update.From, To: update.From, Enrollments: update.Enrollments[:standingsPerEntry]})
+		update.Enrollments = update.Enrollments[standingsPerEntry:]
+	}
+	for len(update.Machines) > standingsPerEntry {
+		parts = append(parts, feed.Update{From: update.From, To: update.From, Machines: update.Machines[:standingsPerEntry]})
+		update.Machines = update.Machines[standingsPerEntry:]
+	}
+	return append(parts, update)
+}
+
+// awaitShard waits until a shard has applied a version.
+func (d *localDirectory) awaitShard(ctx context.Context, id ident.Shard, version uint64) error {
+	err := d.await(ctx, func(v *view) bool { return v.followers.Has(id, version) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("shard %d has not caught up with the directory: see `capline cluster status`", id)
+	}
+	return err
+}
+
+// awaitAcknowledged waits a while for every shard to apply a version, and returns those that have not.
+func (d *localDirectory) awaitAcknowledged(ctx context.Context, version uint64) (acknowledged bool, pending []ident.Shard, err error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin-time.Second)
+	defer cancel()
+	if err := d.await(ctx, func(v *view) bool { return v.followers.Acknowledged >= version }); deposed(err) {
+		return false, nil, err
+	}
+	d.inspect(func(state *directory.State) {
+		acknowledged, pending = state.Acknowledged(version), state.Following().Pending(state.Layout().ReadyShards(), version)
+	})
+	return acknowledged, pending, nil
+}

@@ -1,0 +1,88 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/core/roster"
+	"capline/internal/ident"
+)
+
+// maxHintNames keeps a carrier's one address with a whole city behind it from filling the reply.
+const maxHintNames = 100
+
+// A suspicion is a hint before its enrollments are named.
+type suspicion struct {
+	kind, detail string
+	enrollments  []ident.Enrollment
+}
+
+func (c *caller) hints(context.Context, api.None) (list api.HintList, _ error) {
+	var machines []directory.Machine
+	var merges []roster.Merge
+	c.directory.inspect(func(state *directory.State) { machines, merges = slices.Clone(state.Machines()), state.Merges() })
+	sightings, now := c.directory.sightings()
+	suspicions := suspect(machines, sightings, merges, now)
+	c.directory.inspect(func(state *directory.State) {
+		for _, s := range suspicions[:min(len(suspicions), api.MaxPage)] {
+			names := state.Names(s.enrollments[:min(len(s.enrollments), maxHintNames)])
+			list.Hints = append(list.Hints, api.Hint{Kind: s.kind, Detail: s.detail, Names: names})
+		}
+	})
+	return list, nil
+}
+
+// suspect finds what different owners have in common, strongest first. Owners that are merged no longer count as different.
+func suspect(machines []directory.Machine, sightings []sighting, merges []roster.Merge, now tick) []suspicion {
+	var owners roster.Roster
+	for _, merge := range merges {
+		owners.Merge(merge)
+	}
+	var found []suspicion
+	byKey, byNetwork := map[ident.Hash][]ident.Enrollment{}, map[netip.Prefix][]ident.Enrollment{}
+	for i, machine := range machines {
+		owner := owners.Owner(machine.Enrollment)
+		byKey[machine.Key] = append(byKey[machine.Key], owner)
+		if i+1 >= len(sightings) {
+			continue
+		}
+		seen := &sightings[i+1]
+		if network, known := networkOf(seen.from); known && seen.heard.within(seenFor, now) {
+			byNetwork[network] = append(byNetwork[network], owner)
+		}
+		if seen.cloned.within(seenFor, now) {
+			detail := fmt.Sprintf("two agents run at once as machine %d, so its folder was copied", i+1)
+			found = append(found, suspicion{api.ClonedIdentity, detail, []ident.Enrollment{machine.Enrollment}})
+		}
+	}
+	for _, sharing := range byKey {
+		if sharing = distinct(sharing); len(sharing) > 1 {
+			found = append(found, suspicion{api.ClonedIdentity, fmt.Sprintf("%d owners enrolled the same machine key", len(sharing)), sharing})
+		}
+	}
+	for network, sharing := range byNetwork {
+		if sharing = distinct(sharing); len(sharing) > 1 {
+			found = append(found, suspicion{api.SharedAddress, fmt.Sprintf("%d owners have machines at %s", len(sharing), network), sharing})
+		}
+	}
+	slices.SortFunc(found, func(a, b suspicion) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), slices.Compare(a.enrollments, b.enrollments), cmp.Compare(a.detail, b.detail))
+	})
+	return found
+}
+
+// networkOf returns what one household has to itself: an IPv4 address, or an IPv6 /64.
+func networkOf(from [16]byte) (netip.Prefix, bool) {
+	addr := netip.AddrFrom16(from).Unmap()
+	return netip.PrefixFrom(addr, min(64, addr.BitLen())).Masked(), !addr.IsUnspecified()
+}
+
+func distinct(enrollments []ident.Enrollment) []ident.Enrollment {
+	slices.Sort(enrollments)
+	return slices.Compact(enrollments)
+}

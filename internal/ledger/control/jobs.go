@@ -1,0 +1,165 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/api"
+	"capline/internal/blob"
+	"capline/internal/core/directory"
+	"capline/internal/core/job"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+	"capline/internal/pack"
+)
+
+// fanOut is how many jobs one call reads at once.
+const fanOut = 64
+
+func (c *caller) status(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
+	return c.statusAfter(ctx, ref.Job, nil)
+}
+
+func (c *caller) cancel(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
+	return c.statusAfter(ctx, ref.Job, shard.AppendCancel(nil, ref.Job, "the "+c.role.String()+" cancelled the job"))
+}
+
+func (c *caller) resume(ctx context.Context, request api.ResumeRequest) (api.JobStatus, error) {
+	return c.statusAfter(ctx, request.Job, shard.AppendResume(nil, request.Job, request.Notice))
+}
+
+func (c *caller) statusAfter(ctx context.Context, id ident.Job, steps []byte) (api.JobStatus, error) {
+	bound, found, err := c.ask(ctx, id, query{Steps: steps})
+	if bound.Customer == 0 {
+		return api.JobStatus{}, err
+	}
+	status := api.JobStatus{
+		ID: id, Name: bound.Name, Shard: bound.Shard, Manifest: bound.Order.Manifest,
+		Archived: bound.Place == directory.Archived, Status: found.Status,
+	}
+	var overrun []ident.Enrollment
+	for _, o := range status.Overruns {
+		overrun = append(overrun, o.Enrollments...)
+	}
+	c.directory.inspect(func(state *directory.State) {
+		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, overrun)
+	})
+	return status, err
+}
+
+func namesOf(state *directory.State, enrollments []ident.Enrollment) map[ident.Enrollment]string {
+	names := map[ident.Enrollment]string{}
+	for i, name := range state.Names(enrollments) {
+		names[enrollments[i]] = name
+	}
+	return names
+}
+
+// jobIDs lists the caller's jobs that match, oldest first.
+func (c *caller) jobIDs(match func(*directory.Job) bool) (ids []ident.Job) {
+	c.directory.inspect(func(state *directory.State) {
+		for i, jobs := 0, state.Jobs(); i < len(jobs); i++ {
+			if j := &jobs[i]; c.sees(j) && match(j) {
+				ids = append(ids, j.Order.ID)
+			}
+		}
+	})
+	return ids
+}
+
+// eachJob visits jobs side by side, and stops at the first error.
+func eachJob[T any](ctx context.Context, ids []ident.Job, visit func(context.Context, ident.Job) (T, error)) ([]T, error) {
+	values := make([]T, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fanOut)
+	for i, id := range ids {
+		group.Go(func() (err error) {
+			values[i], err = visit(ctx, id)
+			return err
+		})
+	}
+	return values, group.Wait()
+}
+
+func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList, error) {
+	// Deleted jobs keep their places in the order, so a deletion between two pages skips nothing.
+	ids := c.jobIDs(func(*directory.Job) bool { return true })
+	if request.Skip < 0 || request.Skip > len(ids) {
+		return api.JobList{}, api.Errorf(api.Invalid, "there is no page of jobs at %d", request.Skip)
+	}
+	var list api.JobList
+	if ids = ids[request.Skip:]; len(ids) > api.MaxJobsPage {
+		ids, list.Next = ids[:api.MaxJobsPage], request.Skip+api.MaxJobsPage
+	}
+	// A job that cannot be read in time is listed with its problem, so that one dead shard does not hide the rest.
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	statuses, err := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobStatus, error) {
+		status, err := c.statusAfter(ctx, id, nil)
+		switch {
+		case api.CodeOf(err) == api.NotFound:
+			return api.JobStatus{}, nil
+		case err != nil && !deposed(err):
+			status.Problem, err = err.Error(), nil
+		}
+		return status, err
+	})
+	list.Jobs = slices.DeleteFunc(statuses, func(s api.JobStatus) bool { return s.Customer == "" })
+	return list, err
+}
+
+func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (api.ExposureList, error) {
+	_, found, err := c.ask(ctx, request.Job, query{Exposures: true})
+	if err != nil {
+		return api.ExposureList{}, err
+	}
+	all := found.Exposures
+	slices.SortFunc(all, func(a, b job.Exposure) int {
+		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
+	})
+	list := api.ExposureList{Cap: found.Status.Terms.Cap, Limit: found.Status.Limit, Owners: len(all), Exposures: all}
+	if request.Top > 0 {
+		list.Exposures = all[:min(request.Top, len(all))]
+	}
+	if c.role == directory.Operator {
+		owners := make([]ident.Enrollment, min(len(list.Exposures), api.MaxPage))
+		for i := range owners {
+			owners[i] = all[i].Owner
+		}
+		c.directory.inspect(func(state *directory.State) { list.Names = namesOf(state, owners) })
+	}
+	return list, nil
+}
+
+func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.ResultsPage, error) {
+	if request.MaxBytes <= 0 || request.MaxBytes > api.PageBytes {
+		request.MaxBytes = api.PageBytes
+	}
+	_, found, err := c.ask(ctx, request.Job, query{Results: &request})
+	return found.Results, err
+}
+
+func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
+	bound, found, err := c.ask(ctx, ref.Job, query{Steps: shard.AppendCheckpoint(nil, ref.Job), Checkpoint: true})
+	if err != nil {
+		return api.TranscriptHead{}, err
+	}
+	manifest, err := pack.Manifests.Read(ctx, c.Blobs, ref.Job, bound.Order.Manifest)
+	if err == nil {
+		_, err = pack.DecodeManifest(manifest, bound.Order.Manifest)
+	}
+	if errors.Is(err, pack.ErrInvalid) || errors.Is(err, blob.ErrNotFound) {
+		err = api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job)
+	}
+	_, proof := c.signer.Seed(bound.Order.Manifest)
+	return api.TranscriptHead{Checkpoint: found.Checkpoint, Records: found.Covered, Proof: proof, Manifest: manifest, Attest: c.attested}, err
+}
+
+func (c *caller) records(ctx context.Context, request api.RecordsRequest) (api.RecordsPage, error) {
+	_, found, err := c.ask(ctx, request.Job, query{Records: &request})
+	return api.RecordsPage{Records: found.Records}, err
+}

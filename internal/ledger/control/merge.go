@@ -1,0 +1,67 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/core/roster"
+	"capline/internal/ident"
+)
+
+func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api.MergeReply, err error) {
+	if err := checkBatch(request.Names, 0); err != nil {
+		return reply, err
+	}
+	command := directory.Merge{Seen: c.seen, Names: request.Names}
+	var merge roster.Merge
+	describe := func(state *directory.State) {
+		if merge, err = state.Resolve(command); err == nil {
+			reply.Names = state.Names(state.Union(merge))
+		}
+	}
+	if c.directory.inspect(describe); err != nil {
+		return reply, err
+	}
+	if request.DryRun {
+		reply.Effects, err = c.preview(ctx, merge)
+		return reply, err
+	}
+	outcome, err := c.directory.commit(ctx, directory.Command{Merge: &command}, nil)
+	if err != nil {
+		return reply, err
+	}
+	c.directory.inspect(describe)
+	reply.Acknowledged, reply.Pending, err = c.directory.awaitAcknowledged(ctx, outcome.Version)
+	c.Logger.Info("owners merged", "by", c.name, "owner", reply.Names[0], "enrollments", len(reply.Names), "acknowledged", reply.Acknowledged)
+	return reply, err
+}
+
+// preview works out what a merge would do to every job, the ended ones too.
+func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffect, error) {
+	ids := c.jobIDs(func(j *directory.Job) bool { return j.Place == directory.Live || j.Place == directory.Archived })
+	effects, err := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobEffect, error) {
+		bound, found, err := c.ask(ctx, id, query{Preview: merge})
+		effect := api.JobEffect{Job: id, Name: bound.Name, State: found.Status.State, MergeEffect: found.Effect}
+		switch api.CodeOf(err) {
+		case api.NotFound:
+			return effect, nil
+		case api.Damaged:
+			effect.Problem, err = err.Error(), nil
+		}
+		c.directory.inspect(func(state *directory.State) { effect.Customer = state.Account(directory.Customer, bound.Customer).Name })
+		return effect, err
+	})
+	return slices.DeleteFunc(effects, func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" }), err
+}
+
+func (c *caller) merges(context.Context, api.None) (list api.MergeList, _ error) {
+	c.directory.inspect(func(state *directory.State) {
+		records := state.MergeRecords()
+		for _, record := range records[max(0, len(records)-api.MaxPage):] {
+			list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: state.Acknowledged(record.Version)})
+		}
+	})
+	return list, nil
+}

@@ -1,0 +1,204 @@
+package control
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"capline/internal/core/directory"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+const (
+	seenFor = 24 * time.Hour
+	// tokenLife is how long a placer could sit on a heartbeat and still have it count.
+	tokenLife = 2 * exchange.BeatEvery
+	scanEvery = 500 * time.Millisecond
+	// maxPresenceChanges bounds one command.
+	maxPresenceChanges = 100_000
+)
+
+// A tick counts tenths of a second in one leader's tenure, from 1.
+type tick uint32
+
+const tickLength = 100 * time.Millisecond
+
+// presence is what the directory's leader has heard during one tenure. None of it is replicated:
+// heartbeats would swamp the log, and the next leader hears from every machine within a few beats.
+type presence struct {
+	start time.Time
+	// tenure tells this leader's tokens from any other's.
+	tenure uint32
+
+	mu          sync.Mutex
+	enrollments []tick
+	machines    []sighting
+	// The bars are a copy of the directory's as of version barring, so that a heartbeat never waits for it.
+	barring        uint64
+	enrollmentBars map[ident.Enrollment]exchange.Bar
+	machineBars    map[ident.Machine]exchange.Bar
+}
+
+// A sighting is the latest news of one machine.
+type sighting struct {
+	from [16]byte
+	// instances are the last two different agents that beat for it, the latest first.
+	instances [2]uint64
+	heard     tick
+	// spent is the latest token that has counted, so that none counts twice.
+	spent tick
+	// cloned is when an agent last came back after another had taken its place.
+	cloned tick
+}
+
+func newPresence(now time.Time) *presence { return &presence{start: now, tenure: rand.Uint32() | 1} }
+
+func (p *presence) tickAt(now time.Time) tick { return tick(max(0, now.Sub(p.start))/tickLength) + 1 }
+
+func (t tick) within(limit time.Duration, now tick) bool {
+	return t != 0 && (t >= now || time.Duration(now-t)*tickLength <= limit)
+}
+
+// Heartbeat appends the reply to an authenticated machine's heartbeat to dst. It waits for neither disk nor network.
+// The error is ErrNotLeading, or codec.ErrMalformed.
+func (s *Server) Heartbeat(dst []byte, machine ident.Machine, enrollment ident.Enrollment, plaintext []byte, from netip.Addr) ([]byte, error) {
+	var beat exchange.Beat
+	if err := beat.Decode(plaintext); err != nil {
+		return nil, err
+	}
+	if d := s.directory.Load(); d != nil {
+		if p := d.presence.Load(); p != nil {
+			return p.beat(machine, enrollment, beat, from, time.Now()).Append(dst), nil
+		}
+	}
+	return nil, ErrNotLeading
+}
+
+func (p *presence) beat(machine ident.Machine, enrollment ident.Enrollment, beat exchange.Beat, from netip.Addr, at time.Time) exchange.BeatReply {
+	now, token := p.tickAt(at), tick(beat.Token)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.machines = roster.Grow(p.machines, machine)
+	m := &p.machines[machine]
+	bar := max(p.enrollmentBars[enrollment], p.machineBars[machine])
+	fresh := uint32(beat.Token>>32) == p.tenure && token > m.spent && token.within(tokenLife, now)
+	if fresh {
+		m.spent = token
+		if beat.Instance != m.instances[0] {
+			if beat.Instance == m.instances[1] {
+				m.cloned = now
+			}
+			m.instances = [2]uint64{beat.Instance, m.instances[0]}
+		}
+	}
+	if fresh && bar == exchange.NotBarred {
+		p.hear(machine, enrollment, from, now)
+	}
+	return exchange.BeatReply{Token: uint64(p.tenure)<<32 | uint64(max(now, m.spent+1)), Again: !fresh, Bar: bar}
+}
+
+func (p *presence) enrolled(machine ident.Machine, enrollment ident.Enrollment, from netip.Addr, at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.machines = roster.Grow(p.machines, machine)
+	p.hear(machine, enrollment, from, p.tickAt(at))
+}
+
+func (p *presence) hear(machine ident.Machine, enrollment ident.Enrollment, from netip.Addr, now tick) {
+	p.enrollments = roster.Grow(p.enrollments, enrollment)
+	p.enrollments[enrollment] = now
+	p.machines[machine].heard, p.machines[machine].from = now, from.As16()
+}
+
+// changes lists the enrollments whose presence differs from the directory's record.
+func (p *presence) changes(state *directory.State, at time.Time) (c directory.SetPresence, count int) {
+	now, owners := p.tickAt(at), state.Accounts(directory.Owner)
+	// Until machines have had lost_after to find this leader, silence means nothing.
+	grace := tick(1).within(shard.LostAfter, now)
+	c.NowMs = uint64(at.UnixMilli())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.enrollments = roster.Grow(p.enrollments, uint32(len(owners)))
+	for i := 0; i < len(owners) && count < maxPresenceChanges; i++ {
+		e, owner := ident.Enrollment(i+1), &owners[i]
+		switch heard := p.enrollments[e].within(shard.LostAfter, now); {
+		case heard && owner.Presence != roster.Reachable:
+			c.Reachable = append(c.Reachable, e)
+		case !heard && !grace && owner.Presence == roster.Reachable:
+			c.Seen = append(c.Seen, e)
+		case !heard && !grace && owner.Presence == roster.Seen && c.NowMs > owner.SinceMs+uint64((seenFor-shard.LostAfter).Milliseconds()):
+			c.Absent = append(c.Absent, e)
+		default:
+			continue
+		}
+		count++
+	}
+	return c, count
+}
+
+func (p *presence) copyBars(state *directory.State) {
+	if state.LastBarring() == p.barring {
+		return
+	}
+	enrollments, machines := map[ident.Enrollment]exchange.Bar{}, map[ident.Machine]exchange.Bar{}
+	for i, owner := range state.Accounts(directory.Owner) {
+		if owner.Standing != directory.Active {
+			enrollments[ident.Enrollment(i+1)] = barOf(owner.Standing)
+		}
+	}
+	for i, machine := range state.Machines() {
+		if machine.Standing != directory.Active {
+			machines[ident.Machine(i+1)] = barOf(machine.Standing)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.barring, p.enrollmentBars, p.machineBars = state.LastBarring(), enrollments, machines
+}
+
+func barOf(standing directory.Standing) exchange.Bar {
+	if standing == directory.Suspended {
+		return exchange.Suspended
+	}
+	return exchange.Revoked
+}
+
+// trackPresence logs changes of presence for as long as this node leads the directory.
+func (s *Server) trackPresence(ctx context.Context, d *localDirectory) {
+	p := newPresence(time.Now())
+	for d.barrier(ctx, p.copyBars) != nil {
+		if !pause(ctx, retryPause) {
+			return
+		}
+	}
+	d.presence.Store(p)
+	defer d.presence.Store(nil)
+	for pause(ctx, scanEvery) {
+		var changes directory.SetPresence
+		var count int
+		d.inspect(func(state *directory.State) {
+			p.copyBars(state)
+			changes, count = p.changes(state, time.Now())
+		})
+		if count > 0 {
+			// If this fails, the next scan finds the same changes.
+			_, _ = d.commit(ctx, directory.Command{Presence: &changes}, nil)
+		}
+	}
+}
+
+// sightings returns a copy of the news of every machine, and the present tick.
+func (d *localDirectory) sightings() ([]sighting, tick) {
+	p := d.presence.Load()
+	if p == nil {
+		return nil, 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return append([]sighting(nil), p.machines...), p.tickAt(time.Now())
+}

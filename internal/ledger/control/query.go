@@ -1,0 +1,175 @@
+package control
+
+import (
+	"context"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/core/job"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+// A query reads one job at its shard's leader, which answers in the same way whether the job is live or archived.
+type query struct {
+	Job   ident.Job
+	Shard ident.Shard
+	// Archive is set if the job is archived, and then Merges is how many merges the answer must count.
+	Archive *directory.Archive
+	Merges  int
+	// Steps are committed first, if the job is live.
+	Steps []byte
+
+	// At most one of these is set.
+	Exposures  bool
+	Checkpoint bool
+	Results    *api.ResultsRequest
+	Records    *api.RecordsRequest
+	Preview    roster.Merge
+}
+
+type finding struct {
+	// Missing tells that the shard does not hold the job, which has moved since the directory was read.
+	Missing bool
+	// Status comes with every answer but a page.
+	Status     job.Status
+	Exposures  []job.Exposure
+	Checkpoint []byte
+	Covered    int
+	Results    api.ResultsPage
+	Records    [][]byte
+	Effect     job.MergeEffect
+}
+
+var queryRPC = rpc[query, finding]("/v1/control/query")
+
+// find looks up a job that the caller may know of. Another customer's is answered just as one that never existed.
+func (c *caller) find(id ident.Job) (bound directory.Job, merges int, err error) {
+	var exists bool
+	c.directory.inspect(func(state *directory.State) {
+		bound, exists = state.Job(id)
+		merges = len(state.Merges())
+	})
+	if !exists || !c.sees(&bound) {
+		return directory.Job{}, 0, api.Errorf(api.NotFound, "there is no job %s: `capline jobs` lists yours", id)
+	}
+	return bound, merges, nil
+}
+
+func (c *caller) sees(j *directory.Job) bool {
+	return j.Bound <= c.seen && (c.role == directory.Operator || c.role == directory.Customer && j.Customer == c.id)
+}
+
+// ask runs a query on one of the caller's jobs, wherever it is. Every read of a job comes through here.
+func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job, finding, error) {
+	for {
+		bound, merges, err := c.find(id)
+		if err != nil {
+			return bound, finding{}, err
+		}
+		q.Job, q.Shard, q.Archive, q.Merges = id, bound.Shard, bound.Archive, merges
+		if found, answered, err := q.answerFromDirectory(&bound); answered {
+			return bound, found, err
+		}
+		if err := c.directory.awaitShard(ctx, bound.Shard, bound.Bound); err != nil {
+			return bound, finding{}, err
+		}
+		found, err := queryRPC.call(ctx, c.Mesh, bound.Shard, q)
+		if !found.Missing && api.CodeOf(err) != api.Damaged {
+			return bound, found, err
+		}
+		// A shard drops a job, and an archive is removed, only after the directory has recorded why.
+		var now directory.Job
+		if err := c.directory.barrier(ctx, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
+			return bound, finding{}, err
+		}
+		if found.Missing {
+			err = api.Errorf(api.Damaged, "shard %d should hold job %s and does not: tell the operator", bound.Shard, id)
+		}
+		if now.Place == bound.Place {
+			return bound, finding{}, err
+		}
+	}
+}
+
+const lostReason = "the cluster was restored from a backup that did not have this job's results: submit the documents as a new job"
+
+// answerFromDirectory answers the queries that need no shard.
+func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answered bool, err error) {
+	switch {
+	case bound.Place.Gone():
+		return found, true, api.Errorf(api.NotFound, "job %s was deleted", q.Job)
+	case bound.Place == directory.Lost && q.statusOnly():
+		return finding{Status: job.Status{State: job.Cancelled, Reason: lostReason, Terms: bound.Order.Terms}}, true, nil
+	case bound.Place == directory.Lost:
+		return found, true, api.Errorf(api.NotFound, lostReason)
+	case q.statusOnly() && q.Archive != nil && q.Archive.Status != nil && q.Archive.Merges == q.Merges:
+		return finding{Status: *q.Archive.Status}, true, nil
+	}
+	return found, false, nil
+}
+
+func (q *query) statusOnly() bool {
+	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Records == nil && q.Preview == nil
+}
+
+func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err error) {
+	sh, err := s.leadingShard(q.Shard)
+	if err != nil {
+		return found, err
+	}
+	var transcript [][]byte
+	read := func(j *job.Job) { found, transcript = q.read(j) }
+	if q.Archive != nil {
+		if status, known := s.archives.status(q.Archive.Key, q.Merges); known && q.statusOnly() {
+			return finding{Status: status}, nil
+		}
+		err = s.readArchive(ctx, q.Archive, q.Merges, read)
+	} else {
+		err = sh.Do(ctx, q.Steps, func(state *shard.State) {
+			if j := state.Job(q.Job); j != nil {
+				read(j)
+			} else {
+				found.Missing = true
+			}
+		})
+	}
+	switch {
+	case err != nil || found.Missing:
+	case q.Checkpoint:
+		found.Covered = len(transcript)
+		found.Checkpoint, err = s.signer.Checkpoint(q.Job, transcript)
+	case q.Records != nil:
+		found.Records, err = pageOfRecords(transcript, q.Records)
+	}
+	return found, err
+}
+
+// read holds up the shard's apply goroutine, so it only copies. The transcript's records are immutable.
+func (q *query) read(j *job.Job) (found finding, transcript [][]byte) {
+	switch {
+	case q.Results != nil:
+		found.Results.Page, found.Results.Next, found.Results.More = j.Results(q.Results.From, q.Results.MaxBytes)
+		return found, nil
+	case q.Records != nil, q.Checkpoint:
+		return found, j.Transcript()
+	case q.Exposures:
+		found.Exposures = j.Exposures()
+	case q.Preview != nil:
+		found.Effect = j.PreviewMerge(q.Preview)
+	}
+	found.Status = j.Status()
+	return found, nil
+}
+
+func pageOfRecords(transcript [][]byte, r *api.RecordsRequest) ([][]byte, error) {
+	if r.From < 0 || r.From > r.To || r.To > len(transcript) {
+		return nil, api.Errorf(api.Invalid, "records %d to %d are not among the transcript's %d", r.From, r.To, len(transcript))
+	}
+	end := r.From
+	for size := 0; end < r.To && size < api.PageBytes; end++ {
+		size += len(transcript[end])
+	}
+	return transcript[r.From:end], nil
+}

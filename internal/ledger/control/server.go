@@ -1,0 +1,190 @@
+// Package control is all of a ledger that is not the hot path: customers' and operators' calls, enrollment,
+// presence, the feed from the directory to the shards, and the archiving of ended jobs.
+//
+//	placer ──► any ledger ──► the directory's leader ──► a shard's leader
+//	           (entry.go)     authorises and decides     reads a job, live or archived
+//
+// A call begins with an entry in the directory's log, shared with the calls beside it. That proves the leader
+// current, so the call sees every change that was acknowledged before it was made.
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/attest"
+	"capline/internal/blob"
+	"capline/internal/core/directory"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/mesh"
+	"capline/internal/pki"
+	"capline/internal/replica"
+)
+
+// ErrNotLeading tells that this node does not lead the group that a message is for.
+var ErrNotLeading = mesh.ErrNotHere
+
+// Config is what a Server needs from its node.
+type Config struct {
+	Vault  *custody.Vault
+	Blobs  blob.Store
+	Mesh   *mesh.Mesh
+	Logger *slog.Logger
+}
+
+// A Shard is this node's replica of a shard, as gate.Shard offers it.
+type Shard interface {
+	ID() ident.Shard
+	IsLeader() bool
+	Leader() (leader replica.Member, changed <-chan struct{})
+	// Do commits steps, and runs read on the state that results. Either may be nil.
+	Do(ctx context.Context, steps []byte, read func(*shard.State)) error
+}
+
+// A Server is one ledger's control plane.
+type Server struct {
+	Config
+	signer   *attest.Signer
+	attested json.RawMessage
+	handlers map[string]handler
+	// slots bounds the calls in progress.
+	slots    chan struct{}
+	archives *archiveCache
+	// knownMerges is a prefix of the directory's merges, for the archives.
+	knownMerges atomic.Pointer[[]roster.Merge]
+
+	directory atomic.Pointer[localDirectory]
+	shards    sync.Map // ident.Shard → Shard
+}
+
+// New returns a Server that hosts no group yet.
+func New(config Config) *Server {
+	s := &Server{Config: config, signer: attest.NewSigner(config.Vault.AttestSeed()), slots: make(chan struct{}, maxCalls)}
+	s.attested = publicJSON(s.signer)
+	s.archives = newArchiveCache(s.loadArchive, archiveCacheBytes)
+	s.handlers = s.routes()
+	return s
+}
+
+// Identity returns what a cluster's tokens pin.
+func Identity(vault *custody.Vault) api.Identity {
+	return api.Identity{
+		CA:       vault.Root(),
+		Envelope: api.EnvelopePublic(vault.EnvelopeKey()),
+		Attest:   api.AttestPin(publicJSON(attest.NewSigner(vault.AttestSeed()))),
+	}
+}
+
+func publicJSON(signer *attest.Signer) []byte {
+	encoded, err := json.Marshal(signer.Public())
+	if err != nil {
+		panic(err) // it holds only keys
+	}
+	return encoded
+}
+
+// Mount serves placers' relayed calls, and other ledgers' control planes.
+func (s *Server) Mount(mux *http.ServeMux) {
+	mux.Handle("POST "+api.CallPath, pki.Require(http.HandlerFunc(s.serveCall), pki.Placer, pki.Ledger))
+	forwardRPC.mount(mux, s.serveForwarded)
+	pollRPC.mount(mux, s.servePoll)
+	recordRPC.mount(mux, s.serveRecord)
+	mergesRPC.mount(mux, s.serveMerges)
+	queryRPC.mount(mux, s.serveQuery)
+}
+
+// RunDirectory serves this node's replica of the directory until ctx ends.
+func (s *Server) RunDirectory(ctx context.Context, group *replica.Group[[]directory.Outcome], state *directory.State) {
+	d := newLocalDirectory(group, state)
+	s.directory.Store(d)
+	defer s.directory.CompareAndSwap(d, nil)
+	var wg sync.WaitGroup
+	wg.Go(func() { d.run(ctx) })
+	wg.Go(func() {
+		whileLeading(ctx, group, func(ctx context.Context) { s.trackPresence(ctx, d) })
+	})
+	whileLeading(ctx, group, func(ctx context.Context) { s.sweepDeleted(ctx, d) })
+	wg.Wait()
+}
+
+// RunShard serves this node's replica of a shard until ctx ends.
+func (s *Server) RunShard(ctx context.Context, sh Shard) {
+	s.shards.Store(sh.ID(), sh)
+	defer s.shards.CompareAndDelete(sh.ID(), sh)
+	whileLeading(ctx, sh, func(ctx context.Context) {
+		ended := make(chan struct{}, 1)
+		var wg sync.WaitGroup
+		wg.Go(func() { s.archiveEnded(ctx, sh, ended) })
+		s.follow(ctx, sh, ended)
+		wg.Wait()
+	})
+}
+
+type leadership interface {
+	IsLeader() bool
+	Leader() (leader replica.Member, changed <-chan struct{})
+}
+
+// whileLeading runs work each time that this node leads a group, and cancels it when the leader changes.
+func whileLeading(ctx context.Context, group leadership, work func(context.Context)) {
+	for ctx.Err() == nil {
+		_, changed := group.Leader()
+		tenure, cancel := context.WithCancel(ctx)
+		var wg sync.WaitGroup
+		if group.IsLeader() {
+			wg.Go(func() { work(tenure) })
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+		cancel()
+		wg.Wait()
+	}
+}
+
+// leads reports why this node cannot act for a group, in a way that sends the mesh to the leader.
+func leads(group leadership) error {
+	if group.IsLeader() {
+		return nil
+	}
+	leader, _ := group.Leader()
+	return &replica.NotLeaderError{Leader: leader}
+}
+
+func (s *Server) leadingDirectory() (*localDirectory, error) {
+	d := s.directory.Load()
+	if d == nil {
+		return nil, ErrNotLeading
+	}
+	return d, leads(d.group)
+}
+
+func (s *Server) leadingShard(id ident.Shard) (Shard, error) {
+	hosted, ok := s.shards.Load(id)
+	if !ok {
+		return nil, fmt.Errorf("shard %d: %w", id, ErrNotLeading)
+	}
+	sh := hosted.(Shard)
+	return sh, leads(sh)
+}
+
+// pause waits, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

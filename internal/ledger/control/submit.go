@@ -1,0 +1,107 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/api/ticket"
+	"capline/internal/core/directory"
+	"capline/internal/core/job"
+	"capline/internal/ident"
+	"capline/internal/keys"
+	"capline/internal/pack"
+)
+
+func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
+	if err := terms.Validate(); err != nil {
+		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
+	}
+	var seen int
+	c.directory.inspect(func(state *directory.State) { _, seen, _ = state.Census() })
+	return terms.Plan(seen), nil
+}
+
+// bindingOf finds the job of a secret. Whoever shows the secret has more than this lookup could reveal.
+func (c *caller) bindingOf(secret api.Secret) (id ident.Job, bound *directory.Job, err error) {
+	if secret == (api.Secret{}) {
+		return id, nil, api.Errorf(api.Invalid, "the call has no job secret")
+	}
+	id = keys.JobSecret(secret).ID()
+	c.directory.inspect(func(state *directory.State) {
+		if j, exists := state.Job(id); exists {
+			bound = &j
+		}
+	})
+	return id, bound, nil
+}
+
+func (c *caller) prepare(_ context.Context, request api.PrepareRequest) (api.Prepared, error) {
+	id, bound, err := c.bindingOf(request.Secret)
+	if err != nil {
+		return api.Prepared{}, err
+	}
+	prepared := api.Prepared{Job: id, Incarnation: c.Vault.Incarnation()}
+	if bound != nil {
+		prepared.Submitted = bound.Order.Manifest
+		return prepared, bound.Reusable(c.id)
+	}
+	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), id, time.Now())
+	return prepared, nil
+}
+
+func (c *caller) submit(ctx context.Context, request api.SubmitRequest) (api.JobStatus, error) {
+	id, bound, err := c.bindingOf(request.Secret)
+	switch {
+	case err != nil:
+	case bound != nil:
+		err = bound.Repeats(c.id, request.Manifest)
+	default:
+		err = c.bind(ctx, id, request)
+	}
+	if err != nil {
+		return api.JobStatus{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return c.status(ctx, api.JobRef{Job: id})
+}
+
+func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitRequest) error {
+	if request.Name != "" {
+		if err := directory.CheckName(request.Name); err != nil {
+			return err
+		}
+	}
+	manifest, err := c.checkUpload(ctx, id, request.Manifest)
+	if errors.Is(err, pack.ErrInvalid) {
+		return api.Errorf(api.Incomplete, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	seed, _ := c.signer.Seed(request.Manifest)
+	order := job.Order{
+		ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes(),
+		WrappedSecret: c.Vault.WrapJobSecret(keys.JobSecret(request.Secret)),
+	}
+	outcome, err := c.directory.commit(ctx, directory.Command{Bind: &directory.Bind{Customer: c.id, Name: request.Name, Order: order}}, nil)
+	if outcome.New {
+		c.Logger.Info("job submitted", "job", id, "customer", c.name, "groups", order.Terms.Groups, "cap", order.Terms.Cap)
+	}
+	return err
+}
+
+func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
+	manifest, err := pack.LoadManifest(ctx, c.Blobs, id, hash)
+	if err != nil {
+		return nil, err
+	}
+	if manifest.Incarnation != c.Vault.Incarnation() {
+		return nil, api.Errorf(api.Conflict, "the job was sealed before the cluster was restored from a backup, and may already have been read up to its cap: seal the documents as a new job")
+	}
+	if reason := manifest.Terms.Refusal(); reason != "" {
+		return nil, api.Errorf(api.Refused, "%s", reason)
+	}
+	return manifest, manifest.CheckStored(ctx, c.Blobs)
+}
