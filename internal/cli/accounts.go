@@ -45,20 +45,13 @@ func (a *app) accountsCommand(role api.Role, example, short string) *cobra.Comma
 }
 
 func (a *app) listAccounts(ctx context.Context, role api.Role) error {
-	caller, err := a.caller(profile.Operator)
+	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
 	}
-	accounts := []api.Account{}
-	for request := (api.AccountsRequest{Role: role}); ; {
-		list, err := api.Accounts.Call(ctx, caller, request)
-		if err != nil {
-			return err
-		}
-		accounts = append(accounts, list.Accounts...)
-		if request.After = list.Next; list.Next == 0 {
-			break
-		}
+	accounts, err := c.Accounts(ctx, role)
+	if err != nil {
+		return err
 	}
 	return a.emit(map[string]any{string(role) + "s": accounts}, func(p *page) {
 		switch {
@@ -107,20 +100,13 @@ func parseMachines(args []string) (request api.StandingRequest, err error) {
 }
 
 func (a *app) listMachines(ctx context.Context, owner string) error {
-	caller, err := a.caller(profile.Operator)
+	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
 	}
-	machines := []api.Machine{}
-	for request := (api.MachinesRequest{Owner: owner}); ; {
-		list, err := api.Machines.Call(ctx, caller, request)
-		if err != nil {
-			return err
-		}
-		machines = append(machines, list.Machines...)
-		if request.After = list.Next; list.Next == 0 {
-			break
-		}
+	machines, err := c.Machines(ctx, owner)
+	if err != nil {
+		return err
 	}
 	return a.emit(map[string]any{"machines": machines}, func(p *page) {
 		if len(machines) == 0 {
@@ -165,11 +151,11 @@ func (a *app) standingCommands(plural, argument, example string, parse func([]st
 }
 
 func (a *app) setStanding(ctx context.Context, request api.StandingRequest, names []string) error {
-	caller, err := a.caller(profile.Operator)
+	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
 	}
-	if _, err := api.SetStanding.Call(ctx, caller, request); err != nil {
+	if err := c.SetStanding(ctx, request); err != nil {
 		return err
 	}
 	return a.emit(request, func(p *page) {

@@ -12,7 +12,10 @@ type section struct {
 func (a *app) sections() []section {
 	return []section{
 		{"Try it", []*cobra.Command{}},
-		{"Customers", []*cobra.Command{a.loginCommand(), a.tryCommand()}},
+		{"Customers", []*cobra.Command{
+			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.jobsCommand(), a.statusCommand(),
+			a.resultsCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
+		}},
 		{"Volunteers", []*cobra.Command{}},
 		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand()}},
 		{"Servers", []*cobra.Command{}},

@@ -30,7 +30,7 @@ const exitCodeHelp = `Exit codes:
   4    no such job, owner, machine, customer or worker
   5    the cluster did not answer; it is safe to try again
   6    the job is refused or held, or the fleet is too small for it
-  7    some documents have no result
+  7    some documents have no result, or one that is in doubt
   130  interrupted`
 
 // An exitError is an error that chooses the exit code.

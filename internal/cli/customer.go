@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/cli/profile"
+)
+
+// connect returns a client in the first of the roles that has a token.
+func (a *app) connect(roles ...profile.Role) (*client.Client, error) {
+	token, err := a.findToken(roles...)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(token.Encode(), client.Options{Patience: max(a.patience, 1)})
+}
+
+// A viewpoint is the role in which a command that both customers and operators have will act.
+type viewpoint struct{ operator bool }
+
+func (v *viewpoint) addTo(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&v.operator, "operator", false, "use the operator's token, which reaches every customer's jobs")
+}
+
+func (v viewpoint) roles() []profile.Role {
+	if v.operator {
+		return []profile.Role{profile.Operator}
+	}
+	return []profile.Role{profile.Customer, profile.Operator}
+}
+
+// connectToJob connects, and finds the job that an argument names.
+func (a *app) connectToJob(ctx context.Context, arg string, roles ...profile.Role) (*client.Client, client.JobID, error) {
+	c, err := a.connect(roles...)
+	if err != nil {
+		return nil, client.JobID{}, err
+	}
+	if id, err := client.ParseJobID(arg); err == nil {
+		return c, id, nil
+	}
+	jobs, err := c.Jobs(ctx)
+	if err != nil {
+		return nil, client.JobID{}, err
+	}
+	id, err := matchJob(jobs, arg)
+	return c, id, err
+}
+
+const (
+	jobHelp = "JOB is a job's ID, the first 4 or more digits of it, or its name."
+	// minPrefix keeps a slip of the finger from naming some job.
+	minPrefix = 4
+)
+
+func matchJob(jobs []client.JobStatus, arg string) (id client.JobID, err error) {
+	var matches []string
+	for _, j := range jobs {
+		if arg != "" && j.Name == arg || len(arg) >= minPrefix && strings.HasPrefix(j.ID.String(), strings.ToLower(arg)) {
+			id, matches = j.ID, append(matches, j.ID.String())
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return id, exitErrorf(exitNotFound, "you have no job %q: `capline jobs` lists them, and it takes a name or at least %d digits of an ID", arg, minPrefix)
+	case 1:
+		return id, nil
+	}
+	return client.JobID{}, usageErrorf("%q could be any of %d jobs, such as %s and %s: give the ID", arg, len(matches), matches[0], matches[1])
+}
+
+// jobsRoot is the folder that has a folder for each job submitted from this profile.
+func (a *app) jobsRoot() (string, error) {
+	home, err := a.profile()
+	return filepath.Join(home.Dir, "jobs"), err
+}
+
+// openJob reads the secret and the document IDs that this profile keeps for a job.
+func (a *app) openJob(id client.JobID) (*client.Job, error) {
+	root, err := a.jobsRoot()
+	if err != nil {
+		return nil, err
+	}
+	local, err := client.OpenJob(filepath.Join(root, id.String()))
+	if err == nil && local.ID() != id {
+		return nil, exitErrorf(exitFailed, "%s holds the secret of %s: give the folder its own name back", local.Dir(), local)
+	}
+	return local, err
+}

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/cli/profile"
+	"capline/internal/words"
+)
+
+func (a *app) cancelCommand() *cobra.Command {
+	var view viewpoint
+	cmd := &cobra.Command{
+		Use:     "cancel JOB",
+		Short:   "Stop a job for good, and keep its results so far",
+		Long:    "Stop a job for good. No further key is released, and the results so far are kept.\n" + jobHelp,
+		Example: "  capline cancel 3fa9",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, id, err := a.connectToJob(cmd.Context(), args[0], view.roles()...)
+			if err != nil {
+				return err
+			}
+			status, err := c.Cancel(cmd.Context(), id)
+			if err != nil {
+				return err
+			}
+			if status.State == client.Finished {
+				a.notef("The job had already finished, and stays as it was.")
+			}
+			return a.showStatus(status, false)
+		},
+	}
+	view.addTo(cmd)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) resumeCommand() *cobra.Command {
+	var notice uint32
+	cmd := &cobra.Command{
+		Use:   "resume JOB",
+		Short: "Acknowledge what holds a job, and go on",
+		Long: `Acknowledge what holds a job, and go on. After an overrun, the job goes on without that owner.
+The cap stays as it was, and the overrun stays on the record. To carry on an upload, repeat "capline submit".
+` + jobHelp,
+		Example: "  capline resume 3fa9\n  capline resume 3fa9 --notice 2",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
+			if err != nil {
+				return err
+			}
+			return a.resume(cmd.Context(), c, id, notice)
+		},
+	}
+	cmd.Flags().Uint32Var(&notice, "notice", 0, "answer only the hold with this `number`, which status shows, and no later one")
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, notice uint32) error {
+	status, err := c.Status(ctx, id)
+	switch {
+	case err != nil:
+		return err
+	case status.State == client.Cancelled:
+		return exitErrorf(exitFailed, "a cancelled job cannot go on: submit the documents as a new job")
+	case !needsCustomer(status):
+		a.notef("The job is not waiting for your decision.")
+	case notice != 0 && notice != status.Notice:
+		return exitErrorf(exitHeld, "the hold is now notice %d, not %d: read it with `capline status %s`", status.Notice, notice, words.ShortID(id))
+	default:
+		a.notef("Acknowledging: %s.", status.Reason)
+		if status, err = c.Resume(ctx, id, status.Notice); err != nil {
+			return err
+		}
+	}
+	if err := a.showStatus(status, false); err != nil || status.State != client.Held {
+		return err
+	}
+	return outcome(status)
+}
+
+func (a *app) deleteCommand() *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "delete JOB",
+		Short: "Remove a job's documents, results, transcript and secret",
+		Long: `End a job if need be, remove its sealed documents, results and transcript from the cluster, and remove its
+secret from this machine. This cannot be undone. Volunteers may have kept what they were allowed to read.
+` + jobHelp,
+		Example: "  capline delete 3fa9\n  capline delete 3fa9 --yes",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
+			if err != nil {
+				return err
+			}
+			if !yes {
+				if err := a.confirm(cmd.Context(), fmt.Sprintf("Delete job %s with its results and transcript, for good?", id)); err != nil {
+					return err
+				}
+			}
+			return a.delete(cmd.Context(), c, id)
+		},
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask first")
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+// delete removes the secret only after the cluster has confirmed, so that a wrong token cannot cost the results.
+func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID) error {
+	if err := c.Delete(ctx, id); err != nil {
+		return err
+	}
+	if local, err := a.openJob(id); err == nil {
+		if err := os.RemoveAll(local.Dir()); err != nil {
+			return fmt.Errorf("the job is gone from the cluster, but its folder remains: %w", err)
+		}
+	}
+	return a.emit(map[string]any{"id": id, "deleted": true}, func(p *page) { p.linef("Deleted job %s.", id) })
+}
+
+// confirm asks the person at the terminal. A script must pass --yes.
+func (a *app) confirm(ctx context.Context, question string) error {
+	if !isTerminal(a.stdin) {
+		return usageErrorf("this cannot be undone: add --yes to go ahead")
+	}
+	if _, err := fmt.Fprintf(a.stderr, "%s [y/N] ", question); err != nil {
+		return err
+	}
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(a.stdin).ReadString('\n') // No answer is a no.
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case answer := <-answers:
+		if answer != "y" && answer != "yes" {
+			return exitErrorf(exitFailed, "nothing was changed")
+		}
+		return nil
+	}
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"capline/client"
+	"capline/internal/core/job"
+	"capline/internal/words"
+)
+
+// shownGroups is how much of a list of groups the text shows, unless it is asked for everything.
+const shownGroups = 10
+
+// A statusReport is a job's status, with what only the customer's own machine can add.
+type statusReport struct {
+	client.JobStatus
+	// ExposedDocuments has the IDs in each group that an overrun names, and ExposedProblem says why it does not.
+	ExposedDocuments map[uint32][]string `json:"exposed_documents,omitempty"`
+	ExposedProblem   string              `json:"exposed_documents_problem,omitempty"`
+
+	everything bool
+}
+
+func (a *app) describe(status client.JobStatus, everything bool) statusReport {
+	report := statusReport{JobStatus: status, everything: everything}
+	var groups []uint32
+	for _, overrun := range status.Overruns {
+		groups = append(groups, overrun.Groups...)
+	}
+	if len(groups) > 0 {
+		local, err := a.openJob(status.ID)
+		if err == nil {
+			report.ExposedDocuments, err = local.DocumentIDs(groups)
+		}
+		if err != nil {
+			report.ExposedProblem = err.Error()
+		}
+	}
+	return report
+}
+
+func stateText(status client.JobStatus) string {
+	if status.Hold != "" {
+		return fmt.Sprintf("%s (%s)", status.State, status.Hold)
+	}
+	return string(status.State)
+}
+
+func (r statusReport) print(p *page) {
+	t := r.Terms
+	p.row("Job", strings.TrimSpace(r.ID.String()+"  "+r.Name))
+	p.row("State", stateText(r.JobStatus))
+	if r.Reason != "" {
+		p.row("Reason", r.Reason)
+	}
+	p.row("Progress", r.progressText())
+	p.row("Cap", capText(t))
+	if r.Lifted {
+		p.row("Limit", words.Count(r.Limit, "group")+", LIFTED from half the cap because the job could not finish otherwise")
+	} else {
+		p.row("Limit", words.Count(r.Limit, "group")+" dealt to an owner at most")
+	}
+	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all",
+		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read")))
+	p.row("Function", fmt.Sprintf("%s; %s must agree", t.Function, words.Count(t.Quorum(), "owner")))
+	if r.EndedMs != 0 {
+		p.row("Submitted", fmt.Sprintf("%s; it ran for %s", words.Ago(r.OpenedMs), (time.Duration(r.EndedMs-r.OpenedMs)*time.Millisecond).Round(100*time.Millisecond)))
+	} else {
+		p.row("Submitted", words.Ago(r.OpenedMs))
+	}
+	for _, overrun := range r.Overruns {
+		r.printOverrun(p, overrun)
+	}
+	r.printTasks(p, "Since a merge, these tasks lack independent agreement", r.Dependent)
+	r.printTasks(p, "Independent owners agreed on a different result for these tasks", r.Disputed)
+	if next := r.nextStep(); next != "" {
+		p.linef("")
+		p.linef("%s", next)
+	}
+}
+
+func (r statusReport) progressText() string {
+	text := fmt.Sprintf("%s of %s accepted (%s)", words.Number(r.Accepted), words.Count(r.Terms.Groups, "group"), words.Percent(r.Accepted, r.Terms.Groups))
+	if r.Failed > 0 {
+		text += ", " + words.Number(r.Failed) + " failed"
+	}
+	if r.Terms.Combine {
+		text += ", and " + words.Count(r.CombinesAccepted, "combine")
+	}
+	return text
+}
+
+func (r statusReport) shown(total int) int {
+	if r.everything {
+		return total
+	}
+	return min(total, shownGroups)
+}
+
+func (r statusReport) printOverrun(p *page, overrun job.Overrun) {
+	names := make([]string, len(overrun.Enrollments))
+	for i, e := range overrun.Enrollments {
+		names[i] = cmp.Or(r.Names[e], fmt.Sprint("enrollment ", e))
+	}
+	p.linef("")
+	p.linef("OVER THE CAP: %s are one owner, who has read %s where the cap is %s.",
+		strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.Terms.Cap))
+	if overrun.Acknowledged {
+		p.linef("The customer chose to go on without this owner.")
+	}
+	shown := r.shown(len(overrun.Groups))
+	for _, group := range overrun.Groups[:shown] {
+		p.row(fmt.Sprint("  group ", group), strings.Join(r.ExposedDocuments[group], ", "))
+	}
+	if more := len(overrun.Groups) - shown; more > 0 {
+		p.linef("  and %s more, which `capline status %s --exposed` lists", words.Number(more), words.ShortID(r.ID))
+	}
+	if r.ExposedProblem != "" {
+		p.linef("  The documents cannot be named here: %s", r.ExposedProblem)
+	}
+}
+
+func (r statusReport) printTasks(p *page, heading string, tasks []client.Task) {
+	if len(tasks) == 0 {
+		return
+	}
+	shown := r.shown(len(tasks))
+	text := strings.Trim(fmt.Sprint(tasks[:shown]), "[]")
+	if more := len(tasks) - shown; more > 0 {
+		text += " and " + words.Number(more) + " more"
+	}
+	p.linef("")
+	p.linef("%s (g is a group, c a combine): %s", heading, text)
+}
+
+func (r statusReport) nextStep() string {
+	id := words.ShortID(r.ID)
+	switch {
+	case needsCustomer(r.JobStatus):
+		return fmt.Sprintf("Go on with `capline resume %s --notice %d`, or stop with `capline cancel %[1]s`.", id, r.Notice)
+	case r.State == client.Held:
+		return "The job goes on by itself when the owners appear."
+	case r.State == client.Finished:
+		return fmt.Sprintf("Get the labels with `capline results %s -o labels.csv`.", id)
+	}
+	return ""
+}

@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"math"
+	"sort"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/cli/profile"
+	"capline/internal/words"
+)
+
+// A planReport is what plan prints.
+type planReport struct {
+	Terms client.Terms `json:"terms"`
+	client.Plan
+	// SmallestCap is the least share with which these owners could run the job, if the one asked for is too small.
+	SmallestCap share `json:"smallest_cap,omitempty"`
+}
+
+func (a *app) planCommand() *cobra.Command {
+	var (
+		input          inputFlags
+		terms          termsFlags
+		groups, owners int
+	)
+	cmd := &cobra.Command{
+		Use:   "plan [PATH]",
+		Short: "Say whether the fleet can run a job under its cap, before anything is uploaded",
+		Long:  "Say whether the owners seen in the last day are enough for a job. Only its size and terms are sent.\n\n" + inputHelp,
+		Example: `  capline plan ./mail
+  capline plan --groups 600000 --cap 0.5% --owners 1000`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if (len(args) == 1) == cmd.Flags().Changed("groups") {
+				return usageErrorf("give either a PATH or --groups")
+			}
+			options, err := terms.jobOptions(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if len(args) == 1 {
+				in, err := a.scan(cmd.Context(), args[0], input)
+				if err != nil {
+					return err
+				}
+				groups, _ = in.Groups, in.Close() // It was only read.
+			}
+			if !cmd.Flags().Changed("owners") {
+				return a.plan(cmd.Context(), options, groups, nil)
+			}
+			return a.plan(cmd.Context(), options, groups, &owners)
+		},
+	}
+	cmd.Flags().IntVar(&groups, "groups", 0, "plan for this many groups, in place of a PATH")
+	cmd.Flags().IntVar(&owners, "owners", 0, "plan for this many owners, with no cluster")
+	input.addTo(cmd)
+	terms.addTo(cmd)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, owners *int) error {
+	terms, err := options.Terms(groups)
+	if err != nil {
+		return err
+	}
+	var plan client.Plan
+	if owners != nil {
+		plan = terms.Plan(max(0, *owners))
+	} else if c, err := a.connect(profile.Customer, profile.Operator); err != nil {
+		return err
+	} else if plan, err = c.Plan(ctx, groups, options); err != nil {
+		return err
+	}
+	report := newPlanReport(terms, plan)
+	if err := a.emit(report, report.print); err != nil {
+		return err
+	}
+	switch {
+	case plan.Refusal != "":
+		return exitErrorf(exitHeld, "the job would be refused")
+	case plan.OwnersMissing > 0:
+		return exitErrorf(exitHeld, "the job would be held")
+	}
+	return nil
+}
+
+func newPlanReport(terms client.Terms, plan client.Plan) planReport {
+	report := planReport{Terms: terms, Plan: plan}
+	runs := func(p client.Plan) bool { return p.Refusal == "" && p.OwnersMissing == 0 }
+	if runs(plan) {
+		return report
+	}
+	least := sort.Search(int(terms.Groups)+1, func(cap int) bool {
+		terms.Cap = uint32(cap)
+		return runs(terms.Plan(plan.Owners))
+	})
+	if least <= int(terms.Groups) {
+		// Rounded up to a hundredth of a percent, so that it can be typed and still gives as many groups.
+		report.SmallestCap = share(math.Ceil(float64(least)*1e4/float64(terms.Groups)) / 1e4)
+	}
+	return report
+}
+
+func (r planReport) print(p *page) {
+	t := r.Terms
+	p.row("Cap", capText(t))
+	if r.Refusal == "" {
+		p.row("Reads", words.Number(r.Reads)+", by "+words.Count(t.ReadsPerGroup(), "different owner")+" for each group")
+		p.row("Owners", words.Number(r.Owners)+"; the job takes at least "+words.Number(r.OwnersNeeded))
+	}
+	r.printVerdict(p)
+}
+
+func (r planReport) printVerdict(p *page) {
+	switch {
+	case r.Refusal != "":
+		p.linef("No fleet could run this job: %s.", r.Refusal)
+	case r.OwnersMissing > 0:
+		p.linef("The fleet is %s short. The job is held, with nothing dealt, until they join.", words.Count(r.OwnersMissing, "owner"))
+	case r.Limit > r.Terms.FirstLimit():
+		p.linef("The fleet is enough, but owners may be dealt the whole cap, so a later merge could show one to be over it.")
+		if r.OwnersForMargin > 0 {
+			p.linef("Keeping to half the cap takes %s. With --merge-margin 2 the job waits for them.", words.Count(r.OwnersForMargin, "owner"))
+		}
+	default:
+		p.linef("The fleet is enough. No owner is dealt more than %s.", words.Count(r.Limit, "group"))
+	}
+	if r.SmallestCap > 0 {
+		p.linef("The smallest cap that works with %s is --cap %s.", words.Count(r.Owners, "owner"), &r.SmallestCap)
+	} else if r.OwnersMissing > 0 {
+		p.linef("On these terms no cap works with fewer than %s.", words.Count(r.Terms.ReadsPerGroup(), "owner"))
+	}
+	if r.OwnersMissing > 0 && r.Terms.Combine {
+		p.linef("--no-combine halves the reads, and about halves the owners needed.")
+	}
+}
+
+// capText writes "3,000 of 600,000 groups (0.5%) for any one owner".
+func capText(t client.Terms) string {
+	return words.Number(t.Cap) + " of " + words.Count(t.Groups, "group") + " (" + words.Percent(t.Cap, t.Groups) + ") for any one owner"
+}

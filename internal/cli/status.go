@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/core/job"
+	"capline/internal/words"
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	var (
+		view            viewpoint
+		follow, exposed bool
+	)
+	cmd := &cobra.Command{
+		Use:   "status JOB",
+		Short: "Show a job's progress, exposure and holds",
+		Long: "Show a job's progress, the largest owner's exposure against the cap, and anything that holds the job.\n" + jobHelp + `
+
+With --follow the exit code tells how the job came out, and --json prints a line for each change.`,
+		Example: `  capline status 3fa9
+  capline status discovery-17 --follow
+  capline status 3fa9 --exposed`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx := cmd.Context()
+			c, id, err := a.connectToJob(ctx, args[0], view.roles()...)
+			if err != nil {
+				return err
+			}
+			if follow {
+				return a.followStatus(ctx, c, id, exposed)
+			}
+			status, err := c.Status(ctx, id)
+			if err != nil {
+				return err
+			}
+			return a.showStatus(status, exposed)
+		},
+	}
+	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "follow the job until it ends or needs your decision")
+	cmd.Flags().BoolVar(&exposed, "exposed", false, "list every group and document that an owner over the cap has read (--json always does)")
+	view.addTo(cmd)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) showStatus(status client.JobStatus, everything bool) error {
+	report := a.describe(status, everything)
+	return a.emit(report, report.print)
+}
+
+func (a *app) followStatus(ctx context.Context, c *client.Client, id client.JobID, exposed bool) error {
+	var onChange func(client.JobStatus) error
+	if a.json {
+		onChange = func(status client.JobStatus) error { return a.showStatus(status, exposed) }
+	}
+	status, err := a.follow(ctx, c, id, onChange)
+	if err == nil && !a.json {
+		err = a.showStatus(status, exposed)
+	}
+	if err != nil {
+		return err
+	}
+	return outcome(status)
+}
+
+// follow shows a job's progress until it ends or needs its customer. Once the cluster has answered,
+// it waits out any outage, as the job does. onChange may be nil.
+func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onChange func(client.JobStatus) error) (last client.JobStatus, err error) {
+	progress := a.progressLine()
+	defer progress.clear()
+	for {
+		var status client.JobStatus
+		for status, err = range c.Follow(ctx, id) {
+			if err != nil {
+				break
+			}
+			if onChange != nil && !reflect.DeepEqual(status, last) {
+				if err := onChange(status); err != nil {
+					return status, err
+				}
+			}
+			if status.State.Ended() || needsCustomer(status) {
+				return status, nil
+			}
+			a.showProgress(progress, last, status)
+			last = status
+		}
+		if ctx.Err() != nil {
+			return last, exitErrorf(exitInterrupted, "stopped following; the job goes on: see `capline status %s`", words.ShortID(id))
+		}
+		if client.CodeOf(err) != client.Unavailable || last.State == "" {
+			return last, err
+		}
+		progress.showf("The cluster does not answer. Still trying.")
+		_ = sleep(ctx, time.Second) // The next call reports an interrupt.
+	}
+}
+
+func (a *app) showProgress(progress *progressLine, last, now client.JobStatus) {
+	if now.Hold != last.Hold && now.Hold != "" {
+		progress.clear()
+		a.notef("Held: %s. It goes on by itself when they do.", now.Reason)
+	}
+	if now.Lifted && !last.Lifted {
+		progress.clear()
+		a.notef("The working limit is lifted from half the cap to the cap, because the job cannot finish otherwise.")
+	}
+	switch {
+	case now.State == client.Held:
+		progress.showf("Waiting for %s", words.Count(now.OwnersMissing, "more owner"))
+	case now.Accepted+now.Failed == now.Terms.Groups:
+		progress.showf("Combining: %s accepted", words.Count(now.CombinesAccepted, "combine"))
+	default:
+		progress.showf("%s  %s of %s  largest exposure %s of %s", bar(now.Accepted, now.Terms.Groups),
+			words.Number(now.Accepted), words.Count(now.Terms.Groups, "group"), words.Number(now.LargestExposure), words.Number(now.Terms.Cap))
+	}
+}
+
+func needsCustomer(status client.JobStatus) bool {
+	return status.State == client.Held && status.Hold != job.HoldOwners
+}
+
+// outcome is the error that tells a script that a job it waited for did not come out whole.
+func outcome(status client.JobStatus) error {
+	switch {
+	case status.State == client.Held:
+		return exitErrorf(exitHeld, "the job is held: %s", status.Reason)
+	case status.State == client.Cancelled:
+		return exitErrorf(exitIncomplete, "the job was cancelled; `capline results %s --partial` gives what it had", words.ShortID(status.ID))
+	case status.Failed > 0:
+		return exitErrorf(exitIncomplete, "the job finished with no result for %s", words.Count(status.Failed, "group"))
+	}
+	return nil
+}
+
+func (a *app) jobsCommand() *cobra.Command {
+	var view viewpoint
+	cmd := &cobra.Command{
+		Use:     "jobs",
+		Short:   "List jobs, oldest first",
+		Example: "  capline jobs\n  capline jobs --operator --json",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := a.connect(view.roles()...)
+			if err != nil {
+				return err
+			}
+			jobs, err := c.Jobs(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return a.emit(map[string]any{"jobs": jobs}, func(p *page) { printJobs(p, jobs) })
+		},
+	}
+	view.addTo(cmd)
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func printJobs(p *page, jobs []client.JobStatus) {
+	if len(jobs) == 0 {
+		p.linef("There are no jobs. Start one with `capline submit PATH`.")
+		return
+	}
+	p.row("JOB", "CUSTOMER", "STATE", "GROUPS", "DONE", "EXPOSURE/CAP", "SUBMITTED", "NAME")
+	for _, j := range jobs {
+		if j.Problem != "" {
+			p.row(words.ShortID(j.ID), j.Customer, "unknown", "", "", "", "", j.Name+" ("+j.Problem+")")
+			continue
+		}
+		exposure := fmt.Sprintf("%s/%s", words.Number(j.LargestExposure), words.Number(j.Terms.Cap))
+		if len(j.Overruns) > 0 {
+			exposure += " OVER"
+		}
+		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(j.Terms.Groups), words.Percent(j.Accepted, j.Terms.Groups), exposure, words.Ago(j.OpenedMs), j.Name)
+	}
+}
