@@ -1,0 +1,35 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"capline/internal/core/shard"
+	"capline/internal/core/shard/shardtest"
+)
+
+// BenchmarkApply replays the log of a whole reference job, as a follower and as the leader.
+func BenchmarkApply(b *testing.B) {
+	for _, work := range []time.Duration{3 * time.Second, 200 * time.Millisecond} {
+		f := shardtest.New(1)
+		f.Work = fixedWork(work)
+		var log [][]byte
+		f.Observe = func(command []byte) { log = append(log, command) }
+		f.Enroll(20_000, 1)
+		f.Enroll(2_000, 10)
+		j := f.Submit(shardtest.Terms(600_000, 3000))
+		f.RunUntil(time.Hour, j.Ended)
+		for _, leader := range []bool{false, true} {
+			b.Run(fmt.Sprintf("work=%v/leader=%v", work, leader), func(b *testing.B) {
+				for b.Loop() {
+					replica := shard.New()
+					for _, command := range log {
+						replica.Apply(command, leader)
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(j.Status().Grants), "ns/grant")
+			})
+		}
+	}
+}
