@@ -2,6 +2,6 @@ package api
 
 import "capline/internal/core/layout"
 
-// ClusterStatus is answered even while the directory has no leader, which is when it is needed most.
-// Changing the cluster is not a call: it takes a ledger's own config.
+// ClusterStatus describes every ledger and its replicas. Changes to the cluster itself are not calls:
+// they need a ledger's config, because a new ledger must be given the cluster secret.
 var ClusterStatus = Method[None, layout.Health]{Name: "cluster", Roles: operators}

@@ -35,6 +35,9 @@ const (
 // ErrForeign reports a peer that this cluster's authority did not certify.
 var ErrForeign = errors.New("the server belongs to another cluster: check the address and the token")
 
+// ErrOtherIncarnation reports two ledgers that a restore has come between.
+var ErrOtherIncarnation = errors.New("one of the two ledger configs is from before a restore: use only those that the restore wrote")
+
 // A Root is the authority's public key, which tokens and configs pin.
 type Root [ed25519.PublicKeySize]byte
 
@@ -52,13 +55,20 @@ func (r Root) certificate() *x509.Certificate {
 	}
 }
 
-// verify checks that the authority signed leaf, and, if timed, that it has not expired.
-func (r Root) verify(leaf *x509.Certificate, timed bool) error {
+// verify checks a peer's certificate. own is the verifier's, or nil if it is not a server.
+func (r Root) verify(leaf *x509.Certificate, own *Credential) error {
 	if leaf.CheckSignatureFrom(r.certificate()) != nil {
 		return ErrForeign
 	}
-	if timed && time.Now().After(leaf.NotAfter) {
+	if own == nil {
+		return nil
+	}
+	if time.Now().After(leaf.NotAfter) {
 		return fmt.Errorf("the %s's certificate expired at %s: check both servers' clocks", leaf.Subject.CommonName, leaf.NotAfter.Format(time.RFC3339))
+	}
+	self, peer := own.current.Load().Leaf.Subject, leaf.Subject
+	if Role(self.CommonName) == Ledger && Role(peer.CommonName) == Ledger && self.SerialNumber != peer.SerialNumber {
+		return ErrOtherIncarnation
 	}
 	return nil
 }
@@ -72,10 +82,19 @@ func PeerRole(state *tls.ConnectionState) Role {
 }
 
 // An Authority signs a cluster's certificates.
-type Authority struct{ key ed25519.PrivateKey }
+type Authority struct {
+	key         ed25519.PrivateKey
+	incarnation string
+}
 
 // NewAuthority returns the authority with this secret seed.
-func NewAuthority(seed [32]byte) *Authority { return &Authority{ed25519.NewKeyFromSeed(seed[:])} }
+func NewAuthority(seed [32]byte) *Authority { return &Authority{key: ed25519.NewKeyFromSeed(seed[:])} }
+
+// During returns the authority for one incarnation of the cluster. Ledgers of different incarnations refuse
+// each other, so a node that slept through a restore cannot disturb the restored cluster.
+func (a *Authority) During(incarnation ident.Hash) *Authority {
+	return &Authority{key: a.key, incarnation: incarnation.String()}
+}
 
 // Root returns what peers must pin.
 func (a *Authority) Root() Root { return Root(a.key.Public().(ed25519.PublicKey)) }
@@ -89,7 +108,7 @@ func (a *Authority) Credential(role Role) (*Credential, error) {
 
 func (a *Authority) issue(role Role, key ed25519.PublicKey, now time.Time) ([]byte, error) {
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: string(role)},
+		Subject:     pkix.Name{CommonName: string(role), SerialNumber: a.incarnation},
 		NotBefore:   now,
 		NotAfter:    now.Add(Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,

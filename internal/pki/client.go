@@ -53,7 +53,7 @@ func (c Client) TLS(role Role, protocol string) *tls.Config {
 	// This turns off only the check of host names against the system's roots. VerifyConnection does the work.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := c.root.verify(state.PeerCertificates[0], c.credential != nil); err != nil {
+		if err := c.root.verify(state.PeerCertificates[0], c.credential); err != nil {
 			return err
 		}
 		if got := PeerRole(&state); got != role {

@@ -120,7 +120,7 @@ func (s *Server) config(protocols map[string]Protocol) *tls.Config {
 		if len(state.PeerCertificates) == 0 {
 			return nil
 		}
-		return s.Credential.root.verify(state.PeerCertificates[0], true)
+		return s.Credential.root.verify(state.PeerCertificates[0], s.Credential)
 	}
 	return config
 }

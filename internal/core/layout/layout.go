@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"capline/internal/ident"
 )
@@ -57,7 +59,10 @@ type Layout struct {
 }
 
 // New lays out a new cluster.
-func New(addrs []string, replicas int) (Layout, error) {
+func New(addrs []string, replicas int) (Layout, error) { return Spread(addrs, replicas, 0) }
+
+// Spread lays out a new cluster with at least so many shards.
+func Spread(addrs []string, replicas, shards int) (Layout, error) {
 	if replicas != 3 && replicas != 5 {
 		return Layout{}, fmt.Errorf("a cluster keeps 3 or 5 replicas, not %d", replicas)
 	}
@@ -70,7 +75,7 @@ func New(addrs []string, replicas int) (Layout, error) {
 			return Layout{}, err
 		}
 	}
-	for id := range 1 + ShardsPerNode*len(addrs) {
+	for id := range 1 + max(shards, ShardsPerNode*len(addrs)) {
 		group := Group{ID: ident.Shard(id)}
 		for i := range replicas {
 			group.Members = append(group.Members, l.Nodes[(id+i)%len(addrs)].ID)
@@ -80,10 +85,13 @@ func New(addrs []string, replicas int) (Layout, error) {
 	return l, nil
 }
 
+var hostPattern = regexp.MustCompile(`^[\w.:-]+$`)
+
 // CheckAddr reports an address that no peer could dial.
 func CheckAddr(addr string) error {
 	host, port, err := net.SplitHostPort(addr)
-	if err != nil || host == "" || port == "" || port == "0" || len(addr) > maxAddr {
+	number, _ := strconv.Atoi(port)
+	if err != nil || !hostPattern.MatchString(host) || number < 1 || number > 65535 || len(addr) > maxAddr {
 		return fmt.Errorf("%.80q is not an address: write HOST:PORT, such as ledger1.example.com:7400", addr)
 	}
 	return nil

@@ -63,7 +63,9 @@ func (v *Vault) Derive(purpose string) [32]byte { return expand(v.secret, "capli
 func (v *Vault) Incarnation() ident.Hash { return v.incarnation }
 
 // Authority returns the signer of the cluster's certificates.
-func (v *Vault) Authority() *pki.Authority { return pki.NewAuthority(v.Derive("authority")) }
+func (v *Vault) Authority() *pki.Authority {
+	return pki.NewAuthority(v.Derive("authority")).During(v.incarnation)
+}
 
 // Root returns the authority's public key.
 func (v *Vault) Root() pki.Root { return v.Authority().Root() }

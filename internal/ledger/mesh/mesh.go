@@ -50,6 +50,8 @@ type route struct {
 	addr   string
 	ctx    context.Context
 	cancel context.CancelFunc
+	// suspect is the last node that left a call unanswered.
+	suspect string
 }
 
 // New returns a mesh that starts from a layout, which may be out of date.
@@ -82,10 +84,11 @@ func (m *Mesh) NoteLeader(group ident.Shard, addr string) {
 	defer m.mu.Unlock()
 	old := m.routes[group]
 	if old != nil && old.addr == addr {
+		old.suspect = ""
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	m.routes[group] = &route{addr, ctx, cancel}
+	m.routes[group] = &route{addr: addr, ctx: ctx, cancel: cancel}
 	if old != nil {
 		old.cancel()
 	}
@@ -97,7 +100,7 @@ func (m *Mesh) candidates(group ident.Shard) ([]string, context.Context) {
 	defer m.mu.Unlock()
 	if m.routes[group] == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		m.routes[group] = &route{"", ctx, cancel}
+		m.routes[group] = &route{ctx: ctx, cancel: cancel}
 	}
 	best := m.routes[group]
 	var addrs []string
@@ -109,37 +112,52 @@ func (m *Mesh) candidates(group ident.Shard) ([]string, context.Context) {
 			addrs = append(addrs, node.Addr)
 		}
 	}
+	if i := slices.Index(addrs, best.suspect); i >= 0 {
+		addrs = append(slices.Delete(addrs, i, i+1), best.suspect)
+	}
 	return addrs, best.ctx
 }
 
 // Post sends body to the Handle at path on the group's leader, and tries until it is answered or ctx ends.
 // The handler may run more than once.
-func (m *Mesh) Post(ctx context.Context, group ident.Shard, path string, body []byte) ([]byte, error) {
+func (m *Mesh) Post(ctx context.Context, group ident.Shard, path string, body []byte) (reply []byte, err error) {
+	err = m.AtLeader(ctx, group, func(ctx context.Context, addr string) (err error) {
+		reply, err = m.PostTo(ctx, addr, path, body)
+		return err
+	})
+	return reply, err
+}
+
+// AtLeader calls try on the likeliest leaders of a group, until it gives nil or a RemoteError, or ctx ends.
+func (m *Mesh) AtLeader(ctx context.Context, group ident.Shard, try func(ctx context.Context, addr string) error) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		reply, err := m.round(ctx, group, path, body)
+		err := m.round(ctx, group, try)
 		if _, final := errors.AsType[RemoteError](err); err == nil || final {
-			return reply, err
+			return err
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%s has no leader that answers (%v): %w", layout.GroupName(group), err, ctx.Err())
+			return fmt.Errorf("%s has no leader that answers (%v): %w", layout.GroupName(group), err, ctx.Err())
 		case <-time.After(pause):
 		}
 	}
 }
 
 // round tries each node at most once, and goes next wherever the last one points.
-func (m *Mesh) round(ctx context.Context, group ident.Shard, path string, body []byte) (reply []byte, err error) {
+func (m *Mesh) round(ctx context.Context, group ident.Shard, try func(context.Context, string) error) (err error) {
 	addrs, current := m.candidates(group)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current, cancel)()
 	for i := range addrs {
-		reply, err = m.PostTo(ctx, addrs[i], path, body)
-		if err == nil {
+		if err = try(ctx, addrs[i]); err == nil {
 			m.NoteLeader(group, addrs[i])
 		}
-		if _, final := errors.AsType[RemoteError](err); err == nil || final || ctx.Err() != nil {
+		if _, final := errors.AsType[RemoteError](err); err == nil || final {
+			break
+		}
+		if ctx.Err() != nil {
+			m.suspect(group, addrs[i])
 			break
 		}
 		if moved, ok := errors.AsType[*replica.NotLeaderError](err); ok {
@@ -148,7 +166,14 @@ func (m *Mesh) round(ctx context.Context, group ident.Shard, path string, body [
 			}
 		}
 	}
-	return reply, err
+	return err
+}
+
+// suspect makes the next round end with a node that ran out the clock, since it may be frozen.
+func (m *Mesh) suspect(group ident.Shard, addr string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.routes[group].suspect = addr
 }
 
 // PostTo sends body to one node, once.

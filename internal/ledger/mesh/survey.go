@@ -30,6 +30,11 @@ func (m *Mesh) Survey(ctx context.Context) layout.Health {
 			wg.Go(func() { health.Nodes[i] = m.Ask(ctx, node) })
 		}
 		wg.Wait()
+		for _, group := range health.Layout.Groups {
+			if leader, led := health.Layout.Node(health.Leader(group.ID)); led {
+				m.NoteLeader(group.ID, leader.Addr)
+			}
+		}
 		if m.Layout().Version == health.Layout.Version || ctx.Err() != nil {
 			return health
 		}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/ledger/backup"
+	"capline/internal/ledger/setup"
+	"capline/internal/words"
+)
+
+func (a *app) backupCommand() *cobra.Command {
+	var path string
+	var disks []string
+	cmd := &cobra.Command{
+		Use:   "backup FOLDER",
+		Short: "Copy the ledgers' state into a new folder",
+		Long: "Copy the ledgers' state into a new folder, sealed under the cluster secret, while the cluster works on.\n" +
+			"A restore also needs the blob store and one ledger's config, which the backup does not hold.\n\n" +
+			"If the cluster can no longer form a quorum, stop the ledgers that are left and read their disks with --salvage.",
+		Example: `  capline backup backups/monday --config /etc/capline/ledger
+  capline backup last-copy --salvage ledger-1,ledger-3`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := setup.CheckEmpty(args[0]); err != nil {
+				return usageErrorf("%w", err)
+			}
+			label, err := a.takeBackup(cmd.Context(), args[0], path, disks)
+			if err != nil {
+				return err
+			}
+			return a.emit(label, func(p *page) {
+				p.linef("Backed up the directory and %s into %s.", words.Count(len(label.Groups)-1, "shard"), args[0])
+			})
+		},
+	}
+	addConfigFlag(cmd, &path)
+	cmd.Flags().StringSliceVar(&disks, "salvage", nil, "read the disks of the stopped ledgers with these config `files`")
+	cmd.MarkFlagsMutuallyExclusive("config", "salvage")
+	return cmd
+}
+
+func (a *app) takeBackup(ctx context.Context, dir, path string, disks []string) (backup.Label, error) {
+	if len(disks) == 0 {
+		config, err := a.ledgerConfig(path)
+		if err != nil {
+			return backup.Label{}, err
+		}
+		return backup.Take(ctx, dir, config)
+	}
+	survivors := make([]setup.LedgerConfig, len(disks))
+	for i, disk := range disks {
+		var err error
+		if survivors[i], err = a.ledgerConfig(disk); err != nil {
+			return backup.Label{}, err
+		}
+	}
+	return backup.Salvage(dir, survivors)
+}
+
+func (a *app) restoreCommand() *cobra.Command {
+	var path string
+	var addrs []string
+	var replicas int
+	cmd := &cobra.Command{
+		Use:   "restore BACKUP FOLDER",
+		Short: "Write new ledger folders from a backup",
+		Long: "Write into FOLDER a new config and data folder for every ledger. This contacts no server.\n\n" +
+			"Accepted results are kept. Every job that was running ends, because the backup does not know what was read after it.\n" +
+			"Tokens and volunteers carry on. Merges, suspensions and revocations made after the backup must be made again.",
+		Example: `  capline restore backups/monday restored --config ledger-1
+  capline restore backups/monday restored --config ledger-1 --ledgers m1:7400,m2:7400,m3:7400 --replicas 3`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			config, err := a.ledgerConfig(path)
+			if err != nil {
+				return err
+			}
+			restored, err := backup.Restore(args[1], args[0], config, addrs, replicas)
+			if err != nil {
+				return err
+			}
+			return a.emit(restored, func(p *page) {
+				p.linef("Restored the state of %s, which ends %s.", restored.Taken.Format(time.RFC3339), words.Count(len(restored.Ended), "running job"))
+				p.linef("Stop every old ledger. Then move each folder to its machine, and start every ledger:")
+				p.linef("")
+				showFolders(p, ledgerFolders(args[1], restored.Layout.Nodes))
+				p.linef("")
+				p.linef("Repeat any merge, suspension or revocation made since then, before customers submit again.")
+				if len(addrs) > 0 {
+					p.linef("Put the new addresses under \"ledgers\" in each placer's config.")
+				}
+			})
+		},
+	}
+	addConfigFlag(cmd, &path)
+	cmd.Flags().StringSliceVar(&addrs, "ledgers", nil, "the ledgers' `addresses` (default those in the backup)")
+	cmd.Flags().IntVar(&replicas, "replicas", 0, "copies of each shard, 3 or 5 (default as in the backup)")
+	return cmd
+}

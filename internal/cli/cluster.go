@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/api"
+	"capline/internal/cli/profile"
+	"capline/internal/core/layout"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/setup"
+	"capline/internal/localcluster"
+	"capline/internal/words"
+)
+
+func (a *app) clusterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cluster",
+		Short: "See the ledgers' health, and add, remove or replace one",
+		Example: `  capline cluster status --config /etc/capline/ledger
+  capline cluster replace 2 l6.internal:7400 ledger-6 --config /etc/capline/ledger`,
+	}
+	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand())
+	return cmd
+}
+
+func addConfigFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "config", "", "any ledger's config `file` or folder (default that of capline up)")
+}
+
+// ledgerConfig loads the config at path, or else one from the cluster that `up` keeps in the profile.
+func (a *app) ledgerConfig(path string) (setup.LedgerConfig, error) {
+	if path == "" {
+		home, err := a.profile()
+		if err != nil {
+			return setup.LedgerConfig{}, err
+		}
+		if path = filepath.Join(localcluster.Home(localClusterDir(home)), setup.LedgerName(1)); setup.CheckEmpty(path) == nil {
+			return setup.LedgerConfig{}, usageErrorf("this needs the cluster secret: give any ledger's config with --config")
+		}
+	}
+	config, err := setup.LoadLedger(path)
+	if err != nil {
+		return config, usageErrorf("%w", err)
+	}
+	return config, nil
+}
+
+func (a *app) clusterStatusCommand() *cobra.Command {
+	var path string
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show every ledger and replica, and what any of them waits for",
+		Long: "Show every ledger and replica. The exit code is 0 only if nothing is wrong or under way.\n\n" +
+			"With --config it asks each ledger directly, which needs no placer and no quorum.\n" +
+			"Without, it asks through a placer with the operator's token.",
+		Example: `  capline cluster status
+  capline cluster status --config /etc/capline/ledger --wait 5m`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			survey, err := a.surveyor(path)
+			if err != nil {
+				return err
+			}
+			ctx, deadline := cmd.Context(), time.Now().Add(wait)
+			health, err := survey(ctx)
+			for (err != nil || len(health.Problems()) > 0) && time.Now().Before(deadline) && ctx.Err() == nil {
+				time.Sleep(250 * time.Millisecond)
+				health, err = survey(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			return a.showHealth(health)
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "any ledger's config `file` or folder")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for the cluster to be whole")
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) surveyor(path string) (func(context.Context) (layout.Health, error), error) {
+	if path == "" {
+		caller, err := a.caller(profile.Operator)
+		return func(ctx context.Context) (layout.Health, error) {
+			health, err := api.ClusterStatus.Call(ctx, caller, api.None{})
+			if err != nil {
+				err = fmt.Errorf("%w\nWith --config and any ledger's config, this asks the ledgers directly", err)
+			}
+			return health, err
+		}, err
+	}
+	_, ledgers, err := a.dialLedgers(path)
+	return func(ctx context.Context) (layout.Health, error) { return ledgers.Survey(ctx), nil }, err
+}
+
+func (a *app) dialLedgers(path string) (setup.LedgerConfig, *mesh.Mesh, error) {
+	config, err := a.ledgerConfig(path)
+	if err != nil {
+		return config, nil, err
+	}
+	ledgers, err := config.Dial()
+	return config, ledgers, err
+}
+
+func (a *app) showHealth(health layout.Health) error {
+	problems := append([]string{}, health.Problems()...)
+	err := a.emit(struct {
+		layout.Health
+		Problems []string `json:"problems"`
+	}{health, problems}, func(p *page) {
+		showNodes(p, health)
+		p.linef("")
+		showGroups(p, health)
+		p.linef("")
+		for _, problem := range problems {
+			p.linef("- %s", problem)
+		}
+		if len(problems) == 0 {
+			p.linef("The cluster is whole. Any one ledger may be restarted.")
+		}
+	})
+	switch {
+	case err != nil || len(problems) == 0:
+		return err
+	case !slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return n.Error == "" }):
+		return exitErrorf(exitUnreachable, "no ledger answers")
+	}
+	return exitErrorf(exitFailed, "the cluster has %s", words.Count(len(problems), "problem"))
+}
+
+func showNodes(p *page, health layout.Health) {
+	p.row("LEDGER", "ADDRESS", "STATE", "REPLICAS", "LEADS", "PLACERS", "DISK")
+	for _, node := range health.Nodes {
+		if node.Error != "" {
+			p.row(node.ID, node.Addr, "no answer", "-", "-", "-", "-")
+			continue
+		}
+		state, leads, disk := "up", 0, int64(0)
+		for _, r := range node.Replicas {
+			if disk += r.DiskBytes; r.Leading {
+				leads++
+			}
+			if !r.Cleared {
+				state = "recovering"
+			}
+		}
+		if node.Leaving {
+			state = "leaving"
+		}
+		p.row(node.ID, node.Addr, state, len(node.Replicas), leads, node.Placers, words.Number(disk>>20)+" MiB")
+	}
+}
+
+func showGroups(p *page, health layout.Health) {
+	p.row("GROUP", "REPLICAS")
+	for _, group := range health.Layout.Groups {
+		var replicas []string
+		for _, node := range health.Nodes {
+			if r, held := health.Replica(node.ID, group.ID); held {
+				replicas = append(replicas, fmt.Sprintf("%d: %s", node.ID, r.Role))
+			} else if slices.Contains(group.Members, node.ID) {
+				replicas = append(replicas, fmt.Sprintf("%d: absent", node.ID))
+			}
+		}
+		if len(replicas) > 0 {
+			p.row(strings.TrimPrefix(layout.GroupName(group.ID), "the "), strings.Join(replicas, ", "))
+		}
+	}
+}

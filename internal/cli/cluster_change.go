@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/core/layout"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/setup"
+)
+
+const (
+	quorumPatience = 15 * time.Second
+	followChange   = "`capline cluster status --wait 30m` returns when the move is finished."
+)
+
+func (a *app) clusterAddCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "add ADDRESS FOLDER",
+		Short: "Add a ledger, and write its folder",
+		Long: "Add a ledger at ADDRESS, and write its config into FOLDER. Once it runs, it takes over its share of the replicas\n" +
+			"and leads new shards. For an address that the cluster already has, this only writes the config again.",
+		Example: "  capline cluster add l6.internal:7400 ledger-6 --config /etc/capline/ledger",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.join(cmd.Context(), path, args[0], args[1], func(l layout.Layout) (layout.Layout, error) {
+				if node, known := l.NodeAt(args[0]); known && !node.Leaving {
+					return l, nil
+				}
+				return l.Add(args[0])
+			})
+		},
+	}
+	addConfigFlag(cmd, &path)
+	return cmd
+}
+
+func (a *app) clusterReplaceCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "replace LEDGER ADDRESS FOLDER",
+		Short: "Give a ledger's place, dead or alive, to a new one",
+		Long: "Give the replicas of the ledger numbered LEDGER to a new one at ADDRESS, and write the new one's config into FOLDER.\n" +
+			"A new machine at the same address needs no command: start it with the old config and an empty data folder.",
+		Example: "  capline cluster replace 2 l6.internal:7400 ledger-6 --config /etc/capline/ledger",
+		Args:    cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			old, err := parseNode(args[0])
+			if err != nil {
+				return err
+			}
+			return a.join(cmd.Context(), path, args[1], args[2], func(l layout.Layout) (layout.Layout, error) {
+				if node, known := l.NodeAt(args[1]); known && !node.Leaving && departed(l, old) {
+					return l, nil
+				}
+				return l.Replace(old, args[1])
+			})
+		},
+	}
+	addConfigFlag(cmd, &path)
+	return cmd
+}
+
+func (a *app) clusterRemoveCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:     "remove LEDGER",
+		Short:   "Move a ledger's replicas to the others",
+		Long:    "Move the replicas of the ledger numbered LEDGER to the others. If it is running, it exits when that is finished.",
+		Example: "  capline cluster remove 6 --config /etc/capline/ledger",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			old, err := parseNode(args[0])
+			if err != nil {
+				return err
+			}
+			_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) {
+				if departed(l, old) {
+					return l, nil
+				}
+				return l.Remove(old)
+			})
+			if err != nil {
+				return err
+			}
+			return a.emit(map[string]any{"layout": next}, func(p *page) { p.linef("Ledger %d is leaving. %s", old, followChange) })
+		},
+	}
+	addConfigFlag(cmd, &path)
+	return cmd
+}
+
+func parseNode(text string) (layout.NodeID, error) {
+	id, err := strconv.ParseUint(text, 10, 32)
+	if err != nil || id == 0 {
+		return 0, usageErrorf("%.40q is not a ledger's number: `capline cluster status` lists them", text)
+	}
+	return layout.NodeID(id), nil
+}
+
+// departed reports whether a node is leaving or has left.
+func departed(l layout.Layout, id layout.NodeID) bool {
+	node, listed := l.Node(id)
+	return id <= l.LastNode && (!listed || node.Leaving)
+}
+
+// join makes a change that brings in the ledger at addr, and writes its folder. It is safe to repeat.
+func (a *app) join(ctx context.Context, path, addr, folder string, change func(layout.Layout) (layout.Layout, error)) error {
+	if err := setup.CheckEmpty(folder); err != nil {
+		return usageErrorf("%w", err)
+	}
+	config, next, err := a.changeLayout(ctx, path, change)
+	if err != nil {
+		return err
+	}
+	node, _ := next.NodeAt(addr)
+	if err := setup.WriteJoiner(folder, config, next, node); err != nil {
+		return exitErrorf(exitFailed, "the cluster has ledger %d now, but its folder is not written: %w; run this again", node.ID, err)
+	}
+	return a.emit(map[string]any{"node": node, "folder": folder, "layout": next}, func(p *page) {
+		p.linef("The new ledger is number %d. Move %s to its machine, and start it:", node.ID, folder)
+		p.linef("")
+		showFolders(p, []serverFolder{{"ledger", addr, folder}})
+		p.linef("")
+		p.linef("%s", followChange)
+	})
+}
+
+// changeLayout commits change, unless it returns the layout as it was.
+func (a *app) changeLayout(ctx context.Context, path string, change func(layout.Layout) (layout.Layout, error)) (setup.LedgerConfig, layout.Layout, error) {
+	config, ledgers, err := a.dialLedgers(path)
+	if err != nil {
+		return config, layout.Layout{}, err
+	}
+	defer ledgers.Close()
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	for ledgers.Survey(ctx); ; {
+		var next layout.Layout
+		current, err := ledgers.ReadLayout(ctx)
+		if err == nil {
+			if next, err = change(current); err != nil {
+				return config, next, usageErrorf("%w", err)
+			}
+		}
+		if err == nil && next.Version != current.Version {
+			err = ledgers.WriteLayout(ctx, next)
+		}
+		if err == nil {
+			return config, next, nil
+		}
+		if !errors.Is(err, mesh.ErrConflict) {
+			return config, next, exitErrorf(exitUnreachable, "%w; `capline cluster status` says why, and it is safe to run this again", err)
+		}
+	}
+}

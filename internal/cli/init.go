@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/core/layout"
+	"capline/internal/ledger/setup"
+)
+
+// A serverFolder says which folder goes to which machine.
+type serverFolder struct {
+	Role   string `json:"role"`
+	Addr   string `json:"addr"`
+	Folder string `json:"folder"`
+}
+
+func (a *app) initCommand() *cobra.Command {
+	var plan setup.Plan
+	cmd := &cobra.Command{
+		Use:   "init FOLDER --ledgers ADDRS --placers ADDRS --blobs URL",
+		Short: "Found a cluster for several machines, once",
+		Long: "Make a cluster's secret, a folder for each server, and the first operator's and customer's tokens.\n\n" +
+			"Nothing else makes a cluster, and this contacts no server. Move each server's folder to its machine and start it there.\n" +
+			"A ledger's config holds the cluster secret, which opens every running job: guard it, and keep a copy.",
+		Example: `  capline init cluster --blobs s3://capline?region=eu-west-1 \
+    --ledgers l1.internal:7400,l2.internal:7400,l3.internal:7400,l4.internal:7400,l5.internal:7400 \
+    --placers a.example.com:7443,b.example.com:7443`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if err := setup.Init(args[0], plan); err != nil {
+				return usageErrorf("%w", err)
+			}
+			return a.showFounded(args[0], plan)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&plan.Ledgers, "ledgers", nil, "the ledgers' `addresses`, as the other servers will dial them")
+	flags.StringSliceVar(&plan.Placers, "placers", nil, "the placers' `addresses`, as volunteers and customers will dial them")
+	flags.StringVar(&plan.Blobs, "blobs", "", "the blob store: an s3:// `URL`, or a folder that every server shares")
+	flags.IntVar(&plan.Replicas, "replicas", 0, "copies of each shard, 3 or 5 (default 5 with five ledgers or more, else 3)")
+	for _, name := range []string{"ledgers", "placers", "blobs"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return cmd
+}
+
+func ledgerFolders(dir string, nodes []layout.Node) []serverFolder {
+	var folders []serverFolder
+	for _, node := range nodes {
+		folders = append(folders, serverFolder{"ledger", node.Addr, filepath.Join(dir, setup.LedgerName(node.ID))})
+	}
+	return folders
+}
+
+func showFolders(p *page, folders []serverFolder) {
+	p.row("ON", "RUN")
+	for _, server := range folders {
+		p.row(server.Addr, "capline "+server.Role+" --config "+server.Folder)
+	}
+}
+
+func (a *app) showFounded(dir string, plan setup.Plan) error {
+	first, err := setup.LoadLedger(filepath.Join(dir, setup.LedgerName(1)))
+	if err != nil {
+		return err
+	}
+	folders := ledgerFolders(dir, first.Layout.Nodes)
+	for i, addr := range plan.Placers {
+		folders = append(folders, serverFolder{"placer", addr, filepath.Join(dir, setup.PlacerName(i+1))})
+	}
+	operator, customer := filepath.Join(dir, setup.OperatorTokenName), filepath.Join(dir, setup.CustomerTokenName)
+	result := map[string]any{"replicas": first.Layout.Replicas, "servers": folders, "operator_token_file": operator, "customer_token_file": customer}
+	return a.emit(result, func(p *page) {
+		p.linef("Founded a cluster with %d replicas. Move each folder to its machine, and start every ledger:", first.Layout.Replicas)
+		p.linef("")
+		showFolders(p, folders)
+		p.linef("")
+		p.linef("The operator's token is in %s, and a first customer's in %s.", operator, customer)
+	})
+}

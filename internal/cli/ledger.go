@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"capline/internal/ledger"
+	"capline/internal/ledger/setup"
+)
+
+func (a *app) ledgerCommand() *cobra.Command {
+	var flags serverFlags
+	cmd := &cobra.Command{
+		Use:   "ledger --config PATH",
+		Short: "Run a ledger, which keeps budgets, results and keys",
+		Long: "Run a ledger from the config that `capline init` or `capline cluster add` wrote.\n\n" +
+			"It may start on its own disk, an old copy or an empty data folder: it catches up from its peers before it serves.\n" +
+			"On an interrupt or SIGTERM it hands over what it leads, and stops.",
+		Example: "  capline ledger --config cluster/ledger-1",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := setup.LoadLedger(flags.config)
+			if err != nil {
+				return usageErrorf("%w", err)
+			}
+			ctx, cancel := flags.apply(cmd, &config.Server)
+			defer cancel()
+			go ledger.PaceCollector(ctx)
+			return ledger.Run(ctx, config, a.logger())
+		},
+	}
+	flags.addTo(cmd)
+	return cmd
+}

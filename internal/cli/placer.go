@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/blob"
+	"capline/internal/ledger/setup"
+	"capline/internal/monitor"
+	"capline/internal/pki"
+	"capline/internal/placer"
+)
+
+func (a *app) placerCommand() *cobra.Command {
+	var flags serverFlags
+	cmd := &cobra.Command{
+		Use:   "placer --config PATH",
+		Short: "Run a placer, which holds machines' connections and sees no key",
+		Long: "Run a placer from a config that `capline init` wrote.\n\n" +
+			"A placer keeps nothing on disk. To add one, copy a placer's config to another machine and run this there.",
+		Example: "  capline placer --config cluster/placer-1",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := setup.LoadPlacer(flags.config)
+			if err != nil {
+				return usageErrorf("%w", err)
+			}
+			ctx, cancel := flags.apply(cmd, &config.Server)
+			defer cancel()
+			if err := runPlacer(ctx, config, a.logger()); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+	flags.addTo(cmd)
+	return cmd
+}
+
+func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger) error {
+	store, err := blob.Open(config.Blobs)
+	if err != nil {
+		return err
+	}
+	var ready atomic.Bool
+	registry := monitor.NewRegistry()
+	stopMonitor, err := monitor.Start(config.Metrics, registry, func() error {
+		if !ready.Load() {
+			return errors.New("no ledger answers")
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
+
+	var learnt atomic.Pointer[[]string]
+	learnt.Store(new([]string))
+	credential, err := awaitCredential(ctx, config, log, func() []string { return slices.Concat(*learnt.Load(), config.Ledgers) })
+	if err != nil {
+		return err
+	}
+	go credential.KeepFresh(ctx, log)
+	// Listening only now lets machines move on at once from a placer that cannot serve them.
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot serve: %w", err)
+	}
+	log.Info("started", "listen", config.Listen, "metrics", config.Metrics)
+	return placer.Run(ctx, placer.Config{
+		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store,
+		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
+		Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
+	})
+}
+
+// awaitCredential waits for a ledger to certify this placer, so that servers may start in any order.
+func awaitCredential(ctx context.Context, config setup.PlacerConfig, log *slog.Logger, ledgers func() []string) (*pki.Credential, error) {
+	const longestPause = 2 * time.Second
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longestPause) {
+		credential, err := pki.PlacerCredential(ctx, config.Root, config.Token, ledgers)
+		if err == nil || errors.Is(err, pki.ErrTokenRefused) {
+			return credential, err
+		}
+		if pause == longestPause {
+			log.Warn("waiting for a ledger", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(pause):
+		}
+	}
+}

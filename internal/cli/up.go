@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/cli/profile"
+	"capline/internal/ledger/setup"
+	"capline/internal/localcluster"
+)
+
+func (a *app) upCommand() *cobra.Command {
+	var options localcluster.Options
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: "Run three ledgers and two placers as processes on this machine, until interrupted, and save an operator's\n" +
+			"and a customer's token so that the other commands use them. Run it again to carry on with the same cluster.",
+		Example: `  capline up
+  capline up --dir /tmp/trial --blobs 's3://capline?endpoint=http://127.0.0.1:8333'`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			home, err := a.profile()
+			if err != nil {
+				return err
+			}
+			if options.Dir == "" {
+				options.Dir = localClusterDir(home)
+			}
+			for _, name := range []string{"ledgers", "placers", "replicas", "blobs"} {
+				if cmd.Flags().Changed(name) && setup.CheckEmpty(localcluster.Home(options.Dir)) != nil {
+					a.notef("--%s has no effect, because %s already holds a cluster. Name a new --dir for a new one.", name, options.Dir)
+				}
+			}
+			return a.up(cmd.Context(), home, options)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&options.Dir, "dir", "", "`folder` for the cluster's data and logs (default cluster, under --home)")
+	flags.IntVar(&options.Ledgers, "ledgers", 3, "how many ledgers a new cluster has")
+	flags.IntVar(&options.Placers, "placers", 2, "how many placers a new cluster has")
+	flags.IntVar(&options.Replicas, "replicas", 3, "copies of each shard in a new cluster, 3 or 5")
+	flags.StringVar(&options.Blobs, "blobs", "", "a new cluster's blob store: a folder or an s3:// `URL` (default a folder in --dir)")
+	return cmd
+}
+
+func localClusterDir(home profile.Profile) string { return filepath.Join(home.Dir, "cluster") }
+
+func (a *app) up(ctx context.Context, home profile.Profile, options localcluster.Options) error {
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	for role, token := range map[profile.Role]string{profile.Operator: cluster.OperatorToken, profile.Customer: cluster.CustomerToken} {
+		replaced, err := home.SaveToken(role, token)
+		if err != nil {
+			return err
+		}
+		if replaced != "" {
+			a.notef("Your earlier %s token is kept in %s.", role, replaced)
+		}
+	}
+	if err := a.showUp(cluster, options.Dir); err != nil {
+		return err
+	}
+	return a.watchServers(ctx, cluster)
+}
+
+func (a *app) showUp(cluster *localcluster.Cluster, dir string) error {
+	var servers []map[string]any
+	for _, p := range cluster.Processes() {
+		servers = append(servers, map[string]any{"name": p.Name, "addr": p.Addr, "metrics": p.MetricsAddr, "pid": p.PID(), "config": p.Config, "log": p.LogPath})
+	}
+	return a.emit(map[string]any{"dir": dir, "servers": servers}, func(p *page) {
+		p.row("SERVER", "ADDRESS", "METRICS", "PID")
+		for _, s := range servers {
+			p.row(s["name"], s["addr"], s["metrics"], s["pid"])
+		}
+		p.linef("")
+		p.linef("The cluster is up, with its data and logs in %s. Press Ctrl-C to stop it.", dir)
+		p.linef("In another terminal, `capline invite NAME` brings in a volunteer and `capline submit PATH` runs a job.")
+	})
+}
+
+// watchServers reports each server that dies, and carries on while any lives, as a real cluster would.
+func (a *app) watchServers(ctx context.Context, cluster *localcluster.Cluster) error {
+	reported := map[*localcluster.Process]bool{}
+	for tick := time.Tick(200 * time.Millisecond); len(reported) < len(cluster.Processes()); {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+		for _, p := range cluster.Processes() {
+			if p.PID() == 0 && !reported[p] && ctx.Err() == nil {
+				reported[p] = true
+				a.notef("%s has stopped; its log is %s. To start it again: %s %s --config %s", p.Name, p.LogPath, os.Args[0], p.Role, p.Config)
+			}
+		}
+	}
+	return errors.New("every server has stopped")
+}

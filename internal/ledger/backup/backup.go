@@ -1,0 +1,174 @@
+// Package backup copies a cluster's ledger state into a folder, and founds the cluster's next incarnation from one.
+//
+// A backup has one sealed file for each group. It holds neither the cluster secret nor the blob store,
+// which has the input and the jobs that had ended.
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/setup"
+	"capline/internal/pki"
+	"capline/internal/safefile"
+)
+
+const (
+	format    = "capline-backup/1"
+	labelName = "backup.json"
+
+	quorumTimeout = 10 * time.Second
+	groupTimeout  = 10 * time.Minute
+)
+
+// A Label describes a backup. Each file is sealed to the whole label, so files cannot be mixed between backups or left out.
+type Label struct {
+	Format  string        `json:"format"`
+	ID      string        `json:"id"`
+	Taken   time.Time     `json:"taken"`
+	Cluster pki.Root      `json:"cluster"`
+	Groups  []ident.Shard `json:"groups"`
+}
+
+// A folder is a backup that is being written or read.
+type folder struct {
+	Label
+	dir   string
+	vault *custody.Vault
+}
+
+// Take backs up a running cluster into dir, without pausing it. The backup has everything that was acknowledged before the call.
+func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, error) {
+	ledgers, err := config.Dial()
+	if err != nil {
+		return Label{}, err
+	}
+	defer ledgers.Close()
+	ledgers.Survey(ctx)
+	asking, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	l, err := ledgers.ReadLayout(asking)
+	if err != nil {
+		return Label{}, err
+	}
+	return write(dir, config.Vault(), l.ReadyShards(), func(f folder, group ident.Shard) error {
+		ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+		defer cancel()
+		return download(ctx, ledgers, f, group)
+	})
+}
+
+func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Shard) error {
+	// Only a search that has stopped making progress is given up early.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	search := time.AfterFunc(quorumTimeout, cancel)
+	defer search.Stop()
+	return ledgers.AtLeader(ctx, group, func(ctx context.Context, addr string) error {
+		state, err := ledgers.Stream(ctx, addr, mesh.SnapshotPath+strconv.Itoa(int(group)), nil)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = state.Close() }()
+		search.Stop()
+		defer search.Reset(quorumTimeout)
+		err = f.save(group, func(w io.Writer) error {
+			_, err := io.Copy(w, state)
+			return err
+		})
+		if _, local := errors.AsType[*os.PathError](err); local {
+			return mesh.RemoteError(err.Error())
+		}
+		return err
+	})
+}
+
+// write saves the shards and then the directory, in that order so that the directory knows all that they do.
+func write(dir string, vault *custody.Vault, shards []ident.Shard, save func(folder, ident.Shard) error) (Label, error) {
+	label := Label{
+		Format: format, ID: rand.Text(), Taken: time.Now().UTC().Truncate(time.Second),
+		Cluster: vault.Root(), Groups: append(slices.Clone(shards), layout.Directory),
+	}
+	return label, setup.WriteFolder(dir, func(dir string) error {
+		for _, group := range label.Groups {
+			if err := save(folder{label, dir, vault}, group); err != nil {
+				return fmt.Errorf("cannot back up %s: %w", layout.GroupName(group), err)
+			}
+		}
+		text, err := json.MarshalIndent(label, "", "  ")
+		if err != nil {
+			return err
+		}
+		return safefile.Write(filepath.Join(dir, labelName), append(text, '\n'))
+	})
+}
+
+func open(dir string, vault *custody.Vault) (folder, error) {
+	f := folder{dir: dir, vault: vault}
+	text, err := os.ReadFile(filepath.Join(dir, labelName))
+	if err == nil {
+		err = json.Unmarshal(text, &f.Label)
+	}
+	switch {
+	case err != nil:
+		return f, fmt.Errorf("%s is not a folder that `capline backup` wrote: %w", dir, err)
+	case f.Format != format:
+		return f, fmt.Errorf("the backup's format is %.40q, and this release reads %q", f.Format, format)
+	case f.Cluster != vault.Root():
+		return f, errors.New("the backup is of another cluster: give the config of one of that cluster's ledgers")
+	}
+	return f, nil
+}
+
+func (f folder) path(group ident.Shard) string {
+	return filepath.Join(f.dir, fmt.Sprintf("group-%d.sealed", group))
+}
+
+func (f folder) binding(group ident.Shard) string {
+	return fmt.Sprintf("backup %s at %d, group %d of %v", f.ID, f.Taken.Unix(), group, f.Groups)
+}
+
+func (f folder) save(group ident.Shard, state func(io.Writer) error) (err error) {
+	file, err := os.OpenFile(f.path(group), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	sealed, err := f.vault.SealArchive(file, f.binding(group))
+	if err != nil {
+		return err
+	}
+	if err := state(sealed); err != nil {
+		return err
+	}
+	return errors.Join(sealed.Close(), file.Sync())
+}
+
+func (f folder) load(group ident.Shard, restore func(io.Reader) error) error {
+	file, err := os.Open(f.path(group))
+	if err != nil {
+		return fmt.Errorf("the backup is incomplete: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	state, err := f.vault.OpenArchive(file, f.binding(group))
+	if err == nil {
+		err = restore(state)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is damaged, or is from another backup: %w", f.path(group), err)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"capline/internal/core/directory"
+	"capline/internal/core/layout"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+	"capline/internal/ledger/setup"
+)
+
+// Restored describes what a restore wrote.
+type Restored struct {
+	Taken  time.Time     `json:"taken"`
+	Layout layout.Layout `json:"layout"`
+	// Ended lists the jobs that were running or held.
+	Ended []ident.Job `json:"ended_jobs"`
+}
+
+// Restore writes into dir the folders of a new incarnation of config's cluster, from the backup in from.
+// With no addrs the ledgers keep the addresses that they had, and with zero replicas their number of replicas.
+//
+// A backup has forgotten the charges made after it, so no job in it may ever deal again. Every one keeps its
+// accepted results and ends. A job that was submitted later cannot open again either, because its manifest
+// names the old incarnation.
+func Restore(dir, from string, config setup.LedgerConfig, addrs []string, replicas int) (Restored, error) {
+	if err := setup.CheckEmpty(dir); err != nil {
+		return Restored{}, err
+	}
+	f, err := open(from, config.Vault())
+	if err != nil {
+		return Restored{}, err
+	}
+	r := restorer{folder: f, directory: directory.New(), copies: map[ident.Shard]directory.Copy{}, states: map[ident.Shard][]byte{}}
+	if err := f.load(layout.Directory, r.directory.Restore); err != nil {
+		return Restored{}, err
+	}
+	next, err := nextLayout(r.directory.Layout(), addrs, replicas)
+	if err != nil {
+		return Restored{}, err
+	}
+	for _, group := range f.Groups {
+		if group != layout.Directory {
+			if err := r.endShard(group); err != nil {
+				return Restored{}, err
+			}
+		}
+	}
+	r.directory.Restart(next, r.copies)
+	for group, copied := range r.copies {
+		if copied.Version > r.directory.Version() {
+			return Restored{}, errAhead(group)
+		}
+	}
+	if err := r.keep(layout.Directory, r.directory.Snapshot()); err != nil {
+		return Restored{}, err
+	}
+	return Restored{Taken: f.Taken, Layout: next, Ended: r.ended}, setup.Refound(dir, config, next, r.states)
+}
+
+func nextLayout(before layout.Layout, addrs []string, replicas int) (layout.Layout, error) {
+	if len(addrs) == 0 {
+		for _, node := range before.Nodes {
+			if !node.Leaving {
+				addrs = append(addrs, node.Addr)
+			}
+		}
+	}
+	return layout.Spread(addrs, cmp.Or(replicas, before.Replicas), len(before.Groups)-1)
+}
+
+type restorer struct {
+	folder    folder
+	directory *directory.State
+	copies    map[ident.Shard]directory.Copy
+	states    map[ident.Shard][]byte
+	ended     []ident.Job
+}
+
+func (r *restorer) endShard(group ident.Shard) error {
+	state := shard.New()
+	if err := r.folder.load(group, state.Restore); err != nil {
+		return err
+	}
+	if state.MergeCount() > len(r.directory.Merges()) {
+		return errAhead(group)
+	}
+	copied := directory.Copy{Version: state.Version()}
+	for _, j := range state.Jobs() {
+		id := j.Order().ID
+		if _, known := r.directory.Job(id); !known {
+			return errAhead(group)
+		}
+		if copied.Jobs = append(copied.Jobs, id); !j.State().Ended() {
+			r.ended = append(r.ended, id)
+		}
+	}
+	r.copies[group] = copied
+	reason := fmt.Sprintf("the cluster was restored from a backup of %s. The results accepted by then are kept. "+
+		"What owners read after then was within the cap, but is not on this record", r.folder.Taken.Format(time.RFC3339))
+	state.Apply(shard.AppendCancelAll(shard.NewCommand(nil, time.Now(), 0, false), reason), false)
+	return r.keep(group, state.Snapshot())
+}
+
+func (r *restorer) keep(group ident.Shard, snapshot func(io.Writer) error) error {
+	var state bytes.Buffer
+	err := snapshot(&state)
+	r.states[group] = state.Bytes()
+	return err
+}
+
+func errAhead(group ident.Shard) error {
+	return fmt.Errorf("the backup's %s knows more than its directory does: salvage again with more ledgers' disks, or use another backup", layout.GroupName(group))
+}

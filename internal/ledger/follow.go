@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+	"capline/internal/ledger/setup"
+	"capline/internal/replica"
+)
+
+const (
+	layoutEvery   = 500 * time.Millisecond
+	layoutTimeout = 2 * time.Second
+)
+
+var errRemoved = errors.New("this ledger has been removed from the cluster: its config and data folder can be destroyed")
+
+// followLayout keeps this node's replicas in step with the directory's layout, until ctx ends.
+func (n *node) followLayout(ctx context.Context) error {
+	defer func() {
+		for _, h := range n.replicas() {
+			n.stop(h)
+		}
+	}()
+	if err := n.reopen(ctx); err != nil {
+		return err
+	}
+	for remembered := uint64(0); ctx.Err() == nil; {
+		// Any layout is good enough to find peers by. Only one just read may create a group or change its members.
+		current, err := n.readLayout(ctx)
+		if err != nil {
+			n.log.Debug("cannot read the layout", "error", err)
+			n.mesh.Survey(ctx)
+			err = n.openAssigned(ctx, n.mesh.Layout(), false)
+		} else {
+			err = n.follow(ctx, current)
+		}
+		if known := n.mesh.Layout(); err == nil && known.Version > remembered {
+			remembered, err = known.Version, n.config.Remember(known)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(layoutEvery):
+		}
+	}
+	return nil
+}
+
+// reopen starts the replicas that are on the disk, and those that should be.
+func (n *node) reopen(ctx context.Context) error {
+	onDisk, err := replica.Groups(n.config.GroupsDir())
+	if err != nil {
+		return err
+	}
+	if len(onDisk) == 0 {
+		n.log.Info("the data folder is empty, so this ledger will copy its replicas from its peers")
+		n.mesh.Survey(ctx) // the config's layout may be years old
+	}
+	known := n.mesh.Layout()
+	for _, id := range onDisk {
+		if err := n.open(ctx, ident.Shard(id), setup.Members(known, ident.Shard(id))); err != nil {
+			return err
+		}
+	}
+	return n.openAssigned(ctx, known, false)
+}
+
+func (n *node) readLayout(ctx context.Context) (layout.Layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, layoutTimeout)
+	defer cancel()
+	return n.mesh.ReadLayout(ctx)
+}
+
+func (n *node) openAssigned(ctx context.Context, l layout.Layout, mayCreate bool) error {
+	for _, group := range l.Groups {
+		if !slices.Contains(group.Members, n.config.Node) || group.Creating && !mayCreate {
+			continue
+		}
+		members := setup.Members(l, group.ID)
+		if n.replica(group.ID) == nil {
+			if group.Creating {
+				err := replica.Create(n.config.GroupsDir(), replica.GroupID(group.ID), members, nil)
+				if err != nil && !errors.Is(err, replica.ErrExists) {
+					return err
+				}
+			}
+			if err := n.open(ctx, group.ID, members); err != nil {
+				return err
+			}
+		}
+		n.replica(group.ID).PreferLeader(members[0].Node)
+	}
+	return nil
+}
+
+// follow takes one step towards a layout that was just read from the directory.
+func (n *node) follow(ctx context.Context, l layout.Layout) error {
+	if err := n.openAssigned(ctx, l, true); err != nil {
+		return err
+	}
+	var unassigned []*hosted
+	for _, h := range n.replicas() {
+		members := setup.Members(l, h.id)
+		select {
+		case h.goals <- members:
+		default: // it is still working on the last
+		}
+		if !slices.ContainsFunc(members, func(m replica.Member) bool { return m.Node == replica.NodeID(n.config.Node) }) {
+			h.PreferLeader(0)
+			unassigned = append(unassigned, h)
+		}
+	}
+	_, listed := l.Node(n.config.Node)
+	directory := n.replica(layout.Directory)
+	if finishing := directory != nil && directory.IsLeader() && l.Changing(); finishing || len(unassigned) > 0 {
+		health := n.mesh.Survey(ctx)
+		if next, changed := health.Advance(); changed && finishing {
+			if err := n.mesh.WriteLayout(ctx, next); err != nil {
+				n.log.Debug("cannot finish a change of layout yet", "error", err)
+			}
+		}
+		if err := n.dropMoved(health, unassigned); err != nil {
+			return err
+		}
+	}
+	if !listed && len(n.replicas()) == 0 {
+		return errRemoved
+	}
+	return nil
+}
+
+// dropMoved deletes the replicas of groups that have finished moving off this node.
+func (n *node) dropMoved(health layout.Health, unassigned []*hosted) error {
+	for _, h := range unassigned {
+		if int(h.id) >= len(health.Layout.Groups) {
+			continue
+		}
+		group := health.Layout.Groups[h.id]
+		if slices.Contains(group.Members, n.config.Node) || !group.Abandoned() && !health.Settled(group) {
+			continue
+		}
+		n.log.Info("deleting a replica that has moved", "group", h.id)
+		n.stop(h)
+		if err := n.host.Remove(replica.GroupID(h.id)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"capline/internal/core/layout"
+	"capline/internal/replica"
+)
+
+// health is what this node can say of itself without any other.
+func (n *node) health() layout.NodeHealth {
+	health := layout.NodeHealth{Node: layout.Node{ID: n.config.Node}, BlobError: n.blobs.problem(), Placers: n.gate.Placers()}
+	for _, h := range n.replicas() {
+		status := h.Status()
+		r := layout.Replica{
+			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared,
+			Waiting: status.Waiting, Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
+		}
+		for _, member := range status.Members {
+			if member.Learner {
+				r.Learners = append(r.Learners, layout.NodeID(member.Node))
+			} else {
+				r.Voters = append(r.Voters, layout.NodeID(member.Node))
+			}
+		}
+		health.Replicas = append(health.Replicas, r)
+	}
+	return health
+}
+
+// ready is nil once every replica that this node should hold is cleared and has a leader.
+// In a rolling restart, that is when the next node may go down.
+func (n *node) ready() error {
+	var problems []error
+	for _, group := range n.mesh.Layout().Groups {
+		if !slices.Contains(group.Members, n.config.Node) {
+			continue
+		}
+		if h := n.replica(group.ID); h == nil {
+			problems = append(problems, fmt.Errorf("%s is not open yet", layout.GroupName(group.ID)))
+		} else if status := h.Status(); !status.Cleared || status.Leader == 0 {
+			problems = append(problems, fmt.Errorf("%s is %s: %s", layout.GroupName(group.ID), status.Role, status.Waiting))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+var blobsUp = prometheus.NewDesc("capline_ledger_blob_store_up", "Whether the last probe of the blob store succeeded.", nil, nil)
+
+var replicaGauges = []struct {
+	desc  *prometheus.Desc
+	value func(layout.Replica) float64
+}{
+	{replicaDesc("leading", "Whether this node leads the group."), func(r layout.Replica) float64 { return indicator(r.Leading) }},
+	{replicaDesc("cleared", "Whether the replica has recovered since the node started."), func(r layout.Replica) float64 { return indicator(r.Cleared) }},
+	{replicaDesc("term", "The Raft term, which rises with each election."), func(r layout.Replica) float64 { return float64(r.Term) }},
+	{replicaDesc("applied_index", "The last entry applied."), func(r layout.Replica) float64 { return float64(r.Applied) }},
+	{replicaDesc("disk_bytes", "The size of the log and the snapshot."), func(r layout.Replica) float64 { return float64(r.DiskBytes) }},
+}
+
+func replicaDesc(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("capline_ledger_replica_"+name, help, []string{"group"}, nil)
+}
+
+func indicator(is bool) float64 {
+	if is {
+		return 1
+	}
+	return 0
+}
+
+// healthCollector reads the node's health at each scrape.
+type healthCollector struct{ node *node }
+
+func (healthCollector) Describe(descs chan<- *prometheus.Desc) {
+	descs <- blobsUp
+	for _, gauge := range replicaGauges {
+		descs <- gauge.desc
+	}
+}
+
+func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
+	health := c.node.health()
+	metrics <- prometheus.MustNewConstMetric(blobsUp, prometheus.GaugeValue, indicator(health.BlobError == ""))
+	for _, r := range health.Replicas {
+		for _, gauge := range replicaGauges {
+			metrics <- prometheus.MustNewConstMetric(gauge.desc, prometheus.GaugeValue, gauge.value(r), strconv.Itoa(int(r.Group)))
+		}
+	}
+}

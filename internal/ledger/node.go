@@ -1,0 +1,151 @@
+// Package ledger is the ledger process. It hosts the replicas that the layout assigns to it, and joins
+// them to the gate (machines' requests), to control (all other calls) and to its peers, on one TLS port.
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"capline/internal/blob"
+	"capline/internal/codec"
+	"capline/internal/ident"
+	"capline/internal/ledger/control"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/gate"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/setup"
+	"capline/internal/monitor"
+	"capline/internal/pki"
+	"capline/internal/replica"
+	"capline/internal/wire"
+)
+
+const replicaProtocol = "capline-replica/1"
+
+// A node is one running ledger.
+type node struct {
+	config     setup.LedgerConfig
+	log        *slog.Logger
+	vault      *custody.Vault
+	credential *pki.Credential
+	blobs      *blobProbe
+	mesh       *mesh.Mesh
+	host       *replica.Host
+	gate       *gate.Gate
+	control    *control.Server
+
+	mu     sync.Mutex
+	hosted map[ident.Shard]*hosted
+}
+
+// Run runs a ledger until ctx ends, the node is removed from the cluster, or its disk fails.
+// It hands the groups that it leads to other nodes before it returns.
+func Run(ctx context.Context, config setup.LedgerConfig, log *slog.Logger) error {
+	if err := config.CheckData(); err != nil {
+		return err
+	}
+	registry := monitor.NewRegistry()
+	n, err := newNode(config, log.With("ledger", config.Node), registry)
+	if err != nil {
+		return err
+	}
+	return errors.Join(n.run(ctx, registry), n.host.Close())
+}
+
+func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
+	n = &node{config: config, log: log, vault: config.Vault(), hosted: map[ident.Shard]*hosted{}}
+	store, err := blob.Open(config.Blobs)
+	if err != nil {
+		return nil, err
+	}
+	if n.credential, err = n.vault.Authority().Credential(pki.Ledger); err != nil {
+		return nil, err
+	}
+	n.blobs = newBlobProbe(store, log)
+	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
+	n.control = control.New(control.Config{Vault: n.vault, Blobs: store, Mesh: n.mesh, Logger: log})
+	n.gate = gate.New(gate.Config{
+		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
+		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
+		BlobsUp: func() bool { return n.blobs.problem() == "" },
+	})
+	registry.MustRegister(healthCollector{n})
+	n.host, err = replica.NewHost(replica.Config{Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, Logger: log})
+	return n, err
+}
+
+func (n *node) run(ctx context.Context, registry *prometheus.Registry) error {
+	listener, err := net.Listen("tcp", n.config.Listen)
+	if err != nil {
+		return fmt.Errorf("cannot serve: %w", err)
+	}
+	defer func() { _ = listener.Close() }()
+	stopMonitor, err := monitor.Start(n.config.Metrics, registry, n.ready)
+	if err != nil {
+		return err
+	}
+	defer stopMonitor()
+
+	// Serving outlives ctx, because handing over needs the network.
+	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stopServing(nil)
+	tasks.Go(func() { n.credential.KeepFresh(serving, n.log) })
+	tasks.Go(func() { n.blobs.run(serving) })
+	tasks.Go(func() { n.gate.Run(serving) })
+	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
+	tasks.Go(func() { stopServing(n.followLayout(serving)) })
+	n.log.Info("started", "listen", n.config.Listen, "metrics", n.config.Metrics, "data", n.config.Data)
+
+	select {
+	case <-ctx.Done():
+		n.handOver(serving)
+	case <-n.host.Failed():
+		return fmt.Errorf("the ledger stopped, to be safe: %w; fix the disk, or start again with an empty data folder", n.host.Err())
+	case <-serving.Done():
+		if err := context.Cause(serving); !errors.Is(err, errRemoved) {
+			return err
+		}
+		n.log.Info(errRemoved.Error())
+	}
+	n.log.Info("stopped")
+	return nil
+}
+
+func (n *node) server() *pki.Server {
+	mux := http.NewServeMux()
+	n.control.Mount(mux)
+	n.mountPeerCalls(mux)
+	mux.Handle("POST "+pki.CertificatePath, n.vault.Authority().PlacerHandler(n.config.PlacerTokens))
+	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{
+		replicaProtocol:   {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
+		wire.LinkProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},
+	}}
+}
+
+func (n *node) dialPeer(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := n.credential.Client().Dial(ctx, addr, pki.Ledger, replicaProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (n *node) heartbeat(dst []byte, beat gate.Beat) ([]byte, error) {
+	from, _ := netip.ParseAddr(string(beat.Address)) // only a hint, and may be absent
+	reply, err := n.control.Heartbeat(dst, beat.Machine, beat.Enrollment, beat.Plaintext, from)
+	if err != nil && !errors.Is(err, control.ErrNotLeading) {
+		return nil, codec.ErrMalformed
+	}
+	return reply, err
+}

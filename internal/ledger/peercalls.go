@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+
+	"capline/internal/core/directory"
+	"capline/internal/core/layout"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+	"capline/internal/ledger/mesh"
+	"capline/internal/pki"
+)
+
+// mountPeerCalls serves what other ledgers, and operators who hold a ledger's config, ask of this node.
+func (n *node) mountPeerCalls(mux *http.ServeMux) {
+	mux.Handle("POST "+mesh.ReportPath, mesh.Handle(func(context.Context, []byte) ([]byte, error) {
+		return json.Marshal(mesh.Report{Layout: n.mesh.Layout(), Health: n.health()})
+	}))
+	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
+	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
+}
+
+// serveLayout offers the directory the layout in the body, if there is one, and answers with the layout after that.
+func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
+	h := n.replica(layout.Directory)
+	if h == nil {
+		return nil, mesh.ErrNotHere
+	}
+	var commands []directory.Command
+	if len(body) > 0 {
+		next := new(layout.Layout)
+		if err := json.Unmarshal(body, next); err != nil {
+			return nil, err
+		}
+		if err := next.Validate(); err != nil {
+			return nil, err
+		}
+		commands = append(commands, directory.Command{Layout: next})
+	}
+	var current layout.Layout
+	if err := h.directory.do(ctx, func(s *directory.State) { current = s.Layout() }, commands...); err != nil {
+		return nil, err
+	}
+	return json.Marshal(current)
+}
+
+// serveSnapshot streams a group's whole state, with all that was committed before the request.
+func (n *node) serveSnapshot(w http.ResponseWriter, r *http.Request) {
+	id, err := strconv.ParseUint(r.PathValue("group"), 10, 32)
+	var write func(io.Writer) error
+	switch h := n.replica(ident.Shard(id)); {
+	case err != nil:
+	case h == nil:
+		err = mesh.ErrNotHere
+	case h.directory != nil:
+		err = h.directory.do(r.Context(), func(s *directory.State) { write = s.Snapshot() })
+	default:
+		err = h.shard.Do(r.Context(), nil, func(s *shard.State) { write = s.Snapshot() })
+	}
+	if err != nil {
+		mesh.WriteError(w, err)
+	} else if write(w) != nil {
+		panic(http.ErrAbortHandler) // so that the caller cannot take a part for the whole
+	}
+}

@@ -1,0 +1,148 @@
+// Package setup reads and writes the servers' config files, and founds a cluster, once.
+package setup
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/mesh"
+	"capline/internal/pki"
+	"capline/internal/safefile"
+)
+
+// ConfigName is the name of the config file in a server's folder.
+const ConfigName = "config.json"
+
+const (
+	ledgerFormat = "capline-ledger/1"
+	placerFormat = "capline-placer/1"
+)
+
+// Server is what the two kinds of config share.
+type Server struct {
+	Format string `json:"format"`
+	// Listen is the one TLS port, and Metrics the plain HTTP one, which may be empty.
+	Listen  string `json:"listen"`
+	Metrics string `json:"metrics"`
+	// Blobs is a folder or an s3:// URL.
+	Blobs string `json:"blobs"`
+}
+
+// LedgerConfig is a ledger's config. It holds the cluster secret, and stays out of the data folder,
+// so that a node that loses its disk is still itself.
+type LedgerConfig struct {
+	Server
+	Node layout.NodeID `json:"node"`
+	// Data is the data folder. A relative path starts at the config's folder.
+	Data        string     `json:"data"`
+	Secret      ident.Hash `json:"cluster_secret"`
+	Incarnation ident.Hash `json:"incarnation"`
+	// PlacerTokens are the SHA-256 hashes of the tokens that get a placer's certificate.
+	PlacerTokens []ident.Hash `json:"placer_token_hashes"`
+	// Layout is where the node first looks for its peers. The directory has the present one.
+	Layout layout.Layout `json:"layout"`
+}
+
+// PlacerConfig is a placer's config. Any number of placers may share one.
+type PlacerConfig struct {
+	Server
+	Ledgers   []string          `json:"ledgers"`
+	Root      pki.Root          `json:"authority"`
+	Token     string            `json:"token"`
+	TicketKey ed25519.PublicKey `json:"ticket_key"`
+	CacheMiB  int64             `json:"cache_mib"`
+}
+
+// Vault returns the keys of the config's cluster.
+func (c LedgerConfig) Vault() *custody.Vault {
+	return custody.NewVault(custody.Secret(c.Secret), c.Incarnation)
+}
+
+// Dial returns a way to call the cluster's ledgers as one of them.
+func (c LedgerConfig) Dial() (*mesh.Mesh, error) {
+	credential, err := c.Vault().Authority().Credential(pki.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	return mesh.New(credential.Client(), c.LatestLayout()), nil
+}
+
+// LoadLedger reads a ledger's config from a file, or from the folder that holds it.
+func LoadLedger(path string) (LedgerConfig, error) {
+	var c LedgerConfig
+	path, err := load(path, ledgerFormat, &c)
+	if err != nil {
+		return c, err
+	}
+	if c.Node == 0 || c.Data == "" || c.Secret == (ident.Hash{}) || c.Incarnation == (ident.Hash{}) {
+		return c, fmt.Errorf("%s needs node, data, cluster_secret and incarnation: start again from the file that `capline init` wrote", path)
+	}
+	if err := c.Layout.Validate(); err != nil {
+		return c, fmt.Errorf("%s: %w", path, err)
+	}
+	if !filepath.IsAbs(c.Data) {
+		c.Data = filepath.Join(filepath.Dir(path), c.Data)
+	}
+	return c, nil
+}
+
+// LoadPlacer reads a placer's config from a file, or from the folder that holds it.
+func LoadPlacer(path string) (PlacerConfig, error) {
+	var c PlacerConfig
+	path, err := load(path, placerFormat, &c)
+	if err == nil && (len(c.Ledgers) == 0 || c.Token == "" || len(c.TicketKey) != ed25519.PublicKeySize || c.CacheMiB < 1 || c.CacheMiB > 1<<30) {
+		err = fmt.Errorf("%s needs ledgers, token, ticket_key and cache_mib: start again from the file that `capline init` wrote", path)
+	}
+	return c, err
+}
+
+func load(path, format string, into any) (file string, err error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, ConfigName)
+	}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return path, fmt.Errorf("%s does not exist: `capline init` writes each server's config", path)
+	}
+	if err == nil {
+		err = decode(data, format, into)
+	}
+	if err != nil {
+		return path, fmt.Errorf("%s: %w", path, err)
+	}
+	return path, nil
+}
+
+// decode reads JSON of one format, as an editor may have saved it, and refuses a misspelt field.
+func decode(data []byte, format string, into any) error {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	var header struct{ Format string }
+	if err := json.Unmarshal(data, &header); err != nil {
+		return fmt.Errorf("this is not valid JSON in UTF-8: %w", err)
+	}
+	if header.Format != format {
+		return fmt.Errorf("the format is %.40q, and %q is needed here", header.Format, format)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+func save(path string, value any) error {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	return safefile.Write(path, text.Bytes())
+}

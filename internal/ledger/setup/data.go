@@ -1,0 +1,65 @@
+package setup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+	"capline/internal/replica"
+)
+
+const noteFormat = "capline-data/1"
+
+// A note labels a data folder, and remembers where the node last knew its peers to be.
+// Losing it costs nothing while any ledger in the config still answers.
+type note struct {
+	Format      string        `json:"format"`
+	Node        layout.NodeID `json:"node"`
+	Incarnation ident.Hash    `json:"incarnation"`
+	Layout      layout.Layout `json:"layout"`
+}
+
+// GroupsDir is the part of the data folder that package replica owns.
+func (c LedgerConfig) GroupsDir() string { return filepath.Join(c.Data, "groups") }
+
+func (c LedgerConfig) notePath() string { return filepath.Join(c.Data, "node.json") }
+
+func (c LedgerConfig) readNote() (n note, ok bool) {
+	data, err := os.ReadFile(c.notePath())
+	return n, err == nil && decode(data, noteFormat, &n) == nil && n.Layout.Validate() == nil
+}
+
+// CheckData refuses a data folder that belongs to another node, cluster or incarnation.
+func (c LedgerConfig) CheckData() error {
+	switch n, ok := c.readNote(); {
+	case ok && n.Incarnation != c.Incarnation:
+		return fmt.Errorf("%s is from another cluster, or from before a restore: use the data folder that came with this config, or an empty one", c.Data)
+	case ok && n.Node != c.Node:
+		return fmt.Errorf("%s belongs to ledger %d, and this config is ledger %d's: use its own data folder, or an empty one", c.Data, n.Node, c.Node)
+	}
+	return nil
+}
+
+// LatestLayout returns the newer of the config's layout and the one that Remember kept.
+func (c LedgerConfig) LatestLayout() layout.Layout {
+	if n, ok := c.readNote(); ok && n.Incarnation == c.Incarnation && n.Layout.Version > c.Layout.Version {
+		return n.Layout
+	}
+	return c.Layout
+}
+
+// Remember keeps a layout in the data folder.
+func (c LedgerConfig) Remember(l layout.Layout) error {
+	return save(c.notePath(), note{Format: noteFormat, Node: c.Node, Incarnation: c.Incarnation, Layout: l})
+}
+
+// Members lists who should hold a group, in package replica's terms.
+func Members(l layout.Layout, group ident.Shard) []replica.Member {
+	var members []replica.Member
+	for _, node := range l.Members(group) {
+		members = append(members, replica.Member{Node: replica.NodeID(node.ID), Addr: node.Addr})
+	}
+	return members
+}

@@ -1,0 +1,237 @@
+package setup
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"capline/internal/api"
+	"capline/internal/blob"
+	"capline/internal/core/directory"
+	"capline/internal/core/layout"
+	"capline/internal/ident"
+	"capline/internal/ledger/control"
+	"capline/internal/ledger/custody"
+	"capline/internal/pki"
+	"capline/internal/replica"
+	"capline/internal/safefile"
+)
+
+// The files that Init writes beside the servers' folders.
+const (
+	OperatorTokenName = "operator.token"
+	CustomerTokenName = "customer.token"
+)
+
+const (
+	defaultCacheMiB = 2048
+	// MetricsOffset is how far above a server's port its metrics are, unless its config is changed.
+	MetricsOffset = 1000
+)
+
+// A Plan describes a new cluster.
+type Plan struct {
+	// Ledgers and Placers are addresses, as HOST:PORT. Tokens carry the placers'.
+	Ledgers, Placers []string
+	// Replicas is 3 or 5. Zero means 5 if there are that many ledgers.
+	Replicas int
+	Blobs    string
+}
+
+// LedgerName is the name of a ledger's folder.
+func LedgerName(node layout.NodeID) string { return fmt.Sprintf("ledger-%d", node) }
+
+// PlacerName is the name of the nth placer's folder, from 1.
+func PlacerName(n int) string { return fmt.Sprintf("placer-%d", n) }
+
+// Init founds a cluster in dir, which must be empty or absent: a folder for each server, and the first tokens.
+// Nothing else makes a cluster, so a server with an empty disk can only ever join one.
+func Init(dir string, plan Plan) error {
+	first, err := plan.layout()
+	if err != nil {
+		return err
+	}
+	blobs, err := plan.check()
+	if err != nil {
+		return err
+	}
+	placerToken := rand.Text()
+	config := LedgerConfig{
+		Server: Server{Blobs: blobs}, Secret: ident.Hash(custody.NewSecret()), Incarnation: newIncarnation(),
+		PlacerTokens: []ident.Hash{pki.HashToken(placerToken)}, Layout: first,
+	}
+	operator, customer := api.NewSecret(), api.NewSecret()
+	var founded bytes.Buffer
+	if err := directory.Found(first, operator.Hash(), customer.Hash()).Snapshot()(&founded); err != nil {
+		return err
+	}
+	return WriteFolder(dir, func(dir string) error {
+		token := func(name string, role api.Role, secret api.Secret) error {
+			text := api.Token{Role: role, Secret: secret, Cluster: control.Identity(config.Vault()), Addrs: plan.Placers}.Encode()
+			return safefile.Write(filepath.Join(dir, name), []byte(text+"\n"))
+		}
+		return errors.Join(
+			writeLedgers(dir, config, map[ident.Shard][]byte{layout.Directory: founded.Bytes()}),
+			writePlacers(dir, config, plan.Placers, placerToken),
+			token(OperatorTokenName, api.Operator, operator),
+			token(CustomerTokenName, api.Customer, customer),
+		)
+	})
+}
+
+// WriteJoiner writes into dir the folder of a ledger that l has gained. It has no data: the node gets that from its peers.
+func WriteJoiner(dir string, peer LedgerConfig, l layout.Layout, node layout.Node) error {
+	peer.Layout = l
+	return WriteFolder(dir, func(dir string) error { return save(filepath.Join(dir, ConfigName), peer.forNode(node)) })
+}
+
+// Refound writes into dir the ledgers of the cluster's next incarnation, with these first states.
+// Tokens and placers' configs from before it still work.
+func Refound(dir string, before LedgerConfig, l layout.Layout, states map[ident.Shard][]byte) error {
+	before.Incarnation, before.Layout = newIncarnation(), l
+	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, before, states) })
+}
+
+func newIncarnation() (id ident.Hash) {
+	rand.Read(id[:])
+	return id
+}
+
+func (p Plan) layout() (layout.Layout, error) {
+	if p.Replicas == 0 {
+		if p.Replicas = 3; len(p.Ledgers) >= 5 {
+			p.Replicas = 5
+		}
+	}
+	return layout.New(p.Ledgers, p.Replicas)
+}
+
+// check validates the rest of the plan, and returns the blob store's location in a form that suits any folder.
+func (p Plan) check() (blobs string, err error) {
+	if len(p.Placers) == 0 {
+		return "", errors.New("a cluster needs at least one placer")
+	}
+	seen := map[string]bool{}
+	for _, addr := range append(p.Placers[:len(p.Placers):len(p.Placers)], p.Ledgers...) {
+		if err := layout.CheckAddr(addr); err != nil {
+			return "", err
+		}
+		if seen[addr] {
+			return "", fmt.Errorf("two servers have the address %s: give each its own port", addr)
+		}
+		seen[addr] = true
+	}
+	if p.Blobs != "" && !strings.Contains(p.Blobs, "://") {
+		return filepath.Abs(p.Blobs)
+	}
+	_, err = blob.Open(p.Blobs)
+	return p.Blobs, err
+}
+
+// serverAt listens on every interface, unless the address is loopback.
+func serverAt(format, addr, blobs string) Server {
+	host, portText, _ := net.SplitHostPort(addr)
+	if ip, _ := netip.ParseAddr(host); !ip.IsLoopback() && host != "localhost" {
+		host = ""
+	}
+	server := Server{Format: format, Listen: net.JoinHostPort(host, portText), Blobs: blobs}
+	if port, _ := strconv.Atoi(portText); port+MetricsOffset <= 65535 {
+		server.Metrics = "127.0.0.1:" + strconv.Itoa(port+MetricsOffset)
+	}
+	return server
+}
+
+func (c LedgerConfig) forNode(node layout.Node) LedgerConfig {
+	c.Server, c.Node, c.Data = serverAt(ledgerFormat, node.Addr, c.Blobs), node.ID, "data"
+	return c
+}
+
+// writeLedgers writes every node's config and first data folder. A group with no state starts empty.
+func writeLedgers(dir string, shared LedgerConfig, states map[ident.Shard][]byte) error {
+	l := shared.Layout
+	groupsDir := map[replica.NodeID]string{}
+	for _, node := range l.Nodes {
+		config, folder := shared.forNode(node), filepath.Join(dir, LedgerName(node.ID))
+		if err := save(filepath.Join(folder, ConfigName), config); err != nil {
+			return err
+		}
+		config.Data = filepath.Join(folder, config.Data)
+		if err := config.Remember(l); err != nil {
+			return err
+		}
+		groupsDir[replica.NodeID(node.ID)] = config.GroupsDir()
+	}
+	for _, group := range l.Groups {
+		members := Members(l, group.ID)
+		for _, member := range members {
+			var initial io.Reader
+			if state := states[group.ID]; state != nil {
+				initial = bytes.NewReader(state)
+			}
+			if err := replica.Create(groupsDir[member.Node], replica.GroupID(group.ID), members, initial); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func writePlacers(dir string, ledger LedgerConfig, addrs []string, token string) error {
+	vault := ledger.Vault()
+	for i, addr := range addrs {
+		config := PlacerConfig{
+			Server: serverAt(placerFormat, addr, ledger.Blobs), Ledgers: ledger.Layout.Addrs(), Root: vault.Root(), Token: token,
+			TicketKey: vault.TicketKey().Public().(ed25519.PublicKey), CacheMiB: defaultCacheMiB,
+		}
+		if err := save(filepath.Join(dir, PlacerName(i+1), ConfigName), config); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckEmpty refuses a folder that holds anything.
+func CheckEmpty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s is not empty, and may hold a cluster's only secret: name a new folder", dir)
+	}
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// WriteFolder makes dir, which must be empty or absent, appear whole or not at all.
+func WriteFolder(dir string, fill func(dir string) error) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := errors.Join(CheckEmpty(dir), safefile.MkdirAll(parent)); err != nil {
+		return err
+	}
+	draft, err := os.MkdirTemp(parent, "."+filepath.Base(dir)+"-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(draft) }()
+	if err := fill(draft); err != nil {
+		return err
+	}
+	_ = os.Remove(dir) // if it is there it is empty, and if it stays the rename says so
+	if err := os.Rename(draft, dir); err != nil {
+		return err
+	}
+	return safefile.SyncDir(parent)
+}

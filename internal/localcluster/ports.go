@@ -1,0 +1,89 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+
+	"capline/internal/ledger/setup"
+)
+
+// Ports lie below every system's ephemeral range, so that no outgoing connection takes a dead server's port.
+// They come in bands of three thousands: servers, then their metrics, then guards. A cluster listens on a server's
+// guard for as long as it runs, which keeps other local clusters off that server's ports even while it is down.
+const (
+	firstPort   = 11000
+	bands       = 7
+	guardOffset = 2 * setup.MetricsOffset
+	bandWidth   = 3 * setup.MetricsOffset
+
+	maxServers = 256
+)
+
+type reservations struct {
+	mu     sync.Mutex
+	guards map[string]net.Listener
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func (r *reservations) reserveAny() (string, error) {
+	for _, n := range rand.Perm(bands * setup.MetricsOffset) {
+		port := firstPort + n/setup.MetricsOffset*bandWidth + n%setup.MetricsOffset
+		if r.take(port) == nil {
+			return loopback(port), nil
+		}
+	}
+	return "", errors.New("no loopback port is free")
+}
+
+// reserve is for an address that a config already names.
+func (r *reservations) reserve(addr string) error {
+	r.mu.Lock()
+	_, held := r.guards[addr]
+	r.mu.Unlock()
+	if held {
+		return nil
+	}
+	parsed, err := netip.ParseAddrPort(addr)
+	if err == nil {
+		err = r.take(int(parsed.Port()))
+	}
+	if err != nil {
+		return fmt.Errorf("cannot use %s, so this cluster may be running already: %w", addr, err)
+	}
+	return nil
+}
+
+func (r *reservations) take(port int) error {
+	guard, err := net.Listen("tcp", loopback(port+guardOffset))
+	if err != nil {
+		return err
+	}
+	for _, needed := range []int{port, port + setup.MetricsOffset} {
+		trial, err := net.Listen("tcp", loopback(needed))
+		if err != nil {
+			return errors.Join(err, guard.Close())
+		}
+		_ = trial.Close()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.guards == nil {
+		r.guards = map[string]net.Listener{}
+	}
+	r.guards[loopback(port)] = guard
+	return nil
+}
+
+func (r *reservations) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, guard := range r.guards {
+		_ = guard.Close()
+	}
+	clear(r.guards)
+}
