@@ -18,7 +18,6 @@ import (
 
 	"capline/internal/api"
 	"capline/internal/function"
-	"capline/internal/pki"
 )
 
 // Options adjust a Client. The zero value suits most uses.
@@ -44,7 +43,7 @@ func New(token string, options Options) (*Client, error) {
 	if len(options.Placers) > 0 {
 		parsed.Addrs = slices.Clone(options.Placers)
 	}
-	caller := api.NewCallerWith(parsed, pki.Root(parsed.Cluster.CA).Client().HTTP(pki.Placer))
+	caller := api.NewCaller(parsed)
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
 	return &Client{caller: caller}, nil
 }

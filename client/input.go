@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"capline/internal/api"
+	"capline/internal/core/directory"
 	"capline/internal/core/job"
 	"capline/internal/function"
 	"capline/internal/function/spec"
@@ -12,9 +13,6 @@ import (
 
 // DefaultCap is the share of a job that one owner may read, unless the customer says otherwise.
 const DefaultCap = 0.005
-
-// MaxNameBytes is the length of the longest name of a job.
-const MaxNameBytes = 200
 
 // An Input is a job's documents, in groups. One volunteer sees a whole group at a time.
 type Input struct {
@@ -67,8 +65,9 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 		return Terms{}, api.Errorf(Invalid, "the job has %d groups, and the limit is %d: put more documents in a group, or split the job", groups, job.MaxGroups)
 	case len(o.Module) > spec.MaxModuleBytes:
 		return Terms{}, api.Errorf(Invalid, "the module has %d bytes, and the limit is %d", len(o.Module), spec.MaxModuleBytes)
-	case len(o.Name) > MaxNameBytes:
-		return Terms{}, api.Errorf(Invalid, "the job's name has %d bytes, and the limit is %d", len(o.Name), MaxNameBytes)
+	}
+	if err := directory.CheckName(o.Name); err != nil && o.Name != "" {
+		return Terms{}, api.Errorf(Invalid, "%v", err)
 	}
 	terms := Terms{
 		Groups: uint32(groups), MergeMargin: o.MergeMargin, Checks: cmp.Or(o.Checks, 1),

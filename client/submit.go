@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"capline/internal/api"
+	"capline/internal/function"
 	"capline/internal/ident"
 	"capline/internal/pack"
 )
@@ -62,7 +63,7 @@ func (c *Client) upload(ctx context.Context, j *Job, prepared api.Prepared, in I
 	if err := j.save(course); err != nil {
 		return ident.Hash{}, err
 	}
-	if function := j.record.Terms.Function; !function.IsBuiltIn() {
+	if !j.record.Terms.Function.IsBuiltIn() {
 		if err := c.uploadModule(ctx, j, u); err != nil {
 			return ident.Hash{}, err
 		}
@@ -89,7 +90,9 @@ func (c *Client) uploadModule(ctx context.Context, j *Job, u *uploader) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.loader.Load(ctx, j.record.Terms.Function, j.module); err != nil {
+	if _, err := c.loader.Load(ctx, j.record.Terms.Function, j.module); errors.Is(err, function.ErrBadModule) {
+		return api.Errorf(Invalid, "%v", err)
+	} else if err != nil {
 		return err
 	}
 	return u.put(ctx, pack.Modules, ident.Hash(j.record.Terms.Function.Module), wasm)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"unicode/utf8"
 
 	"capline/internal/exchange"
 	"capline/internal/function"
@@ -43,7 +44,8 @@ func (c *Client) Summary(ctx context.Context, j *Job) (Summary, error) {
 			f.summary.Disputed++
 		}
 	}
-	if err := f.run(ctx, c, j, CombineTask(0), f.admitCombine, program.Fold); err != nil {
+	admitCombine := func(result Result) bool { return f.isSound(ctx, result) && f.claim(result.Inputs) }
+	if err := f.run(ctx, c, j, CombineTask(0), admitCombine, program.Fold); err != nil {
 		return Summary{}, err
 	}
 	f.summary.Combined = f.summary.Groups
@@ -89,21 +91,30 @@ func (f *fold) run(ctx context.Context, c *Client, j *Job, from Task, admit func
 	return flush()
 }
 
-// admitCombine counts a combine's groups, unless it is unsound or would count any of them twice.
-func (f *fold) admitCombine(result Result) bool {
-	if result.Failure != exchange.NoFailure || result.Disputed || len(result.Inputs) == 0 {
+// isSound reports whether a combine may stand in for its groups. Owners who collude can agree on a malformed one.
+func (f *fold) isSound(ctx context.Context, combine Result) bool {
+	if combine.Failure != exchange.NoFailure || combine.Disputed || len(combine.Inputs) == 0 {
 		return false
 	}
-	for i, group := range result.Inputs {
+	if f.program.HasOwnCombine() { // Running the module on each would take milliseconds apiece.
+		return utf8.Valid(combine.Plain)
+	}
+	_, err := f.program.Fold(ctx, [][]byte{combine.Plain})
+	return err == nil
+}
+
+// claim counts all of the groups, or none if that would count any twice.
+func (f *fold) claim(groups []uint32) bool {
+	for i, group := range groups {
 		if int(group) >= len(f.counted) || f.counted[group] {
-			for _, undone := range result.Inputs[:i] {
+			for _, undone := range groups[:i] {
 				f.counted[undone] = false
 			}
 			return false
 		}
 		f.counted[group] = true
 	}
-	f.summary.Groups += len(result.Inputs)
+	f.summary.Groups += len(groups)
 	return true
 }
 

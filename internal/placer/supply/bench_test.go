@@ -16,16 +16,20 @@ func BenchmarkResident(b *testing.B) {
 		for f.Stats().PackLoads < uint64(len(j.manifest.Packs)) {
 			f.deliver(j, rand.Uint32N(j.Groups))
 		}
-		b.Run(fmt.Sprint(recordBytes), func(b *testing.B) {
-			b.SetBytes(int64(recordBytes))
-			b.ReportAllocs()
-			var dst []byte
-			for b.Loop() {
-				var ok bool
-				if dst, ok = f.TryAppend(dst[:0], j.name, []uint32{rand.Uint32N(j.Groups)}); !ok {
-					b.Fatal("not resident")
+		for _, size := range []int{1, 8} {
+			b.Run(fmt.Sprintf("bytes=%d/hand=%d", recordBytes, size), func(b *testing.B) {
+				b.SetBytes(int64(size * recordBytes))
+				dst, hand, ok := []byte(nil), make([]uint32, size), false
+				for b.Loop() {
+					for i := range hand {
+						hand[i] = rand.Uint32N(j.Groups)
+					}
+					if dst, ok = f.TryAppend(dst[:0], j.name, hand); !ok {
+						b.Fatal("not resident")
+					}
 				}
-			}
-		})
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/record")
+			})
+		}
 	}
 }

@@ -125,29 +125,58 @@ func (k *stock) appendResident(dst []byte, groups []uint32, room int) (_ []byte,
 			err = pack.ErrDamaged
 		}
 	}()
+	var space [16]spot
+	spots, err := k.spotsOf(space[:0], groups)
+	if err != nil {
+		return nil, err
+	}
+	for i, at := range spots {
+		size := at.entry.RecordLen()
+		if size > room {
+			dst = codec.AppendLen(dst, 0)
+			continue
+		}
+		room -= size
+		dst = codec.AppendLen(dst, size)
+		start := len(dst)
+		// It is the copy that is checked, because a mapped file can change at any moment.
+		dst = append(dst, at.entry.Of(at.shelf.data)...)
+		if _, err := at.shelf.Record(groups[i], dst[start:]); err != nil {
+			return nil, err
+		}
+		dst = dst[:start+size]
+	}
+	return dst, nil
+}
+
+// A spot is where a resident record lies.
+type spot struct {
+	shelf *shelf
+	entry pack.Range
+	// touched is kept so that the compiler keeps the reads behind it.
+	touched byte
+}
+
+// spotsOf finds a hand's records. A random record misses the CPU's caches twice, in the index and in the entry,
+// and that is most of its cost. Short loops over the whole hand let those misses overlap.
+func (k *stock) spotsOf(spots []spot, groups []uint32) (_ []spot, err error) {
 	for _, group := range groups {
 		f := k.shelfOf(group)
 		if f == nil || f.data == nil {
 			return nil, errNotResident
 		}
-		entry, err := f.Entry(f.Offsets(group).Of(f.data))
-		if err != nil {
-			return nil, err
-		}
-		if entry.RecordLen() > room {
-			dst = codec.AppendLen(dst, 0)
-			continue
-		}
-		room -= entry.RecordLen()
-		dst = codec.AppendLen(dst, entry.RecordLen())
-		start := len(dst)
-		// It is the copy that is checked, because a mapped file can change at any moment.
-		dst = append(dst, entry.Of(f.data)...)
-		record, err := f.Record(group, dst[start:])
-		if err != nil {
-			return nil, err
-		}
-		dst = dst[:start+len(record)]
+		spots = append(spots, spot{shelf: f})
 	}
-	return dst, nil
+	for i, at := range spots {
+		spots[i].touched = at.shelf.data[at.shelf.Offsets(groups[i]).Start]
+	}
+	for i, at := range spots {
+		if spots[i].entry, err = at.shelf.Entry(at.shelf.Offsets(groups[i]).Of(at.shelf.data)); err != nil {
+			return nil, err
+		}
+	}
+	for i, at := range spots {
+		spots[i].touched = at.shelf.data[at.entry.Start] ^ at.shelf.data[at.entry.End-1]
+	}
+	return spots, nil
 }

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/api/ticket"
+	"capline/internal/blob"
+	"capline/internal/codec"
+	"capline/internal/core/job"
+	"capline/internal/exchange"
+	"capline/internal/function"
+	"capline/internal/ident"
+	"capline/internal/keys"
+	"capline/internal/pack"
+	"capline/internal/pki"
+	"capline/internal/placer/supply"
+)
+
+var (
+	quiet       = slog.New(slog.DiscardHandler)
+	envelopeKey = api.EnvelopeKey([32]byte{1})
+	ticketKey   = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+)
+
+// A mockCluster has placers' real upload path, over TLS and a real store, in front of a ledger whose results
+// the test dictates.
+type mockCluster struct {
+	t     testing.TB
+	store blob.Store
+	token api.Token
+	// packPuts counts uploads of packs that reached the handler.
+	packPuts atomic.Int32
+	// intercept, if set, may answer an upload in a placer's stead.
+	intercept atomic.Pointer[func(placer int, w http.ResponseWriter, r *http.Request) bool]
+
+	mu          sync.Mutex
+	incarnation ident.Hash
+	opened      map[ident.Job]ident.Hash
+	results     map[ident.Task]job.Result
+	// pages, if set, take the place of results.
+	pages map[ident.Task]api.ResultsPage
+}
+
+func newCluster(t testing.TB, placers int) *mockCluster {
+	authority := pki.NewAuthority([32]byte{2})
+	m := &mockCluster{
+		t: t, store: must(blob.Open(t.TempDir())), incarnation: ident.Hash{1},
+		opened: map[ident.Job]ident.Hash{}, results: map[ident.Task]job.Result{},
+		token: api.Token{Role: Customer, Cluster: api.Identity{CA: authority.Root(), Envelope: api.EnvelopePublic(envelopeKey)}},
+	}
+	for placer := range placers {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		m.token.Addrs = append(m.token.Addrs, listener.Addr().String())
+		server := &pki.Server{Credential: must(authority.Credential(pki.Placer)), HTTP: m.placer(placer), Logger: quiet}
+		go func() { _ = server.Serve(t.Context(), listener) }()
+	}
+	return m
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (m *mockCluster) client(options Options) *Client {
+	c := must(New(m.token.Encode(), options))
+	m.t.Cleanup(c.Close)
+	return c
+}
+
+func (m *mockCluster) onUpload(intercept func(placer int, w http.ResponseWriter, r *http.Request) bool) {
+	m.intercept.Store(&intercept)
+}
+
+func (m *mockCluster) placer(number int) http.Handler {
+	uploads := supply.NewUploads(m.store, func(text string, id ident.Job) error {
+		if named, err := ticket.Verify(ticketKey.Public().(ed25519.PublicKey), text, time.Now()); err != nil || named != id {
+			return errors.New("wrong ticket")
+		}
+		return nil
+	}, quiet)
+	mux := http.NewServeMux()
+	mux.HandleFunc(pack.UploadRoot, func(w http.ResponseWriter, r *http.Request) {
+		if intercept := m.intercept.Load(); intercept != nil && (*intercept)(number, w, r) {
+			return
+		}
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/packs/") {
+			m.packPuts.Add(1)
+		}
+		uploads.ServeHTTP(w, r)
+	})
+	mux.HandleFunc(api.CallPath, func(w http.ResponseWriter, r *http.Request) {
+		sealed, _ := io.ReadAll(r.Body)
+		if call, key, err := api.OpenCall(envelopeKey, sealed); err == nil {
+			_, _ = w.Write(key.Seal(m.answer(r.Context(), call)))
+		}
+	})
+	return mux
+}
+
+func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var request struct {
+		api.SubmitRequest
+		api.ResultsRequest
+	}
+	if err := json.Unmarshal(call.Body, &request); err != nil {
+		return nil, err
+	}
+	id := keys.JobSecret(request.Secret).ID()
+	switch call.Method {
+	case api.Prepare.Name:
+		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, id, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil
+	case api.Submit.Name:
+		manifest, err := pack.LoadManifest(ctx, m.store, id, request.Manifest)
+		if err == nil {
+			err = manifest.CheckStored(ctx, m.store)
+		}
+		if err != nil {
+			return nil, api.Errorf(Incomplete, "%v", err)
+		}
+		m.opened[id] = request.Manifest
+		return JobStatus{ID: id, Manifest: request.Manifest}, nil
+	case api.Status.Name:
+		return JobStatus{ID: request.Job}, nil
+	case api.Results.Name:
+		return m.page(request.From), nil
+	}
+	return nil, api.Errorf(Invalid, "the mock lacks %s", call.Method)
+}
+
+// page looks at only a few tasks, so that tests cross many pages, empty ones too.
+func (m *mockCluster) page(from ident.Task) api.ResultsPage {
+	if m.pages != nil {
+		return m.pages[from]
+	}
+	page := api.ResultsPage{Next: from + 2*7}
+	for task := from; task < page.Next; task += 2 {
+		result, settled := m.results[task]
+		if !settled {
+			continue
+		}
+		if page.Page = codec.AppendUint(codec.AppendUint(page.Page, task), result.Failure); result.Failure == exchange.NoFailure {
+			page.Page = codec.AppendBytes(codec.AppendBool(page.Page, result.Disputed), result.Sealed)
+		}
+		if task.IsCombine() {
+			page.Page = codec.AppendList(page.Page, result.Inputs)
+		}
+	}
+	for task := range m.results {
+		page.More = page.More || task >= page.Next
+	}
+	return page
+}
+
+func (m *mockCluster) settle(result job.Result) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.results[result.Task] = result
+}
+
+func (m *mockCluster) accept(j *Job, task Task, plain []byte, inputs ...uint32) job.Result {
+	result := job.Result{Task: task, Sealed: j.keys().Result(task).Seal(j.id, task, plain), Inputs: inputs}
+	m.settle(result)
+	return result
+}
+
+// checkDelivers fails unless volunteers would be given exactly these documents, under the customer's stamps.
+func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Document) {
+	m.t.Helper()
+	s := supply.New(m.store, supply.Options{Log: quiet})
+	defer s.Close()
+	for number, want := range groups {
+		group := uint32(number)
+		r := codec.NewReader(must(s.Append(m.t.Context(), nil, supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group})))
+		plaintext, witness, err := j.keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
+		if err != nil || !j.keys().Genuine(group, witness) {
+			m.t.Fatalf("group %d is not genuine: %v", group, err)
+		}
+		if string(plaintext) != string(must(function.AppendGroup(nil, contentsOf(want)))) {
+			m.t.Fatalf("group %d holds other documents", group)
+		}
+	}
+}
+
+func contentsOf(docs []Document) (contents [][]byte) {
+	for _, doc := range docs {
+		contents = append(contents, doc.Bytes)
+	}
+	return contents
+}
+
+// corpus returns groups of one to three documents, each of about docBytes.
+func corpus(groups, docBytes int) [][]Document {
+	phrases := []string{"attorney privileged counsel ", "invoice payment due ", "lunch on friday ", "contract agreement clause "}
+	all := make([][]Document, groups)
+	for g := range all {
+		for d := range 1 + g%3 {
+			phrase := phrases[(g+d)%len(phrases)]
+			all[g] = append(all[g], Document{ID: fmt.Sprintf("SECRET-NAME-%d-%d", g, d), Bytes: []byte(strings.Repeat(phrase, 1+docBytes/len(phrase)))})
+		}
+	}
+	return all
+}

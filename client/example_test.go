@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+
+	"capline/client"
+)
+
+// This runs a job from start to finish, on the cluster that issued the token in CAPLINE_TOKEN.
+func Example() {
+	ctx := context.Background()
+	c, err := client.New(os.Getenv("CAPLINE_TOKEN"), client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	in := client.InputOf([][]client.Document{
+		{{ID: "mail-1", Bytes: []byte("Privileged: advice from counsel")}, {ID: "mail-1.pdf", Bytes: []byte("Draft agreement")}},
+		{{ID: "mail-2", Bytes: []byte("The invoice is due on Friday")}},
+	})
+	job, err := client.NewJob("jobs", in, client.JobOptions{Cap: 0.5})
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println("the job's secret is in", job.Dir())
+	if _, err := c.Submit(ctx, job, in, nil); err != nil {
+		log.Fatal(err)
+	}
+	if _, err := c.Wait(ctx, job.ID()); err != nil {
+		log.Fatal(err)
+	}
+	for label, err := range c.Labels(ctx, job) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println(label.ID, label.State, label.Label)
+	}
+}
+
+func ExampleJobOptions_Terms() {
+	terms, err := client.JobOptions{Cap: client.DefaultCap}.Terms(600_000)
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("no owner reads more than %d groups, so the job needs %d owners\n", terms.Cap, terms.Plan(0).OwnersNeeded)
+	// Output: no owner reads more than 3000 groups, so the job needs 803 owners
+}

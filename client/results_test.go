@@ -1,0 +1,136 @@
+package client
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"capline/internal/core/job"
+	"capline/internal/exchange"
+	"capline/internal/function"
+	"capline/internal/function/functiontest"
+)
+
+// A submitted job has every group's right result at hand, for the test to accept or not.
+type submitted struct {
+	*mockCluster
+	c       *Client
+	j       *Job
+	groups  [][]Document
+	program function.Program
+	right   [][]byte
+}
+
+func submit(t *testing.T, groups [][]Document, options JobOptions) submitted {
+	s := submitted{mockCluster: newCluster(t, 1), groups: groups, j: must(NewJob(t.TempDir(), InputOf(groups), options))}
+	s.c = s.client(Options{})
+	must(s.c.Submit(t.Context(), s.j, InputOf(groups), nil))
+	s.program = must(s.c.loader.Load(t.Context(), s.j.Terms().Function, s.j.module))
+	for _, docs := range groups {
+		s.right = append(s.right, must(s.program.Run(t.Context(), contentsOf(docs))))
+	}
+	return s
+}
+
+func (s submitted) resultsOf(groups ...uint32) (results [][]byte) {
+	for _, group := range groups {
+		results = append(results, s.right[group])
+	}
+	return results
+}
+
+func (s submitted) combine(number uint32, inputs ...uint32) {
+	s.accept(s.j, CombineTask(number), must(s.program.Combine(s.t.Context(), s.resultsOf(inputs...))), inputs...)
+}
+
+func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
+	s := submit(t, fourPacks(), halfCap)
+	var want []Label
+	for number, docs := range s.groups {
+		group := uint32(number)
+		task, shared, labels := GroupTask(group), Label{Group: group, State: Failed}, make([]string, len(docs))
+		switch {
+		case group < 2 || group > 40 && group < 70 || group > 200:
+			shared.State = Pending
+		case group == 5:
+			shared.Failure = exchange.TimeLimit
+			s.settle(job.Result{Task: task, Failure: exchange.TimeLimit})
+		case group == 6:
+			shared.Failure = exchange.BadOutput
+			s.settle(job.Result{Task: task, Sealed: []byte("agreed on, but sealed under no key")})
+		case group == 7:
+			shared.Failure = exchange.BadOutput
+			s.accept(s.j, task, s.right[8]) // one label too many
+		default:
+			result := s.accept(s.j, task, s.right[group])
+			shared.State, labels = Accepted, must(s.program.Labels(s.right[group]))
+			if result.Disputed = group == 9; result.Disputed {
+				shared.State = Disputed
+				s.settle(result)
+			}
+		}
+		for i, doc := range docs {
+			shared.ID, shared.Label = doc.ID, labels[i]
+			want = append(want, shared)
+		}
+	}
+	var got []Label
+	for label, err := range s.c.Labels(t.Context(), must(OpenJob(s.j.Dir()))) {
+		got = append(got, must(label, err))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
+	for name, module := range map[string][]byte{"built-in": nil, "module": functiontest.Example(t)} {
+		t.Run(name, func(t *testing.T) {
+			s := submit(t, corpus(20, 60), JobOptions{Cap: 0.5, Module: module})
+			var counted []uint32
+			for group := range uint32(18) {
+				s.accept(s.j, GroupTask(group), s.right[group])
+				counted = append(counted, group)
+			}
+			s.settle(job.Result{Task: GroupTask(18), Failure: exchange.Crashed})
+			s.combine(0, 0, 9, 4)
+			s.combine(1, 5, 4, 6) // overlaps the one before
+			s.combine(2, 7, 7)
+			s.combine(30, 5, 17)
+			s.settle(job.Result{Task: CombineTask(3), Failure: exchange.Crashed, Inputs: []uint32{10, 11}})
+			s.accept(s.j, CombineTask(4), []byte("out of range"), 12, 20)
+			s.accept(s.j, CombineTask(6), []byte("\xff not a partial"), 15)
+			disputed := s.accept(s.j, CombineTask(5), must(s.program.Combine(t.Context(), s.resultsOf(0))), 13, 14)
+			disputed.Disputed = true
+			s.settle(disputed)
+
+			direct := must(s.program.Summarize(t.Context(), s.resultsOf(counted...)))
+			got := must(s.c.Summary(t.Context(), s.j))
+			if !maps.Equal(got.Counts, direct.Counts) || got.Text != direct.Text || got.Groups != 18 || got.Failed != 1 || got.TotalGroups != 20 {
+				t.Errorf("got %+v, want %+v", got, direct)
+			}
+		})
+	}
+}
+
+func TestTheSummaryOfCombinesNeedsNoGroupResults(t *testing.T) {
+	s := submit(t, corpus(4, 60), halfCap)
+	s.combine(0, 3, 0)
+	s.combine(1, 1, 2)
+	want := Summary{Counts: must(s.program.Summarize(t.Context(), s.right)).Counts, Groups: 4, TotalGroups: 4, Combined: 4}
+	if got := must(s.c.Summary(t.Context(), s.j)); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestGroupsAreTracedBackToTheirDocuments(t *testing.T) {
+	s := submit(t, fourPacks(), halfCap)
+	want := map[uint32][]string{0: {"SECRET-NAME-0-0"}, 208: {"SECRET-NAME-208-0", "SECRET-NAME-208-1"}}
+	if got := must(s.j.DocumentIDs([]uint32{208, 0, 208})); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
+	}
+	if _, err := s.j.DocumentIDs([]uint32{210}); CodeOf(err) != Invalid {
+		t.Errorf("past the last group: got %v", err)
+	}
+}

@@ -1,0 +1,303 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/ident"
+	"capline/internal/pack"
+)
+
+var halfCap = JobOptions{Cap: 0.5}
+
+// fourPacks is an input that fills three packs and starts a fourth.
+func fourPacks() [][]Document { return corpus(210, 32<<10) }
+
+// failingAfter returns an input that breaks off after so many groups.
+func failingAfter(groups [][]Document, count int) Input {
+	return Input{Groups: len(groups), All: func(yield func([]Document, error) bool) {
+		for _, group := range groups[:count] {
+			if !yield(group, nil) {
+				return
+			}
+		}
+		yield(nil, io.ErrUnexpectedEOF)
+	}}
+}
+
+func TestSubmitUploadsEveryGroupAndNothingInTheClear(t *testing.T) {
+	m, groups := newCluster(t, 2), fourPacks()
+	j := must(NewJob(t.TempDir(), InputOf(groups), halfCap))
+	var last Progress
+	status := must(m.client(Options{}).Submit(t.Context(), j, InputOf(groups), func(p Progress) {
+		if p.Groups <= last.Groups {
+			t.Errorf("progress went from %+v to %+v", last, p)
+		}
+		last = p
+	}))
+	m.checkDelivers(status, j, groups)
+	if last.Groups != len(groups) || last.TotalGroups != len(groups) || m.packPuts.Load() != 4 {
+		t.Errorf("progress ended at %+v, after %d packs", last, m.packPuts.Load())
+	}
+	for info := range m.store.List(t.Context(), "") {
+		body := must(m.store.Get(t.Context(), info.Key))
+		if data := must(io.ReadAll(body)); bytes.Contains(data, []byte("SECRET-NAME")) || bytes.Contains(data, []byte("attorney")) {
+			t.Errorf("%s holds an ID or a document's text", info.Key)
+		}
+		_ = body.Close()
+	}
+}
+
+func TestTheFolderIsPrivateAndHoldsNoDocumentText(t *testing.T) {
+	in := InputOf(corpus(10, 100))
+	j := must(NewJob(t.TempDir(), in, halfCap))
+	if reopened := must(OpenJob(j.Dir())); reopened.record != j.record {
+		t.Error("the secret was not saved before anything else happened")
+	}
+	if err := j.Seal(t.Context(), in, nil); err != nil {
+		t.Fatal(err)
+	}
+	_ = filepath.WalkDir(j.Dir(), func(path string, entry fs.DirEntry, _ error) error {
+		data, _ := os.ReadFile(path)
+		if mode := must(entry.Info()).Mode(); mode&0o077 != 0 && runtime.GOOS != "windows" || bytes.Contains(data, []byte("attorney")) {
+			t.Errorf("%s has mode %v, or a document's text", path, mode)
+		}
+		return nil
+	})
+}
+
+func TestRepeatingSubmitGivesTheSameJobAndUploadsNothing(t *testing.T) {
+	m, in := newCluster(t, 1), InputOf(corpus(10, 100))
+	c, j := m.client(Options{}), must(NewJob(t.TempDir(), in, halfCap))
+	first := must(c.Submit(t.Context(), j, in, nil))
+	second := must(c.Submit(t.Context(), must(OpenJob(j.Dir())), Input{}, nil))
+	if first.ID != j.ID() || second.ID != first.ID || second.Manifest != first.Manifest || m.packPuts.Load() != 1 {
+		t.Errorf("got %v then %v, with %d uploads", first.Manifest, second.Manifest, m.packPuts.Load())
+	}
+}
+
+func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
+	m, groups, root := newCluster(t, 2), fourPacks(), t.TempDir()
+	c, in, broken := m.client(Options{}), InputOf(groups), failingAfter(groups, 150)
+	in.Fingerprint, broken.Fingerprint = [32]byte{1}, [32]byte{1}
+	if _, err := c.Submit(t.Context(), must(NewJob(root, in, halfCap)), broken, nil); !errors.Is(err, io.ErrUnexpectedEOF) || m.packPuts.Load() != 2 {
+		t.Fatalf("got %v after %d packs", err, m.packPuts.Load())
+	}
+	if other := must(FindUnsubmitted(root, in, JobOptions{Cap: 0.25})); other != nil {
+		t.Error("a job with another cap was offered for resuming")
+	}
+	j := must(FindUnsubmitted(root, in, halfCap))
+	if err := m.store.Delete(t.Context(), pack.Packs.Key(j.id, must(j.loadPart(0)).Hash)); err != nil {
+		t.Fatal(err)
+	}
+	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
+	if puts := m.packPuts.Load(); puts != 5 {
+		t.Errorf("%d uploads in all, where four packs and the one that the store lost make 5", puts)
+	}
+	if again := must(FindUnsubmitted(root, in, halfCap)); again != nil {
+		t.Error("a job that is open was offered for resuming")
+	}
+}
+
+func TestResumingWithOtherInputIsRefused(t *testing.T) {
+	for name, change := range map[string]func(groups [][]Document) Input{
+		"a byte":          func(g [][]Document) Input { g[3][0].Bytes[9] ^= 1; return InputOf(g) },
+		"an ID":           func(g [][]Document) Input { g[3][0].ID += "x"; return InputOf(g) },
+		"the order":       func(g [][]Document) Input { g[0], g[3] = g[3], g[0]; return InputOf(g) },
+		"a group less":    func(g [][]Document) Input { return InputOf(g[1:]) },
+		"the fingerprint": func(g [][]Document) Input { in := InputOf(g); in.Fingerprint[0]++; return in },
+	} {
+		m, groups := newCluster(t, 1), corpus(80, 32<<10)
+		c, j := m.client(Options{}), must(NewJob(t.TempDir(), InputOf(groups), halfCap))
+		_, _ = c.Submit(t.Context(), j, failingAfter(groups, 79), nil)
+		if _, err := c.Submit(t.Context(), j, change(groups), nil); !errors.Is(err, ErrInputChanged) || len(m.opened) > 0 {
+			t.Errorf("with %s changed: got %v", name, err)
+		}
+	}
+}
+
+func TestASealedJobNeedsNoInputUnlessItsSpoolIsDamaged(t *testing.T) {
+	m, groups := newCluster(t, 1), fourPacks()
+	c, in := m.client(Options{}), InputOf(groups)
+	sealed := func() *Job {
+		j := must(NewJob(t.TempDir(), in, JobOptions{Cap: 0.5, DiscardIDs: true}))
+		if _, err := c.Submit(t.Context(), j, Input{}, nil); CodeOf(err) != Incomplete {
+			t.Errorf("with neither input nor spool: got %v", err)
+		}
+		if err := j.Seal(t.Context(), in, nil); err != nil {
+			t.Fatal(err)
+		}
+		return j
+	}
+	j := sealed()
+	m.checkDelivers(must(c.Submit(t.Context(), j, Input{}, nil)), j, groups)
+	if _, err := os.Stat(j.path(spoolDir)); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the spool is left behind: %v", err)
+	}
+
+	j = sealed()
+	flipBit(t, j.path(spoolDir, partName(1)))
+	if _, err := c.Submit(t.Context(), j, Input{}, nil); CodeOf(err) != Incomplete {
+		t.Errorf("with a damaged spool: got %v", err)
+	}
+	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
+}
+
+func flipBit(t *testing.T, path string) {
+	data := must(os.ReadFile(path))
+	data[len(data)/2] ^= 1
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnUploadGetsPastOneBadPlacer(t *testing.T) {
+	status := func(code int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
+	}
+	for name, misbehave := range map[string]http.HandlerFunc{
+		"busy":            status(http.StatusServiceUnavailable),
+		"rejects":         status(http.StatusUnprocessableEntity),
+		"refuses tickets": status(http.StatusUnauthorized),
+		"dies":            func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"freezes":         func(_ http.ResponseWriter, _ *http.Request) { <-t.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, groups := newCluster(t, 2), fourPacks()
+			var met atomic.Bool
+			m.onUpload(func(placer int, w http.ResponseWriter, r *http.Request) bool {
+				if placer == 0 {
+					met.Store(true)
+					misbehave(w, r)
+				}
+				return placer == 0
+			})
+			gone := must(net.Listen("tcp", "127.0.0.1:0"))
+			_ = gone.Close()
+			c := m.client(Options{Placers: append([]string{gone.Addr().String()}, m.token.Addrs...)})
+			j := must(NewJob(t.TempDir(), InputOf(groups), halfCap))
+			m.checkDelivers(must(c.Submit(t.Context(), j, InputOf(groups), nil)), j, groups)
+			if !met.Load() {
+				t.Error("the bad placer was never tried")
+			}
+		})
+	}
+}
+
+func TestAnUploadThatNoPlacerTakesSaysWhy(t *testing.T) {
+	for status, want := range map[int]Code{http.StatusServiceUnavailable: Unavailable, http.StatusUnprocessableEntity: Invalid} {
+		m, in := newCluster(t, 2), InputOf(corpus(10, 100))
+		m.onUpload(func(_ int, w http.ResponseWriter, _ *http.Request) bool {
+			http.Error(w, "the cause", status)
+			return true
+		})
+		patience := map[Code]time.Duration{Unavailable: 100 * time.Millisecond}[want]
+		_, err := m.client(Options{Patience: patience}).Submit(t.Context(), must(NewJob(t.TempDir(), in, halfCap)), in, nil)
+		if CodeOf(err) != want || !strings.Contains(err.Error(), "the cause") {
+			t.Errorf("status %d: got %v", status, err)
+		}
+	}
+}
+
+func TestAJobIsNeverOfferedToARestoredCluster(t *testing.T) {
+	m, in := newCluster(t, 1), InputOf(corpus(10, 100))
+	c, j := m.client(Options{}), must(NewJob(t.TempDir(), in, halfCap))
+	must(c.Submit(t.Context(), j, in, nil))
+	m.mu.Lock()
+	m.incarnation, m.opened = ident.Hash{2}, map[ident.Job]ident.Hash{}
+	m.mu.Unlock()
+	if _, err := c.Submit(t.Context(), must(OpenJob(j.Dir())), in, nil); CodeOf(err) != Conflict || len(m.opened) > 0 {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBadJobsAreRefusedAndOpenNothing(t *testing.T) {
+	m, good := newCluster(t, 1), InputOf(corpus(10, 100))
+	miscounted := func(groups int) Input { return Input{Groups: groups, All: good.All} }
+	for _, c := range []struct {
+		in      Input
+		options JobOptions
+		words   string
+	}{
+		{InputOf(nil), halfCap, "no documents"},
+		{good, JobOptions{}, "above 0 and at most 1"},
+		{good, JobOptions{Cap: math.NaN()}, "above 0 and at most 1"},
+		{good, JobOptions{Cap: DefaultCap}, "rounds down to 0"},
+		{good, JobOptions{Cap: 1, Checks: 9}, "checks"},
+		{good, JobOptions{Cap: 1, Name: strings.Repeat("n", 1000)}, "name"},
+		{good, JobOptions{Cap: 1, Name: "two\nlines"}, "name"},
+		{good, JobOptions{Cap: 1, Module: []byte("not wasm")}, "not a Capline function"},
+		{miscounted(9), halfCap, "more than the 9 groups"},
+		{miscounted(11), halfCap, "has 10 groups"},
+		{miscounted(math.MaxInt32), halfCap, "the limit is"},
+		{InputOf([][]Document{{{ID: "a"}}, {}}), halfCap, "group 1"},
+	} {
+		j, err := NewJob(t.TempDir(), c.in, c.options)
+		if err == nil {
+			_, err = m.client(Options{}).Submit(t.Context(), j, c.in, nil)
+		}
+		if code := CodeOf(err); code != Invalid && code != Refused || !strings.Contains(err.Error(), c.words) {
+			t.Errorf("got %q, %v; want %q", code, err, c.words)
+		}
+	}
+	if len(m.opened) > 0 || m.packPuts.Load() > 0 {
+		t.Errorf("%d jobs were opened, and %d packs uploaded", len(m.opened), m.packPuts.Load())
+	}
+}
+
+func TestADamagedFolderIsNamed(t *testing.T) {
+	in := InputOf(corpus(10, 100))
+	j := must(NewJob(t.TempDir(), in, halfCap))
+	if err := j.Seal(t.Context(), in, nil); err != nil {
+		t.Fatal(err)
+	}
+	flipBit(t, j.path(partsDir, partName(0)))
+	if _, err := j.DocumentIDs([]uint32{1}); CodeOf(err) != Damaged {
+		t.Errorf("with damaged IDs: got %v", err)
+	}
+	for _, c := range []struct {
+		spoil func(*jobRecord)
+		want  Code
+	}{
+		{func(r *jobRecord) { r.Secret = api.NewSecret() }, Damaged},
+		{func(r *jobRecord) { r.Version = 2 }, Invalid},
+	} {
+		c.spoil(&j.record)
+		if err := j.save(j.course); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := OpenJob(j.dir); CodeOf(err) != c.want {
+			t.Errorf("got %v, not %s", err, c.want)
+		}
+	}
+	if _, err := OpenJob(t.TempDir()); CodeOf(err) != NotFound {
+		t.Errorf("with no secret: got %v", err)
+	}
+}
+
+func FuzzAPartThatDecodesEncodesAlike(f *testing.F) {
+	f.Add((&part{first: 3, Ref: pack.Ref{Groups: 1, Size: 99}, ids: appendIDs(nil, []Document{{ID: "a"}})}).encode(JobID{}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var p, again part
+		if p.decode(JobID{}, data) != nil {
+			return
+		}
+		if err := again.decode(JobID{}, p.encode(JobID{})); err != nil || again.Ref != p.Ref || !bytes.Equal(again.ids, p.ids) {
+			t.Errorf("%+v came back as %+v, %v", p, again, err)
+		}
+	})
+}
