@@ -11,13 +11,13 @@ type section struct {
 // sections lists every command, in the order that the help shows them.
 func (a *app) sections() []section {
 	return []section{
-		{"Try it", []*cobra.Command{a.upCommand()}},
+		{"Try it", []*cobra.Command{a.drillCommand(), a.upCommand()}},
 		{"Customers", []*cobra.Command{
 			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.jobsCommand(), a.statusCommand(),
 			a.resultsCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
 		}},
-		{"Volunteers", []*cobra.Command{}},
-		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand()}},
+		{"Volunteers", []*cobra.Command{a.workerCommand()}},
+		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand(), a.consoleCommand()}},
 		{"Servers", []*cobra.Command{
 			a.initCommand(), a.ledgerCommand(), a.placerCommand(), a.clusterCommand(), a.backupCommand(), a.restoreCommand(),
 		}},

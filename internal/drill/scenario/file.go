@@ -26,8 +26,19 @@ type File struct {
 type Cluster struct {
 	Ledgers int `json:"ledgers"`
 	Placers int `json:"placers"`
-	// Replicas is how many ledgers hold each shard. Zero leaves it to the product.
+	// Replicas is how many ledgers hold each shard. Zero means ReplicaCount's default.
 	Replicas int `json:"replicas,omitempty"`
+}
+
+// ReplicaCount is Replicas, or by default 5 in a cluster of five ledgers and 3 in any other.
+func (c Cluster) ReplicaCount() int {
+	switch {
+	case c.Replicas != 0:
+		return c.Replicas
+	case c.Ledgers == 5:
+		return 5
+	}
+	return 3
 }
 
 // An OwnerClass is a number of enrollments whose machines behave alike.

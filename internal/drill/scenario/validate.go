@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"capline/internal/core/job"
+	"capline/internal/core/layout"
 	"capline/internal/function/spec"
 )
 
@@ -16,7 +17,7 @@ import (
 const (
 	MaxMachines = 2_000_000
 	MaxJobs     = 5000
-	maxServers  = 200
+	maxPlacers  = 192
 	maxSeconds  = 7 * 24 * 3600
 	maxName     = 48
 )
@@ -49,9 +50,10 @@ func (c *complaints) name(name string, taken map[string]bool) {
 // Validate reports everything that is wrong with the file.
 func (f *File) Validate() error {
 	var c complaints
-	c.between("cluster.ledgers", Exactly(float64(f.Cluster.Ledgers)), 1, maxServers)
-	c.between("cluster.placers", Exactly(float64(f.Cluster.Placers)), 1, maxServers)
-	c.between("cluster.replicas", Exactly(float64(f.Cluster.Replicas)), 0, float64(f.Cluster.Ledgers))
+	c.between("cluster.ledgers", Exactly(float64(f.Cluster.Ledgers)), 3, layout.MaxNodes)
+	c.between("cluster.placers", Exactly(float64(f.Cluster.Placers)), 1, maxPlacers)
+	replicas := f.Cluster.ReplicaCount()
+	c.unless(replicas == 3 || replicas == 5 && f.Cluster.Ledgers >= 5, "cluster.replicas must be 3 or 5, and at most the ledgers")
 	c.between("deadline_s", Exactly(float64(f.Deadline)), 0.001, maxSeconds)
 	c.unless(len(f.Jobs) > 0, "jobs needs at least one class")
 

@@ -1,0 +1,133 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// takeTries bounds the attempts at one copy of a folder whose files keep coming and going.
+const takeTries = 5
+
+// An album is a rolling series of copies of one live data folder.
+//
+// A ledger only appends to its files, so a hard link and a length make a copy that later writes and deletions
+// cannot change, at no cost to the server. With the same names before and after, it is what a crash could have left.
+type album struct {
+	source, dir string
+	copies      []diskCopy // oldest first
+	taken       int
+}
+
+type diskCopy struct {
+	at    time.Time
+	dir   string
+	files []copiedFile
+}
+
+type copiedFile struct {
+	path string
+	mode fs.FileMode
+	size int64
+}
+
+// take adds a copy, and drops those that no rollback of up to the given age could need.
+func (a *album) take(oldest time.Duration) (err error) {
+	for len(a.copies) > 1 && time.Since(a.copies[1].at) > oldest {
+		if err := os.RemoveAll(a.copies[0].dir); err != nil {
+			return err
+		}
+		a.copies = a.copies[1:]
+	}
+	for range takeTries {
+		a.taken++
+		next := diskCopy{at: time.Now(), dir: filepath.Join(a.dir, strconv.Itoa(a.taken))}
+		if err = next.link(a.source); err == nil {
+			a.copies = append(a.copies, next)
+			return nil
+		}
+		if err := os.RemoveAll(next.dir); err != nil {
+			return err
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // the folder was too busy, and the next turn will do
+	}
+	return err
+}
+
+func (c *diskCopy) link(source string) (err error) {
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return err
+	}
+	if c.files, err = list(source); err != nil {
+		return err
+	}
+	for i, file := range c.files {
+		if file.mode.IsRegular() {
+			if err := os.Link(filepath.Join(source, file.path), filepath.Join(c.dir, strconv.Itoa(i))); err != nil {
+				return err
+			}
+		}
+	}
+	after, err := list(source)
+	if err == nil && !slices.EqualFunc(c.files, after, func(a, b copiedFile) bool { return a.path == b.path }) {
+		return fs.ErrNotExist
+	}
+	return err
+}
+
+func list(root string) (files []copiedFile, err error) {
+	err = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			files = append(files, copiedFile{path, info.Mode(), info.Size()})
+		}
+		return err
+	})
+	return files, err
+}
+
+// restore replaces the folder, whose server must be dead, with the latest copy from before the time, or else the
+// earliest. It returns when that copy was taken.
+func (a *album) restore(before time.Time) (time.Time, error) {
+	if len(a.copies) == 0 {
+		return time.Time{}, fmt.Errorf("no copy of %s was taken", a.source)
+	}
+	later, _ := slices.BinarySearchFunc(a.copies, before, func(c diskCopy, t time.Time) int { return c.at.Compare(t) })
+	chosen := a.copies[max(later-1, 0)]
+	err := os.RemoveAll(a.source)
+	for i, file := range chosen.files {
+		switch path := filepath.Join(a.source, file.path); {
+		case err != nil:
+		case file.mode.IsDir():
+			err = os.Mkdir(path, file.mode.Perm())
+		case file.mode.IsRegular():
+			err = copyStart(path, filepath.Join(chosen.dir, strconv.Itoa(i)), file)
+		}
+	}
+	return chosen.at, err
+}
+
+func copyStart(to, from string, file copiedFile) error {
+	src, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = src.Close() }()
+	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, file.mode.Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(dst, io.LimitReader(src, file.size))
+	return errors.Join(err, dst.Close())
+}

@@ -1,0 +1,47 @@
+package drill
+
+import (
+	"time"
+
+	"capline/internal/drill/fleet"
+	"capline/internal/drill/stage"
+)
+
+// sampleEvery is how stale the peak memory of a server can be when it is killed.
+const sampleEvery = time.Second
+
+// A meter measures what the stage uses while the clock runs.
+type meter struct {
+	stage         *stage.Stage
+	first, latest stage.Usage
+	firstTally    fleet.Tally
+	sampled       time.Time
+}
+
+func startMeter(s *stage.Stage) *meter {
+	return &meter{stage: s, first: s.Usage(), firstTally: s.Fleet.Tally()}
+}
+
+func (m *meter) sample() {
+	if time.Since(m.sampled) < sampleEvery {
+		return
+	}
+	now, before := m.stage.Usage(), m.latest
+	now.Ledgers.PeakBytes = max(now.Ledgers.PeakBytes, before.Ledgers.PeakBytes)
+	now.Placers.PeakBytes = max(now.Placers.PeakBytes, before.Placers.PeakBytes)
+	m.latest, m.sampled = now, time.Now()
+}
+
+func (m *meter) finish(summary *Summary) {
+	m.sampled = time.Time{}
+	m.sample()
+	role := func(first, last stage.RoleUsage) Role {
+		return Role{(last.CPU - first.CPU).Seconds(), last.PeakBytes >> 20}
+	}
+	summary.Ledgers = role(m.first.Ledgers, m.latest.Ledgers)
+	summary.Placers = role(m.first.Placers, m.latest.Placers)
+	summary.Fleet = role(m.first.Fleet, m.latest.Fleet)
+	summary.ServerCPUSeconds = summary.Ledgers.CPUSeconds + summary.Placers.CPUSeconds
+	tally := m.stage.Fleet.Tally()
+	summary.Requests, summary.BytesDelivered = tally.Requests-m.firstTally.Requests, tally.Bytes-m.firstTally.Bytes
+}

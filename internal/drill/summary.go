@@ -1,0 +1,62 @@
+package drill
+
+// A Summary is the outcome of a drill, as summary.json holds it. docs/drills.md defines each figure.
+type Summary struct {
+	Passed bool `json:"passed"`
+	// Broken says, for each job, which promises it broke.
+	Broken []string `json:"broken"`
+
+	Seconds          float64 `json:"seconds"`
+	IdealSeconds     float64 `json:"ideal_seconds"`
+	Groups           int64   `json:"groups"`
+	Grants           int64   `json:"grants"`
+	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
+	LongestStall     float64 `json:"longest_stall_s"`
+	GrantWaitP99Ms   float64 `json:"grant_wait_p99_ms"`
+
+	GrantWaitP50Ms float64 `json:"grant_wait_p50_ms"`
+	StartedNs      int64   `json:"started_ns"`
+	Machines       int     `json:"machines"`
+	Owners         int     `json:"owners"`
+	Requests       int64   `json:"requests"`
+	BytesDelivered int64   `json:"bytes_delivered"`
+	ClockSkewMs    float64 `json:"clock_skew_ms,omitempty"`
+	Ledgers        Role    `json:"ledgers"`
+	Placers        Role    `json:"placers"`
+	Fleet          Role    `json:"fleet"`
+
+	Events []EventSummary `json:"events"`
+	Jobs   []JobSummary   `json:"jobs"`
+}
+
+// A Role is what one kind of process used while the clock ran.
+type Role struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// PeakMiB is the most memory that any one of them held.
+	PeakMiB int64 `json:"peak_mib"`
+}
+
+// An EventSummary says when an event happened, and to what.
+type EventSummary struct {
+	Event   string  `json:"event"`
+	Seconds float64 `json:"seconds"`
+	Hit     string  `json:"hit"`
+}
+
+// A JobSummary is the outcome of one job.
+type JobSummary struct {
+	Name          string  `json:"name"`
+	State         string  `json:"state"`
+	Reason        string  `json:"reason"`
+	Overrun       bool    `json:"overrun"`
+	Groups        uint32  `json:"groups"`
+	CapGroups     uint32  `json:"cap_groups"`
+	Combine       bool    `json:"combine"`
+	Seconds       float64 `json:"seconds"`
+	EndedNs       int64   `json:"ended_ns"`
+	ReadsPerGroup float64 `json:"reads_per_group"`
+
+	Grants          int64   `json:"grants"`
+	LargestExposure int     `json:"largest_exposure"`
+	LongestStall    float64 `json:"longest_stall_s"`
+}
