@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"capline/internal/agent"
+	"capline/internal/exchange"
+	"capline/internal/function/spec"
+	"capline/internal/volunteer"
+	"capline/internal/words"
+)
+
+// minWorkerMemory fits the largest group beside a module at its default limit. A worker with less would be
+// charged for tasks that it must give back.
+const minWorkerMemory = 2*spec.MaxGroupBytes + spec.DefaultMemoryMiB<<20
+
+func (a *app) workerCommand() *cobra.Command {
+	var (
+		options volunteer.Options
+		memory  string
+	)
+	cmd := &cobra.Command{
+		Use:   "worker [INVITATION]",
+		Short: "Give this machine's spare time to a cluster",
+		Long: `Join a cluster and work for it, through one outbound TLS connection. Documents are opened only in memory.
+
+The invitation is needed the first time only, and --cores and --memory are remembered too. To keep the invitation
+out of the shell's history, give "-" and paste it, or set CAPLINE_INVITATION. Use one invitation on all your machines.
+Ctrl-C finishes the work in hand and stops.`,
+		Example: `  capline worker capline-owner-AQx...
+  capline worker --cores 4 --memory 8GiB
+  capline worker status`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if cmd.Flags().Changed("cores") && (options.Cores < 1 || options.Cores > exchange.MaxHand) {
+				return usageErrorf("--cores must be 1 to %d", exchange.MaxHand)
+			}
+			if options.Memory, err = parseMemory(memory); err != nil {
+				return err
+			}
+			if options.Invitation, err = a.invitation(cmd, args); err != nil {
+				return err
+			}
+			if options.Dir, err = a.workerDir(options.Dir); err != nil {
+				return err
+			}
+			return a.work(cmd.Context(), options)
+		},
+	}
+	cmd.PersistentFlags().StringVar(&options.Dir, "dir", "", "`folder` for this machine's identity (default: worker, in --home)")
+	cmd.Flags().IntVar(&options.Cores, "cores", 0, "tasks to run at once (default: as last time, or half of the cores)")
+	cmd.Flags().StringVar(&memory, "memory", "", "`size` of memory for tasks (default: as last time, or "+humanize.IBytes(agent.DefaultMemory)+")")
+	cmd.AddCommand(
+		a.orderCommand(&options.Dir, volunteer.Report, "Show what the worker is doing, and what it has contributed"),
+		a.orderCommand(&options.Dir, volunteer.Pause, "Finish the work in hand, and take no more until resumed"),
+		a.orderCommand(&options.Dir, volunteer.Resume, "Take work again after a pause"),
+		a.orderCommand(&options.Dir, volunteer.Drain, "Finish the work in hand, and stop"),
+		a.orderCommand(&options.Dir, volunteer.Leave, "Give back the work in hand, stop, and erase this machine's identity"),
+	)
+	return cmd
+}
+
+func parseMemory(text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size < minWorkerMemory || size > math.MaxInt64 {
+		return 0, usageErrorf("--memory must be a size of at least %s, such as 2GiB", humanize.IBytes(minWorkerMemory))
+	}
+	return int64(size), nil
+}
+
+func (a *app) invitation(cmd *cobra.Command, args []string) (string, error) {
+	switch {
+	case len(args) == 0:
+		return os.Getenv("CAPLINE_INVITATION"), nil
+	case args[0] == "-":
+		return a.readSecret("invitation")
+	case !strings.Contains(args[0], "capline-"):
+		return "", usageErrorf("%.20q is neither an invitation, which starts with capline-owner-, nor a command: see `%s --help`", args[0], cmd.CommandPath())
+	}
+	return args[0], nil
+}
+
+func (a *app) workerDir(given string) (string, error) {
+	if given != "" {
+		return filepath.Abs(given)
+	}
+	home, err := a.profile()
+	return filepath.Join(home.Dir, "worker"), err
+}
+
+func (a *app) work(ctx context.Context, options volunteer.Options) error {
+	options.Logger = a.logger()
+	worker, err := volunteer.Start(ctx, options)
+	if errors.Is(err, volunteer.ErrInUse) {
+		return fmt.Errorf("a worker is already running from %s: see `capline worker status`; to give more, restart it with more --cores", options.Dir)
+	} else if err != nil {
+		return err
+	}
+	status := worker.Status()
+	startErr := a.emit(status, func(p *page) {
+		p.linef("Working as machine %d of %s, with %s.", status.Machine, status.Owner, givingText(status))
+		if status.Paused {
+			p.linef("It is paused until you run `capline worker resume`.")
+		}
+		p.linef("Ctrl-C stops it. To start it again, `capline worker` needs no invitation.")
+	})
+	if err = worker.Run(ctx); errors.Is(err, agent.ErrRevoked) {
+		return exitError{exitDenied, err}
+	}
+	status = worker.Status()
+	return cmp.Or(err, startErr, a.emit(status, func(p *page) { p.linef("Stopped. Contributed so far: %s.", contributionText(status)) }))
+}
+
+func (a *app) orderCommand(dir *string, order volunteer.Order, short string) *cobra.Command {
+	return &cobra.Command{
+		Use: string(order), Short: short, Example: "  capline worker " + string(order), Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := a.workerDir(*dir)
+			if err != nil {
+				return err
+			}
+			if order == volunteer.Drain || order == volunteer.Leave {
+				defer time.AfterFunc(2*time.Second, func() { a.notef("Waiting for the worker and the cluster.") }).Stop()
+			}
+			status, err := volunteer.Tell(cmd.Context(), dir, order)
+			if err != nil {
+				return err
+			}
+			return a.emit(status, func(p *page) { printWorker(p, status) })
+		},
+	}
+}
+
+func printWorker(p *page, status volunteer.Status) {
+	state := string(status.State)
+	if status.Paused && status.State != agent.Paused && status.State != volunteer.Left {
+		state += ", and paused"
+	}
+	if status.Placer != "" {
+		state += ", connected to " + status.Placer
+	}
+	p.row("State", state)
+	p.row("Machine", fmt.Sprintf("%d of %s", status.Machine, status.Owner))
+	p.row("Giving", givingText(status))
+	p.row("Contributed", contributionText(status))
+	p.row("Folder", status.Dir)
+}
+
+func givingText(status volunteer.Status) string {
+	return words.Count(status.Cores, "core") + " and " + humanize.IBytes(uint64(status.Memory))
+}
+
+func contributionText(status volunteer.Status) string {
+	t := status.Contributed
+	text := fmt.Sprintf("%s and %s on %s of input, in %s of core time",
+		words.Count(t.Tasks, "task"), words.Count(t.Combines, "combine"), humanize.Bytes(t.Bytes), t.Busy.Round(10*time.Millisecond))
+	if t.Failures > 0 {
+		text += "; " + words.Count(t.Failures, "attempt") + " gave no result"
+	}
+	return text
+}
