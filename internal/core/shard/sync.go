@@ -16,11 +16,12 @@ func (s *State) sync(update *feed.Update) {
 		return
 	}
 	s.syncedAt = s.world.Now
+	// Standings too many for one command come ahead in parts, which leave the version as it is.
+	s.syncStandings(update)
 	if update.To == s.version {
 		return
 	}
 	s.version = update.To
-	s.syncStandings(update)
 	for i, merge := range update.Merges {
 		if update.FirstMerge+i == s.MergeCount() {
 			s.world.Roster.Merge(merge)
