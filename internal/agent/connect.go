@@ -122,7 +122,7 @@ func (a *Agent) dial(ctx context.Context, address string, patience time.Duration
 }
 
 // SendVia sends a copy of a request through another placer, on a connection of its own, and waits for the answer.
-// The ledger treats copies as one request, so the agent needs nothing from that answer and only shows it to its hooks.
+// The ledger treats copies as one request, so at most one of them draws.
 func (a *Agent) SendVia(ctx context.Context, placer string, request wire.Request) error {
 	asked := time.Now()
 	conn, err := a.dial(ctx, placer, mostPatience)
@@ -146,19 +146,23 @@ func (a *Agent) SendVia(ctx context.Context, placer string, request wire.Request
 		}
 		for kind, body := range batch.All() {
 			if kind == wire.KindAnswer {
-				return a.showAnswer(body, request.Sealed, asked)
+				return a.takeCopy(body, request.Sealed, asked)
 			}
 		}
 	}
 }
 
-func (a *Agent) showAnswer(body, request []byte, asked time.Time) error {
+func (a *Agent) takeCopy(body, request []byte, asked time.Time) error {
 	var answer wire.Answer
 	if err := answer.Decode(body); err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	_, err := a.openReply(request, answer.Sealed, asked)
+	reply, err := a.openReply(request, answer.Sealed, asked)
+	if l := a.findLane(answer.Shard); err == nil && l != nil && len(reply.Grants) > 0 && reply.Seq > l.spent {
+		l.unsearched = true // the copy drew, and the first may have been bounced
+		a.advance(a.now())
+	}
 	return err
 }

@@ -191,11 +191,11 @@ func (a *Agent) openReply(request, sealed []byte, asked time.Time) (reply exchan
 }
 
 func (a *Agent) takeReply(l *lane, reply *exchange.Reply, now moment) {
-	if len(l.asked.Reports) > 0 && reply.Seq < l.asked.Seq && len(reply.Grants) > 0 {
-		// The ledger found that the input was not the customer's, dropped the reports, and sent the hand again.
-		a.link.fail(errBadInput)
-	} else {
+	if reply.Seq >= l.asked.Seq {
 		a.acknowledge(&l.asked)
+	} else if len(l.asked.Reports) > 0 {
+		// The ledger left the number unspent, because the input behind a report was not the customer's.
+		a.link.fail(errBadInput)
 	}
 	earlier := l.hand
 	a.link.vouched = true

@@ -74,7 +74,7 @@ func (l *Lottery[H]) destination(t *Ticket[H], now Moment) (chosen *table[H]) {
 			continue
 		}
 		// The second term decides when every shard that would have this machine has its share already.
-		odds := l.shortfall(to, fair) + to.weight()*leastWeight
+		odds := l.shortfall(to, fair) + to.weight()*fair/1000
 		if total += odds; l.random.Float64()*total <= odds {
 			chosen = to
 		}

@@ -1,0 +1,163 @@
+package placer_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"capline/internal/agent"
+	"capline/internal/api"
+	"capline/internal/blob"
+	"capline/internal/edgetest"
+	"capline/internal/exchange"
+	"capline/internal/function"
+	"capline/internal/ident"
+	"capline/internal/pki"
+)
+
+var builtIn = function.BuiltIn(1)
+
+func startFleet(c *edgetest.Cluster, machines int) {
+	for m := range machines {
+		c.AddMachine(ident.Machine(m+1), agent.Config{Fresh: true})
+	}
+}
+
+func TestPlacerImportsNothingThatOpensData(t *testing.T) {
+	listed, err := exec.Command("go", "list", "-deps", "capline/internal/placer/...").Output()
+	if err != nil || !bytes.Contains(listed, []byte("capline/internal/wire\n")) {
+		t.Fatalf("go list gave %q, %v", listed, err)
+	}
+	for _, banned := range []string{"capline/internal/keys", "capline/internal/ledger", "capline/internal/agent", "capline/client"} {
+		if bytes.Contains(listed, []byte(banned)) {
+			t.Errorf("the placer depends on %s", banned)
+		}
+	}
+}
+
+func TestParkedMachinesAskNothingUntilAJobOpens(t *testing.T) {
+	c := edgetest.Start(t)
+	first, second := c.AddPlacer(), c.AddPlacer()
+	startFleet(c, 100)
+	c.Await("all are parked", func() bool { return first.Metric("machines_parked")+second.Metric("machines_parked") == 100 })
+	job := c.Upload(3000, 200, nil)
+	if asked := c.Ledger.Requests(); asked != 0 {
+		t.Fatalf("the shard got %d requests while it had no cards", asked)
+	}
+	c.Ledger.Open(job)
+	job.AwaitResults(builtIn)
+	c.Await("all are parked again", func() bool { return first.Metric("machines_parked")+second.Metric("machines_parked") == 100 })
+}
+
+func TestRecordsOfAnySizeArriveWhole(t *testing.T) {
+	c := edgetest.Start(t)
+	c.AddPlacer()
+	startFleet(c, 2)
+	for _, size := range []int{0, 15 << 10, 300 << 10, 6 << 20} { // the last overflows what supply attaches to a hand
+		job := c.Upload(5, size, nil)
+		c.Ledger.Open(job)
+		job.AwaitResults(builtIn)
+	}
+}
+
+func TestOpenRequestsGoToTheNewLeaderAndDrawOnce(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	c.Ledger.SetFate(func(ident.Machine, *exchange.Request) edgetest.Fate { return edgetest.LoseAnswer })
+	job := c.Upload(400, 100, nil)
+	c.Ledger.Open(job)
+	startFleet(c, 20)
+	c.Await("every machine has drawn a hand that it never heard of", func() bool { return job.Dealt() == 20*job.Hand })
+	c.Ledger.SetFate(nil)
+	c.Ledger.Elect()
+	job.AwaitResults(builtIn) // a second draw would have lost the first hand for good
+	if resent := p.Metric("requests_resent_total"); resent < 20 {
+		t.Errorf("the placer sent %v requests again, and left the rest of the 20 to the machines", resent)
+	}
+}
+
+func TestRequestsThatALeaderTurnsBackAreSentAgain(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	turn := 0
+	c.Ledger.SetFate(func(ident.Machine, *exchange.Request) edgetest.Fate {
+		if turn++; turn%3 != 0 {
+			return edgetest.TurnBack
+		}
+		return edgetest.Answer
+	})
+	job := c.Upload(100, 100, nil)
+	c.Ledger.Open(job)
+	startFleet(c, 10)
+	job.AwaitResults(builtIn)
+	if p.Metric("requests_resent_total") == 0 {
+		t.Error("the placer sent nothing again")
+	}
+}
+
+// A stuckStore never finishes reading one job.
+type stuckStore struct {
+	blob.Store
+	job   string
+	stuck atomic.Bool
+}
+
+func (s *stuckStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if strings.Contains(key, s.job) {
+		s.stuck.Store(true)
+		<-ctx.Done()
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestASlowStoreHoldsUpOnlyTheMachinesThatNeedIt(t *testing.T) {
+	c := edgetest.Start(t)
+	slow, quick := c.Upload(4, 100, nil), c.Upload(500, 100, nil)
+	store := &stuckStore{Store: c.Blobs, job: slow.ID.String()}
+	c.Blobs = store
+	p := c.AddPlacer()
+	startFleet(c, 5)
+	c.Ledger.Open(slow)
+	c.Await("a read is stuck", store.stuck.Load)
+	c.Ledger.Open(quick)
+	quick.AwaitResults(builtIn)
+	if p.Metric("inputs_missing_total") != 0 {
+		t.Error("the quick job finished only after the stuck read had been given up")
+	}
+}
+
+func TestCallsAreRelayedWithTheCallersAddress(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") > 0 })
+	client := c.Token().Cluster.CA.Client().HTTP(pki.Placer)
+	post := func(address string, body []byte) (int, string) {
+		request, _ := http.NewRequest(http.MethodPost, "https://"+address+api.CallPath, bytes.NewReader(body))
+		request.Header.Set(api.ClientHeader, "a lie")
+		request.Header.Set("Expect", "100-continue")
+		reply, err := client.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = reply.Body.Close() }()
+		text, _ := io.ReadAll(reply.Body)
+		return reply.StatusCode, string(text)
+	}
+	client.Transport.(*http.Transport).ExpectContinueTimeout = 1 << 40
+	if status, text := post(p.Address, []byte("sealed")); status != http.StatusOK || text != "127.0.0.1 sealed" {
+		t.Errorf("the call gave %d %q", status, text)
+	}
+	if status, _ := post(p.Address, make([]byte, api.MaxCall+1)); status != http.StatusRequestEntityTooLarge {
+		t.Errorf("an oversized call gave %d", status)
+	}
+	nobody := edgetest.Listen()
+	defer func() { _ = nobody.Close() }()
+	if status, _ := post(c.AddPlacer(nobody.Addr().String()).Address, nil); status != http.StatusServiceUnavailable {
+		t.Errorf("a placer with no ledger gave %d", status)
+	}
+}
