@@ -1,0 +1,42 @@
+# How many owners are enough, and splitting combines without waste
+
+## The problem
+At 0.5% a clean run needs 800 owners' budgets. With exactly 800, random dealing nearly always ends with the last
+headroom in the hands of an owner who has already read the last group. A job that starts and then sticks has exposed
+documents for nothing, so admission needs a number that is sure, and the design asked only for "a few owners' limits".
+
+## The rule
+Let k be the reads per group (4 by default) and L the limit. A group waits for a reader only when every owner is full
+or is one of its other k−1 readers. So ⌈k·groups/L⌉ + k−1 owners always finish, in any order of requests: 803 for the
+reference job, and 1,603 to keep the merge margin. The first version of the formula asked for 7 owners at a cap of
+100%, where 4 plainly do; an owner whose limit is the whole job is never full, so that case is k.
+
+The argument needs two things from combines, and both shaped the code.
+
+1. **Any single read must be possible**, so a combine that nobody can afford is split, down to one input.
+2. **A split must not add reads.** Splitting a combine that already has one reader would put both cards of each part
+   back in the deck, and that reader's payment would be lost. A burst of 100 half-dealt combines of 16 inputs would
+   waste 1,600 reads, ten owners' limits in the `pause-storm` drill, against a slack of three.
+
+| way to split a half-dealt combine | verdict |
+|---|---|
+| never; choose a fan-in so small that it cannot stick | needs slack of owners × (fan-in − 1) in the worst case, so fan-in 1 in any tight fleet |
+| deal the parts afresh, and let the first reader draw them free if it happens to | other owners usually get there first, and the waste is back |
+| **the parts inherit the attempt**, as overdue work of the same owner | no new mechanism: hand-over delivers it, and deadlines and retries cover an owner who has gone |
+
+Fan-in also follows the average owner's remaining room (a third of it, at most 64), so most splits never happen.
+
+## Evidence
+`TestExactlyEnoughOwnersFinishAndOneFewerIsHeldUnread` runs 400 seeded jobs of 1 to 1,024 groups, with one or two checks,
+with and without combine, on uneven fleets of exactly the needed size. All finish with exactly k reads a group.
+
+## What failed
+The storm test (lies, failures, reboots, pauses and merges together) stuck on 9 of its first 300 seeds, and so did the
+plain overrun test. When an owner went over the cap, its tasks were taken out of its machines' hands so that no key
+would be resent, but deadlines belong to hands. The job then waited for ever on attempts that nobody held.
+Whatever leaves a hand unreported now lapses at that moment.
+
+## Holds err towards dealing
+Once a job is under way, it stops dealing only when the owners seen in the last day cannot cover the *least* that it may
+need, counting every unanswered attempt as one that its owner may take up again free. Without that credit, one
+disowned task in a four-owner fleet made the need exceed the headroom by one, and would have held a job that could finish.
