@@ -52,8 +52,8 @@ func TestSubmitUploadsEveryGroupAndNothingInTheClear(t *testing.T) {
 	if last.Groups != len(groups) || last.TotalGroups != len(groups) || m.packPuts.Load() != 4 {
 		t.Errorf("progress ended at %+v, after %d packs", last, m.packPuts.Load())
 	}
-	for info := range m.store.List(t.Context(), "") {
-		body := must(m.store.Get(t.Context(), info.Key))
+	for info, err := range m.store.List(t.Context(), "") {
+		body := must(m.store.Get(t.Context(), must(info, err).Key))
 		if data := must(io.ReadAll(body)); bytes.Contains(data, []byte("SECRET-NAME")) || bytes.Contains(data, []byte("attorney")) {
 			t.Errorf("%s holds an ID or a document's text", info.Key)
 		}

@@ -95,8 +95,8 @@ func TestABadUploadIsRefusedAndStoresNothing(t *testing.T) {
 		if w := desk.send(c.request); w.Code != c.status || !strings.Contains(w.Body.String(), c.words) {
 			t.Errorf("got %d %q; want %d %q", w.Code, w.Body, c.status, c.words)
 		}
-		for info := range desk.store.List(t.Context(), "") {
-			t.Errorf("refused with %q, yet stored %s", c.words, info.Key)
+		for info, err := range desk.store.List(t.Context(), "") {
+			t.Errorf("refused with %q, yet stored %s (%v)", c.words, info.Key, err)
 		}
 	}
 }
