@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/hpke"
+	"slices"
 
 	"capline/internal/ident"
 )
@@ -23,14 +24,6 @@ type MachineRef struct {
 // MachineOf returns the reference of the machine whose private key comes from seed.
 func MachineOf(seed Secret) MachineRef { return MachineRef{EnvelopePublic(EnvelopeKey(seed))} }
 
-// Validate reports a missing key.
-func (m MachineRef) Validate() error {
-	if m.Key == (ident.Hash{}) {
-		return Errorf(Invalid, "the call names no machine key")
-	}
-	return nil
-}
-
 // An Enrolled machine has its numbers and the secret of its channel, which last until the cluster is restored.
 type Enrolled struct {
 	Machine    ident.Machine    `json:"machine"`
@@ -50,14 +43,18 @@ type SealedEnrollment struct {
 
 const enrollInfo = "capline machine secret 1"
 
-// Seal moves the secret under the machine's key.
-func (e Enrolled) Seal(to MachineRef) (SealedEnrollment, error) {
-	sealed, err := hpke.Seal(must(kem.NewPublicKey(to.Key[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(enrollInfo), e.Secret[:])
+// Sealer returns the function that moves an enrollment's secret under the machine's key.
+// It fails on an unusable key, so that the ledger finds out before it enrolls one.
+func (m MachineRef) Sealer() (func(Enrolled) SealedEnrollment, error) {
+	enc, sender, err := hpke.NewSender(must(kem.NewPublicKey(m.Key[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(enrollInfo))
 	if err != nil {
-		return SealedEnrollment{}, Errorf(Invalid, "the machine's public key is unusable: %v", err)
+		return nil, Errorf(Invalid, "the machine's public key is unusable: %v", err)
 	}
-	e.Secret = Secret{}
-	return SealedEnrollment{Enrolled: e, SealedSecret: sealed}, nil
+	return func(e Enrolled) SealedEnrollment {
+		sealed := slices.Concat(enc, must(sender.Seal(nil, e.Secret[:])))
+		e.Secret = Secret{}
+		return SealedEnrollment{Enrolled: e, SealedSecret: sealed}
+	}, nil
 }
 
 // Enroll enrolls the machine whose private key comes from seed. Save the seed first, so that a retry is the same machine.

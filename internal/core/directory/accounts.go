@@ -23,7 +23,7 @@ const (
 func (r Role) String() string { return [roleCount]string{"owner", "customer", "operator"}[r] }
 
 // MaxName is the most bytes in the name of an account or a job.
-const MaxName = 128
+const MaxName = 200
 
 // An Account is the holder of one token.
 type Account struct {

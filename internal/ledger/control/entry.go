@@ -224,7 +224,8 @@ func (c *caller) clusterStatus(ctx context.Context, _ api.None) (layout.Health, 
 
 func (c *caller) enroll(ctx context.Context, ref api.MachineRef) (api.SealedEnrollment, error) {
 	enrollment := ident.Enrollment(c.id)
-	if err := ref.Validate(); err != nil {
+	sealer, err := ref.Sealer()
+	if err != nil {
 		return api.SealedEnrollment{}, err
 	}
 	command := directory.Command{Enroll: &directory.Enroll{Enrollment: enrollment, Key: ref.Key}}
@@ -236,10 +237,10 @@ func (c *caller) enroll(ctx context.Context, ref api.MachineRef) (api.SealedEnro
 	if err != nil {
 		return api.SealedEnrollment{}, err
 	}
-	return api.Enrolled{
+	return sealer(api.Enrolled{
 		Machine: outcome.Machine, Enrollment: enrollment, Owner: c.name, Incarnation: c.Vault.Incarnation(),
 		Secret: api.Secret(c.Vault.MachineSecret(outcome.Machine, enrollment)),
-	}.Seal(ref)
+	}), nil
 }
 
 func (c *caller) leave(ctx context.Context, ref api.MachineRef) (api.None, error) {

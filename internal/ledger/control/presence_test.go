@@ -1,0 +1,126 @@
+package control
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/core/layout"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+// A watch is a directory leader with a clock of its own, and two owners with a machine each.
+type watch struct {
+	*presence
+	state *directory.State
+	now   time.Time
+}
+
+func newWatch() *watch {
+	w := &watch{state: directory.Found(layout.Layout{}, ident.Hash{9}, ident.Hash{}), now: time.Unix(1_800_000_000, 0)}
+	w.presence = newPresence(w.now)
+	w.state.Do(directory.Command{Invite: &directory.Invite{Invitees: []directory.Invitee{{Name: "a", Hash: ident.Hash{1}}, {Name: "b", Hash: ident.Hash{2}}}}})
+	for e := range ident.Enrollment(2) {
+		w.state.Do(directory.Command{Enroll: &directory.Enroll{Enrollment: e + 1, Key: ident.Hash{byte(e)}}})
+	}
+	return w
+}
+
+// pass lets time pass, and returns the first owner's presence after it.
+func (w *watch) pass(d time.Duration) roster.Presence {
+	w.now = w.now.Add(d)
+	w.copyBars(w.state)
+	changes, _ := w.changes(w.state, w.now)
+	w.state.Do(directory.Command{Presence: &changes})
+	return w.state.Account(directory.Owner, 1).Presence
+}
+
+// hello beats as an agent does that has just started, and returns the beat that counted.
+func (w *watch) hello(machine ident.Machine, instance uint64, from string) exchange.Beat {
+	addr, _ := netip.ParseAddr(from)
+	beat := exchange.Beat{Instance: instance}
+	beat.Token = w.beat(machine, ident.Enrollment(machine), beat, addr, w.now).Token
+	w.beat(machine, ident.Enrollment(machine), beat, addr, w.now)
+	return beat
+}
+
+func TestAnOwnerFadesWithSilenceAndReturnsWithOneBeat(t *testing.T) {
+	w := newWatch()
+	w.pass(time.Hour)
+	w.hello(1, 7, "")
+	for _, step := range []struct {
+		after time.Duration
+		want  roster.Presence
+	}{{shard.LostAfter, roster.Reachable}, {time.Second, roster.Seen}, {23 * time.Hour, roster.Seen}, {time.Hour, roster.Absent}} {
+		if got := w.pass(step.after); got != step.want {
+			t.Fatalf("after a further %v the owner is %v, and not %v", step.after, got, step.want)
+		}
+	}
+	if w.hello(1, 7, ""); w.pass(0) != roster.Reachable {
+		t.Error("a heartbeat did not bring the owner back")
+	}
+}
+
+func TestANewLeaderBlamesNobodyForSilenceAtFirst(t *testing.T) {
+	w := newWatch()
+	if w.pass(shard.LostAfter) != roster.Reachable || w.pass(time.Second) != roster.Seen {
+		t.Error("the grace period is not lost_after")
+	}
+}
+
+func TestReplayedOrWithheldHeartbeatsKeepNobodyPresent(t *testing.T) {
+	w := newWatch()
+	counted := w.hello(1, 7, "")
+	withheld := exchange.Beat{Instance: 7, Token: w.beat(1, 1, counted, netip.Addr{}, w.now).Token}
+	for range shard.LostAfter / time.Second {
+		w.pass(time.Second)
+		w.beat(1, 1, counted, netip.Addr{}, w.now)
+	}
+	if !w.beat(1, 1, withheld, netip.Addr{}, w.now).Again || w.pass(time.Second) != roster.Seen {
+		t.Error("an old heartbeat counted")
+	}
+	fresh := w.hello(1, 7, "")
+	if next := newPresence(w.start); !next.beat(1, 1, fresh, netip.Addr{}, w.now).Again {
+		t.Error("one leader's token counted at the next")
+	}
+}
+
+func TestASuspendedMachineIsToldSoAndMakesNobodyReachable(t *testing.T) {
+	w := newWatch()
+	w.state.Do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: w.state.Version(), Standing: directory.Suspended, Machines: []ident.Machine{1}}})
+	w.pass(time.Hour)
+	if reply := w.beat(1, 1, w.hello(1, 7, ""), netip.Addr{}, w.now); reply.Bar != exchange.Suspended || w.pass(0) != roster.Seen {
+		t.Errorf("the reply is %+v, and the owner %v", reply, w.pass(0))
+	}
+}
+
+func TestHintsNameSharedAddressesAndClonesButNotRestarts(t *testing.T) {
+	w := newWatch()
+	expect := func(merges []roster.Merge, want ...string) {
+		t.Helper()
+		var kinds []string
+		for _, s := range suspect(w.state.Machines(), w.machines, merges, w.tickAt(w.now)) {
+			kinds = append(kinds, s.kind)
+		}
+		if !slices.Equal(kinds, want) {
+			t.Errorf("the hints are %v, and not %v", kinds, want)
+		}
+	}
+	w.hello(1, 10, "")
+	w.hello(2, 20, "")
+	expect(nil)
+	w.hello(1, 11, "2001:db8::1")
+	w.hello(2, 20, "2001:db8:0:1::1")
+	expect(nil)
+	w.hello(2, 20, "2001:db8::2")
+	expect(nil, api.SharedAddress)
+	expect([]roster.Merge{{1, 2}})
+	w.hello(1, 10, "192.0.2.1")
+	expect(nil, api.ClonedIdentity)
+}
