@@ -1,0 +1,308 @@
+package lottery
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+)
+
+// A room is a lottery, its machines and a clock. Machine n is the only one of enrollment n, unless a test joins it anew.
+type room struct {
+	*Lottery[int]
+	tickets []Ticket[int]
+	woken   []wakeUp
+	now     Moment
+}
+
+type wakeUp struct {
+	machine int
+	at      ident.Shard
+}
+
+func newRoom(machines int, seed uint64) *room {
+	r := &room{tickets: make([]Ticket[int], machines), now: time.Second}
+	r.Lottery = New(rand.New(rand.NewPCG(seed, 0)), func(m int, at ident.Shard) { r.woken = append(r.woken, wakeUp{m, at}) })
+	for m := range machines {
+		r.connect(m, ident.Machine(m), ident.Enrollment(m))
+	}
+	return r
+}
+
+func (r *room) connect(m int, machine ident.Machine, enrollment ident.Enrollment) {
+	r.Leave(&r.tickets[m])
+	r.tickets[m].Holder = m
+	r.Join(&r.tickets[m], machine, enrollment, r.now)
+	r.Park(&r.tickets[m], r.now)
+}
+
+func (r *room) offer(at ident.Shard, cards uint64) {
+	r.Offer(at, shard.Bulletin{Cards: cards, Weight: 1}, r.now)
+}
+
+func (r *room) pass(d time.Duration) {
+	for end := r.now + d; r.now < end; {
+		r.now += TickEvery
+		r.Tick(r.now)
+	}
+}
+
+func (r *room) takeWoken() []wakeUp {
+	woken := r.woken
+	r.woken = nil
+	return woken
+}
+
+// ask plays one request. It gets the outcome only if it may draw, and reports whether it did.
+func (r *room) ask(m int, at ident.Shard, outcome Outcome) (drew bool) {
+	if drew, _ = r.Ask(&r.tickets[m], at, r.now); !drew {
+		outcome = Outcome{}
+	}
+	if next := r.Settle(&r.tickets[m], at, outcome, r.now); next != 0 {
+		r.woken = append(r.woken, wakeUp{m, next})
+	}
+	return drew
+}
+
+// dealOne offers a single card, lets meddle act, and returns the machine that got it.
+func (r *room) dealOne(meddle func() (drew bool)) (winner int) {
+	r.offer(1, 1)
+	if !meddle() {
+		winner = r.woken[0].machine
+		r.ask(winner, 1, Outcome{Grants: 1})
+	}
+	r.offer(1, 0)
+	for _, w := range append(r.takeWoken(), wakeUp{machine: winner}) {
+		r.Park(&r.tickets[w.machine], r.now)
+	}
+	return winner
+}
+
+func TestEveryParkedMachineHasTheSameChanceHoweverMachineZeroBehaves(t *testing.T) {
+	const machines, cards = 20, 40_000
+	grab := Outcome{Grants: 1}
+	for name, meddle := range map[string]func(*room) bool{
+		"it waits like the rest": func(*room) bool { return false },
+		"it asks the moment that a card appears": func(r *room) bool {
+			return r.ask(0, 1, grab) || r.ask(0, 1, grab) || r.ask(0, 1, grab)
+		},
+		"it parks again and again": func(r *room) bool {
+			for i := 0; i < 5 && r.woken[0].machine != 0; i++ {
+				r.Park(&r.tickets[0], r.now)
+			}
+			return false
+		},
+		"it reconnects": func(r *room) bool {
+			if r.woken[0].machine != 0 {
+				r.connect(0, 0, 0)
+			}
+			return false
+		},
+	} {
+		r, wins := newRoom(machines, 1), make([]float64, machines)
+		for range cards {
+			wins[r.dealOne(func() bool { return meddle(r) })]++
+		}
+		chiSquare := 0.0
+		for _, won := range wins {
+			chiSquare += math.Pow(won-cards/machines, 2) / (cards / machines)
+		}
+		if chiSquare > 43.8 { // the 0.999 quantile at 19 degrees of freedom
+			t.Errorf("%s: the wins are %v", name, wins)
+		}
+	}
+}
+
+func TestManyConnectionsOfOneMachineHoldOneTicket(t *testing.T) {
+	r := newRoom(100, 1)
+	for m := 1; m < 100; m++ {
+		r.connect(m, 1, 1)
+	}
+	if r.offer(1, 1000); len(r.woken) != 2 {
+		t.Fatalf("%d connections were woken for 2 machines", len(r.woken))
+	}
+}
+
+func TestATurnCannotBeSavedForLater(t *testing.T) {
+	r := newRoom(10, 1)
+	r.offer(1, 1)
+	saver := r.takeWoken()[0].machine
+	r.offer(1, 0)
+	r.pass(turnLasts)
+	if r.offer(1, 1); r.ask(saver, 1, Outcome{Grants: 1}) {
+		t.Fatal("an old turn drew ahead of parked machines")
+	}
+}
+
+func TestAPlacerWakesOnlyItsShareOfTheCards(t *testing.T) {
+	r := newRoom(1000, 1)
+	r.SetPlacers(4)
+	if r.offer(1, 40); len(r.woken) != 10 {
+		t.Fatalf("%d were woken for a quarter of 40 cards", len(r.woken))
+	}
+	if r.offer(1, 100_000); len(r.woken) != 1000 {
+		t.Fatalf("only %d of 1000 were woken at once for a large job", len(r.woken))
+	}
+}
+
+func TestALastCardFindsTheOneMachineThatMayTakeItInAFewRoundTrips(t *testing.T) {
+	for seed := range uint64(20) {
+		r, trips := newRoom(7000, seed), 0
+		r.offer(1, 1)
+		for found := false; !found; trips++ {
+			for _, w := range r.takeWoken() {
+				if found = found || w.machine == 0; w.machine != 0 {
+					r.ask(w.machine, 1, Outcome{Dry: shard.Spent})
+				}
+			}
+		}
+		if trips > 8 {
+			t.Fatalf("seed %d: it took %d round trips", seed, trips)
+		}
+	}
+}
+
+func TestFrozenMachinesAreReplaced(t *testing.T) {
+	r := newRoom(100, 1)
+	r.offer(1, 1)
+	if r.pass(10 * leastPatience); len(r.woken) < 50 {
+		t.Fatalf("only %d were woken, though none answered", len(r.woken))
+	}
+}
+
+func TestOneSpentMachineSpeaksForItsEnrollmentUntilTheEpochChanges(t *testing.T) {
+	r := newRoom(50, 1)
+	for m := range r.tickets {
+		r.connect(m, ident.Machine(m), 7)
+	}
+	r.offer(1, 1)
+	r.ask(r.takeWoken()[0].machine, 1, Outcome{Dry: shard.Spent})
+	if r.pass(time.Second); len(r.woken) != 0 {
+		t.Fatalf("%d machines of a spent owner were woken", len(r.woken))
+	}
+	if r.Offer(1, shard.Bulletin{Cards: 50, Epoch: 1}, r.now); len(r.woken) != 50 {
+		t.Fatalf("%d of 50 were woken for a new epoch", len(r.woken))
+	}
+}
+
+func TestSpentFromBeforeAnEpochLeavesNoMark(t *testing.T) {
+	r := newRoom(1, 1)
+	r.offer(1, 1)
+	r.takeWoken()
+	r.Ask(&r.tickets[0], 1, r.now)
+	r.Offer(1, shard.Bulletin{Cards: 1, Epoch: 1}, r.now) // overtakes the answer
+	if next := r.Settle(&r.tickets[0], 1, Outcome{Dry: shard.Spent}, r.now); next != 1 {
+		t.Fatal("the machine was not sent back to ask")
+	}
+}
+
+func TestACalledEnrollmentIsWokenThoughSpentButNotPestered(t *testing.T) {
+	r := newRoom(5, 1)
+	r.offer(1, 100)
+	for _, w := range r.takeWoken() {
+		r.ask(w.machine, 1, Outcome{Dry: shard.Spent})
+	}
+	r.Offer(1, shard.Bulletin{Called: []ident.Enrollment{3}}, r.now)
+	calls := 0
+	for range 10 * time.Second / TickEvery {
+		for _, w := range r.takeWoken() {
+			if calls++; w.machine != 3 || !r.ask(3, 1, Outcome{Dry: shard.Empty}) {
+				t.Fatalf("machine %d was woken, or might not draw", w.machine)
+			}
+		}
+		r.pass(TickEvery)
+	}
+	if calls < 3 || calls > 12 {
+		t.Fatalf("it was called %d times in 10 s", calls)
+	}
+}
+
+func TestAnOfferThatDealsNothingDoesNotKeepTheFleetAsking(t *testing.T) {
+	r, asks := newRoom(100, 1), 0
+	r.offer(1, 1000)
+	for range 10 * time.Second / TickEvery {
+		for _, w := range r.takeWoken() {
+			asks++
+			r.ask(w.machine, 1, Outcome{Dry: shard.Empty})
+		}
+		r.pass(TickEvery)
+	}
+	if asks < 2*100 || asks > 30*100 {
+		t.Fatalf("100 machines asked %d times in 10 s", asks)
+	}
+}
+
+func TestShardsShareMachinesByWeightWithFewMoves(t *testing.T) {
+	for _, machines := range []int{1, 600} {
+		r, hands, moves := newRoom(machines, 1), [4]float64{}, 0
+		for at := ident.Shard(1); at <= 3; at++ {
+			r.Offer(at, shard.Bulletin{Cards: 1 << 40, Weight: 1000 * float64(at)}, r.now)
+		}
+		const total = 60_000
+		for queue := r.takeWoken(); hands[1]+hands[2]+hands[3] < total; queue = queue[1:] {
+			if w := queue[0]; r.ask(w.machine, w.at, Outcome{Grants: 1}) {
+				hands[w.at]++
+				queue = append(queue, w)
+			} else {
+				moves++
+				queue = append(queue, r.takeWoken()...)
+			}
+		}
+		for at := 1; at <= 3; at++ {
+			if got, want := hands[at]/total, float64(at)/6; math.Abs(got-want) > 0.01+0.1/float64(machines) {
+				t.Errorf("%d machines: shard %d dealt %.3f of the hands, want %.3f", machines, at, got, want)
+			}
+		}
+		if machines > 1 && moves > total/50 {
+			t.Errorf("%d hands took %d moves", total, moves)
+		}
+	}
+}
+
+// After any history, with no further bulletin, every parked machine is in time offered a card that stays undealt.
+func TestNoHistoryStrandsACard(t *testing.T) {
+	for seed := range uint64(200) {
+		r, dice := newRoom(12, seed), rand.New(rand.NewPCG(seed, 1))
+		for range 300 {
+			r.stir(dice)
+		}
+		r.takeWoken()
+		for m := range r.tickets {
+			r.Park(&r.tickets[m], r.now)
+		}
+		r.Withdraw(2, r.now)
+		r.Offer(1, shard.Bulletin{Cards: 1, Epoch: r.tables[1].offer.Epoch}, r.now)
+		r.pass(2 * marksLast)
+		if r.Parked() != 0 {
+			t.Fatalf("seed %d: %d machines were never woken", seed, r.Parked())
+		}
+		for m := range r.tickets {
+			r.Leave(&r.tickets[m])
+		}
+		if at := r.tables[1]; len(r.households)+len(at.pool)+at.seated+at.awaited != 0 {
+			t.Fatalf("seed %d: machines that left are still counted", seed)
+		}
+	}
+}
+
+// stir makes one random call, in or out of its proper order.
+func (r *room) stir(dice *rand.Rand) {
+	m, at := dice.IntN(len(r.tickets)), ident.Shard(1+dice.IntN(2))
+	switch dice.IntN(6) {
+	case 0:
+		r.Offer(at, shard.Bulletin{Cards: dice.Uint64N(4), Epoch: dice.Uint64N(2), Called: []ident.Enrollment{0, 1}[:dice.IntN(3)]}, r.now)
+	case 1:
+		r.Ask(&r.tickets[m], at, r.now)
+	case 2:
+		r.Settle(&r.tickets[m], at, Outcome{Grants: dice.IntN(2), Dry: shard.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
+	case 3:
+		r.Park(&r.tickets[m], r.now)
+	case 4:
+		r.connect(m, ident.Machine(m), ident.Enrollment(m%3))
+	case 5:
+		r.pass(time.Duration(dice.IntN(1e8)))
+	}
+}
