@@ -48,7 +48,7 @@ func (g *Group[T]) run(lane core.Lane, job core.Job) {
 	}
 }
 
-func (g *Group[T]) tick()                   { g.locked(g.replica.Tick) }
+func (g *Group[T]) tick(count int64)        { g.locked(func() { g.replica.Tick(count) }) }
 func (g *Group[T]) receive(m *wire.Message) { g.locked(func() { g.replica.Receive(m) }) }
 func (g *Group[T]) peerClosed(node NodeID)  { g.locked(func() { g.replica.PeerClosed(node) }) }
 

@@ -56,7 +56,7 @@ func Open[T any](host *Host, group GroupID, machine Machine[T], seeds []Member) 
 		g.lanes[i] = startLane(func(job core.Job) { g.run(core.Lane(i), job) })
 	}
 	host.release(group, g)
-	g.tick()
+	g.tick(0)
 	return g, nil
 }
 

@@ -64,7 +64,7 @@ type Host struct {
 // hosted is a Group of any outcome type.
 type hosted interface {
 	Status() Status
-	tick()
+	tick(count int64)
 	receive(m *wire.Message)
 	receiveSnapshot(m *wire.Message, stream io.Reader) error
 	peerClosed(node NodeID)
@@ -101,10 +101,10 @@ func NewHost(config Config) (*Host, error) {
 func (h *Host) tickGroups() {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
-	for h.ctx.Err() == nil {
+	for count := int64(0); h.ctx.Err() == nil; count++ {
 		<-ticker.C
 		for _, g := range h.openGroups() {
-			g.tick()
+			g.tick(count)
 		}
 	}
 }

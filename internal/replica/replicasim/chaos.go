@@ -188,7 +188,9 @@ func (s *Sim) Describe() string {
 	var lines []string
 	for _, g := range s.groups {
 		for _, n := range s.nodes {
-			lines = append(lines, fmt.Sprintf("%+v", g.Status(n.id)))
+			status := g.Status(n.id)
+			lines = append(lines, fmt.Sprintf("group %d node %d: %s in term %d, snapshot %d, applied %d, commit %d, last %d; %s",
+				status.Group, n.id, status.Role, status.Term, status.SnapshotIndex, status.AppliedIndex, status.CommitIndex, status.LastIndex, status.Waiting))
 		}
 	}
 	return strings.Join(lines, "\n")

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 
 	"capline/internal/replica"
 	"capline/internal/replica/internal/store"
@@ -64,7 +63,12 @@ func (f *folder) change(apply func(map[string]*file)) error {
 }
 
 func (f *folder) Create(name string) (store.File, error) {
-	created := &file{disk: f.disk, neverSyncs: f.disk.sim.options.Bug == SkippedFsync && strings.HasPrefix(name, "log-")}
+	created := &file{disk: f.disk}
+	return created, f.change(func(files map[string]*file) { files[name] = created })
+}
+
+func (f *folder) CreateLog(name string) (store.File, error) {
+	created := &file{disk: f.disk, neverSyncs: f.disk.sim.options.Bug == SkippedFsync}
 	return created, f.change(func(files map[string]*file) { files[name] = created })
 }
 

@@ -93,7 +93,7 @@ func (g *Group[T]) open(n *node) {
 
 func (g *Group[T]) close(id replica.NodeID) { delete(g.replicas, id) }
 
-func (g *Group[T]) tick(id replica.NodeID) { g.replicas[id].replica.Tick() }
+func (g *Group[T]) tick(id replica.NodeID) { g.replicas[id].replica.Tick(g.sim.node(id).process.ticks) }
 
 func (g *Group[T]) peerClosed(at, peer replica.NodeID) { g.replicas[at].replica.PeerClosed(peer) }
 

@@ -22,6 +22,7 @@ type node struct {
 // process is one boot of a node.
 type process struct {
 	paused       bool
+	ticks        int64
 	backlog      []func()
 	snapshotTurn atomic.Bool
 }
@@ -67,6 +68,7 @@ func (s *Sim) Start(id replica.NodeID) {
 	var tick func()
 	tick = func() {
 		s.OnNode(id, core.TickInterval, tick)
+		n.process.ticks++
 		for _, g := range s.groups {
 			g.tick(id)
 		}

@@ -44,17 +44,21 @@ func (r *Replica[T]) PeerClosed(node wire.NodeID) {
 	r.Do(func() {
 		r.raft.ReportUnreachable(uint64(node))
 		r.peer(node).fit = false
-		if wire.NodeID(r.soft.Lead) == node {
+		r.feedSpares()
+		if wire.NodeID(r.soft.Lead) == node || r.soft.Lead == raft.None && wire.NodeID(r.hard.Vote) == node {
 			_ = r.raft.ForgetLeader() // never fails
-			r.election.due = r.now + 1
+			r.election.due, r.election.yieldUntil, r.election.former = r.now+1, 0, node
 			r.peer(node).buriedUntil = r.now + 2*heartbeatEvery
 		}
 	})
 }
 
-func (r *Replica[T]) tickElection() {
+func (r *Replica[T]) tickElection(beat bool) {
 	if r.leads() {
-		r.raft.Tick()
+		r.tickSpares()
+		if beat {
+			r.raft.Tick()
+		}
 		r.election.cutOff = r.now-r.election.changedAt >= campaignAfter && !quorum(r.active.Voters, r.heardLately)
 		r.yieldToPreferred()
 		return
@@ -62,6 +66,7 @@ func (r *Replica[T]) tickElection() {
 	if r.soft.Lead != raft.None && r.now-r.election.heardAt >= forgetAfter {
 		_ = r.raft.ForgetLeader()
 	}
+	r.commitKnownMembership()
 	if r.now >= r.election.due && r.now >= r.election.due+r.rank()*rankStep {
 		r.election.polledAt = r.now
 		r.campaign()
@@ -160,6 +165,7 @@ func (r *Replica[T]) changeRole(next raft.SoftState) {
 		r.abandonProposals() // of an earlier term, whose indexes may be used again
 	case previous.RaftState == raft.StateLeader:
 		e.changedAt, e.due, e.cutOff = r.now, r.now+campaignAfter, false
+		r.feedSpares()
 	}
 }
 
@@ -178,7 +184,7 @@ func (r *Replica[T]) announceLeader(node wire.NodeID) {
 	r.leader = node
 	r.config.Logger.Info("leader changed", "leader", node, "term", r.hard.Term)
 	r.driver.LeaderChanged(r.member(node))
-	if node != 0 {
+	if node != 0 && node != r.config.Node {
 		r.refuseHeld()
 	}
 }

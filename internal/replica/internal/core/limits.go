@@ -49,6 +49,7 @@ const (
 	maxInflightBytes    = 8 << 20
 	maxApplyingBytes    = 4 << 20
 	maxUnappliedBytes   = 32 << 20
+	maxHeldBytes        = 16 << 20
 	maxWaiting          = 8192
 	maxWriteBytes       = 4 << 20
 	// nearBytes is how far behind a replica may be and still count as caught up.

@@ -22,13 +22,30 @@ func (r *Replica[T]) learnMembership(m wire.Membership) {
 	}
 }
 
+func (r *Replica[T]) learnCommittedChanges() {
+	for _, m := range r.log.Changes() {
+		if m.Index <= r.hard.Commit {
+			r.learnMembership(m)
+		}
+	}
+}
+
+// commitKnownMembership tells a leaderless Raft what a peer's report has shown to
+// be committed. Otherwise the best log could belong to a voter that still takes
+// itself for a learner, and nobody could lead. Only a heartbeat can carry the news.
+func (r *Replica[T]) commitKnownMembership() {
+	if r.known.Index > r.hard.Commit && r.soft.Lead == raft.None && r.log.Has(r.known.Position) {
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), Term: new(r.hard.Term), Commit: new(r.known.Index)})
+		_ = r.raft.ForgetLeader() // never fails
+	}
+}
+
 func (r *Replica[T]) applyChange(e *pb.Entry) {
 	change, next, err := wire.DecodeChange(e)
 	check(err)
 	r.raft.ApplyConfChange(change)
 	previous := r.active
 	r.active = next
-	r.learnMembership(next)
 	// After a restart this replica must not wait for a member that has left.
 	r.saveCommit()
 	if r.leads() {
@@ -41,14 +58,16 @@ func (r *Replica[T]) applyChange(e *pb.Entry) {
 	}
 }
 
-// changePending reports whether the log holds a change that is not yet applied.
+// changePending reports whether the log holds a change that is not yet in effect.
+// Nothing is proposed behind one. So whoever holds a later entry knows that the
+// change is committed, and recovery never needs the log of a node that cannot lead.
 func (r *Replica[T]) changePending() bool {
 	changes := r.log.Changes()
-	return len(changes) > 0 && changes[len(changes)-1].Index > r.applied
+	return len(changes) > 0 && changes[len(changes)-1].Index > r.active.Index
 }
 
 func (r *Replica[T]) proposeChange(kind pb.ConfChangeType, node wire.NodeID, next wire.Membership) {
-	if term, _ := r.log.Term(r.applied); term == r.hard.Term && !r.changePending() {
+	if term, _ := r.log.Term(r.applied); term == r.hard.Term && r.applied >= r.active.Index && !r.changePending() {
 		r.Do(func() {
 			_ = r.raft.ProposeConfChange(wire.NewChange(kind, node, next)) // if dropped, the next step tries again
 		})

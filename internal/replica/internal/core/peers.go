@@ -9,6 +9,9 @@ import (
 	"capline/internal/replica/internal/wire"
 )
 
+// standIn is a Raft ID beyond any NodeID. Messages to it are dropped.
+const standIn = 1 << 32
+
 // peer is what a replica knows of another. A new boot of the peer voids it all.
 type peer struct {
 	boot            uint64
@@ -26,6 +29,7 @@ type peer struct {
 	// barrier is the entry that will admit the peer, once committed.
 	barrier          wire.Position
 	barrierCommitted bool
+	spare            spare
 }
 
 func (r *Replica[T]) peer(node wire.NodeID) *peer {
@@ -78,7 +82,6 @@ func (r *Replica[T]) forgetProgress(node wire.NodeID) {
 	if !r.leads() || !r.active.Has(node) {
 		return
 	}
-	const standIn = 1 << 32 // beyond any NodeID
 	change := func(kind pb.ConfChangeType, id uint64) {
 		r.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
 	}
@@ -148,8 +151,8 @@ func (r *Replica[T]) envelope(toBoot uint64) *wire.Message {
 }
 
 func (r *Replica[T]) sendRaft(message *pb.Message, toBoot uint64) {
-	if message.GetTo() > math.MaxUint32 {
-		return // for the stand-in of forgetProgress
+	if message.GetTo() == standIn {
+		return
 	}
 	if !raft.IsResponseMsg(message.GetType()) && !r.known.IsVoter(r.config.Node) {
 		return // peers have told of this replica's removal before its log has

@@ -12,9 +12,10 @@ import (
 type proposals[T any] struct {
 	// waiting have an entry in the log, and are in its order.
 	waiting []waiter[T]
-	// held arrived during a handover. Their refusal waits until it can name the
-	// new leader.
-	held []waiter[T]
+	// held arrived during a handover or a change of membership. They are proposed
+	// after it, or refused once the refusal can name the new leader.
+	held      []heldProposal[T]
+	heldBytes int
 
 	preferred wire.NodeID
 	// nextYield is the earliest time to try a handover to the preferred leader.
@@ -26,6 +27,11 @@ type waiter[T any] struct {
 	done func(Applied[T], error)
 }
 
+type heldProposal[T any] struct {
+	command []byte
+	done    func(Applied[T], error)
+}
+
 // Propose appends a copy of command to the log. If it returns nil, done will be
 // called once, in the machine's lane.
 func (r *Replica[T]) Propose(command []byte, done func(Applied[T], error)) error {
@@ -33,19 +39,19 @@ func (r *Replica[T]) Propose(command []byte, done func(Applied[T], error)) error
 	switch {
 	case len(command) == 0 || len(command) > MaxCommand:
 		return ErrCommandSize
-	case len(p.waiting)+len(p.held) >= maxWaiting:
+	case len(p.waiting)+len(p.held) >= maxWaiting || p.heldBytes >= maxHeldBytes:
 		return ErrOverloaded
 	case r.leader != r.config.Node:
 		return r.notLeader()
 	}
 	err := ErrOutcomeUnknown // if the disk fails within Raft
 	r.Do(func() {
-		w := waiter[T]{at: wire.Position{Term: r.hard.Term, Index: r.log.Last().Index + 1}, done: done}
 		switch {
-		case r.raft.Propose(command) == nil:
-			p.waiting, err = append(p.waiting, w), nil
-		case r.handingOver():
-			p.held, err = append(p.held, w), nil
+		case !r.changePending() && r.appendCommand(command, done):
+			err = nil
+		case r.changePending() || r.handingOver():
+			p.held, p.heldBytes = append(p.held, heldProposal[T]{slices.Clone(command), done}), p.heldBytes+len(command)
+			err = nil
 		default:
 			err = ErrOverloaded
 		}
@@ -53,28 +59,64 @@ func (r *Replica[T]) Propose(command []byte, done func(Applied[T], error)) error
 	return err
 }
 
+// appendCommand needs Raft to have nothing ready, so that the log is up to date.
+func (r *Replica[T]) appendCommand(command []byte, done func(Applied[T], error)) bool {
+	if r.raft.Propose(command) != nil {
+		return false
+	}
+	at := wire.Position{Term: r.hard.Term, Index: r.log.Last().Index + 1}
+	r.proposals.waiting = append(r.proposals.waiting, waiter[T]{at, done})
+	return true
+}
+
+// proposeHeld appends the first held proposal, if it can, and reports whether it did.
+func (r *Replica[T]) proposeHeld() bool {
+	p := &r.proposals
+	if len(p.held) == 0 || !r.leads() || r.changePending() || r.handingOver() {
+		return false
+	}
+	if !r.appendCommand(p.held[0].command, p.held[0].done) {
+		r.refuseHeldWith(ErrOverloaded)
+		return false
+	}
+	p.heldBytes -= len(p.held[0].command)
+	p.held[0], p.held = heldProposal[T]{}, p.held[1:]
+	return true
+}
+
 func (r *Replica[T]) notLeader() error { return &NotLeaderError{Leader: r.member(r.leader)} }
 
 func (r *Replica[T]) tickProposals() {
-	orphaned := !r.leads() && r.now-r.election.changedAt >= orphanAfter
-	if orphaned || r.election.cutOff {
+	if r.election.cutOff || !r.leads() && r.now-r.election.changedAt >= orphanAfter {
 		r.abandonProposals()
-	}
-	if len(r.proposals.held) > 0 && (orphaned || r.leads() && !r.handingOver()) {
 		r.refuseHeld()
 	}
 }
 
-func (r *Replica[T]) abandonProposals() { r.fail(&r.proposals.waiting, ErrOutcomeUnknown) }
+func (r *Replica[T]) abandonProposals() {
+	r.fail(r.proposals.waiting, ErrOutcomeUnknown)
+	r.proposals.waiting = nil
+}
 
-func (r *Replica[T]) refuseHeld() { r.fail(&r.proposals.held, r.notLeader()) }
+func (r *Replica[T]) refuseHeld() {
+	if len(r.proposals.held) > 0 {
+		r.refuseHeldWith(r.notLeader())
+	}
+}
 
-func (r *Replica[T]) fail(list *[]waiter[T], err error) {
-	waiters := *list
+func (r *Replica[T]) refuseHeldWith(err error) {
+	var waiters []waiter[T]
+	for _, held := range r.proposals.held {
+		waiters = append(waiters, waiter[T]{done: held.done})
+	}
+	r.fail(waiters, err)
+	r.proposals.held, r.proposals.heldBytes = nil, 0
+}
+
+func (r *Replica[T]) fail(waiters []waiter[T], err error) {
 	if len(waiters) == 0 {
 		return
 	}
-	*list = nil
 	r.driver.Run(MachineLane, func() func() {
 		for _, w := range waiters {
 			w.done(Applied[T]{}, err)

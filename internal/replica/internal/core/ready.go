@@ -41,7 +41,7 @@ func (r *Replica[T]) flush() {
 	if r.raft == nil {
 		return
 	}
-	for r.raft.HasReady() {
+	for r.raft.HasReady() || r.proposeHeld() {
 		ready := r.raft.Ready()
 		if ready.SoftState != nil {
 			r.changeRole(*ready.SoftState)
@@ -55,9 +55,7 @@ func (r *Replica[T]) flush() {
 			case pb.MsgSnap:
 				r.sendSnapshot(m)
 			default:
-				if !r.isCommitNotice(m) {
-					r.sendRaft(m, r.peer(wire.NodeID(m.GetTo())).boot)
-				}
+				r.sendOrGather(m)
 			}
 		}
 	}
@@ -66,13 +64,6 @@ func (r *Replica[T]) flush() {
 	r.checkCleared()
 	r.grantBarriers()
 	r.announceLeader(r.servingLeader())
-}
-
-// isCommitNotice reports whether m does nothing but pass on a new commit index.
-// The next entry or heartbeat carries that too, so dropping m halves the messages.
-// A change of membership is announced at once, as elections depend on it.
-func (r *Replica[T]) isCommitNotice(m *pb.Message) bool {
-	return r.writes.acknowledged && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && !r.changePending()
 }
 
 func (r *Replica[T]) enqueueWrite(m *pb.Message) {
@@ -92,6 +83,7 @@ func (r *Replica[T]) enqueueWrite(m *pb.Message) {
 		w.Prev.Term, _ = r.log.Term(w.Prev.Index)
 		r.log.Append(w.Append)
 	}
+	r.learnCommittedChanges()
 	w.responses = make([]response, len(m.GetResponses()))
 	for i, message := range m.GetResponses() {
 		w.responses[i] = response{message, r.peer(wire.NodeID(message.GetTo())).boot}

@@ -124,7 +124,7 @@ func (r *Replica[T]) proposeBarrier(node wire.NodeID) {
 		return
 	}
 	r.flush()
-	if r.leads() && r.raft.Propose(nil) == nil {
+	if r.leads() && !r.changePending() && r.raft.Propose(nil) == nil {
 		p.barrier = wire.Position{Term: r.hard.Term, Index: r.log.Last().Index + 1}
 		r.recovery.barriers = true
 	}
@@ -211,7 +211,7 @@ func (r *Replica[T]) recoverFromReports() {
 	for _, m := range r.witnesses() {
 		report := r.freshReport(m.Node)
 		term, leaderless = max(term, report.Term), leaderless && !report.Leads
-		if floor.Before(report.Last) {
+		if r.known.IsVoter(m.Node) && floor.Before(report.Last) {
 			floor = report.Last
 		}
 	}

@@ -86,6 +86,8 @@ type Replica[T any] struct {
 	handed   wire.Position
 	applied  uint64
 	retiring bool
+	// tickedAt is the last index at a leader's previous tick.
+	tickedAt uint64
 
 	recovery  recovery
 	election  election
@@ -109,11 +111,7 @@ func New[T any](config Config, machine Machine[T], driver Driver) (*Replica[T], 
 		writes:    writes{writer: disk.Writer, durable: disk.Log.Last()},
 		snapshots: snapshots{current: disk.Snapshot, compactTo: disk.Snapshot.Index, compactAt: keepLogFor, sending: map[wire.NodeID]bool{}},
 	}
-	for _, m := range r.log.Changes() {
-		if m.Index <= r.hard.Commit {
-			r.learnMembership(m)
-		}
-	}
+	r.learnCommittedChanges()
 	if disk.Lost != "" {
 		config.Logger.Warn("replica needs its data from peers", "because", disk.Lost)
 	}
@@ -154,13 +152,14 @@ func check(err error) {
 // Fail stops the replica because of an error of its disk that the driver met.
 func (r *Replica[T]) Fail(err error) { r.Do(func() { check(err) }) }
 
-// Tick tells the replica that TickInterval has passed.
-func (r *Replica[T]) Tick() {
+// Tick tells the replica that TickInterval has passed. count is how many ticks the
+// host has made, so that all its groups' heartbeats can share a packet.
+func (r *Replica[T]) Tick(count int64) {
 	r.Do(func() {
 		r.tickRecovery()
 		r.now++
 		if r.raft != nil {
-			r.tickElection()
+			r.tickElection(ticks(count)%heartbeatEvery == 0)
 			r.tickProposals()
 			r.tickSnapshots()
 		}

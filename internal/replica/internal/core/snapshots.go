@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"capline/internal/replica/internal/store"
 	"capline/internal/replica/internal/wire"
@@ -109,12 +108,9 @@ func (r *Replica[T]) compact() {
 
 // feedingFrom reports whether a live follower still needs entries up to index.
 func (r *Replica[T]) feedingFrom(index uint64) (feeding bool) {
-	if !r.leads() {
-		return false
+	for node, match := range r.matches() {
+		feeding = feeding || match < index && r.heardLately(node)
 	}
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		feeding = feeding || progress.Match < index && r.heardLately(wire.NodeID(id))
-	})
 	return feeding
 }
 

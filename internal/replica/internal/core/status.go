@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 
 	"capline/internal/replica/internal/wire"
 )
@@ -22,10 +21,7 @@ func (r *Replica[T]) Status() Status {
 	if s.Waiting != "" && r.recovery.lost != "" {
 		s.Waiting += " (" + r.recovery.lost + ")"
 	}
-	match := map[wire.NodeID]uint64{}
-	if r.leads() {
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { match[wire.NodeID(id)] = p.Match })
-	}
+	match := r.matches()
 	for _, m := range r.known.All() {
 		s.Members = append(s.Members, MemberStatus{
 			Member: m, Learner: !r.known.IsVoter(m.Node), Match: match[m.Node],

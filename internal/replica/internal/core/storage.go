@@ -17,8 +17,8 @@ func (r *Replica[T]) startRaft() {
 		ID: uint64(r.config.Node),
 		// Only a leader's Raft is ticked, so this times just its check of the quorum
 		// and its handovers. Raft's unseeded election timer never runs.
-		ElectionTick:  int(second),
-		HeartbeatTick: int(heartbeatEvery),
+		ElectionTick:  int(second / heartbeatEvery),
+		HeartbeatTick: 1,
 		Storage:       storage[T]{r},
 		Applied:       r.handed.Index,
 

@@ -32,10 +32,8 @@ func Create(fs FS, members []wire.Member, initial io.Reader) error {
 		return ErrExists
 	}
 	members = slices.SortedFunc(slices.Values(members), func(a, b wire.Member) int { return int(a.Node) - int(b.Node) })
-	first := Snapshot{
-		Position:   wire.Position{Term: 1, Index: FirstIndex},
-		Membership: wire.Membership{Index: FirstIndex, Voters: members},
-	}
+	start := wire.Position{Term: 1, Index: FirstIndex}
+	first := Snapshot{Position: start, Membership: wire.Membership{Position: start, Voters: members}}
 	// The header needs the hash, and initial can be read only once.
 	const spoolName = partialPrefix + "initial"
 	spool, err := fs.Create(spoolName)

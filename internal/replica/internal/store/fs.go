@@ -18,6 +18,9 @@ import (
 type FS interface {
 	// Create makes an empty file, replacing any of that name.
 	Create(name string) (File, error)
+	// CreateLog is Create for a file that is only appended to, with a Sync after
+	// each write. The file may end in extra zeros.
+	CreateLog(name string) (File, error)
 	Open(name string) (File, error)
 	// List returns the names of the files, sorted.
 	List() ([]string, error)

@@ -79,7 +79,7 @@ func (w *Writer) startSegment() error {
 		return err
 	}
 	w.number++
-	file, err := w.fs.Create(segmentName(w.number))
+	file, err := w.fs.CreateLog(segmentName(w.number))
 	if err != nil {
 		return err
 	}

@@ -101,12 +101,12 @@ func (d *Decoder) members() []Member {
 
 // AppendMembership appends the encoding of m.
 func AppendMembership(b []byte, m Membership) []byte {
-	return appendMembers(appendMembers(AppendUints(b, m.Lineage, m.Index), m.Voters), m.Learners)
+	return appendMembers(appendMembers(AppendUints(b, m.Lineage, m.Term, m.Index), m.Voters), m.Learners)
 }
 
 // Membership reads what AppendMembership wrote.
 func (d *Decoder) Membership() Membership {
-	return Membership{Lineage: d.Uint(), Index: d.Uint(), Voters: d.members(), Learners: d.members()}
+	return Membership{Lineage: d.Uint(), Position: d.Position(), Voters: d.members(), Learners: d.members()}
 }
 
 // AppendEntries appends consecutive entries, leaving out their indexes.
@@ -161,6 +161,6 @@ func DecodeChange(e *pb.Entry) (*pb.ConfChangeV2, Membership, error) {
 	}
 	d := NewDecoder(change.GetContext())
 	next := d.Membership()
-	next.Index = e.GetIndex()
+	next.Position = Position{Term: e.GetTerm(), Index: e.GetIndex()}
 	return change, next, d.Finish()
 }

@@ -42,9 +42,9 @@ type Membership struct {
 	// Lineage identifies the act that created the group, so that a disk from
 	// before a restore cannot join the restored group.
 	Lineage uint64
-	// Index is the log index at which this membership took effect. It is zero
-	// on an empty disk.
-	Index    uint64
+	// Position is that of the entry that made this membership. It is zero on an
+	// empty disk.
+	Position
 	Voters   []Member
 	Learners []Member
 }

@@ -1,0 +1,3 @@
+module capline/experiments/log-writes
+
+go 1.26
