@@ -32,7 +32,7 @@ whole limit. So a failure benches at once but briefly (250 ms, doubling), and a 
 are proven late by nature, and a liar's hands all look clean, so those strikes fade only every 5 s.
 
 We first meant to give a task up after 5 faults. Worked through, a fleet with 10% liars would give up about one sound
-task in 150,000. The bound is 11 faults, which makes that about one in 70,000 with 30% liars before any benching.
+task in 18,000. The bound is 11 faults, which makes that about one in 65,000 with 30% liars before any benching.
 A job is held early when over half of what was *dealt* has failed, for over half of its owners. Counting against what
 was *reported* would hold every job at its start, since broken machines answer first.
 
