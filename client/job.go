@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"capline/internal/api"
@@ -60,6 +61,8 @@ type jobCourse struct {
 	// Incarnation is the cluster's when the job was first offered to it. No other cluster, and no restored copy
 	// of this one, is offered the same secret, since that would open a second budget for the same keys.
 	Incarnation ident.Hash `json:"incarnation,omitzero"`
+	// Manifests are the hashes of those offered to the cluster. A resumed upload may seal again, and so add one.
+	Manifests []ident.Hash `json:"manifests,omitempty"`
 	// Settled tells that the job was opened, or never can be.
 	Settled bool `json:"settled,omitempty"`
 }
@@ -146,6 +149,13 @@ func (j *Job) Dir() string { return j.dir }
 
 // Terms are what the job asks of the cluster.
 func (j *Job) Terms() Terms { return j.record.Terms }
+
+// Manifests returns the hash of each manifest that was offered for the job. An honest cluster runs one of them.
+func (j *Job) Manifests() []Hash {
+	j.sealing.Lock()
+	defer j.sealing.Unlock()
+	return slices.Clone(j.course.Manifests)
+}
 
 func (j *Job) String() string { return "job " + j.id.String() }
 

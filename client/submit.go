@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 
 	"capline/internal/api"
 	"capline/internal/function"
@@ -81,6 +82,9 @@ func (c *Client) upload(ctx context.Context, j *Job, prepared api.Prepared, in I
 		return ident.Hash{}, err
 	}
 	course.Incarnation = prepared.Incarnation
+	if !slices.Contains(course.Manifests, hash) {
+		course.Manifests = append(course.Manifests, hash)
+	}
 	return hash, j.save(course)
 }
 

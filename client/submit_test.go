@@ -87,6 +87,9 @@ func TestRepeatingSubmitGivesTheSameJobAndUploadsNothing(t *testing.T) {
 	if first.ID != j.ID() || second.ID != first.ID || second.Manifest != first.Manifest || m.packPuts.Load() != 1 {
 		t.Errorf("got %v then %v, with %d uploads", first.Manifest, second.Manifest, m.packPuts.Load())
 	}
+	if offered := must(OpenJob(j.Dir())).Manifests(); len(offered) != 1 || offered[0] != first.Manifest {
+		t.Errorf("the folder remembers manifests %v", offered)
+	}
 }
 
 func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 type (
 	// A JobID names a job.
 	JobID = ident.Job
+	// A Hash is a SHA-256 digest.
+	Hash = ident.Hash
 	// A Task is a group's own task or a combine.
 	Task = ident.Task
 	// A Document is some bytes, and the ID that their label comes back under.

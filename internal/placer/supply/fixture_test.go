@@ -129,10 +129,24 @@ func (f *fixture) sweep(j storedJob) {
 	f.Helper()
 	for group := range j.Groups {
 		f.deliver(j, group)
-		for f.loads.used.Load() > 0 {
+		for f.isLoading() {
 			time.Sleep(time.Millisecond)
 		}
 	}
+}
+
+func (f *fixture) isLoading() bool {
+	for _, k := range *f.stocks.Load() {
+		for i := range k.shelves {
+			k.mu.RLock()
+			loading := k.shelves[i].claimed.Load() && k.shelves[i].data == nil
+			k.mu.RUnlock()
+			if loading {
+				return true
+			}
+		}
+	}
+	return f.loads.used.Load() > 0
 }
 
 func (f *fixture) isResident(j storedJob, group uint32) bool {

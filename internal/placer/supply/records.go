@@ -3,6 +3,7 @@ package supply
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,13 @@ func (s *Supply) Append(ctx context.Context, dst []byte, job Job, groups []uint3
 	if err != nil && ctx.Err() == nil {
 		s.warn("records could not be attached; machines will ask for them again", "job", job.ID, "error", err)
 	}
+	total := 0
+	for _, record := range records {
+		if record != nil {
+			total += binary.MaxVarintLen32 + len(record.bytes)
+		}
+	}
+	dst = slices.Grow(dst, total)
 	for _, record := range records {
 		if record == nil {
 			dst = codec.AppendLen(dst, 0)

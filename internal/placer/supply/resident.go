@@ -51,6 +51,23 @@ func (s *Supply) startLoad(k *stock, f *shelf) bool {
 	return true
 }
 
+// mapAll maps a new job's packs while there is room, so that its first hands need not each miss.
+func (s *Supply) mapAll(k *stock) {
+	for i := 0; i < len(k.shelves) && s.ctx.Err() == nil; i++ {
+		f := &k.shelves[i]
+		if !f.claimed.CompareAndSwap(false, true) {
+			continue
+		}
+		if !s.reserve(k, f) {
+			f.claimed.Store(false)
+			return
+		}
+		if !s.load(k, f) {
+			return
+		}
+	}
+}
+
 func (s *Supply) reserve(k *stock, f *shelf) bool {
 	if s.packCount.take(1) {
 		if s.packBytes.take(int64(f.Size)) {
@@ -72,7 +89,8 @@ func (s *Supply) free(f *shelf, data []byte) {
 	f.claimed.Store(false)
 }
 
-func (s *Supply) load(k *stock, f *shelf) {
+// load makes a claimed and reserved pack resident, and reports whether it did.
+func (s *Supply) load(k *stock, f *shelf) bool {
 	data, err := s.readWhole(f)
 	if err != nil {
 		f.rent.Store(-penaltyReads * requestBytes)
@@ -82,10 +100,11 @@ func (s *Supply) load(k *stock, f *shelf) {
 	}
 	if err != nil || !k.place(&f.data, data) {
 		s.free(f, data)
-		return
+		return false
 	}
 	s.indexes.give(int64(len(k.take(&f.head))))
 	s.loaded.Add(1)
+	return true
 }
 
 // readWhole returns memory that needs unmap, also with an error.

@@ -53,26 +53,32 @@ type shelf struct {
 
 // open returns the job's stock, and reads its manifest if need be.
 func (s *Supply) open(ctx context.Context, job Job) (*stock, error) {
-	if known := (*s.stocks.Load())[job]; known != nil {
-		return known, nil
-	}
-	// The read is shared, so it must not end with the context of whichever caller came first.
-	opened := s.opening.DoChan(string(job.ID[:])+string(job.Manifest[:]), func() (any, error) {
-		ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
-		defer cancel()
-		manifest, err := pack.LoadManifest(ctx, s.store, job.ID, job.Manifest)
-		if err != nil {
-			return nil, err
+	for {
+		if known := (*s.stocks.Load())[job]; known != nil {
+			return known, nil
 		}
-		return s.adopt(newStock(job, manifest)), nil
-	})
-	select {
-	case result := <-opened:
-		known, _ := result.Val.(*stock)
-		return known, result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		select {
+		case result := <-s.opening.DoChan(string(job.ID[:])+string(job.Manifest[:]), func() (any, error) { return s.readStock(job) }):
+			// A caller that joined a hung read late has time left for one of its own.
+			if !result.Shared || !errors.Is(result.Err, context.DeadlineExceeded) {
+				known, _ := result.Val.(*stock)
+				return known, result.Err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
+}
+
+// readStock is shared among callers, so it must not end with the context of whichever came first.
+func (s *Supply) readStock(job Job) (*stock, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	defer cancel()
+	manifest, err := pack.LoadManifest(ctx, s.store, job.ID, job.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	return s.adopt(newStock(job, manifest)), nil
 }
 
 func newStock(job Job, manifest *pack.Manifest) *stock {
@@ -91,6 +97,9 @@ func (s *Supply) adopt(fresh *stock) *stock {
 	stocks := maps.Clone(*s.stocks.Load())
 	if stocks[fresh.job] == nil {
 		stocks[fresh.job] = fresh
+		if s.folder != nil && s.ctx.Err() == nil {
+			s.background.Go(func() { s.mapAll(fresh) })
+		}
 	}
 	s.stocks.Store(&stocks)
 	return stocks[fresh.job]
@@ -130,6 +139,11 @@ func (k *stock) appendResident(dst []byte, groups []uint32, room int) (_ []byte,
 	if err != nil {
 		return nil, err
 	}
+	total := 0
+	for _, at := range spots {
+		total += at.entry.Len()
+	}
+	dst = slices.Grow(dst, min(total, room))
 	for i, at := range spots {
 		size := at.entry.RecordLen()
 		if size > room {
