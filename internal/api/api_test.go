@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -72,11 +73,11 @@ func TestAReplyOpensOnlyForItsOwnCall(t *testing.T) {
 	if err := mine.Open(reply, &got); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("opened %v, %v", got, err)
 	}
-	if err := other.Open(reply, &got); err != ErrEnvelope {
+	if err := other.Open(reply, &got); !errors.Is(err, ErrEnvelope) {
 		t.Errorf("an identical call's key gave %v", err)
 	}
 	reply[0] = replyError
-	if err := mine.Open(reply, &got); err != ErrEnvelope {
+	if err := mine.Open(reply, &got); !errors.Is(err, ErrEnvelope) {
 		t.Errorf("a reply turned into an error gave %v", err)
 	}
 }

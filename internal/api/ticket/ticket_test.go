@@ -2,6 +2,7 @@ package ticket
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -20,15 +21,15 @@ func TestATicketIsGoodForOneJobOneClusterAndOneDay(t *testing.T) {
 	if got, err := Verify(public, text, issued.Add(Lifetime)); err != nil || got != job {
 		t.Errorf("a good ticket gave %v, %v", got, err)
 	}
-	if _, err := Verify(public, text, issued.Add(Lifetime+time.Second)); err != ErrExpired {
+	if _, err := Verify(public, text, issued.Add(Lifetime+time.Second)); !errors.Is(err, ErrExpired) {
 		t.Errorf("an old ticket gave %v", err)
 	}
 	foreign, _, _ := ed25519.GenerateKey(nil)
-	if _, err := Verify(foreign, text, issued); err != ErrInvalid {
+	if _, err := Verify(foreign, text, issued); !errors.Is(err, ErrInvalid) {
 		t.Errorf("another cluster's key gave %v", err)
 	}
 	other := Issue(key, ident.Job{9}, issued)
-	if _, err := Verify(public, other[:48]+text[48:], issued); err != ErrInvalid {
+	if _, err := Verify(public, other[:48]+text[48:], issued); !errors.Is(err, ErrInvalid) {
 		t.Errorf("one job's signature on another's ticket gave %v", err)
 	}
 }

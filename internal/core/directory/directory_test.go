@@ -192,6 +192,16 @@ func TestARestoreNeverReopensAJob(t *testing.T) {
 	}
 }
 
+func TestAShardSalvagedAheadOfItsDirectoryFollowsAgain(t *testing.T) {
+	s := founded(t, 2)
+	ahead := s.Version() + 5
+	s.Restart(s.Layout(), map[ident.Shard]Copy{1: {Version: ahead}})
+	do(t, s, merging(s, "owner-1", "owner-2"))
+	if update := s.Update(1, ahead); update.To <= ahead || len(update.Enrollments) != 2 || len(update.Merges) != 1 {
+		t.Errorf("the shard is told %+v", update)
+	}
+}
+
 func TestASnapshotOfAnotherVersionIsRefusedByName(t *testing.T) {
 	data := snapshotOf(t, founded(t, 1))
 	data[len(snapshotMagic)] = 2

@@ -1,10 +1,7 @@
 package directory
 
 import (
-	"slices"
-
 	"capline/internal/core/job"
-	"capline/internal/core/layout"
 	"capline/internal/ident"
 )
 
@@ -183,27 +180,4 @@ func (s *State) delete(c *Delete) Outcome {
 		j.Place = Deleted
 	}
 	return Outcome{Version: j.Dropped}
-}
-
-// A Copy is what a backup has of one shard.
-type Copy struct {
-	Version uint64
-	Jobs    []ident.Job
-}
-
-// Restart fits a directory from a backup to its shards' copies, which must have been taken before it.
-// A job that its shard's copy lacks is Lost: it may have dealt since, so it must never open again.
-func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
-	s.Placement = l
-	s.Followers.Applied = make([]uint64, len(l.Groups))
-	for shard := range s.Followers.Applied {
-		s.Followers.Applied[shard] = copies[ident.Shard(shard)].Version
-	}
-	for i := range s.Bindings {
-		if j := &s.Bindings[i]; j.Place == Live && !slices.Contains(copies[j.Shard].Jobs, j.Order.ID) {
-			s.move(j, Lost)
-		}
-		s.Bindings[i].Order.WrappedSecret = nil
-	}
-	s.nextPressingVersion()
 }

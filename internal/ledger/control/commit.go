@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,7 +84,7 @@ func (d *localDirectory) propose(ctx context.Context, p *proposal) (directory.Ou
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.read = nil
-		return directory.Outcome{}, ctx.Err()
+		return directory.Outcome{}, fmt.Errorf("the directory has not committed the call yet: %w", ctx.Err())
 	}
 }
 

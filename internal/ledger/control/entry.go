@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"math"
@@ -14,16 +13,16 @@ import (
 	"capline/internal/api"
 	"capline/internal/core/directory"
 	"capline/internal/core/layout"
-	"capline/internal/ident"
 )
 
 const (
-	// maxCalls is the most calls that a node works on at once.
-	maxCalls = 8192
-	// answerWithin is under a client's first time-out, so that it hears why a call is stuck.
-	answerWithin = 5 * time.Second
-	// slowAnswerWithin is for calls whose work grows with the job or the blob store.
-	slowAnswerWithin = 2 * time.Minute
+	// maxCalls is the most calls that a node takes in at once. One larger than smallCall counts as several.
+	maxCalls  = 8192
+	smallCall = 32 << 10
+	// maxPages is how many of those may have a bulky reply in the making.
+	maxPages = 128
+	// transferWithin bounds the reading of a call from a placer, and the writing of its reply.
+	transferWithin = 2 * time.Minute
 )
 
 // A forwarded call is on its way to the directory's leader, still sealed.
@@ -49,99 +48,67 @@ type caller struct {
 	seen uint64
 }
 
-type handler struct {
-	roles  []api.Role
-	dated  bool
-	within time.Duration
-	serve  func(*caller, context.Context, []byte) (any, error)
-}
-
-func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], within time.Duration, serve func(*caller, context.Context, Q) (R, error)) {
-	handlers[m.Name] = handler{m.Roles, m.Dated, within, func(c *caller, ctx context.Context, body []byte) (any, error) {
-		var request Q
-		if err := json.Unmarshal(body, &request); err != nil {
-			return nil, api.Errorf(api.Invalid, "the %s call is malformed: %.200s", m.Name, err)
-		}
-		return serve(c, ctx, request)
-	}}
-}
-
-func (*Server) routes() map[string]handler {
-	h := map[string]handler{}
-	handle(h, api.WhoAmI, answerWithin, (*caller).whoAmI)
-	handle(h, api.Enroll, answerWithin, (*caller).enroll)
-	handle(h, api.Leave, answerWithin, (*caller).leave)
-
-	handle(h, api.Plan, answerWithin, (*caller).plan)
-	handle(h, api.Prepare, answerWithin, (*caller).prepare)
-	handle(h, api.Submit, slowAnswerWithin, (*caller).submit)
-	handle(h, api.Jobs, slowAnswerWithin, (*caller).jobs)
-	handle(h, api.Status, answerWithin, (*caller).status)
-	handle(h, api.Exposures, answerWithin, (*caller).exposures)
-	handle(h, api.Results, answerWithin, (*caller).results)
-	handle(h, api.Cancel, answerWithin, (*caller).cancel)
-	handle(h, api.Resume, answerWithin, (*caller).resume)
-	handle(h, api.Delete, slowAnswerWithin, (*caller).delete)
-	handle(h, api.Transcript, slowAnswerWithin, (*caller).transcript)
-	handle(h, api.Records, answerWithin, (*caller).records)
-
-	handle(h, api.Invite, answerWithin, (*caller).invite)
-	handle(h, api.Accounts, answerWithin, (*caller).accounts)
-	handle(h, api.Machines, answerWithin, (*caller).machines)
-	handle(h, api.SetStanding, answerWithin, (*caller).setStanding)
-	handle(h, api.Merge, slowAnswerWithin, (*caller).merge)
-	handle(h, api.Merges, answerWithin, (*caller).merges)
-	handle(h, api.Hints, answerWithin, (*caller).hints)
-	handle(h, api.Fleet, answerWithin, (*caller).fleet)
-	handle(h, api.ClusterStatus, answerWithin, (*caller).clusterStatus)
-	return h
-}
-
 func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
-	select {
-	case s.slots <- struct{}{}:
-		defer func() { <-s.slots }()
-	default:
+	size := r.ContentLength
+	if size < 0 || size > api.MaxCall {
+		size = api.MaxCall
+	}
+	if !s.callRoom.TryAcquire(max(size, smallCall)) {
 		http.Error(w, "this ledger has too many calls in progress", http.StatusServiceUnavailable)
 		return
 	}
+	defer s.callRoom.Release(max(size, smallCall))
+	// A placer that stalls must not keep the room that its call holds.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferWithin))
 	sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, api.MaxCall))
 	if err != nil {
 		http.Error(w, "the call is too large or cut short", http.StatusRequestEntityTooLarge)
 		return
 	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 	from, _ := netip.ParseAddr(r.Header.Get(api.ClientHeader)) // without it there is only a hint less
-	reply, err := s.enter(r.Context(), forwarded{sealed, from})
+	err = s.enter(r.Context(), forwarded{sealed, from}, func(reply []byte) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferWithin))
+		_, _ = w.Write(reply)
+	})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
 	}
-	_, _ = w.Write(reply)
 }
 
-// enter answers a call here or at the directory's leader. Its only error is api.ErrEnvelope.
-func (s *Server) enter(ctx context.Context, f forwarded) ([]byte, error) {
+// enter sends the sealed answer to a call, from here or from the directory's leader. Its only error is api.ErrEnvelope.
+func (s *Server) enter(ctx context.Context, f forwarded, send func([]byte)) error {
 	call, key, err := api.OpenCall(s.Vault.EnvelopeKey(), f.Sealed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	h, known := s.handlers[call.Method]
 	if !known {
-		return key.Seal(nil, api.Errorf(api.Invalid, "this cluster has no call named %.40q: use a program of its version", call.Method)), nil
+		send(key.Seal(nil, api.Errorf(api.Invalid, "this cluster has no call named %.40q: use a program of its version", call.Method)))
+		return nil
 	}
 	if call.Method == api.ClusterStatus.Name && s.knownOperator(call.Token) {
-		return key.Seal(s.Mesh.Survey(ctx), nil), nil
+		send(key.Seal(s.Mesh.Survey(ctx), nil))
+		return nil
 	}
 	// The leader's own deadline comes first, because it knows better what the call is waiting for.
 	ctx, cancel := context.WithTimeout(ctx, h.within+time.Second)
 	defer cancel()
+	if h.bulky {
+		if s.pageRoom.Acquire(ctx, 1) != nil {
+			send(key.Seal(nil, api.Errorf(api.Unavailable, "the ledger is sending too many pages at once")))
+			return nil
+		}
+		defer s.pageRoom.Release(1)
+	}
 	reply, err := s.answer(ctx, call, key, f.From)
 	if err != nil {
 		if reply, err = forwardRPC.call(ctx, s.Mesh, layout.Directory, f); err != nil {
-			return key.Seal(nil, err), nil
+			reply = key.Seal(nil, err)
 		}
 	}
-	return reply, nil
+	send(reply)
+	return nil
 }
 
 // knownOperator trusts this node's own replica, which may be behind. That is enough only for the cluster's health.
@@ -220,30 +187,4 @@ func (c *caller) whoAmI(context.Context, api.None) (api.Who, error) {
 
 func (c *caller) clusterStatus(ctx context.Context, _ api.None) (layout.Health, error) {
 	return c.Mesh.Survey(ctx), nil
-}
-
-func (c *caller) enroll(ctx context.Context, ref api.MachineRef) (api.SealedEnrollment, error) {
-	enrollment := ident.Enrollment(c.id)
-	sealer, err := ref.Sealer()
-	if err != nil {
-		return api.SealedEnrollment{}, err
-	}
-	command := directory.Command{Enroll: &directory.Enroll{Enrollment: enrollment, Key: ref.Key}}
-	outcome, err := c.directory.commit(ctx, command, func(_ *directory.State, outcome directory.Outcome) {
-		if p := c.directory.presence.Load(); p != nil && outcome.New {
-			p.enrolled(outcome.Machine, enrollment, c.from, time.Now())
-		}
-	})
-	if err != nil {
-		return api.SealedEnrollment{}, err
-	}
-	return sealer(api.Enrolled{
-		Machine: outcome.Machine, Enrollment: enrollment, Owner: c.name, Incarnation: c.Vault.Incarnation(),
-		Secret: api.Secret(c.Vault.MachineSecret(outcome.Machine, enrollment)),
-	}), nil
-}
-
-func (c *caller) leave(ctx context.Context, ref api.MachineRef) (api.None, error) {
-	_, err := c.directory.commit(ctx, directory.Command{Leave: &directory.Leave{Enrollment: ident.Enrollment(c.id), Key: ref.Key}}, nil)
-	return api.None{}, err
 }

@@ -18,7 +18,7 @@ import (
 )
 
 // fanOut is how many jobs one call reads at once.
-const fanOut = 64
+const fanOut = 256
 
 func (c *caller) status(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
 	return c.statusAfter(ctx, ref.Job, nil)

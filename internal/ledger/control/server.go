@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"capline/internal/api"
 	"capline/internal/attest"
 	"capline/internal/blob"
@@ -57,9 +59,9 @@ type Server struct {
 	signer   *attest.Signer
 	attested json.RawMessage
 	handlers map[string]handler
-	// slots bounds the calls in progress.
-	slots    chan struct{}
-	archives *archiveCache
+	// callRoom and pageRoom bound the memory of the calls that came in here, and of their bulky replies.
+	callRoom, pageRoom *semaphore.Weighted
+	archives           *archiveCache
 	// knownMerges is a prefix of the directory's merges, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
 
@@ -69,10 +71,11 @@ type Server struct {
 
 // New returns a Server that hosts no group yet.
 func New(config Config) *Server {
-	s := &Server{Config: config, signer: attest.NewSigner(config.Vault.AttestSeed()), slots: make(chan struct{}, maxCalls)}
+	s := &Server{Config: config, signer: attest.NewSigner(config.Vault.AttestSeed())}
+	s.callRoom, s.pageRoom = semaphore.NewWeighted(maxCalls*smallCall), semaphore.NewWeighted(maxPages)
 	s.attested = publicJSON(s.signer)
 	s.archives = newArchiveCache(s.loadArchive, archiveCacheBytes)
-	s.handlers = s.routes()
+	s.handlers = routes()
 	return s
 }
 

@@ -1,0 +1,36 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/ident"
+)
+
+func (c *caller) enroll(ctx context.Context, ref api.MachineRef) (api.SealedEnrollment, error) {
+	enrollment := ident.Enrollment(c.id)
+	sealer, err := ref.Sealer()
+	if err != nil {
+		return api.SealedEnrollment{}, err
+	}
+	command := directory.Command{Enroll: &directory.Enroll{Enrollment: enrollment, Key: ref.Key}}
+	outcome, err := c.directory.commit(ctx, command, func(_ *directory.State, outcome directory.Outcome) {
+		if p := c.directory.presence.Load(); p != nil && outcome.New {
+			p.enrolled(outcome.Machine, enrollment, c.from, time.Now())
+		}
+	})
+	if err != nil {
+		return api.SealedEnrollment{}, err
+	}
+	return sealer(api.Enrolled{
+		Machine: outcome.Machine, Enrollment: enrollment, Owner: c.name, Incarnation: c.Vault.Incarnation(),
+		Secret: api.Secret(c.Vault.MachineSecret(outcome.Machine, enrollment)),
+	}), nil
+}
+
+func (c *caller) leave(ctx context.Context, ref api.MachineRef) (api.None, error) {
+	_, err := c.directory.commit(ctx, directory.Command{Leave: &directory.Leave{Enrollment: ident.Enrollment(c.id), Key: ref.Key}}, nil)
+	return api.None{}, err
+}

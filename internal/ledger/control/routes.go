@@ -1,0 +1,77 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"capline/internal/api"
+)
+
+const (
+	// answerWithin is under a client's first time-out, so that it hears why a call is stuck.
+	answerWithin = 5 * time.Second
+	// slowAnswerWithin is for calls whose work grows with the job or the blob store.
+	slowAnswerWithin = 2 * time.Minute
+)
+
+// A cost is how long a call may take, and whether its reply may be megabytes.
+type cost struct {
+	within time.Duration
+	bulky  bool
+}
+
+var (
+	quick     = cost{within: answerWithin}
+	paged     = cost{within: answerWithin, bulky: true}
+	slow      = cost{within: slowAnswerWithin}
+	slowPaged = cost{within: slowAnswerWithin, bulky: true}
+)
+
+type handler struct {
+	roles []api.Role
+	dated bool
+	cost
+	serve func(*caller, context.Context, []byte) (any, error)
+}
+
+func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost, serve func(*caller, context.Context, Q) (R, error)) {
+	handlers[m.Name] = handler{m.Roles, m.Dated, cost, func(c *caller, ctx context.Context, body []byte) (any, error) {
+		var request Q
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, api.Errorf(api.Invalid, "the %s call is malformed: %.200s", m.Name, err)
+		}
+		return serve(c, ctx, request)
+	}}
+}
+
+func routes() map[string]handler {
+	h := map[string]handler{}
+	handle(h, api.WhoAmI, quick, (*caller).whoAmI)
+	handle(h, api.Enroll, quick, (*caller).enroll)
+	handle(h, api.Leave, quick, (*caller).leave)
+
+	handle(h, api.Plan, quick, (*caller).plan)
+	handle(h, api.Prepare, quick, (*caller).prepare)
+	handle(h, api.Submit, slow, (*caller).submit)
+	handle(h, api.Jobs, slowPaged, (*caller).jobs)
+	handle(h, api.Status, quick, (*caller).status)
+	handle(h, api.Exposures, paged, (*caller).exposures)
+	handle(h, api.Results, paged, (*caller).results)
+	handle(h, api.Cancel, quick, (*caller).cancel)
+	handle(h, api.Resume, quick, (*caller).resume)
+	handle(h, api.Delete, slow, (*caller).delete)
+	handle(h, api.Transcript, slowPaged, (*caller).transcript)
+	handle(h, api.Records, paged, (*caller).records)
+
+	handle(h, api.Invite, quick, (*caller).invite)
+	handle(h, api.Accounts, paged, (*caller).accounts)
+	handle(h, api.Machines, paged, (*caller).machines)
+	handle(h, api.SetStanding, quick, (*caller).setStanding)
+	handle(h, api.Merge, slow, (*caller).merge)
+	handle(h, api.Merges, paged, (*caller).merges)
+	handle(h, api.Hints, paged, (*caller).hints)
+	handle(h, api.Fleet, quick, (*caller).fleet)
+	handle(h, api.ClusterStatus, quick, (*caller).clusterStatus)
+	return h
+}
