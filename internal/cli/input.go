@@ -104,8 +104,14 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 }
 
 func readModule(path string) ([]byte, error) {
-	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > spec.MaxModuleBytes) {
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular() || info.Size() > spec.MaxModuleBytes:
 		return nil, usageErrorf("%s is not a file of at most %s", path, humanize.IBytes(spec.MaxModuleBytes))
+	case info.Size() == 0:
+		return nil, usageErrorf("%s is empty", path)
 	}
 	return os.ReadFile(path)
 }

@@ -136,7 +136,7 @@ func (f *folder) join(ctx context.Context, invitation string) (err error) {
 	if invitation != "" && !sameAccount(invitation, f.Identity.Invitation) {
 		fresh, err := agent.NewIdentity(invitation)
 		if err != nil {
-			return err
+			return api.Errorf(api.Unauthorized, "%v", err)
 		}
 		if f.joined() {
 			return api.Errorf(api.Invalid, "%s holds a machine that joined with another invitation, as %s: run `capline worker leave` first, or choose another folder with --dir", f.dir, f.Identity.Owner)

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"capline/internal/api"
+)
+
+// A meteredLink stands between a customer and a placer. It counts what the customer sends,
+// and cuts any connection that sends once the allowance is spent.
+type meteredLink struct {
+	addr            string
+	sent, allowance atomic.Int64
+}
+
+func newMeteredLink(t *testing.T, placer string) *meteredLink {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	link := &meteredLink{addr: listener.Addr().String()}
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go link.carry(conn, placer)
+		}
+	}()
+	return link
+}
+
+func (l *meteredLink) carry(customer net.Conn, addr string) {
+	defer func() { _ = customer.Close() }()
+	placer, err := net.Dial("tcp", addr)
+	if err != nil {
+		return
+	}
+	defer func() { _ = placer.Close() }()
+	go func() { _, _ = io.Copy(customer, placer) }()
+	_, _ = io.Copy(placer, io.TeeReader(customer, l))
+}
+
+func (l *meteredLink) Write(data []byte) (int, error) {
+	if l.sent.Add(int64(len(data))) > l.allowance.Load() {
+		return 0, net.ErrClosed
+	}
+	return len(data), nil
+}
+
+func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
+	t.Parallel()
+	operator := newCluster(t)
+	operator.addWorkers("owner", 4)
+	token, err := api.ParseToken(operator.ok("invite", "probe"))
+	must(t, err)
+	link := newMeteredLink(t, token.Addrs[0])
+
+	const size = 160 << 20
+	link.allowance.Store(size * 3 / 4)
+	customer := operator.newCustomer("firm", "--addr", link.addr)
+	texts := documents(160)
+	for i := range texts {
+		texts[i] = strings.Repeat(texts[i]+"\n", (1<<20)/(len(texts[i])+1))
+	}
+	submit := []string{"submit", folderOf(t, texts), "--cap", "1", "--group-size", "1", "--no-combine"}
+
+	first := customer.start(submit...)
+	eventually(t, func() (bool, any) { return link.sent.Load() > link.allowance.Load(), link.sent.Load() })
+	first.kill()
+	first.wait()
+	begun, err := os.ReadDir(filepath.Join(customer.home, "jobs"))
+	must(t, err)
+
+	link.allowance.Store(1 << 40)
+	link.sent.Store(0)
+	second := ask[struct {
+		ID      string
+		Resumed bool
+	}](customer, append(submit, "--wait")...)
+	if len(begun) != 1 || second.ID != begun[0].Name() || !second.Resumed || link.sent.Load() > size*7/8 {
+		t.Fatalf("began %v; then got %+v, for %d more bytes of %d", begun, second, link.sent.Load(), size)
+	}
+	if jobs := ask[struct{ Jobs []jobStatus }](customer, "jobs").Jobs; len(jobs) != 1 {
+		t.Errorf("there are %d jobs", len(jobs))
+	}
+	if got, want := customer.ok("results", second.ID), customer.ok("try", submit[1]); got != want {
+		t.Errorf("the cluster gave\n%s\nand a local run\n%s", got, want)
+	}
+}
+
+func TestAClusterThatDoesNotAnswerHasItsOwnExitCode(t *testing.T) {
+	t.Parallel()
+	p := newPerson(t)
+	up := p.start("up")
+	up.awaitOutput()
+	link := newMeteredLink(t, "127.0.0.1:0")
+	token := p.ok("invite", "--role", "customer", "firm", "--addr", link.addr)
+	p.exits(5, "safe to repeat", "jobs", "--token", token, "--patience", "100ms")
+	if code := up.interrupt(); code != 0 {
+		t.Errorf("capline up ended with code %d", code)
+	}
+}
