@@ -11,7 +11,7 @@ type section struct {
 // sections lists every command, in the order that the help shows them.
 func (a *app) sections() []section {
 	return []section{
-		{"Try it", []*cobra.Command{a.drillCommand(), a.upCommand()}},
+		{"Try it", []*cobra.Command{a.demoCommand(), a.drillCommand(), a.upCommand()}},
 		{"Customers", []*cobra.Command{
 			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.jobsCommand(), a.statusCommand(),
 			a.resultsCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),

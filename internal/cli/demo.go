@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/drill/demo"
+	"capline/internal/intake"
+	"capline/internal/words"
+)
+
+type demoFlags struct {
+	input   inputFlags
+	terms   termsFlags
+	results string
+	// regroup allows smaller groups, since the user has not chosen a size.
+	regroup bool
+}
+
+// A demoReport is what demo prints with --json.
+type demoReport struct {
+	labelReport
+	Owners   int              `json:"owners"`
+	Machines int              `json:"machines"`
+	Seconds  float64          `json:"seconds"`
+	Job      client.JobStatus `json:"job"`
+}
+
+func (a *app) demoCommand() *cobra.Command {
+	var flags demoFlags
+	cmd := &cobra.Command{
+		Use:   "demo [PATH]",
+		Short: "Run one job on a throwaway cluster and simulated fleet, on this machine",
+		Long: `Start real servers and a simulated fleet on this machine, run one job, and show its results and how much
+of it any one owner could read. Nothing leaves this machine, and nothing is left behind.
+
+With no PATH the documents are made up. ` + inputHelp,
+		Example: `  capline demo
+  capline demo ./mail --results labels.csv
+  capline demo sample.csv --results labels.csv --cap 5% --function topics.wasm`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			flags.regroup = !cmd.Flags().Changed("docs-per-group")
+			return a.demo(cmd.Context(), args, flags)
+		},
+	}
+	cmd.Flags().StringVar(&flags.results, "results", "", "write each document's id and label to this CSV `file`")
+	flags.input.addTo(cmd)
+	flags.terms.addTo(cmd)
+	return cmd
+}
+
+func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err error) {
+	options := demo.Options{Paced: len(args) == 0}
+	if options.Job, err = flags.terms.jobOptions(ctx); err != nil {
+		return err
+	}
+	var documents int
+	if len(args) == 0 {
+		options.Input, documents = demo.Sample()
+	} else {
+		scanned, err := a.scanForDemo(ctx, args[0], flags, options.Job)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = scanned.Close() }() // It was only read.
+		options.Input, documents = client.Input{Groups: scanned.Groups, All: scanned.All(ctx)}, scanned.Documents
+	}
+	terms, err := demoTerms(options.Job, options.Input.Groups)
+	if err != nil {
+		return err
+	}
+	a.notef("The job has %s in %s. The cap is %s.", words.Count(documents, "document"), words.Count(terms.Groups, "group"), capText(terms))
+
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	options.Failed = abort
+	if err = a.runDemo(ctx, options, flags.results); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// scanForDemo makes groups smaller if a sample has too few of them for the cap to allow any.
+func (a *app) scanForDemo(ctx context.Context, path string, flags demoFlags, options client.JobOptions) (*intake.Input, error) {
+	scanned, err := a.scan(ctx, path, flags.input)
+	if err != nil || !flags.regroup {
+		return scanned, err
+	}
+	if _, err := demoTerms(options, scanned.Groups); err == nil || scanned.Groups == scanned.Documents {
+		return scanned, nil
+	}
+	_ = scanned.Close() // It was only read.
+	a.notef("That is too few groups for the cap, so each document or family gets its own.")
+	flags.input.options.DocsPerGroup = 1
+	return a.scan(ctx, path, flags.input)
+}
+
+// demoTerms fails, naming a cap that would do, if no fleet of a demo's size could run the job.
+func demoTerms(options client.JobOptions, groups int) (client.Terms, error) {
+	terms, err := options.Terms(groups)
+	if err != nil || demo.OwnersFor(terms) > 0 {
+		return terms, err
+	}
+	problem := terms.Refusal()
+	if problem == "" {
+		problem = "it needs " + words.Count(terms.Plan(0).OwnersNeeded, "owner") + ", and a demo has at most " + words.Number(demo.MaxOwners)
+	}
+	for percent := 0.1; percent <= 100; percent = math.Round(10*percent+max(1, percent)) / 10 {
+		options.Cap = percent / 100
+		if wider, err := options.Terms(groups); err == nil && demo.OwnersFor(wider) > 0 {
+			return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap %s", problem, (*share)(&options.Cap))
+		}
+	}
+	return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap 100%%, and leave out any --merge-margin", problem)
+}
+
+func (a *app) runDemo(ctx context.Context, options demo.Options, results string) (err error) {
+	progress := a.progressLine()
+	defer progress.clear()
+	options.Enrolling = func(ready, total int64) { progress.showf("Enrolling machines %s", bar(ready, total)) }
+	d, err := demo.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	report := demoReport{Owners: len(d.Cast.Enrollments), Machines: len(d.Cast.Machines)}
+	progress.clear()
+	a.notef("Started %d ledgers, %d placers, and %s of %s.", d.Cast.Cluster.Ledgers, d.Cast.Cluster.Placers,
+		words.Count(report.Machines, "simulated machine"), words.Count(report.Owners, "owner"))
+
+	began := time.Now()
+	_, err = d.Client.Submit(ctx, d.Job, options.Input, func(p client.Progress) {
+		progress.showf("Sealing and uploading %s", bar(p.Groups, p.TotalGroups))
+	})
+	if progress.clear(); err != nil {
+		return err
+	}
+	if report.Job, err = a.follow(ctx, d.Client, d.Job.ID(), nil); err != nil {
+		return err
+	}
+	if report.Job.State != client.Finished {
+		return exitErrorf(exitHeld, "the job is %s: %s", report.Job.State, report.Job.Reason)
+	}
+	report.Seconds = time.Since(began).Seconds()
+	return a.showDemo(report, results, clusterLabels(ctx, d.Client, d.Job, report.Job))
+}
+
+func (a *app) showDemo(report demoReport, results string, labels labelSource) (err error) {
+	asJSON, _ := labelFlags{path: results}.wantsJSON(false) // only a --format can be wrong
+	fill := func(w io.Writer) error { return report.fill(w, asJSON, labels) }
+	if report.File = results; results == "" {
+		err = fill(io.Discard)
+	} else {
+		err = replaceFile(results, fill)
+	}
+	if err != nil {
+		return err
+	}
+	job := report.Job
+	err = a.emit(report, func(p *page) {
+		p.linef("Finished in %.1f s. Each result was computed by %d separate owners.", report.Seconds, job.Terms.Quorum())
+		report.print(p)
+		p.linef("The most that any one owner could read: %s (%s of the job).", words.Count(job.LargestExposure, "group"), words.Percent(job.LargestExposure, job.Terms.Groups))
+		p.linef("The cap: %s (%s).", words.Count(job.Terms.Cap, "group"), words.Percent(job.Terms.Cap, job.Terms.Groups))
+	})
+	if err == nil && report.Problems > 0 {
+		return exitErrorf(exitIncomplete, "the label is missing for %s; with --results, the column \"problem\" says why", words.Count(report.Problems, "document"))
+	}
+	return err
+}
