@@ -56,7 +56,7 @@ func (p person) newCustomer(name string, flags ...string) person {
 
 func (p person) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, os.Args[0], args...)
-	cmd.Env = append(os.Environ(), asCapline+"=1", "CAPLINE_HOME="+p.home, "CAPLINE_TOKEN=", "CAPLINE_INVITATION=")
+	cmd.Env = append(os.Environ(), asCapline+"=1", "CAPLINE_HOME="+p.home, "CAPLINE_TOKEN=", "CAPLINE_INVITATION=", "GOMAXPROCS=4")
 	return cmd
 }
 

@@ -62,10 +62,11 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	must(t, err)
 	link := newMeteredLink(t, token.Addrs[0])
 
-	const size = 160 << 20
+	// At most 8 packs of 5 MiB are in flight, so at least 20 MiB is stored when the link is cut.
+	const size = 80 << 20
 	link.allowance.Store(size * 3 / 4)
 	customer := operator.newCustomer("firm", "--addr", link.addr)
-	texts := documents(160)
+	texts := documents(80)
 	for i := range texts {
 		texts[i] = strings.Repeat(texts[i]+"\n", (1<<20)/(len(texts[i])+1))
 	}
@@ -84,7 +85,7 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 		ID      string
 		Resumed bool
 	}](customer, append(submit, "--wait")...)
-	if len(begun) != 1 || second.ID != begun[0].Name() || !second.Resumed || link.sent.Load() > size*7/8 {
+	if len(begun) != 1 || second.ID != begun[0].Name() || !second.Resumed || link.sent.Load() > size*4/5 {
 		t.Fatalf("began %v; then got %+v, for %d more bytes of %d", begun, second, link.sent.Load(), size)
 	}
 	if jobs := ask[struct{ Jobs []jobStatus }](customer, "jobs").Jobs; len(jobs) != 1 {
