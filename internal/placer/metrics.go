@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"capline/internal/core/shard"
+	"capline/internal/wire"
 )
 
 // counters count from the placer's start.
@@ -11,6 +14,17 @@ type counters struct {
 	forwarded, bounced, resent, grants, wakes atomic.Uint64
 	inputBytes, missing, calls                atomic.Uint64
 	slowed, dropped                           atomic.Uint64
+	// hands counts the asks that got work, and dry the others, by the ledger's reason.
+	hands atomic.Uint64
+	dry   [shard.Resting + 1]atomic.Uint64
+}
+
+func (n *counters) countAsk(verdict *wire.Verdict) {
+	if verdict.Grants > 0 {
+		n.hands.Add(1)
+	} else {
+		n.dry[verdict.Dry].Add(1)
+	}
 }
 
 // collector reads the placer's state at each scrape, so that the hot path pays only for its counters.
@@ -40,6 +54,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())
 	count("requests_resent", "Requests sent again, to a new or a busy leader.", n.resent.Load())
 	count("grants", "Tasks passed to machines, resends included.", n.grants.Load())
+	count("asks_granted", "Asks that got a hand.", n.hands.Load())
+	count("asks_undrawn", "Asks that only reported, since it was not their turn at that shard.", n.dry[shard.NotDry].Load())
+	count("asks_empty", "Asks that found no cards.", n.dry[shard.Empty].Load())
+	count("asks_spent", "Asks by owners with no budget left.", n.dry[shard.Spent].Load())
+	count("asks_resting", "Asks by machines that may take none of the present cards.", n.dry[shard.Resting].Load())
 	count("wakes", "Parked machines woken.", n.wakes.Load())
 	count("input_bytes", "Bytes of records and modules sent to machines.", n.inputBytes.Load())
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())

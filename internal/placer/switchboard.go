@@ -183,6 +183,7 @@ func (b *switchboard) conclude(r *request, verdict *wire.Verdict, now lottery.Mo
 	if !r.asks && verdict.Grants == 0 {
 		return 0
 	}
+	b.placer.counters.countAsk(verdict)
 	outcome := lottery.Outcome{Grants: int(verdict.Grants), Dry: verdict.Dry, Rest: verdict.Rest}
 	return b.lottery.Settle(&s.ticket, r.shard, outcome, now)
 }

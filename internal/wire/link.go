@@ -119,7 +119,7 @@ func (v *Verdict) Decode(body []byte) error {
 	if v.Status != Answered {
 		return r.Done()
 	}
-	v.Dry, v.Rest = codec.Uint[shard.Dry](&r), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
+	v.Dry, v.Rest = readAtMost(&r, shard.Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
 	if v.Grants = codec.Uint[uint8](&r); v.Grants > 0 {
 		r.Fill(v.Job[:])
 		r.Fill(v.Manifest[:])

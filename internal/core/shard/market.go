@@ -127,7 +127,7 @@ func (s *State) Bulletin() Bulletin {
 	for _, r := range s.market.dealing {
 		if cards := r.job.Cards(); cards > 0 {
 			b.Cards += uint64(cards)
-			b.Weight += float64(r.share(s.world.Now))
+			b.Weight += r.job.Order().Terms.Weight
 		}
 	}
 	for _, r := range s.market.offering {

@@ -45,7 +45,7 @@ const (
 type Bulletin struct {
 	// Cards is how many cards may be dealt now.
 	Cards uint64
-	// Weight is the share of requests that this shard should get, relative to other shards.
+	// Weight is the share of the fleet that this shard should get, relative to other shards.
 	Weight float64
 	// Epoch changes when a Spent owner may have something to take again.
 	Epoch uint64

@@ -4,6 +4,13 @@ package lottery
 // changes shards needs two requests: one to report and one to ask. So a machine stays where it is, and is moved
 // only while its shard has more than its share of the seats and another has less.
 
+const (
+	// A shard with less than starvedBelow of its seats gets the next machines that ask anywhere.
+	starvedBelow = 0.75
+	// handsToSettle is about how many hands a smaller imbalance lasts.
+	handsToSettle = 4
+)
+
 func (l *Lottery[H]) seat(t *Ticket[H], at *table[H]) {
 	if t.seat != nil {
 		t.seat.seated--
@@ -50,13 +57,17 @@ func (l *Lottery[H]) shouldMove(t *Ticket[H], from *table[H], now Moment) bool {
 	}
 	needed := 0.0
 	for _, to := range l.tables {
-		if to != nil && to != from && to.admits(t, now) {
-			needed = max(needed, l.shortfall(to, fair))
+		if to == nil || to == from || !to.admits(t, now) {
+			continue
 		}
+		shortfall := l.shortfall(to, fair)
+		if min(surplus, shortfall) >= 1 && float64(to.seated) < starvedBelow*to.weight()*fair {
+			return true
+		}
+		needed += shortfall
 	}
-	// A part of a machine moves by chance. That hardly stirs a large fleet, and shares a fleet of one.
-	movers := min(surplus, needed)
-	return movers >= 1 || l.random.Float64()*float64(from.seated) < movers
+	// Moving by chance does not chase every flicker of the weights, and can share even a fleet of one.
+	return l.random.Float64()*handsToSettle*float64(from.seated) < min(surplus, needed)
 }
 
 // destination picks a shard that a machine with no work may walk in to, or nil.
