@@ -1,0 +1,81 @@
+package faults
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func TestACutLinkIsSilentAndLosesNothing(t *testing.T) {
+	network, server := NewNetwork(), must(net.Listen("tcp", "127.0.0.1:0"))
+	defer network.Close()
+	defer func() { _ = server.Close() }()
+	connect := func(from string) (near, far net.Conn) {
+		dialer := must(proxy.FromURL(must(url.Parse(must(network.Proxy(from)))), nil))
+		return must(dialer.Dial("tcp", server.Addr().String())), must(server.Accept())
+	}
+	cutNear, cutFar := connect("cut")
+	otherNear, otherFar := connect("other")
+	link := network.link("cut", server.Addr().String())
+	link.Hold()
+	for _, near := range []net.Conn{cutNear, otherNear} {
+		must(near.Write([]byte("hello")))
+		check(near.Close())
+	}
+	if got := must(io.ReadAll(otherFar)); string(got) != "hello" {
+		t.Errorf("a link that was not cut gave %q", got)
+	}
+	check(cutFar.SetReadDeadline(time.Now().Add(100 * time.Millisecond)))
+	if n, err := cutFar.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a cut link gave %d bytes and %v", n, err)
+	}
+	link.Release()
+	check(cutFar.SetReadDeadline(time.Time{}))
+	if got := must(io.ReadAll(cutFar)); string(got) != "hello" {
+		t.Errorf("a healed link gave %q", got)
+	}
+}
+
+func TestARollbackUndoesAppendsDeletionsAndNewFiles(t *testing.T) {
+	a := album{source: t.TempDir(), dir: t.TempDir()}
+	path := func(name string) string { return filepath.Join(a.source, "group", name) }
+	check(os.Mkdir(path(""), 0o700))
+	check(os.WriteFile(path("pruned"), []byte("kept"), 0o600))
+	log := must(os.Create(path("log")))
+	for _, entry := range []string{"one ", "two ", "three"} {
+		must(log.WriteString(entry))
+		check(a.take(time.Hour))
+	}
+	check(errors.Join(log.Close(), os.Remove(path("pruned")), os.WriteFile(path("new"), nil, 0o600)))
+	for i := range a.copies {
+		a.copies[i].at = time.Unix(int64(10*i), 0)
+	}
+
+	for before, want := range map[int64]string{15: "one two ", 25: "one two three", -5: "one "} {
+		must(a.restore(time.Unix(before, 0)))
+		if got := string(must(os.ReadFile(path("log")))); got != want {
+			t.Errorf("before %d the log has %q, want %q", before, got, want)
+		}
+		if _, err := os.Stat(path("new")); err == nil || string(must(os.ReadFile(path("pruned")))) != "kept" {
+			t.Errorf("before %d the folder has the wrong files", before)
+		}
+	}
+}
