@@ -5,10 +5,11 @@ package lottery
 // only while its shard has more than its share of the seats and another has less.
 
 const (
-	// A shard with less than starvedBelow of its seats gets the next machines that ask anywhere.
+	// A shard with less than starvedBelow of its seats gets the next machines that ask anywhere,
+	// and one that is over by as much loses the next.
 	starvedBelow = 0.75
 	// handsToSettle is about how many hands a smaller imbalance lasts.
-	handsToSettle = 4
+	handsToSettle = 2
 )
 
 func (l *Lottery[H]) seat(t *Ticket[H], at *table[H]) {
@@ -55,13 +56,13 @@ func (l *Lottery[H]) shouldMove(t *Ticket[H], from *table[H], now Moment) bool {
 	if surplus <= 0 {
 		return false
 	}
-	needed := 0.0
+	needed, crowded := 0.0, starvedBelow*float64(from.seated) > from.weight()*fair
 	for _, to := range l.tables {
 		if to == nil || to == from || !to.admits(t, now) {
 			continue
 		}
 		shortfall := l.shortfall(to, fair)
-		if min(surplus, shortfall) >= 1 && float64(to.seated) < starvedBelow*to.weight()*fair {
+		if min(surplus, shortfall) >= 1 && (crowded || float64(to.seated) < starvedBelow*to.weight()*fair) {
 			return true
 		}
 		needed += shortfall
