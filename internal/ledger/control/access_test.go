@@ -167,6 +167,18 @@ func aRevocationStopsKeys(s *site) {
 	}
 }
 
+func everyLedgerAnswersACall(s *site) {
+	token := s.customer.Caller().Token()
+	for _, ledger := range s.Ledgers {
+		sealed, key, err := api.SealCall(token.Cluster.Envelope, api.Call{Method: api.WhoAmI.Name, Token: token.Secret, Body: []byte("{}")})
+		s.check(err)
+		var who api.Who
+		if err := key.Open(must(s.Mesh.PostTo(s.ctx, ledger.Addr, api.CallPath, sealed)), &who); err != nil || api.AttestPin(who.Attest) != token.Cluster.Attest {
+			s.t.Errorf("%s answered %+v, %v", ledger.Name, who, err)
+		}
+	}
+}
+
 func healthIsAnsweredWithoutAQuorum(s *site) {
 	s.Ledgers[0].Kill()
 	s.Ledgers[1].Kill()

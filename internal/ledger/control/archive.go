@@ -29,15 +29,15 @@ const (
 
 var (
 	// recordRPC has the directory record an archive.
-	recordRPC = rpc[*directory.Archive, bool]("/v1/control/record")
+	recordRPC = rpc[directory.Archive, bool]("/v1/control/record")
 	// mergesRPC returns the directory's merges from a number on.
 	mergesRPC = rpc[int, []roster.Merge]("/v1/control/merges")
 )
 
-func (s *Server) serveRecord(ctx context.Context, archive *directory.Archive) (bool, error) {
+func (s *Server) serveRecord(ctx context.Context, archive directory.Archive) (bool, error) {
 	d, err := s.leadingDirectory()
 	if err == nil {
-		_, err = d.commit(ctx, directory.Command{Archive: archive}, nil)
+		_, err = d.commit(ctx, directory.Command{Archive: &archive}, nil)
 	}
 	return err == nil, err
 }
@@ -109,7 +109,7 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 		s.discard(ctx, archive)
 		return err
 	}
-	_, err = recordRPC.call(ctx, s.Mesh, layout.Directory, archive)
+	_, err = recordRPC.call(ctx, s.Mesh, layout.Directory, *archive)
 	if api.CodeOf(err) == api.Conflict {
 		// An earlier leader archived the job, or its customer deleted it.
 		s.discard(ctx, archive)

@@ -162,6 +162,7 @@ func TestCluster(t *testing.T) {
 		"ADamagedArchiveIsAClearError":                aDamagedArchiveIsAClearError,
 		"DeletingRemovesEveryBlobAndKeepsTheID":       deletingRemovesEveryBlob,
 		"ARevocationStopsKeysOnceAcknowledged":        aRevocationStopsKeys,
+		"EveryLedgerAnswersACall":                     everyLedgerAnswersACall,
 		"HealthIsAnsweredWithoutAQuorum":              healthIsAnsweredWithoutAQuorum,
 	} {
 		t.Run(name, func(t *testing.T) {

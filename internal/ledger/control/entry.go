@@ -27,11 +27,11 @@ const (
 
 // A forwarded call is on its way to the directory's leader, still sealed.
 type forwarded struct {
-	Sealed []byte
-	From   netip.Addr
+	attachment
+	From netip.Addr
 }
 
-var forwardRPC = rpc[forwarded, []byte]("/v1/control/call")
+var forwardRPC = rpc[forwarded, attachment]("/v1/control/call")
 
 // A caller is the authenticated maker of a call, at the directory's leader.
 type caller struct {
@@ -67,7 +67,7 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 	from, _ := netip.ParseAddr(r.Header.Get(api.ClientHeader)) // without it there is only a hint less
-	err = s.enter(r.Context(), forwarded{sealed, from}, func(reply []byte) {
+	err = s.enter(r.Context(), forwarded{attachment{sealed}, from}, func(reply []byte) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferWithin))
 		_, _ = w.Write(reply)
 	})
@@ -78,7 +78,7 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 
 // enter sends the sealed answer to a call, from here or from the directory's leader. Its only error is api.ErrEnvelope.
 func (s *Server) enter(ctx context.Context, f forwarded, send func([]byte)) error {
-	call, key, err := api.OpenCall(s.Vault.EnvelopeKey(), f.Sealed)
+	call, key, err := api.OpenCall(s.envelope, f.Attached)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,8 @@ func (s *Server) enter(ctx context.Context, f forwarded, send func([]byte)) erro
 	}
 	reply, err := s.answer(ctx, call, key, f.From)
 	if err != nil {
-		if reply, err = forwardRPC.call(ctx, s.Mesh, layout.Directory, f); err != nil {
+		leaders, err := forwardRPC.call(ctx, s.Mesh, layout.Directory, f)
+		if reply = leaders.Attached; err != nil {
 			reply = key.Seal(nil, err)
 		}
 	}
@@ -122,15 +123,15 @@ func (s *Server) knownOperator(token api.Secret) (known bool) {
 	return known
 }
 
-func (s *Server) serveForwarded(ctx context.Context, f forwarded) ([]byte, error) {
+func (s *Server) serveForwarded(ctx context.Context, f forwarded) (reply attachment, err error) {
 	if _, err := s.leadingDirectory(); err != nil {
-		return nil, err
+		return reply, err
 	}
-	call, key, err := api.OpenCall(s.Vault.EnvelopeKey(), f.Sealed)
-	if err != nil {
-		return nil, err
+	call, key, err := api.OpenCall(s.envelope, f.Attached)
+	if err == nil {
+		reply.Attached, err = s.answer(ctx, call, key, f.From)
 	}
-	return s.answer(ctx, call, key, f.From)
+	return reply, err
 }
 
 // answer returns the sealed reply or refusal, or an error if another node must take the call.

@@ -140,7 +140,7 @@ func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.R
 		request.MaxBytes = api.PageBytes
 	}
 	_, found, err := c.ask(ctx, request.Job, query{Results: &request})
-	return found.Results, err
+	return api.ResultsPage{Page: found.Attached, Next: found.Next, More: found.More}, err
 }
 
 func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
@@ -159,7 +159,10 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	return api.TranscriptHead{Checkpoint: found.Checkpoint, Records: found.Covered, Proof: proof, Manifest: manifest, Attest: c.attested}, err
 }
 
-func (c *caller) records(ctx context.Context, request api.RecordsRequest) (api.RecordsPage, error) {
+func (c *caller) records(ctx context.Context, request api.RecordsRequest) (page api.RecordsPage, err error) {
 	_, found, err := c.ask(ctx, request.Job, query{Records: &request})
-	return api.RecordsPage{Records: found.Records}, err
+	if err == nil {
+		err = page.UnmarshalBinary(found.Attached)
+	}
+	return page, err
 }

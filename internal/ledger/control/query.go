@@ -37,9 +37,11 @@ type finding struct {
 	Exposures  []job.Exposure
 	Checkpoint []byte
 	Covered    int
-	Results    api.ResultsPage
-	Records    [][]byte
 	Effect     job.MergeEffect
+	// The attachment is a page of records, or one of results, which Next and More go with.
+	attachment
+	Next ident.Task
+	More bool
 }
 
 var queryRPC = rpc[query, finding]("/v1/control/query")
@@ -141,7 +143,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		found.Covered = len(transcript)
 		found.Checkpoint, err = s.signer.Checkpoint(q.Job, transcript)
 	case q.Records != nil:
-		found.Records, err = pageOfRecords(transcript, q.Records)
+		found.Attached, err = pageOfRecords(transcript, q.Records)
 	}
 	return found, err
 }
@@ -150,7 +152,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 func (q *query) read(j *job.Job) (found finding, transcript [][]byte) {
 	switch {
 	case q.Results != nil:
-		found.Results.Page, found.Results.Next, found.Results.More = j.Results(q.Results.From, q.Results.MaxBytes)
+		found.Attached, found.Next, found.More = j.Results(q.Results.From, q.Results.MaxBytes)
 		return found, nil
 	case q.Records != nil, q.Checkpoint:
 		return found, j.Transcript()
@@ -163,7 +165,7 @@ func (q *query) read(j *job.Job) (found finding, transcript [][]byte) {
 	return found, nil
 }
 
-func pageOfRecords(transcript [][]byte, r *api.RecordsRequest) ([][]byte, error) {
+func pageOfRecords(transcript [][]byte, r *api.RecordsRequest) ([]byte, error) {
 	if r.From < 0 || r.From > r.To || r.To > len(transcript) {
 		return nil, api.Errorf(api.Invalid, "records %d to %d are not among the transcript's %d", r.From, r.To, len(transcript))
 	}
@@ -171,5 +173,5 @@ func pageOfRecords(transcript [][]byte, r *api.RecordsRequest) ([][]byte, error)
 	for size := 0; end < r.To && size < api.PageBytes; end++ {
 		size += len(transcript[end])
 	}
-	return transcript[r.From:end], nil
+	return api.RecordsPage{Records: transcript[r.From:end]}.MarshalBinary()
 }

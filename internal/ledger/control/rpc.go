@@ -1,13 +1,13 @@
 package control
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"net/http"
 
 	"capline/internal/api"
+	"capline/internal/codec"
 	"capline/internal/core/directory"
 	"capline/internal/ident"
 	"capline/internal/ledger/mesh"
@@ -17,19 +17,46 @@ import (
 // An rpc is a typed call from one ledger to a group's leader. Its value is its path.
 type rpc[Q, R any] string
 
-type rpcReply[R any] struct {
-	Value   R
-	Refusal *api.Error
+// A message is a request or a reply. It travels as JSON, and then its attachment if it has one.
+type message[T any] struct {
+	Value   T          `json:"value"`
+	Refusal *api.Error `json:"refusal,omitempty"`
+}
+
+// An attachment is embedded in values with megabytes that JSON would only slow down.
+type attachment struct {
+	Attached []byte `json:"-"`
+}
+
+func (a *attachment) attached() *[]byte { return &a.Attached }
+
+func (m *message[T]) attached() *[]byte {
+	if value, ok := any(&m.Value).(interface{ attached() *[]byte }); ok {
+		return value.attached()
+	}
+	return new([]byte)
+}
+
+func (m *message[T]) encode() ([]byte, error) {
+	text, err := json.Marshal(m)
+	return append(codec.AppendBytes(nil, text), *m.attached()...), err
+}
+
+func (m *message[T]) decode(data []byte) error {
+	r := codec.NewReader(data)
+	err := json.Unmarshal(r.Bytes(len(data)), m)
+	*m.attached() = r.Rest()
+	return err
 }
 
 func (path rpc[Q, R]) call(ctx context.Context, m *mesh.Mesh, group ident.Shard, request Q) (R, error) {
-	var reply rpcReply[R]
-	body, err := encode(request)
+	var reply message[R]
+	body, err := (&message[Q]{Value: request}).encode()
 	if err == nil {
 		body, err = m.Post(ctx, group, string(path), body)
 	}
 	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(body)).Decode(&reply)
+		err = reply.decode(body)
 	}
 	if err == nil && reply.Refusal != nil {
 		err = reply.Refusal
@@ -39,23 +66,17 @@ func (path rpc[Q, R]) call(ctx context.Context, m *mesh.Mesh, group ident.Shard,
 
 func (path rpc[Q, R]) mount(mux *http.ServeMux, serve func(context.Context, Q) (R, error)) {
 	mux.Handle("POST "+string(path), mesh.Handle(func(ctx context.Context, body []byte) ([]byte, error) {
-		var request Q
-		if err := gob.NewDecoder(bytes.NewReader(body)).Decode(&request); err != nil {
+		var request message[Q]
+		if err := request.decode(body); err != nil {
 			return nil, err
 		}
-		value, err := serve(ctx, request)
-		reply := rpcReply[R]{Value: value}
+		value, err := serve(ctx, request.Value)
+		reply := message[R]{Value: value}
 		if err != nil && !errors.As(coded(err), &reply.Refusal) {
 			return nil, err
 		}
-		return encode(reply)
+		return reply.encode()
 	}))
-}
-
-func encode(v any) ([]byte, error) {
-	var buf bytes.Buffer
-	err := gob.NewEncoder(&buf).Encode(v)
-	return buf.Bytes(), err
 }
 
 // coded gives the directory's refusals their public codes, and returns other errors as they are.

@@ -10,6 +10,7 @@ package control
 
 import (
 	"context"
+	"crypto/hpke"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -56,6 +57,7 @@ type Shard interface {
 // A Server is one ledger's control plane.
 type Server struct {
 	Config
+	envelope hpke.PrivateKey
 	signer   *attest.Signer
 	attested json.RawMessage
 	handlers map[string]handler
@@ -71,7 +73,7 @@ type Server struct {
 
 // New returns a Server that hosts no group yet.
 func New(config Config) *Server {
-	s := &Server{Config: config, signer: attest.NewSigner(config.Vault.AttestSeed())}
+	s := &Server{Config: config, envelope: config.Vault.EnvelopeKey(), signer: attest.NewSigner(config.Vault.AttestSeed())}
 	s.callRoom, s.pageRoom = semaphore.NewWeighted(maxCalls*smallCall), semaphore.NewWeighted(maxPages)
 	s.attested = publicJSON(s.signer)
 	s.archives = newArchiveCache(s.loadArchive, archiveCacheBytes)

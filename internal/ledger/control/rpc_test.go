@@ -1,0 +1,55 @@
+package control
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"capline/internal/core/feed"
+	"capline/internal/core/job"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/ident"
+	"capline/internal/replica"
+)
+
+func FuzzMessage(f *testing.F) {
+	seed, _ := (&message[finding]{Value: finding{attachment: attachment{[]byte("page")}, More: true}}).encode()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = new(message[query]).decode(data)
+		var first, second message[finding]
+		if first.decode(data) != nil {
+			return
+		}
+		again, _ := first.encode()
+		if err := second.decode(again); err != nil || !bytes.Equal(first.Value.Attached, second.Value.Attached) || first.Value.More != second.Value.More {
+			t.Errorf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}
+
+func TestAnUpdateForTheLargestFleetReachesAShardInEntriesThatFit(t *testing.T) {
+	update := feed.Update{To: 9, Merges: []roster.Merge{{1, 2}}}
+	for i := range 400_000 {
+		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: roster.Reachable, Barred: i >= 1000})
+		update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: true})
+	}
+	order := job.Order{Terms: job.Terms{Groups: 1000, Cap: 1, Checks: 1, Weight: 1}}
+	update.Open = []job.Order{order}
+	state := shard.New()
+	for _, part := range splitUpdate(update) {
+		if state.Version() != 0 {
+			t.Fatal("the shard took the version before it had all of the update")
+		}
+		command := shard.AppendSync(shard.NewCommand(nil, time.UnixMilli(1), 0, true), &part)
+		if len(command) > replica.MaxCommand {
+			t.Fatalf("an entry has %d bytes", len(command))
+		}
+		state.Apply(command, false)
+	}
+	// The only owners that are not barred came in the first part, and two of them are merged.
+	if got, want := state.Job(order.ID).Status().OwnersMissing, order.Terms.Plan(999).OwnersMissing; got != want || state.Version() != update.To {
+		t.Errorf("at version %d the job lacks %d owners, and not %d", state.Version(), got, want)
+	}
+}
