@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gofrs/flock"
+
 	"capline/internal/api"
 	"capline/internal/function"
 	"capline/internal/ident"
@@ -22,6 +24,7 @@ import (
 const (
 	recordFile = "job.json"
 	moduleFile = "module.wasm"
+	lockFile   = "lock"
 	partsDir   = "parts"
 	spoolDir   = "spool"
 
@@ -30,15 +33,15 @@ const (
 )
 
 // A Job is the customer's own side of a job: a folder with its secret and its documents' IDs.
-// It is safe for concurrent use.
+// It is safe for concurrent use, but only one Seal or Submit may work on a folder at a time.
 type Job struct {
 	dir    string
 	id     JobID
 	record jobRecord
 
-	// sealing lets one Seal or Submit run at a time, and guards course.
-	sealing sync.Mutex
-	course  jobCourse
+	// mu guards course, which only the holder of the folder's lock changes.
+	mu     sync.Mutex
+	course jobCourse
 }
 
 // A jobRecord is what never changes about a job.
@@ -152,9 +155,39 @@ func (j *Job) Terms() Terms { return j.record.Terms }
 
 // Manifests returns the hash of each manifest that was offered for the job. An honest cluster runs one of them.
 func (j *Job) Manifests() []Hash {
-	j.sealing.Lock()
-	defer j.sealing.Unlock()
-	return slices.Clone(j.course.Manifests)
+	return j.courseSoFar().Manifests
+}
+
+func (j *Job) courseSoFar() jobCourse {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	course := j.course
+	course.Manifests = slices.Clone(course.Manifests)
+	return course
+}
+
+func (j *Job) setCourse(course jobCourse) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.course = course
+}
+
+// lock keeps any other Seal or Submit, in any process, out of the folder, and catches up with the last one.
+func (j *Job) lock() (unlock func(), err error) {
+	file := flock.New(j.path(lockFile))
+	if locked, err := file.TryLock(); err != nil {
+		return nil, fmt.Errorf("locking the job's folder: %w", err)
+	} else if !locked {
+		return nil, api.Errorf(Conflict, "job %s is being submitted already: wait for that to end, or stop it and try again", j.id)
+	}
+	unlock = func() { _ = file.Close() }
+	saved, err := OpenJob(j.dir)
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	j.setCourse(saved.course)
+	return unlock, nil
 }
 
 func (j *Job) String() string { return "job " + j.id.String() }
@@ -173,7 +206,7 @@ func (j *Job) save(course jobCourse) error {
 	if err != nil {
 		return fmt.Errorf("saving the job's secret: %w", err)
 	}
-	j.course = course
+	j.setCourse(course)
 	return nil
 }
 

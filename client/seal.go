@@ -59,8 +59,11 @@ func (t *tally) add(p *part) {
 // to upload. It is optional, and takes as much disk as the input until the job is submitted.
 // progress may be nil. It is never called concurrently.
 func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error {
-	j.sealing.Lock()
-	defer j.sealing.Unlock()
+	unlock, err := j.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if in.All == nil {
 		return api.Errorf(Invalid, "the input has no documents to seal")
 	}

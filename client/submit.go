@@ -18,8 +18,11 @@ import (
 // Repeating Submit carries on an interrupted upload, or returns the job that is already open. A job that no fleet
 // could run is refused before anything is uploaded, with the code Refused. One that lacks owners is opened and held.
 func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Progress)) (JobStatus, error) {
-	j.sealing.Lock()
-	defer j.sealing.Unlock()
+	unlock, err := j.lock()
+	if err != nil {
+		return JobStatus{}, err
+	}
+	defer unlock()
 	if reason := j.record.Terms.Refusal(); reason != "" {
 		return JobStatus{}, errors.Join(api.Errorf(Refused, "%s", reason), j.settle())
 	}
@@ -46,14 +49,14 @@ func (c *Client) prepare(ctx context.Context, j *Job) (api.Prepared, error) {
 
 // settle records that there is nothing left to resume, and frees the spool.
 func (j *Job) settle() error {
-	course := j.course
+	course := j.courseSoFar()
 	course.Settled = true
 	return errors.Join(j.save(course), os.RemoveAll(j.path(spoolDir)))
 }
 
 // upload stores all of the job's blobs, and returns the hash of its manifest.
 func (c *Client) upload(ctx context.Context, j *Job, prepared api.Prepared, in Input, progress func(Progress)) (ident.Hash, error) {
-	course := j.course
+	course := j.courseSoFar()
 	if course.Incarnation != (ident.Hash{}) && course.Incarnation != prepared.Incarnation {
 		return ident.Hash{}, errors.Join(api.Errorf(Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
 			"and running it here could let an owner read past its cap: submit the documents as a new job"), j.settle())

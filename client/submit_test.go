@@ -92,6 +92,21 @@ func TestRepeatingSubmitGivesTheSameJobAndUploadsNothing(t *testing.T) {
 	}
 }
 
+func TestOneFolderIsSubmittedByOneRunAtATime(t *testing.T) {
+	m, in := newCluster(t, 1), InputOf(corpus(10, 100))
+	c, j := m.client(Options{}), must(NewJob(t.TempDir(), in, halfCap))
+	other := must(OpenJob(j.Dir()))
+	var meanwhile error
+	status := must(c.Submit(t.Context(), j, in, func(Progress) { _, meanwhile = c.Submit(t.Context(), other, in, nil) }))
+	if CodeOf(meanwhile) != Conflict {
+		t.Errorf("a second run got %v", meanwhile)
+	}
+	must(c.Submit(t.Context(), other, in, nil))
+	if offered := must(OpenJob(j.Dir())).Manifests(); len(offered) != 1 || offered[0] != status.Manifest {
+		t.Errorf("a run that opened the folder earlier left it with manifests %v", offered)
+	}
+}
+
 func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 	m, groups, root := newCluster(t, 2), fourPacks(), t.TempDir()
 	c, in, broken := m.client(Options{}), InputOf(groups), failingAfter(groups, 150)
