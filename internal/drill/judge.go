@@ -105,6 +105,7 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 			Groups: job.Terms.Groups, CapGroups: job.Terms.Cap, Combine: job.Terms.Combine,
 			Seconds: ending.Seconds, EndedNs: ending.Ended, ReadsPerGroup: float64(verdict.Reads) / float64(job.Terms.Groups),
 			Grants: verdict.Grants, LargestExposure: verdict.LargestExposure, LongestStall: verdict.LongestStall.Seconds(),
+			StallAt: time.Duration(max(0, verdict.StallBegan-s.StartedNs)).Seconds(),
 		})
 		if ending.State == scenario.Finished {
 			finished = append(finished, job.Job)

@@ -59,4 +59,5 @@ type JobSummary struct {
 	Grants          int64   `json:"grants"`
 	LargestExposure int     `json:"largest_exposure"`
 	LongestStall    float64 `json:"longest_stall_s"`
+	StallAt         float64 `json:"longest_stall_at_s"`
 }

@@ -88,6 +88,7 @@ type Verdict struct {
 	Grants, Reads   int64
 	LargestExposure int
 	LongestStall    time.Duration
+	StallBegan      int64
 	// Waits has, for each reply with new work, the microseconds that its machine waited.
 	Waits []uint32
 }

@@ -52,7 +52,9 @@ func (t *trial) measureWaiting() {
 		if i > 0 {
 			start = max(start, waits[i-1].got)
 		}
-		t.verdict.LongestStall = max(t.verdict.LongestStall, time.Duration(w.got-start))
+		if stall := time.Duration(w.got - start); stall > t.verdict.LongestStall {
+			t.verdict.LongestStall, t.verdict.StallBegan = stall, start
+		}
 	}
 }
 
