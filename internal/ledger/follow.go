@@ -95,7 +95,7 @@ func (n *node) openAssigned(ctx context.Context, l layout.Layout, mayCreate bool
 				return err
 			}
 		}
-		n.replica(group.ID).PreferLeader(members[0].Node)
+		n.replica(group.ID).PreferLeader(replica.NodeID(group.Members[0]))
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 	if err := h.directory.do(ctx, func(s *directory.State) { current = s.Layout() }, commands...); err != nil {
 		return nil, err
 	}
+	n.mesh.Learn(current) // before the answer, so that a survey made after a change shows it
 	return json.Marshal(current)
 }
 

@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"fmt"
 	"slices"
 
 	"capline/internal/ident"
@@ -64,62 +63,9 @@ func (h Health) Leader(group ident.Shard) NodeID {
 	return leader
 }
 
-// GroupName gives "the directory" or "shard 3".
-func GroupName(group ident.Shard) string {
-	if group == Directory {
-		return "the directory"
-	}
-	return fmt.Sprintf("shard %d", group)
-}
-
-// Problems says in words what differs from a whole cluster at rest. With none, any one node may be restarted.
-func (h Health) Problems() []string {
-	var problems []string
-	for _, node := range h.Nodes {
-		switch {
-		case node.Leaving:
-			problems = append(problems, fmt.Sprintf("ledger %d is being removed", node.ID))
-		case node.Error != "":
-			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
-		case node.BlobError != "":
-			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
-		}
-	}
-	for _, group := range h.Layout.Groups {
-		problems = append(problems, h.groupProblems(group)...)
-	}
-	return problems
-}
-
 // Settled reports whether a group has a leader, and exactly the members that it should.
 func (h Health) Settled(group Group) bool {
 	lead, led := h.Replica(h.Leader(group.ID), group.ID)
 	return led && len(lead.Learners) == 0 &&
 		slices.Equal(slices.Sorted(slices.Values(lead.Voters)), slices.Sorted(slices.Values(group.Members)))
-}
-
-func (h Health) groupProblems(group Group) []string {
-	var problems []string
-	name := GroupName(group.ID)
-	switch {
-	case group.Abandoned():
-		return nil
-	case group.Creating:
-		return []string{fmt.Sprintf("%s is being created, and needs all of ledgers %v", name, group.Members)}
-	case h.Leader(group.ID) == 0:
-		problems = append(problems, name+" has no leader")
-	case !h.Settled(group):
-		problems = append(problems, fmt.Sprintf("%s is moving to ledgers %v", name, group.Members))
-	}
-	for _, node := range h.Nodes {
-		switch r, held := h.Replica(node.ID, group.ID); {
-		case held && r.Waiting != "":
-			problems = append(problems, fmt.Sprintf("%s on ledger %d is %s: %s", name, node.ID, r.Role, r.Waiting))
-		case held && !r.Cleared:
-			problems = append(problems, fmt.Sprintf("%s on ledger %d is %s", name, node.ID, r.Role))
-		case !held && node.Error == "" && slices.Contains(group.Members, node.ID):
-			problems = append(problems, fmt.Sprintf("ledger %d has not opened %s yet", node.ID, name))
-		}
-	}
-	return problems
 }

@@ -52,11 +52,6 @@ func Restore(dir, from string, config setup.LedgerConfig, addrs []string, replic
 		}
 	}
 	r.directory.Restart(next, r.copies)
-	for group, copied := range r.copies {
-		if copied.Version > r.directory.Version() {
-			return Restored{}, errAhead(group)
-		}
-	}
 	if err := r.keep(layout.Directory, r.directory.Snapshot()); err != nil {
 		return Restored{}, err
 	}

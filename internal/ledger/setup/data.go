@@ -1,9 +1,11 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"capline/internal/core/layout"
 	"capline/internal/ident"
@@ -55,11 +57,12 @@ func (c LedgerConfig) Remember(l layout.Layout) error {
 	return save(c.notePath(), note{Format: noteFormat, Node: c.Node, Incarnation: c.Incarnation, Layout: l})
 }
 
-// Members lists who should hold a group, in package replica's terms.
+// Members lists who should hold a group, by number, in package replica's terms.
 func Members(l layout.Layout, group ident.Shard) []replica.Member {
 	var members []replica.Member
 	for _, node := range l.Members(group) {
 		members = append(members, replica.Member{Node: replica.NodeID(node.ID), Addr: node.Addr})
 	}
+	slices.SortFunc(members, func(a, b replica.Member) int { return cmp.Compare(a.Node, b.Node) })
 	return members
 }

@@ -1,0 +1,241 @@
+package gate
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"capline/internal/core/feed"
+	"capline/internal/core/job"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+	"capline/internal/keys"
+	"capline/internal/ledger/custody"
+	"capline/internal/replica"
+	"capline/internal/wire"
+)
+
+var secret = keys.JobSecret{7}
+
+// A rig is a gate on a group of one, with one job and one link.
+type rig struct {
+	t         testing.TB
+	gate      *Gate
+	shard     *Shard
+	blobsDown atomic.Bool
+	stop      func()
+
+	out      *wire.Sender
+	verdicts chan wire.Verdict
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newRig(t testing.TB) *rig {
+	r := &rig{t: t, verdicts: make(chan wire.Verdict, 1<<18)}
+	quiet, dir, members := slog.New(slog.DiscardHandler), t.TempDir(), []replica.Member{{Node: 1, Addr: "alone:1"}}
+	r.gate = New(Config{
+		Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Logger: quiet,
+		Ledgers: func() []string { return nil }, BlobsUp: func() bool { return !r.blobsDown.Load() },
+		Heartbeat: func([]byte, Beat) ([]byte, error) { return nil, errors.New("not leading") },
+	})
+	check(t, replica.Create(dir, 1, members, nil))
+	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: quiet, Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	check(t, err)
+	state := shard.New()
+	group, err := replica.Open(host, 1, state, members)
+	check(t, err)
+	r.shard = r.gate.Shard(1, group, state)
+
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	running.Go(func() { r.shard.Run(ctx) })
+	r.stop = func() { cancel(); running.Wait() }
+	t.Cleanup(func() { r.stop(); check(t, host.Close()) })
+	for leader, changed := group.Leader(); leader.Node == 0; leader, changed = group.Leader() {
+		<-changed
+	}
+	r.openJob()
+	r.link()
+	return r
+}
+
+func (r *rig) openJob() {
+	update := feed.Update{To: 1, Open: []job.Order{{
+		ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: r.gate.config.Vault.WrapJobSecret(secret),
+	}}}
+	for e := range ident.Enrollment(50) {
+		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e + 1, Presence: roster.Reachable})
+	}
+	for steps := shard.AppendSync(nil, &update); steps != nil || !r.shard.open.Load() || !r.shard.busy.Load(); steps = nil {
+		check(r.t, r.shard.Do(r.t.Context(), steps, nil))
+	}
+}
+
+func (r *rig) link() {
+	near, far := net.Pipe()
+	r.out = wire.NewSender(near)
+	r.t.Cleanup(r.out.Close)
+	go r.gate.ServeLink(far)
+	go func() {
+		defer close(r.verdicts)
+		for in := wire.NewReader(near, wire.LinkBuffer, 1<<20); ; {
+			frames, err := in.Next()
+			if err != nil {
+				return
+			}
+			for kind, body := range frames.All() {
+				if verdict := (wire.Verdict{}); kind == wire.KindVerdict && verdict.Decode(slices.Clone(body)) == nil {
+					r.verdicts <- verdict
+				}
+			}
+		}
+	}()
+}
+
+func (r *rig) forward(machine ident.Machine, request exchange.Request) *wire.Forward {
+	sealed := r.gate.config.Vault.Channel(machine, ident.Enrollment(machine)).SealRequest(nil, 1, request.Append(nil))
+	return &wire.Forward{Shard: 1, Machine: machine, Enrollment: ident.Enrollment(machine), Sealed: sealed}
+}
+
+func (r *rig) send(f *wire.Forward) (verdict wire.Verdict, reply exchange.Reply) {
+	r.out.Send(f.Append(nil))
+	if verdict = <-r.verdicts; verdict.Status == wire.Answered {
+		plain, err := r.gate.config.Vault.Channel(f.Machine, f.Enrollment).OpenReply(nil, keys.ReceiptOf(f.Sealed), verdict.Sealed)
+		check(r.t, errors.Join(err, reply.Decode(plain)))
+	}
+	return verdict, reply
+}
+
+func (r *rig) reads() (reads uint64) {
+	check(r.t, r.shard.Do(r.t.Context(), nil, func(s *shard.State) { reads = s.Job(secret.ID()).Status().Reads }))
+	return reads
+}
+
+var firstAsk = exchange.Request{Seq: 1, Want: 1, Cores: 1}
+
+func TestARepeatedRequestGetsTheSameKeyForOneCharge(t *testing.T) {
+	r := newRig(t)
+	f := r.forward(1, firstAsk)
+	verdict, first := r.send(f)
+	_, again := r.send(f)
+	if len(first.Grants) != 1 || first.Grants[0].Key != secret.Keys().Group(verdict.Groups[0]) {
+		t.Fatalf("the reply %+v does not open the groups %v", first, verdict.Groups)
+	}
+	if again.Grants[0].Key != first.Grants[0].Key || r.reads() != 1 {
+		t.Errorf("the repeat got %s, and there are %d reads", again.Grants[0].Task, r.reads())
+	}
+}
+
+func TestWhatAPlacerAltersIsRefusedAndChargesNobody(t *testing.T) {
+	r := newRig(t)
+	for name, alter := range map[string]func(*wire.Forward){
+		"enrollment": func(f *wire.Forward) { f.Enrollment++ },
+		"machine":    func(f *wire.Forward) { f.Machine++ },
+		"shard":      func(f *wire.Forward) { f.Shard = 0 },
+		"a bit":      func(f *wire.Forward) { f.Sealed[14] ^= 1 },
+		"length":     func(f *wire.Forward) { f.Sealed = f.Sealed[:3] },
+	} {
+		f := r.forward(1, firstAsk)
+		alter(f)
+		if verdict, _ := r.send(f); verdict.Status != wire.Refused || r.reads() != 0 {
+			t.Errorf("%s: status %d", name, verdict.Status)
+		}
+	}
+}
+
+func TestNothingIsDealtOutOfTurnOrWhileTheBlobStoreIsDown(t *testing.T) {
+	r := newRig(t)
+	f := r.forward(1, firstAsk)
+	f.NoDraw = true
+	_, outOfTurn := r.send(f)
+	r.blobsDown.Store(true)
+	_, down := r.send(r.forward(2, firstAsk))
+	if outOfTurn.Seq != 1 || down.Seq != 1 || r.reads() != 0 {
+		t.Errorf("got %+v and %+v, and %d reads", outOfTurn, down, r.reads())
+	}
+}
+
+func TestAReportOnForgedInputGetsItsTaskAgainFree(t *testing.T) {
+	r := newRig(t)
+	_, first := r.send(r.forward(1, firstAsk))
+	task := first.Grants[0].Task
+	_, again := r.send(r.forward(1, exchange.Request{Seq: 2, Want: 1, Job: secret.ID(), Reports: []exchange.Report{{Task: task, Sealed: make([]byte, 20)}}}))
+	if len(again.Grants) != 1 || again.Grants[0].Task != task || again.Seq != 1 || r.reads() != 1 {
+		t.Errorf("got %+v, and %d reads", again, r.reads())
+	}
+}
+
+func TestAStalledShardTurnsAFloodBackAndStillTakesCalls(t *testing.T) {
+	r := newRig(t)
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	go func() { _ = r.shard.Do(t.Context(), nil, func(*shard.State) { close(stalled); <-resume }) }()
+	<-stalled
+	const flood = 240_000
+	f := r.forward(1, firstAsk)
+	for f.ID = 0; f.ID < flood; f.ID++ {
+		r.out.Send(f.Append(nil))
+	}
+	first := <-r.verdicts
+	if !r.shard.enqueue(&batch{calls: []*call{{done: make(chan error, 1)}}}) || first.Status != wire.Retry {
+		t.Errorf("the first verdict has status %d, or a call was turned away", first.Status)
+	}
+	close(resume)
+	answered := map[uint64]bool{first.ID: true}
+	for range flood - 1 {
+		answered[(<-r.verdicts).ID] = true
+	}
+	if len(answered) != flood || r.reads() != 1 {
+		t.Errorf("%d requests got a verdict, and there are %d reads", len(answered), r.reads())
+	}
+}
+
+func TestAJobsSecretLeavesMemoryWhenTheJobOrTheTenureEnds(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"job":    func(r *rig) { check(t, r.shard.Do(t.Context(), shard.AppendCancelAll(nil, "test"), nil)) },
+		"tenure": func(r *rig) { r.stop() },
+	} {
+		r := newRig(t)
+		held := func() bool {
+			return r.gate.config.Vault.Sift(&exchange.Request{Job: secret.ID(), Reports: []exchange.Report{{Task: ident.CombineTask(0)}}}) == 0
+		}
+		before := held()
+		if end(r); !before || held() {
+			t.Errorf("%s: held before %v, after %v", name, before, held())
+		}
+	}
+}
+
+func TestRequestsForAShardThatIsElsewhereAreTurnedBack(t *testing.T) {
+	r := newRig(t)
+	r.stop()
+	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Retry {
+		t.Errorf("status %d", verdict.Status)
+	}
+}
+
+// FuzzSealedRequest seals any bytes as an enrolled machine could, and sends them through to the shard.
+func FuzzSealedRequest(f *testing.F) {
+	f.Add(firstAsk.Append(nil))
+	f.Add((&exchange.Request{Seq: 2, Job: secret.ID(), Reports: []exchange.Report{{Task: ident.CombineTask(1 << 30), Sealed: []byte("x")}}}).Append(nil))
+	r := newRig(f)
+	f.Fuzz(func(t *testing.T, plaintext []byte) {
+		sealed := r.gate.config.Vault.Channel(1, 1).SealRequest(nil, 1, plaintext[:min(len(plaintext), exchange.MaxRequest)])
+		r.out.Send((&wire.Forward{Shard: 1, Machine: 1, Enrollment: 1, Sealed: sealed}).Append(nil))
+		if verdict, open := <-r.verdicts; !open || verdict.Status == wire.Retry {
+			t.Errorf("status %d, link open %v", verdict.Status, open)
+		}
+	})
+}

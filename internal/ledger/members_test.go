@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"capline/internal/replica"
+)
+
+func TestMembersChangeInTheSafestOrder(t *testing.T) {
+	member := func(node int) replica.Member {
+		return replica.Member{Node: replica.NodeID(node), Addr: fmt.Sprint(node)}
+	}
+	live := func(node int) replica.MemberStatus { return replica.MemberStatus{Member: member(node), Active: true} }
+	dead := func(node int) replica.MemberStatus { return replica.MemberStatus{Member: member(node)} }
+	learner := func(node int) replica.MemberStatus { return replica.MemberStatus{Member: member(node), Learner: true} }
+	goal := []replica.Member{member(1), member(2), member(4)}
+	for name, c := range map[string]struct {
+		present     []replica.MemberStatus
+		add, remove replica.NodeID
+	}{
+		"at the goal, even with a dead member": {[]replica.MemberStatus{live(1), dead(2), live(4)}, 0, 0},
+		"a live voter waits for its successor": {[]replica.MemberStatus{live(1), live(2), live(3)}, 4, 0},
+		"and for it to catch up":               {[]replica.MemberStatus{live(1), live(2), live(3), learner(4)}, 4, 0},
+		"and then leaves":                      {[]replica.MemberStatus{live(1), live(2), live(3), live(4)}, 0, 3},
+		"a dead voter leaves first":            {[]replica.MemberStatus{live(1), live(2), dead(3)}, 0, 3},
+		"but not from a group that is short":   {[]replica.MemberStatus{live(1), dead(3)}, 2, 0},
+		"an unwanted learner leaves at once":   {[]replica.MemberStatus{live(1), live(2), learner(5)}, 0, 5},
+	} {
+		if add, remove := nextStep(c.present, goal); add.Node != c.add || remove != c.remove {
+			t.Errorf("%s: adds %d and removes %d", name, add.Node, remove)
+		}
+	}
+}
+
+func TestTheHeapOfThirtyMillionGroupsStaysUnderFourGiB(t *testing.T) {
+	for _, live := range []uint64{0, 10 << 20, 500 << 20, 2400 << 20} {
+		headroom := live * uint64(collectorPercent(live)) / 100
+		if live+headroom > 3100<<20 || live >= 100<<20 && headroom < 250<<20 {
+			t.Errorf("%d MiB live gets %d MiB of headroom", live>>20, headroom>>20)
+		}
+	}
+}

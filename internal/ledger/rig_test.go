@@ -1,0 +1,263 @@
+package ledger_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/agent"
+	"capline/internal/core/layout"
+	"capline/internal/exchange"
+	"capline/internal/function"
+	"capline/internal/ident"
+	"capline/internal/localcluster"
+	"capline/internal/localcluster/clustertest"
+)
+
+const (
+	rigOwners = 40
+	rigGroups = 200
+	rigCap    = 0.25
+	// patience only turns a hang into a failure.
+	patience = 2 * time.Minute
+)
+
+// A rig is a cluster of real processes, with real agents that record every key they get.
+type rig struct {
+	*localcluster.Cluster
+	t                  *testing.T
+	binary             string
+	operator, customer *client.Client
+
+	// allowance is how many more tasks the agents may finish.
+	allowance atomic.Int64
+	mu        sync.Mutex
+	read      map[reader]map[uint32]bool
+}
+
+type reader struct {
+	job   ident.Job
+	owner ident.Enrollment
+}
+
+func newRig(t *testing.T, options localcluster.Options) *rig {
+	t.Parallel()
+	r := &rig{t: t, binary: clustertest.Binary(t), read: map[reader]map[uint32]bool{}}
+	options.Binary = r.binary
+	r.Cluster = clustertest.Start(t, options)
+	r.operator, r.customer = connect(t, r.OperatorToken), connect(t, r.CustomerToken)
+	r.allowance.Store(1 << 60)
+	return r
+}
+
+func connect(t testing.TB, token string) *client.Client {
+	c, err := client.New(token, client.Options{})
+	check(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func invite(t testing.TB, operator *client.Client, owners int) []client.Invitation {
+	names := make([]string, owners)
+	for i := range names {
+		names[i] = "owner-" + strconv.Itoa(i)
+	}
+	invitations, err := operator.Invite(t.Context(), client.Owner, names...)
+	check(t, err)
+	return invitations
+}
+
+func (r *rig) startFleet() {
+	var loader function.Loader
+	var running sync.WaitGroup
+	r.t.Cleanup(running.Wait)
+	for _, invitation := range invite(r.t, r.operator, rigOwners) {
+		identity, err := agent.NewIdentity(invitation.Token.Encode())
+		check(r.t, err)
+		identity, err = agent.Enroll(r.t.Context(), identity)
+		check(r.t, err)
+		a, err := agent.New(identity, agent.Config{Loader: &loader, Fresh: true, Hooks: agent.Hooks{
+			Granted: func(_ time.Time, job ident.Job, grants []exchange.Grant) {
+				r.record(reader{job, identity.Enrollment}, grants)
+			},
+			Attempt: r.attempt,
+		}})
+		check(r.t, err)
+		running.Go(func() { _ = a.Run(r.t.Context()) })
+	}
+}
+
+func (r *rig) attempt(ctx context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+	for time.Sleep(10 * time.Millisecond); r.allowance.Add(-1) < 0 && ctx.Err() == nil; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	result, failure := run()
+	return result, failure, true
+}
+
+func (r *rig) record(who reader, grants []exchange.Grant) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.read[who] == nil {
+		r.read[who] = map[uint32]bool{}
+	}
+	for _, grant := range grants {
+		if !grant.Task.IsCombine() {
+			r.read[who][grant.Task.Index()] = true
+		}
+		for _, input := range grant.Inputs {
+			r.read[who][input.Group] = true
+		}
+	}
+	if len(r.read[who]) > rigGroups*rigCap {
+		r.t.Errorf("enrollment %d has keys to %d groups of job %s", who.owner, len(r.read[who]), who.job)
+	}
+}
+
+// keysSeen counts the pairs of owner and group for which a key of the job reached an agent.
+func (r *rig) keysSeen(job ident.Job) (reads uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for who, groups := range r.read {
+		if who.job == job {
+			reads += uint64(len(groups))
+		}
+	}
+	return reads
+}
+
+func documents(groups int) client.Input {
+	return client.Input{Groups: groups, All: func(yield func([]client.Document, error) bool) {
+		for i := range groups {
+			if id := strconv.Itoa(i); !yield([]client.Document{{ID: id, Bytes: []byte(id)}}, nil) {
+				return
+			}
+		}
+	}}
+}
+
+func (r *rig) submit(ctx context.Context) (*client.Job, error) {
+	job, err := client.NewJob(r.t.TempDir(), documents(rigGroups), client.JobOptions{Cap: rigCap})
+	if err == nil {
+		_, err = r.customer.Submit(ctx, job, documents(rigGroups), nil)
+	}
+	return job, err
+}
+
+// results returns the sealed result of each accepted group.
+func (r *rig) results(ctx context.Context, job *client.Job) (map[ident.Task]string, error) {
+	results := map[ident.Task]string{}
+	for result, err := range r.customer.SealedResults(ctx, job.ID(), client.GroupTask(0)) {
+		if err == nil {
+			_, err = job.Open(result.Task, result.Sealed)
+		}
+		if err != nil {
+			return nil, err
+		}
+		results[result.Task] = string(result.Sealed)
+	}
+	return results, nil
+}
+
+// runJob runs a job to its end, and checks that every group has a result and every key was charged.
+func (r *rig) runJob() (*client.Job, error) {
+	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	defer cancel()
+	job, err := r.submit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := r.customer.Wait(ctx, job.ID())
+	if err != nil {
+		return nil, err
+	}
+	results, err := r.results(ctx, job)
+	if seen := r.keysSeen(job.ID()); err == nil && (status.State != client.Finished || len(results) != rigGroups || seen > status.Reads) {
+		err = fmt.Errorf("the job is %s with %d results, and %d reads are charged for %d keys seen", status.State, len(results), status.Reads, seen)
+	}
+	return job, err
+}
+
+// underLoad runs jobs one after another for as long as change takes, and one more after it. No call may fail.
+func (r *rig) underLoad(change func()) {
+	r.startFleet()
+	var done atomic.Bool
+	var customers sync.WaitGroup
+	defer customers.Wait()
+	defer done.Store(true)
+	for range 3 {
+		customers.Go(func() {
+			for last := false; !last; {
+				last = done.Load()
+				if _, err := r.runJob(); err != nil {
+					r.t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	r.await("the first keys", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return len(r.read) > 0
+	})
+	change()
+}
+
+func (r *rig) await(what string, holds func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("gave up waiting for %s; problems: %q", what, r.Health(r.t.Context()).Problems())
+		}
+	}
+}
+
+// try runs the capline command, and returns its output and exit code.
+func (r *rig) try(args ...string) (string, int) {
+	var out bytes.Buffer
+	cmd := exec.Command(r.binary, append(args, "--home", r.t.TempDir())...)
+	cmd.Stdout, cmd.Stderr = &out, &out
+	_ = cmd.Run()
+	return out.String(), cmd.ProcessState.ExitCode()
+}
+
+func (r *rig) capline(args ...string) {
+	r.t.Helper()
+	if out, code := r.try(args...); code != 0 {
+		r.t.Fatalf("capline %q exits with %d:\n%s", args, code, out)
+	}
+}
+
+// join runs `capline cluster` with these arguments for a new ledger, and returns that ledger, not started.
+func (r *rig) join(args ...string) *localcluster.Process {
+	r.t.Helper()
+	addr, err := r.FreeAddr()
+	check(r.t, err)
+	folder := filepath.Join(r.t.TempDir(), "ledger-"+strconv.Itoa(len(r.Ledgers)+1))
+	r.capline(append(append([]string{"cluster"}, args...), addr, folder, "--config", r.Ledgers[0].Config)...)
+	p, err := r.AdoptLedger(folder)
+	check(r.t, err)
+	return p
+}
+
+func (r *rig) whole() layout.Health {
+	r.t.Helper()
+	check(r.t, r.WaitReady(r.t.Context()))
+	return r.Health(r.t.Context())
+}
