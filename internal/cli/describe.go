@@ -67,7 +67,7 @@ func (r statusReport) print(p *page) {
 		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read")))
 	p.row("Function", fmt.Sprintf("%s; %s must agree", t.Function, words.Count(t.Quorum(), "owner")))
 	if r.EndedMs != 0 {
-		p.row("Submitted", fmt.Sprintf("%s; it ran for %s", words.Ago(r.OpenedMs), (time.Duration(r.EndedMs-r.OpenedMs)*time.Millisecond).Round(100*time.Millisecond)))
+		p.row("Submitted", fmt.Sprintf("%s; it ran for %s", words.Ago(r.OpenedMs), words.Span(time.Duration(r.EndedMs-r.OpenedMs)*time.Millisecond)))
 	} else {
 		p.row("Submitted", words.Ago(r.OpenedMs))
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,27 +43,23 @@ The merge is pending until every shard has applied it, and is then acknowledged.
 }
 
 func (a *app) merge(ctx context.Context, request api.MergeRequest) error {
-	caller, err := a.caller(profile.Operator)
-	if err != nil {
-		return err
-	}
-	reply, err := api.Merge.Call(ctx, caller, request)
+	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
 	}
 	if request.DryRun {
-		return a.emit(reply, func(p *page) { printMergePreview(p, reply) })
-	}
-	if !reply.Acknowledged {
-		a.notef("The merge is recorded, and pending at shards %s.", words.List(reply.Pending))
-	}
-	for deadline := time.Now().Add(a.patience); !reply.Acknowledged && time.Now().Before(deadline); {
-		if err := sleep(ctx, 250*time.Millisecond); err != nil {
+		preview, err := c.PreviewMerge(ctx, request.Names...)
+		if err != nil {
 			return err
 		}
-		if reply, err = api.Merge.Call(ctx, caller, request); err != nil {
-			return err
-		}
+		return a.emit(preview, func(p *page) { printMergePreview(p, preview) })
+	}
+	waiting, cancel := context.WithTimeout(ctx, max(a.patience, defaultPatience))
+	defer cancel()
+	// An error beside a reply only ends the wait: the merge is recorded.
+	reply, err := c.Merge(waiting, request.Names...)
+	if len(reply.Names) == 0 {
+		return err
 	}
 	err = a.emit(reply, func(p *page) {
 		p.linef("Merge %s: %s are one owner.", mergeState(reply.Acknowledged), strings.Join(reply.Names, ", "))
@@ -149,14 +144,5 @@ func operatorQuery[R any](a *app, method api.Method[api.None, R], text func(*pag
 			return err
 		}
 		return a.emit(reply, func(p *page) { text(p, reply) })
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

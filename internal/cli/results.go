@@ -73,10 +73,13 @@ func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, fl
 	if len(status.Overruns) > 0 {
 		a.notef("A merge showed that an owner read more than the cap: see `capline status %s`.", words.ShortID(id))
 	}
-	if report.Problems > 0 && !partial {
+	if partial {
+		return nil
+	}
+	if report.Problems > 0 {
 		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s; the column \"problem\" says why", words.Count(report.Problems, "document"))
 	}
-	return nil
+	return outcome(status)
 }
 
 // clusterLabels reads the labels and the summary of a job that had the given status a moment ago.

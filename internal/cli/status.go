@@ -100,14 +100,14 @@ func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onC
 			return last, err
 		}
 		progress.showf("The cluster does not answer. Still trying.")
-		_ = sleep(ctx, time.Second) // The next call reports an interrupt.
+		time.Sleep(time.Second) // With no patience, the next call would fail at once.
 	}
 }
 
 func (a *app) showProgress(progress *progressLine, last, now client.JobStatus) {
 	if now.Hold != last.Hold && now.Hold != "" {
 		progress.clear()
-		a.notef("Held: %s. It goes on by itself when they do.", now.Reason)
+		a.notef("Held: %s. The job goes on by itself when the owners appear.", now.Reason)
 	}
 	if now.Lifted && !last.Lifted {
 		progress.clear()
@@ -137,6 +137,8 @@ func outcome(status client.JobStatus) error {
 		return exitErrorf(exitIncomplete, "the job was cancelled; `capline results %s --partial` gives what it had", words.ShortID(status.ID))
 	case status.Failed > 0:
 		return exitErrorf(exitIncomplete, "the job finished with no result for %s", words.Count(status.Failed, "group"))
+	case len(status.Dependent)+len(status.Disputed) > 0:
+		return exitErrorf(exitIncomplete, "since a merge, some results lack independent agreement: see `capline status %s`", words.ShortID(status.ID))
 	}
 	return nil
 }

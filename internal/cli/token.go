@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -93,7 +94,7 @@ func (a *app) readSecret(what string) (string, error) {
 		io.Reader
 		io.Writer
 	}{a.stdin, a.stderr}, "").ReadPassword(fmt.Sprintf("Paste the %s, then press Enter: ", what))
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return "", exitErrorf(exitInterrupted, "interrupted")
 	}
 	return text, err

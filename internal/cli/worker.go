@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -111,6 +112,7 @@ func (a *app) work(ctx context.Context, options volunteer.Options) error {
 		return err
 	}
 	status := worker.Status()
+	debug.SetMemoryLimit(status.Memory) // Otherwise the collector lets the heap grow to twice what is in use.
 	startErr := a.emit(status, func(p *page) {
 		p.linef("Working as machine %d of %s, with %s.", status.Machine, status.Owner, givingText(status))
 		if status.Paused {
@@ -167,7 +169,7 @@ func givingText(status volunteer.Status) string {
 func contributionText(status volunteer.Status) string {
 	t := status.Contributed
 	text := fmt.Sprintf("%s and %s on %s of input, in %s of core time",
-		words.Count(t.Tasks, "task"), words.Count(t.Combines, "combine"), humanize.Bytes(t.Bytes), t.Busy.Round(10*time.Millisecond))
+		words.Count(t.Tasks, "task"), words.Count(t.Combines, "combine"), humanize.Bytes(t.Bytes), words.Span(t.Busy))
 	if t.Failures > 0 {
 		text += "; " + words.Count(t.Failures, "attempt") + " gave no result"
 	}

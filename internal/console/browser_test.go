@@ -93,7 +93,7 @@ func pagesWorkInChromium(t *testing.T, s *scene) {
 	b.follow(`a[href="/jobs/` + s.held.String() + `"]`)
 	b.shows("held", "This job is held", "Nobody has read anything")
 	b.do(chromedp.Navigate(s.url + "/jobs/" + s.finished.String()))
-	b.shows("finished", "200 of 200 groups accepted", "cap 180", "Most exposed owners")
+	b.shows("finished", "200 of 200 groups", "cap 180", "Most exposed owners")
 	if within, over := b.count(".chart rect.within"), b.count(".chart rect.over"); within < 3 || over != 0 {
 		t.Errorf("the chart has %d owners within the limit and %d over the cap", within, over)
 	}

@@ -16,7 +16,7 @@ import (
 const (
 	shownJobs   = 1000
 	shownOwners = 8
-	shownGroups = 200
+	shownGroups = 50
 )
 
 type jobsPage struct {
@@ -59,7 +59,7 @@ func jobsView(jobs []api.JobStatus) view {
 
 type jobPage struct {
 	api.JobStatus
-	Elapsed time.Duration
+	Elapsed string
 	Chart   chart
 	Largest []ownerExposure
 	Over    head[overrun]
@@ -98,7 +98,7 @@ func jobView(status api.JobStatus, list api.ExposureList) view {
 	if status.EndedMs != 0 {
 		end = time.UnixMilli(status.EndedMs)
 	}
-	page.Elapsed = max(0, end.Sub(time.UnixMilli(status.OpenedMs))).Round(time.Second)
+	page.Elapsed = words.Span(end.Sub(time.UnixMilli(status.OpenedMs)))
 
 	// The list is the later of the two reads, so the figures beside the chart come from it too.
 	page.Limit, page.Owners = list.Limit, uint32(list.Owners)

@@ -43,6 +43,17 @@ func Ago(ms int64) string {
 	return humanize.Time(time.UnixMilli(ms))
 }
 
+// Span writes a length of time as "340ms", "2.5s" or "1h2m3s".
+func Span(d time.Duration) string {
+	switch d = max(0, d); {
+	case d < time.Second:
+		return d.Round(time.Millisecond).String()
+	case d < 10*time.Second:
+		return d.Round(100 * time.Millisecond).String()
+	}
+	return d.Round(time.Second).String()
+}
+
 // List writes "3, 4, 9".
 func List[N Integer](ns []N) string {
 	texts := make([]string, len(ns))

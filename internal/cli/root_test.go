@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/core/job"
+)
+
+func runHere(t *testing.T, args ...string) (code int, stdout, stderr string) {
+	var out, errs strings.Builder
+	code = Run(t.Context(), append(args, "--home", t.TempDir()), strings.NewReader(""), &out, &errs)
+	return code, out.String(), errs.String()
+}
+
+func TestEveryCommandHasExamplesWhoseFlagsExist(t *testing.T) {
+	var check func(cmd *cobra.Command)
+	check = func(cmd *cobra.Command) {
+		if cmd.Short == "" || cmd.Example == "" && !cmd.HasSubCommands() && !cmd.Hidden {
+			t.Errorf("%s lacks a description or an example", cmd.CommandPath())
+		}
+		for line := range strings.Lines(cmd.Example) {
+			if fields := strings.Fields(line); len(fields) > 0 && fields[0] == "capline" {
+				target, args, err := new(app).rootCommand().Find(fields[1:])
+				if err == nil {
+					err = target.ParseFlags(args)
+				}
+				if err != nil {
+					t.Errorf("the example %q: %v", line, err)
+				}
+			}
+		}
+		for _, sub := range cmd.Commands() {
+			check(sub)
+		}
+	}
+	check(new(app).rootCommand())
+}
+
+func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
+	for _, line := range []string{"sumbit", "owners lsit", "status", "jobs extra", "jobs --frob", "try x -o a --summary", "console --tls-cert a"} {
+		if code, stdout, stderr := runHere(t, strings.Fields(line)...); code != exitUsage || stdout != "" || !strings.Contains(stderr, "--help") {
+			t.Errorf("capline %s: code %d, %q, %q", line, code, stdout, stderr)
+		}
+	}
+}
+
+func TestTheCapThatPlanSuggestsWorks(t *testing.T) {
+	for _, size := range [][2]string{{"1210", "8"}, {"600000", "400"}, {"7", "5"}, {"9999999", "33"}, {"30", "4"}} {
+		args := []string{"plan", "--json", "--groups", size[0], "--owners", size[1]}
+		code, stdout, _ := runHere(t, args...)
+		var report planReport
+		if err := json.Unmarshal([]byte(stdout), &report); err != nil || code != exitHeld {
+			t.Fatalf("%v: code %d, %q: %v", size, code, stdout, err)
+		}
+		if code, stdout, _ := runHere(t, append(args, "--cap", report.SmallestCap.String())...); code != exitOK {
+			t.Errorf("%v: the suggested %s gives %s", size, &report.SmallestCap, stdout)
+		}
+	}
+}
+
+func TestAPercentageIsTheSameCapAsItsShare(t *testing.T) {
+	for text, want := range map[string]uint32{"0.5%": 500, "0.005": 500, "29%": 29_000, "0.07%": 70, "100%": 100_000, "1": 100_000} {
+		var s share
+		err := s.Set(text)
+		if got, _ := job.CapGroups(float64(s), 100_000); err != nil || got != want {
+			t.Errorf("%s gives %d groups, want %d: %v", text, got, want, err)
+		}
+	}
+	for _, text := range []string{"", "%", "0", "-1%", "101%", "0,5%", "Inf", "half"} {
+		if new(share).Set(text) == nil {
+			t.Errorf("%q is taken for a cap", text)
+		}
+	}
+}
+
+func TestAJobIsNamedOnlyWithoutDoubt(t *testing.T) {
+	jobs := []client.JobStatus{{ID: client.JobID{0xab, 0xcd, 1}, Name: "mail"}, {ID: client.JobID{0xab, 0xcd, 2}}, {ID: client.JobID{0x12}, Name: "abcd02"}}
+	for arg, want := range map[string]int{"mail": exitOK, "ABCD01": exitOK, "abcd": exitUsage, "abcd02": exitUsage, "12": exitNotFound, "": exitNotFound} {
+		id, err := matchJob(jobs, arg)
+		if err == nil && (want != exitOK || id != jobs[0].ID) || err != nil && exitCode(err) != want {
+			t.Errorf("%q gives %v, %v", arg, id, err)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package volunteer
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func TestOrdersNeedThePasswordInTheFolder(t *testing.T) {
+	dir := t.TempDir()
+	c, err := listen(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	obeyed := make(chan Order, 2)
+	serving.Go(func() {
+		c.serve(ctx, func(order Order) (Status, error) { obeyed <- order; return Status{Owner: "alice"}, nil })
+	})
+
+	response, err := http.Post("http://"+c.Addr+"/leave", "", nil)
+	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusForbidden {
+		t.Fatalf("with no password: %v, %v", response, err)
+	}
+	if status, err := send(ctx, dir, Pause); err != nil || status.Owner != "alice" || <-obeyed != Pause {
+		t.Errorf("with the password: %+v, %v", status, err)
+	}
+}
+
+func TestARecordThatCannotBeReadNamesTheCause(t *testing.T) {
+	for data, want := range map[string]string{`{"capline_worker":2}`: "upgrade", `{"capline_worker":1,`: "damaged", `{}`: "damaged", ``: "damaged"} {
+		if _, err := parseRecord([]byte(data)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v", data, err)
+		}
+	}
+}
+
+func FuzzARecordThatIsReadCanBeSavedUnchanged(f *testing.F) {
+	f.Add([]byte(`{"capline_worker":1,"identity":{"machine":3,"owner":"alice"},"settings":{"cores":2},"totals":{"tasks":9}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		first, err := parseRecord(data)
+		if err != nil {
+			return
+		}
+		saved, _ := json.Marshal(first)
+		if second, err := parseRecord(saved); err != nil || second != first {
+			t.Errorf("%q came back as %q: %v", data, saved, err)
+		}
+	})
+}
