@@ -88,6 +88,9 @@ func (s *Signer) Checkpoint(job ident.Job, records [][]byte) ([]byte, error) {
 	return note.Sign(&note.Note{Text: text}, s.notes)
 }
 
+// ErrContradicted reports a genuine checkpoint of the job that the records do not bear out.
+var ErrContradicted = errors.New("the transcript contradicts the checkpoint")
+
 // VerifyCheckpoint checks that the ledger signed the checkpoint, and that the records begin with those that it covers.
 // It returns how many those are.
 func (p Public) VerifyCheckpoint(checkpoint []byte, job ident.Job, records [][]byte) (int, error) {
@@ -105,14 +108,14 @@ func (p Public) VerifyCheckpoint(checkpoint []byte, job ident.Job, records [][]b
 		return 0, fmt.Errorf("the checkpoint is not one of job %v", job)
 	}
 	if size > len(records) {
-		return 0, fmt.Errorf("the checkpoint covers %d records, but the transcript has only %d", size, len(records))
+		return 0, fmt.Errorf("%w: it covers %d records, and there are only %d", ErrContradicted, size, len(records))
 	}
 	text, err := checkpointText(job, records[:size])
 	if err != nil {
 		return 0, err
 	}
 	if text != signed.Text {
-		return 0, fmt.Errorf("the transcript's first %d records are not those that the checkpoint covers", size)
+		return 0, fmt.Errorf("%w: the first %d records are not those that it covers", ErrContradicted, size)
 	}
 	return size, nil
 }

@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/audit"
+	"capline/internal/cli/profile"
+	"capline/internal/ident"
+	"capline/internal/safefile"
+)
+
+type auditFlags struct {
+	save, bundle, cluster, manifest string
+	against                         []string
+}
+
+// An auditResult is a report, its wording, and the files that the audit wrote.
+type auditResult struct {
+	*audit.Report
+	Opinion audit.Opinion `json:"opinion"`
+	Kept    string        `json:"kept,omitempty"`
+	Saved   string        `json:"saved,omitempty"`
+}
+
+func (a *app) auditCommand() *cobra.Command {
+	var flags auditFlags
+	cmd := &cobra.Command{
+		Use:   "audit JOB | --bundle FILE",
+		Short: "Verify a job's draws, cap and checks from its signed record",
+		Long: "Check the cluster's signed record of a job: repeat every draw, recount what every owner could read,\n" +
+			"and confirm that independent owners agreed on every result.\n" + jobHelp + `
+
+Each audit keeps a signed checkpoint in the job's folder, and fails if a later history contradicts it.
+--save writes a bundle that anyone can verify with --bundle, offline. It holds no document, document ID, result or key.
+
+The exit code is 1 if the record is not genuine or shows a rule broken. If the rules were kept, but a merge has shown
+an owner to be over the cap or a check not to be independent, the verdict is "qualified" and the exit code is 0.`,
+		Example: `  capline audit 3fa9
+  capline audit 3fa9 --save matter-17.bundle
+  capline audit --bundle matter-17.bundle --cluster FINGERPRINT --against last-week.bundle`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			known, err := flags.known()
+			switch {
+			case err != nil:
+				return err
+			case (len(args) == 1) == (flags.bundle != ""):
+				return usageErrorf("name either a job, or a saved bundle with --bundle; see `capline audit --help`")
+			case len(args) == 1:
+				return a.auditJob(cmd.Context(), args[0], known, flags.save)
+			}
+			return a.auditBundle(cmd.Context(), flags.bundle, known)
+		},
+	}
+	cmd.Flags().StringVar(&flags.save, "save", "", "write an ended job's bundle to this `file`, for someone else to verify")
+	cmd.Flags().StringVar(&flags.bundle, "bundle", "", "verify the bundle in this `file`, with no cluster or token")
+	cmd.Flags().StringVar(&flags.cluster, "cluster", "", "fail unless the cluster's keys have this `fingerprint`")
+	cmd.Flags().StringVar(&flags.manifest, "manifest", "", "fail unless the job's manifest has this `fingerprint`")
+	cmd.Flags().StringArrayVar(&flags.against, "against", nil, "fail unless the history carries on from the earlier checkpoint or bundle in this `file`")
+	cmd.MarkFlagsMutuallyExclusive("save", "bundle")
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (f auditFlags) known() (known audit.Known, err error) {
+	if f.cluster != "" {
+		if known.Cluster, err = parseFingerprint("--cluster", f.cluster); err != nil {
+			return known, err
+		}
+	}
+	if f.manifest != "" {
+		manifest, err := parseFingerprint("--manifest", f.manifest)
+		if err != nil {
+			return known, err
+		}
+		known.Manifests = []ident.Hash{manifest}
+	}
+	for _, path := range f.against {
+		checkpoint, err := audit.ReadCheckpoint(path)
+		if err != nil {
+			return known, err
+		}
+		known.Earlier = append(known.Earlier, checkpoint)
+	}
+	return known, nil
+}
+
+func parseFingerprint(flag, text string) (hash ident.Hash, err error) {
+	if hash.UnmarshalText([]byte(text)) != nil || hash == (ident.Hash{}) {
+		return hash, usageErrorf("%s takes a fingerprint of 64 hex digits, as the customer's own audit prints it", flag)
+	}
+	return hash, nil
+}
+
+func (a *app) auditBundle(ctx context.Context, path string, known audit.Known) error {
+	bundle, err := audit.ReadBundle(path)
+	if err != nil {
+		return err
+	}
+	report, err := audit.Verify(ctx, bundle, known)
+	if err != nil {
+		return err
+	}
+	return a.showAudit(auditResult{Report: report})
+}
+
+func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, save string) error {
+	c, id, err := a.connectToJob(ctx, arg, profile.Customer)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if save != "" {
+		if err := refuseToShareSeed(ctx, c, id); err != nil {
+			return err
+		}
+	}
+	folder, kept, err := a.recall(id, &known)
+	if err != nil {
+		return err
+	}
+	if known.Cluster == (ident.Hash{}) {
+		known.Cluster = c.Caller().Token().Cluster.Attest
+	}
+	report, bundle, err := audit.Job(ctx, c, known)
+	if err != nil {
+		return err
+	}
+	result := auditResult{Report: report, Saved: save}
+	if result.Kept, err = folder.Keep(report, bundle, kept); err == nil && save != "" {
+		err = safefile.Write(save, bundle.Encode())
+	}
+	if err != nil {
+		return exitErrorf(exitFailed, "the audit's verdict is %q, but saving its record failed: %w", report.Verdict, err)
+	}
+	return a.showAudit(result)
+}
+
+func refuseToShareSeed(ctx context.Context, c *client.Client, id client.JobID) error {
+	status, err := c.Status(ctx, id)
+	if err == nil && !status.State.Ended() {
+		return usageErrorf("the job has not ended, and a bundle would let its reader predict who gets which documents: " +
+			"save it once the job is finished or cancelled; until then audit without --save, and share the checkpoint that it keeps")
+	}
+	return err
+}
+
+// recall adds to known what this profile remembers of a job, and returns the checkpoints among that.
+func (a *app) recall(id client.JobID, known *audit.Known) (audit.Folder, []audit.Checkpoint, error) {
+	root, err := a.jobsRoot()
+	if err != nil {
+		return "", nil, err
+	}
+	// An audit needs no secret, so it also runs on a machine that did not submit the job.
+	local, err := a.openJob(id)
+	if err != nil && client.CodeOf(err) != client.NotFound {
+		return "", nil, err
+	}
+	if local != nil && known.Manifests == nil {
+		known.Manifests = local.Manifests()
+	}
+	folder := audit.Folder(filepath.Join(root, id.String(), "audit"))
+	kept, err := folder.Checkpoints()
+	known.Job, known.Earlier = id, append(known.Earlier, kept...)
+	return folder, kept, err
+}
+
+func (a *app) showAudit(result auditResult) error {
+	result.Opinion = result.Report.Opinion()
+	err := a.emit(result, func(p *page) {
+		p.linef("%s", result.Opinion.Conclusion)
+		listUnder(p, "Findings", result.Opinion.Findings)
+		listUnder(p, "What was checked", result.Opinion.Checked)
+		listUnder(p, "What this audit cannot show", result.Opinion.Limits)
+		p.linef("")
+		p.row("Job", result.Job)
+		p.row("Cluster fingerprint", result.Cluster)
+		p.row("Manifest fingerprint", result.Manifest)
+		if result.Kept != "" && result.Verdict == audit.Failed {
+			p.row("Evidence kept in", result.Kept)
+		} else if result.Kept != "" {
+			p.row("Checkpoint kept in", result.Kept)
+		}
+		if result.Saved != "" {
+			p.row("Bundle saved in", result.Saved)
+		}
+	})
+	if err == nil && result.Verdict == audit.Failed {
+		return exitErrorf(exitFailed, "the audit failed its %s check: keep the evidence, and put it to the cluster's operator", result.Violation.Rule)
+	}
+	return err
+}
+
+func listUnder(p *page, heading string, items []string) {
+	if len(items) > 0 {
+		p.linef("")
+		p.linef("%s:", heading)
+	}
+	for _, item := range items {
+		p.linef("  - %s", item)
+	}
+}
