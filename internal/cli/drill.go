@@ -103,9 +103,11 @@ func printDrill(p *page, s *drill.Summary) {
 	if s.Grants > 0 {
 		p.row("time", fmt.Sprintf("%.1f s, where the ideal is %.1f s", s.Seconds, s.IdealSeconds))
 		p.row("grants", fmt.Sprintf("%s, or %s a second", words.Number(s.Grants), words.Number(int64(float64(s.Grants)/s.Seconds))))
+		p.row("waits", fmt.Sprintf("%.1f ms at the median, %.1f ms at p99; the longest stall was %.2f s", s.GrantWaitP50Ms, s.GrantWaitP99Ms, s.LongestStall))
+	}
+	if s.Grants > 0 && s.ServerCPUSeconds > 0 {
 		p.row("CPU a grant", fmt.Sprintf("%.1f µs at ledgers, %.1f µs at placers, %.1f µs in the fleet", perGrant(s, s.Ledgers), perGrant(s, s.Placers), perGrant(s, s.Fleet)))
 		p.row("peak memory", fmt.Sprintf("%d MiB a ledger, %d MiB a placer", s.Ledgers.PeakMiB, s.Placers.PeakMiB))
-		p.row("waits", fmt.Sprintf("%.1f ms at the median, %.1f ms at p99; the longest stall was %.2f s", s.GrantWaitP50Ms, s.GrantWaitP99Ms, s.LongestStall))
 	}
 	for _, finding := range s.Broken {
 		for line := range strings.Lines("BROKEN " + finding) {

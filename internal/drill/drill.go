@@ -12,6 +12,7 @@ import (
 	"io"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -82,7 +83,8 @@ func Run(ctx context.Context, cast *scenario.Cast, options Options) (*Summary, e
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("it was interrupted")
 		}
-		r.broke("the drill was not completed: %v", err)
+		// A message that names a log names the place where it will be.
+		r.broke("the drill was not completed: %s", strings.ReplaceAll(err.Error(), r.folder.work(), options.Out))
 	}
 	r.summary.Passed = len(r.summary.Broken) == 0
 	return &r.summary, errors.Join(r.folder.writeSummary(&r.summary), r.folder.tidy(options.Keep))

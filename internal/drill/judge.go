@@ -80,7 +80,10 @@ func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.C
 func (r *run) endingOf(view customer.View) check.Ending {
 	ending := check.Ending{State: view.State, Reason: view.Status.Reason, Opened: view.Opened, HeldUntil: view.HeldUntil}
 	if view.State != scenario.Running && view.State != scenario.Unsubmitted {
-		ending.Ended, ending.Seconds = view.Since, time.Duration(view.Since-view.Submitted).Seconds()
+		ending.Seconds = time.Duration(view.Since - view.Submitted).Seconds()
+	}
+	if !view.Open() {
+		ending.Ended = view.Since
 	}
 	for _, overrun := range view.Status.Overruns {
 		var members []uint32

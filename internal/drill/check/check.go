@@ -32,9 +32,9 @@ type Ending struct {
 	Reason string
 	// Overruns lists the enrollments of each owner that the job reports as over its cap.
 	Overruns [][]uint32
-	// Seconds runs from the start of the submit to Ended.
+	// Seconds runs from the start of the submit to the job's end, or to the start of its present hold.
 	Seconds float64
-	// Opened is when the submit was answered, and Ended when the job finished, was refused or was last put on hold.
+	// Opened is when the submit was answered, and Ended when the job finished or was refused, if it did.
 	Opened, Ended int64
 	// HeldUntil lists, in order, when each hold that lifted was last seen in force.
 	HeldUntil []int64

@@ -48,6 +48,7 @@ func Gather(ctx context.Context, cast *scenario.Cast, options Options) (*Fleet, 
 	f := &Fleet{cast: cast, options: options, members: members}
 	// News comes often enough to time an "overrun", and less so from a thousand slices.
 	base := setup{NewsEvery: max(25*time.Millisecond, time.Duration(len(members))*time.Millisecond/2), Throttle: options.Throttle}
+	base.Arrivals = min(128, max(4, 4096/len(members)))
 	for _, c := range cast.Fleet {
 		base.Classes = append(base.Classes, conduct{c.On.Duration(), c.Off.Duration(), c.Lie, c.Fail, c.Abandon, c.Replay, c.Collude})
 	}

@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -145,7 +147,7 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 		})
 	}
 	if err := s.agent.Run(ctx); ctx.Err() == nil {
-		return fmt.Errorf("it ended unasked: %v", err)
+		return cmp.Or(err, errors.New("it ended unasked"))
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type setup struct {
 	ClockOffset time.Duration
 	NewsEvery   time.Duration
 	Throttle    bool
+	// Arrivals bounds the machines that enroll or first connect at one time.
+	Arrivals int
 }
 
 // conduct is how a class's machines behave.

@@ -18,12 +18,8 @@ import (
 	"capline/internal/ident"
 )
 
-const (
-	// joinPatience lets slices be started before their coordinator.
-	joinPatience = 2 * time.Minute
-	// arrivals bounds the machines of a slice that enroll or first connect at one time.
-	arrivals = 128
-)
+// joinPatience lets slices be started before their coordinator.
+const joinPatience = 2 * time.Minute
 
 // A slice is one process's share of a fleet.
 type slice struct {
@@ -91,7 +87,7 @@ func dialFleet(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func newSlice(setup setup) *slice {
-	s := &slice{setup: setup, machines: map[uint32]*machine{}, arriving: make(chan struct{}, arrivals)}
+	s := &slice{setup: setup, machines: map[uint32]*machine{}, arriving: make(chan struct{}, setup.Arrivals)}
 	s.jobs.Store(&map[ident.Job]*jobLog{})
 	if setup.Throttle {
 		s.cores = make(chan struct{}, runtime.GOMAXPROCS(0))

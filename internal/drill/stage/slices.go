@@ -71,7 +71,8 @@ func (s *Stage) startSlice(n int, options fleet.Options, ended func(error)) erro
 	c := &child{cmd.Process, make(chan struct{})}
 	s.children = append(s.children, c)
 	go func() {
-		ended(fmt.Errorf("a slice ended (%v): see %s", cmd.Wait(), path))
+		_ = cmd.Wait() // however it ended, it matters only while the fleet is being gathered
+		ended(fmt.Errorf("a slice ended (%s): see %s", cmd.ProcessState, path))
 		close(c.ended)
 	}()
 	return nil
