@@ -107,7 +107,7 @@ func printDrill(p *page, s *drill.Summary) {
 	}
 	if s.Grants > 0 && s.ServerCPUSeconds > 0 {
 		p.row("CPU a grant", fmt.Sprintf("%.1f µs at ledgers, %.1f µs at placers, %.1f µs in the fleet", perGrant(s, s.Ledgers), perGrant(s, s.Placers), perGrant(s, s.Fleet)))
-		p.row("peak memory", fmt.Sprintf("%d MiB a ledger, %d MiB a placer", s.Ledgers.PeakMiB, s.Placers.PeakMiB))
+		p.row("peak memory", fmt.Sprintf("%d MiB a ledger, %d MiB a placer without the packs that it maps", s.Ledgers.PeakMiB, s.Placers.PeakPrivateMiB))
 	}
 	for _, finding := range s.Broken {
 		for line := range strings.Lines("BROKEN " + finding) {

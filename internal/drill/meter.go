@@ -7,7 +7,7 @@ import (
 	"capline/internal/drill/stage"
 )
 
-// sampleEvery is how stale the peak memory of a server can be when it is killed.
+// sampleEvery is how often memory is measured.
 const sampleEvery = time.Second
 
 // A meter measures what the stage uses while the clock runs.
@@ -26,17 +26,20 @@ func (m *meter) sample() {
 	if time.Since(m.sampled) < sampleEvery {
 		return
 	}
-	now, before := m.stage.Usage(), m.latest
-	now.Ledgers.PeakBytes = max(now.Ledgers.PeakBytes, before.Ledgers.PeakBytes)
-	now.Placers.PeakBytes = max(now.Placers.PeakBytes, before.Placers.PeakBytes)
-	m.latest, m.sampled = now, time.Now()
+	now := m.stage.Usage()
+	m.latest = stage.Usage{Ledgers: atPeak(now.Ledgers, m.latest.Ledgers), Placers: atPeak(now.Placers, m.latest.Placers), Fleet: atPeak(now.Fleet, m.latest.Fleet)}
+	m.sampled = time.Now()
+}
+
+func atPeak(now, before stage.RoleUsage) stage.RoleUsage {
+	return stage.RoleUsage{CPU: now.CPU, PeakBytes: max(now.PeakBytes, before.PeakBytes), PrivateBytes: max(now.PrivateBytes, before.PrivateBytes)}
 }
 
 func (m *meter) finish(summary *Summary) {
 	m.sampled = time.Time{}
 	m.sample()
 	role := func(first, last stage.RoleUsage) Role {
-		return Role{(last.CPU - first.CPU).Seconds(), last.PeakBytes >> 20}
+		return Role{(last.CPU - first.CPU).Seconds(), last.PeakBytes >> 20, last.PrivateBytes >> 20}
 	}
 	summary.Ledgers = role(m.first.Ledgers, m.latest.Ledgers)
 	summary.Placers = role(m.first.Placers, m.latest.Placers)

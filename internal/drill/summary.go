@@ -32,8 +32,9 @@ type Summary struct {
 // A Role is what one kind of process used while the clock ran.
 type Role struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
-	// PeakMiB is the most memory that any one of them held.
-	PeakMiB int64 `json:"peak_mib"`
+	// PeakMiB is the most memory that any one of them held, and PeakPrivateMiB the same without mapped files.
+	PeakMiB        int64 `json:"peak_mib"`
+	PeakPrivateMiB int64 `json:"peak_private_mib"`
 }
 
 // An EventSummary says when an event happened, and to what.

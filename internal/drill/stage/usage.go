@@ -13,10 +13,11 @@ import (
 // Usage is what the stage's local processes have used. It is read from /proc, and so is complete only on Linux.
 type Usage struct{ Ledgers, Placers, Fleet RoleUsage }
 
-// RoleUsage is the CPU time of all of a role's processes, and the most memory that any one now running has held.
+// RoleUsage is the CPU time of all of a role's processes, and the memory of the largest one now running.
 type RoleUsage struct {
-	CPU       time.Duration
-	PeakBytes int64
+	CPU time.Duration
+	// PeakBytes is the most that it has had resident. PrivateBytes is what it has now, without files that it maps.
+	PeakBytes, PrivateBytes int64
 }
 
 // Usage measures the processes now.
@@ -47,9 +48,15 @@ func (u *RoleUsage) add(pid int) {
 	if fields := strings.Fields(stat[strings.LastIndex(stat, ")")+1:]); len(fields) > 12 {
 		u.CPU += time.Duration(number(fields[11])+number(fields[12])) * clockTick
 	}
-	_, peak, _ := strings.Cut(procFile(pid, "status"), "VmHWM:")
-	kib, _, _ := strings.Cut(peak, "kB")
-	u.PeakBytes = max(u.PeakBytes, number(strings.TrimSpace(kib))<<10)
+	status := procFile(pid, "status")
+	u.PeakBytes = max(u.PeakBytes, memory(status, "VmHWM:"))
+	u.PrivateBytes = max(u.PrivateBytes, memory(status, "RssAnon:"))
+}
+
+func memory(status, field string) int64 {
+	_, rest, _ := strings.Cut(status, field)
+	kib, _, _ := strings.Cut(rest, "kB")
+	return number(strings.TrimSpace(kib)) << 10
 }
 
 // procFile is empty for a process that has ended.
