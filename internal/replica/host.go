@@ -63,7 +63,6 @@ type Host struct {
 
 // hosted is a Group of any outcome type.
 type hosted interface {
-	Status() Status
 	tick(count int64)
 	receive(m *wire.Message)
 	receiveSnapshot(m *wire.Message, stream io.Reader) error
@@ -144,13 +143,11 @@ func (h *Host) fail(err error) {
 	h.failFor(err)
 }
 
-// Remove stops this node's replica of a group and deletes its data. An open
-// replica must have learnt that it is no longer a member.
+// Remove stops this node's replica of a group and deletes its data. Call it once
+// the leader has confirmed the node's removal, which the replica itself may never
+// learn. For a member, it is the same as losing the disk.
 func (h *Host) Remove(id GroupID) error {
 	g := h.group(id)
-	if g != nil && g.Status().Role != Outside {
-		return fmt.Errorf("node %d is still a member of group %d as far as it knows: remove it from the group first", h.config.Node, id)
-	}
 	if err := h.reserve(id, g); err != nil {
 		return err
 	}

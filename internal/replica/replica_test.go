@@ -86,12 +86,10 @@ func TestEveryMemberIsReplacedUnderLoad(t *testing.T) {
 	stop := c.load()
 	for i, old := range c.nodes[:3] {
 		c.awaitProgress(100)
-		if err := old.boot.Load().host.Remove(0); err == nil {
-			t.Fatal("a member's data was removed")
-		}
 		c.await("a node is added", func() bool { return c.leader().group(0).AddMember(t.Context(), c.seeds[3+i]) == nil })
 		c.await("a node is removed", func() bool { return c.leader().group(0).RemoveMember(t.Context(), old.Node) == nil })
-		c.await("its data is removed", func() bool { return old.boot.Load().host.Remove(0) == nil })
+		c.await("it learns of its removal", func() bool { return old.group(0).Status().Role == Outside })
+		c.must(old.boot.Load().host.Remove(0))
 		if groups, err := Groups(old.dir); len(groups) != 0 || err != nil {
 			t.Fatalf("after removal the folder holds %v, %v", groups, err)
 		}
