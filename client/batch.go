@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/sha256"
 	"iter"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,36 +21,6 @@ type batch struct {
 	plaintext []byte
 	ends      []int
 	ids       []byte
-}
-
-// usualBytes is the size of the buffers that are reused: a full pack, and one more group of a usual size.
-const usualBytes = pack.TargetBytes + 1<<20
-
-var (
-	batches     = sync.Pool{New: func() any { return &batch{plaintext: make([]byte, 0, usualBytes)} }}
-	packBuffers = sync.Pool{New: func() any { return new([usualBytes]byte) }}
-)
-
-func newBatch(number int, first uint32) *batch {
-	b := batches.Get().(*batch)
-	*b = batch{number: number, first: first, plaintext: b.plaintext[:0], ends: b.ends[:0], ids: b.ids[:0]}
-	return b
-}
-
-func (b *batch) release() {
-	if cap(b.plaintext) <= usualBytes {
-		batches.Put(b)
-	}
-}
-
-// withPackBuffer lends use an empty buffer with room for size bytes.
-func withPackBuffer(size int, use func([]byte) error) error {
-	if size > usualBytes {
-		return use(make([]byte, 0, size))
-	}
-	buffer := packBuffers.Get().(*[usualBytes]byte)
-	defer packBuffers.Put(buffer)
-	return use(buffer[:0])
 }
 
 func (b *batch) packSize() int {
@@ -85,10 +54,10 @@ func (j *Job) seal(buffer []byte, b *batch, p *part) ([]byte, error) {
 	return data, j.savePart(p)
 }
 
-// batches divides the input. The caller releases each batch.
-func (j *Job) batches(in Input) iter.Seq2[*batch, error] {
+// batches divides the input. The caller gives each batch back to spare.
+func (j *Job) batches(in Input, spare *spares) iter.Seq2[*batch, error] {
 	return func(yield func(*batch, error) bool) {
-		b, group, total := newBatch(0, 0), uint32(0), j.record.Terms.Groups
+		b, group, total := spare.batch(0, 0), uint32(0), j.record.Terms.Groups
 		var contents [][]byte
 		for docs, err := range in.All {
 			if err == nil && group == total {
@@ -102,7 +71,7 @@ func (j *Job) batches(in Input) iter.Seq2[*batch, error] {
 				return
 			}
 			if group++; b.full() && group < total {
-				next := newBatch(b.number+1, group)
+				next := spare.batch(b.number+1, group)
 				if !yield(b, nil) {
 					return
 				}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"os"
-	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -18,9 +17,6 @@ import (
 	"capline/internal/pack"
 	"capline/internal/safefile"
 )
-
-// workingBytes bounds the packs being worked on at once. Each is in memory twice, as plaintext and sealed.
-const workingBytes = 16 * usualBytes
 
 // Progress is how far sealing or uploading has come.
 type Progress struct {
@@ -70,9 +66,9 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 	if err := safefile.MkdirAll(j.path(spoolDir)); err != nil {
 		return err
 	}
-	done := j.newTally(progress)
-	return j.eachBatch(ctx, in, func(_ context.Context, b *batch, p *part, saved bool) error {
-		return withPackBuffer(int(p.Size), func(buffer []byte) error {
+	done, spare := j.newTally(progress), newSpares()
+	return j.eachBatch(ctx, in, spare, func(_ context.Context, b *batch, p *part, saved bool) error {
+		return spare.withPack(p.Size, func(buffer []byte) error {
 			if !saved || j.readSpool(buffer, p) == nil {
 				data, err := j.seal(buffer, b, p)
 				if err != nil {
@@ -108,12 +104,12 @@ var ErrInputChanged error = &Error{Code: Conflict, Message: "the input is not th
 
 // eachBatch calls work for the input's batches in parallel. saved tells that an earlier run has sealed this very
 // batch, and then p has the hash of that pack.
-func (j *Job) eachBatch(ctx context.Context, in Input, work func(ctx context.Context, b *batch, p *part, saved bool) error) error {
+func (j *Job) eachBatch(ctx context.Context, in Input, spare *spares, work func(ctx context.Context, b *batch, p *part, saved bool) error) error {
 	if in.Fingerprint != j.record.Fingerprint || in.Groups != int(j.record.Terms.Groups) {
 		return ErrInputChanged
 	}
-	return inParallel(ctx, j.batches(in), (*batch).packSize, func(ctx context.Context, b *batch) error {
-		defer b.release()
+	return inParallel(ctx, j.batches(in, spare), (*batch).packSize, func(ctx context.Context, b *batch) error {
+		defer spare.keepBatch(b)
 		p := b.part()
 		earlier, err := j.loadPart(p.number)
 		if err != nil {
@@ -131,7 +127,6 @@ func (j *Job) eachBatch(ctx context.Context, in Input, work func(ctx context.Con
 // inParallel calls work for each item, on as many at a time as fit in workingBytes, and stops at the first error.
 func inParallel[T any](ctx context.Context, items iter.Seq2[T, error], size func(T) int, work func(context.Context, T) error) error {
 	workers, working := errgroup.WithContext(ctx)
-	workers.SetLimit(max(8, runtime.GOMAXPROCS(0))) // Uploads wait for the network, so a few cores still want several.
 	memory := semaphore.NewWeighted(workingBytes)
 	for item, err := range items {
 		if err != nil {

@@ -72,7 +72,7 @@ func (c *Client) upload(ctx context.Context, j *Job, prepared api.Prepared, in I
 			return ident.Hash{}, err
 		}
 	}
-	packs := &packUpload{job: j, uploader: u, resuming: resuming, done: j.newTally(progress)}
+	packs := &packUpload{job: j, uploader: u, resuming: resuming, done: j.newTally(progress), spare: newSpares()}
 	if err := packs.all(ctx, in); err != nil {
 		return ident.Hash{}, err
 	}
@@ -111,11 +111,12 @@ type packUpload struct {
 	uploader *uploader
 	resuming bool
 	done     *tally
+	spare    *spares
 }
 
 func (u *packUpload) all(ctx context.Context, in Input) error {
 	if in.All != nil {
-		return u.job.eachBatch(ctx, in, u.one)
+		return u.job.eachBatch(ctx, in, u.spare, u.one)
 	}
 	size := func(p *part) int { return int(p.Size) }
 	return inParallel(ctx, u.job.parts(), size, func(ctx context.Context, p *part) error { return u.one(ctx, nil, p, true) })
@@ -130,7 +131,7 @@ func (u *packUpload) one(ctx context.Context, b *batch, p *part, saved bool) (er
 		}
 	}
 	if !stored {
-		err = withPackBuffer(int(p.Size), func(buffer []byte) error {
+		err = u.spare.withPack(p.Size, func(buffer []byte) error {
 			data, err := u.packOf(buffer, b, p, saved)
 			if err != nil {
 				return err

@@ -109,19 +109,6 @@ func (in *Input) All(ctx context.Context) iter.Seq2[[]Document, error] {
 	return in.From(ctx, 0)
 }
 
-// From is All without the groups before first, which it does not read.
-func (in *Input) From(ctx context.Context, first int) iter.Seq2[[]Document, error] {
-	return func(yield func([]Document, error) bool) {
-		reader := in.source.newReader()
-		for group := first; group < in.Groups; group++ {
-			docs, err := in.fetch(ctx, reader, in.layout.rowsOf(group))
-			if !yield(docs, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
 func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Document, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
