@@ -79,6 +79,7 @@ func (a *Agent) tend(l *lane, now moment) (due moment) {
 	case l.open:
 	case h != nil && h.stage == finished:
 		l.asked.Job, l.asked.Reports, l.hand = h.job, h.reports(l.asked.Reports[:0]), nil
+		l.asked.WorkedMicros = uint64(h.worked.Microseconds())
 		if a.config.Hooks.Reporting != nil && len(l.asked.Reports) > 0 {
 			a.config.Hooks.Reporting(l.asked.Job, l.asked.Reports)
 		}

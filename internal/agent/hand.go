@@ -35,6 +35,7 @@ type hand struct {
 	function spec.Spec
 	tasks    []task
 	stage    stage
+	worked   time.Duration
 	// awaited counts the records that have yet to come, and held the bytes set aside for records.
 	awaited int
 	held    int64

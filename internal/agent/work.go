@@ -51,6 +51,7 @@ func (a *Agent) work(ctx context.Context, h *hand) {
 		a.working, h.stage = nil, finished
 		a.stats.Bytes += uint64(s.bytes.Load())
 		a.stats.Busy += time.Duration(s.busy.Load())
+		h.worked += time.Duration(s.busy.Load())
 		for i := range h.tasks {
 			t := &h.tasks[i]
 			t.record.release()

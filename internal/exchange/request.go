@@ -31,9 +31,11 @@ type Request struct {
 	Want uint8
 	// Cores is how many tasks the machine runs at once.
 	Cores uint8
-	// Job is the job of the reports, and is sent only with them.
-	Job     ident.Job
-	Reports []Report
+	// Job is the job of the reports, and WorkedMicros the time that they took, by the machine's word and over all its cores.
+	// Both are sent only with reports.
+	Job          ident.Job
+	WorkedMicros uint64
+	Reports      []Report
 }
 
 // A Report is the outcome of one attempt.
@@ -61,7 +63,7 @@ func (q *Request) append(dst []byte, witnesses bool) []byte {
 	dst = codec.AppendUint(dst, q.Cores)
 	dst = codec.AppendLen(dst, len(q.Reports))
 	if len(q.Reports) > 0 {
-		dst = append(dst, q.Job[:]...)
+		dst = codec.AppendUint(append(dst, q.Job[:]...), q.WorkedMicros)
 	}
 	for i := range q.Reports {
 		report := &q.Reports[i]
@@ -91,6 +93,7 @@ func (q *Request) read(r *codec.Reader, witnesses bool) {
 	count := r.Len(MaxHand)
 	if count > 0 {
 		r.Fill(q.Job[:])
+		q.WorkedMicros = codec.Uint[uint64](r)
 	}
 	for range count {
 		report := Report{Task: codec.Uint[ident.Task](r), Failure: codec.Uint[Failure](r)}

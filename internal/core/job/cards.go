@@ -27,6 +27,8 @@ type cards struct {
 	lastDealt time.Duration
 	// lastRedealt is the last time that a group got a card beyond its first ones.
 	lastRedealt time.Duration
+	// troubledAt is the last time that a task needed a card after an extra reader had already tried it.
+	troubledAt time.Duration
 }
 
 func (c *cards) deckOf(id ident.Task) *deck.Deck {
@@ -51,6 +53,11 @@ func (j *Job) Undealt() time.Duration { return j.world.Now - j.lastDealt }
 
 // Redealing reports whether a group has lately been put back in the deck.
 func (j *Job) Redealing() bool { return j.lastRedealt > 0 && j.world.Now-j.lastRedealt < time.Second }
+
+// Troubled reports whether a task has lately gone wrong more than once, in a deck so small that whoever asks may well draw it.
+func (j *Job) Troubled(lately time.Duration) bool {
+	return j.troubledAt > 0 && j.world.Now-j.troubledAt < lately && j.inDecks() <= deck.SearchLimit
+}
 
 // setCards adds or withdraws cards until the task has so many.
 func (j *Job) setCards(id ident.Task, want int) {

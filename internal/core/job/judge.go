@@ -9,7 +9,7 @@ import (
 	"capline/internal/ident"
 )
 
-// A task is given up when it needs another reader after this many faults, or this many readers of any kind.
+// A task is given up when it needs another reader after this many faults on proven machines, or this many readers of any kind.
 // Fewer would give up sound tasks where a third of the fleet lies.
 const (
 	MaxFaults  = 11
@@ -17,7 +17,8 @@ const (
 )
 
 // Report takes the outcome of a task that the enrollment's machine was dealt. Only an owner's first report counts.
-func (j *Job) Report(e ident.Enrollment, machine ident.Machine, report *exchange.Report) {
+// A machine is proven if it has done good work and nothing stands against it.
+func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, report *exchange.Report) {
 	id := report.Task
 	if report.Failure == exchange.Disowned {
 		j.Lapse(e, id)
@@ -29,6 +30,9 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, report *exchange
 	}
 	if a.stage() == lapsed {
 		j.unanswered -= int64(j.cost(id))
+	}
+	if !proven {
+		a.word |= unproven
 	}
 	if report.Failure != exchange.NoFailure {
 		j.fail(e, id, a, report.Failure)
@@ -92,15 +96,18 @@ type tally struct {
 	// leader is an attempt with the most common answer, which votes owners have given.
 	leader, votes int
 	holding       int
-	// faults counts failures, and reports that differ from the leader's.
-	faults  int
-	failure exchange.Failure
+	// faults counts failures, and reports that differ from the leader's. excused is at least those of unproven machines.
+	faults, excused int
+	failure         exchange.Failure
 }
 
 func count(attempts []attempt) tally {
 	t := tally{failure: exchange.Disowned}
 	failures := 0
 	for i, a := range attempts {
+		if a.has(unproven) {
+			t.excused++
+		}
 		switch a.stage() {
 		case holding:
 			t.holding++
@@ -150,11 +157,14 @@ func (j *Job) settle(id ident.Task) {
 	if t.verdict.needsWork() {
 		wanted = max(0, j.quorum()-tally.votes-tally.holding)
 	}
-	if wanted > 0 && (tally.faults >= MaxFaults || len(attempts)+wanted > MaxReaders) {
+	if wanted > 0 && (tally.faults-tally.excused >= MaxFaults || len(attempts)+wanted > MaxReaders) {
 		j.giveUp(id, tally.failure)
-	} else {
-		j.setCards(id, wanted)
+		return
 	}
+	if wanted > 0 && len(attempts) > j.quorum() {
+		j.troubledAt = j.world.Now
+	}
+	j.setCards(id, wanted)
 }
 
 func (j *Job) accept(id ident.Task, leader int) {

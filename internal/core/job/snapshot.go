@@ -90,7 +90,7 @@ func (c *cards) visit(im *image.Image) {
 	c.groupDeck.Visit(im)
 	c.combineDeck.Visit(im)
 	image.Slice(im, &c.waiting, image.Int)
-	image.Ints(im, &c.releaseAt, &c.lastDealt, &c.lastRedealt)
+	image.Ints(im, &c.releaseAt, &c.lastDealt, &c.lastRedealt, &c.troubledAt)
 	image.Int(im, &c.cardReads)
 }
 

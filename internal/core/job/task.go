@@ -70,7 +70,9 @@ const (
 	handedOver = 1 << 3
 	// lastChance is set once the owner has taken the task up again after failing it.
 	lastChance = 1 << 4
-	flagBits   = 8
+	// unproven marks a report from a machine that had not shown that it works, and so says little about the task.
+	unproven = 1 << 5
+	flagBits = 8
 )
 
 func newAttempt(e ident.Enrollment) attempt { return attempt{word: uint32(e) << flagBits} }

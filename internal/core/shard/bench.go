@@ -25,6 +25,14 @@ type conduct struct {
 	benchedUntil, forgiveAt time.Duration
 }
 
+func (m *session) proven() bool { return m.paces > 0 && m.strikes == 0 }
+
+// wary keeps a troubled task for proven machines, for as long as it takes those to come free. Broken machines
+// are the ones that stand idle, so without this they would draw it one after another until it was given up.
+func (r *run) wary(m *session) bool {
+	return !m.proven() && r.job.Troubled(2*handTime+deadlineFactor*r.taskTime)
+}
+
 func (s *State) strike(m *session, strikes uint8) {
 	m.strikes = min(m.strikes+strikes, maxStrikes)
 	m.benchedUntil = max(m.benchedUntil, s.world.Now+firstBench<<m.strikes)

@@ -15,7 +15,7 @@ const (
 	passedRest = 100 * time.Millisecond
 	// spentRest is for an owner whose only budget is in jobs that have no cards just now.
 	spentRest = time.Second
-	// slowRest is for a machine that would hold up the end of a job.
+	// slowRest is for a machine that would hold up the end of a job, or put it at risk.
 	slowRest   = 2 * time.Second
 	barredRest = 5 * time.Second
 )
@@ -82,7 +82,7 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		case r.job.Cards() == 0:
 		case r.job.Spent(m.enrollment):
 			rest = shorter(rest, spentRest)
-		case r.tooSlow(&m.speed):
+		case r.tooSlow(&m.speed) || r.wary(m):
 			rest = shorter(rest, slowRest)
 		default:
 			if m.hand = r.job.Deal(m.enrollment, m.hand, r.handSize(&m.speed, request.Want, cores)); len(m.hand) > 0 {

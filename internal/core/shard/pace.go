@@ -14,6 +14,9 @@ const (
 	handTime = 2 * time.Second
 	// handGrowth is how much larger than its last hand a machine's next may be.
 	handGrowth = 4
+	// A hand is at least leastHandTime of work, up to leastHandTasks, so that tiny tasks do not each pay for a round trip.
+	leastHandTime  = 100 * time.Millisecond
+	leastHandTasks = 48
 	// An attempt is overdue after deadlineFactor times its expected time, plus deadlineSlack.
 	deadlineFactor = 4
 	deadlineSlack  = 2 * time.Second
@@ -34,9 +37,10 @@ type run struct {
 	openHands int
 
 	firstDealt time.Duration
-	// taskTime and handTime are running means over the last samples hands.
-	taskTime, handTime time.Duration
-	samples            int64
+	// These are running means over the last samples hands. workTime is the part of taskTime that machines
+	// say they spent working. The rest is the network and our own queues, which a larger hand does not add to.
+	taskTime, workTime, handTime time.Duration
+	samples                      int64
 	// fastPace tracks the pace that a quarter of the job's hands beat.
 	fastPace int64
 	// lastLimit is dealingLimit as of the last command.
@@ -59,13 +63,15 @@ func (s *speed) expected(taskTime time.Duration) time.Duration {
 }
 
 // measure takes in a finished hand. One that was paused on the way counts as merely slow.
-func (r *run) measure(s *speed, took time.Duration, rounds uint8) {
+func (r *run) measure(s *speed, took time.Duration, rounds uint8, workedMicros uint64) {
 	perTask := max(time.Microsecond, took/time.Duration(rounds))
 	if r.samples > 0 {
 		perTask = min(perTask, deadlineFactor*r.taskTime+deadlineSlack)
 	}
 	r.samples = min(r.samples+1, timeWindow)
 	r.taskTime += (perTask - r.taskTime) / time.Duration(r.samples)
+	worked := time.Duration(min(workedMicros, uint64(perTask.Microseconds()))) * time.Microsecond
+	r.workTime += (worked - r.workTime) / time.Duration(r.samples)
 	r.handTime += (perTask*time.Duration(rounds) - r.handTime) / time.Duration(r.samples)
 
 	s.paces = min(s.paces+1, paceWindow)
@@ -84,7 +90,11 @@ func (r *run) handSize(s *speed, want, cores uint8) int {
 		n *= int(min(exchange.MaxHand, max(1, handTime/max(1, s.expected(r.taskTime)))))
 	}
 	fairPart := r.job.Cards() / (r.openHands + 1)
-	return max(1, min(n, int(want), exchange.MaxHand, handGrowth*int(s.lastHand), max(fairPart/2, min(fairPart, int(cores)))))
+	n = min(n, handGrowth*int(s.lastHand), max(fairPart/2, min(fairPart, int(cores))))
+	if s.lastHand > 0 && r.samples > 0 {
+		n = max(n, int(min(leastHandTasks, leastHandTime/max(1, s.expected(r.workTime)))))
+	}
+	return max(1, min(n, int(want), exchange.MaxHand))
 }
 
 // tooSlow reports whether the machine would likely finish a card after the fast machines could have finished them all.

@@ -74,7 +74,7 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		}
 		left[at] = left[0]
 		left = left[1:]
-		if j.Report(m.enrollment, machine, report); report.Failure != exchange.NoFailure {
+		if j.Report(m.enrollment, machine, m.proven(), report); report.Failure != exchange.NoFailure {
 			failures++
 		}
 	}
@@ -96,7 +96,7 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		s.strike(m, failing)
 	case complete:
 		s.credit(m)
-		m.run.measure(&m.speed, s.world.Now-m.dealtAt, m.rounds)
+		m.run.measure(&m.speed, s.world.Now-m.dealtAt, m.rounds, request.WorkedMicros/uint64(len(request.Reports)))
 	}
 	s.closeHand(machine)
 }

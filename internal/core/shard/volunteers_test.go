@@ -123,12 +123,30 @@ func TestATaskThatAlwaysFailsStopsAfterBoundedReadsAndNamesItsCause(t *testing.T
 		}
 		j := f.Submit(shardtest.Terms(300, 300))
 		status := finish(t, f, j, time.Hour)
-		if status.Failed != 1 || status.Accepted != 299 || !strings.Contains(status.Reason, "memory limit") || len(readers) > job.MaxFaults+1 {
+		if status.Failed != 1 || status.Accepted != 299 || !strings.Contains(status.Reason, "memory limit") || len(readers) > job.MaxReaders {
 			t.Errorf("%d of %d owners read it: %+v", len(readers), owners, status)
 		}
 		if r := results(t, j, ident.GroupTask(7))[0]; r.Failure != exchange.MemoryLimit {
 			t.Errorf("its result is %+v", r)
 		}
+	}
+}
+
+func TestIdleBrokenMachinesCannotEndASoundTaskWhileGoodOnesAreBusy(t *testing.T) {
+	for seed := range uint64(10) {
+		f := shardtest.New(seed)
+		f.Work = fixedWork(3 * time.Second)
+		f.Enroll(8, 1)
+		misbehave(f.Enroll(40, 3), crash)
+		f.Submit(shardtest.Terms(100_000, 100_000))
+		j := f.Submit(shardtest.Terms(30, 30))
+		for f.Now < time.Hour && !j.Ended() {
+			for _, held := range f.Shard.Jobs() {
+				f.Apply(shard.AppendResume(nil, held.Order().ID, held.Status().Notice))
+			}
+			f.RunFor(time.Second)
+		}
+		checkResults(t, j)
 	}
 }
 

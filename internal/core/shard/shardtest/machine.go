@@ -25,6 +25,7 @@ type Machine struct {
 	seq        uint64
 	job        ident.Job
 	hand       []exchange.Grant
+	worked     time.Duration
 	busyUntil  time.Duration
 	spent      bool
 	spentEpoch uint64
@@ -52,7 +53,7 @@ func (m *Machine) ready(now time.Duration, bulletin *shard.Bulletin) bool {
 }
 
 func (m *Machine) request() exchange.Request {
-	request := exchange.Request{Seq: m.seq, Want: exchange.MaxHand, Cores: 1, Job: m.job}
+	request := exchange.Request{Seq: m.seq, Want: exchange.MaxHand, Cores: 1, Job: m.job, WorkedMicros: uint64(m.worked.Microseconds())}
 	for _, grant := range m.hand {
 		report := exchange.Report{Task: grant.Task, Sealed: Answer(grant.Task)}
 		if m.Misbehave == nil || m.Misbehave(&report) {
@@ -63,11 +64,12 @@ func (m *Machine) request() exchange.Request {
 }
 
 func (m *Machine) receive(f *Fleet, outcome shard.Outcome, epoch uint64) {
-	m.seq, m.hand, m.busyUntil = outcome.Seq+1, outcome.Grants, f.Now+outcome.Rest
+	m.seq, m.hand, m.worked = outcome.Seq+1, outcome.Grants, 0
 	m.spent, m.spentEpoch = outcome.Dry == shard.Spent, epoch
 	for _, grant := range m.hand {
 		m.job = outcome.Order.ID
-		m.busyUntil += time.Duration(float64(f.Work(grant.Task)) / m.Speed)
+		m.worked += time.Duration(float64(f.Work(grant.Task)) / m.Speed)
 		m.Dealt++
 	}
+	m.busyUntil = f.Now + m.worked + outcome.Rest
 }
