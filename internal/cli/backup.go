@@ -20,7 +20,7 @@ func (a *app) backupCommand() *cobra.Command {
 		Long: "Copy the ledgers' state into a new folder, sealed under the cluster secret, while the cluster works on.\n" +
 			"A restore also needs the blob store and one ledger's config, which the backup does not hold.\n\n" +
 			"If the cluster can no longer form a quorum, stop the ledgers that are left and read their disks with --salvage.",
-		Example: `  capline backup backups/monday --config /etc/capline/ledger
+		Example: `  capline backup backups/monday --config /var/lib/capline-ledger
   capline backup last-copy --salvage ledger-1,ledger-3`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -23,8 +23,8 @@ func (a *app) clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cluster",
 		Short: "See the ledgers' health, and add, remove or replace one",
-		Example: `  capline cluster status --config /etc/capline/ledger
-  capline cluster replace 2 l6.internal:7400 ledger-6 --config /etc/capline/ledger`,
+		Example: `  capline cluster status --config /var/lib/capline-ledger
+  capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
 	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand())
 	return cmd
@@ -62,7 +62,7 @@ func (a *app) clusterStatusCommand() *cobra.Command {
 			"With --config it asks each ledger directly, which needs no placer and no quorum.\n" +
 			"Without, it asks through a placer with the operator's token.",
 		Example: `  capline cluster status
-  capline cluster status --config /etc/capline/ledger --wait 5m`,
+  capline cluster status --config /var/lib/capline-ledger --wait 5m`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			survey, err := a.surveyor(path)

@@ -25,7 +25,7 @@ func (a *app) clusterAddCommand() *cobra.Command {
 		Short: "Add a ledger, and write its folder",
 		Long: "Add a ledger at ADDRESS, and write its config into FOLDER. Once it runs, it takes over its share of the replicas\n" +
 			"and leads new shards. For an address that the cluster already has, this only writes the config again.",
-		Example: "  capline cluster add l6.internal:7400 ledger-6 --config /etc/capline/ledger",
+		Example: "  capline cluster add l6.internal:7400 ledger-6 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.join(cmd.Context(), path, args[0], args[1], func(l layout.Layout) (layout.Layout, error) {
@@ -47,7 +47,7 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 		Short: "Give a ledger's place, dead or alive, to a new one",
 		Long: "Give the replicas of the ledger numbered LEDGER to a new one at ADDRESS, and write the new one's config into FOLDER.\n" +
 			"A new machine at the same address needs no command: start it with the old config and an empty data folder.",
-		Example: "  capline cluster replace 2 l6.internal:7400 ledger-6 --config /etc/capline/ledger",
+		Example: "  capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			old, err := parseNode(args[0])
@@ -72,7 +72,7 @@ func (a *app) clusterRemoveCommand() *cobra.Command {
 		Use:     "remove LEDGER",
 		Short:   "Move a ledger's replicas to the others",
 		Long:    "Move the replicas of the ledger numbered LEDGER to the others. If it is running, it exits when that is finished.",
-		Example: "  capline cluster remove 6 --config /etc/capline/ledger",
+		Example: "  capline cluster remove 6 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			old, err := parseNode(args[0])
