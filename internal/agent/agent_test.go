@@ -193,8 +193,8 @@ func TestHooksSeeEveryReportOnce(t *testing.T) {
 	m := c.AddMachine(1, agent.Config{Hooks: agent.Hooks{Reporting: count("sent"), Acknowledged: count("acknowledged")}})
 	job.AwaitResults(builtIn)
 	m.Drain()
-	if <-m.Ended; seen["sent"] != 40 || seen["acknowledged"] != 40 {
-		t.Fatalf("the hooks saw %v", seen)
+	if err := <-m.Ended; err != nil || seen["sent"] != 40 || seen["acknowledged"] != 40 {
+		t.Fatalf("the hooks saw %v, and it ended with %v", seen, err)
 	}
 }
 

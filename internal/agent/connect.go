@@ -19,6 +19,9 @@ const (
 	// A placer is given a time to answer that doubles between these while connections keep failing,
 	// so that a fleet does not worsen an overload by starting over.
 	leastPatience, mostPatience = 2500 * time.Millisecond, 30 * time.Second
+	// awayFromHome is about how long a machine stays with a placer other than its first choice.
+	// Without it, a placer that had been restarted would get no machines.
+	awayFromHome = 10 * time.Minute
 	// readBuffer holds any frame of a hand of small groups.
 	readBuffer = 4 << 10
 )
@@ -42,12 +45,20 @@ func (a *Agent) stayConnected(ctx context.Context) error {
 	// A refused dial is no sign of overload, so only connections that timed out add to the patience.
 	for turn, timeouts := 0, 0; ctx.Err() == nil; turn++ {
 		address := a.token.Addrs[order[turn%len(order)]]
-		online, err := a.visit(ctx, address, backOff(leastPatience, mostPatience, timeouts/len(order)))
+		l := &link{address: address, patience: backOff(leastPatience, mostPatience, timeouts/len(order)), homeAt: never}
+		if turn%len(order) != 0 {
+			l.homeAt = a.now() + jitter(awayFromHome)
+		}
+		online, err := a.visit(ctx, l)
 		if ctx.Err() != nil {
 			break
 		}
 		if online {
 			timeouts = 0
+		}
+		if errors.Is(err, errHomesick) {
+			turn = -1
+			continue
 		}
 		if errors.Is(err, errSilent) || errors.Is(err, errCutOff) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
 			timeouts++
@@ -76,15 +87,15 @@ func (a *Agent) noteTrouble(address string, err error) time.Duration {
 }
 
 // visit runs one connection until it fails, and reports whether the ledger ever answered on it.
-func (a *Agent) visit(ctx context.Context, address string, patience time.Duration) (online bool, err error) {
-	conn, err := a.dial(ctx, address, patience)
+func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
+	conn, err := a.dial(ctx, l.address, l.patience)
 	if err != nil {
 		return false, err
 	}
 	hangUp := func() { _ = conn.NetConn().Close() }
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
-	l := &link{address: address, conn: conn, patience: patience}
+	l.conn = conn
 	a.change(func() { a.attach(l) })
 	defer a.change(a.detach)
 	for frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame); ; {

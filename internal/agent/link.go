@@ -14,13 +14,15 @@ import (
 )
 
 const (
-	// A silent placer is pinged after these: sooner if it owes an answer.
-	probeWhenOwed, probeWhenIdle = time.Second, 5 * time.Second
+	// A silent placer is pinged after these: sooner if it owes an answer, and later if a report will soon tell.
+	probeWhenOwed, probeWhenIdle, probeWhenBusy = time.Second, 5 * time.Second, time.Minute
 	// A placer that says it is cut off is left after a time that doubles between these. Waiting on an open
 	// connection costs nothing and ends the moment that the ledgers return, which matters when all are cut off.
 	shortestStay, longestStay = 200 * time.Millisecond, 30 * time.Second
 	// answerPatiences bounds how long a lively placer may sit on a request, in case it alone cannot reach that leader.
 	answerPatiences = 4
+	// overslept is how late an alarm must be to show that the machine was suspended, or starved of processor time.
+	overslept = 500 * time.Millisecond
 	// smallWrite always fits in the kernel's buffer, and so needs no deadline.
 	smallWrite = 4 << 10
 	never      = moment(math.MaxInt64)
@@ -29,6 +31,7 @@ const (
 var (
 	errSilent    = errors.New("the placer does not answer")
 	errCutOff    = errors.New("the placer cannot reach the ledgers")
+	errHomesick  = errors.New("it is time to try the first placer again")
 	errBadInput  = errors.New("the placer sent damaged input")
 	errMalformed = errors.New("the placer sent something that was not asked for")
 )
@@ -55,7 +58,7 @@ type link struct {
 	beat   []byte
 	module *download
 
-	quietSince, pingedAt, beatAt, leaveAt, alarmAt moment
+	quietSince, pingedAt, beatAt, leaveAt, homeAt, alarmAt moment
 }
 
 func (l *link) Read(p []byte) (int, error) {
@@ -109,9 +112,6 @@ func (a *Agent) receive(batch wire.Batch, err error) (online bool, _ error) {
 	if l.heard {
 		l.heard, l.quietSince, l.pingedAt = false, now, 0
 	}
-	if len(batch) == 0 {
-		l.alarmAt = never
-	}
 	for kind, body := range batch.All() {
 		if err == nil {
 			err = a.handle(kind, body, now)
@@ -164,6 +164,9 @@ func (a *Agent) handleNotice(body []byte, now moment) error {
 // keepAlive sends heartbeats and pings, and fails a placer that is silent or useless. It returns when it is next due.
 func (a *Agent) keepAlive(now moment) (due moment) {
 	l := a.link
+	if now-l.alarmAt > overslept {
+		a.restartWaits(now)
+	}
 	// A paused machine sends no heartbeats, so that jobs do not count on it.
 	if due = never; l.beat == nil && (a.wish != Paused || !l.online) {
 		if now >= l.beatAt {
@@ -176,11 +179,14 @@ func (a *Agent) keepAlive(now moment) (due moment) {
 	if now >= l.leaveAt || now-owedSince >= answerPatiences*l.patience {
 		l.fail(errCutOff)
 	}
+	if now >= l.homeAt && owedSince == never && l.module == nil {
+		l.fail(errHomesick)
+	}
 	probeAt := l.quietSince + probeWhenIdle
 	if owedSince != never || l.module != nil {
 		probeAt = l.quietSince + probeWhenOwed
 	} else if a.working != nil {
-		probeAt = never // the report will tell
+		probeAt = l.quietSince + probeWhenBusy
 	}
 	if l.pingedAt == 0 && now >= probeAt {
 		// Parking again changes nothing if all is well, and otherwise makes up for a lost wake.
@@ -192,6 +198,17 @@ func (a *Agent) keepAlive(now moment) (due moment) {
 		}
 	}
 	return min(due, probeAt, l.leaveAt)
+}
+
+// restartWaits follows a time in which this process did not run, which is no fault of the placer's.
+func (a *Agent) restartWaits(now moment) {
+	l := a.link
+	if l.pingedAt, l.alarmAt = 0, never; l.beat != nil {
+		l.beatAt = now
+	}
+	for _, lane := range a.lanes {
+		lane.progressAt = now
+	}
 }
 
 // owedSince is when the placer was sent the oldest request that it has not answered in full, or never.
@@ -261,9 +278,9 @@ func (a *Agent) flush(due, now moment) {
 	if l.out = l.out[:0]; cap(l.out) > smallWrite {
 		l.out = nil
 	}
-	if due < l.alarmAt && l.failure == nil {
+	if (due < l.alarmAt || l.alarmAt <= now) && l.failure == nil {
 		l.alarmAt = due
-		_ = l.conn.SetReadDeadline(time.Now().Add(due - now)) // the read reports a closed connection
+		_ = l.conn.SetReadDeadline(time.Now().Add(l.alarmAt - now)) // the read reports a closed connection
 	}
 }
 

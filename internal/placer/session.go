@@ -17,9 +17,9 @@ const (
 	sessionBuffer = 2 << 10
 	// freeBytes of a request count against no budget, so that small requests pass however many large ones wait.
 	freeBytes = 8 << 10
-	// helloLimit is how long a new connection may say nothing, and silenceLimit any other.
+	// strangerLimit is how long a connection lasts unless the ledger vouches for it, and silenceLimit how long it may then say nothing.
 	// A machine that is frozen for longer reconnects when it thaws, and loses nothing.
-	helloLimit, silenceLimit = 30 * time.Second, 3 * time.Minute
+	strangerLimit, silenceLimit = 30 * time.Second, 3 * time.Minute
 )
 
 var (
@@ -70,7 +70,7 @@ func (s *session) logEnd(err error) {
 
 func (s *session) read() error {
 	frames := wire.NewReader(s, sessionBuffer, wire.MaxRequestFrame)
-	_ = s.conn.SetReadDeadline(time.Now().Add(helloLimit)) // the read reports a closed connection
+	_ = s.conn.SetReadDeadline(time.Now().Add(strangerLimit)) // the read reports a closed connection
 	for {
 		batch, err := frames.Next()
 		if err != nil {
@@ -106,7 +106,7 @@ func (s *session) handle(kind wire.Kind, body []byte) error {
 	if (kind == wire.KindHello) == s.greeted {
 		return errors.New("a connection must open with one hello")
 	}
-	if !s.greeted || now-s.deadlineSetAt > silenceLimit/8 {
+	if (s.deadlineSetAt == 0 || now-s.deadlineSetAt > silenceLimit/8) && s.vouched.Load() {
 		s.deadlineSetAt = now
 		_ = s.conn.SetReadDeadline(time.Now().Add(silenceLimit)) // the read reports a closed connection
 	}

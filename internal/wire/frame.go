@@ -11,6 +11,8 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math/bits"
+	"sync"
 )
 
 // The ALPN names of the two protocols. They carry the version.
@@ -62,13 +64,14 @@ func (b Batch) All() iter.Seq2[Kind, []byte] {
 	}
 }
 
-// A Reader cuts a stream into batches. It keeps a buffer of a fixed size. A longer frame gets a larger one
-// for that frame alone, which grows as the bytes arrive, so a false length costs its sender as much as us.
+// A Reader cuts a stream into batches. It keeps a buffer of a fixed size. A longer frame borrows a larger one,
+// which grows as the bytes arrive, so a false length costs its sender as much as us.
 type Reader struct {
 	source     io.Reader
 	limit      int
 	home, buf  []byte
-	start, end int // buf[start:end] is read but not yet returned
+	borrowed   *[]byte // buf, unless that is home
+	start, end int     // buf[start:end] is read but not yet returned
 }
 
 // NewReader returns a Reader that keeps size bytes and refuses frames longer than limit.
@@ -118,14 +121,30 @@ func (r *Reader) scan() (whole, needed int, err error) {
 
 // makeRoom moves the partial frame to the front of a buffer that has space for more of it.
 func (r *Reader) makeRoom(needed int) {
-	partial, into := r.buf[r.start:r.end], r.buf
+	partial, into, borrowed := r.buf[r.start:r.end], r.buf, r.borrowed
 	switch {
 	case needed <= len(r.home):
-		into = r.home
+		into, r.borrowed = r.home, nil
 	case len(partial) == len(r.buf):
-		into = make([]byte, min(needed, 8*len(r.buf)))
+		r.borrowed = borrow(min(needed, 8*len(r.buf)))
+		into = *r.borrowed
 	case r.start == 0:
 		return
 	}
 	r.buf, r.start, r.end = into, 0, copy(into, partial)
+	if borrowed != nil && borrowed != r.borrowed {
+		spares[sizeClass(len(*borrowed))].Put(borrowed)
+	}
+}
+
+// spares holds buffers for long frames, by the power of two that is their size.
+var spares [32]sync.Pool
+
+func sizeClass(size int) int { return bits.Len(uint(size - 1)) }
+
+func borrow(size int) *[]byte {
+	if spare, ok := spares[sizeClass(size)].Get().(*[]byte); ok {
+		return spare
+	}
+	return new(make([]byte, 1<<sizeClass(size)))
 }

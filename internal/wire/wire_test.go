@@ -107,7 +107,7 @@ func TestFramesSurviveAnyCutsAndTimeouts(t *testing.T) {
 		for i := range 50 {
 			stream = (&Request{Sealed: bytes.Repeat([]byte{byte(i)}, dice.IntN(1<<dice.IntN(14)))}).Append(stream)
 		}
-		if got, err := readAll(stream, seed, 1<<15); err != io.EOF || !bytes.Equal(got, stream) {
+		if got, err := readAll(stream, seed, 1<<15); !errors.Is(err, io.EOF) || !bytes.Equal(got, stream) {
 			t.Fatalf("seed %d: got %d of %d bytes, and %v", seed, len(got), len(stream), err)
 		}
 	}
@@ -117,7 +117,7 @@ func FuzzReaderReturnsOnlyAPrefixOfItsStream(f *testing.F) {
 	f.Add(samples[0].Append(samples[2].Append(nil)), uint64(1))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 1}, uint64(2))
 	f.Fuzz(func(t *testing.T, stream []byte, seed uint64) {
-		if got, err := readAll(stream, seed, 300); !bytes.HasPrefix(stream, got) || err != io.EOF && err != ErrFrameSize {
+		if got, err := readAll(stream, seed, 300); !bytes.HasPrefix(stream, got) || !errors.Is(err, io.EOF) && !errors.Is(err, ErrFrameSize) {
 			t.Fatalf("got %x and %v", got, err)
 		}
 	})
@@ -125,7 +125,7 @@ func FuzzReaderReturnsOnlyAPrefixOfItsStream(f *testing.F) {
 
 func TestAFalseLengthCostsLittleMemory(t *testing.T) {
 	r := NewReader(bytes.NewReader(append([]byte{0, 0xff, 0, 0}, make([]byte, 100)...)), 32, MaxReplyFrame)
-	if _, err := r.Next(); err != io.EOF || len(r.buf) > 1000 {
+	if _, err := r.Next(); !errors.Is(err, io.EOF) || len(r.buf) > 1000 {
 		t.Fatalf("100 bytes took a buffer of %d, and gave %v", len(r.buf), err)
 	}
 }

@@ -1,8 +1,8 @@
 // Package lottery decides whose turn it is to draw, and at which shard.
 //
 // Idle machines are parked. While a shard has cards, parked machines that may be able to take them are woken
-// uniformly at random, and a machine that walks in unbidden draws only if none is left waiting.
-// So asking often, or at a chosen moment, buys no better chance at any card.
+// at random, with one chance for each enrollment. A machine that walks in unbidden draws only if none is left waiting.
+// So asking often, at a chosen moment or from many machines buys no better chance at any card.
 //
 // The package has no I/O, clock or lock. Its caller serialises all calls and passes the time.
 package lottery
@@ -35,6 +35,8 @@ type Lottery[H any] struct {
 	// tables is indexed by shard, and holds nil for a shard that has made no offer.
 	tables     []*table[H]
 	households map[ident.Enrollment]*household[H]
+	// waiting lists the households that have a machine parked.
+	waiting []*household[H]
 	// parked holds one ticket a machine, however many connections it opens.
 	parked  map[ident.Machine]*Ticket[H]
 	resting restQueue[H]
@@ -174,7 +176,7 @@ func (l *Lottery[H]) Park(t *Ticket[H], now Moment) {
 		l.unpark(twin)
 	}
 	t.parked, l.parked[t.machine] = true, t
-	t.home.add(t)
+	l.addToHousehold(t)
 	for _, at := range l.tables {
 		if at != nil && at.eligible(t, now) {
 			at.add(t)
@@ -189,7 +191,7 @@ func (l *Lottery[H]) unpark(t *Ticket[H]) {
 	}
 	t.parked = false
 	delete(l.parked, t.machine)
-	t.home.remove(t)
+	l.removeFromHousehold(t)
 	for id := range t.places {
 		if t.places[id].position != 0 {
 			l.tables[id].remove(t)

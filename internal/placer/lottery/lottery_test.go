@@ -86,8 +86,11 @@ func TestEveryParkedMachineHasTheSameChanceHoweverMachineZeroBehaves(t *testing.
 	grab := Outcome{Grants: 1}
 	for name, meddle := range map[string]func(*room) bool{
 		"it waits like the rest": func(*room) bool { return false },
-		"it asks the moment that a card appears": func(r *room) bool {
-			return r.ask(0, 1, grab) || r.ask(0, 1, grab) || r.ask(0, 1, grab)
+		"it asks the moment that a card appears": func(r *room) (drew bool) {
+			for i := 0; i < 3 && !drew; i++ {
+				drew = r.ask(0, 1, grab)
+			}
+			return drew
 		},
 		"it parks again and again": func(r *room) bool {
 			for i := 0; i < 5 && r.woken[0].machine != 0; i++ {
@@ -108,10 +111,39 @@ func TestEveryParkedMachineHasTheSameChanceHoweverMachineZeroBehaves(t *testing.
 		}
 		chiSquare := 0.0
 		for _, won := range wins {
-			chiSquare += math.Pow(won-cards/machines, 2) / (cards / machines)
+			off := won - cards/machines
+			chiSquare += off * off / (cards / machines)
 		}
 		if chiSquare > 43.8 { // the 0.999 quantile at 19 degrees of freedom
 			t.Errorf("%s: the wins are %v", name, wins)
+		}
+	}
+}
+
+func TestEnrollingMoreMachinesBuysAnOwnerNoBetterChance(t *testing.T) {
+	const honest, farm, cards = 9, 2000, 10_000
+	for _, dry := range []int{0, 500} {
+		r, won := newRoom(honest+farm+dry, 1), 0
+		for m := range farm {
+			r.connect(honest+m, ident.Machine(honest+m), honest)
+		}
+		r.offer(1, 1<<20)
+		for _, w := range r.takeWoken() {
+			if w.machine >= honest+farm {
+				r.ask(w.machine, 1, Outcome{Dry: shard.Spent})
+			}
+		}
+		r.offer(1, 0)
+		for m := range honest + farm {
+			r.Park(&r.tickets[m], r.now)
+		}
+		for range cards {
+			if r.dealOne(func() bool { return false }) >= honest {
+				won++
+			}
+		}
+		if won < 900 || won > 1100 {
+			t.Errorf("beside %d dry owners, one owner of ten won %d of %d cards", dry, won, cards)
 		}
 	}
 }

@@ -11,6 +11,8 @@ const (
 	// widenPerDry makes the search for a machine that can take a last card grow fourfold each round trip.
 	widenPerDry = 3
 	mostWidened = 1 << 16
+	// mostPicks bounds the time of one draw. It is reached only if giant owners are nearly the only ones not dry.
+	mostPicks = 512
 	// A woken machine is waited for twice the usual reaction, within these bounds.
 	leastPatience, mostPatience = 2 * TickEvery, 250 * time.Millisecond
 	// longestLull is the longest pause in waking for a shard that offers cards and deals none.
@@ -133,11 +135,9 @@ func (at *table[H]) add(t *Ticket[H]) {
 }
 
 func (at *table[H]) remove(t *Ticket[H]) {
-	end := len(at.pool) - 1
-	last, position := at.pool[end], t.places[at.id].position
-	at.pool[position-1], last.places[at.id].position = last, position
-	at.pool[end], t.places[at.id].position = nil, 0
-	at.pool = at.pool[:end]
+	position := t.places[at.id].position
+	swapOut(&at.pool, int(position-1)).places[at.id].position = position
+	t.places[at.id].position = 0
 }
 
 func (at *table[H]) widen(by int) { at.extra = min(at.extra+by, mostWidened) }
@@ -189,11 +189,31 @@ func (l *Lottery[H]) drawAll(now Moment) {
 }
 
 func (l *Lottery[H]) drawOne(at *table[H], now Moment) {
-	if t := at.pool[l.random.IntN(len(at.pool))]; at.eligible(t, now) {
+	if t := l.pick(at); at.eligible(t, now) {
 		l.wakeFor(t, at, now)
 	} else {
 		at.remove(t)
 	}
+}
+
+// pick draws from the pool so that each enrollment has one chance, which its parked machines share.
+// An owner may enroll any number of machines, so a chance for each would be for sale.
+//
+// Two ways of sampling by rejection give that same distribution. The first is quick unless most of the pool
+// is a few owners', and the second unless most owners are dry.
+func (l *Lottery[H]) pick(at *table[H]) (t *Ticket[H]) {
+	everyone := l.share(at)+at.extra >= len(at.pool)
+	for range mostPicks {
+		t = at.pool[l.random.IntN(len(at.pool))]
+		if everyone || l.random.IntN(len(t.home.parked)) == 0 {
+			break
+		}
+		home := l.waiting[l.random.IntN(len(l.waiting))]
+		if other := home.parked[l.random.IntN(len(home.parked))]; other.place(at.id).position != 0 {
+			return other
+		}
+	}
+	return t
 }
 
 func (l *Lottery[H]) wakeFor(t *Ticket[H], at *table[H], now Moment) {

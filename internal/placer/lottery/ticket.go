@@ -46,21 +46,34 @@ type household[H any] struct {
 	enrollment ident.Enrollment
 	members    int
 	parked     []*Ticket[H]
+	// position is its index in the lottery's waiting list, while any machine is parked.
+	position int
 	// spentIn holds, by shard, the generation in which the enrollment was last found Spent.
 	spentIn []uint32
 }
 
-func (h *household[H]) add(t *Ticket[H]) {
-	t.homePosition = len(h.parked)
-	h.parked = append(h.parked, t)
+func (l *Lottery[H]) addToHousehold(t *Ticket[H]) {
+	h := t.home
+	if len(h.parked) == 0 {
+		h.position, l.waiting = len(l.waiting), append(l.waiting, h)
+	}
+	t.homePosition, h.parked = len(h.parked), append(h.parked, t)
 }
 
-func (h *household[H]) remove(t *Ticket[H]) {
-	end := len(h.parked) - 1
-	last := h.parked[end]
-	h.parked[t.homePosition], last.homePosition = last, t.homePosition
-	h.parked[end] = nil
-	h.parked = h.parked[:end]
+func (l *Lottery[H]) removeFromHousehold(t *Ticket[H]) {
+	h := t.home
+	if swapOut(&h.parked, t.homePosition).homePosition = t.homePosition; len(h.parked) == 0 {
+		swapOut(&l.waiting, h.position).position = h.position
+	}
+}
+
+// swapOut removes an element by moving the last into its place, and returns the one that moved.
+func swapOut[T any](list *[]*T, i int) (moved *T) {
+	end := len(*list) - 1
+	moved = (*list)[end]
+	(*list)[i] = moved
+	(*list)[end], *list = nil, (*list)[:end]
+	return moved
 }
 
 // A rest is the time at which a ticket returns to a shard's pool.
