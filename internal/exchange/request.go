@@ -97,7 +97,7 @@ func (q *Request) read(r *codec.Reader, witnesses bool) {
 	}
 	for range count {
 		report := Report{Task: codec.Uint[ident.Task](r), Failure: codec.Uint[Failure](r)}
-		if report.Failure >= FailureKinds {
+		if report.Failure > Disowned {
 			r.Fail()
 		}
 		if report.Failure == NoFailure {
