@@ -10,11 +10,11 @@ import (
 	"testing"
 )
 
-// manyStretches has one document a group, each named by its number.
+// manyStretches is longer than a block. It has one document a group, each named by its number.
 func manyStretches(t *testing.T) *Input {
 	var lines []byte
 	for i := range 2000 {
-		lines = fmt.Appendf(lines, `{"id":"%d","text":"%s"}`+"\n", i, strings.Repeat("x", i*7919%4000))
+		lines = fmt.Appendf(lines, `{"id":"%d","text":"%s"}`+"\n", i, strings.Repeat("x", i*7919%9000))
 	}
 	path := filepath.Join(t.TempDir(), "docs.jsonl")
 	if err := os.WriteFile(path, lines, 0o600); err != nil {

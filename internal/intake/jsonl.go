@@ -24,11 +24,16 @@ func (p *jsonParser) next(lines *lineReader) (record, error) {
 	if err != nil {
 		return record{offset: offset}, err
 	}
+	return p.recordOf(line, offset), nil
+}
+
+// recordOf parses one line. The record shares no memory with the line or with later records.
+func (p *jsonParser) recordOf(line []byte, offset int64) record {
 	r, problem := p.parse(line)
 	if r.offset = offset; problem != nil {
 		r.problem = problem
 	}
-	return r, nil
+	return r
 }
 
 func (p *jsonParser) parse(line []byte) (record, error) {

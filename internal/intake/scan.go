@@ -77,12 +77,15 @@ func (s *scanner) scan(ctx context.Context) error {
 }
 
 func (s *scanner) readRecords(ctx context.Context) error {
-	sawFamily := false
+	sawFamily, inTurn := false, s.in.source.newReader()
+	if _, isJSON := inTurn.parser.(*jsonParser); isJSON {
+		inTurn.parser = &blockParser{options: s.options}
+	}
 	for !s.full() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		record, err := s.reader.next()
+		record, err := inTurn.next()
 		if err == io.EOF {
 			break
 		}
