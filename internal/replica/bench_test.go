@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/http/httptest"
+	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -131,4 +133,42 @@ func BenchmarkStall(b *testing.B) {
 		c.start(c.nodes...)
 		return func() {}
 	}))
+}
+
+// BenchmarkRepair reports what it costs clients to repair a follower under load,
+// from the leader's log or from a snapshot of 1 GiB.
+func BenchmarkRepair(b *testing.B) {
+	for _, from := range []string{"log", "snapshot"} {
+		b.Run(from, func(b *testing.B) {
+			c, leaders := benchCluster(b, 1)
+			leader, follower := leaders[0], c.follower()
+			term := leader.Status().Term
+			stop := c.load()
+			if c.kill(follower); from == "snapshot" {
+				machine := c.leader().boot.Load().machines[0]
+				leader.Inspect(func() { machine.ballast = 1 << 30 })
+				leader.RequestSnapshot()
+				c.must(os.RemoveAll(follower.dir))
+				c.await("the snapshot is written", func() bool { return leader.Status().SnapshotBytes > 1<<30 })
+			} else {
+				c.awaitProgress(40000)
+			}
+			b.ResetTimer()
+			c.start(follower)
+			var longest time.Duration
+			c.await("the follower is cleared", func() bool {
+				start := time.Now()
+				c.must(c.propose())
+				longest = max(longest, time.Since(start))
+				return follower.group(0).Status().Cleared
+			})
+			b.StopTimer()
+			stop()
+			var memory runtime.MemStats
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(longest.Milliseconds()), "longest-commit-ms")
+			b.ReportMetric(float64(leader.Status().Term-term), "elections")
+			b.ReportMetric(float64(memory.HeapSys>>20), "heap-MiB")
+		})
+	}
 }

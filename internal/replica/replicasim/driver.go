@@ -42,7 +42,7 @@ func (in *instance[T]) Send(to replica.Member, m *wire.Message) {
 // echo answers a probe with the prober's own state, as though from a peer.
 func (in *instance[T]) echo(peer replica.Member, probe *wire.Message) {
 	forged, report := *probe, *probe.Report
-	report.Ask, report.Lost = false, false
+	report.Ask, report.Lost, report.Answers = false, false, report.Round
 	forged.From, forged.FromBoot, forged.ToBoot, forged.Report = peer.Node, probe.ToBoot, probe.FromBoot, &report
 	in.group.sim.OnNode(in.node.id, 0, func() { in.replica.Receive(&forged) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/replica"
+	"capline/internal/replica/internal/core"
 )
 
 // All times in these tests are simulated, so the bounds hold on any machine.
@@ -127,6 +128,7 @@ func TestAMajorityOfEmptyDisksStopsTheGroup(t *testing.T) {
 }
 
 func TestStallsAreShort(t *testing.T) {
+	t.Parallel()
 	restartAll := func(f *fixture) {
 		for _, n := range f.nodes {
 			f.LosePower(n.id)
@@ -242,4 +244,41 @@ func TestTheLogStaysSmall(t *testing.T) {
 			t.Errorf("node %d keeps %d bytes after %d commands", n.id, size, f.confirmed)
 		}
 	}
+}
+
+// The model checker found this sequence against a single round of reports.
+func TestReportsFromDifferentMomentsDoNotClearAReplica(t *testing.T) {
+	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
+	f.mustSettle(t)
+	leader := f.Leader()
+	forgetful, late := f.others(leader)[0], f.others(leader)[1]
+	old := f.Backup(forgetful, 0)
+	f.Run(time.Millisecond)
+
+	// The leader's own write hangs. One follower acknowledges the entry, and loses it.
+	f.replicas[leader].lanes[core.LogLane] = []core.Job{nil}
+	f.Cut(leader, late)
+	f.send(leader)
+	f.Run(20 * time.Millisecond)
+	f.Rollback(old)
+
+	// It hears from the other follower, which only then acknowledges the entry.
+	f.Cut(forgetful, leader)
+	f.Start(forgetful)
+	f.Run(100 * time.Millisecond)
+	f.Heal()
+	f.Isolate(forgetful)
+	if f.Run(400 * time.Millisecond); len(f.applied) != 1 {
+		t.Fatalf("the entry was not committed:\n%s", f.Describe())
+	}
+
+	// It hears from the leader, which has meanwhile lost the entry with its power.
+	f.LosePower(leader)
+	f.Heal()
+	f.Isolate(late)
+	f.Start(leader)
+	if f.Run(time.Second); f.Status(forgetful).Cleared {
+		t.Errorf("a replica was cleared without a committed entry:\n%s", f.Describe())
+	}
+	f.mustSettle(t)
 }

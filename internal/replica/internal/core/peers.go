@@ -26,6 +26,8 @@ type peer struct {
 	foreign bool
 	// report is the latest that the peer made after this replica's boot.
 	report *wire.Report
+	// round is the latest round of the peer's questions that has arrived.
+	round uint64
 	// barrier is the entry that will admit the peer, once committed.
 	barrier          wire.Position
 	barrierCommitted bool

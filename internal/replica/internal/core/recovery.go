@@ -23,6 +23,10 @@ import (
 type recovery struct {
 	term  uint64
 	floor wire.Position
+	// round advances whenever a new boot of a peer is heard, and only answers to the
+	// latest count. So all the boots that answer were alive together at one instant
+	// before their answers, and an entry cannot slip from one to another unseen.
+	round uint64
 	// leaderless is set if the floor came from a round in which nobody led. Then
 	// the best log needs this replica's vote before it can repair anyone.
 	leaderless bool
@@ -39,6 +43,10 @@ func (r *Replica[T]) tickRecovery() {
 		return
 	}
 	r.recoverFromReports() // a group of one has nobody to hear from
+	r.probe()
+}
+
+func (r *Replica[T]) probe() {
 	for _, m := range r.contacts() {
 		p := r.peer(m.Node)
 		if !r.recovery.cleared || r.leader == 0 || p.boot == 0 || p.membershipIndex != r.known.Index {
@@ -85,6 +93,7 @@ func (r *Replica[T]) sendReport(node wire.NodeID, ask bool) {
 	m := r.envelope(p.boot)
 	m.Report = &wire.Report{
 		Ask: ask, Leads: r.leads(), Lost: r.recovery.lost != "",
+		Round: r.recovery.round, Answers: p.round,
 		Term: r.hard.Term, Last: r.log.Last(), Known: r.known, Pending: r.pendingVoters(),
 	}
 	if p.barrierCommitted {
@@ -98,8 +107,13 @@ func (r *Replica[T]) receiveReport(m *wire.Message) {
 	r.remember(report.Known.All())
 	r.remember(report.Pending)
 	r.learnMembership(report.Known)
+	p.round = max(p.round, report.Round)
 	if m.ToBoot == r.boot {
-		p.report = report
+		first := p.report == nil
+		if p.report = report; first && !r.recovery.cleared {
+			r.recovery.round++
+			r.probe()
+		}
 		if report.Barrier.Index != 0 && r.raft == nil {
 			r.admit(report.Barrier.Term, report.Barrier, false)
 		}
@@ -159,10 +173,10 @@ func (r *Replica[T]) witnesses() []wire.Member {
 	return slices.DeleteFunc(witnesses, func(m wire.Member) bool { return m.Node == r.config.Node })
 }
 
-// freshReport returns a report made since this boot by a peer that knew the
+// freshReport returns an answer to the present round from a peer that knew the
 // newest membership, and so had stopped following anyone outside it.
 func (r *Replica[T]) freshReport(node wire.NodeID) *wire.Report {
-	if report := r.peer(node).report; report != nil && report.Known.Index == r.known.Index {
+	if report := r.peer(node).report; report != nil && report.Answers == r.recovery.round && report.Known.Index == r.known.Index {
 		return report
 	}
 	return nil

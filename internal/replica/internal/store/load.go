@@ -115,7 +115,7 @@ func (s *State) replay(fs FS, number uint64, broken *string) error {
 	if err != nil {
 		return err
 	}
-	frames := frameReader{source: bufio.NewReaderSize(io.NewSectionReader(file, 0, size), 64<<10)}
+	frames := frameReader{source: bufio.NewReaderSize(io.NewSectionReader(file, 0, size), int(min(size, 64<<10)))}
 	_, err = frames.format(segmentMagic)
 	for err == nil {
 		if err = s.replayFrame(&frames, number); err == nil {

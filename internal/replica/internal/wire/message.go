@@ -31,8 +31,11 @@ type Report struct {
 	Leads bool
 	// Lost says that the sender's disk was empty or damaged and has not caught up.
 	Lost bool
-	Term uint64
-	Last Position
+	// Round is the sender's round of questions, and Answers the latest of the
+	// receiver's that it has seen.
+	Round, Answers uint64
+	Term           uint64
+	Last           Position
 	// Known is the newest membership that the sender knows to be committed, and
 	// Pending lists the voters of any later ones in its log.
 	Known   Membership
@@ -67,7 +70,7 @@ func (m *Message) Append(b []byte) []byte {
 	flags := flagIf(m.Fit, flagFit)
 	if r := m.Report; r != nil {
 		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost)
-		b = AppendUints(b, flags, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
+		b = AppendUints(b, flags, r.Round, r.Answers, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
 		return appendMembers(AppendMembership(b, r.Known), r.Pending)
 	}
 	r := m.Raft
@@ -88,6 +91,7 @@ func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
 	if flags&flagReport != 0 {
 		m.Report = &Report{
 			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0,
+			Round: d.Uint(), Answers: d.Uint(),
 			Term: d.Uint(), Last: d.Position(), Barrier: d.Position(), Known: d.Membership(), Pending: d.members(),
 		}
 	} else {
