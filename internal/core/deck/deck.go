@@ -99,7 +99,7 @@ func (d *Deck) Draw(may func(ident.Task) bool) (ident.Task, bool) {
 
 func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
 	for probe := range min(probes, len(d.cards)) {
-		if at := d.random(probe, len(d.cards)); may(d.cards[at]) {
+		if at := d.random(d.draws, probe, len(d.cards)); may(d.cards[at]) {
 			return at, true
 		}
 	}
@@ -115,16 +115,27 @@ func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
 	if len(fit) == 0 {
 		return 0, false
 	}
-	return fit[d.random(probes, len(fit))], true
+	return fit[d.random(d.draws, probes, len(fit))], true
 }
 
-// random maps AES-256(seed, stream ‖ probe ‖ zeros ‖ draws) onto [0, n). The bias is under n/2^64.
-func (d *Deck) random(probe, n int) int {
+// random maps AES-256(seed, stream ‖ probe ‖ zeros ‖ draw) onto [0, n). The bias is under n/2^64.
+func (d *Deck) random(draw uint64, probe, n int) int {
 	d.block = [aes.BlockSize]byte{d.stream, byte(probe)}
-	binary.BigEndian.PutUint64(d.block[8:], d.draws)
+	binary.BigEndian.PutUint64(d.block[8:], draw)
 	d.prf.Encrypt(d.block[:], d.block[:])
 	at, _ := bits.Mul64(binary.BigEndian.Uint64(d.block[:]), uint64(n))
 	return int(at)
+}
+
+// Forecast fills tasks with the cards that the next draws will most likely give. It changes nothing,
+// and is for a caller that wants them in the processor's cache. The deck must have at least as many cards.
+func (d *Deck) Forecast(tasks []ident.Task) {
+	for i := range tasks {
+		tasks[i] = ident.Task(d.random(d.draws+uint64(i), 0, len(d.cards)-i))
+	}
+	for i, at := range tasks {
+		tasks[i] = d.cards[at]
+	}
 }
 
 // Tasks returns the distinct tasks among the first so many cards, in order. Some may have been withdrawn.

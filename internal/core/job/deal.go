@@ -23,6 +23,7 @@ func (j *Job) Deal(e ident.Enrollment, hand []ident.Task, n int) []ident.Task {
 	may := func(id ident.Task) bool { return j.mayTake(owner, id) }
 	n = min(n, max(1, int(handBytes*uint64(j.terms().Groups)/max(1, j.order.InputBytes))))
 	for dealt, reads := 0, uint32(0); dealt < n && reads < handReads; dealt++ {
+		j.warmDraws()
 		first, second := j.decksFor(owner)
 		id, ok := first.Draw(may)
 		if !ok {

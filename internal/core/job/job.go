@@ -31,6 +31,7 @@ type Job struct {
 	combines
 	overdue
 	holds
+	warmth
 
 	transcript transcript.Writer
 	// merges counts the roster's merges that the job has applied.

@@ -13,7 +13,6 @@ import (
 	"capline/internal/codec"
 	"capline/internal/core/feed"
 	"capline/internal/core/job"
-	"capline/internal/exchange"
 	"capline/internal/ident"
 )
 
@@ -45,9 +44,9 @@ type State struct {
 	epoch uint64
 
 	// Derived at each command.
-	market  market
-	request exchange.Request
-	out     outcomes
+	market market
+	window [windowSize]turn
+	out    outcomes
 }
 
 // New returns a shard with no jobs.
@@ -65,25 +64,29 @@ func (s *State) Apply(command []byte, wanted bool) []Outcome {
 	s.serving = r.Bool()
 	s.out.reset(wanted)
 	s.tick()
+	turns := s.window[:0]
 	for r.More() {
-		s.step(&r)
+		op := codec.Uint[uint8](&r)
+		if op != opTurn || len(turns) == windowSize {
+			s.serve(turns)
+			turns = turns[:0]
+		}
+		if op != opTurn {
+			s.step(op, &r)
+			continue
+		}
+		turns = turns[:len(turns)+1]
+		turns[len(turns)-1].read(&r)
 	}
 	if err := r.Err(); err != nil {
 		panic(fmt.Sprintf("the log has a command that cannot be read: %v", err))
 	}
+	s.serve(turns)
 	s.benchLiars()
 	return s.out.list
 }
 
-func (s *State) step(r *codec.Reader) {
-	op := codec.Uint[uint8](r)
-	if op == opTurn {
-		machine, enrollment := codec.Uint[ident.Machine](r), codec.Uint[ident.Enrollment](r)
-		if s.request.ReadVerified(r); r.Err() == nil {
-			s.turn(machine, enrollment, &s.request)
-		}
-		return
-	}
+func (s *State) step(op uint8, r *codec.Reader) {
 	const anyLength = 1 << 30
 	switch op {
 	case opSync:

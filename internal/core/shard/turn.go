@@ -33,14 +33,13 @@ func (s *State) session(machine ident.Machine) *session {
 
 // turn serves one request. Only a new sequence number draws, so a request that is lost, repeated or replayed,
 // through any placer and under any leader, gets the same hand and costs nothing.
-func (s *State) turn(machine ident.Machine, e ident.Enrollment, request *exchange.Request) {
-	m := s.session(machine)
-	m.enrollment = e
+func (s *State) turn(machine ident.Machine, request *exchange.Request) {
+	m := &s.sessions[machine]
 	fresh := request.Seq > m.seq
 	if fresh {
 		m.seq = request.Seq
 	}
-	outcome := Outcome{Machine: machine, Enrollment: e, Seq: m.seq}
+	outcome := Outcome{Machine: machine, Enrollment: m.enrollment, Seq: m.seq}
 	if s.barred(m) {
 		outcome.Dry, outcome.Rest = Resting, barredRest
 		s.out.add(outcome, nil)
