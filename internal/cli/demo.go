@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,6 +58,9 @@ With no PATH the documents are made up. ` + inputHelp,
 }
 
 func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err error) {
+	if _, err := os.Stat(filepath.Dir(flags.results)); err != nil {
+		return usageErrorf("--results: %w", err)
+	}
 	options := demo.Options{Paced: len(args) == 0}
 	if options.Job, err = flags.terms.jobOptions(ctx); err != nil {
 		return err
@@ -112,8 +116,7 @@ func demoTerms(options client.JobOptions, groups int) (client.Terms, error) {
 	if problem == "" {
 		problem = "it needs " + words.Count(terms.Plan(0).OwnersNeeded, "owner") + ", and a demo has at most " + words.Number(demo.MaxOwners)
 	}
-	for percent := 0.1; percent <= 100; percent = math.Round(10*percent+max(1, percent)) / 10 {
-		options.Cap = percent / 100
+	for _, options.Cap = range []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1} {
 		if wider, err := options.Terms(groups); err == nil && demo.OwnersFor(wider) > 0 {
 			return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap %s", problem, (*share)(&options.Cap))
 		}
