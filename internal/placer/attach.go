@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// inlineRecords is the most bytes of records that go out in one write with their answer.
+	// inlineRecords is about the most bytes of records that go out in one write with their answer.
 	inlineRecords = 64 << 10
 	// pieceSize bounds a transfer's share of its socket's backlog, and how long it keeps other frames waiting.
 	pieceSize = 256 << 10
+	// A transfer reads firstHelping records at first, and then as many as make about helpingBytes.
+	firstHelping, helpingBytes = 4, 384 << 10
 	// mostTransfers is more than an honest machine causes, which is one for each hand that it holds.
 	mostTransfers = 16
 )
@@ -34,8 +36,7 @@ func (s *session) grant(answer *wire.Answer, verdict *wire.Verdict) {
 		return
 	}
 	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, records: newBuffer()}
-	t.records.bytes, t.atHand = s.placer.supply.TryAppend(t.records.bytes, t.job, verdict.Groups)
-	if t.atHand && len(t.records.bytes) <= inlineRecords && t.sendInline(answer, verdict.Groups) {
+	if t.takeIfSmall(verdict.Groups) && t.sendInline(answer, verdict.Groups) {
 		t.records.release()
 		return
 	}
@@ -64,9 +65,21 @@ type transfer struct {
 	session *session
 	shard   ident.Shard
 	job     supply.Job
-	// records is as package supply appends them, once atHand is set.
+	// records holds those of the next few groups, as package supply appends them, and taken says how many.
 	records *buffer
-	atHand  bool
+	taken   int
+}
+
+// takeIfSmall takes the whole hand's records, if they are at hand and the first suggests that they are small.
+func (t *transfer) takeIfSmall(groups []uint32) bool {
+	take := func(groups []uint32) (ok bool) {
+		if t.records.bytes, ok = t.session.placer.supply.TryAppend(t.records.bytes, t.job, groups); ok {
+			t.taken += len(groups)
+		}
+		return ok
+	}
+	return take(groups[:1]) && len(t.records.bytes)*len(groups) <= inlineRecords &&
+		take(groups[1:]) && len(t.records.bytes) <= 2*inlineRecords
 }
 
 // sendInline writes the answer and its records together, unless a record is missing.
@@ -86,30 +99,42 @@ func (t *transfer) sendInline(answer *wire.Answer, groups []uint32) bool {
 	return true
 }
 
+// sendRecords reads and sends a hand a helping at a time, so that a large hand never lies in memory whole.
 func (t *transfer) sendRecords(groups []uint32) {
 	p := t.session.placer
 	defer t.records.release()
 	var failure error
-	if !t.atHand {
-		t.records.bytes, failure = p.supply.Append(p.ctx, t.records.bytes, t.job, groups)
-	}
-	if !t.hold(t.records.bytes) {
-		return
-	}
-	defer p.outbound.give(len(t.records.bytes))
-	records := codec.NewReader(t.records.bytes)
-	for _, group := range groups {
-		record := records.Bytes(wire.MaxInput)
-		sent := false
-		if len(record) > 0 || failure != nil {
-			sent = t.sendItem(group, record)
-		} else {
-			sent = t.sendAlone(group)
+	for helping := firstHelping; len(groups) > 0; groups, t.taken = groups[t.taken:], 0 {
+		if t.taken == 0 {
+			t.taken, t.records.bytes = min(helping, len(groups)), t.records.bytes[:0]
+			if failure == nil { // otherwise the rest are reported missing, without waiting for the store again
+				t.records.bytes, failure = p.supply.Append(p.ctx, t.records.bytes, t.job, groups[:t.taken])
+			}
 		}
-		if !sent {
+		if !t.sendHelping(groups[:t.taken], failure == nil) {
 			return
 		}
+		helping = min(max(1, t.taken*helpingBytes/(1+len(t.records.bytes))), 4*helping)
 	}
+}
+
+func (t *transfer) sendHelping(groups []uint32, storeAnswered bool) (sent bool) {
+	if !t.hold(t.records.bytes) {
+		return false
+	}
+	defer t.session.placer.outbound.give(len(t.records.bytes))
+	records := codec.NewReader(t.records.bytes)
+	for _, group := range groups {
+		if record := records.Bytes(wire.MaxInput); len(record) == 0 && storeAnswered {
+			sent = t.sendAlone(group)
+		} else {
+			sent = t.sendItem(group, record)
+		}
+		if !sent {
+			return false
+		}
+	}
+	return true
 }
 
 // sendAlone reads and sends a record that was too large to come with the rest of its hand.

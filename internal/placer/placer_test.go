@@ -58,7 +58,7 @@ func TestRecordsOfAnySizeArriveWhole(t *testing.T) {
 	c := edgetest.Start(t)
 	c.AddPlacer()
 	startFleet(c, 2)
-	for _, size := range []int{0, 15 << 10, 300 << 10, 6 << 20} { // the last overflows what supply attaches to a hand
+	for _, size := range []int{0, 15 << 10, 300 << 10, 6 << 20} { // the last overflows what supply reads at once
 		job := c.Upload(5, size, nil)
 		c.Ledger.Open(job)
 		job.AwaitResults(builtIn)

@@ -15,6 +15,7 @@ import (
 const (
 	// sessionBuffer holds a request that reports a hand of a dozen small results.
 	sessionBuffer = 2 << 10
+	tlsRecordSize = 16 << 10
 	// freeBytes of a request count against no budget, so that small requests pass however many large ones wait.
 	freeBytes = 8 << 10
 	// strangerLimit is how long a connection lasts unless the ledger vouches for it, and silenceLimit how long it may then say nothing.
@@ -163,7 +164,14 @@ const forwardOverhead = 512
 
 // send writes whole frames without waiting. It is safe for concurrent use.
 func (s *session) send(frames []byte) bool {
+	long := len(frames) > tlsRecordSize
+	if long {
+		s.socket.cork()
+	}
 	_, err := s.conn.Write(frames)
+	if long {
+		err = errors.Join(err, s.socket.uncork())
+	}
 	if err != nil {
 		s.socket.abort()
 	}

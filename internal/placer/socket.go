@@ -42,6 +42,7 @@ type socket struct {
 
 	mu      sync.Mutex
 	eager   *eagerWriter
+	corked  *buffer
 	backlog net.Buffers
 	// held counts the backlog's bytes, those being written too.
 	held int
@@ -63,22 +64,51 @@ func (s *socket) Write(p []byte) (int, error) {
 		return s.Conn.Write(p)
 	}
 	defer s.mu.Unlock()
-	rest := p
+	if s.corked != nil {
+		s.corked.bytes = append(s.corked.bytes, p...)
+	} else if err := s.pass(p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// cork holds back writes until uncork, so that many TLS records cost one system call.
+func (s *socket) cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.corked == nil {
+		s.corked = newBuffer()
+	}
+}
+
+func (s *socket) uncork() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.corked != nil {
+		err = s.pass(s.corked.bytes)
+		s.corked.release()
+		s.corked = nil
+	}
+	return err
+}
+
+// pass gives bytes to the kernel, or else to the backlog. The caller holds the lock.
+func (s *socket) pass(rest []byte) error {
 	if s.drained == nil && !s.failed {
-		if rest = p[s.eager.write(p):]; len(rest) == 0 {
-			return len(p), nil
+		if rest = rest[s.eager.write(rest):]; len(rest) == 0 {
+			return nil
 		}
 	}
 	if s.failed || s.held > mostBacklog || !s.backlogs.take(len(rest)) {
 		s.failed = true
-		return 0, errSlowReader
+		return errSlowReader
 	}
 	s.backlog, s.held = append(s.backlog, append([]byte(nil), rest...)), s.held+len(rest)
 	if s.drained == nil {
 		s.drained = make(chan struct{})
 		go s.drain()
 	}
-	return len(p), nil
+	return nil
 }
 
 // flush waits until the backlog has gone, or the connection has failed.
