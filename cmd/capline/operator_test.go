@@ -30,7 +30,7 @@ func TestACustomerCannotReachAnothersJob(t *testing.T) {
 
 	const unknown = "0123456789abcdef0123456789abcdef"
 	for _, id := range []string{finished, held} {
-		for _, args := range [][]string{{"status"}, {"results", "--partial"}, {"cancel"}, {"resume"}, {"delete", "--yes"}} {
+		for _, args := range [][]string{{"status"}, {"results", "--partial"}, {"cancel"}, {"resume"}, {"audit"}, {"delete", "--yes"}} {
 			theirs, nobodys := bob.exits(4, "", append(args, id)...), bob.exits(4, "", append(args, unknown)...)
 			if theirs.stdout != "" || strings.ReplaceAll(theirs.stderr, id, unknown) != nobodys.stderr {
 				t.Errorf("%s tells another's job from none: %+v against %+v", args[0], theirs, nobodys)
@@ -49,6 +49,7 @@ func TestACustomerCannotReachAnothersJob(t *testing.T) {
 		t.Errorf("alice's job is now %s", status.State)
 	}
 	alice.ok("results", finished)
+	alice.ok("audit", finished)
 	if jobs := ask[struct{ Jobs []jobStatus }](operator, "jobs", "--operator").Jobs; len(jobs) != 2 {
 		t.Errorf("the operator sees %d jobs", len(jobs))
 	}

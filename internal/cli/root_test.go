@@ -2,6 +2,9 @@ package cli
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -23,22 +26,48 @@ func TestEveryCommandHasExamplesWhoseFlagsExist(t *testing.T) {
 		if cmd.Short == "" || cmd.Example == "" && !cmd.HasSubCommands() && !cmd.Hidden {
 			t.Errorf("%s lacks a description or an example", cmd.CommandPath())
 		}
-		for line := range strings.Lines(cmd.Example) {
-			if fields := strings.Fields(line); len(fields) > 0 && fields[0] == "capline" {
-				target, args, err := new(app).rootCommand().Find(fields[1:])
-				if err == nil {
-					err = target.ParseFlags(args)
-				}
-				if err != nil {
-					t.Errorf("the example %q: %v", line, err)
-				}
-			}
-		}
+		checkCommandLines(t, cmd.Example)
 		for _, sub := range cmd.Commands() {
 			check(sub)
 		}
 	}
 	check(new(app).rootCommand())
+}
+
+func TestTheManualsUseCommandsAndFlagsThatExist(t *testing.T) {
+	for _, name := range []string{"customer", "volunteer", "console"} {
+		text, err := os.ReadFile("../../docs/" + name + ".md")
+		if err != nil || checkCommandLines(t, string(text)) == 0 {
+			t.Errorf("%s.md has no commands: %v", name, err)
+		}
+	}
+}
+
+var commandLine = regexp.MustCompile("(?m)(?:^ *|`)capline ([^`\n]+)")
+
+func checkCommandLines(t *testing.T, text string) int {
+	lines := commandLine.FindAllStringSubmatch(text, -1)
+	for _, line := range lines {
+		cmd, args, err := new(app).rootCommand().Find(strings.Fields(line[1]))
+		if err == nil {
+			err = cmd.ParseFlags(args)
+		}
+		if err != nil {
+			t.Errorf("capline %s: %v", line[1], err)
+		}
+	}
+	return len(lines)
+}
+
+func TestTryDoesNotOverwriteItsInput(t *testing.T) {
+	path, input := filepath.Join(t.TempDir(), "mail.csv"), "id,text\na,hello\n"
+	if err := os.WriteFile(path, []byte(input), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	code, _, _ := runHere(t, "try", path, "-o", path)
+	if kept, _ := os.ReadFile(path); code != exitUsage || string(kept) != input {
+		t.Errorf("code %d, and the input is now %q", code, kept)
+	}
 }
 
 func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"log/slog"
@@ -50,6 +51,10 @@ func BenchmarkJobPageOf220000Owners(b *testing.B) {
 	}
 	var html bytes.Buffer
 	for b.Loop() {
+		// The list travels as JSON, which costs far more than the chart.
+		reply := ok(json.Marshal(list))(b)
+		ok(0, json.Unmarshal(reply, &list))(b)
+		b.ReportMetric(float64(len(reply)), "reply-bytes")
 		html.Reset()
 		ok(0, templates.ExecuteTemplate(&html, "job.html", jobView(api.JobStatus{}, list)))(b)
 	}

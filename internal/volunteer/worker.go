@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"capline/internal/agent"
+	"capline/internal/exchange"
 	"capline/internal/ident"
 	"capline/internal/safefile"
 )
@@ -31,8 +32,8 @@ type Options struct {
 	Logger     *slog.Logger
 }
 
-// DefaultCores leaves half of the machine to its owner.
-func DefaultCores() int { return max(1, runtime.NumCPU()/2) }
+// defaultCores leaves half of the machine to its owner.
+func defaultCores() int { return min(max(1, runtime.NumCPU()/2), exchange.MaxHand) }
 
 // A Status describes a worker, running or not.
 type Status struct {
@@ -83,9 +84,12 @@ func Start(ctx context.Context, options Options) (*Worker, error) {
 
 func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	f := w.folder
-	f.Settings.Cores = cmp.Or(options.Cores, f.Settings.Cores, DefaultCores())
+	f.Settings.Cores = cmp.Or(options.Cores, f.Settings.Cores, defaultCores())
 	f.Settings.Memory = cmp.Or(options.Memory, f.Settings.Memory, agent.DefaultMemory)
 	fresh := !f.joined()
+	if fresh && options.Invitation != "" {
+		w.log.Info("joining the cluster; this waits up to a minute for an answer")
+	}
 	if err := f.join(ctx, options.Invitation); err != nil {
 		return err
 	}
