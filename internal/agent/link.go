@@ -21,6 +21,8 @@ const (
 	shortestStay, longestStay = 200 * time.Millisecond, 30 * time.Second
 	// answerPatiences bounds how long a lively placer may sit on a request, in case it alone cannot reach that leader.
 	answerPatiences = 4
+	// storeGrace is further time for records. A slow blob store is as slow through any placer, and starting over adds to its load.
+	storeGrace = 30 * time.Second
 	// overslept is how late an alarm must be to show that the machine was suspended, or starved of processor time.
 	overslept = 500 * time.Millisecond
 	// smallWrite always fits in the kernel's buffer, and so needs no deadline.
@@ -218,8 +220,10 @@ func (a *Agent) owedSince() moment {
 		since = a.link.beatAt
 	}
 	for _, lane := range a.lanes {
-		if lane.open || lane.hand != nil && lane.hand.stage == arriving {
+		if lane.open {
 			since = min(since, lane.progressAt)
+		} else if lane.hand != nil && lane.hand.stage == arriving {
+			since = min(since, lane.progressAt+storeGrace)
 		}
 	}
 	return since

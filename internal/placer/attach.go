@@ -108,7 +108,7 @@ func (t *transfer) sendRecords(groups []uint32) {
 		if t.taken == 0 {
 			t.taken, t.records.bytes = min(helping, len(groups)), t.records.bytes[:0]
 			if failure == nil { // otherwise the rest are reported missing, without waiting for the store again
-				t.records.bytes, failure = p.supply.Append(p.ctx, t.records.bytes, t.job, groups[:t.taken])
+				t.records.bytes, failure = p.supply.Append(t.session.ctx, t.records.bytes, t.job, groups[:t.taken])
 			}
 		}
 		if !t.sendHelping(groups[:t.taken], failure == nil) {
@@ -140,7 +140,7 @@ func (t *transfer) sendHelping(groups []uint32, storeAnswered bool) (sent bool) 
 // sendAlone reads and sends a record that was too large to come with the rest of its hand.
 func (t *transfer) sendAlone(group uint32) bool {
 	p := t.session.placer
-	record, _ := p.supply.Refetch(p.ctx, nil, t.job, group) // a failure leaves it empty, which the machine is told
+	record, _ := p.supply.Refetch(t.session.ctx, nil, t.job, group) // a failure leaves it empty, which the machine is told
 	if !t.hold(record) {
 		return false
 	}
@@ -191,7 +191,7 @@ func (s *session) wantModule(body []byte) error {
 	s.pace(moduleCost)
 	s.startTransfer(func() {
 		p := s.placer
-		module, err := p.supply.Module(p.ctx, want.Job, want.Module)
+		module, err := p.supply.Module(s.ctx, want.Job, want.Module)
 		if err != nil {
 			p.log.Debug("cannot read a module", "job", want.Job, "error", err)
 		}

@@ -1,6 +1,7 @@
 package placer
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type session struct {
 	placer *placer
 	conn   *tls.Conn
 	socket *socket
+	// ctx ends with the connection, so that the store does no work for a machine that has gone.
+	ctx context.Context
 	// hello is set before the session is on the switchboard, and never changes.
 	hello wire.Hello
 	pacer pacer
@@ -52,7 +55,9 @@ type session struct {
 }
 
 func (p *placer) serveMachine(conn *tls.Conn) {
-	s := &session{placer: p, conn: conn, socket: conn.NetConn().(*socket)}
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	s := &session{placer: p, ctx: ctx, conn: conn, socket: conn.NetConn().(*socket)}
 	s.ticket.Holder = s
 	s.socket.unblock()
 	err := s.read()
