@@ -29,6 +29,9 @@ type cards struct {
 	lastRedealt time.Duration
 	// troubledAt is the last time that a task needed a card after an extra reader had already tried it.
 	troubledAt time.Duration
+	// putBack lists tasks that got a card when they had a reader already, the last of them at putBackAt. Some have none now.
+	putBack   []ident.Task
+	putBackAt time.Duration
 }
 
 func (c *cards) deckOf(id ident.Task) *deck.Deck {
@@ -57,6 +60,11 @@ func (j *Job) Redealing() bool { return j.lastRedealt > 0 && j.world.Now-j.lastR
 // Troubled reports whether a task has lately gone wrong more than once, in a deck so small that whoever asks may well draw it.
 func (j *Job) Troubled(lately time.Duration) bool {
 	return j.troubledAt > 0 && j.world.Now-j.troubledAt < lately && j.inDecks() <= deck.SearchLimit
+}
+
+// Contested reports whether a small deck holds a card that was put back for a task, and when the last one was.
+func (j *Job) Contested() (time.Duration, bool) {
+	return j.putBackAt, len(j.putBack) > 0 && j.inDecks() <= deck.SearchLimit
 }
 
 // setCards adds or withdraws cards until the task has so many.
@@ -88,12 +96,18 @@ func (j *Job) releaseCards() {
 	if j.inDecks() == 0 {
 		j.lastDealt = j.world.Now
 	}
+	for len(j.putBack) > 0 && j.task(j.putBack[len(j.putBack)-1]).cards == 0 {
+		j.putBack = j.putBack[:len(j.putBack)-1]
+	}
 	if j.world.Now < j.releaseAt {
 		return
 	}
 	for _, id := range j.waiting {
 		j.deckOf(id).Add(id)
 		j.note(transcript.Event{Kind: transcript.AddCard, Task: id})
+		if j.task(id).count > 0 {
+			j.putBack, j.putBackAt = append(j.putBack, id), j.world.Now
+		}
 		if !id.IsCombine() {
 			j.lastRedealt = j.world.Now
 		}

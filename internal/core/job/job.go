@@ -52,6 +52,7 @@ func Open(world *World, order Order) *Job {
 	}
 	j.unsettled = int(terms.Groups)
 	j.spilled, j.offers = map[ident.Task][]attempt{}, map[ident.Enrollment][]ident.Task{}
+	j.takingOver = map[ident.Enrollment]time.Duration{}
 	j.groupDeck = deck.ForGroups(order.Seed, terms.Groups, terms.Quorum())
 	j.combineDeck = deck.ForCombines(order.Seed)
 	j.cardReads = int64(j.groupDeck.Len())

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type overdue struct {
 	claims []claim
 	// offers lists, by owner, the attempts that any of its machines may take over.
 	offers map[ident.Enrollment][]ident.Task
+	// takingOver has the owners that lately took over an attempt, and when. Their other offers keep their grace.
+	takingOver map[ident.Enrollment]time.Duration
 	// unanswered is at least the reads that owners could still save by taking up again what they left.
 	unanswered int64
 }
@@ -68,6 +71,7 @@ func (j *Job) HandOver(e ident.Enrollment, hand []ident.Task, n int) []ident.Tas
 		id := offers[0]
 		if a := j.held(e, id); a != nil && !a.has(handedOver) && !j.overCap(owner) {
 			a.word |= handedOver
+			j.takingOver[owner] = j.world.Now
 			j.noteAttempt(transcript.Handover, e, id, 0)
 			hand, n, reads = append(hand, id), n-1, reads+j.cost(id)
 		}
@@ -111,6 +115,7 @@ func (j *Job) chaseOverdue() {
 	if len(j.claims) == 0 {
 		return
 	}
+	maps.DeleteFunc(j.takingOver, func(_ ident.Enrollment, at time.Duration) bool { return j.world.Now-at >= handoverGrace })
 	var spare int64
 	if j.groupDeck.Len() == 0 && j.Dealing() {
 		spare = j.spare()
@@ -120,7 +125,8 @@ func (j *Job) chaseOverdue() {
 			return true
 		}
 		age, cost := j.world.Now-c.since, int64(j.cost(c.task))
-		if age < LostAfter && (age < handoverGrace || cost > spare) {
+		_, takingOver := j.takingOver[j.owner(c.enrollment)]
+		if age < LostAfter && (age < handoverGrace || takingOver || cost > spare) {
 			return false
 		}
 		spare -= cost

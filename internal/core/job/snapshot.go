@@ -90,7 +90,8 @@ func (c *cards) visit(im *image.Image) {
 	c.groupDeck.Visit(im)
 	c.combineDeck.Visit(im)
 	image.Slice(im, &c.waiting, image.Int)
-	image.Ints(im, &c.releaseAt, &c.lastDealt, &c.lastRedealt, &c.troubledAt)
+	image.Ints(im, &c.releaseAt, &c.lastDealt, &c.lastRedealt, &c.troubledAt, &c.putBackAt)
+	image.Table(im, &c.putBack, image.Int)
 	image.Int(im, &c.cardReads)
 }
 
@@ -109,6 +110,7 @@ func (o *overdue) visit(im *image.Image) {
 		image.Bools(im, &c.handedOver)
 	})
 	image.Map(im, &o.offers, func(im *image.Image, tasks *[]ident.Task) { image.Slice(im, tasks, image.Int) })
+	image.Map(im, &o.takingOver, image.Int)
 	image.Int(im, &o.unanswered)
 }
 

@@ -31,7 +31,7 @@ type market struct {
 	// dealing has the jobs with cards, and shares the running sum of their shares.
 	dealing []*run
 	shares  []uint64
-	// offering has the jobs with attempts to hand over.
+	// offering has the jobs with attempts to hand over, or cards for guests only.
 	offering []*run
 }
 
@@ -49,11 +49,11 @@ func (s *State) openMarket() {
 		if !s.serving || !s.granting() {
 			continue
 		}
-		if r.job.Cards() > 0 {
+		if r.job.Cards() > 0 && !r.closed {
 			total += r.share(s.world.Now)
 			m.dealing, m.shares = append(m.dealing, r), append(m.shares, total)
 		}
-		if r.job.Offering() {
+		if r.job.Offering() || r.closed {
 			m.offering = append(m.offering, r)
 		}
 	}
@@ -66,7 +66,10 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		return Resting, m.benchedUntil - s.world.Now
 	}
 	for _, r := range s.market.offering {
-		if m.hand = r.job.HandOver(m.enrollment, m.hand, r.handSize(&m.speed, request.Want, cores)); len(m.hand) > 0 {
+		if m.hand = r.job.HandOver(m.enrollment, m.hand, r.handSize(&m.speed, request.Want, cores)); len(m.hand) == 0 {
+			s.dealToGuest(r, m)
+		}
+		if len(m.hand) > 0 {
 			s.openHand(machine, r, cores)
 			return NotDry, 0
 		}
@@ -131,7 +134,7 @@ func (s *State) Bulletin() Bulletin {
 		}
 	}
 	for _, r := range s.market.offering {
-		b.Called = r.job.AppendCalled(b.Called, int(s.world.Now/calledEvery), max(1, calledClaims/len(s.market.offering)))
+		b.Called = r.job.AppendCalled(s.appendGuests(b.Called, r), int(s.world.Now/calledEvery), max(1, calledClaims/len(s.market.offering)))
 	}
 	slices.Sort(b.Called)
 	b.Called = slices.Compact(b.Called)

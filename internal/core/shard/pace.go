@@ -35,6 +35,7 @@ const (
 type run struct {
 	job       *job.Job
 	openHands int
+	invitations
 
 	firstDealt time.Duration
 	// These are running means over the last samples hands. workTime is the part of taskTime that machines

@@ -57,6 +57,10 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 	image.Ints(im, &r.firstDealt, &r.taskTime, &r.workTime, &r.handTime)
 	image.Ints(im, &r.samples, &r.fastPace)
 	image.Int(im, &r.lastLimit)
+	image.Bools(im, &r.closed)
+	image.Slice(im, &r.guests, image.Int)
+	image.Int(im, &r.invitedAt)
+	image.Ints(im, &r.round, &r.lotsDrawn)
 }
 
 func (m *session) visit(im *image.Image) {

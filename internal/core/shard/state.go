@@ -129,6 +129,7 @@ func (s *State) tick() {
 	s.sweep()
 	for _, run := range s.runs {
 		run.job.Tick()
+		s.reviewGuests(run)
 	}
 	s.openMarket()
 }
