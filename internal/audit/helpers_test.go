@@ -102,6 +102,22 @@ func rough(seed uint64) *trial {
 	return tr
 }
 
+// doomed is a history in which a few tasks fail on every machine, until they are given up.
+func doomed(seed uint64) *trial {
+	tr := calm(seed, 60, shardtest.Terms(100, 100))
+	tr.Step = 100 * time.Millisecond
+	for _, m := range tr.Machines {
+		m.Misbehave = func(report *exchange.Report) bool {
+			if report.Task == ident.GroupTask(7) || report.Task == ident.CombineTask(3) {
+				report.Failure = exchange.Crashed
+			}
+			return true
+		}
+	}
+	tr.RunUntil(10*time.Minute, tr.job.Ended)
+	return tr
+}
+
 // cramped is a history in which most owners leave, some with combines in hand, and the rest have room only for parts.
 func cramped(seed uint64) *trial {
 	f := shardtest.New(seed)

@@ -75,15 +75,18 @@ func TestEveryStormPassesAndTheRecountMatchesTheLedger(t *testing.T) {
 func TestHistoriesWithEveryKindOfEntryPassWhereverTheyAreCut(t *testing.T) {
 	t.Parallel()
 	seen := map[transcript.Kind]int{}
+	trials := []*trial{doomed(1), doomed(2)}
 	for seed := range uint64(60) {
-		tr := [...]func(uint64) *trial{rough, cramped}[seed%2](seed)
+		trials = append(trials, [...]func(uint64) *trial{rough, cramped}[seed%2](seed))
+	}
+	for n, tr := range trials {
 		pass(t, tr)
 		events := tr.events()
 		for range 5 {
 			cut := 2 + tr.Rand.IntN(len(events)-1)
 			ended := slices.ContainsFunc(events[:cut], func(e transcript.Event) bool { return e.Kind == transcript.Finish })
 			if report := verify(t, tr.sign(encode(events[:cut])), audit.Known{}); !ended && report.Verdict == audit.Failed {
-				t.Fatalf("seed %d, cut after %d entries: %v", seed, cut, report.Violation)
+				t.Fatalf("history %d, cut after %d entries: %v", n, cut, report.Violation)
 			}
 		}
 		tr.Apply(shard.AppendCancel(nil, tr.id(), "enough"))

@@ -2,7 +2,6 @@ package deck_test
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"testing"
 
@@ -44,7 +43,8 @@ func TestEveryCardThatMayBeTakenIsEquallyLikely(t *testing.T) {
 		}
 		chiSquare := 0.0
 		for _, count := range counts {
-			chiSquare += math.Pow(count-trials/allowed, 2) / (trials / allowed)
+			const expected = trials / allowed
+			chiSquare += (count - expected) * (count - expected) / expected
 		}
 		if chiSquare > 18.5 { // the 99.9th percentile for 4 degrees of freedom
 			t.Errorf("with one group in %d allowed, the counts are %v", every, counts)
