@@ -25,11 +25,7 @@ const (
 
 // chargeRent counts a ranged read, and starts to load the pack once such reads have cost as much as that will.
 func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
-	price := int64(f.Size)
-	if s.folder != nil {
-		price = 0 // A mapping copies nothing.
-	}
-	if f.rent.Add(int64(requestBytes+recordBytes)) >= price && f.claimed.CompareAndSwap(false, true) && !s.startLoad(k, f) {
+	if f.rent.Add(int64(requestBytes+recordBytes)) >= int64(f.Size) && f.claimed.CompareAndSwap(false, true) && !s.startLoad(k, f) {
 		f.claimed.Store(false)
 	}
 }
@@ -51,11 +47,13 @@ func (s *Supply) startLoad(k *stock, f *shelf) bool {
 	return true
 }
 
-// mapAll maps a new job's packs while there is room, so that its first hands need not each miss.
-func (s *Supply) mapAll(k *stock) {
+// mapCached maps those of a new job's packs that the kernel has in memory, as it does after an upload to this
+// machine. That reads nothing, so they need not pay rent first.
+func (s *Supply) mapCached(k *stock) {
 	for i := 0; i < len(k.shelves) && s.ctx.Err() == nil; i++ {
 		f := &k.shelves[i]
-		if !f.claimed.CompareAndSwap(false, true) {
+		path, err := s.folder.Path(f.key())
+		if err != nil || !isCached(path, int(f.Size)) || !f.claimed.CompareAndSwap(false, true) {
 			continue
 		}
 		if !s.reserve(k, f) {

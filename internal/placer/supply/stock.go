@@ -98,7 +98,7 @@ func (s *Supply) adopt(fresh *stock) *stock {
 	if stocks[fresh.job] == nil {
 		stocks[fresh.job] = fresh
 		if s.folder != nil && s.ctx.Err() == nil {
-			s.background.Go(func() { s.mapAll(fresh) })
+			s.background.Go(func() { s.mapCached(fresh) })
 		}
 	}
 	s.stocks.Store(&stocks)

@@ -3,7 +3,8 @@
 // Draws are uniform over a whole job, so recency predicts nothing and an LRU cache smaller than the job would only
 // thrash. Instead a pack is read record by record until that has cost as much as reading it whole. Then it becomes
 // resident, if there is room, and stays until its job goes idle or a much busier job needs the room. A resident
-// pack is a mapping of the file for a folder store, and a copy outside the Go heap for any other.
+// pack is a mapping of the file for a folder store, and a copy outside the Go heap for any other. Files that the
+// kernel has in memory already are mapped at once.
 //
 // Every record is checked on its way out, so damage to a disk or to the cache is never passed on.
 package supply
@@ -32,7 +33,7 @@ const (
 	maxResident = 30_000
 	// indexBytes is the memory for the indexes of packs that are not resident. It covers 64 million groups.
 	indexBytes = 256 << 20
-	// requestBytes is how many bytes an S3 store delivers for the CPU that one more request costs.
+	// requestBytes is about how many bytes a store delivers in the time that one more request or seek costs.
 	requestBytes = 256 << 10
 
 	parallelLoads = 4
