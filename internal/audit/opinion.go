@@ -96,7 +96,7 @@ func (report *Report) findings() (findings []string) {
 func (report *Report) checked() []string {
 	checked := []string{
 		fmt.Sprintf("The record is genuine. The cluster's signature covers all %s entries, in their order.", words.Number(report.Entries)),
-		fmt.Sprintf("Nobody chose who got what. The random seed provably follows from the job's own description, and repeating the %s from it gave the recorded outcome each time.",
+		fmt.Sprintf("The draws were not steered. The random seed provably follows from the job's own description, and repeating the %s from it gave the recorded outcome each time.",
 			words.Count(report.Draws, "draw")),
 		fmt.Sprintf("Reading was recounted for %s, including work that was abandoned, repeated or only combined. No draw took an owner, as then known, past %s.",
 			words.Count(len(report.Exposures), "owner"), words.Count(report.Limit, "group")),

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/internal/audit"
+)
+
+type auditReport struct {
+	audit.Report
+	Kept string
+}
+
+func TestAThirdPartyVerifiesOfflineWhatTheCustomerAudited(t *testing.T) {
+	t.Parallel()
+	p, thirdParty := newCluster(t), newPerson(t)
+	id := p.ok("submit", folderOf(t, documents(60)), "--cap", "100%")
+	bundle := filepath.Join(t.TempDir(), "job.bundle")
+
+	// The job waits for owners, and its seed must not leave the customer yet.
+	p.exits(2, "has not ended", "audit", id, "--save", bundle)
+	thirdParty.exits(2, "job.bundle", "audit", "--bundle", bundle)
+	early, err := os.ReadFile(ask[auditReport](p, "audit", id).Kept)
+	must(t, err)
+
+	workers := p.addWorkers("owner", 5)
+	status := p.awaitJob(id, func(s jobStatus) bool { return s.State.Ended() })
+	own := ask[auditReport](p, "audit", id, "--save", bundle)
+	if own.Verdict != audit.Verified || own.EarlierCheckpoints != 1 || !own.ManifestPinned || !own.ResultsCompared || own.Reads != status.Reads {
+		t.Fatalf("the audit gives %+v, %+v", own, own.Recount)
+	}
+	checkNowhereUnder(t, filepath.Dir(bundle), marker, "exhibit-00", "owner0")
+	text := thirdParty.ok("audit", "--bundle", bundle, "--cluster", own.Cluster.String(), "--manifest", own.Manifest.String(),
+		"--against", fileOf(t, "early", string(early)))
+	if t.Log(text); !strings.HasPrefix(text, "VERIFIED") || strings.Contains(text, "was not checked") {
+		t.Fatal("the third party is not assured")
+	}
+	thirdParty.exits(1, "signature", "audit", "--bundle", bundle, "--cluster", own.Manifest.String())
+
+	// A merge reaches a finished job, and then the first bundle no longer tells the whole story.
+	p.ok("owners", "merge", workers[0].name, workers[1].name, workers[2].name, workers[3].name)
+	later := ask[auditReport](p, "audit", id)
+	if later.Verdict != audit.Qualified || len(later.Dependent) == 0 {
+		t.Fatalf("after the merge the audit gives %+v, %+v", later, later.Recount)
+	}
+	thirdParty.exits(1, "history", "audit", "--bundle", bundle, "--against", later.Kept)
+}
