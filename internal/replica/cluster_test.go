@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"hash/crc64"
 	"io"
 	"net"
@@ -255,7 +256,7 @@ func (c *cluster) load() (stop func() (unknown int64)) {
 	for range 8 {
 		clients.Go(func() {
 			for !stopped.Load() {
-				if err := c.propose(); err == ErrOutcomeUnknown {
+				if err := c.propose(); errors.Is(err, ErrOutcomeUnknown) {
 					unknown.Add(1)
 				} else if err != nil {
 					time.Sleep(time.Millisecond)

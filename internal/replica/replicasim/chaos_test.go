@@ -2,6 +2,7 @@ package replicasim
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -82,9 +83,9 @@ func (f *fixture) send(on replica.NodeID) {
 			f.Failf("%q became number %d, though %d had been confirmed before it was sent", command, a.Outcome(), before)
 		case err == nil:
 			f.confirmed, f.highest = f.confirmed+1, max(f.highest, a.Outcome())
-		case err != replica.ErrOutcomeUnknown && f.applied[command]:
+		case !errors.Is(err, replica.ErrOutcomeUnknown) && f.applied[command]:
 			f.Failf("%q was applied, and yet refused: %v", command, err)
-		case err != replica.ErrOutcomeUnknown:
+		case !errors.Is(err, replica.ErrOutcomeUnknown):
 			f.refused[command] = true
 		}
 		answered = true
