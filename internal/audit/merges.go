@@ -21,6 +21,7 @@ func (r *replay) merge(event transcript.Event) error {
 		owner = r.owners.join(owner, part, r.shares)
 	}
 	r.counts.Merges++
+	r.step.merged = true
 	record := &r.owners.list[owner]
 	if exposure := len(record.groups); exposure > int(r.terms.Cap) {
 		r.step.overrun = &transcript.Event{Enrollment: record.lowest, Number: uint32(exposure)}

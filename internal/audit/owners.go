@@ -11,8 +11,6 @@ type reader uint32
 
 // An owner is one or more enrollments, and what they have read between them.
 type owner struct {
-	// parent leads to the reader that holds the owner's record. The other fields count only there.
-	parent      reader
 	lowest      ident.Enrollment
 	enrollments []ident.Enrollment
 	// groups has each group once, so its length is the owner's exposure.
@@ -24,6 +22,8 @@ type owner struct {
 // owners is a union-find forest of readers.
 type owners struct {
 	readers map[ident.Enrollment]reader
+	// parents lead to the reader that holds an owner's record in list. They are apart so that they stay in the cache.
+	parents []reader
 	list    []owner
 }
 
@@ -32,16 +32,17 @@ func (o *owners) readerOf(e ident.Enrollment) reader {
 	if !known {
 		found = reader(len(o.list))
 		o.readers[e] = found
-		o.list = append(o.list, owner{parent: found, lowest: e, enrollments: []ident.Enrollment{e}})
+		o.parents = append(o.parents, found)
+		o.list = append(o.list, owner{lowest: e, enrollments: []ident.Enrollment{e}})
 	}
 	return found
 }
 
 // root returns the reader that holds the record of who's owner.
 func (o *owners) root(who reader) reader {
-	for o.list[who].parent != who {
-		o.list[who].parent = o.list[o.list[who].parent].parent
-		who = o.list[who].parent
+	for o.parents[who] != who {
+		o.parents[who] = o.parents[o.parents[who]]
+		who = o.parents[who]
 	}
 	return who
 }
@@ -68,7 +69,7 @@ func (o *owners) join(a, b reader, shared func(larger reader, group uint32) bool
 	}
 	into.enrollments = append(into.enrollments, from.enrollments...)
 	into.lowest, into.acknowledged = min(into.lowest, from.lowest), max(into.acknowledged, from.acknowledged)
-	o.list[b] = owner{parent: a}
+	o.parents[b], o.list[b] = a, owner{}
 	return a
 }
 

@@ -43,6 +43,8 @@ type replay struct {
 // A step is what the entries since the last cause have left to be done or checked.
 type step struct {
 	changed []*task
+	// merged is set by a merge, which alone can make work dependent that was not when it was drawn.
+	merged bool
 	// overrun is the entry that a merge has made necessary.
 	overrun *transcript.Event
 	// whole is a combine being split, and uncovered its groups that no part has taken yet.
@@ -167,13 +169,13 @@ func (r *replay) endStep() error {
 		}
 		t.unreviewed, t.robbed = false, false
 	}
-	r.step.changed = r.step.changed[:0]
+	r.step = step{changed: r.step.changed[:0]}
 	return nil
 }
 
 // review checks that a step drew all its consequences for a task.
 func (r *replay) review(t *task) error {
-	if t.outcome != replaced {
+	if r.step.merged && t.outcome != replaced {
 		for _, a := range t.attempts {
 			if owner := r.owners.root(a.reader); a.stage != discounted && r.dependent(owner, t) {
 				return violation(Independence, "after a merge, owner %d still counts as independent of itself on %v", r.owners.list[owner].lowest, t)

@@ -14,7 +14,9 @@ const leastFaults = 3
 // A task is what the transcript has said so far about one group or combine.
 type task struct {
 	attempts []attempt
-	id       ident.Task
+	// room holds the first attempts, which puts most tasks in one cache line.
+	room [2]attempt
+	id   ident.Task
 	// combine is the task that covers this group, or zero.
 	combine ident.Task
 	outcome outcome
@@ -124,7 +126,8 @@ func (r *replay) task(id ident.Task) *task {
 		return nil
 	}
 	if table[id.Index()] == nil {
-		table[id.Index()] = &task{id: id, cards: uint8(r.quorum), attempts: make([]attempt, 0, r.quorum)}
+		t := &task{id: id, cards: uint8(r.quorum)}
+		t.attempts, table[id.Index()] = t.room[:0], t
 	}
 	return table[id.Index()]
 }
