@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -261,7 +263,7 @@ func (d *driver) receive(frames wire.Batch) (err error) {
 			continue
 		}
 		if err := d.verdict.Decode(body); err != nil || d.verdict.Status == wire.Refused {
-			return fmt.Errorf("a request was refused, or its verdict is malformed (%v)", err)
+			return cmp.Or(err, errors.New("a request was refused"))
 		}
 		if d.verdict.Status == wire.Retry {
 			d.waiting = append(d.waiting, d.verdict.ID)

@@ -15,7 +15,7 @@ import (
 
 // halfRun starts a job and stalls the fleet partway. It returns the job and the results that a customer has seen.
 func (r *rig) halfRun() (job *client.Job, seen map[ident.Task]string) {
-	r.allowance.Store(rigGroups + rigGroups/2)
+	r.holdCombines.Store(true)
 	job, err := r.submit(r.t.Context())
 	check(r.t, err)
 	r.await("some results", func() bool {
@@ -43,7 +43,7 @@ func (r *rig) restore(backup string) {
 	r.Mesh, err = config.Dial()
 	check(r.t, err)
 	r.whole()
-	r.allowance.Store(1 << 60)
+	r.holdCombines.Store(false)
 }
 
 func (r *rig) checkEndedWith(job *client.Job, seen map[ident.Task]string) {
@@ -73,7 +73,7 @@ func TestARestoreKeepsResultsAndOpensNoSecondBudget(t *testing.T) {
 	r.capline("backup", backup, "--config", r.Ledgers[1].Config)
 
 	// The backup knows nothing of what is read from here on.
-	r.allowance.Store(1 << 60)
+	r.holdCombines.Store(false)
 	later, err := r.runJob()
 	check(t, err)
 	_, err = r.customer.Wait(t.Context(), running.ID())

@@ -37,10 +37,12 @@ type rig struct {
 	binary             string
 	operator, customer *client.Client
 
-	// allowance is how many more tasks the agents may finish.
-	allowance atomic.Int64
-	mu        sync.Mutex
-	read      map[reader]map[uint32]bool
+	agents []*agent.Agent
+	// holdCombines freezes every agent that is dealt a combine. Then some groups have results, and no job can finish.
+	holdCombines atomic.Bool
+
+	mu   sync.Mutex
+	read map[reader]map[uint32]bool
 }
 
 type reader struct {
@@ -54,7 +56,6 @@ func newRig(t *testing.T, options localcluster.Options) *rig {
 	options.Binary = r.binary
 	r.Cluster = clustertest.Start(t, options)
 	r.operator, r.customer = connect(t, r.OperatorToken), connect(t, r.CustomerToken)
-	r.allowance.Store(1 << 60)
 	return r
 }
 
@@ -98,12 +99,13 @@ func (r *rig) startFleet() {
 			Attempt: r.attempt,
 		}})
 		check(r.t, err)
+		r.agents = append(r.agents, a)
 		running.Go(func() { _ = a.Run(r.t.Context()) })
 	}
 }
 
-func (r *rig) attempt(ctx context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
-	for time.Sleep(10 * time.Millisecond); r.allowance.Add(-1) < 0 && ctx.Err() == nil; {
+func (r *rig) attempt(ctx context.Context, _ ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+	for time.Sleep(10 * time.Millisecond); task.IsCombine() && r.holdCombines.Load() && ctx.Err() == nil; {
 		time.Sleep(10 * time.Millisecond)
 	}
 	result, failure := run()
@@ -223,7 +225,8 @@ func (r *rig) await(what string, holds func() bool) {
 	r.t.Helper()
 	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			r.t.Fatalf("gave up waiting for %s; problems: %q", what, r.Health(r.t.Context()).Problems())
+			jobs, _ := r.operator.Jobs(r.t.Context())
+			r.t.Fatalf("gave up waiting for %s\nproblems: %q\njobs: %+v", what, r.Health(r.t.Context()).Problems(), jobs)
 		}
 	}
 }

@@ -11,8 +11,12 @@ import (
 	"golang.org/x/net/proxy"
 )
 
-// handshakeTimeout is long enough for a server that a whole fleet reconnects to at once.
-const handshakeTimeout = 30 * time.Second
+const (
+	// handshakeTimeout is long enough for a placer that a whole fleet reconnects to at once.
+	handshakeTimeout = 30 * time.Second
+	// peerTimeout is shorter, because a server that dials a frozen peer has others to try.
+	peerTimeout = 5 * time.Second
+)
 
 // A Client dials a cluster's servers.
 type Client struct {
@@ -32,7 +36,11 @@ func DialTCP(ctx context.Context, addr string) (net.Conn, error) { return proxy.
 
 // Dial connects to a server that has the role, and agrees on the protocol.
 func (c Client) Dial(ctx context.Context, addr string, role Role, protocol string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	timeout := handshakeTimeout
+	if c.credential != nil {
+		timeout = peerTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	raw, err := DialTCP(ctx, addr)
 	if err != nil {

@@ -137,7 +137,7 @@ func (m *Mesh) AtLeader(ctx context.Context, group ident.Shard, try func(ctx con
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%s has no leader that answers (%v): %w", layout.GroupName(group), err, ctx.Err())
+			return fmt.Errorf("%s has no leader that answers (%s): %w", layout.GroupName(group), err.Error(), ctx.Err())
 		case <-time.After(pause):
 		}
 	}
@@ -156,8 +156,10 @@ func (m *Mesh) round(ctx context.Context, group ident.Shard, try func(context.Co
 		if _, final := errors.AsType[RemoteError](err); err == nil || final {
 			break
 		}
-		if ctx.Err() != nil {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			m.suspect(group, addrs[i])
+		}
+		if ctx.Err() != nil {
 			break
 		}
 		if moved, ok := errors.AsType[*replica.NotLeaderError](err); ok {

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -197,41 +196,4 @@ func writePlacers(dir string, ledger LedgerConfig, addrs []string, token string)
 		}
 	}
 	return nil
-}
-
-// CheckEmpty refuses a folder that holds anything.
-func CheckEmpty(dir string) error {
-	entries, err := os.ReadDir(dir)
-	if len(entries) > 0 {
-		return fmt.Errorf("%s is not empty, and may hold a cluster's only secret: name a new folder", dir)
-	}
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-// WriteFolder makes dir, which must be empty or absent, appear whole or not at all.
-func WriteFolder(dir string, fill func(dir string) error) error {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return err
-	}
-	parent := filepath.Dir(dir)
-	if err := errors.Join(CheckEmpty(dir), safefile.MkdirAll(parent)); err != nil {
-		return err
-	}
-	draft, err := os.MkdirTemp(parent, "."+filepath.Base(dir)+"-")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.RemoveAll(draft) }()
-	if err := fill(draft); err != nil {
-		return err
-	}
-	_ = os.Remove(dir) // if it is there it is empty, and if it stays the rename says so
-	if err := os.Rename(draft, dir); err != nil {
-		return err
-	}
-	return safefile.SyncDir(parent)
 }
