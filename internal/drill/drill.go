@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,7 @@ import (
 	"capline/internal/drill/customer"
 	"capline/internal/drill/faults"
 	"capline/internal/drill/history"
+	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
 	"capline/internal/drill/stage"
 	"capline/internal/ident"
@@ -143,9 +145,11 @@ func (r *run) seal(ctx context.Context) error {
 	r.jobs = make([]*customer.Job, len(ids))
 	sealing, ctx := errgroup.WithContext(ctx)
 	sealing.SetLimit(jobsAtOnce())
+	var sealed atomic.Int64
+	defer r.keepSaying(func() string { return fmt.Sprintf("sealing: %d of %d jobs done", sealed.Load(), len(ids)) })()
 	for i := range r.cast.Work {
-		r.progressf("sealing: job %d of %d", i+1, len(ids))
 		sealing.Go(func() (err error) {
+			defer sealed.Add(1)
 			plan := &r.cast.Work[i]
 			r.jobs[i], err = customer.Seal(ctx, r.cast, corpus, plan, customer.Options{
 				Client: clients[plan.Class], Dir: filepath.Join(r.folder.work(), "jobs"),
@@ -182,6 +186,21 @@ func (r *run) broke(format string, args ...any) {
 }
 
 const progressEvery = 3 * time.Second
+
+// keepSaying shows a line of progress now and then, until stop is called.
+func (r *run) keepSaying(line func() string) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var saying sync.WaitGroup
+	saying.Go(func() {
+		for latch.Sleep(ctx, progressEvery) {
+			r.notef("%s", line())
+		}
+	})
+	return func() {
+		cancel()
+		saying.Wait()
+	}
+}
 
 // progressf is notef, unless the last line is recent.
 func (r *run) progressf(format string, args ...any) {

@@ -79,14 +79,17 @@ func (u user) rows(pattern string) (rows [][]string) {
 
 func TestOnRealProcesses(t *testing.T) {
 	binary := clustertest.Binary(t)
+	t.Run("smoke passes", func(t *testing.T) { smokePasses(user{T: t, binary: binary}) })
 	for name, test := range map[string]func(user){
-		"smoke passes":                           smokePasses,
 		"every event and conduct takes effect":   everyEventTakesEffect,
 		"a drill that misses its deadline fails": missedDeadlineFails,
 		"slices join an attached cluster":        slicesJoin,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
-		t.Run(name, func(t *testing.T) { test(user{T: t, binary: binary}) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(user{T: t, binary: binary})
+		})
 	}
 }
 

@@ -3,8 +3,10 @@ package drill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +25,11 @@ func (r *run) judge(ctx context.Context) error {
 	verdicts, unread := make([]check.Verdict, len(r.jobs)), make([]error, len(r.jobs))
 	var judging errgroup.Group
 	judging.SetLimit(jobsAtOnce())
+	var judged atomic.Int64
+	defer r.keepSaying(func() string { return fmt.Sprintf("checking: %d of %d jobs done", judged.Load(), len(r.jobs)) })()
 	for i := range r.jobs {
-		r.progressf("checking: job %d of %d", i+1, len(r.jobs))
 		judging.Go(func() error {
+			defer judged.Add(1)
 			verdicts[i], unread[i] = r.judgeJob(ctx, i)
 			return ctx.Err()
 		})
@@ -70,11 +74,10 @@ func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.C
 	if err := job.Refresh(ctx); err != nil {
 		return err
 	}
-	if err := job.ReadAll(ctx); err != nil {
-		return err
-	}
+	var reading errgroup.Group
+	reading.Go(func() error { return job.ReadAll(ctx) })
 	evidence.Transcript, err = job.Transcript(ctx, r.stage.Places)
-	return err
+	return errors.Join(err, reading.Wait())
 }
 
 func (r *run) endingOf(view customer.View) check.Ending {

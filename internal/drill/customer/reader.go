@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"capline/client"
@@ -19,7 +21,8 @@ const (
 	// sampleBytes is the size of a page read while the job runs: some hundreds of results.
 	sampleBytes = 16 << 10
 	// revisited is how many recent pages may be read again, to catch a result that vanishes and is recomputed.
-	revisited = 8
+	revisited      = 8
+	resultsPerCore = 4096
 )
 
 var classifier = function.BuiltIn(0)
@@ -97,46 +100,57 @@ func (r *reader) read(ctx context.Context, caller *api.Caller, from ident.Task, 
 	if reply.More {
 		page.Until = reply.Next.Index()
 	}
-	var doubted []job.Result
-	var places []int
-	err = job.ReadResults(reply.Page, func(result job.Result) error {
-		if len(result.Sealed) == 0 {
-			return nil
-		}
-		right := r.isRight(ctx, result)
-		if !right && result.Task.IsCombine() && !final {
-			doubted, places = append(doubted, result), append(places, len(page.Results))
-		}
-		page.Results = append(page.Results, history.Result{Task: result.Task, Digest: history.DigestOf(result.Sealed), Wrong: !right})
-		return nil
-	})
+	results, err := r.open(reply.Page)
 	if err != nil {
 		return reply, err
 	}
-	// A combine may be the right one of a wrong input that has not been read yet.
-	for i, combine := range doubted {
-		for _, group := range combine.Inputs {
-			if _, err := r.read(ctx, caller, ident.GroupTask(group), 1, false); err != nil {
-				return reply, err
+	for _, result := range results {
+		right := r.isRight(ctx, result)
+		if !right && !final {
+			// A combine may be the right one of a wrong input that has not been read yet.
+			for _, group := range result.Inputs {
+				if _, err := r.read(ctx, caller, ident.GroupTask(group), 1, false); err != nil {
+					return reply, err
+				}
 			}
+			right = r.isRight(ctx, result)
 		}
-		page.Results[places[i]].Wrong = !r.isRight(ctx, combine)
+		page.Results = append(page.Results, history.Result{Task: result.Task, Digest: history.DigestOf(result.Sealed), Wrong: !right})
 	}
 	r.record(page.Append(nil))
 	return reply, nil
 }
 
+// open returns a page's accepted results. One that does not open has no Plain. A large page takes several cores.
+func (r *reader) open(page []byte) (results []client.Result, err error) {
+	err = job.ReadResults(page, func(result job.Result) error {
+		if len(result.Sealed) > 0 {
+			results = append(results, client.Result{SealedResult: result})
+		}
+		return nil
+	})
+	var opening sync.WaitGroup
+	for share := range slices.Chunk(results, resultsPerCore) {
+		opening.Go(func() {
+			for i := range share {
+				share[i].Plain, _ = r.job.Open(share[i].Task, share[i].Sealed)
+			}
+		})
+	}
+	opening.Wait()
+	return results, err
+}
+
 // isRight compares a group's result with the function of its documents, and a combine's with the function of
 // the accepted results under it.
-func (r *reader) isRight(ctx context.Context, result job.Result) bool {
-	got, err := r.job.Open(result.Task, result.Sealed)
-	if err != nil {
+func (r *reader) isRight(ctx context.Context, result client.Result) bool {
+	if result.Plain == nil {
 		return false
 	}
 	if group := result.Task.Index(); !result.Task.IsCombine() {
-		right := bytes.Equal(got, r.truth.of(group))
+		right := bytes.Equal(result.Plain, r.truth.of(group))
 		if !right {
-			r.wrong[group] = got
+			r.wrong[group] = result.Plain
 		}
 		return right
 	}
@@ -147,5 +161,5 @@ func (r *reader) isRight(ctx context.Context, result job.Result) bool {
 		}
 	}
 	want, err := classifier.Combine(ctx, inputs)
-	return err == nil && bytes.Equal(got, want)
+	return err == nil && bytes.Equal(result.Plain, want)
 }

@@ -134,11 +134,12 @@ func (in *Injector) hit(s *server, event scenario.Event) (note string, undo func
 	case scenario.Isolate:
 		return "", in.isolate(s), nil
 	}
+	// A kill can take a while, and the copy that a rollback needs must not be dropped as too old meanwhile.
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
 	struck := time.Now()
 	s.kills++
 	s.Kill()
-	s.diskMu.Lock()
-	defer s.diskMu.Unlock()
 	switch {
 	case s.DataDir == "": // a placer keeps nothing
 	case event.Do == scenario.Wipe:
