@@ -1,15 +1,10 @@
 package ledger_test
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,7 +18,6 @@ import (
 
 	"capline/client"
 	"capline/internal/api"
-	"capline/internal/exchange"
 	"capline/internal/ident"
 	"capline/internal/keys"
 	"capline/internal/ledger/setup"
@@ -136,6 +130,27 @@ func (l *load) submit(b *testing.B, customer *client.Client, groups int) error {
 func (l *load) measure(b *testing.B) {
 	ctx, cancel := context.WithCancel(b.Context())
 	links, ctx := errgroup.WithContext(ctx)
+	l.drive(ctx, b, links)
+
+	// The window leaves out the start, when hands are still growing, and the end, when shards run dry one by one.
+	l.waitFor(ctx, l.total/5, 6*time.Second)
+	l.takeWaits()
+	start, attempts, cpu := time.Now(), l.attempts.Load(), l.sum(b, "process_cpu_seconds_total")
+	l.waitFor(ctx, l.total*8/5, 8*time.Second)
+	took, attempts, cpu := time.Since(start), l.attempts.Load()-attempts, l.sum(b, "process_cpu_seconds_total")-cpu
+	waits := l.takeWaits()
+	cancel()
+	check(b, links.Wait())
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(attempts)/took.Seconds(), "attempts/s")
+	b.ReportMetric(cpu*1e6/float64(attempts), "cpu-µs/attempt")
+	b.ReportMetric(l.sum(b, "process_resident_memory_bytes")/float64(len(l.cluster.Ledgers)<<20), "MiB/node")
+	b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
+}
+
+// drive spreads the machines over the shards by their work, and starts them.
+func (l *load) drive(ctx context.Context, b *testing.B, links *errgroup.Group) {
 	health, random, next := l.cluster.Health(ctx), rand.New(rand.NewPCG(1, 1)), ident.Machine(1)
 	owners, vault := rand.NewZipf(random, 1.1, 20, aloneOwners-1), l.config.Vault()
 	credential, err := vault.Authority().Credential(pki.Placer)
@@ -157,21 +172,6 @@ func (l *load) measure(b *testing.B) {
 			links.Go(func() error { return (&driver{load: l, shard: shard, machines: machines}).run(ctx, conn) })
 		}
 	}
-
-	// The window leaves out the start, when hands are still growing, and the end, when shards run dry one by one.
-	l.waitFor(ctx, l.total/5, 6*time.Second)
-	l.takeWaits()
-	start, attempts, cpu := time.Now(), l.attempts.Load(), l.ledgersCPU(b)
-	l.waitFor(ctx, l.total*8/5, 8*time.Second)
-	took, attempts, cpu := time.Since(start), l.attempts.Load()-attempts, l.ledgersCPU(b)-cpu
-	waits := l.takeWaits()
-	cancel()
-	check(b, links.Wait())
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(attempts)/took.Seconds(), "attempts/s")
-	b.ReportMetric(cpu*1e6/float64(attempts), "cpu-µs/attempt")
-	b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
-	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
 }
 
 func (l *load) waitFor(ctx context.Context, attempts int, limit time.Duration) {
@@ -188,119 +188,15 @@ func (l *load) takeWaits() (sorted []time.Duration) {
 	return sorted
 }
 
-func (l *load) ledgersCPU(b *testing.B) (seconds float64) {
+// sum adds up one of the ledgers' metrics.
+func (l *load) sum(b *testing.B, metric string) (total float64) {
 	for _, p := range l.cluster.Ledgers {
-		response, err := http.Get("http://" + p.MetricsAddr + "/metrics")
+		_, metrics := get(p.MetricsAddr, "/metrics")
+		_, text, _ := strings.Cut(metrics, "\n"+metric+" ")
+		var value float64
+		_, err := fmt.Sscan(text, &value)
 		check(b, err)
-		text, err := io.ReadAll(response.Body)
-		check(b, err)
-		check(b, response.Body.Close())
-		var used float64
-		_, value, _ := strings.Cut(string(text), "\nprocess_cpu_seconds_total ")
-		_, err = fmt.Sscan(value, &used)
-		check(b, err)
-		seconds += used
+		total += value
 	}
-	return seconds
-}
-
-type machine struct {
-	id      ident.Machine
-	owner   ident.Enrollment
-	channel keys.Channel
-
-	sealed    []byte
-	reports   int
-	sent, due time.Time
-}
-
-// A driver plays a placer and its machines, at one shard.
-type driver struct {
-	*load
-	shard    ident.Shard
-	machines []machine
-	// waiting holds the machines whose next request is ready, in the order in which they are due.
-	waiting []uint64
-
-	request      exchange.Request
-	reply        exchange.Reply
-	verdict      wire.Verdict
-	plain, sends []byte
-}
-
-func (d *driver) run(ctx context.Context, conn net.Conn) error {
-	out, in := wire.NewSender(conn), wire.NewReader(conn, wire.LinkBuffer, 1<<20)
-	defer out.Close()
-	for i := range d.machines {
-		d.machines[i].due = time.Now().Add(d.interval * time.Duration(i) / time.Duration(len(d.machines)))
-		d.prepare(uint64(i))
-	}
-	for ctx.Err() == nil {
-		now := time.Now()
-		for d.sends = d.sends[:0]; len(d.waiting) > 0 && !d.machines[d.waiting[0]].due.After(now); d.waiting = d.waiting[1:] {
-			m := &d.machines[d.waiting[0]]
-			m.sent, m.due = now, m.due.Add(d.interval)
-			d.sends = (&wire.Forward{ID: d.waiting[0], Shard: d.shard, Machine: m.id, Enrollment: m.owner, Sealed: m.sealed}).Append(d.sends)
-		}
-		out.Send(d.sends)
-		_ = conn.SetReadDeadline(now.Add(time.Millisecond))
-		frames, err := in.Next()
-		if err == nil {
-			err = d.receive(frames)
-		}
-		if err != nil && !os.IsTimeout(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *driver) receive(frames wire.Batch) (err error) {
-	var acknowledged int
-	var wait time.Duration
-	for kind, body := range frames.All() {
-		if kind != wire.KindVerdict {
-			continue
-		}
-		if err := d.verdict.Decode(body); err != nil || d.verdict.Status == wire.Refused {
-			return cmp.Or(err, errors.New("a request was refused"))
-		}
-		if d.verdict.Status == wire.Retry {
-			d.waiting = append(d.waiting, d.verdict.ID)
-			continue
-		}
-		m := &d.machines[d.verdict.ID]
-		if d.plain, err = m.channel.OpenReply(d.plain[:0], keys.ReceiptOf(m.sealed), d.verdict.Sealed); err != nil {
-			return err
-		}
-		if err := d.reply.Decode(d.plain); err != nil {
-			return err
-		}
-		if acknowledged += m.reports; wait == 0 {
-			wait = time.Since(m.sent)
-		}
-		d.prepare(d.verdict.ID)
-	}
-	d.attempts.Add(int64(acknowledged))
-	if wait > 0 {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.waits = append(d.waits, wait)
-	}
-	return nil
-}
-
-var aloneResult [aloneResultBytes]byte
-
-// prepare seals the request that follows d.reply.
-func (d *driver) prepare(index uint64) {
-	m := &d.machines[index]
-	d.request = exchange.Request{Seq: d.reply.Seq + 1, Want: d.tasks, Cores: d.tasks, Job: d.reply.Job, Reports: d.request.Reports[:0]}
-	witnesses := d.witnesses[d.reply.Job]
-	for _, grant := range d.reply.Grants {
-		d.request.Reports = append(d.request.Reports, exchange.Report{Task: grant.Task, Sealed: aloneResult[:], Witness: witnesses[grant.Task.Index()]})
-	}
-	d.plain = d.request.Append(d.plain[:0])
-	m.sealed, m.reports = m.channel.SealRequest(m.sealed[:0], d.shard, d.plain), len(d.request.Reports)
-	d.waiting = append(d.waiting, index)
+	return total
 }

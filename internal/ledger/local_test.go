@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"capline/client"
+	"capline/internal/blob/blobtest"
 	"capline/internal/localcluster"
 )
 
@@ -51,6 +52,20 @@ func TestUpCarriesOnFromItsFolderAndItsServersEndWithIt(t *testing.T) {
 			conn, err := net.Dial("tcp", server.Addr)
 			return err != nil || conn.Close() != nil
 		})
+	}
+}
+
+func TestFiveReplicasRunAJobOnS3(t *testing.T) {
+	r := newSerialRig(t, localcluster.Options{Ledgers: 5, Replicas: 5, Blobs: blobtest.SeaweedFS(t)})
+	r.startFleet()
+	job, err := r.runJob()
+	check(t, err)
+	r.await("the job to move to the store", func() bool {
+		status, err := r.customer.Status(t.Context(), job.ID())
+		return err == nil && status.Archived
+	})
+	if results, err := r.results(t.Context(), job); len(results) != rigGroups {
+		t.Errorf("the archive has %d results: %v", len(results), err)
 	}
 }
 

@@ -52,6 +52,10 @@ type reader struct {
 
 func newRig(t *testing.T, options localcluster.Options) *rig {
 	t.Parallel()
+	return newSerialRig(t, options)
+}
+
+func newSerialRig(t *testing.T, options localcluster.Options) *rig {
 	r := &rig{t: t, binary: clustertest.Binary(t), read: map[reader]map[uint32]bool{}}
 	options.Binary = r.binary
 	r.Cluster = clustertest.Start(t, options)
