@@ -19,6 +19,8 @@ const (
 	// quietAfter is the silence after which a link is not counted on, and deadAfter that after which it is closed.
 	// Failing over waits for neither: a new leader announces itself on its own link.
 	quietAfter, deadAfter = 6 * wire.PulseEvery, 12 * wire.PulseEvery
+	// batchSpacing is the least time between writes to a ledger node, which spaces its log entries as widely.
+	batchSpacing = 2 * time.Millisecond
 	// A lost link is dialled again after a gap that doubles between these.
 	shortestRedial, longestRedial = 20 * time.Millisecond, 200 * time.Millisecond
 )
@@ -143,7 +145,7 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	l := &link{address: address, sender: wire.NewSender(conn), ctx: ctx}
+	l := &link{address: address, sender: wire.NewSpacedSender(conn, batchSpacing), ctx: ctx}
 	defer func() {
 		ls.setOpen(address, nil)
 		p.board.unplug(l, p.now())

@@ -19,7 +19,8 @@ const (
 // Frames that arrive during one write leave together in the next, so batches grow with the load
 // and a lone frame waits for nothing.
 type Sender struct {
-	conn net.Conn
+	conn    net.Conn
+	spacing time.Duration
 
 	mu     sync.Mutex
 	queued sync.Cond
@@ -28,8 +29,11 @@ type Sender struct {
 }
 
 // NewSender starts a Sender that owns the writing side of conn. It closes conn when a write fails.
-func NewSender(conn net.Conn) *Sender {
-	s := &Sender{conn: conn}
+func NewSender(conn net.Conn) *Sender { return NewSpacedSender(conn, 0) }
+
+// NewSpacedSender is NewSender for frames that come one at a time. It pauses after each write, so that they gather.
+func NewSpacedSender(conn net.Conn, spacing time.Duration) *Sender {
+	s := &Sender{conn: conn, spacing: spacing}
 	s.queued.L = &s.mu
 	go s.run()
 	return s
@@ -77,6 +81,7 @@ func (s *Sender) run() {
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
+		time.Sleep(s.spacing)
 	}
 }
 
