@@ -8,6 +8,7 @@ import (
 	"capline/internal/api"
 	"capline/internal/codec"
 	"capline/internal/exchange"
+	"capline/internal/pack"
 )
 
 // streamed is an input of five 250-byte documents a group, which is never in memory.
@@ -55,6 +56,9 @@ func BenchmarkJob(b *testing.B) {
 			}
 			step("seal", func() error { return j.Seal(ctx, in, nil) })
 			step("upload", func() error { _, err := c.Submit(ctx, j, Input{}, nil); return err })
+			if err := m.store.DeletePrefix(ctx, pack.Prefix(j.id)); err != nil {
+				b.Fatal(err)
+			}
 			step("seal and upload", func() (err error) {
 				j = must(NewJob(b.TempDir(), in, JobOptions{Cap: DefaultCap}))
 				_, err = c.Submit(ctx, j, in, nil)

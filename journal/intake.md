@@ -44,3 +44,18 @@ without a word. One splitter serves all dialects and does only the first.
 
 Of 141 re-saved variants of four small samples (CSV, TSV, JSON Lines, DAT), every one that kept the documents' text gave the same
 groups or an error. Bare carriage returns as line ends are the one ordinary form that is refused.
+
+## Reading on all cores
+
+With the real client behind it, intake was the limit of a submit: sealing and uploading 3 million documents takes 1 s, and
+`capline submit` took 32 s, nearly all of it in `encoding/json` on one core, once for each pass. The second pass now reads stretches
+of groups ahead in parallel, for every format, and the first pass parses JSON Lines a block at a time in parallel. The host's load
+average was 140 to 350 on 32 cores, so the parallel rows are pessimistic.
+
+| `capline submit` of JSON Lines | 3 million documents of 250 bytes | 100,000 of 10 KB |
+|---|---|---|
+| one core | 31.9 s, 237 MiB | 45.8 s, 91 MiB |
+| second pass in parallel | 23.3 and 24.9 s, 631 and 588 MiB | not run |
+| both passes, and the client's buffers bounded (see `client.md`) | 15.8 and 17.8 s, 309 and 359 MiB | 14.4 and 12.9 s, 262 and 251 MiB |
+
+The first pass over a folder or a load file still runs on one core.
