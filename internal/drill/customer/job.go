@@ -133,7 +133,8 @@ func (j *Job) Submit(ctx context.Context) error {
 	return nil
 }
 
-// Glance asks for the job's status through any placer, and gives up soon if there is no answer.
+// Glance asks for the job's status, and gives up soon if there is no answer. Unlike Sample it stays with a placer
+// that works, or a paused one would keep delaying the drill's moments.
 func (j *Job) Glance(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
@@ -143,7 +144,7 @@ func (j *Job) Glance(ctx context.Context) error {
 // Refresh asks for the job's status until it gets it. It must not run beside itself or Glance.
 func (j *Job) Refresh(ctx context.Context) error {
 	asked := time.Now().UnixNano()
-	status, err := api.Status.Call(ctx, j.anyPlacer(), api.JobRef{Job: j.ID()})
+	status, err := j.client.Status(ctx, j.ID())
 	if err != nil {
 		return fmt.Errorf("asking for its status: %w", err)
 	}

@@ -79,7 +79,7 @@ func (j *Job) Sample(ctx context.Context) error {
 
 // ReadAll is the final pass over every result.
 func (j *Job) ReadAll(ctx context.Context) error {
-	caller := j.anyPlacer()
+	caller := j.client.Caller()
 	for _, from := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
 		for page := (api.ResultsPage{Next: from, More: true}); page.More; {
 			var err error

@@ -13,8 +13,7 @@ import (
 // Transcript fetches the job's transcript and lists its charges. places gives each enrollment's place in the cast.
 func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32) (check.Transcript, error) {
 	fetched, err := j.client.Transcript(ctx, j.ID())
-	book := chargeBook{places: places, combiners: map[ident.Task][]uint32{}}
-	book.Inputs = map[ident.Task][]uint32{}
+	book := newChargeBook(places)
 	for _, record := range fetched.Records {
 		if err == nil {
 			err = transcript.Read(record, book.enter)
@@ -32,6 +31,10 @@ type chargeBook struct {
 	combiners map[ident.Task][]uint32
 	// split is the last combine that was split.
 	split ident.Task
+}
+
+func newChargeBook(places map[ident.Enrollment]uint32) *chargeBook {
+	return &chargeBook{Transcript: check.Transcript{Inputs: map[ident.Task][]uint32{}}, places: places, combiners: map[ident.Task][]uint32{}}
 }
 
 func (b *chargeBook) enter(event transcript.Event) error {
