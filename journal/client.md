@@ -58,5 +58,5 @@ Opening a result costs about 4 µs, mostly in setting up AES-SIV for its own key
 
 The ledger promises that accepted combines cover each group once, but the fold checks that anyway. A combine that overlaps another, is
 disputed, failed or malformed is passed over, and its groups' own results are used. So one code path serves finished jobs, running
-ones and jobs without a combine. A result that colluding owners agreed on and that does not open marks its own group as failed. In the
-first draft it ended the whole download.
+ones and jobs without a combine. A result that colluding owners agreed on and that does not open marks its own group as failed,
+and does not end the download.

@@ -3,6 +3,7 @@ package intake
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -60,7 +61,7 @@ func (l *lineReader) until(end byte) ([]byte, error) {
 			return l.line[:len(l.line)-1], nil
 		case err == io.EOF && len(l.line) > 0:
 			return l.line, nil
-		case err != bufio.ErrBufferFull:
+		case !errors.Is(err, bufio.ErrBufferFull):
 			return nil, err
 		}
 	}

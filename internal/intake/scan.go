@@ -86,7 +86,7 @@ func (s *scanner) readRecords(ctx context.Context) error {
 			return err
 		}
 		record, err := inTurn.next()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err != nil { // The rows after it cannot be told apart.

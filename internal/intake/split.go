@@ -83,7 +83,7 @@ func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err 
 		s.data = append(s.data, text...)
 		if !found {
 			s.data = append(s.data, '\n')
-			if line, err = lines.next(); err == io.EOF {
+			if line, err = lines.next(); errors.Is(err, io.EOF) {
 				return nil, errors.New("a quote in this row is never closed")
 			} else if err != nil {
 				return nil, err

@@ -30,7 +30,7 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 	likeliest, complaint := -1, errors.New("found no header row")
 	for row := range maxTitleRows + 1 {
 		line, _, err := lines.nextRecord()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			break
 		}
 		if row == 0 && err == nil {
