@@ -153,8 +153,11 @@ func (p person) start(args ...string) *process {
 	proc.stdout, proc.cmd.Stderr = bufio.NewReader(stdout), &proc.stderr
 	must(p.t, proc.cmd.Start())
 	proc.wait = sync.OnceValue(func() int {
-		defer time.AfterFunc(giveUpAfter, proc.kill).Stop()
+		hung := time.AfterFunc(giveUpAfter, proc.kill)
 		_ = proc.cmd.Wait() // The code says how it went.
+		if !hung.Stop() || strings.Contains(proc.stderr.String(), "DATA RACE") {
+			p.t.Errorf("capline %s hung or raced", args[0])
+		}
 		return proc.cmd.ProcessState.ExitCode()
 	})
 	p.t.Cleanup(func() {
