@@ -39,7 +39,7 @@ func (f *directFile) WriteAt(p []byte, end int64) (int, error) {
 	start, used := end-int64(tail), tail+len(p)
 	size := (used + blockSize - 1) / blockSize * blockSize
 	if start+int64(size) > f.filled && len(p) < zeroAhead/4 {
-		size += zeroAhead
+		size += int(min(start, zeroAhead)) // an idle group's file stays small
 	}
 	if size > len(f.buf) {
 		larger := alignedBuffer(size + size/4)
