@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -31,17 +32,26 @@ type customer struct {
 	order    job.Order
 	proof    []byte
 
+	// poison is the share of groups on which the function always fails.
+	poison float64
+
 	submitted, ended bool
-	// shortReads counts the reads in a row that found the job waiting for owners.
-	shortReads int
-	record     record
+	// shortSince is when reads began to find the job waiting for owners, or zero.
+	shortSince time.Duration
+	// supplied is set once the job has got the owners that it asked for, with nothing left to change its needs.
+	supplied bool
+	record   record
 }
 
 // hireCustomers spreads some jobs over the storm, and recruits a fleet that is too small, barely enough or ample.
 func (w *world) hireCustomers(storm time.Duration) {
+	if w.chance(0.15) {
+		w.hireCrowd()
+		return
+	}
 	needed := 0
 	for i := range 2 + w.Rand.IntN(4) {
-		c := w.newCustomer()
+		c := w.newCustomer(w.smallTerms())
 		w.customers = append(w.customers, c)
 		needed = max(needed, c.terms.Plan(0).OwnersNeeded)
 		w.After(time.Duration(min(i, 1))*w.upTo(storm), c.submit)
@@ -49,15 +59,41 @@ func (w *world) hireCustomers(storm time.Duration) {
 	w.recruit(max(2, needed+pick(w, []int{-2, 0, 1, 3, needed / 2, needed})))
 }
 
-func (w *world) newCustomer() *customer {
-	c := &customer{world: w, secret: keys.JobSecret(w.hash()), taskTime: w.between(20*time.Millisecond, w.between(100*time.Millisecond, 2*time.Second))}
-	c.id = c.secret.ID()
+// hireCrowd runs one job on a fleet that is large enough for combines of many groups. Most owners
+// then leave for good, so that the rest have room only for parts of those combines.
+func (w *world) hireCrowd() {
+	c := w.newCustomer(job.Terms{Groups: 60 + w.Rand.Uint32N(60), Cap: 12 + w.Rand.Uint32N(12), MergeMargin: 1, Checks: 1, Combine: true, Weight: 1})
+	w.customers = append(w.customers, c)
+	w.recruit(64)
+	w.After(time.Second, c.submit)
+	gone, staying := false, ident.Enrollment(4+w.Rand.IntN(10))
+	w.Every(100*time.Millisecond, func() {
+		if !gone && len(c.record.reporters) >= int(c.terms.Groups) {
+			w.note("most owners leave")
+			gone = true
+			for _, m := range w.machines {
+				m.gone = m.enrollment > staying
+			}
+		}
+	})
+}
+
+func (w *world) smallTerms() job.Terms {
 	groups := 1 + w.Rand.Uint32N(16<<w.Rand.IntN(3))
-	c.terms = job.Terms{Groups: groups, Cap: max(1, groups/(1+w.Rand.Uint32N(5))), Checks: 1 + w.Rand.Uint32N(6)/5, Combine: w.chance(0.7), Weight: 1}
-	if c.terms.MergeMargin = pick(w, []uint32{0, 0, 1, 1, 2}); c.terms.MergeMargin == 2 && c.terms.Cap < max(2, groups/3) {
-		c.terms.MergeMargin = 0 // it would take a large fleet
+	terms := job.Terms{Groups: groups, Cap: max(1, groups/(1+w.Rand.Uint32N(5))), Checks: 1 + w.Rand.Uint32N(6)/5, Combine: w.chance(0.7), Weight: 1}
+	if terms.MergeMargin = pick(w, []uint32{0, 0, 1, 1, 2}); terms.MergeMargin == 2 && terms.Cap < max(2, groups/3) {
+		terms.MergeMargin = 0 // it would take a large fleet
 	}
-	schedule := c.secret.Keys()
+	return terms
+}
+
+func (w *world) newCustomer(terms job.Terms) *customer {
+	c := &customer{world: w, terms: terms, secret: keys.JobSecret(w.hash()), taskTime: w.between(20*time.Millisecond, w.between(100*time.Millisecond, 2*time.Second))}
+	c.id = c.secret.ID()
+	if w.chance(0.1) {
+		c.poison = pick(w, []float64{0.05, 0.05, 0.2, min(1, 8/float64(terms.Groups))})
+	}
+	schedule, groups := c.secret.Keys(), terms.Groups
 	for group := range groups {
 		c.values = append(c.values, w.Rand.Uint64())
 		c.records = append(c.records, schedule.SealGroup(nil, group, binary.BigEndian.AppendUint64(nil, c.values[group])))
@@ -78,6 +114,10 @@ func (c *customer) wrapSecret() []byte {
 	gcm := must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
 	nonce := random[:gcm.NonceSize()]
 	return gcm.Seal(slices.Clone(nonce), nonce, c.secret[:], c.id[:])
+}
+
+func (c *customer) poisoned(task ident.Task) bool {
+	return !task.IsCombine() && float64(c.values[task.Index()]) < c.poison*math.MaxUint64
 }
 
 func (w *world) customerOf(id ident.Job) *customer {
@@ -150,18 +190,33 @@ const maxCalls = 24
 
 // answerHold does what a hold asks for.
 func (c *customer) answerHold(v *view) {
-	if c.shortReads++; v.status.Hold != job.HoldOwners {
-		c.shortReads = 0
+	if v.status.Hold != job.HoldOwners || c.operator.recruiting {
+		c.shortSince = 0
+	} else if c.shortSince == 0 {
+		c.shortSince = c.Now()
 	}
 	switch {
 	case v.status.State != job.Held:
 	case v.status.Hold != job.HoldOwners:
 		c.note("resume from "+string(v.status.Hold), "job", c.id)
 		c.consult(shard.AppendResume(nil, c.id, v.status.Notice), nil, func(*view) {})
-	case c.shortReads >= 3 && !c.operator.recruiting:
+	case c.shortSince > 0 && c.Now()-c.shortSince > 3*time.Second:
 		c.note("recruit for a held job", "job", c.id, "reason", v.status.Reason)
-		c.shortReads = 0
+		c.checkEnough(v)
+		c.shortSince = 0
 		c.recruit(v.status.OwnersMissing)
+	}
+}
+
+// checkEnough holds a job to its word that so many more owners would be enough. That word is for a clean run.
+func (c *customer) checkEnough(v *view) {
+	if c.supplied {
+		c.Failf("progress: job %v got the owners that it asked for, and asks again: %s", c.id, v.status.Reason)
+	}
+	clean := c.poison == 0 && len(c.record.mistreated) == 0 && !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.gone })
+	c.supplied = clean && c.calm && c.operator.quietSince(v.asked)
+	if c.supplied {
+		c.note("recruit for good", "job", c.id)
 	}
 }
 

@@ -56,7 +56,7 @@ func (c *customer) checkValues(v *view) {
 	for _, result := range v.results {
 		if result.Failure != exchange.NoFailure {
 			// A combine inherits the attempts of the one that it was split from.
-			if !c.record.mistreated[result.Task] && (!result.Task.IsCombine() || len(c.record.mistreated) == 0) {
+			if !c.poisoned(result.Task) && !c.record.mistreated[result.Task] && (!result.Task.IsCombine() || len(c.record.mistreated) == 0) {
 				c.Failf("progress: task %v of job %v was given up, though no machine misbehaved on it: %v", result.Task, c.id, result.Failure)
 			}
 			continue

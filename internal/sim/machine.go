@@ -39,9 +39,10 @@ type machine struct {
 	cores      uint8
 	slowness   float64
 
-	clone     bool
-	awayUntil time.Duration
-	lanes     []*lane
+	// A clone is shut down when the calm begins, and a machine that is gone never comes back.
+	clone, gone bool
+	awayUntil   time.Duration
+	lanes       []*lane
 	// sent holds every request so far, for replays.
 	sent []*request
 }
@@ -83,11 +84,11 @@ func (m *machine) boot() {
 	}
 }
 
-// after runs f once the machine is back from any pause, unless it has rebooted or is a clone that was shut down.
+// after runs f once the machine is back from any pause, unless this boot has ended.
 func (l *lane) after(delay time.Duration, f func()) {
 	l.After(delay, func() {
 		switch {
-		case !slices.Contains(l.lanes, l) || l.clone && l.calm || l.closing:
+		case !slices.Contains(l.lanes, l) || l.gone || l.clone && l.calm || l.closing:
 		case l.Now() < l.awayUntil && !l.calm:
 			l.after(time.Second, f)
 		default:
@@ -185,6 +186,9 @@ func work(c *customer, grant exchange.Grant) exchange.Report {
 		sum += binary.BigEndian.Uint64(must(keys.ResultKey(input.Key).Open(c.id, ident.GroupTask(input.Group), input.Sealed)))
 	}
 	report.Sealed = sealResult(c.id, grant, sum)
+	if c.poisoned(grant.Task) {
+		report.Failure = exchange.BadInput
+	}
 	return report
 }
 
@@ -205,6 +209,9 @@ func (m *machine) misreport(c *customer, grant exchange.Grant, report *exchange.
 		return true
 	}
 	c.record.mistreated[grant.Task] = true
+	if m.vice == lies || m.vice == colludes {
+		report.Failure = exchange.NoFailure
+	}
 	switch m.vice {
 	case lies:
 		report.Sealed = sealResult(c.id, grant, m.Rand.Uint64())
@@ -227,6 +234,7 @@ func (w *world) harassMachine() {
 	}
 	m := pick(w, w.machines)
 	switch kind := w.Rand.IntN(10); {
+	case m.gone:
 	case kind < 2:
 		w.note("reboot a machine", "machine", m.id)
 		m.boot()

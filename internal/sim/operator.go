@@ -17,7 +17,13 @@ type operator struct {
 	invited   int
 	// recruiting and suspending allow one of each at a time.
 	recruiting, suspending bool
+	// decrees counts the merges and changes of standing that are under way, and lastDecree is when one last ended.
+	decrees    int
+	lastDecree moment
 }
+
+// quietSince reports whether no merge or change of standing has been under way since a moment.
+func (o *operator) quietSince(m moment) bool { return o.decrees == 0 && o.lastDecree < m }
 
 // operate starts the operator's doings, each at a pace of this run's own.
 func (w *world) operate() {
@@ -45,11 +51,16 @@ func (w *world) command(then func([]directory.Outcome), commands ...directory.Co
 // decree looks at the directory, makes a command as of that version, and repeats it until it is refused or every
 // shard has it. inForce runs at the instant at which a ledger says so, and then when the operator hears of either end.
 func (w *world) decree(build func(seen uint64) directory.Command, inForce func(), then func()) {
+	w.operator.decrees++
+	ended := func() {
+		w.operator.decrees, w.operator.lastDecree = w.operator.decrees-1, w.witness.now()
+		then()
+	}
 	w.call(func(reply answer) {
 		w.directory.reach(w, func(c *control) {
 			c.commit(func([]directory.Outcome) {
 				command := build(c.state.Version())
-				reply(func() { w.enforce(command, inForce, then) })
+				reply(func() { w.enforce(command, inForce, ended) })
 			})
 		})
 	})
@@ -190,13 +201,13 @@ func setStanding(order directory.SetStanding) func(uint64) directory.Command {
 	}
 }
 
-// notePresence stands in for heartbeats. An enrollment is reachable while it has a machine that is neither paused nor revoked.
+// notePresence stands in for heartbeats. An enrollment is reachable while it has a machine that is not paused, gone or revoked.
 func (w *world) notePresence() {
 	w.directory.reach(w, func(c *control) {
 		var presence directory.SetPresence
 		for _, e := range w.operator.enrolled {
 			present := slices.ContainsFunc(w.machines, func(m *machine) bool {
-				return m.enrollment == e && (w.calm || w.Now() >= m.awayUntil) && !w.witness.revoked(m.id)
+				return m.enrollment == e && !m.gone && (w.calm || w.Now() >= m.awayUntil) && !w.witness.revoked(m.id)
 			})
 			if present {
 				presence.Reachable = append(presence.Reachable, e)

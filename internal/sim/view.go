@@ -18,12 +18,13 @@ import (
 type view struct {
 	asked, answered moment
 	status          job.Status
+	exposures       []job.Exposure
 	results         []job.Result
 	transcript      [][]byte
 }
 
 func viewOf(j *job.Job, asked moment) *view {
-	v := &view{asked: asked, status: j.Status(), transcript: slices.Clone(j.Transcript())}
+	v := &view{asked: asked, status: j.Status(), exposures: j.Exposures(), transcript: slices.Clone(j.Transcript())}
 	for _, first := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
 		page, _, _ := j.Results(first, math.MaxInt)
 		check(job.ReadResults(page, func(result job.Result) error {
@@ -85,6 +86,11 @@ func (c *customer) checkExposures(v *view) {
 		read := c.record.groupsOf(o, func(r release) bool { return r.sent < v.asked })
 		if len(read) > int(v.status.LargestExposure) {
 			c.Failf("cap: the owner %v has keys to %d groups of job %v, whose largest exposure is shown as %d", o.members, len(read), c.id, v.status.LargestExposure)
+		}
+		// While a merge is pending, the ledger may already list the owner under another enrollment.
+		shown := slices.IndexFunc(v.exposures, func(x job.Exposure) bool { return x.Owner == e })
+		if shown >= 0 && int(v.exposures[shown].Groups) < len(read) || shown < 0 && len(read) > 0 && c.operator.quietSince(v.asked) {
+			c.Failf("cap: the owner %v has keys to %d groups of job %v, and the exposures shown are %v", o.members, len(read), c.id, v.exposures)
 		}
 		if len(read) <= int(c.terms.Cap) {
 			continue
