@@ -126,7 +126,7 @@ func (j *Job) chaseOverdue() {
 		}
 		age, cost := j.world.Now-c.since, int64(j.cost(c.task))
 		_, takingOver := j.takingOver[j.owner(c.enrollment)]
-		if age < LostAfter && (age < handoverGrace || takingOver || cost > spare) {
+		if age < LostAfter && (age < j.patience(c.task) || takingOver || cost > spare) {
 			return false
 		}
 		spare -= cost
@@ -134,6 +134,18 @@ func (j *Job) chaseOverdue() {
 		return true
 	})
 	j.rebuildOffers()
+}
+
+// patience is how long an overdue attempt is left before a retry. It doubles with each attempt that went unanswered,
+// since the cause is then likely the task's input, which more readers will not cure.
+func (j *Job) patience(id ident.Task) time.Duration {
+	patience := handoverGrace
+	for _, a := range j.attempts(id) {
+		if a.stage() == lapsed {
+			patience *= 2
+		}
+	}
+	return patience
 }
 
 func (j *Job) rebuildOffers() {

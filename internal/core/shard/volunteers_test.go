@@ -212,6 +212,23 @@ func TestASilentMachinesTaskIsRetriedFromSpareBudgetOnlyAfterTheFreshCards(t *te
 	}
 }
 
+func TestAGroupWhoseInputIsMissingForMinutesIsWaitedForAndNotGivenUp(t *testing.T) {
+	f := shardtest.New(1)
+	f.Enroll(200, 1)
+	const mended = 4 * time.Minute
+	f.Work = func(id ident.Task) time.Duration {
+		if id == ident.GroupTask(7) && f.Now < mended {
+			return mended - f.Now
+		}
+		return 100 * time.Millisecond
+	}
+	j := f.Submit(shardtest.Terms(1000, 100))
+	if status := finish(t, f, j, 2*mended); status.Reads > 4*1000+12 {
+		t.Errorf("%d reads", status.Reads)
+	}
+	checkResults(t, j)
+}
+
 func TestNoKeyLeavesAfterACancelARevocationOrTheDirectorysSilence(t *testing.T) {
 	for name, stop := range map[string]func(*shardtest.Fleet, *job.Job){
 		"cancel": func(f *shardtest.Fleet, j *job.Job) { f.Apply(shard.AppendCancel(nil, j.Order().ID, "asked")) },
