@@ -33,7 +33,7 @@ func TestMembersChangeInTheSafestOrder(t *testing.T) {
 	}
 }
 
-func TestTheHeapOfThirtyMillionGroupsStaysUnderFourGiB(t *testing.T) {
+func TestTheCollectorGivesASmallHeapRoomAndALargeOneLittle(t *testing.T) {
 	for _, live := range []uint64{0, 10 << 20, 500 << 20, 2400 << 20} {
 		headroom := live * uint64(collectorPercent(live)) / 100
 		if live+headroom > 3100<<20 || live >= 100<<20 && headroom < 250<<20 {
