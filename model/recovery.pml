@@ -24,6 +24,15 @@
 #ifndef ENTRIES
 #define ENTRIES 2    /* at most 3 */
 #endif
+#ifndef CANDIDATES
+#define CANDIDATES N /* how many of the replicas ever campaign */
+#endif
+#ifdef RESTARTS      /* a limit on restarts of any kind, for five replicas */
+byte restarts;
+#define MAY_RESTART (restarts < RESTARTS)
+#else
+#define MAY_RESTART true
+#endif
 #ifndef HARMED
 #define HARMED ((N - 1) / 2)
 #endif
@@ -125,6 +134,9 @@ inline admit(i, t, p) {
 }
 
 inline restart(i) {
+#ifdef RESTARTS
+  restarts++;
+#endif
   resign(i); floor[i] = 0; barrier[i] = 0; forgetRound(i);
 #ifndef ONE_ROUND
   for (k : 0 .. N - 1) {   /* its next report will show a new boot, and restart these rounds */
@@ -159,10 +171,10 @@ inline restart(i) {
 /* What replica i does by itself. */
 proctype alone(byte i) {
   do
-  :: d_step { restart(i) }
+  :: d_step { MAY_RESTART -> restart(i) }
 
   :: d_step {   /* campaign */
-       (role[i] == Follower || role[i] == Candidate) && term[i] < TERMS ->
+       (role[i] == Follower || role[i] == Candidate) && term[i] < TERMS && i < CANDIDATES ->
        term[i]++; voted[i] = true; votes[i] = BIT(i); role[i] = Candidate }
 
   :: d_step {   /* win */
@@ -255,7 +267,7 @@ proctype entries(byte i; byte t; byte n) {
        for (k : t .. TERMS) { assert(!elected[k] || n <= length[k] && PREFIX(k, n) == POS(t, n)) }; skip }
 
   :: d_step {   /* restart on a disk that holds only them; with n = 0, an empty one */
-       n <= length[t] && COUNT(harmed | BIT(i)) <= HARMED ->
+       MAY_RESTART && n <= length[t] && COUNT(harmed | BIT(i)) <= HARMED ->
        restart(i);
        harmed = harmed | BIT(i);
        log[i] = PREFIX(t, n); term[i] = TERM(log[i]); voted[i] = false }
