@@ -12,7 +12,7 @@ and one in a hundred is of 32 KiB records.
 
 - **frames**: package `wire`, one reading goroutine for each connection.
 - **grpc**: one long bidirectional stream for each machine, with a codec that passes bytes through, so no protobuf.
-- **grpc-tuned**: also no read buffer, a shared write buffer, and static windows, which stop gRPC's bandwidth pings.
+- **grpc-tuned**: also no read buffer, and static windows, which stop gRPC's bandwidth pings.
 
 Three rounds in rotation, on a 32-core host that was very busy (load average 170 to 235). Compare only within a table.
 
@@ -48,8 +48,8 @@ of the lottery or the routing reaches 1%. So the gains came from making fewer ca
 |---|---|
 | fewer moves between shards (see `lottery.md`) | 1.63 to 1.37 million requests for the same 4.18 million grants |
 | 2 ms between writes to a ledger | at about 3,000 requests a second, in three side-by-side pairs: placer 161/120/138 to 147/108/129 µs a grant, ledgers 299/209/271 to 280/194/257, median wait about 1 ms longer |
-| large hands read and sent in helpings, and one write for 256 KiB in place of sixteen | `real-sizes`: 371 to 425 µs a grant before (four runs), 287 and 344 after; peak private memory 1.4 to 1.7 GiB before, 1.0 to 1.2 after |
-| **rejected:** four scheduler threads in place of 32 | 20% less placer CPU at light load in all three pairs, but a longer p99 in each, and no gain in one pair on `capacity` (7.1 against 8.6 µs) |
+| large hands read and sent in helpings, and one write for 256 KiB in place of sixteen | `real-sizes`: 371 to 425 µs a grant before (four runs), 287 and 344 after; peak private memory 1,387 to 1,652 MiB before, 1,028 and 1,176 after |
+| **rejected:** four scheduler threads in place of 32 | 20% less placer CPU at light load in all three pairs, but a longer p99 in each, and no gain in one pair on `capacity` (8.6 µs with four, 7.1 with 32) |
 
 The largest gain was not made here. Once the ledger sized hands by the time that machines say they worked, `capacity`
 took 450,000 requests, and placers fell from about 20 µs a grant to about 7.
@@ -61,7 +61,7 @@ A placer that has lost the ledgers says so and keeps its connections. If it clos
 become a standing storm of handshakes.
 
 With 39,346 machines and a load average of 250, all six placers were killed and started again, and every machine was
-back about 10 s after the restart. A paused placer's 7,800 machines were 94% gone within about 6 s.
+back about 10 s after the restart. A paused placer's 7,800 machines were 96% gone within about 6 s.
 
 Two first guesses were wrong:
 - Machines left a lively placer after 10 s without their records. On a slow S3 store that made a collapse: each left,

@@ -38,7 +38,7 @@ const staticWindow = 4 << 20
 func serveGRPC(tuned bool) serveFunc {
 	options := []grpc.ServerOption{grpc.ForceServerCodecV2(rawCodec{})}
 	if tuned {
-		options = append(options, grpc.ReadBufferSize(0), grpc.SharedWriteBuffer(true),
+		options = append(options, grpc.ReadBufferSize(0),
 			grpc.StaticConnWindowSize(staticWindow), grpc.StaticStreamWindowSize(staticWindow))
 	}
 	return func(listener net.Listener, l *ledger) {
