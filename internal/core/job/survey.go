@@ -114,6 +114,14 @@ func (j *Job) giveUpHopeless(seen []ident.Enrollment) {
 	}
 }
 
+// Drawers returns a test of whether an enrollment may take any card of a small deck, as the deck is now.
+func (j *Job) Drawers() func(ident.Enrollment) bool {
+	cards := j.someCards()
+	return func(e ident.Enrollment) bool {
+		return !j.Spent(e) && slices.ContainsFunc(cards, func(id ident.Task) bool { return j.mayTake(j.owner(e), id) })
+	}
+}
+
 func (j *Job) someCards() []ident.Task {
 	tasks := append(j.groupDeck.Tasks(deck.SearchLimit), j.combineDeck.Tasks(deck.SearchLimit)...)
 	return slices.DeleteFunc(tasks, func(id ident.Task) bool { return j.task(id).cards == 0 })

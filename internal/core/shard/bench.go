@@ -1,6 +1,10 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"capline/internal/core/roster"
+)
 
 // What each offence adds to a machine's strikes. A failure may be the task's fault, so it counts least.
 const (
@@ -30,7 +34,26 @@ func (m *session) proven() bool { return m.paces > 0 && m.strikes == 0 }
 // wary keeps a troubled task for proven machines, for as long as it takes those to come free. Broken machines
 // are the ones that stand idle, so without this they would draw it one after another until it was given up.
 func (r *run) wary(m *session) bool {
-	return !m.proven() && r.job.Troubled(2*handTime+deadlineFactor*r.taskTime)
+	return !m.proven() && !r.noneToWaitFor && r.troubled()
+}
+
+func (r *run) troubled() bool { return r.job.Troubled(2*handTime + deadlineFactor*r.taskTime) }
+
+// reviewWariness finds out whether any machine that is proven, or may be once its hand is back, could take one of
+// a troubled job's cards. If none could, a task that always fails would sit out the whole wait before each of its readers.
+func (s *State) reviewWariness(r *run) {
+	if r.noneToWaitFor = r.troubled() && r.job.Cards() > 0; !r.noneToWaitFor {
+		return
+	}
+	mayDraw := r.job.Drawers()
+	for i := range s.sessions {
+		m := &s.sessions[i]
+		if m.strikes == 0 && (m.paces > 0 || m.run != nil) && !s.barred(m) &&
+			s.world.Roster.Standing(m.enrollment).Presence == roster.Reachable && mayDraw(m.enrollment) {
+			r.noneToWaitFor = false
+			return
+		}
+	}
 }
 
 func (s *State) strike(m *session, strikes uint8) {

@@ -46,6 +46,8 @@ type run struct {
 	fastPace int64
 	// lastLimit is dealingLimit as of the last command.
 	lastLimit uint32
+	// noneToWaitFor is the last sweep's finding that only unproven machines could take the job's troubled cards.
+	noneToWaitFor bool
 }
 
 // speed is what the shard has measured of a machine, by its own clock and not the machine's word.
@@ -142,6 +144,9 @@ func (s *State) sweep() {
 		if due != 0 && due <= now {
 			s.checkDeadline(ident.Machine(machine))
 		}
+	}
+	for _, r := range s.runs {
+		s.reviewWariness(r)
 	}
 }
 

@@ -57,6 +57,7 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 	image.Ints(im, &r.firstDealt, &r.taskTime, &r.workTime, &r.handTime)
 	image.Ints(im, &r.samples, &r.fastPace)
 	image.Int(im, &r.lastLimit)
+	image.Bools(im, &r.noneToWaitFor)
 	image.Bools(im, &r.closed)
 	image.Slice(im, &r.guests, image.Int)
 	image.Int(im, &r.invitedAt)
