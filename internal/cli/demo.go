@@ -41,13 +41,15 @@ func (a *app) demoCommand() *cobra.Command {
 		Long: `Start real servers and a simulated fleet on this machine, run one job, and show its results and how much
 of it any one owner could read. Nothing leaves this machine, and nothing is left behind.
 
-With no PATH the documents are made up. ` + inputHelp,
+With no PATH the documents are made up.
+` + inputHelp,
 		Example: `  capline demo
   capline demo ./mail --results labels.csv
   capline demo sample.csv --results labels.csv --cap 5% --function topics.wasm`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			flags.regroup = !cmd.Flags().Changed("docs-per-group")
+			flags.input.options.Output = flags.results
 			return a.demo(cmd.Context(), args, flags)
 		},
 	}
@@ -60,6 +62,8 @@ With no PATH the documents are made up. ` + inputHelp,
 func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err error) {
 	if _, err := os.Stat(filepath.Dir(flags.results)); err != nil {
 		return usageErrorf("--results: %w", err)
+	} else if info, err := os.Stat(flags.results); err == nil && info.IsDir() {
+		return usageErrorf("--results: %s is a folder: name a file, such as labels.csv", flags.results)
 	}
 	options := demo.Options{Paced: len(args) == 0}
 	if options.Job, err = flags.terms.jobOptions(ctx); err != nil {

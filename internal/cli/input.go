@@ -30,8 +30,8 @@ func (f *inputFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&o.PathColumn, "path-column", "", "`name` of the column or JSON key with a path to the text")
 	flags.StringVar(&o.FamilyColumn, "family-column", "", "`name` of the column or JSON key with the family")
 	flags.BoolVar(&o.NoFamilies, "no-families", false, "ignore any family column")
-	flags.StringVar(&o.Encoding, "encoding", "", "`encoding` of a load file with no byte-order mark, such as windows-1252")
-	flags.StringVar(&o.Root, "root", "", "a further `folder` that a load file's paths may lead into")
+	flags.StringVar(&o.Encoding, "encoding", "", "`encoding` of a load file with no byte-order mark, such as windows-1252, or raw (default utf-8)")
+	flags.StringVar(&o.Root, "root", "", "a further `folder` that the input's paths and links may lead into")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		if name == "group-size" {
 			name = "docs-per-group"

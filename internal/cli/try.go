@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -30,9 +29,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
-			if sameFile(args[0], labels.path) {
-				return usageErrorf("--output would overwrite the input: choose another name")
-			}
+			input.options.Output = labels.path
 			chosen, err := run.load(ctx, terminalSafe{a.stderr})
 			if err != nil {
 				return err
@@ -56,12 +53,6 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 	run.addTo(cmd)
 	labels.addTo(cmd)
 	return cmd
-}
-
-func sameFile(a, b string) bool {
-	first, errA := os.Stat(a)
-	second, errB := os.Stat(b)
-	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
 // A localRun is one group on its way through the function.

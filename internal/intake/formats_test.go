@@ -79,9 +79,19 @@ func TestOptionsNameColumnsAndEncodings(t *testing.T) {
 	expectGroups(t, scan(t, loadFile(t, encode(charmap.Windows1252, renamed)), options), cleanGroups...)
 }
 
-func TestTextOfAnyEncodingOrLengthIsKept(t *testing.T) {
+func TestUndeclaredWindowsTextIsNamedOnceAndNeverPassedOn(t *testing.T) {
+	path := loadFile(t, encode(charmap.Windows1252, "id,text\na,plain\nb,“café”\nc,naïve\n"))
+	expectError(t, path, Options{}, "line 3: the text is not UTF-8", "--encoding windows-1252")
+	if _, err := Scan(t.Context(), path, Options{}); strings.Contains(fmt.Sprint(err), "line 4") {
+		t.Errorf("one cause was reported for every row: %v", err)
+	}
+	expectGroups(t, scan(t, path, Options{Encoding: "windows-1252"}), "a=plain b=“café” c=naïve")
+	expectGroups(t, scan(t, write(t, "load", files{"load": "id,path\na,1.txt\n", "1.txt": "caf\xe9"}), Options{}), "a=caf\xe9")
+}
+
+func TestRawTextOfAnyEncodingOrLengthIsKept(t *testing.T) {
 	long := strings.Repeat("\xe9\x00 ", 1<<20)
-	expectGroups(t, scan(t, loadFile(t, "id,text\na,"+long+"\nb, \x82\xa0 \n"), Options{}), "a="+long+" b= \x82\xa0 ")
+	expectGroups(t, scan(t, loadFile(t, "id,text\na,"+long+"\nb, \x82\xa0 \n"), Options{Encoding: RawEncoding}), "a="+long+" b= \x82\xa0 ")
 }
 
 func TestPathsAsWindowsWritesThem(t *testing.T) {

@@ -27,6 +27,9 @@ const (
 	// MaxIDBytes is the length of the longest document ID.
 	MaxIDBytes = 1024
 
+	// RawEncoding is the Options.Encoding that takes a load file's text byte for byte.
+	RawEncoding = "raw"
+
 	manyDocuments = 1_000_000
 )
 
@@ -44,11 +47,14 @@ type Options struct {
 	// NoFamilies ignores any family column (--no-families).
 	NoFamilies bool
 	// Encoding, such as "windows-1252", is that of a load file with no
-	// byte-order mark (--encoding).
+	// byte-order mark (--encoding). The default is UTF-8. See also RawEncoding.
 	Encoding string
-	// Root is a folder, besides the load file's own, that paths may start from
-	// and lead into (--root).
+	// Root is a folder, besides the input's own, that paths may start from and
+	// that paths and links may lead into (--root).
 	Root string
+	// Output is a file that the caller means to write, and so must not be part
+	// of the input.
+	Output string
 	// Progress, if set, is told now and then how many documents Scan has read.
 	Progress func(documents int)
 }

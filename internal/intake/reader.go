@@ -5,11 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
-	"unicode/utf8"
 
 	"capline/internal/function/spec"
 )
@@ -40,6 +36,8 @@ type reader struct {
 	lines  *lineReader
 	parser parser
 	loaded bytes.Buffer
+	// folder is where the last file was, and realFolder is that without links.
+	folder, realFolder string
 }
 
 func (s *source) newReader() *reader {
@@ -53,7 +51,10 @@ func (r *reader) recordAt(offset int64) (record, error) {
 	return r.next()
 }
 
-var errTooLarge = fmt.Errorf("is larger than the %d MiB that a group holds: divide it", spec.MaxGroupBytes>>20)
+var (
+	errTooLarge = fmt.Errorf("is larger than the %d MiB that a group holds: divide it", spec.MaxGroupBytes>>20)
+	errIsOutput = errors.New("is part of the input, and the results would overwrite it: write them somewhere else")
+)
 
 // content returns a record's document, which lasts until the next read.
 func (r *reader) content(record record) ([]byte, error) {
@@ -63,12 +64,14 @@ func (r *reader) content(record record) ([]byte, error) {
 		}
 		return record.text, nil
 	}
-	path, info, err := r.source.find(string(record.path))
+	path, info, err := r.find(string(record.path))
 	switch {
 	case err != nil:
 		return nil, err
 	case !info.Mode().IsRegular():
 		return nil, fmt.Errorf("%q is not an ordinary file", path)
+	case os.SameFile(info, r.source.output):
+		return nil, fmt.Errorf("%q %w", path, errIsOutput)
 	case info.Size() > spec.MaxGroupBytes:
 		return nil, fmt.Errorf("%q %w", path, errTooLarge)
 	}
@@ -83,48 +86,4 @@ func (r *reader) content(record record) ([]byte, error) {
 		err = fmt.Errorf("%q changed while it was being read", path)
 	}
 	return r.loaded.Bytes(), errors.Join(err, file.Close())
-}
-
-// find resolves a record's path. A load file often comes from another party, so
-// it may not reach outside the roots and have some private file sent to
-// volunteers.
-func (s *source) find(written string) (string, fs.FileInfo, error) {
-	if s.isFolder {
-		path := filepath.Join(s.path, written)
-		info, err := os.Stat(path)
-		return path, info, err
-	}
-	given := filepath.FromSlash(strings.ReplaceAll(written, `\`, "/"))
-	// A leading backslash means the top of the delivery, not of the disk.
-	isAbsolute := filepath.IsAbs(given) && (written[0] != '\\' || filepath.VolumeName(given) != "")
-	confined := false
-	for _, root := range s.roots {
-		path := given
-		if !isAbsolute {
-			path = filepath.Join(root, given)
-		}
-		if !s.contains(path) {
-			continue
-		}
-		confined = true
-		if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			return filepath.Clean(path), info, err
-		}
-	}
-	switch {
-	case !confined:
-		return "", nil, fmt.Errorf("the file %#.300q lies outside %s: if it is meant to be sent, name a folder that holds it with --root", written, s.roots[len(s.roots)-1])
-	case !utf8.ValidString(written):
-		return "", nil, fmt.Errorf("the path %.300q %w", written, errNotUTF8)
-	}
-	return "", nil, fmt.Errorf("missing file %#.300q, looked for in %s: check its spelling and case, or name the folder that paths start from with --root", written, strings.Join(s.roots, " and "))
-}
-
-func (s *source) contains(path string) bool {
-	for _, root := range s.roots {
-		if relative, err := filepath.Rel(root, path); err == nil && filepath.IsLocal(relative) {
-			return true
-		}
-	}
-	return false
 }

@@ -98,6 +98,9 @@ func (s *scanner) readRecords(ctx context.Context) error {
 		}
 		if err := s.admit(record); err != nil {
 			s.complain(record.offset, err)
+			if errors.Is(err, errNotUTF8) { // It is the file's fault, so once is enough.
+				return nil
+			}
 		}
 		sawFamily = sawFamily || record.hasFamilyColumn
 	}
@@ -119,6 +122,9 @@ func (s *scanner) admit(record record) error {
 		return fmt.Errorf("the name %q is not UTF-8: rename the file", record.id)
 	case !utf8.Valid(record.id):
 		return fmt.Errorf("the ID %q %w", record.id, errNotUTF8)
+	case s.options.Encoding != RawEncoding && !utf8.Valid(record.text):
+		// Passed on, the same words would get another label than in a UTF-8 file.
+		return fmt.Errorf("the text %w (--encoding %s takes its bytes as they are)", errNotUTF8, RawEncoding)
 	}
 	content, err := s.reader.content(record)
 	if err != nil {

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
@@ -18,7 +18,7 @@ import (
 	"golang.org/x/text/transform"
 )
 
-var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252")
+var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252 for Excel's plain CSV")
 
 // source is a file of records that can be read from any record's offset. An
 // input that is not such a file already (a folder, a pipe, another encoding) is
@@ -32,8 +32,9 @@ type source struct {
 	// start is the offset of the first record.
 	start     int64
 	newParser func() parser
-	// roots are the folders that a record's path may start from and lead into.
-	roots []string
+	roots     roots
+	// output is the file that Options.Output names, if there is one yet.
+	output fs.FileInfo
 }
 
 func openSource(ctx context.Context, path string, options Options) (*source, error) {
@@ -42,6 +43,12 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 		return nil, fmt.Errorf("cannot read the input: %w", err)
 	}
 	s := &source{path: path, isFolder: info.IsDir()}
+	if s.output, _ = os.Stat(options.Output); os.SameFile(info, s.output) { // What cannot be found is not overwritten.
+		return nil, fmt.Errorf("%s %w", path, errIsOutput)
+	}
+	if s.roots, err = newRoots(path, s.isFolder, options.Root); err != nil {
+		return nil, err
+	}
 	if s.isFolder {
 		err = s.openFolder(ctx)
 	} else {
@@ -54,15 +61,6 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 }
 
 func (s *source) openFile(seekable bool, options Options) (err error) {
-	for _, root := range []string{filepath.Dir(s.path), options.Root} {
-		if root == "" {
-			continue
-		}
-		if root, err = filepath.Abs(root); err != nil {
-			return err
-		}
-		s.roots = append(s.roots, root)
-	}
 	if s.file, err = os.Open(s.path); err != nil {
 		return fmt.Errorf("cannot read the input: %w", err)
 	}
@@ -85,13 +83,12 @@ func (s *source) openFile(seekable bool, options Options) (err error) {
 	return s.chooseParser(options)
 }
 
-// encodingOf goes only by what the file or the user declares. Other bytes are
-// left as they are, since a document may be in any encoding.
+// encodingOf goes only by what the file or the user declares, and never guesses.
 func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 	switch {
 	case bytes.HasPrefix(head, []byte("\xfe\xff")), bytes.HasPrefix(head, []byte("\xff\xfe")):
 		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM), nil
-	case bytes.HasPrefix(head, byteOrderMark):
+	case bytes.HasPrefix(head, byteOrderMark), name == RawEncoding:
 		return encoding.Nop, nil
 	case name != "":
 		charset, err := htmlindex.Get(name)

@@ -106,7 +106,7 @@ func (t *table) resolveTextOrPath(r *reader, options Options) {
 		if !strings.HasSuffix(strings.ToLower(text), ".txt") || strings.Contains(text, "\n") || strings.Contains(text, "://") {
 			return
 		}
-		_, _, err = r.source.find(text)
+		_, _, err = r.find(text)
 		if err == nil || strings.Contains(text, `\`) || strings.Contains(text, "/") && !strings.Contains(text, " ") {
 			t.header.text, t.header.path = absent, t.header.text
 		}
