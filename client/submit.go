@@ -27,7 +27,9 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 		return JobStatus{}, errors.Join(api.Errorf(Refused, "%s", reason), j.settle())
 	}
 	prepared, err := c.prepare(ctx, j)
-	if err != nil {
+	if CodeOf(err) == Conflict { // This secret will never open a job, so the next submit must start a new one.
+		return JobStatus{}, errors.Join(err, j.settle())
+	} else if err != nil {
 		return JobStatus{}, err
 	}
 	manifest := prepared.Submitted

@@ -21,6 +21,7 @@ type Command struct {
 	Bind     *Bind          `json:"bind,omitempty"`
 	Archive  *Archive       `json:"archive,omitempty"`
 	Delete   *Delete        `json:"delete,omitempty"`
+	Abandon  *Abandon       `json:"abandon,omitempty"`
 	Progress *Progress      `json:"progress,omitempty"`
 	Layout   *layout.Layout `json:"layout,omitempty"`
 }
@@ -83,6 +84,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.archive(c.Archive)
 	case c.Delete != nil:
 		return s.delete(c.Delete)
+	case c.Abandon != nil:
+		return s.abandon(c.Abandon)
 	case c.Progress != nil:
 		return s.progress(c.Progress)
 	case c.Layout != nil:

@@ -30,6 +30,20 @@ func TestOneSecretOpensOneBudget(t *testing.T) {
 	}
 }
 
+func TestAJobIsSubmittedOrAbandonedAndNeverBoth(t *testing.T) {
+	s := founded(t, 0)
+	abandoning := func(id byte) Command { return Command{Abandon: &Abandon{Customer: acme, Job: ident.Job{id}}} }
+	do(t, s, binding(1, 100))
+	refused(t, s, ErrConflict, abandoning(1))
+	do(t, s, abandoning(2))
+	refused(t, s, ErrConflict, binding(2, 100))
+	refused(t, s, ErrNotFound, Command{Abandon: &Abandon{Customer: 99, Job: ident.Job{3}}})
+
+	if do(t, s, caughtUp(s, s.Jobs()[0].Shard)); s.Jobs()[0].Order.WrappedSecret != nil {
+		t.Error("the directory kept the secret of the job before the abandoned one")
+	}
+}
+
 func TestTheSecretIsDroppedOnceItsShardHasIt(t *testing.T) {
 	s := founded(t, 0)
 	do(t, s, binding(1, 100))

@@ -71,7 +71,7 @@ func (j *Job) Reusable(customer uint32) error {
 	case j.Customer != customer:
 		return errorf(ErrConflict, "this job's secret is another customer's: seal the documents as a new job")
 	case j.Place.Gone():
-		return errorf(ErrConflict, "job %s was deleted, and its secret cannot open another: seal the documents as a new job", j.Order.ID)
+		return errorf(ErrConflict, "job %s was deleted, or left unsubmitted for too long, and its secret cannot open another: seal the documents as a new job", j.Order.ID)
 	}
 	return nil
 }
@@ -180,4 +180,24 @@ func (s *State) delete(c *Delete) Outcome {
 		j.Place = Deleted
 	}
 	return Outcome{Version: j.Dropped}
+}
+
+// Abandon deletes a job that was uploaded and never submitted. Taking its ID for good means that no
+// submit can slip in while its blobs are being removed.
+type Abandon struct {
+	Customer uint32    `json:"customer"`
+	Job      ident.Job `json:"job"`
+}
+
+func (s *State) abandon(c *Abandon) Outcome {
+	if s.account(Customer, c.Customer) == nil {
+		return refuse(ErrNotFound, "there is no customer %d", c.Customer)
+	}
+	if s.job(c.Job) != nil {
+		return refuse(ErrConflict, "job %s has been submitted or deleted", c.Job)
+	}
+	// No shard hears of it, so it needs no version of its own. Bound only keeps the bindings in order.
+	s.Bindings = append(s.Bindings, Job{Order: job.Order{ID: c.Job}, Customer: c.Customer, Place: Deleting, Bound: s.Latest})
+	s.indexJob(len(s.Bindings) - 1)
+	return Outcome{New: true}
 }

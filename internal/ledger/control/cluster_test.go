@@ -161,6 +161,7 @@ func TestCluster(t *testing.T) {
 		"AnArchivedJobReportsLaterMerges":             anArchivedJobReportsLaterMerges,
 		"ADamagedArchiveIsAClearError":                aDamagedArchiveIsAClearError,
 		"DeletingRemovesEveryBlobAndKeepsTheID":       deletingRemovesEveryBlob,
+		"OnlyUploadsLongGivenUpAreRemoved":            onlyUploadsLongGivenUpAreRemoved,
 		"ARevocationStopsKeysOnceAcknowledged":        aRevocationStopsKeys,
 		"EveryLedgerAnswersACall":                     everyLedgerAnswersACall,
 		"HealthIsAnsweredWithoutAQuorum":              healthIsAnsweredWithoutAQuorum,

@@ -118,6 +118,9 @@ func (s *Server) RunDirectory(ctx context.Context, group *replica.Group[[]direct
 	wg.Go(func() {
 		whileLeading(ctx, group, func(ctx context.Context) { s.trackPresence(ctx, d) })
 	})
+	wg.Go(func() {
+		whileLeading(ctx, group, func(ctx context.Context) { s.sweepUploads(ctx, d) })
+	})
 	whileLeading(ctx, group, func(ctx context.Context) { s.sweepDeleted(ctx, d) })
 	wg.Wait()
 }

@@ -37,7 +37,7 @@ func (c *caller) bindingOf(secret api.Secret) (id ident.Job, bound *directory.Jo
 	return id, bound, nil
 }
 
-func (c *caller) prepare(_ context.Context, request api.PrepareRequest) (api.Prepared, error) {
+func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.Prepared, error) {
 	id, bound, err := c.bindingOf(request.Secret)
 	if err != nil {
 		return api.Prepared{}, err
@@ -47,7 +47,11 @@ func (c *caller) prepare(_ context.Context, request api.PrepareRequest) (api.Pre
 		prepared.Submitted = bound.Order.Manifest
 		return prepared, bound.Reusable(c.id)
 	}
-	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), id, time.Now())
+	now := time.Now()
+	if err := c.noteUpload(ctx, id, now); err != nil {
+		return api.Prepared{}, err
+	}
+	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), id, now)
 	return prepared, nil
 }
 

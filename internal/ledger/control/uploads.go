@@ -1,0 +1,88 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"capline/internal/core/directory"
+	"capline/internal/ident"
+)
+
+const (
+	// abandonAfter is how long an upload is kept after its last ticket was issued, if it is never submitted.
+	abandonAfter      = 7 * 24 * time.Hour
+	sweepUploadsEvery = time.Hour
+)
+
+// uploadNotes is where each ticket leaves an empty blob, named JOB/CUSTOMER/HOUR. The sweep goes by these notes
+// and not by the jobs that it finds in the store, which may be those of another cluster, or of this one before a restore.
+func (s *Server) uploadNotes() string { return "uploads/" + s.Vault.Incarnation().String() + "/" }
+
+func (c *caller) noteUpload(ctx context.Context, id ident.Job, now time.Time) error {
+	key := fmt.Sprintf("%s%s/%d/%d", c.uploadNotes(), id, c.id, now.Truncate(time.Hour).Unix())
+	if err := c.Blobs.Put(ctx, key, strings.NewReader(""), 0); err != nil {
+		return fmt.Errorf("the blob store takes no uploads: %w", err)
+	}
+	return nil
+}
+
+// An uploadNote says who was last given a ticket for a job, and in which hour.
+type uploadNote struct {
+	customer uint32
+	hour     int64
+}
+
+func (s *Server) latestUploadNotes(ctx context.Context) (map[ident.Job]uploadNote, error) {
+	latest := map[ident.Job]uploadNote{}
+	for info, err := range s.Blobs.List(ctx, s.uploadNotes()) {
+		if err != nil {
+			return nil, err
+		}
+		var id ident.Job
+		var note uploadNote
+		name, rest, _ := strings.Cut(strings.TrimPrefix(info.Key, s.uploadNotes()), "/")
+		_, err := fmt.Sscanf(rest, "%d/%d", &note.customer, &note.hour)
+		if err == nil && id.UnmarshalText([]byte(name)) == nil && note.hour > latest[id].hour {
+			latest[id] = note
+		}
+	}
+	return latest, nil
+}
+
+// sweepUploads removes the uploads that their customers have given up, for as long as this node leads.
+func (s *Server) sweepUploads(ctx context.Context, d *localDirectory) {
+	for wait := time.Duration(0); pause(ctx, wait); {
+		wait = sweepUploadsEvery
+		if err := s.sweepUploadsOnce(ctx, d, time.Now()); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot remove abandoned uploads", "error", err)
+			wait = sweepEvery
+		}
+	}
+}
+
+func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory, now time.Time) error {
+	notes, failures := s.latestUploadNotes(ctx)
+	for id, note := range notes {
+		var bound bool
+		d.inspect(func(state *directory.State) { _, bound = state.Job(id) })
+		switch {
+		case bound:
+			failures = errors.Join(failures, s.Blobs.DeletePrefix(ctx, s.uploadNotes()+id.String()))
+		case now.Sub(time.Unix(note.hour, 0)) > abandonAfter+time.Hour:
+			failures = errors.Join(failures, s.abandon(ctx, d, id, note.customer))
+		}
+	}
+	return failures
+}
+
+// abandon touches no blob until the directory has ruled out a submit.
+func (s *Server) abandon(ctx context.Context, d *localDirectory, id ident.Job, customer uint32) error {
+	if _, err := d.commit(ctx, directory.Command{Abandon: &directory.Abandon{Customer: customer, Job: id}}, nil); err != nil {
+		return err
+	}
+	s.Logger.Info("removing an upload that was never submitted", "job", id)
+	return s.purge(ctx, d, id, 0, 0)
+}
