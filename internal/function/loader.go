@@ -25,6 +25,9 @@ type Loader struct {
 	// Stderr, if set, receives what modules print there. That may quote
 	// documents, so set it only on the customer's own machine.
 	Stderr io.Writer
+	// Vet, if set, may refuse a module before it is compiled. Set it wherever
+	// modules are someone else's: see Trial.
+	Vet func(ctx context.Context, wasm []byte) error
 
 	mu     sync.Mutex
 	recent []*cacheSlot // most recently used last
@@ -67,6 +70,11 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 		}
 		if sha256.Sum256(wasm) != s.Module {
 			return nil, ErrWrongModule
+		}
+		if l.Vet != nil {
+			if err := l.Vet(ctx, wasm); err != nil {
+				return nil, err
+			}
 		}
 		if slot.module, err = compile(ctx, wasm, s, l.Stderr); err != nil {
 			return nil, err

@@ -35,7 +35,8 @@ type compiledModule struct {
 	ownCombine bool
 }
 
-func compile(ctx context.Context, wasm []byte, limits spec.Spec, stderr io.Writer) (*compiledModule, error) {
+// translate makes machine code of a module, and runs none of it.
+func translate(ctx context.Context, wasm []byte) (*compiledModule, error) {
 	if len(wasm) > spec.MaxModuleBytes {
 		return nil, fmt.Errorf("%w: it is larger than %d MiB", ErrBadModule, spec.MaxModuleBytes>>20)
 	}
@@ -54,6 +55,14 @@ func compile(ctx context.Context, wasm []byte, limits spec.Spec, stderr io.Write
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s; build it for WASI preview 1", ErrBadModule, firstLine(err))
+	}
+	return m, nil
+}
+
+func compile(ctx context.Context, wasm []byte, limits spec.Spec, stderr io.Writer) (*compiledModule, error) {
+	m, err := translate(ctx, wasm)
+	if err != nil {
+		return nil, err
 	}
 	memory := m.code.ExportedMemories()["memory"]
 	if memory == nil || m.code.ExportedFunctions()["_start"] == nil {
