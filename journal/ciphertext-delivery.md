@@ -67,6 +67,8 @@ itself, knows whether its cache or the store is at fault, and names the blob. Th
 
 On a real cluster, two overwritten bytes in a stored pack were never served, and the other 2,999 groups finished. The damaged group was
 dealt again until it was given up, after 45 s and about 36 further reads, under a reason that blamed the machines.
+Retries now back off, and the reason mentions the input. With that, a pack was cut short by 0.7 MB for 60 s and then restored: the job
+finished 7 s later with every result, at 4.02 reads a group.
 
 ## Collapse on a slow store
 
@@ -75,3 +77,22 @@ nothing was accepted. Hands of 2 MiB waited in line for the store, machines left
 and the line went on reading for those that had gone. Every queue was bounded, and that did not help: the bound on waiting was longer than the
 machines' patience. Sending a hand in small helpings brought the run to 38 s, both runs at a load average near 200. Since then a read also ends with
 the session that wanted it.
+
+## The `real-sizes` drill
+
+9.1 GB delivered, over the drill's whole clock, which includes uploading 4.5 GB. Every run passed. The host was never idle, and these
+are all the runs since the last change, in order.
+
+| load average | folder, MB/s | SeaweedFS, MB/s |
+|---|---|---|
+| 100 to 130 | 959, 619 | 362, 488 |
+| 35 to 70 | 941, 1,058 | 472, 489 |
+| 56 and falling | 1,210 | |
+| 55 to 90 | 825, 859 | 443, 389 |
+
+The medians are 941 and 458 MB/s, so both targets (1 GB/s, and half of it) are narrowly missed on a busy host. In the fastest run the upload took 2.6 s with the
+disk at 1.7 GB/s, and delivery 4.9 s, which is 1.9 GB/s. The simulated fleet uses as much CPU as the placers, 50 to 60 s.
+
+With hands of 2 MiB, 5,767 machines hold nearly the whole job at once: 78% of all group keys arrived within 1.5 s. The p99 wait for a key was 2.7 to 4.4 s
+on the folder store and 0.3 to 0.6 s on SeaweedFS, whose slowness paces the bytes. That suggests that answers wait for CPU behind the bulk transfers.
+Smaller hands of large groups, or a limit on transfers at once, are the next things to try.

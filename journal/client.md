@@ -39,18 +39,19 @@ only because intake was too slow to fill the pipeline. Once it read in parallel,
 ## Time
 
 `go test ./client -run '^$' -bench Job -benchtime 1x`: five 250-byte documents a group, two placers' real upload paths over TLS into a
-folder store, and a stand-in ledger that serves full pages of results. One run, at a load average of 140 to 180 on 32 cores.
+folder store, and a stand-in ledger that serves full pages of results. Two runs on a shared 32-core host, at load averages
+of 140 to 180 and of about 100.
 
 | step | 600,000 groups (0.8 GB) | 6 million (7.9 GB) |
 |---|---|---|
-| seal to the local spool | 0.85 s | 15.5 s |
-| upload the spool and submit | 0.89 s | 14.3 s |
-| seal, upload and submit in one pass | 1.0 s | 19.3 s |
-| download, open and sum up every group's result | 1.0 s | 9.5 s |
-| download, open and label every document | 1.4 s | 12.2 s |
+| seal to the local spool | 0.85, 1.7 s | 15.5, 8.4 s |
+| upload the spool and submit | 0.89, 0.67 s | 14.3, 6.7 s |
+| seal, upload and submit in one pass | 1.0, 0.83 s | 19.3, 10.7 s |
+| download, open and sum up every group's result | 1.0, 1.0 s | 9.5, 4.5 s |
+| download, open and label every document | 1.4, 1.2 s | 12.2, 7.8 s |
 
-Reading results grows with the job. The three steps that write to disk took 16 to 19 times as long for ten times the data.
-The likely cause is the disk, which was shared: `dd` wrote 1.7 GB to it at 239 MB/s in the same hour. That was not confirmed on a quiet host.
+In the first run the steps that write to disk took 16 to 19 times as long for ten times the data, and in the second 5 to 13 times.
+The disk was shared too, and gave between 239 MB/s and 1.8 GB/s that hour, so the difference is most likely the disk's.
 
 Opening a result costs about 4 µs, mostly in setting up AES-SIV for its own key, so pages are opened on all cores.
 
