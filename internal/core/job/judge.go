@@ -197,6 +197,12 @@ func (j *Job) rejudge(id ident.Task, votes, mostVotes int) {
 	case t.verdict == accepted:
 		j.setVerdict(t, rechecking)
 		j.doubted = append(j.doubted, id)
+		// Attempts that were still out when the result was accepted have had no deadline since.
+		for _, a := range j.attempts(id) {
+			if a.stage() == holding {
+				j.Overdue(a.enrollment(), id)
+			}
+		}
 	}
 }
 

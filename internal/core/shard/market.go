@@ -46,6 +46,9 @@ func (s *State) openMarket() {
 			r.lastLimit = limit
 			s.epoch++
 		}
+		if r.stuckAnew(s.world.Now) {
+			s.epoch++
+		}
 		if !s.serving || !s.granting() {
 			continue
 		}

@@ -24,6 +24,10 @@ const (
 	blindDeadline = 90 * time.Second
 	sweepEvery    = 100 * time.Millisecond
 
+	// Spent owners are asked again once cards have lain undealt for firstStuckCall, and then at most lastStuckCall apart.
+	firstStuckCall = 2 * time.Second
+	lastStuckCall  = 30 * time.Second
+
 	// evenPace is the pace of a machine that takes the job's mean time.
 	evenPace = 1 << 10
 	// paceWindow and timeWindow are how many hands a machine's pace and a job's times are averaged over.
@@ -46,6 +50,8 @@ type run struct {
 	fastPace int64
 	// lastLimit is dealingLimit as of the last command.
 	lastLimit uint32
+	// stuckCallAt is when stuckAnew last held.
+	stuckCallAt time.Duration
 	// noneToWaitFor is the last sweep's finding that only unproven machines could take the job's troubled cards.
 	noneToWaitFor bool
 }
@@ -130,6 +136,17 @@ func (r *run) dealingLimit() uint32 {
 		return r.job.Limit()
 	}
 	return 0
+}
+
+// stuckAnew reports, at growing intervals, that cards lie undealt although the job knows of an owner who may take one.
+// That may be an owner who was told that it is spent, and has since lost an attempt that it may take again free.
+func (r *run) stuckAnew(now time.Duration) bool {
+	undealt := r.job.Undealt()
+	if undealt < firstStuckCall || now-r.stuckCallAt < min(undealt/2, lastStuckCall) || r.job.State() != job.Running {
+		return false
+	}
+	r.stuckCallAt = now
+	return true
 }
 
 // sweep finds the hands that are past their deadlines. A deadline is worked out only when the earliest possible one

@@ -54,7 +54,7 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 	job.Visit(im, &s.world, &r.job)
 	s.byID[r.job.Order().ID] = r
 	image.Int(im, &r.openHands)
-	image.Ints(im, &r.firstDealt, &r.taskTime, &r.workTime, &r.handTime)
+	image.Ints(im, &r.firstDealt, &r.stuckCallAt, &r.taskTime, &r.workTime, &r.handTime)
 	image.Ints(im, &r.samples, &r.fastPace)
 	image.Int(im, &r.lastLimit)
 	image.Bools(im, &r.noneToWaitFor)
