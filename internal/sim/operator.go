@@ -201,15 +201,19 @@ func setStanding(order directory.SetStanding) func(uint64) directory.Command {
 	}
 }
 
-// notePresence stands in for heartbeats. An enrollment is reachable while it has a machine that is not paused, gone or revoked.
+// away reports whether all of an enrollment's machines are paused, gone or revoked.
+func (w *world) away(e ident.Enrollment) bool {
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return m.enrollment == e && !m.gone && (w.calm || w.Now() >= m.awayUntil) && !w.witness.revoked(m.id)
+	})
+}
+
+// notePresence stands in for heartbeats.
 func (w *world) notePresence() {
 	w.directory.reach(w, func(c *control) {
 		var presence directory.SetPresence
 		for _, e := range w.operator.enrolled {
-			present := slices.ContainsFunc(w.machines, func(m *machine) bool {
-				return m.enrollment == e && !m.gone && (w.calm || w.Now() >= m.awayUntil) && !w.witness.revoked(m.id)
-			})
-			if present {
+			if !w.away(e) {
 				presence.Reachable = append(presence.Reachable, e)
 			} else {
 				presence.Seen = append(presence.Seen, e)
