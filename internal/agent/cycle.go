@@ -194,8 +194,9 @@ func (a *Agent) openReply(request, sealed []byte, asked time.Time) (reply exchan
 func (a *Agent) takeReply(l *lane, reply *exchange.Reply, now moment) {
 	if reply.Seq >= l.asked.Seq {
 		a.acknowledge(&l.asked)
-	} else if len(l.asked.Reports) > 0 {
-		// The ledger left the number unspent, because the input behind a report was not the customer's.
+	} else if len(l.asked.Reports) > 0 && len(reply.Grants) > 0 {
+		// The ledger left the number unspent and wants the work again, because the input behind a report was not the
+		// customer's. With no grants the job has ended or the shard has paused, and the placer is not to blame.
 		a.link.fail(errBadInput)
 	}
 	earlier := l.hand
