@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"capline/internal/localcluster"
@@ -13,11 +14,28 @@ import (
 // Binary builds capline for a test. The build cache makes all but the link free.
 func Binary(t testing.TB) string {
 	t.Helper()
+	dependOnSources(t)
 	binary := filepath.Join(t.TempDir(), "capline.exe")
 	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "capline/cmd/capline").CombinedOutput(); err != nil {
 		t.Fatalf("building capline: %v\n%s", err, out)
 	}
 	return binary
+}
+
+// dependOnSources looks at every source file of the binary. go test sees what a test looks at but not what
+// a child process does, so without this it would repeat a cached pass after the servers' code had changed.
+func dependOnSources(t testing.TB) {
+	t.Helper()
+	const folderOfOurs = `{{if and .Module .Module.Main}}{{.Dir}}{{"\n"}}{{end}}`
+	folders, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", folderOfOurs, "capline/cmd/capline").Output()
+	if err != nil {
+		t.Fatalf("listing capline's packages: %v", err)
+	}
+	for folder := range strings.Lines(string(folders)) {
+		if _, err := os.ReadDir(strings.TrimSpace(folder)); err != nil { // opening a folder records its files' sizes and times
+			t.Fatal(err)
+		}
+	}
 }
 
 // Start runs a cluster until the test ends. It fills in Binary and Dir if they are empty.
