@@ -3,6 +3,8 @@ package main
 import (
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -62,11 +64,11 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	must(t, err)
 	link := newMeteredLink(t, token.Addrs[0])
 
-	// At most 8 packs of 5 MiB are in flight, so at least 20 MiB is stored when the link is cut.
-	const size = 80 << 20
+	// At most 12 packs of 5 MiB are in flight, so at least 60 MiB is stored when the link is cut.
+	const size = 160 << 20
 	link.allowance.Store(size * 3 / 4)
 	customer := operator.newCustomer("firm", "--addr", link.addr)
-	texts := documents(80)
+	texts := documents(160)
 	for i := range texts {
 		texts[i] = strings.Repeat(texts[i]+"\n", (1<<20)/(len(texts[i])+1))
 	}
@@ -85,7 +87,7 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 		ID      string
 		Resumed bool
 	}](customer, append(submit, "--wait")...)
-	if len(begun) != 1 || second.ID != begun[0].Name() || !second.Resumed || link.sent.Load() > size*4/5 {
+	if len(begun) != 1 || second.ID != begun[0].Name() || !second.Resumed || link.sent.Load() > size*2/3 {
 		t.Fatalf("began %v; then got %+v, for %d more bytes of %d", begun, second, link.sent.Load(), size)
 	}
 	if jobs := ask[struct{ Jobs []jobStatus }](customer, "jobs").Jobs; len(jobs) != 1 {
@@ -106,5 +108,19 @@ func TestAClusterThatDoesNotAnswerHasItsOwnExitCode(t *testing.T) {
 	p.exits(5, "safe to repeat", "jobs", "--token", token, "--patience", "100ms")
 	if code := up.interrupt(); code != 0 {
 		t.Errorf("capline up ended with code %d", code)
+	}
+}
+
+func TestUpNamesAMissingBucketAndFoundsNothing(t *testing.T) {
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>NoSuchBucket</Code></Error>", http.StatusNotFound)
+	}))
+	defer store.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	p := newPerson(t)
+	p.exits(2, `bucket "mistyped" does not exist`, "up", "--blobs", "s3://mistyped?endpoint="+store.URL)
+	if left, err := os.ReadDir(p.home); len(left) > 0 || err != nil {
+		t.Errorf("the profile holds %v (%v)", left, err)
 	}
 }

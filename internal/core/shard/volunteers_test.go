@@ -110,10 +110,16 @@ func TestMachinesThatFailLieOrHoardAreBenchedAndCanEarnTheirWayBack(t *testing.T
 }
 
 func TestATaskThatAlwaysFailsStopsAfterBoundedReadsAndNamesItsCause(t *testing.T) {
-	for _, owners := range []int{5, 200} {
+	for _, fleet := range []struct {
+		owners, mostReaders int
+		proven              bool
+	}{{5, 5, false}, {200, job.MaxReaders, false}, {200, job.MaxFaults + 1, true}} {
 		f := shardtest.New(1)
 		readers := map[ident.Enrollment]bool{}
-		for _, m := range f.Enroll(owners, 1) {
+		if f.Enroll(fleet.owners, 1); fleet.proven {
+			finish(t, f, f.Submit(shardtest.Terms(3000, 3000)), time.Hour)
+		}
+		for _, m := range f.Machines {
 			m.Misbehave = func(r *exchange.Report) bool {
 				if r.Task == ident.GroupTask(7) {
 					r.Failure, readers[m.Enrollment] = exchange.MemoryLimit, true
@@ -123,8 +129,8 @@ func TestATaskThatAlwaysFailsStopsAfterBoundedReadsAndNamesItsCause(t *testing.T
 		}
 		j := f.Submit(shardtest.Terms(300, 300))
 		status := finish(t, f, j, time.Hour)
-		if status.Failed != 1 || status.Accepted != 299 || !strings.Contains(status.Reason, "memory limit") || len(readers) > job.MaxReaders {
-			t.Errorf("%d of %d owners read it: %+v", len(readers), owners, status)
+		if status.Failed != 1 || status.Accepted != 299 || !strings.Contains(status.Reason, "memory limit") || len(readers) > fleet.mostReaders {
+			t.Errorf("in %+v, %d owners read it: %+v", fleet, len(readers), status)
 		}
 		if r := results(t, j, ident.GroupTask(7))[0]; r.Failure != exchange.MemoryLimit {
 			t.Errorf("its result is %+v", r)
