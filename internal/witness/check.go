@@ -96,6 +96,19 @@ func (h *History) ownersAt(when time.Duration) ownership {
 	return owners
 }
 
+// nextMerge is when the first merge was sent that names an owner and was not yet acknowledged at a time, or Never.
+func (h *History) nextMerge(owner ident.Enrollment, when time.Duration) time.Duration {
+	for _, merge := range h.Merges {
+		if merge.Answered <= when {
+			continue
+		}
+		if owners := h.ownersAt(merge.Answered); owners.of(merge.Enrollments[0]) == owners.of(owner) {
+			return merge.Sent
+		}
+	}
+	return Never
+}
+
 type set[T comparable] map[T]bool
 
 func add[K, T comparable](sets map[K]set[T], key K, item T) {

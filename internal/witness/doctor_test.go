@@ -76,6 +76,11 @@ func combineOf(group uint32, key [32]byte, sealed string) Hand {
 // forgeries has, for each promise, the smallest changes to a sound record that break it.
 var forgeries = map[string][]func(trial){
 	"cap": {
+		func(t trial) {
+			t.mergeNobodies()
+			limit := int(last(t.Statuses).Limit)
+			t.Counts = []Count{{latest, map[ident.Enrollment]int{nobody: limit}}, {Span{Never - 5, Never - 4}, map[ident.Enrollment]int{nobody: limit + 1}}}
+		},
 		func(t trial) { t.deal(handOf(nobody, later, 0, last(t.Statuses).Limit+1)) },
 		func(t trial) {
 			t.deal(handOf(nobody, later, 1, last(t.Statuses).Limit+1), combineOf(0, [32]byte{}, ""))

@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 
+	"capline/client"
+	"capline/internal/core/layout"
 	"capline/internal/localcluster"
 )
 
@@ -20,6 +23,8 @@ type saboteur struct {
 	dice    *rand.Rand
 	// cancel tells a customer to cancel now.
 	cancel chan struct{}
+	// suspects are suspended while some shards cannot hear of it.
+	suspects []owner
 	// minority is the most ledgers that may fail at once, and majority the rest. They are drawn anew for each fault.
 	minority, majority servers
 	oldDisks           map[*localcluster.Process]string
@@ -33,7 +38,7 @@ func (s *saboteur) inflictAll() {
 	}{
 		{"kill", s.killMinority}, {"pause", s.pauseMinority}, {"partition", s.partition},
 		{"old disk", func() { s.outvote(s.rollBack) }}, {"empty disk", func() { s.outvote(s.wipe) }},
-		{"restart of everything", s.restartEverything},
+		{"restart of everything", s.restartEverything}, {"shards cut off from the directory", s.starveShards},
 	}
 	s.copyDisks()
 	for _, i := range s.dice.Perm(len(faults)) {
@@ -124,6 +129,22 @@ func (s *saboteur) partition() {
 	}
 	s.wait()
 	s.wait()
+}
+
+// starveShards cuts the directory's leader from a minority, whose shards keep their quorums and go on granting.
+// A suspension cannot reach them, so it must not be acknowledged.
+func (s *saboteur) starveShards() {
+	directory := s.cluster.Ledger(s.cluster.Health(s.ctx).Leader(layout.Directory))
+	others := slices.DeleteFunc(slices.Concat(s.minority, s.majority), func(p *localcluster.Process) bool { return p == directory })
+	if directory != nil {
+		s.network.stall(others[:len(s.minority)], servers{directory}, false)
+	}
+	var operator sync.WaitGroup
+	operator.Go(func() { s.bar(client.StandingRequest{Standing: client.Suspended}, s.suspects...) })
+	s.wait()
+	s.wait()
+	s.network.heal()
+	operator.Wait()
 }
 
 // outvote is the sequence that loses committed entries in stock Raft. A bare majority commits while the minority

@@ -184,25 +184,39 @@ func (r *recorder) merge(owners ...owner) bool {
 	return r.ok(err)
 }
 
-// bar suspends an owner for a while, revokes one of its machines, or revokes it.
-func (r *recorder) bar(o owner, dice *rand.Rand) bool {
-	r.unsteady(o)
-	request := client.StandingRequest{Standing: client.Revoked, Role: client.Owner, Names: []string{o.Name}}
-	bar := Bar{Enrollment: o.Enrollment, Lifted: Never}
-	switch dice.IntN(3) {
-	case 0:
-		request.Standing = client.Suspended
-	case 1:
-		bar.Enrollment, bar.Machine = 0, o.machines[0].Machine
-		request = client.StandingRequest{Standing: client.Revoked, Machines: []ident.Machine{bar.Machine}}
+// barSomehow suspends an owner, revokes it, or revokes one of its machines.
+func (r *recorder) barSomehow(o owner, dice *rand.Rand) bool {
+	return r.bar([]client.StandingRequest{
+		{Standing: client.Suspended},
+		{Standing: client.Revoked},
+		{Standing: client.Revoked, Machines: []ident.Machine{o.machines[0].Machine}},
+	}[dice.IntN(3)], o)
+}
+
+// bar bars the owners, or the request's machines if it has any. It lifts a suspension after a while.
+func (r *recorder) bar(request client.StandingRequest, owners ...owner) bool {
+	r.unsteady(owners...)
+	var bars []Bar
+	for _, machine := range request.Machines {
+		bars = append(bars, Bar{Machine: machine})
+	}
+	for _, o := range owners {
+		if len(request.Machines) == 0 {
+			request.Role, request.Names = client.Owner, append(request.Names, o.Name)
+			bars = append(bars, Bar{Enrollment: o.Enrollment})
+		}
 	}
 	sent := r.now()
 	err := r.operator.SetStanding(r.ctx, request)
-	if bar.Span = r.since(sent); err == nil && request.Standing == client.Suspended {
+	span, lifted := r.since(sent), Never
+	if err == nil && request.Standing == client.Suspended {
 		sleep(r.ctx, time.Second)
-		bar.Lifted, request.Standing = r.now(), client.Active
+		lifted, request.Standing = r.now(), client.Active
 		err = r.operator.SetStanding(r.ctx, request)
 	}
-	r.write(func(h *History) { h.Bars = append(h.Bars, bar) })
+	for _, bar := range bars {
+		bar.Span, bar.Lifted = span, lifted
+		r.write(func(h *History) { h.Bars = append(h.Bars, bar) })
+	}
 	return r.ok(err)
 }

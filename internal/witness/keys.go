@@ -8,15 +8,31 @@ import (
 	"capline/internal/ident"
 )
 
-// checkCap holds each enrollment to the working limit, which is worked out here and not taken from the cluster.
+// checkCap holds each owner to the working limit, which is worked out here and not taken from the cluster.
+// A merge may join owners who were each at the limit, and any of their machines may then take over a task that
+// another was charged for. So from then on it is the union that counts, and it may not grow past the limit.
 func (t trial) checkCap() {
-	limit := t.Terms.Cap / max(1, t.Terms.MergeMargin)
+	limit := int(t.Terms.Cap / max(1, t.Terms.MergeMargin))
 	if t.Terms.MergeMargin == 0 && !last(t.Statuses).Lifted {
 		limit /= 2
 	}
-	for enrollment, groups := range t.exposure(nil, Never) {
-		if len(groups) > int(limit) {
-			t.breach("enrollment %d got keys to %d groups, with a limit of %d and a cap of %d", enrollment, len(groups), limit, t.Terms.Cap)
+	opened := t.Statuses[0].Sent
+	owners := t.ownersAt(opened)
+	for owner, groups := range t.exposure(owners, Never) {
+		if merged := t.nextMerge(owner, opened); merged != Never {
+			groups = t.exposure(owners, merged)[owner]
+		}
+		if len(groups) > limit {
+			t.breach("owner %d got keys to %d groups, with a limit of %d and a cap of %d", owner, len(groups), limit, t.Terms.Cap)
+		}
+	}
+	for _, before := range t.Counts {
+		for _, now := range t.Counts {
+			for owner, charged := range now.Charged {
+				if charged > max(limit, before.Charged[owner]) && now.After(before.Span) && now.Answered < t.nextMerge(owner, before.Sent) {
+					t.breach("owner %d went from %d groups to %d by %v, with a limit of %d and no merge", owner, before.Charged[owner], charged, now.Span, limit)
+				}
+			}
 		}
 	}
 }

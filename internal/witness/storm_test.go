@@ -39,7 +39,7 @@ func TestEveryPromiseHoldsInWhatClientsSawWhileServersFailed(t *testing.T) {
 	}
 }
 
-// The fleet has 165 owners, of which 135 work steadily. On these terms a job needs 83 to 99.
+// The fleet has 173 owners, of which 135 work steadily. On these terms a job needs 83 to 99.
 var mixedTerms = []client.JobOptions{
 	{Cap: 0.1},
 	{Cap: 0.05, MergeMargin: 1}, // any merge of two giants is an overrun
@@ -58,6 +58,7 @@ func storm(t *testing.T, binary string, replicas int, seed uint64) *recorder {
 	defer f.running.Wait()
 	defer stopWork()
 	toMerge, toBar := f.muster()
+	suspects := f.start(f.enroll("suspect", 8, 1), honest)
 	for i, placer := range cluster.Placers {
 		reader := r.connect(cluster.CustomerToken, time.Second, placer.Addr)
 		f.running.Go(func() { r.browse(working, reader, r.dice(uint64(10+i))) })
@@ -75,14 +76,14 @@ func storm(t *testing.T, binary string, replicas int, seed uint64) *recorder {
 	people.Go(func() { r.starve(raging, customer) })
 	people.Go(func() { r.keepMerging(raging, toMerge) })
 	people.Go(func() {
-		for dice := r.dice(6); len(toBar) > 0 && sleep(raging, between(dice, 1500, 3500)) && r.bar(toBar[0], dice); {
+		for dice := r.dice(6); len(toBar) > 0 && sleep(raging, between(dice, 1500, 3500)) && r.barSomehow(toBar[0], dice); {
 			toBar = toBar[1:]
 		}
 	})
 	func() {
 		defer close(cancel)
 		defer calm()
-		(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel}).inflictAll()
+		(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, suspects: suspects}).inflictAll()
 	}()
 	t.Logf("%v: healed", r.now())
 	people.Wait()
