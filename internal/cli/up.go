@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/blob"
 	"capline/internal/cli/profile"
 	"capline/internal/ledger/setup"
 	"capline/internal/localcluster"
@@ -52,6 +53,11 @@ func (a *app) upCommand() *cobra.Command {
 func localClusterDir(home profile.Profile) string { return filepath.Join(home.Dir, "cluster") }
 
 func (a *app) up(ctx context.Context, home profile.Profile, options localcluster.Options) error {
+	if options.Blobs != "" && setup.CheckEmpty(localcluster.Home(options.Dir)) == nil {
+		if err := checkStore(ctx, options.Blobs); err != nil {
+			return usageErrorf("--blobs: %w", err)
+		}
+	}
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -70,6 +76,20 @@ func (a *app) up(ctx context.Context, home profile.Profile, options localcluster
 		return err
 	}
 	return a.watchServers(ctx, cluster)
+}
+
+// checkStore finds a wrong address, bucket or credential before a cluster is founded on it for good.
+func checkStore(ctx context.Context, location string) error {
+	store, err := blob.Open(location)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultPatience)
+	defer cancel()
+	for _, err := range store.List(ctx, "jobs") {
+		return err
+	}
+	return nil
 }
 
 func (a *app) showUp(cluster *localcluster.Cluster, dir string) error {
