@@ -141,6 +141,8 @@ func (s *State) checkInvite(c *Invite) error {
 		switch {
 		case names[invitee.Name]:
 			return errorf(ErrInvalid, "the name %q is given twice", invitee.Name)
+		case id != 0 && holder != (accountRef{c.Role, id}) && c.Role == Owner:
+			return errorf(ErrConflict, "the owner name %q is taken: choose another, and if it is for the same owner, merge the two before you pass the invitation on", invitee.Name)
 		case id != 0 && holder != (accountRef{c.Role, id}):
 			return errorf(ErrConflict, "the %s name %q is taken: choose another", c.Role, invitee.Name)
 		case id == 0 && (taken || hashes[invitee.Hash]):
