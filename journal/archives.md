@@ -40,6 +40,13 @@ downloads wait their turn, for at most 30 s each.
 
 A load goes on when its caller times out, so a retry finds it done and a job of any size is read in the end.
 
-## Not done
-Uploads for a job that is never submitted stay in the blob store. The ledger keeps no record of a ticket, so removing
-them needs a sweep by age.
+## Uploads that are never submitted
+They used to stay for ever. Three ways to remove them were weighed, and only the last was built.
+
+| design | verdict |
+|---|---|
+| list `jobs/`, and remove old blobs of jobs that the directory does not know | A trial restore beside the real cluster would delete the real one's input. It also lists every pack. |
+| a note for each ticket; look in the directory, then delete | A submit can pass its check of the packs, and be bound, just as they go. |
+| **a note for each ticket, under the incarnation; commit the job as deleted, then delete** | The log orders the submit and the removal, and the existing purge finishes the work after a crash. |
+
+A customer who comes back after that is told so once, and the next `submit` starts a new job.

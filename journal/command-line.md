@@ -19,6 +19,10 @@ People say "half a percent" and type 0.5, which as a share is a hundred times th
 and docs write it that way, and `submit` states the cap in groups and percent before it uploads. A bare number stays a share, as in
 drill files and the Go client.
 
+Stating it was not enough, since the upload starts in the same second. Refusing a bare `0.5` would break every script that says
+`--cap 1`, and reading it as a percentage would make `0.005` mean two things. So at a terminal `submit` asks before it takes a bare 0.1
+or more. A script is still taken at its word.
+
 The default cap takes 803 owners, so a first trial with a handful of workers is always held. `plan` and `submit` therefore name the
 smallest cap that the present fleet can meet.
 

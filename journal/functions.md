@@ -30,9 +30,23 @@ module before compiling it: every table gets a maximum, and every function that 
 | **and on entry to functions** | 4.5 ms | 15.0 ms | 5.8 MB/s |
 
 The surprise is that the time limit costs a factor of seven on large inputs, since each check leaves the compiled code. Closing the
-recursion gap adds only 18%. Two designs were not built: a countdown injected into the module, which should win back most of the
-factor but needs a decoder for every instruction; and a child process for modules, which would also contain the one known gap that
-is left, a module crafted to exhaust the compiler.
+recursion gap adds only 18%. A countdown injected into the module should win back most of the factor. It needs a decoder
+for every instruction, and was not built.
+
+## The compiler is outside every limit
+wazero cannot be interrupted within a function, and its work is not linear in a module's size. A 22 KB module with 2,500 locals,
+each read after 2,500 empty `if`s, is enough. Bounding such shapes one by one in `confine.go` would be a list that is never
+complete. Running every call in a child process would put a pipe under each document. So a worker only *compiles* in a child
+first, which watches its own memory and the clock, and compiles for use only what passed there.
+
+| host load about 100, one run each | time | peak RSS | outcome |
+|---|---|---|---|
+| that module, in the process | 17.0 s | 640 MiB | compiled |
+| that module, in a trial of 384 MiB | 2.4 s | 326 MiB | refused |
+| `examples/topics`, in a trial | 1.1 s | 67 MiB | passed |
+
+The price is one more compile for each module and machine. Still unbounded: the sum of the 32 compiled modules that a worker keeps,
+each of which passed its own trial.
 
 ## What failed
 - wazero's fake clock advances 1 ms a reading and ignores sleeps, so a Go module that slept for an hour spun, and the test that

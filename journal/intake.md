@@ -37,10 +37,16 @@ without a word. One splitter serves all dialects and does only the first.
   Excel's `sep=;` line need no code of their own.
 - The fingerprint hashes content, not sizes and dates. It costs a full read, which also proves that every file is readable.
 - Paths cannot leave the load file's folder by default. Otherwise a row from the other side of a lawsuit could name a private file
-  and have it sent to volunteers. The check is on the path as written; a symbolic link inside the folder is followed.
+  and have it sent to volunteers. The first check was on the path as written, which a symbolic link in an unpacked delivery
+  walks past. Links are now resolved, for folders too. Remembering the last file's real folder keeps that to one `lstat` a file:
+  100,000 files took 1.4 s of CPU, against 1.4 and 1.5 s before. `os.Root` was not tried: it refuses absolute links, and links from
+  one root into the other.
 - `NULL` and `N/A` in a family column would have made one giant family.
-- Undeclared encodings are not guessed. A Windows-1252 CSV with ASCII IDs therefore gives the function different bytes from its UTF-8
-  twin. Refusing it would break the rule that documents may be in any encoding; an ID or path that is not UTF-8 is refused.
+- Undeclared encodings are not guessed. At first their bytes were passed on, since documents may be in any encoding. That was
+  wrong: Excel's plain CSV with ASCII IDs silently got other labels than its UTF-8 twin. Assuming Windows-1252 would do the same to
+  Shift-JIS. So text in a load file must be UTF-8 or have its encoding named, and `--encoding raw` is for those who mean bytes.
+- Results were once compared only with the input's own name, and only by `try`. The scan already has every document's file in hand,
+  so it now refuses an output that is any of them.
 
 Of 141 re-saved variants of four small samples (CSV, TSV, JSON Lines, DAT), every one that kept the documents' text gave the same
 groups or an error. Bare carriage returns as line ends are the one ordinary form that is refused.

@@ -35,7 +35,7 @@ func TestEveryCommandHasExamplesWhoseFlagsExist(t *testing.T) {
 }
 
 func TestTheManualsUseCommandsAndFlagsThatExist(t *testing.T) {
-	for _, name := range []string{"customer", "volunteer", "console"} {
+	for _, name := range []string{"customer", "volunteer", "console", "inputs", "functions", "reference"} {
 		text, err := os.ReadFile("../../docs/" + name + ".md")
 		if err != nil || checkCommandLines(t, string(text)) == 0 {
 			t.Errorf("%s.md has no commands: %v", name, err)
