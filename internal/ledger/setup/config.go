@@ -58,7 +58,8 @@ type PlacerConfig struct {
 	Root      pki.Root          `json:"authority"`
 	Token     string            `json:"token"`
 	TicketKey ed25519.PublicKey `json:"ticket_key"`
-	CacheMiB  int64             `json:"cache_mib"`
+	// CacheMiB is the memory for ciphertext. Zero leaves it to the placer, whose default depends on the blob store.
+	CacheMiB int64 `json:"cache_mib"`
 }
 
 // Vault returns the keys of the config's cluster.
@@ -98,8 +99,8 @@ func LoadLedger(path string) (LedgerConfig, error) {
 func LoadPlacer(path string) (PlacerConfig, error) {
 	var c PlacerConfig
 	path, err := load(path, placerFormat, &c)
-	if err == nil && (len(c.Ledgers) == 0 || c.Token == "" || len(c.TicketKey) != ed25519.PublicKeySize || c.CacheMiB < 1 || c.CacheMiB > 1<<30) {
-		err = fmt.Errorf("%s needs ledgers, token, ticket_key and cache_mib: start again from the file that `capline init` wrote", path)
+	if err == nil && (len(c.Ledgers) == 0 || c.Token == "" || len(c.TicketKey) != ed25519.PublicKeySize || c.CacheMiB < 0 || c.CacheMiB > 1<<30) {
+		err = fmt.Errorf("%s needs ledgers, token and ticket_key, and a cache_mib that is not negative: start again from the file that `capline init` wrote", path)
 	}
 	return c, err
 }

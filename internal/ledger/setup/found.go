@@ -32,7 +32,6 @@ const (
 )
 
 const (
-	defaultCacheMiB = 2048
 	// MetricsOffset is how far above a server's port its metrics are, unless its config is changed.
 	MetricsOffset = 1000
 )
@@ -189,7 +188,7 @@ func writePlacers(dir string, ledger LedgerConfig, addrs []string, token string)
 	for i, addr := range addrs {
 		config := PlacerConfig{
 			Server: serverAt(placerFormat, addr, ledger.Blobs), Ledgers: ledger.Layout.Addrs(), Root: vault.Root(), Token: token,
-			TicketKey: vault.TicketKey().Public().(ed25519.PublicKey), CacheMiB: defaultCacheMiB,
+			TicketKey: vault.TicketKey().Public().(ed25519.PublicKey),
 		}
 		if err := save(filepath.Join(dir, PlacerName(i+1), ConfigName), config); err != nil {
 			return err
