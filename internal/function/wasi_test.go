@@ -129,7 +129,7 @@ func TestCancellationIsNotTheFunctionsFault(t *testing.T) {
 	p := probe(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	go cancel()
-	if _, err := p.Run(ctx, group("spin")); err != context.Canceled {
+	if _, err := p.Run(ctx, group("spin")); err != context.Canceled { //nolint:errorlint // A failure wrapped around it would blame the function.
 		t.Fatal(err)
 	}
 }
@@ -175,7 +175,7 @@ func TestLimitsHoldOutsideLoopsAndLinearMemory(t *testing.T) {
 		"not a module":      {[]byte("#!/bin/sh"), ErrBadModule},
 	} {
 		s := ModuleSpec(test.wasm)
-		if test.want == ErrTimeLimit {
+		if errors.Is(test.want, ErrTimeLimit) {
 			s.Seconds = 1
 		}
 		if _, err := new(Loader).Load(t.Context(), s, serving(test.wasm)); !errors.Is(err, test.want) {
