@@ -1,0 +1,123 @@
+# A check of clients' histories, written from the manuals
+
+## The problem
+
+The drills' checks and the simulator grew up beside the code, so they can share its misreadings. `internal/witness` was written
+by a model that wrote none of the product, from the design and the manuals, without reading `internal/drill/check` or `internal/sim`.
+It uses the product's clients and message formats, and has its own recorder, faults and rules.
+
+```sh
+go test -count=1 ./internal/witness                                                   # about 35 s
+go test -count=1 ./internal/witness -run EveryPromise -v -timeout 0 -seed 1 -rounds 18   # about 30 s a round
+```
+
+A seed fixes the faults, the fleet and the jobs. It cannot fix how real processes interleave.
+
+## One round
+
+A round runs a cluster of 3 replicas and one of 5, each with 3 placers, 173 owners and about 450 machines.
+
+| who | does |
+|---|---|
+| real agents | work honestly, lose replies, replay through other placers, reboot, run as clones, lie in step with their owner's other machines, or crash |
+| grabbers | have a placer's certificate, skip the lottery, and put every number to every ledger, deposed ones too. They never work, and ignore a revocation |
+| customers | keep five jobs open, on default, strict, lifted and impossible terms. They submit again, audit against earlier checkpoints, resume, and cancel during the partition |
+| a reader at each placer | reads status, results and charges of live and archived jobs |
+| the operator | merges owners in chains, suspends and revokes |
+| faults, in random order, each with a placer dead or frozen | a minority killed, frozen, or cut off one way or both; shards cut off from the directory; an old disk, and an empty one, left alone with the replicas that lag; everything killed, with a minority coming back old or empty |
+
+## The promises, and their checks
+
+One operation is held to another only if it was sent after the other was answered. Each check must also catch forgeries of the
+record that has just passed (`doctor_test.go`), on every run.
+
+| check | the manuals say |
+|---|---|
+| cap | No owner gets keys to more groups than the limit: half the cap, the cap after a lift, or cap/k. Every key counts. |
+| cap after a merge | Exposure is the union. An owner over the cap gets no key, not even a resend. |
+| charged first | A key leaves only after its charge is durable, and nothing is refunded. |
+| overrun reported | The job waits for the customer and names the groups. Ended jobs report it too. |
+| a key a group | No key opens another group, and a combiner gets result keys only. |
+| repeats are free | A spent number returns the same hand. |
+| barred, ended | No key follows an acknowledged suspension, revocation or cancel. An ended job stays ended. |
+| one result, results stay | Every read gives the same bytes, and what was shown never vanishes. |
+| reports count | An acknowledged report survives, late or not. |
+| right answers | Results and the summary equal a local run's. No sound task is given up. |
+| agreement first | Nothing is shown before enough different owners have sent those bytes. |
+| independence, combiners are new | Combiners have not read their groups. Independence lost to a merge is made good before the job finishes, or reported if it had ended. |
+| one budget, status only gains | A repeated submit is the same job. Nothing raises its cap or forgets its progress. |
+| held unread | With too few owners nothing is dealt, and the hold gives the number. |
+| progress | Jobs finish after healing, and are archived. |
+| audit | It never fails on an honest cluster, and is `qualified` exactly when the status admits a reason. |
+| customers' privacy | Another customer cannot see or cancel the job. The operator gets no results or transcript. |
+
+A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
+
+It does not check: that draws are unpredictable, disputes, restores, changes of membership, a blob store that fails, or any timing.
+SIGKILL keeps unsynced writes, so it cannot see a missing fsync. Its jobs are small, and it does not force a snapshot.
+
+## What it found
+
+Seeds 1 to 18, on a host with a load average of 90 to 240: 36 clusters, 583 jobs, 607,197 hands, 1,248,131 reports, 8,847 reads,
+1,869 audits, 251 merges and 819 overruns. Owners stood exactly at the limit 21,117 times. **No promise was broken.** Two other faults:
+
+- **A cancel made machines blame their placer.** The ledger drops a report on an ended job and leaves its number unspent. The agent
+  took that for forged input, warned of damage and reconnected: 2 of 2 machines. It now does so only if the work is dealt to it again.
+- **`go test` repeated a cached pass over a broken ledger.** It cannot see what a child `go build` reads, and four planted bugs
+  "passed" that way. `clustertest.Binary` now opens the folders of the binary's sources.
+
+The check itself was wrong twice.
+
+- **It held each enrollment to the limit, even after a merge**, and 2 of 32 clusters failed, one with 77 groups against 75. But a merged
+  owner's machines take over each other's overdue tasks free. In both cases that a rerun produced, the excess was groups that a merged sibling
+  had been given (26 against 25 with 3 shared; 18 against 16 with 2). The promise is about owners. The check now holds an owner's keys to
+  the limit until its next merge is sent, and forbids its charge to grow past the limit between merges, which the first version did not.
+- **It missed a directory that acknowledges too early**, because shards hear within milliseconds. Hence the fault that cuts shards off from the directory alone.
+
+Bugs planted in the real servers, one run each:
+
+| bug | caught by |
+|---|---|
+| an old disk recovers on a majority's word | acknowledged jobs vanished |
+| merges and suspensions are acknowledged at once | barred; cap after a merge |
+| revoked machines are served | barred |
+| a spent number draws again | repeats are free; reports count |
+| a reader may combine its own group | combiners are new; independence; audit |
+| the limit is one too high | cap; audit |
+| inputs' stamps are not checked | the dishonest placer passed a forged result |
+| the cache of channels ignores the enrollment | the dishonest placer billed another owner |
+
+## The dishonest placer
+
+`crook_test.go` is a placer of its own, on real ledgers, and the only one that the machines and the customer know. An owner with 40
+machines hands it every key and reports the result of a forged input. It plays 17 tricks: it relabels, alters, redirects and replays requests,
+swaps and alters replies, calls and inputs, fakes refusals and bounces, and seals false input under a group's true key with the true stamp.
+
+In one run honest machines computed the forged result 164 times, and none was accepted. Each owner's charge equalled the keys in its
+own machines' replies, and no key, token or document was in anything that the placer saw.
+
+## Faults that users of other schedulers have met
+
+Mishaps are cases of `TestMishapsOfVolunteers`, in `internal/witness`. Other tests are in `internal/core/shard` unless a package is named.
+
+| seen in | scenario | test |
+|---|---|---|
+| BOINC 3061 | every grant reply is lost | `TestLostRepliesReplaysAndRebootsGetTheSameHandFree` |
+| BOINC 4117 | a machine asks in a tight loop | `TestAMachineThatAsksInATightLoopHoldsFewKeys` |
+| BOINC 1005, 2138 | the first result is wrong, or the checker late | `TestNothingIsAcceptedBeforeTwoOwnersAgree`, `TestASilentMachinesTaskIsRetriedFromSpareBudgetOnlyAfterTheFreshCards` |
+| BOINC 566 | a machine's clock jumps | `pki.TestAMachineWhoseClockIsWrongStillConnectsButAServerDoesNot`. No test moves a running agent's clock; it reads only the monotonic one |
+| BOINC 1700 | power is cut during an upload | mishap: a power cut before, halfway through and just after sending a report (new) |
+| Folding@home bastet 216 | a state folder is cloned | mishap: a cloned machine (new) |
+| Folding@home bastet 290 | a reboot with work in hand | `agent.TestARestartResumesTheOpenHandWithoutDrawing`, and the power cut above |
+| Folding@home issues 511 | the server is down for a minute | `agent.TestAfterALongOutageMachinesReconnectSoonAndNotTogether` (new), and each round's restart of everything |
+| Bacalhau 4032 | the task always fails | `TestATaskThatAlwaysFailsStopsAfterBoundedReadsAndNamesItsCause`, `TestABrokenFunctionIsHeldEarlyNamingTheCause` |
+| Bacalhau 4197 | a crash just after the last result | mishap: every server is killed at the last acknowledgement, and no machine returns (new) |
+| Bacalhau 3861 | a cancel during a partition | mishap: machines cut off from a cancel (new), and each round's partition. A machine finishes the hand that it holds |
+| Golem yapapi 112, 456 | the last task's machine is silent; one fails everything | `TestASilentMachinesTaskIsRetriedFromSpareBudgetOnlyAfterTheFreshCards`, `TestMachinesThatFailLieOrHoardAreBenchedAndCanEarnTheirWayBack` |
+
+## Two tests that had been edited
+
+| test | finding | now |
+|---|---|---|
+| the resumed upload: 160 MiB became 80, and at most 7/8 resent became 4/5 | Sound when made, with 8 packs of 5 MiB in flight. The client then went to 12, which is all 60 MiB that pass before the cut, so a correct client could fail. | 160 MiB, and at most 2/3 resent, which is stricter than either |
+| the task that always fails: `MaxFaults`+1 readers became `MaxReaders` | 24 is the promise for unproven machines, but the test's fleet used 11, and nothing held proven machines to 12 any more. | a further case on a proven fleet, held to 12, and using 12 |
