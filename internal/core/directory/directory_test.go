@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/core/job"
 	"capline/internal/core/layout"
 	"capline/internal/ident"
 )
@@ -77,6 +78,18 @@ func TestNewJobsGoWhereThereIsRoom(t *testing.T) {
 	if do(t, s, binding(99, 1000)); s.Jobs()[21].Shard != s.Jobs()[0].Shard {
 		t.Error("the room that an archived job left was not used")
 	}
+}
+
+func TestAJobThatNoShardHasRoomForIsRefusedUntilOneEnds(t *testing.T) {
+	s := founded(t, 0)
+	for id := range byte(len(s.Layout().ReadyShards())) {
+		do(t, s, binding(id, job.MaxGroups))
+	}
+	refused(t, s, ErrConflict, binding(99, job.MaxGroups))
+	do(t, s, binding(0, job.MaxGroups)) // a repeat needs no room
+	do(t, s, binding(98, MaxShardGroups-job.MaxGroups))
+	do(t, s, Command{Archive: &Archive{Job: ident.Job{1}, Key: "a"}})
+	do(t, s, binding(99, job.MaxGroups))
 }
 
 func TestTheFirstArchiveStands(t *testing.T) {

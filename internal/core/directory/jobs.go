@@ -5,8 +5,13 @@ import (
 	"capline/internal/ident"
 )
 
-// MaxLiveJobs is the most jobs that the shards hold at once.
-const MaxLiveJobs = 10_000
+const (
+	// MaxLiveJobs is the most jobs that the shards hold at once.
+	MaxLiveJobs = 10_000
+	// MaxShardGroups is the most groups that one shard holds at once. Opening a job allocates its tables while a
+	// committed entry applies, so one that did not fit would kill every replica, and again at each restart.
+	MaxShardGroups = 30_000_000
+)
 
 // A Place is where a job's state is.
 type Place uint8
@@ -103,6 +108,10 @@ func (s *State) bind(c *Bind) Outcome {
 	shard := s.roomiest()
 	if shard == 0 || s.liveJobs >= MaxLiveJobs {
 		return refuse(ErrConflict, "the cluster is running %d jobs and has room for no more: submit again when one has ended", s.liveJobs)
+	}
+	if room := MaxShardGroups - min(MaxShardGroups, s.shardLoad[shard]); room < uint64(c.Order.Terms.Groups) {
+		return refuse(ErrConflict, "the job has %d groups, and no shard has room for more than %d: submit again when other jobs have ended, or ask the operator to add a ledger",
+			c.Order.Terms.Groups, room)
 	}
 	s.Bindings = append(s.Bindings, Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard, Bound: s.nextPressingVersion()})
 	s.indexJob(len(s.Bindings) - 1)
