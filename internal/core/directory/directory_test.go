@@ -164,6 +164,18 @@ func TestBarringAnOwnerBarsAllOfItsEnrollments(t *testing.T) {
 	}
 }
 
+func TestAnOwnerWhoWasInvitedAgainCanBeSuspendedAndReinstated(t *testing.T) {
+	s := founded(t, 2)
+	do(t, s, setting(s, Revoked, Owner, "owner-1"))
+	do(t, s, merging(s, "owner-1", "owner-2"))
+	do(t, s, setting(s, Suspended, Owner, "owner-2"))
+	refused(t, s, ErrConflict, setting(s, Active, Owner, "owner-1"))
+	do(t, s, setting(s, Active, Owner, "owner-2"))
+	if first, second := s.Account(Owner, 1).Standing, s.Account(Owner, 2).Standing; first != Revoked || second != Active {
+		t.Errorf("the old invitation is %s, and the new one %s", first, second)
+	}
+}
+
 func TestOneOperatorAlwaysRemains(t *testing.T) {
 	s := founded(t, 0)
 	do(t, s, invitation(Operator, "second"))

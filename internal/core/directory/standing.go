@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"slices"
 
 	"capline/internal/ident"
 )
@@ -85,7 +86,7 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 		return nil, err
 	}
 	if c.Role == Owner {
-		ids = convert[uint32](s.owners.Union(convert[ident.Enrollment](ids)))
+		ids = s.withMerged(ids, c.Standing)
 	}
 	var subjects []subject
 	for _, id := range ids {
@@ -103,6 +104,16 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 		subjects = append(subjects, subject{fmt.Sprintf("machine %d", id), &machine.Standing, &machine.Changed})
 	}
 	return subjects, nil
+}
+
+// withMerged adds to the named enrollments the others of their owners. It leaves out a revoked one when
+// they are to be reinstated, or an owner who was invited again after a revocation could never be.
+func (s *State) withMerged(named []uint32, to Standing) []uint32 {
+	slices.Sort(named)
+	return slices.DeleteFunc(convert[uint32](s.owners.Union(convert[ident.Enrollment](named))), func(id uint32) bool {
+		_, isNamed := slices.BinarySearch(named, id)
+		return to == Active && !isNamed && s.account(Owner, id).Standing.final()
+	})
 }
 
 // LastBarring returns the last version that changed a standing.
