@@ -148,6 +148,19 @@ func TestAReplayCannotUndoALaterChangeOrReachANewName(t *testing.T) {
 	refused(t, s, ErrConflict, reinstate)
 }
 
+func TestAReplayCannotReachAnEnrollmentThroughALaterMerge(t *testing.T) {
+	s := founded(t, 4)
+	do(t, s, setting(s, Suspended, Owner, "owner-3", "owner-4"))
+	revoke, reinstate := setting(s, Revoked, Owner, "owner-1"), setting(s, Active, Owner, "owner-3")
+	do(t, s, revoke)
+	do(t, s, reinstate)
+	do(t, s, merging(s, "owner-1", "owner-2"))
+	do(t, s, merging(s, "owner-3", "owner-4"))
+	refused(t, s, ErrConflict, revoke)
+	refused(t, s, ErrConflict, reinstate)
+	do(t, s, setting(s, Active, Owner, "owner-3"))
+}
+
 func TestBarringAnOwnerBarsAllOfItsEnrollments(t *testing.T) {
 	s := founded(t, 3)
 	do(t, s, merging(s, "owner-1", "owner-3"))

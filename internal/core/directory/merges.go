@@ -53,6 +53,14 @@ func (s *State) merge(c *Merge) Outcome {
 	return Outcome{Version: version}
 }
 
+func (s *State) ownersMergedAfter(version uint64) map[ident.Enrollment]bool {
+	owners := map[ident.Enrollment]bool{}
+	for i := len(s.MergeLog) - 1; i >= 0 && s.MergeLog[i].Version > version; i-- {
+		owners[s.owners.Owner(s.MergeLog[i].Enrollments[0])] = true
+	}
+	return owners
+}
+
 // Merges returns every merge so far, in order. They never change.
 func (s *State) Merges() []roster.Merge { return s.owners.Merges() }
 

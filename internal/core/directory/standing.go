@@ -43,6 +43,8 @@ type subject struct {
 	name     string
 	standing *Standing
 	changed  *uint64
+	// newlyMerged tells that its owner gained an enrollment after the operator's look.
+	newlyMerged bool
 }
 
 func (s *State) setStanding(c *SetStanding) Outcome {
@@ -66,6 +68,8 @@ func (s *State) setStanding(c *SetStanding) Outcome {
 			return refuse(ErrConflict, "%s is %s, which is final: it must enroll or be invited anew", sub.name, *sub.standing)
 		case *sub.changed > c.Seen:
 			return refuse(ErrConflict, "the standing of %s changed after this call was made: look again, and repeat it if need be", sub.name)
+		case sub.newlyMerged:
+			return refuse(ErrConflict, "%s was merged after this call was made: look again, and repeat it if need be", sub.name)
 		default:
 			changing = append(changing, sub)
 		}
@@ -85,8 +89,9 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 	if err != nil {
 		return nil, err
 	}
+	var newlyMerged map[ident.Enrollment]bool
 	if c.Role == Owner {
-		ids = s.withMerged(ids, c.Standing)
+		ids, newlyMerged = s.withMerged(ids, c.Standing), s.ownersMergedAfter(c.Seen)
 	}
 	var subjects []subject
 	for _, id := range ids {
@@ -94,14 +99,17 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 			return nil, errorf(ErrConflict, "an operator cannot suspend or revoke itself: invite another, and use that one's token")
 		}
 		account := s.account(c.Role, id)
-		subjects = append(subjects, subject{fmt.Sprintf("%s %q", c.Role, account.Name), &account.Standing, &account.Changed})
+		subjects = append(subjects, subject{
+			name: fmt.Sprintf("%s %q", c.Role, account.Name), standing: &account.Standing, changed: &account.Changed,
+			newlyMerged: newlyMerged[s.owners.Owner(ident.Enrollment(id))],
+		})
 	}
 	for _, id := range c.Machines {
 		if id == 0 || int(id) > len(s.machines) || s.machines[id-1].Made > c.Seen {
 			return nil, errorf(ErrNotFound, "there is no machine %d: check the number against the list of machines", id)
 		}
 		machine := &s.machines[id-1]
-		subjects = append(subjects, subject{fmt.Sprintf("machine %d", id), &machine.Standing, &machine.Changed})
+		subjects = append(subjects, subject{name: fmt.Sprintf("machine %d", id), standing: &machine.Standing, changed: &machine.Changed})
 	}
 	return subjects, nil
 }
