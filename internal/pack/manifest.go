@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,9 @@ const (
 	MaxManifestBytes = 32 << 20
 
 	manifestFormat = "capline-manifest"
+	// maxCommas is three for each pack, and room for the other fields. Counting them bounds the list of packs before
+	// it is decoded, which would otherwise turn each three bytes of "{}," into a Ref.
+	maxCommas = 3*MaxPacks + 1000
 )
 
 // A Manifest fixes everything about a job. Its hash seeds the job's draws. It names no file or document.
@@ -58,6 +62,9 @@ func (m *Manifest) Encode() ([]byte, ident.Hash, error) {
 func DecodeManifest(data []byte, hash ident.Hash) (*Manifest, error) {
 	if len(data) > MaxManifestBytes || sha256.Sum256(data) != hash {
 		return nil, fmt.Errorf("manifest %s is damaged: it does not match its hash", hash)
+	}
+	if bytes.Count(data, []byte(",")) > maxCommas {
+		return nil, fmt.Errorf("the manifest is malformed: it lists more than the limit of %d packs", MaxPacks)
 	}
 	var stored storedManifest
 	err := json.Unmarshal(data, &stored)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -124,6 +126,30 @@ func TestAManifestMustAddUp(t *testing.T) {
 		if _, _, err := m.Encode(); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
+	}
+}
+
+func TestAManifestOfMillionsOfEmptyPacksIsRefusedBeforeItIsDecoded(t *testing.T) {
+	data := []byte(`{"format":"capline-manifest","version":1,"packs":[` + strings.Repeat("{},", pack.MaxManifestBytes/3-100) + "{}]}")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := pack.DecodeManifest(data, sha256.Sum256(data))
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; err == nil || used > pack.MaxManifestBytes {
+		t.Errorf("it took %d MiB to say: %v", used>>20, err)
+	}
+}
+
+func TestAManifestOfTheMostPacksReadsBack(t *testing.T) {
+	m := manifestOf(build(0, 1))
+	m.Packs, m.Terms.Groups = slices.Repeat(m.Packs, pack.MaxPacks), pack.MaxPacks
+	m.Terms.MergeMargin, m.Terms.Function = 1, function.ModuleSpec([]byte("a module")).WithDefaults()
+	data, hash, err := m.Encode()
+	if err == nil {
+		_, err = pack.DecodeManifest(data, hash)
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }
 
