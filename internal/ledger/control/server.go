@@ -61,9 +61,10 @@ type Server struct {
 	signer   *attest.Signer
 	attested json.RawMessage
 	handlers map[string]handler
-	// callRoom and pageRoom bound the memory of the calls that came in here, and of their bulky replies.
-	callRoom, pageRoom *semaphore.Weighted
-	archives           *archiveCache
+	// These bound the memory of the calls that came in here, of their bulky replies, and of the manifests being checked.
+	callRoom, pageRoom, manifestRoom *semaphore.Weighted
+
+	archives *archiveCache
 	// knownMerges is a prefix of the directory's merges, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
 
@@ -75,6 +76,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{Config: config, envelope: config.Vault.EnvelopeKey(), signer: attest.NewSigner(config.Vault.AttestSeed())}
 	s.callRoom, s.pageRoom = semaphore.NewWeighted(maxCalls*smallCall), semaphore.NewWeighted(maxPages)
+	s.manifestRoom = semaphore.NewWeighted(maxManifests)
 	s.attested = publicJSON(s.signer)
 	s.archives = newArchiveCache(s.loadArchive, archiveCacheBytes)
 	s.handlers = routes()

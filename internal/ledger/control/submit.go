@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"capline/internal/api"
@@ -13,6 +14,9 @@ import (
 	"capline/internal/keys"
 	"capline/internal/pack"
 )
+
+// maxManifests is how many submits have their uploads checked at once. Each may hold a manifest of 32 MiB, decoded.
+const maxManifests = 8
 
 func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
 	if err := terms.Validate(); err != nil {
@@ -97,6 +101,10 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 }
 
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
+	if err := c.manifestRoom.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
+	}
+	defer c.manifestRoom.Release(1)
 	manifest, err := pack.LoadManifest(ctx, c.Blobs, id, hash)
 	if err != nil {
 		return nil, err

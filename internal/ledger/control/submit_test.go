@@ -1,0 +1,38 @@
+package control
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"capline/internal/blob"
+	"capline/internal/ident"
+	"capline/internal/ledger/custody"
+)
+
+// A stalledStore counts the reads that have begun, and finishes none.
+type stalledStore struct {
+	blob.Store
+	reads atomic.Int32
+}
+
+func (s *stalledStore) Get(ctx context.Context, _ string) (io.ReadCloser, error) {
+	s.reads.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAFloodOfSubmitsLoadsOnlyAFewManifestsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := new(stalledStore)
+		c := &caller{Server: New(Config{Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Blobs: store})}
+		for range 10 * maxManifests {
+			go func() { _, _ = c.checkUpload(t.Context(), ident.Job{1}, ident.Hash{1}) }()
+		}
+		if synctest.Wait(); store.reads.Load() != maxManifests {
+			t.Errorf("%d manifests are being loaded", store.reads.Load())
+		}
+	})
+}
