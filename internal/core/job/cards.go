@@ -29,6 +29,8 @@ type cards struct {
 	lastRedealt time.Duration
 	// troubledAt is the last time that a task needed a card after an extra reader had already tried it.
 	troubledAt time.Duration
+	// trouble is how many more such readers that task had.
+	trouble uint8
 	// putBack lists tasks that got a card when they had a reader already, the last of them at putBackAt. Some have none now.
 	putBack   []ident.Task
 	putBackAt time.Duration
@@ -58,8 +60,9 @@ func (j *Job) Undealt() time.Duration { return j.world.Now - j.lastDealt }
 func (j *Job) Redealing() bool { return j.lastRedealt > 0 && j.world.Now-j.lastRedealt < time.Second }
 
 // Troubled reports whether a task has lately gone wrong more than once, in a deck so small that whoever asks may well draw it.
+// Lately doubles each time that the task goes wrong again.
 func (j *Job) Troubled(lately time.Duration) bool {
-	return j.troubledAt > 0 && j.world.Now-j.troubledAt < lately && j.inDecks() <= deck.SearchLimit
+	return j.troubledAt > 0 && j.world.Now-j.troubledAt < max(lately, min(lately<<j.trouble, LostAfter)) && j.inDecks() <= deck.SearchLimit
 }
 
 // Contested reports whether a small deck holds a card that was put back for a task, and when the last one was.

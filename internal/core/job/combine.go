@@ -15,6 +15,10 @@ const (
 	splitReadPatience = 8
 )
 
+// splitFaults is how many faults split a combine into single inputs. The owners whose machines work may all have
+// read one input or another, and if one input is to blame, the rest are spared its fate.
+const splitFaults = 4
+
 // combines is how accepted results are gathered into combine tasks.
 type combines struct {
 	// pooled lists the accepted groups in the order of acceptance, of which the first covered are under a combine.
@@ -23,6 +27,8 @@ type combines struct {
 	// spans gives each combine's inputs as a stretch of pooled.
 	spans []span
 	fanIn uint32
+	// faulty lists the combines that get no more cards, and are split at the next tick.
+	faulty []ident.Task
 
 	// Since the last survey: draws of combines, and owners with room who could take none.
 	combineDraws, refusals int
@@ -103,6 +109,15 @@ func (j *Job) splitStuckCombines() {
 			j.split(id, min(j.refusedRoom, (length+1)/2))
 		}
 	}
+}
+
+func (j *Job) splitFaultyCombines() {
+	for _, id := range j.faulty {
+		if j.task(id).verdict == open {
+			j.split(id, 1)
+		}
+	}
+	j.faulty = j.faulty[:0]
 }
 
 // split replaces a combine with smaller ones. Its readers have paid for every group under it,

@@ -137,6 +137,11 @@ func (j *Job) noteGivenUp(failure exchange.Failure) {
 	}
 }
 
+// LikelyToFail reports whether the task has failed before, or the job has ever been held because of its function.
+func (j *Job) LikelyToFail(id ident.Task) bool {
+	return j.failing != "" || j.tolerated || slices.ContainsFunc(j.attempts(id), func(a attempt) bool { return a.stage() == failed })
+}
+
 func (j *Job) holdFailing(format string, args ...any) {
 	if j.failing == "" && !j.tolerated {
 		j.failing = fmt.Sprintf(format, args...)

@@ -16,8 +16,8 @@ type World struct {
 	Now time.Duration
 	// WallMs is the leader's clock in Unix milliseconds. It is shown to people and decides nothing.
 	WallMs int64
-	// Liars collects the machines whose results independent owners have contradicted, for the shard to bench.
-	Liars []ident.Machine
+	// Refuted collects the machines whose results or failures independent owners have contradicted, for the shard to bench.
+	Refuted []ident.Machine
 }
 
 // A Job is the state of one job.
@@ -88,6 +88,7 @@ func (j *Job) Tick() {
 	if j.Ended() {
 		return
 	}
+	j.splitFaultyCombines()
 	j.releaseCards()
 	if j.world.Now >= j.nextSurvey {
 		j.survey()

@@ -35,7 +35,7 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, rep
 		a.word |= unproven
 	}
 	if report.Failure != exchange.NoFailure {
-		j.fail(e, id, a, report.Failure)
+		j.fail(e, machine, id, a, report.Failure)
 	} else {
 		j.record(e, machine, id, a, report.Sealed)
 	}
@@ -57,7 +57,7 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 	if !agreed {
 		place, fits := j.answers.add(machine, sealed)
 		if !fits {
-			j.fail(e, id, a, exchange.ResultTooLarge)
+			j.fail(e, machine, id, a, exchange.ResultTooLarge)
 			return
 		}
 		a.answer = place
@@ -83,8 +83,8 @@ func answerNumber(attempts []attempt, answer uint32) uint32 {
 	return uint32(len(older))
 }
 
-func (j *Job) fail(e ident.Enrollment, id ident.Task, a *attempt, failure exchange.Failure) {
-	a.answer = uint32(failure)
+func (j *Job) fail(e ident.Enrollment, machine ident.Machine, id ident.Task, a *attempt, failure exchange.Failure) {
+	a.answer = uint32(machine)<<8 | uint32(failure)
 	a.setStage(failed)
 	j.noteAttempt(transcript.Fail, e, id, uint32(failure))
 	j.noteUnanswered(e, id)
@@ -113,7 +113,7 @@ func count(attempts []attempt) tally {
 			t.holding++
 		case failed:
 			failures++
-			t.failure = exchange.Failure(a.answer)
+			t.failure = exchange.Failure(a.answer & 0xff)
 		case reported:
 			t.faults++
 			if n := votesFor(attempts, a.answer); n > t.votes {
@@ -161,8 +161,12 @@ func (j *Job) settle(id ident.Task) {
 		j.giveUp(id, tally.failure)
 		return
 	}
+	if wanted > 0 && t.verdict == open && j.cost(id) > 1 && tally.faults >= splitFaults {
+		j.faulty = append(j.faulty, id)
+		return
+	}
 	if wanted > 0 && len(attempts) > j.quorum() {
-		j.troubledAt = j.world.Now
+		j.troubledAt, j.trouble = j.world.Now, uint8(len(attempts)-j.quorum()-1)
 	}
 	j.setCards(id, wanted)
 }
@@ -175,7 +179,9 @@ func (j *Job) accept(id ident.Task, leader int) {
 	j.note(transcript.Event{Kind: transcript.Accept, Task: id, Number: answerNumber(attempts, answer)})
 	for _, a := range attempts {
 		if a.stage() == reported && a.answer != answer {
-			j.world.Liars = append(j.world.Liars, j.answers.machine(a.answer))
+			j.world.Refuted = append(j.world.Refuted, j.answers.machine(a.answer))
+		} else if a.stage() == failed {
+			j.world.Refuted = append(j.world.Refuted, ident.Machine(a.answer>>8))
 		}
 	}
 	if id.IsCombine() {

@@ -93,11 +93,13 @@ func (c *cards) visit(im *image.Image) {
 	image.Ints(im, &c.releaseAt, &c.lastDealt, &c.lastRedealt, &c.troubledAt, &c.putBackAt)
 	image.Table(im, &c.putBack, image.Int)
 	image.Int(im, &c.cardReads)
+	image.Int(im, &c.trouble)
 }
 
 func (c *combines) visit(im *image.Image) {
 	image.Table(im, &c.pooled, image.Int)
 	image.Table(im, &c.spans, func(im *image.Image, s *span) { image.Ints(im, &s.start, &s.length) })
+	image.Slice(im, &c.faulty, image.Int)
 	image.Ints(im, &c.covered, &c.fanIn, &c.refusedRoom)
 	image.Ints(im, &c.combineDraws, &c.refusals, &c.stuckSurveys)
 }

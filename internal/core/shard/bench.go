@@ -6,11 +6,11 @@ import (
 	"capline/internal/core/roster"
 )
 
-// What each offence adds to a machine's strikes. A failure may be the task's fault, so it counts least.
+// What each offence adds to a machine's strikes. A failure may be the task's fault, so it counts least, until others refute it.
 const (
 	failing  = 1
 	hoarding = 2
-	lying    = 3
+	refuted  = 3
 )
 
 const (
@@ -21,11 +21,15 @@ const (
 	suspectStrikes = 4
 	// A lie is found out long after it is told, so clean hands earn back a strike only this often.
 	forgiveEvery = 5 * time.Second
+	// Each result earns a machine one goodwill, and a task that it drops or is refuted on costs offenceCost. It is struck
+	// only when it cannot pay, so a fleet in which every machine slips now and then is not benched whole.
+	mostGoodwill = 32
+	offenceCost  = 4
 )
 
 // conduct is a machine's record.
 type conduct struct {
-	strikes                 uint8
+	strikes, goodwill       uint8
 	benchedUntil, forgiveAt time.Duration
 }
 
@@ -68,11 +72,34 @@ func (s *State) strike(m *session, strikes uint8) {
 	}
 }
 
+func (c *conduct) earn(results, failures int) {
+	c.goodwill = uint8(min(mostGoodwill, max(0, int(c.goodwill)+results-failures)))
+}
+
+func (s *State) offend(m *session, tasks int, strikes uint8) {
+	if left := int(m.goodwill) - tasks*offenceCost; left >= 0 {
+		m.goodwill = uint8(left)
+		return
+	}
+	m.goodwill = 0
+	s.strike(m, strikes)
+}
+
+// strikeForFailing is for a hand that mostly failed. If that was to be expected of its tasks, a machine that has
+// done good work gets no more than one strike, or one customer's function could bench the fleet for all the others.
+func (s *State) strikeForFailing(m *session, unexpected bool) {
+	if unexpected || m.paces == 0 || m.strikes == 0 {
+		s.strike(m, failing)
+	} else {
+		s.strike(m, 0)
+	}
+}
+
 // credit is for a hand that came back whole.
 func (s *State) credit(m *session) {
 	if m.strikes > 0 && s.world.Now >= m.forgiveAt {
 		m.strikes--
-		if m.strikes >= lying {
+		if m.strikes >= refuted {
 			m.forgiveAt = s.world.Now + forgiveEvery
 		}
 	}
@@ -81,9 +108,9 @@ func (s *State) credit(m *session) {
 	}
 }
 
-func (s *State) benchLiars() {
-	for _, machine := range s.world.Liars {
-		s.strike(&s.sessions[machine], lying)
+func (s *State) benchRefuted() {
+	for _, machine := range s.world.Refuted {
+		s.offend(&s.sessions[machine], 1, refuted)
 	}
-	s.world.Liars = s.world.Liars[:0]
+	s.world.Refuted = s.world.Refuted[:0]
 }

@@ -7,6 +7,7 @@ import (
 	"capline/internal/core/job"
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
+	"capline/internal/exchange"
 )
 
 // runRegardless resumes every job that is held for failing, until j ends or the time is up.
@@ -31,7 +32,6 @@ func TestFailingTasksAreNotKeptForProvenMachinesWhenThereAreNone(t *testing.T) {
 	}
 }
 
-// Sparing machines the blame for a task that has failed elsewhere too is tempting, and fails this test.
 func TestAFleetThatWorkedAndThenMostlyBrokeCannotEndASoundTask(t *testing.T) {
 	for seed := range uint64(5) {
 		f := shardtest.New(seed)
@@ -44,5 +44,53 @@ func TestAFleetThatWorkedAndThenMostlyBrokeCannotEndASoundTask(t *testing.T) {
 		j := f.Submit(shardtest.Terms(30, 30))
 		runRegardless(f, j, time.Hour)
 		checkResults(t, j)
+	}
+}
+
+func TestOneJobsFailingTasksDoNotBenchAGoodFleetForTheNext(t *testing.T) {
+	for _, groups := range []uint32{8, 100} {
+		f := shardtest.New(1)
+		f.Enroll(20, 1)
+		finish(t, f, f.Submit(shardtest.Terms(40, 10)), time.Minute)
+		misbehave(f.Machines, crash)
+		broken := f.Submit(shardtest.Terms(groups, groups))
+		runRegardless(f, broken, 24*time.Hour)
+		if !broken.Ended() {
+			t.Fatalf("the broken job is %+v", broken.Status())
+		}
+		misbehave(f.Machines, nil)
+		finish(t, f, f.Submit(shardtest.Terms(40, 10)), 15*time.Second)
+	}
+}
+
+func TestPoisonTasksInLargeHandsDoNotBenchTheFleetIntoALift(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(time.Millisecond)
+	misbehave(f.Enroll(300, 1), func(r *exchange.Report) bool { return r.Task.IsCombine() || r.Task.Index()%25 != 0 || crash(r) })
+	status := finish(t, f, f.Submit(shardtest.Terms(100_000, 10_000)), time.Hour)
+	if status.Failed != 4000 || status.Lifted {
+		t.Errorf("%+v", status)
+	}
+}
+
+func TestAFleetInWhichEveryMachineSlipsNowAndThenKeepsWorking(t *testing.T) {
+	for name, work := range map[string]time.Duration{"tiny tasks": time.Millisecond, "long tasks": 3 * time.Second} {
+		took := map[bool]time.Duration{}
+		for _, slips := range []bool{false, true} {
+			f := shardtest.New(1)
+			f.Work = fixedWork(work)
+			vices := []func(*exchange.Report) bool{lie(f), crash, abandon}
+			misbehave(f.Enroll(300, 1), func(r *exchange.Report) bool {
+				vice := f.Rand.IntN(50)
+				return !slips || vice >= len(vices) || vices[vice](r)
+			})
+			j := f.Submit(shardtest.Terms(30_000, 1500))
+			finish(t, f, j, time.Hour)
+			checkResults(t, j)
+			took[slips] = f.Now
+		}
+		if took[true] > took[false]*3/2+20*time.Second {
+			t.Errorf("%s: %v with 6%% of attempts going wrong, and %v with none", name, took[true], took[false])
+		}
 	}
 }

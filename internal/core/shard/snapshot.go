@@ -70,6 +70,6 @@ func (m *session) visit(im *image.Image) {
 	image.Bools(im, &m.barred)
 	image.Slice(im, &m.hand, image.Int)
 	image.Ints(im, &m.dealtAt, &m.benchedUntil, &m.forgiveAt)
-	image.Ints(im, &m.rounds, &m.strikes, &m.paces, &m.lastHand)
+	image.Ints(im, &m.rounds, &m.strikes, &m.goodwill, &m.paces, &m.lastHand)
 	image.Int(im, &m.pace)
 }

@@ -82,7 +82,7 @@ func (s *State) Apply(command []byte, wanted bool) []Outcome {
 		panic(fmt.Sprintf("the log has a command that cannot be read: %v", err))
 	}
 	s.serve(turns)
-	s.benchLiars()
+	s.benchRefuted()
 	return s.out.list
 }
 

@@ -63,7 +63,7 @@ func (s *State) turn(machine ident.Machine, request *exchange.Request) {
 // takeReports leaves in the hand only what may be sent again, which after a new number is nothing.
 func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fresh bool) {
 	m := &s.sessions[machine]
-	j, left, failures := m.run.job, m.hand, 0
+	j, left, failures, unexpected := m.run.job, m.hand, 0, 0
 	for i := range request.Reports {
 		report := &request.Reports[i]
 		at := slices.Index(left, report.Task)
@@ -73,11 +73,15 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		}
 		left[at] = left[0]
 		left = left[1:]
-		if j.Report(m.enrollment, machine, m.proven(), report); report.Failure != exchange.NoFailure {
-			failures++
+		if report.Failure != exchange.NoFailure {
+			if failures++; !j.LikelyToFail(report.Task) {
+				unexpected++
+			}
 		}
+		j.Report(m.enrollment, machine, m.proven(), report)
 	}
 	complete := len(left) == 0
+	m.earn(len(m.hand)-len(left)-failures, failures)
 	left = slices.DeleteFunc(left, func(id ident.Task) bool {
 		if j.Holds(m.enrollment, id) {
 			return false
@@ -90,9 +94,9 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 	case len(left) > 0 && !fresh:
 		return
 	case len(left) > 0:
-		s.strike(m, hoarding)
-	case failures > 0:
-		s.strike(m, failing)
+		s.offend(m, len(left), hoarding)
+	case 2*failures > len(request.Reports):
+		s.strikeForFailing(m, 2*unexpected > len(request.Reports))
 	case complete:
 		s.credit(m)
 		m.run.measure(&m.speed, s.world.Now-m.dealtAt, m.rounds, request.WorkedMicros/uint64(len(request.Reports)))
