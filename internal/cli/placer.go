@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -45,7 +47,13 @@ func (a *app) placerCommand() *cobra.Command {
 	return cmd
 }
 
+// A placer's heap is mostly its connections, and a cycle allocates little, so Go's default of doubling it buys nothing.
+const placerGCPercent = 35
+
 func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(placerGCPercent)
+	}
 	store, err := blob.Open(config.Blobs)
 	if err != nil {
 		return err

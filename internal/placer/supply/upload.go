@@ -24,7 +24,7 @@ import (
 
 const (
 	// uploadBytes bounds the uploads in memory. Each is held whole, so nothing unchecked reaches the store.
-	uploadBytes = 256 << 20
+	uploadBytes = pack.MaxBytes + pooledUpload
 	// uploadPatience is how long an upload may wait for memory, or go without delivering a chunk.
 	uploadPatience = 30 * time.Second
 	uploadChunk    = 128 << 10
