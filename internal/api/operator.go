@@ -18,8 +18,8 @@ const (
 
 // Calls by which an operator runs the fleet.
 var (
-	// Invite makes all of the accounts or none. Use Caller.Invite.
-	Invite   = Method[InviteRequest, InviteReply]{Name: "invite", Roles: operators}
+	// Invite makes all of the accounts or none. Use Caller.Invite. It is dated because a restore may forget a revocation.
+	Invite   = Method[InviteRequest, InviteReply]{Name: "invite", Roles: operators, Dated: true}
 	Accounts = Method[AccountsRequest, AccountList]{Name: "accounts", Roles: operators}
 	Machines = Method[MachinesRequest, MachineList]{Name: "machines", Roles: operators}
 	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys.

@@ -1,13 +1,16 @@
 package ledger_test
 
 import (
+	"context"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"capline/client"
+	"capline/internal/api"
 	"capline/internal/ident"
 	"capline/internal/ledger/setup"
 	"capline/internal/localcluster"
@@ -95,6 +98,39 @@ func TestARestoreKeepsResultsAndOpensNoSecondBudget(t *testing.T) {
 	check(t, err)
 	if read := r.keysSeen(running.ID()) + r.keysSeen(later.ID()); read != readBefore {
 		t.Errorf("%d more keys of the old jobs left after the restore", read-readBefore)
+	}
+}
+
+// A tape keeps the sealed calls that pass, as any placer could.
+type tape struct {
+	next  http.RoundTripper
+	calls []*http.Request
+}
+
+func (t *tape) RoundTrip(request *http.Request) (*http.Response, error) {
+	t.calls = append(t.calls, request.Clone(context.Background()))
+	return t.next.RoundTrip(request)
+}
+
+func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.capline("backup", backup, "--config", r.Ledgers[0].Config)
+	recorded := &tape{next: r.operator.Caller().HTTP().Transport}
+	_, err := api.NewCallerWith(r.operator.Caller().Token(), &http.Client{Transport: recorded}).Invite(t.Context(), api.Operator, "dismissed")
+	check(t, err)
+	check(t, r.operator.SetStanding(t.Context(), api.StandingRequest{Standing: api.Revoked, Role: api.Operator, Names: []string{"dismissed"}}))
+
+	r.restore(backup)
+	for _, call := range recorded.calls {
+		r.await("a replay to be answered", func() bool {
+			call.Body, _ = call.GetBody()
+			response, err := recorded.next.RoundTrip(call)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
+	if operators, err := r.operator.Accounts(t.Context(), api.Operator); len(operators) != 1 {
+		t.Errorf("the operators are %+v: %v", operators, err)
 	}
 }
 
