@@ -2,12 +2,14 @@ package ledger_test
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/client"
 	"capline/internal/api"
@@ -81,7 +83,7 @@ func TestARestoreKeepsResultsAndOpensNoSecondBudget(t *testing.T) {
 	check(t, err)
 	_, err = r.customer.Wait(t.Context(), running.ID())
 	check(t, err)
-	readBefore := r.keysSeen(running.ID()) + r.keysSeen(later.ID())
+	ended, readBefore := time.Now(), r.keysSeen(running.ID())+r.keysSeen(later.ID())
 
 	r.restore(backup)
 	r.checkEndedWith(running, seen)
@@ -94,11 +96,27 @@ func TestARestoreKeepsResultsAndOpensNoSecondBudget(t *testing.T) {
 	if _, err := r.customer.Submit(t.Context(), later, documents(rigGroups), nil); err == nil {
 		t.Error("a job that the backup does not know was opened again")
 	}
+	if err := r.replaySubmit(later); api.CodeOf(err) != api.Conflict {
+		t.Errorf("a replay of that job's submit gave: %v", err)
+	}
 	_, err = r.runJob() // the same machines and tokens
 	check(t, err)
 	if read := r.keysSeen(running.ID()) + r.keysSeen(later.ID()); read != readBefore {
 		t.Errorf("%d more keys of the old jobs left after the restore", read-readBefore)
 	}
+	if r.grantedSince(running.ID(), ended) || r.grantedSince(later.ID(), ended) {
+		t.Error("keys of the old jobs were sent again after the restore")
+	}
+}
+
+// replaySubmit repeats the call that opened a job. The client would refuse by itself, and so never test the ledger.
+func (r *rig) replaySubmit(job *client.Job) error {
+	var saved struct{ Secret api.Secret }
+	text, err := os.ReadFile(filepath.Join(job.Dir(), "job.json"))
+	check(r.t, err)
+	check(r.t, json.Unmarshal(text, &saved))
+	_, err = api.Submit.Call(r.t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: saved.Secret, Manifest: job.Manifests()[0]})
+	return err
 }
 
 // A tape keeps the sealed calls that pass, as any placer could.

@@ -43,6 +43,8 @@ type rig struct {
 
 	mu   sync.Mutex
 	read map[reader]map[uint32]bool
+	// lastAsked has, for each job, when the latest request that got any of its keys was first sent.
+	lastAsked map[ident.Job]time.Time
 }
 
 type reader struct {
@@ -56,7 +58,7 @@ func newRig(t *testing.T, options localcluster.Options) *rig {
 }
 
 func newSerialRig(t *testing.T, options localcluster.Options) *rig {
-	r := &rig{t: t, binary: clustertest.Binary(t), read: map[reader]map[uint32]bool{}}
+	r := &rig{t: t, binary: clustertest.Binary(t), read: map[reader]map[uint32]bool{}, lastAsked: map[ident.Job]time.Time{}}
 	options.Binary = r.binary
 	r.Cluster = clustertest.Start(t, options)
 	r.operator, r.customer = connect(t, r.OperatorToken), connect(t, r.CustomerToken)
@@ -97,8 +99,8 @@ func (r *rig) startFleet() {
 		identity, err = agent.Enroll(r.t.Context(), identity)
 		check(r.t, err)
 		a, err := agent.New(identity, agent.Config{Loader: &loader, Fresh: true, Hooks: agent.Hooks{
-			Granted: func(_ time.Time, job ident.Job, grants []exchange.Grant) {
-				r.record(reader{job, identity.Enrollment}, grants)
+			Granted: func(asked time.Time, job ident.Job, grants []exchange.Grant) {
+				r.record(reader{job, identity.Enrollment}, asked, grants)
 			},
 			Attempt: r.attempt,
 		}})
@@ -116,9 +118,12 @@ func (r *rig) attempt(ctx context.Context, _ ident.Job, task ident.Task, run fun
 	return result, failure, true
 }
 
-func (r *rig) record(who reader, grants []exchange.Grant) {
+func (r *rig) record(who reader, asked time.Time, grants []exchange.Grant) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if asked.After(r.lastAsked[who.job]) {
+		r.lastAsked[who.job] = asked
+	}
 	if r.read[who] == nil {
 		r.read[who] = map[uint32]bool{}
 	}
@@ -145,6 +150,13 @@ func (r *rig) keysSeen(job ident.Job) (reads uint64) {
 		}
 	}
 	return reads
+}
+
+// grantedSince reports whether a request made after that moment got a key of the job, even one that its owner had.
+func (r *rig) grantedSince(job ident.Job, moment time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lastAsked[job].After(moment)
 }
 
 func documents(groups int) client.Input {
