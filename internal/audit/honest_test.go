@@ -52,7 +52,7 @@ func (tr *trial) mergeAtRandom() {
 }
 
 func TestEveryStormPassesAndTheRecountMatchesTheLedger(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(500) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			tr := stormy(seed)
