@@ -139,11 +139,7 @@ func (n *node) follow(ctx context.Context, l layout.Layout) error {
 // dropMoved deletes the replicas of groups that have finished moving off this node.
 func (n *node) dropMoved(health layout.Health, unassigned []*hosted) error {
 	for _, h := range unassigned {
-		if int(h.id) >= len(health.Layout.Groups) {
-			continue
-		}
-		group := health.Layout.Groups[h.id]
-		if slices.Contains(group.Members, n.config.Node) || !group.Abandoned() && !health.Settled(group) {
+		if !health.MayDelete(n.config.Node, h.id) {
 			continue
 		}
 		n.log.Info("deleting a replica that has moved", "group", h.id)

@@ -63,6 +63,16 @@ func (h Health) Leader(group ident.Shard) NodeID {
 	return leader
 }
 
+// MayDelete reports whether a node may delete its replica of a group: the layout has moved the group off it, and
+// the group's leader has confirmed that. Nothing else keeps a voter from losing its data.
+func (h Health) MayDelete(node NodeID, id ident.Shard) bool {
+	if int(id) >= len(h.Layout.Groups) {
+		return false
+	}
+	group := h.Layout.Groups[id]
+	return !slices.Contains(group.Members, node) && (group.Abandoned() || h.Settled(group))
+}
+
 // Settled reports whether a group has a leader, and exactly the members that it should.
 func (h Health) Settled(group Group) bool {
 	lead, led := h.Replica(h.Leader(group.ID), group.ID)

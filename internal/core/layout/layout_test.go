@@ -116,3 +116,25 @@ func TestALeavingNodeStaysListedWhileAGroupHasIt(t *testing.T) {
 		t.Error("the node was dropped")
 	}
 }
+
+func TestAReplicaIsDeletedOnlyOnceItsLeaderHasLetItGo(t *testing.T) {
+	before, _ := New(addrs(4), 3)
+	after, _ := before.Remove(2)
+	moving := atRest(before)
+	moving.Layout = after
+	for _, group := range before.Groups {
+		if !slices.Contains(group.Members, 2) {
+			continue
+		}
+		for name, health := range map[string]Health{
+			"a member": atRest(before), "still a voter": moving, "unable to find the leader": {Layout: after}, "without a layout": {},
+		} {
+			if health.MayDelete(2, group.ID) {
+				t.Errorf("a node that is %s may delete group %d", name, group.ID)
+			}
+		}
+		if !atRest(after).MayDelete(2, group.ID) {
+			t.Errorf("group %d has moved, and may not be deleted", group.ID)
+		}
+	}
+}
