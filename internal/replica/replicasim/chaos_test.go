@@ -15,8 +15,11 @@ import (
 	"capline/internal/replica"
 )
 
+// defaultSeeds keeps the package quick, and must be enough to expose the planted bugs. CI runs more.
+const defaultSeeds = 20
+
 var (
-	seeds     = flag.Uint64("seeds", 20, "how many seeds to run for each shape of cluster")
+	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds to run for each shape of cluster")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	narrate   = flag.Bool("narrate", false, "log every fault")
 )
@@ -155,7 +158,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestRandomFaultsExposePlantedBugs(t *testing.T) {
 	for name, bug := range map[string]Bug{"a skipped fsync": SkippedFsync, "an old disk that votes": OldDiskVotes} {
 		caught := false
-		for seed := uint64(1); seed <= 200 && !caught; seed++ {
+		for seed := uint64(1); seed <= defaultSeeds && !caught; seed++ {
 			_, err := runChaos(Options{Seed: seed, Nodes: 3, Bug: bug}, 3)
 			if caught = err != nil; caught {
 				t.Logf("%s: %.200v", name, err)
