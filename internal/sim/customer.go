@@ -211,10 +211,10 @@ func (c *customer) answerHold(v *view) {
 // checkEnough holds a job to its word that so many more owners would be enough. That word is for
 // a clean run, and until a job starts it counts on every owner who was seen in the last day.
 func (c *customer) checkEnough(v *view) {
-	if c.supplied {
+	clean := c.poison == 0 && len(c.record.mistreated) == 0 && !slices.ContainsFunc(c.operator.enrolled, c.away)
+	if c.supplied && clean {
 		c.Failf("progress: job %v got the owners that it asked for, and asks again: %s", c.id, v.status.Reason)
 	}
-	clean := c.poison == 0 && len(c.record.mistreated) == 0 && !slices.ContainsFunc(c.operator.enrolled, c.away)
 	c.supplied = clean && c.calm && c.operator.quietSince(v.asked)
 	if c.supplied {
 		c.note("recruit for good", "job", c.id)
