@@ -136,6 +136,9 @@ func (j *Job) split(id ident.Task, length uint32) {
 				j.Overdue(a.enrollment(), part)
 			case void:
 				j.addAttempt(part, attempt{word: a.word, answer: noAnswer})
+			case failed:
+				// A part that works does not refute the machine that failed the whole.
+				j.addAttempt(part, attempt{word: a.word, answer: a.answer & 0xff})
 			default:
 				j.addAttempt(part, a)
 			}

@@ -180,8 +180,8 @@ func (j *Job) accept(id ident.Task, leader int) {
 	for _, a := range attempts {
 		if a.stage() == reported && a.answer != answer {
 			j.world.Refuted = append(j.world.Refuted, j.answers.machine(a.answer))
-		} else if a.stage() == failed {
-			j.world.Refuted = append(j.world.Refuted, ident.Machine(a.answer>>8))
+		} else if machine := ident.Machine(a.answer >> 8); a.stage() == failed && machine != 0 {
+			j.world.Refuted = append(j.world.Refuted, machine)
 		}
 	}
 	if id.IsCombine() {

@@ -50,7 +50,7 @@ func (v verdict) needsWork() bool { return v == open || v == rechecking }
 type attempt struct {
 	// word is the enrollment, above eight bits of flags and stage.
 	word uint32
-	// answer is where the reported result is kept or, after a failure, the machine above eight bits of exchange.Failure.
+	// answer is where the reported result is kept or, after a failure, the machine to blame, if any, above eight bits of exchange.Failure.
 	answer uint32
 }
 

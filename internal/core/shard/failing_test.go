@@ -94,3 +94,22 @@ func TestAFleetInWhichEveryMachineSlipsNowAndThenKeepsWorking(t *testing.T) {
 		}
 	}
 }
+
+func TestACombineThatWorksOnlyInPartsDoesNotBenchThoseWhoFailedItWhole(t *testing.T) {
+	f := shardtest.New(1)
+	f.Enroll(200, 1)
+	finish(t, f, f.Submit(shardtest.Terms(2000, 100)), time.Hour)
+	j := f.Submit(shardtest.Terms(2000, 2000))
+	misbehave(f.Machines, func(r *exchange.Report) bool {
+		if r.Task.IsCombine() && j.FanIn(r.Task) > 1 {
+			r.Failure = exchange.ResultTooLarge
+		}
+		return true
+	})
+	runRegardless(f, j, time.Hour)
+	if status := j.Status(); status.State != job.Finished || status.CombinesAccepted < 1000 {
+		t.Fatalf("%+v", status)
+	}
+	misbehave(f.Machines, nil)
+	finish(t, f, f.Submit(shardtest.Terms(2000, 100)), 30*time.Second)
+}
