@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"capline/internal/api"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 // Types of the operator's calls.
@@ -84,10 +84,8 @@ func (c *Client) Merge(ctx context.Context, names ...string) (MergeReply, error)
 			return reply, nil
 		}
 		pending = reply
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, followEvery) {
 			return pending, ctx.Err()
-		case <-time.After(followEvery):
 		}
 	}
 }

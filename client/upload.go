@@ -14,6 +14,7 @@ import (
 	"capline/internal/api"
 	"capline/internal/ident"
 	"capline/internal/pack"
+	"capline/internal/sleep"
 )
 
 const (
@@ -87,10 +88,8 @@ func (u *uploader) do(ctx context.Context, method, key string, data []byte) (int
 		if time.Since(failingSince) >= u.client.caller.Patience {
 			return 0, api.Errorf(Unavailable, "the upload is interrupted; submit again to carry on where it stopped: %v", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, backoff/2+rand.N(backoff)) {
 			return 0, ctx.Err()
-		case <-time.After(backoff/2 + rand.N(backoff)):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/api"
 	"capline/internal/core/job"
+	"capline/internal/sleep"
 )
 
 const followEvery = 250 * time.Millisecond
@@ -61,11 +62,9 @@ func (c *Client) Follow(ctx context.Context, id JobID) iter.Seq2[JobStatus, erro
 			if !yield(status, err) || err != nil || status.State.Ended() {
 				return
 			}
-			select {
-			case <-ctx.Done():
+			if !sleep.For(ctx, followEvery) {
 				yield(status, ctx.Err())
 				return
-			case <-time.After(followEvery):
 			}
 		}
 	}

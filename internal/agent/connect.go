@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"capline/internal/pki"
+	"capline/internal/sleep"
 	"capline/internal/wire"
 )
 
@@ -68,10 +69,7 @@ func (a *Agent) stayConnected(ctx context.Context) error {
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(a.noteTrouble(address, err)):
-		}
+		sleep.For(ctx, a.noteTrouble(address, err))
 	}
 	return ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"capline/internal/pki"
+	"capline/internal/sleep"
 )
 
 // A Method is one kind of call, with request Q and reply R.
@@ -117,10 +118,8 @@ func (c *Caller) do(ctx context.Context, call Call, reply any) error {
 		if time.Since(start) >= c.Patience {
 			return unanswered
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, backoff/2+rand.N(backoff)) {
 			return fmt.Errorf("%w (%w)", unanswered, ctx.Err())
-		case <-time.After(backoff/2 + rand.N(backoff)):
 		}
 	}
 }

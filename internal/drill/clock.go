@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"capline/internal/drill/customer"
-	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
+	"capline/internal/sleep"
 )
 
 const (
@@ -50,7 +50,7 @@ func (r *run) play(ctx context.Context) error {
 	r.mu.Unlock()
 	r.notef("the clock starts")
 
-	for ; ctx.Err() == nil; latch.Sleep(ctx, tick) {
+	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
 		elapsed, standing := time.Since(r.start), r.standing()
 		for _, c := range cues {
 			if !c.begun && c.due(elapsed, standing.percent()) {

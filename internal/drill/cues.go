@@ -11,9 +11,9 @@ import (
 	"capline/internal/drill/customer"
 	"capline/internal/drill/fleet"
 	"capline/internal/drill/history"
-	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 // cues lists all that the drill makes happen. Whatever outlives its cue runs under actors.
@@ -47,7 +47,7 @@ func (r *run) cues(pacer *pacer, actors *sync.WaitGroup) (cues []*cue) {
 }
 
 func (r *run) whileOpen(ctx context.Context, job *customer.Job, pause func() time.Duration, call func(context.Context) error) {
-	for job.View().Open() && latch.Sleep(ctx, pause()) {
+	for job.View().Open() && sleep.For(ctx, pause()) {
 		if err := call(ctx); err != nil {
 			r.abortOn(ctx, fmt.Errorf("%s: %w", job.Name, err))
 			return
@@ -67,7 +67,7 @@ func (r *run) happen(ctx context.Context, n int) error {
 	r.summary.Events = append(r.summary.Events, EventSummary{event.String(), time.Since(r.start).Seconds(), hit})
 	r.mu.Unlock()
 	if event.For != nil {
-		latch.Sleep(ctx, event.For.Duration())
+		sleep.For(ctx, event.For.Duration())
 		err = undo()
 		r.notef("%s: undone", event)
 	}
@@ -93,7 +93,7 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 	var shard ident.Shard
 	if event.Target == scenario.Leader || event.Target == scenario.Follower {
 		for shard = r.busiestShard(); shard == 0; shard = r.busiestShard() {
-			if !latch.Sleep(ctx, tick) {
+			if !sleep.For(ctx, tick) {
 				return "", nil, ctx.Err()
 			}
 		}

@@ -23,10 +23,10 @@ import (
 	"capline/internal/drill/customer"
 	"capline/internal/drill/faults"
 	"capline/internal/drill/history"
-	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
 	"capline/internal/drill/stage"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 // Options say where a drill runs and what it writes.
@@ -192,7 +192,7 @@ func (r *run) keepSaying(line func() string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var saying sync.WaitGroup
 	saying.Go(func() {
-		for latch.Sleep(ctx, progressEvery) {
+		for sleep.For(ctx, progressEvery) {
 			r.notef("%s", line())
 		}
 	})

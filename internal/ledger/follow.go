@@ -10,6 +10,7 @@ import (
 	"capline/internal/ident"
 	"capline/internal/ledger/setup"
 	"capline/internal/replica"
+	"capline/internal/sleep"
 )
 
 const (
@@ -45,10 +46,7 @@ func (n *node) followLayout(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(layoutEvery):
-		}
+		sleep.For(ctx, layoutEvery)
 	}
 	return nil
 }

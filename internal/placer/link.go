@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/pki"
 	"capline/internal/placer/lottery"
+	"capline/internal/sleep"
 	"capline/internal/wire"
 )
 
@@ -126,10 +127,8 @@ func (ls *linkSet) maintain(address string) {
 			p.log.Warn("no link to a ledger; still trying", "ledger", address, "reason", err)
 			worthLogging = false
 		}
-		select {
-		case <-p.ctx.Done():
+		if !sleep.For(p.ctx, gap) {
 			return
-		case <-time.After(gap):
 		}
 	}
 }

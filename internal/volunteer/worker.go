@@ -14,6 +14,7 @@ import (
 	"capline/internal/function"
 	"capline/internal/ident"
 	"capline/internal/safefile"
+	"capline/internal/sleep"
 )
 
 const (
@@ -174,10 +175,8 @@ func (w *Worker) obey(order Order) (Status, error) {
 
 func (w *Worker) keepTotals(ctx context.Context) {
 	for {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, saveEvery) {
 			return
-		case <-time.After(saveEvery):
 		}
 		if err := w.update(nil); err != nil {
 			w.log.Warn("cannot save the totals", "error", err)

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"capline/internal/core/layout"
-	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
 	"capline/internal/ident"
 	"capline/internal/localcluster"
+	"capline/internal/sleep"
 )
 
 const (
@@ -30,7 +30,7 @@ func (in *Injector) FollowLeaders(ctx context.Context) {
 	wanted := slices.ContainsFunc(in.events, func(e scenario.Event) bool {
 		return e.Target == scenario.Leader || e.Target == scenario.Follower
 	})
-	for ; wanted; wanted = latch.Sleep(ctx, surveyEvery) {
+	for ; wanted; wanted = sleep.For(ctx, surveyEvery) {
 		in.survey(ctx)
 	}
 }
@@ -62,7 +62,7 @@ func (in *Injector) awaitLeader(ctx context.Context, shard ident.Shard) error {
 		if known {
 			return nil
 		}
-		if !latch.Sleep(ctx, surveyEvery) {
+		if !sleep.For(ctx, surveyEvery) {
 			return fmt.Errorf("%s never had a leader: %w", layout.GroupName(shard), ctx.Err())
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"capline/internal/drill/scenario"
 	"capline/internal/ident"
 	"capline/internal/localcluster"
+	"capline/internal/sleep"
 )
 
 // An Injector makes the server faults of one drill. Faults may overlap: a server recovers from each kind
@@ -80,7 +81,7 @@ func (in *Injector) KeepCopies(ctx context.Context) error {
 				return fmt.Errorf("copying the folder of %s: %w", p.Name, err)
 			}
 		}
-		wanted = latch.Sleep(ctx, every)
+		wanted = sleep.For(ctx, every)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"capline/internal/drill/history"
 	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
+	"capline/internal/sleep"
 )
 
 // enrollPatience outlasts a fault of the servers that begins as a class joins.
@@ -102,7 +103,7 @@ func enroll(ctx context.Context, invitation string) (agent.Identity, error) {
 	defer cancel()
 	for {
 		enrolled, err := agent.Enroll(ctx, identity)
-		if err == nil || !latch.Sleep(ctx, 200*time.Millisecond) {
+		if err == nil || !sleep.For(ctx, 200*time.Millisecond) {
 			return enrolled, err
 		}
 	}

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"capline/internal/drill/history"
-	"capline/internal/drill/latch"
 	"capline/internal/function"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 // joinPatience lets slices be started before their coordinator.
@@ -80,7 +80,7 @@ func dialFleet(ctx context.Context, addr string) (net.Conn, error) {
 	defer cancel()
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-		if err == nil || !latch.Sleep(ctx, 250*time.Millisecond) {
+		if err == nil || !sleep.For(ctx, 250*time.Millisecond) {
 			return conn, err
 		}
 	}
@@ -100,7 +100,7 @@ func (s *slice) serve(ctx context.Context, in *gob.Decoder, out *gob.Encoder) er
 	var running sync.WaitGroup
 	running.Go(func() {
 		// A failure to send shows up as a failure to read the next order.
-		for latch.Sleep(ctx, s.NewsEvery) && out.Encode(s.gather(false)) == nil {
+		for sleep.For(ctx, s.NewsEvery) && out.Encode(s.gather(false)) == nil {
 		}
 	})
 	var next order

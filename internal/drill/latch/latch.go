@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"capline/internal/sleep"
 )
 
 // A Latch is open until it is held, and opens again when every hold is released. The zero value is open.
@@ -58,7 +60,7 @@ func (l *Latch) Wait(ctx context.Context) bool {
 func (l *Latch) Spend(ctx context.Context, d time.Duration) bool {
 	for d > 0 && l.Wait(ctx) {
 		before := l.heldFor()
-		if !Sleep(ctx, d) {
+		if !sleep.For(ctx, d) {
 			return false
 		}
 		d = min(d, l.heldFor()-before)
@@ -73,14 +75,4 @@ func (l *Latch) heldFor() time.Duration {
 		return l.total + time.Since(l.since)
 	}
 	return l.total
-}
-
-// Sleep returns true after d, or false if ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -14,10 +14,10 @@ import (
 	"capline/internal/drill/faults"
 	"capline/internal/drill/fleet"
 	"capline/internal/drill/history"
-	"capline/internal/drill/latch"
 	"capline/internal/drill/scenario"
 	"capline/internal/ident"
 	"capline/internal/localcluster"
+	"capline/internal/sleep"
 )
 
 const (
@@ -199,7 +199,7 @@ func (s *Stage) EnrollFirst(ctx context.Context, progress func(ready, total int6
 		}
 	}
 	for ready, lastArrival := int64(0), time.Now(); ready < total; progress(ready, total) {
-		if !latch.Sleep(ctx, watchEvery) {
+		if !sleep.For(ctx, watchEvery) {
 			return context.Cause(ctx)
 		}
 		if now := s.Fleet.Tally().Ready; now > ready {

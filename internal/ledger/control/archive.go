@@ -19,6 +19,7 @@ import (
 	"capline/internal/core/roster"
 	"capline/internal/core/shard"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 const (
@@ -77,7 +78,7 @@ func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct
 			err := s.archive(ctx, sh, id)
 			if recorded[id] = err == nil; err != nil && ctx.Err() == nil {
 				s.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
-				pause(ctx, archiveRetry)
+				sleep.For(ctx, archiveRetry)
 			}
 		}
 	}

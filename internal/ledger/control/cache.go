@@ -11,6 +11,7 @@ import (
 	"capline/internal/core/directory"
 	"capline/internal/core/job"
 	"capline/internal/core/roster"
+	"capline/internal/sleep"
 )
 
 const (
@@ -181,7 +182,7 @@ func (c *archiveCache) reserve(ctx context.Context, entry *cachedArchive, size i
 		if c.tryReserve(entry, size, busy) {
 			return nil
 		}
-		if !pause(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return ctx.Err()
 		}
 	}

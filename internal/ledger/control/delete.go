@@ -9,6 +9,7 @@ import (
 	"capline/internal/core/directory"
 	"capline/internal/ident"
 	"capline/internal/pack"
+	"capline/internal/sleep"
 )
 
 const sweepEvery = 30 * time.Second
@@ -43,7 +44,7 @@ func (s *Server) purge(ctx context.Context, d *localDirectory, id ident.Job, fro
 
 // sweepDeleted finishes deletions that a crash or the blob store cut short.
 func (s *Server) sweepDeleted(ctx context.Context, d *localDirectory) {
-	for pause(ctx, sweepEvery) {
+	for sleep.For(ctx, sweepEvery) {
 		var deleting []directory.Job
 		d.inspect(func(state *directory.State) {
 			for _, j := range state.Jobs() {

@@ -13,6 +13,7 @@ import (
 	"capline/internal/core/layout"
 	"capline/internal/core/shard"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 const (
@@ -65,7 +66,7 @@ func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
 		}
 	}
 	for sh.Do(ctx, nil, read) != nil {
-		if !pause(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return
 		}
 	}
@@ -77,7 +78,7 @@ func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
 			s.Logger.Info("shard follows the directory again", "shard", sh.ID())
 		}
 		if failing = err != nil; failing {
-			pause(ctx, retryPause)
+			sleep.For(ctx, retryPause)
 		}
 	}
 }

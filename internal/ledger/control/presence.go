@@ -12,6 +12,7 @@ import (
 	"capline/internal/core/shard"
 	"capline/internal/exchange"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 const (
@@ -172,13 +173,13 @@ func barOf(standing directory.Standing) exchange.Bar {
 func (s *Server) trackPresence(ctx context.Context, d *localDirectory) {
 	p := newPresence(time.Now())
 	for d.barrier(ctx, p.copyBars) != nil {
-		if !pause(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return
 		}
 	}
 	d.presence.Store(p)
 	defer d.presence.Store(nil)
-	for pause(ctx, scanEvery) {
+	for sleep.For(ctx, scanEvery) {
 		var changes directory.SetPresence
 		var count int
 		d.inspect(func(state *directory.State) {

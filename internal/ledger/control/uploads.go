@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/core/directory"
 	"capline/internal/ident"
+	"capline/internal/sleep"
 )
 
 const (
@@ -54,7 +55,7 @@ func (s *Server) latestUploadNotes(ctx context.Context) (map[ident.Job]uploadNot
 
 // sweepUploads removes the uploads that their customers have given up, for as long as this node leads.
 func (s *Server) sweepUploads(ctx context.Context, d *localDirectory) {
-	for wait := time.Duration(0); pause(ctx, wait); {
+	for wait := time.Duration(0); sleep.For(ctx, wait); {
 		wait = sweepUploadsEvery
 		if err := s.sweepUploadsOnce(ctx, d, time.Now()); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("cannot remove abandoned uploads", "error", err)

@@ -16,6 +16,7 @@ import (
 	"capline/internal/ident"
 	"capline/internal/pki"
 	"capline/internal/replica"
+	"capline/internal/sleep"
 )
 
 // MaxMessage bounds a request or a reply.
@@ -135,10 +136,8 @@ func (m *Mesh) AtLeader(ctx context.Context, group ident.Shard, try func(ctx con
 		if _, final := errors.AsType[RemoteError](err); err == nil || final {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return fmt.Errorf("%s has no leader that answers (%s): %w", layout.GroupName(group), err.Error(), ctx.Err())
-		case <-time.After(pause):
 		}
 	}
 }
