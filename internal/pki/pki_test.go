@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -114,6 +115,28 @@ func TestAMachineWhoseClockIsWrongStillConnectsButAServerDoesNot(t *testing.T) {
 	}
 	if admitted(t, must(ours.Credential(Placer)).Client(), addr, "open") {
 		t.Error("the placer accepted an expired certificate")
+	}
+}
+
+func TestAPlacersLinkEndsByTheTimeItsCertificateDoes(t *testing.T) {
+	listener, ended := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error, 1)
+	server := Server{Credential: must(ours.Credential(Ledger)), AskCertificates: true, Protocols: map[string]Protocol{"link": {Placer, func(conn *tls.Conn) {
+		_, err := conn.Read(make([]byte, 1))
+		ended <- errors.Join(err, conn.Close())
+	}}}}
+	go func() { _ = server.Serve(t.Context(), listener) }()
+	expiring := must(newCredential(t.Context(), ours.Root(), func(_ context.Context, key ed25519.PublicKey) ([]byte, error) {
+		return ours.issue(Placer, key, time.Now().Add(4*time.Second-Lifetime))
+	}))
+	conn := must(expiring.Client().Dial(t.Context(), listener.Addr().String(), Ledger, "link"))
+	defer func() { _ = conn.Close() }()
+	select {
+	case err := <-ended:
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("it ended with %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the link outlives the certificate")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -28,6 +29,7 @@ type Protocol struct {
 	// Role is the role that the peer must have. Anyone admits all.
 	Role Role
 	// Serve owns the connection, and must close it. It runs on a goroutine of its own, and may return early.
+	// A Placer's connection has a read deadline, which Serve must leave as it is.
 	Serve func(*tls.Conn)
 }
 
@@ -103,6 +105,14 @@ func admit(ctx context.Context, conn *tls.Conn, protocols map[string]Protocol) e
 	protocol, known := protocols[state.NegotiatedProtocol]
 	if !known || protocol.Role != Anyone && protocol.Role != PeerRole(&state) {
 		return errors.New("the peer's role may not use this protocol")
+	}
+	if protocol.Role == Placer {
+		// A link must not outlive its certificate, or a placer could never be shut out. The moment is
+		// random so that an honest placer, which comes back with a newer one, does not lose all its links at once.
+		half := max(1, time.Until(state.PeerCertificates[0].NotAfter)/2)
+		if err := conn.SetReadDeadline(time.Now().Add(half + rand.N(half))); err != nil {
+			return err
+		}
 	}
 	// The handshake has grown this goroutine's stack, which a long-lived connection should not keep.
 	go protocol.Serve(conn)
