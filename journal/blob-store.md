@@ -22,7 +22,7 @@ Under `strace`, SeaweedFS 4.18 made no `fsync` or `fdatasync` call for 20 acknow
 the store's, and that one SeaweedFS server is for trials.
 
 A fresh server also stalls its second write until 15 s after it starts, waiting for volume servers to join. Asking for one volume in
-place of seven did not help, so the test helper waits it out.
+place of seven did not help, so the tests wait it out.
 
 ## Prefixes are whole segments
 With S3's plain string prefixes, deleting `jobs/1` would also delete `jobs/10`. Here it cannot, and the empty prefix cannot be deleted.

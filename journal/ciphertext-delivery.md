@@ -76,7 +76,7 @@ The first `real-sizes` run on SeaweedFS took 102 s, and machines were handed 645
 nothing was accepted. Hands of 2 MiB waited in line for the store, machines left after 10 s without a byte and asked again elsewhere,
 and the line went on reading for those that had gone. Every queue was bounded, and that did not help: the bound on waiting was longer than the
 machines' patience. Sending a hand in small helpings brought the run to 38 s, both runs at a load average near 200. Since then a read also ends with
-the session that wanted it.
+the connection that wanted it.
 
 ## The `real-sizes` drill
 

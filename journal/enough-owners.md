@@ -3,7 +3,7 @@
 ## The problem
 At 0.5% a clean run needs 800 owners' budgets. With exactly 800, random dealing nearly always ends with the last
 headroom in the hands of an owner who has already read the last group. A job that starts and then sticks has exposed
-documents for nothing, so admission needs a number that is sure, and the design asked only for "a few owners' limits".
+documents for nothing, so admission needs a number that is sure, and the starting design asked only for "a few owners' limits".
 
 ## The rule
 Let k be the reads per group (4 by default) and L the limit. A group waits for a reader only when every owner is full

@@ -3,7 +3,7 @@
 ## The problem
 
 The drills' checks and the simulator grew up beside the code, so they can share its misreadings. `internal/witness` was written
-by a model that wrote none of the product, from the design and the manuals, without reading `internal/drill/check` or `internal/sim`.
+apart from the product, from the design and the manuals, without reading `internal/drill/check` or `internal/sim`.
 It uses the product's clients and message formats, and has its own recorder, faults and rules.
 
 ```sh

@@ -1,0 +1,7 @@
+module capline/experiments/escrow
+
+go 1.26.8
+
+require capline v0.0.0
+
+replace capline => ../..
