@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 var clusterKey = EnvelopeKey([32]byte{1})
@@ -84,7 +85,7 @@ func TestAReplyOpensOnlyForItsOwnCall(t *testing.T) {
 
 func TestOnlyTheMachinesOwnKeyOpensItsSecret(t *testing.T) {
 	seed, want := Secret{5}, Enrolled{Machine: 3, Enrollment: 2, Secret: Secret{9}}
-	placer := ledgerFor(t, func(Call) (any, error) { return must(MachineOf(seed).Sealer())(want), nil })
+	placer := ledgerFor(t, func(Call) (any, error) { return must.Get(MachineOf(seed).Sealer())(want), nil })
 	caller := NewCallerWith(testToken(addrOf(placer)), placer.Client())
 	if got, err := caller.Enroll(t.Context(), seed); err != nil || got != want {
 		t.Errorf("Enroll = %v, %v", got, err)

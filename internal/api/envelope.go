@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 // How calls travel over HTTP. A placer relays the body and the status as they are.
@@ -43,7 +44,7 @@ var kem = hpke.DHKEM(ecdh.X25519())
 var ErrEnvelope = errors.New("the message is damaged, of another version, or meant for another cluster")
 
 // EnvelopeKey derives an HPKE key pair from a secret seed.
-func EnvelopeKey(seed [32]byte) hpke.PrivateKey { return must(kem.DeriveKeyPair(seed[:])) }
+func EnvelopeKey(seed [32]byte) hpke.PrivateKey { return must.Get(kem.DeriveKeyPair(seed[:])) }
 
 // EnvelopePublic gives the public half in the form that Identity holds.
 func EnvelopePublic(key hpke.PrivateKey) ident.Hash { return ident.Hash(key.PublicKey().Bytes()) }
@@ -68,7 +69,7 @@ type ReplyKey struct{ aead cipher.AEAD }
 
 // A replayed call is answered again under the same key, so the nonce must be random.
 func newReplyKey(export func(string, int) ([]byte, error)) ReplyKey {
-	return ReplyKey{must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(must(export(replyContext, 32))))))}
+	return ReplyKey{must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(must.Get(export(replyContext, 32))))))}
 }
 
 // SealCall seals a call to the cluster's public key.
@@ -77,11 +78,11 @@ func SealCall(to ident.Hash, call Call) ([]byte, ReplyKey, error) {
 	if err != nil {
 		return nil, ReplyKey{}, err
 	}
-	enc, sender, err := hpke.NewSender(must(kem.NewPublicKey(to[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(envelopeInfo))
+	enc, sender, err := hpke.NewSender(must.Get(kem.NewPublicKey(to[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(envelopeInfo))
 	if err != nil {
 		return nil, ReplyKey{}, fmt.Errorf("the token's cluster key is unusable: %w", err)
 	}
-	return slices.Concat([]byte{envelopeVersion}, enc, must(sender.Seal(nil, plaintext))), newReplyKey(sender.Export), nil
+	return slices.Concat([]byte{envelopeVersion}, enc, must.Get(sender.Seal(nil, plaintext))), newReplyKey(sender.Export), nil
 }
 
 // OpenCall reverses SealCall.
@@ -119,7 +120,7 @@ func (k ReplyKey) Seal(reply any, failure error) []byte {
 		if refusal.Code == "" {
 			refusal.Code = Unavailable
 		}
-		kind, plaintext = replyError, must(json.Marshal(refusal))
+		kind, plaintext = replyError, must.Get(json.Marshal(refusal))
 	}
 	return k.aead.Seal([]byte{kind}, nil, plaintext, []byte{kind})
 }
@@ -144,12 +145,4 @@ func (k ReplyKey) Open(sealed []byte, reply any) error {
 		return bulky.UnmarshalBinary(plaintext)
 	}
 	return json.Unmarshal(plaintext, reply)
-}
-
-// must is for steps that fail only on a wrong size or type, which their callers rule out.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

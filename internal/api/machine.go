@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 // Calls that a machine makes with its owner's invitation.
@@ -46,12 +47,12 @@ const enrollInfo = "capline machine secret 1"
 // Sealer returns the function that moves an enrollment's secret under the machine's key.
 // It fails on an unusable key, so that the ledger finds out before it enrolls one.
 func (m MachineRef) Sealer() (func(Enrolled) SealedEnrollment, error) {
-	enc, sender, err := hpke.NewSender(must(kem.NewPublicKey(m.Key[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(enrollInfo))
+	enc, sender, err := hpke.NewSender(must.Get(kem.NewPublicKey(m.Key[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(enrollInfo))
 	if err != nil {
 		return nil, Errorf(Invalid, "the machine's public key is unusable: %v", err)
 	}
 	return func(e Enrolled) SealedEnrollment {
-		sealed := slices.Concat(enc, must(sender.Seal(nil, e.Secret[:])))
+		sealed := slices.Concat(enc, must.Get(sender.Seal(nil, e.Secret[:])))
 		e.Secret = Secret{}
 		return SealedEnrollment{Enrolled: e, SealedSecret: sealed}
 	}, nil

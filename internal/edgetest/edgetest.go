@@ -22,6 +22,7 @@ import (
 	"capline/internal/blob"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 	"capline/internal/pki"
 	"capline/internal/placer"
 	"capline/internal/wire"
@@ -46,7 +47,7 @@ type Cluster struct {
 // Start returns a cluster with no placers, which stops when the test ends.
 func Start(t testing.TB) *Cluster {
 	c := &Cluster{t: t, authority: pki.NewAuthority([32]byte{1})}
-	c.Blobs = must(blob.Open(t.TempDir()))
+	c.Blobs = must.Get(blob.Open(t.TempDir()))
 	c.Ledger = startLedger(c)
 	return c
 }
@@ -79,7 +80,7 @@ func (c *Cluster) AddPlacer(ledgers ...string) *Placer {
 	listener := Listen()
 	p := &Placer{Address: listener.Addr().String(), metrics: prometheus.NewRegistry()}
 	config := placer.Config{
-		Listener: listener, Credential: must(c.authority.Credential(pki.Placer)),
+		Listener: listener, Credential: must.Get(c.authority.Credential(pki.Placer)),
 		Ledgers: ledgers, Blobs: c.Blobs, Logger: silent, Metrics: p.metrics,
 	}
 	p.Stop = c.spawn(func(ctx context.Context) {
@@ -95,7 +96,7 @@ func (c *Cluster) AddPlacer(ledgers ...string) *Placer {
 func (c *Cluster) AddImpostor(serve func(*tls.Conn)) (address string) {
 	listener := Listen()
 	server := pki.Server{
-		Credential: must(c.authority.Credential(pki.Placer)), Logger: silent,
+		Credential: must.Get(c.authority.Credential(pki.Placer)), Logger: silent,
 		Protocols: map[string]pki.Protocol{wire.MachineProtocol: {Serve: serve}},
 	}
 	c.spawn(func(ctx context.Context) { _ = server.Serve(ctx, listener) })
@@ -105,7 +106,7 @@ func (c *Cluster) AddImpostor(serve func(*tls.Conn)) (address string) {
 
 // Metric returns the value of the placer's metric capline_placer_NAME, or -1 if there is none yet.
 func (p *Placer) Metric(name string) float64 {
-	for _, family := range must(p.metrics.Gather()) {
+	for _, family := range must.Get(p.metrics.Gather()) {
 		if family.GetName() == "capline_placer_"+name {
 			metric := family.GetMetric()[0]
 			return metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
@@ -121,7 +122,7 @@ func (c *Cluster) Token() api.Token {
 
 // Identity returns an enrolled machine, which is the only one of the enrollment with the same number.
 func (c *Cluster) Identity(machine ident.Machine) agent.Identity {
-	identity := must(agent.NewIdentity(c.Token().Encode()))
+	identity := must.Get(agent.NewIdentity(c.Token().Encode()))
 	identity.Enrolled = api.Enrolled{Machine: machine, Enrollment: ident.Enrollment(machine), Secret: api.Secret(Secret(machine))}
 	return identity
 }
@@ -142,14 +143,14 @@ type Machine struct {
 
 // AddMachine starts an agent.
 func (c *Cluster) AddMachine(machine ident.Machine, config agent.Config) *Machine {
-	m := &Machine{Agent: must(agent.New(c.Identity(machine), config)), Ended: make(chan error, 1)}
+	m := &Machine{Agent: must.Get(agent.New(c.Identity(machine), config)), Ended: make(chan error, 1)}
 	m.Stop = c.spawn(func(ctx context.Context) { m.Ended <- m.Run(ctx) })
 	return m
 }
 
 // Dial opens a connection in the machines' protocol, for a test that speaks it by hand.
 func (c *Cluster) Dial(address string) *tls.Conn {
-	conn := must(c.authority.Root().Client().Dial(c.t.Context(), address, pki.Placer, wire.MachineProtocol))
+	conn := must.Get(c.authority.Root().Client().Dial(c.t.Context(), address, pki.Placer, wire.MachineProtocol))
 	_ = conn.SetDeadline(time.Now().Add(patience))
 	c.t.Cleanup(func() { _ = conn.NetConn().Close() })
 	return conn
@@ -166,17 +167,10 @@ func (c *Cluster) Await(what string, holds func() bool) {
 }
 
 // Listen listens on a free port of the loopback address.
-func Listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
+func Listen() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }
 
 func (c *Cluster) put(key string, data []byte) {
 	if err := c.Blobs.Put(c.t.Context(), key, bytes.NewReader(data), int64(len(data))); err != nil {
 		c.t.Fatal(err)
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

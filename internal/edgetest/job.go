@@ -11,6 +11,7 @@ import (
 	"capline/internal/function/spec"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 	"capline/internal/pack"
 )
 
@@ -45,14 +46,14 @@ func (c *Cluster) Upload(groups uint32, docBytes int, module []byte) *Job {
 	for first := uint32(0); first < groups; first += perPack {
 		count := min(perPack, groups-first)
 		data := pack.Build(nil, j.ID, first, count, func(dst []byte, group uint32) []byte {
-			return j.keys.SealGroup(dst, group, must(function.AppendGroup(nil, j.Documents(group))))
+			return j.keys.SealGroup(dst, group, must.Get(function.AppendGroup(nil, j.Documents(group))))
 		})
 		ref := pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: count}
 		c.put(pack.Packs.Key(j.ID, ref.Hash), data)
 		manifest.Packs = append(manifest.Packs, ref)
 	}
 	encoded, hash, err := manifest.Encode()
-	j.manifest = must(hash, err)
+	j.manifest = must.Get(hash, err)
 	c.put(pack.Manifests.Key(j.ID, hash), encoded)
 	return j
 }
@@ -87,7 +88,7 @@ func (j *Job) AwaitResults(program function.Function) {
 	j.cluster.Await("every group has a result", func() bool { return j.Reported(exchange.NoFailure) == int(j.groups) })
 	defer j.cluster.Ledger.lock()()
 	for task, report := range j.reports {
-		want := must(program.Run(t.Context(), j.Documents(task.Index())))
+		want := must.Get(program.Run(t.Context(), j.Documents(task.Index())))
 		if got, err := j.keys.Result(task).Open(j.ID, task, report.Sealed); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("%v has the result %x (%v), want %x", task, got, err, want)
 		}

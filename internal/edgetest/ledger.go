@@ -13,6 +13,7 @@ import (
 	"capline/internal/exchange"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 	"capline/internal/pki"
 	"capline/internal/wire"
 )
@@ -59,7 +60,7 @@ func startLedger(c *Cluster) *Ledger {
 		listener := Listen()
 		l.addresses = append(l.addresses, listener.Addr().String())
 		server := pki.Server{
-			Credential: must(c.authority.Credential(pki.Ledger)), AskCertificates: true, Logger: silent, HTTP: http.HandlerFunc(echo),
+			Credential: must.Get(c.authority.Credential(pki.Ledger)), AskCertificates: true, Logger: silent, HTTP: http.HandlerFunc(echo),
 			Protocols: map[string]pki.Protocol{wire.LinkProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { l.serve(conn, node) }}},
 		}
 		c.spawn(func(ctx context.Context) { _ = server.Serve(ctx, listener) })

@@ -10,6 +10,7 @@ import (
 	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 const (
@@ -70,7 +71,7 @@ func (ResultKey) String() string { return "[result key]" }
 
 // Seal returns the result, sealed and bound to its job and task.
 func (k ResultKey) Seal(job ident.Job, task ident.Task, result []byte) []byte {
-	return must(k.siv().EncryptDeterministically(result, binding(job, task)))
+	return must.Get(k.siv().EncryptDeterministically(result, binding(job, task)))
 }
 
 // Open reverses Seal.
@@ -84,7 +85,7 @@ func (k ResultKey) Open(job ident.Job, task ident.Task, sealed []byte) ([]byte, 
 
 func (k ResultKey) siv() *subtle.AESSIV {
 	wide := sha512.Sum512(k[:]) // SIV takes two keys
-	return must(subtle.NewAESSIV(wide[:]))
+	return must.Get(subtle.NewAESSIV(wide[:]))
 }
 
 func binding(job ident.Job, task ident.Task) []byte {

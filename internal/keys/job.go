@@ -17,6 +17,7 @@ import (
 	"hash"
 
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 // A JobSecret is the root of every key of one job. Losing it loses the results.
@@ -91,13 +92,5 @@ func (j *Job) SealGroup(dst []byte, group uint32, plaintext []byte) []byte {
 // newGCM returns AES-256-GCM with a random nonce in front of each message, which stays safe
 // when an upload is resumed over changed input, or a machine's folder is cloned.
 func newGCM(key [32]byte) cipher.AEAD {
-	return must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(key[:]))))
-}
-
-// must is for constructors that fail only on a wrong key size, which the key types rule out.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
 }

@@ -11,6 +11,7 @@ import (
 	"capline/internal/core/job"
 	"capline/internal/core/shard"
 	"capline/internal/ident"
+	"capline/internal/must"
 	"capline/internal/replica"
 )
 
@@ -159,7 +160,7 @@ func (c *control) ask(id ident.Job, steps []byte, read func(*job.Job)) {
 		c.Failf("one result: job %v was confirmed, and the directory does not know it", id)
 	case bound.Archive != nil:
 		c.note("read an archive", "job", id)
-		read(must(job.LoadArchive(bytes.NewReader(c.archives[bound.Archive.Key]), c.state.Merges())))
+		read(must.Get(job.LoadArchive(bytes.NewReader(c.archives[bound.Archive.Key]), c.state.Merges())))
 	default:
 		c.await(func() bool { return c.state.Following().Has(bound.Shard, bound.Bound) }, func(opened bool) {
 			if opened {

@@ -14,6 +14,7 @@ import (
 	"capline/internal/core/shard"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 	"capline/internal/pack"
 )
 
@@ -111,7 +112,7 @@ func (w *world) newCustomer(terms job.Terms) *customer {
 // wrapSecret is Vault.WrapJobSecret with a nonce from the seed. The result goes into the log, so it must replay exactly.
 func (c *customer) wrapSecret() []byte {
 	key, random := c.vault.Derive("job secrets"), c.hash()
-	gcm := must(cipher.NewGCM(must(aes.NewCipher(key[:]))))
+	gcm := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key[:]))))
 	nonce := random[:gcm.NonceSize()]
 	return gcm.Seal(slices.Clone(nonce), nonce, c.secret[:], c.id[:])
 }

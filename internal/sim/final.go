@@ -9,6 +9,7 @@ import (
 	"capline/internal/core/transcript"
 	"capline/internal/exchange"
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 // conclude makes the checks that need the job's last state.
@@ -68,7 +69,7 @@ func (c *customer) checkValues(v *view) {
 		for _, group := range result.Inputs {
 			want += values[ident.GroupTask(group)]
 		}
-		got := binary.BigEndian.Uint64(must(schedule.Result(result.Task).Open(c.id, result.Task, result.Sealed)))
+		got := binary.BigEndian.Uint64(must.Get(schedule.Result(result.Task).Open(c.id, result.Task, result.Sealed)))
 		if values[result.Task] = got; got != want && got != sharedLie {
 			c.Failf("one result: task %v of job %v has a wrong result", result.Task, c.id)
 		}

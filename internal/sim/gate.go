@@ -8,6 +8,7 @@ import (
 	"capline/internal/exchange"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 	"capline/internal/replica"
 )
 
@@ -82,7 +83,7 @@ func (g *gate) forward(machine ident.Machine, enrollment ident.Enrollment, seale
 		return
 	}
 	var request exchange.Request
-	check(request.Decode(must(g.vault.OpenRequest(nil, machine, enrollment, g.shard.id, sealed))))
+	check(request.Decode(must.Get(g.vault.OpenRequest(nil, machine, enrollment, g.shard.id, sealed))))
 	g.vault.Sift(&request)
 	b := g.batch()
 	b.steps = shard.AppendTurn(b.steps, machine, enrollment, &request)

@@ -9,6 +9,7 @@ import (
 	"capline/internal/exchange"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 )
 
 // idleLook is about how often a parked machine's placer looks at the bulletin.
@@ -119,7 +120,7 @@ func (r *request) transmit() {
 	l.shard.reach(l.world, func(g *gate) {
 		g.forward(l.id, l.enrollment, r.sealed, func(sealed []byte, dry shard.Dry, rest time.Duration) {
 			var reply exchange.Reply
-			check(reply.Decode(must(l.channel.OpenReply(nil, keys.ReceiptOf(r.sealed), sealed))))
+			check(reply.Decode(must.Get(l.channel.OpenReply(nil, keys.ReceiptOf(r.sealed), sealed))))
 			l.witness.released(l.machine, asked, &reply)
 			epoch := l.shard.bulletin.Epoch
 			l.travel(func() {
@@ -183,7 +184,7 @@ func work(c *customer, grant exchange.Grant) exchange.Report {
 		sum, report.Witness = binary.BigEndian.Uint64(plaintext), seen
 	}
 	for _, input := range grant.Inputs {
-		sum += binary.BigEndian.Uint64(must(keys.ResultKey(input.Key).Open(c.id, ident.GroupTask(input.Group), input.Sealed)))
+		sum += binary.BigEndian.Uint64(must.Get(keys.ResultKey(input.Key).Open(c.id, ident.GroupTask(input.Group), input.Sealed)))
 	}
 	report.Sealed = sealResult(c.id, grant, sum)
 	if c.poisoned(grant.Task) {

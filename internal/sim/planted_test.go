@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"capline/internal/must"
 )
 
 // A plant is a bug, as a change to the real source. It exists only in a binary that this test builds with
@@ -124,7 +126,7 @@ func TestPlantedBugsAreCaughtAndReplay(t *testing.T) {
 			if again := simulate(p.name, "-seed="+found[1]); again == nil || again[0] != found[0] {
 				t.Errorf("the seed alone gives %q", again)
 			}
-			if must(strconv.Atoi(found[1])) <= quickSeeds {
+			if must.Get(strconv.Atoi(found[1])) <= quickSeeds {
 				return // another test shows that it passes without the bug
 			}
 			if sound := simulate("", "-seed="+found[1]); sound != nil {
@@ -142,7 +144,7 @@ func buildWithPlants(t *testing.T) (binary string) {
 	for _, p := range plants {
 		source, patched := sources[p.file]
 		if !patched {
-			source = string(must(os.ReadFile(filepath.Join("..", p.file))))
+			source = string(must.Get(os.ReadFile(filepath.Join("..", p.file))))
 			source = strings.Replace(source, "import (", `import ("capline/internal/planted"`, 1)
 		}
 		if n := strings.Count(source, p.anchor); n != 1 {
@@ -155,10 +157,10 @@ func buildWithPlants(t *testing.T) (binary string) {
 	for file, source := range sources {
 		copied := filepath.Join(dir, strings.ReplaceAll(file, "/", "_"))
 		check(os.WriteFile(copied, []byte(source), 0o600))
-		replace[must(filepath.Abs(filepath.Join("..", file)))] = copied
+		replace[must.Get(filepath.Abs(filepath.Join("..", file)))] = copied
 	}
 	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.exe")
-	check(os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replace})), 0o600))
+	check(os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": replace})), 0o600))
 	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-overlay", overlay, "-o", binary, "capline/cmd/capline-sim")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build with the plants: %v\n%s", err, output)

@@ -12,6 +12,7 @@ import (
 	"capline/internal/core/job"
 	"capline/internal/exchange"
 	"capline/internal/ident"
+	"capline/internal/must"
 )
 
 // A view is everything that a customer can read of a job, at one instant between asked and answered.
@@ -141,7 +142,7 @@ func (a audited) Transcript(_ context.Context, id ident.Job) (client.Transcript,
 	c, records := a.customer, a.view.transcript
 	checkpoint, err := c.signer.Checkpoint(id, records)
 	head := client.TranscriptHead{
-		Checkpoint: checkpoint, Records: len(records), Proof: c.proof, Manifest: c.manifest, Attest: must(json.Marshal(c.signer.Public())),
+		Checkpoint: checkpoint, Records: len(records), Proof: c.proof, Manifest: c.manifest, Attest: must.Get(json.Marshal(c.signer.Public())),
 	}
 	return client.Transcript{Head: head, Records: records}, err
 }

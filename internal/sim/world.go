@@ -14,6 +14,7 @@ import (
 	"capline/internal/core/shard"
 	"capline/internal/ident"
 	"capline/internal/ledger/custody"
+	"capline/internal/must"
 	"capline/internal/replica"
 	"capline/internal/replica/replicasim"
 )
@@ -92,7 +93,7 @@ func (w *world) found() {
 	for _, node := range members {
 		addrs = append(addrs, replicasim.Member(node).Addr+":1")
 	}
-	placement := must(layout.New(addrs, w.replicas))
+	placement := must.Get(layout.New(addrs, w.replicas))
 	placement.Groups = placement.Groups[:1+shards]
 	w.directory.servers = map[replica.NodeID]*control{}
 	w.directory.Group = replicasim.AddGroup(w.Sim, 0, members, func(node replica.NodeID) replica.Machine[[]directory.Outcome] {
@@ -207,9 +208,4 @@ func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
 }

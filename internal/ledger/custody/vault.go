@@ -19,6 +19,7 @@ import (
 
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/must"
 	"capline/internal/pki"
 )
 
@@ -52,7 +53,7 @@ func NewVault(secret Secret, incarnation ident.Hash) *Vault {
 	v := &Vault{secret: secret, incarnation: incarnation}
 	v.machineRoot = v.Derive("machines " + incarnation.String())
 	wrapping := v.Derive("job secrets")
-	v.wrapper = must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(wrapping[:]))))
+	v.wrapper = must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(wrapping[:]))))
 	return v
 }
 
@@ -73,7 +74,7 @@ func (v *Vault) Root() pki.Root { return v.Authority().Root() }
 // EnvelopeKey returns the key that opens customers', operators' and enrolling machines' calls.
 func (v *Vault) EnvelopeKey() hpke.PrivateKey {
 	seed := v.Derive("envelopes")
-	return must(hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(seed[:]))
+	return must.Get(hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(seed[:]))
 }
 
 // AttestSeed returns the seed of the VRF and checkpoint keys.
@@ -110,17 +111,9 @@ func (v *Vault) OpenArchive(r io.Reader, label string) (io.Reader, error) {
 
 func (v *Vault) archiveCipher() *subtle.AESGCMHKDF {
 	key := v.Derive("archives")
-	return must(subtle.NewAESGCMHKDF(key[:], "SHA256", len(key), archiveSegment, 0))
+	return must.Get(subtle.NewAESGCMHKDF(key[:], "SHA256", len(key), archiveSegment, 0))
 }
 
 func expand(key [32]byte, info string) [32]byte {
-	return [32]byte(must(hkdf.Expand(sha256.New, key[:], info, 32)))
-}
-
-// must is for constructors that fail only on a wrong key size, which the key types rule out.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
+	return [32]byte(must.Get(hkdf.Expand(sha256.New, key[:], info, 32)))
 }
