@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +17,7 @@ import (
 	"capline/internal/monitor"
 	"capline/internal/pki"
 	"capline/internal/placer"
+	"capline/internal/sleep"
 )
 
 func (a *app) placerCommand() *cobra.Command {
@@ -47,13 +46,8 @@ func (a *app) placerCommand() *cobra.Command {
 	return cmd
 }
 
-// A placer's heap is mostly its connections, and a cycle allocates little, so Go's default of doubling it buys nothing.
-const placerGCPercent = 35
-
 func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(placerGCPercent)
-	}
+	go placer.TuneRuntime(ctx)
 	store, err := blob.Open(config.Blobs)
 	if err != nil {
 		return err
@@ -102,10 +96,8 @@ func awaitCredential(ctx context.Context, config setup.PlacerConfig, log *slog.L
 		if pause == longestPause {
 			log.Warn("waiting for a ledger", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return nil, ctx.Err()
-		case <-time.After(pause):
 		}
 	}
 }
