@@ -55,7 +55,8 @@ A rollback's target and moment are unknown until they come, so every ledger need
 Copying 720 MiB, about one ledger's folder in `brackwater-fifty`, took 0.38 to 0.43 s, and hard-linking it under 0.01 s.
 A real copy also needs the server stopped to be consistent, and a pause of that length is itself a fault. While ledgers only append,
 a link and a length are a copy. On Linux the log has since come to write into up to 512 KiB of zeros that are already in the file
-(`log-storage.md`). A copy gains those later writes, so a group can be rolled back by less than was asked, and a quiet one not at all.
+(`log-storage.md`). A copy gained those later writes, so a group was rolled back by less than was asked, and a quiet one not at all.
+Every drill passed all the same, and only a reading of both pieces of code showed it. Each file's last MiB is now really copied.
 
 A wrong guess: that a kill is instant. On the busy host a rollback of 5 s went back only 3.8 s, since copies were being
 pruned while the kill waited. It showed only because the summary records what each event really did.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,13 +13,17 @@ import (
 	"time"
 )
 
-// takeTries bounds the attempts at one copy of a folder whose files keep coming and going.
-const takeTries = 5
+const (
+	// takeTries bounds the attempts at one copy of a folder whose files keep coming and going.
+	takeTries = 5
+	// tailBytes covers the zeros that a log keeps ahead of its last entry, and later fills in place.
+	tailBytes = 1 << 20
+)
 
 // An album is a rolling series of copies of one live data folder.
 //
-// A ledger only appends to its files, so a hard link and a length make a copy that later writes and deletions
-// cannot change, at no cost to the server. With the same names before and after, it is what a crash could have left.
+// A ledger changes its files only near their ends, so a hard link and a true copy of the tail make a copy that later
+// writes and deletions cannot change, at no cost to the server. With the same names before and after, it is what a crash could have left.
 type album struct {
 	source, dir string
 	copies      []diskCopy // oldest first
@@ -35,7 +40,20 @@ type copiedFile struct {
 	path string
 	mode fs.FileMode
 	size int64
+	tail []byte
 }
+
+func (f *copiedFile) readTail(from string) error {
+	src, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = src.Close() }()
+	f.tail, err = io.ReadAll(io.NewSectionReader(src, f.tailStart(), f.size-f.tailStart()))
+	return err
+}
+
+func (f *copiedFile) tailStart() int64 { return max(0, f.size-tailBytes) }
 
 // take adds a copy, and drops those that no rollback of up to the given age could need.
 func (a *album) take(oldest time.Duration) (err error) {
@@ -70,10 +88,15 @@ func (c *diskCopy) link(source string) (err error) {
 		return err
 	}
 	for i, file := range c.files {
-		if file.mode.IsRegular() {
-			if err := os.Link(filepath.Join(source, file.path), filepath.Join(c.dir, strconv.Itoa(i))); err != nil {
-				return err
-			}
+		if !file.mode.IsRegular() {
+			continue
+		}
+		link := filepath.Join(c.dir, strconv.Itoa(i))
+		if err := os.Link(filepath.Join(source, file.path), link); err != nil {
+			return err
+		}
+		if err := c.files[i].readTail(link); err != nil {
+			return err
 		}
 	}
 	after, err := list(source)
@@ -90,7 +113,7 @@ func list(root string) (files []copiedFile, err error) {
 		}
 		info, err := entry.Info()
 		if err == nil {
-			files = append(files, copiedFile{path, info.Mode(), info.Size()})
+			files = append(files, copiedFile{path: path, mode: info.Mode(), size: info.Size()})
 		}
 		return err
 	})
@@ -128,6 +151,6 @@ func copyStart(to, from string, file copiedFile) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(dst, io.LimitReader(src, file.size))
+	_, err = io.Copy(dst, io.MultiReader(io.LimitReader(src, file.tailStart()), bytes.NewReader(file.tail)))
 	return errors.Join(err, dst.Close())
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -77,5 +78,22 @@ func TestARollbackUndoesAppendsDeletionsAndNewFiles(t *testing.T) {
 		if _, err := os.Stat(path("new")); err == nil || string(must(os.ReadFile(path("pruned")))) != "kept" {
 			t.Errorf("before %d the folder has the wrong files", before)
 		}
+	}
+}
+
+func TestARollbackUndoesWritesIntoAFilesZeroedTail(t *testing.T) {
+	a := album{source: t.TempDir(), dir: t.TempDir()}
+	path, before := filepath.Join(a.source, "log"), append(bytes.Repeat([]byte("entry"), tailBytes), make([]byte, 512<<10)...)
+	if err := errors.Join(os.WriteFile(path, before, 0o600), a.take(time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, bytes.ReplaceAll(before, []byte{0}, []byte{1}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.restore(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	if after, err := os.ReadFile(path); err != nil || !bytes.Equal(after, before) {
+		t.Errorf("the file is not as it was (%v)", err)
 	}
 }
