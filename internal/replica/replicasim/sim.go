@@ -61,6 +61,9 @@ var Calm = Conditions{
 	Fsync: time.Millisecond, Apply: 200 * time.Microsecond, Snapshot: 20 * time.Millisecond,
 }
 
+// maxEventsASecond ends a run in which messages breed, and in which the clock would otherwise all but stand still.
+const maxEventsASecond = 200_000
+
 // limits are tiny, so that short runs roll segments, snapshot and read back.
 var limits = core.Limits{Sizes: store.Sizes{Segment: 2 << 10, Cache: 4 << 10}, MinLog: 32 << 10}
 
@@ -74,6 +77,8 @@ type Sim struct {
 	now     time.Duration
 	events  events
 	serial  uint64
+	// counted is when serial last reached a multiple of maxEventsASecond.
+	counted time.Duration
 	nodes   []*node
 	groups  []simulated
 	// cut holds the directed pairs of nodes between which messages are lost.
@@ -103,7 +108,12 @@ func (s *Sim) Now() time.Duration { return s.now }
 
 // After schedules f.
 func (s *Sim) After(delay time.Duration, f func()) {
-	s.serial++
+	if s.serial++; s.serial%maxEventsASecond == 0 {
+		if s.now-s.counted < time.Second {
+			s.Failf("progress: %d events in under a second, so some exchange never ends", maxEventsASecond)
+		}
+		s.counted = s.now
+	}
 	heap.Push(&s.events, event{s.now + delay, s.serial, f})
 }
 
