@@ -93,6 +93,9 @@ func (s *Supply) read(ctx context.Context, k *stock, group uint32, room *budget)
 		return nil, errNoSuchGroup
 	}
 	record, err := k.copyResident(group, MaxAttached)
+	if errors.Is(err, errNotResident) && s.awaitLoad(ctx, k, f) {
+		record, err = k.copyResident(group, MaxAttached)
+	}
 	if err == nil {
 		if !room.take(int64(len(record.bytes))) {
 			record.release()

@@ -21,6 +21,8 @@ const (
 	displaceRatio = 4
 	// penaltyReads is how many ranged reads a pack that failed must serve before it is loaded again.
 	penaltyReads = 64
+	// loadPatience is how long a read waits for its pack before it goes to the store by itself.
+	loadPatience = 2 * time.Second
 )
 
 // chargeRent counts a ranged read, and starts to load the pack once such reads have cost as much as that will.
@@ -28,6 +30,39 @@ func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
 	if f.rent.Add(int64(requestBytes+recordBytes)) >= int64(f.Size) && f.claimed.CompareAndSwap(false, true) && !s.startLoad(k, f) {
 		f.claimed.Store(false)
 	}
+}
+
+// SetPlacers says how many placers share the reads of each job.
+func (s *Supply) SetPlacers(n int) { s.placers.Store(int64(n)) }
+
+// awaitLoad loads a pack before any rent is paid, if this placer's share of the job's two reads a group is sure
+// to pay for it and the whole job fits. It waits a little for that, and reports whether the load has ended.
+func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) bool {
+	placers, groups := s.placers.Load(), int64(k.groups)
+	if placers == 0 || f.rent.Load() < 0 || k.refused.Load() || int64(k.bytes) > s.packBytes.limit ||
+		2*(groups*requestBytes+int64(k.bytes)) < placers*int64(k.bytes) {
+		return false
+	}
+	loaded := s.opening.DoChan(f.key(), func() (any, error) {
+		return nil, s.earlyLoads.run(s.ctx, func(context.Context) error {
+			if !f.claimed.CompareAndSwap(false, true) {
+				return nil
+			}
+			if s.reserve(k, f) {
+				s.load(k, f)
+			} else {
+				f.claimed.Store(false)
+			}
+			return nil
+		})
+	})
+	select {
+	case <-loaded:
+		return true
+	case <-time.After(loadPatience):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 func (s *Supply) startLoad(k *stock, f *shelf) bool {

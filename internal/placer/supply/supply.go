@@ -26,7 +26,7 @@ import (
 const (
 	// MaxAttached is the most bytes of records in one hand. A machine fetches the rest one at a time.
 	MaxAttached = 16 << 20
-	// DefaultCacheBytes is the memory for packs from an S3 store.
+	// DefaultCacheBytes is the least default memory for packs from an S3 store.
 	DefaultCacheBytes = 2 << 30
 
 	// maxResident keeps well under Linux's default of 65,530 mappings a process. A mapping holds no file open.
@@ -48,7 +48,7 @@ type Job struct {
 
 // Options adjust a Supply. The zero value suits most placers.
 type Options struct {
-	// CacheBytes bounds the resident packs. The default is DefaultCacheBytes, or for a folder store,
+	// CacheBytes bounds the resident packs. The default is an eighth of the machine's memory, or for a folder store,
 	// whose pages all processes share and the kernel can reclaim, half of the machine's memory.
 	CacheBytes int64
 	Log        *slog.Logger
@@ -68,7 +68,8 @@ type Supply struct {
 	mu sync.Mutex
 
 	packBytes, packCount, indexes, loads budget
-	hands, singles                       *line
+	hands, singles, earlyLoads           *line
+	placers                              atomic.Int64
 	modules                              moduleCache
 
 	ranged, loaded, damaged atomic.Uint64
@@ -82,12 +83,12 @@ type Supply struct {
 // New returns a Supply that reads from store. Close it when done.
 func New(store blob.Store, options Options) *Supply {
 	s := &Supply{store: store, log: cmp.Or(options.Log, slog.Default())}
-	s.packBytes.limit = cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	s.packBytes.limit = cmp.Or(options.CacheBytes, max(DefaultCacheBytes, machineMemory()/8))
 	if folder, ok := store.(blob.Local); ok && canMap {
 		s.folder, s.packBytes.limit = folder, cmp.Or(options.CacheBytes, machineMemory()/2)
 	}
 	s.packCount.limit, s.indexes.limit, s.loads.limit = maxResident, indexBytes, parallelLoads
-	s.hands, s.singles = newLine(128, 16384), newLine(16, 4096)
+	s.hands, s.singles, s.earlyLoads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
 	s.stocks.Store(&map[Job]*stock{})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.tend)

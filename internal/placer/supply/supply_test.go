@@ -300,3 +300,14 @@ func TestAModuleIsServedOnlyIfItMatchesItsHash(t *testing.T) {
 		t.Errorf("the module was not kept: %v", err)
 	}
 }
+
+func TestAPackIsLoadedAtFirstTouchOnlyWherePlacersAreFew(t *testing.T) {
+	for placers, want := range map[int]bool{2: true, 40: false} {
+		f := newFixture(t, false, 0)
+		f.SetPlacers(placers)
+		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+		if f.deliver(j, 5); f.isResident(j, 5) != want {
+			t.Errorf("with %d placers: %+v", placers, f.Stats())
+		}
+	}
+}
