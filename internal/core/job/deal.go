@@ -9,7 +9,7 @@ import (
 
 const (
 	// handReads stops a hand from growing once its combines cover this many groups, which bounds the reply.
-	handReads = 2 * exchange.MaxFanIn
+	handReads = 4 * exchange.MaxFanIn
 	// handBytes is about the most input in a hand of more than one group.
 	handBytes = 2 << 20
 )

@@ -14,9 +14,8 @@ const (
 	handTime = 2 * time.Second
 	// handGrowth is how much larger than its last hand a machine's next may be.
 	handGrowth = 4
-	// A hand is at least leastHandTime of work, up to leastHandTasks, so that tiny tasks do not each pay for a round trip.
-	leastHandTime  = 100 * time.Millisecond
-	leastHandTasks = 48
+	// A hand is at least leastHandTime of work, so that tiny tasks do not each pay for a round trip.
+	leastHandTime = 100 * time.Millisecond
 	// An attempt is overdue after deadlineFactor times its expected time, plus deadlineSlack.
 	deadlineFactor = 4
 	deadlineSlack  = 2 * time.Second
@@ -93,15 +92,16 @@ func (r *run) measure(s *speed, took time.Duration, rounds uint8, workedMicros u
 }
 
 // handSize is a few seconds of the machine's work. It starts at one task, and shrinks as the deck empties.
-func (r *run) handSize(s *speed, want, cores uint8) int {
+// Only tasks that other machines have shown to be tiny come in bulk from the first.
+func (r *run) handSize(m *session, want, cores uint8) int {
 	n := int(cores)
 	if r.samples > 0 {
-		n *= int(min(exchange.MaxHand, max(1, handTime/max(1, s.expected(r.taskTime)))))
+		n *= int(min(exchange.MaxHand, max(1, handTime/max(1, m.expected(r.taskTime)))))
 	}
 	fairPart := r.job.Cards() / (r.openHands + 1)
-	n = min(n, handGrowth*int(s.lastHand), max(fairPart/2, min(fairPart, int(cores))))
-	if s.lastHand > 0 && r.samples > 0 {
-		n = max(n, int(min(leastHandTasks, leastHandTime/max(1, s.expected(r.workTime)))))
+	n = min(n, handGrowth*int(m.lastHand), max(fairPart/2, min(fairPart, int(cores))))
+	if r.samples > 0 && (m.lastHand > 0 || m.paces == 0 && m.strikes == 0) {
+		n = max(n, int(min(exchange.MaxHand, leastHandTime/max(1, m.expected(r.workTime)))))
 	}
 	return max(1, min(n, int(want), exchange.MaxHand))
 }

@@ -134,7 +134,7 @@ func (k *stock) appendResident(dst []byte, groups []uint32, room int) (_ []byte,
 			err = pack.ErrDamaged
 		}
 	}()
-	var space [16]spot
+	var space [64]spot
 	spots, err := k.spotsOf(space[:0], groups)
 	if err != nil {
 		return nil, err
