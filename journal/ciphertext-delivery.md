@@ -96,3 +96,10 @@ disk at 1.7 GB/s, and delivery 4.9 s, which is 1.9 GB/s. The simulated fleet use
 With hands of 2 MiB, 5,767 machines hold nearly the whole job at once: 78% of all group keys arrived within 1.5 s. The p99 wait for a key was 2.7 to 4.4 s
 on the folder store and 0.3 to 0.6 s on SeaweedFS, whose slowness paces the bytes. That suggests that answers wait for CPU behind the bulk transfers.
 Smaller hands of large groups, or a limit on transfers at once, are the next things to try.
+
+## Not paying rent where the answer is known
+On a quiet host the folder store gave 1,220 and 1,165 MB/s, and SeaweedFS still 415, 422 and 445. With four placers each reads about 27
+records of a pack, and rent buys the pack after 12, so the store did nearly twice the work of either pure design. But demand is not
+unknown here: a placer will read two records for each group, divided by the number of placers. Where that pays for the pack and the job
+fits the cache, the first read now loads it. The default cache also grew from 2 GiB to an eighth of the machine. SeaweedFS then gave 737 and 696 MB/s.
+The two changes were not timed apart.

@@ -36,6 +36,20 @@ task in 18,000. The bound is 11 faults, which makes that about one in 65,000 wit
 A job is held early when over half of what was *dealt* has failed, for over half of its owners. Counting against what
 was *reported* would hold every job at its start, since broken machines answer first.
 
+## What the drills and the simulator did to that
+Each of these was found by a failing run, and each has a test in `internal/core/shard`.
+
+1. **2% of broken machines ended a sound task** in `server-faults`. The odds above assume that a card goes to a random machine. At a job's end it
+   goes to an idle one, and the idle ones are the broken ones. Now only faults on machines that have done good work count towards
+   the 11, and a task that keeps going wrong waits for such machines while any could take it.
+2. **A damaged pack ended its groups in 45 s**, because every reader went overdue and each retry came a second later. The wait now doubles with each unanswered attempt.
+3. **One customer's function benched the fleet for all.** With 4% poison tasks most large hands held a failure, every machine was
+   benched for minutes, and the job's limit lifted for want of owners. Two repairs failed: not striking for a job known to be broken, and not
+   striking for a task that had failed before. Both let a fleet that really had broken end sound tasks, since its owners still counted as
+   headroom and so the limit never lifted for the good ones. What works is to strike gently at first, and hard when the same task is later accepted from others.
+4. That repair would in turn have benched a fleet in which every machine slips now and then, so a machine earns goodwill for each result, and is struck only when its
+   offences outrun that. A fleet with 6% of attempts going wrong now finishes within one and a half times a clean one's time, plus 20 s.
+
 ## Cost
 `BenchmarkApply` replays a whole reference job (40,000 machines), on a host that was busy with other work:
 
@@ -44,4 +58,6 @@ was *reported* would hold every job at its start, since broken machines answer f
 | one task | 1.5 | 1.8 |
 | about ten | 1.1 | 1.4 |
 
-Half of that is four cache misses: the card, the task, the other report's bytes, and the machine's session.
+Half of that was four cache misses: the card, the task, the other report's bytes, and the machine's session. The next draws
+can be foreseen from the seed, and turns come in batches, so both are now fetched ahead in tight loops that let the misses overlap.
+Run side by side, 1.37, 1.71, 1.15 and 1.37 µs became 1.01, 1.27, 0.62 and 1.07.
