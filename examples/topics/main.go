@@ -56,7 +56,7 @@ func serve(args []string, in io.Reader, out io.Writer) error {
 func eachItem(in io.Reader, visit func([]byte) error) error {
 	for {
 		var size uint32
-		if err := binary.Read(in, binary.LittleEndian, &size); err == io.EOF {
+		if err := binary.Read(in, binary.LittleEndian, &size); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err

@@ -117,7 +117,7 @@ func (f folder) ReadAt(ctx context.Context, key string, p []byte, off int64) err
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	if _, err = file.ReadAt(p, off); err == io.EOF {
+	if _, err = file.ReadAt(p, off); errors.Is(err, io.EOF) {
 		err = ErrRange
 	}
 	return blobError(key, err)

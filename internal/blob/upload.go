@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -32,7 +33,7 @@ func (u *upload) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := u.next(p)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // only a bare io.EOF is a clean end
 		// Wrapped, because minio-go takes a bare io.ErrUnexpectedEOF, which is
 		// what a dropped connection gives, for the end of the data.
 		u.failure.Store(new(fmt.Errorf("reading the upload: %w", err)))
@@ -62,7 +63,7 @@ func (u *upload) next(p []byte) (int, error) {
 	n, err := u.r.Read(p[:min(int64(len(p)), u.size-u.read)])
 	u.read += int64(n)
 	switch {
-	case err == io.EOF && u.read < u.size:
+	case errors.Is(err, io.EOF) && u.read < u.size:
 		err = fmt.Errorf("%w: %d of %d bytes", ErrSize, u.read, u.size)
 	case err == nil && u.read == u.size:
 		err = u.expectEnd()
