@@ -23,10 +23,11 @@ var (
 	errDown = errors.New("the store at 10.1.2.3 is down")
 )
 
-// remote hides that a store is a folder, and can fail or hang.
+// remote hides that a store is a folder, and can fail, hang, or be slow with whole blobs.
 type remote struct {
 	blob.Store
 	down, hung atomic.Bool
+	getTakes   time.Duration
 }
 
 func (r *remote) trouble(ctx context.Context) error {
@@ -44,6 +45,7 @@ func (r *remote) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	if err := r.trouble(ctx); err != nil {
 		return nil, err
 	}
+	time.Sleep(r.getTakes)
 	return r.Store.Get(ctx, key)
 }
 

@@ -3,6 +3,7 @@ package supply
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -21,8 +22,6 @@ const (
 	displaceRatio = 4
 	// penaltyReads is how many ranged reads a pack that failed must serve before it is loaded again.
 	penaltyReads = 64
-	// loadPatience is how long a read waits for its pack before it goes to the store by itself.
-	loadPatience = 2 * time.Second
 )
 
 // chargeRent counts a ranged read, and starts to load the pack once such reads have cost as much as that will.
@@ -36,33 +35,40 @@ func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
 func (s *Supply) SetPlacers(n int) { s.placers.Store(int64(n)) }
 
 // awaitLoad loads a pack before any rent is paid, if this placer's share of the job's two reads a group is sure
-// to pay for it and the whole job fits. It waits a little for that, and reports whether the load has ended.
+// to pay for it and the whole job fits. It reports whether the load has ended.
+//
+// It waits for as long as ctx allows. Loads are slow when the store is at its limit, and readers that went
+// round them would then take from the loads the very capacity that would end the shortage.
 func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) bool {
 	placers, groups := s.placers.Load(), int64(k.groups)
 	if placers == 0 || f.rent.Load() < 0 || k.refused.Load() || int64(k.bytes) > s.packBytes.limit ||
 		2*(groups*requestBytes+int64(k.bytes)) < placers*int64(k.bytes) {
 		return false
 	}
-	loaded := s.opening.DoChan(f.key(), func() (any, error) {
-		return nil, s.earlyLoads.run(s.ctx, func(context.Context) error {
-			if !f.claimed.CompareAndSwap(false, true) {
-				return nil
+	for ctx.Err() == nil {
+		select {
+		case outcome := <-s.opening.DoChan(f.key(), func() (any, error) { return nil, s.loadEarly(k, f) }):
+			if !errors.Is(outcome.Err, context.DeadlineExceeded) { // That is a load whose turn never came.
+				return true
 			}
-			if s.reserve(k, f) {
-				s.load(k, f)
-			} else {
-				f.claimed.Store(false)
-			}
-			return nil
-		})
-	})
-	select {
-	case <-loaded:
-		return true
-	case <-time.After(loadPatience):
-	case <-ctx.Done():
+		case <-ctx.Done():
+		}
 	}
 	return false
+}
+
+func (s *Supply) loadEarly(k *stock, f *shelf) error {
+	return s.earlyLoads.run(s.ctx, func(context.Context) error {
+		if !f.claimed.CompareAndSwap(false, true) {
+			return nil
+		}
+		if s.reserve(k, f) {
+			s.load(k, f)
+		} else {
+			f.claimed.Store(false)
+		}
+		return nil
+	})
 }
 
 func (s *Supply) startLoad(k *stock, f *shelf) bool {

@@ -311,3 +311,16 @@ func TestAPackIsLoadedAtFirstTouchOnlyWherePlacersAreFew(t *testing.T) {
 		}
 	}
 }
+
+func TestReadersDoNotGoRoundSlowLoads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		f.SetPlacers(2)
+		f.remote.getTakes = storeTimeout / 4
+		j := f.storeJob(1, 200, 100, 8<<10)
+		f.deliver(j, 0, 100, 199)
+		if stats := f.Stats(); stats.RangedReads != 0 || stats.PackLoads != 3 {
+			t.Errorf("three packs should have been loaded, and nothing else read: %+v", stats)
+		}
+	})
+}
