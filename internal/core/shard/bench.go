@@ -85,10 +85,10 @@ func (s *State) offend(m *session, tasks int, strikes uint8) {
 	s.strike(m, strikes)
 }
 
-// strikeForFailing is for a hand that mostly failed. If that was to be expected of its tasks, a machine that has
-// done good work gets no more than one strike, or one customer's function could bench the fleet for all the others.
+// strikeForFailing is for a hand that mostly failed. If that was to be expected of its tasks, the machine
+// gets no more than one strike until others refute it, or one customer's function could bench the fleet for all the others.
 func (s *State) strikeForFailing(m *session, unexpected bool) {
-	if unexpected || m.paces == 0 || m.strikes == 0 {
+	if unexpected || m.strikes == 0 {
 		s.strike(m, failing)
 	} else {
 		s.strike(m, 0)
