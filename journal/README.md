@@ -54,7 +54,9 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | file | decision |
 |---|---|
 | [drills.md](drills.md) | A cluster is judged from what machines and customers saw. |
+| [simulator.md](simulator.md) | The real ledger under a seeded network, clock and disk, and the stalls that it found. |
 | [independent-check.md](independent-check.md) | A second check of clients' histories, written from the manuals alone, and what it found. |
 | [baseline.md](baseline.md) | The first complete version and its figures. |
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
+| [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |
 | [many-machines.md](many-machines.md) | What runs on separate machines showed, and what limits the next tenfold. |

@@ -62,3 +62,7 @@ One job of 600,000 groups. Every run made 1,218,750 grants, and the largest expo
 
 The time is unchanged, at 1.18 times the ideal. Server CPU fell by 15%, and the median wait rose by 1.5 ms. A grant costs about 28 times what it does in
 `capacity`: at 7,000 a second each has a request of its own, and the cost of keeping 40,000 machines connected is spread over few grants.
+
+## Later
+The same alternation at `6bdb809`, after the placer's processors were sized by use ([speed.md](speed.md)), gave 17.0, 16.4 and 16.1 µs a grant on `capacity`
+against the baseline's 40.2, 35.1 and 35.8. The p99 wait stayed twice the baseline's.
