@@ -113,3 +113,15 @@ func TestACombineThatWorksOnlyInPartsDoesNotBenchThoseWhoFailedItWhole(t *testin
 	misbehave(f.Machines, nil)
 	finish(t, f, f.Submit(shardtest.Terms(2000, 100)), 30*time.Second)
 }
+
+func TestPaddingARequestWithStrayReportsDoesNotHideAFailure(t *testing.T) {
+	f := shardtest.New(1)
+	m := f.Enroll(100, 1)[0]
+	j := f.Submit(shardtest.Terms(1000, 100))
+	padded := ask(2)
+	padded.Job = j.Order().ID
+	padded.Reports = []exchange.Report{{Task: f.Turn(m, ask(1)).Grants[0].Task, Failure: exchange.Crashed}, {Task: 1}, {Task: 3}}
+	if outcome := f.Turn(m, padded); outcome.Dry != shard.Resting {
+		t.Errorf("the machine was not benched: %+v", outcome)
+	}
+}

@@ -80,8 +80,8 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		}
 		j.Report(m.enrollment, machine, m.proven(), report)
 	}
-	complete := len(left) == 0
-	m.earn(len(m.hand)-len(left)-failures, failures)
+	counted, complete := len(m.hand)-len(left), len(left) == 0
+	m.earn(counted-failures, failures)
 	left = slices.DeleteFunc(left, func(id ident.Task) bool {
 		if j.Holds(m.enrollment, id) {
 			return false
@@ -95,11 +95,11 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		return
 	case len(left) > 0:
 		s.offend(m, len(left), hoarding)
-	case 2*failures > len(request.Reports):
-		s.strikeForFailing(m, 2*unexpected > len(request.Reports))
+	case 2*failures > counted:
+		s.strikeForFailing(m, 2*unexpected > counted)
 	case complete:
 		s.credit(m)
-		m.run.measure(&m.speed, s.world.Now-m.dealtAt, m.rounds, request.WorkedMicros/uint64(len(request.Reports)))
+		m.run.measure(&m.speed, s.world.Now-m.dealtAt, m.rounds, request.WorkedMicros/uint64(counted))
 	}
 	s.closeHand(machine)
 }
