@@ -1,0 +1,260 @@
+package replay
+
+import (
+	"time"
+
+	"capline/internal/core/feed"
+	"capline/internal/core/job"
+	"capline/internal/core/roster"
+	"capline/internal/core/shard"
+	"capline/internal/core/shard/shardtest"
+	"capline/internal/exchange"
+	"capline/internal/ident"
+)
+
+const forever = 1000 * time.Hour
+
+// A stage is a fleet whose shard's log is being recorded.
+type stage struct{ *shardtest.Fleet }
+
+var stormSeeds = []uint64{0, 1, 2, 3, 4, 5, 6, 7}
+
+// storm has machines lie, fail, hoard, pause and reboot, and owners merge, under two jobs on random terms.
+func storm(s stage) {
+	s.pace(200*time.Millisecond, time.Duration(50+s.Rand.IntN(1500))*time.Millisecond)
+	for i := range 2 {
+		groups := 4 + s.Rand.Uint32N(1<<(3+s.Rand.IntN(4)))
+		terms := shardtest.Terms(groups, max(1, groups/(1+s.Rand.Uint32N(6))))
+		terms.Checks, terms.Combine, terms.Weight = 1+s.Rand.Uint32N(4)/3, s.Rand.IntN(4) > 0, 0.5+float64(s.Rand.IntN(3))
+		terms.MergeMargin = min(s.Rand.Uint32N(3), terms.Cap)
+		for n := terms.Plan(0).OwnersNeeded + s.Rand.IntN(10); i == 0 && n > 0; n-- {
+			s.Enroll(1, 1+s.Rand.IntN(1<<s.Rand.IntN(3)))
+		}
+		s.Submit(terms)
+	}
+	s.Storm(20 * time.Second)
+}
+
+// scenes reach the rules that a short storm seldom does.
+var scenes = map[string]func(stage){
+	"a large deck of tiny tasks, with slips": func(s stage) {
+		s.pace(20*time.Millisecond, time.Millisecond)
+		s.misbehave(s.Enroll(40, 1), func(r *exchange.Report) bool {
+			return pick(s.Rand, s.lie, crash, hoard)(r)
+		}, 30)
+		s.run(s.Submit(shardtest.Terms(700, 300)), time.Minute)
+	},
+	"slow machines at the end of long tasks": func(s stage) {
+		s.pace(200*time.Millisecond, time.Second)
+		for _, m := range s.Enroll(16, 1) {
+			m.Speed = 0.3 + 2*s.Rand.Float64()
+		}
+		s.run(s.Submit(shardtest.Terms(120, 120)), time.Hour)
+	},
+	"a pause in a tight fleet": func(s stage) {
+		s.pace(500*time.Millisecond, 2*time.Second)
+		s.Enroll(19, 2)
+		j := s.Submit(shardtest.Terms(60, 15))
+		s.RunFor(6 * time.Second)
+		for _, m := range s.Machines[:11] {
+			m.AwayUntil = s.Now + pick(s.Rand, 20*time.Second, 90*time.Second, 200*time.Second)
+		}
+		s.run(j, time.Hour)
+	},
+	"owners who go away and come back": func(s stage) {
+		s.pace(500*time.Millisecond, time.Second)
+		j := s.Submit(shardtest.Terms(40, 20))
+		s.RunFor(time.Second)
+		s.Enroll(22, 1)
+		for _, presence := range []roster.Presence{roster.Seen, roster.Absent, roster.Reachable} {
+			s.RunFor(2 * time.Second)
+			for _, m := range s.Machines[4:] {
+				if s.SetPresence(m.Enrollment, presence); presence != roster.Reachable {
+					m.AwayUntil = s.Now + 40*time.Second
+				}
+			}
+			s.RunFor(15 * time.Second)
+		}
+		s.run(j, time.Hour)
+	},
+	"a lift when owners fall silent": func(s stage) {
+		s.Enroll(20, 1)
+		j := s.Submit(shardtest.Terms(20, 10))
+		for _, m := range s.Machines[12:] {
+			m.AwayUntil = forever
+			s.SetPresence(m.Enrollment, roster.Seen)
+		}
+		s.run(j, time.Minute)
+	},
+	"a function that always fails":      func(s stage) { s.broken(20, 30, crash) },
+	"a function that never agrees":      func(s stage) { s.broken(14, 60, s.lie) },
+	"a failing job in a tiny fleet":     func(s stage) { s.broken(4, 12, crash) },
+	"a poison task":                     func(s stage) { s.broken(40, 10, func(r *exchange.Report) bool { return r.Task != 6 || crash(r) }) },
+	"a task that everybody gives back":  func(s stage) { s.broken(30, 4, func(r *exchange.Report) bool { return r.Task != 2 }) },
+	"combines that fail until split":    failingCombines,
+	"a poison task in a proven fleet":   provenFleet,
+	"a persistent liar, and its return": persistentLiar,
+	"an overrun, and later merges":      overrun,
+	"a plot that a merge uncovers":      plot,
+	"cores, repeats, bars and outages":  unruly,
+}
+
+func (s stage) pace(step, work time.Duration) {
+	s.Step, s.Work = step, func(ident.Task) time.Duration { return work }
+}
+
+// run resumes the job whenever it waits for the customer.
+func (s stage) run(j *job.Job, limit time.Duration) {
+	for end := s.Now + limit; s.Now < end && !j.Ended(); s.RunFor(time.Second) {
+		if status := j.Status(); status.State == job.Held && status.Hold != job.HoldOwners {
+			s.Apply(shard.AppendResume(nil, j.Order().ID, status.Notice))
+		}
+	}
+}
+
+// misbehave spoils one report in so many.
+func (s stage) misbehave(machines []*shardtest.Machine, how func(*exchange.Report) bool, oneIn int) {
+	for _, m := range machines {
+		m.Misbehave = func(r *exchange.Report) bool { return s.Rand.IntN(oneIn) > 0 || how(r) }
+	}
+}
+
+func (s stage) lie(r *exchange.Report) bool {
+	r.Sealed = []byte{byte(s.Rand.IntN(256))}
+	return true
+}
+
+func crash(r *exchange.Report) bool {
+	r.Failure = exchange.Crashed
+	return true
+}
+
+func hoard(*exchange.Report) bool { return false }
+
+func (s stage) tell(update feed.Update) {
+	update.From, update.To = s.Shard.Version(), s.Shard.Version()+1
+	s.Apply(shard.AppendSync(nil, &update))
+}
+
+func (s stage) broken(owners int, groups uint32, how func(*exchange.Report) bool) {
+	s.Step = 250 * time.Millisecond
+	s.misbehave(s.Enroll(owners, 1), how, 1)
+	s.run(s.Submit(shardtest.Terms(groups, groups)), 90*time.Second)
+}
+
+func failingCombines(s stage) {
+	s.Step = 200 * time.Millisecond
+	s.Enroll(50, 1)
+	j := s.Submit(shardtest.Terms(24, 24))
+	s.misbehave(s.Machines, func(r *exchange.Report) bool {
+		return !r.Task.IsCombine() || j.FanIn(r.Task) == 1 || pick(s.Rand, crash, crash, s.lie, hoard)(r)
+	}, 1)
+	s.run(j, time.Minute)
+}
+
+func provenFleet(s stage) {
+	s.pace(250*time.Millisecond, 500*time.Millisecond)
+	s.Enroll(20, 1)
+	s.run(s.Submit(shardtest.Terms(20, 20)), time.Minute)
+	s.misbehave(s.Machines, func(r *exchange.Report) bool { return r.Task != 6 || crash(r) }, 1)
+	s.misbehave(s.Enroll(4, 2), crash, 1)
+	s.run(s.Submit(shardtest.Terms(12, 12)), 3*time.Minute)
+}
+
+func persistentLiar(s stage) {
+	s.pace(time.Second, 3*time.Second)
+	s.Enroll(7, 1)
+	for i, vice := range []func(*exchange.Report) bool{s.lie, crash, hoard} {
+		s.misbehave(s.Machines[i:i+1], vice, 1)
+	}
+	terms := shardtest.Terms(400, 400)
+	terms.Combine = false
+	j := s.Submit(terms)
+	s.run(j, 200*time.Second)
+	for _, m := range s.Machines {
+		m.Misbehave = nil
+	}
+	s.run(j, time.Hour)
+}
+
+func overrun(s stage) {
+	s.Enroll(3, 8)
+	s.Enroll(34, 1)
+	terms := shardtest.Terms(60, 12)
+	terms.MergeMargin = 1
+	j := s.Submit(terms)
+	s.RunUntil(time.Minute, func() bool { return j.Spent(1) && j.Spent(2) })
+	s.Merge(1, 2)
+	s.Apply(shard.AppendResume(nil, j.Order().ID, j.Status().Notice+1))
+	s.RunFor(time.Second)
+	s.run(j, time.Second)
+	s.Merge(2, s.Enroll(1, 1)[0].Enrollment)
+	s.Merge(2, 3)
+	s.run(j, time.Minute)
+	s.Merge(4, 5, 6, 7, 8, 9, 10, 11, 12)
+}
+
+func plot(s stage) {
+	s.Enroll(14, 1)
+	s.misbehave(s.Machines[:6], func(r *exchange.Report) bool { r.Sealed = []byte("plot"); return true }, 1)
+	j := s.Submit(shardtest.Terms(30, 30))
+	s.RunUntil(time.Minute, func() bool { return j.Status().Accepted > 20 })
+	s.Merge(1, 2, 3, 4, 5, 6)
+	s.run(j, time.Minute)
+}
+
+// unruly sends what a fleet's own machines never do, through every kind of outage, and ends its jobs in every way.
+func unruly(s stage) {
+	s.pace(250*time.Millisecond, 0)
+	s.Enroll(5, 2)
+	var jobs []ident.Job
+	for _, bytes := range []uint64{0, 0, 400 << 20, 0} {
+		order := job.Order{ID: ident.Job{byte(len(jobs))}, Seed: ident.Hash{byte(len(jobs))}, Terms: shardtest.Terms(600, 600), InputBytes: bytes}
+		jobs = append(jobs, s.Open(order).Order().ID)
+	}
+	last := make([]shard.Outcome, len(s.Machines))
+	for round := range 320 {
+		s.upset(round, jobs)
+		i := s.Rand.IntN(len(last))
+		request := exchange.Request{
+			Seq: last[i].Seq + min(1, s.Rand.Uint64N(5)), Want: pick[uint8](s.Rand, 0, 1, 3, 9, exchange.MaxHand),
+			Cores: uint8(i), WorkedMicros: s.Rand.Uint64N(1 << s.Rand.IntN(22)),
+		}
+		for _, grant := range last[i].Grants {
+			report := exchange.Report{Task: grant.Task, Sealed: shardtest.Answer(grant.Task)}
+			if request.Job = last[i].Order.ID; s.Rand.IntN(25) > 0 || pick(s.Rand, crash, hoard)(&report) {
+				request.Reports = append(request.Reports, report)
+			}
+		}
+		blobsUp := round/10 != 9
+		command := shard.NewCommand(nil, time.Unix(1_800_000_000, 0), s.Step, blobsUp)
+		command = shard.AppendTurn(command, s.Machines[i].ID, s.Machines[i].Enrollment, &request)
+		s.Observe(command)
+		last[i] = s.Shard.Apply(command, true)[0]
+	}
+}
+
+func (s stage) upset(round int, jobs []ident.Job) {
+	switch version := s.Shard.Version(); round {
+	case 30, 50:
+		s.tell(feed.Update{
+			Machines:    []feed.Machine{{ID: 3, Barred: round == 30}},
+			Enrollments: []feed.Enrollment{{ID: 5, Presence: roster.Reachable, Barred: round == 30}},
+		})
+	case 60, 61, 62: // News that is stale, a part, and too new.
+		at := version + uint64(round) - 61
+		s.Apply(shard.AppendSync(nil, &feed.Update{From: at, To: at, Machines: []feed.Machine{{ID: ident.Machine(round - 54), Barred: true}}}))
+	case 70:
+		s.Apply(shard.AppendCheckpoint(nil, jobs[1]))
+		s.tell(feed.Update{Open: []job.Order{*s.Shard.Job(jobs[1]).Order()}, Drop: []ident.Job{{99}}})
+	case 110:
+		s.Apply(shard.AppendCancel(nil, jobs[0], "asked"))
+	case 200:
+		s.tell(feed.Update{Drop: jobs[3:]})
+	case 310:
+		s.Apply(shard.AppendCancelAll(nil, "restored"))
+	}
+	if directoryUp := round/60 != 2; directoryUp && round%8 == 0 {
+		s.tell(feed.Update{})
+	}
+}
