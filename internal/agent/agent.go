@@ -48,6 +48,9 @@ type Config struct {
 	// Fresh says that the identity has never run, so that there are no open hands to look for.
 	Fresh bool
 	Hooks Hooks
+
+	// haste halves the stay away from home so many times, for tests.
+	haste uint
 }
 
 // Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
@@ -104,8 +107,10 @@ type Stats struct {
 
 // An Agent is one machine. Its methods are safe for concurrent use.
 type Agent struct {
-	config   Config
-	token    api.Token
+	config Config
+	token  api.Token
+	// placers are the token's addresses in this machine's own random order. The first is its home.
+	placers  []string
 	log      *slog.Logger
 	born     time.Time
 	instance uint64
@@ -155,6 +160,8 @@ func New(identity Identity, config Config) (*Agent, error) {
 		config.Loader = new(function.Loader)
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), born: time.Now(), instance: rand.Uint64()}
+	a.placers = slices.Clone(token.Addrs)
+	rand.Shuffle(len(a.placers), func(i, j int) { a.placers[i], a.placers[j] = a.placers[j], a.placers[i] })
 	a.adopt(identity)
 	if config.Fresh {
 		a.searched = wire.MaxShard

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -20,9 +21,8 @@ const (
 	// A placer is given a time to answer that doubles between these while connections keep failing,
 	// so that a fleet does not worsen an overload by starting over.
 	leastPatience, mostPatience = 2500 * time.Millisecond, 30 * time.Second
-	// awayFromHome is about how long a machine stays with a placer other than its first choice.
-	// Without it, a placer that had been restarted would get no machines.
-	awayFromHome = 10 * time.Minute
+	// sample is how many placers must time out before a machine takes all to be in trouble, however many there are.
+	sample = 3
 	// readBuffer holds any frame of a hand of small groups.
 	readBuffer = 4 << 10
 )
@@ -40,26 +40,24 @@ func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 // rounds is how many times every placer has been tried since the ledger last answered. The caller holds the lock.
 func (a *Agent) rounds() int { return a.troubles / len(a.token.Addrs) }
 
+// strain is how many times to double a wait, after so many connections in a row have timed out.
+func (a *Agent) strain(timeouts int) int { return timeouts / min(sample, len(a.token.Addrs)) }
+
 // stayConnected goes from placer to placer, in an order of its own, until ctx ends or the agent cannot go on.
 func (a *Agent) stayConnected(ctx context.Context) error {
-	order := rand.Perm(len(a.token.Addrs))
 	// A refused dial is no sign of overload, so only connections that timed out add to the patience.
-	for turn, timeouts := 0, 0; ctx.Err() == nil; turn++ {
-		address := a.token.Addrs[order[turn%len(order)]]
-		l := &link{address: address, patience: backOff(leastPatience, mostPatience, timeouts/len(order)), homeAt: never}
-		if turn%len(order) != 0 {
-			l.homeAt = a.now() + jitter(awayFromHome)
-		}
+	for next, timeouts := (move{}), 0; ctx.Err() == nil || next.conn != nil; { // a visit closes the connection of a move
+		l := a.newLink(next, a.strain(timeouts))
 		online, err := a.visit(ctx, l)
-		if ctx.Err() != nil {
-			break
-		}
 		if online {
 			timeouts = 0
 		}
-		if errors.Is(err, errHomesick) {
-			turn = -1
+		if l.move != nil {
+			next = *l.move
 			continue
+		}
+		if ctx.Err() != nil {
+			break
 		}
 		if errors.Is(err, errSilent) || errors.Is(err, errCutOff) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
 			timeouts++
@@ -69,9 +67,21 @@ func (a *Agent) stayConnected(ctx context.Context) error {
 				return err
 			}
 		}
-		sleep.For(ctx, a.noteTrouble(address, err))
+		next = move{rank: (l.rank + 1) % len(a.placers)}
+		sleep.For(ctx, a.noteTrouble(l.address, err))
 	}
 	return ctx.Err()
+}
+
+func (a *Agent) newLink(to move, strain int) *link {
+	l := &link{
+		rank: to.rank, address: a.placers[to.rank], conn: to.conn,
+		patience:  backOff(leastPatience, mostPatience, strain),
+		stay:      backOff(shortestStay, longestStay, 2*strain),
+		inputWait: jitter(shortestInputWait),
+	}
+	l.home.putOff(a.now(), a.shortestAway(), longestAway)
+	return l
 }
 
 // noteTrouble counts a failed connection, and returns how long to pause before the next.
@@ -86,14 +96,14 @@ func (a *Agent) noteTrouble(address string, err error) time.Duration {
 
 // visit runs one connection until it fails, and reports whether the ledger ever answered on it.
 func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
-	conn, err := a.dial(ctx, l.address, l.patience)
-	if err != nil {
-		return false, err
+	if l.conn == nil {
+		if l.conn, err = a.dial(ctx, l.address, l.patience); err != nil {
+			return false, err
+		}
 	}
-	hangUp := func() { _ = conn.NetConn().Close() }
+	hangUp := func() { _ = l.conn.NetConn().Close() }
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
-	l.conn = conn
 	a.change(func() { a.attach(l) })
 	defer a.change(a.detach)
 	for frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame); ; {
@@ -108,7 +118,7 @@ func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
 }
 
 // dial connects to a placer. The handshake runs on a goroutine of its own, whose large stack is then freed.
-func (a *Agent) dial(ctx context.Context, address string, patience time.Duration) (conn *tls.Conn, err error) {
+func (a *Agent) dial(ctx context.Context, address string, patience time.Duration, terms ...string) (conn *tls.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	done := make(chan struct{})
@@ -121,12 +131,17 @@ func (a *Agent) dial(ctx context.Context, address string, patience time.Duration
 		if wrap := a.config.Hooks.WrapConn; wrap != nil {
 			raw = wrap(raw)
 		}
-		conn = tls.Client(raw, a.token.Cluster.CA.Client().TLS(pki.Placer, wire.MachineProtocol))
+		config := a.token.Cluster.CA.Client().TLS(pki.Placer, wire.MachineProtocol)
+		config.NextProtos = append(config.NextProtos, terms...)
+		conn = tls.Client(raw, config)
 		if err = conn.HandshakeContext(ctx); err != nil {
 			_ = raw.Close()
 		}
 	}()
 	<-done
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "remote error" {
+		err = fmt.Errorf("the placer refused this machine, most likely because it is full (%w)", err)
+	}
 	return conn, err
 }
 

@@ -25,3 +25,14 @@ func TestAfterALongOutageMachinesReconnectSoonAndNotTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestPatienceGrowsAsSoonAmongManyPlacersAsAmongFew(t *testing.T) {
+	patience := func(placers, timeouts int) time.Duration {
+		addresses := make([]string, placers)
+		a := &Agent{token: api.Token{Addrs: addresses}, placers: addresses}
+		return a.newLink(move{}, a.strain(timeouts)).patience
+	}
+	if few, many := patience(3, 9), patience(api.MaxAddrs, 9); many != few || many != 8*leastPatience {
+		t.Errorf("after nine timeouts a machine waits %v among 3 placers, and %v among %d", few, many, api.MaxAddrs)
+	}
+}

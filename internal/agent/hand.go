@@ -157,14 +157,16 @@ func (h *hand) workspace(record int64) int64 {
 
 // A download is a module on its way. done is closed when it is whole, or will not be.
 type download struct {
-	bytes []byte
-	done  chan struct{}
+	bytes      []byte
+	done       chan struct{}
+	progressAt moment
 }
 
 func (l *link) takeModule(piece *wire.Piece) error {
 	if l.module == nil || len(l.module.bytes)+len(piece.Data) > spec.MaxModuleBytes {
 		return errMalformed
 	}
+	l.module.progressAt = l.quietSince
 	if l.module.bytes = append(l.module.bytes, piece.Data...); len(l.module.bytes) >= int(piece.Size) {
 		close(l.module.done)
 		l.module = nil
@@ -177,7 +179,7 @@ func (a *Agent) fetchModule(ctx context.Context, h *hand) ([]byte, error) {
 	var module *download
 	a.change(func() {
 		if l := a.link; l != nil && l.module == nil && l.vouched {
-			module = &download{done: make(chan struct{})}
+			module = &download{done: make(chan struct{}), progressAt: a.now()}
 			want := wire.WantModule{Shard: h.shard, Job: h.job, Module: ident.Hash(h.function.Module)}
 			l.module, l.out, l.quietSince = module, want.Append(l.out), a.now()
 		}

@@ -21,7 +21,8 @@ const (
 	shortestStay, longestStay = 200 * time.Millisecond, 30 * time.Second
 	// answerPatiences bounds how long a lively placer may sit on a request, in case it alone cannot reach that leader.
 	answerPatiences = 4
-	// storeGrace is further time for records. A slow blob store is as slow through any placer, and starting over adds to its load.
+	// storeGrace is further time for records. A machine that is still here has found no placer whose store does better,
+	// and starting over would add to the load.
 	storeGrace = 30 * time.Second
 	// overslept is how late an alarm must be to show that the machine was suspended, or starved of processor time.
 	overslept = 500 * time.Millisecond
@@ -33,16 +34,18 @@ const (
 var (
 	errSilent    = errors.New("the placer does not answer")
 	errCutOff    = errors.New("the placer cannot reach the ledgers")
-	errHomesick  = errors.New("it is time to try the first placer again")
 	errBadInput  = errors.New("the placer sent damaged input")
 	errMalformed = errors.New("the placer sent something that was not asked for")
 )
 
 // A link is one connection to a placer. The agent's lock guards all of it but conn and heard.
 type link struct {
-	address  string
-	conn     *tls.Conn
-	patience time.Duration
+	// rank is the placer's place in the machine's order.
+	rank    int
+	address string
+	conn    *tls.Conn
+	// The placer has patience to answer, stay to regain the ledgers, and inputWait to send input before others are tried.
+	patience, stay, inputWait time.Duration
 	// heard is set by the reader when any bytes come, even part of a frame.
 	heard bool
 	// failure, once set, ends the connection.
@@ -60,7 +63,12 @@ type link struct {
 	beat   []byte
 	module *download
 
-	quietSince, pingedAt, beatAt, leaveAt, homeAt, alarmAt moment
+	quietSince, pingedAt, beatAt, leaveAt, alarmAt moment
+
+	// scouting is set while another placer is being dialled, and move once that has succeeded.
+	scouting    bool
+	move        *move
+	home, input errand
 }
 
 func (l *link) Read(p []byte) (int, error) {
@@ -155,7 +163,7 @@ func (a *Agent) handleNotice(body []byte, now moment) error {
 	if l.serving = notice.Serving; l.serving {
 		l.leaveAt = never
 	} else {
-		l.leaveAt = min(l.leaveAt, now+jitter(backOff(shortestStay, longestStay, 2*a.rounds())))
+		l.leaveAt = min(l.leaveAt, now+jitter(l.stay))
 	}
 	for ; a.searched < notice.Shards; a.searched++ {
 		a.lane(a.searched + 1).unsearched = true
@@ -181,9 +189,7 @@ func (a *Agent) keepAlive(now moment) (due moment) {
 	if now >= l.leaveAt || now-owedSince >= answerPatiences*l.patience {
 		l.fail(errCutOff)
 	}
-	if now >= l.homeAt && owedSince == never && l.module == nil {
-		l.fail(errHomesick)
-	}
+	a.considerMoving(now, owedSince)
 	probeAt := l.quietSince + probeWhenIdle
 	if owedSince != never || l.module != nil {
 		probeAt = l.quietSince + probeWhenOwed
@@ -207,6 +213,9 @@ func (a *Agent) restartWaits(now moment) {
 	l := a.link
 	if l.pingedAt, l.alarmAt = 0, never; l.beat != nil {
 		l.beatAt = now
+	}
+	if l.module != nil {
+		l.module.progressAt = now
 	}
 	for _, lane := range a.lanes {
 		lane.progressAt = now
@@ -248,6 +257,9 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	if err := reply.Decode(plaintext); err != nil {
 		return err
 	}
+	if now-l.beatAt < leastPatience/4 { // the overload has passed
+		l.patience = max(leastPatience, l.patience/2)
+	}
 	if l.beat, l.beatAt, a.beatToken = nil, now, reply.Token; !reply.Again {
 		l.beatAt += exchange.BeatEvery/2 + jitter(exchange.BeatEvery/2)
 		a.noteOnline()
@@ -268,7 +280,7 @@ func (a *Agent) noteOnline() {
 		a.log.Info("connected", "placer", a.link.address)
 		call(a.config.Hooks.Online)
 	}
-	a.troubles = 0
+	a.troubles, a.link.stay = 0, shortestStay
 }
 
 // flush writes what has been queued, in one piece, and makes sure that the reader wakes by the time due.

@@ -38,6 +38,8 @@ type Cluster struct {
 	Ledger *Ledger
 	// Blobs is what new placers read. A test may wrap it first.
 	Blobs blob.Store
+	// OpenFiles, if set, is the limit of new placers.
+	OpenFiles int
 
 	t         testing.TB
 	authority *pki.Authority
@@ -77,18 +79,27 @@ func (c *Cluster) AddPlacer(ledgers ...string) *Placer {
 	if len(ledgers) == 0 {
 		ledgers = c.Ledger.addresses
 	}
-	listener := Listen()
+	p := c.startPlacer(Listen(), ledgers)
+	c.placers = append(c.placers, p.Address)
+	return p
+}
+
+// Revive starts a new placer at the address of one that has stopped.
+func (c *Cluster) Revive(stopped *Placer) *Placer {
+	return c.startPlacer(must.Get(net.Listen("tcp", stopped.Address)), c.Ledger.addresses)
+}
+
+func (c *Cluster) startPlacer(listener net.Listener, ledgers []string) *Placer {
 	p := &Placer{Address: listener.Addr().String(), metrics: prometheus.NewRegistry()}
 	config := placer.Config{
 		Listener: listener, Credential: must.Get(c.authority.Credential(pki.Placer)),
-		Ledgers: ledgers, Blobs: c.Blobs, Logger: silent, Metrics: p.metrics,
+		Ledgers: ledgers, Blobs: c.Blobs, Logger: silent, Metrics: p.metrics, OpenFiles: c.OpenFiles,
 	}
 	p.Stop = c.spawn(func(ctx context.Context) {
 		if err := placer.Run(ctx, config); err != nil {
 			c.t.Errorf("the placer stopped: %v", err)
 		}
 	})
-	c.placers = append(c.placers, p.Address)
 	return p
 }
 

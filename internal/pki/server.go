@@ -41,7 +41,9 @@ type Server struct {
 	HTTP http.Handler
 	// AskCertificates makes the server ask its peers for certificates. Without it they are all Anyone.
 	AskCertificates bool
-	Logger          *slog.Logger
+	// Screen, if set, may refuse a peer by its first message, before the handshake has cost anything.
+	Screen func(*tls.ClientHelloInfo) error
+	Logger *slog.Logger
 }
 
 // Require admits to next only the peers that have one of the roles.
@@ -123,6 +125,9 @@ func (s *Server) config(protocols map[string]Protocol) *tls.Config {
 	config := baseConfig()
 	config.NextProtos = slices.DeleteFunc(slices.Sorted(maps.Keys(protocols)), func(name string) bool { return name == "" })
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.Credential.current.Load(), nil }
+	if s.Screen != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, s.Screen(hello) }
+	}
 	if s.AskCertificates {
 		config.ClientAuth = tls.RequestClientCert
 	}

@@ -13,7 +13,7 @@ import (
 type counters struct {
 	forwarded, bounced, resent, grants, wakes atomic.Uint64
 	inputBytes, missing, calls                atomic.Uint64
-	slowed, dropped                           atomic.Uint64
+	slowed, dropped, turnedAway               atomic.Uint64
 	// hands counts the asks that got work, and dry the others, by the ledger's reason.
 	hands atomic.Uint64
 	dry   [shard.Resting + 1]atomic.Uint64
@@ -45,10 +45,17 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	p.board.mu.Lock()
 	machines, parked, open := len(p.board.sessions), p.board.lottery.Parked(), len(p.board.requests)
 	p.board.mu.Unlock()
+	var fit int64
+	if p.fit.Load() {
+		fit = 1
+	}
 	gauge("machines", "Connected machines.", int64(machines))
+	gauge("machines_limit", "The most machines that the limit on open files allows.", p.door.machines.limit)
+	gauge("fit", "1 while the placer has the ledgers and its blob store keeps up.", fit)
 	gauge("machines_parked", "Idle machines that wait to be woken.", int64(parked))
 	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
 	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
+	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Load())
 	gauge("outbound_bytes", "Bytes that wait for machines to read them.", p.outbound.used.Load())
 	count("requests_forwarded", "Requests and heartbeats passed to a ledger.", n.forwarded.Load())
 	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())
@@ -64,6 +71,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())
 	count("calls", "Sealed calls relayed.", n.calls.Load())
 	count("frames_slowed", "Frames delayed because their machine was flooding.", n.slowed.Load())
+	count("turned_away", "Connections refused because the placer was full.", n.turnedAway.Load())
 	count("machines_dropped", "Connections closed for breaking the protocol or a limit.", n.dropped.Load())
 
 	cache := p.supply.Stats()

@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +49,8 @@ type Config struct {
 	// The rest are optional.
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// OpenFiles is how many files the placer may use. The default is the process's limit.
+	OpenFiles int
 	// Ready is told whenever the placer gains or loses the ledgers.
 	Ready func(bool)
 	// LedgersChanged is told the ledgers' addresses whenever they change.
@@ -69,11 +72,15 @@ type placer struct {
 	started time.Time
 	tasks   sync.WaitGroup
 
-	supply   *supply.Supply
+	supply   watchedSupply
+	door     *door
 	board    *switchboard
 	links    *linkSet
 	counters counters
 	verdicts chan verdictBatch
+
+	// fit is set while the placer has the ledgers and its store keeps up, so that a machine loses nothing by moving to it.
+	fit atomic.Bool
 
 	inbound, pending, outbound budget
 }
@@ -101,9 +108,10 @@ func Run(ctx context.Context, config Config) error {
 		Credential: config.Credential,
 		Protocols:  map[string]pki.Protocol{wire.MachineProtocol: {Serve: p.serveMachine}},
 		HTTP:       p.routes(),
+		Screen:     p.door.screen,
 		Logger:     p.log,
 	}
-	err := server.Serve(ctx, listener{config.Listener, &p.outbound})
+	err := server.Serve(ctx, p.door)
 	stop()
 	for _, s := range p.board.shutDown() {
 		s.socket.abort()
@@ -115,7 +123,8 @@ func Run(ctx context.Context, config Config) error {
 func newPlacer(ctx context.Context, config Config) *placer {
 	p := &placer{config: config, log: cmp.Or(config.Logger, slog.Default()), ctx: ctx, started: time.Now()}
 	p.inbound.limit, p.pending.limit, p.outbound.limit = inboundBytes, pendingBytes, outboundBytes
-	p.supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Log: p.log})
+	p.supply.Supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Log: p.log})
+	p.door = newDoor(p, cmp.Or(config.OpenFiles, openFileLimit()))
 	p.board, p.links = newSwitchboard(p), newLinkSet(p)
 	return p
 }
@@ -154,6 +163,7 @@ func (p *placer) keepTime() {
 			serving = heard
 			p.announce(serving)
 		}
+		p.fit.Store(!p.supply.starved(p.counters.hands.Load(), now) && serving)
 	}
 }
 

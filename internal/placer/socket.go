@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,24 +21,12 @@ const (
 
 var errSlowReader = errors.New("the machine does not read what it is sent")
 
-// listener wraps each connection in a socket, under TLS.
-type listener struct {
-	net.Listener
-	backlogs *budget
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &socket{Conn: conn, backlogs: l.backlogs}, nil
-}
-
 // A socket is a plain connection until unblock is called. From then on Write never waits: what the kernel
 // will not take goes to a backlog, which a goroutine drains for as long as there is one.
 type socket struct {
 	net.Conn
+	door     *door
+	standing atomic.Int32
 	backlogs *budget
 
 	mu      sync.Mutex
@@ -119,6 +108,11 @@ func (s *socket) flush() {
 	if drained != nil {
 		<-drained
 	}
+}
+
+func (s *socket) Close() error {
+	defer s.door.leave(s)
+	return s.Conn.Close()
 }
 
 // abort closes the connection without TLS's farewell, which its reader notices.

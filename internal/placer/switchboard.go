@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxSessions is the most machines at one placer. The limit on open files usually comes first.
-	maxSessions = 200_000
 	// spareLanes is how many requests a connection may have open beyond one for each shard that the placer knows.
 	spareLanes = 4
 	// signalsPerGoroutine spreads the waking of a whole fleet over the cores.
@@ -101,8 +99,8 @@ func (b *switchboard) sendNotice(to *session) {
 func (b *switchboard) enter(s *session) error {
 	b.mu.Lock()
 	defer b.unlock()
-	if b.stopped || len(b.sessions) >= maxSessions {
-		return errors.New("the placer is full or stopping")
+	if b.stopped {
+		return errors.New("the placer is stopping")
 	}
 	b.sessions[s] = struct{}{}
 	b.signals = append(b.signals, signal{to: s})

@@ -2,6 +2,11 @@
 
 package placer
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 func cpuTime() (time.Duration, bool) { return 0, false }
+
+func openFileLimit() int { return math.MaxInt32 }

@@ -3,6 +3,7 @@
 package placer
 
 import (
+	"math"
 	"syscall"
 	"time"
 )
@@ -12,4 +13,13 @@ func cpuTime() (time.Duration, bool) {
 	var usage syscall.Rusage
 	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err == nil
+}
+
+// openFileLimit is how many files the process may have open.
+func openFileLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }

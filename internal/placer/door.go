@@ -1,0 +1,106 @@
+package placer
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/placer/lottery"
+	"capline/internal/wire"
+)
+
+const (
+	// mostMachines is the most at one placer. The limit on open files usually comes first.
+	mostMachines = 200_000
+	// ownFiles covers the most reads of the store at once, uploads to it, links, and the metrics port.
+	ownFiles = 1280
+	// One file in callersShare is kept for customers, and for handshakes that have not yet said who they are.
+	callersShare = 20
+	warnEvery    = time.Minute
+)
+
+var (
+	errFull  = errors.New("the placer is full")
+	errUnfit = errors.New("the placer is cut off from the ledgers, or its blob store is slow")
+)
+
+// A door admits as many connections as leave the placer the files that it needs for itself.
+// It turns the rest away before any cryptography, so that they try another placer at once.
+type door struct {
+	net.Listener
+	placer *placer
+	// machines are counted among the connections too.
+	connections, machines budget
+	warnAt                atomic.Int64 // a lottery.Moment
+}
+
+func newDoor(p *placer, openFiles int) *door {
+	d := &door{Listener: p.config.Listener, placer: p}
+	d.connections.limit = int64(openFiles - min(ownFiles, openFiles/4))
+	d.machines.limit = min(mostMachines, d.connections.limit-int64(openFiles/callersShare))
+	return d
+}
+
+// Accept wraps each connection in a socket, under TLS.
+func (d *door) Accept() (net.Conn, error) {
+	for {
+		conn, err := d.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if d.connections.take(1) {
+			return &socket{Conn: conn, door: d, backlogs: &d.placer.outbound}, nil
+		}
+		_ = conn.Close()
+		d.noteFull()
+	}
+}
+
+// screen judges a machine by the first message of its handshake.
+func (d *door) screen(hello *tls.ClientHelloInfo) error {
+	if !slices.Contains(hello.SupportedProtos, wire.MachineProtocol) {
+		return nil
+	}
+	if slices.Contains(hello.SupportedProtos, wire.OnlyIfFit) && !d.placer.fit.Load() {
+		return errUnfit
+	}
+	if !d.machines.take(1) {
+		d.noteFull()
+		return errFull
+	}
+	if !hello.Conn.(*socket).standing.CompareAndSwap(asCaller, asMachine) {
+		d.machines.give(1)
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// How a socket is counted at the door.
+const (
+	asCaller = iota
+	asMachine
+	asGone
+)
+
+// leave frees the place of a socket that has closed. It may be called more than once.
+func (d *door) leave(s *socket) {
+	switch s.standing.Swap(asGone) {
+	case asMachine:
+		d.machines.give(1)
+		fallthrough
+	case asCaller:
+		d.connections.give(1)
+	}
+}
+
+func (d *door) noteFull() {
+	p := d.placer
+	p.counters.turnedAway.Add(1)
+	if now, due := p.now(), d.warnAt.Load(); now >= lottery.Moment(due) && d.warnAt.CompareAndSwap(due, int64(now+warnEvery)) {
+		p.log.Warn("this placer is full, and sends machines to the others: add placers, or allow it more open files",
+			"machines", d.machines.used.Load(), "connections", d.connections.used.Load())
+	}
+}

@@ -1,0 +1,78 @@
+package placer_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/internal/agent"
+	"capline/internal/api"
+	"capline/internal/edgetest"
+	"capline/internal/ident"
+	"capline/internal/must"
+	"capline/internal/pki"
+	"capline/internal/wire"
+)
+
+// With 40 files a placer keeps 10, and takes 30 connections, of which 28 may be machines.
+const fewFiles, fewConnections, fewMachines = 40, 30, 28
+
+func TestAFullPlacerSendsMachinesOnAndStillServesCustomers(t *testing.T) {
+	c := edgetest.Start(t)
+	c.OpenFiles = fewFiles
+	small := c.AddPlacer()
+	c.OpenFiles = 0
+	large := c.AddPlacer()
+	var first []*edgetest.Machine
+	for m := range ident.Machine(fewMachines) {
+		first = append(first, c.AddMachine(m+1, agent.Config{Placers: []string{small.Address}}))
+	}
+	c.Await("the small placer is full", func() bool { return small.Metric("machines_parked") == fewMachines })
+	for m := range ident.Machine(60) {
+		c.AddMachine(100+m, agent.Config{})
+	}
+	c.Await("the rest are at the other", func() bool { return large.Metric("machines_parked") == 60 })
+	if held, refused := small.Metric("machines"), small.Metric("turned_away_total"); held != fewMachines || refused == 0 {
+		t.Fatalf("the full placer holds %v machines, and turned away %v", held, refused)
+	}
+
+	client := c.Token().Cluster.CA.Client()
+	reply, err := client.HTTP(pki.Placer).Post("https://"+small.Address+api.CallPath, "", strings.NewReader("sealed"))
+	if err != nil || reply.StatusCode != http.StatusOK {
+		t.Fatalf("a call through the full placer gave %v, %v", reply, err)
+	}
+	_ = reply.Body.Close()
+	job := c.Upload(1000, 100, nil)
+	c.Ledger.Open(job)
+	job.AwaitResults(builtIn)
+
+	first[0].Stop()
+	c.Await("a place that is freed can be taken", func() bool {
+		conn, err := client.Dial(t.Context(), small.Address, pki.Placer, wire.MachineProtocol)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+func TestConnectionsThatSayNothingCannotTakeThePlacersOwnFiles(t *testing.T) {
+	c := edgetest.Start(t)
+	c.OpenFiles = fewFiles
+	p := c.AddPlacer()
+	var conns []net.Conn
+	for range fewConnections + 1 {
+		conns = append(conns, must.Get(net.Dial("tcp", p.Address)))
+	}
+	last := conns[fewConnections]
+	_ = last.SetDeadline(time.Now().Add(20 * time.Second)) // before the placer would give up on a handshake
+	if _, err := last.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("a connection past the limit got %v", err)
+	}
+	for _, conn := range conns {
+		_ = conn.Close()
+	}
+	startFleet(c, fewMachines)
+	c.Await("their places are free again", func() bool { return p.Metric("machines") == fewMachines })
+}

@@ -1,0 +1,77 @@
+package placer
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/ident"
+	"capline/internal/placer/lottery"
+	"capline/internal/placer/supply"
+)
+
+const (
+	// lateInput is less than any machine waits before it looks for another placer.
+	// So if the store is slow for all, every placer knows by then, and no machine moves.
+	lateInput = time.Second
+	// A placer is starved while more than one hand in lateShare is late, and for starvedFor afterwards.
+	lateShare  = 10
+	starvedFor = 10 * time.Second
+	judgeEvery = 250 * time.Millisecond
+)
+
+// A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.
+type watchedSupply struct {
+	*supply.Supply
+	// late counts the reads that are overdue, and failed those that have failed since the last judgement.
+	late, failed atomic.Int64
+
+	// The placer's clock owns these.
+	judgedAt, starvedUntil lottery.Moment
+	hands                  uint64
+}
+
+func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32) ([]byte, error) {
+	return w.watch(ctx, func() ([]byte, error) { return w.Supply.Append(ctx, dst, job, groups) })
+}
+
+func (w *watchedSupply) Refetch(ctx context.Context, dst []byte, job supply.Job, group uint32) ([]byte, error) {
+	return w.watch(ctx, func() ([]byte, error) { return w.Supply.Refetch(ctx, dst, job, group) })
+}
+
+// Module ignores failures, since a machine may ask for a module that does not exist.
+func (w *watchedSupply) Module(ctx context.Context, job ident.Job, module ident.Hash) ([]byte, error) {
+	defer w.time()()
+	return w.Supply.Module(ctx, job, module)
+}
+
+// time counts a read as late from when it is overdue until it is done.
+func (w *watchedSupply) time() (done func()) {
+	overdue := time.AfterFunc(lateInput, func() { w.late.Add(1) })
+	return func() {
+		if !overdue.Stop() {
+			w.late.Add(-1)
+		}
+	}
+}
+
+// watch runs one read of records. ctx is that of the machine's connection.
+func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) ([]byte, error) {
+	defer w.time()()
+	data, err := read()
+	if err != nil && ctx.Err() == nil {
+		w.failed.Add(1)
+	}
+	return data, err
+}
+
+// starved is given the count of all hands so far.
+func (w *watchedSupply) starved(hands uint64, now lottery.Moment) bool {
+	if now-w.judgedAt >= judgeEvery {
+		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(hands-w.hands) {
+			w.starvedUntil = now + starvedFor
+		}
+		w.judgedAt, w.hands = now, hands
+	}
+	return now < w.starvedUntil
+}
