@@ -16,12 +16,19 @@ It would help Excel with non-ASCII IDs, but makes the first column's name someth
 
 ## `--cap 0.5`
 People say "half a percent" and type 0.5, which as a share is a hundred times the exposure. The flag takes `0.5%` as well, the help
-and docs write it that way, and `submit` states the cap in groups and percent before it uploads. A bare number stays a share, as in
-drill files and the Go client.
+and docs write it that way, and `submit` states the cap in groups and percent before it uploads.
 
-Stating it was not enough, since the upload starts in the same second. Refusing a bare `0.5` would break every script that says
-`--cap 1`, and reading it as a percentage would make `0.005` mean two things. So at a terminal `submit` asks before it takes a bare 0.1
-or more. A script is still taken at its word.
+Stating it was not enough, since the upload starts in the same second. The first release asked at a terminal before it took a bare 0.1
+or more, and took a script at its word so as not to break `--cap 1`. That left the leak where nobody is watching, and missed `0.05`.
+
+| option | verdict |
+|---|---|
+| read a bare number as a percentage | `0.005` would silently change its meaning |
+| refuse every bare number | breaks `0.005`, which the help gave as its example |
+| **refuse from 0.01 up** | a script breaks loudly, before anything is read, and the message gives both spellings |
+
+Below 0.01 the percentage reading is a cap that takes over 40,000 owners, twice the reference fleet, and the share reading is under 1%.
+The rule is in the flag's parser, so `submit`, `plan` and `demo` cannot differ. Drill files and the Go client keep shares.
 
 The default cap takes 803 owners, so a first trial with a handful of workers is always held. `plan` and `submit` therefore name the
 smallest cap that the present fleet can meet.

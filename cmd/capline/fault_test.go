@@ -20,7 +20,7 @@ func TestAWaitingCustomerGetsTheRightLabelsThoughServersAndWorkersDie(t *testing
 	workers[3].ok("worker", "pause")
 	const groups = 3000
 	input := []string{folderOf(t, documents(groups)), "--group-size", "1", "--cost", "2000"}
-	waiting := p.start(append([]string{"submit", "--cap", "1", "--wait"}, input...)...)
+	waiting := p.start(append([]string{"submit", "--cap", "100%", "--wait"}, input...)...)
 	id := strings.TrimSpace(waiting.awaitOutput())
 	p.awaitJob(id, func(s jobStatus) bool { return s.Reads > 100 })
 

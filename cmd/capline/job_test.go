@@ -143,7 +143,7 @@ func TestAJobShortOfOwnersIsHeldUntilTheyJoin(t *testing.T) {
 func TestACancelledJobKeepsItsRecordAndADeletedOneIsGone(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)
-	id := p.ok("submit", folderOf(t, documents(10)), "--cap", "1")
+	id := p.ok("submit", folderOf(t, documents(10)), "--cap", "100%")
 	if status := ask[jobStatus](p, "cancel", id[:4]); status.State != client.Cancelled {
 		t.Fatalf("the job is %s", status.State)
 	}
@@ -176,19 +176,19 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		{2, "line 2", []string{fileOf(t, "a.jsonl", `{"id":"a","text":"x"}`+"\n{oops\n")}},
 		{2, "line 3", []string{fileOf(t, "a.csv", "id,text\na,x\na,y\n")}},
 		{2, "gone.txt", []string{fileOf(t, "a.csv", "id,path\na,gone.txt\n")}},
-		{2, "at most 1", []string{good, "--cap", "0"}},
-		{2, "at most 1", []string{good, "--cap", "1.5"}},
-		{2, "at most 1", []string{good, "--cap", "NaN"}},
+		{2, "at most 100%", []string{good, "--cap", "0"}},
+		{2, "at most 100%", []string{good, "--cap", "1.5"}},
+		{2, "at most 100%", []string{good, "--cap", "NaN"}},
 		{2, "checks", []string{good, "--checks", "9"}},
 		{2, "--checks", []string{good, "--checks", "0"}},
 		{2, "weight", []string{good, "--weight", "-1"}},
 		{2, "--docs-per-group", []string{good, "--group-size", "0"}},
-		{2, "module", []string{good, "--cap", "1", "--function", fileOf(t, "f.wasm", "not wasm")}},
-		{2, "empty", []string{good, "--cap", "1", "--function", fileOf(t, "f.wasm", "")}},
-		{2, "name", []string{good, "--cap", "1", "--name", strings.Repeat("n", 500)}},
+		{2, "module", []string{good, "--cap", "100%", "--function", fileOf(t, "f.wasm", "not wasm")}},
+		{2, "empty", []string{good, "--cap", "100%", "--function", fileOf(t, "f.wasm", "")}},
+		{2, "name", []string{good, "--cap", "100%", "--name", strings.Repeat("n", 500)}},
 		{2, "--help", []string{good, "--no-such-flag"}},
-		{3, "token", []string{good, "--cap", "1", "--token", "capline-customer-garbled"}},
-		{3, "customer", []string{good, "--cap", "1", "--token", p.ok("invite", "alice")}},
+		{3, "token", []string{good, "--cap", "100%", "--token", "capline-customer-garbled"}},
+		{3, "customer", []string{good, "--cap", "100%", "--token", p.ok("invite", "alice")}},
 		{6, "rounds down to 0", []string{good}},
 	} {
 		p.exits(c.code, c.words, append([]string{"submit"}, c.args...)...)
@@ -209,7 +209,7 @@ func TestHostileIDsStayTextInSpreadsheetsAndTerminals(t *testing.T) {
 	p := newCluster(t)
 	p.addWorkers("owner", 4)
 	input := fileOf(t, "a.jsonl", `{"id":"=cmd|' /C calc'!A0","text":"x"}`+"\n"+`{"id":"b\u202etxt.exe","text":"y"}`+"\n")
-	id := p.ok("submit", input, "--cap", "1", "--wait")
+	id := p.ok("submit", input, "--cap", "100%", "--wait")
 	if table := p.ok("results", id); !strings.Contains(table, "\n'=cmd|") {
 		t.Errorf("the formula is not disarmed:\n%s", table)
 	}

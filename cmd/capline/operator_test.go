@@ -17,7 +17,7 @@ func TestACustomerCannotReachAnothersJob(t *testing.T) {
 	alice, bob := operator.newCustomer("alice"), operator.newCustomer("bob")
 	input := folderOf(t, documents(20))
 	operator.addWorkers("owner", 4)
-	finished := alice.ok("submit", input, "--cap", "1", "--name", "done", "--wait")
+	finished := alice.ok("submit", input, "--cap", "100%", "--name", "done", "--wait")
 	held := alice.ok("submit", input, "--cap", "25%", "--name", "held")
 
 	// Not even with the jobs' secrets.
@@ -135,7 +135,7 @@ func TestSuspensionCanBeUndoneAndRevocationCannot(t *testing.T) {
 	workers := p.addWorkers("owner", 6)
 	p.ok("owners", "suspend", workers[0].name)
 	p.ok("machines", "revoke", fmt.Sprint(workers[1].status().Machine))
-	id := p.ok("submit", folderOf(t, documents(200)), "--cap", "1", "--wait")
+	id := p.ok("submit", folderOf(t, documents(200)), "--cap", "100%", "--wait")
 	if status := ask[jobStatus](p, "status", id); status.Owners != 4 {
 		t.Errorf("%d owners read the job, and only 4 may", status.Owners)
 	}

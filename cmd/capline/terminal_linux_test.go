@@ -34,30 +34,28 @@ func (p person) atTerminal(typed string, args ...string) (int, string) {
 	return cmd.ProcessState.ExitCode(), string(screen)
 }
 
-func TestAWideCapWithNoPercentSignIsConfirmedAtATerminal(t *testing.T) {
+func TestACapThatCouldBeReadTwoWaysIsRefusedAtATerminalAndInAScript(t *testing.T) {
 	t.Parallel()
 	p, input := newCluster(t), folderOf(t, documents(100))
-	submitted := 0
-	for _, test := range []struct {
-		cap, typed string
-		asks       bool
-		code       int
-	}{
-		{"0.5", "", true, 1},
-		{"1", "n", true, 1},
-		{"0.5", "y", true, 0},
-		{"50%", "", false, 0},
-		{"0.05", "", false, 0},
+	for bare, advice := range map[string]string{
+		"0.5":  "write --cap 0.5% or --cap 50%",
+		"1":    "write --cap 1% or --cap 100%",
+		"0.07": "write --cap 0.07% or --cap 7%",
 	} {
-		code, screen := p.atTerminal(test.typed, "submit", input, "--cap", test.cap)
-		if code == 0 {
-			submitted++
+		if code, screen := p.atTerminal("y", "submit", input, "--cap", bare); code != 2 || !strings.Contains(screen, advice) {
+			t.Errorf("--cap %s: exit code %d after\n%s", bare, code, screen)
 		}
-		if code != test.code || strings.Contains(screen, "write --cap "+test.cap+"%") != test.asks {
-			t.Errorf("%+v: exit code %d after\n%s", test, code, screen)
+		for _, command := range []string{"submit", "plan", "demo"} {
+			p.exits(2, advice, command, input, "--cap", bare)
 		}
 	}
-	if jobs := ask[struct{ Jobs []client.JobStatus }](p, "jobs").Jobs; len(jobs) != submitted {
-		t.Errorf("%d jobs were confirmed, and the cluster has %d", submitted, len(jobs))
+	if jobs := ask[struct{ Jobs []client.JobStatus }](p, "jobs").Jobs; len(jobs) != 0 {
+		t.Errorf("the cluster has %d jobs", len(jobs))
+	}
+	input = folderOf(t, documents(400))
+	for written, groups := range map[string]uint32{"50%": 200, "0.5%": 2, "0.005": 2} {
+		if status := ask[client.JobStatus](p, "submit", input, "--docs-per-group", "1", "--cap", written); status.Terms.Cap != groups {
+			t.Errorf("--cap %s gives %d groups, want %d", written, status.Terms.Cap, groups)
+		}
 	}
 }

@@ -72,7 +72,7 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	for i := range texts {
 		texts[i] = strings.Repeat(texts[i]+"\n", (1<<20)/(len(texts[i])+1))
 	}
-	submit := []string{"submit", folderOf(t, texts), "--cap", "1", "--group-size", "1", "--no-combine"}
+	submit := []string{"submit", folderOf(t, texts), "--cap", "100%", "--group-size", "1", "--no-combine"}
 
 	first := customer.start(submit...)
 	eventually(t, func() (bool, any) { return link.sent.Load() > link.allowance.Load(), link.sent.Load() })

@@ -93,14 +93,14 @@ func TestTheCapThatPlanSuggestsWorks(t *testing.T) {
 }
 
 func TestAPercentageIsTheSameCapAsItsShare(t *testing.T) {
-	for text, want := range map[string]uint32{"0.5%": 500, "0.005": 500, "29%": 29_000, "0.07%": 70, "100%": 100_000, "1": 100_000} {
+	for text, want := range map[string]uint32{"0.5%": 500, "0.005": 500, "29%": 29_000, "0.07%": 70, "100%": 100_000, "0.0099": 990} {
 		var s share
 		err := s.Set(text)
 		if got, _ := job.CapGroups(float64(s), 100_000); err != nil || got != want {
 			t.Errorf("%s gives %d groups, want %d: %v", text, got, want, err)
 		}
 	}
-	for _, text := range []string{"", "%", "0", "-1%", "101%", "0,5%", "Inf", "half"} {
+	for _, text := range []string{"", "%", "0", "-1%", "101%", "0,5%", "Inf", "half", "0.01", "1e-2", "0.05", ".5", "1", "5"} {
 		if new(share).Set(text) == nil {
 			t.Errorf("%q is taken for a cap", text)
 		}

@@ -46,9 +46,6 @@ a second job, whose cap is counted apart from the first.`,
 			if err != nil {
 				return err
 			}
-			if err := a.confirmCap(ctx, terms); err != nil {
-				return err
-			}
 			report, err := a.submit(ctx, c, args[0], input, terms)
 			if err != nil {
 				return err
