@@ -16,11 +16,8 @@ import (
 
 var release = flag.String("release", "", "record this code's logs in testdata, under this name")
 
-// TestRecord is the generator. It never replaces a release's file.
-func TestRecord(t *testing.T) {
-	if *release == "" {
-		t.Skip("needs -release NAME")
-	}
+// TestTodaysLogsReplayToo is also the generator. It never replaces a release's file.
+func TestTodaysLogsReplayToo(t *testing.T) {
 	var recordings []recording
 	for _, name := range slices.Sorted(maps.Keys(scenes)) {
 		recordings = append(recordings, record(t, "shard: "+name, newShard(), play(1, scenes[name])))
@@ -31,7 +28,13 @@ func TestRecord(t *testing.T) {
 	for seed := range uint64(3) {
 		recordings = append(recordings, record(t, fmt.Sprint("directory: ", seed), founded(t), directoryLog(t, seed)))
 	}
-	file, err := os.OpenFile(filepath.Join("testdata", *release+".gob.gz"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if checkReplays(t, recordings); *release != "" && !t.Failed() {
+		save(t, filepath.Join("testdata", *release+".gob.gz"), recordings)
+	}
+}
+
+func save(t *testing.T, path string, recordings []recording) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	must(t, err)
 	zipped, err := gzip.NewWriterLevel(file, gzip.BestCompression)
 	must(t, err)

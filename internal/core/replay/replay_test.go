@@ -49,18 +49,21 @@ func TestEveryReleasesLogsReplayAsThatReleaseAppliedThem(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".gob.gz"), func(t *testing.T) {
-			for _, r := range load(t, path) {
-				for _, from := range slices.Sorted(maps.Keys(r.Snapshots)) {
-					if err := r.replay(t, from); err != nil {
-						t.Errorf("%s, from the snapshot after %d of %d commands: %v", r.Name, from, len(r.Commands), err)
-						break
-					}
-				}
-			}
-			if t.Failed() {
+			if checkReplays(t, load(t, path)); t.Failed() {
 				t.Error(whyAndWhatToDo)
 			}
 		})
+	}
+}
+
+func checkReplays(t *testing.T, recordings []recording) {
+	for _, r := range recordings {
+		for _, from := range slices.Sorted(maps.Keys(r.Snapshots)) {
+			if err := r.replay(t, from); err != nil {
+				t.Errorf("%s, from the snapshot after %d of %d commands: %v", r.Name, from, len(r.Commands), err)
+				break
+			}
+		}
 	}
 }
 

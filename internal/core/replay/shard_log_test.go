@@ -3,7 +3,6 @@ package replay
 import (
 	"time"
 
-	"capline/internal/core/feed"
 	"capline/internal/core/job"
 	"capline/internal/core/roster"
 	"capline/internal/core/shard"
@@ -42,7 +41,7 @@ var scenes = map[string]func(stage){
 		s.misbehave(s.Enroll(40, 1), func(r *exchange.Report) bool {
 			return pick(s.Rand, s.lie, crash, hoard)(r)
 		}, 30)
-		s.run(s.Submit(shardtest.Terms(700, 300)), time.Minute)
+		s.run(s.Submit(shardtest.Terms(540, 300)), time.Minute)
 	},
 	"slow machines at the end of long tasks": func(s stage) {
 		s.pace(200*time.Millisecond, time.Second)
@@ -96,7 +95,17 @@ var scenes = map[string]func(stage){
 	"a persistent liar, and its return": persistentLiar,
 	"an overrun, and later merges":      overrun,
 	"a plot that a merge uncovers":      plot,
-	"cores, repeats, bars and outages":  unruly,
+	"merges over late reports":          lateMerges,
+	"combines that nobody may take":     stuckCombines,
+	"a liar at the last task": func(s stage) {
+		s.pace(250*time.Millisecond, time.Second)
+		s.misbehave(s.Enroll(30, 1), s.lie, 2)
+		for _, m := range s.Machines[12:] {
+			m.AwayUntil = forever
+		}
+		s.run(s.Submit(shardtest.Terms(6, 6)), time.Minute)
+	},
+	"cores, repeats, bars and outages": unruly,
 }
 
 func (s stage) pace(step, work time.Duration) {
@@ -130,11 +139,6 @@ func crash(r *exchange.Report) bool {
 }
 
 func hoard(*exchange.Report) bool { return false }
-
-func (s stage) tell(update feed.Update) {
-	update.From, update.To = s.Shard.Version(), s.Shard.Version()+1
-	s.Apply(shard.AppendSync(nil, &update))
-}
 
 func (s stage) broken(owners int, groups uint32, how func(*exchange.Report) bool) {
 	s.Step = 250 * time.Millisecond
@@ -203,58 +207,33 @@ func plot(s stage) {
 	s.run(j, time.Minute)
 }
 
-// unruly sends what a fleet's own machines never do, through every kind of outage, and ends its jobs in every way.
-func unruly(s stage) {
-	s.pace(250*time.Millisecond, 0)
-	s.Enroll(5, 2)
-	var jobs []ident.Job
-	for _, bytes := range []uint64{0, 0, 400 << 20, 0} {
-		order := job.Order{ID: ident.Job{byte(len(jobs))}, Seed: ident.Hash{byte(len(jobs))}, Terms: shardtest.Terms(600, 600), InputBytes: bytes}
-		jobs = append(jobs, s.Open(order).Order().ID)
+// lateMerges finds results in doubt while attempts at them are still out, and then too few owners to confirm them.
+func lateMerges(s stage) {
+	s.Step = 500 * time.Millisecond
+	s.Enroll(1, 1)
+	s.Merge(1, s.Enroll(1, 1)[0].Enrollment)
+	s.Enroll(7, 1)
+	j := s.Submit(shardtest.Terms(24, 24))
+	s.RunFor(2 * time.Second)
+	for _, m := range s.Machines[:4] {
+		m.AwayUntil = s.Now + pick(s.Rand, 9*time.Second, 14*time.Second)
 	}
-	last := make([]shard.Outcome, len(s.Machines))
-	for round := range 320 {
-		s.upset(round, jobs)
-		i := s.Rand.IntN(len(last))
-		request := exchange.Request{
-			Seq: last[i].Seq + min(1, s.Rand.Uint64N(5)), Want: pick[uint8](s.Rand, 0, 1, 3, 9, exchange.MaxHand),
-			Cores: uint8(i), WorkedMicros: s.Rand.Uint64N(1 << s.Rand.IntN(22)),
-		}
-		for _, grant := range last[i].Grants {
-			report := exchange.Report{Task: grant.Task, Sealed: shardtest.Answer(grant.Task)}
-			if request.Job = last[i].Order.ID; s.Rand.IntN(25) > 0 || pick(s.Rand, crash, hoard)(&report) {
-				request.Reports = append(request.Reports, report)
-			}
-		}
-		blobsUp := round/10 != 9
-		command := shard.NewCommand(nil, time.Unix(1_800_000_000, 0), s.Step, blobsUp)
-		command = shard.AppendTurn(command, s.Machines[i].ID, s.Machines[i].Enrollment, &request)
-		s.Observe(command)
-		last[i] = s.Shard.Apply(command, true)[0]
-	}
+	s.RunFor(12 * time.Second)
+	s.Merge(3, 5, 6)
+	s.Merge(4, 7)
+	s.misbehave(s.Machines, crash, 1)
+	s.run(j, time.Minute)
 }
 
-func (s stage) upset(round int, jobs []ident.Job) {
-	switch version := s.Shard.Version(); round {
-	case 30, 50:
-		s.tell(feed.Update{
-			Machines:    []feed.Machine{{ID: 3, Barred: round == 30}},
-			Enrollments: []feed.Enrollment{{ID: 5, Presence: roster.Reachable, Barred: round == 30}},
-		})
-	case 60, 61, 62: // News that is stale, a part, and too new.
-		at := version + uint64(round) - 61
-		s.Apply(shard.AppendSync(nil, &feed.Update{From: at, To: at, Machines: []feed.Machine{{ID: ident.Machine(round - 54), Barred: true}}}))
-	case 70:
-		s.Apply(shard.AppendCheckpoint(nil, jobs[1]))
-		s.tell(feed.Update{Open: []job.Order{*s.Shard.Job(jobs[1]).Order()}, Drop: []ident.Job{{99}}})
-	case 110:
-		s.Apply(shard.AppendCancel(nil, jobs[0], "asked"))
-	case 200:
-		s.tell(feed.Update{Drop: jobs[3:]})
-	case 310:
-		s.Apply(shard.AppendCancelAll(nil, "restored"))
+// stuckCombines leaves wide combines to owners who have little room, or have read one of their inputs.
+func stuckCombines(s stage) {
+	s.Step = 200 * time.Millisecond
+	s.Enroll(64, 1)
+	for _, m := range s.Machines[8:] {
+		m.AwayUntil = forever
 	}
-	if directoryUp := round/60 != 2; directoryUp && round%8 == 0 {
-		s.tell(feed.Update{})
-	}
+	j := s.Submit(shardtest.Terms(40, 40))
+	s.RunFor(1600 * time.Millisecond)
+	s.Merge(1, 2)
+	s.run(j, time.Minute)
 }
