@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"capline/internal/core/shard"
+	"capline/internal/ident"
 	"capline/internal/keys"
 	"capline/internal/wire"
 )
@@ -49,6 +50,9 @@ type batch struct {
 	steps []byte
 	turns []turn
 	calls []*call
+	// suspects wait for the entry without being in it. screened has the machines whose turns in it were suspects.
+	suspects []suspect
+	screened []ident.Machine
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -57,6 +61,7 @@ func (b *batch) reset() {
 	clear(b.turns)
 	clear(b.calls)
 	b.steps, b.turns, b.calls = b.steps[:0], b.turns[:0], b.calls[:0]
+	b.suspects, b.screened = nil, nil
 }
 
 // A queue holds the batches that are not proposed yet. Only the last still grows.
@@ -71,7 +76,7 @@ type queue struct {
 func (q *queue) add(more *batch) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.closed || len(more.turns) > 0 && len(q.batches) >= maxBatches || q.calls+len(more.calls) > maxCalls {
+	if q.closed || len(more.turns)+len(more.suspects) > 0 && len(q.batches) >= maxBatches || q.calls+len(more.calls) > maxCalls {
 		return false
 	}
 	if n := len(q.batches); n == 0 || len(q.batches[n-1].steps)+len(more.steps) > fullBytes || len(q.batches[n-1].turns) >= fullTurns {
@@ -81,6 +86,8 @@ func (q *queue) add(more *batch) bool {
 	last.steps = append(last.steps, more.steps...)
 	last.turns = append(last.turns, more.turns...)
 	last.calls = append(last.calls, more.calls...)
+	last.suspects = append(last.suspects, more.suspects...)
+	last.screened = append(last.screened, more.screened...)
 	q.calls += len(more.calls)
 	return true
 }

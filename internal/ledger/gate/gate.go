@@ -6,8 +6,10 @@
 //	for each placer   per batch    goroutine       for each entry
 //
 // The apply goroutine is a shard's only serial step, so all cryptography happens before it or after it.
-// Nothing is allocated, timed or scheduled for a single request. Every queue is bounded, and a request
+// Nothing is allocated, timed or scheduled for an ordinary request. Every queue is bounded, and a request
 // that does not fit is answered with wire.Retry.
+//
+// A machine can put no more reports in the log than it was dealt tasks for: see passes and suspect.
 package gate
 
 import (

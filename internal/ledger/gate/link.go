@@ -115,6 +115,14 @@ func (l *link) stage() {
 	if f.NoDraw {
 		l.request.Want = 0
 	}
+	t := turn{out: l.out, id: f.ID, receipt: keys.ReceiptOf(f.Sealed)}
+	if reports := len(l.request.Reports); reports > 0 && !s.passes.use(f.Machine, l.request.Seq, reports) {
+		l.gate.metrics.screened.Inc()
+		if !s.detain(suspect{t, f.Machine, f.Enrollment, l.request}) {
+			l.turnBack(f.ID, wire.Retry)
+		}
+		return
+	}
 	if l.staged[s.id] == nil {
 		l.staged[s.id] = new(batch)
 	}
@@ -123,7 +131,7 @@ func (l *link) stage() {
 		l.touched = append(l.touched, s)
 	}
 	staged.steps = shard.AppendTurn(staged.steps, f.Machine, f.Enrollment, &l.request)
-	staged.turns = append(staged.turns, turn{out: l.out, id: f.ID, receipt: keys.ReceiptOf(f.Sealed)})
+	staged.turns = append(staged.turns, t)
 }
 
 func (l *link) heartbeat() {

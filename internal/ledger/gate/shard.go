@@ -40,6 +40,9 @@ type Shard struct {
 	busy   atomic.Bool
 	tenure tenure
 
+	passes    *passes
+	screening screening
+
 	// These belong to Run.
 	command  []byte
 	proposed time.Time
@@ -47,7 +50,10 @@ type Shard struct {
 
 // Shard returns the way in to a replica. It takes requests while its Run runs.
 func (g *Gate) Shard(id ident.Shard, group *Group, state *shard.State) *Shard {
-	return &Shard{gate: g, id: id, group: group, state: state, wake: make(chan struct{}, 1), inFlight: make(chan struct{}, maxInFlight)}
+	return &Shard{
+		gate: g, id: id, group: group, state: state, wake: make(chan struct{}, 1), inFlight: make(chan struct{}, maxInFlight),
+		passes: new(passes), screening: screening{sizes: map[ident.Machine]int{}},
+	}
 }
 
 // ID returns the shard's number.
@@ -170,6 +176,12 @@ func (s *Shard) finish(b *batch, applied replica.Applied[[]shard.Outcome], err e
 	for _, c := range b.calls {
 		c.finish(s.state, err)
 	}
+	for _, machine := range b.screened {
+		s.screening.end(machine)
+	}
+	for i := range b.suspects {
+		s.screen(&b.suspects[i], err == nil)
+	}
 	if len(b.turns) == 0 {
 		b.reset()
 		batches.Put(b)
@@ -178,11 +190,20 @@ func (s *Shard) finish(b *batch, applied replica.Applied[[]shard.Outcome], err e
 	// This blocks only when sealing has fallen behind applying, which then should wait.
 	s.gate.answering <- struct{}{}
 	go func() {
+		s.issuePasses(applied.Outcome())
 		s.gate.answer(b.turns, applied)
 		b.reset()
 		batches.Put(b)
 		<-s.gate.answering
 	}()
+}
+
+func (s *Shard) issuePasses(outcomes []shard.Outcome) {
+	for i := range outcomes {
+		if o := &outcomes[i]; len(o.Grants) > 0 {
+			s.passes.issue(o.Machine, o.Seq, len(o.Grants))
+		}
+	}
 }
 
 func (s *Shard) stop() {

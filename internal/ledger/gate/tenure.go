@@ -71,6 +71,9 @@ func (s *Shard) observe(now time.Time, serving bool) {
 		s.reviewJobs()
 		t.version, t.reviewed = s.state.Version(), now
 	}
+	if first {
+		s.state.OpenHands(s.passes.issue)
+	}
 	s.open.Store(true)
 	if wasBusy := s.busy.Swap(busy); busy && !wasBusy {
 		s.nudge()
