@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,12 +10,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"capline/internal/core/layout"
+	"capline/internal/core/shard"
 	"capline/internal/replica"
 )
 
 // health is what this node can say of itself without any other.
 func (n *node) health() layout.NodeHealth {
-	health := layout.NodeHealth{Node: layout.Node{ID: n.config.Node}, BlobError: n.blobs.problem(), Placers: n.gate.Placers()}
+	health := layout.NodeHealth{
+		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem()),
+		Placers: n.gate.Placers(), Rules: uint8(shard.LatestRules),
+	}
 	for _, h := range n.replicas() {
 		status := h.Status()
 		r := layout.Replica{

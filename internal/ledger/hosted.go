@@ -84,7 +84,9 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 			return err
 		}
 		h.group, h.shard = g, n.gate.Shard(id, g, state)
-		loops = append(loops, h.shard.Run, func(ctx context.Context) { n.control.RunShard(ctx, h.shard) })
+		loops = append(loops, h.shard.Run,
+			func(ctx context.Context) { n.control.RunShard(ctx, h.shard) },
+			func(ctx context.Context) { n.adoptRules(ctx, h.shard) })
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
 	for _, loop := range loops {

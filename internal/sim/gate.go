@@ -56,6 +56,11 @@ func (g *gate) tick() {
 		g.open = false
 		return
 	}
+	// The first rules last a while, as in a cluster that is being upgraded.
+	if g.state.Rules() < shard.LatestRules && g.chance(0.1) {
+		b := g.batch()
+		b.steps = shard.AppendAdopt(b.steps, shard.LatestRules)
+	}
 	if !g.open || g.state.Busy() && g.Now()-g.proposed >= gateTick {
 		g.batch()
 	}

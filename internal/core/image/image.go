@@ -72,6 +72,17 @@ func Load(r io.Reader, header string, visit func(*Image)) error {
 	return nil
 }
 
+// Version visits the number that ends the header of a format with several versions. They count from one to latest.
+func Version[T ~uint8](im *Image, version *T, latest T) {
+	line := []byte{'0' + byte(*version), '\n'}
+	if im.Fixed(line); !im.Loading() || im.err != nil {
+		return
+	}
+	if *version = T(line[0] - '0'); *version < 1 || *version > latest || line[1] != '\n' {
+		im.err = fmt.Errorf("the data is of version %q, and this release reads only 1 to %d", bytes.TrimSpace(line), latest)
+	}
+}
+
 // Loading reports whether the image is filling state, so that a type can rebuild what it derives.
 func (im *Image) Loading() bool { return im.in != nil }
 

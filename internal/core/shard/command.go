@@ -19,6 +19,7 @@ const (
 	opResume
 	opCheckpoint
 	opCancelAll
+	opAdopt
 )
 
 // A Command is one log entry: a header, and then any number of steps, each appended by one of the functions below.
@@ -70,3 +71,6 @@ func AppendResume(steps []byte, id ident.Job, notice uint32) []byte {
 func AppendCheckpoint(steps []byte, id ident.Job) []byte {
 	return append(append(steps, opCheckpoint), id[:]...)
 }
+
+// AppendAdopt appends the move to an edition of the rules, which every replica must be able to apply. There is no way back.
+func AppendAdopt(steps []byte, rules Rules) []byte { return append(steps, opAdopt, uint8(rules)) }

@@ -69,7 +69,7 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		return Resting, m.benchedUntil - s.world.Now
 	}
 	for _, r := range s.market.offering {
-		if m.hand = r.job.HandOver(m.enrollment, m.hand, r.handSize(m, request.Want, cores)); len(m.hand) == 0 {
+		if m.hand = r.job.HandOver(m.enrollment, m.hand, s.handSize(r, m, request.Want, cores)); len(m.hand) == 0 {
 			s.dealToGuest(r, m)
 		}
 		if len(m.hand) > 0 {
@@ -91,7 +91,7 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		case r.tooSlow(&m.speed) || r.wary(m):
 			rest = shorter(rest, slowRest)
 		default:
-			if m.hand = r.job.Deal(m.enrollment, m.hand, r.handSize(m, request.Want, cores)); len(m.hand) > 0 {
+			if m.hand = r.job.Deal(m.enrollment, m.hand, s.handSize(r, m, request.Want, cores)); len(m.hand) > 0 {
 				s.openHand(machine, r, cores)
 				return NotDry, 0
 			}

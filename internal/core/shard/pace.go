@@ -45,6 +45,8 @@ type run struct {
 	// say they spent working. The rest is the network and our own queues, which a larger hand does not add to.
 	taskTime, workTime, handTime time.Duration
 	samples                      int64
+	// timedTasks counts the tasks of all hands that have been measured.
+	timedTasks int64
 	// fastPace tracks the pace that a quarter of the job's hands beat.
 	fastPace int64
 	// lastLimit is dealingLimit as of the last command.
@@ -70,6 +72,20 @@ func (s *speed) expected(taskTime time.Duration) time.Duration {
 	return taskTime * time.Duration(s.pace) / evenPace
 }
 
+// timeHand measures a hand of so many tasks that came back whole.
+func (s *State) timeHand(m *session, tasks int, workedMicros uint64) {
+	took := s.world.Now - m.dealtAt
+	if s.rules >= cautiousHands {
+		m.run.timedTasks += int64(tasks)
+		// Machines work on while the shard's clock stands still. By that clock alone their tasks would seem instant.
+		if m.dealtAt <= s.stoppedAt {
+			claimed := time.Duration(min(workedMicros, uint64(blindDeadline.Microseconds()))) * time.Microsecond
+			took = max(took, claimed*time.Duration(m.rounds))
+		}
+	}
+	m.run.measure(&m.speed, took, m.rounds, workedMicros)
+}
+
 // measure takes in a finished hand. One that was paused on the way counts as merely slow.
 func (r *run) measure(s *speed, took time.Duration, rounds uint8, workedMicros uint64) {
 	perTask := max(time.Microsecond, took/time.Duration(rounds))
@@ -93,17 +109,24 @@ func (r *run) measure(s *speed, took time.Duration, rounds uint8, workedMicros u
 
 // handSize is a few seconds of the machine's work. It starts at one task, and shrinks as the deck empties.
 // Only tasks that other machines have shown to be tiny come in bulk from the first.
-func (r *run) handSize(m *session, want, cores uint8) int {
+func (s *State) handSize(r *run, m *session, want, cores uint8) int {
+	judged, most := m.speed, min(int(want), exchange.MaxHand)
+	if s.rules >= cautiousHands {
+		// Where tasks are uneven the quick ones come back first, and flatter both the machine and the job.
+		// So no machine counts as quicker than the mean, and hands grow only as the tasks timed come to outnumber the hands still out.
+		judged.pace = max(judged.pace, evenPace)
+		most = int(min(int64(most), int64(cores)+handGrowth*r.timedTasks/int64(r.openHands+1)))
+	}
 	n := int(cores)
 	if r.samples > 0 {
-		n *= int(min(exchange.MaxHand, max(1, handTime/max(1, m.expected(r.taskTime)))))
+		n *= int(min(exchange.MaxHand, max(1, handTime/max(1, judged.expected(r.taskTime)))))
 	}
 	fairPart := r.job.Cards() / (r.openHands + 1)
 	n = min(n, handGrowth*int(m.lastHand), max(fairPart/2, min(fairPart, int(cores))))
 	if r.samples > 0 && (m.lastHand > 0 || m.paces == 0 && m.strikes == 0) {
-		n = max(n, int(min(exchange.MaxHand, leastHandTime/max(1, m.expected(r.workTime)))))
+		n = max(n, int(min(exchange.MaxHand, leastHandTime/max(1, judged.expected(r.workTime)))))
 	}
-	return max(1, min(n, int(want), exchange.MaxHand))
+	return max(1, min(n, most))
 }
 
 // tooSlow reports whether the machine would likely finish a card after the fast machines could have finished them all.

@@ -7,7 +7,8 @@ import (
 	"capline/internal/core/job"
 )
 
-const snapshotHeader = "capline shard 1\n"
+// A snapshot's version is the edition of its rules, so that ledgers can exchange snapshots while only some are upgraded.
+const snapshotHeader = "capline shard "
 
 // Snapshot captures the shard, and returns the function that writes it while later commands apply.
 func (s *State) Snapshot() func(io.Writer) error { return image.Capture(snapshotHeader, s.visit) }
@@ -23,11 +24,15 @@ func (s *State) Restore(r io.Reader) error {
 }
 
 func (s *State) visit(im *image.Image) {
+	image.Version(im, &s.rules, LatestRules)
 	s.world.Roster.Visit(im)
 	image.Int(im, &s.world.WallMs)
 	image.Ints(im, &s.world.Now, &s.syncedAt, &s.nextSweep)
 	image.Ints(im, &s.version, &s.lots, &s.epoch)
 	image.Bools(im, &s.serving)
+	if s.rules >= cautiousHands {
+		image.Int(im, &s.stoppedAt)
+	}
 
 	image.Slice(im, &s.runs, s.visitRun)
 	// A session names its run by position, counting from one.
@@ -62,6 +67,9 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 	image.Slice(im, &r.guests, image.Int)
 	image.Int(im, &r.invitedAt)
 	image.Ints(im, &r.round, &r.lotsDrawn)
+	if s.rules >= cautiousHands {
+		image.Int(im, &r.timedTasks)
+	}
 }
 
 func (m *session) visit(im *image.Image) {

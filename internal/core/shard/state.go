@@ -25,11 +25,14 @@ const (
 
 // A State is one shard.
 type State struct {
+	rules Rules
 	world job.World
 	// version is how far the shard has followed the directory, and syncedAt when it last heard from it.
 	version  uint64
 	syncedAt time.Duration
 	serving  bool
+	// stoppedAt is the clock's reading when it last stood still, as it does in an outage.
+	stoppedAt time.Duration
 
 	// runs is in the order of opening.
 	runs []*run
@@ -50,7 +53,7 @@ type State struct {
 }
 
 // New returns a shard with no jobs.
-func New() *State { return &State{byID: map[ident.Job]*run{}} }
+func New() *State { return &State{rules: firstRules, byID: map[ident.Job]*run{}} }
 
 // Apply runs one committed command. If wanted, it returns the outcome of each turn in it.
 // Only a ledger writes commands, and the log checks their integrity, so a malformed one is a bug and stops the replica.
@@ -59,8 +62,7 @@ func (s *State) Apply(command []byte, wanted bool) []Outcome {
 	if version := codec.Uint[uint8](&r); version != commandVersion {
 		panic(fmt.Sprintf("the log has a command of version %d, and this release reads only version %d", version, commandVersion))
 	}
-	s.world.WallMs = int64(codec.Uint[uint64](&r))
-	s.world.Now += time.Duration(codec.Uint[uint64](&r)) * time.Microsecond
+	s.advance(int64(codec.Uint[uint64](&r)), time.Duration(codec.Uint[uint64](&r))*time.Microsecond)
 	s.serving = r.Bool()
 	s.out.reset(wanted)
 	s.tick()
@@ -84,6 +86,13 @@ func (s *State) Apply(command []byte, wanted bool) []Outcome {
 	s.serve(turns)
 	s.benchRefuted()
 	return s.out.list
+}
+
+func (s *State) advance(wallMs int64, elapsed time.Duration) {
+	if s.rules >= cautiousHands && elapsed == 0 && wallMs != s.world.WallMs {
+		s.stoppedAt = s.world.Now
+	}
+	s.world.WallMs, s.world.Now = wallMs, s.world.Now+elapsed
 }
 
 func (s *State) step(op uint8, r *codec.Reader) {
@@ -113,6 +122,8 @@ func (s *State) step(op uint8, r *codec.Reader) {
 		if j := s.readJob(r); j != nil {
 			j.Checkpoint()
 		}
+	case opAdopt:
+		s.adopt(codec.Uint[Rules](r))
 	default:
 		r.Fail()
 	}

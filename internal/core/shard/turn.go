@@ -99,7 +99,7 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		s.strikeForFailing(m, 2*unexpected > counted)
 	case complete:
 		s.credit(m)
-		m.run.measure(&m.speed, s.world.Now-m.dealtAt, m.rounds, request.WorkedMicros/uint64(counted))
+		s.timeHand(m, counted, request.WorkedMicros/uint64(counted))
 	}
 	s.closeHand(machine)
 }

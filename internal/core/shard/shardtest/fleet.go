@@ -26,6 +26,10 @@ type Fleet struct {
 	Step time.Duration
 	// Work is how long a task takes a machine of speed 1.
 	Work func(ident.Task) time.Duration
+	// Rules is the edition that the shard moves to, with the next news.
+	Rules shard.Rules
+	// StoreDown stops the shard's clock and its dealing, while machines work on.
+	StoreDown bool
 	// DirectoryDown stops the news that keeps the shard granting.
 	DirectoryDown bool
 	// Observe, if set, sees every command before the shard does.
@@ -40,7 +44,7 @@ type Fleet struct {
 // New returns an empty fleet.
 func New(seed uint64) *Fleet {
 	return &Fleet{
-		Shard: shard.New(), Rand: rand.New(rand.NewPCG(seed, 0)), Step: 50 * time.Millisecond,
+		Shard: shard.New(), Rand: rand.New(rand.NewPCG(seed, 0)), Step: 50 * time.Millisecond, Rules: shard.LatestRules,
 		Work: func(ident.Task) time.Duration { return 100 * time.Millisecond },
 	}
 }
@@ -97,6 +101,9 @@ func (f *Fleet) Open(order job.Order) *job.Job {
 }
 
 func (f *Fleet) appendNews(steps []byte) []byte {
+	if f.Shard.Rules() < f.Rules {
+		steps = shard.AppendAdopt(steps, f.Rules)
+	}
 	f.news.From, f.news.To = f.Shard.Version(), f.Shard.Version()+1
 	steps = shard.AppendSync(steps, &f.news)
 	f.news, f.lastSync = feed.Update{}, f.Now
@@ -112,8 +119,10 @@ func (f *Fleet) Turn(m *Machine, request exchange.Request) shard.Outcome {
 }
 
 func (f *Fleet) apply(elapsed time.Duration, steps []byte) []shard.Outcome {
-	f.Now += elapsed
-	command := append(shard.NewCommand(nil, time.Unix(1_800_000_000, 0).Add(f.Now), elapsed, true), steps...)
+	if f.Now += elapsed; f.StoreDown {
+		elapsed = 0
+	}
+	command := append(shard.NewCommand(nil, time.Unix(1_800_000_000, 0).Add(f.Now), elapsed, !f.StoreDown), steps...)
 	if f.Observe != nil {
 		f.Observe(command)
 	}

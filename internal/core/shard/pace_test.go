@@ -1,0 +1,61 @@
+package shard_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"capline/internal/core/shard"
+	"capline/internal/core/shard/shardtest"
+	"capline/internal/ident"
+)
+
+// longestHand runs a job of log-uniform tasks for a while, and returns the most work that any machine held at once.
+func longestHand(f *shardtest.Fleet, shortest, longest time.Duration, storeDown func(time.Duration) bool) (most time.Duration) {
+	f.Step = 10 * time.Millisecond
+	f.Work = func(id ident.Task) time.Duration {
+		return time.Duration(float64(shortest) * math.Pow(float64(longest/shortest), rand.New(rand.NewPCG(1, uint64(id))).Float64()))
+	}
+	f.Submit(shardtest.Terms(20000, 200))
+	f.RunUntil(20*time.Second, func() bool {
+		f.StoreDown = storeDown(f.Now)
+		for _, m := range f.Machines {
+			var work time.Duration
+			for _, grant := range m.Hand() {
+				work += f.Work(grant.Task)
+			}
+			most = max(most, work)
+		}
+		return false
+	})
+	return most
+}
+
+// underBothRules demands that hands stay short under the latest rules, in a case where the first rules show that they might not.
+func underBothRules(t *testing.T, limit time.Duration, run func(*shardtest.Fleet) time.Duration) {
+	t.Helper()
+	for _, rules := range []shard.Rules{1, shard.LatestRules} {
+		f := shardtest.New(1)
+		f.Rules = rules
+		if most := run(f); most <= limit != (rules == shard.LatestRules) {
+			t.Errorf("under rules %d the longest hand was %v of work, against a limit of %v", rules, most, limit)
+		}
+	}
+}
+
+func TestTheQuickTasksOfAnUnevenJobDoNotBringHugeHands(t *testing.T) {
+	underBothRules(t, 25*time.Second, func(f *shardtest.Fleet) time.Duration {
+		f.Enroll(1000, 1)
+		return longestHand(f, time.Millisecond, 5*time.Second, func(time.Duration) bool { return false })
+	})
+}
+
+func TestAnOutageOfTheStoreDoesNotMakeLongTasksLookInstant(t *testing.T) {
+	underBothRules(t, 10*time.Second, func(f *shardtest.Fleet) time.Duration {
+		for _, m := range f.Enroll(1000, 1) {
+			m.AwayUntil = time.Duration(f.Rand.Int64N(int64(10 * time.Second)))
+		}
+		return longestHand(f, time.Second, 5*time.Second, func(now time.Duration) bool { return now > 6*time.Second && now < 12*time.Second })
+	})
+}
