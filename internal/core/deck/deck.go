@@ -145,6 +145,20 @@ func (d *Deck) Tasks(limit int) []ident.Task {
 	return slices.Compact(tasks)
 }
 
+// InReach returns the tasks that the next draw can give, to anyone. Some may have been withdrawn.
+func (d *Deck) InReach() []ident.Task {
+	if len(d.cards) <= SearchLimit {
+		return d.Tasks(SearchLimit)
+	}
+	tasks := make([]ident.Task, 0, probes)
+	for probe := range probes {
+		if task := d.cards[d.random(d.draws, probe, len(d.cards))]; d.withdrawn[task] == 0 {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
 func (d *Deck) sweep() {
 	if d.withdrawnCount*sweepShare > len(d.cards) {
 		d.cards = slices.DeleteFunc(d.cards, d.forget)

@@ -11,10 +11,11 @@ import (
 
 // A World is what the jobs of one shard share. The shard changes it between calls.
 type World struct {
+	Rules  Rules
 	Roster roster.Roster
 	// Now counts only the time for which the shard has served.
 	Now time.Duration
-	// WallMs is the leader's clock in Unix milliseconds. It is shown to people and decides nothing.
+	// WallMs is the leader's clock in Unix milliseconds. It is shown to people, and no deadline depends on it.
 	WallMs int64
 	// Refuted collects the machines whose results or failures independent owners have contradicted, for the shard to bench.
 	Refuted []ident.Machine

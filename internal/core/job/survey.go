@@ -100,8 +100,12 @@ func (j *Job) short(needed, room int64, which string) *shortage {
 
 // anyoneMayDraw reports whether any of the owners may take some card, or could once combines are split.
 func (j *Job) anyoneMayDraw(owners []ident.Enrollment) bool {
-	takers := j.takersAmong(owners, j.limit)
-	return j.inDecks() == 0 || slices.ContainsFunc(j.someCards(), takers)
+	cards := j.someCards()
+	if j.world.Rules >= SecondRules {
+		// A draw that fails changes nothing, so the cards that it did not try might as well not be there.
+		cards = j.withCards(append(j.groupDeck.InReach(), j.combineDeck.InReach()...))
+	}
+	return j.inDecks() == 0 || slices.ContainsFunc(cards, j.takersAmong(owners, j.limit))
 }
 
 // giveUpHopeless ends the tasks that have failed for every known owner who could try them, as in a very small fleet.
@@ -123,7 +127,10 @@ func (j *Job) Drawers() func(ident.Enrollment) bool {
 }
 
 func (j *Job) someCards() []ident.Task {
-	tasks := append(j.groupDeck.Tasks(deck.SearchLimit), j.combineDeck.Tasks(deck.SearchLimit)...)
+	return j.withCards(append(j.groupDeck.Tasks(deck.SearchLimit), j.combineDeck.Tasks(deck.SearchLimit)...))
+}
+
+func (j *Job) withCards(tasks []ident.Task) []ident.Task {
 	return slices.DeleteFunc(tasks, func(id ident.Task) bool { return j.task(id).cards == 0 })
 }
 

@@ -75,7 +75,7 @@ func (s *speed) expected(taskTime time.Duration) time.Duration {
 // timeHand measures a hand of so many tasks that came back whole.
 func (s *State) timeHand(m *session, tasks int, workedMicros uint64) {
 	took := s.world.Now - m.dealtAt
-	if s.rules >= cautiousHands {
+	if s.Rules() >= job.SecondRules {
 		m.run.timedTasks += int64(tasks)
 		// Machines work on while the shard's clock stands still. By that clock alone their tasks would seem instant.
 		if m.dealtAt <= s.stoppedAt {
@@ -111,7 +111,7 @@ func (r *run) measure(s *speed, took time.Duration, rounds uint8, workedMicros u
 // Only tasks that other machines have shown to be tiny come in bulk from the first.
 func (s *State) handSize(r *run, m *session, want, cores uint8) int {
 	judged, most := m.speed, min(int(want), exchange.MaxHand)
-	if s.rules >= cautiousHands {
+	if s.Rules() >= job.SecondRules {
 		// Where tasks are uneven the quick ones come back first, and flatter both the machine and the job.
 		// So no machine counts as quicker than the mean, and hands grow only as the tasks timed come to outnumber the hands still out.
 		judged.pace = max(judged.pace, evenPace)

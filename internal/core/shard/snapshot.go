@@ -24,13 +24,13 @@ func (s *State) Restore(r io.Reader) error {
 }
 
 func (s *State) visit(im *image.Image) {
-	image.Version(im, &s.rules, LatestRules)
+	image.Version(im, &s.world.Rules, LatestRules)
 	s.world.Roster.Visit(im)
 	image.Int(im, &s.world.WallMs)
 	image.Ints(im, &s.world.Now, &s.syncedAt, &s.nextSweep)
 	image.Ints(im, &s.version, &s.lots, &s.epoch)
 	image.Bools(im, &s.serving)
-	if s.rules >= cautiousHands {
+	if s.Rules() >= job.SecondRules {
 		image.Int(im, &s.stoppedAt)
 	}
 
@@ -67,7 +67,7 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 	image.Slice(im, &r.guests, image.Int)
 	image.Int(im, &r.invitedAt)
 	image.Ints(im, &r.round, &r.lotsDrawn)
-	if s.rules >= cautiousHands {
+	if s.Rules() >= job.SecondRules {
 		image.Int(im, &r.timedTasks)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/core/job"
+	"capline/internal/core/roster"
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 	"capline/internal/exchange"
@@ -71,4 +73,31 @@ func TestASpentOwnerIsWokenWhenItMayTakeItsOwnLostAttemptAgain(t *testing.T) {
 		f.Turn(m, exchange.Request{Seq: dealt[i].Seq + 1})
 	}
 	finish(t, f, j, time.Hour)
+}
+
+// largeDeckFleet opens a job that reads each group twice at a cap of all its groups, for a fleet that then loses an owner.
+func largeDeckFleet(f *shardtest.Fleet, groups uint32) *job.Job {
+	f.Work = fixedWork(10 * time.Millisecond)
+	gone := f.Enroll(1, 1)[0]
+	gone.AwayUntil = 1000 * time.Hour
+	terms := shardtest.Terms(groups, groups)
+	terms.Combine = false
+	j := f.Submit(terms)
+	f.SetPresence(gone.Enrollment, roster.Seen)
+	return j
+}
+
+func TestTheLimitLiftsWhenNoDrawCanReachTheFewCardsThatCouldBeTaken(t *testing.T) {
+	for seed := range uint64(3) {
+		f := shardtest.New(seed)
+		f.Enroll(3, 8)
+		f.Enroll(1, 1)
+		finish(t, f, largeDeckFleet(f, 100_000), time.Hour)
+	}
+}
+
+func TestALargeDeckThatNoDrawCanMoveIsHeldWithAReason(t *testing.T) {
+	f := shardtest.New(1)
+	f.Enroll(1, 4)
+	hold(t, f, largeDeckFleet(f, 5000), job.HoldOwners)
 }

@@ -25,7 +25,6 @@ const (
 
 // A State is one shard.
 type State struct {
-	rules Rules
 	world job.World
 	// version is how far the shard has followed the directory, and syncedAt when it last heard from it.
 	version  uint64
@@ -53,7 +52,7 @@ type State struct {
 }
 
 // New returns a shard with no jobs.
-func New() *State { return &State{rules: firstRules, byID: map[ident.Job]*run{}} }
+func New() *State { return &State{world: job.World{Rules: job.FirstRules}, byID: map[ident.Job]*run{}} }
 
 // Apply runs one committed command. If wanted, it returns the outcome of each turn in it.
 // Only a ledger writes commands, and the log checks their integrity, so a malformed one is a bug and stops the replica.
@@ -89,7 +88,7 @@ func (s *State) Apply(command []byte, wanted bool) []Outcome {
 }
 
 func (s *State) advance(wallMs int64, elapsed time.Duration) {
-	if s.rules >= cautiousHands && elapsed == 0 && wallMs != s.world.WallMs {
+	if s.Rules() >= job.SecondRules && elapsed == 0 && wallMs != s.world.WallMs {
 		s.stoppedAt = s.world.Now
 	}
 	s.world.WallMs, s.world.Now = wallMs, s.world.Now+elapsed

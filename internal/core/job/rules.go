@@ -1,0 +1,12 @@
+package job
+
+// Rules are an edition of what the shard and its jobs do. A log must replay exactly as it first ran, or the charges would no
+// longer match the keys that were released. So a change of behaviour is a new edition, which a step in the log turns on.
+type Rules uint8
+
+// The editions.
+const (
+	FirstRules Rules = iota + 1
+	// SecondRules size a hand only by timings that can be trusted, and see a stall in a large deck.
+	SecondRules
+)
