@@ -17,6 +17,7 @@ import (
 //
 // Repeating Submit carries on an interrupted upload, or returns the job that is already open. A job that no fleet
 // could run is refused before anything is uploaded, with the code Refused. One that lacks owners is opened and held.
+// One that the ledgers have no memory for is Refused after its upload, which is kept for the next Submit.
 func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Progress)) (JobStatus, error) {
 	unlock, err := j.lock()
 	if err != nil {
@@ -138,7 +139,8 @@ func (u *packUpload) one(ctx context.Context, b *batch, p *part, saved bool) (er
 			if err != nil {
 				return err
 			}
-			return u.uploader.put(ctx, pack.Packs, p.Hash, data)
+			left := func() int64 { return u.done.left.Load() * int64(p.Size) / int64(p.Groups) }
+			return u.uploader.client.uplink.send(ctx, left, func() error { return u.uploader.put(ctx, pack.Packs, p.Hash, data) })
 		})
 	}
 	if err == nil {
