@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -42,10 +43,12 @@ func mapMemory(size int) ([]byte, error) {
 // unmap can fail only for a slice that is not a mapping.
 func unmap(data []byte) { _ = unix.Munmap(data) }
 
-func machineMemory() int64 {
-	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) != nil {
-		return 2 * DefaultCacheBytes
+// memoryIsShort reports whether the machine has under a quarter of its memory to spare, as when placers share it.
+func memoryIsShort() bool {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false
 	}
-	return int64(info.Totalram) * int64(info.Unit)
+	info, err := proc.Meminfo()
+	return err == nil && info.MemAvailable != nil && *info.MemAvailable < *info.MemTotal/4
 }

@@ -15,4 +15,4 @@ func mapMemory(size int) ([]byte, error) { return make([]byte, size), nil }
 
 func unmap([]byte) {}
 
-func machineMemory() int64 { return 2 * DefaultCacheBytes }
+func memoryIsShort() bool { return false }

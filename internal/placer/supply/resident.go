@@ -108,7 +108,7 @@ func (s *Supply) mapCached(k *stock) {
 }
 
 func (s *Supply) reserve(k *stock, f *shelf) bool {
-	if s.packCount.take(1) {
+	if (!s.yields || !memoryIsShort()) && s.packCount.take(1) {
 		if s.packBytes.take(int64(f.Size)) {
 			return true
 		}

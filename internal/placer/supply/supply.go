@@ -20,14 +20,13 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"capline/internal/blob"
+	"capline/internal/hostmemory"
 	"capline/internal/ident"
 )
 
 const (
 	// MaxAttached is the most bytes of records in one hand. A machine fetches the rest one at a time.
 	MaxAttached = 16 << 20
-	// DefaultCacheBytes is the least default memory for packs from an S3 store.
-	DefaultCacheBytes = 2 << 30
 
 	// maxResident keeps well under Linux's default of 65,530 mappings a process. A mapping holds no file open.
 	maxResident = 30_000
@@ -48,8 +47,7 @@ type Job struct {
 
 // Options adjust a Supply. The zero value suits most placers.
 type Options struct {
-	// CacheBytes bounds the resident packs. The default is an eighth of the machine's memory, or for a folder store,
-	// whose pages all processes share and the kernel can reclaim, half of the machine's memory.
+	// CacheBytes bounds the resident packs. The default is half of the memory, and less while other programs need it.
 	CacheBytes int64
 	Log        *slog.Logger
 }
@@ -59,6 +57,8 @@ type Supply struct {
 	store blob.Store
 	// folder is the store again, if its files can be mapped.
 	folder blob.Local
+	// yields is set if the cache must stop growing while the machine is short of memory.
+	yields bool
 	log    *slog.Logger
 
 	// stocks is replaced, never changed, so the fast path takes no lock that all jobs share.
@@ -83,10 +83,12 @@ type Supply struct {
 // New returns a Supply that reads from store. Close it when done.
 func New(store blob.Store, options Options) *Supply {
 	s := &Supply{store: store, log: cmp.Or(options.Log, slog.Default())}
-	s.packBytes.limit = cmp.Or(options.CacheBytes, max(DefaultCacheBytes, machineMemory()/8))
+	s.packBytes.limit = cmp.Or(options.CacheBytes, hostmemory.Total()/2)
 	if folder, ok := store.(blob.Local); ok && canMap {
-		s.folder, s.packBytes.limit = folder, cmp.Or(options.CacheBytes, machineMemory()/2)
+		s.folder = folder
 	}
+	// The kernel can take back a mapped file's pages, but not a copy's.
+	s.yields = s.folder == nil && options.CacheBytes == 0
 	s.packCount.limit, s.indexes.limit, s.loads.limit = maxResident, indexBytes, parallelLoads
 	s.hands, s.singles, s.earlyLoads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
 	s.stocks.Store(&map[Job]*stock{})

@@ -1,0 +1,19 @@
+// Package hostmemory says how much memory a server has to work with.
+package hostmemory
+
+import (
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Total is what the machine or the process's cgroup has, whichever is less.
+func Total() int64 {
+	least := uint64(math.MaxInt64)
+	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if bytes, err := limit(); err == nil {
+			least = min(least, bytes)
+		}
+	}
+	return int64(least)
+}
