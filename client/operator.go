@@ -49,6 +49,16 @@ func (c *Client) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 	return c.caller.Invite(ctx, role, names...)
 }
 
+// Reissue returns a new token for a customer or an operator, which keeps its jobs. The old token stops working.
+// With the error Unavailable it returns the token as well, because that may have replaced the old one.
+func (c *Client) Reissue(ctx context.Context, role Role, name string) (token string, err error) {
+	made, err := c.caller.Reissue(ctx, role, name)
+	if made.Role == "" {
+		return "", err
+	}
+	return made.Encode(), err
+}
+
 // Accounts lists the accounts of one role.
 func (c *Client) Accounts(ctx context.Context, role Role) ([]Account, error) {
 	return allPages(func(after uint32) ([]Account, uint32, error) {
@@ -65,14 +75,14 @@ func (c *Client) Machines(ctx context.Context, owner string) ([]Machine, error) 
 	})
 }
 
-// SetStanding returns once every shard obeys the change.
+// SetStanding returns once every shard obeys the change, and a restore would keep it.
 func (c *Client) SetStanding(ctx context.Context, request StandingRequest) error {
 	_, err := api.SetStanding.Call(ctx, c.caller, request)
 	return err
 }
 
-// Merge declares enrollments to be one owner, for good, and returns once every shard has applied that.
-// If ctx ends first, the reply says which shards it still waits for.
+// Merge declares enrollments to be one owner, for good, and returns once every shard has applied that
+// and a restore would keep it. If ctx ends first, the reply says what it still waits for.
 func (c *Client) Merge(ctx context.Context, names ...string) (MergeReply, error) {
 	var pending MergeReply
 	for {

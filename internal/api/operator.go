@@ -22,8 +22,10 @@ var (
 	Invite   = Method[InviteRequest, InviteReply]{Name: "invite", Roles: operators, Dated: true}
 	Accounts = Method[AccountsRequest, AccountList]{Name: "accounts", Roles: operators}
 	Machines = Method[MachinesRequest, MachineList]{Name: "machines", Roles: operators}
-	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys.
+	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys, and a restore would keep the change.
 	SetStanding = Method[StandingRequest, None]{Name: "standing", Roles: operators, Dated: true}
+	// Reissue replaces a customer's or an operator's token. Use Caller.Reissue.
+	Reissue = Method[ReissueRequest, None]{Name: "reissue", Roles: operators, Dated: true}
 	// Merge may answer while the merge is pending. Repeat it until it is acknowledged.
 	Merge  = Method[MergeRequest, MergeReply]{Name: "merge", Roles: operators, Dated: true}
 	Merges = Method[None, MergeList]{Name: "merges", Roles: operators}
@@ -92,6 +94,30 @@ func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 	return made, nil
 }
 
+// A ReissueRequest names an account, and the hash of its new token's secret.
+type ReissueRequest struct {
+	Role Role `json:"role"`
+	Invitee
+}
+
+// Reissue returns a new token for a customer or an operator, which keeps all that it has. The old token stops working.
+// If the error's code is Unavailable the token is returned as well, because it may have replaced the old one.
+func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
+	token := Token{Role: role, Secret: NewSecret(), Cluster: c.token.Cluster, Addrs: c.token.Addrs}
+	request := ReissueRequest{role, Invitee{name, token.Secret.Hash()}}
+	_, err := Reissue.Call(ctx, c, request)
+	if CodeOf(err) == Unauthorized && role == Operator {
+		// An attempt that went unanswered may have replaced the caller's own token.
+		renewed := NewCallerWith(token, c.client)
+		renewed.Patience = c.Patience
+		_, err = Reissue.Call(ctx, renewed, request)
+	}
+	if err != nil && CodeOf(err) != Unavailable {
+		return Token{}, err
+	}
+	return token, err
+}
+
 // An AccountsRequest asks for a page of one role's accounts. After is the Next of the page before.
 type AccountsRequest struct {
 	Role  Role   `json:"role"`
@@ -156,9 +182,11 @@ type MergeRequest struct {
 type MergeReply struct {
 	// Names are all of its enrollments, those of earlier merges too. It is known by the first.
 	Names []string `json:"names"`
-	// Acknowledged tells that every shard has applied the merge. Until then, Pending lists those that have not.
+	// Acknowledged tells that every shard has applied the merge, and that a restore would keep it.
+	// Until then, Pending lists the shards that have not, and Unsaved tells that the blob store has yet to confirm it.
 	Acknowledged bool          `json:"acknowledged"`
 	Pending      []ident.Shard `json:"pending,omitempty"`
+	Unsaved      bool          `json:"unsaved,omitempty"`
 	// Effects, in a dry run, lists the jobs that these enrollments have read any of.
 	Effects []JobEffect `json:"effects,omitempty"`
 }

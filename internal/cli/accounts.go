@@ -20,11 +20,15 @@ func (a *app) ownersCommand() *cobra.Command {
 }
 
 func (a *app) customersCommand() *cobra.Command {
-	return a.accountsCommand(api.Customer, "smith-llp", "List, suspend and revoke customers")
+	cmd := a.accountsCommand(api.Customer, "smith-llp", "List, suspend and revoke customers, and reissue their tokens")
+	cmd.AddCommand(a.reissueCommand(api.Customer, "smith-llp"))
+	return cmd
 }
 
 func (a *app) operatorsCommand() *cobra.Command {
-	return a.accountsCommand(api.Operator, "night-shift", "List, suspend and revoke operators")
+	cmd := a.accountsCommand(api.Operator, "night-shift", "List, suspend and revoke operators, and reissue their tokens")
+	cmd.AddCommand(a.reissueCommand(api.Operator, "admin"))
+	return cmd
 }
 
 func (a *app) accountsCommand(role api.Role, example, short string) *cobra.Command {
@@ -134,7 +138,7 @@ func (a *app) standingCommands(plural, argument, example string, parse func([]st
 		commands = append(commands, &cobra.Command{
 			Use:     change.verb + " " + argument + "...",
 			Short:   fmt.Sprintf(change.short, plural),
-			Long:    fmt.Sprintf(change.short, plural) + ". The command returns once every shard obeys.",
+			Long:    fmt.Sprintf(change.short, plural) + ". The command returns once every shard obeys and the blob store has the change.",
 			Example: fmt.Sprintf("  capline %s %s %s", plural, change.verb, example),
 			Args:    cobra.MinimumNArgs(1),
 			RunE: func(cmd *cobra.Command, args []string) error {

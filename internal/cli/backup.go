@@ -62,14 +62,14 @@ func (a *app) takeBackup(ctx context.Context, dir, path string, disks []string) 
 
 func (a *app) restoreCommand() *cobra.Command {
 	var path string
-	var addrs []string
-	var replicas int
+	var options backup.Options
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP FOLDER",
 		Short: "Write new ledger folders from a backup",
 		Long: "Write into FOLDER a new config and data folder for every ledger. This contacts no server.\n\n" +
 			"Accepted results are kept. Every job that was running ends, because the backup does not know what was read after it.\n" +
-			"Tokens and volunteers carry on. Merges, suspensions and revocations made after the backup must be made again.",
+			"Tokens and volunteers carry on. When the new ledgers start, they read from the blob store the accounts, merges,\n" +
+			"suspensions, revocations and reissued tokens that came after the backup, and take no call before that.",
 		Example: `  capline restore backups/monday restored --config ledger-1
   capline restore backups/monday restored --config ledger-1 --ledgers m1:7400,m2:7400,m3:7400 --replicas 3`,
 		Args: cobra.ExactArgs(2),
@@ -78,7 +78,7 @@ func (a *app) restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			restored, err := backup.Restore(args[1], args[0], config, addrs, replicas)
+			restored, err := backup.Restore(args[1], args[0], config, options)
 			if err != nil {
 				return err
 			}
@@ -88,15 +88,16 @@ func (a *app) restoreCommand() *cobra.Command {
 				p.linef("")
 				showFolders(p, ledgerFolders(args[1], restored.Layout.Nodes))
 				p.linef("")
-				p.linef("Repeat any merge, suspension or revocation made since then, before customers submit again.")
-				if len(addrs) > 0 {
+				p.linef("They need the same blob store, from which they learn the merges, revocations and accounts made since then.")
+				if len(options.Addrs) > 0 {
 					p.linef("Put the new addresses under \"ledgers\" in each placer's config.")
 				}
 			})
 		},
 	}
 	addConfigFlag(cmd, &path)
-	cmd.Flags().StringSliceVar(&addrs, "ledgers", nil, "the ledgers' `addresses` (default those in the backup)")
-	cmd.Flags().IntVar(&replicas, "replicas", 0, "copies of each shard, 3 or 5 (default as in the backup)")
+	cmd.Flags().StringSliceVar(&options.Addrs, "ledgers", nil, "the ledgers' `addresses` (default those in the backup)")
+	cmd.Flags().IntVar(&options.Replicas, "replicas", 0, "copies of each shard, 3 or 5 (default as in the backup)")
+	cmd.Flags().BoolVar(&options.RegisterLost, "register-lost", false, "open even if the blob store has lost the merges and revocations made after the backup")
 	return cmd
 }

@@ -23,7 +23,7 @@ func (a *app) mergeCommand() *cobra.Command {
 
 In every job, their exposure becomes the union of what they have read. A job in which that is over the cap is held,
 and its customer is told. Work on which they checked each other is checked again.
-The merge is pending until every shard has applied it, and is then acknowledged.`,
+The merge is pending until every shard has applied it and the blob store has it, and is then acknowledged.`,
 		Example: `  capline owners merge alice alice-lab --dry-run
   capline owners merge alice alice-lab`,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -64,10 +64,14 @@ func (a *app) merge(ctx context.Context, request api.MergeRequest) error {
 	err = a.emit(reply, func(p *page) {
 		p.linef("Merge %s: %s are one owner.", mergeState(reply.Acknowledged), strings.Join(reply.Names, ", "))
 	})
-	if err == nil && !reply.Acknowledged {
-		return exitErrorf(exitUnreachable, "shards %s have not applied the merge yet, and will when they are back: see `capline cluster status` and `capline owners merges`", words.List(reply.Pending))
+	const next = "see `capline cluster status` and `capline owners merges`"
+	switch {
+	case err != nil || reply.Acknowledged:
+		return err
+	case reply.Unsaved && len(reply.Pending) == 0:
+		return exitErrorf(exitUnreachable, "every shard obeys the merge, but a restore would forget it until the blob store is back: %s", next)
 	}
-	return err
+	return exitErrorf(exitUnreachable, "shards %s have not applied the merge yet, and will when they are back: %s", words.List(reply.Pending), next)
 }
 
 func mergeState(acknowledged bool) string {

@@ -64,6 +64,9 @@ func (a *app) up(ctx context.Context, home profile.Profile, options localcluster
 	}
 	defer cluster.Stop()
 	for role, token := range map[profile.Role]string{profile.Operator: cluster.OperatorToken, profile.Customer: cluster.CustomerToken} {
+		if a.wasReissued(ctx, token) {
+			continue
+		}
 		replaced, err := home.SaveToken(role, token)
 		if err != nil {
 			return err

@@ -32,9 +32,15 @@ func (r *rig) halfRun() (job *client.Job, seen map[ident.Task]string) {
 }
 
 // restore swaps every ledger's folder for one restored from the backup, and starts the ledgers.
-func (r *rig) restore(backup string) {
-	restored := filepath.Join(r.t.TempDir(), "restored")
-	r.capline("restore", backup, restored, "--config", r.Ledgers[0].Config)
+func (r *rig) restore(backup string, flags ...string) { r.install(r.writeRestored(backup, flags...)) }
+
+func (r *rig) writeRestored(backup string, flags ...string) (restored string) {
+	restored = filepath.Join(r.t.TempDir(), "restored")
+	r.capline(append([]string{"restore", backup, restored, "--config", r.Ledgers[0].Config}, flags...)...)
+	return restored
+}
+
+func (r *rig) install(restored string) {
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
@@ -139,7 +145,11 @@ func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
 	check(t, err)
 	check(t, r.operator.SetStanding(t.Context(), api.StandingRequest{Standing: api.Revoked, Role: api.Operator, Names: []string{"dismissed"}}))
 
-	r.restore(backup)
+	// With the register, the restore would keep the invitation and its revocation.
+	config, err := setup.LoadLedger(r.Ledgers[0].Config)
+	check(t, err)
+	check(t, os.RemoveAll(filepath.Join(config.Blobs, "register")))
+	r.restore(backup, "--register-lost")
 	for _, call := range recorded.calls {
 		r.await("a replay to be answered", func() bool {
 			call.Body, _ = call.GetBody()

@@ -32,6 +32,9 @@ type Account struct {
 	Standing Standing
 	// Made is the version that made it, and Changed the last that set its standing.
 	Made, Changed uint64
+	// Reissued is the version that last replaced its token, if any did. First is then the hash that it was made with.
+	Reissued uint64
+	First    ident.Hash
 
 	// The rest is for owners. SinceMs is when the presence was set, in Unix milliseconds, and Attended at which version.
 	Presence roster.Presence
@@ -71,10 +74,12 @@ func (s *State) account(role Role, id uint32) *Account {
 	return &s.accounts[role][id-1]
 }
 
-// Holder finds the account of a token by its hash. The number is zero if there is none.
+// Holder finds the account of a token by its hash. The number is zero if there is none, or the token was replaced.
 func (s *State) Holder(hash ident.Hash) (Role, uint32) {
-	ref := s.byHash[hash]
-	return ref.role, ref.id
+	if ref := s.byHash[hash]; ref.id != 0 && s.account(ref.role, ref.id).Hash == hash {
+		return ref.role, ref.id
+	}
+	return 0, 0
 }
 
 // Find numbers the named accounts. Those made after version seen do not count,

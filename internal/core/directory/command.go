@@ -24,6 +24,9 @@ type Command struct {
 	Abandon  *Abandon       `json:"abandon,omitempty"`
 	Progress *Progress      `json:"progress,omitempty"`
 	Layout   *layout.Layout `json:"layout,omitempty"`
+	Saved    *Saved         `json:"saved,omitempty"`
+	Inherit  *Inherit       `json:"inherit,omitempty"`
+	Reissue  *Reissue       `json:"reissue,omitempty"`
 }
 
 // An Outcome is the answer to one Command.
@@ -90,15 +93,32 @@ func (s *State) Do(c Command) Outcome {
 		return s.progress(c.Progress)
 	case c.Layout != nil:
 		return s.setLayout(*c.Layout)
+	case c.Saved != nil:
+		return s.saved(c.Saved)
+	case c.Inherit != nil:
+		return s.inherit(c.Inherit)
+	case c.Reissue != nil:
+		return s.reissue(c.Reissue)
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }
 
-const entryVersion = 1
+// newestVersion is the newest version of log entries and snapshots. Each is written at the oldest version that can
+// hold it, so that ledgers can be upgraded one at a time.
+const newestVersion = 2
+
+// version makes a program stop at a command that it does not know, where it would otherwise skip it.
+// Skipping a Saved is harmless, since each new leader saves the register again.
+func (c Command) version() uint8 {
+	if c.Inherit != nil || c.Reissue != nil {
+		return 2
+	}
+	return 1
+}
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {
-	entry := []byte{entryVersion}
+	entry := []byte{1}
 	for _, c := range commands {
 		entry = c.Append(entry)
 	}
@@ -111,14 +131,21 @@ func (c Command) Append(entry []byte) []byte {
 	if err != nil {
 		panic(err) // terms come from JSON and so hold no NaN, and nothing else can fail
 	}
+	entry[0] = max(entry[0], c.version())
 	return codec.AppendBytes(entry, encoded)
+}
+
+// Join adds the commands of the next entry to an entry, as append would.
+func Join(entry, next []byte) []byte {
+	entry[0] = max(entry[0], next[0])
+	return append(entry, next[1:]...)
 }
 
 // Decode reads what Encode wrote.
 func Decode(entry []byte) ([]Command, error) {
 	r := codec.NewReader(entry)
-	if version := codec.Uint[uint8](&r); version != entryVersion {
-		return nil, fmt.Errorf("the directory's log has an entry of version %d, and this program reads version %d", version, entryVersion)
+	if version := codec.Uint[uint8](&r); version < 1 || version > newestVersion {
+		return nil, fmt.Errorf("the directory's log has an entry of version %d, and this program reads up to version %d", version, newestVersion)
 	}
 	var commands []Command
 	for r.More() {

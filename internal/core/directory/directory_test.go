@@ -256,8 +256,8 @@ func TestAShardSalvagedAheadOfItsDirectoryFollowsAgain(t *testing.T) {
 
 func TestASnapshotOfAnotherVersionIsRefusedByName(t *testing.T) {
 	data := snapshotOf(t, founded(t, 1))
-	data[len(snapshotMagic)] = 2
-	if err := New().Restore(bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), "version 2") {
+	data[len(snapshotMagic)] = 3
+	if err := New().Restore(bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), "version 3") {
 		t.Errorf("Restore = %v", err)
 	}
 }

@@ -154,6 +154,8 @@ func BenchmarkLargestFleet(b *testing.B) {
 	}{
 		{"capture", func() { s.Snapshot() }},
 		{"restore", func() { _ = scratch.Restore(bytes.NewReader(data)) }},
+		{"new-facts", func() { s.Facts(s.Version() - 1) }},
+		{"all-facts", func() { s.Facts(0) }},
 		{"census", func() { s.Census() }},
 		{"idle-update", func() { s.Update(1, s.Version()) }},
 		{"update-after-presence", func() { s.Update(1, s.Attending-1) }},

@@ -50,12 +50,17 @@ func (s *State) enroll(c *Enroll) Outcome {
 	case len(s.machines) >= int(ident.MaxMachine):
 		return refuse(ErrInvalid, "the cluster has enrolled %d machines, which is the limit", len(s.machines))
 	}
-	s.machines = append(s.machines, Machine{Key: c.Key, Enrollment: c.Enrollment, Made: s.nextVersion()})
-	id := ident.Machine(len(s.machines))
-	s.byKey[key] = id
-	owner.Machines++
+	id := s.addMachine(key)
 	s.attend(owner, roster.Reachable, 0)
 	return Outcome{Machine: id, New: true}
+}
+
+func (s *State) addMachine(key machineKey) ident.Machine {
+	s.machines = append(s.machines, Machine{Key: key.key, Enrollment: key.enrollment, Made: s.nextVersion()})
+	id := ident.Machine(len(s.machines))
+	s.byKey[key] = id
+	s.account(Owner, uint32(key.enrollment)).Machines++
+	return id
 }
 
 // Leave retires a machine at its own wish.

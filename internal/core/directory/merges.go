@@ -37,20 +37,29 @@ func (s *State) merge(c *Merge) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
-	owner := s.owners.Owner(merge[0])
-	if slices.ContainsFunc(merge, func(e ident.Enrollment) bool { return s.owners.Owner(e) != owner }) {
-		s.owners.Merge(merge)
-		s.MergeLog = append(s.MergeLog, MergeRecord{merge, s.nextPressingVersion()})
+	if s.unite(merge) {
 		return Outcome{Version: s.Latest}
 	}
 	// They are one owner already, and that is in force once the last merge that formed it is.
 	var version uint64
+	owner := s.owners.Owner(merge[0])
 	for _, record := range s.MergeLog {
 		if s.owners.Owner(record.Enrollments[0]) == owner {
 			version = record.Version
 		}
 	}
 	return Outcome{Version: version}
+}
+
+// unite records a merge, unless its enrollments are one owner already.
+func (s *State) unite(merge roster.Merge) (recorded bool) {
+	owner := s.owners.Owner(merge[0])
+	if !slices.ContainsFunc(merge, func(e ident.Enrollment) bool { return s.owners.Owner(e) != owner }) {
+		return false
+	}
+	s.owners.Merge(merge)
+	s.MergeLog = append(s.MergeLog, MergeRecord{merge, s.nextPressingVersion()})
+	return true
 }
 
 func (s *State) ownersMergedAfter(version uint64) map[ident.Enrollment]bool {

@@ -13,10 +13,7 @@ import (
 	"capline/internal/ident"
 )
 
-const (
-	snapshotMagic   = "CLDIRECT"
-	snapshotVersion = 1
-)
+const snapshotMagic = "CLDIRECT"
 
 var errSnapshot = errors.New("the directory's snapshot is malformed")
 
@@ -30,18 +27,32 @@ func (s *State) Snapshot() func(io.Writer) error {
 	return frozen.write
 }
 
+// snapshotVersion is 2 once a restore or a reissue has left something that a reader of version 1 would drop.
+func (s *State) snapshotVersion() uint8 {
+	if s.Inheriting || s.Inherited > 0 || s.Reissuing > 0 {
+		return 2
+	}
+	return 1
+}
+
 func (s *State) write(w io.Writer) error {
 	header, err := json.Marshal(s.header)
 	if err != nil {
 		return err
 	}
-	data := codec.AppendBytes(append([]byte(snapshotMagic), snapshotVersion), header)
+	version := s.snapshotVersion()
+	data := codec.AppendBytes(append([]byte(snapshotMagic), version), header)
 	for _, accounts := range s.accounts {
 		data = codec.AppendLen(data, len(accounts))
 		for _, a := range accounts {
 			data = append(codec.AppendBytes(data, []byte(a.Name)), a.Hash[:]...)
 			for _, v := range [...]uint64{uint64(a.Standing), a.Made, a.Changed, uint64(a.Presence), a.SinceMs, a.Attended} {
 				data = codec.AppendUint(data, v)
+			}
+			if version >= 2 {
+				if data = codec.AppendUint(data, a.Reissued); a.Reissued > 0 {
+					data = append(data, a.First[:]...)
+				}
 			}
 		}
 	}
@@ -67,15 +78,16 @@ func (s *State) Restore(from io.Reader) error {
 		return errors.New("this is not a snapshot of the directory")
 	}
 	r := codec.NewReader(data)
-	if version := codec.Uint[uint8](&r); version != snapshotVersion {
-		return fmt.Errorf("the directory's snapshot has version %d, and this program reads version %d", version, snapshotVersion)
+	version := codec.Uint[uint8](&r)
+	if version < 1 || version > newestVersion {
+		return fmt.Errorf("the directory's snapshot has version %d, and this program reads up to version %d", version, newestVersion)
 	}
 	var read State
 	if err := json.Unmarshal(r.Bytes(len(data)), &read.header); err != nil {
 		return errSnapshot
 	}
 	for role := range roleCount {
-		read.accounts[role] = readTable(&r, readAccount)
+		read.accounts[role] = readTable(&r, func(r *codec.Reader) Account { return readAccount(r, version) })
 	}
 	read.machines = readTable(&r, readMachine)
 	if r.Done() != nil || !read.consistent() {
@@ -94,11 +106,16 @@ func readTable[T any](r *codec.Reader, readRow func(*codec.Reader) T) []T {
 	return table
 }
 
-func readAccount(r *codec.Reader) Account {
+func readAccount(r *codec.Reader, version uint8) Account {
 	a := Account{Name: string(r.Bytes(MaxName))}
 	r.Fill(a.Hash[:])
 	a.Standing, a.Made, a.Changed = codec.Uint[Standing](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
 	a.Presence, a.SinceMs, a.Attended = codec.Uint[roster.Presence](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
+	if version >= 2 {
+		if a.Reissued = codec.Uint[uint64](r); a.Reissued > 0 {
+			r.Fill(a.First[:])
+		}
+	}
 	if a.Standing > Revoked || a.Presence > roster.Reachable {
 		r.Fail()
 	}
@@ -135,7 +152,8 @@ func (s *State) index() {
 	for role := range roleCount {
 		s.byName[role] = make(map[string]uint32, len(s.accounts[role]))
 		for i, account := range s.accounts[role] {
-			s.byName[role][account.Name], s.byHash[account.Hash] = uint32(i+1), accountRef{role, uint32(i + 1)}
+			ref := accountRef{role, uint32(i + 1)}
+			s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref
 		}
 	}
 	s.byKey = make(map[machineKey]ident.Machine, len(s.machines))

@@ -18,7 +18,7 @@ type State struct {
 	accounts [roleCount][]Account
 	machines []Machine
 
-	// The rest is derived, and is not in a snapshot.
+	// The rest is derived, and is not in a snapshot. byHash has each account's first token as well as its present one.
 	byHash    map[ident.Hash]accountRef
 	byName    [roleCount]map[string]uint32
 	byKey     map[machineKey]ident.Machine
@@ -36,6 +36,16 @@ type header struct {
 	// Barring and Attending are the last versions that changed a standing and a presence.
 	Barring   uint64 `json:"barring"`
 	Attending uint64 `json:"attending"`
+	// Reissuing is the last version that replaced a token, and Registered the last whose facts the blob store has.
+	Reissuing  uint64 `json:"reissuing,omitempty"`
+	Registered uint64 `json:"registered,omitempty"`
+	// Inheriting holds from a restore until the register has been read, which version Inherited completed.
+	Inheriting bool   `json:"inheriting,omitempty"`
+	Inherited  uint64 `json:"inherited,omitempty"`
+	// Waived tells, while Inheriting, that the operator has given up whatever the register has lost.
+	Waived bool `json:"waived,omitempty"`
+	// Restated is the version at which a restore found a shard that knew more than this directory.
+	Restated uint64 `json:"restated,omitempty"`
 
 	Placement layout.Layout `json:"layout"`
 	Followers Followers     `json:"followers"`

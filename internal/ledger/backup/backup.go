@@ -1,7 +1,7 @@
 // Package backup copies a cluster's ledger state into a folder, and founds the cluster's next incarnation from one.
 //
 // A backup has one sealed file for each group. It holds neither the cluster secret nor the blob store,
-// which has the input and the jobs that had ended.
+// which has the input, the register and the jobs that had ended.
 package backup
 
 import (

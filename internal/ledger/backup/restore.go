@@ -22,13 +22,22 @@ type Restored struct {
 	Ended []ident.Job `json:"ended_jobs"`
 }
 
+// Options say how a restored cluster differs from the one that was backed up.
+type Options struct {
+	// Addrs are the ledgers' addresses, and Replicas the size of each group. Zero values keep those in the backup.
+	Addrs    []string
+	Replicas int
+	// RegisterLost lets the cluster open though the blob store's register is missing, in whole or in part.
+	RegisterLost bool
+}
+
 // Restore writes into dir the folders of a new incarnation of config's cluster, from the backup in from.
-// With no addrs the ledgers keep the addresses that they had, and with zero replicas their number of replicas.
+// Its directory takes no call until it has read the register, which has what was decided after the backup.
 //
 // A backup has forgotten the charges made after it, so no job in it may ever deal again. Every one keeps its
 // accepted results and ends. A job that was submitted later cannot open again either, because its manifest
 // names the old incarnation.
-func Restore(dir, from string, config setup.LedgerConfig, addrs []string, replicas int) (Restored, error) {
+func Restore(dir, from string, config setup.LedgerConfig, options Options) (Restored, error) {
 	if err := setup.CheckEmpty(dir); err != nil {
 		return Restored{}, err
 	}
@@ -40,7 +49,7 @@ func Restore(dir, from string, config setup.LedgerConfig, addrs []string, replic
 	if err := f.load(layout.Directory, r.directory.Restore); err != nil {
 		return Restored{}, err
 	}
-	next, err := nextLayout(r.directory.Layout(), addrs, replicas)
+	next, err := nextLayout(r.directory.Layout(), options.Addrs, options.Replicas)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -52,6 +61,9 @@ func Restore(dir, from string, config setup.LedgerConfig, addrs []string, replic
 		}
 	}
 	r.directory.Restart(next, r.copies)
+	if options.RegisterLost {
+		r.directory.WaiveRegister()
+	}
 	if err := r.keep(layout.Directory, r.directory.Snapshot()); err != nil {
 		return Restored{}, err
 	}

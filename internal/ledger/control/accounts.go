@@ -116,7 +116,8 @@ func online(sightings []sighting, id ident.Machine, now tick) bool {
 	return int(id) < len(sightings) && sightings[id].heard.within(shard.LostAfter, now)
 }
 
-func (c *caller) fleet(context.Context, api.None) (summary api.FleetSummary, _ error) {
+func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummary, _ error) {
+	c.directory.awaitFirstSave(ctx)
 	sightings, now := c.directory.sightings()
 	c.directory.inspect(func(state *directory.State) {
 		summary.Owners, summary.OwnersSeen, summary.OwnersReachable = state.Census()
@@ -135,7 +136,7 @@ func (c *caller) fleet(context.Context, api.None) (summary api.FleetSummary, _ e
 			}
 		}
 		for _, record := range state.MergeRecords() {
-			if summary.Merges++; !state.Acknowledged(record.Version) {
+			if summary.Merges++; !acknowledged(state, record.Version) {
 				summary.MergesPending++
 			}
 		}
@@ -158,9 +159,13 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 			return api.None{}, err
 		}
 	}
-	acknowledged, pending, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
-	if err == nil && !acknowledged {
-		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", pending)
+	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
+	switch {
+	case behind == nil:
+	case behind.unsaved && len(behind.shards) == 0:
+		err = c.directory.errUnsaved()
+	default:
+		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", behind.shards)
 	}
 	return api.None{}, err
 }

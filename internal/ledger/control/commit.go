@@ -26,19 +26,21 @@ type localDirectory struct {
 	waiting  chan *proposal
 	view     atomic.Pointer[view]
 	presence atomic.Pointer[presence]
+	// registerFault says why this node, as leader, last failed to read or write the register.
+	registerFault atomic.Pointer[error]
 }
 
 // A view is how far the directory and its followers were after one of this node's entries.
 type view struct {
-	pressing  uint64
-	followers directory.Followers
+	pressing, lastFact, saved uint64
+	followers                 directory.Followers
 	// stale closes when there is a view that differs.
 	stale chan struct{}
 }
 
 type proposal struct {
-	// command is encoded, or is empty for a barrier.
-	command []byte
+	// entry holds the one command, and is nil for a barrier.
+	entry   []byte
 	done    chan struct{}
 	outcome directory.Outcome
 	err     error
@@ -56,7 +58,7 @@ func newLocalDirectory(group *replica.Group[[]directory.Outcome], state *directo
 
 // commit applies a command. If it is not refused, then runs right after its entry, on the apply goroutine.
 func (d *localDirectory) commit(ctx context.Context, c directory.Command, then func(*directory.State, directory.Outcome)) (directory.Outcome, error) {
-	return d.propose(ctx, &proposal{command: c.Append(nil), read: then})
+	return d.propose(ctx, &proposal{entry: directory.Encode(c), read: then})
 }
 
 // barrier proves that this node leads, and runs read on a state that is therefore current.
@@ -111,16 +113,20 @@ func (d *localDirectory) await(ctx context.Context, reached func(*view) bool) er
 func (d *localDirectory) run(ctx context.Context) {
 	for {
 		var batch []*proposal
+		entry := directory.Encode()
+		add := func(p *proposal) {
+			if batch = append(batch, p); p.entry != nil {
+				entry = directory.Join(entry, p.entry)
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case p := <-d.waiting:
-			batch = append(batch, p)
+			add(p)
 		}
-		entry := append(directory.Encode(), batch[0].command...)
 		for len(d.waiting) > 0 && len(entry) < entryBytes && len(batch) < maxWaiting {
-			p := <-d.waiting
-			batch, entry = append(batch, p), append(entry, p.command...)
+			add(<-d.waiting)
 		}
 		settled := make(chan struct{})
 		d.group.Propose(entry, func(applied replica.Applied[[]directory.Outcome], err error) {
@@ -140,7 +146,7 @@ func (d *localDirectory) settle(batch []*proposal, outcomes []directory.Outcome,
 		d.publish()
 	}
 	for _, p := range batch {
-		if p.err = err; err == nil && len(p.command) > 0 {
+		if p.err = err; err == nil && p.entry != nil {
 			p.outcome, outcomes = outcomes[0], outcomes[1:]
 			p.err = p.outcome.Err
 		}
@@ -154,9 +160,11 @@ func (d *localDirectory) settle(batch []*proposal, outcomes []directory.Outcome,
 }
 
 func (d *localDirectory) publish() {
-	old, next := d.view.Load(), &view{pressing: d.state.LastPressing(), followers: d.state.Following()}
-	if next.pressing == old.pressing && slices.Equal(next.followers.Applied, old.followers.Applied) &&
-		next.followers.Acknowledged == old.followers.Acknowledged {
+	old, next := d.view.Load(), &view{
+		pressing: d.state.LastPressing(), lastFact: d.state.LastFact(), saved: d.state.LastSaved(), followers: d.state.Following(),
+	}
+	if next.pressing == old.pressing && next.lastFact == old.lastFact && next.saved == old.saved &&
+		slices.Equal(next.followers.Applied, old.followers.Applied) && next.followers.Acknowledged == old.followers.Acknowledged {
 		return
 	}
 	next.stale = make(chan struct{})

@@ -117,7 +117,7 @@ func (s *Server) knownOperator(token api.Secret) (known bool) {
 	if d := s.directory.Load(); d != nil {
 		d.inspect(func(state *directory.State) {
 			role, id := state.Holder(token.Hash())
-			known = role == directory.Operator && state.Admit(role, id) == nil
+			known = !state.AwaitsRegister() && role == directory.Operator && state.Admit(role, id) == nil
 		})
 	}
 	return known
@@ -159,7 +159,9 @@ var apiRoles = []api.Role{directory.Owner: api.Owner, directory.Customer: api.Cu
 func (c *caller) authenticate(ctx context.Context, call api.Call, h handler) error {
 	hash := call.Token.Hash()
 	var barred error
+	var closed bool
 	err := c.directory.barrier(ctx, func(state *directory.State) {
+		closed = state.AwaitsRegister()
 		if c.role, c.id = state.Holder(hash); c.id != 0 {
 			c.name, c.version, barred = state.Account(c.role, c.id).Name, state.Version(), state.Admit(c.role, c.id)
 		}
@@ -167,8 +169,10 @@ func (c *caller) authenticate(ctx context.Context, call api.Call, h handler) err
 	switch {
 	case err != nil:
 		return err
+	case closed:
+		return c.directory.errClosed()
 	case c.id == 0:
-		return api.Errorf(api.Unauthorized, "the cluster does not know this token: ask its operator for a new one")
+		return api.Errorf(api.Unauthorized, "the cluster does not know this token, or has replaced it: ask its operator for a new one")
 	case barred != nil:
 		return barred
 	case !slices.Contains(h.roles, apiRoles[c.role]):

@@ -119,15 +119,30 @@ func (d *localDirectory) awaitShard(ctx context.Context, id ident.Shard, version
 	return err
 }
 
-// awaitAcknowledged waits a while for every shard to apply a version, and returns those that have not.
-func (d *localDirectory) awaitAcknowledged(ctx context.Context, version uint64) (acknowledged bool, pending []ident.Shard, err error) {
+// A lag is what keeps a merge or a change of standing from being acknowledged.
+type lag struct {
+	// shards have not applied it.
+	shards []ident.Shard
+	// unsaved is set while the register lacks it.
+	unsaved bool
+}
+
+// acknowledged reports whether what was decided at a version is in force on every shard, and would outlast a restore.
+func acknowledged(state *directory.State, version uint64) bool {
+	return state.Acknowledged(version) && state.LastSaved() >= version
+}
+
+// awaitAcknowledged waits a while for a version to be acknowledged, and returns nil if it is.
+func (d *localDirectory) awaitAcknowledged(ctx context.Context, version uint64) (behind *lag, err error) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin-time.Second)
 	defer cancel()
-	if err := d.await(ctx, func(v *view) bool { return v.followers.Acknowledged >= version }); deposed(err) {
-		return false, nil, err
+	if err := d.await(ctx, func(v *view) bool { return min(v.followers.Acknowledged, v.saved) >= version }); deposed(err) {
+		return nil, err
 	}
 	d.inspect(func(state *directory.State) {
-		acknowledged, pending = state.Acknowledged(version), state.Following().Pending(state.Layout().ReadyShards(), version)
+		if !acknowledged(state, version) {
+			behind = &lag{state.Following().Pending(state.Layout().ReadyShards(), version), state.LastSaved() < version}
+		}
 	})
-	return acknowledged, pending, nil
+	return behind, nil
 }

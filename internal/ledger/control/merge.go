@@ -33,7 +33,10 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 		return reply, err
 	}
 	c.directory.inspect(describe)
-	reply.Acknowledged, reply.Pending, err = c.directory.awaitAcknowledged(ctx, outcome.Version)
+	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
+	if reply.Acknowledged = err == nil && behind == nil; behind != nil {
+		reply.Pending, reply.Unsaved = behind.shards, behind.unsaved
+	}
 	c.Logger.Info("owners merged", "by", c.name, "owner", reply.Names[0], "enrollments", len(reply.Names), "acknowledged", reply.Acknowledged)
 	return reply, err
 }
@@ -56,11 +59,12 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 	return slices.DeleteFunc(effects, func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" }), err
 }
 
-func (c *caller) merges(context.Context, api.None) (list api.MergeList, _ error) {
+func (c *caller) merges(ctx context.Context, _ api.None) (list api.MergeList, _ error) {
+	c.directory.awaitFirstSave(ctx)
 	c.directory.inspect(func(state *directory.State) {
 		records := state.MergeRecords()
 		for _, record := range records[max(0, len(records)-api.MaxPage):] {
-			list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: state.Acknowledged(record.Version)})
+			list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: acknowledged(state, record.Version)})
 		}
 	})
 	return list, nil

@@ -68,6 +68,7 @@ func routes() map[string]handler {
 	handle(h, api.Accounts, paged, (*caller).accounts)
 	handle(h, api.Machines, paged, (*caller).machines)
 	handle(h, api.SetStanding, quick, (*caller).setStanding)
+	handle(h, api.Reissue, quick, (*caller).reissue)
 	handle(h, api.Merge, slow, (*caller).merge)
 	handle(h, api.Merges, paged, (*caller).merges)
 	handle(h, api.Hints, paged, (*caller).hints)

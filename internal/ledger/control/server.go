@@ -1,5 +1,5 @@
 // Package control is all of a ledger that is not the hot path: customers' and operators' calls, enrollment,
-// presence, the feed from the directory to the shards, and the archiving of ended jobs.
+// presence, the feed from the directory to the shards, the register, and the archiving of ended jobs.
 //
 //	placer ──► any ledger ──► the directory's leader ──► a shard's leader
 //	           (entry.go)     authorises and decides     reads a job, live or archived
@@ -29,6 +29,7 @@ import (
 	"capline/internal/ident"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/register"
 	"capline/internal/pki"
 	"capline/internal/replica"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	Blobs  blob.Store
 	Mesh   *mesh.Mesh
 	Logger *slog.Logger
+	// Memory is how many bytes this ledger may use.
+	Memory int64
 }
 
 // A Shard is this node's replica of a shard, as gate.Shard offers it.
@@ -63,6 +66,8 @@ type Server struct {
 	// These bound the memory of the calls that came in here, of their bulky replies, and of the manifests being checked.
 	callRoom, pageRoom, manifestRoom *semaphore.Weighted
 
+	register *register.Register
+	room     *room
 	archives *archiveCache
 	// knownMerges is a prefix of the directory's merges, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
@@ -77,7 +82,9 @@ func New(config Config) *Server {
 	s.callRoom, s.pageRoom = semaphore.NewWeighted(maxCalls*smallCall), semaphore.NewWeighted(maxPages)
 	s.manifestRoom = semaphore.NewWeighted(maxManifests)
 	s.attested = publicJSON(s.signer)
-	s.archives = newArchiveCache(s.loadArchive, archiveCacheBytes)
+	s.room = newRoom(config.Memory)
+	s.archives = newArchiveCache(s.loadArchive, min(archiveCacheBytes, config.Memory/100*archivesPercent))
+	s.register = register.New(config.Blobs, config.Vault)
 	s.handlers = routes()
 	return s
 }
@@ -107,6 +114,8 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	recordRPC.mount(mux, s.serveRecord)
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)
+	usageRPC.mount(mux, s.serveUsage)
+	reissueRPC.mount(mux, s.serveReissue)
 }
 
 // RunDirectory serves this node's replica of the directory until ctx ends.
@@ -121,6 +130,12 @@ func (s *Server) RunDirectory(ctx context.Context, group *replica.Group[[]direct
 	})
 	wg.Go(func() {
 		whileLeading(ctx, group, func(ctx context.Context) { s.sweepUploads(ctx, d) })
+	})
+	wg.Go(func() {
+		whileLeading(ctx, group, func(ctx context.Context) { s.watchMemory(ctx, d) })
+	})
+	wg.Go(func() {
+		whileLeading(ctx, group, func(ctx context.Context) { s.keepRegister(ctx, d) })
 	})
 	whileLeading(ctx, group, func(ctx context.Context) { s.sweepDeleted(ctx, d) })
 	wg.Wait()

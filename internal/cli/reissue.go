@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/api"
+	"capline/internal/cli/profile"
+	"capline/internal/ledger/control"
+)
+
+func (a *app) reissueCommand(role api.Role, example string) *cobra.Command {
+	var path string
+	var addrs []string
+	cmd := &cobra.Command{
+		Use:   "reissue NAME",
+		Short: fmt.Sprintf("Replace %s's lost or leaked token", article(string(role))),
+		Long: `Print a new token for the account, which keeps its name, standing and jobs. The old token stops working at once.
+
+An operator may reissue their own. If no operator's token is left, give any ledger's config, and the placers' addresses.`,
+		Example: fmt.Sprintf("  capline %ss reissue %s\n  capline %[1]ss reissue %[2]s --config /var/lib/capline-ledger --addr a.example.com:443", role, example),
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := checkAddrs(addrs); err != nil {
+				return err
+			}
+			if path != "" && len(addrs) == 0 {
+				return usageErrorf("a ledger's config does not name the placers: give their addresses for the token with --addr")
+			}
+			token, err := a.reissue(cmd.Context(), role, args[0], path)
+			if token.Role == "" {
+				return err
+			}
+			if len(addrs) > 0 {
+				token.Addrs = addrs
+			}
+			if err == nil {
+				a.notef("The old token no longer works. This one cannot be shown again. Its holder gives it to `capline login`.")
+			} else {
+				a.notef("This token may have replaced the old one. Keep it until this command has been repeated with success.")
+			}
+			return errors.Join(err, a.emit(invitation{Name: args[0], Role: role, Token: token.Encode()}, func(p *page) { p.linef("%s", token.Encode()) }))
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "act with any ledger's config `file` or folder, in place of an operator's token")
+	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the token, if not those in your own (repeatable)")
+	return cmd
+}
+
+// reissue returns the token if it has replaced the old one, and with an error if it may have.
+func (a *app) reissue(ctx context.Context, role api.Role, name, configPath string) (api.Token, error) {
+	if configPath == "" {
+		caller, err := a.caller(profile.Operator)
+		if err != nil {
+			return api.Token{}, err
+		}
+		return caller.Reissue(ctx, role, name)
+	}
+	config, err := a.ledgerConfig(configPath)
+	if err != nil {
+		return api.Token{}, err
+	}
+	ledgers, err := config.Dial()
+	if err != nil {
+		return api.Token{}, err
+	}
+	defer ledgers.Close()
+	ctx, cancel := context.WithTimeout(ctx, max(a.patience, defaultPatience))
+	defer cancel()
+	ledgers.Survey(ctx)
+	token := api.Token{Role: role, Secret: api.NewSecret(), Cluster: control.Identity(config.Vault())}
+	err = control.Reissue(ctx, ledgers, api.ReissueRequest{Role: role, Invitee: api.Invitee{Name: name, Hash: token.Secret.Hash()}})
+	switch code := api.CodeOf(err); {
+	case err == nil:
+		return token, nil
+	case code == "" || code == api.Unavailable:
+		return token, exitError{exitUnreachable, err}
+	}
+	return api.Token{}, err
+}
+
+// wasReissued keeps `up` from saving a founding token over the one that has replaced it.
+func (a *app) wasReissued(ctx context.Context, text string) bool {
+	token, err := api.ParseToken(text)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err = api.WhoAmI.Call(ctx, api.NewCaller(token), api.None{})
+	}
+	return api.CodeOf(err) == api.Unauthorized
+}

@@ -1,0 +1,138 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/sleep"
+)
+
+const (
+	// piecesPerWhole bounds how many pieces a restore has to read.
+	piecesPerWhole = 1000
+	registerRetry  = 250 * time.Millisecond
+	// hashesPerInherit keeps a command at about a megabyte, or two with the longest names.
+	hashesPerInherit = 2000
+	firstSaveWithin  = time.Second
+)
+
+// keepRegister saves each new fact in the register, for as long as this node leads. Shards hear of the fact meanwhile,
+// so a blob store that is down delays only its acknowledgement.
+func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
+	s.persist(ctx, d, func() error { return s.inherit(ctx, d) })
+	var pruning sync.WaitGroup
+	defer pruning.Wait()
+	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
+	for saved, pieces := uint64(0), 0; ctx.Err() == nil; pieces++ {
+		from := saved
+		if pieces%piecesPerWhole == 0 {
+			from = 0
+		}
+		if s.persist(ctx, d, func() (err error) { saved, err = s.saveFacts(ctx, d, from); return err }) && from == 0 {
+			whole := saved
+			pruning.Go(func() {
+				if err := s.register.Prune(ctx, whole); err != nil && ctx.Err() == nil {
+					s.Logger.Warn("cannot remove old pieces of the register", "error", err)
+				}
+			})
+		}
+		for d.await(ctx, func(v *view) bool { return v.lastFact > saved }) != nil && sleep.For(ctx, retryPause) {
+		}
+	}
+}
+
+// persist repeats a step until it succeeds, or until ctx ends, when it returns false.
+func (s *Server) persist(ctx context.Context, d *localDirectory, step func() error) bool {
+	defer d.registerFault.Store(nil)
+	for ctx.Err() == nil {
+		err := step()
+		if err == nil {
+			return true
+		}
+		if ctx.Err() == nil && !deposed(err) && d.registerFault.Swap(&err) == nil {
+			s.Logger.Warn("cannot use the register in the blob store, and will keep trying", "error", err)
+		}
+		sleep.For(ctx, registerRetry)
+	}
+	return false
+}
+
+// saveFacts saves the facts after a version, and returns the version that the register then reaches.
+func (s *Server) saveFacts(ctx context.Context, d *localDirectory, from uint64) (to uint64, err error) {
+	var facts []directory.Fact
+	d.inspect(func(state *directory.State) { facts, to = state.Facts(from), state.Version() })
+	if err = s.register.Save(ctx, from, to, facts); err == nil {
+		_, err = d.commit(ctx, directory.Command{Saved: &directory.Saved{Version: to}}, nil)
+	}
+	return to, err
+}
+
+// inherit opens a restored directory, once it has all that earlier incarnations saved. The restore itself could not
+// do that, because the old ledgers may go on deciding until they are stopped.
+func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
+	var restored bool
+	var expected directory.Expected
+	if err := d.barrier(ctx, func(state *directory.State) { restored, expected = state.AwaitsRegister(), state.ExpectedRegister() }); err != nil || !restored {
+		return err
+	}
+	var next directory.Inherit
+	var hashes, count int
+	flush := func() error {
+		_, err := d.commit(ctx, directory.Command{Inherit: &next}, nil)
+		next.Facts, hashes = nil, 0
+		return err
+	}
+	for facts, err := range s.register.Earlier(ctx, expected) {
+		for i := 0; i < len(facts) && err == nil; i++ {
+			next.Facts = append(next.Facts, facts[i])
+			if count, hashes = count+1, hashes+max(1, len(facts[i].Merge)); hashes >= hashesPerInherit {
+				err = flush()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	next.Last = true
+	err := flush()
+	if err == nil {
+		s.Logger.Info("the restored cluster has read the register", "facts", count)
+	}
+	return err
+}
+
+// awaitFirstSave keeps the merges of a cluster that has just been upgraded from showing as pending for a moment.
+func (d *localDirectory) awaitFirstSave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstSaveWithin)
+	defer cancel()
+	_ = d.await(ctx, func(v *view) bool { return v.saved > 0 || v.lastFact == 0 }) // If it takes longer, they are pending.
+}
+
+// RegisterProblem says why this node, as the directory's leader, cannot use the register. It is empty while all is well.
+func (s *Server) RegisterProblem() string {
+	if d := s.directory.Load(); d != nil {
+		if fault := d.registerFault.Load(); fault != nil {
+			return (*fault).Error()
+		}
+	}
+	return ""
+}
+
+func (d *localDirectory) fault() error {
+	if fault := d.registerFault.Load(); fault != nil {
+		return *fault
+	}
+	return errors.New("the store has not answered yet")
+}
+
+func (d *localDirectory) errClosed() error {
+	return api.Errorf(api.Unavailable, "the cluster was restored from a backup, and takes no call until it has read from the blob store what was decided since: %v", d.fault())
+}
+
+func (d *localDirectory) errUnsaved() error {
+	return api.Errorf(api.Unavailable, "the change is in force, but a restore would forget it until the blob store confirms it: %v", d.fault())
+}

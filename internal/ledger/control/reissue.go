@@ -1,0 +1,73 @@
+package control
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"capline/internal/api"
+	"capline/internal/core/directory"
+	"capline/internal/core/layout"
+	"capline/internal/ledger/mesh"
+)
+
+// reissueRules is the first edition of the logs' rules that has reissues.
+const reissueRules = 2
+
+var reissueRPC = rpc[api.ReissueRequest, api.None]("/v1/control/reissue")
+
+// Reissue replaces a token on the authority of a ledger's config, which is all that a sole operator who lost theirs has.
+func Reissue(ctx context.Context, ledgers *mesh.Mesh, request api.ReissueRequest) error {
+	_, err := reissueRPC.call(ctx, ledgers, layout.Directory, request)
+	return err
+}
+
+func (s *Server) serveReissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
+	d, err := s.leadingDirectory()
+	if err != nil {
+		return api.None{}, err
+	}
+	var closed bool
+	if err := d.barrier(ctx, func(state *directory.State) { closed = state.AwaitsRegister() }); err != nil {
+		return api.None{}, err
+	} else if closed {
+		return api.None{}, d.errClosed()
+	}
+	return (&caller{Server: s, directory: d, name: "a ledger's config", seen: math.MaxUint64}).reissue(ctx, request)
+}
+
+func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin-time.Second)
+	defer cancel()
+	role, err := roleOf(request.Role)
+	if err == nil {
+		err = directory.CheckName(request.Name)
+	}
+	if err == nil {
+		err = c.checkUpgraded(ctx)
+	}
+	if err != nil {
+		return api.None{}, err
+	}
+	command := directory.Reissue{By: c.id, Seen: c.seen, Role: role, Name: request.Name, Hash: request.Hash}
+	outcome, err := c.directory.commit(ctx, directory.Command{Reissue: &command}, nil)
+	if err != nil {
+		return api.None{}, err
+	}
+	c.Logger.Info("token reissued", "by", c.name, "role", role, "name", request.Name)
+	if err = c.directory.await(ctx, func(v *view) bool { return v.saved >= outcome.Version }); err != nil && !deposed(err) {
+		err = c.directory.errUnsaved()
+	}
+	return api.None{}, err
+}
+
+// checkUpgraded keeps a reissue out of the log while a ledger runs a program that would stop at it.
+// One that does not answer is no reason to leave a leaked token working.
+func (c *caller) checkUpgraded(ctx context.Context) error {
+	for _, node := range c.Mesh.Survey(ctx).Nodes {
+		if node.Error == "" && node.Rules < reissueRules {
+			return api.Errorf(api.Conflict, "ledger %d runs a release that cannot reissue tokens: upgrade it first", node.ID)
+		}
+	}
+	return nil
+}
