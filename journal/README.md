@@ -27,6 +27,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [directory-feed.md](directory-feed.md) | Shards follow versioned rows, not a list of changes, and heartbeats stay out of the log. |
 | [archives.md](archives.md) | Ended jobs move to the blob store, and are read through the code that runs live ones. |
 | [cluster-operations.md](cluster-operations.md) | A change of membership is a stored goal, and a restore starts a new incarnation. |
+| [register.md](register.md) | Merges and revocations are also saved in the blob store, and a restored cluster reads them when it starts. |
 
 ## Through untrusted placers
 

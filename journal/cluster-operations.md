@@ -42,5 +42,4 @@ the new directory, which is what acknowledges merges.
 Shards are copied before the directory, so the directory knows every job and merge that they do, and no pause is needed. Disks
 salvaged from stopped nodes give no such order, so the restore checks it, and refuses a shard that is ahead in jobs or merges.
 
-What a restore cannot keep is a merge or a revocation made after the backup. The command and the guide say to repeat them.
-Writing each one to the blob store as well would close that gap, at the price of making them wait for the store. That is not built.
+At first a restore forgot the merges and revocations made after its backup. The [register](register.md) keeps them.
