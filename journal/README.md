@@ -47,6 +47,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [intake.md](intake.md) | Rows are indexed, not buffered, and encodings are never guessed. |
 | [client.md](client.md) | A pack is noted before it is uploaded, which makes resuming safe. |
 | [functions.md](functions.md) | A byte for each document's result, one combine operation, and closing the sandbox's gaps. |
+| [memory.md](memory.md) | Jobs reserve memory at submit, and one whose results outgrow the ledgers is cancelled before they are killed. |
 | [command-line.md](command-line.md) | Partial results cannot pass for whole, `--cap 0.5` is refused, and a worker is steered over loopback. |
 | [console.md](console.md) | The console is only a client, and has no scripts. |
 

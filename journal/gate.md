@@ -58,3 +58,26 @@ and a ledger that outgrew the guess would slow to a crawl.
 A shard queues at most 32 batches, about 130,000 requests, and answers the rest with "retry". Calls could have
 shared that limit. But a shard that has not applied news from the directory for 10 s stops granting, and a
 merge is acknowledged only once it applies, so a flood could have held up both. Calls have room of their own.
+
+## Junk reports
+A report on a combine has no stamp to check, so an enrolled machine could send 64 of them, 4 KiB each, with every request. The shard
+ignored them, but only after every replica had written them. In `TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie`, 120 such
+requests left 31.6 MB on each ledger's disk. They now leave 11 KB. The fix had to come before the log, since a released log must replay unchanged.
+
+| option | verdict |
+|---|---|
+| a rate limit in bytes | an honest hand is as large as the junk, and one invitation enrolls 100,000 machines that each get the rate |
+| look up every request's hand in the shard | the link would wait for the apply goroutine, the one serial step |
+| a copy of every hand in the gate | a deposed leader's copy is stale, and a report wrongly dropped under a new number disowns its task |
+| **a pass for each hand dealt, and an exact check for the rest** | a wrong or missing pass costs one more entry, never a report |
+
+Only the last was built. A pass is one word: the hand's number and size. It admits one request under the next number, which closes
+the hand whatever it holds. Issuing and using one takes 16 ns over 400,000 machines (`BenchmarkPass`, three runs, 15.4 to 15.8, busy host), off the apply
+goroutine, against about 8 µs for a request. A request with no pass waits beside the next entry, and is cut down to the open hand as
+of that entry. Because the entry commits after the request came, the check cannot be stale. A new leader fills in passes from its state.
+
+Two things that the first sketch missed. Giving a pass with every reply lets a machine earn one by asking for its hand again, so only
+a new number earns one. And many copies of one request would all be checked before the first closed the hand, so a machine has one request in the check at a time.
+
+What is left: a machine can send a wrong result of full size for each task that it is dealt, and a few hundred bytes of
+failures with any request, at the placer's limit of frames.

@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -14,11 +17,27 @@ const (
 	mostPercent   = 1600
 )
 
+// usableMemory is GOMEMLIMIT if that is set, and otherwise nine tenths of what the machine or the ledger's cgroup has.
+func usableMemory() int64 {
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+		return limit
+	}
+	least := uint64(math.MaxInt64)
+	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if bytes, err := limit(); err == nil {
+			least = min(least, bytes)
+		}
+	}
+	return int64(least / 10 * 9)
+}
+
 // PaceCollector sets the garbage collector for a ledger's heap, until ctx ends. GOGC in the environment overrides it.
 //
 // That heap is mostly tables without pointers, which cost nothing to mark, so Go's default of doubling it
 // would waste gigabytes to save little. A small heap, on the other hand, would be collected many times a second.
+// Only near the end of its memory does a ledger collect more often, so that garbage cannot get it killed.
 func PaceCollector(ctx context.Context) {
+	debug.SetMemoryLimit(usableMemory())
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -93,11 +93,13 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 		ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes(),
 		WrappedSecret: c.Vault.WrapJobSecret(keys.JobSecret(request.Secret)),
 	}
-	outcome, err := c.directory.commit(ctx, directory.Command{Bind: &directory.Bind{Customer: c.id, Name: request.Name, Order: order}}, nil)
-	if outcome.New {
-		c.Logger.Info("job submitted", "job", id, "customer", c.name, "groups", order.Terms.Groups, "cap", order.Terms.Cap)
-	}
-	return err
+	return c.room.admit(ctx, c.directory, order, func(ctx context.Context) error {
+		outcome, err := c.directory.commit(ctx, directory.Command{Bind: &directory.Bind{Customer: c.id, Name: request.Name, Order: order}}, nil)
+		if outcome.New {
+			c.Logger.Info("job submitted", "job", id, "customer", c.name, "groups", order.Terms.Groups, "cap", order.Terms.Cap)
+		}
+		return err
+	})
 }
 
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {

@@ -1,0 +1,26 @@
+package job
+
+// What a job's parts take in memory, in bytes.
+const (
+	// groupBytes is a group's task, cards and place in the pool, and the copy of the task that a snapshot makes.
+	groupBytes = 64
+	// spilledBytes is the attempts of a task with more than two.
+	spilledBytes = 96
+	recordBytes  = 32 << 10
+	accountBytes = 4
+
+	// A reservation has room for those parts, and for results of about 40 bytes with their seals.
+	reservedForJob   = 256 << 10
+	reservedForCheck = 128
+)
+
+// Reservation is the memory that a ledger sets aside for a job on these terms. How large its results will be is not known yet.
+func (t Terms) Reservation() int64 {
+	return reservedForJob + int64(t.Groups)*int64(t.Checks)*reservedForCheck
+}
+
+// Bytes estimates the memory that the job takes now.
+func (j *Job) Bytes() int64 {
+	return int64(len(j.groupTasks)+len(j.combineTasks))*groupBytes + int64(len(j.spilled))*spilledBytes +
+		int64(len(j.answers.chunks))<<chunkBits + int64(len(j.Transcript()))*recordBytes + int64(len(j.accounts))*accountBytes
+}

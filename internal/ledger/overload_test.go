@@ -1,0 +1,160 @@
+package ledger_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/agent"
+	"capline/internal/exchange"
+	"capline/internal/function/spec"
+	"capline/internal/ident"
+	"capline/internal/keys"
+	"capline/internal/localcluster"
+	"capline/internal/wire"
+)
+
+var smallLedgers = localcluster.Options{Env: func(string) []string { return []string{"GOMEMLIMIT=256MiB"} }}
+
+func (r *rig) open(groups int, options client.JobOptions) *client.Job {
+	job, err := client.NewJob(r.t.TempDir(), documents(groups), options)
+	check(r.t, err)
+	_, err = r.customer.Submit(r.t.Context(), job, documents(groups), nil)
+	check(r.t, err)
+	return job
+}
+
+func (r *rig) status(job *client.Job) client.JobStatus {
+	status, err := r.customer.Status(r.t.Context(), job.ID())
+	check(r.t, err)
+	return status
+}
+
+func (r *rig) enroll(invitation client.Invitation, hooks agent.Hooks) (agent.Identity, *agent.Agent) {
+	identity, err := agent.NewIdentity(invitation.Token.Encode())
+	check(r.t, err)
+	identity, err = agent.Enroll(r.t.Context(), identity)
+	check(r.t, err)
+	a, err := agent.New(identity, agent.Config{Fresh: true, Hooks: hooks})
+	check(r.t, err)
+	return identity, a
+}
+
+func TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	held := r.open(rigGroups, client.JobOptions{Cap: 0.01})
+	invitations, err := r.operator.Invite(t.Context(), client.Owner, "faulty")
+	check(t, err)
+	identity, machine := r.enroll(invitations[0], agent.Hooks{})
+	junk := exchange.Request{Job: held.ID(), Reports: make([]exchange.Report, exchange.MaxHand)}
+	for i := range junk.Reports {
+		junk.Reports[i] = exchange.Report{Task: ident.CombineTask(uint32(i)), Sealed: make([]byte, exchange.MaxSealedResult)}
+	}
+	const each = 40
+	shard := r.status(held).Shard
+	r.underLoad(func() {
+		for _, p := range r.Ledgers {
+			p.Kill()
+			for range each {
+				junk.Seq++
+				sealed := keys.MachineSecret(identity.Secret).Channel().SealRequest(nil, shard, junk.Append(nil))
+				r.await("an answer to junk", func() bool {
+					return machine.SendVia(t.Context(), r.Placers[0].Addr, wire.Request{Shard: shard, Sealed: sealed}) == nil
+				})
+			}
+			check(t, p.Start())
+			r.whole()
+		}
+	})
+	for _, node := range r.whole().Nodes {
+		for _, replica := range node.Replicas {
+			if sent := int64(3 * each * exchange.MaxRequest); replica.Group == shard && replica.DiskBytes > sent/4 {
+				t.Errorf("ledger %d keeps %d bytes of the shard that was sent %d of junk", node.ID, replica.DiskBytes, sent)
+			}
+		}
+	}
+}
+
+func TestAJobWithNoRoomIsRefusedAndGetsInWhenAnotherEnds(t *testing.T) {
+	r := newRig(t, smallLedgers)
+	first := r.open(100_000, client.JobOptions{Cap: 0.005, Checks: 4})
+	input := filepath.Join(t.TempDir(), "documents.csv")
+	var rows strings.Builder
+	rows.WriteString("id,text\n")
+	for group, err := range documents(100_000).All {
+		check(t, err)
+		rows.WriteString(group[0].ID + ",text\n")
+	}
+	check(t, os.WriteFile(input, []byte(rows.String()), 0o600))
+	home := t.TempDir()
+	submit := func() (string, int) {
+		cmd := exec.Command(r.binary, "submit", input, "--docs-per-group", "1", "--checks", "4", "--token", r.CustomerToken, "--home", home)
+		out, _ := cmd.CombinedOutput() // The code says how it went.
+		return string(out), cmd.ProcessState.ExitCode()
+	}
+	if out, code := submit(); code != 6 || !strings.Contains(out, "no room for the job now") {
+		t.Fatalf("exit code %d:\n%s", code, out)
+	}
+	_, err := r.customer.Cancel(t.Context(), first.ID())
+	check(t, err)
+	r.await("the same upload to get in", func() bool {
+		out, code := submit()
+		return code == 0 && strings.Contains(out, "Carrying on")
+	})
+}
+
+func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
+	r := newRig(t, smallLedgers)
+	const groups, submits, fit = 40_000, 12, 6
+	var customers sync.WaitGroup
+	for range submits {
+		job, err := client.NewJob(t.TempDir(), documents(groups), client.JobOptions{Cap: 0.005, Checks: 4})
+		check(t, err)
+		customers.Go(func() {
+			if _, err := r.customer.Submit(t.Context(), job, documents(groups), nil); err != nil && client.CodeOf(err) != client.Refused {
+				t.Error(err)
+			}
+		})
+	}
+	customers.Wait()
+	if jobs, err := r.customer.Jobs(t.Context()); err != nil || len(jobs) != fit {
+		t.Errorf("%d jobs got in, and %d fit: %v", len(jobs), fit, err)
+	}
+}
+
+func TestAJobWhoseResultsWouldFillTheLedgersEndsAlone(t *testing.T) {
+	r := newRig(t, smallLedgers)
+	hog := r.open(200_000, client.JobOptions{Cap: 1, NoCombine: true})
+	modest := r.open(20_000, client.JobOptions{Cap: 1, NoCombine: true})
+	var fleet sync.WaitGroup
+	t.Cleanup(fleet.Wait)
+	for _, invitation := range invite(t, r.operator, 16) {
+		_, a := r.enroll(invitation, agent.Hooks{
+			Attempt: func(_ context.Context, job ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+				result, failure := run()
+				if job == hog.ID() {
+					time.Sleep(time.Millisecond)
+					result = make([]byte, spec.MaxResult)
+				}
+				return result, failure, true
+			},
+		})
+		fleet.Go(func() { _ = a.Run(t.Context()) })
+	}
+	r.await("both jobs to be archived", func() bool { return r.status(hog).Archived && r.status(modest).Archived })
+	status := r.status(hog)
+	results, err := r.results(t.Context(), hog)
+	check(t, err)
+	if status.State != client.Cancelled || !strings.Contains(status.Reason, "short of memory") || status.Accepted == 0 || len(results) != int(status.Accepted) {
+		t.Errorf("the large job is %s, with %d of %d results: %s", status.State, len(results), status.Accepted, status.Reason)
+	}
+	if status := r.status(modest); status.State != client.Finished {
+		t.Errorf("the other job is %s: %s", status.State, status.Reason)
+	}
+}
