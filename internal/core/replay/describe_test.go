@@ -108,6 +108,9 @@ func (d directoryMachine) apply(entry []byte) (text string) {
 func (d directoryMachine) summary() string {
 	text := fmt.Sprintf("version %d, followed to %d, acknowledged to %d, merges %d, ledgers %s\n",
 		d.Version(), d.Following().Applied, d.Following().Acknowledged, d.Merges(), d.Layout().Addrs())
+	// Apply enforces these too, but a log that reached them would be too large to keep.
+	text += fmt.Sprintf("at most %d live jobs, %d enrollments, %d machines, %d for an enrollment\n",
+		directory.MaxLiveJobs, ident.MaxEnrollment, ident.MaxMachine, directory.MaxMachinesPerEnrollment)
 	for _, role := range []directory.Role{directory.Owner, directory.Customer, directory.Operator} {
 		for _, a := range d.Accounts(role) {
 			text += fmt.Sprintf("account %s, token %x, standing %d, presence %d, %d machines\n", a.Name, a.Hash[:4], a.Standing, a.Presence, a.Machines)

@@ -3,6 +3,7 @@ package replay
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"capline/internal/core/directory"
@@ -29,7 +30,21 @@ func directoryLog(t *testing.T, seed uint64) (entries [][]byte) {
 		d.Apply(entry, false)
 		entries = append(entries, entry)
 	}
-	return entries
+	return append(entries, atTheLimits())
+}
+
+// atTheLimits fills every shard to the last group, and tries the longest name and one longer.
+func atTheLimits() []byte {
+	entry := directory.Encode()
+	for i := range 48 {
+		terms := job.Terms{Groups: directory.MaxShardGroups >> (1 + i/8), Cap: 1, Checks: 1, Weight: 1}
+		entry = directory.Command{Bind: &directory.Bind{Customer: 1, Order: job.Order{ID: ident.Job{byte(100 + i)}, Terms: terms}}}.Append(entry)
+	}
+	for extra := range 2 {
+		invitee := directory.Invitee{Name: strings.Repeat("n", directory.MaxName+extra), Hash: ident.Hash{202, byte(extra)}}
+		entry = directory.Command{Invite: &directory.Invite{Invitees: []directory.Invitee{invitee}}}.Append(entry)
+	}
+	return entry
 }
 
 func pick[T any](r *rand.Rand, among ...T) T { return among[r.IntN(len(among))] }

@@ -50,14 +50,18 @@ func play(seed uint64, scene func(stage)) (commands [][]byte) {
 	return commands
 }
 
-// record takes the middle snapshots by the log's bytes, which puts them where there is work in hand.
+// record takes a snapshot after each third of the log's bytes, which puts them where there is work in hand.
+// Of large ones it keeps only the first.
 func record(t *testing.T, name string, m machine, commands [][]byte) recording {
 	r := recording{Name: name, Commands: commands, Snapshots: map[int][]byte{0: snapshot(t, m)}}
-	total, applied := len(slices.Concat(commands...)), 0
+	total, applied, thirds := len(slices.Concat(commands...)), 0, 0
 	for i, command := range commands {
 		r.Effects = append(r.Effects, m.apply(command))
-		if applied += len(command); 3*applied >= len(r.Snapshots)*total {
-			r.Snapshots[i+1] = snapshot(t, m)
+		if applied += len(command); 3*applied/total > thirds {
+			if state := snapshot(t, m); thirds == 0 || len(state) < 12<<10 {
+				r.Snapshots[i+1] = state
+			}
+			thirds = 3 * applied / total
 		}
 	}
 	r.Summary = m.summary()

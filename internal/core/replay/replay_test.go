@@ -30,7 +30,7 @@ type recording struct {
 	// Effects has an account of each command, and Summary one of the state after the last.
 	Effects []string
 	Summary string
-	// Snapshots are by the number of commands before them. There is one at each end.
+	// Snapshots are by the number of commands before them. The first is at zero.
 	Snapshots map[int][]byte
 }
 

@@ -3,18 +3,12 @@ package replay
 import (
 	"time"
 
-	"capline/internal/core/job"
 	"capline/internal/core/roster"
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 	"capline/internal/exchange"
 	"capline/internal/ident"
 )
-
-const forever = 1000 * time.Hour
-
-// A stage is a fleet whose shard's log is being recorded.
-type stage struct{ *shardtest.Fleet }
 
 var stormSeeds = []uint64{0, 1, 2, 3, 4, 5, 6, 7}
 
@@ -100,45 +94,28 @@ var scenes = map[string]func(stage){
 	"a liar at the last task": func(s stage) {
 		s.pace(250*time.Millisecond, time.Second)
 		s.misbehave(s.Enroll(30, 1), s.lie, 2)
-		for _, m := range s.Machines[12:] {
-			m.AwayUntil = forever
-		}
+		away(s.Machines[12:], forever)
 		s.run(s.Submit(shardtest.Terms(6, 6)), time.Minute)
 	},
+	"a liar at the last of quick tasks": func(s stage) {
+		s.misbehave(s.Enroll(40, 1), s.lie, 2)
+		away(s.Machines[9:], forever)
+		s.run(s.Submit(shardtest.Terms(4, 4)), 20*time.Second)
+	},
+	"a job that everybody gives back": func(s stage) {
+		s.Step = 4 * time.Second
+		s.misbehave(s.Enroll(26, 2), disown, 1)
+		s.run(s.Submit(shardtest.Terms(10, 10)), 20*time.Minute)
+	},
+	"large results": func(s stage) {
+		s.misbehave(s.Enroll(4, 1), func(r *exchange.Report) bool { r.Sealed = append(r.Sealed, make([]byte, 4000)...); return true }, 1)
+		s.run(s.Submit(shardtest.Terms(24, 24)), time.Minute)
+	},
+	"owners who come one at a time":    oneAtATime,
+	"lost attempts, reported late":     lostAttempts,
+	"a first hand that takes minutes":  slowStart,
 	"cores, repeats, bars and outages": unruly,
 }
-
-func (s stage) pace(step, work time.Duration) {
-	s.Step, s.Work = step, func(ident.Task) time.Duration { return work }
-}
-
-// run resumes the job whenever it waits for the customer.
-func (s stage) run(j *job.Job, limit time.Duration) {
-	for end := s.Now + limit; s.Now < end && !j.Ended(); s.RunFor(time.Second) {
-		if status := j.Status(); status.State == job.Held && status.Hold != job.HoldOwners {
-			s.Apply(shard.AppendResume(nil, j.Order().ID, status.Notice))
-		}
-	}
-}
-
-// misbehave spoils one report in so many.
-func (s stage) misbehave(machines []*shardtest.Machine, how func(*exchange.Report) bool, oneIn int) {
-	for _, m := range machines {
-		m.Misbehave = func(r *exchange.Report) bool { return s.Rand.IntN(oneIn) > 0 || how(r) }
-	}
-}
-
-func (s stage) lie(r *exchange.Report) bool {
-	r.Sealed = []byte{byte(s.Rand.IntN(256))}
-	return true
-}
-
-func crash(r *exchange.Report) bool {
-	r.Failure = exchange.Crashed
-	return true
-}
-
-func hoard(*exchange.Report) bool { return false }
 
 func (s stage) broken(owners int, groups uint32, how func(*exchange.Report) bool) {
 	s.Step = 250 * time.Millisecond
@@ -229,11 +206,53 @@ func lateMerges(s stage) {
 func stuckCombines(s stage) {
 	s.Step = 200 * time.Millisecond
 	s.Enroll(64, 1)
-	for _, m := range s.Machines[8:] {
-		m.AwayUntil = forever
-	}
+	away(s.Machines[8:], forever)
 	j := s.Submit(shardtest.Terms(40, 40))
 	s.RunFor(1600 * time.Millisecond)
 	s.Merge(1, 2)
+	s.Enroll(1, 1)
 	s.run(j, time.Minute)
+}
+
+// oneAtATime leaves an owner a large deck of which it has read nearly all, and the next ones whole hands of combines.
+func oneAtATime(s stage) {
+	s.pace(200*time.Millisecond, time.Millisecond)
+	away(s.Enroll(160, 1), forever)
+	terms := shardtest.Terms(1200, 1200)
+	terms.MergeMargin = 1
+	s.Submit(terms)
+	for _, m := range s.Machines[:4] {
+		m.AwayUntil = 0
+		s.RunFor(12 * time.Second)
+	}
+}
+
+// lostAttempts has cards put back in a deck that is still large, and then withdrawn.
+func lostAttempts(s stage) {
+	s.pace(time.Second, 10*time.Second)
+	s.Enroll(14, 1)
+	j := s.Submit(shardtest.Terms(130, 130))
+	s.RunFor(2 * time.Second)
+	for i, m := range s.Machines[2:] {
+		m.AwayUntil = time.Duration(155+4*i) * time.Second
+	}
+	s.run(j, 230*time.Second)
+}
+
+// slowStart has deadlines pass before any hand is back, and then one task whose readers all fall silent.
+func slowStart(s stage) {
+	s.Step = time.Second
+	s.Work = func(id ident.Task) time.Duration {
+		if s.Now < 10*time.Second {
+			return 170 * time.Second
+		} else if id == 2 {
+			return forever
+		}
+		return time.Second
+	}
+	s.Enroll(6, 1)
+	j := s.Submit(shardtest.Terms(3, 3))
+	s.RunFor(165 * time.Second)
+	s.Enroll(12, 1)
+	s.run(j, 150*time.Second)
 }
