@@ -43,14 +43,29 @@ type copiedFile struct {
 	tail []byte
 }
 
+// readTail reads twice, and keeps what did not change. A writer may overtake one read and leave it with zeros before
+// later entries. A ledger would see that damage, and the point of a rollback is that it sees nothing.
 func (f *copiedFile) readTail(from string) error {
 	src, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = src.Close() }()
-	f.tail, err = io.ReadAll(io.NewSectionReader(src, f.tailStart(), f.size-f.tailStart()))
-	return err
+	var reads [2][]byte
+	for i := range reads {
+		reads[i] = make([]byte, f.size-f.tailStart())
+		if _, err := src.ReadAt(reads[i], f.tailStart()); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+	}
+	f.tail = reads[0]
+	for i := range f.tail {
+		if f.tail[i] != reads[1][i] {
+			clear(f.tail[i:])
+			break
+		}
+	}
+	return nil
 }
 
 func (f *copiedFile) tailStart() int64 { return max(0, f.size-tailBytes) }

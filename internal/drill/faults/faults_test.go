@@ -97,3 +97,30 @@ func TestARollbackUndoesWritesIntoAFilesZeroedTail(t *testing.T) {
 		t.Errorf("the file is not as it was (%v)", err)
 	}
 }
+
+func TestACopyOfALogThatIsBeingFilledHasNoHole(t *testing.T) {
+	entry := bytes.Repeat([]byte{1}, 4096)
+	for range 30 {
+		a := album{source: t.TempDir(), dir: t.TempDir()}
+		path := filepath.Join(a.source, "log")
+		log, err := os.Create(path)
+		if err != nil || log.Truncate(tailBytes) != nil {
+			t.Fatal("cannot make the log", err)
+		}
+		taken := make(chan error, 1)
+		go func() { taken <- a.take(time.Hour) }()
+		for end := 0; end < tailBytes && len(taken) == 0 && err == nil; end += len(entry) {
+			_, err = log.Write(entry)
+		}
+		if err := errors.Join(err, <-taken, log.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := a.restore(time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		copied, err := os.ReadFile(path)
+		if hole := bytes.IndexByte(bytes.TrimRight(copied, "\x00"), 0); err != nil || hole >= 0 {
+			t.Fatalf("the copy has a hole at %d (%v)", hole, err)
+		}
+	}
+}
