@@ -89,6 +89,11 @@ func TestUndeclaredWindowsTextIsNamedOnceAndNeverPassedOn(t *testing.T) {
 	expectGroups(t, scan(t, write(t, "load", files{"load": "id,path\na,1.txt\n", "1.txt": "caf\xe9"}), Options{}), "a=caf\xe9")
 }
 
+func TestTextOfAnyLengthIsKeptWithItsNULsAndSpaces(t *testing.T) {
+	long := strings.Repeat("é\x00 ", 1<<20)
+	expectGroups(t, scan(t, loadFile(t, "id,text\na,"+long+"\nb, あ \n"), Options{}), "a="+long+" b= あ ")
+}
+
 func TestRawTextOfAnyEncodingOrLengthIsKept(t *testing.T) {
 	long := strings.Repeat("\xe9\x00 ", 1<<20)
 	expectGroups(t, scan(t, loadFile(t, "id,text\na,"+long+"\nb, \x82\xa0 \n"), Options{Encoding: RawEncoding}), "a="+long+" b= \x82\xa0 ")
