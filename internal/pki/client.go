@@ -46,10 +46,19 @@ func (c Client) Dial(ctx context.Context, addr string, role Role, protocol strin
 	if err != nil {
 		return nil, err
 	}
+	conn, err := c.Handshake(ctx, raw, role, protocol)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w", role, addr, err)
+	}
+	return conn, nil
+}
+
+// Handshake is Dial for a connection that is open already. It closes the connection if it fails.
+func (c Client) Handshake(ctx context.Context, raw net.Conn, role Role, protocol string) (*tls.Conn, error) {
 	conn := tls.Client(raw, c.TLS(role, protocol))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
-		return nil, fmt.Errorf("%s %s: %w", role, addr, err)
+		return nil, err
 	}
 	return conn, nil
 }

@@ -188,7 +188,7 @@ func (s *session) wantModule(body []byte) error {
 	if !s.vouched.Load() {
 		return errors.New("a machine asked for a module before any work")
 	}
-	s.pace(moduleCost)
+	s.pacer.charge(moduleCost)
 	s.startTransfer(func() {
 		p := s.placer
 		module, err := p.supply.Module(s.ctx, want.Job, want.Module)

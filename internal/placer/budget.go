@@ -39,17 +39,20 @@ const (
 	burstAllowance = time.Second
 )
 
-// A pacer slows one connection that floods. Only that connection's reader waits, and TCP pushes back on the sender.
+// A pacer slows one connection that floods. That connection is left unread, and TCP pushes back on the sender.
 type pacer struct {
-	// owed is cost that others have charged, such as for a refusal.
+	// owed is the cost that has been charged since debt was last called.
 	owed atomic.Int64
-	// paidUpTo is the time by which the connection's frames so far will have been paid for.
+	// paidUpTo is the time by which the connection's earlier frames will have been paid for.
 	paidUpTo lottery.Moment
 }
 
-// charge adds a frame's cost, and returns how long the reader must wait before it handles the frame.
-func (p *pacer) charge(cost time.Duration, now lottery.Moment) time.Duration {
-	p.paidUpTo = max(p.paidUpTo, now) + cost + time.Duration(p.owed.Swap(0))
+// charge is safe for concurrent use.
+func (p *pacer) charge(cost time.Duration) { p.owed.Add(int64(cost)) }
+
+// debt returns how long the connection must rest before its next frame is handled.
+func (p *pacer) debt(now lottery.Moment) time.Duration {
+	p.paidUpTo = max(p.paidUpTo, now) + time.Duration(p.owed.Swap(0))
 	return p.paidUpTo - now - burstAllowance
 }
 

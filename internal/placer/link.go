@@ -2,6 +2,7 @@ package placer
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"capline/internal/pki"
 	"capline/internal/placer/lottery"
+	"capline/internal/placer/poll"
 	"capline/internal/sleep"
 	"capline/internal/wire"
 )
@@ -20,8 +22,6 @@ const (
 	// quietAfter is the silence after which a link is not counted on, and deadAfter that after which it is closed.
 	// Failing over waits for neither: a new leader announces itself on its own link.
 	quietAfter, deadAfter = 6 * wire.PulseEvery, 12 * wire.PulseEvery
-	// batchSpacing is the least time between writes to a ledger node, which spaces its log entries as widely.
-	batchSpacing = 2 * time.Millisecond
 	// A lost link is dialled again after a gap that doubles between these.
 	shortestRedial, longestRedial = 20 * time.Millisecond, 200 * time.Millisecond
 )
@@ -106,6 +106,18 @@ func (ls *linkSet) lively(now lottery.Moment) (links []*link) {
 	return links
 }
 
+// together sends all that a round forwards to each ledger node in one write.
+func (ls *linkSet) together(round func()) {
+	links := ls.lively(ls.placer.now())
+	for _, l := range links {
+		l.sender.Cork()
+	}
+	round()
+	for _, l := range links {
+		l.sender.Uncork()
+	}
+}
+
 func (ls *linkSet) anyHeard(now lottery.Moment) bool { return len(ls.lively(now)) > 0 }
 
 func (ls *linkSet) setOpen(address string, l *link) {
@@ -133,18 +145,26 @@ func (ls *linkSet) maintain(address string) {
 	}
 }
 
+func (ls *linkSet) dial(ctx context.Context, address string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	raw, err := pki.DialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return ls.placer.config.Credential.Client().Handshake(ctx, poll.Direct(raw), pki.Ledger, wire.LinkProtocol)
+}
+
 // connect runs one link until it fails, and reports whether the node was ever heard on it.
 func (ls *linkSet) connect(address string) (linked bool, err error) {
 	p := ls.placer
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
-	dialing, stopDialing := context.WithTimeout(ctx, deadAfter)
-	conn, err := p.config.Credential.Client().Dial(dialing, address, pki.Ledger, wire.LinkProtocol)
-	stopDialing()
+	conn, err := ls.dial(ctx, address)
 	if err != nil {
 		return false, err
 	}
-	l := &link{address: address, sender: wire.NewSpacedSender(conn, batchSpacing), ctx: ctx}
+	l := &link{address: address, sender: wire.NewSender(conn), ctx: ctx}
 	defer func() {
 		ls.setOpen(address, nil)
 		p.board.unplug(l, p.now())

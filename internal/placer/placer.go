@@ -4,8 +4,8 @@
 // nothing that could open them. It batches requests to each shard's leader, parks idle machines and wakes them
 // by lottery, attaches ciphertext to grants, and relays customers' sealed calls.
 //
-// Each connection has one goroutine, which only reads. Whoever has a frame for a machine writes it,
-// through a socket that never blocks, so a cycle costs one read, one write and no hand-over between goroutines.
+// Package poll reads machines' connections in rounds. Whoever has a frame for a machine writes it, through a socket
+// that never blocks, so a cycle costs one read, one write and no wake-up of its own.
 package placer
 
 import (
@@ -29,6 +29,7 @@ import (
 	"capline/internal/pack"
 	"capline/internal/pki"
 	"capline/internal/placer/lottery"
+	"capline/internal/placer/poll"
 	"capline/internal/placer/supply"
 	"capline/internal/wire"
 )
@@ -73,6 +74,7 @@ type placer struct {
 	tasks   sync.WaitGroup
 
 	supply   watchedSupply
+	poller   *poll.Poller
 	door     *door
 	board    *switchboard
 	links    *linkSet
@@ -100,6 +102,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 		defer config.Metrics.Unregister(collector{p})
 	}
+	var err error
+	if p.poller, err = poll.New(); err != nil {
+		return err
+	}
+	p.tasks.Go(func() { p.poller.Run(ctx, p.links.together) })
 	p.startDeliverers()
 	p.links.follow(config.Ledgers)
 	p.tasks.Go(p.keepTime)
@@ -111,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		Screen:     p.door.screen,
 		Logger:     p.log,
 	}
-	err := server.Serve(ctx, p.door)
+	err = server.Serve(ctx, p.door)
 	stop()
 	for _, s := range p.board.shutDown() {
 		s.socket.abort()

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// sessionBuffer holds a request that reports a hand of a dozen small results.
-	sessionBuffer = 2 << 10
+	// framesPerTurn keeps one connection's burst from holding up a round.
+	framesPerTurn = 16
 	tlsRecordSize = 16 << 10
 	// freeBytes of a request count against no budget, so that small requests pass however many large ones wait.
 	freeBytes = 8 << 10
@@ -35,7 +35,8 @@ type session struct {
 	conn   *tls.Conn
 	socket *socket
 	// ctx ends with the connection, so that the store does no work for a machine that has gone.
-	ctx context.Context
+	ctx    context.Context
+	cancel context.CancelFunc
 	// hello is set before the session is on the switchboard, and never changes.
 	hello wire.Hello
 	pacer pacer
@@ -44,7 +45,9 @@ type session struct {
 	// vouched is set once the ledger has answered a request under the numbers in hello.
 	vouched atomic.Bool
 
-	// The reader owns these. unframed counts the bytes read since the last whole frame, and charged their cost.
+	// Receive owns these. unframed counts the bytes read since the last whole frame, and charged their cost.
+	frames            wire.Reader
+	unhandled         wire.Batch
 	greeted           bool
 	unframed, charged int
 	deadlineSetAt     lottery.Moment
@@ -55,44 +58,56 @@ type session struct {
 }
 
 func (p *placer) serveMachine(conn *tls.Conn) {
-	ctx, cancel := context.WithCancel(p.ctx)
-	defer cancel()
-	s := &session{placer: p, ctx: ctx, conn: conn, socket: conn.NetConn().(*socket)}
-	s.ticket.Holder = s
-	s.socket.unblock()
-	err := s.read()
+	s := &session{placer: p, conn: conn, socket: conn.NetConn().(*socket)}
+	s.ctx, s.cancel = context.WithCancel(p.ctx)
+	s.ticket.Holder, s.frames = s, *wire.NewReader(s, 0, wire.MaxRequestFrame)
+	s.socket.unblock(p.poller)
+	_ = conn.SetReadDeadline(time.Now().Add(strangerLimit)) // the read reports a closed connection
+	s.socket.polled.Start(s)
+}
+
+// Receive handles the frames that have come, until the connection has run ahead of its allowance.
+func (s *session) Receive() (rest time.Duration, err error) {
+	for range framesPerTurn {
+		if len(s.unhandled) == 0 {
+			if err := s.refill(); err != nil {
+				return 0, err
+			}
+		}
+		now := s.placer.now()
+		if rest := s.pacer.debt(now); rest > 0 {
+			s.placer.counters.slowed.Add(1)
+			return rest, nil
+		}
+		kind, body := s.unhandled.Pop()
+		if err := s.handle(kind, body, now); err != nil {
+			s.placer.counters.dropped.Add(1)
+			return 0, err
+		}
+	}
+	return 0, nil
+}
+
+func (s *session) refill() (err error) {
+	if s.unhandled, err = s.frames.Next(); err != nil {
+		s.frames.Shrink()
+		return err
+	}
+	if s.unframed = 0; s.charged > 0 {
+		s.placer.inbound.give(s.charged)
+		s.charged = 0
+	}
+	return nil
+}
+
+// End forgets a connection that has closed.
+func (s *session) End(reason error) {
+	p := s.placer
+	s.cancel()
 	s.socket.abort()
 	p.board.leave(s)
 	p.inbound.give(s.charged)
-	s.logEnd(err)
-}
-
-// logEnd is apart from serveMachine to keep the logger's large frame off an idle connection's stack.
-//
-//go:noinline
-func (s *session) logEnd(err error) {
-	s.placer.log.Debug("a machine's connection ended", "machine", s.hello.Machine, "reason", err)
-}
-
-func (s *session) read() error {
-	frames := wire.NewReader(s, sessionBuffer, wire.MaxRequestFrame)
-	_ = s.conn.SetReadDeadline(time.Now().Add(strangerLimit)) // the read reports a closed connection
-	for {
-		batch, err := frames.Next()
-		if err != nil {
-			return err
-		}
-		if s.unframed = 0; s.charged > 0 {
-			s.placer.inbound.give(s.charged)
-			s.charged = 0
-		}
-		for kind, body := range batch.All() {
-			if err := s.handle(kind, body); err != nil {
-				s.placer.counters.dropped.Add(1)
-				return err
-			}
-		}
-	}
+	p.log.Debug("a machine's connection ended", "machine", s.hello.Machine, "reason", reason)
 }
 
 // Read charges the placer's budget for a large frame as it arrives.
@@ -107,8 +122,8 @@ func (s *session) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *session) handle(kind wire.Kind, body []byte) error {
-	now := s.pace(frameCost)
+func (s *session) handle(kind wire.Kind, body []byte, now lottery.Moment) error {
+	s.pacer.charge(frameCost)
 	if (kind == wire.KindHello) == s.greeted {
 		return errors.New("a connection must open with one hello")
 	}
@@ -137,17 +152,6 @@ func (s *session) handle(kind wire.Kind, body []byte) error {
 	return nil
 }
 
-// pace charges for a frame, waits if the connection has run ahead of its allowance, and returns the time.
-func (s *session) pace(cost time.Duration) lottery.Moment {
-	now := s.placer.now()
-	if wait := s.pacer.charge(cost, now); wait > 0 {
-		s.placer.counters.slowed.Add(1)
-		time.Sleep(wait)
-		return s.placer.now()
-	}
-	return now
-}
-
 func (s *session) request(body []byte, now lottery.Moment) error {
 	var asked wire.Request
 	if err := asked.Decode(body); err != nil {
@@ -158,7 +162,8 @@ func (s *session) request(body []byte, now lottery.Moment) error {
 	}
 	forward := wire.Forward{Shard: asked.Shard, Machine: s.hello.Machine, Enrollment: s.hello.Enrollment, Sealed: asked.Sealed}
 	if asked.Shard == 0 {
-		asked.Asks, now = false, s.pace(beatCost)
+		s.pacer.charge(beatCost)
+		asked.Asks = false
 		forward.Address = []byte(host(s.conn.RemoteAddr().String()))
 	}
 	return s.placer.board.submit(s, &asked, &forward, now)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"capline/internal/placer/poll"
 )
 
 const (
@@ -29,8 +31,9 @@ type socket struct {
 	standing atomic.Int32
 	backlogs *budget
 
-	mu      sync.Mutex
-	eager   *eagerWriter
+	mu sync.Mutex
+	// polled is nil until unblock, and then the same as Conn.
+	polled  poll.Conn
 	corked  *buffer
 	backlog net.Buffers
 	// held counts the backlog's bytes, those being written too.
@@ -40,15 +43,15 @@ type socket struct {
 	failed  bool
 }
 
-func (s *socket) unblock() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.eager = newEagerWriter(s.Conn)
+// unblock hands the connection to the poller. Nothing else may be using it.
+func (s *socket) unblock(poller *poll.Poller) {
+	s.polled = poller.Adopt(s.Conn)
+	s.Conn = s.polled
 }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
-	if s.eager == nil {
+	if s.polled == nil {
 		s.mu.Unlock()
 		return s.Conn.Write(p)
 	}
@@ -84,7 +87,7 @@ func (s *socket) uncork() (err error) {
 // pass gives bytes to the kernel, or else to the backlog. The caller holds the lock.
 func (s *socket) pass(rest []byte) error {
 	if s.drained == nil && !s.failed {
-		if rest = rest[s.eager.write(rest):]; len(rest) == 0 {
+		if rest = rest[s.polled.Offer(rest):]; len(rest) == 0 {
 			return nil
 		}
 	}
@@ -148,7 +151,6 @@ func (s *socket) nextBatch(unwritten net.Buffers, written int) net.Buffers {
 	s.held -= written
 	s.backlogs.give(written)
 	if len(batch) == 0 {
-		_ = s.SetWriteDeadline(time.Time{}) // or it would fail the next eager write
 		close(s.drained)
 		s.drained = nil
 	}

@@ -171,7 +171,7 @@ func (b *switchboard) settle(from *link, deliveries []delivery, now lottery.Mome
 func (b *switchboard) conclude(r *request, verdict *wire.Verdict, now lottery.Moment) ident.Shard {
 	s := r.session
 	if verdict.Status != wire.Answered {
-		s.pacer.owed.Add(int64(refusalCost))
+		s.pacer.charge(refusalCost)
 		return 0
 	}
 	if !s.vouched.Load() {

@@ -59,13 +59,18 @@ type Batch []byte
 func (b Batch) All() iter.Seq2[Kind, []byte] {
 	return func(yield func(Kind, []byte) bool) {
 		for rest := b; len(rest) > 0; {
-			end := lengthSize + int(binary.BigEndian.Uint32(rest))
-			if !yield(Kind(rest[lengthSize]), rest[lengthSize+1:end:end]) {
+			if !yield(rest.Pop()) {
 				return
 			}
-			rest = rest[end:]
 		}
 	}
+}
+
+// Pop removes the first frame of a batch that is not empty.
+func (b *Batch) Pop() (kind Kind, body []byte) {
+	end := lengthSize + int(binary.BigEndian.Uint32(*b))
+	kind, body, *b = Kind((*b)[lengthSize]), (*b)[lengthSize+1:end:end], (*b)[end:]
+	return kind, body
 }
 
 // A Reader cuts a stream into batches. It keeps a buffer of a fixed size. A longer frame borrows a larger one,
@@ -79,8 +84,9 @@ type Reader struct {
 }
 
 // NewReader returns a Reader that keeps size bytes and refuses frames longer than limit.
+// If size is zero it always borrows. See Shrink.
 func NewReader(source io.Reader, size, limit int) *Reader {
-	home := make([]byte, max(size, 2*lengthSize))
+	home := make([]byte, size)
 	return &Reader{source: source, limit: limit, home: home, buf: home}
 }
 
@@ -130,21 +136,40 @@ func (r *Reader) makeRoom(needed int) {
 	case needed <= len(r.home):
 		into, r.borrowed = r.home, nil
 	case len(partial) == len(r.buf):
-		r.borrowed = borrow(min(needed, 8*len(r.buf)))
+		size := min(needed, 8*len(r.buf))
+		if len(r.home) == 0 {
+			size = max(size, leastBorrowed)
+		}
+		r.borrowed = borrow(size)
 		into = *r.borrowed
 	case r.start == 0:
 		return
 	}
 	r.buf, r.start, r.end = into, 0, copy(into, partial)
 	if borrowed != nil && borrowed != r.borrowed {
-		spares[sizeClass(len(*borrowed))].Put(borrowed)
+		giveBack(borrowed)
 	}
 }
+
+// Shrink gives back a borrowed buffer that holds little, for a stream that may now be quiet for long.
+// It ends the life of the last batch.
+func (r *Reader) Shrink() {
+	if partial := r.buf[r.start:r.end]; r.borrowed != nil && len(partial) < len(r.buf)/32 {
+		r.buf, r.start, r.end = append([]byte(nil), partial...), 0, len(partial)
+		giveBack(r.borrowed)
+		r.borrowed = nil
+	}
+}
+
+// leastBorrowed is what a Reader with no buffer of its own starts with.
+const leastBorrowed = 4 << 10
 
 // spares holds buffers for long frames, by the power of two that is their size.
 var spares [32]sync.Pool
 
 func sizeClass(size int) int { return bits.Len(uint(size - 1)) }
+
+func giveBack(spare *[]byte) { spares[sizeClass(len(*spare))].Put(spare) }
 
 func borrow(size int) *[]byte {
 	if spare, ok := spares[sizeClass(size)].Get().(*[]byte); ok {

@@ -19,21 +19,17 @@ const (
 // Frames that arrive during one write leave together in the next, so batches grow with the load
 // and a lone frame waits for nothing.
 type Sender struct {
-	conn    net.Conn
-	spacing time.Duration
+	conn net.Conn
 
-	mu     sync.Mutex
-	queued sync.Cond
-	buf    []byte
-	closed bool
+	mu             sync.Mutex
+	queued         sync.Cond
+	buf            []byte
+	corked, closed bool
 }
 
 // NewSender starts a Sender that owns the writing side of conn. It closes conn when a write fails.
-func NewSender(conn net.Conn) *Sender { return NewSpacedSender(conn, 0) }
-
-// NewSpacedSender is NewSender for frames that come one at a time. It pauses after each write, so that they gather.
-func NewSpacedSender(conn net.Conn, spacing time.Duration) *Sender {
-	s := &Sender{conn: conn, spacing: spacing}
+func NewSender(conn net.Conn) *Sender {
+	s := &Sender{conn: conn}
 	s.queued.L = &s.mu
 	go s.run()
 	return s
@@ -48,10 +44,27 @@ func (s *Sender) Send(frames []byte) bool {
 		s.closeLocked()
 	}
 	if !s.closed {
-		s.buf = append(s.buf, frames...)
-		s.queued.Signal()
+		if s.buf = append(s.buf, frames...); !s.corked {
+			s.queued.Signal()
+		}
 	}
 	return !s.closed
+}
+
+// Cork holds frames back until Uncork, so that they leave together.
+func (s *Sender) Cork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.corked = true
+}
+
+// Uncork undoes Cork.
+func (s *Sender) Uncork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.corked = false; len(s.buf) > 0 {
+		s.queued.Signal()
+	}
 }
 
 // Close drops what is queued, and closes the connection soon after.
@@ -81,7 +94,6 @@ func (s *Sender) run() {
 		if cap(batch) > keptBuffer {
 			batch = nil
 		}
-		time.Sleep(s.spacing)
 	}
 }
 
@@ -89,7 +101,7 @@ func (s *Sender) run() {
 func (s *Sender) swap(spare []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.buf) == 0 && !s.closed {
+	for (len(s.buf) == 0 || s.corked) && !s.closed {
 		s.queued.Wait()
 	}
 	if s.closed {

@@ -172,3 +172,25 @@ func TestSenderClosesALinkThatIsNotRead(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAReaderThatShrinksLosesNothingAndKeepsLittle(t *testing.T) {
+	for seed := range uint64(100) {
+		dice := rand.New(rand.NewPCG(seed, 2))
+		var stream, got []byte
+		for i := range 50 {
+			stream = (&Request{Sealed: bytes.Repeat([]byte{byte(i)}, dice.IntN(1<<dice.IntN(17)))}).Append(stream)
+		}
+		r := NewReader(&stutterer{stream, dice}, 0, 1<<17)
+		for err := error(nil); !errors.Is(err, io.EOF); {
+			var batch Batch
+			if batch, err = r.Next(); err == nil {
+				got = append(got, batch...)
+			} else if r.Shrink(); len(r.buf) > 32*(r.end-r.start) {
+				t.Fatalf("seed %d: it keeps %d bytes for %d", seed, len(r.buf), r.end-r.start)
+			}
+		}
+		if !bytes.Equal(got, stream) {
+			t.Fatalf("seed %d: got %d of %d bytes", seed, len(got), len(stream))
+		}
+	}
+}

@@ -1,0 +1,23 @@
+//go:build !linux
+
+package poll
+
+import (
+	"context"
+	"net"
+)
+
+// A Poller has nothing to do on this system.
+type Poller struct{}
+
+// New returns a Poller.
+func New() (*Poller, error) { return new(Poller), nil }
+
+// Run returns at once.
+func (*Poller) Run(context.Context, func(round func())) {}
+
+// Adopt takes over a connection.
+func (*Poller) Adopt(conn net.Conn) Conn { return plainConn{conn} }
+
+// Direct returns conn.
+func Direct(conn net.Conn) net.Conn { return conn }
