@@ -27,6 +27,9 @@ With `GOMEMLIMIT=1GiB` the same job was cancelled at 359 MiB, the ledgers peaked
 widely, and what volunteers read stays read.
 
 ## The shares
+A finished job of 250,000 groups with the built-in classifier came to 110 bytes a group by the estimate, under the 128 reserved.
+`drills/many-hosts-3-ledgers.json` passed with `GOMEMLIMIT=3500MiB`, and its ledgers peaked at 603 MiB.
+
 55% for admission is about the least that lets the reference load into ledgers of 8 GiB. Cancelling starts at 70%, which leaves a fifth for archives
 being read. A ledger now also gives Go its limit. [The gate's journal](gate.md#the-garbage-collector) rejected a fixed one as a guess, but this one
 is the machine's own, and the alternative to collecting often there is being killed.
