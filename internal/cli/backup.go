@@ -89,6 +89,11 @@ func (a *app) restoreCommand() *cobra.Command {
 				showFolders(p, ledgerFolders(args[1], restored.Layout.Nodes))
 				p.linef("")
 				p.linef("They need the same blob store, from which they learn the merges, revocations and accounts made since then.")
+				if options.RegisterLost {
+					p.linef("Before customers submit, repeat those that the store has lost.")
+				} else if !restored.Registered {
+					p.linef("The first release saved none there. If the cluster was never upgraded from it, repeat them before customers submit.")
+				}
 				if len(options.Addrs) > 0 {
 					p.linef("Put the new addresses under \"ledgers\" in each placer's config.")
 				}

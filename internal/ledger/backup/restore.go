@@ -20,6 +20,8 @@ type Restored struct {
 	Layout layout.Layout `json:"layout"`
 	// Ended lists the jobs that were running or held.
 	Ended []ident.Job `json:"ended_jobs"`
+	// Registered tells that the backup knows of a register. One from a release that kept none does not.
+	Registered bool `json:"registered"`
 }
 
 // Options say how a restored cluster differs from the one that was backed up.
@@ -67,7 +69,8 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 	if err := r.keep(layout.Directory, r.directory.Snapshot()); err != nil {
 		return Restored{}, err
 	}
-	return Restored{Taken: f.Taken, Layout: next, Ended: r.ended}, setup.Refound(dir, config, next, r.states)
+	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: r.directory.LastSaved() > 0}
+	return restored, setup.Refound(dir, config, next, r.states)
 }
 
 func nextLayout(before layout.Layout, addrs []string, replicas int) (layout.Layout, error) {

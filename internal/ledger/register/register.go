@@ -171,7 +171,7 @@ func (r *Register) load(ctx context.Context, key string) ([]directory.Fact, erro
 	var p piece
 	switch err := r.open(sealed, key, &p); {
 	case err != nil:
-		return nil, fmt.Errorf("%s is damaged (%v): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, err)
+		return nil, fmt.Errorf("%s is damaged (%w): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, err)
 	case p.Format != format:
 		return nil, fmt.Errorf("%s has the format %.40q, and this release reads %q: upgrade the ledgers", key, p.Format, format)
 	}
