@@ -98,6 +98,10 @@ Three alarms were the simulator's own. A read that was sent before a merge was h
 start of the calm. And "so many more owners would be enough" was demanded of fleets with owners who were counted as seen but had no machine left,
 or who left after the job had asked.
 
+Two of those repairs went too far. Stalls now run their course, and the customer waits them out. The demand is dropped only when an owner
+on whom the estimate counted is away, not when any is. One seed in 3,000 then failed, and the fault was the estimate's: it left out the attempts
+that departed owners still held.
+
 ## The long runs
 Seeds 1 to 10,000, three times:
 

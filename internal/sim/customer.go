@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"capline/internal/core/directory"
@@ -41,7 +42,9 @@ type customer struct {
 	shortSince time.Duration
 	// supplied is set once the job has got the owners that it asked for, with nothing left to change its needs.
 	supplied bool
-	record   record
+	// countedOn is the enrollments that the job reckoned with when it asked.
+	countedOn []ident.Enrollment
+	record    record
 }
 
 // hireCustomers spreads some jobs over the storm, and recruits a fleet that is too small, barely enough or ample.
@@ -191,7 +194,9 @@ const maxCalls = 24
 
 // answerHold does what a hold asks for.
 func (c *customer) answerHold(v *view) {
-	if v.status.Hold != job.HoldOwners || c.operator.recruiting {
+	// A stall of the feed may outlast the storm, and until it ends a shard cannot learn of new owners.
+	stalled := c.calm && slices.ContainsFunc(c.shards, func(s *shardGroup) bool { return c.Now() < s.deafUntil })
+	if v.status.Hold != job.HoldOwners || c.operator.recruiting || stalled {
 		c.shortSince = 0
 	} else if c.shortSince == 0 {
 		c.shortSince = c.Now()
@@ -209,15 +214,18 @@ func (c *customer) answerHold(v *view) {
 	}
 }
 
-// checkEnough holds a job to its word that so many more owners would be enough. That word is for
-// a clean run, and until a job starts it counts on every owner who was seen in the last day.
+// checkEnough holds a job to its word that so many more owners would be enough. That word is for a clean run,
+// and lasts until an owner on whom it counted is away.
 func (c *customer) checkEnough(v *view) {
-	clean := c.poison == 0 && len(c.record.mistreated) == 0 && !slices.ContainsFunc(c.operator.enrolled, c.away)
-	if c.supplied && clean {
+	clean := c.poison == 0 && len(c.record.mistreated) == 0
+	if c.supplied && clean && !slices.ContainsFunc(c.countedOn, c.away) {
 		c.Failf("progress: job %v got the owners that it asked for, and asks again: %s", c.id, v.status.Reason)
 	}
 	c.supplied = clean && c.calm && c.operator.quietSince(v.asked)
-	if c.supplied {
+	if c.countedOn = slices.Clone(c.operator.enrolled); !strings.Contains(v.status.Reason, "seen in the last day") {
+		c.countedOn = slices.DeleteFunc(c.countedOn, c.away)
+	}
+	if c.supplied && !slices.ContainsFunc(c.countedOn, c.away) {
 		c.note("recruit for good", "job", c.id)
 	}
 }

@@ -80,9 +80,6 @@ func (w *world) storm() {
 func (w *world) heal() {
 	w.note("calm")
 	w.calm, w.loss, w.haste = true, 0, maxHaste
-	for _, s := range w.shards {
-		s.deafUntil = 0
-	}
 	idle := func() bool {
 		return w.calls == 0 && !slices.ContainsFunc(w.customers, func(c *customer) bool { return !c.ended })
 	}

@@ -88,9 +88,11 @@ func (c *customer) checkExposures(v *view) {
 		if len(read) > int(v.status.LargestExposure) {
 			c.Failf("cap: the owner %v has keys to %d groups of job %v, whose largest exposure is shown as %d", o.members, len(read), c.id, v.status.LargestExposure)
 		}
-		// While a merge is pending, the ledger may already list the owner under another enrollment.
+		// While a merge is pending, the ledger may already list the owner under a lower enrollment.
 		shown := slices.IndexFunc(v.exposures, func(x job.Exposure) bool { return x.Owner == e })
-		if shown >= 0 && int(v.exposures[shown].Groups) < len(read) || shown < 0 && len(read) > 0 && c.operator.quietSince(v.asked) {
+		absorbed := !c.operator.quietSince(v.asked) &&
+			slices.ContainsFunc(v.exposures, func(x job.Exposure) bool { return x.Owner < e && int(x.Groups) >= len(read) })
+		if shown >= 0 && int(v.exposures[shown].Groups) < len(read) || shown < 0 && len(read) > 0 && !absorbed {
 			c.Failf("cap: the owner %v has keys to %d groups of job %v, and the exposures shown are %v", o.members, len(read), c.id, v.exposures)
 		}
 		if len(read) <= int(c.terms.Cap) {
