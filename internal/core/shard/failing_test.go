@@ -67,7 +67,7 @@ func TestPoisonTasksInLargeHandsDoNotBenchTheFleetIntoALift(t *testing.T) {
 	f := shardtest.New(1)
 	f.Work = fixedWork(time.Millisecond)
 	misbehave(f.Enroll(300, 1), func(r *exchange.Report) bool { return r.Task.IsCombine() || r.Task.Index()%25 != 0 || crash(r) })
-	status := finish(t, f, f.Submit(shardtest.Terms(100_000, 10_000)), time.Hour)
+	status := finish(t, f, f.Submit(shardtest.Terms(100_000, 10_000)), time.Minute)
 	if status.Failed != 4000 || status.Lifted {
 		t.Errorf("%+v", status)
 	}

@@ -128,7 +128,7 @@ func TestATaskThatAlwaysFailsStopsAfterBoundedReadsAndNamesItsCause(t *testing.T
 			}
 		}
 		j := f.Submit(shardtest.Terms(300, 300))
-		status := finish(t, f, j, time.Hour)
+		status := finish(t, f, j, time.Minute)
 		if status.Failed != 1 || status.Accepted != 299 || !strings.Contains(status.Reason, "memory limit") || len(readers) > fleet.mostReaders {
 			t.Errorf("in %+v, %d owners read it: %+v", fleet, len(readers), status)
 		}
