@@ -80,7 +80,7 @@ func resultsDigest(j *job.Job) []byte {
 			var page []byte
 			page, from, more = j.Results(from, 1<<20)
 			if err := job.ReadResults(page, func(r job.Result) error {
-				_, err := fmt.Fprintln(digest, taskName(r.Task), r.Sealed, uint8(r.Failure), r.Disputed, r.Inputs)
+				_, err := fmt.Fprintf(digest, "%s %x %d %t %d\n", taskName(r.Task), r.Sealed, r.Failure, r.Disputed, r.Inputs)
 				return err
 			}); err != nil {
 				panic(err)

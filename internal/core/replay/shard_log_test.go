@@ -3,6 +3,7 @@ package replay
 import (
 	"time"
 
+	"capline/internal/core/feed"
 	"capline/internal/core/roster"
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
@@ -10,7 +11,8 @@ import (
 	"capline/internal/ident"
 )
 
-var stormSeeds = []uint64{0, 1, 2, 3, 4, 5, 6, 7}
+// stormSeeds were picked from 700 as the few that notice the most planted changes.
+var stormSeeds = []uint64{52, 162, 177, 213, 216, 312, 445, 501, 525, 629, 630, 647, 653, 681}
 
 // storm has machines lie, fail, hoard, pause and reboot, and owners merge, under two jobs on random terms.
 func storm(s stage) {
@@ -20,12 +22,36 @@ func storm(s stage) {
 		terms := shardtest.Terms(groups, max(1, groups/(1+s.Rand.Uint32N(6))))
 		terms.Checks, terms.Combine, terms.Weight = 1+s.Rand.Uint32N(4)/3, s.Rand.IntN(4) > 0, 0.5+float64(s.Rand.IntN(3))
 		terms.MergeMargin = min(s.Rand.Uint32N(3), terms.Cap)
-		for n := terms.Plan(0).OwnersNeeded + s.Rand.IntN(10); i == 0 && n > 0; n-- {
+		for n := terms.Plan(0).OwnersNeeded + s.Rand.IntN(4<<s.Rand.IntN(5)); i == 0 && n > 0; n-- {
 			s.Enroll(1, 1+s.Rand.IntN(1<<s.Rand.IntN(3)))
 		}
 		s.Submit(terms)
 	}
-	s.Storm(20 * time.Second)
+	for range s.Rand.IntN(12) {
+		s.RunFor(time.Duration(s.Rand.IntN(3000)) * time.Millisecond)
+		s.mishap(pick(s.Rand, s.Machines...), pick(s.Rand, s.Machines...))
+	}
+	s.Storm(10 * time.Second)
+}
+
+func (s stage) mishap(m, other *shardtest.Machine) {
+	switch s.Rand.IntN(10) {
+	case 0:
+		s.Bar(m.Enrollment)
+	case 1:
+		s.tell(feed.Update{Machines: []feed.Machine{{ID: m.ID, Barred: true}}})
+	case 2:
+		m.AwayUntil = forever
+		s.SetPresence(m.Enrollment, roster.Seen)
+	case 3, 4:
+		away(s.Machines[:m.ID], s.Now+time.Duration(s.Rand.IntN(15))*time.Second)
+	case 5:
+		s.misbehave(s.Machines[m.ID:], pick(s.Rand, s.lie, crash, disown), 2)
+	case 6:
+		s.misbehave(s.Machines, func(r *exchange.Report) bool { return r.Task > 2 || crash(r) }, 1)
+	default:
+		s.Merge(m.Enrollment, other.Enrollment, pick(s.Rand, s.Machines...).Enrollment)
+	}
 }
 
 // scenes reach the rules that a short storm seldom does.
