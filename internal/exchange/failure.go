@@ -27,7 +27,7 @@ var failureWords = [FailureKinds]string{
 	ResultTooLarge: "the function's result was too large",
 	BadOutput:      "the function's output was malformed",
 	BadInput:       "the input could not be decoded",
-	Disowned:       "machines took the task and never finished it, or could not get its input (placers' logs name a damaged pack)",
+	Disowned:       "machines took the task and never finished it, lacked the memory for it (see --function-memory), or could not get its input (placers' logs name a damaged pack)",
 	Disagreed:      "owners disagree on the result, so the function may not be deterministic",
 }
 

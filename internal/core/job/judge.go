@@ -21,6 +21,10 @@ const (
 func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, report *exchange.Report) {
 	id := report.Task
 	if report.Failure == exchange.Disowned {
+		// A job that fits on nobody's machine must be held, or it would bench them all for every other job.
+		if j.world.Rules >= SecondRules && j.held(e, id) != nil {
+			j.noteFailure(j.owner(e), exchange.Disowned)
+		}
 		j.Lapse(e, id)
 		return
 	}

@@ -164,3 +164,16 @@ func (j *Job) spare() int64 {
 	wanted := reserved + int64(len(j.claims))*int64(j.fanIn)
 	return j.headroom(j.world.Roster.Census().Reachable, j.limit, wanted) - reserved
 }
+
+// overdueReads is what dealing every overdue attempt again would cost. Owners who have left take theirs with them.
+func (j *Job) overdueReads() (reads int64) {
+	if j.world.Rules < SecondRules {
+		return 0
+	}
+	for _, c := range j.claims {
+		if j.held(c.enrollment, c.task) != nil {
+			reads += int64(j.cost(c.task))
+		}
+	}
+	return reads
+}

@@ -86,6 +86,7 @@ func (j *Job) readsNeeded() int64 {
 
 func (j *Job) short(needed, room int64, which string) *shortage {
 	limit := j.terms().highestLimit()
+	needed += j.overdueReads()
 	missing := ownersFor(max(0, needed-room), limit) + j.terms().ReadsPerGroup() - 1
 	if limit >= j.terms().Groups {
 		missing = j.terms().ReadsPerGroup()

@@ -3,6 +3,8 @@ package shard
 import (
 	"time"
 
+	"capline/internal/core/deck"
+	"capline/internal/core/job"
 	"capline/internal/core/roster"
 )
 
@@ -88,9 +90,13 @@ func (s *State) offend(m *session, tasks int, strikes uint8) {
 // strikeForFailing is for a hand that mostly failed. If that was to be expected of its tasks, the machine
 // gets no more than one strike until others refute it, or one customer's function could bench the fleet for all the others.
 func (s *State) strikeForFailing(m *session, unexpected bool) {
-	if unexpected || m.strikes == 0 {
+	switch {
+	case unexpected || m.strikes == 0:
 		s.strike(m, failing)
-	} else {
+	case s.world.Rules >= job.SecondRules && m.strikes == failing && m.run.job.Cards() > deck.SearchLimit:
+		// So many tasks have yet to fail their last time that resting after each would be most of the job's time.
+		m.lastHand = 0
+	default:
 		s.strike(m, 0)
 	}
 }
