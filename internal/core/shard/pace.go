@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"capline/internal/core/job"
@@ -72,32 +73,33 @@ func (s *speed) expected(taskTime time.Duration) time.Duration {
 	return taskTime * time.Duration(s.pace) / evenPace
 }
 
-// timeHand measures a hand of so many tasks that came back whole.
+// timeHand measures a hand of so many tasks that came back whole. One that was paused on the way counts as merely slow.
 func (s *State) timeHand(m *session, tasks int, workedMicros uint64) {
-	took := s.world.Now - m.dealtAt
+	r, typical := m.run, true
+	perTask := max(time.Microsecond, (s.world.Now-m.dealtAt)/time.Duration(m.rounds))
+	worked := time.Duration(min(workedMicros, math.MaxInt64/uint64(time.Microsecond))) * time.Microsecond
 	if s.Rules() >= job.SecondRules {
-		m.run.timedTasks += int64(tasks)
 		// Machines work on while the shard's clock stands still. By that clock alone their tasks would seem instant.
 		if m.dealtAt <= s.stoppedAt {
-			claimed := time.Duration(min(workedMicros, uint64(blindDeadline.Microseconds()))) * time.Microsecond
-			took = max(took, claimed*time.Duration(m.rounds))
+			perTask = max(perTask, min(worked, blindDeadline))
 		}
+		// The last hands to come back are the slowest. If they moved the job's times, each would put off the others' deadlines.
+		typical = r.job.Cards() > r.openHands || r.timedTasks <= handGrowth*int64(r.openHands)
+		r.timedTasks += int64(tasks)
 	}
-	m.run.measure(&m.speed, took, m.rounds, workedMicros)
-}
-
-// measure takes in a finished hand. One that was paused on the way counts as merely slow.
-func (r *run) measure(s *speed, took time.Duration, rounds uint8, workedMicros uint64) {
-	perTask := max(time.Microsecond, took/time.Duration(rounds))
 	if r.samples > 0 {
 		perTask = min(perTask, deadlineFactor*r.taskTime+deadlineSlack)
 	}
-	r.samples = min(r.samples+1, timeWindow)
-	r.taskTime += (perTask - r.taskTime) / time.Duration(r.samples)
-	worked := time.Duration(min(workedMicros, uint64(perTask.Microseconds()))) * time.Microsecond
-	r.workTime += (worked - r.workTime) / time.Duration(r.samples)
-	r.handTime += (perTask*time.Duration(rounds) - r.handTime) / time.Duration(r.samples)
+	if typical {
+		r.samples = min(r.samples+1, timeWindow)
+		r.taskTime += (perTask - r.taskTime) / time.Duration(r.samples)
+		r.workTime += (min(worked, perTask.Truncate(time.Microsecond)) - r.workTime) / time.Duration(r.samples)
+		r.handTime += (perTask*time.Duration(m.rounds) - r.handTime) / time.Duration(r.samples)
+	}
+	r.measurePace(&m.speed, perTask)
+}
 
+func (r *run) measurePace(s *speed, perTask time.Duration) {
 	s.paces = min(s.paces+1, paceWindow)
 	s.pace += (min(int64(perTask*evenPace/r.taskTime), 64*evenPace) - s.pace) / int64(s.paces)
 	if r.job.Cards() > r.openHands {

@@ -59,3 +59,22 @@ func TestAnOutageOfTheStoreDoesNotMakeLongTasksLookInstant(t *testing.T) {
 		return longestHand(f, time.Second, 5*time.Second, func(now time.Duration) bool { return now > 6*time.Second && now < 12*time.Second })
 	})
 }
+
+func TestStragglersDoNotPutOffEachOthersDeadlines(t *testing.T) {
+	tail := func(rules shard.Rules) time.Duration {
+		f := shardtest.New(1)
+		f.Rules, f.Work = rules, fixedWork(time.Second)
+		f.Enroll(2000, 1)
+		j := f.Submit(shardtest.Terms(10000, 200))
+		f.RunUntil(time.Minute, func() bool { return j.Status().Grants >= 19000 })
+		for _, m := range f.Machines[:1000] {
+			m.AwayUntil = f.Now + time.Duration(f.Rand.ExpFloat64()*float64(10*time.Second))
+		}
+		left := f.Now
+		finish(t, f, j, time.Hour)
+		return f.Now - left
+	}
+	if first, latest := tail(1), tail(shard.LatestRules); latest > 20*time.Second || first < 40*time.Second {
+		t.Errorf("the job ended %v after its machines left, and %v under the first rules", latest, first)
+	}
+}
