@@ -1,4 +1,4 @@
-# Hands of minutes, and changing the rules of a released log
+# Long tails, and changing the rules of a released log
 
 ## The problem
 The first run on 400,000 machines was 99.9% done after 333 s and ended at 636 s. The first suspect was the [lot for re-dealt cards](steering.md).
@@ -43,6 +43,26 @@ The last spends budget on a mistake that the chosen row does not make. The price
 
 Skipping the timings that span an outage was rejected unbuilt: with tasks longer than the gaps between outages no machine would ever count as proven.
 A machine's word is otherwise never allowed to lengthen its time, since that would buy a hoarder longer deadlines for nothing.
+
+## Deadlines that ran away
+Twelve more drills with fresh skews showed a second kind of tail. With speeds from 0.03 to 10 a job was 98% done at 45 s and ended at 93 s.
+With machines offline two fifths of the time it was 97% done at 39 s and ended at 102 s.
+
+The guess was that a slow machine's deadline follows its own slow pace. Capping that at the job's mean changed nothing (91 s became 92).
+A trace showed why: in the tail only stragglers report, so the job's running mean went from 1 s to 8 or 11, and took every deadline and every wait for a guest with it.
+
+Simulated seconds and reads a group on 2,000 machines, the mean of 12 seeds:
+
+| rule | speeds 0.03 to 10 | churn | tasks of 1 ms to 5 s |
+|---|---|---|---|
+| as before | 90.9, 4.008 | 111.6, 4.030 | 29.3, 4.002 |
+| **the means stand once the deck runs low and four fifths of the tasks are timed** | 72.6, 4.034 | 70.7, 4.049 | 27.7, 4.019 |
+| only: a retry does not wait for earlier retries to find takers | 91.8, 4.009 | 111.7, 4.032 | 28.1, 4.004 |
+| both, and a slow machine is due at the mean's deadline | 65.4, 4.078 | 69.3, 4.054 | 27.0, 4.029 |
+| all three, and machines known to be slow get no retries (`experiments/placement/variants/hurry-stragglers.patch`) | 57.2, 4.067 | 66.9, 4.053 | 27.8, 4.028 |
+
+None of them moved a fleet like the reference one, at 155 s and 4.000. The chosen rule is one line, and takes most of the gain. The last row is quicker on one extreme fleet,
+for twice the extra reads, and a read is exposure. On real processes `uneven-speeds` went from 93 to 77 s, and `heavy-churn` from 102 to 63 s at 4.08 reads a group, against 4.04.
 
 ## Changing what a log means
 Draws depend on hand sizes. Had the fix simply replaced the old arithmetic, a ledger restarted on a released log would have dealt other cards in
