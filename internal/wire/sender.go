@@ -51,7 +51,8 @@ func (s *Sender) Send(frames []byte) bool {
 	return !s.closed
 }
 
-// Cork holds frames back until Uncork, so that they leave together.
+// Cork stops Send from waking the writer until Uncork, so that frames leave together.
+// A writer that is awake carries on, or one cork after another could starve it.
 func (s *Sender) Cork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -101,7 +102,7 @@ func (s *Sender) run() {
 func (s *Sender) swap(spare []byte) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for (len(s.buf) == 0 || s.corked) && !s.closed {
+	for len(s.buf) == 0 && !s.closed {
 		s.queued.Wait()
 	}
 	if s.closed {

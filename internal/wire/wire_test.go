@@ -194,3 +194,19 @@ func TestAReaderThatShrinksLosesNothingAndKeepsLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestFramesLeaveAfterAnUncorkEvenIfACorkFollowsAtOnce(t *testing.T) {
+	near, far := net.Pipe()
+	sender, frames := NewSender(near), NewReader(far, 64, 64)
+	defer sender.Close()
+	_ = far.SetDeadline(time.Now().Add(time.Minute))
+	sender.Cork()
+	for range 100 {
+		sender.Send(KindPing.Append(nil))
+		sender.Uncork()
+		sender.Cork()
+		if _, err := frames.Next(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
