@@ -43,8 +43,10 @@ type health struct {
 	FailingOwners uint32                        `json:"failing_owners"`
 	Causes        [exchange.FailureKinds]uint64 `json:"causes"`
 	// Comparisons counts tasks that have had a second report, and Disagreements those where it differed.
-	Comparisons   uint32                        `json:"comparisons"`
-	Disagreements uint32                        `json:"disagreements"`
+	Comparisons   uint32 `json:"comparisons"`
+	Disagreements uint32 `json:"disagreements"`
+	// Discord takes the place of those two where an owner has outpaced the others. See Reined.
+	Discord       uint8                         `json:"discord,omitempty"`
 	GivenUp       uint32                        `json:"given_up"`
 	GivenUpCauses [exchange.FailureKinds]uint64 `json:"given_up_causes"`
 }
@@ -117,9 +119,13 @@ func (j *Job) noteFailure(owner ident.Enrollment, failure exchange.Failure) {
 	}
 }
 
-// noteComparison holds the job when four pairs in five disagree. It would take over half the fleet lying to cause that.
-func (j *Job) noteComparison(agreed bool) {
+// noteComparison holds the job when four pairs in five disagree. It would take about a quarter of the owners lying to cause that.
+func (j *Job) noteComparison(attempts []attempt, agreed bool) {
 	h := &j.health
+	if j.world.Rules >= SecondRules && slices.ContainsFunc(attempts, func(a attempt) bool { return j.outpacesOthers(a.enrollment()) }) {
+		h.noteHasty(agreed)
+		return
+	}
 	if h.Comparisons++; !agreed {
 		h.Disagreements++
 	}

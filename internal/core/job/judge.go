@@ -35,7 +35,7 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, rep
 	if a.stage() == lapsed {
 		j.unanswered -= int64(j.cost(id))
 	}
-	if !proven {
+	if !proven || j.health.discordant() {
 		a.word |= unproven
 	}
 	if report.Failure != exchange.NoFailure {
@@ -69,7 +69,7 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 	a.setStage(reported)
 	j.noteAttempt(transcript.Report, e, id, answerNumber(attempts, a.answer))
 	if earlier == 1 {
-		j.noteComparison(agreed)
+		j.noteComparison(attempts, agreed)
 	}
 }
 

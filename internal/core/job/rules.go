@@ -7,6 +7,6 @@ type Rules uint8
 // The editions.
 const (
 	FirstRules Rules = iota + 1
-	// SecondRules size a hand only by timings that can be trusted, and see a stall in a large deck.
+	// SecondRules distrust biased timings and quick liars, see a stall in a large deck, and hold a job that fits no machine.
 	SecondRules
 )

@@ -255,3 +255,22 @@ func TestNoKeyLeavesAfterACancelARevocationOrTheDirectorysSilence(t *testing.T) 
 		}
 	}
 }
+
+func TestAFewQuickLiarsCannotMakeASoundFunctionLookBroken(t *testing.T) {
+	for _, liars := range []struct {
+		owners, machines int
+		speed            float64
+	}{{10, 1, 1000}, {10, 100, 1}, {100, 1, 1000}, {200, 1, 5}} {
+		for seed := range uint64(3) {
+			f := shardtest.New(seed)
+			f.Work = fixedWork(2 * time.Second)
+			f.Enroll(1000, 1)
+			for _, m := range f.Enroll(liars.owners, liars.machines) {
+				m.Speed, m.Misbehave = liars.speed, lie(f)
+			}
+			j := f.Submit(shardtest.Terms(6000, 300))
+			finish(t, f, j, time.Hour)
+			checkResults(t, j)
+		}
+	}
+}
