@@ -58,7 +58,7 @@ func record(t *testing.T, name string, m machine, commands [][]byte) recording {
 	for i, command := range commands {
 		r.Effects = append(r.Effects, m.apply(command))
 		if applied += len(command); 3*applied/total > thirds {
-			if state := snapshot(t, m); thirds == 0 || len(state) < 12<<10 {
+			if state := snapshot(t, m); thirds == 0 || len(state) < 24<<10 {
 				r.Snapshots[i+1] = state
 			}
 			thirds = 3 * applied / total

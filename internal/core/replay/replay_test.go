@@ -19,7 +19,7 @@ THIS IS A CAP BREACH. Ledgers replay their logs when they are upgraded, and the 
 of the draws that it computed. Once a replay differs, owners hold keys that they are not charged for, and replicas
 on different releases disagree.
 Do not record the logs again. Leave existing commands as they are, constants included. Make the change before the
-log, in the gate or in control, or give it a new kind of command that switches the rule on from that entry.
+log, in the gate or in control, or put it under a new edition of job.Rules, or in a new kind of command.
 A new snapshot format must load the old one into the state that replaying the log gives.`
 
 // A recording is one group's log, and what a release made of it.

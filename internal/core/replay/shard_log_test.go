@@ -68,7 +68,7 @@ var scenes = map[string]func(stage){
 		for _, m := range s.Enroll(16, 1) {
 			m.Speed = 0.3 + 2*s.Rand.Float64()
 		}
-		s.run(s.Submit(shardtest.Terms(120, 120)), time.Hour)
+		s.run(s.Submit(shardtest.Terms(180, 180)), time.Hour)
 	},
 	"a pause in a tight fleet": func(s stage) {
 		s.pace(500*time.Millisecond, 2*time.Second)
@@ -116,7 +116,13 @@ var scenes = map[string]func(stage){
 	"an overrun, and later merges":      overrun,
 	"a plot that a merge uncovers":      plot,
 	"merges over late reports":          lateMerges,
-	"combines that nobody may take":     stuckCombines,
+	"combines that nobody may take":     func(s stage) { stuckCombines(s, 0) },
+	"combines that one owner may take":  func(s stage) { stuckCombines(s, 1) },
+	"cards that lie for minutes": func(s stage) {
+		s.Step = 2 * time.Second
+		away(s.Enroll(4, 1), 200*time.Second)
+		s.run(s.Submit(shardtest.Terms(2, 2)), time.Hour)
+	},
 	"a liar at the last task": func(s stage) {
 		s.pace(250*time.Millisecond, time.Second)
 		s.misbehave(s.Enroll(30, 1), s.lie, 2)
@@ -132,6 +138,11 @@ var scenes = map[string]func(stage){
 		s.Step = 4 * time.Second
 		s.misbehave(s.Enroll(26, 2), disown, 1)
 		s.run(s.Submit(shardtest.Terms(10, 10)), 20*time.Minute)
+	},
+	"more hands than a job's times are averaged over": func(s stage) {
+		s.Step, s.Work = time.Second, func(id ident.Task) time.Duration { return time.Duration(3+id%3) * time.Second }
+		s.Enroll(24, 1)
+		s.run(s.Submit(shardtest.Terms(140, 140)), time.Hour)
 	},
 	"large results": func(s stage) {
 		s.misbehave(s.Enroll(4, 1), func(r *exchange.Report) bool { r.Sealed = append(r.Sealed, make([]byte, 4000)...); return true }, 1)
@@ -229,14 +240,14 @@ func lateMerges(s stage) {
 }
 
 // stuckCombines leaves wide combines to owners who have little room, or have read one of their inputs.
-func stuckCombines(s stage) {
+func stuckCombines(s stage, newcomers int) {
 	s.Step = 200 * time.Millisecond
 	s.Enroll(64, 1)
 	away(s.Machines[8:], forever)
 	j := s.Submit(shardtest.Terms(40, 40))
 	s.RunFor(1600 * time.Millisecond)
 	s.Merge(1, 2)
-	s.Enroll(1, 1)
+	s.Enroll(newcomers, 1)
 	s.run(j, time.Minute)
 }
 
