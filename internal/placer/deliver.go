@@ -29,7 +29,7 @@ var deliveryLists = sync.Pool{New: func() any { return new([]delivery) }}
 
 // startDeliverers lets more than one core write the answers that come over one link.
 func (p *placer) startDeliverers() {
-	count := min(runtime.GOMAXPROCS(0), 8)
+	count := min(runtime.NumCPU(), 8)
 	p.verdicts = make(chan verdictBatch, 4*count)
 	for range count {
 		p.tasks.Go(func() {

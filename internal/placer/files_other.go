@@ -2,11 +2,6 @@
 
 package placer
 
-import (
-	"math"
-	"time"
-)
-
-func cpuTime() (time.Duration, bool) { return 0, false }
+import "math"
 
 func openFileLimit() int { return math.MaxInt32 }

@@ -1,9 +1,8 @@
 //go:build unix
 
-package placer
+package processors
 
 import (
-	"math"
 	"syscall"
 	"time"
 )
@@ -13,13 +12,4 @@ func cpuTime() (time.Duration, bool) {
 	var usage syscall.Rusage
 	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err == nil
-}
-
-// openFileLimit is how many files the process may have open.
-func openFileLimit() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
-	}
-	return int(min(limit.Cur, math.MaxInt32))
 }
