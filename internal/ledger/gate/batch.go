@@ -3,6 +3,7 @@ package gate
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"capline/internal/core/shard"
 	"capline/internal/ident"
@@ -53,6 +54,8 @@ type batch struct {
 	// suspects wait for the entry without being in it. screened has the machines whose turns in it were suspects.
 	suspects []suspect
 	screened []ident.Machine
+	// quickest is the least time that any of the turns says it worked, or zero if none says.
+	quickest time.Duration
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -61,7 +64,18 @@ func (b *batch) reset() {
 	clear(b.turns)
 	clear(b.calls)
 	b.steps, b.turns, b.calls = b.steps[:0], b.turns[:0], b.calls[:0]
-	b.suspects, b.screened = nil, nil
+	b.suspects, b.screened, b.quickest = nil, nil, 0
+}
+
+func (b *batch) noteWork(worked time.Duration) {
+	if worked > 0 && (b.quickest == 0 || worked < b.quickest) {
+		b.quickest = worked
+	}
+}
+
+// spacing is how long after this batch's entry the next should wait.
+func (b *batch) spacing() time.Duration {
+	return min(max(b.quickest/workPerSpacing, leastSpacing), mostSpacing)
 }
 
 // A queue holds the batches that are not proposed yet. Only the last still grows.
@@ -88,6 +102,7 @@ func (q *queue) add(more *batch) bool {
 	last.calls = append(last.calls, more.calls...)
 	last.suspects = append(last.suspects, more.suspects...)
 	last.screened = append(last.screened, more.screened...)
+	last.noteWork(more.quickest)
 	q.calls += len(more.calls)
 	return true
 }

@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -132,6 +133,7 @@ func (l *link) stage() {
 	}
 	staged.steps = shard.AppendTurn(staged.steps, f.Machine, f.Enrollment, &l.request)
 	staged.turns = append(staged.turns, t)
+	staged.noteWork(time.Duration(min(l.request.WorkedMicros, math.MaxUint32)) * time.Microsecond)
 }
 
 func (l *link) heartbeat() {

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// spacing is the least time between two entries. An entry costs a write and an fsync on every replica,
+	// Entries are spaced. An entry costs a write and an fsync on every replica,
 	// however small it is, so requests that come close together share one. A lone request waits for nothing.
-	spacing = 2 * time.Millisecond
+	// Machines whose hands take long lose nothing by a wider spacing, so it grows with the quickest of them.
+	leastSpacing, mostSpacing = 2 * time.Millisecond, 8 * time.Millisecond
+	workPerSpacing            = 200
 	// maxInFlight lets entries overlap on a slow disk or a long link.
 	maxInFlight = 4
 
@@ -156,6 +158,7 @@ func (s *Shard) proposeNext(due bool) {
 		elapsed = min(now.Sub(s.proposed), maxElapsed)
 	}
 	s.proposed = now
+	spacing := b.spacing()
 	s.command = append(shard.NewCommand(s.command, now, elapsed, serving), b.steps...)
 	s.group.Propose(s.command, func(applied replica.Applied[[]shard.Outcome], err error) {
 		if err == nil {
