@@ -13,7 +13,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. |
 | [shard-time-and-hands.md](shard-time-and-hands.md) | Time counts only while a shard serves, deadlines belong to hands, and benching starts at once. |
 | [hand-size.md](hand-size.md) | Hands and deadlines go only by timings that can be trusted, and a step in the log turns on new rules. |
-| [quick-liars.md](quick-liars.md) | Owners who outpace the rest are no evidence about a function, and wait while they disagree. |
+| [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function, and owners who are far ahead wait while those disagree. |
 | [lottery.md](lottery.md) | Idle machines are parked and woken by lot, with one chance for each enrollment. |
 | [steering.md](steering.md) | A card that is put back goes by invitation, since polling beat the lottery. |
 | [audit.md](audit.md) | The audit has its own copy of the rules, and a third verdict for merges. |

@@ -7,7 +7,7 @@ others' speed, and a sound job was held within 3 s as "not deterministic". No ea
 
 Nothing can refute a liar until two honest owners have done the same task, and with uniform draws that comes late. Until then it counts as proven.
 
-## Three steps, each found by the failure of the one before
+## Four steps, each found by the failure of the one before
 The test has 1,000 honest owners, and liars of four kinds: 10 and 100 instant ones, 10 with a hundred machines each, and 200 at five times the speed.
 
 1. **Comparisons count only between owners who have read at most twice the mean.** The false hold went. The job then finished with a
@@ -15,6 +15,12 @@ The test has 1,000 honest owners, and liars of four kinds: 10 and 100 instant on
 2. **While the quick owners' comparisons mostly disagree, those owners wait** until the others have caught up. The first three kinds passed.
    The 200 still did about two fifths of the work, and a combine was given up in the first seed.
 3. **Meanwhile no fault counts towards the eleven.** The limit of 24 readers still holds. All four kinds pass in 40 seeds each.
+4. The drill itself, `quick-liars`, was still held. Its liars made 141 comparisons among themselves before most honest machines had reported once, and before
+   they had read twice the mean. **So comparisons count only once most readers have reported, and only between owners at or under the mean.**
+   The drill finishes in 31 s at 5.0 reads a group.
+
+A function that really is not deterministic is held a little later. On 3,800 machines a job of 300,000 groups has 15,263 reads by then, where it had 11,523,
+and one of 20,000 has 6,431 against 5,116.
 
 ## Options not built
 - Weighting each comparison by its owners' reads. The honest pairs are then few and heavy, so 48 comparisons would too often hold none.

@@ -21,14 +21,15 @@ type budget struct {
 	largestExposure uint32
 }
 
-// An account is an owner's count of distinct groups, under two flags.
+// An account is an owner's count of distinct groups, under three flags.
 type account uint32
 
 const (
 	// mayRetake is set once the owner has left an attempt unanswered, so that it is worth a draw even when full.
 	mayRetake account = 1 << (31 - iota)
 	hasFailed
-	accountFlags = mayRetake | hasFailed
+	hasReported
+	accountFlags = mayRetake | hasFailed | hasReported
 )
 
 func (a account) reads() uint32 { return uint32(a &^ accountFlags) }

@@ -43,9 +43,10 @@ type health struct {
 	FailingOwners uint32                        `json:"failing_owners"`
 	Causes        [exchange.FailureKinds]uint64 `json:"causes"`
 	// Comparisons counts tasks that have had a second report, and Disagreements those where it differed.
-	Comparisons   uint32 `json:"comparisons"`
-	Disagreements uint32 `json:"disagreements"`
-	// Discord takes the place of those two where an owner has outpaced the others. See Reined.
+	Comparisons     uint32 `json:"comparisons"`
+	Disagreements   uint32 `json:"disagreements"`
+	ReportingOwners uint32 `json:"reporting_owners,omitempty"`
+	// Discord takes the place of the comparisons between hasty reports.
 	Discord       uint8                         `json:"discord,omitempty"`
 	GivenUp       uint32                        `json:"given_up"`
 	GivenUpCauses [exchange.FailureKinds]uint64 `json:"given_up_causes"`
@@ -122,7 +123,7 @@ func (j *Job) noteFailure(owner ident.Enrollment, failure exchange.Failure) {
 // noteComparison holds the job when four pairs in five disagree. It would take about a quarter of the owners lying to cause that.
 func (j *Job) noteComparison(attempts []attempt, agreed bool) {
 	h := &j.health
-	if j.world.Rules >= SecondRules && slices.ContainsFunc(attempts, func(a attempt) bool { return j.outpacesOthers(a.enrollment()) }) {
+	if j.world.Rules >= SecondRules && j.hasty(attempts) {
 		h.noteHasty(agreed)
 		return
 	}

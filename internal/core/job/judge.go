@@ -68,6 +68,7 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 	}
 	a.setStage(reported)
 	j.noteAttempt(transcript.Report, e, id, answerNumber(attempts, a.answer))
+	j.noteReporter(j.owner(e))
 	if earlier == 1 {
 		j.noteComparison(attempts, agreed)
 	}

@@ -274,3 +274,19 @@ func TestAFewQuickLiarsCannotMakeASoundFunctionLookBroken(t *testing.T) {
 		}
 	}
 }
+
+func TestLiarsWhoAnswerBeforeAnyoneElseDoNotHoldAJob(t *testing.T) {
+	for _, groups := range []uint32{2000, 60000} {
+		for seed := range uint64(2) {
+			f := shardtest.New(seed)
+			f.Step, f.Work = 20*time.Millisecond, func(id ident.Task) time.Duration { return time.Duration(200+id%600) * time.Millisecond }
+			f.Enroll(2000, 1)
+			for _, m := range f.Enroll(700, 1) {
+				m.Speed, m.Misbehave = 5, lie(f)
+			}
+			j := f.Submit(shardtest.Terms(groups, groups/100))
+			finish(t, f, j, time.Hour)
+			checkResults(t, j)
+		}
+	}
+}
