@@ -23,6 +23,7 @@ import (
 	"capline/internal/function"
 	"capline/internal/ident"
 	"capline/internal/keys"
+	"capline/internal/pki"
 	"capline/internal/wire"
 )
 
@@ -49,8 +50,9 @@ type Config struct {
 	Fresh bool
 	Hooks Hooks
 
-	// haste halves the stay away from home so many times, for tests.
-	haste uint
+	// For tests: haste halves the waits before a move so many times, and siblings stands in for pki.Siblings.
+	haste    uint
+	siblings func(context.Context, string, net.Addr) []string
 }
 
 // Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
@@ -156,6 +158,9 @@ func New(identity Identity, config Config) (*Agent, error) {
 	}
 	config.Cores = min(max(config.Cores, 1), exchange.MaxHand)
 	config.Memory = cmp.Or(max(config.Memory, 0), DefaultMemory)
+	if config.siblings == nil {
+		config.siblings = pki.Siblings
+	}
 	if config.Loader == nil {
 		config.Loader = new(function.Loader)
 	}

@@ -78,7 +78,7 @@ func (a *Agent) newLink(to move, strain int) *link {
 		rank: to.rank, address: a.placers[to.rank], conn: to.conn,
 		patience:  backOff(leastPatience, mostPatience, strain),
 		stay:      backOff(shortestStay, longestStay, 2*strain),
-		inputWait: jitter(shortestInputWait),
+		inputWait: jitter(shortestInputWait >> a.config.haste),
 	}
 	l.home.putOff(a.now(), a.shortestAway(), longestAway)
 	return l
@@ -117,25 +117,19 @@ func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
 	}
 }
 
-// dial connects to a placer. The handshake runs on a goroutine of its own, whose large stack is then freed.
+// dial connects to a placer. If it is turned away, it tries one other placer that has the same name.
 func (a *Agent) dial(ctx context.Context, address string, patience time.Duration, terms ...string) (conn *tls.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	done := make(chan struct{})
-	go func() {
+	go func() { // whose large stack is then freed
 		defer close(done)
-		var raw net.Conn
-		if raw, err = pki.DialTCP(ctx, address); err != nil {
+		var reached net.Addr
+		if conn, reached, err = a.handshake(ctx, address, terms); err == nil || reached == nil || ctx.Err() != nil {
 			return
 		}
-		if wrap := a.config.Hooks.WrapConn; wrap != nil {
-			raw = wrap(raw)
-		}
-		config := a.token.Cluster.CA.Client().TLS(pki.Placer, wire.MachineProtocol)
-		config.NextProtos = append(config.NextProtos, terms...)
-		conn = tls.Client(raw, config)
-		if err = conn.HandshakeContext(ctx); err != nil {
-			_ = raw.Close()
+		if others := a.config.siblings(ctx, address, reached); len(others) > 0 {
+			conn, _, err = a.handshake(ctx, others[rand.N(len(others))], terms)
 		}
 	}()
 	<-done
@@ -143,6 +137,24 @@ func (a *Agent) dial(ctx context.Context, address string, patience time.Duration
 		err = fmt.Errorf("the placer refused this machine, most likely because it is full (%w)", err)
 	}
 	return conn, err
+}
+
+func (a *Agent) handshake(ctx context.Context, address string, terms []string) (_ *tls.Conn, reached net.Addr, _ error) {
+	raw, err := pki.DialTCP(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	if wrap := a.config.Hooks.WrapConn; wrap != nil {
+		raw = wrap(raw)
+	}
+	config := a.token.Cluster.CA.Client().TLS(pki.Placer, wire.MachineProtocol)
+	config.NextProtos = append(config.NextProtos, terms...)
+	conn := tls.Client(raw, config)
+	if err = conn.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		conn = nil
+	}
+	return conn, raw.RemoteAddr(), err
 }
 
 // SendVia sends a copy of a request through another placer, on a connection of its own, and waits for the answer.

@@ -1,7 +1,18 @@
 package agent
 
-// Homesick makes a machine try its first placer again after about a second.
-func Homesick(config Config) Config {
+import (
+	"context"
+	"net"
+)
+
+// Hasty makes a machine try other placers after about a second.
+func Hasty(config Config) Config {
 	config.haste = 4
+	return config
+}
+
+// SharingAName makes each of a machine's placers seem to share its name with another.
+func SharingAName(config Config, other string) Config {
+	config.siblings = func(context.Context, string, net.Addr) []string { return []string{other} }
 	return config
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"time"
 
 	"capline/internal/wire"
@@ -56,17 +57,17 @@ func (a *Agent) considerMoving(now, owedSince moment) {
 func (a *Agent) shortestAway() time.Duration { return shortestAway >> a.config.haste }
 
 // starving reports that the placer has long sent nothing of some records or a module that it owes.
+// The wait doubles each time that a hand has to be asked for again, so input that is slow everywhere does arrive.
 func (a *Agent) starving(now moment) bool {
-	since := never
-	if module := a.link.module; module != nil {
-		since = module.progressAt
+	late := func(h *hand, progressAt moment) bool {
+		return now-progressAt >= backOff(a.link.inputWait, never, h.stalls)
 	}
-	for _, lane := range a.lanes {
-		if lane.hand != nil && lane.hand.stage == arriving {
-			since = min(since, lane.progressAt)
-		}
+	if module := a.link.module; module != nil && a.working != nil && late(a.working, module.progressAt) {
+		return true
 	}
-	return now-since >= a.link.inputWait
+	return slices.ContainsFunc(a.lanes, func(l *lane) bool {
+		return l.hand != nil && l.hand.stage == arriving && late(l.hand, l.progressAt)
+	})
 }
 
 // scout dials a placer in the background, and ends the link in its favour if it is fit and still wanted.

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/internal/agent"
 	"capline/internal/blob"
 	"capline/internal/edgetest"
 	"capline/internal/ident"
+	"capline/internal/wire"
 )
 
 func whereabouts(fleet []*edgetest.Machine) (placers []string) {
@@ -35,7 +37,7 @@ func TestMachinesSpreadEvenlyAlsoAfterAPlacerDiesAndComesBack(t *testing.T) {
 	const machines = 360
 	var fleet []*edgetest.Machine
 	for m := range ident.Machine(machines) {
-		fleet = append(fleet, c.AddMachine(m+1, agent.Homesick(agent.Config{})))
+		fleet = append(fleet, c.AddMachine(m+1, agent.Hasty(agent.Config{})))
 	}
 	awaitEven := func(when string, placers ...*edgetest.Placer) {
 		c.Await("the load is even "+when, func() bool {
@@ -139,6 +141,35 @@ func TestNoMachineMovesWhenTheStoreIsSlowForAll(t *testing.T) {
 	}
 	close(store.freed)
 	job.AwaitResults(builtIn)
+}
+
+func TestInputThatIsSlowAtPlacersThatSeemFitStillArrives(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	real := c.AddPlacer()
+	dawdle := func(kind wire.Kind, frame []byte) []byte {
+		if kind == wire.KindPiece {
+			time.Sleep(2 * time.Second)
+		}
+		return frame
+	}
+	placers := []string{meddle(c, real.Address, dawdle), meddle(c, real.Address, dawdle)}
+	c.AddMachine(1, agent.Hasty(agent.Config{Placers: placers}))
+	job := c.Upload(1, 100, nil)
+	c.Ledger.Open(job)
+	job.AwaitResults(builtIn)
+}
+
+func TestAMachineThatIsTurnedAwayTriesAnotherPlacerOfTheSameName(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	other := c.AddPlacer()
+	c.OpenFiles = 4 // room for three connections
+	full := c.AddPlacer()
+	for m := range ident.Machine(10) {
+		c.AddMachine(m+1, agent.SharingAName(agent.Config{Placers: []string{full.Address}}, other.Address))
+	}
+	c.Await("all have a placer", func() bool { return full.Metric("machines_parked")+other.Metric("machines_parked") == 10 })
 }
 
 type closeCounter struct {

@@ -34,6 +34,22 @@ func (c *Credential) Client() Client { return Client{root: c.root, credential: c
 // DialTCP makes every outbound connection. It goes through the SOCKS5 proxy in ALL_PROXY, if that is set.
 func DialTCP(ctx context.Context, addr string) (net.Conn, error) { return proxy.Dial(ctx, "tcp", addr) }
 
+// Siblings returns the addresses that addr's name stands for, other than the one that was reached.
+// Behind a proxy there are none, since names are the proxy's to look up.
+func Siblings(ctx context.Context, addr string, reached net.Addr) (others []string) {
+	name, port, err := net.SplitHostPort(addr)
+	if err != nil || proxy.FromEnvironment() != proxy.Direct {
+		return nil
+	}
+	hosts, _ := net.DefaultResolver.LookupHost(ctx, name) // a failure leaves none
+	for _, host := range hosts {
+		if other := net.JoinHostPort(host, port); other != reached.String() {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
 // Dial connects to a server that has the role, and agrees on the protocol.
 func (c Client) Dial(ctx context.Context, addr string, role Role, protocol string) (*tls.Conn, error) {
 	timeout := handshakeTimeout
