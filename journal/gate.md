@@ -37,7 +37,7 @@ if that has passed. One run each, at one task a request over six shards, load av
 We expected 2 ms to save far more than it did. Six shards still make up to 3,000 entries a second, and at 100,000 requests a second
 the load generator already sent in bursts about a millisecond apart. Five milliseconds saves a fifth to a third of the CPU,
 but doubles the median wait, and its one run broke the 25 ms goal at p99. We kept 2 ms, since CPU is not short at the rates at
-which spacing matters. It is the first constant to revisit if it ever is.
+which spacing matters. Later it came to follow the length of the hands: see `speed.md`.
 
 Pacing by time was chosen over "one entry in flight", which needs no constant, because that rule gives a shard one entry for
 each round trip, and with 80 ms between nodes adds half a round trip to every request. That was reasoned, not measured.

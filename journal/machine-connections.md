@@ -34,6 +34,8 @@ its resident memory stays over the budget before the placer has stored anything 
 reader, a liveness probe and flow control of our own. A real placer with 6,563 working machines held 13 KiB of heap and
 stack for each, and its private memory peaked at 28 KiB for each, upload buffers included.
 
+The reading goroutine has since gone too: see `speed.md`.
+
 ## No goroutine for writing
 Answers arrive in batches, on the goroutine of a ledger link, and one slow reader must not hold up its batch. A writing
 goroutine for each connection would cost a stack and a wake-up for every answer. Instead the socket under TLS never
@@ -68,4 +70,4 @@ Two first guesses were wrong:
   asked again elsewhere, and the store worked for connections that had gone. Reads now end with their connection,
   and machines wait 40 s for records.
 - Machines stayed wherever they had fled to, so that paused placer had no machines after it resumed. A machine now goes back
-  to its first choice after about ten minutes.
+  to its first choice. Ten minutes proved too long to wait for that: see `even-placers.md`.

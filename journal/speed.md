@@ -34,10 +34,49 @@ spare, Go wakes a thread for every few microseconds of work.
 Growing by scheduling delay was the first idea and the wrong one. Delay also rises when the host is crowded, and more threads then only add contention:
 `capacity` cost 24 µs that way, and 19 to 20 µs by use. Against the fleet's gauge the last row is the best of the four.
 
+## 4. A goroutine for each connection
+One task a request still cost 79 to 87 µs a grant, against a target of 70. `perf`, which sees the kernel too, put 9% of a placer in Go's scheduler,
+8% in its monitor thread, and 30% in reading, with a second `read` each cycle that found nothing. The monitor is woken by an ordinary
+system call after an idle spell, and then looks in every 20 µs.
+
+Package `poll` takes machines' sockets away from the scheduler. It goes round those that have bytes at most every 2 ms, under the same `crypto/tls`, and
+makes calls that cannot block without announcing them. The 2 ms replaced the pause between writes to a ledger. An idle connection has no stack and no buffer.
+
+To escape the host's drift, each placer **of one run** was a different build, and CPU was taken over 8 s of steady work. One figure for each placer, from two runs at one task a request and one of `brackwater-one`:
+
+| placer | µs a grant, one task a request | private MiB for 15,600 machines | µs a grant, `brackwater-one` |
+|---|---|---|---|
+| a goroutine each (first release) | 55.8, 55.0, 57.9 | 273 to 281 | 322, 328 |
+| rounds, on two processors or more | 40.5 to 43.4 (seven) | 144 to 189 | 180, 179 |
+| **rounds, on one processor** | 35.6, 37.7; and 62.3, 52.1 | 128 to 175 | 142, 138 |
+| rounds, with huge pages forced on the heap | 37.8; on one processor 34.4 | 263; 189 | |
+
+The two high figures were the same placer's in both runs, and we did not find why. The governor may now go down to one processor.
+Under it, all eight placers cost 39 to 42 µs in two later runs, so one processor is a gain mainly at light load. Huge pages buy a tenth of the CPU with half as much
+memory again, and are left to the operator's kernel. The goroutine design stays in `poll`, for systems without epoll.
+
+Not built: io_uring, since entering the kernel is under 2% of the profile and the rest of a `send` is TCP, which it would still run. Nor a library's event loop
+(gnet, netpoll), which would own the listener that HTTP shares. Agents could delay their ACKs, which loopback charges to the placer, but that only moves the cost to the fleet.
+
+**A mistake that `capacity` caught.** A round corks the links, so that its requests leave in one write. At first a cork also held a writer that was awake. At saturation rounds follow
+each other at once, so the writer starved: 400,000 to 580,000 grants a second against about 680,000, and a stall of 2.1 s. A cork now only withholds the wake-up.
+
+## 5. The ledger's wake-ups
+At light load over half of a ledger's time is the scheduler and its threads' sleeping and waking, and it is spent for each entry, not each request.
+
+| option | gain | price |
+|---|---|---|
+| the placers' governor of processors | 156 to 126 µs a grant in a short `brackwater-tenth` | median wait 5.0 to 8.5 ms; one run of `capacity` a quarter slower. **Rejected** |
+| huge pages, on a follower | 4.3 to 4.2 µs | not worth having |
+| 5 ms between all entries | see `gate.md` | quick tasks pay for it |
+| **between 2 and 8 ms: a two-hundredth of the quickest hand that the entry reports** | `brackwater-one` 205 to 147 µs; one task a request 20.8 to 19.2 | a short `brackwater-tenth` did not move: median 4.5 and 4.7 ms |
+
+Taking the quickest hand means that no machine can slow others by claiming to be slow.
+
 ## What is left at one task a request
-Half of a placer's time is now one `read` and one `write` a cycle, and on loopback the write includes the receiver's side of TCP. The rest is
-cache misses on 15,000 connections' TLS state. The ledgers take about a quarter of the total. A lighter framing is already in
-(`machine-connections.md`). What remains untried is batching the system calls, with io_uring or an event loop under `crypto/tls`.
+The whole drill now gives 111,600 grants a second at 65.9 µs: 44.3 at placers and 21.7 at ledgers, with the fleet's gauge at 128. A placer peaks at 273 MiB, or 18 KiB a machine.
+Two fifths of its time is the one `send`, which on loopback includes the receiver's side of TCP. The rest is flat: the first touch of each of a connection's
+thirty or so structures, in the kernel, in `crypto/tls` and in ours, costs about 1% apiece.
 
 ## Memory at a placer
 In `brackwater-fifty` a placer peaked at 948 MiB for 5,120 machines. Its live heap was 120 MB; the rest was 256 MiB of upload buffers, and the collector
