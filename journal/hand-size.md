@@ -38,7 +38,8 @@ The third guard, which was the first thought of, did nothing. With uneven tasks 
 | **never quicker than the mean** | 36.2 | 35 s | 4.004 |
 | a large hand falls due as if it were a normal one | 35.9 | 45 s | 4.015 |
 
-The last spends budget on a mistake that the chosen row does not make. The price of the choice is smaller hands, and so more requests, for machines that really are quick.
+The last spends budget on a mistake that the chosen row does not make. The price is smaller hands. On `capacity` the limit on growth takes the requests from 330,000 and 360,000 to 443,000 and 494,000,
+and a grant from 10.2 and 11.5 µs to 11.0 and 12.0. The other rules cost nothing that two runs could show.
 `heavy-tail` now takes 40 s. It was 98.8% done after 24 s, and a slow machine needs 10 s for one long task and 10 s for one long combine.
 
 Skipping the timings that span an outage was rejected unbuilt: with tasks longer than the gaps between outages no machine would ever count as proven.
