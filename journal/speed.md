@@ -60,6 +60,7 @@ Not built: io_uring, since entering the kernel is under 2% of the profile and th
 
 **A mistake that `capacity` caught.** A round corks the links, so that its requests leave in one write. At first a cork also held a writer that was awake. At saturation rounds follow
 each other at once, so the writer starved: 400,000 to 580,000 grants a second against about 680,000, and a stall of 2.1 s. A cork now only withholds the wake-up.
+The next four runs gave 536,000 to 688,000, against 634,000 and 724,000 for the release. The ledgers had changed too, so not all of either gap is the placer's.
 
 ## 5. The ledger's wake-ups
 At light load over half of a ledger's time is the scheduler and its threads' sleeping and waking, and it is spent for each entry, not each request.
@@ -77,6 +78,9 @@ Taking the quickest hand means that no machine can slow others by claiming to be
 The whole drill now gives 111,600 grants a second at 65.9 µs: 44.3 at placers and 21.7 at ledgers, with the fleet's gauge at 128. A placer peaks at 273 MiB, or 18 KiB a machine.
 Two fifths of its time is the one `send`, which on loopback includes the receiver's side of TCP. The rest is flat: the first touch of each of a connection's
 thirty or so structures, in the kernel, in `crypto/tls` and in ours, costs about 1% apiece.
+
+In one last pair with the release, `capacity` cost 16.3 µs a grant in both, and `real-sizes` gave 1,425 MB/s against 1,361, but with a p99 wait of 1.7 s against 0.5,
+which we did not trace. The whole of `brackwater-tenth` had a p99 wait of 15 ms, and cost 210 µs a grant against 260.
 
 ## Memory at a placer
 In `brackwater-fifty` a placer peaked at 948 MiB for 5,120 machines. Its live heap was 120 MB; the rest was 256 MiB of upload buffers, and the collector
