@@ -34,6 +34,11 @@ A finished job of 250,000 groups with the built-in classifier came to 110 bytes 
 being read. A ledger now also gives Go its limit. [The gate's journal](gate.md#the-garbage-collector) rejected a fixed one as a guess, but this one
 is the machine's own, and the alternative to collecting often there is being killed.
 
+## Who is cancelled
+Cancelling frees nothing until the job is archived, so the first rule could cancel one job after another. Past 85% it took any job at twice its reservation,
+and 220,000 owners' accounts alone make a small job that. And when the large job's shard missed a measurement, its last size still counted while it could not be chosen.
+Now a silent shard's jobs count as ended, and a job pays for ended ones only if its own excess is over 1% of the memory.
+
 ## Not done
 There are no quotas, so one customer can take all the room; the reference load is itself one customer's. The refusal comes after
 the upload, which is kept. Sizes are estimates from the tables' lengths, not the allocator's figures.

@@ -26,6 +26,8 @@ const (
 	shedPercent = 70
 	// brimPercent is where that no longer waits for ended jobs to be archived.
 	brimPercent = 85
+	// smallPercent is an excess too small to be worth cancelling a job for meanwhile.
+	smallPercent = 1
 	// archivesPercent is for the archives that are being read.
 	archivesPercent = 20
 )

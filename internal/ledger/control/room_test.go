@@ -112,6 +112,9 @@ func TestOnlyTheJobFurthestPastItsReservationIsShedAndOnlyInNeed(t *testing.T) {
 		"within their reservations":   {running(1, 300, 300), running(2, 300, 400), 0},
 		"a little over, behind one":   {ended, running(2, 100, 90), 0},
 		"far over, behind one":        {ended, running(2, 100, 1), 2},
+		"tiny, behind a vast one":     {usage{All: load{440, 440}}, running(2, 4, 1), 0},
+		"beside one that is silent":   {running(1, 360, 1).unanswered(), running(2, 50, 40), 0},
+		"far over, beside that one":   {running(1, 360, 1).unanswered(), running(2, 150, 1), 2},
 	} {
 		r := newRoom(1000)
 		r.usage[1], r.usage[2] = test.first, test.second

@@ -30,6 +30,13 @@ type usage struct {
 	Worst  overgrown
 }
 
+// unanswered is what to assume of a shard that no longer answers. Its replicas still hold its jobs, but none can be cancelled.
+// They count as ended, or jobs on other shards would be cancelled in their place.
+func (u usage) unanswered() usage {
+	u.Running, u.Worst = load{}, overgrown{}
+	return u
+}
+
 // An overgrown job takes more memory than it reserved.
 type overgrown struct {
 	Job             ident.Job
@@ -89,9 +96,8 @@ func (s *Server) measure(ctx context.Context, id ident.Shard) {
 	defer s.room.mu.Unlock()
 	if err == nil {
 		s.room.memory[u.Node] = u.Memory
-	} else { // Its replicas still hold its jobs, but none of them grows or can be cancelled.
-		u = s.room.usage[id]
-		u.Worst = overgrown{}
+	} else {
+		u = s.room.usage[id].unanswered()
 	}
 	s.room.usage[id] = u
 }
@@ -109,9 +115,9 @@ func (r *room) mustShed(current layout.Layout) (worst overgrown, found bool) {
 	for _, group := range current.Groups {
 		o := r.usage[group.ID].Worst
 		for _, node := range group.Members {
-			// A job that is only a little over is not made to pay for one that is already on its way out.
+			// A job that is small, or only a little over, is not made to pay for one that is already on its way out.
 			short := running[node].peak() > r.percentOf(node, shedPercent) ||
-				all[node].peak() > r.percentOf(node, brimPercent) && o.excess() > o.Reserved
+				all[node].peak() > r.percentOf(node, brimPercent) && o.excess() > max(o.Reserved, r.percentOf(node, smallPercent))
 			if short && o.excess() > worst.excess() {
 				worst, found = o, true
 			}
