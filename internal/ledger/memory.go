@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"capline/internal/hostmemory"
 )
 
 const (
@@ -22,13 +22,7 @@ func usableMemory() int64 {
 	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
 		return limit
 	}
-	least := uint64(math.MaxInt64)
-	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
-		if bytes, err := limit(); err == nil {
-			least = min(least, bytes)
-		}
-	}
-	return int64(least / 10 * 9)
+	return hostmemory.Total() / 10 * 9
 }
 
 // PaceCollector sets the garbage collector for a ledger's heap, until ctx ends. GOGC in the environment overrides it.
