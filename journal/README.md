@@ -13,7 +13,8 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. |
 | [shard-time-and-hands.md](shard-time-and-hands.md) | Time counts only while a shard serves, deadlines belong to hands, and benching starts at once. |
 | [hand-size.md](hand-size.md) | Hands and deadlines go only by timings that can be trusted, and a step in the log turns on new rules. |
-| [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function, and owners who are far ahead wait while those disagree. |
+| [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function, or against a task. |
+| [given-back.md](given-back.md) | A job is held for lack of memory only if it fits nowhere, and small machines still rest. |
 | [lottery.md](lottery.md) | Idle machines are parked and woken by lot, with one chance for each enrollment. |
 | [steering.md](steering.md) | A card that is put back goes by invitation, since polling beat the lottery. |
 | [audit.md](audit.md) | The audit has its own copy of the rules, and a third verdict for merges. |

@@ -42,6 +42,9 @@ The last spends budget on a mistake that the chosen row does not make. The price
 and a grant from 10.2 and 11.5 µs to 11.0 and 12.0. The other rules cost nothing that two runs could show.
 `heavy-tail` now takes 40 s. It was 98.8% done after 24 s, and a slow machine needs 10 s for one long task and 10 s for one long combine.
 
+"Never" proved too long. Ten machines a thousand times quicker than 300 others got two tasks a round trip, and a simulated job took 862 s where the first rules took 84.
+A machine's own pace now counts once it rests on 16 hands. That job takes 87 s, and four jobs with tasks of 1 ms to 5 or 50 s moved by under 3% (3 seeds).
+
 Skipping the timings that span an outage was rejected unbuilt: with tasks longer than the gaps between outages no machine would ever count as proven.
 A machine's word is otherwise never allowed to lengthen its time, since that would buy a hoarder longer deadlines for nothing.
 

@@ -9,31 +9,39 @@ import (
 
 // Lying takes no time, so a few liars can make most of a job's first reports before any of them can be refuted.
 // They could then get a sound function held, and sound tasks given up. So hasty reports are no evidence about
-// the function, and while they mostly disagree, owners who are far ahead wait for the others to catch up.
+// the function, and while they mostly disagree, no fault counts against a task.
 
-const (
-	// discordToRein is by how many hasty disagreements must lately have outnumbered hasty agreements.
-	discordToRein, mostDiscord = 16, 64
-	// reinSlackens is how long cards may lie undealt before even those owners get a hand.
-	reinSlackens = 300 * time.Millisecond
-)
+// leastDiscord is by how many hasty disagreements must lately have outnumbered hasty agreements.
+const leastDiscord, mostDiscord = 16, 64
 
-// outpaces reports whether an enrollment's owner has read more than so many times as much of the job as the mean reader.
-func (j *Job) outpaces(e ident.Enrollment, times int64) bool {
-	return (int64(j.Exposure(e))-1)*int64(j.readers) > times*j.reads
+// awaitFleet is how long after a job's first result the reachable owners are expected to join in. Some may never take work.
+const awaitFleet = 2 * time.Minute
+
+// outpaces reports whether an attempt's owner has read more of the job than the mean reader, by over one group and over a third.
+// With no such margin, a few slow owners would put all the others ahead.
+func (j *Job) outpaces(a attempt) bool {
+	read, readers := int64(j.Exposure(a.enrollment())), int64(j.readers)
+	return (read-1)*readers > j.reads && 3*read*readers > 4*j.reads
 }
 
 func (j *Job) noteReporter(owner ident.Enrollment) {
 	if j.world.Rules >= SecondRules && j.accounts[owner]&hasReported == 0 {
 		j.accounts[owner] |= hasReported
-		j.health.ReportingOwners++
+		if j.health.ReportingOwners++; j.health.ReportingOwners == 1 {
+			j.health.AwaitedOwners = min(uint32(len(j.world.Roster.Census().Reachable)/2), j.terms().Groups)
+			j.health.AwaitedUntil = j.world.Now + awaitFleet
+		}
 	}
+}
+
+// early reports whether few of the fleet have reported yet. While the others are busy, liars may be a job's only readers.
+func (j *Job) early() bool {
+	return j.health.ReportingOwners < j.health.AwaitedOwners && j.world.Now < j.health.AwaitedUntil
 }
 
 // hasty reports whether a task's reports have come ahead of most owners' first, or from an owner who is ahead of the mean.
 func (j *Job) hasty(attempts []attempt) bool {
-	return 2*j.health.ReportingOwners <= j.readers ||
-		slices.ContainsFunc(attempts, func(a attempt) bool { return j.outpaces(a.enrollment(), 1) })
+	return j.early() || 2*j.health.ReportingOwners <= j.readers || slices.ContainsFunc(attempts, j.outpaces)
 }
 
 func (h *health) noteHasty(agreed bool) {
@@ -45,9 +53,4 @@ func (h *health) noteHasty(agreed bool) {
 }
 
 // discordant is a sign that liars are at work, and have yet to be told from the proven machines.
-func (h *health) discordant() bool { return h.Discord >= discordToRein }
-
-// Reined reports whether an enrollment should be dealt nothing for now.
-func (j *Job) Reined(e ident.Enrollment) bool {
-	return j.health.discordant() && !j.tolerated && j.Undealt() < reinSlackens && j.outpaces(e, 2)
-}
+func (h *health) discordant() bool { return h.Discord >= leastDiscord }

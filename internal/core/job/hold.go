@@ -46,6 +46,9 @@ type health struct {
 	Comparisons     uint32 `json:"comparisons"`
 	Disagreements   uint32 `json:"disagreements"`
 	ReportingOwners uint32 `json:"reporting_owners,omitempty"`
+	// Reports are early until AwaitedOwners have reported, or AwaitedUntil.
+	AwaitedOwners uint32        `json:"awaited_owners,omitempty"`
+	AwaitedUntil  time.Duration `json:"awaited_until,omitempty"`
 	// Discord takes the place of the comparisons between hasty reports.
 	Discord       uint8                         `json:"discord,omitempty"`
 	GivenUp       uint32                        `json:"given_up"`
@@ -115,9 +118,17 @@ func (j *Job) noteFailure(owner ident.Enrollment, failure exchange.Failure) {
 		j.accounts[owner] |= hasFailed
 		h.FailingOwners++
 	}
-	if h.Failures >= leastFailures && 2*h.Failures > j.grants && 2*h.FailingOwners > j.readers && h.FailingOwners >= hopelessFaults {
+	// Machines that are too small give tasks back at once and again, so they would look like most while others did the job.
+	givenBack := h.Causes[exchange.Disowned]
+	most := 2*(h.Failures-givenBack) > j.grants-givenBack || j.fitsNowhere()
+	if most && h.Failures >= leastFailures && 2*h.FailingOwners > j.readers && h.FailingOwners >= hopelessFaults {
 		j.holdFailing("%d of the %d attempts so far failed, for %d owners: %v", h.Failures, j.grants, h.FailingOwners, commonest(h.Causes))
 	}
+}
+
+// fitsNowhere reports whether nearly every attempt has been given back, and none has brought a result.
+func (j *Job) fitsNowhere() bool {
+	return j.health.ReportingOwners == 0 && j.acceptedGroups == 0 && 50*j.health.Causes[exchange.Disowned] > 49*j.grants
 }
 
 // noteComparison holds the job when four pairs in five disagree. It would take about a quarter of the owners lying to cause that.
@@ -145,8 +156,12 @@ func (j *Job) noteGivenUp(failure exchange.Failure) {
 }
 
 // LikelyToFail reports whether the task has failed before, or the job has ever been held because of its function.
-func (j *Job) LikelyToFail(id ident.Task) bool {
-	return j.failing != "" || j.tolerated || slices.ContainsFunc(j.attempts(id), func(a attempt) bool { return a.stage() == failed })
+// Giving a task back is excused only during the hold. Afterwards small machines must rest, or they would be all of a task's readers.
+func (j *Job) LikelyToFail(report *exchange.Report) bool {
+	if j.world.Rules >= SecondRules && report.Failure == exchange.Disowned {
+		return j.failing != ""
+	}
+	return j.failing != "" || j.tolerated || slices.ContainsFunc(j.attempts(report.Task), func(a attempt) bool { return a.stage() == failed })
 }
 
 func (j *Job) holdFailing(format string, args ...any) {

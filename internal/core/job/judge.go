@@ -68,7 +68,9 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 	}
 	a.setStage(reported)
 	j.noteAttempt(transcript.Report, e, id, answerNumber(attempts, a.answer))
-	j.noteReporter(j.owner(e))
+	if j.noteReporter(j.owner(e)); j.early() {
+		a.word |= unproven
+	}
 	if earlier == 1 {
 		j.noteComparison(attempts, agreed)
 	}

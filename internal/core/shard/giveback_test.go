@@ -7,9 +7,20 @@ import (
 
 	"capline/internal/core/job"
 	"capline/internal/core/roster"
+	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 	"capline/internal/exchange"
 )
+
+// tooSmall makes machines give back every task at once, as those do that lack the memory for it.
+func tooSmall(machines []*shardtest.Machine) {
+	for _, m := range machines {
+		m.Speed, m.Misbehave = 1000, func(r *exchange.Report) bool {
+			r.Failure = exchange.Disowned
+			return true
+		}
+	}
+}
 
 func TestAJobThatFitsNoMachineIsHeldAndDoesNotBenchTheFleet(t *testing.T) {
 	f := shardtest.New(1)
@@ -23,6 +34,43 @@ func TestAJobThatFitsNoMachineIsHeldAndDoesNotBenchTheFleet(t *testing.T) {
 	f.RunFor(10 * time.Minute)
 	misbehave(f.Machines, nil)
 	finish(t, f, f.Submit(shardtest.Terms(2000, 2000)), 15*time.Second)
+}
+
+func TestAJobThatFitsNoMachineIsHeldThoughSomeNeverAnswer(t *testing.T) {
+	f := shardtest.New(1)
+	tooSmall(f.Enroll(300, 1))
+	silent := f.Enroll(15, 1)
+	j := f.Submit(shardtest.Terms(2000, 2000))
+	f.Tick()
+	for _, m := range silent {
+		m.AwayUntil = time.Hour
+	}
+	hold(t, f, j, job.HoldFailing)
+}
+
+func TestAJobFinishesOnTheMachinesThatItFitsThoughMostGiveItBack(t *testing.T) {
+	for _, small := range []int{180, 255} {
+		f := shardtest.New(1)
+		f.Work = fixedWork(2 * time.Second)
+		tooSmall(f.Enroll(300, 1)[:small])
+		j := f.Submit(shardtest.Terms(3000, 1200))
+		finish(t, f, j, time.Hour)
+		checkResults(t, j)
+	}
+}
+
+func TestAJobThatFitNoMachineLosesNoTaskOnceLargerOnesJoin(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(2 * time.Second)
+	tooSmall(f.Enroll(180, 1))
+	j := f.Submit(shardtest.Terms(3000, 1200))
+	notice := hold(t, f, j, job.HoldFailing).Notice
+	f.Enroll(120, 1)
+	f.Apply(shard.AppendResume(nil, j.Order().ID, notice))
+	if status := finish(t, f, j, time.Hour); status.Failed > 0 || status.Reads > 5*3000 {
+		t.Fatalf("%d groups were given up, after %d reads", status.Failed, status.Reads)
+	}
+	checkResults(t, j)
 }
 
 func TestAHoldCountsTheWorkThatOwnersTookWithThem(t *testing.T) {

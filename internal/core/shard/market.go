@@ -88,7 +88,7 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		case r.job.Cards() == 0:
 		case r.job.Spent(m.enrollment):
 			rest = shorter(rest, spentRest)
-		case r.tooSlow(&m.speed) || r.wary(m) || r.job.Reined(m.enrollment):
+		case r.tooSlow(&m.speed) || r.wary(m):
 			rest = shorter(rest, slowRest)
 		default:
 			if m.hand = r.job.Deal(m.enrollment, m.hand, s.handSize(r, m, request.Want, cores)); len(m.hand) > 0 {

@@ -115,8 +115,11 @@ func (s *State) handSize(r *run, m *session, want, cores uint8) int {
 	judged, most := m.speed, min(int(want), exchange.MaxHand)
 	if s.Rules() >= job.SecondRules {
 		// Where tasks are uneven the quick ones come back first, and flatter both the machine and the job.
-		// So no machine counts as quicker than the mean, and hands grow only as the tasks timed come to outnumber the hands still out.
-		judged.pace = max(judged.pace, evenPace)
+		// So a machine counts as quicker than the mean only after many hands,
+		// and hands grow only as the tasks timed come to outnumber the hands still out.
+		if m.paces < paceWindow {
+			judged.pace = max(judged.pace, evenPace)
+		}
 		most = int(min(int64(most), int64(cores)+handGrowth*r.timedTasks/int64(r.openHands+1)))
 	}
 	n := int(cores)

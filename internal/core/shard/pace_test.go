@@ -78,3 +78,13 @@ func TestStragglersDoNotPutOffEachOthersDeadlines(t *testing.T) {
 		t.Errorf("the job ended %v after its machines left, and %v under the first rules", latest, first)
 	}
 }
+
+func TestMachinesThatAreFarQuickerThanTheRestAreKeptBusy(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(2 * time.Second)
+	f.Enroll(300, 1)
+	for _, m := range f.Enroll(10, 1) {
+		m.Speed = 1000
+	}
+	finish(t, f, f.Submit(shardtest.Terms(100_000, 100_000)), 2*time.Minute)
+}

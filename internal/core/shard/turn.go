@@ -74,7 +74,7 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		left[at] = left[0]
 		left = left[1:]
 		if report.Failure != exchange.NoFailure {
-			if failures++; !j.LikelyToFail(report.Task) {
+			if failures++; !j.LikelyToFail(report) {
 				unexpected++
 			}
 		}

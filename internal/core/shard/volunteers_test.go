@@ -290,3 +290,62 @@ func TestLiarsWhoAnswerBeforeAnyoneElseDoNotHoldAJob(t *testing.T) {
 		}
 	}
 }
+
+func TestLiarsDoNotSlowTheHonestOwnersWhoHaveManyMachines(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(time.Second)
+	f.Enroll(100, 1)
+	f.Enroll(6, 100)
+	for _, m := range f.Enroll(2, 100) {
+		m.Speed, m.Misbehave = 100, lie(f)
+	}
+	j := f.Submit(shardtest.Terms(50_000, 50_000))
+	finish(t, f, j, 5*time.Minute)
+	checkResults(t, j)
+}
+
+func TestAFunctionThatNeverAgreesIsHeldEarlyThoughMostOwnersAreOverTheMean(t *testing.T) {
+	for _, fleet := range []struct{ large, machines, small int }{{4, 8, 1}, {30, 4, 1}, {300, 5, 100}} {
+		readsUntilHeld := func(rules shard.Rules) uint64 {
+			f := shardtest.New(1)
+			f.Rules = rules
+			f.Enroll(fleet.large, fleet.machines)
+			f.Enroll(fleet.small, 1)
+			misbehave(f.Machines, lie(f))
+			return hold(t, f, f.Submit(shardtest.Terms(50_000, 50_000)), job.HoldFailing).Reads
+		}
+		if first, latest := readsUntilHeld(job.FirstRules), readsUntilHeld(shard.LatestRules); latest > 2*first {
+			t.Errorf("in %+v it was held after %d reads, and after %d under the first rules", fleet, latest, first)
+		}
+	}
+}
+
+func TestLiarsWhoHaveAJobToThemselvesAtFirstDoNotSpoilIt(t *testing.T) {
+	for _, terms := range []job.Terms{shardtest.Terms(30, 30), shardtest.Terms(800, 160)} {
+		for seed := range uint64(8) {
+			f := shardtest.New(seed)
+			f.Step, f.Work = 10*time.Millisecond, fixedWork(2400*time.Millisecond)
+			f.Enroll(255, 1)
+			f.Submit(shardtest.Terms(300, 60))
+			f.RunFor(100 * time.Millisecond)
+			for _, m := range f.Enroll(19, 6) {
+				m.Speed, m.Misbehave = 1000, lie(f)
+			}
+			j := f.Submit(terms)
+			finish(t, f, j, time.Hour)
+			checkResults(t, j)
+		}
+	}
+}
+
+func TestAFunctionThatNeverAgreesIsHeldThoughMostReachableOwnersTakeNoWork(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(time.Second)
+	misbehave(f.Enroll(40, 1), lie(f))
+	for _, m := range f.Enroll(200, 1) {
+		m.AwayUntil = time.Hour
+	}
+	if status := hold(t, f, f.Submit(shardtest.Terms(20_000, 20_000)), job.HoldFailing); status.Reads > 10_000 {
+		t.Errorf("it was held after %d reads", status.Reads)
+	}
+}
