@@ -49,6 +49,9 @@ Reads a group by the time that a function which never agrees is held:
 One job was held, and another lost a sound task. So reports are also hasty, and no fault, until half of the reachable owners have reported, or as many as the job has groups.
 That ends after two minutes, since reachable owners may be paused, and a careless function must still be held.
 
+Their times misled too: with only liars timed, tasks seemed tiny, and honest machines got first hands of 154 s in the simulator.
+Tasks now come in bulk only once a group is accepted, and not while hasty reports mostly disagree.
+
 ## Options not built
 - Weighting each comparison by its owners' reads. The honest pairs are then few and heavy, so 48 comparisons would too often hold none.
 - Benching a machine for disagreements that are not yet settled. One customer's careless function would bench the fleet for all, which

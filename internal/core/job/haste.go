@@ -54,3 +54,6 @@ func (h *health) noteHasty(agreed bool) {
 
 // discordant is a sign that liars are at work, and have yet to be told from the proven machines.
 func (h *health) discordant() bool { return h.Discord >= leastDiscord }
+
+// Corroborated reports whether the job's results so far look like real work.
+func (j *Job) Corroborated() bool { return j.acceptedGroups > 0 && !j.health.discordant() }

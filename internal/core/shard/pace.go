@@ -112,7 +112,7 @@ func (r *run) measurePace(s *speed, perTask time.Duration) {
 // handSize is a few seconds of the machine's work. It starts at one task, and shrinks as the deck empties.
 // Only tasks that other machines have shown to be tiny come in bulk from the first.
 func (s *State) handSize(r *run, m *session, want, cores uint8) int {
-	judged, most := m.speed, min(int(want), exchange.MaxHand)
+	judged, most, timed := m.speed, min(int(want), exchange.MaxHand), r.samples > 0
 	if s.Rules() >= job.SecondRules {
 		// Where tasks are uneven the quick ones come back first, and flatter both the machine and the job.
 		// So a machine counts as quicker than the mean only after many hands,
@@ -121,6 +121,8 @@ func (s *State) handSize(r *run, m *session, want, cores uint8) int {
 			judged.pace = max(judged.pace, evenPace)
 		}
 		most = int(min(int64(most), int64(cores)+handGrowth*r.timedTasks/int64(r.openHands+1)))
+		// Liars would make any task seem tiny.
+		timed = timed && r.job.Corroborated()
 	}
 	n := int(cores)
 	if r.samples > 0 {
@@ -128,7 +130,7 @@ func (s *State) handSize(r *run, m *session, want, cores uint8) int {
 	}
 	fairPart := r.job.Cards() / (r.openHands + 1)
 	n = min(n, handGrowth*int(m.lastHand), max(fairPart/2, min(fairPart, int(cores))))
-	if r.samples > 0 && (m.lastHand > 0 || m.paces == 0 && m.strikes == 0) {
+	if timed && (m.lastHand > 0 || m.paces == 0 && m.strikes == 0) {
 		n = max(n, int(min(exchange.MaxHand, leastHandTime/max(1, judged.expected(r.workTime)))))
 	}
 	return max(1, min(n, most))

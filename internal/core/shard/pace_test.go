@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/core/job"
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 	"capline/internal/ident"
@@ -87,4 +88,29 @@ func TestMachinesThatAreFarQuickerThanTheRestAreKeptBusy(t *testing.T) {
 		m.Speed = 1000
 	}
 	finish(t, f, f.Submit(shardtest.Terms(100_000, 100_000)), 2*time.Minute)
+}
+
+func TestTheTimesOfLiarsDoNotBringOthersHugeHands(t *testing.T) {
+	underBothRules(t, 20*time.Second, func(f *shardtest.Fleet) (most time.Duration) {
+		const work = 2400 * time.Millisecond
+		f.Step, f.Work = 10*time.Millisecond, fixedWork(work)
+		honest := f.Enroll(255, 1)
+		for _, m := range honest {
+			m.AwayUntil = 400*time.Millisecond + time.Duration(f.Rand.Int64N(int64(work)))
+		}
+		for _, m := range f.Enroll(19, 6) {
+			m.Speed, m.Misbehave = 10_000, lie(f)
+		}
+		j := f.Submit(shardtest.Terms(8000, 800))
+		f.RunUntil(20*time.Second, func() bool {
+			if status := j.Status(); status.Hold == job.HoldFailing {
+				f.Apply(shard.AppendResume(nil, j.Order().ID, status.Notice))
+			}
+			for _, m := range honest {
+				most = max(most, work*time.Duration(len(m.Hand())))
+			}
+			return false
+		})
+		return most
+	})
 }
