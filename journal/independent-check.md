@@ -47,14 +47,23 @@ record that has just passed (`doctor_test.go`), on every run.
 | independence, combiners are new | Combiners have not read their groups. Independence lost to a merge is made good before the job finishes, or reported if it had ended. |
 | one budget, status only gains | A repeated submit is the same job. Nothing raises its cap or forgets its progress. |
 | held unread | With too few owners nothing is dealt, and the hold gives the number. |
+| sound work goes on | A few liars or broken machines never get a sound job held as failing, or its tasks given up. |
 | progress | Jobs finish after healing, and are archived. |
 | audit | It never fails on an honest cluster, and is `qualified` exactly when the status admits a reason. |
 | customers' privacy | Another customer cannot see or cancel the job. The operator gets no results or transcript. |
 
 A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
 
-It does not check: that draws are unpredictable, disputes, restores, changes of membership, a blob store that fails, or any timing.
+It does not check: that draws are unpredictable, disputes, changes of membership, a blob store that fails, or any timing.
 SIGKILL keeps unsynced writes, so it cannot see a missing fsync. Its jobs are small, and it does not force a snapshot.
+
+## A restore
+
+Each seed also runs one restore under the same fleet. After a backup the operator merges, bars and reissues in a random order, the
+directory's leader is killed half way, and every ledger is lost as the last decision is acknowledged. The decisions stay in the history,
+so the usual checks hold the restored cluster's jobs to them. The two jobs that were cut short must deal nothing more, and keep
+the results that the backup had. With merges dropped from the register on purpose, seven checks failed. With accounts and
+machines dropped, "barred" failed and a replaced token worked.
 
 ## What it found
 

@@ -44,6 +44,7 @@ var promises = map[string]func(trial){
 	"one budget":         trial.checkOneBudget,
 	"status only gains":  trial.checkStatusGains,
 	"held unread":        trial.checkHeld,
+	"sound work goes on": trial.checkSound,
 	"progress":           trial.checkProgress,
 	"audit":              trial.checkAudits,
 	"customers' privacy": trial.checkPeeks,

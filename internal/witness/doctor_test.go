@@ -161,6 +161,10 @@ var forgeries = map[string][]func(trial){
 		func(t trial) { t.Starved, t.Statuses = true, nil },
 		func(t trial) { t.restate(func(s *Status) { s.State, s.Reason = client.Held, "" }) },
 	},
+	"sound work goes on": {
+		func(t trial) { t.restate(func(s *Status) { s.Hold = "failing" }) },
+		func(t trial) { t.restate(func(s *Status) { s.Failed++ }) },
+	},
 	"progress": {
 		func(t trial) { t.restate(func(s *Status) { s.State = client.Cancelled }) },
 		func(t trial) { t.reread(func(r map[ident.Task]Result) { delete(r, first) }) },

@@ -46,6 +46,15 @@ func (t trial) checkHeld() {
 	}
 }
 
+// checkSound: liars and broken machines, who are few, never get a sound function blamed.
+func (t trial) checkSound() {
+	for _, status := range t.Statuses {
+		if status.Hold == "failing" || status.Failed > 0 {
+			t.breach("its function is sound, and its status is %+v", status)
+		}
+	}
+}
+
 // checkProgress: a job that nobody cancelled finishes, with every group.
 func (t trial) checkProgress() {
 	final := last(t.Statuses)

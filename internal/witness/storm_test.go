@@ -51,6 +51,13 @@ func storm(t *testing.T, binary string, replicas int, seed uint64) *recorder {
 	network := newNetwork(t)
 	cluster := clustertest.Start(t, localcluster.Options{Binary: binary, Ledgers: replicas, Replicas: replicas, Placers: 3, Env: network.env})
 	r := newRecorder(t, cluster, seed)
+	r.underLoad(network, (*saboteur).inflictAll)
+	return r
+}
+
+// underLoad keeps a fleet, customers and an operator busy for as long as the trouble lasts, and then closes the books.
+func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
+	t, cluster := r.t, r.cluster
 	customer := r.connect(cluster.CustomerToken, patience)
 
 	working, stopWork := context.WithCancel(r.ctx)
@@ -83,7 +90,7 @@ func storm(t *testing.T, binary string, replicas int, seed uint64) *recorder {
 	func() {
 		defer close(cancel)
 		defer calm()
-		(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, suspects: suspects}).inflictAll()
+		trouble(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, suspects: suspects})
 	}()
 	t.Logf("%v: healed", r.now())
 	people.Wait()
@@ -91,7 +98,6 @@ func storm(t *testing.T, binary string, replicas int, seed uint64) *recorder {
 	stopWork()
 	f.running.Wait()
 	r.closeBooks(customer)
-	return r
 }
 
 // muster starts the fleet, and returns the owners that the operator will merge and bar.
