@@ -92,7 +92,7 @@ func (a *app) restoreCommand() *cobra.Command {
 				if options.RegisterLost {
 					p.linef("Before customers submit, repeat those that the store has lost.")
 				} else if !restored.Registered {
-					p.linef("The first release saved none there. If the cluster was never upgraded from it, repeat them before customers submit.")
+					p.linef("A ledger still ran the first release, which saved none there. Check them before customers submit, and repeat any that are missing.")
 				}
 				if len(options.Addrs) > 0 {
 					p.linef("Put the new addresses under \"ledgers\" in each placer's config.")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"capline/internal/core/directory"
+	"capline/internal/core/job"
 	"capline/internal/core/layout"
 	"capline/internal/core/shard"
 	"capline/internal/ident"
@@ -20,7 +21,7 @@ type Restored struct {
 	Layout layout.Layout `json:"layout"`
 	// Ended lists the jobs that were running or held.
 	Ended []ident.Job `json:"ended_jobs"`
-	// Registered tells that the backup knows of a register. One from a release that kept none does not.
+	// Registered tells that every decision since the backup went into a register. The first release's ledgers kept none.
 	Registered bool `json:"registered"`
 }
 
@@ -69,7 +70,7 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 	if err := r.keep(layout.Directory, r.directory.Snapshot()); err != nil {
 		return Restored{}, err
 	}
-	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: r.directory.LastSaved() > 0}
+	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: r.upgraded && r.directory.LastSaved() > 0}
 	return restored, setup.Refound(dir, config, next, r.states)
 }
 
@@ -90,6 +91,8 @@ type restorer struct {
 	copies    map[ident.Shard]directory.Copy
 	states    map[ident.Shard][]byte
 	ended     []ident.Job
+	// upgraded is set by a shard that has left the first rules, which it does only once no ledger runs the first release.
+	upgraded bool
 }
 
 func (r *restorer) endShard(group ident.Shard) error {
@@ -100,6 +103,7 @@ func (r *restorer) endShard(group ident.Shard) error {
 	if state.MergeCount() > len(r.directory.Merges()) {
 		return errAhead(group)
 	}
+	r.upgraded = r.upgraded || state.Rules() > job.FirstRules
 	copied := directory.Copy{Version: state.Version()}
 	for _, j := range state.Jobs() {
 		id := j.Order().ID
