@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"capline/internal/core/layout"
+	"capline/internal/hostmemory"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	Blobs string
 	// Env, if set, gives further environment variables for the process with this name, such as "ledger-1".
 	Env func(name string) []string
+	// ShareMemory gives each ledger its part of the machine, unless GOMEMLIMIT is set. Otherwise each counts on all of it.
+	ShareMemory bool
 }
 
 // A Cluster is a set of running servers.
@@ -72,6 +75,11 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	if err := c.load(); err != nil {
 		return nil, err
+	}
+	if options.ShareMemory && os.Getenv("GOMEMLIMIT") == "" {
+		for _, p := range c.Ledgers {
+			p.env = []string{fmt.Sprint("GOMEMLIMIT=", hostmemory.Total()/10*9/int64(len(c.Ledgers)))}
+		}
 	}
 	for _, p := range c.Processes() {
 		if err := p.Start(); err != nil {

@@ -26,6 +26,7 @@ type Process struct {
 	DataDir string
 
 	options *Options
+	env     []string
 
 	mu        sync.Mutex
 	run       *run
@@ -56,8 +57,8 @@ func (p *Process) Start() error {
 	defer func() { _ = log.Close() }()
 	cmd := exec.Command(p.options.Binary, p.Role, "--config", p.Config, "--supervised")
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
-	if p.options.Env != nil {
-		cmd.Env = append(os.Environ(), p.options.Env(p.Name)...)
+	if cmd.Env = append(os.Environ(), p.env...); p.options.Env != nil {
+		cmd.Env = append(cmd.Env, p.options.Env(p.Name)...)
 	}
 	r := &run{ended: make(chan struct{})}
 	if r.stdin, err = cmd.StdinPipe(); err != nil {
