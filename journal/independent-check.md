@@ -96,6 +96,21 @@ Bugs planted in the real servers, one run each:
 | inputs' stamps are not checked | the dishonest placer passed a forged result |
 | the cache of channels ignores the enrollment | the dishonest placer billed another owner |
 
+## One-off runs after the first release
+
+The same recorder and checks ran on a busy host, under the same faults, with: released and current servers mixed and then upgraded;
+the release's own workers and commands; a mock of S3 that failed or hung for one server or all; placers with 128 to 400 open files;
+ledgers with 128 or 192 MiB; and [quick liars](quick-liars.md). They broke two promises.
+
+- **Liars who were a job's only readers passed for its fleet.** With three jobs submitted together, 255 honest owners all took the first.
+  Within 0.4 s, 19 instant liars had the second held, and they later had a sound task of the third given up. Their times also gave honest
+  machines first hands of 40 tasks, or 95 s of work. Since the fix the same seed passes, with no honest hand over 2 tasks. Such a job
+  can still be slow: 20 groups of 15 s tasks took 188 s.
+- **A merge that a released ledger acknowledged during an upgrade was lost in a restore, with no warning.** That ledger keeps no register,
+  so the promise now starts when the upgrade ends, and `restore` warns of any backup from before then.
+
+One scene was itself wrong. It took a refused submit for a failure while an overgrown job held the ledgers' memory, which the manual allows. It now submits again.
+
 ## The dishonest placer
 
 `crook_test.go` is a placer of its own, on real ledgers, and the only one that the machines and the customer know. An owner with 40
