@@ -52,15 +52,15 @@ func (a *Agent) stayConnected(ctx context.Context) error {
 		if online {
 			timeouts = 0
 		}
+		if l.doubt != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+			timeouts++
+		}
 		if l.move != nil {
 			next = *l.move
 			continue
 		}
 		if ctx.Err() != nil {
 			break
-		}
-		if errors.Is(err, errSilent) || errors.Is(err, errCutOff) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
-			timeouts++
 		}
 		if errors.Is(err, errRefused) {
 			if err := a.enrollAgain(ctx); err != nil {

@@ -16,8 +16,7 @@ import (
 const (
 	// A silent placer is pinged after these: sooner if it owes an answer, and later if a report will soon tell.
 	probeWhenOwed, probeWhenIdle, probeWhenBusy = time.Second, 5 * time.Second, time.Minute
-	// A placer that says it is cut off is left after a time that doubles between these. Waiting on an open
-	// connection costs nothing and ends the moment that the ledgers return, which matters when all are cut off.
+	// Others are tried once a placer has said for so long that it is cut off. The time doubles between these.
 	shortestStay, longestStay = 200 * time.Millisecond, 30 * time.Second
 	// answerPatiences bounds how long a lively placer may sit on a request, in case it alone cannot reach that leader.
 	answerPatiences = 4
@@ -66,9 +65,12 @@ type link struct {
 	quietSince, pingedAt, beatAt, leaveAt, alarmAt moment
 
 	// scouting is set while another placer is being dialled, and move once that has succeeded.
-	scouting    bool
-	move        *move
-	home, input errand
+	scouting            bool
+	move                *move
+	home, input, escape errand
+	// doubt is why the placer seems useless, if it does. Unless it recovers it is given up at giveUpAt, with or without another.
+	doubt    error
+	giveUpAt moment
 }
 
 func (l *link) Read(p []byte) (int, error) {
@@ -171,7 +173,7 @@ func (a *Agent) handleNotice(body []byte, now moment) error {
 	return nil
 }
 
-// keepAlive sends heartbeats and pings, and fails a placer that is silent or useless. It returns when it is next due.
+// keepAlive sends heartbeats and pings, and doubts a placer that is silent or useless. It returns when it is next due.
 func (a *Agent) keepAlive(now moment) (due moment) {
 	l := a.link
 	if now-l.alarmAt > overslept {
@@ -186,10 +188,6 @@ func (a *Agent) keepAlive(now moment) (due moment) {
 		}
 	}
 	owedSince := a.owedSince()
-	if now >= l.leaveAt || now-owedSince >= answerPatiences*l.patience {
-		l.fail(errCutOff)
-	}
-	a.considerMoving(now, owedSince)
 	probeAt := l.quietSince + probeWhenIdle
 	if owedSince != never || l.module != nil {
 		probeAt = l.quietSince + probeWhenOwed
@@ -201,11 +199,34 @@ func (a *Agent) keepAlive(now moment) (due moment) {
 		l.out, l.pingedAt, l.parked, l.next = wire.KindPing.Append(l.out), now, false, 0
 	}
 	if l.pingedAt != 0 {
-		if probeAt = l.pingedAt + l.patience; now >= probeAt {
-			l.fail(errSilent)
+		probeAt = l.pingedAt + l.patience
+	}
+	switch {
+	case l.pingedAt != 0 && now >= probeAt:
+		probeAt = l.distrust(errSilent, now)
+	case now >= l.leaveAt || now-owedSince >= answerPatiences*l.patience:
+		due = min(due, l.distrust(errCutOff, now))
+	default:
+		l.doubt, due = nil, min(due, l.leaveAt)
+	}
+	a.considerMoving(now, owedSince)
+	if l.doubt != nil && !l.scouting {
+		due = min(due, l.escape.notBefore)
+	}
+	return min(due, probeAt)
+}
+
+// distrust notes why the placer seems useless, and returns when it will be given up.
+func (l *link) distrust(why error, now moment) moment {
+	if l.doubt == nil {
+		if l.giveUpAt = now + jitter(longestDoubt); now-l.escape.notBefore > longestDoubt {
+			l.escape.tries = 0 // the last trouble is long past
 		}
 	}
-	return min(due, probeAt, l.leaveAt)
+	if l.doubt = why; now >= l.giveUpAt {
+		l.fail(why)
+	}
+	return l.giveUpAt
 }
 
 // restartWaits follows a time in which this process did not run, which is no fault of the placer's.

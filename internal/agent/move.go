@@ -10,13 +10,18 @@ import (
 	"capline/internal/wire"
 )
 
-// A machine that has a working connection moves for two reasons: to go back to its first choice, which is what keeps
-// placers evenly loaded, and to get input that its placer cannot. Either way it keeps its connection until
-// it has another, and only a placer that is fit gives it one.
+// A machine that has a connection moves for three reasons: to go back to its first choice, which is what keeps placers
+// evenly loaded, to get input that its placer cannot, and to escape one that seems useless. Each time it keeps its connection
+// until it has another, and only a placer that is fit gives it one. In an overload every placer seems useless,
+// and if machines simply left, their handshakes would keep the overload going.
 const (
 	// Each wait doubles between these, for as long as the machine finds no placer to move to.
 	shortestAway, longestAway           = 20 * time.Second, 2 * time.Minute
 	shortestInputWait, longestInputWait = 4 * time.Second, 30 * time.Second
+	shortestEscapeGap, longestEscapeGap = time.Second, 15 * time.Second
+
+	// longestDoubt is about how long a machine waits for a fit placer before it takes any.
+	longestDoubt = time.Minute
 )
 
 var errMoved = errors.New("the machine has found a better placer")
@@ -43,7 +48,12 @@ func (e *errand) putOff(now moment, shortest, longest time.Duration) {
 func (a *Agent) considerMoving(now, owedSince moment) {
 	l, others := a.link, len(a.placers)-1
 	switch {
-	case l.scouting || l.failure != nil || others == 0:
+	case l.scouting || l.failure != nil:
+	case l.doubt != nil && now >= l.escape.notBefore:
+		rank := (l.rank + 1 + l.escape.tries) % len(a.placers) // its own comes last, since the fault may be the connection's
+		l.escape.putOff(now, shortestEscapeGap, longestEscapeGap)
+		a.scout(l, rank, func() bool { return l.doubt != nil })
+	case l.doubt != nil || others == 0:
 	case a.starving(now) && now >= l.input.notBefore:
 		rank := (l.rank + 1 + l.input.tries%others) % len(a.placers)
 		l.input.putOff(now, shortestInputWait, longestInputWait)

@@ -181,3 +181,25 @@ func (c closeCounter) Close() error {
 	c.closed.Add(1)
 	return c.Conn.Close()
 }
+
+func TestMachinesKeepTheirConnectionsWhileNoPlacerIsAnyBetter(t *testing.T) {
+	t.Parallel()
+	c, nobody := edgetest.Start(t), edgetest.Listen()
+	defer func() { _ = nobody.Close() }()
+	placers := []*edgetest.Placer{c.AddPlacer(nobody.Addr().String()), c.AddPlacer(nobody.Addr().String())}
+	const machines = 20
+	var firstsClosed, othersClosed atomic.Int32
+	for m := range ident.Machine(machines) {
+		var dialled atomic.Bool
+		c.AddMachine(m+1, agent.Config{Hooks: agent.Hooks{WrapConn: func(conn net.Conn) net.Conn {
+			if dialled.Swap(true) {
+				return closeCounter{conn, &othersClosed}
+			}
+			return closeCounter{conn, &firstsClosed}
+		}}})
+	}
+	c.Await("they have looked elsewhere", func() bool { return othersClosed.Load()+firstsClosed.Load() >= 2*machines })
+	if held := placers[0].Metric("machines") + placers[1].Metric("machines"); firstsClosed.Load() > 0 || held != machines {
+		t.Errorf("%d machines hung up, and the placers hold %v", firstsClosed.Load(), held)
+	}
+}

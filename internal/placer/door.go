@@ -20,11 +20,16 @@ const (
 	// One file in callersShare is kept for customers, and for handshakes that have not yet said who they are.
 	callersShare = 20
 	warnEvery    = time.Minute
+	// So many machines' handshakes do their cryptography at once. Any more would queue in Go's scheduler, ahead of
+	// the work of machines that are connected. One that has waited for staleHello is dropped before its machine gives up.
+	handshakesAtOnce = 4
+	staleHello       = time.Second
 )
 
 var (
 	errFull  = errors.New("the placer is full")
-	errUnfit = errors.New("the placer is cut off from the ledgers, or its blob store is slow")
+	errUnfit = errors.New("the placer is overloaded or cut off from the ledgers, or its blob store is slow")
+	errBusy  = errors.New("too many machines are connecting at once")
 )
 
 // A door admits as many connections as leave the placer the files that it needs for itself.
@@ -34,11 +39,12 @@ type door struct {
 	placer *placer
 	// machines are counted among the connections too.
 	connections, machines budget
+	handshakes            chan struct{}
 	warnAt                atomic.Int64 // a lottery.Moment
 }
 
 func newDoor(p *placer, openFiles int) *door {
-	d := &door{Listener: p.config.Listener, placer: p}
+	d := &door{Listener: p.config.Listener, placer: p, handshakes: make(chan struct{}, handshakesAtOnce)}
 	d.connections.limit = int64(openFiles - min(ownFiles, openFiles/4))
 	d.machines.limit = min(mostMachines, d.connections.limit-int64(openFiles/callersShare))
 	return d
@@ -64,18 +70,33 @@ func (d *door) screen(hello *tls.ClientHelloInfo) error {
 	if !slices.Contains(hello.SupportedProtos, wire.MachineProtocol) {
 		return nil
 	}
-	if slices.Contains(hello.SupportedProtos, wire.OnlyIfFit) && !d.placer.fit.Load() {
+	if slices.Contains(hello.SupportedProtos, wire.OnlyIfFit) && !d.placer.fitness.holds(d.placer.now()) {
 		return errUnfit
 	}
 	if !d.machines.take(1) {
 		d.noteFull()
 		return errFull
 	}
-	if !hello.Conn.(*socket).standing.CompareAndSwap(asCaller, asMachine) {
+	s := hello.Conn.(*socket)
+	if !s.standing.CompareAndSwap(asCaller, asMachine) {
 		d.machines.give(1)
 		return net.ErrClosed
 	}
-	return nil
+	select {
+	case d.handshakes <- struct{}{}:
+		s.handshaking.Store(true)
+		return nil
+	case <-time.After(staleHello):
+		d.placer.counters.turnedAway.Add(1)
+		return errBusy
+	}
+}
+
+// endTurn lets another handshake go on, once this socket's has its answer to write. Waiting for the peer takes no turn.
+func (d *door) endTurn(s *socket) {
+	if s.handshaking.Swap(false) {
+		<-d.handshakes
+	}
 }
 
 // How a socket is counted at the door.
@@ -87,6 +108,7 @@ const (
 
 // leave frees the place of a socket that has closed. It may be called more than once.
 func (d *door) leave(s *socket) {
+	d.endTurn(s)
 	switch s.standing.Swap(asGone) {
 	case asMachine:
 		d.machines.give(1)

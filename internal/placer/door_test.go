@@ -76,3 +76,33 @@ func TestConnectionsThatSayNothingCannotTakeThePlacersOwnFiles(t *testing.T) {
 	startFleet(c, fewMachines)
 	c.Await("their places are free again", func() bool { return p.Metric("machines") == fewMachines })
 }
+
+// A deafConn never gets the answer to what it sends.
+type deafConn struct {
+	net.Conn
+	answered chan<- struct{}
+	until    <-chan struct{}
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	_, _ = c.Conn.Read(p)
+	c.answered <- struct{}{}
+	<-c.until
+	return 0, io.EOF
+}
+
+func TestHandshakesThatAreLeftHalfDoneHoldUpNoOther(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	const stalled = 32
+	answered, client := make(chan struct{}, stalled), c.Token().Cluster.CA.Client()
+	for range stalled {
+		conn := deafConn{must.Get(net.Dial("tcp", p.Address)), answered, t.Context().Done()}
+		defer func() { _ = conn.Close() }()
+		go func() { _, _ = client.Handshake(t.Context(), conn, pki.Placer, wire.MachineProtocol) }()
+		<-answered
+	}
+	if refused := p.Metric("turned_away_total"); refused > 0 {
+		t.Errorf("%v handshakes found no turn", refused)
+	}
+}

@@ -20,6 +20,36 @@ const (
 	judgeEvery = 250 * time.Millisecond
 )
 
+// A placer is overloaded for overloadedFor after an answer, or its own clock, has been as late as overloadDelay.
+const overloadDelay, overloadedFor = time.Second, 2 * time.Second
+
+// fitness says whether a machine would lose nothing by moving to this placer.
+type fitness struct {
+	// Both are a lottery.Moment. fitUntil runs out by itself, since a placer that is short of processor time cannot say so.
+	fitUntil, overloadedUntil atomic.Int64
+	// The placer's clock owns this.
+	judgedAt lottery.Moment
+}
+
+// judge is called at every tick, with whether the ledgers and the store are there.
+func (f *fitness) judge(supplied bool, now lottery.Moment) {
+	f.noteDelay(now-f.judgedAt, now)
+	if f.judgedAt = now; supplied {
+		now += overloadDelay / 4
+	}
+	f.fitUntil.Store(int64(now))
+}
+
+func (f *fitness) noteDelay(delay time.Duration, now lottery.Moment) {
+	if delay >= overloadDelay {
+		f.overloadedUntil.Store(int64(now + overloadedFor))
+	}
+}
+
+func (f *fitness) holds(now lottery.Moment) bool {
+	return int64(now) < f.fitUntil.Load() && int64(now) >= f.overloadedUntil.Load()
+}
+
 // A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.
 type watchedSupply struct {
 	*supply.Supply

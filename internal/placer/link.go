@@ -35,10 +35,12 @@ type link struct {
 	// ctx ends when the link does.
 	ctx   context.Context
 	heard atomic.Int64 // a lottery.Moment
+	// occupied is set while the reader is busy with what it has read. The ledger is not to blame for that time.
+	occupied atomic.Bool
 }
 
 func (l *link) lively(now lottery.Moment) bool {
-	return now-lottery.Moment(l.heard.Load()) < quietAfter
+	return l.occupied.Load() || now-lottery.Moment(l.heard.Load()) < quietAfter
 }
 
 // A linkSet keeps a link to every ledger node.
@@ -200,7 +202,7 @@ func (ls *linkSet) watch(l *link) {
 			return
 		case <-ticker.C:
 		}
-		if heard := l.heard.Load(); heard != last {
+		if heard := l.heard.Load(); heard != last || l.occupied.Load() {
 			last, silence = heard, 0
 		}
 	}
@@ -209,7 +211,11 @@ func (ls *linkSet) watch(l *link) {
 func (ls *linkSet) receive(l *link, batch wire.Batch) error {
 	p, verdicts := ls.placer, 0
 	now := p.now()
-	l.heard.Store(int64(now))
+	l.occupied.Store(true)
+	defer func() {
+		l.heard.Store(int64(p.now()))
+		l.occupied.Store(false)
+	}()
 	for kind, body := range batch.All() {
 		switch kind {
 		case wire.KindVerdict:

@@ -46,12 +46,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	machines, parked, open := len(p.board.sessions), p.board.lottery.Parked(), len(p.board.requests)
 	p.board.mu.Unlock()
 	var fit int64
-	if p.fit.Load() {
+	if p.fitness.holds(p.now()) {
 		fit = 1
 	}
 	gauge("machines", "Connected machines.", int64(machines))
 	gauge("machines_limit", "The most machines that the limit on open files allows.", p.door.machines.limit)
-	gauge("fit", "1 while the placer has the ledgers and its blob store keeps up.", fit)
+	gauge("fit", "1 while the placer has the ledgers, and it, they and its blob store keep up.", fit)
 	gauge("machines_parked", "Idle machines that wait to be woken.", int64(parked))
 	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
 	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
@@ -71,7 +71,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())
 	count("calls", "Sealed calls relayed.", n.calls.Load())
 	count("frames_slowed", "Frames delayed because their machine was flooding.", n.slowed.Load())
-	count("turned_away", "Connections refused because the placer was full.", n.turnedAway.Load())
+	count("turned_away", "Connections refused because the placer was full, or had too many handshakes waiting.", n.turnedAway.Load())
 	count("machines_dropped", "Connections closed for breaking the protocol or a limit.", n.dropped.Load())
 
 	cache := p.supply.Stats()

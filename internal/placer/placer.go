@@ -17,7 +17,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,8 +80,7 @@ type placer struct {
 	counters counters
 	verdicts chan verdictBatch
 
-	// fit is set while the placer has the ledgers and its store keeps up, so that a machine loses nothing by moving to it.
-	fit atomic.Bool
+	fitness fitness
 
 	inbound, pending, outbound budget
 }
@@ -170,7 +168,7 @@ func (p *placer) keepTime() {
 			serving = heard
 			p.announce(serving)
 		}
-		p.fit.Store(!p.supply.starved(p.counters.hands.Load(), now) && serving)
+		p.fitness.judge(!p.supply.starved(p.counters.hands.Load(), now) && serving, now)
 	}
 }
 

@@ -29,7 +29,9 @@ type socket struct {
 	net.Conn
 	door     *door
 	standing atomic.Int32
-	backlogs *budget
+	// handshaking is set while it has one of the door's turns.
+	handshaking atomic.Bool
+	backlogs    *budget
 
 	mu sync.Mutex
 	// polled is nil until unblock, and then the same as Conn.
@@ -53,6 +55,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	if s.polled == nil {
 		s.mu.Unlock()
+		s.door.endTurn(s)
 		return s.Conn.Write(p)
 	}
 	defer s.mu.Unlock()

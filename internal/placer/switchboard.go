@@ -161,6 +161,7 @@ func (b *switchboard) settle(from *link, deliveries []delivery, now lottery.Mome
 			b.retryLater(r, from, now)
 		default:
 			d.to, d.shard = r.session, r.shard
+			b.placer.fitness.noteDelay(now-r.opened, now)
 			d.next = b.conclude(r, &d.verdict, now)
 			b.close(r)
 		}

@@ -22,7 +22,7 @@ const (
 )
 
 // OnlyIfFit is no protocol, and is never chosen. A machine that has a placer already offers it beside MachineProtocol.
-// A placer that is cut off, or whose blob store is slow, then refuses the handshake before it costs anything.
+// A placer that is overloaded or cut off, or whose blob store is slow, then refuses the handshake before it costs anything.
 const OnlyIfFit = "capline-only-if-fit"
 
 // A Kind says which message a frame holds.
