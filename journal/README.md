@@ -38,6 +38,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 |---|---|
 | [machine-connections.md](machine-connections.md) | Bare frames, not gRPC streams. |
 | [even-placers.md](even-placers.md) | Why machines gathered on some placers, and how they move now. |
+| [overload.md](overload.md) | A machine keeps its connection until a fit placer gives it another, since leaving kept an overload going. |
 | [ciphertext-delivery.md](ciphertext-delivery.md) | Placers read ranges until a pack has earned its place in the cache, unless it is sure to. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |
 | [calls.md](calls.md) | Calls are sealed to the cluster and safe to replay, and share log entries. |

@@ -21,7 +21,7 @@ minutes in a storm of handshakes, and settled wherever one first succeeded. Ther
   every third timeout, however many placers there are, and halves again at each prompt heartbeat.
 - **A machine stayed ten minutes where it had fled.** Going home meant dropping a good connection on a guess, so it had to be rare.
 
-The storm has not been run again on separate machines, so the first fix rests on this reading of the counters.
+The first fix proved [not to be enough](overload.md).
 
 ## Moving without a guess
 A machine now keeps its connection while it dials another, so it can try home after 20 s. It offers a second ALPN name that means "only if you are
