@@ -25,7 +25,7 @@ and the machines are still without connections.
 | **four handshakes compute at once, and one that has waited a second is dropped** | chosen. It also protects a placer from released workers, and from a fleet that starts all at once |
 | **time that a link's reader spends delivering is not the ledger's silence** | chosen |
 
-They went in together and were not timed apart. On the same 20 cores the drill then ran at a steady 100,000 grants a second, ended within about 10 s of its last fresh card, and kept every promise.
+They went in together and were not timed apart. On the same 20 cores the drill then ran at a steady 100,000 grants a second, ended at 338 s, about 20 s after its last fresh card, and kept every promise.
 At 100 s, 38 of the 40 placers held 9,771 to 10,450 machines, 20 called themselves unfit, and the "cut off" announcement had been made five times.
 
 ## The price
