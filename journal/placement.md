@@ -29,6 +29,20 @@ We expected "combines last" to lose clearly, and it tied. It is simpler, too. We
 show, and did not measure: held back, the combines are half the job's reads and come all at once, with fan-ins chosen when
 owners still had room, so a tight fleet would have to split most of them.
 
+### How large, late in a tight job
+A combine was a third of the mean owner's room. Late in a tight job most owners are full, so that came to one input, and the few owners with room
+then did a thousand single combines on their few machines. It showed when [earlier deadlines](hand-size.md) took `pause-storm` from 136 s to 153.
+Once half of the budget is spent, the size now goes by the owners who have more than the mean room. Simulated seconds:
+
+| fleet | by all owners | by the roomier ones |
+|---|---|---|
+| `pause-storm`'s, 8 and 6 seeds | 128 to 151, mostly near 148 | 118 to 131 |
+| 805 owners of one machine, where 803 are enough; mean of 4 | 84 | 71 |
+| 805 and 830 owners of several | 60, 57 | 58, 55 |
+| 1,650 owners of up to 30 machines, with a limit of 10 groups | 16 | 9 |
+
+Reads a group stayed at 4.00. It costs a pass over the owners five times a second, and only for jobs that have few owners for their size.
+
 ## Last cards
 Keeping slow machines from the last cards saves 9%, which is the difference between meeting 1.30 and not. A machine's pace
 is measured by the shard's clock, so it cannot be claimed. The rule gives way after 300 ms without a draw, and never applies to

@@ -46,9 +46,24 @@ func (c *combines) inputs(combine ident.Task) []uint32 {
 
 // chooseFanIn keeps combines small beside the room that an average owner has left, so that most can afford one,
 // and beside the number of owners, so that most have read none of its inputs.
-func (j *Job) chooseFanIn(owners int) {
-	room := int64(j.limit) - j.reads/int64(max(1, owners))
-	j.fanIn = uint32(max(1, min(exchange.MaxFanIn, room/3, int64(owners/(8*j.quorum())))))
+func (j *Job) chooseFanIn(owners []ident.Enrollment) {
+	room := int64(j.limit) - j.reads/int64(max(1, len(owners)))
+	j.fanIn = j.fanInFor(int64(len(owners)), room)
+	if j.world.Rules < SecondRules || 2*room >= int64(j.limit) {
+		return
+	}
+	// Late in a tight job most owners are full. The rest will do the combines, and tiny ones would keep their few machines busy for long.
+	var roomier, theirRoom int64
+	for _, owner := range owners {
+		if left := int64(j.room(owner, j.limit)); left > room {
+			roomier, theirRoom = roomier+1, theirRoom+left
+		}
+	}
+	j.fanIn = max(j.fanIn, j.fanInFor(roomier, theirRoom/max(1, roomier)))
+}
+
+func (j *Job) fanInFor(owners, meanRoom int64) uint32 {
+	return uint32(max(1, min(exchange.MaxFanIn, meanRoom/3, owners/int64(8*j.quorum()))))
 }
 
 func (j *Job) pool(group uint32) {

@@ -7,6 +7,7 @@ type Rules uint8
 // The editions.
 const (
 	FirstRules Rules = iota + 1
-	// SecondRules distrust biased timings and quick liars, see a stall in a large deck, and hold a job that fits no machine.
+	// SecondRules distrust biased timings and quick liars, see a stall in a large deck, hold a job that fits no machine,
+	// and size late combines by the owners who have room.
 	SecondRules
 )

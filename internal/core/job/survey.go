@@ -33,7 +33,7 @@ func (j *Job) survey() {
 	if j.admitted || j.admit(len(census.Seen), len(census.Reachable)) {
 		j.reconsider(census.Seen, census.Reachable)
 	}
-	j.chooseFanIn(len(census.Reachable))
+	j.chooseFanIn(census.Reachable)
 }
 
 func (j *Job) admit(seen, reachable int) bool {
