@@ -32,7 +32,6 @@ type Options struct {
 type Client struct {
 	caller *api.Caller
 	loader function.Loader
-	uplink uplink
 }
 
 // New returns a Client for the cluster that issued the token. It does not connect yet.

@@ -9,7 +9,6 @@ import (
 	"iter"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -32,14 +31,10 @@ type tally struct {
 	packs    []pack.Ref
 	progress Progress
 	report   func(Progress)
-	// left is apart from progress, so that reading it never waits for a report.
-	left atomic.Int64
 }
 
 func (j *Job) newTally(report func(Progress)) *tally {
-	t := &tally{progress: Progress{TotalGroups: int(j.record.Terms.Groups)}, report: report}
-	t.left.Store(int64(j.record.Terms.Groups))
-	return t
+	return &tally{progress: Progress{TotalGroups: int(j.record.Terms.Groups)}, report: report}
 }
 
 func (t *tally) add(p *part) {
@@ -49,7 +44,6 @@ func (t *tally) add(p *part) {
 		t.packs = append(t.packs, make([]pack.Ref, missing)...)
 	}
 	t.packs[p.number] = p.Ref
-	t.left.Add(-int64(p.Groups))
 	t.progress.Groups += int(p.Groups)
 	t.progress.Bytes += int64(p.Size)
 	if t.report != nil {

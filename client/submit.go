@@ -139,8 +139,7 @@ func (u *packUpload) one(ctx context.Context, b *batch, p *part, saved bool) (er
 			if err != nil {
 				return err
 			}
-			left := func() int64 { return u.done.left.Load() * int64(p.Size) / int64(p.Groups) }
-			return u.uploader.client.uplink.send(ctx, left, func() error { return u.uploader.put(ctx, pack.Packs, p.Hash, data) })
+			return u.uploader.put(ctx, pack.Packs, p.Hash, data)
 		})
 	}
 	if err == nil {

@@ -25,6 +25,8 @@ import (
 const (
 	// uploadBytes bounds the uploads in memory. Each is held whole, so nothing unchecked reaches the store.
 	uploadBytes = pack.MaxBytes + pooledUpload
+	// usualUploads is how many usual packs share that memory. Their buffers are kept, so more would weigh on every placer.
+	usualUploads = 8
 	// uploadPatience is how long an upload may wait for memory, or go without delivering a chunk.
 	uploadPatience = 30 * time.Second
 	uploadChunk    = 128 << 10
@@ -144,7 +146,7 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 func (u *uploads) allocate(ctx context.Context, size int64) (data []byte, release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
 	defer cancel()
-	weight := max(size, pooledUpload)
+	weight := max(size, uploadBytes/usualUploads)
 	if err := u.memory.Acquire(ctx, weight); err != nil {
 		return nil, nil, err
 	}
