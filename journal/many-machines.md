@@ -6,7 +6,8 @@ ledger. Processors can differ twofold between machines, and an fsync took under 
 time are from placers' counters, which include resends. Each row is one run.
 
 **The most machines in any run was 31.** Of 932 more that were asked for, 781 came, after 24 minutes. No time or budget was left to use
-them, so nothing was measured on a hundred machines or on a thousand.
+them, so nothing was measured on a hundred machines or on a thousand. Six later requests for ten machines, over 100 minutes, all found none,
+so the fixes that these runs led to have been tried only [on one host](#the-same-loads-on-one-host).
 
 ## Faults
 `outside-faults.json` at 70fac13: 5,915 volunteers' machines, 3 million grants, an ideal of 147.6 s, and 19,000 grants a second when
@@ -69,12 +70,40 @@ ten placers served little for 200 s. Ledgers probed the store through that gatew
 Since c8cbd19 it waits. The p99 wait and the longest stall fell by more than half, but the first 40 s were slower, the same placers
 starved, and the total did not move. One run each cannot settle whether it is a gain.
 
-**Open, from the tenfold run:**
-- It was 99.9% done by 333 s. The last 430 or so tasks then trickled out over 300 s. The cause was not traced. Cards that are
-  dealt again go only to [owners drawn by lot](steering.md), which is the first place to look.
-- Machines gathered unevenly on placers. Two reached 19,926 connections, against a mean of 13,400, and ran out of open files.
+**Two more troubles showed in the tenfold run.**
+- It was 99.9% done by 333 s, and the last tasks took 300 s more. Outages of the store had led to [hands of minutes](hand-size.md).
+- Two placers reached 19,926 connections, against a mean of 13,400, and ran out of open files. That was the end of a [storm of reconnections](even-placers.md),
+  which [could also go on for good](overload.md).
+
+## The same loads on one host
+One 32-core host ran the servers and the fleet, with a folder as the blob store. So these runs say nothing about networks, or about a store that many placers fill from.
+
+| | `reference-with-faults`, cda0149 | `many-hosts-tenfold`, f9c25e9 |
+|---|---|---|
+| servers | 5 ledgers of five replicas, 32 placers | 3 ledgers, 40 placers |
+| machines, owners | 40,282, 22,000 | 403,408, 220,000 |
+| promises | all held | all held |
+| seconds, and the ideal | 192.6, 159.9 | 213.7, 153.1 |
+| server CPU a grant, at ledgers and placers | 24 and 12 µs | 30 and 52 µs |
+| longest stall | 0.43 s | 2.2 s |
+
+The second was bound by the host: it held 160,000 grants a second, and the fleet took three fifths of the processor time. It was 96.8% done at 199 s.
+
+## A quicker start, tried and taken out
+Twelve ledgers miss 80% of linear over a whole run because nothing can be dealt for its first 8 s. All of a customer's jobs share its link, so none opens until nearly
+all can. The client was changed to upload first the job with least left (`experiments/placement/variants/least-left-uploads-first.patch`).
+
+On one host `brackwater-tenth` did start earlier, with 140,000 hands dealt by 4 s against 129,000. But its p99 wait went from 13 ms to between 39 and 59. All 40,000 machines wake
+when the first job opens, and those waits are 0.85% of the run's, so any further 6,000 slow ones decide the percentile. Working beside the other uploads added about that many.
+The gain that it was meant for could not be measured, so it came out. It is still the first thing to try on separate machines.
+
+Waking the fleet at a measured pace would take that wave out of the percentile too. It was not built: while any machine is parked, others may not walk in, so
+a limit on wakes would become a limit on all hands.
 
 ## What would limit the next tenfold
-This is inference. Input comes first: the store's traffic grows as placers times input, and a placer with a slow store keeps its machines.
-Then come the tail above, and about 300 placers at this limit on open files, where a token holds 256 addresses.
-Five ledgers were half busy at 193,000 one-task grants a second, so they would have to grow too.
+This is inference.
+
+1. **Input.** Where groups are tiny every placer loads every job, so the store's traffic is placers times input. Two designs would end that, and neither is built.
+   Placers could fetch hands from the peer that caches the job, which adds a hop and a protocol. Or each could send its machines to a few shards only, which shows each job fewer owners.
+2. **Placers.** Four million machines need about 300 at a limit of 20,000 open files, and a token holds 256 addresses. They would have to share DNS names.
+3. **Ledgers.** Three took about five cores in all at 160,000 one-task grants a second. Every shard keeps a session for every machine, and one directory hears every heartbeat.
