@@ -75,7 +75,7 @@ At light load over half of a ledger's time is the scheduler and its threads' sle
 Taking the quickest hand means that no machine can slow others by claiming to be slow.
 
 ## What is left at one task a request
-The whole drill now gives 111,600 grants a second at 65.9 µs: 44.3 at placers and 21.7 at ledgers, with the fleet's gauge at 128. A placer peaks at 273 MiB, or 18 KiB a machine.
+The whole drill then gave 111,600 grants a second at 65.9 µs: 44.3 at placers and 21.7 at ledgers, with the fleet's gauge at 128. A placer peaks at 273 MiB, or 18 KiB a machine.
 Two fifths of its time is the one `send`, which on loopback includes the receiver's side of TCP. The rest is flat: the first touch of each of a connection's
 thirty or so structures, in the kernel, in `crypto/tls` and in ours, costs about 1% apiece.
 
@@ -84,7 +84,7 @@ which we did not trace. The whole of `brackwater-tenth` had a p99 wait of 15 ms,
 
 ## Memory at a placer
 In `brackwater-fifty` a placer peaked at 948 MiB for 5,120 machines. Its live heap was 120 MB; the rest was 256 MiB of upload buffers, and the collector
-doubling both. Uploads now get 73 MiB and the collector 35%.
+doubling both. With 73 MiB for uploads and 35% for the collector it was 244 MiB, or 49 KiB a machine. Reading in rounds, and at most eight usual packs at once, made it 169 MiB.
 
 ## The ledger against PostgreSQL
 `experiments/ledger-alone` gives real ledger processes the workload of `experiments/peers`. The comparison favours PostgreSQL in that it has no TLS, keys or
