@@ -215,7 +215,9 @@ func (s *Supply) distrust(k *stock, f *shelf) {
 func (s *Supply) retire(k *stock) {
 	s.mu.Lock()
 	stocks := maps.Clone(*s.stocks.Load())
-	delete(stocks, k.job)
+	if stocks[k.job] == k { // and not a newer stock of the same job, whose packs nothing would then free
+		delete(stocks, k.job)
+	}
 	s.stocks.Store(&stocks)
 	s.mu.Unlock()
 
