@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -18,8 +20,13 @@ import (
 // meddle starts an impostor that passes everything to a real placer, and lets change rewrite what comes back.
 func meddle(c *edgetest.Cluster, real string, change func(kind wire.Kind, frame []byte) []byte) string {
 	return c.AddImpostor(func(machine *tls.Conn) {
-		placer := c.Dial(real)
 		defer func() { _ = machine.Close() }()
+		placer, err := c.TryDial(real)
+		if errors.Is(err, context.Canceled) { // the test is over
+			return
+		} else if err != nil {
+			panic(err)
+		}
 		go func() {
 			_, _ = io.Copy(placer, machine)
 			_ = placer.Close()

@@ -160,11 +160,17 @@ func (c *Cluster) AddMachine(machine ident.Machine, config agent.Config) *Machin
 }
 
 // Dial opens a connection in the machines' protocol, for a test that speaks it by hand.
-func (c *Cluster) Dial(address string) *tls.Conn {
-	conn := must.Get(c.authority.Root().Client().Dial(c.t.Context(), address, pki.Placer, wire.MachineProtocol))
+func (c *Cluster) Dial(address string) *tls.Conn { return must.Get(c.TryDial(address)) }
+
+// TryDial is Dial for an impostor, which a machine may still reach as the test ends.
+func (c *Cluster) TryDial(address string) (*tls.Conn, error) {
+	conn, err := c.authority.Root().Client().Dial(c.t.Context(), address, pki.Placer, wire.MachineProtocol)
+	if err != nil {
+		return nil, err
+	}
 	_ = conn.SetDeadline(time.Now().Add(patience))
 	c.t.Cleanup(func() { _ = conn.NetConn().Close() })
-	return conn
+	return conn, nil
 }
 
 // Await waits until the condition holds.
