@@ -147,13 +147,7 @@ func (a *Agent) handshake(ctx context.Context, address string, terms []string) (
 	if wrap := a.config.Hooks.WrapConn; wrap != nil {
 		raw = wrap(raw)
 	}
-	config := a.token.Cluster.CA.Client().TLS(pki.Placer, wire.MachineProtocol)
-	config.NextProtos = append(config.NextProtos, terms...)
-	conn := tls.Client(raw, config)
-	if err = conn.HandshakeContext(ctx); err != nil {
-		_ = raw.Close()
-		conn = nil
-	}
+	conn, err := a.token.Cluster.CA.Client().Handshake(ctx, raw, pki.Placer, wire.MachineProtocol, terms...)
 	return conn, raw.RemoteAddr(), err
 }
 

@@ -17,3 +17,6 @@ func Total() int64 {
 	}
 	return int64(least)
 }
+
+// Usable is what servers may count on, which leaves a tenth of Total for everything else.
+func Usable() int64 { return Total() / 10 * 9 }

@@ -22,7 +22,7 @@ func usableMemory() int64 {
 	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
 		return limit
 	}
-	return hostmemory.Total() / 10 * 9
+	return hostmemory.Usable()
 }
 
 // PaceCollector sets the garbage collector for a ledger's heap, until ctx ends. GOGC in the environment overrides it.

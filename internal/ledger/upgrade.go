@@ -15,11 +15,16 @@ const adoptEvery = 250 * time.Millisecond
 // Until then the shard keeps the rules it has, which is what lets ledgers be upgraded one at a time.
 func (n *node) adoptRules(ctx context.Context, s *gate.Shard) {
 	for ; ctx.Err() == nil; sleep.For(ctx, adoptEvery) {
-		if !s.IsLeader() || shard.Rules(n.mesh.Survey(ctx).Rules()) < shard.LatestRules {
+		var adopted bool
+		if s.Do(ctx, nil, func(state *shard.State) { adopted = state.Rules() == shard.LatestRules }) != nil {
 			continue
 		}
-		if s.Do(ctx, shard.AppendAdopt(nil, shard.LatestRules), nil) == nil {
+		if adopted || n.allUpgraded(ctx) && s.Do(ctx, shard.AppendAdopt(nil, shard.LatestRules), nil) == nil {
 			return
 		}
 	}
+}
+
+func (n *node) allUpgraded(ctx context.Context) bool {
+	return shard.Rules(n.mesh.Survey(ctx).Rules()) >= shard.LatestRules
 }

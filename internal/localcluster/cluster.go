@@ -78,7 +78,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	if options.ShareMemory && os.Getenv("GOMEMLIMIT") == "" {
 		for _, p := range c.Ledgers {
-			p.env = []string{fmt.Sprint("GOMEMLIMIT=", hostmemory.Total()/10*9/int64(len(c.Ledgers)))}
+			p.env = []string{fmt.Sprint("GOMEMLIMIT=", hostmemory.Usable()/int64(len(c.Ledgers)))}
 		}
 	}
 	for _, p := range c.Processes() {

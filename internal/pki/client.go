@@ -70,8 +70,11 @@ func (c Client) Dial(ctx context.Context, addr string, role Role, protocol strin
 }
 
 // Handshake is Dial for a connection that is open already. It closes the connection if it fails.
-func (c Client) Handshake(ctx context.Context, raw net.Conn, role Role, protocol string) (*tls.Conn, error) {
-	conn := tls.Client(raw, c.TLS(role, protocol))
+// Terms are further ALPN names, which are offered beside the protocol.
+func (c Client) Handshake(ctx context.Context, raw net.Conn, role Role, protocol string, terms ...string) (*tls.Conn, error) {
+	config := c.TLS(role, protocol)
+	config.NextProtos = append(config.NextProtos, terms...)
+	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
 		return nil, err

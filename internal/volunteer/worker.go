@@ -174,10 +174,7 @@ func (w *Worker) obey(order Order) (Status, error) {
 }
 
 func (w *Worker) keepTotals(ctx context.Context) {
-	for {
-		if !sleep.For(ctx, saveEvery) {
-			return
-		}
+	for sleep.For(ctx, saveEvery) {
 		if err := w.update(nil); err != nil {
 			w.log.Warn("cannot save the totals", "error", err)
 		}

@@ -105,7 +105,7 @@ func (s *State) bind(c *Bind) Outcome {
 	if reason := c.Order.Terms.Refusal(); reason != "" {
 		return refuse(ErrInvalid, "%s", reason)
 	}
-	shard := s.roomiest()
+	shard := s.NextShard()
 	if shard == 0 || s.liveJobs >= MaxLiveJobs {
 		return refuse(ErrConflict, "the cluster is running %d jobs and has room for no more: submit again when one has ended", s.liveJobs)
 	}
@@ -118,8 +118,9 @@ func (s *State) bind(c *Bind) Outcome {
 	return Outcome{Version: s.Latest, New: true}
 }
 
-// roomiest returns the shard with the fewest groups, which is what its memory and its work follow.
-func (s *State) roomiest() (best ident.Shard) {
+// NextShard returns the shard that a job would go to now, or zero if none is ready.
+// That is the one with the fewest groups, which is what its memory and its work follow.
+func (s *State) NextShard() (best ident.Shard) {
 	for _, shard := range s.Placement.ReadyShards() {
 		if best == 0 || s.shardLoad[shard] < s.shardLoad[best] {
 			best = shard

@@ -101,12 +101,15 @@ func (j *Job) short(needed, room int64, which string) *shortage {
 
 // anyoneMayDraw reports whether any of the owners may take some card, or could once combines are split.
 func (j *Job) anyoneMayDraw(owners []ident.Enrollment) bool {
-	cards := j.someCards()
-	if j.world.Rules >= SecondRules {
-		// A draw that fails changes nothing, so the cards that it did not try might as well not be there.
-		cards = j.withCards(append(j.groupDeck.InReach(), j.combineDeck.InReach()...))
+	return j.inDecks() == 0 || slices.ContainsFunc(j.cardsInReach(), j.takersAmong(owners, j.limit))
+}
+
+// cardsInReach leaves out the cards that the next draw will not try. One that fails changes nothing, so they might as well not be there.
+func (j *Job) cardsInReach() []ident.Task {
+	if j.world.Rules < SecondRules {
+		return j.someCards()
 	}
-	return j.inDecks() == 0 || slices.ContainsFunc(cards, j.takersAmong(owners, j.limit))
+	return j.withCards(append(j.groupDeck.InReach(), j.combineDeck.InReach()...))
 }
 
 // giveUpHopeless ends the tasks that have failed for every known owner who could try them, as in a very small fleet.

@@ -7,12 +7,13 @@ import (
 
 	"capline/internal/api"
 	"capline/internal/core/directory"
+	"capline/internal/core/job"
 	"capline/internal/core/layout"
 	"capline/internal/ledger/mesh"
 )
 
 // reissueRules is the first edition of the logs' rules that has reissues.
-const reissueRules = 2
+const reissueRules = uint8(job.SecondRules)
 
 var reissueRPC = rpc[api.ReissueRequest, api.None]("/v1/control/reissue")
 

@@ -125,19 +125,9 @@ func (s *Server) RunDirectory(ctx context.Context, group *replica.Group[[]direct
 	defer s.directory.CompareAndSwap(d, nil)
 	var wg sync.WaitGroup
 	wg.Go(func() { d.run(ctx) })
-	wg.Go(func() {
-		whileLeading(ctx, group, func(ctx context.Context) { s.trackPresence(ctx, d) })
-	})
-	wg.Go(func() {
-		whileLeading(ctx, group, func(ctx context.Context) { s.sweepUploads(ctx, d) })
-	})
-	wg.Go(func() {
-		whileLeading(ctx, group, func(ctx context.Context) { s.watchMemory(ctx, d) })
-	})
-	wg.Go(func() {
-		whileLeading(ctx, group, func(ctx context.Context) { s.keepRegister(ctx, d) })
-	})
-	whileLeading(ctx, group, func(ctx context.Context) { s.sweepDeleted(ctx, d) })
+	for _, duty := range []func(context.Context, *localDirectory){s.trackPresence, s.sweepUploads, s.watchMemory, s.keepRegister, s.sweepDeleted} {
+		wg.Go(func() { whileLeading(ctx, group, func(ctx context.Context) { duty(ctx, d) }) })
+	}
 	wg.Wait()
 }
 
