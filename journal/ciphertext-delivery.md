@@ -103,3 +103,8 @@ records of a pack, and rent buys the pack after 12, so the store did nearly twic
 unknown here: a placer will read two records for each group, divided by the number of placers. Where that pays for the pack and the job
 fits the cache, the first read now loads it. The default cache also grew from 2 GiB to an eighth of the machine. SeaweedFS then gave 737 and 696 MB/s.
 The two changes were not timed apart.
+
+## How much memory the cache gets
+An eighth of the machine, with a floor of 2 GiB, does not hold the reference load's 2.3 GB of tiny groups on a placer of 16 GiB or less, and a job that does not fit
+falls back on ranged reads. It also ignored cgroups. Half of the memory alone would let four placers on one host take twice what there is. So the default is half,
+and a cache of copies stops growing while under a quarter of the machine is free. This came from arithmetic: no run compared the two defaults, and none reached the quarter.

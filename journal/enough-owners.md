@@ -40,3 +40,8 @@ Whatever leaves a hand unreported now lapses at that moment.
 Once a job is under way, it stops dealing only when the owners seen in the last day cannot cover the *least* that it may
 need, counting every unanswered attempt as one that its owner may take up again free. Without that credit, one
 disowned task in a four-owner fleet made the need exceed the headroom by one, and would have held a job that could finish.
+
+## A deck too large to search
+A draw from more than 1,024 cards tries 64 and gives up, and a failed draw changes nothing, so the same 64 were tried for ever. The survey looked at the first 1,024 cards,
+found one that somebody could take, and saw no stall. With 100,000 groups and five owners, one of whom left, a job stayed "running" at 96% with no lift and no hold.
+Under edition 2 the survey judges by the cards that the next draw will try. Making a failed draw move on was not built: failed draws would have to go on the record, and the audit would change.
