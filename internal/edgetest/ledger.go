@@ -190,6 +190,7 @@ func (l *Ledger) judge(f *wire.Forward, node int) []byte {
 			verdict.Status = wire.Retry
 			return verdict.Append(nil)
 		}
+		verdict.Again = request.Seq <= m.spent
 		if l.apply(m, &request, f.NoDraw); fate == LoseAnswer {
 			return nil
 		}

@@ -89,8 +89,10 @@ type Verdict struct {
 	Status Status
 	Dry    shard.Dry
 	Rest   time.Duration
-	// Grants counts the tasks in the reply, combines too. Job, Manifest and Groups are sent only if there are any.
-	Grants   uint8
+	// Grants counts the tasks in the reply, combines too. Again, Job, Manifest and Groups are sent only if there are any.
+	Grants uint8
+	// Again tells that the hand was sent before, and so that its input may have failed. It travels in place of Rest.
+	Again    bool
 	Job      ident.Job
 	Manifest ident.Hash
 	// Groups are those whose records the placer attaches.
@@ -105,9 +107,11 @@ func (v *Verdict) Append(dst []byte) []byte {
 	if v.Status != Answered {
 		return finish(dst, start)
 	}
-	dst = codec.AppendUint(codec.AppendUint(dst, v.Dry), uint32(min(max(v.Rest, 0), 24*time.Hour).Milliseconds()))
-	if dst = codec.AppendUint(dst, v.Grants); v.Grants > 0 {
+	if dst = codec.AppendUint(dst, v.Dry); v.Grants > 0 {
+		dst = codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants)
 		dst = codec.AppendList(append(append(dst, v.Job[:]...), v.Manifest[:]...), v.Groups)
+	} else {
+		dst = codec.AppendUint(codec.AppendUint(dst, uint32(min(max(v.Rest, 0), 24*time.Hour).Milliseconds())), v.Grants)
 	}
 	return finish(append(dst, v.Sealed...), start)
 }
@@ -121,6 +125,7 @@ func (v *Verdict) Decode(body []byte) error {
 	}
 	v.Dry, v.Rest = readAtMost(&r, shard.Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
 	if v.Grants = codec.Uint[uint8](&r); v.Grants > 0 {
+		v.Again, v.Rest = v.Rest != 0, 0
 		r.Fill(v.Job[:])
 		r.Fill(v.Manifest[:])
 		v.Groups = codec.List(&r, v.Groups, exchange.MaxHand)

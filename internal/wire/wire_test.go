@@ -32,6 +32,7 @@ var samples = []message{
 	&WantModule{Shard: 1, Job: ident.Job{1}, Module: ident.Hash{2}},
 	&Forward{ID: 1 << 40, Shard: 1, Machine: 2, Enrollment: 3, NoDraw: true, Address: []byte("::1"), Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Grants: 3, Job: ident.Job{1}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}, Sealed: []byte("sealed")},
+	&Verdict{ID: 9, Grants: 1, Again: true, Groups: []uint32{4}, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Dry: shard.Resting, Rest: time.Second, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Status: Retry},
 	&Bulletin{Shard: 3, Term: 4, Leading: true, Offer: shard.Bulletin{Cards: 5, Weight: 1.5, Epoch: 6, Called: []ident.Enrollment{7}}},

@@ -14,6 +14,8 @@ type Outcome struct {
 	Enrollment ident.Enrollment
 	// Seq is the highest number that the machine has spent here.
 	Seq uint64
+	// Again tells that the request's number was spent already, so any grants were dealt before.
+	Again bool
 
 	// Order is the job of the grants. The grants are charged, and lack only their keys.
 	Order  *job.Order

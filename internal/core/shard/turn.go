@@ -39,7 +39,7 @@ func (s *State) turn(machine ident.Machine, request *exchange.Request) {
 	if fresh {
 		m.seq = request.Seq
 	}
-	outcome := Outcome{Machine: machine, Enrollment: m.enrollment, Seq: m.seq}
+	outcome := Outcome{Machine: machine, Enrollment: m.enrollment, Seq: m.seq, Again: !fresh}
 	if s.barred(m) {
 		outcome.Dry, outcome.Rest = Resting, barredRest
 		s.out.add(outcome, nil)

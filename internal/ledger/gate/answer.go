@@ -66,6 +66,6 @@ func (a *answerer) release(verdict *wire.Verdict, applied replica.Applied[[]shar
 		}
 	}
 	verdict.Grants, verdict.Groups = uint8(len(outcome.Grants)), a.groups
-	verdict.Job, verdict.Manifest = outcome.Order.ID, outcome.Order.Manifest
+	verdict.Job, verdict.Manifest, verdict.Again = outcome.Order.ID, outcome.Order.Manifest, outcome.Again
 	return nil
 }
