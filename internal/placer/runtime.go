@@ -17,5 +17,5 @@ func TuneRuntime(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	processors.Fit(ctx, 1)
+	processors.Fit(ctx)
 }

@@ -19,15 +19,15 @@ const (
 	calmSamples         = 4
 )
 
-// Fit adjusts GOMAXPROCS, between least and its present value, until ctx ends. GOMAXPROCS in the environment overrides it.
+// Fit adjusts GOMAXPROCS, between 1 and its present value, until ctx ends. GOMAXPROCS in the environment overrides it.
 // It is for a process that does nothing but serve.
-func Fit(ctx context.Context, least int) {
+func Fit(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
 	most, then := runtime.GOMAXPROCS(0), time.Now()
 	before, measurable := cpuTime()
-	for tick, g := time.Tick(sampleEvery), (governor{least: least, most: most, count: most}); measurable; {
+	for tick, g := time.Tick(sampleEvery), (governor{most: most, count: most}); measurable; {
 		select {
 		case <-ctx.Done():
 			return
@@ -40,8 +40,7 @@ func Fit(ctx context.Context, least int) {
 }
 
 type governor struct {
-	least, most, count int
-	calm               int
+	most, count, calm int
 }
 
 // sample takes the cores that were used since the last sample, and returns the processors to run on.
@@ -55,6 +54,6 @@ func (g *governor) sample(cores float64) int {
 	case g.calm >= calmSamples:
 		g.count, g.calm = fewer, 0
 	}
-	g.count = min(g.most, max(g.least, g.count))
+	g.count = min(g.most, max(1, g.count))
 	return g.count
 }

@@ -5,7 +5,7 @@ import "testing"
 func TestProcessorsSettleAtEnoughForAnySteadyLoadAndNoLongerChange(t *testing.T) {
 	for _, start := range []int{1, 32} {
 		for demand := 0.01; demand < 40; demand *= 1.1 {
-			g := governor{least: 1, most: 32, count: start}
+			g := governor{most: 32, count: start}
 			sample := func() int { return g.sample(min(demand, float64(g.count))) }
 			for range 50 {
 				sample()
