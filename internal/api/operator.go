@@ -100,22 +100,29 @@ type ReissueRequest struct {
 	Invitee
 }
 
-// Reissue returns a new token for a customer or an operator, which keeps all that it has. The old token stops working.
+// Reissued returns t with a fresh secret, once send has made that the named account's.
 // If the error's code is Unavailable the token is returned as well, because it may have replaced the old one.
-func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
-	token := Token{Role: role, Secret: NewSecret(), Cluster: c.token.Cluster, Addrs: c.token.Addrs}
-	request := ReissueRequest{role, Invitee{name, token.Secret.Hash()}}
-	_, err := Reissue.Call(ctx, c, request)
-	if CodeOf(err) == Unauthorized && role == Operator {
-		// An attempt that went unanswered may have replaced the caller's own token.
-		renewed := NewCallerWith(token, c.client)
-		renewed.Patience = c.Patience
-		_, err = Reissue.Call(ctx, renewed, request)
-	}
+func (t Token) Reissued(name string, send func(Token, ReissueRequest) error) (Token, error) {
+	t.Secret = NewSecret()
+	err := send(t, ReissueRequest{t.Role, Invitee{name, t.Secret.Hash()}})
 	if err != nil && CodeOf(err) != Unavailable {
 		return Token{}, err
 	}
-	return token, err
+	return t, err
+}
+
+// Reissue replaces the token of a customer or an operator, which keeps all that it has. It returns what Reissued does.
+func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
+	return Token{Role: role, Cluster: c.token.Cluster, Addrs: c.token.Addrs}.Reissued(name, func(token Token, request ReissueRequest) error {
+		_, err := Reissue.Call(ctx, c, request)
+		if CodeOf(err) == Unauthorized && role == Operator {
+			// An attempt that went unanswered may have replaced the caller's own token.
+			renewed := NewCallerWith(token, c.client)
+			renewed.Patience = c.Patience
+			_, err = Reissue.Call(ctx, renewed, request)
+		}
+		return err
+	})
 }
 
 // An AccountsRequest asks for a page of one role's accounts. After is the Next of the page before.

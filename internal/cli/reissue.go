@@ -72,15 +72,7 @@ func (a *app) reissue(ctx context.Context, role api.Role, name, configPath strin
 	ctx, cancel := context.WithTimeout(ctx, max(a.patience, defaultPatience))
 	defer cancel()
 	ledgers.Survey(ctx)
-	token := api.Token{Role: role, Secret: api.NewSecret(), Cluster: control.Identity(config.Vault())}
-	err = control.Reissue(ctx, ledgers, api.ReissueRequest{Role: role, Invitee: api.Invitee{Name: name, Hash: token.Secret.Hash()}})
-	switch code := api.CodeOf(err); {
-	case err == nil:
-		return token, nil
-	case code == "" || code == api.Unavailable:
-		return token, exitError{exitUnreachable, err}
-	}
-	return api.Token{}, err
+	return control.Reissue(ctx, ledgers, control.Identity(config.Vault()), role, name)
 }
 
 // wasReissued keeps `up` from saving a founding token over the one that has replaced it.

@@ -18,9 +18,14 @@ const reissueRules = uint8(job.SecondRules)
 var reissueRPC = rpc[api.ReissueRequest, api.None]("/v1/control/reissue")
 
 // Reissue replaces a token on the authority of a ledger's config, which is all that a sole operator who lost theirs has.
-func Reissue(ctx context.Context, ledgers *mesh.Mesh, request api.ReissueRequest) error {
-	_, err := reissueRPC.call(ctx, ledgers, layout.Directory, request)
-	return err
+func Reissue(ctx context.Context, ledgers *mesh.Mesh, cluster api.Identity, role api.Role, name string) (api.Token, error) {
+	return api.Token{Role: role, Cluster: cluster}.Reissued(name, func(_ api.Token, request api.ReissueRequest) error {
+		_, err := reissueRPC.call(ctx, ledgers, layout.Directory, request)
+		if err != nil && api.CodeOf(err) == "" {
+			return api.Errorf(api.Unavailable, "%v", err)
+		}
+		return err
+	})
 }
 
 func (s *Server) serveReissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
