@@ -61,7 +61,7 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path)+"/restart", func(t *testing.T) { unpack(t, path).checkRestart() })
-		t.Run(filepath.Base(path)+"/restore", func(t *testing.T) { unpack(t, path).checkRestore() })
+		t.Run(filepath.Base(path)+"/restore", func(t *testing.T) { unpack(t, path).checkRestore(filepath.Base(path) == "990861d.zip") })
 	}
 }
 
@@ -100,10 +100,13 @@ func (k keepsake) checkRestart() {
 	checkLikeLocalRun(customer, 20, folderOf(t, documents(20)))
 }
 
-func (k keepsake) checkRestore() {
+func (k keepsake) checkRestore(firstRelease bool) {
 	restored := k.t.TempDir()
 	servers := filepath.Join(restored, "servers")
-	k.person("operator").ok("restore", k.path("backup"), servers, "--config", k.path("servers", "ledger-1"))
+	said := k.person("operator").ok("restore", k.path("backup"), servers, "--config", k.path("servers", "ledger-1"))
+	if warned := strings.Contains(said, "still ran the first release"); warned != firstRelease {
+		k.t.Errorf("restore must warn exactly if the ledgers kept no register, and it said:\n%s", said)
+	}
 	for _, name := range []string{"placer-1", "operator.token", "customer.token"} {
 		must(k.t, os.Rename(k.path("servers", name), filepath.Join(servers, name)))
 	}
