@@ -68,9 +68,10 @@ type functionFlags struct {
 
 func (f *functionFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
+	f.cost, f.memoryMiB = spec.DefaultCost, spec.DefaultMemoryMiB
 	flags.StringVar(&f.path, "function", "", "a WASI module (`FILE.wasm`) to run in place of the built-in classifier")
-	flags.Uint32Var(&f.cost, "cost", spec.DefaultCost, "multiplies the built-in classifier's work")
-	flags.Uint32Var(&f.memoryMiB, "function-memory", spec.DefaultMemoryMiB, "`MiB` of memory that the module may use on one group")
+	flags.Var((*positive)(&f.cost), "cost", "multiplies the built-in classifier's work")
+	flags.Var((*positive)(&f.memoryMiB), "function-memory", "`MiB` of memory that the module may use on one group")
 	flags.DurationVar(&f.timeLimit, "function-time", spec.DefaultSeconds*time.Second, "time that the module may take on one group")
 	cmd.MarkFlagsMutuallyExclusive("function", "cost")
 }
@@ -84,8 +85,8 @@ type chosenFunction struct {
 
 // load checks the flags and compiles the module, whose own messages will go to stderr.
 func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chosenFunction, err error) {
-	if f.cost == 0 || f.memoryMiB == 0 || f.timeLimit < time.Second || f.timeLimit > spec.MaxSeconds*time.Second {
-		return chosen, usageErrorf("--cost and --function-memory must be at least 1, and --function-time 1s to %ds", spec.MaxSeconds)
+	if f.timeLimit < time.Second || f.timeLimit > spec.MaxSeconds*time.Second {
+		return chosen, usageErrorf("--function-time must be 1s to %ds", spec.MaxSeconds)
 	}
 	chosen.spec = spec.Spec{Cost: f.cost}
 	if f.path != "" {

@@ -56,7 +56,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	case err == nil:
 		return exitOK
 	case !accepted:
-		err = usageErrorf("%w; see `%s --help`", err, cmd.CommandPath())
+		err = mistyped(cmd, err)
 	case ctx.Err() != nil:
 		err = interrupted(err)
 	}
@@ -94,24 +94,6 @@ func (a *app) rootCommand() *cobra.Command {
 		}
 	}
 	return root
-}
-
-// markAccepted sets *accepted once cobra has passed a command's flags and arguments, which is the only way to
-// tell its complaints from the command's own errors. It also makes a mistyped subcommand an error.
-func markAccepted(cmd *cobra.Command, accepted *bool) {
-	if cmd.HasParent() && !cmd.Runnable() {
-		cmd.Args = cobra.NoArgs
-		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-	}
-	if run := cmd.RunE; run != nil {
-		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			*accepted = true
-			return run(cmd, args)
-		}
-	}
-	for _, sub := range cmd.Commands() {
-		markAccepted(sub, accepted)
-	}
 }
 
 // logger returns the log of a long-running command.

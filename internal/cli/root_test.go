@@ -71,8 +71,12 @@ func TestTryDoesNotOverwriteItsInput(t *testing.T) {
 }
 
 func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
-	for _, line := range []string{"sumbit", "owners lsit", "status", "jobs extra", "jobs --frob", "try x -o a --summary", "console --tls-cert a"} {
-		if code, stdout, stderr := runHere(t, strings.Fields(line)...); code != exitUsage || stdout != "" || !strings.Contains(stderr, "--help") {
+	for line, cause := range map[string]string{
+		"sumbit": "try submit;", "owners lsit": "lsit", "status": "takes JOB, and got 0", "try my mail": "takes PATH, and got 2", "jobs extra": "extra",
+		"jobs --frob": "--frob", "try x -o a --summary": "summary", "console --tls-cert a": "tls-key", "plan --groups 9 --merge-margin 0": "at least 1",
+	} {
+		code, stdout, stderr := runHere(t, strings.Fields(line)...)
+		if code != exitUsage || stdout != "" || !strings.Contains(stderr, "--help") || !strings.Contains(stderr, cause) {
 			t.Errorf("capline %s: code %d, %q, %q", line, code, stdout, stderr)
 		}
 	}

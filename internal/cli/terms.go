@@ -40,6 +40,21 @@ func (s *share) Set(text string) error {
 	return errors.New("it must be a percentage above 0 and at most 100%, with its sign, such as 0.5%")
 }
 
+// A positive is a flag that refuses 0, which the client would take for its default.
+type positive uint32
+
+func (p *positive) String() string { return fmt.Sprint(uint32(*p)) }
+func (*positive) Type() string     { return "uint32" }
+
+func (p *positive) Set(text string) error {
+	value, err := strconv.ParseUint(text, 0, 32)
+	if err != nil || value == 0 {
+		return errors.New("it must be a whole number, at least 1")
+	}
+	*p = positive(value)
+	return nil
+}
+
 // termsFlags say how a job is to be run. The commands plan and submit share them.
 type termsFlags struct {
 	options client.JobOptions
@@ -48,10 +63,10 @@ type termsFlags struct {
 
 func (f *termsFlags) addTo(cmd *cobra.Command) {
 	flags, o := cmd.Flags(), &f.options
-	o.Cap = client.DefaultCap
+	o.Cap, o.Checks = client.DefaultCap, 1
 	flags.Var((*share)(&o.Cap), "cap", "most of the job that one owner may ever read, as a percentage with its sign")
-	flags.Uint32Var(&o.Checks, "checks", 1, "further owners who must agree with each result")
-	flags.Uint32Var(&o.MergeMargin, "merge-margin", 0, "deal an owner at most 1/`k` of the cap, strictly (default: half, lifted if the job cannot finish otherwise)")
+	flags.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
+	flags.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly (default: half, lifted if the job cannot finish otherwise)")
 	flags.BoolVar(&o.NoCombine, "no-combine", false, "sum the results up on this machine, which halves what volunteers read")
 	flags.Float64Var(&o.Weight, "weight", 1, "the job's share of the fleet, relative to other jobs")
 	f.run.addTo(cmd)
@@ -60,8 +75,8 @@ func (f *termsFlags) addTo(cmd *cobra.Command) {
 // jobOptions checks the flags, and that the function loads, before any document is read.
 func (f termsFlags) jobOptions(ctx context.Context) (client.JobOptions, error) {
 	options := f.options
-	if options.Checks == 0 || options.Weight == 0 {
-		return options, usageErrorf("--checks must be at least 1, and --weight above 0")
+	if options.Weight == 0 {
+		return options, usageErrorf("--weight must be above 0")
 	}
 	chosen, err := f.run.load(ctx, io.Discard)
 	if err != nil {

@@ -143,7 +143,7 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		{"id,text\n,x\n", "line 2: the ID is empty"},
 		{"id,text\n\xe9,x\n", "--encoding windows-1252"},
 		{"id,text\na,one, two\n", "line 2: the row has 3 fields and the header has 2"},
-		{"id,text\na,one\ntwo\n", "line 3: the row has 1 fields"},
+		{"id,text\na,one\ntwo\n", "line 3: the row has 1 field and"},
 		{"id,text\na,\"open\nb,x\n", "line 2: a quote in this row is never closed"},
 		{"id,text\na,\"open\nb,\"x\"\n", "line 2: a quoted field has text after"},
 		{"Title\nname;text\na;x\n", `no ID column (name one with --id-column) among ["name" "text"]`},

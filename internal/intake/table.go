@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"capline/internal/words"
 )
 
 const (
@@ -138,7 +140,8 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		// own cell is insisted on.
 		content := max(p.header.text, p.header.path)
 		if width > len(p.names) || len(fields) <= content {
-			r.problem = fmt.Errorf("the row has %d fields and the header has %d: text with a separator or a line break must be in quotes", len(fields), len(p.names))
+			r.problem = fmt.Errorf("the row has %s and the header has %d: text with a separator or a line break must be in quotes",
+				words.Count(len(fields), "field"), len(p.names))
 		}
 		return r, nil
 	}
