@@ -15,6 +15,7 @@ import (
 	"capline/internal/keys"
 	"capline/internal/must"
 	"capline/internal/pki"
+	"capline/internal/rollcall"
 	"capline/internal/wire"
 )
 
@@ -59,8 +60,11 @@ func startLedger(c *Cluster) *Ledger {
 	for node := range 2 {
 		listener := Listen()
 		l.addresses = append(l.addresses, listener.Addr().String())
+		mux := http.NewServeMux()
+		mux.HandleFunc("/", echo)
+		mux.Handle(rollcall.Path, rollcall.Handler())
 		server := pki.Server{
-			Credential: must.Get(c.authority.Credential(pki.Ledger)), AskCertificates: true, Logger: silent, HTTP: http.HandlerFunc(echo),
+			Credential: must.Get(c.authority.Credential(pki.Ledger)), AskCertificates: true, Logger: silent, HTTP: mux,
 			Protocols: map[string]pki.Protocol{wire.LinkProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { l.serve(conn, node) }}},
 		}
 		c.spawn(func(ctx context.Context) { _ = server.Serve(ctx, listener) })

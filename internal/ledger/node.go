@@ -26,6 +26,7 @@ import (
 	"capline/internal/monitor"
 	"capline/internal/pki"
 	"capline/internal/replica"
+	"capline/internal/rollcall"
 	"capline/internal/wire"
 )
 
@@ -127,6 +128,7 @@ func (n *node) server() *pki.Server {
 	n.control.Mount(mux)
 	n.mountPeerCalls(mux)
 	mux.Handle("POST "+pki.CertificatePath, n.vault.Authority().PlacerHandler(n.config.PlacerTokens))
+	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
 	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{
 		replicaProtocol:   {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
 		wire.LinkProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},

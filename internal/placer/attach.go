@@ -13,9 +13,7 @@ import (
 const (
 	// inlineRecords is about the most bytes of records that go out in one write with their answer.
 	inlineRecords = 64 << 10
-	// pieceSize bounds a transfer's share of its socket's backlog, and how long it keeps other frames waiting.
-	pieceSize = 256 << 10
-	// A transfer reads firstHelping records at first, and then as many as make about helpingBytes.
+	// A transfer reads as many records at a time as make about helpingBytes. It starts with fewer, but at least firstHelping.
 	firstHelping, helpingBytes = 4, 384 << 10
 	// mostTransfers is more than an honest machine causes, which is one for each hand that it holds.
 	mostTransfers = 16
@@ -35,7 +33,7 @@ func (s *session) grant(answer *wire.Answer, verdict *wire.Verdict) {
 		s.answer(answer)
 		return
 	}
-	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, records: newBuffer()}
+	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, again: verdict.Again, records: newBuffer()}
 	if t.takeIfSmall(verdict.Groups) && t.sendInline(answer, verdict.Groups) {
 		t.records.release()
 		return
@@ -60,11 +58,12 @@ func (s *session) startTransfer(run func()) {
 	}()
 }
 
-// A transfer takes the records of one hand, or a module, to a machine.
+// A transfer takes the records of one hand to a machine.
 type transfer struct {
 	session *session
 	shard   ident.Shard
 	job     supply.Job
+	again   bool
 	// records holds those of the next few groups, as package supply appends them, and taken says how many.
 	records *buffer
 	taken   int
@@ -104,11 +103,11 @@ func (t *transfer) sendRecords(groups []uint32) {
 	p := t.session.placer
 	defer t.records.release()
 	var failure error
-	for helping := firstHelping; len(groups) > 0; groups, t.taken = groups[t.taken:], 0 {
+	for helping := max(firstHelping, p.supply.Fitting(t.job, helpingBytes/4)); len(groups) > 0; groups, t.taken = groups[t.taken:], 0 {
 		if t.taken == 0 {
 			t.taken, t.records.bytes = min(helping, len(groups)), t.records.bytes[:0]
 			if failure == nil { // otherwise the rest are reported missing, without waiting for the store again
-				t.records.bytes, failure = p.supply.Append(t.session.ctx, t.records.bytes, t.job, groups[:t.taken])
+				t.records.bytes, failure = p.supply.Append(t.session.ctx, t.records.bytes, t.job, groups[:t.taken], t.again)
 			}
 		}
 		if !t.sendHelping(groups[:t.taken], failure == nil) {
@@ -123,18 +122,19 @@ func (t *transfer) sendHelping(groups []uint32, storeAnswered bool) (sent bool) 
 		return false
 	}
 	defer t.session.placer.outbound.give(len(t.records.bytes))
-	records := codec.NewReader(t.records.bytes)
+	records, out := codec.NewReader(t.records.bytes), t.session.newParcel(t.shard)
+	defer out.frames.release()
 	for _, group := range groups {
 		if record := records.Bytes(wire.MaxInput); len(record) == 0 && storeAnswered {
-			sent = t.sendAlone(group)
+			sent = out.send() && t.sendAlone(group)
 		} else {
-			sent = t.sendItem(group, record)
+			sent = out.add(group, record)
 		}
 		if !sent {
 			return false
 		}
 	}
-	return true
+	return out.send()
 }
 
 // sendAlone reads and sends a record that was too large to come with the rest of its hand.
@@ -146,7 +146,7 @@ func (t *transfer) sendAlone(group uint32) bool {
 	}
 	defer p.outbound.give(len(record))
 	entry := codec.NewReader(record)
-	return t.sendItem(group, entry.Bytes(wire.MaxInput))
+	return t.session.sendItem(t.shard, group, entry.Bytes(wire.MaxInput))
 }
 
 // hold charges for data that stays in memory while a machine reads it. If there is no room it drops the machine,
@@ -158,26 +158,6 @@ func (t *transfer) hold(data []byte) bool {
 		t.session.socket.abort()
 	}
 	return held
-}
-
-// sendItem sends data in pieces, at the machine's pace. Empty data tells the machine that the item is missing.
-func (t *transfer) sendItem(item uint32, data []byte) bool {
-	s, frame := t.session, newBuffer()
-	defer frame.release()
-	if len(data) == 0 {
-		s.placer.counters.missing.Add(1)
-	}
-	for rest := data; ; {
-		piece := wire.Piece{Shard: t.shard, Item: item, Size: uint32(len(data)), Data: rest[:min(len(rest), pieceSize)]}
-		frame.bytes, rest = piece.Append(frame.bytes[:0]), rest[len(piece.Data):]
-		if !s.send(frame.bytes) {
-			return false
-		}
-		s.placer.counters.inputBytes.Add(uint64(len(piece.Data)))
-		if s.socket.flush(); len(rest) == 0 {
-			return true
-		}
-	}
 }
 
 func (s *session) wantModule(body []byte) error {
@@ -195,7 +175,7 @@ func (s *session) wantModule(body []byte) error {
 		if err != nil {
 			p.log.Debug("cannot read a module", "job", want.Job, "error", err)
 		}
-		(&transfer{session: s, shard: want.Shard}).sendItem(wire.ModuleItem, module)
+		s.sendItem(want.Shard, wire.ModuleItem, module)
 	})
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/ident"
+	"capline/internal/overdue"
 	"capline/internal/placer/lottery"
 	"capline/internal/placer/supply"
 )
@@ -54,15 +55,21 @@ func (f *fitness) holds(now lottery.Moment) bool {
 type watchedSupply struct {
 	*supply.Supply
 	// late counts the reads that are overdue, and failed those that have failed since the last judgement.
-	late, failed atomic.Int64
+	late   overdue.Counter
+	failed atomic.Int64
 
 	// The placer's clock owns these.
 	judgedAt, starvedUntil lottery.Moment
 	hands                  uint64
 }
 
-func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32) ([]byte, error) {
-	return w.watch(ctx, func() ([]byte, error) { return w.Supply.Append(ctx, dst, job, groups) })
+// Append borrows from other placers, unless the hand is being sent again.
+func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, again bool) ([]byte, error) {
+	read := w.AppendShared
+	if again {
+		read = w.Supply.Append
+	}
+	return w.watch(ctx, func() ([]byte, error) { return read(ctx, dst, job, groups) })
 }
 
 func (w *watchedSupply) Refetch(ctx context.Context, dst []byte, job supply.Job, group uint32) ([]byte, error) {
@@ -71,23 +78,13 @@ func (w *watchedSupply) Refetch(ctx context.Context, dst []byte, job supply.Job,
 
 // Module ignores failures, since a machine may ask for a module that does not exist.
 func (w *watchedSupply) Module(ctx context.Context, job ident.Job, module ident.Hash) ([]byte, error) {
-	defer w.time()()
+	defer w.late.Watch(lateInput)()
 	return w.Supply.Module(ctx, job, module)
-}
-
-// time counts a read as late from when it is overdue until it is done.
-func (w *watchedSupply) time() (done func()) {
-	overdue := time.AfterFunc(lateInput, func() { w.late.Add(1) })
-	return func() {
-		if !overdue.Stop() {
-			w.late.Add(-1)
-		}
-	}
 }
 
 // watch runs one read of records. ctx is that of the machine's connection.
 func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) ([]byte, error) {
-	defer w.time()()
+	defer w.late.Watch(lateInput)()
 	data, err := read()
 	if err != nil && ctx.Err() == nil {
 		w.failed.Add(1)
@@ -98,7 +95,7 @@ func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) 
 // starved is given the count of all hands so far.
 func (w *watchedSupply) starved(hands uint64, now lottery.Moment) bool {
 	if now-w.judgedAt >= judgeEvery {
-		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(hands-w.hands) {
+		if lateShare*(w.late.Count()+w.failed.Swap(0)) > int64(hands-w.hands) {
 			w.starvedUntil = now + starvedFor
 		}
 		w.judgedAt, w.hands = now, hands

@@ -55,7 +55,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("machines_parked", "Idle machines that wait to be woken.", int64(parked))
 	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
 	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
-	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Load())
+	gauge("peers", "Other placers that share their caches with this one.", int64(p.peers.Others()))
+	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Count())
 	gauge("outbound_bytes", "Bytes that wait for machines to read them.", p.outbound.used.Load())
 	count("requests_forwarded", "Requests and heartbeats passed to a ledger.", n.forwarded.Load())
 	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())
@@ -77,6 +78,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	cache := p.supply.Stats()
 	gauge("cache_bytes", "Bytes of resident packs.", cache.ResidentBytes)
 	count("ranged_reads", "Records read from the blob store one at a time.", cache.RangedReads)
+	count("borrowed_records", "Records that came from other placers' caches.", cache.BorrowedRecords)
 	count("pack_loads", "Packs read whole.", cache.PackLoads)
 	count("damaged_records", "Records that failed their checksum.", cache.DamagedRecords)
 }

@@ -28,6 +28,7 @@ import (
 	"capline/internal/pack"
 	"capline/internal/pki"
 	"capline/internal/placer/lottery"
+	"capline/internal/placer/peers"
 	"capline/internal/placer/poll"
 	"capline/internal/placer/supply"
 	"capline/internal/wire"
@@ -73,6 +74,8 @@ type placer struct {
 	tasks   sync.WaitGroup
 
 	supply   watchedSupply
+	peers    *peers.Circle
+	relay    *relay
 	poller   *poll.Poller
 	door     *door
 	board    *switchboard
@@ -108,13 +111,17 @@ func Run(ctx context.Context, config Config) error {
 	p.startDeliverers()
 	p.links.follow(config.Ledgers)
 	p.tasks.Go(p.keepTime)
+	if _, folder := config.Blobs.(blob.Local); !folder { // A folder's cache is the kernel's, which placers share already.
+		p.tasks.Go(func() { p.peers.Run(ctx) })
+	}
 
 	server := pki.Server{
-		Credential: config.Credential,
-		Protocols:  map[string]pki.Protocol{wire.MachineProtocol: {Serve: p.serveMachine}},
-		HTTP:       p.routes(),
-		Screen:     p.door.screen,
-		Logger:     p.log,
+		Credential:      config.Credential,
+		Protocols:       map[string]pki.Protocol{wire.MachineProtocol: {Serve: p.serveMachine}},
+		HTTP:            p.routes(),
+		AskCertificates: true,
+		Screen:          p.door.screen,
+		Logger:          p.log,
 	}
 	err = server.Serve(ctx, p.door)
 	stop()
@@ -128,7 +135,9 @@ func Run(ctx context.Context, config Config) error {
 func newPlacer(ctx context.Context, config Config) *placer {
 	p := &placer{config: config, log: cmp.Or(config.Logger, slog.Default()), ctx: ctx, started: time.Now()}
 	p.inbound.limit, p.pending.limit, p.outbound.limit = inboundBytes, pendingBytes, outboundBytes
-	p.supply.Supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Log: p.log})
+	p.relay = newRelay(p)
+	p.peers = peers.New(peers.Config{Client: config.Credential.Client().HTTP(pki.Placer), Roll: p.relay.callRoll, Log: p.log})
+	p.supply.Supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Keepers: p.peers, Log: p.log})
 	p.door = newDoor(p, cmp.Or(config.OpenFiles, openFileLimit()))
 	p.board, p.links = newSwitchboard(p), newLinkSet(p)
 	return p
@@ -139,7 +148,8 @@ func (p *placer) now() lottery.Moment { return time.Since(p.started) }
 
 func (p *placer) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+api.CallPath, newRelay(p))
+	mux.Handle("POST "+api.CallPath, p.relay)
+	mux.Handle(peers.Root, pki.Require(peers.Handler(p.supply.Supply), pki.Placer))
 	mux.Handle(pack.UploadRoot, supply.NewUploads(p.config.Blobs, p.checkTicket, p.log))
 	return mux
 }

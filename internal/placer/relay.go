@@ -2,16 +2,19 @@ package placer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
 	"capline/internal/api"
 	"capline/internal/pki"
+	"capline/internal/rollcall"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	// bodyLimit is how long a caller may take to send its call, and replyLimit to read the reply.
 	bodyLimit, replyLimit = time.Minute, 5 * time.Minute
 )
+
+var errUnlinked = errors.New("no ledger is linked")
 
 // A relay passes sealed calls to a ledger, and the sealed replies back. Every call is safe to repeat.
 type relay struct {
@@ -57,7 +62,7 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, call *http.Request) {
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	r.placer.counters.calls.Add(1)
-	err := errors.New("none is linked")
+	err := errUnlinked
 	for _, ledger := range r.candidates() {
 		if err = r.try(w, call, body, ledger); err == nil || call.Context().Err() != nil {
 			return
@@ -65,6 +70,16 @@ func (r *relay) ServeHTTP(w http.ResponseWriter, call *http.Request) {
 	}
 	r.placer.log.Debug("cannot relay a call", "error", err)
 	http.Error(w, "this placer cannot reach a ledger: try another", http.StatusServiceUnavailable)
+}
+
+// callRoll asks the directory's leader if it can, so that all placers meet on one roll.
+func (r *relay) callRoll(ctx context.Context) (rollcall.Roll, error) {
+	ledgers := r.candidates()
+	own, err := netip.ParseAddrPort(r.placer.config.Listener.Addr().String())
+	if err != nil || len(ledgers) == 0 {
+		return rollcall.Roll{}, cmp.Or(err, errUnlinked)
+	}
+	return rollcall.Call(ctx, r.client, ledgers[0].address, own.Port())
 }
 
 // candidates puts the directory's leader first, since any other node would pass the call on to it.

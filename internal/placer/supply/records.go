@@ -38,25 +38,46 @@ func (s *Supply) TryAppend(dst []byte, job Job, groups []uint32) ([]byte, bool) 
 	return full, true
 }
 
+// Fitting returns how many of a job's average records make so many bytes, or 0 if the job is not known yet.
+func (s *Supply) Fitting(job Job, bytes int) int {
+	k := (*s.stocks.Load())[job]
+	if k == nil {
+		return 0
+	}
+	return int(uint64(bytes) * uint64(k.groups) / k.bytes)
+}
+
 // Append is TryAppend that waits for the store, for a bounded time. It appends something for every group even
 // when it fails: a record that could not be read is left empty, and the error tells why.
 func (s *Supply) Append(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
 	if full, ok := s.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
-	records := make([]*buffer, len(groups))
-	err := s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, job, groups, records) })
-	if err != nil && ctx.Err() == nil {
-		s.warn("records could not be attached; machines will ask for them again", "job", job.ID, "error", err)
-	}
+	return s.complete(ctx, dst, newHand(job, groups))
+}
+
+// A hand is some records on their way. Those that are still missing are nil.
+type hand struct {
+	job     Job
+	groups  []uint32
+	records []*buffer
+	room    budget
+}
+
+func newHand(job Job, groups []uint32) *hand {
+	return &hand{job: job, groups: groups, records: make([]*buffer, len(groups)), room: budget{limit: MaxAttached}}
+}
+
+// appendTo releases the records as it appends them.
+func (h *hand) appendTo(dst []byte) []byte {
 	total := 0
-	for _, record := range records {
+	for _, record := range h.records {
 		if record != nil {
 			total += binary.MaxVarintLen32 + len(record.bytes)
 		}
 	}
 	dst = slices.Grow(dst, total)
-	for _, record := range records {
+	for _, record := range h.records {
 		if record == nil {
 			dst = codec.AppendLen(dst, 0)
 			continue
@@ -64,51 +85,80 @@ func (s *Supply) Append(ctx context.Context, dst []byte, job Job, groups []uint3
 		dst = codec.AppendBytes(dst, record.bytes)
 		record.release()
 	}
-	return dst, err
+	return dst
 }
 
+// complete reads what a hand lacks from the cache or the store, and appends the hand.
+func (s *Supply) complete(ctx context.Context, dst []byte, h *hand) (_ []byte, err error) {
+	if slices.Contains(h.records, nil) {
+		err = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.read) })
+	} else if k := (*s.stocks.Load())[h.job]; k != nil {
+		k.reads.Add(int64(len(h.groups)))
+	}
+	if err != nil && ctx.Err() == nil {
+		s.warn("records could not be attached; machines will ask for them again", "job", h.job.ID, "error", err)
+	}
+	return h.appendTo(dst), err
+}
+
+// A reader returns a group's record, or nil if there is no room for it.
+type reader func(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error)
+
 // gather fills in the records that it can read and that fit in a hand.
-func (s *Supply) gather(ctx context.Context, job Job, groups []uint32, records []*buffer) error {
-	k, err := s.open(ctx, job)
+func (s *Supply) gather(ctx context.Context, h *hand, read reader) error {
+	k, err := s.open(ctx, h.job)
 	if err != nil {
 		return err
 	}
-	k.reads.Add(int64(len(groups)))
-	room := &budget{limit: MaxAttached}
+	k.reads.Add(int64(len(h.groups)))
 	var reads errgroup.Group
 	reads.SetLimit(readsPerHand)
-	for i, group := range groups {
+	for i, group := range h.groups {
+		if h.records[i] != nil {
+			continue
+		}
 		reads.Go(func() (err error) {
-			records[i], err = s.read(ctx, k, group, room)
+			f := k.shelfOf(group)
+			if f == nil {
+				return errNoSuchGroup
+			}
+			h.records[i], err = read(ctx, k, f, group, &h.room)
 			return err
 		})
 	}
 	return reads.Wait()
 }
 
-// read returns a group's record from wherever is cheapest, or nil if there is no room for it.
-func (s *Supply) read(ctx context.Context, k *stock, group uint32, room *budget) (*buffer, error) {
-	f := k.shelfOf(group)
-	if f == nil {
-		return nil, errNoSuchGroup
+// read takes a record from wherever is cheapest.
+func (s *Supply) read(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
+	if s.keepers.Of(k.job.ID, f.stripe.number) == nil {
+		s.awaitLoad(ctx, k, f)
 	}
-	record, err := k.copyResident(group, MaxAttached)
-	if errors.Is(err, errNotResident) && s.awaitLoad(ctx, k, f) {
-		record, err = k.copyResident(group, MaxAttached)
-	}
+	record, err := s.readResident(k, f, group, room)
 	if err == nil {
-		if !room.take(int64(len(record.bytes))) {
-			record.release()
-			return nil, nil
-		}
 		return record, nil
-	}
-	if errors.Is(err, pack.ErrDamaged) {
-		s.distrust(k, f)
 	}
 	record, err = s.readRanged(ctx, k, f, group, room)
 	if record != nil {
-		s.chargeRent(k, f, len(record.bytes))
+		s.chargeRent(k, f, requestBytes+len(record.bytes))
+	}
+	return record, err
+}
+
+// readKept takes a record from the cache alone, for a placer that counts on this one to keep it.
+func (s *Supply) readKept(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
+	s.awaitLoad(ctx, k, f)
+	return s.readResident(k, f, group, room)
+}
+
+func (s *Supply) readResident(k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
+	record, err := k.copyResident(group, MaxAttached)
+	if errors.Is(err, pack.ErrDamaged) {
+		s.distrust(k, f)
+	}
+	if err == nil && !room.take(int64(len(record.bytes))) {
+		record.release()
+		return nil, nil
 	}
 	return record, err
 }

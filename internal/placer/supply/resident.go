@@ -24,9 +24,10 @@ const (
 	penaltyReads = 64
 )
 
-// chargeRent counts a ranged read, and starts to load the pack once such reads have cost as much as that will.
-func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
-	if f.rent.Add(int64(requestBytes+recordBytes)) >= int64(f.Size) && f.claimed.CompareAndSwap(false, true) && !s.startLoad(k, f) {
+// chargeRent counts the cost of a read that went past a pack, and starts to load the pack once such reads have cost as much as that will.
+func (s *Supply) chargeRent(k *stock, f *shelf, cost int) {
+	if f.rent.Add(int64(cost)) >= int64(f.Size) && f.claimed.CompareAndSwap(false, true) &&
+		!s.inBackground(&s.loads, func() bool { return s.reserve(k, f) }, func() { s.load(k, f) }) {
 		f.claimed.Store(false)
 	}
 }
@@ -34,27 +35,30 @@ func (s *Supply) chargeRent(k *stock, f *shelf, recordBytes int) {
 // SetPlacers says how many placers share the reads of each job.
 func (s *Supply) SetPlacers(n int) { s.placers.Store(int64(n)) }
 
-// awaitLoad loads a pack before any rent is paid, if this placer's share of the job's two reads a group is sure
-// to pay for it and the whole job fits. It reports whether the load has ended.
+// awaitLoad loads a pack that this placer keeps before any rent is paid, if that is sure to pay.
 //
 // It waits for as long as ctx allows. Loads are slow when the store is at its limit, and readers that went
 // round them would then take from the loads the very capacity that would end the shortage.
-func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) bool {
-	placers, groups := s.placers.Load(), int64(k.groups)
-	if placers == 0 || f.rent.Load() < 0 || k.refused.Load() || int64(k.bytes) > s.packBytes.limit ||
-		2*(groups*requestBytes+int64(k.bytes)) < placers*int64(k.bytes) {
-		return false
+func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) {
+	if k.holds(f) || f.rent.Load() < 0 || k.refused.Load() || !s.paysToKeep(k) {
+		return
 	}
 	for ctx.Err() == nil {
 		select {
 		case outcome := <-s.opening.DoChan(f.key(), func() (any, error) { return nil, s.loadEarly(k, f) }):
 			if !errors.Is(outcome.Err, context.DeadlineExceeded) { // That is a load whose turn never came.
-				return true
+				return
 			}
 		case <-ctx.Done():
 		}
 	}
-	return false
+}
+
+// paysToKeep reports whether this placer's stripes of a job fit, and their reads will cost more than their loads.
+// A group is read twice, and a keeper sees the reads of the placers that it shares with.
+func (s *Supply) paysToKeep(k *stock) bool {
+	placers, sharers, bytes := s.placers.Load(), int64(1+s.keepers.Others()), int64(k.bytes)
+	return placers > 0 && bytes/sharers <= s.packBytes.limit && 2*sharers*(int64(k.groups)*requestBytes+bytes) >= placers*bytes
 }
 
 func (s *Supply) loadEarly(k *stock, f *shelf) error {
@@ -69,23 +73,6 @@ func (s *Supply) loadEarly(k *stock, f *shelf) error {
 		}
 		return nil
 	})
-}
-
-func (s *Supply) startLoad(k *stock, f *shelf) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ctx.Err() != nil || !s.loads.take(1) {
-		return false
-	}
-	if !s.reserve(k, f) {
-		s.loads.give(1)
-		return false
-	}
-	s.background.Go(func() {
-		defer s.loads.give(1)
-		s.load(k, f)
-	})
-	return true
 }
 
 // mapCached maps those of a new job's packs that the kernel has in memory, as it does after an upload to this
@@ -108,7 +95,7 @@ func (s *Supply) mapCached(k *stock) {
 }
 
 func (s *Supply) reserve(k *stock, f *shelf) bool {
-	if (!s.yields || !memoryIsShort()) && s.packCount.take(1) {
+	if !s.mustYield() && s.packCount.take(1) {
 		if s.packBytes.take(int64(f.Size)) {
 			return true
 		}
@@ -167,6 +154,12 @@ func (s *Supply) readWhole(f *shelf) ([]byte, error) {
 		_, err = io.ReadFull(body, data)
 	}
 	return data, err
+}
+
+func (k *stock) holds(f *shelf) bool {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return f.data != nil
 }
 
 // place stores data in one of the stock's empty slots, and reports whether it did.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"capline/internal/codec"
 	"capline/internal/ident"
@@ -49,6 +50,18 @@ type shelf struct {
 	rent atomic.Int64
 	// claimed tells that the pack is resident or being loaded.
 	claimed atomic.Bool
+	stripe  *stripe
+}
+
+// A stripe is a run of packs that have one keeper.
+type stripe struct {
+	number     int
+	declinedAt atomic.Pointer[time.Time]
+}
+
+func (t *stripe) declined(now time.Time) bool {
+	at := t.declinedAt.Load()
+	return at != nil && now.Sub(*at) < declinedFor
 }
 
 // open returns the job's stock, and reads its manifest if need be.
@@ -83,9 +96,13 @@ func (s *Supply) readStock(job Job) (*stock, error) {
 
 func newStock(job Job, manifest *pack.Manifest) *stock {
 	k := &stock{job: job, groups: manifest.Terms.Groups, bytes: manifest.InputBytes(), shelves: make([]shelf, len(manifest.Packs))}
+	var run *stripe
 	for i, layout := range manifest.Layouts() {
+		if i%stripePacks == 0 {
+			run = &stripe{number: i / stripePacks}
+		}
 		k.firsts = append(k.firsts, layout.First)
-		k.shelves[i].Layout, k.shelves[i].hash = layout, manifest.Packs[i].Hash
+		k.shelves[i].Layout, k.shelves[i].hash, k.shelves[i].stripe = layout, manifest.Packs[i].Hash, run
 	}
 	return k
 }

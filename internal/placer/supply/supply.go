@@ -6,6 +6,9 @@
 // pack is a mapping of the file for a folder store, and a copy outside the Go heap for any other. Files that the
 // kernel has in memory already are mapped at once.
 //
+// Placers may also share their caches. Each stripe of a job then has a keeper, which loads it at once and lends its
+// records to the others. A loan is rent too, so a placer that borrows much of a small pack ends with a copy.
+//
 // Every record is checked on its way out, so damage to a disk or to the cache is never passed on.
 package supply
 
@@ -49,7 +52,9 @@ type Job struct {
 type Options struct {
 	// CacheBytes bounds the resident packs. The default is half of the memory, and less while other programs need it.
 	CacheBytes int64
-	Log        *slog.Logger
+	// Keepers, if set, are the placers that AppendShared borrows from.
+	Keepers Keepers
+	Log     *slog.Logger
 }
 
 // A Supply delivers records. It is safe for concurrent use.
@@ -57,9 +62,10 @@ type Supply struct {
 	store blob.Store
 	// folder is the store again, if its files can be mapped.
 	folder blob.Local
-	// yields is set if the cache must stop growing while the machine is short of memory.
-	yields bool
-	log    *slog.Logger
+	// mustYield tells when the cache must not grow, since the machine is short of memory.
+	mustYield func() bool
+	keepers   Keepers
+	log       *slog.Logger
 
 	// stocks is replaced, never changed, so the fast path takes no lock that all jobs share.
 	stocks  atomic.Pointer[map[Job]*stock]
@@ -67,13 +73,13 @@ type Supply struct {
 	// mu orders changes to stocks, and the start of background work against Close.
 	mu sync.Mutex
 
-	packBytes, packCount, indexes, loads budget
-	hands, singles, earlyLoads           *line
-	placers                              atomic.Int64
-	modules                              moduleCache
+	packBytes, packCount, indexes, loads, audits budget
+	hands, singles, earlyLoads                   *line
+	placers                                      atomic.Int64
+	modules                                      moduleCache
 
-	ranged, loaded, damaged atomic.Uint64
-	lastWarning             atomic.Int64
+	ranged, borrowed, loaded, damaged atomic.Uint64
+	lastWarning                       atomic.Int64
 
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -82,14 +88,14 @@ type Supply struct {
 
 // New returns a Supply that reads from store. Close it when done.
 func New(store blob.Store, options Options) *Supply {
-	s := &Supply{store: store, log: cmp.Or(options.Log, slog.Default())}
+	s := &Supply{store: store, keepers: cmp.Or(options.Keepers, Keepers(alone{})), log: cmp.Or(options.Log, slog.Default())}
 	s.packBytes.limit = cmp.Or(options.CacheBytes, hostmemory.Total()/2)
 	if folder, ok := store.(blob.Local); ok && canMap {
 		s.folder = folder
 	}
 	// The kernel can take back a mapped file's pages, but not a copy's.
-	s.yields = s.folder == nil && options.CacheBytes == 0
-	s.packCount.limit, s.indexes.limit, s.loads.limit = maxResident, indexBytes, parallelLoads
+	s.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
+	s.packCount.limit, s.indexes.limit, s.loads.limit, s.audits.limit = maxResident, indexBytes, parallelLoads, parallelLoads
 	s.hands, s.singles, s.earlyLoads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
 	s.stocks.Store(&map[Job]*stock{})
 	s.ctx, s.stop = context.WithCancel(context.Background())
@@ -108,19 +114,37 @@ func (s *Supply) Close() {
 	}
 }
 
+// inBackground starts work if it gets one of the turns, and then ready agrees.
+func (s *Supply) inBackground(turns *budget, ready func() bool, work func()) (started bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil || !turns.take(1) {
+		return false
+	}
+	if !ready() {
+		turns.give(1)
+		return false
+	}
+	s.background.Go(func() {
+		defer turns.give(1)
+		work()
+	})
+	return true
+}
+
 // Stats describe a Supply for its placer's metrics.
 type Stats struct {
 	Jobs                         int
 	ResidentPacks, ResidentBytes int64
-	// RangedReads, PackLoads and DamagedRecords count from the start.
-	RangedReads, PackLoads, DamagedRecords uint64
+	// These count from the start.
+	RangedReads, BorrowedRecords, PackLoads, DamagedRecords uint64
 }
 
 // Stats returns the current figures.
 func (s *Supply) Stats() Stats {
 	return Stats{
 		Jobs: len(*s.stocks.Load()), ResidentPacks: s.packCount.used.Load(), ResidentBytes: s.packBytes.used.Load(),
-		RangedReads: s.ranged.Load(), PackLoads: s.loaded.Load(), DamagedRecords: s.damaged.Load(),
+		RangedReads: s.ranged.Load(), BorrowedRecords: s.borrowed.Load(), PackLoads: s.loaded.Load(), DamagedRecords: s.damaged.Load(),
 	}
 }
 

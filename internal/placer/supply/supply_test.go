@@ -324,3 +324,14 @@ func TestReadersDoNotGoRoundSlowLoads(t *testing.T) {
 		}
 	})
 }
+
+func TestACacheOfCopiesStopsGrowingWhileMemoryIsShort(t *testing.T) {
+	f := newFixture(t, false, 0)
+	f.SetPlacers(1)
+	j := f.storeJob(1, 200, 100, 8<<10)
+	f.deliver(j, 0)
+	f.mustYield = func() bool { return true }
+	if f.deliver(j, 199); !f.isResident(j, 0) || f.isResident(j, 199) {
+		t.Errorf("only the first pack should be resident: %+v", f.Stats())
+	}
+}

@@ -1,0 +1,153 @@
+// Package peers joins placers' caches, so that the blob store delivers a job once and not once to each placer.
+//
+// Every stripe of a job has one keeper, chosen by rendezvous hashing among the placers that answer. Placers need
+// not agree on who those are: a difference costs one more copy of a stripe. A placer that reaches no other keeps everything.
+package peers
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"capline/internal/ident"
+	"capline/internal/placer/supply"
+	"capline/internal/rollcall"
+	"capline/internal/sleep"
+)
+
+const (
+	checkEvery, checkPatience = time.Second, 2 * time.Second
+	// forgetAfter outlasts a change of ledger, whose roll starts empty.
+	forgetAfter   = time.Minute
+	benchFor      = time.Minute
+	peersPerBench = 16
+)
+
+// Config is what a Circle needs.
+type Config struct {
+	// Client shows this placer's certificate, and accepts only placers.
+	Client *http.Client
+	// Roll asks a ledger which placers there are.
+	Roll func(context.Context) (rollcall.Roll, error)
+	Log  *slog.Logger
+}
+
+// A Circle is one placer's view of the others. It implements supply.Keepers.
+type Circle struct {
+	config Config
+	seated atomic.Pointer[seating]
+
+	// Run owns these.
+	self  netip.AddrPort
+	known map[netip.AddrPort]*peer
+}
+
+// A seating is the placers that keep stripes. It is replaced, never changed.
+type seating struct {
+	self   uint64
+	others []*peer
+}
+
+// New returns a Circle of one, which grows once it runs.
+func New(config Config) *Circle {
+	c := &Circle{config: config, known: map[netip.AddrPort]*peer{}}
+	c.seated.Store(new(seating))
+	return c
+}
+
+// Run follows the other placers until ctx ends.
+func (c *Circle) Run(ctx context.Context) {
+	defer c.config.Client.CloseIdleConnections()
+	for sleep.For(ctx, checkEvery) {
+		c.callRoll(ctx)
+		c.benchLate()
+		var checks sync.WaitGroup
+		for _, p := range c.known {
+			checks.Go(func() { p.check(ctx) })
+		}
+		checks.Wait()
+		next := &seating{self: seedOf(c.self)}
+		for _, p := range c.known {
+			if p.term() != nil {
+				next.others = append(next.others, p)
+			}
+		}
+		c.seated.Store(next)
+	}
+}
+
+func (c *Circle) callRoll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	roll, err := c.config.Roll(ctx)
+	if err != nil {
+		c.config.Log.Debug("cannot learn of other placers", "error", err)
+		return
+	}
+	c.self = roll.Caller
+	for _, address := range roll.Placers {
+		if c.known[address] == nil && address != c.self {
+			c.known[address] = newPeer(address, &c.config)
+		}
+		if p := c.known[address]; p != nil {
+			p.namedAt = time.Now()
+		}
+	}
+	maps.DeleteFunc(c.known, func(_ netip.AddrPort, p *peer) bool {
+		gone := time.Since(p.namedAt) > forgetAfter && !p.shunned()
+		if gone {
+			p.unseat()
+		}
+		return gone
+	})
+}
+
+// benchLate passes the stripes of a slow keeper to others. Only a few are benched at once: if many are slow then
+// the store is, and more copies would make that worse. Going by address makes all placers bench the same few.
+func (c *Circle) benchLate() {
+	places := 1 + len(c.known)/peersPerBench
+	for _, p := range c.known {
+		if p.benched() {
+			places--
+		}
+	}
+	for _, address := range slices.SortedFunc(maps.Keys(c.known), netip.AddrPort.Compare) {
+		if p := c.known[address]; places > 0 && p.lateLoans.Count() > 0 && !p.benched() {
+			c.config.Log.Info("another placer is slow to lend input, and is passed over for a minute", "placer", address)
+			p.benchedUntil = time.Now().Add(benchFor)
+			places--
+		}
+	}
+}
+
+// Others counts the other placers that keep stripes.
+func (c *Circle) Others() int { return len(c.seated.Load().others) }
+
+// Of returns the keeper of a stripe, or nil if that is this placer.
+func (c *Circle) Of(job ident.Job, stripe int) (keeper supply.Keeper) {
+	seated := c.seated.Load()
+	var key [len(job) + 16]byte
+	binary.LittleEndian.PutUint64(key[copy(key[:], job[:]):], uint64(stripe))
+	score := func(seed uint64) uint64 {
+		binary.LittleEndian.PutUint64(key[len(key)-8:], seed)
+		return xxhash.Sum64(key[:])
+	}
+	best := score(seated.self)
+	for _, p := range seated.others {
+		if its := score(p.seed); its > best && p.term() != nil {
+			keeper, best = p, its
+		}
+	}
+	return keeper
+}
+
+func seedOf(address netip.AddrPort) uint64 { return xxhash.Sum64String(address.String()) }

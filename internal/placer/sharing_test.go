@@ -1,0 +1,132 @@
+package placer_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"capline/internal/blob"
+	"capline/internal/edgetest"
+	"capline/internal/pack"
+	"capline/internal/pki"
+	"capline/internal/placer/peers"
+)
+
+// startCircle starts a placer on each store, and waits until they share their caches.
+func startCircle(c *edgetest.Cluster, stores ...blob.Store) (all []*edgetest.Placer) {
+	files := c.Blobs
+	for _, c.Blobs = range stores {
+		all = append(all, c.AddPlacer())
+	}
+	c.Blobs = files
+	for _, p := range all {
+		c.Await("the placers have met", func() bool { return int(p.Metric("peers")) == len(all)-1 })
+	}
+	return all
+}
+
+func total(all []*edgetest.Placer, metric string) (sum int) {
+	for _, p := range all {
+		sum += int(p.Metric(metric))
+	}
+	return sum
+}
+
+// A farStore is not a folder. Its packs can be made to hang, or to hold forged records with sound checksums.
+type farStore struct {
+	blob.Store
+	hangs, forges bool
+	loaded        atomic.Bool
+}
+
+func (s *farStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	body, err := s.Store.Get(ctx, key)
+	if err != nil || !strings.Contains(key, string(pack.Packs)) {
+		return body, err
+	}
+	defer func() { _ = body.Close() }()
+	if s.loaded.Store(true); s.hangs {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	data, err := io.ReadAll(body)
+	if layout, _ := pack.Verify(data); s.forges {
+		data = pack.Build(nil, layout.Job, layout.First, layout.Groups, func(dst []byte, group uint32) []byte {
+			entry, _ := layout.Entry(layout.Offsets(group).Of(data))
+			return append(dst, make([]byte, entry.RecordLen())...)
+		})
+	}
+	return io.NopCloser(bytes.NewReader(data)), err
+}
+
+func TestPlacersTogetherLoadAJobOnce(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	far := &farStore{Store: c.Blobs}
+	all := startCircle(c, far, far, far, far, far, far, far, far)
+	startFleet(c, 64)
+	job := c.Upload(80, 100<<10, nil)
+	job.Hand = 1
+	c.Ledger.Open(job)
+	job.AwaitResults(builtIn)
+	if loads, borrowed := total(all, "pack_loads_total"), total(all, "borrowed_records_total"); loads != 2 || borrowed == 0 {
+		t.Errorf("a job of two packs took %d loads, and %d records were borrowed", loads, borrowed)
+	}
+}
+
+// The bad placer has no machines of its own, so it loads a pack only as its keeper. Jobs are run until it has been one,
+// and until it is passed over if it hangs.
+func TestABadKeeperCostsOnlyTime(t *testing.T) {
+	for name, bad := range map[string]*farStore{"forges": {forges: true}, "hangs": {hangs: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := edgetest.Start(t)
+			far := &farStore{Store: c.Blobs}
+			bad.Store = c.Blobs
+			all := startCircle(c, far, far)
+			startFleet(c, 4)
+			c.Blobs = bad
+			c.AddPlacer()
+			c.Await("the bad placer is a peer", func() bool { return total(all, "peers") == 4 })
+			for !bad.loaded.Load() || bad.hangs && total(all, "peers") == 4 {
+				job := c.Upload(8, 100<<10, nil)
+				c.Ledger.Open(job)
+				job.AwaitResults(builtIn)
+			}
+		})
+	}
+}
+
+func TestTheStripesOfAPlacerThatStopsGoToTheOthersUntilItIsBack(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	far := &farStore{Store: c.Blobs}
+	all := startCircle(c, far, far, far)
+	startFleet(c, 12)
+	all[0].Stop()
+	for range 8 {
+		job := c.Upload(12, 100<<10, nil)
+		c.Ledger.Open(job)
+		job.AwaitResults(builtIn)
+	}
+	c.Await("the others have noticed", func() bool { return total(all[1:], "peers") == 2 })
+	c.Blobs = far
+	c.Revive(all[0])
+	c.Await("they have it back", func() bool { return total(all[1:], "peers") == 4 })
+}
+
+func TestOnlyPlacersMayBorrow(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	reply, err := c.Token().Cluster.CA.Client().HTTP(pki.Placer).Post("https://"+p.Address+peers.Root+"lend", "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _ = reply.Body.Close(); reply.StatusCode != http.StatusForbidden {
+		t.Errorf("a caller with no certificate got %s", reply.Status)
+	}
+}

@@ -1,0 +1,160 @@
+package supply
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"capline/internal/codec"
+	"capline/internal/ident"
+	"capline/internal/pack"
+)
+
+const (
+	// stripePacks is how many packs in a row have one keeper. Longer stripes put fewer requests in a hand,
+	// and shorter ones spread a large job more evenly.
+	stripePacks = 64
+	// loanBytes is to a request to another placer what requestBytes is to one to the store.
+	loanBytes = 64 << 10
+	// declinedFor is how long a keeper is not asked for a stripe that it could not hold.
+	declinedFor = 5 * time.Second
+	// One loan in auditEvery has a record compared with the store's.
+	auditEvery = 64
+)
+
+// Keepers divides jobs' stripes among placers.
+type Keepers interface {
+	// Of returns the keeper of a stripe, or nil if that is this placer.
+	Of(job ident.Job, stripe int) Keeper
+	// Others counts the keepers besides this placer.
+	Others() int
+}
+
+// A Keeper is another placer's cache. It is not trusted.
+type Keeper interface {
+	// Lend appends what that placer's Supply.Lend does.
+	Lend(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error)
+	// Shun takes its stripes from it for a long time.
+	Shun(reason string)
+}
+
+// alone is the Keepers of a placer that shares nothing.
+type alone struct{}
+
+func (alone) Of(ident.Job, int) Keeper { return nil }
+func (alone) Others() int              { return 0 }
+
+// AppendShared is Append that first asks the groups' keepers. A placer cannot tell a forged record from a true one,
+// but its machine can, and then asks again. So a hand that is sent again must come from Append.
+func (s *Supply) AppendShared(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
+	if full, ok := s.TryAppend(dst, job, groups); ok {
+		return full, nil
+	}
+	h := newHand(job, groups)
+	if s.keepers.Others() > 0 {
+		s.borrow(ctx, h)
+	}
+	return s.complete(ctx, dst, h)
+}
+
+// Lend is Append for another placer. It loads the packs that have room, and leaves the other groups' records empty:
+// the borrower can read those from the store as cheaply itself.
+func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) []byte {
+	if full, ok := s.TryAppend(dst, job, groups); ok {
+		return full
+	}
+	h := newHand(job, groups)
+	_ = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.readKept) }) // the empty records tell
+	return h.appendTo(dst)
+}
+
+// borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
+func (s *Supply) borrow(ctx context.Context, h *hand) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	k, err := s.open(ctx, h.job)
+	for round := 0; err == nil && round < 2 && ctx.Err() == nil; round++ {
+		var loans sync.WaitGroup
+		for keeper, places := range s.lenders(k, h) {
+			loans.Go(func() { s.borrowFrom(ctx, keeper, k, h, places) })
+		}
+		loans.Wait()
+	}
+}
+
+// lenders returns the places in the hand that each keeper should be asked for.
+func (s *Supply) lenders(k *stock, h *hand) map[Keeper][]int {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	lenders, now := map[Keeper][]int{}, time.Now()
+	var last *stripe
+	var keeper Keeper
+	for place, group := range h.groups {
+		f := k.shelfOf(group)
+		if h.records[place] != nil || f == nil || f.data != nil {
+			continue
+		}
+		if f.stripe != last {
+			if last, keeper = f.stripe, nil; !last.declined(now) {
+				keeper = s.keepers.Of(k.job.ID, last.number)
+			}
+		}
+		if keeper != nil {
+			lenders[keeper] = append(lenders[keeper], place)
+		}
+	}
+	return lenders
+}
+
+func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *hand, places []int) {
+	groups := make([]uint32, len(places))
+	for i, place := range places {
+		groups[i] = h.groups[place]
+	}
+	lent := newBuffer()
+	defer lent.release()
+	var err error
+	if lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups); err != nil {
+		return
+	}
+	r, audited := codec.NewReader(lent.space), rand.IntN(auditEvery*len(groups))
+	for i, group := range groups {
+		f, data := k.shelfOf(group), r.Bytes(MaxAttached)
+		if len(data) == 0 {
+			f.stripe.declinedAt.Store(new(time.Now()))
+			continue
+		}
+		if !h.room.take(int64(len(data))) {
+			continue
+		}
+		record := newBuffer()
+		record.space = append(record.space[:0], data...)
+		record.bytes, h.records[places[i]] = record.space, record
+		s.borrowed.Add(1)
+		if i == audited {
+			s.startAudit(keeper, k, group, bytes.Clone(data))
+		}
+		// Copies of what others keep must leave room for what they count on this placer to keep.
+		if s.packBytes.used.Load() < s.packBytes.limit/2 {
+			s.chargeRent(k, f, loanBytes/len(groups)+len(data))
+		}
+	}
+}
+
+// startAudit catches a keeper that keeps forging. Machines would notice each time, but at the price of a new connection.
+func (s *Supply) startAudit(keeper Keeper, k *stock, group uint32, lent []byte) {
+	s.inBackground(&s.audits, func() bool { return true }, func() {
+		ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+		defer cancel()
+		stored, err := s.readRanged(ctx, k, k.shelfOf(group), group, &budget{limit: pack.MaxRecord})
+		if err != nil {
+			return
+		}
+		defer stored.release()
+		if !bytes.Equal(stored.bytes, lent) {
+			keeper.Shun("it lent a record that is not the blob store's")
+		}
+	})
+}

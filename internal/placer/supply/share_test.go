@@ -1,0 +1,157 @@
+package supply
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/internal/ident"
+	"capline/internal/pack"
+)
+
+// A neighbour is another placer's supply, as its keeper.
+type neighbour struct {
+	*Supply
+	forges, gone, shunned atomic.Bool
+	loans                 atomic.Int64
+}
+
+func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
+	if n.loans.Add(1); n.gone.Load() {
+		n.shunned.Store(true)
+		return dst, errDown
+	}
+	dst = n.Supply.Lend(ctx, dst, job, groups)
+	if n.forges.Load() {
+		dst[len(dst)-1]++
+	}
+	return dst, nil
+}
+
+func (n *neighbour) Shun(string) { n.shunned.Store(true) }
+
+// A succession deals stripes to its neighbours in turn, and passes over those that are shunned.
+type succession []*neighbour
+
+func (all succession) Others() int { return len(all) }
+
+func (all succession) Of(_ ident.Job, stripe int) Keeper {
+	for i := range all {
+		if n := all[(stripe+i)%len(all)]; !n.shunned.Load() {
+			return n
+		}
+	}
+	return nil
+}
+
+// newBorrower returns a placer that keeps nothing, and a neighbour with each size of cache.
+func newBorrower(t *testing.T, caches ...int64) (*fixture, succession) {
+	f := newFixture(t, false, 0)
+	var all succession
+	for _, cache := range caches {
+		n := &neighbour{Supply: New(&remote{Store: f.files}, Options{CacheBytes: cache, Log: quiet})}
+		n.SetPlacers(1)
+		t.Cleanup(n.Close)
+		all = append(all, n)
+	}
+	f.keepers = all
+	f.SetPlacers(1 + len(all))
+	return f, all
+}
+
+func (f *fixture) deliverShared(j storedJob, groups ...uint32) {
+	f.Helper()
+	if got, err := f.AppendShared(f.Context(), []byte("before"), j.name, groups); err != nil || !bytes.Equal(got, j.want(groups...)) {
+		f.Errorf("groups %v: got %d bytes that are not the %d wanted, %v", groups, len(got), len(j.want(groups...)), err)
+	}
+}
+
+func TestAHandComesFromEachStripesKeeperInOneLoan(t *testing.T) {
+	f, keepers := newBorrower(t, 0, 0)
+	j := f.storeJob(1, 4*stripePacks*2, 1000, 4000)
+	last := j.Groups - 1
+	f.deliverShared(j, 0, last, 1, last-1)
+	if stats := f.Stats(); stats.BorrowedRecords != 4 {
+		t.Errorf("all four records should have been borrowed: %+v", stats)
+	}
+	for i, keeper := range keepers {
+		if stats := keeper.Stats(); keeper.loans.Load() != 1 || stats.PackLoads != 1 || stats.RangedReads != 0 {
+			t.Errorf("keeper %d made %d loans: %+v", i, keeper.loans.Load(), stats)
+		}
+	}
+}
+
+func TestBorrowingEndsInACopyOnlyOnceItHasCostAsMuch(t *testing.T) {
+	f, _ := newBorrower(t, 0)
+	j := f.storeJob(1, 1000, 1000, pack.TargetBytes)
+	due := j.manifest.Packs[0].Size / (loanBytes + 1013)
+	for group := range due {
+		f.deliverShared(j, group)
+	}
+	if f.isLoading() || f.isResident(j, 0) {
+		t.Errorf("the pack was bought after only %d loans", due)
+	}
+	f.deliverShared(j, due)
+	f.deliverShared(j, due+1)
+	for f.isLoading() {
+		time.Sleep(time.Millisecond)
+	}
+	if !f.isResident(j, 0) {
+		t.Error("the pack was not bought")
+	}
+}
+
+func TestAKeeperWithNoRoomIsAskedOnceAndReadsNothing(t *testing.T) {
+	f, keepers := newBorrower(t, 1)
+	j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+	f.deliverShared(j, 1, 2)
+	f.deliverShared(j, 3)
+	if loans, stats := keepers[0].loans.Load(), keepers[0].Stats(); loans != 1 || stats.RangedReads != 0 || f.Stats().PackLoads != 0 {
+		t.Errorf("%d loans; the keeper: %+v; the borrower: %+v", loans, stats, f.Stats())
+	}
+}
+
+func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
+	f, keepers := newBorrower(t, 0, 0)
+	j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+	keepers[0].gone.Store(true)
+	if f.deliverShared(j, 1, 2); f.Stats().BorrowedRecords != 2 {
+		t.Errorf("the second keeper was not asked: %+v", f.Stats())
+	}
+	keepers[1].gone.Store(true)
+	f.deliverShared(j, 3, 4)
+}
+
+func TestAppendNeitherBorrowsNorLoadsWhatAnotherKeeps(t *testing.T) {
+	f, keepers := newBorrower(t, 0)
+	keepers[0].forges.Store(true)
+	f.deliver(f.storeJob(1, 80, 50<<10, pack.TargetBytes), 1, 2)
+	if keepers[0].loans.Load() != 0 || f.Stats().PackLoads != 0 {
+		t.Errorf("%d loans: %+v", keepers[0].loans.Load(), f.Stats())
+	}
+}
+
+func TestOnlyAKeeperThatForgesIsShunned(t *testing.T) {
+	f, keepers := newBorrower(t, 0)
+	f.packBytes.limit = 0 // or it would soon stop borrowing
+	j := f.storeJob(1, 100, 100, pack.TargetBytes)
+	borrowUntil := func(done func() bool) {
+		for range 100 * auditEvery {
+			if _, err := f.AppendShared(t.Context(), nil, j.name, []uint32{7}); err != nil || done() {
+				return
+			}
+			for f.audits.used.Load() > 0 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+	if borrowUntil(func() bool { return f.Stats().RangedReads > 5 }); keepers[0].shunned.Load() || f.Stats().RangedReads <= 5 {
+		t.Fatalf("an honest keeper was shunned, or never audited: %+v", f.Stats())
+	}
+	keepers[0].forges.Store(true)
+	if borrowUntil(keepers[0].shunned.Load); !keepers[0].shunned.Load() {
+		t.Error("a keeper that forges every record was not shunned")
+	}
+}
