@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -116,8 +117,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	server := pki.Server{
-		Credential:      config.Credential,
-		Protocols:       map[string]pki.Protocol{wire.MachineProtocol: {Serve: p.serveMachine}},
+		Credential: config.Credential,
+		Protocols: map[string]pki.Protocol{
+			wire.MachineProtocol: {Serve: p.serveMachine},
+			wire.PeerProtocol:    {Role: pki.Placer, Serve: func(conn *tls.Conn) { peers.Serve(ctx, conn, p.supply.Supply) }},
+		},
 		HTTP:            p.routes(),
 		AskCertificates: true,
 		Screen:          p.door.screen,
@@ -136,7 +140,7 @@ func newPlacer(ctx context.Context, config Config) *placer {
 	p := &placer{config: config, log: cmp.Or(config.Logger, slog.Default()), ctx: ctx, started: time.Now()}
 	p.inbound.limit, p.pending.limit, p.outbound.limit = inboundBytes, pendingBytes, outboundBytes
 	p.relay = newRelay(p)
-	p.peers = peers.New(peers.Config{Client: config.Credential.Client().HTTP(pki.Placer), Roll: p.relay.callRoll, Log: p.log})
+	p.peers = peers.New(peers.Config{Client: config.Credential.Client(), Roll: p.relay.callRoll, Log: p.log})
 	p.supply.Supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Keepers: p.peers, Log: p.log})
 	p.door = newDoor(p, cmp.Or(config.OpenFiles, openFileLimit()))
 	p.board, p.links = newSwitchboard(p), newLinkSet(p)
@@ -149,7 +153,6 @@ func (p *placer) now() lottery.Moment { return time.Since(p.started) }
 func (p *placer) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+api.CallPath, p.relay)
-	mux.Handle(peers.Root, pki.Require(peers.Handler(p.supply.Supply), pki.Placer))
 	mux.Handle(pack.UploadRoot, supply.NewUploads(p.config.Blobs, p.checkTicket, p.log))
 	return mux
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,7 @@ import (
 	"capline/internal/edgetest"
 	"capline/internal/pack"
 	"capline/internal/pki"
-	"capline/internal/placer/peers"
+	"capline/internal/wire"
 )
 
 // startCircle starts a placer on each store, and waits until they share their caches.
@@ -121,12 +120,13 @@ func TestTheStripesOfAPlacerThatStopsGoToTheOthersUntilItIsBack(t *testing.T) {
 
 func TestOnlyPlacersMayBorrow(t *testing.T) {
 	c := edgetest.Start(t)
-	p := c.AddPlacer()
-	reply, err := c.Token().Cluster.CA.Client().HTTP(pki.Placer).Post("https://"+p.Address+peers.Root+"lend", "", nil)
+	conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), c.AddPlacer().Address, pki.Placer, wire.PeerProtocol)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _ = reply.Body.Close(); reply.StatusCode != http.StatusForbidden {
-		t.Errorf("a caller with no certificate got %s", reply.Status)
+	defer func() { _ = conn.Close() }()
+	_, _ = conn.Write(new(wire.Borrow).Append(nil)) // it may be closed already
+	if n, err := conn.Read(make([]byte, 1)); err == nil {
+		t.Errorf("a caller with no certificate was sent %d bytes", n)
 	}
 }

@@ -1,5 +1,5 @@
-// Package wire is the framing and the messages of Capline's two hot connections:
-// a machine's to its placer, and a placer's link to each ledger node.
+// Package wire is the framing and the messages of Capline's hot connections:
+// a machine's to its placer, and a placer's links to each ledger node and to other placers.
 //
 // A frame is a 4-byte big-endian length, a Kind, and a body in package codec's encoding.
 // Nothing here is secret from a placer: requests and replies cross it sealed.
@@ -15,10 +15,11 @@ import (
 	"sync"
 )
 
-// The ALPN names of the two protocols. They carry the version.
+// The ALPN names of the protocols. They carry the version.
 const (
 	MachineProtocol = "capline-machine/1"
 	LinkProtocol    = "capline-link/1"
+	PeerProtocol    = "capline-peer/1"
 )
 
 // OnlyIfFit is no protocol, and is never chosen. A machine that has a placer already offers it beside MachineProtocol.

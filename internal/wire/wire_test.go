@@ -36,6 +36,8 @@ var samples = []message{
 	&Verdict{ID: 9, Dry: shard.Resting, Rest: time.Second, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Status: Retry},
 	&Bulletin{Shard: 3, Term: 4, Leading: true, Offer: shard.Bulletin{Cards: 5, Weight: 1.5, Epoch: 6, Called: []ident.Enrollment{7}}},
+	&Borrow{ID: 7, Job: ident.Job{1}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}},
+	&Loan{ID: 7, Records: []byte("records")},
 	&Pulse{Placers: 6, Ledgers: []string{"a:1", "b:2"}},
 }
 

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"maps"
-	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -19,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"capline/internal/ident"
+	"capline/internal/pki"
 	"capline/internal/placer/supply"
 	"capline/internal/rollcall"
 	"capline/internal/sleep"
@@ -34,8 +34,8 @@ const (
 
 // Config is what a Circle needs.
 type Config struct {
-	// Client shows this placer's certificate, and accepts only placers.
-	Client *http.Client
+	// Client shows this placer's certificate.
+	Client pki.Client
 	// Roll asks a ledger which placers there are.
 	Roll func(context.Context) (rollcall.Roll, error)
 	Log  *slog.Logger
@@ -66,7 +66,6 @@ func New(config Config) *Circle {
 
 // Run follows the other placers until ctx ends.
 func (c *Circle) Run(ctx context.Context) {
-	defer c.config.Client.CloseIdleConnections()
 	for sleep.For(ctx, checkEvery) {
 		c.callRoll(ctx)
 		c.benchLate()
@@ -77,11 +76,14 @@ func (c *Circle) Run(ctx context.Context) {
 		checks.Wait()
 		next := &seating{self: seedOf(c.self)}
 		for _, p := range c.known {
-			if p.term() != nil {
+			if p.openLink() != nil {
 				next.others = append(next.others, p)
 			}
 		}
 		c.seated.Store(next)
+	}
+	for _, p := range c.known {
+		p.hangUp()
 	}
 }
 
@@ -105,7 +107,7 @@ func (c *Circle) callRoll(ctx context.Context) {
 	maps.DeleteFunc(c.known, func(_ netip.AddrPort, p *peer) bool {
 		gone := time.Since(p.namedAt) > forgetAfter && !p.shunned()
 		if gone {
-			p.unseat()
+			p.hangUp()
 		}
 		return gone
 	})
@@ -143,7 +145,7 @@ func (c *Circle) Of(job ident.Job, stripe int) (keeper supply.Keeper) {
 	}
 	best := score(seated.self)
 	for _, p := range seated.others {
-		if its := score(p.seed); its > best && p.term() != nil {
+		if its := score(p.seed); its > best && p.openLink() != nil {
 			keeper, best = p, its
 		}
 	}

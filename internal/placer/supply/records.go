@@ -23,6 +23,10 @@ const readsPerHand = 8
 // A record that would take the hand past MaxAttached is left empty. If any record is not at hand,
 // TryAppend returns dst as it was and false: call Append then.
 func (s *Supply) TryAppend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
+	return s.tryAppend(dst, job, groups, MaxAttached)
+}
+
+func (s *Supply) tryAppend(dst []byte, job Job, groups []uint32, room int) ([]byte, bool) {
 	if len(groups) == 0 {
 		return dst, true
 	}
@@ -30,7 +34,7 @@ func (s *Supply) TryAppend(dst []byte, job Job, groups []uint32) ([]byte, bool) 
 	if k == nil {
 		return dst, false
 	}
-	full, err := k.appendResident(dst, groups, MaxAttached)
+	full, err := k.appendResident(dst, groups, room)
 	if err != nil {
 		return dst, false
 	}
@@ -53,7 +57,7 @@ func (s *Supply) Append(ctx context.Context, dst []byte, job Job, groups []uint3
 	if full, ok := s.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
-	return s.complete(ctx, dst, newHand(job, groups))
+	return s.complete(ctx, dst, newHand(job, groups, MaxAttached))
 }
 
 // A hand is some records on their way. Those that are still missing are nil.
@@ -64,8 +68,8 @@ type hand struct {
 	room    budget
 }
 
-func newHand(job Job, groups []uint32) *hand {
-	return &hand{job: job, groups: groups, records: make([]*buffer, len(groups)), room: budget{limit: MaxAttached}}
+func newHand(job Job, groups []uint32, room int64) *hand {
+	return &hand{job: job, groups: groups, records: make([]*buffer, len(groups)), room: budget{limit: room}}
 }
 
 // appendTo releases the records as it appends them.

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"capline/internal/codec"
 	"capline/internal/ident"
@@ -13,12 +14,15 @@ import (
 )
 
 const (
+	// MaxLent is the most bytes of records in one loan. For records that large, a request to the store adds little.
+	MaxLent = 1 << 20
+
 	// stripePacks is how many packs in a row have one keeper. Longer stripes put fewer requests in a hand,
 	// and shorter ones spread a large job more evenly.
 	stripePacks = 64
 	// loanBytes is to a request to another placer what requestBytes is to one to the store.
 	loanBytes = 64 << 10
-	// declinedFor is how long a keeper is not asked for a stripe that it could not hold.
+	// declinedFor is how long a keeper is not asked for a stripe after it has lent nothing.
 	declinedFor = 5 * time.Second
 	// One loan in auditEvery has a record compared with the store's.
 	auditEvery = 64
@@ -52,20 +56,22 @@ func (s *Supply) AppendShared(ctx context.Context, dst []byte, job Job, groups [
 	if full, ok := s.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
-	h := newHand(job, groups)
+	h := newHand(job, groups, MaxAttached)
 	if s.keepers.Others() > 0 {
 		s.borrow(ctx, h)
 	}
 	return s.complete(ctx, dst, h)
 }
 
-// Lend is Append for another placer. It loads the packs that have room, and leaves the other groups' records empty:
+// TryLend is TryAppend for another placer, up to MaxLent. If it returns false, call Lend.
+func (s *Supply) TryLend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
+	return s.tryAppend(dst, job, groups, MaxLent)
+}
+
+// Lend is TryLend that waits for packs to load. It leaves empty the records of packs that have no room:
 // the borrower can read those from the store as cheaply itself.
 func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) []byte {
-	if full, ok := s.TryAppend(dst, job, groups); ok {
-		return full
-	}
-	h := newHand(job, groups)
+	h := newHand(job, groups, MaxLent)
 	_ = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.readKept) }) // the empty records tell
 	return h.appendTo(dst)
 }
@@ -75,13 +81,23 @@ func (s *Supply) borrow(ctx context.Context, h *hand) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	k, err := s.open(ctx, h.job)
-	for round := 0; err == nil && round < 2 && ctx.Err() == nil; round++ {
-		var loans sync.WaitGroup
-		for keeper, places := range s.lenders(k, h) {
-			loans.Go(func() { s.borrowFrom(ctx, keeper, k, h, places) })
-		}
-		loans.Wait()
+	if err == nil && !s.askKeepers(ctx, k, h) && ctx.Err() == nil {
+		s.askKeepers(ctx, k, h)
 	}
+}
+
+func (s *Supply) askKeepers(ctx context.Context, k *stock, h *hand) (allAnswered bool) {
+	var loans errgroup.Group
+	var err error
+	lenders := s.lenders(k, h)
+	for keeper, places := range lenders {
+		if delete(lenders, keeper); len(lenders) > 0 {
+			loans.Go(func() error { return s.borrowFrom(ctx, keeper, k, h, places) })
+		} else { // Most hands have one keeper, and need no goroutine.
+			err = s.borrowFrom(ctx, keeper, k, h, places)
+		}
+	}
+	return loans.Wait() == nil && err == nil
 }
 
 // lenders returns the places in the hand that each keeper should be asked for.
@@ -108,25 +124,24 @@ func (s *Supply) lenders(k *stock, h *hand) map[Keeper][]int {
 	return lenders
 }
 
-func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *hand, places []int) {
+func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *hand, places []int) (err error) {
 	groups := make([]uint32, len(places))
 	for i, place := range places {
 		groups[i] = h.groups[place]
 	}
 	lent := newBuffer()
 	defer lent.release()
-	var err error
 	if lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups); err != nil {
-		return
+		return err
+	}
+	if len(lent.space) == len(groups) { // which leaves room only for empty records
+		k.shelfOf(groups[0]).stripe.declinedAt.Store(new(time.Now()))
+		return nil
 	}
 	r, audited := codec.NewReader(lent.space), rand.IntN(auditEvery*len(groups))
 	for i, group := range groups {
-		f, data := k.shelfOf(group), r.Bytes(MaxAttached)
-		if len(data) == 0 {
-			f.stripe.declinedAt.Store(new(time.Now()))
-			continue
-		}
-		if !h.room.take(int64(len(data))) {
+		data := r.Bytes(MaxLent)
+		if len(data) == 0 || !h.room.take(int64(len(data))) {
 			continue
 		}
 		record := newBuffer()
@@ -138,9 +153,10 @@ func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *han
 		}
 		// Copies of what others keep must leave room for what they count on this placer to keep.
 		if s.packBytes.used.Load() < s.packBytes.limit/2 {
-			s.chargeRent(k, f, loanBytes/len(groups)+len(data))
+			s.chargeRent(k, k.shelfOf(group), loanBytes/len(groups)+len(data))
 		}
 	}
+	return nil
 }
 
 // startAudit catches a keeper that keeps forging. Machines would notice each time, but at the price of a new connection.
