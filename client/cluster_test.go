@@ -53,6 +53,9 @@ type mockCluster struct {
 	results     map[ident.Task]job.Result
 	// pages, if set, take the place of results.
 	pages map[ident.Task]api.ResultsPage
+	// records are the transcript, of which the checkpoint covers signed.
+	records [][]byte
+	signed  int
 }
 
 func newCluster(t testing.TB, placers int) *mockCluster {
@@ -142,6 +145,12 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 		return JobStatus{ID: request.Job}, nil
 	case api.Results.Name:
 		return m.page(request.From), nil
+	case api.Transcript.Name:
+		return TranscriptHead{Records: m.signed, Attest: []byte("{}")}, nil
+	case api.Records.Name:
+		var r api.RecordsRequest
+		err := json.Unmarshal(call.Body, &r)
+		return api.RecordsPage{Records: m.records[min(r.From, len(m.records)):min(r.To, r.From+3, len(m.records))]}, err
 	}
 	return nil, api.Errorf(Invalid, "the mock lacks %s", call.Method)
 }

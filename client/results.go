@@ -30,22 +30,31 @@ func (c *Client) SealedResults(ctx context.Context, id JobID, from Task) iter.Se
 
 // Results is SealedResults with each result opened.
 func (c *Client) Results(ctx context.Context, j *Job, from Task) iter.Seq2[Result, error] {
-	return flatten(func(yield func([]Result, error) bool) {
+	return flatten(ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
 		for page, err := range c.pages(ctx, j.id, from) {
 			if !yield(j.openAll(page), err) {
 				return
 			}
 		}
-	})
+	}))
 }
 
+// pages yields the results a page at a time, in a slice that it reuses.
 func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]SealedResult, error] {
-	return func(yield func([]SealedResult, error) bool) {
+	fetched := ahead(ctx, func(ctx context.Context, yield func([]byte, error) bool) {
 		for next, more := from, true; more; {
 			reply, err := api.Results.Call(ctx, c.caller, api.ResultsRequest{Job: id, From: next})
-			var page []SealedResult
-			if err == nil {
-				err = job.ReadResults(reply.Page, func(result SealedResult) error {
+			if !yield(reply.Page, err) || err != nil {
+				return
+			}
+			next, more = reply.Next, reply.More
+		}
+	})
+	return func(yield func([]SealedResult, error) bool) {
+		var page []SealedResult
+		for encoded, err := range fetched {
+			if page = page[:0]; err == nil {
+				err = job.ReadResults(encoded, func(result SealedResult) error {
 					page = append(page, result)
 					return nil
 				})
@@ -53,7 +62,6 @@ func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]Sea
 			if !yield(page, err) || err != nil {
 				return
 			}
-			next, more = reply.Next, reply.More
 		}
 	}
 }

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
 	"testing"
 
+	"capline/internal/api"
 	"capline/internal/core/job"
 	"capline/internal/exchange"
 	"capline/internal/function"
@@ -81,6 +84,50 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+func TestADownloadThatIsCancelledEndsWithAnErrorAndOneThatIsLeftEndsQuietly(t *testing.T) {
+	s := submit(t, fourPacks(), halfCap)
+	for group, plain := range s.right {
+		s.accept(s.j, GroupTask(uint32(group)), plain)
+	}
+	for result, err := range s.c.Results(t.Context(), s.j, GroupTask(9)) {
+		if err != nil || !slices.Equal(result.Plain, s.right[9]) {
+			t.Errorf("the first result is %+v, %v", result, err)
+		}
+		break
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var last error
+	for _, last = range s.c.Results(ctx, s.j, GroupTask(0)) {
+		cancel()
+	}
+	if !errors.Is(last, context.Canceled) {
+		t.Errorf("the download ended with %v", last)
+	}
+}
+
+func TestATranscriptArrivesInOrderAsFarAsItIsSignedOrNotAtAll(t *testing.T) {
+	m := newCluster(t, 1)
+	m.token.Cluster.Attest = api.AttestPin([]byte("{}"))
+	for record := range byte(30) {
+		m.records = append(m.records, []byte{record})
+	}
+	c := m.client(Options{})
+	for _, signed := range []int{1, 2, 5, 27, 30, 31} {
+		m.mu.Lock()
+		m.signed = signed
+		m.mu.Unlock()
+		got, err := c.Transcript(t.Context(), JobID{1})
+		if signed > len(m.records) {
+			if CodeOf(err) != Damaged {
+				t.Errorf("a missing record gives %v", err)
+			}
+		} else if err != nil || !reflect.DeepEqual(got.Records, m.records[:signed]) {
+			t.Errorf("of %d records, got %v, %v", signed, got.Records, err)
+		}
 	}
 }
 

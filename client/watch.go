@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"capline/internal/api"
 	"capline/internal/core/job"
@@ -98,6 +101,9 @@ func (c *Client) Delete(ctx context.Context, id JobID) error {
 	return err
 }
 
+// recordStreams is how many pages of a transcript travel at once, since each is copied and sealed at several servers in turn.
+const recordStreams = 4
+
 // A Transcript is the record of a job's draws, charges, verdicts and merges, as far as its checkpoint covers it.
 type Transcript struct {
 	Head    TranscriptHead
@@ -113,16 +119,30 @@ func (c *Client) Transcript(ctx context.Context, id JobID) (Transcript, error) {
 	if api.AttestPin(head.Attest) != c.caller.Token().Cluster.Attest {
 		return Transcript{}, api.Errorf(Damaged, "the transcript is signed with other keys than the token names: do not rely on it, and tell the operator")
 	}
-	t := Transcript{Head: head}
-	for len(t.Records) < head.Records {
-		page, err := api.Records.Call(ctx, c.caller, api.RecordsRequest{Job: id, From: len(t.Records), To: head.Records})
+	var shares [recordStreams][][]byte
+	streams, ctx := errgroup.WithContext(ctx)
+	for i := range shares {
+		streams.Go(func() (err error) {
+			shares[i], err = c.records(ctx, id, head.Records*i/recordStreams, head.Records*(i+1)/recordStreams)
+			return err
+		})
+	}
+	if err := streams.Wait(); err != nil {
+		return Transcript{}, err
+	}
+	return Transcript{Head: head, Records: slices.Concat(shares[:]...)}, nil
+}
+
+func (c *Client) records(ctx context.Context, id JobID, from, to int) (records [][]byte, err error) {
+	for from < to {
+		page, err := api.Records.Call(ctx, c.caller, api.RecordsRequest{Job: id, From: from, To: to})
 		if err != nil {
-			return Transcript{}, err
+			return nil, err
 		}
 		if len(page.Records) == 0 {
-			return Transcript{}, api.Errorf(Damaged, "the cluster signed %d records of the transcript, but has only %d", head.Records, len(t.Records))
+			return nil, api.Errorf(Damaged, "the cluster signed record %d of the transcript, but does not have it", from+1)
 		}
-		t.Records = append(t.Records, page.Records...)
+		records, from = append(records, page.Records...), from+len(page.Records)
 	}
-	return t, nil
+	return records, nil
 }
