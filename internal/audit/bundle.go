@@ -116,8 +116,11 @@ func readFile(path string) ([]byte, error) {
 	defer func() { _ = file.Close() }() // It was only read.
 	var data bytes.Buffer
 	if _, err = data.ReadFrom(io.LimitReader(file, maxProofBytes)); err == nil && bytes.HasPrefix(data.Bytes(), []byte(bundleMagic)) {
-		if info, err := file.Stat(); err == nil && info.Size() > MaxBundleBytes {
-			return nil, unusable(path, errors.New("it is over the limit of 2 GiB"))
+		if info, err := file.Stat(); err == nil {
+			if info.Size() > MaxBundleBytes {
+				return nil, unusable(path, errors.New("it is over the limit of 2 GiB"))
+			}
+			data.Grow(int(info.Size()))
 		}
 		_, err = data.ReadFrom(io.LimitReader(file, MaxBundleBytes-maxProofBytes))
 	}

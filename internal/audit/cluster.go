@@ -5,10 +5,12 @@ import (
 	"iter"
 
 	"capline/client"
+	"capline/internal/core/job"
 	"capline/internal/ident"
 )
 
 // A Cluster answers a customer's calls. A *client.Client is one, and checks that the keys are those that its token pins.
+// An audit may make two calls at once.
 type Cluster interface {
 	Transcript(context.Context, ident.Job) (client.Transcript, error)
 	Status(context.Context, ident.Job) (client.JobStatus, error)
@@ -23,14 +25,16 @@ func Job(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundle, e
 	}
 	head := fetched.Head
 	bundle := &Bundle{Keys: head.Attest, Manifest: head.Manifest, Proof: head.Proof, Checkpoint: head.Checkpoint, Records: fetched.Records}
+	groups, stop := gatherGroups(ctx, cluster, known.Job)
+	defer stop()
 	report, replayed, err := verify(ctx, bundle, known)
 	if replayed != nil {
-		err = report.conclude(report.compareShown(ctx, cluster, replayed))
+		err = report.conclude(report.compareShown(ctx, cluster, replayed, groups))
 	}
 	return report, bundle, err
 }
 
-func (report *Report) compareShown(ctx context.Context, cluster Cluster, replayed *replay) error {
+func (report *Report) compareShown(ctx context.Context, cluster Cluster, replayed *replay, groups iter.Seq2[job.Result, error]) error {
 	status, err := cluster.Status(ctx, report.Job)
 	if err != nil {
 		return err
@@ -38,10 +42,11 @@ func (report *Report) compareShown(ctx context.Context, cluster Cluster, replaye
 	if err := report.compareStatus(status.Status); err != nil {
 		return err
 	}
-	for _, first := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
-		if err := replayed.compareResults(first, cluster.SealedResults(ctx, report.Job, first)); err != nil {
-			return err
-		}
+	if err := replayed.compareResults(ident.GroupTask, groups); err != nil {
+		return err
+	}
+	if err := replayed.compareResults(ident.CombineTask, cluster.SealedResults(ctx, report.Job, ident.CombineTask(0))); err != nil {
+		return err
 	}
 	report.ResultsCompared = true
 	return nil

@@ -78,7 +78,8 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 	if err := r.allowDraw(event.Enrollment, owner, t); err != nil {
 		return err
 	}
-	drawn, found := r.deckOf(t).Draw(func(id ident.Task) bool { return r.barOf(owner, r.task(id)) == notBarred })
+	// allowDraw has cleared t.
+	drawn, found := r.deckOf(t).Draw(func(id ident.Task) bool { return id == t.id || r.barOf(owner, r.task(id)) == notBarred })
 	if !found {
 		return violation(Draws, "enrollment %d was given %v, when the seed gives it no card", event.Enrollment, t)
 	}

@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
+	"io"
 	"iter"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -242,6 +245,8 @@ func TestAStatusOrResultsThatDifferFromTheTranscriptAreCaught(t *testing.T) {
 		"a result twice":         func(c *twoFaced) { c.groups = slices.Insert(c.groups, 7, c.groups[7]) },
 		"a result as a failure":  func(c *twoFaced) { c.groups[7].Failure = exchange.Crashed },
 		"an invented result":     func(c *twoFaced) { c.groups = append(c.groups, job.Result{Task: ident.GroupTask(900)}) },
+		"a combine as a group":   func(c *twoFaced) { c.groups[7].Task = ident.CombineTask(7) },
+		"a combine left out":     func(c *twoFaced) { c.combines = c.combines[:len(c.combines)-1] },
 		"a combine's inputs cut": func(c *twoFaced) { c.combines[0].Inputs = c.combines[0].Inputs[1:] },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -253,6 +258,38 @@ func TestAStatusOrResultsThatDifferFromTheTranscriptAreCaught(t *testing.T) {
 			}
 			wantViolation(t, report, audit.Results)
 		})
+	}
+}
+
+// A cutOff cluster fails halfway through its results.
+type cutOff struct{ *trial }
+
+func (c cutOff) SealedResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+	return func(yield func(job.Result, error) bool) {
+		if yield(c.results(from)[0], nil) {
+			yield(job.Result{}, io.ErrUnexpectedEOF)
+		}
+	}
+}
+
+func TestResultsThatCannotBeFetchedGiveNoVerdict(t *testing.T) {
+	tr := calm(1, 100, shardtest.Terms(200, 20)).finish(t)
+	if report, _, err := audit.Job(t.Context(), cutOff{tr}, audit.Known{Job: tr.id()}); !errors.Is(err, io.ErrUnexpectedEOF) || report.ResultsCompared {
+		t.Fatalf("%+v, %v", report, err)
+	}
+}
+
+func TestTheFirstFaultIsNamedByItsEntryThoughALaterOneCannotBeRead(t *testing.T) {
+	tr := calm(1, 100, shardtest.Terms(200, 20)).finish(t)
+	all, unreadable := tr.events(), []byte{0x1f}
+	for cut := 3; cut < 300; cut++ {
+		kept, forged := all[:cut], append(all[:cut:cut], transcript.Event{Kind: transcript.Open})
+		for problem, history := range map[string]events{"unknown kind": kept, "does not open once": forged} {
+			v := verify(t, tr.sign(append(encode(history), unreadable)), audit.Known{}).Violation
+			if v == nil || v.Entry != uint64(cut)+1 || !strings.Contains(v.Problem, problem) {
+				t.Fatalf("want %q at entry %d, have %v", problem, cut+1, v)
+			}
+		}
 	}
 }
 

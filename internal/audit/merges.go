@@ -35,7 +35,7 @@ func (r *replay) merge(event transcript.Event) error {
 // shares reports whether an owner has read a group of the owner that it is being merged with.
 // Only over such a group can either have vouched for the other, so its tasks are marked for review.
 func (r *replay) shares(owner reader, group uint32) bool {
-	t := r.groups[group]
+	t := &r.groups[group]
 	if !r.hasRead(owner, t) && !r.onOtherSide(owner, t) {
 		return false
 	}

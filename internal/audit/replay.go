@@ -24,9 +24,10 @@ type replay struct {
 
 	groupDeck, combineDeck *deck.Deck
 	owners                 owners
-	// groups holds nil for a group that nothing has touched.
-	groups, combines []*task
-	inputs           [][]uint32
+	groups                 []task
+	// combines holds pointers, since it grows while a step refers to its tasks.
+	combines []*task
+	inputs   [][]uint32
 	// uncombined lists the accepted groups that no combine covers yet, in the order of acceptance.
 	uncombined []uint32
 
@@ -38,6 +39,8 @@ type replay struct {
 	counts Counts
 	// liftedAfter is how many draws came before the limit was lifted, or -1.
 	liftedAfter int64
+	// warmth keeps the compiler from dropping the reads in warm.
+	warmth uint8
 }
 
 // A step is what the entries since the last cause have left to be done or checked.
@@ -58,17 +61,23 @@ func newReplay(terms job.Terms, seed ident.Hash) *replay {
 		terms: terms, quorum: quorum, state: job.Running, liftedAfter: -1,
 		groupDeck: deck.ForGroups(seed, terms.Groups, quorum), combineDeck: deck.ForCombines(seed),
 		owners: owners{readers: map[ident.Enrollment]reader{}},
-		groups: make([]*task, terms.Groups), newOverruns: map[reader]bool{},
+		groups: newGroups(terms.Groups, quorum), newOverruns: map[reader]bool{},
 	}
 }
 
 func (r *replay) run(ctx context.Context, records [][]byte) error {
-	for _, record := range records {
+	for batch, broken := range batches(records) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := transcript.Read(record, r.apply); err != nil {
-			return r.locate(err)
+		r.warm(batch)
+		for _, event := range batch {
+			if err := r.apply(event); err != nil {
+				return r.locate(err)
+			}
+		}
+		if broken != nil {
+			return r.locate(broken)
 		}
 	}
 	if r.counts.Entries < 2 {
@@ -222,12 +231,7 @@ func (r *replay) finish(transcript.Event) error {
 	if r.held() {
 		return violation(Procedure, "the job finished while it was held for the customer's decision")
 	}
-	for group := range r.terms.Groups {
-		if t := r.task(ident.GroupTask(group)); t.needsWork(r.quorum) {
-			return violation(Independence, "the job finished without %d independent owners agreeing on %v", r.quorum, t)
-		}
-	}
-	for _, t := range r.combines {
+	for t := range r.tasks {
 		if t.needsWork(r.quorum) {
 			return violation(Independence, "the job finished without %d independent owners agreeing on %v", r.quorum, t)
 		}

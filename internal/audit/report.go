@@ -101,12 +101,8 @@ func (report *Report) sumUp(r *replay) {
 	slices.SortFunc(c.Exposures, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
 	})
-	for _, tasks := range [][]*task{r.groups, r.combines} {
-		for _, t := range tasks {
-			if t != nil {
-				c.countTask(t, r.quorum)
-			}
-		}
+	for t := range r.tasks {
+		c.countTask(t, r.quorum)
 	}
 	report.Recount, report.Verdict = c, Verified
 	if len(c.Overruns)+len(c.Dependent)+len(c.Disputed) > 0 {

@@ -26,22 +26,18 @@ func (report *Report) compareStatus(shown job.Status) error {
 	return nil
 }
 
-// compareResults goes through the settled tasks of first's kind, which come in order.
-func (r *replay) compareResults(first ident.Task, shown iter.Seq2[job.Result, error]) error {
-	tasks := r.groups
-	if first.IsCombine() {
-		tasks = r.combines
-	}
-	next := 0
+// compareResults goes through the settled tasks of one kind, which come in order.
+func (r *replay) compareResults(nth func(uint32) ident.Task, shown iter.Seq2[job.Result, error]) error {
+	var next uint32
 	for result, err := range shown {
 		if err != nil {
 			return err
 		}
-		at := int(result.Task.Index())
-		if at < next || result.Task.IsCombine() != first.IsCombine() {
+		at := result.Task.Index()
+		if at < next || result.Task != nth(at) {
 			return violation(Results, "the result of task %v is shown twice or out of order", result.Task)
 		}
-		if err := noneSettled(tasks[min(next, len(tasks)):min(at, len(tasks))]); err != nil {
+		if err := r.noneSettled(nth, next, at); err != nil {
 			return err
 		}
 		if err := r.compareResult(result); err != nil {
@@ -49,12 +45,12 @@ func (r *replay) compareResults(first ident.Task, shown iter.Seq2[job.Result, er
 		}
 		next = at + 1
 	}
-	return noneSettled(tasks[min(next, len(tasks)):])
+	return r.noneSettled(nth, next, 1<<31) // past any task's number
 }
 
-func noneSettled(skipped []*task) error {
-	for _, t := range skipped {
-		if t != nil && t.outcome != undecided && t.outcome != replaced {
+func (r *replay) noneSettled(nth func(uint32) ident.Task, from, until uint32) error {
+	for n := from; n < until && r.task(nth(n)) != nil; n++ {
+		if t := r.task(nth(n)); t.outcome != undecided && t.outcome != replaced {
 			return violation(Results, "%v was settled, and its outcome is not shown", t)
 		}
 	}

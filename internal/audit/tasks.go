@@ -14,8 +14,8 @@ const leastFaults = 3
 // A task is what the transcript has said so far about one group or combine.
 type task struct {
 	attempts []attempt
-	// room holds the first attempts, which puts most tasks in one cache line.
-	room [2]attempt
+	// room holds the first attempts, and makes a task exactly one cache line.
+	room [3]attempt
 	id   ident.Task
 	// combine is the task that covers this group, or zero.
 	combine ident.Task
@@ -118,18 +118,32 @@ func (t *task) hopeless(quorum int) bool {
 
 // task returns a task of the job, or nil if it has none of that number.
 func (r *replay) task(id ident.Task) *task {
-	table := r.groups
-	if id.IsCombine() {
-		table = r.combines
+	switch at := int(id.Index()); {
+	case !id.IsCombine() && at < len(r.groups):
+		return &r.groups[at]
+	case id.IsCombine() && at < len(r.combines):
+		return r.combines[at]
 	}
-	if int(id.Index()) >= len(table) {
-		return nil
+	return nil
+}
+
+// tasks yields the groups, and then the combines.
+func (r *replay) tasks(yield func(*task) bool) {
+	for i := range r.groups {
+		if !yield(&r.groups[i]) {
+			return
+		}
 	}
-	if table[id.Index()] == nil {
-		t := &task{id: id, cards: uint8(r.quorum)}
-		t.attempts, table[id.Index()] = t.room[:0], t
+	slices.Values(r.combines)(yield)
+}
+
+func newGroups(count uint32, quorum int) []task {
+	groups := make([]task, count)
+	for group := range count {
+		t := &groups[group]
+		t.id, t.cards, t.attempts = ident.GroupTask(group), uint8(quorum), t.room[:0]
 	}
-	return table[id.Index()]
+	return groups
 }
 
 // groupsUnder returns the groups that a reader of the task is charged for.
@@ -169,5 +183,5 @@ func (r *replay) onOtherSide(owner reader, t *task) bool {
 	if !t.id.IsCombine() {
 		return t.combine != 0 && r.hasRead(owner, r.task(t.combine))
 	}
-	return slices.ContainsFunc(r.inputs[t.id.Index()], func(group uint32) bool { return r.hasRead(owner, r.groups[group]) })
+	return slices.ContainsFunc(r.inputs[t.id.Index()], func(group uint32) bool { return r.hasRead(owner, &r.groups[group]) })
 }
