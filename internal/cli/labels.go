@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -145,15 +146,15 @@ func printSummary(p *page, summary function.Summary) {
 	}
 }
 
-var (
-	// formulaStart skips apostrophes, so that adding one never makes two different cells equal.
-	formulaStart   = regexp.MustCompile(`^[' ]*[-=+@\t\r\n＝＋－＠]`)
-	negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
-)
+const formulaStarts = "-=+@\t\r\n＝＋－＠"
+
+var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
 
 // spreadsheetText puts an apostrophe before a cell that a spreadsheet would run as a formula.
 func spreadsheetText(cell string) string {
-	if formulaStart.MatchString(cell) && !negativeNumber.MatchString(cell) {
+	// Apostrophes are skipped, so that adding one never makes two different cells equal.
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeft(cell, "' "))
+	if strings.ContainsRune(formulaStarts, first) && !negativeNumber.MatchString(cell) {
 		return "'" + cell
 	}
 	return cell
