@@ -114,7 +114,11 @@ func (a *app) join(ctx context.Context, path, addr, folder string, change func(l
 	if err := setup.CheckEmpty(folder); err != nil {
 		return usageErrorf("%w", err)
 	}
-	config, next, err := a.changeLayout(ctx, path, change)
+	var known bool
+	config, next, err := a.changeLayout(ctx, path, func(l layout.Layout) (layout.Layout, error) {
+		_, known = l.NodeAt(addr)
+		return change(l)
+	})
 	if err != nil {
 		return err
 	}
@@ -123,7 +127,11 @@ func (a *app) join(ctx context.Context, path, addr, folder string, change func(l
 		return exitErrorf(exitFailed, "the cluster has ledger %d now, but its folder is not written: %w; run this again", node.ID, err)
 	}
 	return a.emit(map[string]any{"node": node, "folder": folder, "layout": next}, func(p *page) {
-		p.linef("The new ledger is number %d. Move %s to its machine, and start it:", node.ID, folder)
+		if known {
+			p.linef("%s is ledger %d already. Unless it has its folder, move %s to its machine, and start it:", addr, node.ID, folder)
+		} else {
+			p.linef("The new ledger is number %d. Move %s to its machine, and start it:", node.ID, folder)
+		}
 		p.linef("")
 		showFolders(p, []serverFolder{{"ledger", addr, folder}})
 		p.linef("")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,15 +72,4 @@ func (a *app) reissue(ctx context.Context, role api.Role, name, configPath strin
 	defer cancel()
 	ledgers.Survey(ctx)
 	return control.Reissue(ctx, ledgers, control.Identity(config.Vault()), role, name)
-}
-
-// wasReissued keeps `up` from saving a founding token over the one that has replaced it.
-func (a *app) wasReissued(ctx context.Context, text string) bool {
-	token, err := api.ParseToken(text)
-	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		_, err = api.WhoAmI.Call(ctx, api.NewCaller(token), api.None{})
-	}
-	return api.CodeOf(err) == api.Unauthorized
 }

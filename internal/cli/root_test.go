@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"capline/client"
 	"capline/internal/core/job"
@@ -35,7 +37,7 @@ func TestEveryCommandHasExamplesWhoseFlagsExist(t *testing.T) {
 }
 
 func TestTheManualsUseCommandsAndFlagsThatExist(t *testing.T) {
-	for _, name := range []string{"customer", "volunteer", "console", "inputs", "functions", "reference"} {
+	for _, name := range strings.Fields("../README customer volunteer operator console inputs functions audit drills guarantees reference") {
 		text, err := os.ReadFile("../../docs/" + name + ".md")
 		if err != nil || checkCommandLines(t, string(text)) == 0 {
 			t.Errorf("%s.md has no commands: %v", name, err)
@@ -52,7 +54,8 @@ func checkCommandLines(t *testing.T, text string) int {
 		if err == nil {
 			err = cmd.ParseFlags(args)
 		}
-		if err != nil {
+		// Prose may name a flag without a value.
+		if _, bare := errors.AsType[*pflag.ValueRequiredError](err); err != nil && !bare {
 			t.Errorf("capline %s: %v", line[1], err)
 		}
 	}
@@ -78,6 +81,14 @@ func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
 		code, stdout, stderr := runHere(t, strings.Fields(line)...)
 		if code != exitUsage || stdout != "" || !strings.Contains(stderr, "--help") || !strings.Contains(stderr, cause) {
 			t.Errorf("capline %s: code %d, %q, %q", line, code, stdout, stderr)
+		}
+	}
+}
+
+func TestUpRefusesAClusterThatCannotBe(t *testing.T) {
+	for _, flag := range []string{"--placers=0", "--ledgers=0", "--ledgers=2", "--replicas=4", "--replicas=5"} {
+		if code, _, stderr := runHere(t, "up", flag); code != exitUsage {
+			t.Errorf("%s: code %d, %q", flag, code, stderr)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/api"
 	"capline/internal/blob"
 	"capline/internal/cli/profile"
 	"capline/internal/ledger/setup"
@@ -53,9 +54,9 @@ func (a *app) upCommand() *cobra.Command {
 func localClusterDir(home profile.Profile) string { return filepath.Join(home.Dir, "cluster") }
 
 func (a *app) up(ctx context.Context, home profile.Profile, options localcluster.Options) error {
-	if options.Blobs != "" && setup.CheckEmpty(localcluster.Home(options.Dir)) == nil {
-		if err := checkStore(ctx, options.Blobs); err != nil {
-			return usageErrorf("--blobs: %w", err)
+	if setup.CheckEmpty(localcluster.Home(options.Dir)) == nil {
+		if err := checkNewCluster(ctx, options); err != nil {
+			return err
 		}
 	}
 	cluster, err := localcluster.Start(ctx, options)
@@ -64,7 +65,7 @@ func (a *app) up(ctx context.Context, home profile.Profile, options localcluster
 	}
 	defer cluster.Stop()
 	for role, token := range map[profile.Role]string{profile.Operator: cluster.OperatorToken, profile.Customer: cluster.CustomerToken} {
-		if a.wasReissued(ctx, token) {
+		if wasReissued(ctx, token) {
 			continue
 		}
 		replaced, err := home.SaveToken(role, token)
@@ -79,6 +80,30 @@ func (a *app) up(ctx context.Context, home profile.Profile, options localcluster
 		return err
 	}
 	return a.watchServers(ctx, cluster)
+}
+
+// wasReissued keeps `up` from saving a founding token over the one that has replaced it.
+func wasReissued(ctx context.Context, text string) bool {
+	token, err := api.ParseToken(text)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err = api.WhoAmI.Call(ctx, api.NewCaller(token), api.None{})
+	}
+	return api.CodeOf(err) == api.Unauthorized
+}
+
+func checkNewCluster(ctx context.Context, o localcluster.Options) error {
+	if o.Replicas != 3 && o.Replicas != 5 || o.Ledgers < o.Replicas || o.Placers < 1 {
+		return usageErrorf("--replicas must be 3 or 5, --ledgers at least as many, and --placers at least 1")
+	}
+	if o.Blobs == "" {
+		return nil
+	}
+	if err := checkStore(ctx, o.Blobs); err != nil {
+		return usageErrorf("--blobs: %w", err)
+	}
+	return nil
 }
 
 // checkStore finds a wrong address, bucket or credential before a cluster is founded on it for good.

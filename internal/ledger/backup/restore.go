@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"capline/internal/api"
 	"capline/internal/core/directory"
 	"capline/internal/core/job"
 	"capline/internal/core/layout"
@@ -42,11 +43,11 @@ type Options struct {
 // names the old incarnation.
 func Restore(dir, from string, config setup.LedgerConfig, options Options) (Restored, error) {
 	if err := setup.CheckEmpty(dir); err != nil {
-		return Restored{}, err
+		return Restored{}, invalid(err)
 	}
 	f, err := open(from, config.Vault())
 	if err != nil {
-		return Restored{}, err
+		return Restored{}, invalid(err)
 	}
 	r := restorer{folder: f, directory: directory.New(), copies: map[ident.Shard]directory.Copy{}, states: map[ident.Shard][]byte{}}
 	if err := f.load(layout.Directory, r.directory.Restore); err != nil {
@@ -54,7 +55,7 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 	}
 	next, err := nextLayout(r.directory.Layout(), options.Addrs, options.Replicas)
 	if err != nil {
-		return Restored{}, err
+		return Restored{}, invalid(err)
 	}
 	for _, group := range f.Groups {
 		if group != layout.Directory {
@@ -73,6 +74,9 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: r.upgraded && r.directory.LastSaved() > 0}
 	return restored, setup.Refound(dir, config, next, r.states)
 }
+
+// invalid marks an error as the caller's mistake.
+func invalid(err error) error { return api.Errorf(api.Invalid, "%v", err) }
 
 func nextLayout(before layout.Layout, addrs []string, replicas int) (layout.Layout, error) {
 	if len(addrs) == 0 {
