@@ -59,7 +59,7 @@ func (g *gate) tick() {
 	// The first rules last a while, as in a cluster that is being upgraded.
 	if g.state.Rules() < shard.LatestRules && g.chance(0.1) {
 		b := g.batch()
-		b.steps = shard.AppendAdopt(b.steps, shard.LatestRules)
+		b.steps = shard.AppendAdopt(b.steps, g.state.Rules()+1)
 	}
 	if !g.open || g.state.Busy() && g.Now()-g.proposed >= gateTick {
 		g.batch()

@@ -14,6 +14,12 @@ import (
 // longestWait bounds how long a new card stays out of the deck.
 const longestWait = 100 * time.Millisecond
 
+// A task that has gone wrong with leastTrouble more readers is given a respite, which grows between these.
+const (
+	leastTrouble                    = 2
+	shortestRespite, longestRespite = 2 * time.Second, time.Minute
+)
+
 // cards is the work that is yet to be dealt.
 type cards struct {
 	groupDeck, combineDeck *deck.Deck
@@ -65,6 +71,22 @@ func (j *Job) Troubled(lately time.Duration) bool {
 	return j.troubledAt > 0 && j.world.Now-j.troubledAt < max(lately, min(lately<<j.trouble, LostAfter)) && j.inDecks() <= deck.SearchLimit
 }
 
+func (j *Job) noteTrouble(trouble uint8) {
+	if j.world.Rules >= ThirdRules && j.troubledAt >= j.putBackAt {
+		trouble = max(trouble, j.trouble) // their cards go back together
+	}
+	j.troubledAt, j.trouble = j.world.Now, trouble
+}
+
+// Respite is how long a task that keeps going wrong should be spared further readers. It doubles with each.
+// Machines that fail or lie ask far more often than those that work, and would otherwise use up its readers in seconds.
+func (j *Job) Respite() time.Duration {
+	if j.world.Rules < ThirdRules || j.trouble < leastTrouble {
+		return 0
+	}
+	return min(longestRespite, shortestRespite<<min(j.trouble-leastTrouble, 8))
+}
+
 // Contested reports whether a small deck holds a card that was put back for a task, and when the last one was.
 func (j *Job) Contested() (time.Duration, bool) {
 	return j.putBackAt, len(j.putBack) > 0 && j.inDecks() <= deck.SearchLimit
@@ -95,14 +117,16 @@ func (j *Job) secretWait() time.Duration {
 	return time.Duration(binary.BigEndian.Uint64(sum[:]) % uint64(longestWait))
 }
 
-func (j *Job) releaseCards() {
+func (j *Job) releaseCards(withhold bool) {
 	if j.inDecks() == 0 {
 		j.lastDealt = j.world.Now
 	}
 	for len(j.putBack) > 0 && j.task(j.putBack[len(j.putBack)-1]).cards == 0 {
 		j.putBack = j.putBack[:len(j.putBack)-1]
 	}
-	if j.world.Now < j.releaseAt {
+	// A large deck keeps the fleet busy meanwhile. It does not hide a troubled combine, since those have a deck of their own.
+	withhold = withhold || j.inDecks() > deck.SearchLimit && j.troubledAt >= j.putBackAt && j.world.Now < j.putBackAt+j.Respite()
+	if withhold || j.world.Now < j.releaseAt {
 		return
 	}
 	for _, id := range j.waiting {

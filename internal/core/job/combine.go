@@ -139,7 +139,7 @@ func (j *Job) splitFaultyCombines() {
 // so each part is theirs free, and the split leaves the job needing no more reads than before.
 func (j *Job) split(id ident.Task, length uint32) {
 	j.setCards(id, 0)
-	j.setVerdict(j.task(id), split)
+	j.setVerdict(id, split)
 	j.note(transcript.Event{Kind: transcript.Split, Task: id})
 	readers, whole := slices.Clone(j.attempts(id)), j.spans[id.Index()]
 	for start := whole.start; start < whole.start+whole.length; start += length {
@@ -152,7 +152,10 @@ func (j *Job) split(id ident.Task, length uint32) {
 			case void:
 				j.addAttempt(part, attempt{word: a.word, answer: noAnswer})
 			case failed:
-				// A part that works does not refute the machine that failed the whole.
+				// A part that works does not refute the machine that failed the whole, nor does that count against the part.
+				if j.world.Rules >= ThirdRules {
+					a.word |= unproven
+				}
 				j.addAttempt(part, attempt{word: a.word, answer: a.answer & 0xff})
 			default:
 				j.addAttempt(part, a)

@@ -41,7 +41,20 @@ func (j *Job) early() bool {
 
 // hasty reports whether a task's reports have come ahead of most owners' first, or from an owner who is ahead of the mean.
 func (j *Job) hasty(attempts []attempt) bool {
-	return j.early() || 2*j.health.ReportingOwners <= j.readers || slices.ContainsFunc(attempts, j.outpaces)
+	return j.early() || 2*j.health.ReportingOwners <= j.readers || slices.ContainsFunc(attempts, j.outpaces) ||
+		!slices.ContainsFunc(attempts, func(a attempt) bool { return a.stage() == reported && !a.has(unproven) }) && j.awaits(j.health.ReportingOwners)
+}
+
+// awaits reports whether it is too soon to take so many owners' word for the fleet's. Machines that fail or lie are
+// the ones that stand idle, so a job that opens while the others are busy hears from them alone, however few they are.
+func (j *Job) awaits(heard uint32) bool {
+	if j.world.Rules < ThirdRules {
+		return false
+	}
+	if j.health.DoubtedUntil == 0 {
+		j.health.DoubtedUntil = j.world.Now + awaitFleet
+	}
+	return j.world.Now < j.health.DoubtedUntil && 3*int(heard) <= 2*len(j.world.Roster.Census().Seen)
 }
 
 func (h *health) noteHasty(agreed bool) {
@@ -57,3 +70,8 @@ func (h *health) discordant() bool { return h.Discord >= leastDiscord }
 
 // Corroborated reports whether the job's results so far look like real work.
 func (j *Job) Corroborated() bool { return j.acceptedGroups > 0 && !j.health.discordant() }
+
+// LittleKnown reports whether most reachable owners have yet to report on the job, so that its readers may all be bad ones.
+func (j *Job) LittleKnown() bool {
+	return 2*int(j.health.ReportingOwners) <= len(j.world.Roster.Census().Reachable)
+}

@@ -53,6 +53,9 @@ type health struct {
 	Discord       uint8                         `json:"discord,omitempty"`
 	GivenUp       uint32                        `json:"given_up"`
 	GivenUpCauses [exchange.FailureKinds]uint64 `json:"given_up_causes"`
+	// ProvenFailures counts those of proven machines. The others' faults are doubted until DoubtedUntil.
+	ProvenFailures uint64        `json:"proven_failures,omitempty"`
+	DoubtedUntil   time.Duration `json:"doubted_until,omitempty"`
 }
 
 func commonest(causes [exchange.FailureKinds]uint64) exchange.Failure {
@@ -110,13 +113,19 @@ func (j *Job) Resume(notice uint32) {
 
 // noteFailure holds the job when most of what was dealt has failed, for most owners. Counting against
 // what was dealt, and not what was reported, keeps a few broken machines that fail at once from looking like most.
-func (j *Job) noteFailure(owner ident.Enrollment, failure exchange.Failure) {
+func (j *Job) noteFailure(owner ident.Enrollment, proven bool, failure exchange.Failure) {
 	h := &j.health
 	h.Failures++
 	h.Causes[failure]++
 	if j.accounts[owner]&hasFailed == 0 {
 		j.accounts[owner] |= hasFailed
 		h.FailingOwners++
+	}
+	if proven && j.world.Rules >= ThirdRules {
+		h.ProvenFailures++
+	}
+	if h.ProvenFailures < leastFailures && j.awaits(h.FailingOwners) {
+		return
 	}
 	// Machines that are too small give tasks back at once and again, so they would look like most while others did the job.
 	givenBack := h.Causes[exchange.Disowned]

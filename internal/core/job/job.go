@@ -84,13 +84,13 @@ func (j *Job) State() State {
 // Ended reports whether the job is finished or cancelled.
 func (j *Job) Ended() bool { return j.ended != "" }
 
-// Tick lets time pass. It is cheap when nothing is due.
-func (j *Job) Tick() {
+// Tick lets time pass. It is cheap when nothing is due. With withhold, cards that are waiting stay out of the deck.
+func (j *Job) Tick(withhold bool) {
 	if j.Ended() {
 		return
 	}
 	j.splitFaultyCombines()
-	j.releaseCards()
+	j.releaseCards(withhold)
 	if j.world.Now >= j.nextSurvey {
 		j.survey()
 		j.chaseOverdue()

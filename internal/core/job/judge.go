@@ -16,23 +16,38 @@ const (
 	MaxReaders = 24
 )
 
+// A Bearing is what a report says of the machine that sent it.
+type Bearing uint8
+
+// The bearings.
+const (
+	Untold Bearing = iota
+	// Agreed results match another owner's.
+	Agreed
+	// Odd reports show that the machine is of little use to this job for now, though it may be to others.
+	Odd
+)
+
 // Report takes the outcome of a task that the enrollment's machine was dealt. Only an owner's first report counts.
 // A machine is proven if it has done good work and nothing stands against it.
-func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, report *exchange.Report) {
+func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, report *exchange.Report) (bearing Bearing) {
 	id := report.Task
+	if j.misfit(report.Failure) && j.failing == "" {
+		bearing = Odd
+	}
 	if report.Failure == exchange.Disowned {
 		// A job that fits on nobody's machine must be held, or it would bench them all for every other job.
 		if j.world.Rules >= SecondRules && j.held(e, id) != nil {
-			j.noteFailure(j.owner(e), exchange.Disowned)
+			j.noteFailure(j.owner(e), proven, exchange.Disowned)
 		}
 		j.Lapse(e, id)
-		return
+		return bearing
 	}
 	a := j.attemptOf(j.owner(e), id)
 	if j.Ended() || a == nil || !a.awaited() || j.task(id).verdict == split {
-		return
+		return bearing
 	}
-	if a.stage() == lapsed {
+	if a.stage() == lapsed && (j.world.Rules < ThirdRules || j.task(id).verdict.needsWork()) {
 		j.unanswered -= int64(j.cost(id))
 	}
 	if !proven || j.health.discordant() {
@@ -41,13 +56,19 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, rep
 	if report.Failure != exchange.NoFailure {
 		j.fail(e, machine, id, a, report.Failure)
 	} else {
-		j.record(e, machine, id, a, report.Sealed)
+		bearing = j.record(e, machine, id, a, report.Sealed)
 	}
 	j.settle(id)
 	j.finishIfDone()
+	return bearing
 }
 
-func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a *attempt, sealed []byte) {
+// misfit reports whether a failure may mean only that the machine is too small or too slow for this job.
+func (j *Job) misfit(failure exchange.Failure) bool {
+	return j.world.Rules >= ThirdRules && (failure == exchange.Disowned || failure == exchange.TimeLimit)
+}
+
+func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a *attempt, sealed []byte) Bearing {
 	attempts := j.attempts(id)
 	earlier, agreed := 0, false
 	for _, other := range attempts {
@@ -62,7 +83,7 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 		place, fits := j.answers.add(machine, sealed)
 		if !fits {
 			j.fail(e, machine, id, a, exchange.ResultTooLarge)
-			return
+			return Untold
 		}
 		a.answer = place
 	}
@@ -74,6 +95,14 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 	if earlier == 1 {
 		j.noteComparison(attempts, agreed)
 	}
+	switch {
+	case j.world.Rules < ThirdRules:
+	case agreed:
+		return Agreed
+	case earlier > 1 && !j.tolerated && j.awaits(j.health.ReportingOwners):
+		return Odd
+	}
+	return Untold
 }
 
 // noAnswer is the answer of a void attempt that never reported.
@@ -91,11 +120,14 @@ func answerNumber(attempts []attempt, answer uint32) uint32 {
 }
 
 func (j *Job) fail(e ident.Enrollment, machine ident.Machine, id ident.Task, a *attempt, failure exchange.Failure) {
+	if j.misfit(failure) {
+		machine = 0
+	}
 	a.answer = uint32(machine)<<8 | uint32(failure)
 	a.setStage(failed)
 	j.noteAttempt(transcript.Fail, e, id, uint32(failure))
 	j.noteUnanswered(e, id)
-	j.noteFailure(j.owner(e), failure)
+	j.noteFailure(j.owner(e), !a.has(unproven), failure)
 }
 
 // A tally sums up a task's attempts.
@@ -173,7 +205,7 @@ func (j *Job) settle(id ident.Task) {
 		return
 	}
 	if wanted > 0 && len(attempts) > j.quorum() {
-		j.troubledAt, j.trouble = j.world.Now, uint8(len(attempts)-j.quorum()-1)
+		j.noteTrouble(uint8(len(attempts) - j.quorum() - 1))
 	}
 	j.setCards(id, wanted)
 }
@@ -181,7 +213,7 @@ func (j *Job) settle(id ident.Task) {
 func (j *Job) accept(id ident.Task, leader int) {
 	t, attempts := j.task(id), j.attempts(id)
 	t.decided = uint8(leader)
-	j.setVerdict(t, accepted)
+	j.setVerdict(id, accepted)
 	answer := attempts[leader].answer
 	j.note(transcript.Event{Kind: transcript.Accept, Task: id, Number: answerNumber(attempts, answer)})
 	for _, a := range attempts {
@@ -204,11 +236,11 @@ func (j *Job) rejudge(id ident.Task, votes, mostVotes int) {
 	t := j.task(id)
 	switch {
 	case votes >= j.quorum():
-		j.setVerdict(t, accepted)
+		j.setVerdict(id, accepted)
 	case mostVotes >= j.quorum():
 		j.dispute(id)
 	case t.verdict == accepted:
-		j.setVerdict(t, rechecking)
+		j.setVerdict(id, rechecking)
 		j.doubted = append(j.doubted, id)
 		// Attempts that were still out when the result was accepted have had no deadline since.
 		for _, a := range j.attempts(id) {
@@ -220,7 +252,7 @@ func (j *Job) rejudge(id ident.Task, votes, mostVotes int) {
 }
 
 func (j *Job) dispute(id ident.Task) {
-	j.setVerdict(j.task(id), disputed)
+	j.setVerdict(id, disputed)
 	j.doubted = append(j.doubted, id)
 	j.note(transcript.Event{Kind: transcript.Dispute, Task: id})
 	j.newDispute = true
@@ -235,7 +267,7 @@ func (j *Job) giveUp(id ident.Task, failure exchange.Failure) {
 		return
 	}
 	t.decided = uint8(failure)
-	j.setVerdict(t, givenUp)
+	j.setVerdict(id, givenUp)
 	j.note(transcript.Event{Kind: transcript.GiveUp, Task: id, Number: uint32(failure)})
 	j.noteGivenUp(failure)
 	if !id.IsCombine() {
@@ -244,12 +276,22 @@ func (j *Job) giveUp(id ident.Task, failure exchange.Failure) {
 	}
 }
 
-func (ts *tasks) setVerdict(t *task, v verdict) {
+func (j *Job) setVerdict(id ident.Task, v verdict) {
+	t, change := j.task(id), 0
 	if t.verdict.needsWork() {
-		ts.unsettled--
+		change--
 	}
 	if t.verdict = v; v.needsWork() {
-		ts.unsettled++
+		change++
+	}
+	j.unsettled += change
+	// Nobody will take up a settled task again. The parts of a split one inherit its attempts.
+	if j.world.Rules >= ThirdRules && v != split {
+		for _, a := range j.attempts(id) {
+			if a.stage() == lapsed || a.stage() == failed {
+				j.unanswered += int64(change) * int64(j.cost(id))
+			}
+		}
 	}
 }
 

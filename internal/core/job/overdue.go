@@ -14,6 +14,8 @@ const (
 	LostAfter = 120 * time.Second
 	// handoverGrace is how long the owner's other machines have an overdue attempt to themselves.
 	handoverGrace = time.Second
+	// longestHandover bounds that for an owner who is working through many, as one is who holds a combine that was split.
+	longestHandover = 3 * time.Second
 )
 
 // overdue is the attempts that are past their deadline. A retry spends budget for good, so it comes last:
@@ -107,7 +109,9 @@ func (j *Job) Lapse(e ident.Enrollment, id ident.Task) {
 
 func (j *Job) noteUnanswered(e ident.Enrollment, id ident.Task) {
 	j.accounts[j.owner(e)] |= mayRetake
-	j.unanswered += int64(j.cost(id))
+	if j.world.Rules < ThirdRules || j.task(id).verdict.needsWork() {
+		j.unanswered += int64(j.cost(id))
+	}
 }
 
 // chaseOverdue deals again what is lost and, once the fresh cards are gone, what the spare budget can pay for.
@@ -126,6 +130,7 @@ func (j *Job) chaseOverdue() {
 		}
 		age, cost := j.world.Now-c.since, int64(j.cost(c.task))
 		_, takingOver := j.takingOver[j.owner(c.enrollment)]
+		takingOver = takingOver && (j.world.Rules < ThirdRules || age < longestHandover)
 		if age < LostAfter && (age < j.patience(c.task) || takingOver || cost > spare) {
 			return false
 		}
@@ -162,7 +167,7 @@ func (j *Job) spare() int64 {
 		reserved += int64(j.terms().ReadsPerGroup()-1) * int64(j.limit)
 	}
 	wanted := reserved + int64(len(j.claims))*int64(j.fanIn)
-	return j.headroom(j.world.Roster.Census().Reachable, j.limit, wanted) - reserved
+	return j.headroom(j.able(j.world.Roster.Census().Reachable), j.limit, wanted) - reserved
 }
 
 // overdueReads is what dealing every overdue attempt again would cost. Owners who have left take theirs with them.

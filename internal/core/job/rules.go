@@ -10,4 +10,7 @@ const (
 	// SecondRules distrust biased timings and quick liars, see a stall in a large deck, hold a job that fits no machine,
 	// and size late combines by the owners who have room.
 	SecondRules
+	// ThirdRules wait for a busy fleet before they believe the machines that stood idle, bench a machine for only the job
+	// that it does not fit, go easy on one that mostly does good work, and count the reads that a job still needs more closely.
+	ThirdRules
 )

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/core/deck"
+	"capline/internal/exchange"
 	"capline/internal/ident"
 )
 
@@ -29,11 +30,23 @@ type shortage struct {
 func (j *Job) survey() {
 	j.nextSurvey = j.world.Now + surveyEvery
 	census := j.world.Roster.Census()
+	reachable := j.able(census.Reachable)
 	j.shortage = nil
 	if j.admitted || j.admit(len(census.Seen), len(census.Reachable)) {
-		j.reconsider(census.Seen, census.Reachable)
+		j.reconsider(census.Seen, reachable)
 	}
-	j.chooseFanIn(census.Reachable)
+	j.chooseFanIn(reachable)
+}
+
+// able leaves out the owners whose machines seem too small or too slow for the job, so that their headroom is not relied on.
+// It spares itself the pass while the job is dealing and has ample room without any owner who has failed.
+func (j *Job) able(owners []ident.Enrollment) []ident.Enrollment {
+	h := &j.health
+	ample := (int64(len(owners))-int64(h.FailingOwners))*int64(j.limit)-j.reads > j.readsNeeded()+int64(j.terms().ReadsPerGroup())*int64(j.limit)
+	if j.world.Rules < ThirdRules || h.Causes[exchange.Disowned]+h.Causes[exchange.TimeLimit] == 0 || ample && j.Undealt() < stallAfter {
+		return owners
+	}
+	return slices.DeleteFunc(slices.Clone(owners), func(owner ident.Enrollment) bool { return j.account(owner)&(hasFailed|hasReported) == hasFailed })
 }
 
 func (j *Job) admit(seen, reachable int) bool {

@@ -6,6 +6,7 @@ import (
 	"capline/internal/core/deck"
 	"capline/internal/core/job"
 	"capline/internal/core/roster"
+	"capline/internal/ident"
 )
 
 // What each offence adds to a machine's strikes. A failure may be the task's fault, so it counts least, until others refute it.
@@ -27,20 +28,34 @@ const (
 	// only when it cannot pay, so a fleet in which every machine slips now and then is not benched whole.
 	mostGoodwill = 32
 	offenceCost  = 4
+	// A result that matches another owner's earns this much more. Broken machines and liars never have one.
+	agreementGoodwill = 4
 )
 
 // conduct is a machine's record.
 type conduct struct {
+	// vouched is set when a result of the machine's matches another owner's, until it next fails. Clean hands alone may all be lies.
+	vouched                 bool
 	strikes, goodwill       uint8
 	benchedUntil, forgiveAt time.Duration
 }
 
-func (m *session) proven() bool { return m.paces > 0 && m.strikes == 0 }
+// proven reports whether a machine has done good work, and nothing stands against it in the job of its hand.
+func (s *State) proven(machine ident.Machine) bool {
+	m := &s.sessions[machine]
+	return m.paces > 0 && !s.struck(m.run, machine) && (m.vouched || s.Rules() < job.ThirdRules)
+}
 
-// wary keeps a troubled task for proven machines, for as long as it takes those to come free. Broken machines
+func (s *State) struck(r *run, machine ident.Machine) bool {
+	return s.sessions[machine].strikes > 0 || r.misfits[machine].strikes > 0
+}
+
+// keptFrom keeps a troubled task from machines with strikes, for as long as it takes the others to come free. Broken machines
 // are the ones that stand idle, so without this they would draw it one after another until it was given up.
-func (r *run) wary(m *session) bool {
-	return !m.proven() && !r.noneToWaitFor && r.troubled()
+// Newcomers are not kept from it, since the only machines that a shard knows so far may be liars.
+func (s *State) keptFrom(r *run, machine ident.Machine) bool {
+	doubted := s.struck(r, machine) || s.Rules() < job.ThirdRules && s.sessions[machine].paces == 0
+	return doubted && (!r.noneToWaitFor && r.troubled() || s.restsFrom(r, machine))
 }
 
 func (r *run) troubled() bool { return r.job.Troubled(2*handTime + deadlineFactor*r.taskTime) }
@@ -54,7 +69,7 @@ func (s *State) reviewWariness(r *run) {
 	mayDraw := r.job.Drawers()
 	for i := range s.sessions {
 		m := &s.sessions[i]
-		if m.strikes == 0 && (m.paces > 0 || m.run != nil) && !s.barred(m) &&
+		if (m.paces > 0 || m.run != nil) && !s.struck(r, ident.Machine(i)) && !s.barred(m) &&
 			s.world.Roster.Standing(m.enrollment).Presence == roster.Reachable && mayDraw(m.enrollment) {
 			r.noneToWaitFor = false
 			return
@@ -76,6 +91,12 @@ func (s *State) strike(m *session, strikes uint8) {
 
 func (c *conduct) earn(results, failures int) {
 	c.goodwill = uint8(min(mostGoodwill, max(0, int(c.goodwill)+results-failures)))
+	c.vouched = c.vouched && failures == 0
+}
+
+func (c *conduct) vouch() {
+	c.vouched = true
+	c.earn(agreementGoodwill, 0)
 }
 
 func (s *State) offend(m *session, tasks int, strikes uint8) {

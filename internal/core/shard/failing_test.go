@@ -8,6 +8,7 @@ import (
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 	"capline/internal/exchange"
+	"capline/internal/ident"
 )
 
 // runRegardless resumes every job that is held for failing, until j ends or the time is up.
@@ -124,4 +125,44 @@ func TestPaddingARequestWithStrayReportsDoesNotHideAFailure(t *testing.T) {
 	if outcome := f.Turn(m, padded); outcome.Dry != shard.Resting {
 		t.Errorf("the machine was not benched: %+v", outcome)
 	}
+}
+
+func TestAFleetThatOftenSlipsIsNotBenchedWhole(t *testing.T) {
+	for seed := range uint64(3) {
+		f := shardtest.New(seed)
+		f.Work = fixedWork(300 * time.Millisecond)
+		misbehave(f.Enroll(500, 1), func(r *exchange.Report) bool { return f.Rand.IntN(10) >= 3 || crash(r) })
+		j := f.Submit(shardtest.Terms(5000, 100))
+		finish(t, f, j, time.Minute)
+		checkResults(t, j)
+	}
+}
+
+func TestReadsThatWereWastedBringTheLiftBeforeTheOwnersRunOut(t *testing.T) {
+	f := shardtest.New(1)
+	misbehave(f.Enroll(420, 1), func(r *exchange.Report) bool { return f.Rand.IntN(10) > 0 || crash(r) })
+	j := f.Submit(shardtest.Terms(5000, 100))
+	f.RunUntil(time.Minute, func() bool { return j.Status().Lifted })
+	if status := j.Status(); !status.Lifted || status.Reads > 420*50*9/10 {
+		t.Errorf("%+v", status)
+	}
+}
+
+func TestOneOwnerIsNotLeftToRedoEveryPartOfASplitCombine(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(300 * time.Millisecond)
+	f.Enroll(1100, 1)
+	j := f.Submit(shardtest.Terms(640, 640))
+	reports := 0
+	misbehave(f.Machines, func(r *exchange.Report) bool {
+		if r.Task == ident.CombineTask(0) {
+			reports++
+			return reports == 1 || crash(r)
+		}
+		return true
+	})
+	if status := finish(t, f, j, 10*time.Second); status.Combines < 64 {
+		t.Errorf("no combine was split: %+v", status)
+	}
+	checkResults(t, j)
 }

@@ -14,12 +14,10 @@ import (
 
 // tooSmall makes machines give back every task at once, as those do that lack the memory for it.
 func tooSmall(machines []*shardtest.Machine) {
-	for _, m := range machines {
-		m.Speed, m.Misbehave = 1000, func(r *exchange.Report) bool {
-			r.Failure = exchange.Disowned
-			return true
-		}
-	}
+	instantly(machines, func(r *exchange.Report) bool {
+		r.Failure = exchange.Disowned
+		return true
+	})
 }
 
 func TestAJobThatFitsNoMachineIsHeldAndDoesNotBenchTheFleet(t *testing.T) {
@@ -87,4 +85,38 @@ func TestAHoldCountsTheWorkThatOwnersTookWithThem(t *testing.T) {
 	f.RunFor(time.Minute)
 	f.Enroll(hold(t, f, j, job.HoldOwners).OwnersMissing, 1)
 	finish(t, f, j, time.Hour)
+}
+
+func TestMachinesThatDoNotFitOneJobStillWorkOnOthers(t *testing.T) {
+	for _, cause := range []exchange.Failure{exchange.Disowned, exchange.TimeLimit} {
+		f := shardtest.New(1)
+		f.Work = fixedWork(2 * time.Second)
+		small := f.Enroll(300, 1)[:180]
+		heavy := f.Submit(shardtest.Terms(20_000, 2000))
+		for _, m := range small {
+			m.Misbehave = func(r *exchange.Report) bool {
+				if m.Job() == heavy.Order().ID {
+					r.Failure = cause
+				}
+				return true
+			}
+		}
+		f.RunFor(270 * time.Second)
+		// The small machines alone need 67 s for the groups.
+		finish(t, f, f.Submit(shardtest.Terms(3000, 3000)), 90*time.Second)
+		if status := finish(t, f, heavy, time.Hour); status.Reads > 20_000*42/10 {
+			t.Errorf("%v: %d reads", cause, status.Reads)
+		}
+		checkResults(t, heavy)
+	}
+}
+
+func TestTheLimitLiftsWhenOnlyMachinesThatAreTooSmallHaveRoom(t *testing.T) {
+	f := shardtest.New(1)
+	tooSmall(f.Enroll(300, 1)[:240])
+	j := f.Submit(shardtest.Terms(3000, 240))
+	if status := finish(t, f, j, time.Minute); !status.Lifted {
+		t.Errorf("%+v", status)
+	}
+	checkResults(t, j)
 }

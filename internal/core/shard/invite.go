@@ -45,7 +45,7 @@ func (s *State) reviewGuests(r *run) {
 	switch {
 	case putBackAt > r.invitedAt:
 		r.round = 0
-	case !r.closed, len(r.guests) > 0 && now-r.invitedAt < max(leastPatience, r.handTime+r.handTime/2):
+	case !r.closed, len(r.guests) > 0 && now-r.invitedAt < r.patience() || s.awaitsGuests(r):
 		return
 	default:
 		r.round++
@@ -56,6 +56,15 @@ func (s *State) reviewGuests(r *run) {
 	if r.closed = wanted <= min(mostGuests, 2*len(s.world.Roster.Census().Reachable)); r.closed {
 		s.invite(r, wanted)
 	}
+}
+
+func (r *run) patience() time.Duration { return max(leastPatience, r.handTime+r.handTime/2) }
+
+// awaitsGuests reports whether a task has gone wrong so often that the first guests are given longer, twice as long each time.
+// In a busy fleet only the machines that fail or lie come at once, so drawing lots again and again would find nobody else.
+// Cards that are put back meanwhile wait, since they would void the invitations.
+func (s *State) awaitsGuests(r *run) bool {
+	return r.round == 0 && len(r.guests) > 0 && r.job.Cards() > 0 && r.job.LittleKnown() && s.world.Now-r.invitedAt < r.job.Respite()
 }
 
 func (s *State) invite(r *run, n int) {
@@ -71,13 +80,14 @@ func (s *State) invite(r *run, n int) {
 }
 
 // dealToGuest spends an invitation of the machine's owner on one card. If it cannot take any, another is invited.
-func (s *State) dealToGuest(r *run, m *session) {
+func (s *State) dealToGuest(r *run, machine ident.Machine) {
+	m := &s.sessions[machine]
 	at, invited := slices.BinarySearch(r.guests, s.world.Roster.Owner(m.enrollment))
 	if !invited {
 		return
 	}
 	r.guests = slices.Delete(r.guests, at, at+1)
-	if !r.wary(m) {
+	if !s.keptFrom(r, machine) {
 		m.hand = r.job.Deal(m.enrollment, m.hand, 1)
 	}
 	if len(m.hand) == 0 {

@@ -69,8 +69,11 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		return Resting, m.benchedUntil - s.world.Now
 	}
 	for _, r := range s.market.offering {
-		if m.hand = r.job.HandOver(m.enrollment, m.hand, s.handSize(r, m, request.Want, cores)); len(m.hand) == 0 {
-			s.dealToGuest(r, m)
+		if !s.restsFrom(r, machine) {
+			m.hand = r.job.HandOver(m.enrollment, m.hand, s.handSize(r, m, request.Want, cores))
+		}
+		if len(m.hand) == 0 {
+			s.dealToGuest(r, machine)
 		}
 		if len(m.hand) > 0 {
 			s.openHand(machine, r, cores)
@@ -88,7 +91,7 @@ func (s *State) deal(machine ident.Machine, request *exchange.Request) (Dry, tim
 		case r.job.Cards() == 0:
 		case r.job.Spent(m.enrollment):
 			rest = shorter(rest, spentRest)
-		case r.tooSlow(&m.speed) || r.wary(m):
+		case r.tooSlow(&m.speed) || s.keptFrom(r, machine):
 			rest = shorter(rest, slowRest)
 		default:
 			if m.hand = r.job.Deal(m.enrollment, m.hand, s.handSize(r, m, request.Want, cores)); len(m.hand) > 0 {

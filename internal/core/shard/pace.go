@@ -56,6 +56,8 @@ type run struct {
 	stuckCallAt time.Duration
 	// noneToWaitFor is the last sweep's finding that only unproven machines could take the job's troubled cards.
 	noneToWaitFor bool
+	// misfits has the machines that have strikes in this job alone.
+	misfits map[ident.Machine]misfit
 }
 
 // speed is what the shard has measured of a machine, by its own clock and not the machine's word.

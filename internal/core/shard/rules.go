@@ -10,7 +10,7 @@ import (
 type Rules = job.Rules
 
 // LatestRules is the newest edition that this release can apply.
-const LatestRules = job.SecondRules
+const LatestRules = job.ThirdRules
 
 // Rules is the edition in force.
 func (s *State) Rules() Rules { return s.world.Rules }

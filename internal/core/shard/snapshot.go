@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/core/image"
 	"capline/internal/core/job"
+	"capline/internal/ident"
 )
 
 // A snapshot's version is the edition of its rules, so that ledgers can exchange snapshots while only some are upgraded.
@@ -45,7 +46,9 @@ func (s *State) visit(im *image.Image) {
 		if image.Int(im, &place); im.Check(place >= 0 && place <= len(s.runs)) && place > 0 {
 			m.run = s.runs[place-1]
 		}
-		m.visit(im)
+		if m.visit(im); s.Rules() >= job.ThirdRules {
+			image.Bools(im, &m.vouched)
+		}
 	})
 	image.Table(im, &s.due, image.Int)
 	im.Check(len(s.due) == len(s.sessions))
@@ -53,7 +56,7 @@ func (s *State) visit(im *image.Image) {
 
 func (s *State) visitRun(im *image.Image, slot **run) {
 	if im.Loading() {
-		*slot = new(run)
+		*slot = &run{misfits: map[ident.Machine]misfit{}}
 	}
 	r := *slot
 	job.Visit(im, &s.world, &r.job)
@@ -69,6 +72,12 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 	image.Ints(im, &r.round, &r.lotsDrawn)
 	if s.Rules() >= job.SecondRules {
 		image.Int(im, &r.timedTasks)
+	}
+	if s.Rules() >= job.ThirdRules {
+		image.Map(im, &r.misfits, func(im *image.Image, m *misfit) {
+			image.Int(im, &m.strikes)
+			image.Int(im, &m.until)
+		})
 	}
 }
 

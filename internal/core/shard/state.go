@@ -138,7 +138,7 @@ func (s *State) readJob(r *codec.Reader) *job.Job {
 func (s *State) tick() {
 	s.sweep()
 	for _, run := range s.runs {
-		run.job.Tick()
+		run.job.Tick(s.awaitsGuests(run))
 		s.reviewGuests(run)
 	}
 	s.openMarket()

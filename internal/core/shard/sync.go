@@ -68,7 +68,7 @@ func (s *State) open(order job.Order) {
 	if s.byID[order.ID] != nil {
 		return
 	}
-	r := &run{job: job.Open(&s.world, order), fastPace: evenPace}
+	r := &run{job: job.Open(&s.world, order), fastPace: evenPace, misfits: map[ident.Machine]misfit{}}
 	s.runs, s.byID[order.ID] = append(s.runs, r), r
 	// Stirring in a secret keeps machines from foreseeing which job they will be dealt.
 	stir := sha256.Sum256(append(order.Seed[:], "lots"...))

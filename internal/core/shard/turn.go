@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/core/job"
 	"capline/internal/core/roster"
 	"capline/internal/exchange"
 	"capline/internal/ident"
@@ -63,7 +64,7 @@ func (s *State) turn(machine ident.Machine, request *exchange.Request) {
 // takeReports leaves in the hand only what may be sent again, which after a new number is nothing.
 func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fresh bool) {
 	m := &s.sessions[machine]
-	j, left, failures, unexpected := m.run.job, m.hand, 0, 0
+	j, left, failures, unexpected, odd := m.run.job, m.hand, 0, 0, 0
 	for i := range request.Reports {
 		report := &request.Reports[i]
 		at := slices.Index(left, report.Task)
@@ -78,7 +79,13 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 				unexpected++
 			}
 		}
-		j.Report(m.enrollment, machine, m.proven(), report)
+		switch j.Report(m.enrollment, machine, s.proven(machine), report) {
+		case job.Agreed:
+			m.vouch()
+		case job.Odd:
+			odd++
+		case job.Untold:
+		}
 	}
 	counted, complete := len(m.hand)-len(left), len(left) == 0
 	m.earn(counted-failures, failures)
@@ -95,10 +102,13 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		return
 	case len(left) > 0:
 		s.offend(m, len(left), hoarding)
+	case 2*odd > counted:
+		s.strikeMisfit(machine)
 	case 2*failures > counted:
 		s.strikeForFailing(m, 2*unexpected > counted)
 	case complete:
 		s.credit(m)
+		m.run.creditMisfit(machine)
 		s.timeHand(m, counted, request.WorkedMicros/uint64(counted))
 	}
 	s.closeHand(machine)

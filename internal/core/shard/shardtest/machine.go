@@ -73,3 +73,6 @@ func (m *Machine) receive(f *Fleet, outcome shard.Outcome, epoch uint64) {
 	}
 	m.busyUntil = f.Now + m.worked + outcome.Rest
 }
+
+// Job returns the job of the machine's last hand.
+func (m *Machine) Job() ident.Job { return m.job }
