@@ -34,6 +34,7 @@ type uploader struct {
 	client *Client
 	job    *Job
 	addrs  []string
+	lanes  lanes
 
 	mu       sync.Mutex
 	ticket   string
@@ -45,15 +46,17 @@ type uploader struct {
 func (c *Client) newUploader(j *Job, ticket string) *uploader {
 	addrs := c.caller.Token().Addrs
 	return &uploader{
-		client: c, job: j, addrs: addrs,
+		client: c, job: j, addrs: addrs, lanes: newLanes(),
 		ticket: ticket, turn: rand.N(len(addrs)), failedAt: make([]time.Time, len(addrs)), stall: firstStall,
 	}
 }
 
 // put returns nil once the blob is durable.
 func (u *uploader) put(ctx context.Context, kind pack.Kind, hash ident.Hash, data []byte) error {
-	_, err := u.do(ctx, http.MethodPut, kind.Key(u.job.id, hash), data)
-	return err
+	return u.lanes.run(ctx, func() error {
+		_, err := u.do(ctx, http.MethodPut, kind.Key(u.job.id, hash), data)
+		return err
+	})
 }
 
 // has reports whether the store holds a pack in full.

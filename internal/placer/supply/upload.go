@@ -7,31 +7,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"capline/internal/blob"
 	"capline/internal/ident"
 	"capline/internal/pack"
-)
-
-const (
-	// uploadBytes bounds the uploads in memory. Each is held whole, so nothing unchecked reaches the store.
-	uploadBytes = pack.MaxBytes + pooledUpload
-	// usualUploads is how many usual packs share that memory. Their buffers are kept, so more would weigh on every placer.
-	usualUploads = 8
-	// uploadPatience is how long an upload may wait for memory, or go without delivering a chunk.
-	uploadPatience = 30 * time.Second
-	uploadChunk    = 128 << 10
-	// pooledUpload is the size of the buffers that are reused, which hold a usual pack.
-	pooledUpload = pack.TargetBytes + 1<<20
 )
 
 // An Authorizer returns an error unless ticket lets its bearer upload to the job.
@@ -42,8 +25,7 @@ type uploads struct {
 	authorize Authorizer
 	log       *slog.Logger
 	line      budget
-	memory    *semaphore.Weighted
-	buffers   sync.Pool
+	dock      *dock
 }
 
 // NewUploads returns the handler for paths under pack.UploadRoot. A request bears its ticket as a bearer token.
@@ -51,9 +33,8 @@ type uploads struct {
 // PUT answers 200 only once the blob has been checked and is durable, and may be repeated. HEAD gives a stored
 // blob's size. A 4xx answer is final, and a 5xx answer is worth another try.
 func NewUploads(store blob.Store, authorize Authorizer, log *slog.Logger) http.Handler {
-	u := &uploads{store: store, authorize: authorize, log: cmp.Or(log, slog.Default()), memory: semaphore.NewWeighted(uploadBytes)}
+	u := &uploads{store: store, authorize: authorize, log: cmp.Or(log, slog.Default()), dock: newDock()}
 	u.line.limit = 1024
-	u.buffers.New = func() any { return new([pooledUpload]byte) }
 	path := pack.UploadRoot + "jobs/{job}/{kind}/{hash}"
 	mux := http.NewServeMux()
 	mux.Handle("PUT "+path, u.handle(u.put))
@@ -100,8 +81,6 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 	return t, http.StatusOK, nil
 }
 
-var errUploadsBusy = errors.New("this placer is busy with other uploads: try again shortly")
-
 func (u *uploads) head(w http.ResponseWriter, r *http.Request, t target) (int, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), storeTimeout)
 	defer cancel()
@@ -123,14 +102,11 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	if size > t.kind.MaxSize() {
 		return http.StatusRequestEntityTooLarge, fmt.Errorf("the upload has %d bytes, and the limit for %s is %d", size, t.kind, t.kind.MaxSize())
 	}
-	data, release, err := u.allocate(r.Context(), size)
+	data, release, err := u.dock.receive(r.Context(), newPatientBody(w, r), size)
 	if err != nil {
-		return http.StatusServiceUnavailable, errUploadsBusy
+		return http.StatusServiceUnavailable, err
 	}
 	defer release()
-	if err := receive(w, r, data); err != nil {
-		return http.StatusServiceUnavailable, fmt.Errorf("the upload was cut short: %w", err)
-	}
 	if err := t.check(data); err != nil {
 		return http.StatusUnprocessableEntity, err
 	}
@@ -141,37 +117,6 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 		return u.storeFailed(t, err)
 	}
 	return http.StatusOK, nil
-}
-
-func (u *uploads) allocate(ctx context.Context, size int64) (data []byte, release func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
-	defer cancel()
-	weight := max(size, uploadBytes/usualUploads)
-	if err := u.memory.Acquire(ctx, weight); err != nil {
-		return nil, nil, err
-	}
-	if size > pooledUpload {
-		return make([]byte, size), func() { u.memory.Release(weight) }, nil
-	}
-	pooled := u.buffers.Get().(*[pooledUpload]byte)
-	return pooled[:size], func() { u.buffers.Put(pooled); u.memory.Release(weight) }, nil
-}
-
-// receive fills data from the body. It bears with a slow link, but not with one that has stopped.
-func receive(w http.ResponseWriter, r *http.Request, data []byte) error {
-	control := http.NewResponseController(w)
-	for len(data) > 0 {
-		// Setting a deadline fails only on a connection that is gone, which the read then reports.
-		_ = control.SetReadDeadline(time.Now().Add(uploadPatience))
-		n, err := io.ReadFull(r.Body, data[:min(len(data), uploadChunk)])
-		if err != nil {
-			return err
-		}
-		data = data[n:]
-	}
-	_ = control.SetReadDeadline(time.Time{})
-	_ = control.SetWriteDeadline(time.Now().Add(3 * storeTimeout))
-	return nil
 }
 
 func (t target) check(data []byte) error {

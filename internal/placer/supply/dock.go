@@ -1,0 +1,150 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/pack"
+)
+
+const (
+	// uploadBytes bounds the uploads in memory. Each is held whole, so nothing unchecked reaches the store.
+	uploadBytes = pack.MaxBytes + pooledUpload
+	// usualUploads is how many usual packs share that memory. Their buffers are kept, so more would weigh on every placer.
+	usualUploads = 8
+	// pooledUpload is the size of the buffers that are reused, which hold a usual pack.
+	pooledUpload = pack.TargetBytes + 1<<20
+	// slowAfter is how long an upload may take to arrive before it leaves the memory to others, whose senders
+	// take a long wait for a dead placer. spoolBytes bounds the temporary files in which such uploads gather.
+	slowAfter  = time.Second
+	spoolBytes = 1 << 30
+	// uploadPatience is how long an upload may wait for memory, or go without delivering a chunk.
+	uploadPatience = 30 * time.Second
+	uploadChunk    = 128 << 10
+)
+
+var errUploadsBusy = errors.New("this placer is busy with other uploads: try again shortly")
+
+// A dock is where uploads arrive.
+type dock struct {
+	memory  *semaphore.Weighted
+	buffers sync.Pool
+	spooled budget
+}
+
+func newDock() *dock {
+	return &dock{
+		memory:  semaphore.NewWeighted(uploadBytes),
+		buffers: sync.Pool{New: func() any { return new([pooledUpload]byte) }},
+		spooled: budget{limit: spoolBytes},
+	}
+}
+
+// receive returns size bytes of body, in memory that needs release.
+func (d *dock) receive(ctx context.Context, body io.Reader, size int64) (data []byte, release func(), err error) {
+	if data, release, err = d.allocate(ctx, size); err != nil {
+		return nil, nil, err
+	}
+	got := 0
+	for start := time.Now(); got < len(data) && err == nil && time.Since(start) < slowAfter; {
+		var n int
+		n, err = io.ReadAtLeast(body, data[got:], 1)
+		got += n
+	}
+	if got < len(data) && err == nil && d.spooled.take(size) {
+		defer d.spooled.give(size)
+		// The file gets its full size at once. With no room for that the upload stays in memory, which only keeps others waiting.
+		clear(data[got:])
+		if file, err := os.CreateTemp("", "capline-upload-"); err == nil {
+			defer discardLater(file)()
+			if _, err := file.Write(data); err == nil {
+				release()
+				return d.receiveInto(ctx, file, body, int64(got), size)
+			}
+		}
+	}
+	if err == nil {
+		_, err = io.ReadFull(body, data[got:])
+	}
+	return whole(data, release, err)
+}
+
+// receiveInto writes the rest of an upload to file, and only then takes memory for it.
+func (d *dock) receiveInto(ctx context.Context, file *os.File, body io.Reader, got, size int64) (data []byte, release func(), err error) {
+	if _, err := io.CopyN(io.NewOffsetWriter(file, got), body, size-got); err != nil {
+		return whole(nil, func() {}, err)
+	}
+	if data, release, err = d.allocate(ctx, size); err != nil {
+		return nil, nil, err
+	}
+	_, err = file.ReadAt(data, 0)
+	return whole(data, release, err)
+}
+
+// whole passes on an upload that was read without error, and releases any other.
+func whole(data []byte, release func(), err error) ([]byte, func(), error) {
+	if err != nil {
+		release()
+		return nil, nil, fmt.Errorf("the upload was cut short: %w", err)
+	}
+	return data, release, nil
+}
+
+// discardLater takes the file's name at once where the system allows, so that not even a crash leaves it behind.
+func discardLater(file *os.File) func() {
+	named := os.Remove(file.Name()) != nil
+	return func() {
+		if _ = file.Close(); named {
+			_ = os.Remove(file.Name())
+		}
+	}
+}
+
+func (d *dock) allocate(ctx context.Context, size int64) (data []byte, release func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
+	defer cancel()
+	weight := max(size, uploadBytes/usualUploads)
+	if d.memory.Acquire(ctx, weight) != nil {
+		return nil, nil, errUploadsBusy
+	}
+	if size > pooledUpload {
+		return make([]byte, size), func() { d.memory.Release(weight) }, nil
+	}
+	pooled := d.buffers.Get().(*[pooledUpload]byte)
+	return pooled[:size], func() { d.buffers.Put(pooled); d.memory.Release(weight) }, nil
+}
+
+// A patientBody bears with a slow link, but not with one that has stopped.
+// Setting a deadline fails only on a connection that is gone, which the read then reports.
+type patientBody struct {
+	body    io.Reader
+	control *http.ResponseController
+	// left is what the body has yet to deliver, and due what it must before its deadline moves.
+	left, due int64
+}
+
+func newPatientBody(w http.ResponseWriter, r *http.Request) *patientBody {
+	return &patientBody{body: r.Body, control: http.NewResponseController(w), left: r.ContentLength}
+}
+
+func (b *patientBody) Read(p []byte) (int, error) {
+	if b.due <= 0 {
+		b.due = uploadChunk
+		_ = b.control.SetReadDeadline(time.Now().Add(uploadPatience))
+	}
+	n, err := b.body.Read(p)
+	b.due -= int64(n)
+	if b.left -= int64(n); b.left == 0 {
+		_ = b.control.SetReadDeadline(time.Time{})
+		_ = b.control.SetWriteDeadline(time.Now().Add(uploadPatience + 3*storeTimeout))
+	}
+	return n, err
+}
