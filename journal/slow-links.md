@@ -29,4 +29,4 @@ On loopback, 600 MB took 5.2 to 6.6 s before and 5.4 to 5.7 s after, in three al
 More patience in the client was not built. It would hide a dead placer for longer, and a few slow customers would still make a fast one wait for minutes.
 
 **A wrong start.** The first trial used a throttling proxy on loopback. It failed even where a shaped link does not, since the
-sender's socket buffers grew to 1 MB each and took longer than the watchdog to drain. A customer behind a proxy that acknowledges data early can meet the same.
+sender's socket buffers grew to 1 MB each and took longer than the watchdog to drain. With the ramp, that upload finishes too, in 109 s.
