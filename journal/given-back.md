@@ -18,6 +18,21 @@ Simulated, on 300 owners, for 3,000 groups of 2 s:
 The second was built first. Its hold was false, and resuming it was worse, since a resumed job's failures bench nobody: small machines
 became all 24 readers of a task, and 1,582 groups were given up. So giving back is excused only while the job is held.
 
+## Benched for one job
+Under edition 2 a small machine's strikes benched it for the shard's other jobs too. Simulated, 240 of 300 machines give back a heavy job, and a light one comes after 270 s:
+
+| rule | the light job | the heavy job |
+|---|---|---|
+| strikes belong to the machine | 502 s | 915 s, 4.33 reads a group |
+| **under edition 3, those for giving back or running out of time belong to the machine and the job** | 56 s | 912 s, 4.32 |
+
+No fix before the log could do it: the gate does not know which job a machine will draw from. Two options were not built.
+Keeping one count of strikes and narrowing only the bench would let the light job's clean hands forgive the heavy job's strikes.
+Keeping every failure by job would give a broken machine a fresh start in each of 500 jobs.
+
+Strikes had also told the job not to count on an owner's budget. Without that a job that needed its limit lifted did not finish,
+so a job with such failures now leaves out the owners who have failed and never reported.
+
 ## What remains
-Machines that are too small for a running job are benched for the shard's other jobs too, for up to four minutes at a time.
+A benched machine asks the shard every 2 s while that job has cards, since another job may have come.
 Where nearly all are too small and a task takes minutes, the hold can come before the first result.

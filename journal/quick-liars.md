@@ -60,4 +60,5 @@ Tasks now come in bulk only once a group is accepted, and not while hasty report
 
 ## What remains
 Liars still cost budget: 4.2 reads a group with ten instant ones, 6.5 with a hundred, and 6.6 with the 200. Most of that is combines.
+Liars who have a job to themselves are the subject of [idle-machines.md](idle-machines.md).
 Liars who agree with each other are colluders, and this does nothing about them.

@@ -83,6 +83,7 @@ func TestOnRealProcesses(t *testing.T) {
 	for name, test := range map[string]func(user){
 		"every event and conduct takes effect":   everyEventTakesEffect,
 		"a drill that misses its deadline fails": missedDeadlineFails,
+		"a class that is rarely online enrolls":  rarelyOnlineEnrolls,
 		"slices join an attached cluster":        slicesJoin,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
@@ -91,6 +92,12 @@ func TestOnRealProcesses(t *testing.T) {
 			test(user{T: t, binary: binary})
 		})
 	}
+}
+
+func rarelyOnlineEnrolls(u user) {
+	u.drill(0, u.file("rare.json", `{
+		"fleet": [{"name": "home", "owners": 16}, {"name": "rare", "owners": 4, "on_s": 0.0001, "off_s": 100000}],
+		"jobs": [{"name": "j", "groups": 20, "cap": 1}]}`))
 }
 
 func smokePasses(u user) {

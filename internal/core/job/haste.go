@@ -24,6 +24,9 @@ func (j *Job) outpaces(a attempt) bool {
 	return (read-1)*readers > j.reads && 3*read*readers > 4*j.reads
 }
 
+// lags reports whether an owner has read under half as much as the mean reader, as the honest have who come after liars.
+func (j *Job) lags(e ident.Enrollment) bool { return 2*int64(j.Exposure(e))*int64(j.readers) < j.reads }
+
 func (j *Job) noteReporter(owner ident.Enrollment) {
 	if j.world.Rules >= SecondRules && j.accounts[owner]&hasReported == 0 {
 		j.accounts[owner] |= hasReported

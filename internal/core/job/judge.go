@@ -99,7 +99,7 @@ func (j *Job) record(e ident.Enrollment, machine ident.Machine, id ident.Task, a
 	case j.world.Rules < ThirdRules:
 	case agreed:
 		return Agreed
-	case earlier > 1 && !j.tolerated && j.awaits(j.health.ReportingOwners):
+	case earlier > 1 && !j.tolerated && !j.lags(e) && j.awaits(j.health.ReportingOwners):
 		return Odd
 	}
 	return Untold

@@ -145,6 +145,9 @@ func (j *Job) chaseOverdue() {
 // since the cause is then likely the task's input, which more readers will not cure.
 func (j *Job) patience(id ident.Task) time.Duration {
 	patience := handoverGrace
+	if j.world.Rules >= ThirdRules && id.IsCombine() && j.cost(id) == 1 {
+		return patience // it has no input to fetch, and inherits its unanswered attempts from a split
+	}
 	for _, a := range j.attempts(id) {
 		if a.stage() == lapsed {
 			patience *= 2

@@ -87,3 +87,25 @@ func TestABrokenFunctionIsHeldSoonOnAProvenFleetAndInTheEndOnOneThatIsMostlyAway
 		t.Errorf("a fleet that is mostly away read it %d times", status.Reads)
 	}
 }
+
+func TestAFewHonestOwnersAreNotBenchedForDisagreeingWithLiars(t *testing.T) {
+	for seed := range uint64(4) {
+		f := shardtest.New(seed)
+		for _, m := range f.Enroll(4, 1) {
+			m.AwayUntil = 2 * time.Second
+		}
+		instantly(f.Enroll(4, 1), lie(f))
+		// The four need 20 s for their 800 tasks.
+		finish(t, f, f.Submit(shardtest.Terms(200, 200)), 27*time.Second)
+	}
+}
+
+func TestThePartsOfACombineDoNotWaitLongerForEachLiarWhoReadTheWhole(t *testing.T) {
+	f := shardtest.New(1)
+	f.Step, f.Work = 20*time.Millisecond, fixedWork(time.Second/3)
+	f.Enroll(600, 1)
+	instantly(f.Enroll(400, 1), lie(f))
+	j := f.Submit(shardtest.Terms(6000, 6000))
+	finish(t, f, j, 15*time.Second)
+	checkResults(t, j)
+}

@@ -102,7 +102,7 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		return
 	case len(left) > 0:
 		s.offend(m, len(left), hoarding)
-	case 2*odd > counted:
+	case 2*odd > counted && !m.vouched:
 		s.strikeMisfit(machine)
 	case 2*failures > counted:
 		s.strikeForFailing(m, 2*unexpected > counted)

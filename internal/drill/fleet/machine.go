@@ -126,12 +126,14 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 	m.idle.Store(working)
 
 	var err error
+	connected := make(chan struct{})
 	s.agent, err = agent.New(identity, agent.Config{Cores: 1, Loader: &m.slice.loader, Fresh: fresh, Hooks: agent.Hooks{
 		WrapConn: func(conn net.Conn) net.Conn { return &freezable{conn, s} },
 		Online: func() {
 			if !s.wasOnline {
 				s.wasOnline = true
 				m.idle.CompareAndSwap(working, m.slice.now())
+				close(connected)
 				online()
 			}
 		},
@@ -143,6 +145,13 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 	}
 	if m.conduct.On > 0 {
 		s.helpers.Go(func() {
+			// The drill starts once every machine has connected, so one that left before that would hold it up for a whole absence.
+			if fresh {
+				select {
+				case <-connected:
+				case <-ctx.Done():
+				}
+			}
 			m.frozen.Spend(ctx, m.exponential(m.conduct.On))
 			vanish()
 		})

@@ -1,0 +1,65 @@
+# The idle machines are the bad ones
+
+## The problem
+The known defect was a tiny job that was slow when liars read it first. Drills written to reproduce it found worse. A machine that fails, lies or hoards is
+done at once, so while the honest ones work on another job it is the only kind that asks. Every earlier drill had given a new job an idle fleet, or too few bad owners to matter.
+
+| drill on real processes, one run each | edition 2 | edition 3 |
+|---|---|---|
+| `idle-failers`: 6% of the owners fail, and three jobs of 100 groups come after 1 s | all three held as broken within 1 s | finished, 5.7 reads a group |
+| `idle-liars`: a sixth lie, six jobs of 1 to 20 groups | finished without results for 5 groups | finished whole |
+| the same with hoarders | without results for 7 groups | finished whole |
+| a third fail, six jobs at once | five held | finished |
+| a ninth lie, two jobs of 600 groups | both held, after 17 reads a group | finished, 6.4 and 6.7 |
+| 19 owners lie, 20 groups of 15 s beside another job | 94 s, 14 reads a group | 74 s, 10 |
+
+## Five causes, and the rule for each
+1. **The hold counted a job's readers, not the fleet.** Sixteen failures among its first 30 readers were "most". Unproven machines' faults now hold a job
+   only when two thirds of the owners have been heard, or after two minutes.
+2. **One clean hand made a machine proven, and a liar's hands all look clean.** A troubled task was kept for proven machines, which meant for the liars,
+   and honest newcomers were turned away. That was the slow tiny job. Proof now takes a result that matched another's, and only machines with strikes are turned away.
+3. **Each lie drew the [lots](steering.md) again.** The liars among the guests came at once, and each voided the honest guests' invitations. While most owners have
+   yet to report, a task on its fifth reader now gives the first guests 2 s, doubling with each reader, and cards that are put back meanwhile wait.
+4. **In a deck too large for lots, nothing slowed a liar.** An answer that differs from two others now benches a machine [for that job](given-back.md), while the fleet is awaited.
+   Benching for all jobs had been rejected, since a careless function would bench everyone.
+5. **Combines have a small deck of their own inside a large job,** and the owners who had read least drew it first. Sixty liars gave one 24 readers in 2 s.
+   Cards now go back into a large deck only after the same doubling wait, which costs nothing while there is other work.
+
+Simulated, with the honest machines away for the first 10 to 30 s. Seconds and reads a group are means of 8 seeds, and holds were resumed:
+
+| groups, bad owners | edition 2 | edition 3 |
+|---|---|---|
+| 1, 100 liars | given up in all seeds | 33 s, 12.6 |
+| 20, 100 that fail | held, and groups given up, in all | 17 s, 8.4 |
+| 20, 100 hoarders | 17 s, 16.0 | 17 s, 8.5 |
+| 20 of 15 s, 19 liars | 87 s, 14.7 | 62 s, 10.1 |
+| the same, the honest busy on the same shard | 61 s, 18.1 | 76 s, 8.0 |
+| 3,000, 60 liars | held, and groups given up, in all | 27 s, 8.1 |
+
+Rule 4 first benched the honest too, who disagree with the liars before them: four of them took 36 s in place of 23. It now spares a machine that has matched a result,
+and an owner who has read under half the mean. Rule 3 first applied to every job, and large ones then waited a minute for guests who were benched.
+
+## A fleet in which everyone slips
+`everyone-slips` took 60 s where the ideal is 5, and now takes 16. Three things were behind that and its like.
+
+- **The lift came late.** It goes by the least that a job may need, which credited every unanswered attempt as a free retry, even after the task was settled.
+- **The whole fleet was benched.** A failure costs five goodwill once it is refuted, and a result earned one. A matching result now earns four more.
+- **A split left one owner to redo 64 parts,** one at a time and with no retry while it kept going. That grace now ends after 3 s.
+  The parts also inherited the whole's faults and its doubled patience, which gave up sound parts in 5 of 48 seeds, and made others wait 8 s.
+
+| simulated, 2,000 machines that fail 30% of their tasks | seconds | |
+|---|---|---|
+| edition 2 | 351 | |
+| a count of merit that limits the bench to 1 s | 83 | a fleet that worked and then broke gave up sound tasks in 79 of 100 seeds |
+| a matching result halves the strikes | 362 | refutations arrive while the machine is benched |
+| **a matching result earns goodwill** | 51, and 44 with the later rules | a class that lies half of the time costs 4.51 reads a group, against 4.46 |
+
+Inviting only owners with room, and passing on a benched guest's invitation, were built and dropped: neither moved most fleets by more than their seeds did.
+
+## The price, and what remains
+- On a shard with no proven machines, a broken function is held later. On 1,000 fresh owners, five jobs had 700 to 1,200 attempts each, against 80 to 740.
+  Small jobs that never agree had 19 to 24 reads a group, against 14 or 15.
+- If the honest machines stay away for over two minutes, failures still hold a sound job. So do quick machines that are half of the fleet and fail 60% of their tasks.
+- After a lie, a task's producer and checker run one after the other. Dealing both at once would save one task's time, and change the audit's count of cards.
+- A job whose whole first wave vanishes has no times to go by, and waits 90 s plus the function's limit.
+- Owners who vanish count as reachable for 120 s, so a job that needs their half of the cap waits that long for its lift.
