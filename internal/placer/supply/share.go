@@ -21,7 +21,7 @@ const (
 	// and shorter ones spread a large job more evenly.
 	stripePacks = 64
 	// loanBytes is to a request to another placer what requestBytes is to one to the store.
-	loanBytes = 64 << 10
+	loanBytes = 16 << 10
 	// declinedFor is how long a keeper is not asked for a stripe after it has lent nothing.
 	declinedFor = 5 * time.Second
 	// One loan in auditEvery has a record compared with the store's.
@@ -151,12 +151,17 @@ func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *han
 		if i == audited {
 			s.startAudit(keeper, k, group, bytes.Clone(data))
 		}
-		// Copies of what others keep must leave room for what they count on this placer to keep.
-		if s.packBytes.used.Load() < s.packBytes.limit/2 {
-			s.chargeRent(k, k.shelfOf(group), loanBytes/len(groups)+len(data))
+		if cost := loanBytes/len(groups) + len(data); s.wantsCopy(k, cost) {
+			s.chargeRent(k, k.shelfOf(group), cost)
 		}
 	}
 	return nil
+}
+
+// wantsCopy reports whether borrowing each record at this cost would pay for the packs by the middle of the job.
+// A later copy would not earn its load. Copies must also leave room for what others count on this placer to keep.
+func (s *Supply) wantsCopy(k *stock, cost int) bool {
+	return int64(cost)*int64(k.groups) >= s.placers.Load()*int64(k.bytes) && s.packBytes.used.Load() < s.packBytes.limit/2
 }
 
 // startAudit catches a keeper that keeps forging. Machines would notice each time, but at the price of a new connection.
