@@ -44,6 +44,46 @@ The first profile was almost all cache misses, and AES was not among its top 14 
 The nine jobs of the `merge` and `server-faults` drills were also audited on the live cluster. One job of `merge` was
 qualified, and the rest verified.
 
+## An audit that grew faster than its job
+The second release took 2.6 s to fetch and audit 600,000 groups, and 36 s for 6 million. So one finished job of each size, by about
+40,000 machines of 22,000 owners, was kept on its cluster of `ce0ed8b` servers, and the two clients took turns on it. All ran on
+10 cores of a 32-core host that other work kept busy. These are seconds, as medians of three, with the archive loaded.
+
+| part | 600,000 before | after | 6 million before | after |
+|---|---|---|---|---|
+| fetch the transcript | 0.32 | 0.16 | 2.3 | 1.1 |
+| verify it | 1.9 | 0.98 | 24.7 | 8.4 |
+| of which the Merkle root and signature | 0.01 | 0.01 | 0.11 | 0.13 |
+| of which decoding | 0.07 | 0.06 | 0.53 | 0.60 |
+| fetch the sealed results | 0.50 | 0.35 | 7.1 | 4.1 |
+| **`capline audit JOB`**, every run | 3.0, 3.1, 3.1 | 1.1, 1.3, 1.1 | 35, 39, 37 | 10.4, 10.4, 10.4 |
+| its peak memory, MiB | 199 | 153 | 1,600 | 1,054 |
+
+The guess that a server had a quadratic step was wrong: the ledgers' profile is copying, sealing and system calls, and no server was changed.
+The replay waited for a card, a pointer and a task, one after another, and at 6 million almost none of them is in the cache.
+
+- **Groups are one flat table, a cache line each.** At 56 bytes most tasks straddled two lines, so a third attempt fills the line.
+  The price is that the table is made whole, so a bundle of a barely started job costs 64 bytes a group, where it cost 8.
+  Filling it lazily would save little: draws are uniform, so 1% of them touch most of its pages.
+- **Entries are read 128 at a time, and what they name is fetched first.** The transcript says which tasks come next, so the misses
+  overlap, and no rule had to change. With the flat table, this was most of the gain.
+- **The groups' results download during the replay,** and are kept as stretches with one outcome. They are still read after the transcript.
+- **The transcript comes in four streams.** Results cannot, since only a page tells where the next begins.
+
+Four more changes were tried on the larger bundle, and none stood out from the host's noise. The version that was kept took 6.2 to 10.8 s in those runs.
+
+| change | seconds |
+|---|---|
+| batches of 32, or of 512 | 6.5 to 7.9; 6.2 to 8.2 |
+| huge pages for the table | 6.5 to 11.7 |
+| the deck keeps its AES outputs, so that a forecast and its draw share them | 4.9 to 11.6 |
+| one tighter loop for all the fetching | 6.5 to 9.1 |
+
+What is left is 190 to 260 ns an entry on one core, of which fetching ahead is about 30%. The rest is spread over the rules, the decoding and AES.
+
+To show that it is as strict, both versions judged the same 45,600 histories and lists of results, most of them with a random edit.
+Of these 32,107 failed, and every report was the same, byte for byte.
+
 ## Left out
 The transcript does not commit to the bytes of results. A hash in each acceptance would let the customer prove which bytes were
 accepted. At 16 bytes each it would add 10 MB to this job's 12.8 MB transcript, in the ledger's memory, and the operator holds the result keys anyway.

@@ -41,7 +41,7 @@ The larger size has one run because three others were cut off by a limit of 150 
 Enrolling 40,000 machines and also connecting them all took 9.1, 6.9, 7.9 and 8.8 s. Connecting 400,000 was not timed here.
 
 ## What it showed
-Nothing grew by much more than its job, so nothing was changed.
+In that run nothing grew by much more than its job.
 
 - **A merge passes over the whole job** on the goroutine that deals, so its pause grows with the job. An index of groups by owner would
   avoid that, and cost memory for every read. A tenth of a second at 6 million groups does not pay for it.
@@ -50,3 +50,34 @@ Nothing grew by much more than its job, so nothing was changed.
 - **The audit is the slowest step,** and grew a little more than the job. Its [profile](audit.md) is mostly cache misses.
 - **Sealing and uploading is linear.** The 16 to 19 times in [client.md](client.md) did not recur on an idle machine.
 - **The job page follows the number of owners,** not of groups. [console.md](console.md) says what would shrink it.
+
+## After the second release
+A later run had the audit at 2.6 and 36 s, and the results at 1.3 and 13.5 s. [audit.md](audit.md) has the audit's parts, its cure and the method.
+
+A download of results did one thing at a time: a page crossed up to three servers, was opened, and was then written out. Now the three
+overlap, for about two more pages in memory. Each pair of runs took turns with `ce0ed8b` on one cluster, and wrote the same file.
+
+| seconds | 600,000 before | after | 6 million before | after |
+|---|---|---|---|---|
+| download and open every result | 1.12, 0.88, 1.09 | 0.67, 0.64, 0.58 | 10.4, 10.3, 10.3 | 5.2, 5.3, 5.4 |
+| `capline results -o labels.csv`, five documents a group | 1.9, 2.0, 1.6 | 1.2, 1.3, 1.1 | 14.1, 15.4, 15.1 | 9.8, 8.7, 9.0 |
+| its peak memory at most, MiB | 97 | 143 | 121 | 221 |
+
+- **A goroutine for each 1,024 results,** in place of opening a page at a time, took 4.2 and 4.8 s when the simpler way took 4.2 and 4.4 s.
+- **The chain of pages is now the limit,** at 3.3 to 4.1 s for 6 million with their combines. Asking for several at once would need a request with an end.
+- **A regular expression on each cell** was 30% of the 171 ns that a row of CSV cost. It is gone.
+
+One run of `AroundAJob` at `cf2f880`, on 10 cores of the busy host, and three of the enrollment benchmark:
+
+| operation | usual | ten times | growth |
+|---|---|---|---|
+| seal, upload and submit | 1.2 s | 7.8 s | 6.4 |
+| the slowest of five merges | 114 ms | 176 ms | 1.5 |
+| the longest pause during them | 3 ms | 107 ms | 36 |
+| restart | 0.62 s | 1.8 s | 2.9 |
+| results | 0.55 s | 5.5 s | 10.1 |
+| audit | 0.76 s | 8.3 s | 10.8 |
+| the job page | 50 ms | 60 ms | 1.2 |
+| enroll 40,000 and 400,000 machines | 3.7, 4.6, 4.7 s | 44, 46, 46 s | 10.0 |
+
+The merges' pause at 6 million is as it was. At 600,000 it was 13 to 26 ms before, and why it was 3 ms here was not looked into.
