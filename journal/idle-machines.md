@@ -19,7 +19,7 @@ done at once, so while the honest ones work on another job it is the only kind t
 2. **One clean hand made a machine proven, and a liar's hands all look clean.** A troubled task was kept for proven machines, which meant for the liars,
    and honest newcomers were turned away. That was the slow tiny job. Proof now takes a result that matched another's, and only machines with strikes are turned away.
 3. **Each lie drew the [lots](steering.md) again.** The liars among the guests came at once, and each voided the honest guests' invitations. While most owners have
-   yet to report, a task on its fifth reader now gives the first guests 2 s, doubling with each reader, and cards that are put back meanwhile wait.
+   yet to read the job, a task on its fifth reader now gives the first guests 2 s, doubling with each reader, and cards that are put back meanwhile wait.
 4. **In a deck too large for lots, nothing slowed a liar.** An answer that differs from two others now benches a machine [for that job](given-back.md), while the fleet is awaited.
    Benching for all jobs had been rejected, since a careless function would bench everyone.
 5. **Combines have a small deck of their own inside a large job,** and the owners who had read least drew it first. Sixty liars gave one 24 readers in 2 s.
@@ -38,6 +38,7 @@ Simulated, with the honest machines away for the first 10 to 30 s. Seconds and r
 
 Rule 4 first benched the honest too, who disagree with the liars before them: four of them took 36 s in place of 23. It now spares a machine that has matched a result,
 and an owner who has read under half the mean. Rule 3 first applied to every job, and large ones then waited a minute for guests who were benched.
+It then went by the owners who had reported, and poison tasks, which nobody reports on, failed 3 of the simulator's 3,000 seeds by taking minutes to be given up.
 
 ## A fleet in which everyone slips
 `everyone-slips` took 60 s where the ideal is 5, and now takes 16. Three things were behind that and its like.
@@ -59,6 +60,7 @@ Inviting only owners with room, and passing on a benched guest's invitation, wer
 ## The price, and what remains
 - On a shard with no proven machines, a broken function is held later. On 1,000 fresh owners, five jobs had 700 to 1,200 attempts each, against 80 to 740.
   Small jobs that never agree had 19 to 24 reads a group, against 14 or 15.
+- A small job's poison task may wait a minute for an absent guest. With a quarter of 1,300 owners gone unnoticed, 30 such tasks took 1 to 3 minutes to be given up, against 4 s.
 - If the honest machines stay away for over two minutes, failures still hold a sound job. So do quick machines that are half of the fleet and fail 60% of their tasks.
 - After a lie, a task's producer and checker run one after the other. Dealing both at once would save one task's time, and change the audit's count of cards.
 - A job whose whole first wave vanishes has no times to go by, and waits 90 s plus the function's limit.

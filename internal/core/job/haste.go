@@ -74,7 +74,7 @@ func (h *health) discordant() bool { return h.Discord >= leastDiscord }
 // Corroborated reports whether the job's results so far look like real work.
 func (j *Job) Corroborated() bool { return j.acceptedGroups > 0 && !j.health.discordant() }
 
-// LittleKnown reports whether most reachable owners have yet to report on the job, so that its readers may all be bad ones.
+// LittleKnown reports whether most reachable owners have yet to read any of the job, so that its readers may all be bad ones.
 func (j *Job) LittleKnown() bool {
-	return 2*int(j.health.ReportingOwners) <= len(j.world.Roster.Census().Reachable)
+	return 2*int(j.readers) <= len(j.world.Roster.Census().Reachable)
 }

@@ -166,3 +166,20 @@ func TestOneOwnerIsNotLeftToRedoEveryPartOfASplitCombine(t *testing.T) {
 	}
 	checkResults(t, j)
 }
+
+func TestTasksThatFailForMostOfTheFleetAreNotKeptForAbsentGuests(t *testing.T) {
+	var total time.Duration
+	for seed := range uint64(6) {
+		f := shardtest.New(seed)
+		misbehave(f.Enroll(100, 1), crash)
+		for _, m := range f.Enroll(10, 1) {
+			m.AwayUntil = time.Hour
+		}
+		j := f.Submit(shardtest.Terms(4, 4))
+		runRegardless(f, j, time.Hour)
+		total += f.Now
+	}
+	if total > 3*time.Minute {
+		t.Errorf("six such jobs took %v", total)
+	}
+}
