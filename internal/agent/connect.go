@@ -109,7 +109,7 @@ func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
 	for frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame); ; {
 		batch, err := frames.Next()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = nil // the alarm
+			err = ctx.Err() // That is the alarm. Once ctx has ended nothing sets it again, so it would ring without end.
 		}
 		if online, err = a.receive(batch, err); err != nil {
 			return online, err
