@@ -33,7 +33,7 @@ Simulated, with the honest machines away for the first 10 to 30 s. Seconds and r
 | 20, 100 that fail | held, and groups given up, in all | 17 s, 8.4 |
 | 20, 100 hoarders | 17 s, 16.0 | 17 s, 8.5 |
 | 20 of 15 s, 19 liars | 87 s, 14.7 | 62 s, 10.1 |
-| the same, the honest busy on the same shard | 61 s, 18.1 | 76 s, 8.0 |
+| the same, the honest busy on the same shard | 61 s, 18.1 | 73 s, 7.9 |
 | 3,000, 60 liars | held, and groups given up, in all | 27 s, 8.1 |
 
 Rule 4 first benched the honest too, who disagree with the liars before them: four of them took 36 s in place of 23. It now spares a machine that has matched a result,
