@@ -68,12 +68,12 @@ func New(config Config) *Circle {
 func (c *Circle) Run(ctx context.Context) {
 	for sleep.For(ctx, checkEvery) {
 		c.callRoll(ctx)
-		c.benchLate()
 		var checks sync.WaitGroup
 		for _, p := range c.known {
 			checks.Go(func() { p.check(ctx) })
 		}
 		checks.Wait()
+		c.benchLate() // Only now, since after a pause of this placer's own all loans look late until their answers are read.
 		next := &seating{self: seedOf(c.self)}
 		for _, p := range c.known {
 			if p.openLink() != nil {
@@ -123,9 +123,10 @@ func (c *Circle) benchLate() {
 		}
 	}
 	for _, address := range slices.SortedFunc(maps.Keys(c.known), netip.AddrPort.Compare) {
-		if p := c.known[address]; places > 0 && p.lateLoans.Count() > 0 && !p.benched() {
+		if p := c.known[address]; places > 0 && p.lateLoans.Count() > 0 && p.openLink() != nil {
 			c.config.Log.Info("another placer is slow to lend input, and is passed over for a minute", "placer", address)
 			p.benchedUntil = time.Now().Add(benchFor)
+			p.hangUp()
 			places--
 		}
 	}

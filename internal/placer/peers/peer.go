@@ -59,12 +59,22 @@ func (p *peer) check(ctx context.Context) {
 	defer cancel()
 	if p.shunned() || p.benched() {
 		p.hangUp()
-	} else if l := p.openLink(); l != nil {
-		if _, err := l.borrow(ctx, nil, wire.Borrow{}); err != nil {
-			p.hangUp()
+		return
+	}
+	l := p.openLink()
+	if l == nil {
+		conn, err := p.config.Client.Dial(ctx, p.address.String(), pki.Placer, wire.PeerProtocol)
+		if err != nil {
+			return
 		}
-	} else if conn, err := p.config.Client.Dial(ctx, p.address.String(), pki.Placer, wire.PeerProtocol); err == nil {
-		p.link.Store(newLink(conn))
+		l = newLink(conn)
+	}
+	// A new link must answer too, or a placer that only shakes hands would be given its stripes again and again.
+	if _, err := l.borrow(ctx, nil, wire.Borrow{}); err != nil {
+		l.out.Close()
+		p.hangUp()
+	} else {
+		p.link.Store(l)
 	}
 }
 
