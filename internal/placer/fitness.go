@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"capline/internal/ident"
-	"capline/internal/overdue"
 	"capline/internal/placer/lottery"
 	"capline/internal/placer/supply"
 )
@@ -55,21 +54,24 @@ func (f *fitness) holds(now lottery.Moment) bool {
 type watchedSupply struct {
 	*supply.Supply
 	// late counts the reads that are overdue, and failed those that have failed since the last judgement.
-	late   overdue.Counter
-	failed atomic.Int64
+	late, failed atomic.Int64
 
 	// The placer's clock owns these.
 	judgedAt, starvedUntil lottery.Moment
 	hands                  uint64
 }
 
-// Append borrows from other placers, unless the hand is being sent again.
+// Append first borrows from other placers, unless the hand is being sent again.
+// A slow lender says nothing about this placer, so that wait is not watched.
 func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, again bool) ([]byte, error) {
-	read := w.AppendShared
-	if again {
-		read = w.Supply.Append
+	if full, ok := w.TryAppend(dst, job, groups); ok {
+		return full, nil
 	}
-	return w.watch(ctx, func() ([]byte, error) { return read(ctx, dst, job, groups) })
+	hand := supply.NewHand(job, groups)
+	if !again {
+		w.Borrow(ctx, hand)
+	}
+	return w.watch(ctx, func() ([]byte, error) { return w.Complete(ctx, dst, hand) })
 }
 
 func (w *watchedSupply) Refetch(ctx context.Context, dst []byte, job supply.Job, group uint32) ([]byte, error) {
@@ -78,13 +80,23 @@ func (w *watchedSupply) Refetch(ctx context.Context, dst []byte, job supply.Job,
 
 // Module ignores failures, since a machine may ask for a module that does not exist.
 func (w *watchedSupply) Module(ctx context.Context, job ident.Job, module ident.Hash) ([]byte, error) {
-	defer w.late.Watch(lateInput)()
+	defer w.time()()
 	return w.Supply.Module(ctx, job, module)
+}
+
+// time counts a read as late from when it is overdue until it is done.
+func (w *watchedSupply) time() (done func()) {
+	overdue := time.AfterFunc(lateInput, func() { w.late.Add(1) })
+	return func() {
+		if !overdue.Stop() {
+			w.late.Add(-1)
+		}
+	}
 }
 
 // watch runs one read of records. ctx is that of the machine's connection.
 func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) ([]byte, error) {
-	defer w.late.Watch(lateInput)()
+	defer w.time()()
 	data, err := read()
 	if err != nil && ctx.Err() == nil {
 		w.failed.Add(1)
@@ -95,7 +107,7 @@ func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) 
 // starved is given the count of all hands so far.
 func (w *watchedSupply) starved(hands uint64, now lottery.Moment) bool {
 	if now-w.judgedAt >= judgeEvery {
-		if lateShare*(w.late.Count()+w.failed.Swap(0)) > int64(hands-w.hands) {
+		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(hands-w.hands) {
 			w.starvedUntil = now + starvedFor
 		}
 		w.judgedAt, w.hands = now, hands

@@ -56,7 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
 	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
 	gauge("peers", "Other placers that share their caches with this one.", int64(p.peers.Others()))
-	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Count())
+	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Load())
 	gauge("outbound_bytes", "Bytes that wait for machines to read them.", p.outbound.used.Load())
 	count("requests_forwarded", "Requests and heartbeats passed to a ledger.", n.forwarded.Load())
 	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())

@@ -77,8 +77,7 @@ func TestPlacersTogetherLoadAJobOnce(t *testing.T) {
 	}
 }
 
-// The bad placer has no machines of its own, so it loads a pack only as its keeper. Jobs are run until it has been one,
-// and until it is passed over if it hangs.
+// The bad placer has no machines of its own, so it loads a pack only as its keeper. Jobs are run until it has been one.
 func TestABadKeeperCostsOnlyTime(t *testing.T) {
 	for name, bad := range map[string]*farStore{"forges": {forges: true}, "hangs": {hangs: true}} {
 		t.Run(name, func(t *testing.T) {
@@ -91,10 +90,13 @@ func TestABadKeeperCostsOnlyTime(t *testing.T) {
 			c.Blobs = bad
 			c.AddPlacer()
 			c.Await("the bad placer is a peer", func() bool { return total(all, "peers") == 4 })
-			for !bad.loaded.Load() || bad.hangs && total(all, "peers") == 4 {
+			for !bad.loaded.Load() {
 				job := c.Upload(8, 100<<10, nil)
 				c.Ledger.Open(job)
 				job.AwaitResults(builtIn)
+			}
+			if missing := total(all, "inputs_missing_total"); missing > 0 {
+				t.Errorf("%d records were given up on", missing)
 			}
 		})
 	}

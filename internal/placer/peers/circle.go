@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,9 +26,7 @@ import (
 const (
 	checkEvery, checkPatience = time.Second, 2 * time.Second
 	// forgetAfter outlasts a change of ledger, whose roll starts empty.
-	forgetAfter   = time.Minute
-	benchFor      = time.Minute
-	peersPerBench = 16
+	forgetAfter = time.Minute
 )
 
 // Config is what a Circle needs.
@@ -73,7 +70,6 @@ func (c *Circle) Run(ctx context.Context) {
 			checks.Go(func() { p.check(ctx) })
 		}
 		checks.Wait()
-		c.benchLate() // Only now, since after a pause of this placer's own all loans look late until their answers are read.
 		next := &seating{self: seedOf(c.self)}
 		for _, p := range c.known {
 			if p.openLink() != nil {
@@ -111,25 +107,6 @@ func (c *Circle) callRoll(ctx context.Context) {
 		}
 		return gone
 	})
-}
-
-// benchLate passes the stripes of a slow keeper to others. Only a few are benched at once: if many are slow then
-// the store is, and more copies would make that worse. Going by address makes all placers bench the same few.
-func (c *Circle) benchLate() {
-	places := 1 + len(c.known)/peersPerBench
-	for _, p := range c.known {
-		if p.benched() {
-			places--
-		}
-	}
-	for _, address := range slices.SortedFunc(maps.Keys(c.known), netip.AddrPort.Compare) {
-		if p := c.known[address]; places > 0 && p.lateLoans.Count() > 0 && p.openLink() != nil {
-			c.config.Log.Info("another placer is slow to lend input, and is passed over for a minute", "placer", address)
-			p.benchedUntil = time.Now().Add(benchFor)
-			p.hangUp()
-			places--
-		}
-	}
 }
 
 // Others counts the other placers that keep stripes.

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"testing"
-	"time"
 
 	"capline/internal/must"
 	"capline/internal/pki"
@@ -42,32 +41,7 @@ func runRounds(t *testing.T, rounds int, serve func(*tls.Conn), before func(*pee
 	return others
 }
 
-// answering calls asked before it answers each check.
-func answering(asked func()) func(*tls.Conn) {
-	return func(conn *tls.Conn) {
-		defer func() { _ = conn.Close() }()
-		for in := wire.NewReader(conn, wire.LinkBuffer, maxFrame); ; {
-			batch, err := in.Next()
-			if err != nil {
-				return
-			}
-			for _, body := range batch.All() {
-				var check wire.Borrow
-				_ = check.Decode(body) // the answer would tell
-				asked()
-				_, _ = conn.Write((&wire.Loan{ID: check.ID}).Append(nil))
-			}
-		}
-	}
-}
-
-func startLateLoan(p *peer) (arrived func()) {
-	arrived = p.lateLoans.Watch(0)
-	for p.lateLoans.Count() == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	return arrived
-}
+func answer(conn *tls.Conn) { Serve(context.Background(), conn, nil) }
 
 func TestAPlacerThatOnlyShakesHandsKeepsNothing(t *testing.T) {
 	if runRounds(t, 1, func(conn *tls.Conn) { _, _ = io.Copy(io.Discard, conn) }, func(*peer) {}) != 0 {
@@ -75,20 +49,14 @@ func TestAPlacerThatOnlyShakesHandsKeepsNothing(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatAnswersChecksAheadOfALateLoanIsPassedOver(t *testing.T) {
-	if runRounds(t, 2, answering(func() {}), func(p *peer) { startLateLoan(p) }) != 0 {
+func TestAKeeperThatIsShunnedKeepsNothingThoughItAnswers(t *testing.T) {
+	if runRounds(t, 2, answer, func(p *peer) { p.Shun("a test") }) != 0 {
 		t.Error("it still has its stripes")
 	}
 }
 
-// A placer that wakes from a pause finds its loans late, and their answers waiting to be read.
-func TestAKeeperIsNotBlamedForALoanThatItAnsweredBeforeTheCheck(t *testing.T) {
-	unread := make(chan func(), 1)
-	if runRounds(t, 2, answering(func() {
-		if len(unread) > 0 {
-			(<-unread)()
-		}
-	}), func(p *peer) { unread <- startLateLoan(p) }) != 1 {
-		t.Error("it lost its stripes")
+func TestAKeeperThatAnswersKeepsItsStripes(t *testing.T) {
+	if runRounds(t, 2, answer, func(*peer) {}) != 1 {
+		t.Error("it lost them")
 	}
 }

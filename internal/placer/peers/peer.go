@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/overdue"
 	"capline/internal/pki"
 	"capline/internal/placer/supply"
 	"capline/internal/wire"
@@ -16,7 +15,6 @@ import (
 const (
 	// loansAtOnce keeps a link's answers within what its sender will queue.
 	loansAtOnce = 60
-	lateLoan    = 2 * time.Second
 	shunFor     = time.Hour
 )
 
@@ -28,10 +26,9 @@ type peer struct {
 
 	link         atomic.Pointer[link]
 	loans        chan struct{}
-	lateLoans    overdue.Counter
 	shunnedUntil atomic.Pointer[time.Time]
-	// The Circle's Run owns these.
-	namedAt, benchedUntil time.Time
+	// The Circle's Run owns this.
+	namedAt time.Time
 }
 
 func newPeer(address netip.AddrPort, config *Config) *peer {
@@ -57,7 +54,7 @@ func (p *peer) hangUp() {
 func (p *peer) check(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
-	if p.shunned() || p.benched() {
+	if p.shunned() {
 		p.hangUp()
 		return
 	}
@@ -77,8 +74,6 @@ func (p *peer) check(ctx context.Context) {
 		p.link.Store(l)
 	}
 }
-
-func (p *peer) benched() bool { return time.Now().Before(p.benchedUntil) }
 
 func (p *peer) shunned() bool {
 	until := p.shunnedUntil.Load()
@@ -104,6 +99,5 @@ func (p *peer) Lend(ctx context.Context, dst []byte, job supply.Job, groups []ui
 	if l == nil {
 		return dst, net.ErrClosed
 	}
-	defer p.lateLoans.Watch(lateLoan)()
 	return l.borrow(ctx, dst, wire.Borrow{Job: job.ID, Manifest: job.Manifest, Groups: groups})
 }

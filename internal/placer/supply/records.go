@@ -21,7 +21,7 @@ const readsPerHand = 8
 
 // TryAppend appends the record of each group to dst as codec.AppendBytes does, without waiting for the store.
 // A record that would take the hand past MaxAttached is left empty. If any record is not at hand,
-// TryAppend returns dst as it was and false: call Append then.
+// TryAppend returns dst as it was and false: make a Hand then.
 func (s *Supply) TryAppend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 	return s.tryAppend(dst, job, groups, MaxAttached)
 }
@@ -51,29 +51,22 @@ func (s *Supply) Fitting(job Job, bytes int) int {
 	return int(uint64(bytes) * uint64(k.groups) / k.bytes)
 }
 
-// Append is TryAppend that waits for the store, for a bounded time. It appends something for every group even
-// when it fails: a record that could not be read is left empty, and the error tells why.
-func (s *Supply) Append(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
-	if full, ok := s.TryAppend(dst, job, groups); ok {
-		return full, nil
-	}
-	return s.complete(ctx, dst, newHand(job, groups, MaxAttached))
-}
-
-// A hand is some records on their way. Those that are still missing are nil.
-type hand struct {
-	job     Job
-	groups  []uint32
+// A Hand is some records on their way, for when TryAppend does not have them all.
+type Hand struct {
+	job    Job
+	groups []uint32
+	// Those that are still missing are nil.
 	records []*buffer
 	room    budget
 }
 
-func newHand(job Job, groups []uint32, room int64) *hand {
-	return &hand{job: job, groups: groups, records: make([]*buffer, len(groups)), room: budget{limit: room}}
+// NewHand returns a hand with no records yet. Complete must be called on it.
+func NewHand(job Job, groups []uint32) *Hand {
+	return &Hand{job: job, groups: groups, records: make([]*buffer, len(groups)), room: budget{limit: MaxAttached}}
 }
 
 // appendTo releases the records as it appends them.
-func (h *hand) appendTo(dst []byte) []byte {
+func (h *Hand) appendTo(dst []byte) []byte {
 	total := 0
 	for _, record := range h.records {
 		if record != nil {
@@ -92,8 +85,9 @@ func (h *hand) appendTo(dst []byte) []byte {
 	return dst
 }
 
-// complete reads what a hand lacks from the cache or the store, and appends the hand.
-func (s *Supply) complete(ctx context.Context, dst []byte, h *hand) (_ []byte, err error) {
+// Complete is TryAppend that waits for the store, for a bounded time. It appends something for every group even
+// when it fails: a record that could not be read is left empty, and the error tells why.
+func (s *Supply) Complete(ctx context.Context, dst []byte, h *Hand) (_ []byte, err error) {
 	if slices.Contains(h.records, nil) {
 		err = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.read) })
 	} else if k := (*s.stocks.Load())[h.job]; k != nil {
@@ -109,7 +103,7 @@ func (s *Supply) complete(ctx context.Context, dst []byte, h *hand) (_ []byte, e
 type reader func(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error)
 
 // gather fills in the records that it can read and that fit in a hand.
-func (s *Supply) gather(ctx context.Context, h *hand, read reader) error {
+func (s *Supply) gather(ctx context.Context, h *Hand, read reader) error {
 	k, err := s.open(ctx, h.job)
 	if err != nil {
 		return err
@@ -135,7 +129,8 @@ func (s *Supply) gather(ctx context.Context, h *hand, read reader) error {
 
 // read takes a record from wherever is cheapest.
 func (s *Supply) read(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
-	if s.keepers.Of(k.job.ID, f.stripe.number) == nil {
+	kept := s.keepers.Of(k.job.ID, f.stripe.number) == nil
+	if kept {
 		s.awaitLoad(ctx, k, f)
 	}
 	record, err := s.readResident(k, f, group, room)
@@ -143,7 +138,7 @@ func (s *Supply) read(ctx context.Context, k *stock, f *shelf, group uint32, roo
 		return record, nil
 	}
 	record, err = s.readRanged(ctx, k, f, group, room)
-	if record != nil {
+	if record != nil && (kept || s.hasRoomForCopies()) {
 		s.chargeRent(k, f, requestBytes+len(record.bytes))
 	}
 	return record, err

@@ -3,6 +3,7 @@ package supply
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -17,13 +18,10 @@ const (
 	// MaxLent is the most bytes of records in one loan. For records that large, a request to the store adds little.
 	MaxLent = 1 << 20
 
-	// stripePacks is how many packs in a row have one keeper. Longer stripes put fewer requests in a hand,
-	// and shorter ones spread a large job more evenly.
-	stripePacks = 64
 	// loanBytes is to a request to another placer what requestBytes is to one to the store.
 	loanBytes = 16 << 10
-	// declinedFor is how long a keeper is not asked for a stripe after it has lent nothing.
-	declinedFor = 5 * time.Second
+	// loanPatience is the most that a slow or dishonest keeper can delay a hand. An honest one may first have to load its packs.
+	loanPatience = 3 * time.Second
 	// One loan in auditEvery has a record compared with the store's.
 	auditEvery = 64
 )
@@ -50,19 +48,6 @@ type alone struct{}
 func (alone) Of(ident.Job, int) Keeper { return nil }
 func (alone) Others() int              { return 0 }
 
-// AppendShared is Append that first asks the groups' keepers. A placer cannot tell a forged record from a true one,
-// but its machine can, and then asks again. So a hand that is sent again must come from Append.
-func (s *Supply) AppendShared(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
-	if full, ok := s.TryAppend(dst, job, groups); ok {
-		return full, nil
-	}
-	h := newHand(job, groups, MaxAttached)
-	if s.keepers.Others() > 0 {
-		s.borrow(ctx, h)
-	}
-	return s.complete(ctx, dst, h)
-}
-
 // TryLend is TryAppend for another placer, up to MaxLent. If it returns false, call Lend.
 func (s *Supply) TryLend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 	return s.tryAppend(dst, job, groups, MaxLent)
@@ -71,14 +56,21 @@ func (s *Supply) TryLend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 // Lend is TryLend that waits for packs to load. It leaves empty the records of packs that have no room:
 // the borrower can read those from the store as cheaply itself.
 func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) []byte {
-	h := newHand(job, groups, MaxLent)
+	h := NewHand(job, groups)
+	h.room.limit = MaxLent
 	_ = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.readKept) }) // the empty records tell
 	return h.appendTo(dst)
 }
 
-// borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
-func (s *Supply) borrow(ctx context.Context, h *hand) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+// Borrow fills in the records that keepers will lend soon. A keeper that fails has a successor, which is asked in turn.
+//
+// A placer cannot tell a forged record from a true one, but its machine can, and then asks again.
+// So a hand that is sent again must not be borrowed.
+func (s *Supply) Borrow(ctx context.Context, h *Hand) {
+	if s.keepers.Others() == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, loanPatience)
 	defer cancel()
 	k, err := s.open(ctx, h.job)
 	if err == nil && !s.askKeepers(ctx, k, h) && ctx.Err() == nil {
@@ -86,7 +78,7 @@ func (s *Supply) borrow(ctx context.Context, h *hand) {
 	}
 }
 
-func (s *Supply) askKeepers(ctx context.Context, k *stock, h *hand) (allAnswered bool) {
+func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand) (allAnswered bool) {
 	var loans errgroup.Group
 	var err error
 	lenders := s.lenders(k, h)
@@ -101,7 +93,7 @@ func (s *Supply) askKeepers(ctx context.Context, k *stock, h *hand) (allAnswered
 }
 
 // lenders returns the places in the hand that each keeper should be asked for.
-func (s *Supply) lenders(k *stock, h *hand) map[Keeper][]int {
+func (s *Supply) lenders(k *stock, h *Hand) map[Keeper][]int {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
 	lenders, now := map[Keeper][]int{}, time.Now()
@@ -113,7 +105,7 @@ func (s *Supply) lenders(k *stock, h *hand) map[Keeper][]int {
 			continue
 		}
 		if f.stripe != last {
-			if last, keeper = f.stripe, nil; !last.declined(now) {
+			if last, keeper = f.stripe, nil; !last.isGivenUp(now) {
 				keeper = s.keepers.Of(k.job.ID, last.number)
 			}
 		}
@@ -124,19 +116,21 @@ func (s *Supply) lenders(k *stock, h *hand) map[Keeper][]int {
 	return lenders
 }
 
-func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *hand, places []int) (err error) {
+func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Hand, places []int) (err error) {
 	groups := make([]uint32, len(places))
 	for i, place := range places {
 		groups[i] = h.groups[place]
 	}
 	lent := newBuffer()
 	defer lent.release()
-	if lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups); err != nil {
-		return err
+	lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups)
+	if allEmpty := len(lent.space) == len(groups); allEmpty || errors.Is(err, context.DeadlineExceeded) {
+		for _, group := range groups {
+			k.shelfOf(group).stripe.giveUp(time.Now())
+		}
 	}
-	if len(lent.space) == len(groups) { // which leaves room only for empty records
-		k.shelfOf(groups[0]).stripe.declinedAt.Store(new(time.Now()))
-		return nil
+	if err != nil {
+		return err
 	}
 	r, audited := codec.NewReader(lent.space), rand.IntN(auditEvery*len(groups))
 	for i, group := range groups {
@@ -159,10 +153,13 @@ func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *han
 }
 
 // wantsCopy reports whether borrowing each record at this cost would pay for the packs by the middle of the job.
-// A later copy would not earn its load. Copies must also leave room for what others count on this placer to keep.
+// A later copy would not earn its load.
 func (s *Supply) wantsCopy(k *stock, cost int) bool {
-	return int64(cost)*int64(k.groups) >= s.placers.Load()*int64(k.bytes) && s.packBytes.used.Load() < s.packBytes.limit/2
+	return int64(cost)*int64(k.groups) >= s.placers.Load()*int64(k.bytes) && s.hasRoomForCopies()
 }
+
+// hasRoomForCopies saves half of the cache for what others count on this placer to keep.
+func (s *Supply) hasRoomForCopies() bool { return s.packBytes.used.Load() < s.packBytes.limit/2 }
 
 // startAudit catches a keeper that keeps forging. Machines would notice each time, but at the price of a new connection.
 func (s *Supply) startAudit(keeper Keeper, k *stock, group uint32, lent []byte) {

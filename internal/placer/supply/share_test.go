@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"capline/internal/ident"
@@ -14,14 +15,18 @@ import (
 // A neighbour is another placer's supply, as its keeper.
 type neighbour struct {
 	*Supply
-	forges, gone, shunned atomic.Bool
-	loans                 atomic.Int64
+	forges, hangs, gone, shunned atomic.Bool
+	loans                        atomic.Int64
 }
 
 func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
 	if n.loans.Add(1); n.gone.Load() {
 		n.shunned.Store(true)
 		return dst, errDown
+	}
+	if n.hangs.Load() {
+		<-ctx.Done()
+		return dst, ctx.Err()
 	}
 	dst = n.Supply.Lend(ctx, dst, job, groups)
 	if n.forges.Load() {
@@ -59,6 +64,12 @@ func newBorrower(t *testing.T, caches ...int64) (*fixture, succession) {
 	f.keepers = all
 	f.SetPlacers(1 + len(all))
 	return f, all
+}
+
+func (f *fixture) AppendShared(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
+	hand := NewHand(job, groups)
+	f.Borrow(ctx, hand)
+	return f.Complete(ctx, dst, hand)
 }
 
 func (f *fixture) deliverShared(j storedJob, groups ...uint32) {
@@ -124,7 +135,30 @@ func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
 	f.deliverShared(j, 3, 4)
 }
 
-func TestAppendNeitherBorrowsNorLoadsWhatAnotherKeeps(t *testing.T) {
+func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0, 0)
+		f.packBytes.limit = 0 // or it would soon stop borrowing
+		keepers[0].hangs.Store(true)
+		keepers[1].hangs.Store(true)
+		j := f.storeJob(1, 4*stripePacks*2, 1000, 4000)
+		delayed := 0
+		for range 300 {
+			began := time.Now()
+			if f.deliverShared(j, 0, j.Groups-1); time.Since(began) > loanPatience {
+				t.Fatalf("a hand took %v", time.Since(began))
+			} else if time.Since(began) > 0 {
+				delayed++
+			}
+			time.Sleep(time.Second)
+		}
+		if delayed != 6 { // at first, and after breaks of 5, 10, 20, 40 and 80 s
+			t.Errorf("%d hands were delayed", delayed)
+		}
+	})
+}
+
+func TestAHandThatIsNotBorrowedLoadsNothingThatAnotherKeeps(t *testing.T) {
 	f, keepers := newBorrower(t, 0)
 	keepers[0].forges.Store(true)
 	f.deliver(f.storeJob(1, 80, 50<<10, pack.TargetBytes), 1, 2)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"capline/internal/codec"
 	"capline/internal/ident"
@@ -51,17 +50,6 @@ type shelf struct {
 	// claimed tells that the pack is resident or being loaded.
 	claimed atomic.Bool
 	stripe  *stripe
-}
-
-// A stripe is a run of packs that have one keeper.
-type stripe struct {
-	number     int
-	declinedAt atomic.Pointer[time.Time]
-}
-
-func (t *stripe) declined(now time.Time) bool {
-	at := t.declinedAt.Load()
-	return at != nil && now.Sub(*at) < declinedFor
 }
 
 // open returns the job's stock, and reads its manifest if need be.
