@@ -198,7 +198,7 @@ func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Documen
 	defer s.Close()
 	for number, want := range groups {
 		group := uint32(number)
-		r := codec.NewReader(must(s.Append(m.t.Context(), nil, supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group})))
+		r := codec.NewReader(must(s.Complete(m.t.Context(), nil, supply.NewHand(supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group}))))
 		plaintext, witness, err := j.keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
 		if err != nil || !j.keys().Genuine(group, witness) {
 			m.t.Fatalf("group %d is not genuine: %v", group, err)
