@@ -130,7 +130,10 @@ func TestARepeatedRequestGetsTheSameKeyForOneCharge(t *testing.T) {
 	r := newRig(t)
 	f := r.forward(1, firstAsk)
 	verdict, first := r.send(f)
-	_, again := r.send(f)
+	repeated, again := r.send(f)
+	if verdict.Again || !repeated.Again {
+		t.Errorf("placers must be told of the repeat alone, and got %+v and %+v", verdict, repeated)
+	}
 	if len(first.Grants) != 1 || first.Grants[0].Key != secret.Keys().Group(verdict.Groups[0]) {
 		t.Fatalf("the reply %+v does not open the groups %v", first, verdict.Groups)
 	}
@@ -172,9 +175,9 @@ func TestAReportOnForgedInputGetsItsTaskAgainFree(t *testing.T) {
 	r := newRig(t)
 	_, first := r.send(r.forward(1, firstAsk))
 	task := first.Grants[0].Task
-	_, again := r.send(r.forward(1, exchange.Request{Seq: 2, Want: 1, Job: secret.ID(), Reports: []exchange.Report{{Task: task, Sealed: make([]byte, 20)}}}))
-	if len(again.Grants) != 1 || again.Grants[0].Task != task || again.Seq != 1 || r.reads() != 1 {
-		t.Errorf("got %+v, and %d reads", again, r.reads())
+	verdict, again := r.send(r.forward(1, exchange.Request{Seq: 2, Want: 1, Job: secret.ID(), Reports: []exchange.Report{{Task: task, Sealed: make([]byte, 20)}}}))
+	if len(again.Grants) != 1 || again.Grants[0].Task != task || again.Seq != 1 || r.reads() != 1 || !verdict.Again {
+		t.Errorf("got %+v in %+v, and %d reads", again, verdict, r.reads())
 	}
 }
 
