@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"capline/client"
@@ -28,10 +29,14 @@ type order struct {
 func (r *recorder) prepare(dice *rand.Rand, groups int, options client.JobOptions) (*order, error) {
 	record, classifier := &Job{}, function.BuiltIn(0)
 	documents, results := make([][]client.Document, groups), make([][]byte, groups)
+	padding := ""
+	if len(r.paddings) > 0 {
+		padding = strings.Repeat(" and so on", r.paddings[dice.IntN(len(r.paddings))]/10)
+	}
 	for g := range documents {
 		var texts [][]byte
 		for d := range 1 + dice.IntN(5) {
-			texts = append(texts, fmt.Appendf(nil, "%s %x", marker, dice.Uint64()))
+			texts = append(texts, fmt.Appendf(nil, "%s %x%s", marker, dice.Uint64(), padding))
 			documents[g] = append(documents[g], client.Document{ID: fmt.Sprint(g, ".", d), Bytes: texts[d]})
 		}
 		var err error

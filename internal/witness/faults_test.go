@@ -30,15 +30,20 @@ type saboteur struct {
 	oldDisks           map[*localcluster.Process]string
 }
 
+type fault struct {
+	name    string
+	inflict func()
+}
+
 // inflictAll goes through every fault in a random order, each with trouble at a placer beside it.
 func (s *saboteur) inflictAll() {
-	faults := []struct {
-		name    string
-		inflict func()
-	}{
+	faults := []fault{
 		{"kill", s.killMinority}, {"pause", s.pauseMinority}, {"partition", s.partition},
 		{"old disk", func() { s.outvote(s.rollBack) }}, {"empty disk", func() { s.outvote(s.wipe) }},
 		{"restart of everything", s.restartEverything}, {"shards cut off from the directory", s.starveShards},
+	}
+	if s.sharing {
+		faults = append(faults, fault{"placers cut off from each other", s.partPlacers})
 	}
 	s.copyDisks()
 	for _, i := range s.dice.Perm(len(faults)) {
@@ -129,6 +134,14 @@ func (s *saboteur) partition() {
 	}
 	s.wait()
 	s.wait()
+}
+
+// partPlacers lasts until loans have been given up, and then they arrive after all.
+func (s *saboteur) partPlacers() {
+	s.network.stall(s.cluster.Placers, s.cluster.Placers, false)
+	for range 4 {
+		s.wait()
+	}
 }
 
 // starveShards cuts the directory's leader from a minority, whose shards keep their quorums and go on granting.

@@ -66,11 +66,17 @@ func (n *network) relay(server string, caller net.Conn) {
 }
 
 func (n *network) carry(dst, src net.Conn, from, to string) {
+	carry(dst, src, func(int) {
+		for n.isCut(from, to) && sleep(n.t.Context(), 10*time.Millisecond) {
+		}
+	})
+}
+
+func carry(dst, src net.Conn, pace func(bytes int)) {
 	defer dst.Close()
 	for buffer := make([]byte, 32<<10); ; {
 		size, err := src.Read(buffer)
-		for n.isCut(from, to) && sleep(n.t.Context(), 10*time.Millisecond) {
-		}
+		pace(size)
 		if _, failed := dst.Write(buffer[:size]); err != nil || failed != nil {
 			return
 		}
@@ -98,3 +104,22 @@ func (n *network) stall(from, to servers, oneWay bool) {
 }
 
 func (n *network) heal() { n.stall(nil, nil, false) }
+
+// tap returns an address that leads to target, and calls pace before it passes on each piece, in either direction.
+func tap(t *testing.T, target string, pace func(bytes int)) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			callee, err := net.Dial("tcp", target)
+			if err != nil {
+				_ = caller.Close()
+				continue
+			}
+			go carry(caller, callee, pace)
+			go carry(callee, caller, pace)
+		}
+	}()
+	return listener.Addr().String()
+}

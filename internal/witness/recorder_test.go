@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"capline/internal/exchange"
 	"capline/internal/function"
 	"capline/internal/ident"
+	"capline/internal/ledger/setup"
 	"capline/internal/localcluster"
 )
 
@@ -29,6 +31,10 @@ type recorder struct {
 	loader             function.Loader
 	began              time.Time
 	seed               uint64
+	// sharing is set if the placers share their caches.
+	sharing bool
+	// paddings, if any, are the bytes that a job may add to each of its documents.
+	paddings []int
 
 	mu      sync.Mutex
 	history History
@@ -39,6 +45,11 @@ func newRecorder(t *testing.T, cluster *localcluster.Cluster, seed uint64) *reco
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	r := &recorder{t: t, ctx: ctx, cluster: cluster, began: time.Now(), seed: seed}
+	config, err := setup.LoadPlacer(cluster.Placers[0].Config)
+	must(t, err)
+	if r.sharing = strings.HasPrefix(config.Blobs, "s3:"); r.sharing {
+		r.paddings = []int{0, 5000, 5000, 5000} // Placers copy a job of small groups, and keep borrowing one of large groups.
+	}
 	r.history = History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}}
 	r.operator = r.connect(cluster.OperatorToken, patience)
 	invited, err := r.operator.Invite(ctx, client.Customer, "stranger")

@@ -23,13 +23,18 @@ var (
 
 func TestEveryPromiseHoldsInWhatClientsSawWhileServersFailed(t *testing.T) {
 	t.Parallel()
+	storms(t, func() string { return "" }, (*saboteur).inflictAll)
+}
+
+// storms runs each cluster on a new blob store, which is a folder if its location is empty.
+func storms(t *testing.T, newStore func() string, trouble func(*saboteur)) {
 	binary := clustertest.Binary(t)
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed; seed < *firstSeed+*rounds; seed++ {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-					r := storm(t, binary, replicas, seed)
+					r := storm(t, localcluster.Options{Binary: binary, Ledgers: replicas, Replicas: replicas, Blobs: newStore()}, seed, trouble)
 					if r.judge(); seed == *firstSeed && !t.Failed() {
 						everyCheckCanFail(t, &r.history)
 					}
@@ -47,11 +52,11 @@ var mixedTerms = []client.JobOptions{
 	{Cap: 0.1, MergeMargin: 3, Checks: 2, NoCombine: true},
 }
 
-func storm(t *testing.T, binary string, replicas int, seed uint64) *recorder {
+func storm(t *testing.T, options localcluster.Options, seed uint64, trouble func(*saboteur)) *recorder {
 	network := newNetwork(t)
-	cluster := clustertest.Start(t, localcluster.Options{Binary: binary, Ledgers: replicas, Replicas: replicas, Placers: 3, Env: network.env})
-	r := newRecorder(t, cluster, seed)
-	r.underLoad(network, (*saboteur).inflictAll)
+	options.Placers, options.Env = 3, network.env
+	r := newRecorder(t, clustertest.Start(t, options), seed)
+	r.underLoad(network, trouble)
 	return r
 }
 

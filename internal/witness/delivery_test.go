@@ -1,0 +1,102 @@
+//go:build unix
+
+package witness
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/blob"
+	"capline/internal/localcluster"
+	"capline/internal/localcluster/clustertest"
+)
+
+// calm starts three placers that share their caches, and a fleet that is just honest. finish closes the books.
+func calm(t *testing.T, binary, store string) (r *recorder, finish func()) {
+	r = newRecorder(t, clustertest.Start(t, localcluster.Options{Binary: binary, Placers: 3, Blobs: store}), *firstSeed)
+	working, stopWork := context.WithCancel(r.ctx)
+	f := &fleet{recorder: r, ctx: working}
+	stop := func() { stopWork(); f.running.Wait() }
+	t.Cleanup(stop)
+	f.start(f.enroll("home", 90, 1), honest)
+	return r, func() {
+		stop()
+		r.closeBooks(r.connect(r.cluster.CustomerToken, patience))
+		r.judge()
+	}
+}
+
+func (r *recorder) runJob(c *client.Client, actor uint64, groups int) *order {
+	o, err := r.prepare(r.dice(actor), groups, client.JobOptions{Cap: 0.5})
+	_ = r.ok(err) && r.ok(r.submit(c, o)) && r.ok(r.follow(c, o, r.dice(actor), nil))
+	return o
+}
+
+func TestInputComesFromWhereTheManualSays(t *testing.T) {
+	newStore, binary := startS3(t), clustertest.Binary(t)
+	for name, c := range map[string]struct {
+		groups, padding int
+		cacheMiB        string
+		shared          bool
+	}{
+		"the store delivers a job once": {1000, 10_000, "0", true},
+		"no keeper has room":            {200, 10_000, "1", false},
+		"records are over 1 MiB":        {12, 1_100_000, "0", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			location := newStore()
+			r, finish := calm(t, binary, location)
+			all := servers(r.cluster.Placers)
+			for _, p := range all {
+				r.reconfigure(p, `"cache_mib": 0`, `"cache_mib": `+c.cacheMiB)
+			}
+			r.awaitPeers(all, len(all)-1)
+			r.paddings = []int{c.padding}
+			o := r.runJob(r.connect(r.cluster.CustomerToken, patience), 1, c.groups)
+			store, err := blob.Open(location)
+			must(t, err)
+			packs := 0
+			for _, err := range store.List(r.ctx, "jobs/"+o.ID().String()+"/packs/") {
+				must(t, err)
+				packs++
+			}
+			loads, ranged, borrowed := all.total("pack_loads_total"), all.total("ranged_reads_total"), all.total("borrowed_records_total")
+			t.Logf("%d packs took %d loads and %d ranged reads, and %d records were borrowed", packs, loads, ranged, borrowed)
+			if c.shared && (loads != packs || borrowed == 0 || ranged > borrowed/10) {
+				t.Error("the store should have delivered each pack once, and a few records to compare")
+			} else if !c.shared && (borrowed > 0 || ranged == 0) {
+				t.Error("the placers should have read the store")
+			}
+			finish()
+		})
+	}
+}
+
+// Six customers send two packs each through one placer, which has memory for eight, and which crashes meanwhile.
+func TestUploadsOverThinLinksArriveWhole(t *testing.T) {
+	const bytesASecond = 1_200_000
+	store := startS3(t)()
+	r, finish := calm(t, clustertest.Binary(t), store)
+	r.paddings = []int{10_000}
+	placer := r.cluster.Placers[0]
+	var customers sync.WaitGroup
+	for actor := range uint64(6) {
+		var link sync.Mutex
+		thin := r.connect(r.cluster.CustomerToken, time.Minute, tap(t, placer.Addr, func(bytes int) {
+			link.Lock()
+			defer link.Unlock()
+			time.Sleep(time.Duration(bytes) * time.Second / bytesASecond)
+		}))
+		customers.Go(func() { r.runJob(thin, actor, 260) })
+	}
+	sleep(r.ctx, 3*time.Second)
+	placer.Kill()
+	must(t, placer.Start())
+	r.runJob(r.connect(r.cluster.CustomerToken, time.Minute, placer.Addr), 6, 260)
+	customers.Wait()
+	finish()
+}
