@@ -62,7 +62,7 @@ type watchedSupply struct {
 }
 
 // Append first borrows from other placers, unless the hand is being sent again.
-// A slow lender says nothing about this placer, so that wait is not watched.
+// A slow lender says nothing about this placer, so that wait is not watched: see WasSlow.
 func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, again bool) ([]byte, error) {
 	if full, ok := w.TryAppend(dst, job, groups); ok {
 		return full, nil
@@ -107,7 +107,7 @@ func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) 
 // starved is given the count of all hands so far.
 func (w *watchedSupply) starved(hands uint64, now lottery.Moment) bool {
 	if now-w.judgedAt >= judgeEvery {
-		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(hands-w.hands) {
+		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(hands-w.hands) || w.WasSlow() {
 			w.starvedUntil = now + starvedFor
 		}
 		w.judgedAt, w.hands = now, hands

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,6 +59,8 @@ type Hand struct {
 	// Those that are still missing are nil.
 	records []*buffer
 	room    budget
+	// declined is set if a keeper has left some of them to the store.
+	declined atomic.Bool
 }
 
 // NewHand returns a hand with no records yet. Complete must be called on it.
@@ -89,7 +92,11 @@ func (h *Hand) appendTo(dst []byte) []byte {
 // when it fails: a record that could not be read is left empty, and the error tells why.
 func (s *Supply) Complete(ctx context.Context, dst []byte, h *Hand) (_ []byte, err error) {
 	if slices.Contains(h.records, nil) {
-		err = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.read) })
+		line := s.hands
+		if s.isDetour(h) {
+			line = s.detours
+		}
+		err = line.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.read) })
 	} else if k := (*s.stocks.Load())[h.job]; k != nil {
 		k.reads.Add(int64(len(h.groups)))
 	}
@@ -145,8 +152,11 @@ func (s *Supply) read(ctx context.Context, k *stock, f *shelf, group uint32, roo
 }
 
 // readKept takes a record from the cache alone, for a placer that counts on this one to keep it.
+// It returns nil for a pack that has no room.
 func (s *Supply) readKept(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
-	s.awaitLoad(ctx, k, f)
+	if !s.awaitLoad(ctx, k, f) && !k.holds(f) {
+		return nil, nil
+	}
 	return s.readResident(k, f, group, room)
 }
 

@@ -24,6 +24,8 @@ const (
 	penaltyReads = 64
 )
 
+var errNoRoom = errors.New("the cache is full")
+
 // chargeRent counts the cost of a read that went past a pack, and starts to load the pack once such reads have cost as much as that will.
 func (s *Supply) chargeRent(k *stock, f *shelf, cost int) {
 	if f.rent.Add(int64(cost)) >= int64(f.Size) && f.claimed.CompareAndSwap(false, true) &&
@@ -36,22 +38,24 @@ func (s *Supply) chargeRent(k *stock, f *shelf, cost int) {
 func (s *Supply) SetPlacers(n int) { s.placers.Store(int64(n)) }
 
 // awaitLoad loads a pack that this placer keeps before any rent is paid, if that is sure to pay.
+// It reports whether the pack belongs in the cache, even if the store has not delivered it.
 //
 // It waits for as long as ctx allows. Loads are slow when the store is at its limit, and readers that went
 // round them would then take from the loads the very capacity that would end the shortage.
-func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) {
-	if k.holds(f) || f.rent.Load() < 0 || k.refused.Load() || !s.paysToKeep(k) {
-		return
+func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) (wanted bool) {
+	if k.refused.Load() || !s.paysToKeep(k) {
+		return false
 	}
-	for ctx.Err() == nil {
+	for !k.holds(f) && f.rent.Load() >= 0 && ctx.Err() == nil {
 		select {
 		case outcome := <-s.opening.DoChan(f.key(), func() (any, error) { return nil, s.loadEarly(k, f) }):
 			if !errors.Is(outcome.Err, context.DeadlineExceeded) { // That is a load whose turn never came.
-				return
+				return !errors.Is(outcome.Err, errNoRoom)
 			}
 		case <-ctx.Done():
 		}
 	}
+	return true
 }
 
 // paysToKeep reports whether this placer's stripes of a job fit, and their reads will cost more than their loads.
@@ -66,11 +70,11 @@ func (s *Supply) loadEarly(k *stock, f *shelf) error {
 		if !f.claimed.CompareAndSwap(false, true) {
 			return nil
 		}
-		if s.reserve(k, f) {
-			s.load(k, f)
-		} else {
+		if !s.reserve(k, f) {
 			f.claimed.Store(false)
+			return errNoRoom
 		}
+		s.load(k, f)
 		return nil
 	})
 }

@@ -20,8 +20,6 @@ const (
 
 	// loanBytes is to a request to another placer what requestBytes is to one to the store.
 	loanBytes = 16 << 10
-	// loanPatience is the most that a slow or dishonest keeper can delay a hand. An honest one may first have to load its packs.
-	loanPatience = 3 * time.Second
 	// One loan in auditEvery has a record compared with the store's.
 	auditEvery = 64
 )
@@ -54,15 +52,18 @@ func (s *Supply) TryLend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 }
 
 // Lend is TryLend that waits for packs to load. It leaves empty the records of packs that have no room:
-// the borrower can read those from the store as cheaply itself.
+// the borrower can read those from the store as cheaply itself. If the store has failed it, it appends nothing.
 func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) []byte {
 	h := NewHand(job, groups)
 	h.room.limit = MaxLent
-	_ = s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.readKept) }) // the empty records tell
-	return h.appendTo(dst)
+	err := s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.readKept) })
+	if full := h.appendTo(dst); err == nil {
+		return full
+	}
+	return dst
 }
 
-// Borrow fills in the records that keepers will lend soon. A keeper that fails has a successor, which is asked in turn.
+// Borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
 //
 // A placer cannot tell a forged record from a true one, but its machine can, and then asks again.
 // So a hand that is sent again must not be borrowed.
@@ -70,9 +71,11 @@ func (s *Supply) Borrow(ctx context.Context, h *Hand) {
 	if s.keepers.Others() == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, loanPatience)
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	k, err := s.open(ctx, h.job)
+	opening, stop := context.WithTimeout(ctx, probeTime) // after which Complete waits for the manifest, where that is noticed
+	defer stop()
+	k, err := s.open(opening, h.job)
 	if err == nil && !s.askKeepers(ctx, k, h) && ctx.Err() == nil {
 		s.askKeepers(ctx, k, h)
 	}
@@ -90,6 +93,15 @@ func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand) (allAnswered
 		}
 	}
 	return loans.Wait() == nil && err == nil
+}
+
+// isDetour reports whether completing a hand would go round a keeper that has not declined it.
+func (s *Supply) isDetour(h *Hand) bool {
+	if s.keepers.Others() == 0 || h.declined.Load() {
+		return false
+	}
+	k := (*s.stocks.Load())[h.job]
+	return k == nil || len(s.lenders(k, h)) > 0
 }
 
 // lenders returns the places in the hand that each keeper should be asked for.
@@ -123,19 +135,22 @@ func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Han
 	}
 	lent := newBuffer()
 	defer lent.release()
+	ctx, stop := s.whileWorthWaiting(ctx, k.shelfOf(groups[0]))
+	defer stop()
 	lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups)
-	if allEmpty := len(lent.space) == len(groups); allEmpty || errors.Is(err, context.DeadlineExceeded) {
+	if allEmpty := len(lent.space) == len(groups); allEmpty || err != nil && errors.Is(context.Cause(ctx), errLateKeeper) {
 		for _, group := range groups {
 			k.shelfOf(group).stripe.giveUp(time.Now())
 		}
 	}
-	if err != nil {
+	if err != nil || len(lent.space) == 0 {
 		return err
 	}
 	r, audited := codec.NewReader(lent.space), rand.IntN(auditEvery*len(groups))
 	for i, group := range groups {
 		data := r.Bytes(MaxLent)
 		if len(data) == 0 || !h.room.take(int64(len(data))) {
+			h.declined.Store(true)
 			continue
 		}
 		record := newBuffer()

@@ -3,6 +3,7 @@ package supply
 import (
 	"bytes"
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -155,6 +156,42 @@ func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
 		if delayed != 6 { // at first, and after breaks of 5, 10, 20, 40 and 80 s
 			t.Errorf("%d hands were delayed", delayed)
 		}
+	})
+}
+
+func TestWhileTheStoreIsSlowBorrowersWaitForTheKeeperAndSaySo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0)
+		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+		f.deliver(j, 0) // for the manifest
+		f.remote.hung.Store(true)
+		keepers[0].store.(*remote).getTakes = storeTimeout / 3
+		before := f.Stats().RangedReads
+		f.deliverShared(j, 1, 2)
+		if stats := f.Stats(); stats.BorrowedRecords != 2 || stats.RangedReads > before+1 || !f.WasSlow() { // one may be an audit
+			t.Errorf("%+v", stats)
+		}
+		time.Sleep(storeTimeout)
+	})
+}
+
+func TestOnlyAFewHandsAtOnceGoRoundAKeeperThatTheStoreHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0)
+		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+		f.deliver(j, 0)
+		f.remote.hung.Store(true)
+		keepers[0].store.(*remote).down.Store(true)
+		before := f.Stats().RangedReads
+		var hands sync.WaitGroup
+		for group := range uint32(50) {
+			hands.Go(func() { _, _ = f.AppendShared(t.Context(), nil, j.name, []uint32{group}) })
+		}
+		time.Sleep(storeTimeout / 2)
+		if reads := f.Stats().RangedReads - before; reads != 2 {
+			t.Errorf("%d reads are at the store", reads)
+		}
+		hands.Wait()
 	})
 }
 

@@ -74,9 +74,12 @@ type Supply struct {
 	mu sync.Mutex
 
 	packBytes, packCount, indexes, loads, audits budget
-	hands, singles, earlyLoads                   *line
+	hands, detours, singles, earlyLoads          *line
 	placers                                      atomic.Int64
 	modules                                      moduleCache
+
+	probing     singleflight.Group
+	probeFailed atomic.Bool
 
 	ranged, borrowed, loaded, damaged atomic.Uint64
 	lastWarning                       atomic.Int64
@@ -97,6 +100,8 @@ func New(store blob.Store, options Options) *Supply {
 	s.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
 	s.packCount.limit, s.indexes.limit, s.loads.limit, s.audits.limit = maxResident, indexBytes, parallelLoads, parallelLoads
 	s.hands, s.singles, s.earlyLoads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
+	// Hands that go round their keepers are few, unless the store is slow and machines ask again. Then it must go to the keepers.
+	s.detours = newLine(2, 16384)
 	s.stocks.Store(&map[Job]*stock{})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.tend)

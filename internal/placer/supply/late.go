@@ -1,0 +1,61 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+)
+
+// A keeper is late either by its own fault, or because the store is slow and it is still loading. Going round it
+// mends the first. In the second it takes the store from the very loads that would end the wait, and nothing recovers.
+// A borrower tells them apart by timing a pack itself.
+const (
+	// probeTime is how soon a store that is not the cause delivers a pack. The first probe starts that long into a loan,
+	// so a placer knows that the store is slow before its machines look for another.
+	probeTime = time.Second
+	// loanPatience is how long a keeper has, while the store is quick. An honest one may first have to load its packs.
+	loanPatience = 3 * time.Second
+)
+
+var errLateKeeper = errors.New("the keeper is late, and the store is not")
+
+// whileWorthWaiting returns a context that ends with errLateKeeper if a loan from the shelf's keeper should be given up.
+func (s *Supply) whileWorthWaiting(ctx context.Context, f *shelf) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	began := time.Now()
+	probing := time.AfterFunc(probeTime, func() {
+		for ctx.Err() == nil && s.ctx.Err() == nil {
+			if s.deliversQuickly(f) && time.Since(began) >= loanPatience {
+				cancel(errLateKeeper)
+			}
+		}
+	})
+	return ctx, func() {
+		probing.Stop()
+		cancel(nil)
+	}
+}
+
+// deliversQuickly reports whether the store has just delivered a pack of about the shelf's size within probeTime.
+// One probe runs at a time, for all callers, and always takes that long.
+func (s *Supply) deliversQuickly(f *shelf) bool {
+	size, err, _ := s.probing.Do("", func() (_ any, err error) {
+		ctx, cancel := context.WithTimeout(s.ctx, probeTime)
+		defer cancel()
+		body, err := s.store.Get(ctx, f.key())
+		if err == nil {
+			_, err = io.Copy(io.Discard, body)
+			_ = body.Close()
+		}
+		if err != nil {
+			s.probeFailed.Store(true)
+		}
+		<-ctx.Done()
+		return f.Size, err
+	})
+	return err == nil && size.(uint32) >= f.Size/2
+}
+
+// WasSlow reports whether, since the last call, a loan has been late and the store slow too.
+func (s *Supply) WasSlow() bool { return s.probeFailed.Swap(false) }
