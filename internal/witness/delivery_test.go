@@ -4,7 +4,9 @@ package witness
 
 import (
 	"context"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +37,26 @@ func (r *recorder) runJob(c *client.Client, actor uint64, groups int) *order {
 	return o
 }
 
+func (r *recorder) packsOf(o *order, location string) (packs int, bytes int64) {
+	store, err := blob.Open(location)
+	must(r.t, err)
+	for info, err := range store.List(r.ctx, "jobs/"+o.ID().String()+"/packs/") {
+		must(r.t, err)
+		packs, bytes = packs+1, bytes+info.Size
+	}
+	return packs, bytes
+}
+
+// throttle is a pace for tap, which all who use it share.
+func throttle(bytesASecond time.Duration) func(bytes int) {
+	var link sync.Mutex
+	return func(bytes int) {
+		link.Lock()
+		defer link.Unlock()
+		time.Sleep(time.Duration(bytes) * time.Second / bytesASecond)
+	}
+}
+
 func TestInputComesFromWhereTheManualSays(t *testing.T) {
 	newStore, binary := startS3(t), clustertest.Binary(t)
 	for name, c := range map[string]struct {
@@ -57,13 +79,7 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 			r.awaitPeers(all, len(all)-1)
 			r.paddings = []int{c.padding}
 			o := r.runJob(r.connect(r.cluster.CustomerToken, patience), 1, c.groups)
-			store, err := blob.Open(location)
-			must(t, err)
-			packs := 0
-			for _, err := range store.List(r.ctx, "jobs/"+o.ID().String()+"/packs/") {
-				must(t, err)
-				packs++
-			}
+			packs, _ := r.packsOf(o, location)
 			loads, ranged, borrowed := all.total("pack_loads_total"), all.total("ranged_reads_total"), all.total("borrowed_records_total")
 			t.Logf("%d packs took %d loads and %d ranged reads, and %d records were borrowed", packs, loads, ranged, borrowed)
 			if c.shared && (loads != packs || borrowed == 0 || ranged > borrowed/10) {
@@ -76,21 +92,43 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 	}
 }
 
+// The keeper needs some 15 s to load the job. Placers that went round it would take the store from its loads.
+func TestASlowStoreStillDeliversAJobAboutOnce(t *testing.T) {
+	location := startS3(t)()
+	var slow atomic.Bool
+	var delivered atomic.Int64
+	pace, endpoint := throttle(6_000_000), endpointOf(t, location)
+	r, finish := calm(t, clustertest.Binary(t), strings.Replace(location, endpoint, tap(t, endpoint, func(bytes int) {
+		if slow.Load() {
+			delivered.Add(int64(bytes))
+			pace(bytes)
+		}
+	}), 1))
+	r.awaitPeers(r.cluster.Placers, 2)
+	r.paddings = []int{15_000}
+	customer := r.connect(r.cluster.CustomerToken, patience)
+	o, err := r.prepare(r.dice(1), 2000, client.JobOptions{Cap: 0.5})
+	must(t, err)
+	must(t, r.submit(customer, o))
+	slow.Store(true)
+	must(t, r.follow(customer, o, r.dice(1), nil))
+	slow.Store(false)
+	_, input := r.packsOf(o, location)
+	if t.Logf("the store delivered %d bytes for %d of input", delivered.Load(), input); delivered.Load() > input*3/2 {
+		t.Error("that is too much")
+	}
+	finish()
+}
+
 // Six customers send two packs each through one placer, which has memory for eight, and which crashes meanwhile.
 func TestUploadsOverThinLinksArriveWhole(t *testing.T) {
-	const bytesASecond = 1_200_000
 	store := startS3(t)()
 	r, finish := calm(t, clustertest.Binary(t), store)
 	r.paddings = []int{10_000}
 	placer := r.cluster.Placers[0]
 	var customers sync.WaitGroup
 	for actor := range uint64(6) {
-		var link sync.Mutex
-		thin := r.connect(r.cluster.CustomerToken, time.Minute, tap(t, placer.Addr, func(bytes int) {
-			link.Lock()
-			defer link.Unlock()
-			time.Sleep(time.Duration(bytes) * time.Second / bytesASecond)
-		}))
+		thin := r.connect(r.cluster.CustomerToken, time.Minute, tap(t, placer.Addr, throttle(1_200_000)))
 		customers.Go(func() { r.runJob(thin, actor, 260) })
 	}
 	sleep(r.ctx, 3*time.Second)

@@ -4,7 +4,6 @@ package witness
 
 import (
 	"maps"
-	"net/url"
 	"os"
 	"reflect"
 	"slices"
@@ -140,11 +139,9 @@ func (r *recorder) expectNoLongWait() {
 func aKeepersStoreHangs(s *saboteur, all servers) {
 	config, err := setup.LoadPlacer(all[0].Config)
 	must(s.t, err)
-	store, err := url.Parse(config.Blobs)
-	must(s.t, err)
 	var hangs atomic.Bool
 	defer hangs.Store(false)
-	endpoint := strings.TrimPrefix(store.Query().Get("endpoint"), "http://")
+	endpoint := endpointOf(s.t, config.Blobs)
 	s.reconfigure(all[0], endpoint, tap(s.t, endpoint, func(int) {
 		for hangs.Load() && sleep(s.ctx, 10*time.Millisecond) {
 		}

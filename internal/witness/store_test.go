@@ -3,6 +3,7 @@ package witness
 import (
 	"flag"
 	"fmt"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,4 +21,10 @@ func startS3(t *testing.T) (newStore func() string) {
 	t.Setenv("CAPLINE_REQUIRE_TOOLS", "1")
 	bucket, stores := blobtest.SeaweedFS(t), new(atomic.Int32)
 	return func() string { return strings.Replace(bucket, "?", fmt.Sprintf("/%d?", stores.Add(1)), 1) }
+}
+
+func endpointOf(t *testing.T, location string) (addr string) {
+	store, err := url.Parse(location)
+	must(t, err)
+	return strings.TrimPrefix(store.Query().Get("endpoint"), "http://")
 }
