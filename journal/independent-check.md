@@ -9,6 +9,7 @@ It uses the product's clients and message formats, and has its own recorder, fau
 ```sh
 go test -count=1 ./internal/witness                                                   # about 35 s
 go test -count=1 ./internal/witness -run EveryPromise -v -timeout 0 -seed 1 -rounds 18   # about 30 s a round
+go test -count=1 ./internal/witness -v -timeout 0 -parallel 4 -s3 -from /path/to/release # with SeaweedFS, and an upgrade; some minutes
 ```
 
 A seed fixes the faults, the fleet and the jobs. It cannot fix how real processes interleave.
@@ -54,7 +55,7 @@ record that has just passed (`doctor_test.go`), on every run.
 
 A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
 
-It does not check: that draws are unpredictable, disputes, changes of membership, a blob store that fails, or any timing.
+It does not check: that draws are unpredictable, disputes, changes of membership, a blob store that fails for the ledgers, or speed.
 SIGKILL keeps unsynced writes, so it cannot see a missing fsync. Its jobs are small, and it does not force a snapshot.
 
 ## A restore
@@ -110,6 +111,43 @@ ledgers with 128 or 192 MiB; and [quick liars](quick-liars.md). They broke two p
   so the promise now starts when the upgrade ends, and `restore` warns of any backup from before then.
 
 One scene was itself wrong. It took a refused submit for a failure while an overgrown job held the ledgers' memory, which the manual allows. It now submits again.
+
+## Shared caches, slow uploads and the upgrade
+
+Placers share caches only over S3, so `-s3` runs these on SeaweedFS. Most jobs then have groups of 15 KB, since placers copy smaller ones at once.
+Every run is also held to all the checks above.
+
+| test | what it tries |
+|---|---|
+| the storm | the same faults, and placers cut off from each other |
+| bad keepers | none can be reached; one stops, freezes, is cut off, or its store hangs; a mock with a placer's config is slow, silent, babbles, forges one group in 25, or forges all; two never lend |
+| delivery | each pack is loaded once; keepers have no room; records are over 1 MiB; a store of 6 MB/s delivers at most 1.5 times the input |
+| thin links | six customers upload at 1.2 MB/s through one placer, which crashes |
+| the upgrade | ledgers first, and placers first, with a crash after each step. Copied into the release's tree with `-to`, it runs that release's agent and client |
+
+Also run, from outside the repository: the upgrade from ce0ed8b with that release's `worker` and customer commands, a drill of placers' kills,
+pauses and isolation on S3, and five scenes on servers built with the race detector. **No promise was broken.** The faults all cost time:
+
+| fault | seen as | now |
+|---|---|---|
+| a keeper that only shook hands was seated again every 4 s | work stopped for half of the time, and no placer was fit | it must answer first |
+| a placer that woke from a pause benched an innocent keeper | one peer fewer for a minute | there is no benching |
+| a second keeper that never lent was not benched, nor one that took 1.5 s | 0 to 5 reports a second, from 2,500, for 30 s at a time | a late keeper is given up after 3 s |
+| a frozen keeper made the other placers unfit | its machines moved after 13 to 22 s, against 4 to 8 s in ce0ed8b | loans do not count against fitness |
+| giving up after 3 s, whatever the cause, starved the keepers' loads | the third row below | only if the store is quick |
+
+Six placers, 300 machines and a job of 180 MB, with the store's whole output capped. Seconds and MB delivered, one run each:
+
+| | 10 MB/s | 30 MB/s |
+|---|---|---|
+| no sharing (ce0ed8b) | 14% done after 100 s | 39, 1,095 |
+| benching | 40, 369 | 15, 367 |
+| giving up after 3 s | 67, 657 | 22, 629 |
+| giving up if the store is quick | 28, 254 | 12, 260 |
+
+Of nine bugs planted in the new code, two always passed their packages' tests: a gate that never marks a hand as sent again, and an audit that
+loses a dispute among its neighbours. Both now have tests. The first also passed this check, which compared all forgeries with all deals:
+the forger was soon shunned, and the rest of the job hid the repeats. It now compares them for each group.
 
 ## The dishonest placer
 
