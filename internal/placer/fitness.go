@@ -61,16 +61,14 @@ type watchedSupply struct {
 	hands                  uint64
 }
 
-// Append first borrows from other placers, unless the hand is being sent again.
+// Append first borrows from other placers.
 // A slow lender says nothing about this placer, so that wait is not watched: see WasSlow.
 func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, again bool) ([]byte, error) {
 	if full, ok := w.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
 	hand := supply.NewHand(job, groups)
-	if !again {
-		w.Borrow(ctx, hand)
-	}
+	w.Borrow(ctx, hand, again)
 	return w.watch(ctx, func() ([]byte, error) { return w.Complete(ctx, dst, hand) })
 }
 

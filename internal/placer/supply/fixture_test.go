@@ -28,6 +28,7 @@ type remote struct {
 	blob.Store
 	down, hung atomic.Bool
 	getTakes   time.Duration
+	drips      bool
 }
 
 func (r *remote) trouble(ctx context.Context) error {
@@ -46,7 +47,11 @@ func (r *remote) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 		return nil, err
 	}
 	time.Sleep(r.getTakes)
-	return r.Store.Get(ctx, key)
+	body, err := r.Store.Get(ctx, key)
+	if err == nil && r.drips {
+		body = dripping{body, ctx}
+	}
+	return body, err
 }
 
 func (r *remote) ReadAt(ctx context.Context, key string, p []byte, off int64) error {

@@ -57,5 +57,5 @@ func (s *Supply) deliversQuickly(f *shelf) bool {
 	return err == nil && size.(uint32) >= f.Size/2
 }
 
-// WasSlow reports whether, since the last call, a loan has been late and the store slow too.
+// WasSlow reports whether, since the last call, the store has been slow while a hand waited to be borrowed.
 func (s *Supply) WasSlow() bool { return s.probeFailed.Swap(false) }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -145,7 +146,7 @@ func (s *Supply) read(ctx context.Context, k *stock, f *shelf, group uint32, roo
 		return record, nil
 	}
 	record, err = s.readRanged(ctx, k, f, group, room)
-	if record != nil && (kept || s.hasRoomForCopies()) {
+	if record != nil && (kept || f.stripe.isGivenUp(time.Now()) && s.hasRoomForCopies()) {
 		s.chargeRent(k, f, requestBytes+len(record.bytes))
 	}
 	return record, err

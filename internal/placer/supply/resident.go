@@ -146,16 +146,22 @@ func (s *Supply) readWhole(f *shelf) ([]byte, error) {
 		}
 		return mapFile(path, int(f.Size))
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	// A load that shares a slow store with hundreds of others may take any time, so long as it moves.
+	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
+	stalled := time.AfterFunc(storeTimeout, cancel)
+	defer stalled.Stop()
 	body, err := s.store.Get(ctx, f.key())
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = body.Close() }()
 	data, err := mapMemory(int(f.Size))
-	if err == nil {
-		_, err = io.ReadFull(body, data)
+	for part := range slices.Chunk(data, requestBytes) {
+		if _, err = io.ReadFull(body, part); err != nil {
+			break
+		}
+		stalled.Reset(storeTimeout)
 	}
 	return data, err
 }

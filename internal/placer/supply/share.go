@@ -20,6 +20,8 @@ const (
 
 	// loanBytes is to a request to another placer what requestBytes is to one to the store.
 	loanBytes = 16 << 10
+	// A detour is a hand that goes round its keeper. They are few unless the store is slow, and then it is better spent on the keepers' loads.
+	detoursAtOnce, detoursWaiting = 2, 32
 	// One loan in auditEvery has a record compared with the store's.
 	auditEvery = 64
 )
@@ -65,17 +67,17 @@ func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32)
 
 // Borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
 //
-// A placer cannot tell a forged record from a true one, but its machine can, and then asks again.
-// So a hand that is sent again must not be borrowed.
-func (s *Supply) Borrow(ctx context.Context, h *Hand) {
-	if s.keepers.Others() == 0 {
+// A placer cannot tell a forged record from a true one, but its machine can, and then asks again. So a hand that is
+// sent again is left to the store, unless others are going that way: after a stall the whole fleet asks again.
+func (s *Supply) Borrow(ctx context.Context, h *Hand, again bool) {
+	if s.keepers.Others() == 0 || again && s.detours.present.used.Load() < detoursAtOnce {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	opening, stop := context.WithTimeout(ctx, probeTime) // after which Complete waits for the manifest, where that is noticed
-	defer stop()
-	k, err := s.open(opening, h.job)
+	slow := time.AfterFunc(probeTime, func() { s.probeFailed.Store(true) })
+	k, err := s.open(ctx, h.job)
+	slow.Stop()
 	if err == nil && !s.askKeepers(ctx, k, h) && ctx.Err() == nil {
 		s.askKeepers(ctx, k, h)
 	}
@@ -138,12 +140,13 @@ func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Han
 	ctx, stop := s.whileWorthWaiting(ctx, k.shelfOf(groups[0]))
 	defer stop()
 	lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups)
-	if allEmpty := len(lent.space) == len(groups); allEmpty || err != nil && errors.Is(context.Cause(ctx), errLateKeeper) {
+	noRoom, failed := len(lent.space) == len(groups), err == nil && len(lent.space) == 0
+	if noRoom || failed && s.deliversQuickly(k.shelfOf(groups[0])) || err != nil && errors.Is(context.Cause(ctx), errLateKeeper) {
 		for _, group := range groups {
 			k.shelfOf(group).stripe.giveUp(time.Now())
 		}
 	}
-	if err != nil || len(lent.space) == 0 {
+	if err != nil || failed {
 		return err
 	}
 	r, audited := codec.NewReader(lent.space), rand.IntN(auditEvery*len(groups))

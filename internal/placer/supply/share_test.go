@@ -69,7 +69,7 @@ func newBorrower(t *testing.T, caches ...int64) (*fixture, succession) {
 
 func (f *fixture) AppendShared(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
 	hand := NewHand(job, groups)
-	f.Borrow(ctx, hand)
+	f.Borrow(ctx, hand, false)
 	return f.Complete(ctx, dst, hand)
 }
 
@@ -192,6 +192,38 @@ func TestOnlyAFewHandsAtOnceGoRoundAKeeperThatTheStoreHasFailed(t *testing.T) {
 			t.Errorf("%d reads are at the store", reads)
 		}
 		hands.Wait()
+	})
+}
+
+func TestAKeeperThatOnlyItsOwnStoreFailsIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0)
+		keepers[0].store.(*remote).down.Store(true)
+		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+		f.deliverShared(j, 1)
+		if f.deliverShared(j, 2); keepers[0].loans.Load() != 1 {
+			t.Errorf("it was asked %d times", keepers[0].loans.Load())
+		}
+	})
+}
+
+func TestHandsThatAreSentAgainAreBorrowedOnlyWhileOthersWaitForTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0)
+		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+		f.deliver(j, 0)
+		f.remote.hung.Store(true)
+		for group := range uint32(10) {
+			go func() {
+				hand := NewHand(j.name, []uint32{group})
+				f.Borrow(t.Context(), hand, true)
+				_, _ = f.Complete(t.Context(), nil, hand)
+			}()
+			synctest.Wait()
+			if loans := keepers[0].loans.Load(); loans != max(0, int64(group)+1-detoursAtOnce) {
+				t.Fatalf("%d hands made %d loans", group+1, loans)
+			}
+		}
 	})
 }
 

@@ -100,8 +100,7 @@ func New(store blob.Store, options Options) *Supply {
 	s.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
 	s.packCount.limit, s.indexes.limit, s.loads.limit, s.audits.limit = maxResident, indexBytes, parallelLoads, parallelLoads
 	s.hands, s.singles, s.earlyLoads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
-	// Hands that go round their keepers are few, unless the store is slow and machines ask again. Then it must go to the keepers.
-	s.detours = newLine(2, 16384)
+	s.detours = newLine(detoursAtOnce, detoursWaiting)
 	s.stocks.Store(&map[Job]*stock{})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.tend)

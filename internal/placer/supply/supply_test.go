@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"capline/internal/codec"
 	"capline/internal/ident"
 	"capline/internal/pack"
+	"capline/internal/sleep"
 )
 
 func TestRecordsArriveInOrderColdAndResident(t *testing.T) {
@@ -334,4 +336,31 @@ func TestACacheOfCopiesStopsGrowingWhileMemoryIsShort(t *testing.T) {
 	if f.deliver(j, 199); !f.isResident(j, 0) || f.isResident(j, 199) {
 		t.Errorf("only the first pack should be resident: %+v", f.Stats())
 	}
+}
+
+// dripping delivers 100 KB a second.
+type dripping struct {
+	io.ReadCloser
+	ctx context.Context
+}
+
+func (d dripping) Read(p []byte) (int, error) {
+	p = p[:min(len(p), 64<<10)]
+	if !sleep.For(d.ctx, time.Duration(len(p))*10*time.Microsecond) {
+		return 0, d.ctx.Err()
+	}
+	return d.ReadCloser.Read(p)
+}
+
+func TestALoadMayOutlastTheStoresTimeoutWhileItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		f.SetPlacers(1)
+		f.remote.drips = true
+		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
+		_, _ = f.Append(t.Context(), nil, j.name, []uint32{5}) // which does not wait so long
+		if time.Sleep(storeTimeout / 2); !f.isResident(j, 5) {
+			t.Errorf("%+v", f.Stats())
+		}
+	})
 }
