@@ -121,7 +121,7 @@ Every run is also held to all the checks above.
 |---|---|
 | the storm | the same faults, and placers cut off from each other |
 | bad keepers | none can be reached; one stops, freezes, is cut off, or its store hangs; a mock with a placer's config is slow, silent, babbles, forges one group in 25, or forges all; two never lend |
-| delivery | each pack is loaded once; keepers have no room; records are over 1 MiB; a store of 6 MB/s delivers at most 1.5 times the input |
+| delivery | each pack is loaded once; a forged record is lent once to each machine; keepers have no room; records are over 1 MiB; a store of 6 MB/s delivers at most 1.5 times the input |
 | thin links | six customers upload at 1.2 MB/s through one placer, which crashes |
 | the upgrade | ledgers first, and placers first, with a crash after each step. Copied into the release's tree with `-to`, it runs that release's agent and client |
 
@@ -135,6 +135,7 @@ pauses and isolation on S3, and five scenes on servers built with the race detec
 | a second keeper that never lent was not benched, nor one that took 1.5 s | 0 to 5 reports a second, from 2,500, for 30 s at a time | a late keeper is given up after 3 s |
 | a frozen keeper made the other placers unfit | its machines moved after 13 to 22 s, against 4 to 8 s in ce0ed8b | loans do not count against fitness |
 | giving up after 3 s, whatever the cause, starved the keepers' loads | the third row below | only if the store is quick |
+| a keeper whose own store refused it was never given up | with 20 ms a request and no room for copies, 30 s for a job of 4 s | it is given up likewise |
 
 Six placers, 300 machines and a job of 180 MB, with the store's whole output capped. Seconds and MB delivered, one run each:
 
@@ -147,7 +148,9 @@ Six placers, 300 machines and a job of 180 MB, with the store's whole output cap
 
 Of nine bugs planted in the new code, two always passed their packages' tests: a gate that never marks a hand as sent again, and an audit that
 loses a dispute among its neighbours. Both now have tests. The first also passed this check, which compared all forgeries with all deals:
-the forger was soon shunned, and the rest of the job hid the repeats. It now compares them for each group.
+the forger was soon shunned, and the rest of the job hid the repeats. A bound for each group caught it. That bound then failed, with 5 loans
+for 2 machines, once resent hands were allowed to borrow while two others go round their keepers. It now runs on a fleet of two machines,
+where that cannot happen, and allows one loan a machine where it had allowed two.
 
 ## The dishonest placer
 

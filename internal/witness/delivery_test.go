@@ -120,6 +120,39 @@ func TestASlowStoreStillDeliversAJobAboutOnce(t *testing.T) {
 	finish()
 }
 
+// With two machines no more than one other hand can be going round its keeper, so one that is sent again is never borrowed.
+func TestAForgedRecordIsLentOnceToEachMachine(t *testing.T) {
+	r := newRecorder(t, clustertest.Start(t, localcluster.Options{Blobs: startS3(t)()}), *firstSeed)
+	var keepers []*keeper
+	for range 8 {
+		keepers = append(keepers, r.startKeeper(forges(5)))
+	}
+	r.awaitPeers(r.cluster.Placers, len(keepers)+1)
+	working, stopWork := context.WithCancel(r.ctx)
+	f := &fleet{recorder: r, ctx: working}
+	defer f.running.Wait()
+	defer stopWork()
+	machines := len(f.start(f.enroll("home", 2, 1), honest))
+	r.paddings = []int{30_000}
+	customer := r.connect(r.cluster.CustomerToken, patience)
+	for dice, forgeries := r.dice(1), 0; forgeries < 10; {
+		o, err := r.prepare(dice, 40, client.JobOptions{Cap: 1, MergeMargin: 1, NoCombine: true})
+		must(t, err)
+		must(t, r.submit(customer, o))
+		must(t, r.follow(customer, o, dice, nil))
+		lent := map[uint32]int{}
+		for _, k := range keepers {
+			for _, group := range k.requests()[o.ID()] {
+				if lent[group]++; lent[group] > machines {
+					t.Fatalf("group %d was borrowed again", group)
+				} else if group%5 == 0 {
+					forgeries++
+				}
+			}
+		}
+	}
+}
+
 // Six customers send two packs each through one placer, which has memory for eight, and which crashes meanwhile.
 func TestUploadsOverThinLinksArriveWhole(t *testing.T) {
 	store := startS3(t)()

@@ -43,7 +43,7 @@ func TestABadKeeperIsDealtWithAsTheManualSays(t *testing.T) {
 		"its store hangs": aKeepersStoreHangs,
 		"it is silent":    aKeeperIsSilent,
 		"it babbles":      func(s *saboteur, _ servers) { s.awaitJobsOf(s.startKeeper(babbles), 3) },
-		"it forges some":  aKeeperForgesSome,
+		"it forges some":  func(s *saboteur, _ servers) { s.awaitJobsOf(s.startKeeper(forges(25)), 3) },
 		"it forges all":   aKeeperForgesAll,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -173,34 +173,6 @@ func aKeeperIsSilent(s *saboteur, all servers) {
 	if jobs := len(k.requests()); jobs > 0 {
 		s.t.Errorf("a placer that never answered was made the keeper of %d jobs", jobs)
 	}
-}
-
-// aKeeperForgesSome forges too little to be shunned soon. A hand that is sent again is never borrowed, so the keeper is
-// asked for a group once for each deal. A machine may be dealt a task for a second time, as when its clone has dropped it.
-func aKeeperForgesSome(s *saboteur, _ servers) {
-	k := s.startKeeper(forges(25))
-	s.awaitJobsOf(k, 3)
-	k.stop()
-	finished := s.finished()
-	s.write(func(h *History) {
-		for id, groups := range k.requests() {
-			asked, dealt := map[ident.Task]int{}, map[ident.Task]set[ident.Machine]{}
-			for _, group := range groups {
-				asked[ident.GroupTask(group)]++
-			}
-			for _, hand := range h.Jobs[id].Hands {
-				for _, grant := range hand.Grants {
-					add(dealt, grant.Task, hand.Machine)
-				}
-			}
-			for task, times := range asked {
-				if finished[id] && times > 2*len(dealt[task]) { // other jobs have hands on their way
-					s.t.Errorf("%v was borrowed %d times for %d machines", task, times, len(dealt[task]))
-					return
-				}
-			}
-		}
-	})
 }
 
 func aKeeperForgesAll(s *saboteur, all servers) {
