@@ -36,7 +36,10 @@ type placer interface {
 type product struct{ *supply.Supply }
 
 func (p product) appendRecord(ctx context.Context, dst []byte, j *storedJob, group uint32) ([]byte, error) {
-	return p.Append(ctx, dst, j.name, []uint32{group})
+	if full, atHand := p.TryAppend(dst, j.name, []uint32{group}); atHand {
+		return full, nil
+	}
+	return p.Complete(ctx, dst, supply.NewHand(j.name, []uint32{group}))
 }
 
 func (p product) close() { p.Close() }

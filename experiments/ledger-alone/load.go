@@ -177,7 +177,10 @@ func (l *lane) receive(ctx context.Context, verdict *wire.Verdict, now time.Time
 // attempt opens each group with its key, which proves the key and gives the witness, and makes up a result.
 func (l *lane) attempt(ctx context.Context, m *machine, verdict *wire.Verdict) {
 	l.hands++
-	l.record = must(l.work.records.Append(ctx, l.record[:0], supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, verdict.Groups))
+	job, atHand := supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, false
+	if l.record, atHand = l.work.records.TryAppend(l.record[:0], job, verdict.Groups); !atHand {
+		l.record = must(l.work.records.Complete(ctx, l.record, supply.NewHand(job, verdict.Groups)))
+	}
 	records, rank := codec.NewReader(l.record), l.work.rank[verdict.Job]
 	m.results = slices.Grow(m.results, *tasks*resultSize)
 	for _, grant := range l.reply.Grants {

@@ -146,7 +146,7 @@ func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
 		delayed := 0
 		for range 300 {
 			began := time.Now()
-			if f.deliverShared(j, 0, j.Groups-1); time.Since(began) > loanPatience {
+			if f.deliverShared(j, 0, j.Groups-1); time.Since(began) > 3*time.Second { // as the manual says
 				t.Fatalf("a hand took %v", time.Since(began))
 			} else if time.Since(began) > 0 {
 				delayed++
