@@ -14,6 +14,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [shard-time-and-hands.md](shard-time-and-hands.md) | Time counts only while a shard serves, deadlines belong to hands, and benching starts at once. |
 | [hand-size.md](hand-size.md) | Hands and deadlines go only by timings that can be trusted, and a step in the log turns on new rules. |
 | [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function, or against a task. |
+| [idle-machines.md](idle-machines.md) | Bad machines are the idle ones, so a job waits for the fleet before it believes them. |
 | [given-back.md](given-back.md) | A job is held for lack of memory only if it fits nowhere, and small machines still rest. |
 | [lottery.md](lottery.md) | Idle machines are parked and woken by lot, with one chance for each enrollment. |
 | [steering.md](steering.md) | A card that is put back goes by invitation, since polling beat the lottery. |
@@ -40,6 +41,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [even-placers.md](even-placers.md) | Why machines gathered on some placers, and how they move now. |
 | [overload.md](overload.md) | A machine keeps its connection until a fit placer gives it another, since leaving kept an overload going. |
 | [ciphertext-delivery.md](ciphertext-delivery.md) | Placers read ranges until a pack has earned its place in the cache, unless it is sure to. |
+| [shared-caches.md](shared-caches.md) | Each stripe of a job is loaded by one placer, and others go round it only if the store is quick. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |
 | [calls.md](calls.md) | Calls are sealed to the cluster and safe to replay, and share log entries. |
 | [certificates.md](certificates.md) | Certificates derive from the cluster's secret, name a role and renew themselves. |
@@ -51,6 +53,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 |---|---|
 | [intake.md](intake.md) | Rows are indexed, not buffered, and encodings are never guessed. |
 | [client.md](client.md) | A pack is noted before it is uploaded, which makes resuming safe. |
+| [slow-links.md](slow-links.md) | A slow upload leaves the placer's memory, and a client sends more at once only on a quick link. |
 | [functions.md](functions.md) | A byte for each document's result, one combine operation, and closing the sandbox's gaps. |
 | [memory.md](memory.md) | Jobs reserve memory at submit, and one whose results outgrow the ledgers is cancelled before they are killed. |
 | [command-line.md](command-line.md) | Partial results cannot pass for whole, `--cap 0.5` is refused, and a worker is steered over loopback. |

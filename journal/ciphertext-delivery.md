@@ -107,4 +107,6 @@ The two changes were not timed apart.
 ## How much memory the cache gets
 An eighth of the machine, with a floor of 2 GiB, does not hold the reference load's 2.3 GB of tiny groups on a placer of 16 GiB or less, and a job that does not fit
 falls back on ranged reads. It also ignored cgroups. Half of the memory alone would let four placers on one host take twice what there is. So the default is half,
-and a cache of copies stops growing while under a quarter of the machine is free. This came from arithmetic: no run compared the two defaults, and none reached the quarter.
+and a cache of copies stops growing while under a quarter of the machine is free. This came from arithmetic: no run compared the two defaults, and only a unit test reaches the quarter.
+
+With dozens of placers, each loading every job became the limit. See [shared-caches.md](shared-caches.md).

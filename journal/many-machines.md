@@ -5,9 +5,8 @@ SeaweedFS 4.18 as the blob store. Traffic went through tunnels that use the mach
 ledger. Processors can differ twofold between machines, and an fsync took under a millisecond. CPU is from `/proc`, and rates over
 time are from placers' counters, which include resends. Each row is one run.
 
-**The most machines in any run was 31.** Of 932 more that were asked for, 781 came, after 24 minutes. No time or budget was left to use
-them, so nothing was measured on a hundred machines or on a thousand. Six later requests for ten machines, over 100 minutes, all found none,
-so the fixes that these runs led to have been tried only [on one host](#the-same-loads-on-one-host).
+The first runs had at most 31 machines. Of 932 more that were asked for, 781 came, after 24 minutes, and no time or budget was left to use them.
+So **the largest runs had [a hundred machines](#a-hundred-machines), and nothing was measured on a thousand.**
 
 ## Faults
 `outside-faults.json` at 70fac13: 5,915 volunteers' machines, 3 million grants, an ideal of 147.6 s, and 19,000 grants a second when
@@ -95,15 +94,59 @@ all can. The client was changed to upload first the job with least left (`experi
 
 On one host `brackwater-tenth` did start earlier, with 140,000 hands dealt by 4 s against 129,000. But its p99 wait went from 13 ms to between 39 and 59. All 40,000 machines wake
 when the first job opens, and those waits are 0.85% of the run's, so any further 6,000 slow ones decide the percentile. Working beside the other uploads added about that many.
-The gain that it was meant for could not be measured, so it came out. It is still the first thing to try on separate machines.
+The gain that it was meant for could not be measured, so it came out. On a hundred machines that start took 4 s, and the end of the run mattered more.
 
 Waking the fleet at a measured pace would take that wave out of the percentile too. It was not built: while any machine is parked, others may not walk in, so
 a limit on wakes would become a limit on all hands.
 
+## A hundred machines
+162 cores: five ledgers of four, 32 placers of two, 54 slices of one, eight for the store of two, and the coordinator. Each server had its own gateway to the store.
+Ten of them came first, and ran `outside-faults` in 192.9 s with every promise held. Its faults were a frozen placer, placers cut off from each other, a ledger cut off, a one-way partition,
+and a power cut of all ledgers and two of the three placers. The longest stall was 4.6 s.
+
+| | `many-hosts` with one document a group, just before 92ee7e8 | `many-hosts`, 73037ba | `many-hosts-tenfold`, f75907e and the fix below |
+|---|---|---|---|
+| input | 2.3 GB | 7 GB | 1.2 GB |
+| faults | 10% paused for 90 s, a merge, a ledger's power cut for good | the same | a merge |
+| promises | all held | all held | all held |
+| seconds, and the ideal | 206.2, 161.2 | 219.0, 161.2 | 295.3, 153.1 |
+| wait, median and p99 | 27 ms, 0.43 s | 38 ms, 0.65 s | 1.0 s, 4.5 s |
+| longest stall | 1.1 s | 1.4 s | 0.7 s |
+| largest ledger, and placer | 3.3 GiB, 435 MiB | 3.3 GiB, 954 MiB | 3.4 GiB, 1.3 GiB |
+
+On 31 machines the first took 303 s and the last 636. The store was larger this time too, so that gain is not all from [shared caches](shared-caches.md).
+The second spends its first 15 s on one customer's upload. The third was bound by the simulated fleet at about 120,000 grants a second:
+its machines were 100% busy, of which the slice itself had 23% and the rest went to tunnels, the kernel and the hypervisor. Ledgers and placers were about 70% busy.
+
+**Two runs failed on the way.** The first of the 7 GB ones [collapsed](shared-caches.md#a-late-keeper-four-tries). The first tenfold one finished its jobs in 294.5 s, but could not be checked, since some slices took over two minutes
+to stop. A stopped agent read its connection in a loop until another goroutine closed it, and 7,500 of them on one core kept that goroutine from running. On many cores it had never shown.
+
+## Scaling out again
+One-core ledgers as before, on the same hundred machines. Every promise held in every run. Figures are thousands of grants a second.
+
+| drill, placers for three ledgers, commit | 3 ledgers | 6 | 12 | of linear at 12 |
+|---|---|---|---|---|
+| short, 3, ce0ed8b | 324 | | 916 | 71% |
+| short, 3, three builds from 6567c25 to 92ee7e8 | 270 | | 809, 824, 947 | 80% |
+| short, 3, be64124 | 310 | 511 | 807 | 65% |
+| stream, 3, be64124 to 73037ba | 371 | | 1,215, 947 | 73% |
+| **stream, 5, 3791286** | 280, 302 | 541, 510 | 988, 902 | 81% |
+| the same, best 10 s | 423, 474 | 882, 893 | 1,616, 1,594 | 89% |
+
+**The start was blamed, and the end was the cause.** In the short drill the 48 jobs ended between 14 and 30 s. A job never moves, so the run ends with its slowest ledger, and with three ledgers every one holds every shard.
+The slowest was the directory's leader, whose process got 45% of its core against 53% for the others: the difference went to the kernel and the tunnel. Its profile was like another's, with `Apply` at 53% against 55%,
+and calls under 5%. A small deficit is magnified, since a ledger must apply four other shards' logs at their pace, and its own two get what is left.
+
+New jobs go to the emptiest shard, so a stream of them should even that out. The `stream` drills were written after the short one had missed, to test that. They are three times as long, and the slowest ledger still runs alone for the last 5 to 10 s.
+With three placers for three ledgers, placers were about 90% busy, so the last set has five. That gave 88% and 75% in its two pairs. Like runs differ by up to a quarter, so this meets 80% by less than its noise.
+The best 10 s flatter all sizes alike, since they fall in the first wave, when there is little to report.
+
+Not built: handing a saturated ledger's leadership to an idle follower. Followers apply everything too, so it would speed only the tail, by about 2 s in 30. Giving the directory's leader fewer jobs needs more jobs than shards to work.
+
 ## What would limit the next tenfold
 This is inference.
 
-1. **Input.** Where groups are tiny every placer loads every job, so the store's traffic is placers times input. Two designs would end that, and neither is built.
-   Placers could fetch hands from the peer that caches the job, which adds a hop and a protocol. Or each could send its machines to a few shards only, which shows each job fewer owners.
-2. **Placers.** Four million machines need about 300 at a limit of 20,000 open files, and a token holds 256 addresses. They would have to share DNS names.
-3. **Ledgers.** Three took about five cores in all at 160,000 one-task grants a second. Every shard keeps a session for every machine, and one directory hears every heartbeat.
+1. **Placers.** Four million machines need about 300 at a limit of 20,000 open files, and a token holds 256 addresses. They would have to share DNS names. Each would also check 300 peers a second.
+2. **The directory's leader.** It hears every heartbeat and passes on every call. Enrolling and connecting 400,000 machines kept its four cores about 90% busy, and their heartbeats alone about half.
+3. **Ledgers.** Every shard keeps a session for every machine, and sweeping them was a tenth of a ledger's time at 400,000.
+4. **Input at one task a request.** A loan for each grant is dear, so every placer takes a copy while it has room, and the store again delivers placers times input: 40 GB in the tenfold run.
