@@ -13,7 +13,7 @@ cache: fifty reference jobs with documents of only 40 bytes are 7 GB, and past t
 | a keeper for each job | Not built. One large job would leave through one network card. |
 | **a keeper for each stripe of 64 packs**, by rendezvous hashing | Most hands make one request. Placers need not agree on who is there: a difference costs one more copy. |
 
-**HTTP/2 or frames.** HTTP/2 gave flow control and cancellation for nothing, and was built first (`experiments/sharing/http2.patch`). The guess was 70 µs a loan, and it cost about 300,
+**HTTP/2 or frames.** HTTP/2 gave flow control and cancellation for nothing, and was built first (`experiments/sharing/http2.patch`). The guess was 70 µs a loan, and it cost 300 or more,
 as much as the store. With 12 placers on one busy host and ledgers at 12.0 µs a grant in both runs, placers took 20.4 µs with HTTP/2 and 10.1 with the frames that links already use.
 
 **When to take a copy.** A loan first counted as rent, like a ranged read. Twelve placers then loaded 10.8 GB, the last of it as the jobs ended. Demand is known, so now a loan is rent only

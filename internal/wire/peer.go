@@ -40,7 +40,7 @@ func (b *Borrow) Decode(body []byte) error {
 // A Loan answers a Borrow.
 type Loan struct {
 	ID uint64
-	// Records has each group's record as codec.AppendBytes writes it. One that is not lent is empty.
+	// Records is what supply.Lend appends.
 	Records []byte
 }
 

@@ -3,6 +3,7 @@ package peers
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 
 	"capline/internal/must"
 	"capline/internal/pki"
+	"capline/internal/placer/supply"
 	"capline/internal/rollcall"
 	"capline/internal/wire"
 )
@@ -58,5 +60,21 @@ func TestAKeeperThatIsShunnedKeepsNothingThoughItAnswers(t *testing.T) {
 func TestAKeeperThatAnswersKeepsItsStripes(t *testing.T) {
 	if runRounds(t, 2, answer, func(*peer) {}) != 1 {
 		t.Error("it lost them")
+	}
+}
+
+func TestABorrowerCanStopWaitingForAKeeperThatNeverLends(t *testing.T) {
+	near, far := net.Pipe()
+	p, asked := newPeer(netip.AddrPort{}, nil), make(chan error)
+	p.link.Store(newLink(near))
+	defer p.hangUp()
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		_, err := p.Lend(ctx, nil, supply.Job{}, []uint32{1})
+		asked <- err
+	}()
+	must.Get(wire.NewReader(far, wire.LinkBuffer, maxFrame).Next())
+	if stop(); !errors.Is(<-asked, context.Canceled) {
+		t.Error("the loan did not end with its context")
 	}
 }

@@ -107,7 +107,11 @@ type storedJob struct {
 }
 
 func (f *fixture) storeJob(number byte, groups uint32, recordBytes, packBytes int) storedJob {
-	j := packtest.Job{ID: ident.Job{number}, Groups: groups, PackBytes: packBytes, Size: func(group uint32) int { return recordBytes + int(group%13) }}
+	return f.storeSized(number, groups, packBytes, func(group uint32) int { return recordBytes + int(group%13) })
+}
+
+func (f *fixture) storeSized(number byte, groups uint32, packBytes int, size func(group uint32) int) storedJob {
+	j := packtest.Job{ID: ident.Job{number}, Groups: groups, PackBytes: packBytes, Size: size}
 	manifest, hash, err := j.Store(f.Context(), f.files)
 	if err != nil {
 		f.Fatal(err)

@@ -153,10 +153,12 @@ func (s *Supply) read(ctx context.Context, k *stock, f *shelf, group uint32, roo
 }
 
 // readKept takes a record from the cache alone, for a placer that counts on this one to keep it.
-// It returns nil for a pack that has no room.
 func (s *Supply) readKept(ctx context.Context, k *stock, f *shelf, group uint32, room *budget) (*buffer, error) {
+	if f.rent.Load() < 0 { // A loan that is refused stands for a ranged read, or a pack that had failed would never be tried again.
+		f.rent.Add(requestBytes)
+	}
 	if !s.awaitLoad(ctx, k, f) && !k.holds(f) {
-		return nil, nil
+		return nil, errNoRoom
 	}
 	return s.readResident(k, f, group, room)
 }

@@ -53,16 +53,21 @@ func (s *Supply) TryLend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 	return s.tryAppend(dst, job, groups, MaxLent)
 }
 
-// Lend is TryLend that waits for packs to load. It leaves empty the records of packs that have no room:
-// the borrower can read those from the store as cheaply itself. If the store has failed it, it appends nothing.
+// Lend is TryLend that waits for packs to load. It leaves empty the records of packs that have no room, and then
+// adds one more empty record: the borrower can read those from the store as cheaply itself.
+// If the store has failed it, it appends nothing.
 func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) []byte {
 	h := NewHand(job, groups)
 	h.room.limit = MaxLent
 	err := s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h, s.readKept) })
-	if full := h.appendTo(dst); err == nil {
+	switch full := h.appendTo(dst); {
+	case err == nil:
 		return full
+	case errors.Is(err, errNoRoom):
+		return codec.AppendLen(full, 0)
+	default:
+		return dst
 	}
-	return dst
 }
 
 // Borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
@@ -140,7 +145,7 @@ func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Han
 	ctx, stop := s.whileWorthWaiting(ctx, k.shelfOf(groups[0]))
 	defer stop()
 	lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups)
-	noRoom, failed := len(lent.space) == len(groups), err == nil && len(lent.space) == 0
+	noRoom, failed := len(lent.space) == len(groups)+1, err == nil && len(lent.space) == 0
 	if noRoom || failed && s.deliversQuickly(k.shelfOf(groups[0])) || err != nil && errors.Is(context.Cause(ctx), errLateKeeper) {
 		for _, group := range groups {
 			k.shelfOf(group).stripe.giveUp(time.Now())

@@ -125,6 +125,33 @@ func TestAKeeperWithNoRoomIsAskedOnceAndReadsNothing(t *testing.T) {
 	}
 }
 
+func TestARecordThatIsTooLargeToLendDoesNotEndTheLoans(t *testing.T) {
+	f, _ := newBorrower(t, 0)
+	j := f.storeSized(1, 10, pack.TargetBytes, func(group uint32) int { return 50<<10 + int(group/9)*MaxLent })
+	f.deliverShared(j, 9)
+	if f.deliverShared(j, 1); f.Stats().BorrowedRecords != 1 {
+		t.Errorf("%+v", f.Stats())
+	}
+}
+
+func TestAKeeperTriesAgainToLoadAPackThatFailed(t *testing.T) {
+	f := newFixture(t, false, 0)
+	f.SetPlacers(1)
+	j := f.storeJob(1, 200, 100, 8<<10)
+	f.deliver(j, 0) // for the manifest
+	f.remote.down.Store(true)
+	lent := f.Lend(t.Context(), nil, j.name, []uint32{199})
+	if f.remote.down.Store(false); len(lent) != 0 {
+		t.Fatalf("%d bytes came from a store that is down", len(lent))
+	}
+	for range penaltyReads {
+		lent = f.Lend(t.Context(), []byte("before"), j.name, []uint32{199})
+	}
+	if !bytes.Equal(lent, j.want(199)) {
+		t.Errorf("%+v", f.Stats())
+	}
+}
+
 func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
 	f, keepers := newBorrower(t, 0, 0)
 	j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
