@@ -4,7 +4,7 @@ package blobtest
 import (
 	"errors"
 	"fmt"
-	"net"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -65,24 +65,13 @@ func start(t testing.TB, dir string) (endpoint string) {
 		"-s3.port.iceberg=0", "-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=64",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
-	var held []net.Listener
-	for _, flag := range strings.Fields("master.port volume.port filer.port s3.port") {
-		for _, flag := range []string{flag, flag + ".grpc"} {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
-			held = append(held, listener)
-			args = append(args, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
-			if flag == "s3.port" {
-				endpoint = listener.Addr().String()
-			}
-		}
+	flags := strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc")
+	// weed names sockets in /tmp after its ports, and tests in other network namespaces see those but not the guards.
+	first := reservePorts(t, rand.IntN(blocks), len(flags))
+	for i, flag := range flags {
+		args = append(args, fmt.Sprintf("-%s=%d", flag, first+i))
 	}
 	log, err := os.Create(filepath.Join(dir, "log"))
-	for _, listener := range held {
-		err = errors.Join(err, listener.Close())
-	}
 	server := exec.Command("weed", args...)
 	server.Dir, server.Stdout, server.Stderr = dir, log, log
 	if err = errors.Join(err, server.Start(), log.Close()); err != nil {
@@ -91,8 +80,13 @@ func start(t testing.TB, dir string) (endpoint string) {
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
 		_ = server.Wait()
+		for i, flag := range flags {
+			if part, ok := strings.CutSuffix(flag, ".port.grpc"); ok {
+				_ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, first+i))
+			}
+		}
 	})
-	return endpoint
+	return loopback(first)
 }
 
 // prepare makes the bucket and proves it writable. The S3 port opens before there
