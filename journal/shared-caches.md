@@ -34,6 +34,7 @@ It stays because it is what lets 32 placers with 4 GiB caches serve 7 GB, and be
 ## A keeper is not trusted
 A placer cannot check a record, since only the machine has the key. So a forger could have failed any group for good, whichever placer its machine tried. The ledger now marks a hand that is
 sent again, and that is read from the store. One loan in 64 is also compared with the store, so that a forger is named and shunned. A shun is by port, so it can come back on another: it costs time, not answers.
+A certificate cannot name it instead. Placers may share one token, and each makes a new key at every start and every hour. A shun by host would take a forger's honest neighbours with it.
 
 ## A late keeper: four tries
 A keeper is late either by its own fault, or because the store is slow and it is still loading. The two want opposite answers.
@@ -49,3 +50,8 @@ The last is a recovery, but a slow one: the fleet could do 330,000. About a fift
 gateway caches the pack that is probed, which was not tested. Neither of the slow runs on 100 hosts was kept until its checks ended.
 
 A ranged read was considered as the probe. It is small enough to get through a saturated store, and would have answered "quick" in just the case that matters.
+
+## A hand of many loans
+A large hand is read about 384 KiB at a time, and each loan used to have 3 s of its own. A keeper that took 1.1 s a loan held a hand of 20 for 22 s, and its machine saw progress and stayed.
+The hand's loans now share the 3 s, and that hand takes at most 4 s. Only loans of over 1 s count. Counting all was not built: an honest keeper that loads a cold pack for each loan would be given up, and its borrowers would take copies.
+A first try still gave every loan 1 s. A probe is shared and ends when it ends, so it seldom fell in the last 0.1 s of a loan, and the hand took 12 s.

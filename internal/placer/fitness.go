@@ -63,12 +63,12 @@ type watchedSupply struct {
 
 // Append first borrows from other placers.
 // A slow lender says nothing about this placer, so that wait is not watched: see WasSlow.
-func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, again bool) ([]byte, error) {
+func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, history *supply.History) ([]byte, error) {
 	if full, ok := w.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
 	hand := supply.NewHand(job, groups)
-	w.Borrow(ctx, hand, again)
+	w.Borrow(ctx, hand, history)
 	return w.watch(ctx, func() ([]byte, error) { return w.Complete(ctx, dst, hand) })
 }
 

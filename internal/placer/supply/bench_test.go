@@ -33,3 +33,18 @@ func BenchmarkResident(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkBorrowed is both sides of a loan of one record, without the network.
+func BenchmarkBorrowed(b *testing.B) {
+	f, _ := newBorrower(b, 0)
+	f.packBytes.limit = 0 // or it would soon stop borrowing
+	j := f.storeJob(1, 1000, 1200, pack.TargetBytes)
+	var dst []byte
+	b.ReportAllocs()
+	for b.Loop() {
+		var err error
+		if dst, err = f.AppendShared(b.Context(), dst[:0], j.name, []uint32{rand.Uint32N(j.Groups)}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

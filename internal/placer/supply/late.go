@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"capline/internal/blob"
 )
 
 // A keeper is late either by its own fault, or because the store is slow and it is still loading. Going round it
@@ -15,18 +17,20 @@ const (
 	// so a placer knows that the store is slow before its machines look for another.
 	probeTime = time.Second
 	// loanPatience is how long a keeper has, while the store is quick. An honest one may first have to load its packs.
+	// A hand's loans share it. Those within probeTime are free, since the store need be no quicker.
 	loanPatience = 3 * time.Second
 )
 
 var errLateKeeper = errors.New("the keeper is late, and the store is not")
 
 // whileWorthWaiting returns a context that ends with errLateKeeper if a loan from the shelf's keeper should be given up.
-func (s *Supply) whileWorthWaiting(ctx context.Context, f *shelf) (_ context.Context, stop func()) {
+// waited is how long the hand has spent on slow loans before.
+func (s *Supply) whileWorthWaiting(ctx context.Context, f *shelf, waited time.Duration) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	began := time.Now()
-	probing := time.AfterFunc(probeTime, func() {
+	began, patience := time.Now(), loanPatience-waited
+	probing := time.AfterFunc(min(probeTime, patience-probeTime), func() {
 		for ctx.Err() == nil && s.ctx.Err() == nil {
-			if s.deliversQuickly(f) && time.Since(began) >= loanPatience {
+			if s.deliversQuickly(f) && time.Since(began) >= patience {
 				cancel(errLateKeeper)
 			}
 		}
@@ -48,7 +52,7 @@ func (s *Supply) deliversQuickly(f *shelf) bool {
 			_, err = io.Copy(io.Discard, body)
 			_ = body.Close()
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, blob.ErrNotFound) { // One job's loss is no reason to turn machines away.
 			s.probeFailed.Store(true)
 		}
 		<-ctx.Done()

@@ -50,8 +50,10 @@ func (s *Supply) Fitting(job Job, bytes int) int {
 	if k == nil {
 		return 0
 	}
-	return int(uint64(bytes) * uint64(k.groups) / k.bytes)
+	return k.fitting(bytes)
 }
+
+func (k *stock) fitting(bytes int) int { return int(uint64(bytes) * uint64(k.groups) / k.bytes) }
 
 // A Hand is some records on their way, for when TryAppend does not have them all.
 type Hand struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"capline/internal/pack"
+	"capline/internal/sleep"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	displaceRatio = 4
 	// penaltyReads is how many ranged reads a pack that failed must serve before it is loaded again.
 	penaltyReads = 64
+	// claimCheck is how often an early load looks whether a load that began in the background has ended.
+	claimCheck = 10 * time.Millisecond
 )
 
 var errNoRoom = errors.New("the cache is full")
@@ -43,7 +46,7 @@ func (s *Supply) SetPlacers(n int) { s.placers.Store(int64(n)) }
 // It waits for as long as ctx allows. Loads are slow when the store is at its limit, and readers that went
 // round them would then take from the loads the very capacity that would end the shortage.
 func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) (wanted bool) {
-	if k.refused.Load() || !s.paysToKeep(k) {
+	if k.refused.Load() || !s.paysToKeep(k, f) {
 		return false
 	}
 	for !k.holds(f) && f.rent.Load() >= 0 && ctx.Err() == nil {
@@ -59,16 +62,21 @@ func (s *Supply) awaitLoad(ctx context.Context, k *stock, f *shelf) (wanted bool
 }
 
 // paysToKeep reports whether this placer's stripes of a job fit, and their reads will cost more than their loads.
-// A group is read twice, and a keeper sees the reads of the placers that it shares with.
-func (s *Supply) paysToKeep(k *stock) bool {
-	placers, sharers, bytes := s.placers.Load(), int64(1+s.keepers.Others()), int64(k.bytes)
+// A group is read twice, and a keeper sees the reads of the placers that it shares with, if it can lend the pack.
+func (s *Supply) paysToKeep(k *stock, f *shelf) bool {
+	placers, sharers, bytes := s.placers.Load(), int64(1), int64(k.bytes)
+	if f.isLendable() {
+		sharers += int64(s.keepers.Others())
+	}
 	return placers > 0 && bytes/sharers <= s.packBytes.limit && 2*sharers*(int64(k.groups)*requestBytes+bytes) >= placers*bytes
 }
 
 func (s *Supply) loadEarly(k *stock, f *shelf) error {
-	return s.earlyLoads.run(s.ctx, func(context.Context) error {
-		if !f.claimed.CompareAndSwap(false, true) {
-			return nil
+	return s.earlyLoads.run(s.ctx, func(ctx context.Context) error {
+		for !f.claimed.CompareAndSwap(false, true) {
+			if k.holds(f) || !sleep.For(ctx, claimCheck) {
+				return ctx.Err()
+			}
 		}
 		if !s.reserve(k, f) {
 			f.claimed.Store(false)

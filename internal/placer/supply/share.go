@@ -17,6 +17,8 @@ import (
 const (
 	// MaxLent is the most bytes of records in one loan. For records that large, a request to the store adds little.
 	MaxLent = 1 << 20
+	// usualLent is the most that a loan asks for, in average records. The rest of MaxLent is for those above the average.
+	usualLent = MaxLent * 3 / 4
 
 	// loanBytes is to a request to another placer what requestBytes is to one to the store.
 	loanBytes = 16 << 10
@@ -70,37 +72,61 @@ func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32)
 	}
 }
 
+// A History is what has befallen a machine's hand, which may be read as several Hands in turn.
+type History struct {
+	// Again tells that it was sent before.
+	Again bool
+	// waited sums its slow loans.
+	waited time.Duration
+}
+
 // Borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
 //
 // A placer cannot tell a forged record from a true one, but its machine can, and then asks again. So a hand that is
 // sent again is left to the store, unless others are going that way: after a stall the whole fleet asks again.
-func (s *Supply) Borrow(ctx context.Context, h *Hand, again bool) {
-	if s.keepers.Others() == 0 || again && s.detours.present.used.Load() < detoursAtOnce {
+func (s *Supply) Borrow(ctx context.Context, h *Hand, history *History) {
+	if s.keepers.Others() == 0 || history.Again && s.detours.present.used.Load() < detoursAtOnce {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	slow := time.AfterFunc(probeTime, func() { s.probeFailed.Store(true) })
-	k, err := s.open(ctx, h.job)
-	slow.Stop()
-	if err == nil && !s.askKeepers(ctx, k, h) && ctx.Err() == nil {
-		s.askKeepers(ctx, k, h)
+	k := (*s.stocks.Load())[h.job]
+	if k == nil {
+		slow := time.AfterFunc(probeTime, func() { s.probeFailed.Store(true) })
+		k, _ = s.open(ctx, h.job) // Complete tries again, and reports a failure.
+		slow.Stop()
+	}
+	if k == nil {
+		return
+	}
+	began := time.Now()
+	if !s.askKeepers(ctx, k, h, history.waited) && ctx.Err() == nil {
+		s.askKeepers(ctx, k, h, history.waited)
+	}
+	if took := time.Since(began); took > probeTime {
+		history.waited += took
 	}
 }
 
-func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand) (allAnswered bool) {
+func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand, waited time.Duration) (allAnswered bool) {
 	var loans errgroup.Group
 	var err error
-	lenders := s.lenders(k, h)
-	for keeper, places := range lenders {
-		if delete(lenders, keeper); len(lenders) > 0 {
-			loans.Go(func() error { return s.borrowFrom(ctx, keeper, k, h, places) })
-		} else { // Most hands have one keeper, and need no goroutine.
-			err = s.borrowFrom(ctx, keeper, k, h, places)
+	lenders, most := s.lenders(k, h), max(1, k.fitting(usualLent))
+	for keeper, rest := range lenders {
+		for delete(lenders, keeper); len(rest) > 0; {
+			places := rest[:min(len(rest), most)]
+			if rest = rest[len(places):]; len(rest) > 0 || len(lenders) > 0 {
+				loans.Go(func() error { return s.borrowFrom(ctx, keeper, k, h, places, waited) })
+			} else { // Most hands make one loan, and need no goroutine.
+				err = s.borrowFrom(ctx, keeper, k, h, places, waited)
+			}
 		}
 	}
 	return loans.Wait() == nil && err == nil
 }
+
+// isLendable reports whether a pack's average record fits in a loan.
+func (f *shelf) isLendable() bool { return uint64(f.Size) <= uint64(f.Groups)*MaxLent }
 
 // isDetour reports whether completing a hand would go round a keeper that has not declined it.
 func (s *Supply) isDetour(h *Hand) bool {
@@ -120,7 +146,7 @@ func (s *Supply) lenders(k *stock, h *Hand) map[Keeper][]int {
 	var keeper Keeper
 	for place, group := range h.groups {
 		f := k.shelfOf(group)
-		if h.records[place] != nil || f == nil || f.data != nil {
+		if h.records[place] != nil || f == nil || f.data != nil || !f.isLendable() {
 			continue
 		}
 		if f.stripe != last {
@@ -135,14 +161,14 @@ func (s *Supply) lenders(k *stock, h *Hand) map[Keeper][]int {
 	return lenders
 }
 
-func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Hand, places []int) (err error) {
+func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Hand, places []int, waited time.Duration) (err error) {
 	groups := make([]uint32, len(places))
 	for i, place := range places {
 		groups[i] = h.groups[place]
 	}
 	lent := newBuffer()
 	defer lent.release()
-	ctx, stop := s.whileWorthWaiting(ctx, k.shelfOf(groups[0]))
+	ctx, stop := s.whileWorthWaiting(ctx, k.shelfOf(groups[0]), waited)
 	defer stop()
 	lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups)
 	noRoom, failed := len(lent.space) == len(groups)+1, err == nil && len(lent.space) == 0

@@ -3,6 +3,7 @@ package supply
 import (
 	"bytes"
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"capline/internal/ident"
 	"capline/internal/pack"
+	"capline/internal/sleep"
 )
 
 // A neighbour is another placer's supply, as its keeper.
@@ -18,6 +20,7 @@ type neighbour struct {
 	*Supply
 	forges, hangs, gone, shunned atomic.Bool
 	loans                        atomic.Int64
+	takes                        time.Duration
 }
 
 func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
@@ -27,6 +30,9 @@ func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint
 	}
 	if n.hangs.Load() {
 		<-ctx.Done()
+		return dst, ctx.Err()
+	}
+	if n.takes > 0 && !sleep.For(ctx, n.takes) {
 		return dst, ctx.Err()
 	}
 	dst = n.Supply.Lend(ctx, dst, job, groups)
@@ -53,7 +59,7 @@ func (all succession) Of(_ ident.Job, stripe int) Keeper {
 }
 
 // newBorrower returns a placer that keeps nothing, and a neighbour with each size of cache.
-func newBorrower(t *testing.T, caches ...int64) (*fixture, succession) {
+func newBorrower(t testing.TB, caches ...int64) (*fixture, succession) {
 	f := newFixture(t, false, 0)
 	var all succession
 	for _, cache := range caches {
@@ -69,7 +75,7 @@ func newBorrower(t *testing.T, caches ...int64) (*fixture, succession) {
 
 func (f *fixture) AppendShared(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
 	hand := NewHand(job, groups)
-	f.Borrow(ctx, hand, false)
+	f.Borrow(ctx, hand, new(History))
 	return f.Complete(ctx, dst, hand)
 }
 
@@ -134,6 +140,58 @@ func TestARecordThatIsTooLargeToLendDoesNotEndTheLoans(t *testing.T) {
 	}
 }
 
+func TestNoPlacerLoadsAPackForOthersIfItsRecordsAreTooLargeToLend(t *testing.T) {
+	f, keepers := newBorrower(t, 0, 0, 0)
+	j := f.storeJob(1, 6, MaxLent+1, pack.TargetBytes)
+	if f.deliverShared(j, 0, 5); keepers[0].loans.Load() != 0 {
+		t.Errorf("the keeper was asked: %+v", keepers[0].Stats())
+	}
+	for _, other := range keepers {
+		other.shunned.Store(true)
+	}
+	if f.deliverShared(j, 1); f.Stats().PackLoads != 0 {
+		t.Errorf("a keeper loaded a pack for one record: %+v", f.Stats())
+	}
+}
+
+func TestRecordsThatPassTheLimitOnlyTogetherAreAllBorrowed(t *testing.T) {
+	f, _ := newBorrower(t, 0)
+	j := f.storeJob(1, 12, MaxLent*2/5, pack.TargetBytes)
+	if f.deliverShared(j, 0, 3, 7, 11); f.Stats().BorrowedRecords != 4 {
+		t.Errorf("%+v", f.Stats())
+	}
+}
+
+// A placer is asked for a pack that it is copying when it follows a keeper that has stopped.
+func TestALoanWaitsForALoadThatRentHasStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		j := f.storeJob(1, 10, 100, 8<<10)
+		f.remote.getTakes = probeTime / 2
+		f.deliver(j, 0)
+		if f.SetPlacers(1); !f.isLoading() {
+			t.Fatal("the read did not start a load")
+		}
+		if lent := f.Lend(t.Context(), []byte("before"), j.name, []uint32{1}); !bytes.Equal(lent, j.want(1)) || f.Stats().PackLoads != 1 {
+			t.Errorf("it lent %q: %+v", lent, f.Stats())
+		}
+	})
+}
+
+func TestAMissingPackDoesNotPassForASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newBorrower(t, 0)
+		j := f.storeJob(1, 10, 100, 8<<10)
+		path, _ := f.packFile(j, 0)
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := f.AppendShared(t.Context(), nil, j.name, []uint32{1}); err == nil || f.WasSlow() {
+			t.Errorf("the store was called slow, or the read did not fail: %v", err)
+		}
+	})
+}
+
 func TestAKeeperTriesAgainToLoadAPackThatFailed(t *testing.T) {
 	f := newFixture(t, false, 0)
 	f.SetPlacers(1)
@@ -184,6 +242,46 @@ func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
 			t.Errorf("%d hands were delayed", delayed)
 		}
 	})
+}
+
+func TestABreakIsShortAgainOnceTheKeeperHasLongDoneWell(t *testing.T) {
+	var run stripe
+	now := time.Now()
+	for range 10 {
+		run.giveUp(now)
+		now = now.Add(run.lastBreak.Load().length)
+	}
+	for _, step := range []struct{ didWell, want time.Duration }{{longestBreak / 2, longestBreak}, {longestBreak, shortestBreak}} {
+		now = now.Add(step.didWell)
+		run.giveUp(now)
+		if now = now.Add(step.want); !run.isGivenUp(now.Add(-1)) || run.isGivenUp(now) {
+			t.Errorf("after %v of loans the break is %v", step.didWell, run.lastBreak.Load().length)
+		}
+	}
+}
+
+func TestTheSlowLoansOfOneHandShareItsPatience(t *testing.T) {
+	const helpings, ms = 20, time.Millisecond
+	for takes, givenUp := range map[time.Duration]bool{900 * ms: false, 1100 * ms: true, 1900 * ms: true, 2900 * ms: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, keepers := newBorrower(t, 0)
+			f.packBytes.limit = 0 // or it would soon stop borrowing
+			keepers[0].takes = takes
+			j, began := f.storeJob(1, helpings, 1000, pack.TargetBytes), time.Now()
+			var history History
+			for group := range j.Groups {
+				helping := NewHand(j.name, []uint32{group})
+				f.Borrow(t.Context(), helping, &history)
+				if got, err := f.Complete(t.Context(), []byte("before"), helping); !bytes.Equal(got, j.want(group)) {
+					t.Fatal(err)
+				}
+			}
+			if took, borrowed := time.Since(began), f.Stats().BorrowedRecords; givenUp && took > 4*time.Second || !givenUp && borrowed != helpings {
+				t.Errorf("at %v a loan, the hand took %v and borrowed %d records", takes, took, borrowed)
+			}
+			time.Sleep(probeTime)
+		})
+	}
 }
 
 func TestWhileTheStoreIsSlowBorrowersWaitForTheKeeperAndSaySo(t *testing.T) {
@@ -243,7 +341,7 @@ func TestHandsThatAreSentAgainAreBorrowedOnlyWhileOthersWaitForTheStore(t *testi
 		for group := range uint32(10) {
 			go func() {
 				hand := NewHand(j.name, []uint32{group})
-				f.Borrow(t.Context(), hand, true)
+				f.Borrow(t.Context(), hand, &History{Again: true})
 				_, _ = f.Complete(t.Context(), nil, hand)
 			}()
 			synctest.Wait()

@@ -30,8 +30,9 @@ func (s *spell) includes(now time.Time) bool { return s != nil && now.Sub(s.star
 func (t *stripe) isGivenUp(now time.Time) bool { return t.lastBreak.Load().includes(now) }
 
 // giveUp starts a break. The loans that fail during one were asked for before it, and do not lengthen it.
+// A keeper that has lent for as long as the longest break starts afresh.
 func (t *stripe) giveUp(now time.Time) {
-	if last := t.lastBreak.Load(); last == nil {
+	if last := t.lastBreak.Load(); last == nil || now.Sub(last.start) >= last.length+longestBreak {
 		t.lastBreak.CompareAndSwap(last, &spell{now, shortestBreak})
 	} else if !last.includes(now) {
 		t.lastBreak.CompareAndSwap(last, &spell{now, min(2*last.length, longestBreak)})
