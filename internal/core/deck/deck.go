@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"capline/internal/core/image"
+	"capline/internal/core/paged"
 	"capline/internal/ident"
 )
 
@@ -25,8 +26,8 @@ const (
 
 // A Deck is a multiset of tasks.
 type Deck struct {
-	cards []ident.Task
-	// withdrawn counts cards that are still in the slice but no longer count. Sweeping them
+	cards paged.List[ident.Task]
+	// withdrawn counts cards that are still in the list but no longer count. Sweeping them
 	// out together keeps a withdrawal cheap without an index from task to position.
 	withdrawn      map[ident.Task]int
 	withdrawnCount int
@@ -40,12 +41,7 @@ type Deck struct {
 // ForGroups returns a job's deck of group tasks, with so many cards for each.
 func ForGroups(seed ident.Hash, groups uint32, copies int) *Deck {
 	d := newDeck(seed, 'g')
-	d.cards = make([]ident.Task, 0, int(groups)*copies)
-	for group := range groups {
-		for range copies {
-			d.cards = append(d.cards, ident.GroupTask(group))
-		}
-	}
+	d.cards = paged.Of(int(groups)*copies, func(at int) ident.Task { return ident.GroupTask(uint32(at / copies)) })
 	return d
 }
 
@@ -61,12 +57,12 @@ func newDeck(seed ident.Hash, stream byte) *Deck {
 }
 
 // Len is the number of cards.
-func (d *Deck) Len() int { return len(d.cards) - d.withdrawnCount }
+func (d *Deck) Len() int { return d.cards.Len() - d.withdrawnCount }
 
 // Add puts in one more card for a task.
 func (d *Deck) Add(task ident.Task) {
 	if !d.forget(task) {
-		d.cards = append(d.cards, task)
+		d.cards.Append(task)
 	}
 }
 
@@ -86,29 +82,26 @@ func (d *Deck) Draw(may func(ident.Task) bool) (ident.Task, bool) {
 	if !found {
 		return 0, false
 	}
-	task, last := d.cards[at], len(d.cards)-1
-	d.cards[at] = d.cards[last]
-	d.cards = d.cards[:last]
+	task, last := *d.cards.Peek(at), d.cards.Len()-1
+	*d.cards.At(at) = *d.cards.Peek(last)
+	d.cards.Truncate(last)
 	d.draws++
 	d.sweep()
-	if last > SearchLimit && last < cap(d.cards)/2 {
-		d.cards = slices.Clone(d.cards)
-	}
 	return task, true
 }
 
 func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
-	for probe := range min(probes, len(d.cards)) {
-		if at := d.random(d.draws, probe, len(d.cards)); may(d.cards[at]) {
+	for probe := range min(probes, d.cards.Len()) {
+		if at := d.random(d.draws, probe, d.cards.Len()); may(*d.cards.Peek(at)) {
 			return at, true
 		}
 	}
-	if len(d.cards) > SearchLimit {
+	if d.cards.Len() > SearchLimit {
 		return 0, false
 	}
 	var fit []int
-	for at, task := range d.cards {
-		if may(task) {
+	for at := range d.cards.Len() {
+		if may(*d.cards.Peek(at)) {
 			fit = append(fit, at)
 		}
 	}
@@ -131,28 +124,31 @@ func (d *Deck) random(draw uint64, probe, n int) int {
 // and is for a caller that wants them in the processor's cache. The deck must have at least as many cards.
 func (d *Deck) Forecast(tasks []ident.Task) {
 	for i := range tasks {
-		tasks[i] = ident.Task(d.random(d.draws+uint64(i), 0, len(d.cards)-i))
+		tasks[i] = ident.Task(d.random(d.draws+uint64(i), 0, d.cards.Len()-i))
 	}
 	for i, at := range tasks {
-		tasks[i] = d.cards[at]
+		tasks[i] = *d.cards.Peek(int(at))
 	}
 }
 
 // Tasks returns the distinct tasks among the first so many cards, in order. Some may have been withdrawn.
 func (d *Deck) Tasks(limit int) []ident.Task {
-	tasks := slices.Clone(d.cards[:min(limit, len(d.cards))])
+	tasks := make([]ident.Task, min(limit, d.cards.Len()))
+	for at := range tasks {
+		tasks[at] = *d.cards.Peek(at)
+	}
 	slices.Sort(tasks)
 	return slices.Compact(tasks)
 }
 
 // InReach returns the tasks that the next draw can give, to anyone. Some may have been withdrawn.
 func (d *Deck) InReach() []ident.Task {
-	if len(d.cards) <= SearchLimit {
+	if d.cards.Len() <= SearchLimit {
 		return d.Tasks(SearchLimit)
 	}
 	tasks := make([]ident.Task, 0, probes)
 	for probe := range probes {
-		if task := d.cards[d.random(d.draws, probe, len(d.cards))]; d.withdrawn[task] == 0 {
+		if task := *d.cards.Peek(d.random(d.draws, probe, d.cards.Len())); d.withdrawn[task] == 0 {
 			tasks = append(tasks, task)
 		}
 	}
@@ -160,9 +156,17 @@ func (d *Deck) InReach() []ident.Task {
 }
 
 func (d *Deck) sweep() {
-	if d.withdrawnCount*sweepShare > len(d.cards) {
-		d.cards = slices.DeleteFunc(d.cards, d.forget)
+	if d.withdrawnCount*sweepShare <= d.cards.Len() {
+		return
 	}
+	kept := 0
+	for at := range d.cards.Len() {
+		if task := *d.cards.Peek(at); !d.forget(task) {
+			*d.cards.At(kept) = task
+			kept++
+		}
+	}
+	d.cards.Truncate(kept)
 }
 
 // forget cancels one withdrawal of the task, if there is one.
@@ -179,7 +183,7 @@ func (d *Deck) forget(task ident.Task) bool {
 
 // Visit saves or loads the deck.
 func (d *Deck) Visit(im *image.Image) {
-	image.Table(im, &d.cards, image.Int)
+	d.cards.Visit(im, image.Int)
 	image.Map(im, &d.withdrawn, image.Int)
 	image.Int(im, &d.withdrawnCount)
 	image.Int(im, &d.draws)

@@ -36,15 +36,20 @@ type Image struct {
 }
 
 // Capture takes what visit shows, and returns the function that writes it behind a header.
+// That function works once. Until it is called, the state may keep copies of what changes.
 func Capture(header string, visit func(*Image)) func(io.Writer) error {
 	captured := &Image{buf: []byte(header)}
 	visit(captured)
-	captured.later(func(*Image) {})
+	captured.Later(func(*Image) {})
 	return func(w io.Writer) error {
+		if captured.parts == nil {
+			return errors.New("a capture can be written only once")
+		}
 		im := &Image{out: w}
 		for _, part := range captured.parts {
 			part(im)
 		}
+		captured.parts = nil
 		im.flush()
 		return im.err
 	}
@@ -94,7 +99,8 @@ func (im *Image) Check(ok bool) bool {
 	return im.err == nil
 }
 
-func (im *Image) later(part func(*Image)) {
+// Later puts off a part of a save until the write, which runs it even if the stream has failed.
+func (im *Image) Later(part func(*Image)) {
 	if im.out != nil {
 		part(im)
 		return
@@ -115,8 +121,14 @@ func (im *Image) flush() {
 }
 
 func (im *Image) flushIfFull() {
-	if im.out != nil && len(im.buf) >= flushSize {
+	switch {
+	case len(im.buf) < flushSize:
+	case im.out != nil:
 		im.flush()
+	default:
+		// Letting a capture's buffer grow instead would touch five times the memory.
+		im.Later(func(*Image) {})
+		im.buf = make([]byte, 0, flushSize+flushSize/16)
 	}
 }
 
@@ -166,7 +178,7 @@ func Frozen(im *Image, b *[]byte) {
 	n := len(*b)
 	if Int(im, &n); !im.Loading() {
 		frozen := *b
-		im.later(func(im *Image) { im.Fixed(frozen) })
+		im.Later(func(im *Image) { im.Fixed(frozen) })
 		return
 	}
 	*b = nil
@@ -197,14 +209,19 @@ func JSON[T any](im *Image, v *T) {
 	}
 }
 
+// Each visits elements whose number is known.
+func Each[T any](im *Image, elements []T, visit func(*Image, *T)) {
+	for i := 0; i < len(elements) && im.err == nil; i++ {
+		visit(im, &elements[i])
+		im.flushIfFull()
+	}
+}
+
 // Slice visits each element.
 func Slice[T any](im *Image, s *[]T, visit func(*Image, *T)) {
 	n := len(*s)
 	if Int(im, &n); !im.Loading() {
-		for i := range *s {
-			visit(im, &(*s)[i])
-			im.flushIfFull()
-		}
+		Each(im, *s, visit)
 		return
 	}
 	*s = nil
@@ -219,12 +236,21 @@ func Slice[T any](im *Image, s *[]T, visit func(*Image, *T)) {
 
 // Table is Slice for a large slice without pointers: the capture only copies its memory.
 func Table[T any](im *Image, s *[]T, visit func(*Image, *T)) {
+	if !im.Loading() {
+		clone := slices.Clone(*s)
+		s = &clone
+	}
+	Growing(im, s, visit)
+}
+
+// Growing is Slice for a slice that is only ever appended to, and so needs no copy.
+func Growing[T any](im *Image, s *[]T, visit func(*Image, *T)) {
 	if im.Loading() {
 		Slice(im, s, visit)
 		return
 	}
-	clone := slices.Clone(*s)
-	im.later(func(im *Image) { Slice(im, &clone, visit) })
+	soFar := *s
+	im.Later(func(im *Image) { Slice(im, &soFar, visit) })
 }
 
 // Map visits each entry, in the order of the keys.

@@ -22,6 +22,7 @@ type sample struct {
 	frozen  []byte
 	mutable []byte
 	table   []uint32
+	growing []uint32
 	nested  map[uint32][]uint64
 	name    string
 }
@@ -33,14 +34,16 @@ func (s *sample) visit(im *image.Image) {
 	image.Frozen(im, &s.frozen)
 	image.Bytes(im, &s.mutable)
 	image.Table(im, &s.table, image.Int)
+	image.Growing(im, &s.growing, image.Int)
 	image.Map(im, &s.nested, func(im *image.Image, list *[]uint64) { image.Slice(im, list, image.Int) })
 	image.JSON(im, &s.name)
 }
 
 func newSample(size int) *sample {
-	s := &sample{-5, true, [2]byte{1, 2}, bytes.Repeat([]byte{3}, size), []byte{4}, nil, map[uint32][]uint64{9: {1}, 2: {1 << 63}, 5: nil}, "é"}
+	s := &sample{-5, true, [2]byte{1, 2}, bytes.Repeat([]byte{3}, size), []byte{4}, nil, []uint32{6}, map[uint32][]uint64{9: {1}, 2: {1 << 63}, 5: nil}, "é"}
 	for i := range size {
 		s.table = append(s.table, uint32(i))
+		s.nested[9] = append(s.nested[9], uint64(i))
 	}
 	return s
 }
@@ -63,6 +66,7 @@ func TestWhatLoadsIsTheStateAtTheCaptureAndNotAtTheWrite(t *testing.T) {
 		s := newSample(size)
 		write := image.Capture(header, s.visit)
 		s.number, s.fixed[0], s.mutable[0], s.table[0], s.nested[9][0] = 0, 0, 0, 7, 0
+		s.growing = append(s.growing, 8)
 		data := save(t, write)
 		if loaded, err := load(data); err != nil || !reflect.DeepEqual(loaded, newSample(size)) {
 			t.Fatalf("a sample of size %d loads differently: %v", size, err)

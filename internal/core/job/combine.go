@@ -24,7 +24,7 @@ type combines struct {
 	// pooled lists the accepted groups in the order of acceptance, of which the first covered are under a combine.
 	pooled  []uint32
 	covered uint32
-	// spans gives each combine's inputs as a stretch of pooled.
+	// spans gives each combine's inputs as a stretch of pooled. Both only grow, so a snapshot need not copy them.
 	spans []span
 	fanIn uint32
 	// faulty lists the combines that get no more cards, and are split at the next tick.
@@ -66,12 +66,16 @@ func (j *Job) fanInFor(owners, meanRoom int64) uint32 {
 	return uint32(max(1, min(exchange.MaxFanIn, meanRoom/3, owners/int64(8*j.quorum()))))
 }
 
+// reservePool makes room for every group at once, since dealing would have to wait while the pool moved.
+func (j *Job) reservePool() {
+	if groups := int(j.terms().Groups); j.terms().Combine && !j.Ended() && cap(j.pooled) < groups {
+		j.pooled = append(make([]uint32, 0, groups), j.pooled...)
+	}
+}
+
 func (j *Job) pool(group uint32) {
 	if !j.terms().Combine {
 		return
-	}
-	if len(j.pooled) == cap(j.pooled) {
-		j.pooled = slices.Grow(j.pooled, min(len(j.pooled)+1, int(j.terms().Groups)-len(j.pooled)))
 	}
 	j.pooled = append(j.pooled, group)
 	j.formCombines()
@@ -91,10 +95,11 @@ func (j *Job) formCombines() {
 
 func (j *Job) newCombine(inputs span) ident.Task {
 	id := ident.CombineTask(uint32(len(j.spans)))
-	j.spans, j.combineTasks = append(j.spans, inputs), append(j.combineTasks, task{})
+	j.spans = append(j.spans, inputs)
+	j.combineTasks.Append(task{})
 	j.unsettled++
 	for _, group := range j.inputs(id) {
-		j.groupTasks[group].combine = id.Index() + 1
+		j.task(ident.GroupTask(group)).combine = id.Index() + 1
 	}
 	j.note(transcript.Event{Kind: transcript.Combine, Task: id, List: j.inputs(id)})
 	return id

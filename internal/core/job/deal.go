@@ -86,7 +86,7 @@ func (j *Job) take(e ident.Enrollment, id ident.Task) {
 // Holds reports whether an enrollment that was dealt the task may have its keys again, and still has reason to.
 func (j *Job) Holds(e ident.Enrollment, id ident.Task) bool {
 	owner := j.owner(e)
-	if j.Ended() || j.overCap(owner) || !j.task(id).verdict.needsWork() {
+	if j.Ended() || j.overCap(owner) || !j.peek(id).verdict.needsWork() {
 		return false
 	}
 	a := j.attemptOf(owner, id)

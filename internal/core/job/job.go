@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"capline/internal/core/deck"
+	"capline/internal/core/paged"
 	"capline/internal/core/roster"
 	"capline/internal/core/transcript"
 	"capline/internal/ident"
@@ -47,10 +48,9 @@ type Job struct {
 func Open(world *World, order Order) *Job {
 	terms := order.Terms
 	j := &Job{world: world, order: &order, openedMs: world.WallMs}
-	j.groupTasks = make([]task, terms.Groups)
-	for i := range j.groupTasks {
-		j.groupTasks[i].cards = uint8(terms.Quorum())
-	}
+	fresh := task{cards: uint8(terms.Quorum())}
+	j.groupTasks = paged.Of(int(terms.Groups), func(int) task { return fresh })
+	j.reservePool()
 	j.unsettled = int(terms.Groups)
 	j.spilled, j.offers = map[ident.Task][]attempt{}, map[ident.Enrollment][]ident.Task{}
 	j.takingOver = map[ident.Enrollment]time.Duration{}

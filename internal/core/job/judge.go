@@ -44,7 +44,7 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, rep
 		return bearing
 	}
 	a := j.attemptOf(j.owner(e), id)
-	if j.Ended() || a == nil || !a.awaited() || j.task(id).verdict == split {
+	if j.Ended() || a == nil || !a.awaited() || j.peek(id).verdict == split {
 		return bearing
 	}
 	if a.stage() == lapsed && (j.world.Rules < ThirdRules || j.task(id).verdict.needsWork()) {
@@ -179,7 +179,8 @@ func votesFor(attempts []attempt, answer uint32) int {
 
 // settle brings a task's verdict and cards in line with its attempts. Every change to an attempt ends here.
 func (j *Job) settle(id ident.Task) {
-	t, attempts := j.task(id), j.attempts(id)
+	t := j.task(id)
+	attempts := j.attemptsIn(t, id)
 	tally := count(attempts)
 	switch t.verdict {
 	case open:
@@ -211,7 +212,8 @@ func (j *Job) settle(id ident.Task) {
 }
 
 func (j *Job) accept(id ident.Task, leader int) {
-	t, attempts := j.task(id), j.attempts(id)
+	t := j.task(id)
+	attempts := j.attemptsIn(t, id)
 	t.decided = uint8(leader)
 	j.setVerdict(id, accepted)
 	answer := attempts[leader].answer
@@ -287,7 +289,7 @@ func (j *Job) setVerdict(id ident.Task, v verdict) {
 	j.unsettled += change
 	// Nobody will take up a settled task again. The parts of a split one inherit its attempts.
 	if j.world.Rules >= ThirdRules && v != split {
-		for _, a := range j.attempts(id) {
+		for _, a := range j.attemptsIn(t, id) {
 			if a.stage() == lapsed || a.stage() == failed {
 				j.unanswered += int64(change) * int64(j.cost(id))
 			}
@@ -297,5 +299,6 @@ func (j *Job) setVerdict(id ident.Task, v verdict) {
 
 // result returns the accepted bytes of a task that has them.
 func (ts *tasks) result(id ident.Task) []byte {
-	return ts.answers.sealed(ts.attempts(id)[ts.task(id).decided].answer)
+	t := ts.peek(id)
+	return ts.answers.sealed(ts.attemptsIn(t, id)[t.decided].answer)
 }

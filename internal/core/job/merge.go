@@ -68,14 +68,15 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 	if accounts < 2 && found.exposure <= j.terms().Cap {
 		return found
 	}
-	isMember := make([]bool, members[len(members)-1]+1)
-	for _, e := range members {
-		isMember[e] = true
+	likely := newSieve(members)
+	isMember := func(e ident.Enrollment) bool {
+		_, is := slices.BinarySearch(members, e)
+		return is
 	}
 	// readings counts the members' attempts at a task: all of them, and those that are not void.
 	readings := func(id ident.Task) (all, live int) {
-		for _, a := range j.attempts(id) {
-			if e := a.enrollment(); int(e) < len(isMember) && isMember[e] {
+		for _, a := range j.attemptsIn(j.peek(id), id) {
+			if likely.passes(a) && isMember(a.enrollment()) {
 				if all++; a.stage() != void {
 					live++
 				}
@@ -83,8 +84,8 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 		}
 		return all, live
 	}
-	combined := make([]bool, len(j.combineTasks)+1)
-	for n := range j.combineTasks {
+	combined := make([]bool, j.combineTasks.Len()+1)
+	for n := range j.combineTasks.Len() {
 		id := ident.CombineTask(uint32(n))
 		all, live := readings(id)
 		combined[n+1] = all > 0
@@ -95,17 +96,46 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 			found.dependent = append(found.dependent, id)
 		}
 	}
-	for group := range j.terms().Groups {
-		all, live := readings(ident.GroupTask(group))
-		if all > 0 || combined[j.groupTasks[group].combine] {
-			found.groups = append(found.groups, group)
-		}
-		if live > 1 {
-			found.dependent = append(found.dependent, ident.GroupTask(group))
+	var suspects []uint32
+	for first, page := range j.groupTasks.Pages() {
+		suspects = likely.appendSuspects(suspects[:0], page, uint32(first), combined)
+		for _, group := range suspects {
+			id := ident.GroupTask(group)
+			all, live := readings(id)
+			if all > 0 || combined[j.peek(id).combine] {
+				found.groups = append(found.groups, group)
+			}
+			if live > 1 {
+				found.dependent = append(found.dependent, id)
+			}
 		}
 	}
 	found.exposure = uint32(len(found.groups))
 	return found
+}
+
+// A sieve passes the attempts of some enrollments, and of those that share their low bits.
+type sieve [1 << 16]bool
+
+func newSieve(members []ident.Enrollment) *sieve {
+	s := new(sieve)
+	for _, e := range members {
+		s[uint16(e)] = true
+	}
+	return s
+}
+
+func (s *sieve) passes(a attempt) bool { return s[uint16(a.enrollment())] }
+
+// appendSuspects appends the groups, counting from first, that the enrollments may have read. Dealing waits for this loop,
+// so it has no branch that turns on how far a task has got, or on a bound: the processor would guess half of those wrong.
+func (s *sieve) appendSuspects(groups []uint32, tasks []task, first uint32, combined []bool) []uint32 {
+	for i := range tasks {
+		if t := &tasks[i]; s.passes(t.inline[0]) || s.passes(t.inline[1]) || int(t.count) > len(t.inline) || combined[t.combine] {
+			groups = append(groups, first+uint32(i))
+		}
+	}
+	return groups
 }
 
 func (j *Job) joinAccounts(members []ident.Enrollment, found overlap) {

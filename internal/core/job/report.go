@@ -13,7 +13,7 @@ func (j *Job) Status() Status {
 		State: j.State(), Notice: j.notice,
 		Terms: *j.terms(), Limit: j.limit, Lifted: j.limit > j.terms().FirstLimit(),
 		Accepted: j.acceptedGroups, Failed: j.failedGroups,
-		Combines: uint32(len(j.combineTasks)), CombinesAccepted: j.acceptedCombines,
+		Combines: uint32(j.combineTasks.Len()), CombinesAccepted: j.acceptedCombines,
 		Grants: j.grants, Reads: uint64(j.reads), Owners: j.readers, LargestExposure: j.largestExposure,
 		Overruns: slices.Clone(j.overruns), Dependent: j.doubtedAs(rechecking), Disputed: j.doubtedAs(disputed),
 		OpenedMs: j.openedMs, EndedMs: j.endedMs,

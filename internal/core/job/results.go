@@ -23,13 +23,10 @@ type Result struct {
 // Results encodes, in order and in about maxBytes, the results of the tasks of from's kind, starting at from.
 // If more is true, the next page starts at next. A page may be empty even then.
 func (j *Job) Results(from ident.Task, maxBytes int) (page []byte, next ident.Task, more bool) {
-	total := len(j.groupTasks)
-	if from.IsCombine() {
-		total = len(j.combineTasks)
-	}
+	total := j.listOf(from).Len()
 	end := min(total, int(from.Index())+pageScan)
 	for next = from; int(next.Index()) < end && len(page) < max(1, maxBytes); next += 2 {
-		switch t := j.task(next); {
+		switch t := j.peek(next); {
 		case t.verdict.hasResult():
 			page = codec.AppendUint(codec.AppendUint(page, next), exchange.NoFailure)
 			page = codec.AppendBytes(codec.AppendBool(page, t.verdict == disputed), j.result(next))

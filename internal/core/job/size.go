@@ -2,7 +2,7 @@ package job
 
 // What a job's parts take in memory, in bytes.
 const (
-	// groupBytes is a group's task, cards and place in the pool, and the copy of the task that a snapshot makes.
+	// groupBytes is a group's task, cards and place in the pool, and the copy of the task that a slow snapshot may need.
 	groupBytes = 64
 	// spilledBytes is the attempts of a task with more than two.
 	spilledBytes = 96
@@ -21,6 +21,6 @@ func (t Terms) Reservation() int64 {
 
 // Bytes estimates the memory that the job takes now.
 func (j *Job) Bytes() int64 {
-	return int64(len(j.groupTasks)+len(j.combineTasks))*groupBytes + int64(len(j.spilled))*spilledBytes +
+	return int64(j.groupTasks.Len()+j.combineTasks.Len())*groupBytes + int64(len(j.spilled))*spilledBytes +
 		int64(len(j.answers.chunks))<<chunkBits + int64(len(j.Transcript()))*recordBytes + int64(len(j.accounts))*accountBytes
 }

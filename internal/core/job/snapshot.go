@@ -54,7 +54,9 @@ func Visit(im *image.Image, world *World, job **Job) {
 	j.overdue.visit(im)
 	j.holds.visit(im)
 	j.transcript.Visit(im)
-	im.Check(len(j.groupTasks) == int(j.terms().Groups) && len(j.spans) == len(j.combineTasks))
+	if im.Check(j.groupTasks.Len() == int(j.terms().Groups) && len(j.spans) == j.combineTasks.Len()) && im.Loading() {
+		j.reservePool()
+	}
 }
 
 func (b *budget) visit(im *image.Image) {
@@ -65,8 +67,8 @@ func (b *budget) visit(im *image.Image) {
 }
 
 func (ts *tasks) visit(im *image.Image) {
-	image.Table(im, &ts.groupTasks, visitTask)
-	image.Table(im, &ts.combineTasks, visitTask)
+	ts.groupTasks.Visit(im, visitTask)
+	ts.combineTasks.Visit(im, visitTask)
 	image.Map(im, &ts.spilled, func(im *image.Image, attempts *[]attempt) { image.Slice(im, attempts, visitAttempt) })
 	ts.answers.visit(im)
 	image.Int(im, &ts.unsettled)
@@ -97,8 +99,8 @@ func (c *cards) visit(im *image.Image) {
 }
 
 func (c *combines) visit(im *image.Image) {
-	image.Table(im, &c.pooled, image.Int)
-	image.Table(im, &c.spans, func(im *image.Image, s *span) { image.Ints(im, &s.start, &s.length) })
+	image.Growing(im, &c.pooled, image.Int)
+	image.Growing(im, &c.spans, func(im *image.Image, s *span) { image.Ints(im, &s.start, &s.length) })
 	image.Slice(im, &c.faulty, image.Int)
 	image.Ints(im, &c.covered, &c.fanIn, &c.refusedRoom)
 	image.Ints(im, &c.combineDraws, &c.refusals, &c.stuckSurveys)

@@ -1,11 +1,14 @@
 package job
 
-import "capline/internal/ident"
+import (
+	"capline/internal/core/paged"
+	"capline/internal/ident"
+)
 
 // tasks is who has read what, and what came of it.
 type tasks struct {
-	groupTasks   []task
-	combineTasks []task
+	groupTasks   paged.List[task]
+	combineTasks paged.List[task]
 	// spilled holds all the attempts of the few tasks that have more than fit inline.
 	spilled map[ident.Task][]attempt
 	answers answers
@@ -93,16 +96,22 @@ func (a attempt) retakable() bool {
 	return a.stage() == lapsed || a.stage() == failed && !a.has(lastChance)
 }
 
-func (ts *tasks) task(id ident.Task) *task {
+func (ts *tasks) listOf(id ident.Task) *paged.List[task] {
 	if id.IsCombine() {
-		return &ts.combineTasks[id.Index()]
+		return &ts.combineTasks
 	}
-	return &ts.groupTasks[id.Index()]
+	return &ts.groupTasks
 }
 
+// peek is task for a caller that changes nothing. It is quicker, and sets nothing aside for a snapshot.
+func (ts *tasks) peek(id ident.Task) *task { return ts.listOf(id).Peek(int(id.Index())) }
+
+func (ts *tasks) task(id ident.Task) *task { return ts.listOf(id).At(int(id.Index())) }
+
 // attempts returns the task's attempts, which the caller may change in place.
-func (ts *tasks) attempts(id ident.Task) []attempt {
-	t := ts.task(id)
+func (ts *tasks) attempts(id ident.Task) []attempt { return ts.attemptsIn(ts.task(id), id) }
+
+func (ts *tasks) attemptsIn(t *task, id ident.Task) []attempt {
 	if int(t.count) > len(t.inline) {
 		return ts.spilled[id]
 	}
@@ -121,23 +130,25 @@ func (ts *tasks) addAttempt(id ident.Task, a attempt) {
 
 // attemptOf returns the owner's attempt at a task, preferring one that is not void, or nil if it has not read the task.
 func (j *Job) attemptOf(owner ident.Enrollment, id ident.Task) *attempt {
-	var found *attempt
-	attempts := j.attempts(id)
-	for i := range attempts {
-		if j.owner(attempts[i].enrollment()) == owner {
-			if found = &attempts[i]; found.stage() != void {
+	found := -1
+	for i, a := range j.attemptsIn(j.peek(id), id) {
+		if j.owner(a.enrollment()) == owner {
+			if found = i; a.stage() != void {
 				break
 			}
 		}
 	}
-	return found
+	if found < 0 {
+		return nil
+	}
+	return &j.attempts(id)[found]
 }
 
 // crosses reports whether an owner who worked on this task would be on both sides of a combine:
 // reading a group, and combining it.
 func (j *Job) crosses(owner ident.Enrollment, id ident.Task) bool {
 	if !id.IsCombine() {
-		covering := j.task(id).combine
+		covering := j.peek(id).combine
 		return covering != 0 && j.attemptOf(owner, ident.CombineTask(covering-1)) != nil
 	}
 	for _, group := range j.inputs(id) {

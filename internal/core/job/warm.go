@@ -30,7 +30,7 @@ func (j *Job) warmDraws() {
 // WarmTasks brings tasks into the cache.
 func (j *Job) WarmTasks(tasks []ident.Task) {
 	for _, id := range tasks {
-		t := j.task(id)
+		t := j.peek(id)
 		j.sink += t.inline[0].word + uint32(t.count) // the two ends, as a task may straddle two lines
 	}
 }
@@ -38,7 +38,7 @@ func (j *Job) WarmTasks(tasks []ident.Task) {
 // WarmAnswers brings into the cache the results that reports on these tasks will be compared with.
 func (j *Job) WarmAnswers(tasks []ident.Task) {
 	for _, id := range tasks {
-		if first := j.task(id).inline[0]; first.stage() == reported {
+		if first := j.peek(id).inline[0]; first.stage() == reported {
 			j.sink += uint32(j.answers.at(first.answer)[answerHeader-1])
 		}
 	}

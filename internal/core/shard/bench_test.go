@@ -2,9 +2,11 @@ package shard_test
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
+	"capline/internal/core/roster"
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 )
@@ -31,5 +33,35 @@ func BenchmarkApply(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(j.Status().Grants), "ns/grant")
 			})
 		}
+	}
+}
+
+// BenchmarkPause times the steps for which dealing waits, half way through a job.
+func BenchmarkPause(b *testing.B) {
+	for _, groups := range []uint32{600_000, 6_000_000} {
+		b.Run(fmt.Sprint(groups), func(b *testing.B) {
+			f := shardtest.New(1)
+			f.Work = fixedWork(200 * time.Millisecond)
+			f.Enroll(20_000, 1)
+			f.Enroll(2_000, 10)
+			j := f.Submit(shardtest.Terms(groups, groups/200))
+			f.RunUntil(time.Hour, func() bool { return j.Status().Accepted >= groups/2 })
+			b.Run("merge", func(b *testing.B) {
+				for b.Loop() {
+					j.PreviewMerge(roster.Merge{20_001, 20_002})
+				}
+			})
+			b.Run("capture", func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					write := f.Shard.Snapshot()
+					b.StopTimer()
+					if err := write(io.Discard); err != nil {
+						b.Fatal(err)
+					}
+					b.StartTimer()
+				}
+			})
+		})
 	}
 }

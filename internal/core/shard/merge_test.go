@@ -61,6 +61,24 @@ func TestAnOverrunHoldsTheJobWithTheExactGroupsUntilTheCustomerResumes(t *testin
 	checkResults(t, j)
 }
 
+func TestAMergeCountsItsOwnersReadsOnEveryPageAndNobodyElses(t *testing.T) {
+	f := shardtest.New(1)
+	f.Enroll(200, 2)
+	// The next owners share the low bits of their numbers with the first.
+	f.Enroll(1<<16-200, 0)
+	f.Enroll(200, 2)
+	j := f.Submit(shardtest.Terms(40_000, 4000))
+	if !f.RunUntil(time.Minute, func() bool { return j.Status().CombinesAccepted >= 100 }) {
+		t.Fatalf("%+v", j.Status())
+	}
+	for _, pair := range []roster.Merge{{1, 2}, {3, 1<<16 + 4}, {2, 1<<16 + 1}} {
+		f.Merge(pair...)
+		if charged, read := int(j.Exposure(pair[0])), f.Exposure(j.Order().ID, pair[0]); charged != read || read == 0 {
+			t.Errorf("%v read %d groups, and were charged for %d", pair, read, charged)
+		}
+	}
+}
+
 // agreeOn has enrollments 1 and 2 agree on a result for the job's only group, while its combine keeps the job open.
 func agreeOn(t *testing.T, sealed []byte) (*shardtest.Fleet, *job.Job) {
 	f := shardtest.New(1)

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -71,6 +72,40 @@ func TestAReplicaThatKeepsRestoringSnapshotsStaysIdentical(t *testing.T) {
 		f.Submit(terms[0])
 		f.Submit(terms[1])
 		f.Storm(20 * time.Second)
+	}
+}
+
+// Tables are not copied for a snapshot, so this finds a change that does not set aside what it replaces.
+func TestASnapshotKeepsItsMomentWhileTheStormGoesOn(t *testing.T) {
+	for seed := range uint64(20) {
+		f, terms := stormy(seed)
+		var writers sync.WaitGroup
+		var late []func()
+		commands := 0
+		f.Observe = func([]byte) {
+			if commands++; commands%11 != 0 || commands > 400 {
+				return
+			}
+			at, want, write := commands, snapshot(t, f.Shard), f.Shard.Snapshot()
+			check := func() {
+				var buf bytes.Buffer
+				if err := write(&buf); err != nil || !bytes.Equal(buf.Bytes(), want) {
+					t.Errorf("seed %d: the snapshot before command %d has changed (%v)", seed, at, err)
+				}
+			}
+			if at%2 == 0 {
+				writers.Go(check)
+			} else {
+				late = append(late, check)
+			}
+		}
+		f.Submit(terms[0])
+		f.Submit(terms[1])
+		f.Storm(20 * time.Second)
+		writers.Wait()
+		for _, check := range late {
+			check()
+		}
 	}
 }
 
