@@ -52,7 +52,7 @@ func Open(world *World, order Order) *Job {
 	j.groupTasks = paged.Of(int(terms.Groups), func(int) task { return fresh })
 	j.reservePool()
 	j.unsettled = int(terms.Groups)
-	j.spilled, j.offers = map[ident.Task][]attempt{}, map[ident.Enrollment][]ident.Task{}
+	j.offers = map[ident.Enrollment][]ident.Task{}
 	j.takingOver = map[ident.Enrollment]time.Duration{}
 	j.groupDeck = deck.ForGroups(order.Seed, terms.Groups, terms.Quorum())
 	j.combineDeck = deck.ForCombines(order.Seed)

@@ -180,7 +180,7 @@ func votesFor(attempts []attempt, answer uint32) int {
 // settle brings a task's verdict and cards in line with its attempts. Every change to an attempt ends here.
 func (j *Job) settle(id ident.Task) {
 	t := j.task(id)
-	attempts := j.attemptsIn(t, id)
+	attempts := j.peekAttempts(t)
 	tally := count(attempts)
 	switch t.verdict {
 	case open:
@@ -213,7 +213,7 @@ func (j *Job) settle(id ident.Task) {
 
 func (j *Job) accept(id ident.Task, leader int) {
 	t := j.task(id)
-	attempts := j.attemptsIn(t, id)
+	attempts := j.peekAttempts(t)
 	t.decided = uint8(leader)
 	j.setVerdict(id, accepted)
 	answer := attempts[leader].answer
@@ -289,7 +289,7 @@ func (j *Job) setVerdict(id ident.Task, v verdict) {
 	j.unsettled += change
 	// Nobody will take up a settled task again. The parts of a split one inherit its attempts.
 	if j.world.Rules >= ThirdRules && v != split {
-		for _, a := range j.attemptsIn(t, id) {
+		for _, a := range j.peekAttempts(t) {
 			if a.stage() == lapsed || a.stage() == failed {
 				j.unanswered += int64(change) * int64(j.cost(id))
 			}
@@ -300,5 +300,5 @@ func (j *Job) setVerdict(id ident.Task, v verdict) {
 // result returns the accepted bytes of a task that has them.
 func (ts *tasks) result(id ident.Task) []byte {
 	t := ts.peek(id)
-	return ts.answers.sealed(ts.attemptsIn(t, id)[t.decided].answer)
+	return ts.answers.sealed(ts.peekAttempts(t)[t.decided].answer)
 }

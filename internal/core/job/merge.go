@@ -75,7 +75,7 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 	}
 	// readings counts the members' attempts at a task: all of them, and those that are not void.
 	readings := func(id ident.Task) (all, live int) {
-		for _, a := range j.attemptsIn(j.peek(id), id) {
+		for _, a := range j.peekAttempts(j.peek(id)) {
 			if likely.passes(a) && isMember(a.enrollment()) {
 				if all++; a.stage() != void {
 					live++
@@ -96,18 +96,14 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 			found.dependent = append(found.dependent, id)
 		}
 	}
-	var suspects []uint32
-	for first, page := range j.groupTasks.Pages() {
-		suspects = likely.appendSuspects(suspects[:0], page, uint32(first), combined)
-		for _, group := range suspects {
-			id := ident.GroupTask(group)
-			all, live := readings(id)
-			if all > 0 || combined[j.peek(id).combine] {
-				found.groups = append(found.groups, group)
-			}
-			if live > 1 {
-				found.dependent = append(found.dependent, id)
-			}
+	for _, group := range j.suspects(likely, combined) {
+		id := ident.GroupTask(group)
+		all, live := readings(id)
+		if all > 0 || combined[j.peek(id).combine] {
+			found.groups = append(found.groups, group)
+		}
+		if live > 1 {
+			found.dependent = append(found.dependent, id)
 		}
 	}
 	found.exposure = uint32(len(found.groups))
@@ -127,15 +123,27 @@ func newSieve(members []ident.Enrollment) *sieve {
 
 func (s *sieve) passes(a attempt) bool { return s[uint16(a.enrollment())] }
 
-// appendSuspects appends the groups, counting from first, that the enrollments may have read. Dealing waits for this loop,
-// so it has no branch that turns on how far a task has got, or on a bound: the processor would guess half of those wrong.
-func (s *sieve) appendSuspects(groups []uint32, tasks []task, first uint32, combined []bool) []uint32 {
-	for i := range tasks {
-		if t := &tasks[i]; s.passes(t.inline[0]) || s.passes(t.inline[1]) || int(t.count) > len(t.inline) || combined[t.combine] {
-			groups = append(groups, first+uint32(i))
+// suspects returns, in order, the groups that the enrollments may have read. Dealing waits for these loops, so they go
+// through memory in order, and no branch turns on how far a task has got: the processor would guess half of those wrong.
+func (j *Job) suspects(likely *sieve, combined []bool) (groups []uint32) {
+	for first, page := range j.groupTasks.Pages() {
+		for i := range page {
+			if t := &page[i]; likely.passes(t.inline[0]) || likely.passes(t.inline[1]) || combined[t.combine] {
+				groups = append(groups, uint32(first+i))
+			}
 		}
 	}
-	return groups
+	for _, page := range j.spills.list.Pages() {
+		for i := range page {
+			for _, a := range page[i].attempts {
+				if likely.passes(a) && !page[i].task.IsCombine() {
+					groups = append(groups, page[i].task.Index())
+				}
+			}
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
 func (j *Job) joinAccounts(members []ident.Enrollment, found overlap) {

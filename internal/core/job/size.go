@@ -21,6 +21,6 @@ func (t Terms) Reservation() int64 {
 
 // Bytes estimates the memory that the job takes now.
 func (j *Job) Bytes() int64 {
-	return int64(j.groupTasks.Len()+j.combineTasks.Len())*groupBytes + int64(len(j.spilled))*spilledBytes +
+	return int64(j.groupTasks.Len()+j.combineTasks.Len())*groupBytes + int64(j.spills.list.Len())*spilledBytes +
 		int64(len(j.answers.chunks))<<chunkBits + int64(len(j.Transcript()))*recordBytes + int64(len(j.accounts))*accountBytes
 }

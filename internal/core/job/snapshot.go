@@ -69,7 +69,7 @@ func (b *budget) visit(im *image.Image) {
 func (ts *tasks) visit(im *image.Image) {
 	ts.groupTasks.Visit(im, visitTask)
 	ts.combineTasks.Visit(im, visitTask)
-	image.Map(im, &ts.spilled, func(im *image.Image, attempts *[]attempt) { image.Slice(im, attempts, visitAttempt) })
+	ts.visitSpills(im)
 	ts.answers.visit(im)
 	image.Int(im, &ts.unsettled)
 	image.Ints(im, &ts.acceptedGroups, &ts.failedGroups, &ts.acceptedCombines)
@@ -79,7 +79,7 @@ func visitTask(im *image.Image, t *task) {
 	image.Ints(im, &t.count, &t.cards, &t.decided)
 	image.Int(im, &t.verdict)
 	image.Int(im, &t.combine)
-	if int(t.count) <= len(t.inline) {
+	if !t.spilled() {
 		for i := range t.count {
 			visitAttempt(im, &t.inline[i])
 		}

@@ -9,9 +9,8 @@ import (
 type tasks struct {
 	groupTasks   paged.List[task]
 	combineTasks paged.List[task]
-	// spilled holds all the attempts of the few tasks that have more than fit inline.
-	spilled map[ident.Task][]attempt
-	answers answers
+	spills       spills
+	answers      answers
 
 	// unsettled counts the tasks that are open or being rechecked.
 	unsettled                                      int
@@ -109,21 +108,32 @@ func (ts *tasks) peek(id ident.Task) *task { return ts.listOf(id).Peek(int(id.In
 func (ts *tasks) task(id ident.Task) *task { return ts.listOf(id).At(int(id.Index())) }
 
 // attempts returns the task's attempts, which the caller may change in place.
-func (ts *tasks) attempts(id ident.Task) []attempt { return ts.attemptsIn(ts.task(id), id) }
+func (ts *tasks) attempts(id ident.Task) []attempt {
+	t := ts.task(id)
+	if t.spilled() {
+		return ts.spills.of(t).attempts
+	}
+	return t.inline[:t.count]
+}
 
-func (ts *tasks) attemptsIn(t *task, id ident.Task) []attempt {
-	if int(t.count) > len(t.inline) {
-		return ts.spilled[id]
+// peekAttempts is attempts for a caller that changes none, and is done with them before anything else does.
+func (ts *tasks) peekAttempts(t *task) []attempt {
+	if t.spilled() {
+		return ts.spills.list.Peek(t.spillPlace()).attempts
 	}
 	return t.inline[:t.count]
 }
 
 func (ts *tasks) addAttempt(id ident.Task, a attempt) {
 	t := ts.task(id)
-	if int(t.count) < len(t.inline) {
+	switch {
+	case t.spilled():
+		s := ts.spills.of(t)
+		s.attempts = append(s.attempts, a)
+	case int(t.count) == len(t.inline):
+		ts.spills.add(id, t, []attempt{t.inline[0], t.inline[1], a})
+	default:
 		t.inline[t.count] = a
-	} else {
-		ts.spilled[id] = append(ts.attempts(id), a)
 	}
 	t.count++
 }
@@ -131,7 +141,7 @@ func (ts *tasks) addAttempt(id ident.Task, a attempt) {
 // attemptOf returns the owner's attempt at a task, preferring one that is not void, or nil if it has not read the task.
 func (j *Job) attemptOf(owner ident.Enrollment, id ident.Task) *attempt {
 	found := -1
-	for i, a := range j.attemptsIn(j.peek(id), id) {
+	for i, a := range j.peekAttempts(j.peek(id)) {
 		if j.owner(a.enrollment()) == owner {
 			if found = i; a.stage() != void {
 				break

@@ -1,6 +1,7 @@
 package paged
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,20 +44,32 @@ func (l *List[T]) Visit(im *image.Image, visit func(*image.Image, *T)) {
 		}
 		return
 	}
+	pages := l.Capture()
+	im.Later(func(im *image.Image) {
+		for page := range pages {
+			image.Each(im, page, visit)
+		}
+	})
+}
+
+// Capture returns the elements as they are now, though not what they point to, in stretches that reuse one slice.
+// Any goroutine may range over them, once, while the list changes. Until then the list keeps what it replaces.
+func (l *List[T]) Capture() iter.Seq[[]T] {
 	c := &capture[T]{pages: make([]sharedPage[T], len(l.pages))}
 	for n, page := range l.pages {
 		c.pages[n].live = page
 	}
 	l.dropWritten()
 	l.captures = append(l.captures, c)
-	im.Later(func(im *image.Image) {
+	return func(yield func([]T) bool) {
+		defer c.written.Store(true)
 		var page []T
 		for n := range c.pages {
-			page = c.pages[n].take(page)
-			image.Each(im, page, visit)
+			if page = c.pages[n].take(page); !yield(page) {
+				return
+			}
 		}
-		c.written.Store(true)
-	})
+	}
 }
 
 func (l *List[T]) dropWritten() {

@@ -12,7 +12,7 @@ const (
 	pageSize = 1 << pageBits
 )
 
-// A List holds elements without pointers. The zero value is empty.
+// A List is a sequence of elements. The zero value is empty.
 type List[T any] struct {
 	// pages are all full but the last, which is not empty.
 	pages  [][]T
@@ -46,7 +46,7 @@ func (l *List[T]) Len() int { return l.length }
 // Peek returns an element that the caller must not change, since a snapshot may be reading it.
 func (l *List[T]) Peek(at int) *T { return &l.pages[at>>pageBits][at&(pageSize-1)] }
 
-// At returns an element to change in place, until the next Append or Visit.
+// At returns an element to change in place, until the next Append, Capture or Visit.
 func (l *List[T]) At(at int) *T {
 	if len(l.captures) > 0 {
 		l.preserve(at)

@@ -38,14 +38,16 @@ func BenchmarkApply(b *testing.B) {
 
 // BenchmarkPause times the steps for which dealing waits, half way through a job.
 func BenchmarkPause(b *testing.B) {
-	for _, groups := range []uint32{600_000, 6_000_000} {
-		b.Run(fmt.Sprint(groups), func(b *testing.B) {
+	for _, size := range []struct{ groups, checks uint32 }{{600_000, 1}, {6_000_000, 1}, {600_000, 2}, {6_000_000, 2}} {
+		b.Run(fmt.Sprintf("groups=%d/checks=%d", size.groups, size.checks), func(b *testing.B) {
 			f := shardtest.New(1)
 			f.Work = fixedWork(200 * time.Millisecond)
 			f.Enroll(20_000, 1)
 			f.Enroll(2_000, 10)
-			j := f.Submit(shardtest.Terms(groups, groups/200))
-			f.RunUntil(time.Hour, func() bool { return j.Status().Accepted >= groups/2 })
+			terms := shardtest.Terms(size.groups, size.groups/200)
+			terms.Checks = size.checks
+			j := f.Submit(terms)
+			f.RunUntil(time.Hour, func() bool { return j.Status().Accepted >= size.groups/2 })
 			b.Run("merge", func(b *testing.B) {
 				for b.Loop() {
 					j.PreviewMerge(roster.Merge{20_001, 20_002})

@@ -62,19 +62,23 @@ func TestAnOverrunHoldsTheJobWithTheExactGroupsUntilTheCustomerResumes(t *testin
 }
 
 func TestAMergeCountsItsOwnersReadsOnEveryPageAndNobodyElses(t *testing.T) {
-	f := shardtest.New(1)
-	f.Enroll(200, 2)
-	// The next owners share the low bits of their numbers with the first.
-	f.Enroll(1<<16-200, 0)
-	f.Enroll(200, 2)
-	j := f.Submit(shardtest.Terms(40_000, 4000))
-	if !f.RunUntil(time.Minute, func() bool { return j.Status().CombinesAccepted >= 100 }) {
-		t.Fatalf("%+v", j.Status())
-	}
-	for _, pair := range []roster.Merge{{1, 2}, {3, 1<<16 + 4}, {2, 1<<16 + 1}} {
-		f.Merge(pair...)
-		if charged, read := int(j.Exposure(pair[0])), f.Exposure(j.Order().ID, pair[0]); charged != read || read == 0 {
-			t.Errorf("%v read %d groups, and were charged for %d", pair, read, charged)
+	for checks := uint32(1); checks <= 2; checks++ {
+		f := shardtest.New(1)
+		f.Enroll(200, 2)
+		// The next owners share the low bits of their numbers with the first.
+		f.Enroll(1<<16-200, 0)
+		f.Enroll(200, 2)
+		terms := shardtest.Terms(40_000, 4000)
+		terms.Checks = checks
+		j := f.Submit(terms)
+		if !f.RunUntil(time.Minute, func() bool { return j.Status().CombinesAccepted >= 100 }) {
+			t.Fatalf("%+v", j.Status())
+		}
+		for _, pair := range []roster.Merge{{1, 2}, {3, 1<<16 + 4}, {2, 1<<16 + 1}} {
+			f.Merge(pair...)
+			if charged, read := int(j.Exposure(pair[0])), f.Exposure(j.Order().ID, pair[0]); charged != read || read == 0 {
+				t.Errorf("with %d checks, %v read %d groups, and were charged for %d", checks, pair, read, charged)
+			}
 		}
 	}
 }
