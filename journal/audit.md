@@ -84,6 +84,13 @@ What is left is 190 to 260 ns an entry on one core, of which fetching ahead is a
 To show that it is as strict, both versions judged the same 45,600 histories and lists of results, most of them with a random edit.
 Of these 32,107 failed, and every report was the same, byte for byte.
 
+## Is it linear now?
+One later run took 1.1 and 14.7 s, which is 13 times. It did not recur. Six runs on 20 cores took 0.56 to 0.72 s and 5.1 to 5.6 s, or 7.5 to 10.1 times.
+Offline, 20 audits of the smaller bundle took 8.05 s and two of the larger 8.19 s. In their profiles only fetching ahead (2.1 to 2.4 s)
+and growing slices (0.4 to 0.8 s) rose by much, so nothing was changed.
+
+The deck is now [kept in pages](other-operations.md#why-a-large-job-paused) for the ledger's sake. That costs the larger audit 1% to 6% offline.
+
 ## Left out
 The transcript does not commit to the bytes of results. A hash in each acceptance would let the customer prove which bytes were
 accepted. At 16 bytes each it would add 10 MB to this job's 12.8 MB transcript, in the ledger's memory, and the operator holds the result keys anyway.
