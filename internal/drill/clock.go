@@ -66,7 +66,7 @@ func (r *run) play(ctx context.Context) error {
 		}
 		pacer.set(standing.open, slices.ContainsFunc(cues, func(c *cue) bool { return c.byPercent && !c.begun }))
 		meter.sample()
-		r.progressf("%5.1f%% accepted, %d jobs open, %d tasks out", standing.percent(), standing.open, r.stage.Fleet.Tally().Tasks)
+		r.progressf("%5.1f%% accepted, %d jobs open, %d held, %d tasks out", standing.percent(), standing.open, standing.held, r.stage.Fleet.Tally().Tasks)
 
 		end, waiting := r.ending(cues)
 		if len(waiting) > 0 && elapsed < r.cast.Deadline.Duration() {
@@ -130,7 +130,7 @@ func describe(job *customer.Job, view customer.View) string {
 type standing struct {
 	accepted, groups int64
 	// open counts the jobs that are running or held.
-	open int
+	open, held int
 }
 
 func (r *run) standing() (s standing) {
@@ -139,7 +139,9 @@ func (r *run) standing() (s standing) {
 		if view.Open() {
 			s.open++
 		}
-		if view.State != scenario.Refused && view.State != scenario.Held {
+		if view.State == scenario.Held {
+			s.held++
+		} else if view.State != scenario.Refused {
 			s.accepted, s.groups = s.accepted+int64(view.Status.Accepted), s.groups+int64(job.Terms.Groups)
 		}
 	}
