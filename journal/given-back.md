@@ -31,8 +31,28 @@ Keeping one count of strikes and narrowing only the bench would let the light jo
 Keeping every failure by job would give a broken machine a fresh start in each of 500 jobs.
 
 Strikes had also told the job not to count on an owner's budget. Without that a job that needed its limit lifted did not finish,
-so a job with such failures now leaves out the owners who have failed and never reported.
+so a job with such failures now leaves out the owners who have never reported and have a machine with four strikes in it.
+
+It first left them out after one failure, and a review found two faults in that. When 500 of 2,000 owners slipped once, the limit lifted though the job had room at half the cap.
+And where the limit was one group, the slip spent it: the owner could report only after a lift, which did not count on it. That job was still held after 15 minutes, and now ends in 82 s.
+
+## Groups that fit nowhere, or almost nowhere
+The same review found that once only such groups are left, every hand is a strike, and the fleet rests 256 s between their 24 readers. Edition 2 had that for
+giving back, and edition 3 had spread it to time limits. But that rest is also what leaves a large group to the few machines that can do it.
+Simulated, 300 machines and 10,000 groups of 1 s, of which a tenth are given back. Means of two or four seeds:
+
+| a hand of tasks that others could not do either earns no further strike | they fit nowhere | the same, with 100 machines that fit nothing | they fit on 4 machines |
+|---|---|---|---|
+| never (edition 2) | 3 h 41 min | 2 h 45 min | 19 min, none lost |
+| if the owner has had a result | | | not run: where each owner had one large machine and three small, a sound combine was given up |
+| if the machine has had one in this job | 5 min | | 10 min, **175 sound groups given up** |
+| and no retried task was accepted in the last two minutes | 5 min | 43 min: the small machines' leavings kept it waiting | 11 min, none lost |
+| **and none with four readers to spare** | 5 min | 5 min | 12 min, none lost |
+
+The first two passed every test that there was. Each was caught by asking whom the excuse would also let off.
+It costs a bit for each machine in each job. With time limits in place of giving back, edition 2 took 3 minutes where they fit nowhere, and lost 336 groups where they fit on four.
 
 ## What remains
 A benched machine asks the shard every 2 s while that job has cards, since another job may have come.
 Where nearly all are too small and a task takes minutes, the hold can come before the first result.
+A group that passes its time limit on all but 1 to 3% of the fleet can still meet 11 proven machines first, and be given up: up to 1.5 of 200 such groups in a run, against 7 to 14 under edition 2.

@@ -15,7 +15,8 @@ done at once, so while the honest ones work on another job it is the only kind t
 
 ## Five causes, and the rule for each
 1. **The hold counted a job's readers, not the fleet.** Sixteen failures among its first 30 readers were "most". Unproven machines' faults now hold a job
-   only when two thirds of the owners have been heard, or after two minutes.
+   only when two thirds of the owners online have been heard, or after two minutes. Going by those seen in the last day, as at first, a broken job on a fleet that was half
+   switched off ran for the whole two minutes, with 2,800 reads against 300, and benched the fleet for the next job.
 2. **One clean hand made a machine proven, and a liar's hands all look clean.** A troubled task was kept for proven machines, which meant for the liars,
    and honest newcomers were turned away. That was the slow tiny job. Proof now takes a result that matched another's, and only machines with strikes are turned away.
 3. **Each lie drew the [lots](steering.md) again.** The liars among the guests came at once, and each voided the honest guests' invitations. While most owners have

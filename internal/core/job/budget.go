@@ -21,7 +21,7 @@ type budget struct {
 	largestExposure uint32
 }
 
-// An account is an owner's count of distinct groups, under three flags.
+// An account is an owner's count of distinct groups, under four flags.
 type account uint32
 
 const (
@@ -29,7 +29,8 @@ const (
 	mayRetake account = 1 << (31 - iota)
 	hasFailed
 	hasReported
-	accountFlags = mayRetake | hasFailed | hasReported
+	unfit
+	accountFlags = mayRetake | hasFailed | hasReported | unfit
 )
 
 func (a account) reads() uint32 { return uint32(a &^ accountFlags) }

@@ -56,6 +56,16 @@ type health struct {
 	// ProvenFailures counts those of proven machines. The others' faults are doubted until DoubtedUntil.
 	ProvenFailures uint64        `json:"proven_failures,omitempty"`
 	DoubtedUntil   time.Duration `json:"doubted_until,omitempty"`
+	// RescuedAt is the last time that a task was accepted with rescueAfter more readers than it needed.
+	RescuedAt time.Duration `json:"rescued_at,omitempty"`
+}
+
+// rescueAfter is more readers than a few small machines waste on an ordinary task.
+const rescueAfter = 4
+
+// Rescuing reports whether a task has lately been done that several others could not do.
+func (j *Job) Rescuing(lately time.Duration) bool {
+	return j.health.RescuedAt > 0 && j.world.Now-j.health.RescuedAt < lately
 }
 
 func commonest(causes [exchange.FailureKinds]uint64) exchange.Failure {

@@ -26,6 +26,8 @@ const (
 	Agreed
 	// Odd reports show that the machine is of little use to this job for now, though it may be to others.
 	Odd
+	// Shared reports would be odd, but others could not do the task either.
+	Shared
 )
 
 // Report takes the outcome of a task that the enrollment's machine was dealt. Only an owner's first report counts.
@@ -34,6 +36,9 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, rep
 	id := report.Task
 	if j.misfit(report.Failure) && j.failing == "" {
 		bearing = Odd
+		if slices.ContainsFunc(j.attempts(id), attempt.unanswered) {
+			bearing = Shared
+		}
 	}
 	if report.Failure == exchange.Disowned {
 		// A job that fits on nobody's machine must be held, or it would bench them all for every other job.
@@ -218,6 +223,9 @@ func (j *Job) accept(id ident.Task, leader int) {
 	j.setVerdict(id, accepted)
 	answer := attempts[leader].answer
 	j.note(transcript.Event{Kind: transcript.Accept, Task: id, Number: answerNumber(attempts, answer)})
+	if len(attempts) >= j.quorum()+rescueAfter && j.world.Rules >= ThirdRules {
+		j.health.RescuedAt = j.world.Now
+	}
 	for _, a := range attempts {
 		if a.stage() == reported && a.answer != answer {
 			j.world.Refuted = append(j.world.Refuted, j.answers.machine(a.answer))
@@ -290,7 +298,7 @@ func (j *Job) setVerdict(id ident.Task, v verdict) {
 	// Nobody will take up a settled task again. The parts of a split one inherit its attempts.
 	if j.world.Rules >= ThirdRules && v != split {
 		for _, a := range j.peekAttempts(t) {
-			if a.stage() == lapsed || a.stage() == failed {
+			if a.unanswered() {
 				j.unanswered += int64(change) * int64(j.cost(id))
 			}
 		}

@@ -38,6 +38,14 @@ func (j *Job) survey() {
 	j.chooseFanIn(reachable)
 }
 
+// NoteUnfit records that a machine of the enrollment keeps failing to fit the job. Any result of its owner's outweighs that.
+// One slip is not enough: it may have used up the owner's limit, and then only a lift that counts on the owner lets it try again.
+func (j *Job) NoteUnfit(e ident.Enrollment) {
+	if !j.Ended() {
+		j.accounts[j.owner(e)] |= unfit
+	}
+}
+
 // able leaves out the owners whose machines seem too small or too slow for the job, so that their headroom is not relied on.
 // It spares itself the pass while the job is dealing and has ample room without any owner who has failed.
 func (j *Job) able(owners []ident.Enrollment) []ident.Enrollment {
@@ -46,7 +54,7 @@ func (j *Job) able(owners []ident.Enrollment) []ident.Enrollment {
 	if j.world.Rules < ThirdRules || h.Causes[exchange.Disowned]+h.Causes[exchange.TimeLimit] == 0 || ample && j.Undealt() < stallAfter {
 		return owners
 	}
-	return slices.DeleteFunc(slices.Clone(owners), func(owner ident.Enrollment) bool { return j.account(owner)&(hasFailed|hasReported) == hasFailed })
+	return slices.DeleteFunc(slices.Clone(owners), func(owner ident.Enrollment) bool { return j.account(owner)&(unfit|hasReported) == unfit })
 }
 
 func (j *Job) admit(seen, reachable int) bool {

@@ -90,6 +90,8 @@ func (a attempt) has(flag uint32) bool { return a.word&flag != 0 }
 // awaited attempts may still be reported.
 func (a attempt) awaited() bool { return a.stage() == holding || a.stage() == lapsed }
 
+func (a attempt) unanswered() bool { return a.stage() == lapsed || a.stage() == failed }
+
 // retakable attempts may be drawn again by their owner, free.
 func (a attempt) retakable() bool {
 	return a.stage() == lapsed || a.stage() == failed && !a.has(lastChance)

@@ -114,6 +114,8 @@ func (r *Roster) Standings() []Standing { return slices.Clone(r.standings) }
 // A Census lists owners in order. Every reachable owner is also seen.
 type Census struct {
 	Seen, Reachable []ident.Enrollment
+	// Online counts the reachable owners, and those who would be but for being suspect.
+	Online int
 }
 
 // Census returns the owners that may get keys. It is kept until the roster changes.
@@ -121,19 +123,23 @@ func (r *Roster) Census() *Census {
 	if r.census != nil {
 		return r.census
 	}
-	best := make([]Presence, len(r.standings))
+	best, online := make([]Presence, len(r.standings)), make([]bool, len(r.standings))
 	for e, standing := range r.standings {
 		if standing.Barred {
 			continue
 		}
+		owner := r.Owner(ident.Enrollment(e))
+		online[owner] = online[owner] || standing.Presence == Reachable
 		if standing.Suspect {
 			standing.Presence = min(standing.Presence, Seen)
 		}
-		owner := r.Owner(ident.Enrollment(e))
 		best[owner] = max(best[owner], standing.Presence)
 	}
 	r.census = &Census{}
 	for owner, presence := range best {
+		if online[owner] {
+			r.census.Online++
+		}
 		if presence >= Seen {
 			r.census.Seen = append(r.census.Seen, ident.Enrollment(owner))
 		}

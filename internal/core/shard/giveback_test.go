@@ -10,6 +10,7 @@ import (
 	"capline/internal/core/shard"
 	"capline/internal/core/shard/shardtest"
 	"capline/internal/exchange"
+	"capline/internal/ident"
 )
 
 // tooSmall makes machines give back every task at once, as those do that lack the memory for it.
@@ -18,6 +19,31 @@ func tooSmall(machines []*shardtest.Machine) {
 		r.Failure = exchange.Disowned
 		return true
 	})
+}
+
+func failOnce(machines []*shardtest.Machine, cause exchange.Failure) {
+	for _, m := range machines {
+		m.Misbehave = func(r *exchange.Report) bool {
+			r.Failure, m.Misbehave = cause, nil
+			return true
+		}
+	}
+}
+
+func failSomeGroups(machines []*shardtest.Machine, every uint32, cause exchange.Failure) {
+	misbehave(machines, func(r *exchange.Report) bool {
+		if !r.Task.IsCombine() && r.Task.Index()%every == 0 {
+			r.Failure = cause
+		}
+		return true
+	})
+}
+
+func goOffline(f *shardtest.Fleet, machines []*shardtest.Machine) {
+	for _, m := range machines {
+		m.AwayUntil = 24 * time.Hour
+		f.SetPresence(m.Enrollment, roster.Seen)
+	}
 }
 
 func TestAJobThatFitsNoMachineIsHeldAndDoesNotBenchTheFleet(t *testing.T) {
@@ -78,10 +104,7 @@ func TestAHoldCountsTheWorkThatOwnersTookWithThem(t *testing.T) {
 	terms.MergeMargin, terms.Combine = 1, false
 	j := f.Submit(terms)
 	f.Tick()
-	for _, m := range f.Machines[4*10:] {
-		m.AwayUntil = 24 * time.Hour
-		f.SetPresence(m.Enrollment, roster.Seen)
-	}
+	goOffline(f, f.Machines[4*10:])
 	f.RunFor(time.Minute)
 	f.Enroll(hold(t, f, j, job.HoldOwners).OwnersMissing, 1)
 	finish(t, f, j, time.Hour)
@@ -119,4 +142,86 @@ func TestTheLimitLiftsWhenOnlyMachinesThatAreTooSmallHaveRoom(t *testing.T) {
 		t.Errorf("%+v", status)
 	}
 	checkResults(t, j)
+}
+
+func TestGroupsThatFitNowhereDoNotBenchTheFleetBetweenTheirReaders(t *testing.T) {
+	for _, cause := range []exchange.Failure{exchange.Disowned, exchange.TimeLimit} {
+		for _, every := range []uint32{10, 50} {
+			f := shardtest.New(1)
+			failSomeGroups(f.Enroll(300, 1), every, cause)
+			j := f.Submit(shardtest.Terms(10_000, 10_000))
+			runRegardless(f, j, 3*time.Minute)
+			if status := j.Status(); status.State != job.Finished || status.Failed != 10_000/every {
+				t.Errorf("%v in one group of %d: %+v", cause, every, status)
+			}
+		}
+	}
+}
+
+func TestGroupsThatFitOnlyFourMachinesAreLeftToThem(t *testing.T) {
+	for seed := range uint64(2) {
+		f := shardtest.New(seed)
+		f.Work = fixedWork(time.Second)
+		failSomeGroups(f.Enroll(300, 1)[4:], 10, exchange.Disowned)
+		j := f.Submit(shardtest.Terms(10_000, 10_000))
+		finish(t, f, j, 20*time.Minute)
+		checkResults(t, j)
+	}
+}
+
+func TestSmallMachinesEndNoTaskThoughTheirOwnersHaveHadResults(t *testing.T) {
+	for seed := range uint64(4) {
+		f := shardtest.New(seed)
+		f.Work = fixedWork(5 * time.Second)
+		for range 200 {
+			tooSmall(f.Enroll(1, 4)[1:])
+		}
+		j := f.Submit(shardtest.Terms(3000, 3000))
+		finish(t, f, j, 5*time.Minute)
+		checkResults(t, j)
+	}
+}
+
+func TestOneSlipEachDoesNotLiftTheLimit(t *testing.T) {
+	for _, cause := range []exchange.Failure{exchange.Crashed, exchange.Disowned} {
+		f := shardtest.New(1)
+		machines := f.Enroll(2000, 1)
+		failOnce(machines[:500], cause)
+		failOnce(machines[500:501], exchange.Disowned)
+		// At half the cap the fleet has room for 100,000 reads, and the job needs 80,500.
+		if status := finish(t, f, f.Submit(shardtest.Terms(20_000, 100)), time.Hour); status.Lifted {
+			t.Errorf("%v: %+v", cause, status)
+		}
+	}
+}
+
+func TestOwnersWhoseOneSlipSpentTheirLimitCountForTheLift(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = func(id ident.Task) time.Duration {
+		if id.IsCombine() {
+			return 20 * time.Second
+		}
+		return time.Second
+	}
+	// Each of the night's machines fails its first task, and is off until the day's have done the groups and left.
+	night, day := f.Enroll(1000, 1), f.Enroll(1700, 1)
+	failOnce(night, exchange.TimeLimit)
+	for _, m := range day {
+		m.AwayUntil = 5 * time.Second
+	}
+	j := f.Submit(shardtest.Terms(400, 2))
+	for ; j.Status().Accepted < 400 && f.Now < time.Minute; f.Tick() {
+		if status := j.Status(); status.Hold == job.HoldFailing {
+			f.Apply(shard.AppendResume(nil, j.Order().ID, status.Notice))
+		}
+		for _, m := range night {
+			if m.Misbehave == nil {
+				m.AwayUntil = time.Minute
+			}
+		}
+	}
+	misbehave(night, nil)
+	goOffline(f, day)
+	f.Step = time.Second
+	finish(t, f, j, 15*time.Minute)
 }

@@ -109,3 +109,15 @@ func TestThePartsOfACombineDoNotWaitLongerForEachLiarWhoReadTheWhole(t *testing.
 	finish(t, f, j, 15*time.Second)
 	checkResults(t, j)
 }
+
+func TestABrokenJobDoesNotWaitForOwnersWhoAreOffline(t *testing.T) {
+	f := shardtest.New(1)
+	f.Enroll(300, 1)
+	goOffline(f, f.Enroll(300, 1))
+	misbehave(f.Machines, crash)
+	if status := hold(t, f, f.Submit(shardtest.Terms(20_000, 2000)), job.HoldFailing); status.Reads > 600 {
+		t.Errorf("it was read %d times", status.Reads)
+	}
+	misbehave(f.Machines, nil)
+	finish(t, f, f.Submit(shardtest.Terms(2000, 2000)), 5*time.Second)
+}

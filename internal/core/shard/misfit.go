@@ -3,6 +3,8 @@ package shard
 import (
 	"time"
 
+	"capline/internal/core/job"
+	"capline/internal/core/roster"
 	"capline/internal/ident"
 )
 
@@ -13,10 +15,26 @@ type misfit struct {
 	until   time.Duration
 }
 
-func (s *State) strikeMisfit(machine ident.Machine) {
+// strikeMisfit is for a hand of little use, which is shared if others could not do its tasks either.
+func (s *State) strikeMisfit(machine ident.Machine, shared bool) {
 	m := &s.sessions[machine]
-	strikes := min(m.run.misfits[machine].strikes+1, maxStrikes)
-	m.run.misfits[machine], m.lastHand = misfit{strikes, s.world.Now + firstBench<<strikes}, 0
+	strikes, rest := m.run.misfits[machine].strikes, firstBench<<failing
+	if shared && m.run.excuses(machine) {
+		strikes = max(strikes, failing)
+	} else {
+		strikes = min(strikes+failing, maxStrikes)
+		rest = firstBench << strikes
+	}
+	if strikes >= suspectStrikes {
+		m.run.job.NoteUnfit(m.enrollment)
+	}
+	m.run.misfits[machine], m.lastHand = misfit{strikes, s.world.Now + rest}, 0
+}
+
+// excuses reports whether the tasks that a machine could not do seem to fit nowhere. Those must not bench the fleet between their readers.
+// But while larger machines are getting through them, the others must rest, or they would use up the tasks' readers first.
+func (r *run) excuses(machine ident.Machine) bool {
+	return r.served.has(machine) && !r.job.Rescuing(job.LostAfter+deadlineFactor*r.taskTime)
 }
 
 func (r *run) creditMisfit(machine ident.Machine) {
@@ -29,4 +47,16 @@ func (r *run) creditMisfit(machine ident.Machine) {
 
 func (s *State) restsFrom(r *run, machine ident.Machine) bool {
 	return r.misfits[machine].until > s.world.Now
+}
+
+// A machineSet has a bit for each machine.
+type machineSet []uint64
+
+func (set *machineSet) add(machine ident.Machine) {
+	*set = roster.Grow(*set, machine/64)
+	(*set)[machine/64] |= 1 << (machine % 64)
+}
+
+func (set *machineSet) has(machine ident.Machine) bool {
+	return int(machine/64) < len(*set) && (*set)[machine/64]&(1<<(machine%64)) != 0
 }

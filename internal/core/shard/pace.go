@@ -58,6 +58,8 @@ type run struct {
 	noneToWaitFor bool
 	// misfits has the machines that have strikes in this job alone.
 	misfits map[ident.Machine]misfit
+	// served has the machines that have had a result in the job.
+	served machineSet
 }
 
 // speed is what the shard has measured of a machine, by its own clock and not the machine's word.

@@ -64,7 +64,7 @@ func (s *State) turn(machine ident.Machine, request *exchange.Request) {
 // takeReports leaves in the hand only what may be sent again, which after a new number is nothing.
 func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fresh bool) {
 	m := &s.sessions[machine]
-	j, left, failures, unexpected, odd := m.run.job, m.hand, 0, 0, 0
+	j, left, failures, unexpected, odd, shared := m.run.job, m.hand, 0, 0, 0, 0
 	for i := range request.Reports {
 		report := &request.Reports[i]
 		at := slices.Index(left, report.Task)
@@ -84,11 +84,16 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 			m.vouch()
 		case job.Odd:
 			odd++
+		case job.Shared:
+			shared++
 		case job.Untold:
 		}
 	}
 	counted, complete := len(m.hand)-len(left), len(left) == 0
 	m.earn(counted-failures, failures)
+	if counted > failures && s.Rules() >= job.ThirdRules {
+		m.run.served.add(machine)
+	}
 	left = slices.DeleteFunc(left, func(id ident.Task) bool {
 		if j.Holds(m.enrollment, id) {
 			return false
@@ -102,8 +107,8 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 		return
 	case len(left) > 0:
 		s.offend(m, len(left), hoarding)
-	case 2*odd > counted && !m.vouched:
-		s.strikeMisfit(machine)
+	case 2*(odd+shared) > counted && !m.vouched:
+		s.strikeMisfit(machine, shared >= odd)
 	case 2*failures > counted:
 		s.strikeForFailing(m, 2*unexpected > counted)
 	case complete:
