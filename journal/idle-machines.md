@@ -57,6 +57,7 @@ It then went by the owners who had reported, and poison tasks, which nobody repo
 | **a matching result earns goodwill** | 51, and 44 with the later rules | a class that lies half of the time costs 4.51 reads a group, against 4.46 |
 
 Inviting only owners with room, and passing on a benched guest's invitation, were built and dropped: neither moved most fleets by more than their seeds did.
+The first came back for [the rare fleet that it does move](simulator.md#twenty-thousand-seeds-of-edition-3).
 
 ## The price, and what remains
 - On a shard with no proven machines, a broken function is held later. On 1,000 fresh owners, five jobs had 700 to 1,200 attempts each, against 80 to 740.

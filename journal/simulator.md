@@ -126,3 +126,13 @@ The last took 6.5 minutes on 5 cores, and covered 79 simulated hours:
 | machines cloned, rebooted, paused | 39,126; 78,344; 117,000 |
 
 Splitting a combine is the thinnest path, reached in 131 seeds. Jobs have at most 119 groups, so nothing here speaks of scale.
+
+## Twenty thousand seeds of edition 3
+Three failed, all on progress, and each was the system's fault.
+
+- **A job held for good (seed 1870), a defect of the second release too.** Owners whom an earlier job had made suspect did not count towards a lift. Only work clears a name,
+  and at half the cap they had one hand each. With 10 of 22 owners mended, a job of 13 groups was still held after 15 minutes. Once the others can do no more, the lift now counts on every owner online.
+- **Poison tasks that took over half an hour (seeds 8560 and 12031).** Nearly every guest had had its tries at the last cards, so invitations passed slowly from one to the next.
+  With 16 cards or fewer, lots now prefer owners who can draw. That saves a tenth in ordinary fleets, which is why [it had been dropped](idle-machines.md).
+
+Inviting *only* those was wrong. With nobody to invite the deck opened at once, to broken machines, and a sound combine was given up in 82 of 400 seeds of an existing test, against none.

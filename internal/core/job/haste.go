@@ -57,7 +57,7 @@ func (j *Job) awaits(heard uint32) bool {
 	if j.health.DoubtedUntil == 0 {
 		j.health.DoubtedUntil = j.world.Now + awaitFleet
 	}
-	return j.world.Now < j.health.DoubtedUntil && 3*int(heard) <= 2*j.world.Roster.Census().Online
+	return j.world.Now < j.health.DoubtedUntil && 3*int(heard) <= 2*len(j.world.Roster.Census().Online)
 }
 
 func (h *health) noteHasty(agreed bool) {

@@ -86,8 +86,10 @@ func (j *Job) reconsider(seen, reachable []ident.Enrollment) {
 		return
 	}
 	stalled := j.customerHold() == "" && j.Undealt() >= stallAfter && !j.anyoneMayDraw(reachable)
-	if j.limit < highest && (stalled || j.headroom(reachable, j.limit, least) < least) &&
-		j.headroom(reachable, highest, least) >= least {
+	// Doubted owners can clear their names only by working, so once the others can do no more, the lift counts on them too.
+	online := j.world.Roster.Census().Online
+	if j.limit < highest && (j.liftHelps(reachable, least, stalled) ||
+		stalled && j.world.Rules >= ThirdRules && j.liftHelps(online, least, !j.anyoneMayDraw(online))) {
 		j.lift()
 		return
 	}
@@ -95,6 +97,11 @@ func (j *Job) reconsider(seen, reachable []ident.Enrollment) {
 		j.giveUpHopeless(seen)
 		j.shortage = j.short(needed, j.headroom(reachable, highest, 1<<62), "reachable now")
 	}
+}
+
+// liftHelps reports whether the owners could make so many reads at the highest limit, and not at the present one.
+func (j *Job) liftHelps(owners []ident.Enrollment, reads int64, stuck bool) bool {
+	return (stuck || j.headroom(owners, j.limit, reads) < reads) && j.headroom(owners, j.terms().highestLimit(), reads) >= reads
 }
 
 // readsNeeded is what the rest of the job costs if every card goes to a new reader who answers.

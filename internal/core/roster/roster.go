@@ -114,8 +114,8 @@ func (r *Roster) Standings() []Standing { return slices.Clone(r.standings) }
 // A Census lists owners in order. Every reachable owner is also seen.
 type Census struct {
 	Seen, Reachable []ident.Enrollment
-	// Online counts the reachable owners, and those who would be but for being suspect.
-	Online int
+	// Online has the reachable owners, and those who would be but for being suspect.
+	Online []ident.Enrollment
 }
 
 // Census returns the owners that may get keys. It is kept until the roster changes.
@@ -138,7 +138,7 @@ func (r *Roster) Census() *Census {
 	r.census = &Census{}
 	for owner, presence := range best {
 		if online[owner] {
-			r.census.Online++
+			r.census.Online = append(r.census.Online, ident.Enrollment(owner))
 		}
 		if presence >= Seen {
 			r.census.Seen = append(r.census.Seen, ident.Enrollment(owner))

@@ -56,7 +56,7 @@ func TestChainsOfMergesMakeOneOwnerKnownByItsLowestEnrollment(t *testing.T) {
 
 func TestTheCensusCountsEachOwnerOnceByItsBestUsableEnrollment(t *testing.T) {
 	r := new(roster.Roster)
-	expect := func(seen, reachable enrollments, online int) {
+	expect := func(seen, reachable, online enrollments) {
 		t.Helper()
 		for _, have := range []*roster.Census{r.Census(), reload(t, r).Census()} {
 			if want := (&roster.Census{Seen: seen, Reachable: reachable, Online: online}); !reflect.DeepEqual(have, want) {
@@ -68,11 +68,11 @@ func TestTheCensusCountsEachOwnerOnceByItsBestUsableEnrollment(t *testing.T) {
 	r.SetStanding(3, roster.Standing{Presence: roster.Reachable})
 	r.SetStanding(4, roster.Standing{Presence: roster.Reachable, Barred: true})
 	r.SetStanding(5, roster.Standing{Presence: roster.Reachable, Suspect: true})
-	expect(enrollments{2, 3, 5}, enrollments{3}, 2)
+	expect(enrollments{2, 3, 5}, enrollments{3}, enrollments{3, 5})
 	r.Merge(roster.Merge{3, 2, 1, 99})
-	expect(enrollments{1, 5}, enrollments{1}, 2)
+	expect(enrollments{1, 5}, enrollments{1}, enrollments{1, 5})
 	r.SetStanding(3, roster.Standing{})
-	expect(enrollments{1, 5}, nil, 1)
+	expect(enrollments{1, 5}, nil, enrollments{5})
 }
 
 func FuzzLoad(f *testing.F) {

@@ -183,3 +183,46 @@ func TestTasksThatFailForMostOfTheFleetAreNotKeptForAbsentGuests(t *testing.T) {
 		t.Errorf("six such jobs took %v", total)
 	}
 }
+
+func TestOwnersWhoWereSuspectAndWorkAgainCountForTheLift(t *testing.T) {
+	for _, vice := range []func(*exchange.Report) bool{abandon, crash} {
+		f := shardtest.New(1)
+		mended := f.Enroll(22, 1)[:10]
+		misbehave(mended, vice)
+		earlier := f.Submit(shardtest.Terms(100_000, 100_000))
+		runRegardless(f, earlier, time.Minute)
+		earlier.Cancel("enough")
+		misbehave(mended, nil)
+		// The sound twelve are too few even at the cap. Half of it gives the others one hand each, which does not clear their names.
+		j := f.Submit(shardtest.Terms(13, 3))
+		finish(t, f, j, 5*time.Minute)
+		checkResults(t, j)
+	}
+}
+
+func TestOwnersWhoHaveHadTheirTriesAtTheLastCardAreNotInvited(t *testing.T) {
+	f := shardtest.New(1)
+	f.Work = fixedWork(time.Second)
+	tries := map[ident.Enrollment]int{}
+	for _, m := range f.Enroll(60, 1) {
+		m.Misbehave = func(r *exchange.Report) bool {
+			tries[m.Enrollment]++
+			return crash(r)
+		}
+	}
+	j, spent := f.Submit(shardtest.Terms(1, 1)), 0
+	for f.Now < time.Hour && !j.Ended() {
+		runRegardless(f, j, f.Step)
+		for _, guest := range f.Shard.Bulletin().Called {
+			if tries[guest] > 1 {
+				t.Fatalf("owner %d is invited after %d tries", guest, tries[guest])
+			}
+		}
+	}
+	for _, n := range tries {
+		spent += n / 2
+	}
+	if spent < 3 {
+		t.Errorf("only %d owners had both their tries", spent)
+	}
+}

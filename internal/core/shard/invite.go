@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"capline/internal/core/deck"
+	"capline/internal/core/job"
 	"capline/internal/ident"
 )
 
@@ -22,6 +23,8 @@ const (
 	mostGuests = 2 * deck.SearchLimit
 	// triesPerGuest bounds the search for an owner with budget left.
 	triesPerGuest = 16
+	// fewCards is a deck from which many owners may be unable to draw, and which is cheap to check each of them against.
+	fewCards = 16
 )
 
 // invitations say who may draw from a run while it is closed to everyone else.
@@ -71,12 +74,19 @@ func (s *State) invite(r *run, n int) {
 	owners, seed := s.world.Roster.Census().Reachable, r.job.Order().Seed
 	lots := rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(append(seed[:], "guests"...), r.lotsDrawn)))
 	r.lotsDrawn++
-	for tries := n * triesPerGuest; n > 0 && tries > 0 && len(owners) > 0; tries-- {
-		if owner := owners[lots.Uint64()%uint64(len(owners))]; !r.job.Spent(owner) {
-			at, _ := slices.BinarySearch(r.guests, owner)
-			r.guests, n = slices.Insert(r.guests, at, owner), n-1
+	draw := func(welcome func(ident.Enrollment) bool) {
+		for tries := n * triesPerGuest; n > 0 && tries > 0 && len(owners) > 0; tries-- {
+			if owner := owners[lots.Uint64()%uint64(len(owners))]; welcome(owner) {
+				at, _ := slices.BinarySearch(r.guests, owner)
+				r.guests, n = slices.Insert(r.guests, at, owner), n-1
+			}
 		}
 	}
+	if s.Rules() >= job.ThirdRules && r.job.Cards() <= fewCards {
+		draw(r.job.Drawers())
+	}
+	// Guests who cannot draw are better than none: they keep the deck from broken machines, and their refusals get a combine split.
+	draw(func(owner ident.Enrollment) bool { return !r.job.Spent(owner) })
 }
 
 // dealToGuest spends an invitation of the machine's owner on one card. If it cannot take any, another is invited.
