@@ -9,6 +9,7 @@ It uses the product's clients and message formats, and has its own recorder, fau
 ```sh
 go test -count=1 ./internal/witness                                                   # about 35 s
 go test -count=1 ./internal/witness -run EveryPromise -v -timeout 0 -seed 1 -rounds 18   # about 30 s a round
+go test -count=1 ./internal/witness -run SnapshotsOfLarge -large -v -timeout 0           # about 140 s
 go test -count=1 ./internal/witness -v -timeout 0 -parallel 4 -s3 -from /path/to/release # with SeaweedFS, and an upgrade; some minutes
 ```
 
@@ -56,7 +57,8 @@ record that has just passed (`doctor_test.go`), on every run.
 A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
 
 It does not check: that draws are unpredictable, disputes, changes of membership, a blob store that fails for the ledgers, or speed.
-SIGKILL keeps unsynced writes, so it cannot see a missing fsync. Its jobs are small, and it does not force a snapshot.
+Of benches and invitations it sees only that sound jobs finish, not who waited or for how long.
+SIGKILL keeps unsynced writes, so it cannot see a missing fsync. A round's jobs are small, so snapshots have [tests of their own](#snapshots-of-large-jobs).
 
 ## A restore
 
@@ -65,6 +67,31 @@ directory's leader is killed half way, and every ledger is lost as the last deci
 so the usual checks hold the restored cluster's jobs to them. The two jobs that were cut short must deal nothing more, and keep
 the results that the backup had. With merges dropped from the register on purpose, seven checks failed. With accounts and
 machines dropped, "barred" failed and a replaced token worked.
+
+## Snapshots of large jobs
+
+A snapshot shares a job's tables with the running ledger, so it can only be wrong if the job changes while it is written.
+Both tests use jobs of 50,000 groups, the same fleet, and all the checks.
+
+| test | what it does |
+|---|---|
+| each backup, about 20 s | Takes three backups of a busy job with two checks, each after a merge, and restores each in a random order. It must hold all that was answered before the backup, and pass the audit. |
+| `-large` | Runs three jobs, with two checks, overruns and a lift, until the ledgers save their state at 60 s. Kills them all, wipes each in turn, inflicts a round's faults, and finishes the jobs. It fails unless each ledger's only snapshots had the running jobs, and each wiped one logged that it installed such a one. |
+
+Six clusters and 24 restores, nine of them on servers built with the race detector, broke no promise. Nor did a drill of 250,000 groups beside
+six smaller jobs, whose leader came back three times from a snapshot of 10 MB. `-large` catches its jobs before they are half done, so a
+snapshot of a nearly empty deck is left to chance.
+
+| bug planted | each backup | `-large` |
+|---|---|---|
+| a table keeps no original of what it changes | 3 of 3 seeds | 1 of 1: eleven checks, the cap among them |
+| a third attempt is changed in place | 1 of 3, and 1 of 1 with the race detector | not run |
+
+So run the quick test with `GOFLAGS=-race GORACE=halt_on_error=1` too, which builds the servers that way.
+
+A drill that merged three enrollments seemed to hang. Its hold was right: the machines had keys to 60, 60 and 6 groups, 126 in all, with a cap
+of 120, and no key followed the merge. Expecting `held` was not enough. Its later jobs were due at 30%, which counts jobs not yet submitted
+and leaves out held ones, so that moment never came. With its later moments in seconds it passes.
 
 ## What it found
 
