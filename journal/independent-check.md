@@ -79,7 +79,7 @@ Both tests use jobs of 50,000 groups, the same fleet, and all the checks.
 | `-large` | Runs three jobs, with two checks, overruns and a lift, until the ledgers save their state at 60 s. Kills them all, wipes each in turn, inflicts a round's faults, and finishes the jobs. It fails unless each ledger's only snapshots had the running jobs, and each wiped one logged that it installed such a one. |
 
 Six clusters and 24 restores, nine of them on servers built with the race detector, broke no promise. Nor did a drill of 250,000 groups beside
-six smaller jobs, whose leader came back three times from a snapshot of 10 MB. `-large` catches its jobs before they are half done, so a
+six smaller jobs, in which a ledger came back three times from a snapshot of 10 MB. `-large` catches its jobs before they are half done, so a
 snapshot of a nearly empty deck is left to chance.
 
 | bug planted | each backup | `-large` |
