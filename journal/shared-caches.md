@@ -53,5 +53,5 @@ A ranged read was considered as the probe. It is small enough to get through a s
 
 ## A hand of many loans
 A large hand is read about 384 KiB at a time, and each loan used to have 3 s of its own. A keeper that took 1.1 s a loan held a hand of 20 for 22 s, and its machine saw progress and stayed.
-The hand's loans now share the 3 s, and that hand takes at most 4 s. Only loans of over 1 s count. Counting all was not built: an honest keeper that loads a cold pack for each loan would be given up, and its borrowers would take copies.
+The hand's loans from one keeper now share the 3 s, and that hand takes at most 4 s. Shared among all keepers, as at first, one that hung got a quick one given up too. Only loans of over 1 s count. Counting all was not built: an honest keeper that loads a cold pack for each loan would be given up, and its borrowers would take copies.
 A first try still gave every loan 1 s. A probe is shared and ends when it ends, so it seldom fell in the last 0.1 s of a loan, and the hand took 12 s.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -76,8 +77,24 @@ func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32)
 type History struct {
 	// Again tells that it was sent before.
 	Again bool
-	// waited sums its slow loans.
-	waited time.Duration
+	// waited sums its slow loans from each keeper.
+	waited map[Keeper]time.Duration
+	mu     sync.Mutex
+}
+
+func (h *History) waitedFor(keeper Keeper) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.waited[keeper]
+}
+
+func (h *History) noteWait(keeper Keeper, total time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.waited == nil {
+		h.waited = map[Keeper]time.Duration{}
+	}
+	h.waited[keeper] = max(h.waited[keeper], total)
 }
 
 // Borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
@@ -99,16 +116,12 @@ func (s *Supply) Borrow(ctx context.Context, h *Hand, history *History) {
 	if k == nil {
 		return
 	}
-	began := time.Now()
-	if !s.askKeepers(ctx, k, h, history.waited) && ctx.Err() == nil {
-		s.askKeepers(ctx, k, h, history.waited)
-	}
-	if took := time.Since(began); took > probeTime {
-		history.waited += took
+	if !s.askKeepers(ctx, k, h, history) && ctx.Err() == nil {
+		s.askKeepers(ctx, k, h, history)
 	}
 }
 
-func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand, waited time.Duration) (allAnswered bool) {
+func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand, history *History) (allAnswered bool) {
 	var loans errgroup.Group
 	var err error
 	lenders, most := s.lenders(k, h), max(1, k.fitting(usualLent))
@@ -116,9 +129,9 @@ func (s *Supply) askKeepers(ctx context.Context, k *stock, h *Hand, waited time.
 		for delete(lenders, keeper); len(rest) > 0; {
 			places := rest[:min(len(rest), most)]
 			if rest = rest[len(places):]; len(rest) > 0 || len(lenders) > 0 {
-				loans.Go(func() error { return s.borrowFrom(ctx, keeper, k, h, places, waited) })
+				loans.Go(func() error { return s.borrowFrom(ctx, keeper, k, h, places, history) })
 			} else { // Most hands make one loan, and need no goroutine.
-				err = s.borrowFrom(ctx, keeper, k, h, places, waited)
+				err = s.borrowFrom(ctx, keeper, k, h, places, history)
 			}
 		}
 	}
@@ -161,16 +174,20 @@ func (s *Supply) lenders(k *stock, h *Hand) map[Keeper][]int {
 	return lenders
 }
 
-func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Hand, places []int, waited time.Duration) (err error) {
+func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, k *stock, h *Hand, places []int, history *History) (err error) {
 	groups := make([]uint32, len(places))
 	for i, place := range places {
 		groups[i] = h.groups[place]
 	}
 	lent := newBuffer()
 	defer lent.release()
+	began, waited := time.Now(), history.waitedFor(keeper)
 	ctx, stop := s.whileWorthWaiting(ctx, k.shelfOf(groups[0]), waited)
 	defer stop()
 	lent.space, err = keeper.Lend(ctx, lent.space[:0], k.job, groups)
+	if took := time.Since(began); took > probeTime {
+		history.noteWait(keeper, waited+took)
+	}
 	noRoom, failed := len(lent.space) == len(groups)+1, err == nil && len(lent.space) == 0
 	if noRoom || failed && s.deliversQuickly(k.shelfOf(groups[0])) || err != nil && errors.Is(context.Cause(ctx), errLateKeeper) {
 		for _, group := range groups {

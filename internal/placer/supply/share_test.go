@@ -383,3 +383,35 @@ func TestOnlyAKeeperThatForgesIsShunned(t *testing.T) {
 		t.Error("a keeper that forges every record was not shunned")
 	}
 }
+
+func TestAQuickKeeperIsNotGivenUpForAnotherThatWasLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0, 0)
+		f.packBytes.limit = 0 // or it would soon stop borrowing
+		keepers[0].hangs.Store(true)
+		keepers[1].takes = 70 * time.Millisecond
+		j := f.storeJob(1, 4*stripePacks, 1000, 1100)
+		var history History
+		borrow := func(group uint32) {
+			helping := NewHand(j.name, []uint32{group})
+			f.Borrow(t.Context(), helping, &history)
+			if _, err := f.Complete(t.Context(), nil, helping); err != nil {
+				t.Fatal(err)
+			}
+		}
+		borrow(0)
+		const helpings = 20
+		first := uint32(0)
+		for (*f.stocks.Load())[j.name].shelfOf(first).stripe.number == 0 {
+			first++
+		}
+		for i := range uint32(helpings) {
+			borrow(first + i)
+		}
+		quick := (*f.stocks.Load())[j.name].shelfOf(first).stripe
+		if borrowed := f.Stats().BorrowedRecords; quick.number != 1 || borrowed != helpings || quick.isGivenUp(time.Now()) {
+			t.Errorf("stripe %d: %d of %d loans of 70 ms were made, and its break is %+v", quick.number, borrowed, helpings, quick.lastBreak.Load())
+		}
+		time.Sleep(probeTime)
+	})
+}
