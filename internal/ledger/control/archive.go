@@ -142,6 +142,8 @@ func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, w
 		sealed, err := s.Vault.SealArchive(to, archive.Key)
 		if err == nil {
 			err = write(sealed)
+		} else {
+			_ = write(io.Discard) // the job keeps a capture until it is written
 		}
 		if err == nil {
 			err = sealed.Close()
