@@ -47,10 +47,14 @@ Simulated, 300 machines and 10,000 groups of 1 s, of which a tenth are given bac
 | if the owner has had a result | | | not run: where each owner had one large machine and three small, a sound combine was given up |
 | if the machine has had one in this job | 5 min | | 10 min, **175 sound groups given up** |
 | and no retried task was accepted in the last two minutes | 5 min | 43 min: the small machines' leavings kept it waiting | 11 min, none lost |
-| **and none with four readers to spare** | 5 min | 5 min | 12 min, none lost |
+| and none with four readers to spare | 5 min | 5 min | 12 min, none lost |
 
 The first two passed every test that there was. Each was caught by asking whom the excuse would also let off.
-It costs a bit for each machine in each job. With time limits in place of giving back, edition 2 took 3 minutes where they fit nowhere, and lost 336 groups where they fit on four.
+A second review then sent the four machines away for five minutes, and the last rule gave up **429 sound groups**. Remembering a rescue for an hour still lost 552 in one seed.
+
+**So the last rule applies to time limits only, and giving back stays as slow as in edition 2.** Hours are a smaller harm than lost results, and a group that fits nowhere cannot
+be told from one whose machine is away. With time limits, edition 2 took 3 minutes where no machine was fast enough, and lost 336 groups where four were. The rule takes 5, and loses none.
+It costs a bit for each machine in each job. A job that changes edition when only such groups are left has no such bits, and took 22 minutes.
 
 ## What remains
 A benched machine asks the shard every 2 s while that job has cards, since another job may have come.

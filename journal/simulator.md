@@ -132,7 +132,11 @@ Three failed, all on progress, and each was the system's fault.
 
 - **A job held for good (seed 1870), a defect of the second release too.** Owners whom an earlier job had made suspect did not count towards a lift. Only work clears a name,
   and at half the cap they had one hand each. With 10 of 22 owners mended, a job of 13 groups was still held after 15 minutes. Once the others can do no more, the lift now counts on every owner online.
+  The price: if those ten are still broken, the job is held anyway, and each has read the cap and not half of it.
 - **Poison tasks that took over half an hour (seeds 8560 and 12031).** Nearly every guest had had its tries at the last cards, so invitations passed slowly from one to the next.
   With 16 cards or fewer, lots now prefer owners who can draw. That saves a tenth in ordinary fleets, which is why [it had been dropped](idle-machines.md).
 
 Inviting *only* those was wrong. With nobody to invite the deck opened at once, to broken machines, and a sound combine was given up in 82 of 400 seeds of an existing test, against none.
+
+The new lots also moved a seed of the test of tiny jobs and liars past its 75 s. Over 2,000 seeds, 44 were past it. In that one a combine with two liars
+was given the 32 s respite that an earlier group had earned. Cards that go into an empty deck now start afresh, and 21 are past it: those wait for guests who are busy.

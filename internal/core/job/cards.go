@@ -129,6 +129,9 @@ func (j *Job) releaseCards(withhold bool) {
 	if withhold || j.world.Now < j.releaseAt {
 		return
 	}
+	if j.world.Rules >= ThirdRules && len(j.waiting) > 0 && j.inDecks() == 0 && j.troubledAt < j.putBackAt {
+		j.trouble = 0 // the troubled tasks have been dealt, and these need no respite
+	}
 	for _, id := range j.waiting {
 		j.deckOf(id).Add(id)
 		j.note(transcript.Event{Kind: transcript.AddCard, Task: id})

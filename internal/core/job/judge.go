@@ -26,7 +26,8 @@ const (
 	Agreed
 	// Odd reports show that the machine is of little use to this job for now, though it may be to others.
 	Odd
-	// Shared reports would be odd, but others could not do the task either.
+	// Shared reports are of a time limit, on a task that others could not do either.
+	// Giving back is never shared: a larger machine may only be away, and the task must keep readers for it.
 	Shared
 )
 
@@ -36,7 +37,8 @@ func (j *Job) Report(e ident.Enrollment, machine ident.Machine, proven bool, rep
 	id := report.Task
 	if j.misfit(report.Failure) && j.failing == "" {
 		bearing = Odd
-		if slices.ContainsFunc(j.attempts(id), attempt.unanswered) {
+		another := func(a attempt) bool { return a.unanswered() && j.owner(a.enrollment()) != j.owner(e) }
+		if report.Failure == exchange.TimeLimit && slices.ContainsFunc(j.attempts(id), another) {
 			bearing = Shared
 		}
 	}

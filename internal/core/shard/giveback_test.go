@@ -144,27 +144,29 @@ func TestTheLimitLiftsWhenOnlyMachinesThatAreTooSmallHaveRoom(t *testing.T) {
 	checkResults(t, j)
 }
 
-func TestGroupsThatFitNowhereDoNotBenchTheFleetBetweenTheirReaders(t *testing.T) {
-	for _, cause := range []exchange.Failure{exchange.Disowned, exchange.TimeLimit} {
-		for _, every := range []uint32{10, 50} {
-			f := shardtest.New(1)
-			failSomeGroups(f.Enroll(300, 1), every, cause)
-			j := f.Submit(shardtest.Terms(10_000, 10_000))
-			runRegardless(f, j, 3*time.Minute)
-			if status := j.Status(); status.State != job.Finished || status.Failed != 10_000/every {
-				t.Errorf("%v in one group of %d: %+v", cause, every, status)
-			}
+func TestGroupsThatAreTooLongForAllDoNotBenchTheFleetBetweenTheirReaders(t *testing.T) {
+	for _, every := range []uint32{10, 50} {
+		f := shardtest.New(1)
+		failSomeGroups(f.Enroll(300, 1), every, exchange.TimeLimit)
+		j := f.Submit(shardtest.Terms(10_000, 10_000))
+		runRegardless(f, j, 3*time.Minute)
+		if status := j.Status(); status.State != job.Finished || status.Failed != 10_000/every {
+			t.Errorf("with one group in %d: %+v", every, status)
 		}
 	}
 }
 
-func TestGroupsThatFitOnlyFourMachinesAreLeftToThem(t *testing.T) {
-	for seed := range uint64(2) {
-		f := shardtest.New(seed)
+func TestGroupsThatOnlyFourMachinesCanDoAreLeftToThem(t *testing.T) {
+	for cause, absence := range map[exchange.Failure]time.Duration{exchange.TimeLimit: 0, exchange.Disowned: 5 * time.Minute} {
+		f := shardtest.New(1)
 		f.Work = fixedWork(time.Second)
-		failSomeGroups(f.Enroll(300, 1)[4:], 10, exchange.Disowned)
+		failSomeGroups(f.Enroll(300, 1)[4:], 10, cause)
 		j := f.Submit(shardtest.Terms(10_000, 10_000))
-		finish(t, f, j, 20*time.Minute)
+		f.RunFor(2 * time.Minute)
+		for _, m := range f.Machines[:4] {
+			m.AwayUntil = f.Now + absence
+		}
+		finish(t, f, j, time.Hour)
 		checkResults(t, j)
 	}
 }

@@ -31,8 +31,8 @@ func (s *State) strikeMisfit(machine ident.Machine, shared bool) {
 	m.run.misfits[machine], m.lastHand = misfit{strikes, s.world.Now + rest}, 0
 }
 
-// excuses reports whether the tasks that a machine could not do seem to fit nowhere. Those must not bench the fleet between their readers.
-// But while larger machines are getting through them, the others must rest, or they would use up the tasks' readers first.
+// excuses reports whether the tasks that a machine could not do seem too long for all. Those must not bench the fleet between their readers.
+// But while faster machines are getting through them, the others must rest, or they would use up the tasks' readers first.
 func (r *run) excuses(machine ident.Machine) bool {
 	return r.served.has(machine) && !r.job.Rescuing(job.LostAfter+deadlineFactor*r.taskTime)
 }
