@@ -33,7 +33,7 @@ func (s *session) grant(answer *wire.Answer, verdict *wire.Verdict) {
 		s.answer(answer)
 		return
 	}
-	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, history: &supply.History{Again: verdict.Again}, records: newBuffer()}
+	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, again: verdict.Again, records: newBuffer()}
 	if t.takeIfSmall(verdict.Groups) && t.sendInline(answer, verdict.Groups) {
 		t.records.release()
 		return
@@ -63,7 +63,7 @@ type transfer struct {
 	session *session
 	shard   ident.Shard
 	job     supply.Job
-	history *supply.History
+	again   bool
 	// records holds those of the next few groups, as package supply appends them, and taken says how many.
 	records *buffer
 	taken   int
@@ -103,11 +103,12 @@ func (t *transfer) sendRecords(groups []uint32) {
 	p := t.session.placer
 	defer t.records.release()
 	var failure error
+	history := &supply.History{Again: t.again}
 	for helping := max(firstHelping, p.supply.Fitting(t.job, helpingBytes/4)); len(groups) > 0; groups, t.taken = groups[t.taken:], 0 {
 		if t.taken == 0 {
 			t.taken, t.records.bytes = min(helping, len(groups)), t.records.bytes[:0]
 			if failure == nil { // otherwise the rest are reported missing, without waiting for the store again
-				t.records.bytes, failure = p.supply.Append(t.session.ctx, t.records.bytes, t.job, groups[:t.taken], t.history)
+				t.records.bytes, failure = p.supply.Append(t.session.ctx, t.records.bytes, t.job, groups[:t.taken], history)
 			}
 		}
 		if !t.sendHelping(groups[:t.taken], failure == nil) {

@@ -21,6 +21,9 @@ func (s *session) newParcel(shard ident.Shard) parcel { return parcel{s, shard, 
 func (p parcel) add(item uint32, data []byte) bool {
 	counters := &p.session.placer.counters
 	if len(data) == 0 {
+		if p.session.ctx.Err() != nil {
+			return false // the machine's leaving ended the read, and the store is not at fault
+		}
 		counters.missing.Add(1)
 	}
 	for rest := data; ; {
