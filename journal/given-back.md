@@ -53,8 +53,12 @@ The first two passed every test that there was. Each was caught by asking whom t
 A second review then sent the four machines away for five minutes, and the last rule gave up **429 sound groups**. Remembering a rescue for an hour still lost 552 in one seed.
 
 **So the last rule applies to time limits only, and giving back stays as slow as in edition 2.** Hours are a smaller harm than lost results, and a group that fits nowhere cannot
-be told from one whose machine is away. With time limits, edition 2 took 3 minutes where no machine was fast enough, and lost 336 groups where four were. The rule takes 5, and loses none.
-It costs a bit for each machine in each job. A job that changes edition when only such groups are left has no such bits, and took 22 minutes.
+be told from one whose machine is away. With time limits, edition 2 took 3 minutes where no machine was fast enough, and lost 336 groups where four were. The rule takes 5, and loses none while the four stay.
+If they are away for five minutes it loses about 450, and edition 2 about 420.
+A third review mixed the two: a tenth of the groups too long for all, and a tenth that fit on four machines. The four were benched for the hopeless groups, and 232 to 280 sound ones
+were lost, where edition 2 lost none. A machine that has done a task that four others could not is now always excused, and none is lost, in 2 hours against 1. With only 50 such groups, both editions lose most of them.
+
+It costs two bits for each machine in each job. A job that changes edition when only such groups are left has no such bits, and took 22 minutes.
 
 ## What remains
 A benched machine asks the shard every 2 s while that job has cards, since another job may have come.

@@ -68,6 +68,17 @@ func (j *Job) Rescuing(lately time.Duration) bool {
 	return j.health.RescuedAt > 0 && j.world.Now-j.health.RescuedAt < lately
 }
 
+// Stranded reports whether several owners have failed a task or left it.
+func (j *Job) Stranded(id ident.Task) bool {
+	unanswered := 0
+	for _, a := range j.peekAttempts(j.peek(id)) {
+		if a.unanswered() {
+			unanswered++
+		}
+	}
+	return unanswered >= rescueAfter
+}
+
 func commonest(causes [exchange.FailureKinds]uint64) exchange.Failure {
 	return exchange.Failure(slices.Index(causes[:], slices.Max(causes[:])))
 }

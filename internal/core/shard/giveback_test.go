@@ -157,17 +157,57 @@ func TestGroupsThatAreTooLongForAllDoNotBenchTheFleetBetweenTheirReaders(t *test
 }
 
 func TestGroupsThatOnlyFourMachinesCanDoAreLeftToThem(t *testing.T) {
-	for cause, absence := range map[exchange.Failure]time.Duration{exchange.TimeLimit: 0, exchange.Disowned: 5 * time.Minute} {
-		f := shardtest.New(1)
-		f.Work = fixedWork(time.Second)
-		failSomeGroups(f.Enroll(300, 1)[4:], 10, cause)
-		j := f.Submit(shardtest.Terms(10_000, 10_000))
-		f.RunFor(2 * time.Minute)
-		for _, m := range f.Machines[:4] {
-			m.AwayUntil = f.Now + absence
+	for _, c := range []struct {
+		cause   exchange.Failure
+		absence time.Duration
+	}{{exchange.TimeLimit, 0}, {exchange.Disowned, 0}, {exchange.Disowned, 5 * time.Minute}} {
+		for seed := range uint64(2) {
+			f := shardtest.New(seed)
+			f.Work = fixedWork(time.Second)
+			failSomeGroups(f.Enroll(300, 1)[4:], 10, c.cause)
+			j := f.Submit(shardtest.Terms(10_000, 10_000))
+			f.RunFor(2 * time.Minute)
+			for _, m := range f.Machines[:4] {
+				m.AwayUntil = f.Now + c.absence
+			}
+			finish(t, f, j, 20*time.Minute+c.absence-f.Now)
+			checkResults(t, j)
 		}
-		finish(t, f, j, time.Hour)
-		checkResults(t, j)
+	}
+}
+
+func TestGroupsThatFitNoMachineAreGivenUpInTheEnd(t *testing.T) {
+	f := shardtest.New(1)
+	failSomeGroups(f.Enroll(300, 1), 50, exchange.Disowned)
+	j := f.Submit(shardtest.Terms(10_000, 10_000))
+	runRegardless(f, j, time.Hour)
+	if status := j.Status(); status.State != job.Finished || status.Failed != 200 {
+		t.Errorf("%+v", status)
+	}
+}
+
+func TestGroupsThatAreTooLongForAllDoNotCostThoseThatFitFewMachines(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		f := shardtest.New(seed)
+		f.Work = fixedWork(time.Second)
+		for i, m := range f.Enroll(300, 1) {
+			m.Misbehave = func(r *exchange.Report) bool {
+				switch kind := r.Task.Index() % 10; {
+				case r.Task.IsCombine():
+				case kind == 1:
+					r.Failure = exchange.TimeLimit
+				case kind == 0 && i >= 4:
+					r.Failure = exchange.Disowned
+				}
+				return true
+			}
+		}
+		j := f.Submit(shardtest.Terms(10_000, 10_000))
+		runRegardless(f, j, 12*time.Hour)
+		if status := j.Status(); status.State != job.Finished || status.Failed != 1000 {
+			t.Errorf("only the 1,000 that are too long should be given up: %+v", status)
+		}
 	}
 }
 

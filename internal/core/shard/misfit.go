@@ -33,8 +33,9 @@ func (s *State) strikeMisfit(machine ident.Machine, shared bool) {
 
 // excuses reports whether the tasks that a machine could not do seem too long for all. Those must not bench the fleet between their readers.
 // But while faster machines are getting through them, the others must rest, or they would use up the tasks' readers first.
+// The faster ones never do, since the tasks need them.
 func (r *run) excuses(machine ident.Machine) bool {
-	return r.served.has(machine) && !r.job.Rescuing(job.LostAfter+deadlineFactor*r.taskTime)
+	return r.rescuers.has(machine) || r.served.has(machine) && !r.job.Rescuing(job.LostAfter+deadlineFactor*r.taskTime)
 }
 
 func (r *run) creditMisfit(machine ident.Machine) {

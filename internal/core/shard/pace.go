@@ -60,6 +60,8 @@ type run struct {
 	misfits map[ident.Machine]misfit
 	// served has the machines that have had a result in the job.
 	served machineSet
+	// rescuers have done a task that several others could not.
+	rescuers machineSet
 }
 
 // speed is what the shard has measured of a machine, by its own clock and not the machine's word.

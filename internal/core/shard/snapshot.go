@@ -79,6 +79,7 @@ func (s *State) visitRun(im *image.Image, slot **run) {
 			image.Int(im, &m.until)
 		})
 		image.Slice(im, (*[]uint64)(&r.served), image.Int)
+		image.Slice(im, (*[]uint64)(&r.rescuers), image.Int)
 	}
 }
 

@@ -78,6 +78,8 @@ func (s *State) takeReports(machine ident.Machine, request *exchange.Request, fr
 			if failures++; !j.LikelyToFail(report) {
 				unexpected++
 			}
+		} else if s.Rules() >= job.ThirdRules && j.Stranded(report.Task) {
+			m.run.rescuers.add(machine)
 		}
 		switch j.Report(m.enrollment, machine, s.proven(machine), report) {
 		case job.Agreed:
