@@ -90,3 +90,7 @@ doubling both. With 73 MiB for uploads and 35% for the collector it was 244 MiB,
 `experiments/ledger-alone` gives real ledger processes the workload of `experiments/peers`. The comparison favours PostgreSQL in that it has no TLS, keys or
 transcript, and favours Capline in that one request both reports and asks, where PostgreSQL takes two calls. That is the design, so it stays.
 The ledger met both targets at its first quiet run, and was not tuned for them beyond `gate.md` and the prefetching in `shard-time-and-hands.md`.
+
+## How far the figures drift
+Two sets of three runs, a day apart, each alternating with `baseline` on an idle host. `brackwater-fifty` took 55 s and then 70 s, and the unchanged `baseline` 138 s and then 192 s.
+`capacity` cost 16.4 and then 18.9 µs a grant, against 35.0 and 43.9. One task a request cost 69.2 and 70.1 µs on one host, a miss, and 67 to 68 on another.
