@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"capline/client"
 	"capline/internal/api"
+	"capline/internal/porttest"
 )
 
 // An estate is a cluster that its operator backs up and restores.
@@ -22,28 +22,17 @@ type estate struct {
 
 func newEstate(t *testing.T) *estate {
 	e := &estate{person: newPerson(t), founded: t.TempDir()}
-	addrs := ownAddrs(t)
+	// Ports that `capline up` picked could go to another test while the cluster is stopped.
+	var addrs [5]string
+	first := porttest.Clusters.Reserve(t, 0, len(addrs))
+	for i := range addrs {
+		addrs[i] = porttest.Loopback(first + i)
+	}
 	e.ok("init", filepath.Join(e.founded, "servers"), "--blobs", filepath.Join(e.founded, "blobs"),
-		"--ledgers", strings.Join(addrs[1:4], ","), "--placers", strings.Join(addrs[4:], ","))
+		"--ledgers", strings.Join(addrs[:3], ","), "--placers", strings.Join(addrs[3:], ","))
 	e.up = e.start("up", "--dir", e.founded)
 	e.up.awaitOutput()
 	return e
-}
-
-// ownAddrs returns a block of addresses that stays the test's while its cluster is stopped, as those that `capline up` picks would not.
-// The test listens on the first, which keeps other tests off the rest.
-func ownAddrs(t *testing.T) (addrs [6]string) {
-	for first := 4700; first < 4900; first += len(addrs) {
-		for i := range addrs {
-			addrs[i] = fmt.Sprint("127.0.0.1:", first+i)
-		}
-		if lock, err := net.Listen("tcp", addrs[0]); err == nil {
-			t.Cleanup(func() { _ = lock.Close() })
-			return addrs
-		}
-	}
-	t.Fatal("no block of ports is free")
-	return addrs
 }
 
 func (e *estate) config() string   { return filepath.Join(e.founded, "servers", "ledger-1") }

@@ -4,38 +4,29 @@ package witness
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"capline/client"
-	"capline/internal/localcluster"
-	"capline/internal/localcluster/clustertest"
 )
 
 // A backup is the one snapshot that a client can ask for, so this is the quick way to see one taken under load and then loaded.
 func TestEveryPromiseHoldsInEachBackupOfALargeBusyJob(t *testing.T) {
-	t.Parallel()
-	binary := clustertest.Binary(t)
-	for seed := *firstSeed; seed < *firstSeed+*rounds; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			r := newRecorder(t, clustertest.Start(t, localcluster.Options{Binary: binary}), seed)
-			d := &disaster{recorder: r, binary: binary, customer: r.connect(r.cluster.CustomerToken, patience)}
-			o, err := d.prepare(d.dice(1), largeGroups, largeTerms[0])
-			must(t, err)
-			backups := d.backUpUnderLoad(o)
-			whole := *d.history.Jobs[o.ID()]
-			for _, i := range d.dice(2).Perm(len(backups)) {
-				(&saboteur{recorder: r}).kill(d.cluster.Ledgers)
-				d.restore(backups[i].folder)
-				d.history.Jobs[o.ID()], d.history.Listed, o.checkpoints = whole.asOf(backups[i].Span), nil, o.checkpoints[:0]
-				d.closeBooks(d.customer)
-				d.judge()
-			}
-		})
-	}
+	forEachSeed(t, func(d *disaster) {
+		o, err := d.prepare(d.dice(1), largeGroups, largeTerms[0])
+		must(d.t, err)
+		backups := d.backUpUnderLoad(o)
+		whole := *d.history.Jobs[o.ID()]
+		for _, i := range d.dice(2).Perm(len(backups)) {
+			(&saboteur{recorder: d.recorder}).kill(d.cluster.Ledgers)
+			d.restore(backups[i].folder)
+			d.history.Jobs[o.ID()], d.history.Listed, o.checkpoints = whole.asOf(backups[i].Span), nil, o.checkpoints[:0]
+			d.closeBooks(d.customer)
+			d.judge()
+		}
+	})
 }
 
 type backup struct {

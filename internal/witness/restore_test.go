@@ -22,12 +22,17 @@ import (
 )
 
 func TestEveryPromiseHoldsAcrossARestoreFromAnOldBackup(t *testing.T) {
+	forEachSeed(t, (*disaster).play)
+}
+
+// forEachSeed plays a disaster on a new cluster.
+func forEachSeed(t *testing.T, play func(*disaster)) {
 	t.Parallel()
 	binary := clustertest.Binary(t)
 	for seed := *firstSeed; seed < *firstSeed+*rounds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRecorder(t, clustertest.Start(t, localcluster.Options{Binary: binary}), seed)
-			(&disaster{recorder: r, binary: binary}).play()
+			play(&disaster{recorder: r, binary: binary, customer: r.connect(r.cluster.CustomerToken, patience)})
 		})
 	}
 }
@@ -44,7 +49,6 @@ type disaster struct {
 }
 
 func (d *disaster) play() {
-	d.customer = d.connect(d.cluster.CustomerToken, patience)
 	working, stopWork := context.WithCancel(d.ctx)
 	f := &fleet{recorder: d.recorder, ctx: working}
 	defer f.running.Wait()

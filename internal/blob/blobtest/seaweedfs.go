@@ -16,6 +16,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"capline/internal/blob"
+	"capline/internal/porttest"
 )
 
 const (
@@ -67,7 +68,7 @@ func start(t testing.TB, dir string) (endpoint string) {
 	}
 	flags := strings.Fields("s3.port s3.port.grpc master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc")
 	// weed names sockets in /tmp after its ports, and tests in other network namespaces see those but not the guards.
-	first := reservePorts(t, rand.IntN(blocks), len(flags))
+	first := porttest.Stores.Reserve(t, rand.IntN(porttest.Stores.Blocks), len(flags))
 	for i, flag := range flags {
 		args = append(args, fmt.Sprintf("-%s=%d", flag, first+i))
 	}
@@ -86,7 +87,7 @@ func start(t testing.TB, dir string) (endpoint string) {
 			}
 		}
 	})
-	return loopback(first)
+	return porttest.Loopback(first)
 }
 
 // prepare makes the bucket and proves it writable. The S3 port opens before there

@@ -1,4 +1,4 @@
-package blobtest
+package porttest
 
 import (
 	"net"
@@ -11,15 +11,15 @@ func TestPortsThatAreReservedOrInUseArePassedOver(t *testing.T) {
 	var used int
 	if !t.Run("a server outlives its test", func(t *testing.T) {
 		var err error
-		used = reservePorts(t, 0, n)
-		if leftover, err = net.Listen("tcp", loopback(used+n-1)); err != nil {
+		used = Stores.Reserve(t, 0, n)
+		if leftover, err = net.Listen("tcp", Loopback(used+n-1)); err != nil {
 			t.Fatal(err)
 		}
 	}) {
 		return
 	}
 	defer func() { _ = leftover.Close() }()
-	if a, b := reservePorts(t, 0, n), reservePorts(t, 0, n); a == b || a == used || b == used {
+	if a, b := Stores.Reserve(t, 0, n), Stores.Reserve(t, 0, n); a == b || a == used || b == used {
 		t.Errorf("the ports from %d are in use, and those from %d and %d were given out", used, a, b)
 	}
 }
