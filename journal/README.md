@@ -15,7 +15,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [hand-size.md](hand-size.md) | Hands and deadlines go only by timings that can be trusted, and a step in the log turns on new rules. |
 | [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function, or against a task. |
 | [idle-machines.md](idle-machines.md) | Bad machines are the idle ones, so a job waits for the fleet before it believes them. |
-| [given-back.md](given-back.md) | A job is held for lack of memory only if it fits nowhere, and small machines still rest. |
+| [given-back.md](given-back.md) | A job is held for lack of memory only if it fits nowhere, and small machines still rest. Only a time limit that others also pass is excused. |
 | [lottery.md](lottery.md) | Idle machines are parked and woken by lot, with one chance for each enrollment. |
 | [steering.md](steering.md) | A card that is put back goes by invitation, since polling beat the lottery. |
 | [audit.md](audit.md) | The audit has its own copy of the rules, and a third verdict for merges. |
@@ -28,6 +28,7 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [failover.md](failover.md) | Elections run on our own timer, in a fixed order. |
 | [log-storage.md](log-storage.md) | Our own log segments, with direct writes into zeroed space and a spare follower fed in batches. |
 | [gate.md](gate.md) | Entries are at least 2 ms apart, and all cryptography stays off the apply goroutine. |
+| [pauses.md](pauses.md) | A snapshot shares a job's tables and sets aside what changes, since copying them stopped the dealing. |
 | [directory-feed.md](directory-feed.md) | Shards follow versioned rows, not a list of changes, and heartbeats stay out of the log. |
 | [archives.md](archives.md) | Ended jobs move to the blob store, and are read through the code that runs live ones. |
 | [cluster-operations.md](cluster-operations.md) | A change of membership is a stored goal, and a restore starts a new incarnation. |

@@ -89,7 +89,7 @@ One later run took 1.1 and 14.7 s, which is 13 times. It did not recur. Six runs
 Offline, 20 audits of the smaller bundle took 8.05 s and two of the larger 8.19 s. In their profiles only fetching ahead (2.1 to 2.4 s)
 and growing slices (0.4 to 0.8 s) rose by much, so nothing was changed.
 
-The deck is now [kept in pages](other-operations.md#why-a-large-job-paused) for the ledger's sake. That costs the larger audit 1% to 6% offline.
+The deck is now [kept in pages](pauses.md) for the ledger's sake. That costs the larger audit 1% to 6% offline.
 
 ## Left out
 The transcript does not commit to the bytes of results. A hash in each acceptance would let the customer prove which bytes were
