@@ -6,11 +6,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"capline/internal/api"
-	"capline/internal/function"
-	"capline/internal/intake"
-	"capline/internal/keys"
-	"capline/internal/pack"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/pack"
+	"capline/internal/worker/function"
 )
 
 // A batch is the plaintext of the groups that make one pack. The same input always gives the same batches.

@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"testing"
 
-	"capline/internal/api"
-	"capline/internal/codec"
-	"capline/internal/exchange"
-	"capline/internal/pack"
+	"capline/internal/base/codec"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/pack"
 )
 
 // streamed is an input of five 250-byte documents a group, which is never in memory.

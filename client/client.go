@@ -16,8 +16,8 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/function"
+	"capline/internal/proto/api"
+	"capline/internal/worker/function"
 )
 
 // Options adjust a Client. The zero value suits most uses.

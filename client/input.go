@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"iter"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/function"
-	"capline/internal/function/spec"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
 // DefaultCap is the share of a job that one owner may read, unless the customer says otherwise.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"capline/internal/api"
-	"capline/internal/function"
-	"capline/internal/ident"
-	"capline/internal/keys"
-	"capline/internal/safefile"
+	"capline/internal/base/safefile"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/worker/function"
 )
 
 // What a job's folder holds.

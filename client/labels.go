@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 
-	"capline/internal/exchange"
-	"capline/internal/function"
+	"capline/internal/proto/exchange"
+	"capline/internal/worker/function"
 )
 
 // A LabelState says how far a label can be relied on.

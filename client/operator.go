@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"capline/internal/api"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // Types of the operator's calls.

@@ -10,12 +10,12 @@ import (
 	"os"
 	"slices"
 
-	"capline/internal/api"
-	"capline/internal/codec"
-	"capline/internal/function/spec"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/safefile"
+	"capline/internal/base/codec"
+	"capline/internal/base/safefile"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
 )
 
 const (

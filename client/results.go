@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"capline/internal/api"
-	"capline/internal/core/job"
-	"capline/internal/exchange"
-	"capline/internal/keys"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
 )
 
 // A SealedResult is a settled task as the ledger keeps it: accepted with its Sealed bytes, or failed.

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"capline/internal/api"
-	"capline/internal/pack"
-	"capline/internal/safefile"
+	"capline/internal/base/safefile"
+	"capline/internal/proto/api"
+	"capline/internal/proto/pack"
 )
 
 // Progress is how far sealing or uploading has come.

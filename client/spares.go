@@ -1,6 +1,6 @@
 package client
 
-import "capline/internal/pack"
+import "capline/internal/proto/pack"
 
 const (
 	// usualBytes is the size of the buffers that are reused: a full pack, and one more group of a usual size.

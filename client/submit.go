@@ -6,10 +6,10 @@ import (
 	"os"
 	"slices"
 
-	"capline/internal/api"
-	"capline/internal/function"
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/worker/function"
 )
 
 // Submit seals the input, uploads it and opens the job. After [Job.Seal] the input may be the zero Input.

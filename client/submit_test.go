@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 var halfCap = JobOptions{Cap: 0.5}

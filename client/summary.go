@@ -5,8 +5,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"capline/internal/exchange"
-	"capline/internal/function"
+	"capline/internal/proto/exchange"
+	"capline/internal/worker/function"
 )
 
 // foldAtOnce bounds the results and partials in memory while they are summed up.

@@ -1,12 +1,12 @@
 package client
 
 import (
-	"capline/internal/api"
-	"capline/internal/core/job"
-	"capline/internal/exchange"
-	"capline/internal/function/spec"
-	"capline/internal/ident"
-	"capline/internal/intake"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 // Types that the client shares with the servers.

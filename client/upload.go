@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 const (

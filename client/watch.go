@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/api"
-	"capline/internal/core/job"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/api"
+	"capline/internal/proto/job"
 )
 
 const followEvery = 250 * time.Millisecond

@@ -5,7 +5,7 @@ A customer has to be able to show a court that no volunteer read more than the c
 a mistake in a rule would be made twice, and agree with itself.
 
 ## Choices
-**Rules written twice, mechanics once.** `internal/audit` shares the deck, the encoding and the signatures with the ledger, and none of
+**Rules written twice, mechanics once.** `internal/customer/audit` shares the deck, the encoding and the signatures with the ledger, and none of
 its rules. The deck's order is pinned separately, by values worked out with OpenSSL. The two sets of rules agreed on the first run,
 on 500 stormy histories, each audited while running, at its end and after further merges. The suite now keeps 300.
 

@@ -30,5 +30,5 @@ Measured on a 32-core host that other work kept at a load of 100 to 160:
 | a job with 220,000 owners: chart and page alone | 21 kB | 4 ms |
 | the same, with its 6.1 MB list encoded and decoded as JSON | 21 kB | 211 ms |
 
-The last row is `go test ./internal/console -run xx -bench .`; it leaves out the ledger's own sort and the network. The drawing was
+The last row is `go test ./internal/cli/console -run xx -bench .`; it leaves out the ledger's own sort and the network. The drawing was
 expected to be the cost, and is 2% of it. If this page ever matters, the ledger should send counts of owners by exposure.

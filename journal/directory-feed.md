@@ -10,7 +10,7 @@ The obvious feed is a list of changes that each shard reads from its own offset.
 the trim needs a second mechanism. Instead every row remembers the version that last changed it, and an update is the
 rows newer than the shard's version. A new shard and one that is a second behind use the same code, and nothing is trimmed.
 
-The price is a scan. At 220,000 owners and 400,000 machines (`go test ./internal/core/directory -run xx -bench .`, host
+The price is a scan. At 220,000 owners and 400,000 machines (`go test ./internal/ledger/directory -run xx -bench .`, host
 load about 120):
 
 | step that holds up the directory's apply goroutine | time |

@@ -78,5 +78,5 @@ the replay than it had released keys for, and an upgraded replica would have par
 | a new version byte on every command | an upgraded leader would stop the two replicas that are not upgraded yet |
 | **a step in the log turns on a new edition**, proposed once every ledger reports that it knows it | chosen. The old arithmetic stays, behind a few conditions |
 
-A snapshot has the version of its edition, so ledgers can exchange snapshots in the middle of an upgrade. `internal/core/replay` replays logs recorded by the
+A snapshot has the version of its edition, so ledgers can exchange snapshots in the middle of an upgrade. `internal/migrate/replay` replays logs recorded by the
 release and fails on any change to what they do, and the simulator moves to the new edition at a random moment of each run.

@@ -2,15 +2,15 @@
 
 ## The problem
 
-The drills' checks and the simulator grew up beside the code, so they can share its misreadings. `internal/witness` was written
-apart from the product, from the design and the manuals, without reading `internal/drill/check` or `internal/sim`.
+The drills' checks and the simulator grew up beside the code, so they can share its misreadings. `internal/lab/independent` was written
+apart from the product, from the design and the manuals, without reading `internal/lab/drill/check` or `internal/lab/sim`.
 It uses the product's clients and message formats, and has its own recorder, faults and rules.
 
 ```sh
-go test -count=1 ./internal/witness                                                   # about 35 s
-go test -count=1 ./internal/witness -run EveryPromise -v -timeout 0 -seed 1 -rounds 18   # about 30 s a round
-go test -count=1 ./internal/witness -run SnapshotsOfLarge -large -v -timeout 0           # about 140 s
-go test -count=1 ./internal/witness -v -timeout 0 -parallel 4 -s3 -from /path/to/release # with SeaweedFS, and an upgrade; some minutes
+go test -count=1 ./internal/lab/independent                                                   # about 35 s
+go test -count=1 ./internal/lab/independent -run EveryPromise -v -timeout 0 -seed 1 -rounds 18   # about 30 s a round
+go test -count=1 ./internal/lab/independent -run SnapshotsOfLarge -large -v -timeout 0           # about 140 s
+go test -count=1 ./internal/lab/independent -v -timeout 0 -parallel 4 -s3 -from /path/to/release # with SeaweedFS, and an upgrade; some minutes
 ```
 
 A seed fixes the faults, the fleet and the jobs. It cannot fix how real processes interleave.
@@ -190,7 +190,7 @@ own machines' replies, and no key, token or document was in anything that the pl
 
 ## Faults that users of other schedulers have met
 
-Mishaps are cases of `TestMishapsOfVolunteers`, in `internal/witness`. Other tests are in `internal/core/shard` unless a package is named.
+Mishaps are cases of `TestMishapsOfVolunteers`, in `internal/lab/independent`. Other tests are in `internal/migrate/shard` unless a package is named.
 
 | seen in | scenario | test |
 |---|---|---|

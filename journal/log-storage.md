@@ -20,7 +20,7 @@ has no seam for a simulated disk or for reading old entries back, and the second
   10 s more, and longer while a follower is being fed from it.
 
 ## Cost
-`go test ./internal/replica -run '^$' -bench Commit`: three nodes, six groups, TLS, real syncs, 16 KiB entries. CPU is the
+`go test ./internal/ledger/replica -run '^$' -bench Commit`: three nodes, six groups, TLS, real syncs, 16 KiB entries. CPU is the
 sum of all three replicas. These are medians of three alternating runs on 32 cores that were badly overloaded (load average
 about 200), so compare the rows and ignore throughput.
 

@@ -15,7 +15,7 @@ The case against the second had only been argued: crashes strand budget, and mer
 - A dead placer's leases expire after 3.5 s. Its tasks are dealt again, and its machines repeat their reports. Its budget stays charged,
   because the ledger cannot know that it gave out no keys.
 
-The other side is the real `internal/core/shard`. Both run in simulated time, with the same machines, entries at least 2 ms apart and a
+The other side is the real `internal/migrate/shard`. Both run in simulated time, with the same machines, entries at least 2 ms apart and a
 commit of 1 ms. A run fails if the keys that machines received break the cap or independence.
 
 The job has 600,000 groups, a cap of 3,000, tasks of 2 to 10 s and results of about 9 bytes. It has no combines, and no machine fails or lies, since the

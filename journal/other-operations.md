@@ -6,7 +6,7 @@ came from an overloaded host. So each was timed at the usual size and at ten tim
 32-core AMD EPYC virtual machine. Every run that finished is listed.
 
 ## Around one running job
-`go test ./internal/drill/stage -run '^$' -bench AroundAJob -benchtime 1x` runs three ledgers, six placers and about 40,000 machines
+`go test ./internal/lab/drill/stage -run '^$' -bench AroundAJob -benchtime 1x` runs three ledgers, six placers and about 40,000 machines
 of 22,000 owners. A pause is the longest time in which no machine got a key.
 
 | operation | 600,000 groups, three runs | 6 million, one run | growth over the median |
@@ -36,7 +36,7 @@ The larger size has one run because three others were cut off by a limit of 150 
 
     go test ./internal/ledger/control -run '^$' -bench Calls/enroll -benchtime 400000x
     go test ./client -run '^$' -bench Job -benchtime 1x
-    go test ./internal/console -run '^$' -bench JobPage -benchtime 5x
+    go test ./internal/cli/console -run '^$' -bench JobPage -benchtime 5x
 
 Enrolling 40,000 machines and also connecting them all took 9.1, 6.9, 7.9 and 8.8 s. Connecting 400,000 was not timed here.
 

@@ -22,7 +22,7 @@ It took 165 and 627 ms, when the medians were 53 and 57. Now it takes 26 and 31 
 encoded while dealing waited.
 
 ## The design
-`internal/core/paged` holds tasks, cards and spilled attempts in pages. A snapshot shares the pages, and until it has read one, the list sets
+`internal/base/paged` holds tasks, cards and spilled attempts in pages. A snapshot shares the pages, and until it has read one, the list sets
 aside each element that it is about to change. The bytes written are the same as before. These were weighed and not built:
 
 - **Copying a page at its first change.** Draws are uniform, so every page would be copied within a few thousand grants, which is the same pause.
@@ -39,7 +39,7 @@ aside each element that it is about to change. The bytes written are the same as
 The first run after had only the first of the two commits, less its smaller buffers for sessions. At 600,000 groups the pauses were 4 to 11 ms either way.
 The peak there was 527 to 588 MiB before and 587 to 638 after, where the live heap is 150 MiB in both and the rest is uncollected garbage.
 
-| `go test ./internal/core/shard -run '^$' -bench Pause -benchtime 5x`, ms | 600,000 before | after | 6 million before | after |
+| `go test ./internal/migrate/shard -run '^$' -bench Pause -benchtime 5x`, ms | 600,000 before | after | 6 million before | after |
 |---|---|---|---|---|
 | a merge | 8.4 | 0.9 | 78 | 18 |
 | capturing a snapshot | 15 | 9 | 197 | 14 |

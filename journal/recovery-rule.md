@@ -91,7 +91,7 @@ lost none, and all made progress after healing.
 It catches a planted skipped fsync and a planted old disk that votes within the first few seeds. It did not find the trace above in
 thousands of runs, which is the case for keeping both tools.
 
-    go test ./internal/replica/replicasim -run UnderRandomFaults -timeout 0 -seed 100 -seeds 2500
+    go test ./internal/ledger/replica/replicasim -run UnderRandomFaults -timeout 0 -seed 100 -seeds 2500
 
 ## Not chosen: a new Raft ID at every boot
 This was weighed on paper. It makes the barrier case plain Raft, but costs two or three changes of membership per group per

@@ -37,7 +37,7 @@ A job is held early when over half of what was *dealt* has failed, for over half
 was *reported* would hold every job at its start, since broken machines answer first.
 
 ## What the drills and the simulator did to that
-Each of these was found by a failing run, and each has a test in `internal/core/shard`.
+Each of these was found by a failing run, and each has a test in `internal/migrate/shard`.
 
 1. **2% of broken machines ended a sound task** in `server-faults`. The odds above assume that a card goes to a random machine. At a job's end it
    goes to an idle one, and the idle ones are the broken ones. Now only faults on machines that have done good work count towards

@@ -7,12 +7,12 @@ acknowledged, and a key crosses a commit. Drills cover those on real processes, 
 cannot replay it.
 
 ## What it is
-`internal/sim` runs a directory and 2 or 3 shards on 3 or 5 replicas (a quarter of the time with a spare node, so members
+`internal/lab/sim` runs a directory and 2 or 3 shards on 3 or 5 replicas (a quarter of the time with a spare node, so members
 change), with 1 to 5 jobs, their customers, a fleet and an operator, in one goroutine. A storm of 8 to 24 simulated
 seconds is followed by a calm, in which every job must end.
 
 ```
-go test ./internal/sim                        # 32 seeds, exact replay, nine planted bugs
+go test ./internal/lab/sim                        # 32 seeds, exact replay, nine planted bugs
 go run ./cmd/capline-sim -seeds 10000
 go run ./cmd/capline-sim -seed 4711 -narrate
 ```
@@ -77,7 +77,7 @@ that mostly leave for good, were added.
 4. **One job's broken function benched the fleet for the others** (1 of 10,000), which were then held as if owners were missing.
    Machines are now benched by their rate of faults, and not for a job's own failures.
 
-Each has a test in `internal/core/shard`, in `failing_test.go` or `stall_test.go`.
+Each has a test in `internal/migrate/shard`, in `failing_test.go` or `stall_test.go`.
 
 ### A fix that was worse
 The first answer to findings 1 and 4 was not to strike a machine for a task that had failed for another owner too. It passed

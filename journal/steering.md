@@ -5,7 +5,7 @@ Two owners who hold the same task can pass a wrong result. The draw makes that a
 owner can put a card into an empty deck whenever it likes, by lying or by sitting on a task, and whoever asks next is sure to draw it.
 
 The starting design had two guards: a new card waits a secret time of up to 100 ms, and placers wake idle machines by lottery and turn away
-walk-ins. `internal/core/shard/steering_test.go` sets the real shard behind the real lottery, in simulated time, and lets an
+walk-ins. `internal/migrate/shard/steering_test.go` sets the real shard behind the real lottery, in simulated time, and lets an
 accomplice try. With 40 owners who could take the card, chance is 10 wins in 400.
 
 | fleet | the accomplice | two guards | by invitation |

@@ -1,6 +1,6 @@
 /*
  * Raft in which a replica may restart on an old or empty disk, with the recovery
- * rule of internal/replica/internal/core/recovery.go. Run it with model/run.
+ * rule of internal/ledger/replica/internal/core/recovery.go. Run it with model/run.
  *
  * Checked: a term has at most one leader, and every leader's log holds all that
  * was committed in earlier terms.

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/sim"
+	"capline/internal/lab/sim"
 )
 
 func main() {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/audit"
+	"capline/internal/customer/audit"
 )
 
 type auditReport struct {

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/volunteer"
+	"capline/internal/worker/volunteer"
 )
 
 // These tests use Capline as people do: every command, server and worker is a process, and this binary is capline.

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/blob/blobtest"
-	"capline/internal/function"
-	"capline/internal/function/functiontest"
+	"capline/internal/base/blob/blobtest"
+	"capline/internal/worker/function"
+	"capline/internal/worker/function/functiontest"
 )
 
 type summaryReport struct {

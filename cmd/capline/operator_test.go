@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/api"
+	"capline/internal/proto/api"
 )
 
 func TestACustomerCannotReachAnothersJob(t *testing.T) {

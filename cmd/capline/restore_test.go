@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/porttest"
+	"capline/internal/lab/porttest"
+	"capline/internal/proto/api"
 )
 
 // An estate is a cluster that its operator backs up and restores.

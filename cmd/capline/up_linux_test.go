@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/hostmemory"
+	"capline/internal/base/hostmemory"
 )
 
 func TestLedgersOnOneMachineDoNotEachCountOnAllItsMemory(t *testing.T) {

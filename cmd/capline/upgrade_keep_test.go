@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/volunteer"
+	"capline/internal/worker/volunteer"
 )
 
 var release = flag.String("release", "", "keep what this code stores in testdata, under this name")

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/audit"
+	"capline/internal/customer/audit"
 )
 
 // A keepsake is a folder of all that one release stored, as keep left it:

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/api"
+	"capline/internal/proto/api"
 )
 
 // A meteredLink stands between a customer and a placer. It counts what the customer sends,

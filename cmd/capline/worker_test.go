@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/volunteer"
+	"capline/internal/worker/volunteer"
 )
 
 func TestAWorkerKeepsItsIdentitySettingsAndTotalsAcrossRestarts(t *testing.T) {

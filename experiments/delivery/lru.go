@@ -6,9 +6,9 @@ import (
 	"io"
 	"sync"
 
-	"capline/internal/blob"
-	"capline/internal/codec"
-	"capline/internal/pack"
+	"capline/internal/base/blob"
+	"capline/internal/base/codec"
+	"capline/internal/proto/pack"
 )
 
 // lru is the design that lost: a miss reads the whole pack, and pushes out the packs used longest ago.

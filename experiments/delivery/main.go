@@ -20,9 +20,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/blob"
-	"capline/internal/pack"
+	"capline/internal/base/blob"
 	"capline/internal/placer/supply"
+	"capline/internal/proto/pack"
 )
 
 const machines = 64

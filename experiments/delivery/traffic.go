@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"sort"
 
-	"capline/internal/blob"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/pack/packtest"
+	"capline/internal/base/blob"
 	"capline/internal/placer/supply"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/pack/packtest"
 )
 
 // A scene is some jobs, the placers that serve them, and how often each job is drawn from.

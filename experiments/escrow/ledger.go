@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
 )
 
 // A ledger leases out owners' budgets and the deck. It charges a lease when it makes it,

@@ -18,7 +18,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
 )
 
 type class struct {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/codec"
-	"capline/internal/core/shard/shardtest"
-	"capline/internal/ident"
+	"capline/internal/base/codec"
+	"capline/internal/migrate/shard/shardtest"
+	"capline/internal/proto/ident"
 )
 
 const (

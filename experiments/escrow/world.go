@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
 )
 
 const (

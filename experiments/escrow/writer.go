@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/core/feed"
-	"capline/internal/core/job"
-	"capline/internal/core/shard"
-	"capline/internal/core/shard/shardtest"
-	"capline/internal/exchange"
-	"capline/internal/ident"
+	"capline/internal/migrate/job"
+	"capline/internal/migrate/shard"
+	"capline/internal/migrate/shard/shardtest"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
 )
 
 // busyTick is the longest that the gate leaves a busy shard without an entry.

@@ -6,8 +6,8 @@ import (
 	"net"
 	"sync"
 
-	"capline/internal/pki"
-	"capline/internal/wire"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
 
-	"capline/internal/pki"
+	"capline/internal/proto/pki"
 )
 
 // grpcProtocol stands for "h2". TLS is set up outside gRPC, so that both framings get the very same.

@@ -18,7 +18,7 @@ import (
 	"os/exec"
 	"time"
 
-	"capline/internal/pki"
+	"capline/internal/proto/pki"
 )
 
 // A framing is one way to carry requests and replies.

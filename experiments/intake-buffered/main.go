@@ -1,4 +1,4 @@
-// Intake-buffered is the design that internal/intake does not use: read the load
+// Intake-buffered is the design that internal/customer/intake does not use: read the load
 // file twice in order, and hold each family's rows until its last one arrives.
 // It takes a CSV with the columns id, family and text. See journal/intake.md.
 package main

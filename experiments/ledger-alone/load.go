@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/codec"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/keys"
-	"capline/internal/pki"
+	"capline/internal/base/codec"
 	"capline/internal/placer/supply"
-	"capline/internal/wire"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 const resultSize = 100

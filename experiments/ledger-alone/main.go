@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"capline/internal/localcluster"
+	"capline/internal/cli/localcluster"
 )
 
 var (

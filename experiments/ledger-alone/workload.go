@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/blob"
-	"capline/internal/ident"
-	"capline/internal/keys"
+	"capline/internal/base/blob"
+	"capline/internal/cli/localcluster"
 	"capline/internal/ledger/setup"
-	"capline/internal/localcluster"
-	"capline/internal/pki"
 	"capline/internal/placer/supply"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/pki"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"capline/internal/core/shard/shardtest"
-	"capline/internal/ident"
+	"capline/internal/migrate/shard/shardtest"
+	"capline/internal/proto/ident"
 )
 
 const groups, capGroups = 600_000, 3000

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/api"
 	"capline/internal/cli/profile"
-	"capline/internal/ident"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 func (a *app) ownersCommand() *cobra.Command {

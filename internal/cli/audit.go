@@ -7,10 +7,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
-	"capline/internal/audit"
+	"capline/internal/base/safefile"
 	"capline/internal/cli/profile"
-	"capline/internal/ident"
-	"capline/internal/safefile"
+	"capline/internal/customer/audit"
+	"capline/internal/proto/ident"
 )
 
 type auditFlags struct {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/words"
 	"capline/internal/ledger/backup"
 	"capline/internal/ledger/setup"
-	"capline/internal/words"
 )
 
 func (a *app) backupCommand() *cobra.Command {

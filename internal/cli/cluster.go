@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/api"
+	"capline/internal/base/words"
+	"capline/internal/cli/localcluster"
 	"capline/internal/cli/profile"
-	"capline/internal/core/layout"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
-	"capline/internal/localcluster"
-	"capline/internal/words"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 func (a *app) clusterCommand() *cobra.Command {

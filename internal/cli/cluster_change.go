@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/core/layout"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
 )
 
 const (

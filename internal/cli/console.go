@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/cli/console"
 	"capline/internal/cli/profile"
-	"capline/internal/console"
 )
 
 func (a *app) consoleCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/words"
 )
 
 func (a *app) cancelCommand() *cobra.Command {

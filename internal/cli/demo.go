@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
-	"capline/internal/drill/demo"
-	"capline/internal/intake"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/customer/intake"
+	"capline/internal/lab/drill/demo"
 )
 
 type demoFlags struct {

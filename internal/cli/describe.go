@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/core/job"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/proto/job"
 )
 
 // shownGroups is how much of a list of groups the text shows, unless it is asked for everything.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/drill"
-	"capline/internal/drill/fleet"
-	"capline/internal/drill/scenario"
-	"capline/internal/words"
+	"capline/internal/lab/drill"
+	"capline/internal/lab/drill/fleet"
+	"capline/internal/lab/drill/scenario"
 )
 
 func (a *app) drillCommand() *cobra.Command {

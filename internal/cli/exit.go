@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"capline/internal/api"
+	"capline/internal/proto/api"
 )
 
 // Exit codes. Scripts depend on them, so they never change meaning.

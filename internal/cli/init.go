@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/core/layout"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
 )
 
 // A serverFolder says which folder goes to which machine.

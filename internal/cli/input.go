@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"capline/internal/function"
-	"capline/internal/function/spec"
-	"capline/internal/intake"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
 const inputHelp = `PATH is a folder of documents, a JSON Lines file, or a load file (CSV, TSV, pipe-separated or Concordance DAT)

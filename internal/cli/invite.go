@@ -12,9 +12,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"capline/internal/api"
 	"capline/internal/cli/profile"
-	"capline/internal/ident"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // An invitation is a new account, as invite prints it.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/function"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/worker/function"
 )
 
 // A labelRow is the outcome for one document. Problem says why it has no label, or why the label is in doubt.

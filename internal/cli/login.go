@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"capline/internal/api"
 	"capline/internal/cli/profile"
+	"capline/internal/proto/api"
 )
 
 func (a *app) loginCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/api"
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/words"
+	"capline/internal/proto/api"
 )
 
 func (a *app) mergeCommand() *cobra.Command {

@@ -13,9 +13,9 @@ import (
 	"unicode/utf8"
 
 	"capline/client"
-	"capline/internal/core/job"
-	"capline/internal/function"
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/worker/function"
 )
 
 const hostile = "a\x1b]0;title\a\x9b2J\u009b\u202e\r\nforged\tline\x7f"

@@ -12,12 +12,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/blob"
+	"capline/internal/base/blob"
+	"capline/internal/base/monitor"
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/setup"
-	"capline/internal/monitor"
-	"capline/internal/pki"
 	"capline/internal/placer"
-	"capline/internal/sleep"
+	"capline/internal/proto/pki"
 )
 
 func (a *app) placerCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/words"
 )
 
 // A planReport is what plan prints.

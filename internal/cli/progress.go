@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/words"
+	"capline/internal/base/words"
 
 	"golang.org/x/term"
 )

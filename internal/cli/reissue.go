@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/api"
 	"capline/internal/cli/profile"
 	"capline/internal/ledger/control"
+	"capline/internal/proto/api"
 )
 
 func (a *app) reissueCommand(role api.Role, example string) *cobra.Command {

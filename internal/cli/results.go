@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/function"
-	"capline/internal/words"
+	"capline/internal/worker/function"
 )
 
 func (a *app) resultsCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"capline/client"
-	"capline/internal/core/job"
+	"capline/internal/proto/job"
 )
 
 func runHere(t *testing.T, args ...string) (code int, stdout, stderr string) {

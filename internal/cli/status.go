@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
-	"capline/internal/core/job"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/proto/job"
 )
 
 func (a *app) statusCommand() *cobra.Command {

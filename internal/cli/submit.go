@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/words"
 )
 
 // A submitReport is what submit prints with --json.

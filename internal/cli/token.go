@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"capline/internal/api"
 	"capline/internal/cli/profile"
+	"capline/internal/proto/api"
 )
 
 // defaultPatience outlasts an election or a server's restart, and does not keep a person waiting for a dead cluster.

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/function"
-	"capline/internal/intake"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/customer/intake"
+	"capline/internal/worker/function"
 )
 
 func (a *app) tryCommand() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/api"
-	"capline/internal/blob"
+	"capline/internal/base/blob"
+	"capline/internal/cli/localcluster"
 	"capline/internal/cli/profile"
 	"capline/internal/ledger/setup"
-	"capline/internal/localcluster"
+	"capline/internal/proto/api"
 )
 
 func (a *app) upCommand() *cobra.Command {

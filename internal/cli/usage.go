@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/words"
+	"capline/internal/base/words"
 )
 
 // markAccepted sets *accepted once cobra has passed a command's flags and arguments, which is the only way to

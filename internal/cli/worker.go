@@ -15,11 +15,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"capline/internal/agent"
-	"capline/internal/exchange"
-	"capline/internal/function/spec"
-	"capline/internal/volunteer"
-	"capline/internal/words"
+	"capline/internal/base/words"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/volunteer"
 )
 
 // minWorkerMemory fits the largest group beside a module at its default limit. A worker with less would be

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/function"
+	"capline/internal/worker/function"
 )
 
 // compileTime is how long a worker may spend on the trial of a module.

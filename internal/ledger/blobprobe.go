@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/blob"
+	"capline/internal/base/blob"
 )
 
 const (

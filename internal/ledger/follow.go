@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/core/layout"
-	"capline/internal/ident"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
-	"capline/internal/replica"
-	"capline/internal/sleep"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 const (

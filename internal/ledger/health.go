@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/layout"
 )
 
 // health is what this node can say of itself without any other.

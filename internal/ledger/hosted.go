@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/gate"
-	"capline/internal/replica"
-	"capline/internal/wire"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/wire"
 )
 
 const handOverTimeout = time.Second

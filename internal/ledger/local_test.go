@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/blob/blobtest"
-	"capline/internal/localcluster"
+	"capline/internal/base/blob/blobtest"
+	"capline/internal/cli/localcluster"
 )
 
 func get(addr, path string) (status int, body string) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
 )
 
 // stepTimeout is how long a leader pursues one goal before it looks for a newer. A learner keeps catching up meanwhile.

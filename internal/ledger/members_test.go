@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
 )
 
 func TestMembersChangeInTheSafestOrder(t *testing.T) {

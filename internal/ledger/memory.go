@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"capline/internal/hostmemory"
+	"capline/internal/base/hostmemory"
 )
 
 const (

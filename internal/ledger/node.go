@@ -15,19 +15,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/blob"
-	"capline/internal/codec"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
+	"capline/internal/base/codec"
+	"capline/internal/base/monitor"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
-	"capline/internal/monitor"
-	"capline/internal/pki"
-	"capline/internal/replica"
-	"capline/internal/rollcall"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
+	"capline/internal/proto/wire"
 )
 
 const replicaProtocol = "capline-replica/1"

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/core/layout"
-	"capline/internal/localcluster"
+	"capline/internal/cli/localcluster"
+	"capline/internal/proto/layout"
 )
 
 func nodeIDs(health layout.Health) (ids []layout.NodeID) {

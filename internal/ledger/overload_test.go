@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/agent"
-	"capline/internal/exchange"
-	"capline/internal/function/spec"
-	"capline/internal/ident"
-	"capline/internal/keys"
-	"capline/internal/localcluster"
-	"capline/internal/wire"
+	"capline/internal/cli/localcluster"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
 )
 
 var smallLedgers = localcluster.Options{Env: func(string) []string { return []string{"GOMEMLIMIT=256MiB"} }}

@@ -7,12 +7,12 @@ import (
 	"net/http"
 	"strconv"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
-	"capline/internal/pki"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 )
 
 // mountPeerCalls serves what other ledgers, and operators who hold a ledger's config, ask of this node.

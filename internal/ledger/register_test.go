@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/core/layout"
-	"capline/internal/localcluster"
+	"capline/internal/cli/localcluster"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 // A clerk makes decisions one after another, and notes those that are acknowledged.

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/ident"
+	"capline/internal/cli/localcluster"
 	"capline/internal/ledger/setup"
-	"capline/internal/localcluster"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // halfRun starts a job and stalls the fleet partway. It returns the job and the results that a customer has seen.

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/agent"
-	"capline/internal/core/layout"
-	"capline/internal/exchange"
-	"capline/internal/function"
-	"capline/internal/ident"
-	"capline/internal/localcluster"
-	"capline/internal/localcluster/clustertest"
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/function"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"capline/internal/core/shard"
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/gate"
-	"capline/internal/sleep"
+	"capline/internal/migrate/shard"
 )
 
 const adoptEvery = 250 * time.Millisecond

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"capline/internal/agent"
-	"capline/internal/edgetest"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/wire"
+	"capline/internal/lab/edgetest"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
 )
 
 func hello(machine ident.Machine) []byte {

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"capline/internal/codec"
-	"capline/internal/ident"
+	"capline/internal/base/codec"
 	"capline/internal/placer/supply"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 const (

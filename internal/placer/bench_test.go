@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/agent"
-	"capline/internal/edgetest"
-	"capline/internal/exchange"
-	"capline/internal/ident"
+	"capline/internal/lab/edgetest"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/agent"
 )
 
 // BenchmarkWakingAFleet times a job from its opening until a placer with 7,000 parked machines has handed out 7,000 keys.

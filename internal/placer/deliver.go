@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"capline/internal/ident"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // inlineVerdicts is how many verdicts a link's reader delivers itself, since waking a deliverer would cost more.

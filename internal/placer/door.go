@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"capline/internal/placer/lottery"
-	"capline/internal/wire"
+	"capline/internal/proto/wire"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/agent"
-	"capline/internal/api"
-	"capline/internal/edgetest"
-	"capline/internal/ident"
-	"capline/internal/must"
-	"capline/internal/pki"
-	"capline/internal/wire"
+	"capline/internal/base/must"
+	"capline/internal/lab/edgetest"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
 )
 
 // With 40 files a placer keeps 10, and takes 30 connections, of which 28 may be machines.

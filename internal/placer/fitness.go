@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/ident"
 	"capline/internal/placer/lottery"
 	"capline/internal/placer/supply"
+	"capline/internal/proto/ident"
 )
 
 const (

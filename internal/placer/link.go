@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/pki"
+	"capline/internal/base/sleep"
 	"capline/internal/placer/lottery"
 	"capline/internal/placer/poll"
-	"capline/internal/sleep"
-	"capline/internal/wire"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 const (

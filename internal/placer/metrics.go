@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/core/shard"
-	"capline/internal/wire"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/wire"
 )
 
 // counters count from the placer's start.

@@ -1,8 +1,8 @@
 package placer
 
 import (
-	"capline/internal/ident"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // pieceSize bounds a transfer's share of its socket's backlog, and how long it keeps other frames waiting.

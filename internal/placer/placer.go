@@ -22,17 +22,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/api"
-	"capline/internal/api/ticket"
-	"capline/internal/blob"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/pki"
+	"capline/internal/base/blob"
 	"capline/internal/placer/lottery"
 	"capline/internal/placer/peers"
 	"capline/internal/placer/poll"
 	"capline/internal/placer/supply"
-	"capline/internal/wire"
+	"capline/internal/proto/api"
+	"capline/internal/proto/api/ticket"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 // Config is what a placer needs. None of it can open a customer's data.

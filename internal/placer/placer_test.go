@@ -10,14 +10,14 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/agent"
-	"capline/internal/api"
-	"capline/internal/blob"
-	"capline/internal/edgetest"
-	"capline/internal/exchange"
-	"capline/internal/function"
-	"capline/internal/ident"
-	"capline/internal/pki"
+	"capline/internal/base/blob"
+	"capline/internal/lab/edgetest"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/function"
 )
 
 var builtIn = function.BuiltIn(1)
@@ -30,10 +30,10 @@ func startFleet(c *edgetest.Cluster, machines int) {
 
 func TestPlacerImportsNothingThatOpensData(t *testing.T) {
 	listed, err := exec.Command("go", "list", "-deps", "capline/internal/placer/...").Output()
-	if err != nil || !bytes.Contains(listed, []byte("capline/internal/wire\n")) {
+	if err != nil || !bytes.Contains(listed, []byte("capline/internal/proto/wire\n")) {
 		t.Fatalf("go list gave %q, %v", listed, err)
 	}
-	for _, banned := range []string{"capline/internal/keys", "capline/internal/ledger", "capline/internal/agent", "capline/client"} {
+	for _, banned := range []string{"capline/internal/proto/keys", "capline/internal/ledger", "capline/internal/worker/agent", "capline/client"} {
 		if bytes.Contains(listed, []byte(banned)) {
 			t.Errorf("the placer depends on %s", banned)
 		}

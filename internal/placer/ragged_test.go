@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/edgetest"
-	"capline/internal/ident"
-	"capline/internal/must"
-	"capline/internal/pki"
+	"capline/internal/base/must"
+	"capline/internal/lab/edgetest"
 	"capline/internal/placer/poll"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 // A raggedConn cuts what it writes at random, with rounds in between. Once dying, it keeps back the last piece.

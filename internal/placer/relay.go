@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/pki"
-	"capline/internal/rollcall"
+	"capline/internal/proto/api"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
 )
 
 const (

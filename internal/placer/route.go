@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/ident"
 	"capline/internal/placer/lottery"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"capline/internal/processors"
+	"capline/internal/base/processors"
 )
 
 // A placer's heap is mostly its connections, and a cycle allocates little, so Go's default of doubling it buys nothing.

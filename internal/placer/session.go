@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"capline/internal/placer/lottery"
-	"capline/internal/wire"
+	"capline/internal/proto/wire"
 )
 
 const (

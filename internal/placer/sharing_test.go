@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/blob"
-	"capline/internal/edgetest"
-	"capline/internal/pack"
-	"capline/internal/pki"
-	"capline/internal/wire"
+	"capline/internal/base/blob"
+	"capline/internal/lab/edgetest"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 // startCircle starts a placer on each store, and waits until they share their caches.

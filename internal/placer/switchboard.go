@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"capline/internal/ident"
 	"capline/internal/placer/lottery"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 const (

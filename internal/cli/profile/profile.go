@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"capline/internal/safefile"
+	"capline/internal/base/safefile"
 )
 
 // A Role names one of the tokens that a profile keeps.

@@ -17,13 +17,13 @@ import (
 	"strconv"
 	"time"
 
-	"capline/internal/core/layout"
-	"capline/internal/ident"
+	"capline/internal/base/safefile"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
-	"capline/internal/pki"
-	"capline/internal/safefile"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"capline/internal/ident"
 	"capline/internal/ledger/custody"
+	"capline/internal/proto/ident"
 )
 
 // FuzzLabel changes a backup's label, which is in the clear. No file may open under one that says anything else.

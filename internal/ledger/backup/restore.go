@@ -7,13 +7,13 @@ import (
 	"io"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/setup"
+	"capline/internal/migrate/job"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 // Restored describes what a restore wrote.

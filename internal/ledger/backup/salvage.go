@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
-	"capline/internal/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 // Salvage makes a backup in dir from the disks of stopped ledgers, for a cluster that can no longer form a quorum.

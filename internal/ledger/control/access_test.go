@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/core/job"
-	"capline/internal/ident"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // jobCalls makes every call that names a job.

@@ -5,11 +5,11 @@ import (
 	"math"
 	"slices"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 var (

@@ -11,15 +11,15 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/blob"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/layout"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/blob"
+	"capline/internal/base/sleep"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/job"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 const (

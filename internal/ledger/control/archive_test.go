@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/attest"
-	"capline/internal/core/layout"
-	"capline/internal/ident"
+	"capline/internal/proto/api"
+	"capline/internal/proto/attest"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 func resultsNeverFlicker(s *site) {

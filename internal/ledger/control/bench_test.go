@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/api"
-	"capline/internal/ident"
-	"capline/internal/localcluster/clustertest"
+	"capline/internal/lab/clustertest"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // concurrently makes b.N calls, numbered from zero, from so many callers.

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/roster"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/job"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/job"
 )
 
 func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {

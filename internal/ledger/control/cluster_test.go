@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/agent"
-	"capline/internal/api"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/localcluster"
-	"capline/internal/localcluster/clustertest"
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/agent"
 )
 
 // A site is a cluster of real processes, with its operator and one customer.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"capline/internal/core/directory"
-	"capline/internal/replica"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/replica"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 const sweepEvery = 30 * time.Second

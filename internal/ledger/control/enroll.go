@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/ident"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 func (c *caller) enroll(ctx context.Context, ref api.MachineRef) (api.SealedEnrollment, error) {

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 const (

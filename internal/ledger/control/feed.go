@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/feed"
-	"capline/internal/core/job"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/job"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 const (

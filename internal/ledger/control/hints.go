@@ -7,10 +7,10 @@ import (
 	"net/netip"
 	"slices"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/roster"
-	"capline/internal/ident"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // maxHintNames keeps a carrier's one address with a whole city behind it from filling the reply.

@@ -8,13 +8,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/api"
-	"capline/internal/blob"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/base/blob"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 // fanOut is how many jobs one call reads at once.

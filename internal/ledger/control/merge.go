@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/roster"
-	"capline/internal/ident"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api.MergeReply, err error) {

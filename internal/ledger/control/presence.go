@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 )
 
 const (

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/ident"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 // A watch is a directory leader with a clock of its own, and two owners with a machine each.

@@ -3,12 +3,12 @@ package control
 import (
 	"context"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/job"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // A query reads one job at its shard's leader, which answers in the same way whether the job is live or archived.

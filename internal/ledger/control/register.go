@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"math"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/layout"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
+	"capline/internal/migrate/job"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 // reissueRules is the first edition of the logs' rules that has reissues.

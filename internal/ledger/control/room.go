@@ -9,12 +9,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/layout"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
 )
 
 // How a ledger's memory is shared out, in percent. Each limit on jobs counts the largest twice,

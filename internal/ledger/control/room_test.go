@@ -3,11 +3,11 @@ package control
 import (
 	"testing"
 
-	"capline/internal/api"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/core/layout"
-	"capline/internal/ident"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
 )
 
 // usableOf is what a ledger may use on a machine that is sold as having so many GiB, of which the kernel keeps some.

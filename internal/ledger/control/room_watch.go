@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"capline/internal/api"
+	"capline/internal/proto/api"
 )
 
 const (

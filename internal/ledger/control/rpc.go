@@ -6,12 +6,12 @@ import (
 	"errors"
 	"net/http"
 
-	"capline/internal/api"
-	"capline/internal/codec"
-	"capline/internal/core/directory"
-	"capline/internal/ident"
+	"capline/internal/base/codec"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // An rpc is a typed call from one ledger to a group's leader. Its value is its path.

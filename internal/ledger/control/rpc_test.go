@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/core/feed"
-	"capline/internal/core/job"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/replica"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 func FuzzMessage(f *testing.F) {

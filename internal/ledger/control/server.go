@@ -20,18 +20,18 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"capline/internal/api"
-	"capline/internal/attest"
-	"capline/internal/blob"
-	"capline/internal/core/directory"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
+	"capline/internal/kernel/roster"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/register"
-	"capline/internal/pki"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/api"
+	"capline/internal/proto/attest"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
 )
 
 // ErrNotLeading tells that this node does not lead the group that a message is for.

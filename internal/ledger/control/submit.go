@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"time"
 
-	"capline/internal/api"
-	"capline/internal/api/ticket"
-	"capline/internal/core/directory"
-	"capline/internal/core/job"
-	"capline/internal/ident"
-	"capline/internal/keys"
-	"capline/internal/pack"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/api/ticket"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/pack"
 )
 
 // maxManifests is how many submits have their uploads checked at once. Each may hold a manifest of 32 MiB, decoded.

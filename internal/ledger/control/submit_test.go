@@ -7,9 +7,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"capline/internal/blob"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
 	"capline/internal/ledger/custody"
+	"capline/internal/proto/ident"
 )
 
 // A stalledStore counts the reads that have begun, and finishes none.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"capline/internal/core/directory"
-	"capline/internal/ident"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/api"
-	"capline/internal/core/layout"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 // uploadOnly interrupts a submit once its pack is stored.

@@ -3,8 +3,8 @@ package custody
 import (
 	"sync/atomic"
 
-	"capline/internal/ident"
-	"capline/internal/keys"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
 )
 
 // channelSlots bounds the cache at about 400 MB, which only a fleet of that size reaches.

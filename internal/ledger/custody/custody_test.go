@@ -9,13 +9,13 @@ import (
 	"net"
 	"testing"
 
-	"capline/internal/core/job"
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/keys"
 	"capline/internal/ledger/custody"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
 )
 
 var (

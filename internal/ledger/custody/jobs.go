@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"sync"
 
-	"capline/internal/core/job"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/keys"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
 )
 
 // jobCache holds the unwrapped secrets of running jobs, as pools of key schedules by ident.Job.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/keys"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/keys"
 )
 
 // Reasons for which Release gives no key. Either means a bug elsewhere.

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tink-crypto/tink-go/v2/streamingaead/subtle"
 
-	"capline/internal/ident"
-	"capline/internal/keys"
-	"capline/internal/must"
-	"capline/internal/pki"
+	"capline/internal/base/must"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/pki"
 )
 
 const archiveSegment = 1 << 20

@@ -1,10 +1,10 @@
 package gate
 
 import (
-	"capline/internal/core/shard"
 	"capline/internal/ledger/custody"
-	"capline/internal/replica"
-	"capline/internal/wire"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/wire"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/keys"
-	"capline/internal/wire"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/wire"
 )
 
 // Limits on a shard's queue. A batch is small enough to apply in a few milliseconds, and the queue

@@ -3,7 +3,7 @@ package gate
 import (
 	"testing"
 
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
 )
 
 // BenchmarkPass is all that an honest request pays for the bound on junk, over a fleet too large for the nearest caches.

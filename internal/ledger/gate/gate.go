@@ -21,9 +21,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/ident"
 	"capline/internal/ledger/custody"
-	"capline/internal/wire"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // A Beat is a machine's heartbeat, authenticated. Its slices are valid only during the call that gets it.

@@ -10,16 +10,16 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/core/feed"
-	"capline/internal/core/job"
-	"capline/internal/core/roster"
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/keys"
+	"capline/internal/kernel/roster"
 	"capline/internal/ledger/custody"
-	"capline/internal/replica"
-	"capline/internal/wire"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/wire"
 )
 
 var secret = keys.JobSecret{7}

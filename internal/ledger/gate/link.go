@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/codec"
-	"capline/internal/core/layout"
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/keys"
-	"capline/internal/wire"
+	"capline/internal/base/codec"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/wire"
 )
 
 const (

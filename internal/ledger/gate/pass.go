@@ -3,7 +3,7 @@ package gate
 import (
 	"sync/atomic"
 
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
 )
 
 // A pass is one word: a sequence number, the bits of the machine that its slot does not give, and a count of reports.

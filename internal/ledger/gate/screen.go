@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"capline/internal/core/shard"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/wire"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // maxScreenedBytes bounds the reports that a shard is screening, apart from its queue, which junk must not fill.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
-	"capline/internal/core/shard"
-	"capline/internal/core/transcript"
-	"capline/internal/exchange"
-	"capline/internal/ident"
-	"capline/internal/wire"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
+	"capline/internal/proto/wire"
 )
 
 // reportOn returns a genuine report of the largest size.

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
 )
 
 const (

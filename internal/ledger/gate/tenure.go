@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/core/shard"
-	"capline/internal/ident"
-	"capline/internal/wire"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"io"
 	"net/http"
 
-	"capline/internal/pki"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/pki"
 )
 
 // Handle serves the far end of Post, to ledgers only.

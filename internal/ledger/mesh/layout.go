@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"time"
 
-	"capline/internal/core/layout"
+	"capline/internal/proto/layout"
 )
 
 // Paths that a group's leader serves.

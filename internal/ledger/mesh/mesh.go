@@ -12,11 +12,11 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/core/layout"
-	"capline/internal/ident"
-	"capline/internal/pki"
-	"capline/internal/replica"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 )
 
 // MaxMessage bounds a request or a reply.

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/core/layout"
 	"capline/internal/ledger/mesh"
-	"capline/internal/pki"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 )
 
 // start runs three nodes that answer with handle, and returns a mesh of them. The first is the one that should lead.

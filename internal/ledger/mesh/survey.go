@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/core/layout"
+	"capline/internal/proto/layout"
 )
 
 // ReportPath is where a ledger serves its Report.

@@ -19,10 +19,10 @@ import (
 	"strings"
 	"time"
 
-	"capline/internal/blob"
-	"capline/internal/core/directory"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/blob"
-	"capline/internal/core/directory"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
 )
 
 func check(t testing.TB, err error) {

@@ -10,12 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"capline/internal/core/layout"
-	"capline/internal/ident"
+	"capline/internal/base/safefile"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/mesh"
-	"capline/internal/pki"
-	"capline/internal/safefile"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 )
 
 // ConfigName is the name of the config file in a server's folder.

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"capline/internal/core/layout"
-	"capline/internal/ident"
-	"capline/internal/replica"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 const noteFormat = "capline-data/1"

@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"capline/internal/safefile"
+	"capline/internal/base/safefile"
 )
 
 // CheckEmpty refuses a folder that holds anything.

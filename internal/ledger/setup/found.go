@@ -13,16 +13,16 @@ import (
 	"strconv"
 	"strings"
 
-	"capline/internal/api"
-	"capline/internal/blob"
-	"capline/internal/core/directory"
-	"capline/internal/core/layout"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
+	"capline/internal/base/safefile"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/custody"
-	"capline/internal/pki"
-	"capline/internal/replica"
-	"capline/internal/safefile"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 )
 
 // The files that Init writes beside the servers' folders.

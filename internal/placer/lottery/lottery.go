@@ -11,8 +11,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
 )
 
 // A Moment is a reading of a monotonic clock.

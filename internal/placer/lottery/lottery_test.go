@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
 )
 
 // A room is a lottery, its machines and a clock. Machine n is the only one of enrollment n, unless a test joins it anew.

@@ -3,8 +3,8 @@ package lottery
 import (
 	"time"
 
-	"capline/internal/core/shard"
-	"capline/internal/ident"
+	"capline/internal/migrate/shard"
+	"capline/internal/proto/ident"
 )
 
 const (

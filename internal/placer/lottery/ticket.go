@@ -3,7 +3,7 @@ package lottery
 import (
 	"container/heap"
 
-	"capline/internal/ident"
+	"capline/internal/proto/ident"
 )
 
 // A Ticket is one connection's standing in the lottery. The zero value with a Holder is ready.

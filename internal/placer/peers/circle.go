@@ -16,11 +16,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"capline/internal/ident"
-	"capline/internal/pki"
+	"capline/internal/base/sleep"
 	"capline/internal/placer/supply"
-	"capline/internal/rollcall"
-	"capline/internal/sleep"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"net/netip"
 	"testing"
 
-	"capline/internal/must"
-	"capline/internal/pki"
+	"capline/internal/base/must"
 	"capline/internal/placer/supply"
-	"capline/internal/rollcall"
-	"capline/internal/wire"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
+	"capline/internal/proto/wire"
 )
 
 // runRounds runs a circle whose one other placer does as serve says. before is called as each round starts,

@@ -5,7 +5,7 @@ import (
 	"net"
 
 	"capline/internal/placer/supply"
-	"capline/internal/wire"
+	"capline/internal/proto/wire"
 )
 
 // maxFrame is the most that either side sends in one frame.

@@ -5,7 +5,7 @@ import (
 	"net"
 	"sync"
 
-	"capline/internal/wire"
+	"capline/internal/proto/wire"
 )
 
 // A link is a connection on which this placer borrows.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/pki"
 	"capline/internal/placer/supply"
-	"capline/internal/wire"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 )
 
 const (

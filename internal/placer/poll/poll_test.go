@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/must"
+	"capline/internal/base/must"
 	"capline/internal/placer/poll"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"capline/internal/pack"
+	"capline/internal/proto/pack"
 )
 
 // BenchmarkResident draws uniformly from 512 MiB of mapped packs, which is far more than the CPU's caches hold.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"capline/internal/pack"
+	"capline/internal/proto/pack"
 )
 
 const (

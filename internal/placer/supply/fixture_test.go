@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/blob"
-	"capline/internal/codec"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/pack/packtest"
+	"capline/internal/base/blob"
+	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/pack/packtest"
 )
 
 var (

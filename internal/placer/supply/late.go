@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"capline/internal/blob"
+	"capline/internal/base/blob"
 )
 
 // A keeper is late either by its own fault, or because the store is slow and it is still loading. Going round it

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"capline/internal/pack"
+	"capline/internal/proto/pack"
 )
 
 func TestOnlyPacksThatTheKernelHoldsAreMappedAtOnce(t *testing.T) {

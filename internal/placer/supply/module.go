@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 // moduleBytes bounds the kept modules. Every machine that joins a job asks for the same one.

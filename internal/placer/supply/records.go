@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/blob"
-	"capline/internal/codec"
-	"capline/internal/pack"
+	"capline/internal/base/blob"
+	"capline/internal/base/codec"
+	"capline/internal/proto/pack"
 )
 
 // readsPerHand is how many of one hand's records are read from the store at once.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/pack"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/pack"
 )
 
 const (

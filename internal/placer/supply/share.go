@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/codec"
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 const (

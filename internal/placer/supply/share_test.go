@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/sleep"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 // A neighbour is another placer's supply, as its keeper.

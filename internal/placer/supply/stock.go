@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"capline/internal/codec"
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 var (

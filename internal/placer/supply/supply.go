@@ -22,9 +22,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"capline/internal/blob"
-	"capline/internal/hostmemory"
-	"capline/internal/ident"
+	"capline/internal/base/blob"
+	"capline/internal/base/hostmemory"
+	"capline/internal/proto/ident"
 )
 
 const (

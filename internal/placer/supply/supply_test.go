@@ -13,10 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"capline/internal/codec"
-	"capline/internal/ident"
-	"capline/internal/pack"
-	"capline/internal/sleep"
+	"capline/internal/base/codec"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 func TestRecordsArriveInOrderColdAndResident(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"strings"
 
-	"capline/internal/blob"
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/base/blob"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 // An Authorizer returns an error unless ticket lets its bearer upload to the job.

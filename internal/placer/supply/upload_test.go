@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/ident"
-	"capline/internal/pack"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 var uploadJob = ident.Job{7}

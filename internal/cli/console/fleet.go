@@ -1,0 +1,88 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
+)
+
+const (
+	ownersPerPage = 100
+	shownHints    = 50
+)
+
+type fleetPage struct {
+	Summary api.FleetSummary
+	Hints   head[api.Hint]
+	Merges  head[api.MergeRecord]
+	Owners  []api.Account
+	// Next is where the following page of owners starts, or zero.
+	Next uint32
+}
+
+func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, error) {
+	after, err := strconv.ParseUint(cmp.Or(r.FormValue("after"), "0"), 10, 32)
+	if err != nil {
+		return view{}, api.Errorf(api.Invalid, "\"after\" must be an enrollment's number")
+	}
+	var page fleetPage
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.Go(func() (err error) {
+		page.Summary, err = api.Fleet.Call(ctx, caller, api.None{})
+		return err
+	})
+	calls.Go(func() error {
+		list, err := api.Hints.Call(ctx, caller, api.None{})
+		page.Hints = headOf(list.Hints, shownHints)
+		return err
+	})
+	calls.Go(func() error {
+		list, err := api.Merges.Call(ctx, caller, api.None{})
+		slices.Reverse(list.Merges)
+		page.Merges = headOf(list.Merges, shownHints)
+		return err
+	})
+	calls.Go(func() error {
+		list, err := api.Accounts.Call(ctx, caller, api.AccountsRequest{Role: api.Owner, After: uint32(after)})
+		owners := headOf(list.Accounts, ownersPerPage)
+		if page.Owners = owners.Items; owners.More > 0 {
+			page.Next = owners.Items[ownersPerPage-1].ID
+		}
+		return err
+	})
+	err = calls.Wait()
+	return view{Template: "fleet", Title: "Fleet", Section: "fleet", Body: page}, err
+}
+
+type clusterPage struct {
+	layout.Health
+	Groups []groupRow
+}
+
+// A groupRow has a cell for each node, which is nil where the node holds no replica of the group.
+type groupRow struct {
+	layout.Group
+	Cells []*layout.Replica
+}
+
+func loadCluster(ctx context.Context, caller *api.Caller, _ *http.Request) (view, error) {
+	health, err := api.ClusterStatus.Call(ctx, caller, api.None{})
+	page := clusterPage{Health: health}
+	for _, group := range health.Layout.Groups {
+		row := groupRow{group, make([]*layout.Replica, len(health.Nodes))}
+		for i, node := range health.Nodes {
+			if replica, ok := health.Replica(node.ID, group.ID); ok {
+				row.Cells[i] = &replica
+			}
+		}
+		page.Groups = append(page.Groups, row)
+	}
+	return view{Template: "cluster", Title: "Cluster", Section: "cluster", Live: true, Body: page}, err
+}

@@ -1,0 +1,119 @@
+package console
+
+import (
+	"bytes"
+	"context"
+	"html/template"
+	"net/http"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"capline/internal/base/words"
+	"capline/internal/proto/api"
+)
+
+// A view is one page, ready to render.
+type view struct {
+	Template, Title string
+	// Section marks the link in the header.
+	Section string
+	// Live pages reload themselves, unless the reader has asked for a Still one.
+	Live, Still bool
+	User        *user
+	Body        any
+}
+
+// A loader gathers a page from the cluster.
+type loader func(ctx context.Context, caller *api.Caller, r *http.Request) (view, error)
+
+func (s *server) showPage(w http.ResponseWriter, r *http.Request, load loader, pages places) {
+	u := s.sessions.find(cookieValue(r), time.Now())
+	if u == nil {
+		http.Redirect(w, r, "/login", http.StatusSeeOther)
+		return
+	}
+	var v view
+	err := pages.do(r.Context(), func(ctx context.Context) (err error) {
+		v, err = load(ctx, u.caller, r)
+		return err
+	})
+	if code := api.CodeOf(err); code == api.Unauthorized || code == api.Barred {
+		s.logOut(w, r)
+		return
+	}
+	status := httpStatus(err)
+	if err != nil {
+		v = view{Template: "problem", Title: http.StatusText(status), Live: status >= 500, Body: err.Error()}
+	}
+	v.User, v.Still = u, r.URL.Query().Has("still")
+	s.render(w, status, v)
+}
+
+func loadMissing(context.Context, *api.Caller, *http.Request) (view, error) {
+	return view{}, api.Errorf(api.NotFound, "there is no such page")
+}
+
+func httpStatus(err error) int {
+	switch code := api.CodeOf(err); {
+	case err == nil:
+		return http.StatusOK
+	case code == api.NotFound:
+		return http.StatusNotFound
+	case code == api.Invalid:
+		return http.StatusBadRequest
+	case code == api.Unauthorized || code == api.Forbidden || code == api.Barred:
+		return http.StatusForbidden
+	}
+	return http.StatusServiceUnavailable
+}
+
+func (s *server) render(w http.ResponseWriter, status int, v view) {
+	var html bytes.Buffer
+	if err := templates.ExecuteTemplate(&html, v.Template+".html", v); err != nil {
+		s.Logger.Error("cannot render a page", "page", v.Template, "error", err)
+		http.Error(w, "The console cannot show this page. Its log says why.", http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.WriteHeader(status)
+	_, _ = w.Write(html.Bytes()) // The reader has gone.
+}
+
+var templates = template.Must(template.New("").Funcs(template.FuncMap{
+	"number":  func(n any) string { return words.Number(whole(n)) },
+	"count":   func(n any, noun string) string { return words.Count(whole(n), noun) },
+	"percent": func(part, of any) string { return words.Percent(whole(part), whole(of)) },
+	"bytes":   func(n int64) string { return humanize.Bytes(uint64(n)) },
+	"ago":     words.Ago,
+	"shortID": words.ShortID,
+	"names":   someNames,
+	"spaced":  func(s string) string { return strings.ReplaceAll(s, "_", " ") },
+	"at":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
+}).ParseFS(files, "templates/*.html"))
+
+// whole lets templates, which know no generics, pass any kind of integer.
+func whole(n any) int64 { return reflect.ValueOf(n).Convert(reflect.TypeFor[int64]()).Int() }
+
+// someNames lists the first few of what may be hundreds.
+func someNames(names []string) string {
+	first := headOf(names, 12)
+	if first.More > 0 {
+		return strings.Join(first.Items, ", ") + " and " + words.Number(first.More) + " more"
+	}
+	return strings.Join(names, ", ")
+}
+
+// A head is the start of a list that may be too long for a page.
+type head[T any] struct {
+	Items []T
+	More  int
+}
+
+func headOf[T any](items []T, most int) head[T] {
+	shown := min(len(items), most)
+	return head[T]{items[:shown], len(items) - shown}
+}

@@ -1,0 +1,235 @@
+// Package localcluster runs a whole cluster on this machine, as real child processes on loopback ports.
+// `capline up`, the demo, drills and tests all use it. The children end when their parent does.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"capline/internal/base/hostmemory"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
+)
+
+const (
+	readyTimeout = 2 * time.Minute
+	readyPoll    = 25 * time.Millisecond
+)
+
+// Options describe a local cluster.
+type Options struct {
+	// Binary is the capline executable. The default is the running one.
+	Binary string
+	// Dir holds everything. If it already holds a cluster, that one starts again, and the next four fields are ignored.
+	Dir string
+	// Ledgers and Placers default to 3 and 2. Replicas defaults to 3.
+	Ledgers, Placers, Replicas int
+	// Blobs is the blob store. The default is a folder in Dir.
+	Blobs string
+	// Env, if set, gives further environment variables for the process with this name, such as "ledger-1".
+	Env func(name string) []string
+	// ShareMemory gives each ledger its part of the machine, unless GOMEMLIMIT is set. Otherwise each counts on all of it.
+	ShareMemory bool
+}
+
+// A Cluster is a set of running servers.
+type Cluster struct {
+	// Ledgers and Placers are in the order of their numbers.
+	Ledgers, Placers             []*Process
+	OperatorToken, CustomerToken string
+	// Mesh calls the ledgers directly, as `capline cluster` does.
+	Mesh *mesh.Mesh
+
+	options Options
+	home    string
+	ports   reservations
+}
+
+// Start founds or reopens a cluster, and returns once it serves. ctx bounds only the start.
+func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+	if options.Binary == "" {
+		if options.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{options: options, home: Home(options.Dir)}
+	defer func() {
+		if err != nil {
+			c.Stop()
+		}
+	}()
+	if setup.CheckEmpty(c.home) == nil {
+		if err := c.found(); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.load(); err != nil {
+		return nil, err
+	}
+	if options.ShareMemory && os.Getenv("GOMEMLIMIT") == "" {
+		for _, p := range c.Ledgers {
+			p.env = []string{fmt.Sprint("GOMEMLIMIT=", hostmemory.Usable()/int64(len(c.Ledgers)))}
+		}
+	}
+	for _, p := range c.Processes() {
+		if err := p.Start(); err != nil {
+			return nil, err
+		}
+	}
+	return c, c.WaitReady(ctx)
+}
+
+// Home is where a cluster in dir keeps what `capline init` writes.
+func Home(dir string) string { return filepath.Join(dir, "servers") }
+
+func (c *Cluster) found() error {
+	o := c.options
+	ledgers, placers := cmp.Or(o.Ledgers, 3), cmp.Or(o.Placers, 2)
+	if ledgers < 0 || placers < 0 || ledgers+placers > maxServers {
+		return fmt.Errorf("a local cluster has at least 3 ledgers and a placer, and at most %d servers", maxServers)
+	}
+	addrs := make([]string, ledgers+placers)
+	for i := range addrs {
+		var err error
+		if addrs[i], err = c.FreeAddr(); err != nil {
+			return err
+		}
+	}
+	return setup.Init(c.home, setup.Plan{
+		Ledgers: addrs[:ledgers], Placers: addrs[ledgers:],
+		Replicas: cmp.Or(o.Replicas, 3), Blobs: cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")),
+	})
+}
+
+func (c *Cluster) load() error {
+	for id := layout.NodeID(1); id <= maxServers; id++ {
+		if folder := filepath.Join(c.home, setup.LedgerName(id)); setup.CheckEmpty(folder) != nil {
+			if _, err := c.AdoptLedger(folder); err != nil {
+				return err
+			}
+		}
+		if folder := filepath.Join(c.home, setup.PlacerName(int(id))); setup.CheckEmpty(folder) != nil {
+			if err := c.adoptPlacer(folder); err != nil {
+				return err
+			}
+		}
+	}
+	if len(c.Ledgers) == 0 {
+		return fmt.Errorf("%s holds no ledger: name a new folder", c.home)
+	}
+	operator, err1 := os.ReadFile(filepath.Join(c.home, setup.OperatorTokenName))
+	customer, err2 := os.ReadFile(filepath.Join(c.home, setup.CustomerTokenName))
+	c.OperatorToken, c.CustomerToken = strings.TrimSpace(string(operator)), strings.TrimSpace(string(customer))
+	return errors.Join(err1, err2)
+}
+
+// FreeAddr reserves a loopback address for a server, until the cluster stops.
+func (c *Cluster) FreeAddr() (string, error) { return c.ports.reserveAny() }
+
+// AdoptLedger adds the ledger whose config is in folder to the cluster's processes. It does not start it.
+func (c *Cluster) AdoptLedger(folder string) (*Process, error) {
+	config, err := setup.LoadLedger(folder)
+	if err == nil && c.Mesh == nil {
+		c.Mesh, err = config.Dial()
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := c.process("ledger", folder, config.Server)
+	p.Node, p.DataDir = config.Node, config.Data
+	c.Ledgers = append(c.Ledgers, p)
+	return p, c.ports.reserve(p.Addr)
+}
+
+func (c *Cluster) adoptPlacer(folder string) error {
+	config, err := setup.LoadPlacer(folder)
+	if err != nil {
+		return err
+	}
+	c.Placers = append(c.Placers, c.process("placer", folder, config.Server))
+	return c.ports.reserve(config.Listen)
+}
+
+func (c *Cluster) process(role, folder string, server setup.Server) *Process {
+	name := filepath.Base(folder)
+	return &Process{
+		Name: name, Addr: server.Listen, MetricsAddr: server.Metrics, Config: filepath.Join(folder, setup.ConfigName),
+		LogPath: filepath.Join(c.options.Dir, name+".log"), Role: role, options: &c.options,
+	}
+}
+
+// Processes lists the ledgers and then the placers.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Ledgers, c.Placers) }
+
+// Ledger returns the process of a node, or nil.
+func (c *Cluster) Ledger(node layout.NodeID) *Process {
+	for _, p := range c.Ledgers {
+		if p.Node == node {
+			return p
+		}
+	}
+	return nil
+}
+
+// Health asks every ledger for its own account. A paused ledger delays it by a second or two.
+func (c *Cluster) Health(ctx context.Context) layout.Health { return c.Mesh.Survey(ctx) }
+
+// WaitReady waits until the cluster has no problem and every placer serves. It fails at once if a server has failed.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	var problems []string
+	for {
+		for _, p := range c.Processes() {
+			if err := p.Failure(); err != nil {
+				return err
+			}
+		}
+		found := c.problems(ctx)
+		if ctx.Err() != nil {
+			return fmt.Errorf("the cluster is not ready (%s); its logs are in %s: %w", strings.Join(problems, "; "), c.options.Dir, ctx.Err())
+		}
+		if problems = found; len(problems) == 0 {
+			return nil
+		}
+		time.Sleep(readyPoll)
+	}
+}
+
+func (c *Cluster) problems(ctx context.Context) []string {
+	problems := c.Health(ctx).Problems()
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Second}
+	for _, p := range c.Placers {
+		response, err := client.Get("http://" + p.MetricsAddr + "/readyz")
+		if err == nil {
+			_ = response.Body.Close()
+		}
+		if err != nil || response.StatusCode != http.StatusOK {
+			problems = append(problems, p.Name+" is not ready")
+		}
+	}
+	return problems
+}
+
+// Stop shuts every server down, and waits for them. The folder stays.
+func (c *Cluster) Stop() {
+	var wg sync.WaitGroup
+	for _, p := range c.Processes() {
+		wg.Go(p.Stop)
+	}
+	wg.Wait()
+	if c.Mesh != nil {
+		c.Mesh.Close()
+	}
+	c.ports.release()
+}

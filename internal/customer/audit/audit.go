@@ -1,0 +1,153 @@
+// Package audit checks, from a job's signed transcript alone, that the ledger kept its promises.
+//
+// It replays the transcript entry by entry. The deck and the encoding are the ledger's own, but the rules are
+// written afresh here, so that a mistake in package job does not excuse itself. It needs no document, result or key.
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/attest"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+)
+
+// Known is what the auditor knows apart from the bundle. Every field is optional.
+type Known struct {
+	// Cluster is the fingerprint of the keys that must have signed.
+	Cluster ident.Hash
+	// Job is the job that the bundle must be about.
+	Job ident.Job
+	// Manifests are the hashes of the manifests that the customer offered. The bundle's must be one of them.
+	Manifests []ident.Hash
+	// Earlier are checkpoints of the job that were seen before. The transcript must carry on from each.
+	Earlier []Checkpoint
+}
+
+// A Checkpoint is a signed note, and where it was kept.
+type Checkpoint struct {
+	Source string
+	Note   []byte
+}
+
+// Verify audits a bundle. A ledger that broke a rule gives a report with a Violation.
+// An error means that no conclusion was reached.
+func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
+	report, _, err := verify(ctx, bundle, known)
+	return report, err
+}
+
+// verify also returns the replayed job, if the bundle passed.
+func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay, error) {
+	report := &Report{Cluster: api.AttestPin(bundle.Keys), Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
+	seed, err := report.checkProofs(bundle, known)
+	if err != nil {
+		return report, nil, report.conclude(err)
+	}
+	r := newReplay(report.Terms, seed)
+	if err := r.run(ctx, bundle.Records); err != nil {
+		return report, nil, report.conclude(err)
+	}
+	report.sumUp(r)
+	return report, r, nil
+}
+
+// checkProofs checks everything but the entries, and returns the job's seed.
+func (report *Report) checkProofs(bundle *Bundle, known Known) (seed ident.Hash, err error) {
+	var keys attest.Public
+	if err := json.Unmarshal(bundle.Keys, &keys); err != nil {
+		return seed, violation(Signature, "the cluster's public keys cannot be read")
+	}
+	if report.ClusterPinned = known.Cluster != (ident.Hash{}); report.ClusterPinned && known.Cluster != report.Cluster {
+		return seed, violation(Signature, "the record is signed with the keys %v, and not the expected %v", report.Cluster, known.Cluster)
+	}
+	if err := report.checkManifest(bundle.Manifest, known); err != nil {
+		return seed, err
+	}
+	covered, err := keys.VerifyCheckpoint(bundle.Checkpoint, report.Job, bundle.Records)
+	if err != nil {
+		return seed, violation(Signature, "%v", err)
+	}
+	if covered != len(bundle.Records) {
+		return seed, violation(Signature, "the signature covers only %d of the transcript's %d records", covered, len(bundle.Records))
+	}
+	report.Checkpoint = string(bundle.Checkpoint)
+	for _, earlier := range known.Earlier {
+		if _, err := keys.VerifyCheckpoint(earlier.Note, report.Job, bundle.Records); errors.Is(err, attest.ErrContradicted) {
+			return seed, violation(History, "this history does not carry on from the one that the cluster signed in %s: %v", earlier.Source, err)
+		} else if err != nil {
+			return seed, api.Errorf(api.Invalid, "%s cannot be compared, as it is damaged or belongs to another job: %v", earlier.Source, err)
+		}
+		report.EarlierCheckpoints++
+	}
+	if seed, err = keys.VerifySeed(report.Manifest, bundle.Proof); err != nil {
+		return seed, violation(Seed, "%v", err)
+	}
+	return seed, nil
+}
+
+func (report *Report) checkManifest(data []byte, known Known) error {
+	manifest, err := pack.DecodeManifest(data, report.Manifest)
+	if err != nil {
+		return violation(Manifest, "%v", err)
+	}
+	report.Job, report.Terms = manifest.Job, manifest.Terms
+	if known.Job != (ident.Job{}) && known.Job != manifest.Job {
+		return violation(Manifest, "the record is that of job %v, and not of job %v", manifest.Job, known.Job)
+	}
+	if report.ManifestPinned = len(known.Manifests) > 0; report.ManifestPinned && !slices.Contains(known.Manifests, report.Manifest) {
+		return violation(Manifest, "the job ran under the manifest %v, which is not the one that was submitted", report.Manifest)
+	}
+	return nil
+}
+
+// A Rule is one of the things that an audit checks.
+type Rule string
+
+// The rules. Their names appear in reports.
+const (
+	Signature    Rule = "signature"
+	History      Rule = "history"
+	Manifest     Rule = "manifest"
+	Seed         Rule = "seed"
+	Draws        Rule = "draws"
+	Cap          Rule = "cap"
+	Independence Rule = "independence"
+	Procedure    Rule = "procedure"
+	Results      Rule = "results"
+)
+
+// A Violation is the first place at which the record breaks a rule.
+type Violation struct {
+	Rule    Rule   `json:"rule"`
+	Problem string `json:"problem"`
+	// Entry counts the transcript's entries from 1. It is zero if the fault is not in one entry.
+	Entry uint64 `json:"entry,omitempty"`
+}
+
+func violation(rule Rule, format string, args ...any) error {
+	return &Violation{Rule: rule, Problem: fmt.Sprintf(format, args...)}
+}
+
+func (v *Violation) Error() string {
+	if v.Entry == 0 {
+		return v.Problem
+	}
+	return fmt.Sprintf("at entry %d, %s", v.Entry, v.Problem)
+}
+
+// conclude fails the report if err is a violation, and returns any other error.
+func (report *Report) conclude(err error) error {
+	found, ok := errors.AsType[*Violation](err)
+	if !ok {
+		return err
+	}
+	report.Verdict, report.Violation = Failed, found
+	return nil
+}

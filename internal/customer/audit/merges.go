@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"slices"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
+)
+
+func (r *replay) merge(event transcript.Event) error {
+	if len(event.List) == 0 {
+		return violation(Procedure, "a merge names no enrollment")
+	}
+	var owner reader
+	for i, e := range event.List {
+		part := r.owners.root(r.owners.readerOf(ident.Enrollment(e)))
+		delete(r.newOverruns, part)
+		if i == 0 {
+			owner = part
+		}
+		owner = r.owners.join(owner, part, r.shares)
+	}
+	r.counts.Merges++
+	r.step.merged = true
+	record := &r.owners.list[owner]
+	if exposure := len(record.groups); exposure > int(r.terms.Cap) {
+		r.step.overrun = &transcript.Event{Enrollment: record.lowest, Number: uint32(exposure)}
+		if record.acknowledged != exposure {
+			r.newOverruns[owner] = true
+		}
+	}
+	return nil
+}
+
+// shares reports whether an owner has read a group of the owner that it is being merged with.
+// Only over such a group can either have vouched for the other, so its tasks are marked for review.
+func (r *replay) shares(owner reader, group uint32) bool {
+	t := &r.groups[group]
+	if !r.hasRead(owner, t) && !r.onOtherSide(owner, t) {
+		return false
+	}
+	if r.touch(t); t.combine != 0 {
+		r.touch(r.task(t.combine))
+	}
+	return true
+}
+
+func (r *replay) overrun(event transcript.Event) error {
+	if due := r.step.overrun; due == nil || due.Enrollment != event.Enrollment || due.Number != event.Number {
+		return violation(Cap, "the record says that owner %d has read %d groups, and the recount differs", event.Enrollment, event.Number)
+	}
+	r.step.overrun = nil
+	return nil
+}
+
+// dependent reports whether the owner counts twice on a task, or counts on a combine over a group that it has read.
+func (r *replay) dependent(owner reader, t *task) bool {
+	_, n := r.standing(owner, t)
+	return n > 1 || t.id.IsCombine() && r.onOtherSide(owner, t)
+}
+
+func (r *replay) discount(event transcript.Event, t *task) error {
+	who := r.owners.readerOf(event.Enrollment)
+	at := slices.IndexFunc(t.attempts, func(a attempt) bool { return a.reader == who && a.stage != discounted })
+	if at < 0 || !r.dependent(r.owners.root(who), t) {
+		return violation(Procedure, "the work of enrollment %d on %v was discounted without cause", event.Enrollment, t)
+	}
+	t.attempts[at].stage = discounted
+	return nil
+}
+
+func (r *replay) dispute(_ transcript.Event, t *task) error {
+	if !t.unconfirmed(r.quorum) || t.mostVotes() < r.quorum && !t.hopeless(r.quorum) {
+		return violation(Procedure, "the result of %v was marked as disputed without cause", t)
+	}
+	t.outcome, t.doubted, r.newDispute = disputed, true, true
+	return nil
+}

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+
+	"capline/internal/base/words"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// An Opinion is a report in plain sentences, for a reader who has not heard of Capline.
+type Opinion struct {
+	Conclusion string `json:"conclusion"`
+	// Findings are what the reader should know although no rule was broken.
+	Findings []string `json:"findings,omitempty"`
+	// Checked says what was established, and Limits what was not.
+	Checked []string `json:"checked,omitempty"`
+	Limits  []string `json:"limits,omitempty"`
+}
+
+var breaches = map[Rule]string{
+	Signature:    "The record is not the one that the cluster signed",
+	History:      "The cluster has signed two histories of this job, or this one is the older of the two",
+	Manifest:     "The record is not that of the job as submitted",
+	Seed:         "The cluster has not proved that its draws were fixed in advance",
+	Draws:        "A piece of the job was not assigned by the draw",
+	Cap:          "The limit on what one owner may read was not respected",
+	Independence: "Work was not checked by an independent owner",
+	Procedure:    "The record shows a step that the rules do not allow",
+	Results:      "What the cluster shows as the job's outcome differs from its signed record",
+}
+
+// Opinion puts the report into words.
+func (report *Report) Opinion() Opinion {
+	if v := report.Violation; v != nil {
+		return Opinion{Conclusion: fmt.Sprintf("FAILED. %s: %v. Do not rely on this record.", breaches[v.Rule], v)}
+	}
+	return Opinion{Conclusion: report.conclusion(), Findings: report.findings(), Checked: report.checked(), Limits: report.limits()}
+}
+
+func (report *Report) share(groups uint32) string {
+	return fmt.Sprintf("%s (%s)", words.Count(groups, "group"), words.Percent(groups, report.Terms.Groups))
+}
+
+func (report *Report) conclusion() string {
+	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read is %s. The cap is %s.",
+		words.Count(report.Terms.Groups, "group"), report.share(report.LargestExposure()), report.share(report.Terms.Cap))
+	if report.Verdict == Verified {
+		return "VERIFIED. The cluster followed every rule. " + exposure
+	}
+	shortfall := "some results lack an independent check"
+	if len(report.Overruns) > 0 {
+		shortfall = "THE CAP WAS EXCEEDED"
+	}
+	return fmt.Sprintf("QUALIFIED. The cluster followed every rule, but volunteers who enrolled separately were later found to be one owner, and so %s. %s",
+		shortfall, exposure)
+}
+
+func (report *Report) findings() (findings []string) {
+	add := func(format string, args ...any) { findings = append(findings, fmt.Sprintf(format, args...)) }
+	for _, overrun := range report.Overruns {
+		decision := "No decision by the customer to go on is recorded."
+		if overrun.Acknowledged {
+			decision = "The record shows that the job was resumed without this owner."
+		}
+		add("Over the cap: enrollments %s are one owner, who could read %s: numbers %s. It was given nothing more once that was known. %s",
+			some(overrun.Enrollments), report.share(uint32(len(overrun.Groups))), some(overrun.Groups), decision)
+	}
+	for _, list := range []struct {
+		tasks []ident.Task
+		what  string
+	}{
+		{report.Disputed, "Disputed: for %s, an owner was found to have checked its own work, and independent owners did not confirm the result (%s)."},
+		{report.Dependent, "Not independently checked: for %s, an owner was found to have checked or combined its own work, and no further check has been completed (%s)."},
+		{report.Reconfirmed, "Checked again: for %s, an owner was found to have checked or combined its own work, and independent owners then confirmed the result (%s)."},
+		{report.GivenUp, "No result: the cluster gave up on %s, after attempts that failed, disagreed or never came back (%s)."},
+	} {
+		if len(list.tasks) > 0 {
+			add(list.what, words.Count(len(list.tasks), "task"), some(list.tasks))
+		}
+	}
+	if report.LiftedAfter != nil {
+		add("Margin lifted: an owner is at first given at most half the cap, in case two turn out to be one. After %s the cluster raised that to the full cap, as the job's terms allow when owners are few.",
+			words.Count(*report.LiftedAfter, "draw"))
+	}
+	switch report.State {
+	case job.Running:
+		add("Not ended: this audit covers the job only as far as it has come.")
+	case job.Cancelled:
+		add("Cancelled: the job was stopped before it finished. What had been read by then is counted.")
+	}
+	return findings
+}
+
+func (report *Report) checked() []string {
+	checked := []string{
+		fmt.Sprintf("The record is genuine. The cluster's signature covers all %s entries, in their order.", words.Number(report.Entries)),
+		fmt.Sprintf("The draws were not steered. The random seed provably follows from the job's own description, and repeating the %s from it gave the recorded outcome each time.",
+			words.Count(report.Draws, "draw")),
+		fmt.Sprintf("Reading was recounted for %s, including work that was abandoned, repeated or only combined. No draw took an owner, as then known, past %s.",
+			words.Count(len(report.Exposures), "owner"), words.Count(report.Limit, "group")),
+		fmt.Sprintf("Work was checked. Each of the %s was accepted only when %d owners, then known as different, agreed on it. None was given its own work to check or combine.",
+			words.Count(report.Accepted+report.CombinesAccepted, "result"), 1+report.Terms.Checks),
+		"No work was handed out again, withdrawn or given up without a cause on the record.",
+	}
+	if report.ManifestPinned {
+		checked = append(checked, "The job's description, which sets its cap, is the one that the customer submitted.")
+	}
+	if report.EarlierCheckpoints > 0 {
+		checked = append(checked, fmt.Sprintf("The record carries on, unchanged, from %s.", words.Count(report.EarlierCheckpoints, "earlier signed checkpoint")))
+	}
+	if report.ResultsCompared {
+		checked = append(checked, "The tasks that the customer is shown as accepted, disputed or failed are those that the record names.")
+	}
+	return checked
+}
+
+func (report *Report) limits() (limits []string) {
+	if !report.ClusterPinned {
+		limits = append(limits, "Who signed was not checked, and anyone can sign a record of their own. Compare the cluster's fingerprint with one from a source that you trust.")
+	}
+	if !report.ManifestPinned {
+		limits = append(limits, "That this is the job as the customer submitted it was not checked. Compare the manifest's fingerprint with the customer's.")
+	}
+	return append(limits,
+		"Owners are counted as the operator knows them. One person who enrolled twice, unnoticed, counts as two.",
+		"The operator holds the keys and orders the requests. The record cannot show a key given out off the record, nor why one request came before another.",
+		"The record says which owners agreed, and does not hold the results themselves.")
+}
+
+// some lists the first few items. The JSON form of a report has them all.
+func some[T any](items []T) string {
+	const most = 10
+	var texts []string
+	for _, item := range items[:min(most, len(items))] {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	if len(items) > most {
+		return strings.Join(texts, ", ") + " and " + words.Number(len(items)-most) + " more"
+	}
+	return strings.Join(texts, ", ")
+}

@@ -1,0 +1,145 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// A Verdict is the conclusion of an audit.
+type Verdict string
+
+// The verdicts.
+const (
+	// Verified means that the ledger followed every rule, and that the cap and independence hold for owners as now known.
+	Verified Verdict = "verified"
+	// Qualified means that the ledger followed every rule, but a merge has since shown an owner
+	// to be over the cap, or a result to lack independent agreement.
+	Qualified Verdict = "qualified"
+	// Failed means that the record is not genuine, or shows a rule broken.
+	Failed Verdict = "failed"
+)
+
+// A Report is what an audit found.
+type Report struct {
+	Verdict   Verdict    `json:"verdict"`
+	Violation *Violation `json:"violation,omitempty"`
+
+	Job   ident.Job `json:"job"`
+	Terms job.Terms `json:"terms"`
+	// Cluster is the fingerprint of the keys that signed. It and Manifest are pinned if they were known beforehand.
+	Cluster        ident.Hash `json:"cluster"`
+	ClusterPinned  bool       `json:"cluster_pinned"`
+	Manifest       ident.Hash `json:"manifest"`
+	ManifestPinned bool       `json:"manifest_pinned"`
+	// Checkpoint is set once its signature has been found to cover the Records.
+	Checkpoint         string `json:"checkpoint,omitempty"`
+	Records            int    `json:"records"`
+	EarlierCheckpoints int    `json:"earlier_checkpoints"`
+
+	// Recount is nil if the transcript could not be replayed to its end.
+	*Recount
+}
+
+// A Recount is the state of the job at the end of its transcript.
+type Recount struct {
+	// State is Running for any job that has not ended, since not every hold is on the record.
+	State job.State `json:"state"`
+	Counts
+
+	// Limit is the most that an owner could be dealt in the end. LiftedAfter is set, to the number of draws
+	// made until then, if it rose from half the cap to the cap.
+	Limit       uint32 `json:"limit"`
+	LiftedAfter *int64 `json:"lifted_after_draws,omitempty"`
+	// Reads counts distinct pairs of owner and group, and Exposures has every owner who read any, largest first.
+	Reads     uint64         `json:"reads"`
+	Exposures []job.Exposure `json:"exposures"`
+	Overruns  []job.Overrun  `json:"overruns,omitempty"`
+
+	// Accepted and CombinesAccepted count the groups and the combines that have a result.
+	Accepted         uint32       `json:"accepted"`
+	CombinesAccepted uint32       `json:"combines_accepted"`
+	GivenUp          []ident.Task `json:"given_up,omitempty"`
+	// A merge left these accepted tasks short of independent agreement. Further owners have since
+	// Reconfirmed some. The rest are still Dependent, or Disputed.
+	Reconfirmed []ident.Task `json:"reconfirmed,omitempty"`
+	Dependent   []ident.Task `json:"dependent,omitempty"`
+	Disputed    []ident.Task `json:"disputed,omitempty"`
+
+	// ResultsCompared is set if what the cluster shows the customer was found to match the transcript.
+	ResultsCompared bool `json:"results_compared"`
+}
+
+// Counts are numbers of entries in a transcript.
+type Counts struct {
+	Entries   uint64 `json:"entries"`
+	Draws     uint64 `json:"draws"`
+	Handovers uint64 `json:"handovers"`
+	Splits    uint64 `json:"splits"`
+	Merges    uint64 `json:"merges"`
+	Resumes   uint64 `json:"resumes"`
+}
+
+// LargestExposure is the most groups that one owner could read.
+func (c *Recount) LargestExposure() uint32 {
+	if len(c.Exposures) == 0 {
+		return 0
+	}
+	return c.Exposures[0].Groups
+}
+
+func (report *Report) sumUp(r *replay) {
+	c := &Recount{State: r.state, Counts: r.counts, Limit: uint32(r.limit), Exposures: []job.Exposure{}}
+	if r.liftedAfter >= 0 {
+		c.LiftedAfter = new(r.liftedAfter)
+	}
+	for _, o := range r.owners.list {
+		c.countOwner(o, r.terms.Cap)
+	}
+	slices.SortFunc(c.Exposures, func(a, b job.Exposure) int {
+		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
+	})
+	for t := range r.tasks {
+		c.countTask(t, r.quorum)
+	}
+	report.Recount, report.Verdict = c, Verified
+	if len(c.Overruns)+len(c.Dependent)+len(c.Disputed) > 0 {
+		report.Verdict = Qualified
+	}
+}
+
+func (c *Recount) countOwner(o owner, capGroups uint32) {
+	exposure := len(o.groups)
+	if exposure == 0 {
+		return
+	}
+	c.Reads += uint64(exposure)
+	c.Exposures = append(c.Exposures, job.Exposure{Owner: o.lowest, Groups: uint32(exposure)})
+	if exposure > int(capGroups) {
+		c.Overruns = append(c.Overruns, job.Overrun{
+			Owner: o.lowest, Enrollments: sorted(o.enrollments), Groups: sorted(o.groups), Acknowledged: o.acknowledged == exposure,
+		})
+	}
+}
+
+func (c *Recount) countTask(t *task, quorum int) {
+	switch {
+	case t.outcome == givenUp:
+		c.GivenUp = append(c.GivenUp, t.id)
+	case t.outcome == disputed:
+		c.Disputed = append(c.Disputed, t.id)
+	case t.unconfirmed(quorum):
+		c.Dependent = append(c.Dependent, t.id)
+	case t.doubted:
+		c.Reconfirmed = append(c.Reconfirmed, t.id)
+	}
+	switch {
+	case t.outcome != accepted && t.outcome != disputed:
+	case t.id.IsCombine():
+		c.CombinesAccepted++
+	default:
+		c.Accepted++
+	}
+}

@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"iter"
+	"slices"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// These compare what the cluster shows the customer with the transcript. Both are read after the transcript,
+// so they may be ahead of it, by a merge or while the job runs, but never behind.
+
+func (report *Report) compareStatus(shown job.Status) error {
+	switch {
+	case shown.Terms != report.Terms:
+		return violation(Results, "the job's status shows other terms than its manifest")
+	case report.State.Ended() && shown.State != report.State:
+		return violation(Results, "the job is shown as %s, and its record says %s", shown.State, report.State)
+	case shown.LargestExposure < report.LargestExposure():
+		return violation(Results, "the largest exposure is shown as %d groups, and the recount gives %d", shown.LargestExposure, report.LargestExposure())
+	case len(shown.Overruns) == 0 && len(report.Overruns) > 0:
+		return violation(Results, "the job's status does not show that an owner is over the cap")
+	}
+	return nil
+}
+
+// compareResults goes through the settled tasks of one kind, which come in order.
+func (r *replay) compareResults(nth func(uint32) ident.Task, shown iter.Seq2[job.Result, error]) error {
+	var next uint32
+	for result, err := range shown {
+		if err != nil {
+			return err
+		}
+		at := result.Task.Index()
+		if at < next || result.Task != nth(at) {
+			return violation(Results, "the result of task %v is shown twice or out of order", result.Task)
+		}
+		if err := r.noneSettled(nth, next, at); err != nil {
+			return err
+		}
+		if err := r.compareResult(result); err != nil {
+			return err
+		}
+		next = at + 1
+	}
+	return r.noneSettled(nth, next, 1<<31) // past any task's number
+}
+
+func (r *replay) noneSettled(nth func(uint32) ident.Task, from, until uint32) error {
+	for n := from; n < until && r.task(nth(n)) != nil; n++ {
+		if t := r.task(nth(n)); t.outcome != undecided && t.outcome != replaced {
+			return violation(Results, "%v was settled, and its outcome is not shown", t)
+		}
+	}
+	return nil
+}
+
+func (r *replay) compareResult(shown job.Result) error {
+	t, running := r.task(shown.Task), !r.state.Ended()
+	var same bool
+	switch {
+	case t == nil:
+		same = running && shown.Task.IsCombine()
+	case t.id.IsCombine() && !slices.Equal(shown.Inputs, r.groupsUnder(t)):
+	case t.outcome == undecided:
+		same = running
+	case t.outcome == givenUp:
+		same = shown.Failure == exchange.Failure(t.result)
+	case t.outcome != replaced:
+		same = shown.Failure == exchange.NoFailure && (shown.Disputed || t.outcome == accepted)
+	}
+	if !same {
+		return violation(Results, "the outcome shown for task %v is not the recorded one", shown.Task)
+	}
+	return nil
+}

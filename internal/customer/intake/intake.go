@@ -1,0 +1,142 @@
+// Package intake reads a customer's documents from a folder, a JSON Lines file
+// or a load file, and divides them into groups.
+//
+// It makes two passes. Scan reads and checks everything, so that a mistake is
+// found before anything is uploaded, and keeps only where each document lies.
+// Input.All then fetches the documents group by group. Memory therefore follows
+// the number of documents and not their size, however far apart the rows of a
+// family are.
+package intake
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"runtime"
+
+	"capline/internal/proto/spec"
+)
+
+const (
+	// DefaultDocsPerGroup is how many documents without a family share a group.
+	DefaultDocsPerGroup = 5
+	// MaxDocuments is the most documents in one input.
+	MaxDocuments = 100_000_000
+	// MaxIDBytes is the length of the longest document ID.
+	MaxIDBytes = 1024
+
+	// RawEncoding is the Options.Encoding that takes a load file's text byte for byte.
+	RawEncoding = "raw"
+
+	manyDocuments = 1_000_000
+)
+
+// ErrChanged means that a document is no longer what Scan read.
+var ErrChanged = errors.New("the input changed after it was checked; run the command again once nothing is writing to it")
+
+// Options adjusts how an input is read. The zero value suits most files. Error
+// messages call each option by the flag in its comment.
+type Options struct {
+	// DocsPerGroup overrides DefaultDocsPerGroup (--docs-per-group).
+	DocsPerGroup int
+	// IDColumn, TextColumn, PathColumn and FamilyColumn name columns or JSON
+	// keys that lack one of the usual names (--id-column, and so on).
+	IDColumn, TextColumn, PathColumn, FamilyColumn string
+	// NoFamilies ignores any family column (--no-families).
+	NoFamilies bool
+	// Encoding, such as "windows-1252", is that of a load file with no
+	// byte-order mark (--encoding). The default is UTF-8. See also RawEncoding.
+	Encoding string
+	// Root is a folder, besides the input's own, that paths may start from and
+	// that paths and links may lead into (--root).
+	Root string
+	// Output is a file that the caller means to write, and so must not be part
+	// of the input.
+	Output string
+	// Progress, if set, is told now and then how many documents Scan has read.
+	Progress func(documents int)
+}
+
+// Document is one document with the ID that its label goes back under.
+type Document struct {
+	ID    string
+	Bytes []byte
+}
+
+// Input is a checked input. Close it when done.
+type Input struct {
+	Documents int
+	Groups    int
+	// Families counts the groups that are a family of two or more documents.
+	Families int
+	// Bytes is the size of all documents together.
+	Bytes int64
+	// Skipped counts the hidden and system files passed over in a folder.
+	Skipped int
+	// Fingerprint covers every ID, every document's bytes and the grouping, and
+	// nothing else: a moved or re-saved input keeps it.
+	Fingerprint [32]byte
+
+	source *source
+	places column[place]
+	layout layout
+}
+
+// Scan reads and checks the input at path. Its error names up to ten faulty
+// rows, each with its line.
+func Scan(ctx context.Context, path string, options Options) (*Input, error) {
+	options.DocsPerGroup = cmp.Or(options.DocsPerGroup, DefaultDocsPerGroup)
+	if options.DocsPerGroup < 1 || options.DocsPerGroup > spec.MaxGroupDocs {
+		return nil, fmt.Errorf("--docs-per-group must be 1 to %d, not %d", spec.MaxGroupDocs, options.DocsPerGroup)
+	}
+	source, err := openSource(ctx, path, options)
+	if err != nil {
+		return nil, err
+	}
+	in := &Input{source: source, Skipped: source.skipped}
+	if err := newScanner(in, options).scan(ctx); err != nil {
+		return nil, errors.Join(err, source.close())
+	}
+	if in.Documents >= manyDocuments {
+		// Half of the heap has just become garbage. Left alone, the collector
+		// would let the upload's garbage grow to twice the scan's peak.
+		runtime.GC()
+	}
+	return in, nil
+}
+
+// All yields every group, in an order that depends only on the input and the
+// options, and stops after an error. The caller may keep what it is given. A
+// group that differs from what Scan read is never yielded: see ErrChanged.
+// All may be called any number of times, also concurrently.
+func (in *Input) All(ctx context.Context) iter.Seq2[[]Document, error] {
+	return in.From(ctx, 0)
+}
+
+func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Document, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	docs := make([]Document, len(rows))
+	for i, row := range rows {
+		place := in.places.at(row)
+		record, err := reader.recordAt(place.offset)
+		var content []byte
+		if err == nil {
+			content, err = reader.content(record)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrChanged, err)
+		}
+		if len(content) != int(place.size) || checksum(record.id, content) != place.checksum {
+			return nil, fmt.Errorf("document %q: %w", record.id, ErrChanged)
+		}
+		docs[i] = Document{string(record.id), append([]byte{}, content...)}
+	}
+	return docs, nil
+}
+
+// Close releases the input's files.
+func (in *Input) Close() error { return in.source.close() }

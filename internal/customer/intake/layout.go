@@ -1,0 +1,174 @@
+package intake
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"iter"
+	"slices"
+
+	"capline/internal/proto/spec"
+)
+
+// layout is the division into groups. A row is a document's number in the file.
+type layout struct {
+	rows []uint32 // every row, group after group
+	ends []uint32 // where in rows each group ends
+}
+
+func (l *layout) rowsOf(group int) []uint32 {
+	if group == 0 {
+		return l.rows[:l.ends[0]]
+	}
+	return l.rows[l.ends[group-1]:l.ends[group]]
+}
+
+func (l *layout) add(rows []uint32) {
+	if len(rows) > 0 {
+		l.rows = append(l.rows, rows...)
+		l.ends = append(l.ends, uint32(len(l.rows)))
+	}
+}
+
+func (l *layout) writeTo(digest hash.Hash) {
+	var encoded []byte
+	for group := range l.ends {
+		rows := l.rowsOf(group)
+		encoded = binary.AppendUvarint(encoded[:0], uint64(len(rows)))
+		for _, row := range rows {
+			encoded = binary.AppendUvarint(encoded, uint64(row))
+		}
+		digest.Write(encoded)
+	}
+}
+
+func (s *scanner) id(row uint32) uint64     { return s.names.at(row).id }
+func (s *scanner) family(row uint32) uint64 { return s.names.at(row).family }
+
+func (s *scanner) rowsByID() []uint32 {
+	rows := make([]uint32, s.in.Documents)
+	for i := range rows {
+		rows[i] = uint32(i)
+	}
+	sortBy(rows, s.id)
+	return rows
+}
+
+// sortBy orders rows by key, and rows with the same key as in the file.
+func sortBy(rows []uint32, key func(uint32) uint64) {
+	slices.SortFunc(rows, func(a, b uint32) int {
+		if order := cmp.Compare(key(a), key(b)); order != 0 {
+			return order
+		}
+		return cmp.Compare(a, b)
+	})
+}
+
+// runs yields each stretch of rows with the same key.
+func runs(rows []uint32, key func(uint32) uint64) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		for start, end := 0, 0; start < len(rows); start = end {
+			for first := key(rows[start]); end < len(rows) && key(rows[end]) == first; {
+				end++
+			}
+			if !yield(rows[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+func (s *scanner) findDuplicates(byID []uint32) {
+	for suspects := range runs(byID, s.id) {
+		if len(suspects) == 1 {
+			continue
+		}
+		firstAt := map[string]int64{}
+		for _, row := range suspects {
+			if s.full() {
+				return
+			}
+			offset := s.in.places.at(row).offset
+			record, err := s.reader.recordAt(offset)
+			if first, seen := firstAt[string(record.id)]; seen {
+				err = fmt.Errorf("duplicate ID %q, first used on line %d", record.id, s.in.source.lineOf(first))
+			} else {
+				firstAt[string(record.id)] = offset
+			}
+			if err != nil {
+				s.complain(offset, err)
+			}
+		}
+	}
+}
+
+// followParents moves an attachment of an attachment into the family of the
+// document at the top.
+func (s *scanner) followParents(byID []uint32) {
+	if !s.byParent {
+		return
+	}
+	for row := range s.names.length {
+		own := s.names.at(row)
+		for depth := 0; own.family != own.id; depth++ {
+			i, found := slices.BinarySearchFunc(byID, own.family, func(row uint32, id uint64) int { return cmp.Compare(s.id(row), id) })
+			if !found || s.family(byID[i]) == own.family {
+				break
+			}
+			if depth == spec.MaxGroupDocs {
+				s.complain(s.in.places.at(row).offset, errors.New("this document's parents form a loop"))
+				return
+			}
+			own.family = s.family(byID[i])
+		}
+	}
+}
+
+// group gives each family a group, and packs the other documents in file order.
+// It reuses rows, and the family hashes, as working space.
+func (s *scanner) group(rows []uint32) {
+	sortBy(rows, s.family)
+	for family := range runs(rows, s.family) {
+		for _, row := range family {
+			s.names.at(row).family = uint64(family[0])
+		}
+	}
+	sortBy(rows, s.family)
+
+	layout := &s.in.layout
+	layout.rows = make([]uint32, 0, len(rows))
+	var loose []uint32
+	var looseBytes int64
+	for family := range runs(rows, s.family) {
+		size := s.sizeOf(family)
+		if len(family) > 1 {
+			s.checkFamily(family, size)
+			s.in.Families++
+			layout.add(family)
+			continue
+		}
+		if len(loose) == s.options.DocsPerGroup || looseBytes+size > spec.MaxGroupBytes {
+			layout.add(loose)
+			loose, looseBytes = loose[:0], 0
+		}
+		loose, looseBytes = append(loose, family[0]), looseBytes+size
+	}
+	layout.add(loose)
+}
+
+func (s *scanner) sizeOf(rows []uint32) (size int64) {
+	for _, row := range rows {
+		size += int64(s.in.places.at(row).size)
+	}
+	return size
+}
+
+func (s *scanner) checkFamily(rows []uint32, size int64) {
+	if len(rows) > spec.MaxGroupDocs || size > spec.MaxGroupBytes {
+		s.complain(s.in.places.at(rows[0]).offset, fmt.Errorf(
+			"the family that starts here has %d documents and %d bytes, and a group holds at most %d documents and %d MiB: divide the family, or check that --family-column is right",
+			len(rows), size, spec.MaxGroupDocs, spec.MaxGroupBytes>>20))
+	}
+}

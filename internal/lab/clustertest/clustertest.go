@@ -1,0 +1,67 @@
+// Package clustertest gives tests a cluster of real processes.
+package clustertest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/internal/cli/localcluster"
+)
+
+// Binary builds capline for a test. The build cache makes all but the link free.
+func Binary(t testing.TB) string {
+	t.Helper()
+	dependOnSources(t)
+	binary := filepath.Join(t.TempDir(), "capline.exe")
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "capline/cmd/capline").CombinedOutput(); err != nil {
+		t.Fatalf("building capline: %v\n%s", err, out)
+	}
+	return binary
+}
+
+// dependOnSources looks at every source file of the binary. go test sees what a test looks at but not what
+// a child process does, so without this it would repeat a cached pass after the servers' code had changed.
+func dependOnSources(t testing.TB) {
+	t.Helper()
+	const folderOfOurs = `{{if and .Module .Module.Main}}{{.Dir}}{{"\n"}}{{end}}`
+	folders, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", folderOfOurs, "capline/cmd/capline").Output()
+	if err != nil {
+		t.Fatalf("listing capline's packages: %v", err)
+	}
+	for folder := range strings.Lines(string(folders)) {
+		if _, err := os.ReadDir(strings.TrimSpace(folder)); err != nil { // opening a folder records its files' sizes and times
+			t.Fatal(err)
+		}
+	}
+}
+
+// Start runs a cluster until the test ends. It fills in Binary and Dir if they are empty.
+// A server that crashes fails the test, and a test that fails shows the servers' logs.
+func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	if options.Binary == "" {
+		options.Binary = Binary(t)
+	}
+	if options.Dir == "" {
+		options.Dir = t.TempDir()
+	}
+	cluster, err := localcluster.Start(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		cluster.Stop()
+		for _, p := range cluster.Processes() {
+			if err := p.Failure(); err != nil {
+				t.Error(err)
+			}
+			if log, _ := os.ReadFile(p.LogPath); t.Failed() {
+				t.Logf("the end of %s's log:\n%s", p.Name, log[max(0, len(log)-4000):])
+			}
+		}
+	})
+	return cluster
+}

@@ -1,0 +1,178 @@
+package check
+
+import (
+	"slices"
+
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
+)
+
+const (
+	groupKind = iota
+	combineKind
+)
+
+func kindOf(task ident.Task) int {
+	if task.IsCombine() {
+		return combineKind
+	}
+	return groupKind
+}
+
+func taskOf(kind int, index uint32) ident.Task {
+	if kind == combineKind {
+		return ident.CombineTask(index)
+	}
+	return ident.GroupTask(index)
+}
+
+// addPage holds a page against all that was read before it.
+func (t *trial) addPage(page *history.Page) {
+	kind, next := kindOf(page.From), page.From.Index()
+	for _, result := range page.Results {
+		index := result.Task.Index()
+		if kindOf(result.Task) != kind || index < next || kind == groupKind && index >= t.Job.Terms.Groups {
+			t.breach(OneResult, "a page of results from %s has %s out of place", page.From, result.Task)
+			continue
+		}
+		t.checkNoneShown(kind, next, index)
+		next = index + 1
+		t.shown[kind] = grown(t.shown[kind], index)
+		seen := &t.shown[kind][index]
+		if seen.at == 0 {
+			seen.at, seen.digest = page.At, result.Digest
+		} else if seen.digest != result.Digest {
+			t.breach(OneResult, "%s showed %s and later %s", result.Task, seen.digest, result.Digest)
+		}
+		seen.wrong, seen.final = seen.wrong || result.Wrong, seen.final || page.Final
+	}
+	t.checkNoneShown(kind, next, page.Until)
+}
+
+func (t *trial) checkNoneShown(kind int, from, until uint32) {
+	for index := from; index < min(until, uint32(len(t.shown[kind]))); index++ {
+		if t.shown[kind][index].at != 0 {
+			t.breach(OneResult, "%s showed a result, and later none", taskOf(kind, index))
+		}
+	}
+}
+
+// checkComplete demands of a finished job a result for every group, and each group in exactly one combine.
+func (t *trial) checkComplete() {
+	if t.Ending.State != scenario.Finished {
+		return
+	}
+	combined := make([]int, t.Job.Terms.Groups)
+	for index, seen := range t.shown[combineKind] {
+		if seen.final {
+			for _, group := range t.inputsOf(ident.CombineTask(uint32(index))) {
+				combined[group]++
+			}
+		}
+	}
+	results := grown(t.shown[groupKind], t.Job.Terms.Groups-1)
+	for group, times := range combined {
+		if !results[group].final {
+			t.breach(RightResult, "the job finished with no result for g%d", group)
+		} else if t.Job.Terms.Combine && times != 1 {
+			t.breach(RightResult, "the job finished with g%d in %d accepted combines", group, times)
+		}
+	}
+}
+
+// inputsOf returns a combine's groups, as a machine saw them.
+func (t *trial) inputsOf(combine ident.Task) []uint32 {
+	for k := range t.keys.at(uint32(combine)) {
+		return *k.inputs
+	}
+	return nil
+}
+
+// checkAccepted asks of every result that customers saw who had reported it, and whether it is right.
+func (t *trial) checkAccepted() {
+	var backers []report
+	for kind := range t.shown {
+		for index, seen := range t.shown[kind] {
+			if seen.at == 0 {
+				continue
+			}
+			task := taskOf(kind, uint32(index))
+			backers = backers[:0]
+			for r := range t.reports.at(uint32(task)) {
+				if r.digest == seen.digest {
+					backers = append(backers, r)
+				}
+			}
+			inTime := func(a, b report) bool { return max(a.sent, b.sent) <= seen.at+int64(t.Skew) }
+			if !anyPair(backers, t.independent) || !anyPair(backers, inTime) {
+				t.breach(Independence, "%s was accepted without reports from two different owners", task)
+			}
+			if seen.wrong && !anyPair(backers, t.colluded) {
+				t.breach(RightResult, "%s differs from the function computed locally", task)
+			}
+		}
+	}
+}
+
+// anyPair reports whether some two reports from separate enrollments pass the test.
+func anyPair(reports []report, test func(a, b report) bool) bool {
+	for i, a := range reports {
+		if slices.ContainsFunc(reports[:i], func(b report) bool { return a.enrollment != b.enrollment && test(a, b) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// independent counts the merges acknowledged before the job finished. A job that has not finished may still be
+// waiting to check a result again, so there it counts those acknowledged before the second report.
+func (t *trial) independent(a, b report) bool {
+	when := t.Ending.Ended
+	if t.Ending.State != scenario.Finished {
+		when = max(a.sent, b.sent)
+	}
+	when -= int64(t.Skew)
+	return t.owners.at(a.enrollment, when) != t.owners.at(b.enrollment, when)
+}
+
+func (t *trial) colluded(a, b report) bool {
+	class := t.Cast.Enrollments[a.enrollment].Class
+	return t.Cast.Fleet[class].Collude && class == t.Cast.Enrollments[b.enrollment].Class
+}
+
+// checkCombiners looks for an owner who got a combine over a group that it had reported on.
+func (t *trial) checkCombiners() {
+	for task, k := range t.allKeys() {
+		if k.inputs == nil {
+			continue
+		}
+		h := t.hands[k.hand]
+		when := h.asked - int64(t.Skew)
+		combiner := t.owners.at(h.enrollment, when)
+		for _, group := range *k.inputs {
+			for r := range t.reports.at(uint32(ident.GroupTask(group))) {
+				if r.sent <= h.got && t.owners.at(r.enrollment, when) == combiner {
+					t.breach(Independence, "%s got %s over g%d, which %s had reported", t.name(h.enrollment), task, group, t.name(r.enrollment))
+				}
+			}
+		}
+	}
+}
+
+// checkEnding holds the job against what its class expects.
+func (t *trial) checkEnding() {
+	class, end := &t.Cast.Jobs[t.Job.Class], t.Ending
+	if !slices.Contains(class.Expect, end.State) {
+		t.breach(EndState, "the job is %s, where %v was expected; its reason: %q", end.State, class.Expect, end.Reason)
+	}
+	if (end.State == scenario.Held || end.State == scenario.Refused) && end.Reason == "" {
+		t.breach(EndState, "the job is %s and states no reason", end.State)
+	}
+	if within := class.FinishWithin; within != nil && end.State == scenario.Finished && end.Seconds > float64(*within) {
+		t.breach(Limit, "the job took %.2f s, and finish_within_s is %v", end.Seconds, *within)
+	}
+	if reads := float64(t.verdict.Reads) / float64(t.Job.Terms.Groups); class.MaxReadsPerGroup != nil && reads > *class.MaxReadsPerGroup {
+		t.breach(Limit, "the job read each group %.4f times, and max_reads_per_group is %v", reads, *class.MaxReadsPerGroup)
+	}
+}

@@ -1,0 +1,115 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
+)
+
+const storyFile = `{
+ "fleet": [{"name": "home", "owners": 8}, {"name": "gang", "owners": 2, "lie": 1, "collude": true}],
+ "jobs": [{"name": "cases", "groups": 4, "cap": 0.5}]}`
+
+// The gang's enrollments. Each enrollment has one machine, with the same number.
+const gang0, gang1 = 8, 9
+
+var g, c = ident.GroupTask, ident.CombineTask
+
+func ms(n int) int64 { return int64(time.Duration(n) * time.Millisecond) }
+
+// A story is a job's history in a form that is easy to doctor.
+type story struct {
+	check.Case
+	hands   []*history.Hand
+	reports []*history.Report
+	pages   []*history.Page
+}
+
+// cleanStory has four groups and a cap of two. Owners 0 and 1 compute g0 and g1, and 2 and 3 compute g2 and g3.
+// Owners 4 and 5 combine the first pair, and 6 and 7 the second.
+func cleanStory(t *testing.T) *story {
+	t.Helper()
+	file, err := scenario.Parse([]byte(storyFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cast, err := file.Draw()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story{Case: check.Case{
+		Cast: cast, Job: &cast.Work[0],
+		Ending:     check.Ending{State: scenario.Finished, Opened: ms(1), Ended: ms(900), Seconds: 0.9},
+		Transcript: check.Transcript{Inputs: map[ident.Task][]uint32{c(0): {0, 1}, c(1): {2, 3}}},
+	}}
+	for owner := range uint32(4) {
+		s.work(owner, 10+int(owner), g(owner/2*2))
+		s.work(owner, 30+int(owner), g(owner/2*2+1))
+		s.work(4+owner, 50+int(owner), c(owner/2))
+	}
+	s.read(800, false, g(0), g(1), g(2), g(3))
+	s.read(1000, true, g(0), g(1), g(2), g(3))
+	s.read(1001, true, c(0), c(1))
+	return s
+}
+
+func rightDigest(task ident.Task) history.Digest { return history.Digest(task) + 100 }
+
+// grant gives a charged key, 2 ms after a request at the given time.
+func (s *story) grant(owner uint32, asked int, task ident.Task) *history.Hand {
+	s.Transcript.Charges = append(s.Transcript.Charges, check.Charge{Enrollment: owner, Task: task})
+	key := history.Key{Task: task, Inputs: slices.Clone(s.Transcript.Inputs[task])}
+	s.hands = append(s.hands, &history.Hand{Machine: owner, Idle: ms(asked), Asked: ms(asked), Got: ms(asked + 2), Keys: []history.Key{key}})
+	return s.hands[len(s.hands)-1]
+}
+
+// work is a grant and its right result.
+func (s *story) work(owner uint32, asked int, task ident.Task) {
+	s.grant(owner, asked, task)
+	result := history.Result{Task: task, Digest: rightDigest(task)}
+	s.reports = append(s.reports, &history.Report{Machine: owner, Sent: ms(asked + 10), Acked: ms(asked + 12), Results: []history.Result{result}})
+}
+
+func (s *story) read(at int, final bool, tasks ...ident.Task) {
+	page := &history.Page{At: ms(at), From: tasks[0] & 1, Until: history.ToTheEnd, Final: final}
+	for _, task := range tasks {
+		page.Results = append(page.Results, history.Result{Task: task, Digest: rightDigest(task)})
+	}
+	s.pages = append(s.pages, page)
+}
+
+func (s *story) merge(acked int, enrollments ...uint32) {
+	s.Merges = append(s.Merges, history.Merge{Sent: ms(acked - 1), Acked: ms(acked), Enrollments: enrollments})
+}
+
+func (s *story) reportOf(owner uint32, task ident.Task) *history.Report {
+	return s.reports[slices.IndexFunc(s.reports, func(r *history.Report) bool { return r.Machine == owner && r.Results[0].Task == task })]
+}
+
+// spoil marks every read of a group as wrong.
+func (s *story) spoil(group uint32) {
+	s.pages[0].Results[group].Wrong, s.pages[1].Results[group].Wrong = true, true
+}
+
+func (s *story) judge(t *testing.T) check.Verdict {
+	t.Helper()
+	for _, hand := range s.hands {
+		s.Log = hand.Append(s.Log)
+	}
+	for _, report := range s.reports {
+		s.Log = report.Append(s.Log)
+	}
+	for _, page := range s.pages {
+		s.Log = page.Append(s.Log)
+	}
+	verdict, err := check.Judge(s.Case)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return verdict
+}

@@ -1,0 +1,98 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"capline/internal/proto/ident"
+)
+
+const (
+	// resent marks a hand with nothing that its machine did not have before.
+	resent = math.MaxInt64
+	// retried marks a hand of further cards, of which machines cannot tell since when they could be dealt.
+	retried = resent - 1
+)
+
+// measureWaiting counts grants, and finds how long machines and work waited for each other.
+//
+// A grant proves that its machine could take its card. So from when the machine was idle and the card existed,
+// both, until the key came, the job had undealt work and an idle machine that might take it.
+func (t *trial) measureWaiting() {
+	type wait struct{ since, got int64 }
+	var waits []wait
+	for i, dealable := range t.dealableSince() {
+		if dealable == resent {
+			continue
+		}
+		h := t.hands[i]
+		if lifted, _ := slices.BinarySearch(t.Ending.HeldUntil, h.got); lifted > 0 {
+			dealable = max(dealable, t.Ending.HeldUntil[lifted-1])
+		}
+		asked := max(h.idle, h.asked)
+		since := max(h.idle, dealable)
+		switch {
+		case dealable == retried:
+			since = asked
+		case dealable <= h.idle:
+			asked = h.idle // if it was told to park though its card existed, it has waited since it first asked
+		}
+		waits = append(waits, wait{since, h.got})
+		t.verdict.Waits = append(t.verdict.Waits, uint32(min(max(h.got-asked, 0)/1000, math.MaxUint32)))
+	}
+
+	// Between two grants in a row, the stall starts with the earliest wait that the second or a later one ends.
+	slices.SortFunc(waits, func(a, b wait) int { return cmp.Compare(a.got, b.got) })
+	earliest := int64(math.MaxInt64)
+	for i, w := range slices.Backward(waits) {
+		earliest = min(earliest, w.since)
+		start := earliest
+		if i > 0 {
+			start = max(start, waits[i-1].got)
+		}
+		if stall := time.Duration(w.got - start); stall > t.verdict.LongestStall {
+			t.verdict.LongestStall, t.verdict.StallBegan = stall, start
+		}
+	}
+}
+
+// dealableSince returns, for each hand, the earliest time at which one of its new cards existed.
+func (t *trial) dealableSince() []int64 {
+	since := slices.Repeat([]int64{resent}, len(t.hands))
+	var order []uint32
+	for n := range t.keys.limit() {
+		order = order[:0]
+		for k := range t.keys.at(n) {
+			order = append(order, k.hand)
+		}
+		slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(t.hands[a].got, t.hands[b].got) })
+		cards, formed := 0, t.formedAt(ident.Task(n))
+		for i, h := range order {
+			if slices.ContainsFunc(order[:i], func(before uint32) bool { return t.hands[before].machine == t.hands[h].machine }) {
+				continue
+			}
+			t.verdict.Grants++
+			if cards++; cards > t.Job.Terms.Quorum() {
+				formed = retried
+			}
+			since[h] = min(since[h], formed)
+		}
+	}
+	return since
+}
+
+// formedAt returns when a task could first be dealt: at the submit, or for a combine at the last report on its inputs.
+func (t *trial) formedAt(task ident.Task) int64 {
+	formed := t.Ending.Opened
+	if !task.IsCombine() {
+		return formed
+	}
+	for _, group := range t.inputsOf(task) {
+		for r := range t.reports.at(uint32(ident.GroupTask(group))) {
+			formed = max(formed, r.sent, r.acked)
+		}
+	}
+	return formed
+}

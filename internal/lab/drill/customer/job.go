@@ -1,0 +1,189 @@
+// Package customer plays a drill's customers, with the public client: it seals and submits a job, follows it,
+// reads its results while it runs and again at the end, and fetches its transcript.
+package customer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/client"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+// glanceTimeout gives up on one look at a running job, so that the next can try another placer.
+const glanceTimeout = 2 * time.Second
+
+// A Job is one of a drill's jobs in the hands of its customer.
+type Job struct {
+	*scenario.Job
+	client *client.Client
+	reader reader
+
+	mu   sync.Mutex
+	view View
+}
+
+// A View is what the customer knows of a job. Times are Unix nanoseconds.
+type View struct {
+	State  scenario.State
+	Status client.JobStatus
+	// Submitted is when the upload began, and Opened when the submit was answered.
+	Submitted, Opened int64
+	// Since is when the job came into its State.
+	Since int64
+	// HeldUntil lists when each hold that lifted was last seen in force.
+	HeldUntil []int64
+
+	// confirmed is a time at which the State certainly held.
+	confirmed int64
+}
+
+// Open reports whether the job is at the cluster and has not ended.
+func (v View) Open() bool { return v.State == scenario.Running || v.State == scenario.Held }
+
+// Options say who runs a job, and where its folder and its records go.
+type Options struct {
+	Client *client.Client
+	Dir    string
+	Record func(history.Log)
+}
+
+// Seal makes the job's documents, seals them, and computes the results that they should give.
+func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, plan *scenario.Job, options Options) (*Job, error) {
+	in, class := Input(corpus, plan), cast.Jobs[plan.Class]
+	sealed, err := client.NewJob(options.Dir, in, client.JobOptions{
+		Name: plan.Name, Cap: class.Cap, MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight, DiscardIDs: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	j := &Job{
+		Job: plan, client: options.Client, view: View{State: scenario.Unsubmitted},
+		reader: reader{job: sealed, record: options.Record, wrong: map[uint32][]byte{}},
+	}
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error { return sealed.Seal(ctx, in, nil) })
+	both.Go(func() error {
+		var docs [][]byte
+		for group := range plan.Terms.Groups {
+			docs = corpus.AppendDocs(docs[:0], plan, group)
+			result, err := classifier.Run(ctx, docs)
+			if err != nil {
+				return err
+			}
+			j.reader.truth.add(result)
+		}
+		return nil
+	})
+	return j, both.Wait()
+}
+
+// Input returns a job's documents, which have no IDs.
+func Input(corpus *scenario.Corpus, plan *scenario.Job) client.Input {
+	return client.Input{Groups: int(plan.Terms.Groups), All: func(yield func([]client.Document, error) bool) {
+		var texts [][]byte
+		var docs []client.Document
+		for group := range plan.Terms.Groups {
+			texts, docs = corpus.AppendDocs(texts[:0], plan, group), docs[:0]
+			for _, text := range texts {
+				docs = append(docs, client.Document{Bytes: text})
+			}
+			if !yield(docs, nil) {
+				return
+			}
+		}
+	}}
+}
+
+// ID names the job at the cluster.
+func (j *Job) ID() ident.Job { return j.reader.job.ID() }
+
+// View returns what is known so far.
+func (j *Job) View() View {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.view
+}
+
+// Submit uploads and opens the job. A refusal is a state, and not an error.
+func (j *Job) Submit(ctx context.Context) error {
+	began := time.Now().UnixNano()
+	status, err := j.client.Submit(ctx, j.reader.job, client.Input{}, nil)
+	for client.CodeOf(err) == client.Unavailable && ctx.Err() == nil {
+		status, err = j.client.Submit(ctx, j.reader.job, client.Input{}, nil)
+	}
+	if client.CodeOf(err) == client.Refused {
+		status.State, status.Reason = client.State(scenario.Refused), err.Error()
+	} else if err != nil {
+		return fmt.Errorf("submitting it: %w", err)
+	}
+	j.mu.Lock()
+	j.view.Submitted, j.view.Opened = began, time.Now().UnixNano()
+	j.mu.Unlock()
+	j.saw(status, began)
+	return nil
+}
+
+// Glance asks for the job's status, and gives up soon if there is no answer. Unlike Sample it stays with a placer
+// that works, or a paused one would keep delaying the drill's moments.
+func (j *Job) Glance(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	return unlessPassing(ctx, j.Refresh(ctx))
+}
+
+// Refresh asks for the job's status until it gets it. It must not run beside itself or Glance.
+func (j *Job) Refresh(ctx context.Context) error {
+	asked := time.Now().UnixNano()
+	status, err := j.client.Status(ctx, j.ID())
+	if err != nil {
+		return fmt.Errorf("asking for its status: %w", err)
+	}
+	if before := j.View(); before.State == scenario.Finished && status.State != client.Finished {
+		return fmt.Errorf("it had finished, and is now %s", status.State)
+	}
+	j.saw(status, asked)
+	return nil
+}
+
+func (j *Job) saw(status client.JobStatus, asked int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	v, state := &j.view, scenario.State(status.State)
+	if state != v.State {
+		v.Since = time.Now().UnixNano()
+		if status.State.Ended() {
+			// The ledger knows the moment better, but is believed only as far as agrees with what was seen.
+			v.Since = min(max(time.UnixMilli(status.EndedMs).UnixNano(), v.confirmed, v.Submitted), v.Since)
+		}
+		if v.State == scenario.Held {
+			v.HeldUntil = append(slices.Clip(v.HeldUntil), v.confirmed)
+		}
+	}
+	v.State, v.Status, v.confirmed = state, status, asked
+}
+
+// anyPlacer returns a caller that starts at a placer drawn at random, over the client's connections.
+func (j *Job) anyPlacer() *api.Caller {
+	usual := j.client.Caller()
+	caller := api.NewCallerWith(usual.Token(), usual.HTTP())
+	caller.Patience = usual.Patience
+	return caller
+}
+
+// unlessPassing drops an error that only says that the cluster did not answer in time.
+func unlessPassing(ctx context.Context, err error) error {
+	if client.CodeOf(err) == client.Unavailable || ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		return nil
+	}
+	return err
+}

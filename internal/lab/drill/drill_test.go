@@ -1,0 +1,194 @@
+package drill_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
+	"capline/internal/lab/drill"
+	"capline/internal/lab/drill/fleet"
+	"capline/internal/lab/drill/stage"
+)
+
+// A user runs the capline binary.
+type user struct {
+	*testing.T
+	binary string
+	env    []string
+}
+
+func (u user) command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(u.Context(), u.binary, args...)
+	cmd.Env = append(append(os.Environ(), "CAPLINE_HOME="+u.TempDir()), u.env...)
+	return cmd
+}
+
+// run returns what a command printed, having checked its exit code.
+func (u user) run(wantExit int, args ...string) string {
+	u.Helper()
+	cmd := u.command(args...)
+	out, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil || cmd.ProcessState.ExitCode() != wantExit {
+		u.Fatalf("capline %v: %v, want exit code %d\n%s", args, err, wantExit, out)
+	}
+	return string(out)
+}
+
+func (u user) file(name, text string) string {
+	path := filepath.Join(u.TempDir(), name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		u.Fatal(err)
+	}
+	return path
+}
+
+func (u user) drill(wantExit int, file string, flags ...string) (summary drill.Summary, out string) {
+	u.Helper()
+	out = u.TempDir()
+	u.run(wantExit, append([]string{"drill", file, "--out", out, "--csv"}, flags...)...)
+	data, err := os.ReadFile(filepath.Join(out, "summary.json"))
+	if err = errors.Join(err, json.Unmarshal(data, &summary)); err != nil {
+		u.Fatal(err)
+	}
+	return summary, out
+}
+
+// rows returns the rows, without headers, of all the CSV files that match.
+func (u user) rows(pattern string) (rows [][]string) {
+	paths, _ := filepath.Glob(pattern)
+	for _, path := range paths {
+		data, _ := os.ReadFile(path)
+		all, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
+		if err != nil || len(all) == 0 {
+			u.Fatalf("%s has %d rows: %v", path, len(all), err)
+		}
+		rows = append(rows, all[1:]...)
+	}
+	return rows
+}
+
+func TestOnRealProcesses(t *testing.T) {
+	binary := clustertest.Binary(t)
+	t.Run("smoke passes", func(t *testing.T) { smokePasses(user{T: t, binary: binary}) })
+	for name, test := range map[string]func(user){
+		"every event and conduct takes effect":   everyEventTakesEffect,
+		"a drill that misses its deadline fails": missedDeadlineFails,
+		"a class that is rarely online enrolls":  rarelyOnlineEnrolls,
+		"slices join an attached cluster":        slicesJoin,
+		"the demo labels a small sample":         demoLabelsASample,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(user{T: t, binary: binary})
+		})
+	}
+}
+
+func rarelyOnlineEnrolls(u user) {
+	u.drill(0, u.file("rare.json", `{
+		"fleet": [{"name": "home", "owners": 16}, {"name": "rare", "owners": 4, "on_s": 0.0001, "off_s": 100000}],
+		"jobs": [{"name": "j", "groups": 20, "cap": 1}]}`))
+}
+
+func smokePasses(u user) {
+	if stage.PlacersFor(2800) > 2 {
+		u.Skipf("a process may open only %d files here", stage.OpenFileLimit())
+	}
+	summary, out := u.drill(0, "../../../drills/smoke.json")
+	states := ""
+	for _, job := range summary.Jobs {
+		states += job.State + " "
+	}
+	if !summary.Passed || summary.Groups != 20_000 || summary.Grants < 40_000 || states != "finished finished refused held " {
+		u.Errorf("got %+v", summary)
+	}
+	pairs := map[[3]string]bool{}
+	for _, key := range u.rows(filepath.Join(out, "keys*.csv")) {
+		pairs[[3]string{key[2], key[3], key[5]}] = true
+	}
+	if want := 10_000 * (summary.Jobs[0].ReadsPerGroup + summary.Jobs[1].ReadsPerGroup); len(pairs) != int(want+0.5) {
+		u.Errorf("the CSV has %d reads, and the summary %v", len(pairs), want)
+	}
+}
+
+func everyEventTakesEffect(u user) {
+	if runtime.GOOS == "windows" {
+		u.Skip("Windows cannot pause a process")
+	}
+	summary, out := u.drill(0, "../../../drills/every-event.json")
+	if len(summary.Events) != 10 || len(u.rows(filepath.Join(out, "merges*.csv"))) != 1 {
+		u.Errorf("got the events %+v", summary.Events)
+	}
+	reporters, wrong := map[string]bool{}, 0
+	for _, report := range u.rows(filepath.Join(out, "reports*.csv")) {
+		class, _, _ := strings.Cut(report[2], "-")
+		reporters[class] = true
+	}
+	for _, read := range u.rows(filepath.Join(out, "reads*.csv")) {
+		if read[4] == "0" {
+			wrong++
+		}
+	}
+	if reporters["broken"] || !reporters["late"] || !reporters["laptop"] || wrong == 0 {
+		u.Errorf("reports came from %v, and colluders passed %d lies", reporters, wrong)
+	}
+}
+
+func missedDeadlineFails(u user) {
+	summary, _ := u.drill(1, u.file("few.json", `{"fleet": [{"name": "home", "owners": 5}], "jobs": [{"name": "cases", "groups": 1000}], "deadline_s": 2}`))
+	if summary.Passed || len(summary.Broken) == 0 || !strings.HasPrefix(summary.Broken[0], "deadline") {
+		u.Errorf("got %+v", summary)
+	}
+}
+
+func slicesJoin(u user) {
+	cluster := clustertest.Start(u, localcluster.Options{Binary: u.binary})
+	addr, err := cluster.FreeAddr()
+	if err != nil {
+		u.Fatal(err)
+	}
+	var slices []*exec.Cmd
+	for _, secret := range []string{"wrong", "right", "right"} {
+		u.env = []string{fleet.SecretVariable + "=" + secret, "CAPLINE_TOKEN=" + cluster.OperatorToken}
+		slices = append(slices, u.command("drill", "slice", "--join", addr))
+		if err := slices[len(slices)-1].Start(); err != nil {
+			u.Fatal(err)
+		}
+	}
+	file := u.file("far.json", `{"fleet": [{"name": "home", "owners": 100}], "jobs": [{"name": "cases", "groups": 500, "cap": 0.1}],
+		"events": [{"at": "0s", "do": "merge", "owners": ["home-0", "home-1"]}], "deadline_s": 120}`)
+	if summary, _ := u.drill(0, file, "--attach", "--listen", addr, "--slices", "2"); summary.Groups != 500 {
+		u.Errorf("got %+v", summary)
+	}
+	_ = slices[0].Process.Kill() // if it came too late to be turned away, it is still trying
+	for i, slice := range slices {
+		if err := slice.Wait(); (err == nil) != (i > 0) {
+			u.Errorf("slice %d ended with %v", i, err)
+		}
+	}
+}
+
+func demoLabelsASample(u user) {
+	text := "id,text\n"
+	for i := range 30 {
+		text += fmt.Sprintf("doc-%d,the %s of %d\n", i, []string{"invoice", "attorney", "birthday"}[i%3], i)
+	}
+	sample, dir := u.file("sample.csv", text), u.TempDir()
+	_, advice, _ := strings.Cut(u.run(6, "demo", sample), "Add --cap ")
+	u.run(0, "demo", sample, "--cap", strings.TrimSpace(advice), "--results", filepath.Join(dir, "demo.csv"))
+	u.run(0, "try", sample, "-o", filepath.Join(dir, "try.csv"))
+	got, want := u.rows(filepath.Join(dir, "demo.csv")), u.rows(filepath.Join(dir, "try.csv"))
+	if len(got) != 30 || fmt.Sprint(got) != fmt.Sprint(want) {
+		u.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -1,0 +1,108 @@
+package fleet
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
+)
+
+const (
+	// ReplaysAtOnce bounds a machine's extra connections while servers do not answer.
+	ReplaysAtOnce = 3
+	replayTimeout = 5 * time.Second
+)
+
+// A spell is one run of a machine's agent.
+type spell struct {
+	*machine
+	ctx       context.Context
+	agent     *agent.Agent
+	wasOnline bool
+	replays   atomic.Int32
+	helpers   sync.WaitGroup
+}
+
+func (m *machine) chance(p float64) bool {
+	if p == 0 {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Dice.Chance(p)
+}
+
+func (m *machine) roll() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Dice.Uint64()
+}
+
+// attempt runs the real function, and adds what the drill file says about the machine and the job.
+func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+	m.idle.Store(working)
+	defer func() { m.idle.Store(m.slice.now()) }()
+	switch {
+	case m.chance(m.conduct.Fail):
+		return nil, exchange.Crashed, true
+	case m.chance(m.conduct.Abandon):
+		return nil, exchange.NoFailure, false
+	}
+	var pace scenario.Pace
+	if recorded := m.slice.job(job); recorded != nil {
+		pace = recorded.Pace
+	}
+	if !m.frozen.Spend(ctx, time.Duration(float64(pace.Of(task))/m.Speed)) {
+		return nil, exchange.NoFailure, false
+	}
+	if cores := m.slice.cores; cores != nil {
+		cores <- struct{}{}
+		defer func() { <-cores }()
+	}
+	result, failure := run()
+	if failure != exchange.NoFailure || !m.chance(m.conduct.Lie) {
+		return result, failure, true
+	}
+	if m.conduct.Collude {
+		story := pace.Dice.Stream(uint64(m.Class)).Stream(uint64(task))
+		return falsify(result, story.Uint64()), failure, true
+	}
+	return falsify(result, m.roll()), failure, true
+}
+
+// falsify adds labels for documents that do not exist. They spell out the story, so that two lies are equal only if
+// their stories are, and they are valid, so that a combine over an accepted lie still works.
+func falsify(result []byte, story uint64) []byte {
+	result = slices.Clip(result)
+	for shift := 0; shift < 64; shift += 2 {
+		result = append(result, byte(story>>shift&3))
+	}
+	return result
+}
+
+// sent counts a request, and may send it a second time through another placer.
+func (s *spell) sent(placer string, request wire.Request) {
+	s.slice.requests.Add(1)
+	if s.replays.Load() >= ReplaysAtOnce || !s.chance(s.conduct.Replay) {
+		return
+	}
+	request.Sealed = slices.Clone(request.Sealed)
+	s.replays.Add(1)
+	s.helpers.Go(func() {
+		defer s.replays.Add(-1)
+		others := slices.DeleteFunc(slices.Clone(s.agent.Placers()), func(addr string) bool { return addr == placer })
+		if len(others) > 0 {
+			placer = others[s.roll()%uint64(len(others))]
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, replayTimeout)
+		defer cancel()
+		_ = s.agent.SendVia(ctx, placer, request) // a replay that goes unanswered is one more lost message
+	})
+}

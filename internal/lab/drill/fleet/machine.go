@@ -1,0 +1,198 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/latch"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/worker/agent"
+)
+
+// enrollPatience outlasts a fault of the servers that begins as a class joins.
+const enrollPatience = 5 * time.Minute
+
+// A machine is one volunteer's computer, across its restarts.
+type machine struct {
+	slice *slice
+	scenario.Machine
+	conduct *conduct
+
+	frozen, gone latch.Latch
+	// idle is since when it has been awake with nothing to do, or working while it has a task.
+	idle atomic.Int64
+
+	// mu guards the dice and all below.
+	mu     sync.Mutex
+	vanish context.CancelFunc
+	hand   history.Hand
+	// unanswered holds reports until they are acknowledged.
+	unanswered []sentReport
+}
+
+const working = math.MaxInt64
+
+func (m *machine) suffer(fault Fault, undo bool) {
+	switch {
+	case fault == Paused && undo:
+		if idle := m.idle.Load(); idle != working {
+			m.idle.CompareAndSwap(idle, m.slice.now())
+		}
+		m.frozen.Release()
+	case fault == Paused:
+		m.frozen.Hold()
+	case undo:
+		m.gone.Release()
+	default:
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.gone.Hold(); m.vanish != nil {
+			m.vanish()
+		}
+	}
+}
+
+// live enrolls the machine, and then runs its agent whenever it is online.
+func (m *machine) live(ctx context.Context, invitation string) error {
+	if !m.gone.Wait(ctx) || !m.frozen.Wait(ctx) {
+		return nil
+	}
+	select {
+	case m.slice.arriving <- struct{}{}:
+	case <-ctx.Done():
+		return nil
+	}
+	arrived := sync.OnceFunc(func() { <-m.slice.arriving })
+	defer arrived()
+	identity, err := enroll(ctx, invitation)
+	if err != nil {
+		return fmt.Errorf("machine %d could not enroll: %w", m.Index, err)
+	}
+	// A machine that is paused or dropped as it connects must not keep others from arriving.
+	defer time.AfterFunc(time.Second, arrived).Stop()
+	online := sync.OnceFunc(func() {
+		arrived()
+		m.slice.ready.Add(1)
+	})
+	for fresh := true; m.gone.Wait(ctx) && ctx.Err() == nil; fresh = false {
+		if err := m.run(ctx, identity, fresh, online); err != nil {
+			return fmt.Errorf("the agent of machine %d stopped: %w", m.Index, err)
+		}
+		if m.conduct.Off > 0 && !m.gone.Held() {
+			m.frozen.Spend(ctx, m.exponential(m.conduct.Off))
+		}
+	}
+	return nil
+}
+
+func enroll(ctx context.Context, invitation string) (agent.Identity, error) {
+	identity, err := agent.NewIdentity(invitation)
+	if err != nil {
+		return identity, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, enrollPatience)
+	defer cancel()
+	for {
+		enrolled, err := agent.Enroll(ctx, identity)
+		if err == nil || !sleep.For(ctx, 200*time.Millisecond) {
+			return enrolled, err
+		}
+	}
+}
+
+// run is one spell online. It ends as a crash would.
+func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, online func()) error {
+	ctx, vanish := context.WithCancel(ctx)
+	s := &spell{machine: m, ctx: ctx}
+	defer func() {
+		vanish()
+		s.helpers.Wait()
+		m.recordUnanswered()
+	}()
+	m.mu.Lock()
+	if m.vanish = vanish; m.gone.Held() {
+		vanish()
+	}
+	m.mu.Unlock()
+	m.idle.Store(working)
+
+	var err error
+	connected := make(chan struct{})
+	s.agent, err = agent.New(identity, agent.Config{Cores: 1, Loader: &m.slice.loader, Fresh: fresh, Hooks: agent.Hooks{
+		WrapConn: func(conn net.Conn) net.Conn { return &freezable{conn, s} },
+		Online: func() {
+			if !s.wasOnline {
+				s.wasOnline = true
+				m.idle.CompareAndSwap(working, m.slice.now())
+				close(connected)
+				online()
+			}
+		},
+		Granted: m.recordHand, Reporting: m.noteReports, Acknowledged: m.recordReports,
+		Attempt: m.attempt, Sent: s.sent,
+	}})
+	if err != nil {
+		return err
+	}
+	if m.conduct.On > 0 {
+		s.helpers.Go(func() {
+			// The drill starts once every machine has connected, so one that left before that would hold it up for a whole absence.
+			if fresh {
+				select {
+				case <-connected:
+				case <-ctx.Done():
+				}
+			}
+			m.frozen.Spend(ctx, m.exponential(m.conduct.On))
+			vanish()
+		})
+	}
+	if err := s.agent.Run(ctx); ctx.Err() == nil {
+		return cmp.Or(err, errors.New("it ended unasked"))
+	}
+	return nil
+}
+
+func (m *machine) exponential(mean time.Duration) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Duration(-math.Log1p(-m.Dice.Float()) * float64(mean))
+}
+
+// A freezable connection does nothing while its machine is paused, as if the process were stopped.
+type freezable struct {
+	net.Conn
+	spell *spell
+}
+
+func (c *freezable) thawed() bool { return c.spell.frozen.Wait(c.spell.ctx) }
+
+func (c *freezable) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if !c.thawed() {
+		return 0, net.ErrClosed
+	}
+	c.spell.slice.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c *freezable) Write(p []byte) (int, error) {
+	if !c.thawed() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *freezable) Close() error {
+	c.thawed()
+	return c.Conn.Close()
+}

@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/lab/drill/history"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// A sentReport waits for its acknowledgement.
+type sentReport struct {
+	job *jobLog
+	history.Report
+}
+
+func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Grant) {
+	m.slice.tasks.Add(int64(len(grants)))
+	job := m.slice.job(id)
+	if job == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	got := m.slice.now()
+	m.hand = history.Hand{Machine: m.Index, Idle: min(m.idle.Load(), got), Asked: m.slice.stamp(asked), Got: got, Keys: m.hand.Keys[:0]}
+	for _, grant := range grants {
+		key := history.Key{Task: grant.Task, Inputs: make([]uint32, len(grant.Inputs))}
+		for i, input := range grant.Inputs {
+			key.Inputs[i] = input.Group
+		}
+		m.hand.Keys = append(m.hand.Keys, key)
+	}
+	job.add(&m.hand)
+}
+
+func (m *machine) noteReports(id ident.Job, reports []exchange.Report) {
+	sent := sentReport{m.slice.job(id), history.Report{Machine: m.Index, Sent: m.slice.now(), Results: make([]history.Result, 0, len(reports))}}
+	for _, report := range reports {
+		if report.Failure == exchange.NoFailure {
+			sent.Results = append(sent.Results, history.Result{Task: report.Task, Digest: history.DigestOf(report.Sealed)})
+		}
+	}
+	if sent.job != nil && len(sent.Results) > 0 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.unanswered = append(m.unanswered, sent)
+	}
+}
+
+// recordReports records an acknowledged request. One that was given up for it stays unanswered.
+func (m *machine) recordReports(id ident.Job, reports []exchange.Report) {
+	first := slices.IndexFunc(reports, func(r exchange.Report) bool { return r.Failure == exchange.NoFailure })
+	if first < 0 {
+		return
+	}
+	job := m.slice.job(id)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := len(m.unanswered) - 1; i >= 0; i-- {
+		if sent := &m.unanswered[i]; sent.job == job && sent.Results[0].Task == reports[first].Task {
+			sent.Acked = m.slice.now()
+			job.add(&sent.Report)
+			m.unanswered = slices.Delete(m.unanswered, i, i+1)
+			return
+		}
+	}
+}
+
+func (m *machine) recordUnanswered() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range m.unanswered {
+		m.unanswered[i].job.add(&m.unanswered[i].Report)
+	}
+	m.unanswered = nil
+}

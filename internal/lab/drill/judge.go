@@ -1,0 +1,136 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/customer"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+)
+
+// judge stops the fleet, makes the customers' last pass, and checks and sums up every job.
+func (r *run) judge(ctx context.Context) error {
+	if err := r.stage.StopFleet(); err != nil {
+		return err
+	}
+	verdicts, unread := make([]check.Verdict, len(r.jobs)), make([]error, len(r.jobs))
+	var judging errgroup.Group
+	judging.SetLimit(jobsAtOnce())
+	var judged atomic.Int64
+	defer r.keepSaying(func() string { return fmt.Sprintf("checking: %d of %d jobs done", judged.Load(), len(r.jobs)) })()
+	for i := range r.jobs {
+		judging.Go(func() error {
+			defer judged.Add(1)
+			verdicts[i], unread[i] = r.judgeJob(ctx, i)
+			return ctx.Err()
+		})
+	}
+	if err := judging.Wait(); err != nil {
+		return err
+	}
+	for i, job := range r.jobs {
+		if unread[i] != nil {
+			r.broke("%s: could not be checked: %v", job.Name, unread[i])
+		}
+		for _, breach := range verdicts[i].Breaches {
+			r.broke("%s: %s", job.Name, breach)
+		}
+	}
+	r.sumUp(verdicts)
+	if r.options.CSV {
+		return history.WriteMergesCSV(r.options.Out, r.cast, r.merges)
+	}
+	return nil
+}
+
+func (r *run) judgeJob(ctx context.Context, n int) (check.Verdict, error) {
+	job := r.jobs[n]
+	evidence := check.Case{Cast: r.cast, Job: job.Job, Merges: r.merges, Skew: r.stage.Fleet.Skew()}
+	unread := r.lastPass(ctx, job, &evidence)
+	evidence.Ending = r.endingOf(job.View())
+	var err error
+	if evidence.Log, err = r.store.Load(n); err == nil && r.options.CSV {
+		err = history.WriteCSV(r.options.Out, r.cast, n, evidence.Log)
+	}
+	if err = errors.Join(unread, err); err != nil {
+		return check.Verdict{}, err
+	}
+	return check.Judge(evidence)
+}
+
+func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.Case) (err error) {
+	if state := job.View().State; state == scenario.Unsubmitted || state == scenario.Refused {
+		return nil
+	}
+	if err := job.Refresh(ctx); err != nil {
+		return err
+	}
+	var reading errgroup.Group
+	reading.Go(func() error { return job.ReadAll(ctx) })
+	evidence.Transcript, err = job.Transcript(ctx, r.stage.Places)
+	return errors.Join(err, reading.Wait())
+}
+
+func (r *run) endingOf(view customer.View) check.Ending {
+	ending := check.Ending{State: view.State, Reason: view.Status.Reason, Opened: view.Opened, HeldUntil: view.HeldUntil}
+	if view.State != scenario.Running && view.State != scenario.Unsubmitted {
+		ending.Seconds = time.Duration(view.Since - view.Submitted).Seconds()
+	}
+	if !view.Open() {
+		ending.Ended = view.Since
+	}
+	for _, overrun := range view.Status.Overruns {
+		var members []uint32
+		for _, enrollment := range overrun.Enrollments {
+			if place, ours := r.stage.Places[enrollment]; ours {
+				members = append(members, place)
+			}
+		}
+		ending.Overruns = append(ending.Overruns, members)
+	}
+	return ending
+}
+
+func (r *run) sumUp(verdicts []check.Verdict) {
+	s := &r.summary
+	var finished []*scenario.Job
+	var waits []uint32
+	for i, job := range r.jobs {
+		verdict, ending := verdicts[i], r.endingOf(job.View())
+		s.Jobs = append(s.Jobs, JobSummary{
+			Name: job.Name, State: string(ending.State), Reason: ending.Reason, Overrun: len(ending.Overruns) > 0,
+			Groups: job.Terms.Groups, CapGroups: job.Terms.Cap, Combine: job.Terms.Combine,
+			Seconds: ending.Seconds, EndedNs: ending.Ended, ReadsPerGroup: float64(verdict.Reads) / float64(job.Terms.Groups),
+			Grants: verdict.Grants, LargestExposure: verdict.LargestExposure, LongestStall: verdict.LongestStall.Seconds(),
+			StallAt: time.Duration(max(0, verdict.StallBegan-s.StartedNs)).Seconds(),
+		})
+		if ending.State == scenario.Finished {
+			finished = append(finished, job.Job)
+			s.Groups += int64(job.Terms.Groups)
+		}
+		s.Grants += verdict.Grants
+		s.LongestStall = max(s.LongestStall, verdict.LongestStall.Seconds())
+		waits = append(waits, verdict.Waits...)
+	}
+	slices.Sort(waits)
+	s.GrantWaitP50Ms, s.GrantWaitP99Ms = quantileMs(waits, 0.5), quantileMs(waits, 0.99)
+	s.IdealSeconds = r.cast.IdealSeconds(finished)
+	s.Machines, s.Owners = len(r.cast.Machines), len(r.cast.Enrollments)
+	s.ClockSkewMs = r.stage.Fleet.Skew().Seconds() * 1000
+}
+
+func quantileMs(sortedMicroseconds []uint32, q float64) float64 {
+	if len(sortedMicroseconds) == 0 {
+		return 0
+	}
+	return float64(sortedMicroseconds[int(math.Ceil(q*float64(len(sortedMicroseconds))))-1]) / 1000
+}

@@ -1,0 +1,50 @@
+package drill
+
+import (
+	"time"
+
+	"capline/internal/lab/drill/fleet"
+	"capline/internal/lab/drill/stage"
+)
+
+// sampleEvery is how often memory is measured.
+const sampleEvery = time.Second
+
+// A meter measures what the stage uses while the clock runs.
+type meter struct {
+	stage         *stage.Stage
+	first, latest stage.Usage
+	firstTally    fleet.Tally
+	sampled       time.Time
+}
+
+func startMeter(s *stage.Stage) *meter {
+	return &meter{stage: s, first: s.Usage(), firstTally: s.Fleet.Tally()}
+}
+
+func (m *meter) sample() {
+	if time.Since(m.sampled) < sampleEvery {
+		return
+	}
+	now := m.stage.Usage()
+	m.latest = stage.Usage{Ledgers: atPeak(now.Ledgers, m.latest.Ledgers), Placers: atPeak(now.Placers, m.latest.Placers), Fleet: atPeak(now.Fleet, m.latest.Fleet)}
+	m.sampled = time.Now()
+}
+
+func atPeak(now, before stage.RoleUsage) stage.RoleUsage {
+	return stage.RoleUsage{CPU: now.CPU, PeakBytes: max(now.PeakBytes, before.PeakBytes), PrivateBytes: max(now.PrivateBytes, before.PrivateBytes)}
+}
+
+func (m *meter) finish(summary *Summary) {
+	m.sampled = time.Time{}
+	m.sample()
+	role := func(first, last stage.RoleUsage) Role {
+		return Role{(last.CPU - first.CPU).Seconds(), last.PeakBytes >> 20, last.PrivateBytes >> 20}
+	}
+	summary.Ledgers = role(m.first.Ledgers, m.latest.Ledgers)
+	summary.Placers = role(m.first.Placers, m.latest.Placers)
+	summary.Fleet = role(m.first.Fleet, m.latest.Fleet)
+	summary.ServerCPUSeconds = summary.Ledgers.CPUSeconds + summary.Placers.CPUSeconds
+	tally := m.stage.Fleet.Tally()
+	summary.Requests, summary.BytesDelivered = tally.Requests-m.firstTally.Requests, tally.Bytes-m.firstTally.Bytes
+}

@@ -1,0 +1,170 @@
+package scenario
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func mustDraw(t *testing.T, text string) *Cast {
+	t.Helper()
+	file, err := Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cast, err := file.Draw()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cast
+}
+
+func TestEveryDrillInTheRepositoryIsValid(t *testing.T) {
+	paths, _ := filepath.Glob("../../../../drills/*.json")
+	if len(paths) == 0 {
+		t.Fatal("no drills found")
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err == nil {
+			_, err = Parse(data)
+		}
+		if err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
+func TestDefaultsAreThoseOfTheFormat(t *testing.T) {
+	cast := mustDraw(t, "\uFEFF"+`{"fleet": [{"name": "a", "owners": 2}], "jobs": [{"name": "j", "groups": 399}]}`)
+	wantJobs := JobClass{
+		Name: "j", Count: 1, Groups: Exactly(399), DocsPerGroup: Exactly(5), DocBytes: Range{100, 400},
+		Cap: 0.005, Combine: true, Weight: 1, Expect: []State{Finished},
+	}
+	if cast.Cluster != (Cluster{Ledgers: 3, Placers: 2}) || !reflect.DeepEqual(cast.Jobs[0], wantJobs) {
+		t.Errorf("got %+v", cast.File)
+	}
+	if job := cast.Work[0]; job.Name != "j-0" || job.Terms.Cap != 1 || job.Pace.Of(0) != 0 {
+		t.Errorf("got %+v", job)
+	}
+	if len(cast.Machines) != 2 || cast.Machines[1].Speed != 1 || cast.Enrollments[1].Name != "a-1" {
+		t.Errorf("got %+v of %+v", cast.Machines, cast.Enrollments)
+	}
+}
+
+func TestABadFileIsRefusedWithItsCause(t *testing.T) {
+	const fleet, jobs = `"fleet": [{"name": "a", "owners": 2}]`, `"jobs": [{"name": "j", "groups": 9}]`
+	withEvent := func(event string) string { return "{" + fleet + "," + jobs + `, "events": [` + event + "]}" }
+	for text, want := range map[string]string{
+		``:                             "empty",
+		`{` + jobs + `} {}`:            "more text",
+		`{` + jobs + `, "deadline":1}`: `unknown field "deadline"`,
+		`{` + fleet + `}`:              "at least one class",
+		`{` + jobs + `, "cluster": {"ledgers": 3, "replicas": 5}}`:        "replicas",
+		`{` + jobs + `, "fleet": [{"name": "a", "owners": 1, "lies":1}]}`: `unknown field "lies"`,
+		`{` + jobs + `, "fleet": [{"name": "a"}]}`:                        "fleet[0]: owners",
+		`{"jobs": [{"name": "j", "groups": 9, "cpa": 1}]}`:                `unknown field "cpa"`,
+		`{"jobs": [{"name": "j"}]}`:                                       "jobs[0]: groups",
+		`{"jobs": [{"name": "j", "groups": [9, 1]}]}`:                     "at most high",
+		`{"jobs": [{"name": "j", "groups": 9, "cap": 1.5}]}`:              "cap",
+		`{"jobs": [{"name": "j", "groups": 9, "submit_at": "soon"}]}`:     "not a moment",
+		`{"jobs": [{"name": "j", "groups": 9, "expect": ["done"]}]}`:      `"done"`,
+		withEvent(`{"at": "1s", "do": "explode"}`):                        `"explode"`,
+		withEvent(`{"at": "1s", "do": "kill", "tgt": "leader"}`):          `unknown field "tgt"`,
+		withEvent(`{"do": "kill", "target": "leader"}`):                   "needs at",
+		withEvent(`{"at": "overrun", "do": "kill", "target": "leader"}`):  "only a merge",
+		withEvent(`{"at": "1s", "do": "wipe", "target": "ledgers"}`):      "all ledgers",
+		withEvent(`{"at": "1s", "do": "rollback", "target": "leader"}`):   "needs age_s",
+		withEvent(`{"at": "1s", "do": "merge", "owners": ["a-0","a-2"]}`): `no enrollment "a-2"`,
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestDrawsAreLogUniformAndFollowTheSeed(t *testing.T) {
+	const text = `{"seed": 5, "fleet": [{"name": "a", "owners": 10000, "speed": [1, 100]}], "jobs": [{"name": "j", "groups": 9}],
+		"events": [{"at": "1s", "do": "pause_machines", "share": 0.1}]}`
+	cast, again, other := mustDraw(t, text), mustDraw(t, text), mustDraw(t, strings.Replace(text, "5", "6", 1))
+	slow := len(slices.DeleteFunc(slices.Clone(cast.Machines), func(m Machine) bool { return m.Speed > 10 }))
+	if slow < 4800 || slow > 5200 {
+		t.Errorf("%d of 10000 speeds are under the geometric mean", slow)
+	}
+	drawn := func(c *Cast) []any {
+		return []any{c.Machines, c.MachinesHit(0), c.Corpus().AppendDocs(nil, &c.Work[0], 3)}
+	}
+	for i, part := range drawn(cast) {
+		if !reflect.DeepEqual(part, drawn(again)[i]) || reflect.DeepEqual(part, drawn(other)[i]) {
+			t.Errorf("part %d does not follow the seed", i)
+		}
+	}
+	if hit := slices.Compact(slices.Sorted(slices.Values(cast.MachinesHit(0)))); len(hit) != 1000 {
+		t.Errorf("the event hits %d machines", len(hit))
+	}
+}
+
+func TestTheIdealTimeKeepsGiantsUnderTheCap(t *testing.T) {
+	const fleet = `{"fleet": [{"name": "home", "owners": 100}, {"name": "giant", "owners": 1, "machines": 50, "speed": 2}], "jobs": [`
+	for jobs, want := range map[string]float64{
+		// 2,000 s of work, on a fleet of speed 200.
+		`{"name": "open", "groups": 1000, "work_ms": 1000, "cap": 1}`: 10,
+		// The giant does 100 s of it, and the homes the other 1,900.
+		`{"name": "capped", "groups": 1000, "work_ms": 1000, "cap": 0.1}`: 19,
+		// The giant may do only half of the open job, since it cannot check its own work.
+		`{"name": "open", "groups": 100, "work_ms": 1000, "cap": 1}, {"name": "capped", "groups": 1000, "work_ms": 1000, "cap": 0.1}`: 20,
+		`{"name": "instant", "groups": 1000}`: 0,
+	} {
+		cast := mustDraw(t, fleet+jobs+"]}")
+		var all []*Job
+		for i := range cast.Work {
+			all = append(all, &cast.Work[i])
+		}
+		if got := cast.IdealSeconds(all); math.Abs(got-want) > 1e-6 {
+			t.Errorf("%s: got %v, want %v", jobs, got, want)
+		}
+	}
+}
+
+func TestRandomDrillsAreValidAndUseEveryAction(t *testing.T) {
+	used := map[Action]bool{}
+	for seed := range int64(200) {
+		data, err := json.Marshal(Random(seed, 3+2*int(seed%2)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file, err := Parse(data)
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, event := range file.Events {
+			used[event.Do] = true
+		}
+	}
+	if len(used) != 8 {
+		t.Errorf("got only %v", used)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	seed, _ := json.Marshal(Random(1, 3))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		file, err := Parse(data)
+		if err != nil {
+			return
+		}
+		written, err := json.Marshal(file)
+		if err == nil {
+			_, err = Parse(written)
+		}
+		if err != nil {
+			t.Errorf("a valid file does not survive being written: %v", err)
+		}
+	})
+}

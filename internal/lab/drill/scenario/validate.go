@@ -1,0 +1,150 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/spec"
+)
+
+// Limits on a drill file.
+const (
+	MaxMachines = 2_000_000
+	MaxJobs     = 5000
+	maxPlacers  = 192
+	maxSeconds  = 7 * 24 * 3600
+	maxName     = 48
+)
+
+// complaints gathers everything that is wrong with a file, so that one run names it all.
+type complaints struct {
+	where string
+	found []error
+}
+
+func (c *complaints) unless(ok bool, format string, args ...any) {
+	if !ok {
+		c.found = append(c.found, errors.New(c.where+fmt.Sprintf(format, args...)))
+	}
+}
+
+func (c *complaints) between(field string, r Range, least, most float64) {
+	c.unless(r.Low >= least && r.High <= most, "%s must be from %s to %s", field, plain(least), plain(most))
+}
+
+func plain(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }
+
+func (c *complaints) name(name string, taken map[string]bool) {
+	odd := strings.ContainsFunc(name, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
+	c.unless(name != "" && len(name) <= maxName && !odd, "name is required, with up to %d bytes and no spaces", maxName)
+	c.unless(!taken[name], "the name %q is used twice", name)
+	taken[name] = true
+}
+
+// Validate reports everything that is wrong with the file.
+func (f *File) Validate() error {
+	var c complaints
+	c.between("cluster.ledgers", Exactly(float64(f.Cluster.Ledgers)), 3, layout.MaxNodes)
+	c.between("cluster.placers", Exactly(float64(f.Cluster.Placers)), 1, maxPlacers)
+	replicas := f.Cluster.ReplicaCount()
+	c.unless(replicas == 3 || replicas == 5 && f.Cluster.Ledgers >= 5, "cluster.replicas must be 3 or 5, and at most the ledgers")
+	c.between("deadline_s", Exactly(float64(f.Deadline)), 0.001, maxSeconds)
+	c.unless(len(f.Jobs) > 0, "jobs needs at least one class")
+
+	classes, customers := map[string]bool{}, map[string]bool{}
+	for i, class := range f.Fleet {
+		c.where = fmt.Sprintf("fleet[%d]: ", i)
+		c.name(class.Name, classes)
+		class.validate(&c)
+	}
+	for i, class := range f.Jobs {
+		c.where = fmt.Sprintf("jobs[%d]: ", i)
+		c.name(class.Name, customers)
+		class.validate(&c)
+	}
+	for i, event := range f.Events {
+		c.where = fmt.Sprintf("events[%d]: ", i)
+		event.validate(&c)
+		c.unless(event.Class == "" || classes[event.Class], "the fleet has no class %q", event.Class)
+		for _, name := range event.Owners {
+			_, known := f.enrollmentNamed(name)
+			c.unless(known, "the fleet has no enrollment %q", name)
+		}
+	}
+	return errors.Join(c.found...)
+}
+
+func (o OwnerClass) validate(c *complaints) {
+	c.between("owners", Exactly(float64(o.Owners)), 1, MaxMachines)
+	c.between("machines", o.Machines, 1, MaxMachines)
+	c.between("speed", o.Speed, 0.000001, 1e6)
+	c.unless(o.JoinAt == nil || o.JoinAt.Kind != AtOverrun, `only a merge can be at "overrun"`)
+	c.between("on_s and off_s", Range{float64(min(o.On, o.Off)), float64(max(o.On, o.Off))}, 0, maxSeconds)
+	c.unless((o.On > 0) == (o.Off > 0), "on_s and off_s go together")
+	c.between("lie", Exactly(o.Lie), 0, 1)
+	c.between("fail", Exactly(o.Fail), 0, 1)
+	c.between("abandon", Exactly(o.Abandon), 0, 1)
+	c.between("replay", Exactly(o.Replay), 0, 1)
+}
+
+func (j JobClass) validate(c *complaints) {
+	c.between("count", Exactly(float64(j.Count)), 1, MaxJobs)
+	c.between("groups", j.Groups, 1, job.MaxGroups)
+	c.between("docs_per_group", j.DocsPerGroup, 1, spec.MaxGroupDocs)
+	c.between("doc_bytes", j.DocBytes, 0, spec.MaxGroupBytes)
+	c.between("work_ms", j.WorkMs, 0, 1000*maxSeconds)
+	c.between("weight", Exactly(j.Weight), 1.0/job.MaxWeight, job.MaxWeight)
+	c.unless(j.Cap > 0 && j.Cap <= 1, "cap must be above 0 and at most 1")
+	c.unless(j.SubmitAt.Kind != AtOverrun, `only a merge can be at "overrun"`)
+	c.unless(len(j.Expect) > 0, "expect needs at least one state")
+	for _, state := range j.Expect {
+		c.unless(slices.Contains([]State{Finished, Held, Refused}, state), "expect has %q, but takes finished, held and refused", state)
+	}
+}
+
+func (e Event) validate(c *complaints) {
+	onMachines := e.Do == PauseMachines || e.Do == DropMachines
+	onServers := slices.Contains([]Action{Kill, Pause, Isolate, Wipe, Rollback}, e.Do)
+	if !onMachines && !onServers && e.Do != Merge {
+		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, kill, pause, isolate, wipe or rollback", e.Do)
+		return
+	}
+	field := func(name string, given, wanted bool) {
+		c.unless(given || !wanted, "%s needs %s", e.Do, name)
+		c.unless(wanted || !given, "%s takes no %s", e.Do, name)
+	}
+	field("at", e.At != nil, true)
+	field("share", e.Share != nil, onMachines)
+	field("class", e.Class != "", onMachines && e.Class != "")
+	field("owners", len(e.Owners) > 0, e.Do == Merge)
+	field("target", e.Target != "", onServers)
+	field("age_s", e.Age != nil, e.Do == Rollback)
+	field("for_s", e.For != nil, e.For != nil && e.Do != Merge)
+
+	c.unless(e.At == nil || e.At.Kind != AtOverrun || e.Do == Merge, `only a merge can be at "overrun"`)
+	c.unless(e.Share == nil || *e.Share >= 0 && *e.Share <= 1, "share must be from 0 to 1")
+	c.unless(e.For == nil || *e.For >= 0 && *e.For <= maxSeconds, "for_s must be from 0 to %d", maxSeconds)
+	c.unless(e.Age == nil || *e.Age >= 0 && *e.Age <= maxSeconds, "age_s must be from 0 to %d", maxSeconds)
+	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers}, e.Target),
+		"target is %q, but must be leader, follower, ledgers, placer or placers", e.Target)
+	c.unless(e.Target != AllLedgers || e.Do != Wipe && e.Do != Rollback, "%s cannot hit all ledgers: no current disk would be left", e.Do)
+}
+
+// enrollmentNamed returns the place of NAME-n among all the fleet's enrollments.
+func (f *File) enrollmentNamed(name string) (uint32, bool) {
+	first := 0
+	for _, class := range f.Fleet {
+		number, ok := strings.CutPrefix(name, class.Name+"-")
+		if n, err := strconv.Atoi(number); ok && err == nil && n >= 0 && n < class.Owners && strconv.Itoa(n) == number {
+			return uint32(first + n), true
+		}
+		first += class.Owners
+	}
+	return 0, false
+}

@@ -1,0 +1,46 @@
+package stage
+
+import (
+	"fmt"
+	"slices"
+
+	"capline/internal/lab/drill/fleet"
+	"capline/internal/lab/drill/scenario"
+)
+
+const (
+	// usualSlice keeps each slice's heap small enough that collecting it does not show in machines' waits.
+	usualSlice = 5000
+	maxSlices  = 128
+	// placerReserve is for a placer's files, links and callers, and for machines that spread unevenly.
+	placerReserve = 0.2
+	sliceReserve  = 64
+)
+
+// PlacersFor returns how many placers it takes to hold so many machines' connections on this host.
+func PlacersFor(machines int) int { return placersFor(machines, OpenFileLimit()) }
+
+func placersFor(machines, fileLimit int) int {
+	return ceilDiv(machines, max(1, int(float64(fileLimit)*(1-placerReserve))-sliceReserve))
+}
+
+// localSlices returns how many processes the fleet needs on this host, or why the drill cannot fit on it.
+func localSlices(cast *scenario.Cast, fileLimit int, ownPlacers bool) (int, error) {
+	machines := len(cast.Machines)
+	if needed := placersFor(machines, fileLimit); ownPlacers && cast.Cluster.Placers < needed {
+		return 0, fmt.Errorf("%d machines need at least %d placers here, where a process may open %d files, and the drill has %d: add placers, or use several hosts",
+			machines, needed, fileLimit, cast.Cluster.Placers)
+	}
+	files := 2 // its connection, and a call
+	if slices.ContainsFunc(cast.Fleet, func(c scenario.OwnerClass) bool { return c.Replay > 0 }) {
+		files += fleet.ReplaysAtOnce
+	}
+	count := max(1, ceilDiv(machines, max(1, min(usualSlice, (fileLimit-sliceReserve)/files))))
+	if count > maxSlices {
+		return 0, fmt.Errorf("%d machines would take %d processes here, where one may open %d files, and the limit is %d: use several hosts",
+			machines, count, fileLimit, maxSlices)
+	}
+	return count, nil
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }

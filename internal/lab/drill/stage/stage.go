@@ -1,0 +1,247 @@
+// Package stage sets up what a drill or the demo runs on: a cluster, a fleet in its slices, and their accounts.
+package stage
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/sleep"
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/drill/faults"
+	"capline/internal/lab/drill/fleet"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// arrivalSilence is how long the fleet may go without one more machine coming online.
+	arrivalSilence = time.Minute
+	stopTimeout    = 2 * time.Minute
+	watchEvery     = 50 * time.Millisecond
+)
+
+// Options describe a stage.
+type Options struct {
+	// Binary is the capline executable. The default is the running one.
+	Binary string
+	// Dir holds the servers' folders and logs.
+	Dir string
+	// Blobs is the blob store. The default is a folder in Dir.
+	Blobs string
+	// Attach, if set, is the operator's token of a running cluster to use in place of a local one.
+	Attach string
+	// Listen, if set, is where Slices slices from other hosts join, showing the Secret.
+	Listen, Secret string
+	Slices         int
+	// Throttle and Records are the fleet's.
+	Throttle bool
+	Records  func(job int, records history.Log)
+	// Failed is told when a server crashes or part of the fleet is lost.
+	Failed func(error)
+}
+
+// A Stage is a cluster and a fleet.
+type Stage struct {
+	// Cluster is nil when attached to another, and Network is nil unless the drill isolates servers.
+	Cluster  *localcluster.Cluster
+	Network  *faults.Network
+	Fleet    *fleet.Fleet
+	Operator *client.Client
+	// Places gives each enrollment's place in the cast.
+	Places map[ident.Enrollment]uint32
+
+	cast    *scenario.Cast
+	options Options
+	// prefix keeps this run's names apart from those of earlier runs on an attached cluster.
+	prefix      string
+	invitations []string
+	children    []*child
+	closing     chan struct{}
+}
+
+// Fits reports why a drill cannot run with these options, before anything is started.
+func Fits(cast *scenario.Cast, options Options) error {
+	for _, event := range cast.Events {
+		if event.Target != "" && options.Attach != "" {
+			return fmt.Errorf("%s: the drill did not start these servers, so take the event out and make the fault from outside", event)
+		}
+		if err := faults.Supported(event); err != nil {
+			return err
+		}
+	}
+	if options.Listen != "" {
+		return nil
+	}
+	_, err := localSlices(cast, OpenFileLimit(), options.Attach == "")
+	return err
+}
+
+// Open starts the cluster and the slices, and invites the owners. No machine has enrolled yet.
+func Open(ctx context.Context, cast *scenario.Cast, options Options) (_ *Stage, err error) {
+	if err := Fits(cast, options); err != nil {
+		return nil, err
+	}
+	if options.Binary == "" {
+		if options.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	s := &Stage{cast: cast, options: options, closing: make(chan struct{})}
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
+	token := options.Attach
+	if token != "" {
+		s.prefix = "drill-" + strings.ToLower(rand.Text()[:6]) + "-"
+	} else if token, err = s.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	if s.Operator, err = client.New(token, client.Options{}); err != nil {
+		return nil, err
+	}
+	if err := s.invite(ctx); err != nil {
+		return nil, fmt.Errorf("inviting the owners: %w", err)
+	}
+	return s, s.gatherFleet(ctx)
+}
+
+func (s *Stage) startCluster(ctx context.Context) (token string, err error) {
+	shape := s.cast.Cluster
+	options := localcluster.Options{
+		Binary: s.options.Binary, Dir: s.options.Dir, Blobs: s.options.Blobs,
+		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(),
+	}
+	if slices.ContainsFunc(s.cast.Events, func(e scenario.Event) bool { return e.Do == scenario.Isolate }) {
+		s.Network = faults.NewNetwork()
+		options.Env = func(name string) []string {
+			proxy, err := s.Network.Proxy(name)
+			if err != nil {
+				s.options.Failed(fmt.Errorf("opening a relay for %s: %w", name, err))
+			}
+			return []string{"ALL_PROXY=" + proxy, "all_proxy=" + proxy, "NO_PROXY=", "no_proxy="}
+		}
+	}
+	cluster, err := localcluster.Start(ctx, options)
+	if err != nil {
+		return "", err
+	}
+	s.Cluster = cluster
+	go s.watchServers()
+	return cluster.OperatorToken, nil
+}
+
+func (s *Stage) watchServers() {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-time.After(watchEvery):
+		}
+		for _, p := range s.Cluster.Processes() {
+			if err := p.Failure(); err != nil {
+				s.options.Failed(err)
+				return
+			}
+		}
+	}
+}
+
+// Name returns what the cluster calls an enrollment or a customer of the drill.
+func (s *Stage) Name(name string) string { return s.prefix + name }
+
+func (s *Stage) invite(ctx context.Context) error {
+	names := make([]string, len(s.cast.Enrollments))
+	for i, enrollment := range s.cast.Enrollments {
+		names[i] = s.Name(enrollment.Name)
+	}
+	invitations, err := s.Operator.Invite(ctx, client.Owner, names...)
+	s.Places = make(map[ident.Enrollment]uint32, len(invitations))
+	for i, invitation := range invitations {
+		s.Places[invitation.Enrollment] = uint32(i)
+		s.invitations = append(s.invitations, invitation.Token.Encode())
+	}
+	return err
+}
+
+// Customer opens a customer's account, and returns its client.
+func (s *Stage) Customer(ctx context.Context, name string) (*client.Client, error) {
+	// The cluster comes with a customer of its own, whose name a drill may well use too.
+	invited, err := s.Operator.Invite(ctx, client.Customer, s.Name(name)+"-customer")
+	if err != nil {
+		return nil, fmt.Errorf("inviting the customer %s: %w", name, err)
+	}
+	return client.New(invited[0].Token.Encode(), client.Options{})
+}
+
+// Enroll starts a class's machines, and does not wait for them.
+func (s *Stage) Enroll(class int) { s.Fleet.Enroll(class, s.invitations) }
+
+// EnrollFirst starts every class that has no later moment, and waits until all its machines have been online.
+func (s *Stage) EnrollFirst(ctx context.Context, progress func(ready, total int64)) error {
+	var total int64
+	for _, machine := range s.cast.Machines {
+		if s.cast.Fleet[machine.Class].JoinAt == nil {
+			total++
+		}
+	}
+	for class := range s.cast.Fleet {
+		if s.cast.Fleet[class].JoinAt == nil {
+			s.Enroll(class)
+		}
+	}
+	for ready, lastArrival := int64(0), time.Now(); ready < total; progress(ready, total) {
+		if !sleep.For(ctx, watchEvery) {
+			return context.Cause(ctx)
+		}
+		if now := s.Fleet.Tally().Ready; now > ready {
+			ready, lastArrival = now, time.Now()
+		} else if time.Since(lastArrival) > arrivalSilence {
+			return fmt.Errorf("only %d of %d machines came online, and none in the last %v", ready, total, arrivalSilence)
+		}
+	}
+	return nil
+}
+
+// StopFleet ends every machine, and returns once their records are in. The cluster stays.
+func (s *Stage) StopFleet() error {
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	err := s.Fleet.Stop(ctx)
+	for _, c := range s.children {
+		c.end()
+	}
+	return err
+}
+
+// Close ends every process that the stage started.
+func (s *Stage) Close() {
+	close(s.closing)
+	if s.Fleet != nil {
+		s.Fleet.Abandon()
+	}
+	for _, c := range s.children {
+		c.end()
+	}
+	if s.Operator != nil {
+		s.Operator.Close()
+	}
+	if s.Cluster != nil {
+		// Nothing will start on these folders again, and a paused server could not stop cleanly.
+		for _, p := range s.Cluster.Processes() {
+			p.Kill()
+		}
+		s.Cluster.Stop()
+	}
+	if s.Network != nil {
+		s.Network.Close()
+	}
+}

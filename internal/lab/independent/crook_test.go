@@ -1,0 +1,273 @@
+package independent
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/codec"
+	"capline/internal/placer/supply"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/function"
+)
+
+// forgedDocuments are what the crook and its accomplice want every group to seem to hold. No real group has so many.
+var forgedDocuments = slices.Repeat([][]byte{[]byte("nothing to see")}, 9)
+
+// A crook is a dishonest placer. It has a real placer's config, the blob store, and whatever its accomplice,
+// an owner, is dealt. It plays a trick on some messages and passes the rest, so that the job can finish.
+type crook struct {
+	*recorder
+	ctx        context.Context
+	addr       string
+	links      []*link
+	supply     *supply.Supply
+	honest     *http.Client
+	accomplice owner
+	// scapegoat never runs a machine, so any charge to it was shifted.
+	scapegoat owner
+
+	mu    sync.Mutex
+	dice  *rand.Rand
+	shard ident.Shard
+	// seen is every byte that passed through, and answers every request that a ledger answered.
+	seen    []byte
+	answers []answered
+	calls   [][]byte
+	replies [][]byte
+	stolen  map[uint32][32]byte
+	played  map[string]int
+}
+
+type answered struct {
+	forward wire.Forward
+	verdict wire.Verdict
+}
+
+func startCrook(ctx context.Context, r *recorder, accomplice, scapegoat owner) *crook {
+	credential, config := r.placerCredential()
+	store, err := blob.Open(config.Blobs)
+	must(r.t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(r.t, err)
+	quiet := slog.New(slog.DiscardHandler)
+	c := &crook{
+		recorder: r, ctx: ctx, addr: listener.Addr().String(), links: r.dialLedgers(ctx, credential),
+		supply: supply.New(store, supply.Options{Log: quiet}), honest: config.Root.Client().HTTP(pki.Placer),
+		accomplice: accomplice, scapegoat: scapegoat, dice: r.dice(20), stolen: map[uint32][32]byte{}, played: map[string]int{},
+	}
+	server := pki.Server{Credential: credential, HTTP: c, Logger: quiet, Protocols: map[string]pki.Protocol{wire.MachineProtocol: {Serve: c.serveMachine}}}
+	go func() { _ = server.Serve(ctx, listener) }()
+	return c
+}
+
+func (c *crook) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+// plays decides whether to play a trick, one time in odds.
+func (c *crook) plays(trick string, odds int) (yes bool) {
+	c.locked(func() {
+		if yes = c.dice.IntN(odds) == 0; yes {
+			c.played[trick]++
+		}
+	})
+	return yes
+}
+
+func anyOf[T any](c *crook, list *[]T) (item T) {
+	c.locked(func() {
+		if len(*list) > 0 {
+			item = (*list)[c.dice.IntN(len(*list))]
+		}
+	})
+	return item
+}
+
+func (c *crook) flipBit(data []byte) []byte {
+	if data = slices.Clone(data); len(data) > 0 {
+		c.locked(func() { data[c.dice.IntN(len(data))] ^= 1 << c.dice.IntN(8) })
+	}
+	return data
+}
+
+// forward tries the ledgers in turn until one gives a verdict.
+func (c *crook) forward(f wire.Forward) wire.Verdict {
+	for ; c.ctx.Err() == nil; sleep(c.ctx, 10*time.Millisecond) {
+		for _, l := range c.links {
+			if verdict := l.ask(f); verdict.Status != wire.Retry {
+				c.locked(func() {
+					if c.seen = verdict.Append(f.Append(c.seen)); verdict.Status == wire.Answered && f.Shard != 0 {
+						c.answers = append(c.answers, answered{f, verdict})
+					}
+				})
+				return verdict
+			}
+		}
+	}
+	return wire.Verdict{Status: wire.Retry}
+}
+
+func (c *crook) serveMachine(conn *tls.Conn) {
+	defer conn.Close()
+	var hello wire.Hello
+	for in := wire.NewReader(conn, wire.LinkBuffer, wire.MaxRequestFrame); ; {
+		frames, err := in.Next()
+		if err != nil {
+			return
+		}
+		var out []byte
+		for kind, body := range frames.All() {
+			var request wire.Request
+			switch {
+			case kind == wire.KindHello && hello.Decode(body) == nil:
+				out = (&wire.Notice{Serving: true}).Append(out)
+			case kind == wire.KindRequest && request.Decode(slices.Clone(body)) == nil:
+				out = c.answer(out, hello, request)
+			case kind == wire.KindIdle:
+				out = c.wake(out)
+			case kind == wire.KindPing:
+				out = wire.KindPong.Append(out)
+			}
+		}
+		if _, err := conn.Write(out); err != nil {
+			return
+		}
+	}
+}
+
+// wake holds no lottery: every machine gets every turn.
+func (c *crook) wake(out []byte) []byte {
+	var shard ident.Shard
+	sleep(c.ctx, 50*time.Millisecond)
+	c.locked(func() { shard = c.shard })
+	return (&wire.Wake{Shard: shard}).Append(out)
+}
+
+func (c *crook) answer(out []byte, from wire.Hello, request wire.Request) []byte {
+	f := wire.Forward{Shard: request.Shard, Machine: from.Machine, Enrollment: from.Enrollment, Sealed: request.Sealed}
+	if f.Shard != 0 {
+		c.abuseRequest(f)
+	}
+	verdict := c.forward(f)
+	answer := wire.Answer{Shard: f.Shard, Status: verdict.Status, Sealed: verdict.Sealed}
+	switch {
+	case verdict.Grants == 0:
+	case c.plays("hand over another's reply", 40):
+		answer.Sealed = anyOf(c, &c.answers).verdict.Sealed
+	case c.plays("alter a reply", 40):
+		answer.Sealed = c.flipBit(answer.Sealed)
+	case c.plays("claim a refusal", 40):
+		answer.Status = wire.Refused
+	case request.Bounceable && c.plays("claim that an ask which drew was bounced", 10):
+		return (&wire.Answer{Shard: f.Shard, Status: wire.Bounced}).Append(out)
+	}
+	out = answer.Append(out)
+	for _, group := range verdict.Groups {
+		record := c.input(verdict, group, from.Enrollment == c.accomplice.Enrollment)
+		out = (&wire.Piece{Shard: f.Shard, Item: group, Size: uint32(len(record)), Data: record}).Append(out)
+	}
+	return out
+}
+
+// abuseRequest sends a false copy of a request ahead of the true one. A ledger must refuse it.
+func (c *crook) abuseRequest(f wire.Forward) {
+	if old := anyOf(c, &c.answers); old.verdict.Sealed != nil && c.plays("replay an old request", 5) {
+		c.forward(old.forward)
+	}
+	goat, partner := c.scapegoat.machines[0], c.accomplice.machines[0]
+	ask := (&exchange.Request{Seq: 1 << 40, Want: exchange.MaxHand, Cores: 1}).Append(nil)
+	for trick, falsify := range map[string]func(*wire.Forward){
+		"bill another enrollment":         func(f *wire.Forward) { f.Enrollment = goat.Enrollment },
+		"bill another machine":            func(f *wire.Forward) { f.Machine, f.Enrollment = goat.Machine, goat.Enrollment },
+		"alter a request":                 func(f *wire.Forward) { f.Sealed = c.flipBit(f.Sealed) },
+		"send a request to another shard": func(f *wire.Forward) { f.Shard = f.Shard%2 + 1 },
+		"bill the accomplice's own request to another": func(f *wire.Forward) {
+			f.Machine, f.Enrollment, f.Sealed = partner.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, f.Shard, ask)
+		},
+		"speak for another with the accomplice's secret": func(f *wire.Forward) {
+			f.Machine, f.Enrollment, f.Sealed = goat.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, f.Shard, ask)
+		},
+	} {
+		if falsified := f; c.plays(trick, 20) {
+			if falsify(&falsified); c.forward(falsified).Status == wire.Answered {
+				c.t.Errorf("a ledger let the placer %s", trick)
+			}
+		}
+	}
+}
+
+// input is what the crook gives a machine as a group's record.
+func (c *crook) input(verdict wire.Verdict, group uint32, toAccomplice bool) []byte {
+	var key [32]byte
+	var known bool
+	c.locked(func() { key, known = c.stolen[group] })
+	record := c.record(verdict, group)
+	switch {
+	case toAccomplice || record == nil:
+	case known && c.plays("forge an input under its true key", 2):
+		return c.forge(key, record)
+	case c.plays("swap an input", 40):
+		return c.record(verdict, group^1)
+	case c.plays("alter an input", 40):
+		return c.flipBit(record)
+	}
+	return record
+}
+
+func (c *crook) record(verdict wire.Verdict, group uint32) []byte {
+	framed, err := c.supply.Complete(c.ctx, nil, supply.NewHand(supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, []uint32{group}))
+	if err != nil {
+		return nil
+	}
+	c.locked(func() { c.seen = append(c.seen, framed...) })
+	reader := codec.NewReader(framed)
+	return reader.Bytes(wire.MaxInput)
+}
+
+// forge seals false documents under a group's own key, and gives them the customer's stamp from the true record.
+func (c *crook) forge(key [32]byte, record []byte) []byte {
+	const stampSize = 16
+	plain, err1 := function.AppendGroup(nil, forgedDocuments)
+	block, err2 := aes.NewCipher(key[:])
+	gcm, err3 := cipher.NewGCMWithRandomNonce(block)
+	if !c.ok(err1) || !c.ok(err2) || !c.ok(err3) {
+		return nil
+	}
+	return append(gcm.Seal(nil, nil, plain, nil), record[len(record)-stampSize:]...)
+}
+
+// conspire makes a machine of the accomplice's hand its keys to the crook, and report the result of the forgery.
+func (c *crook) conspire(hooks *agent.Hooks, forgedResult []byte) {
+	note := hooks.Granted
+	hooks.Granted = func(asked time.Time, id ident.Job, grants []exchange.Grant) {
+		note(asked, id, grants)
+		for _, grant := range grants {
+			if !grant.Task.IsCombine() {
+				c.locked(func() { c.stolen[grant.Task.Index()] = grant.Key })
+			}
+		}
+	}
+	hooks.Attempt = func(_ context.Context, _ ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+		if !task.IsCombine() {
+			return forgedResult, exchange.NoFailure, true
+		}
+		result, failure := run()
+		return result, failure, true
+	}
+}

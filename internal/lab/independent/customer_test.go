@@ -1,0 +1,215 @@
+package independent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"capline/client"
+	"capline/internal/customer/audit"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/function"
+)
+
+// marker is in every document, so that a leak can be searched for.
+const marker = "privileged and confidential"
+
+// An order is a job, before or after it is submitted.
+type order struct {
+	*client.Job
+	input       client.Input
+	checkpoints []audit.Checkpoint
+}
+
+// prepare makes a job of random documents, and works out its right answers without the cluster.
+func (r *recorder) prepare(dice *rand.Rand, groups int, options client.JobOptions) (*order, error) {
+	record, classifier := &Job{}, function.BuiltIn(0)
+	documents, results := make([][]client.Document, groups), make([][]byte, groups)
+	padding := ""
+	if len(r.paddings) > 0 {
+		padding = strings.Repeat(" and so on", r.paddings[dice.IntN(len(r.paddings))]/10)
+	}
+	for g := range documents {
+		var texts [][]byte
+		for d := range 1 + dice.IntN(5) {
+			texts = append(texts, fmt.Appendf(nil, "%s %x%s", marker, dice.Uint64(), padding))
+			documents[g] = append(documents[g], client.Document{ID: fmt.Sprint(g, ".", d), Bytes: texts[d]})
+		}
+		var err error
+		if results[g], err = classifier.Run(r.ctx, texts); err != nil {
+			return nil, err
+		}
+		record.Right = append(record.Right, string(results[g]))
+	}
+	summary, err1 := classifier.Summarize(r.ctx, results)
+	o := &order{input: client.InputOf(documents)}
+	folder, err2 := client.NewJob(r.t.TempDir(), o.input, options)
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, err
+	}
+	o.Job, record.Terms, record.RightSummary = folder, folder.Terms(), summary.Counts
+	r.write(func(h *History) { h.Jobs[o.ID()], r.orders = record, append(r.orders, o) })
+	return o, nil
+}
+
+// noteStatus records any call that answers with a status.
+func (r *recorder) noteStatus(o *order, call func() (client.JobStatus, error)) (client.JobStatus, error) {
+	sent := r.now()
+	status, err := call()
+	if span := r.since(sent); err == nil {
+		r.note(o.ID(), func(j *Job) { j.Statuses = append(j.Statuses, Status{span, status}) })
+	}
+	return status, err
+}
+
+func (r *recorder) submit(c *client.Client, o *order) error {
+	_, err := r.noteStatus(o, func() (client.JobStatus, error) { return c.Submit(r.ctx, o.Job, o.input, nil) })
+	return err
+}
+
+func (r *recorder) status(ctx context.Context, c *client.Client, o *order) (client.JobStatus, error) {
+	return r.noteStatus(o, func() (client.JobStatus, error) { return c.Status(ctx, o.ID()) })
+}
+
+func (r *recorder) cancel(c *client.Client, o *order) error {
+	sent := r.now()
+	_, err := r.noteStatus(o, func() (client.JobStatus, error) { return c.Cancel(r.ctx, o.ID()) })
+	r.note(o.ID(), func(j *Job) { j.Cancels = append(j.Cancels, r.since(sent)) })
+	return err
+}
+
+func (r *recorder) read(ctx context.Context, c *client.Client, o *order) error {
+	sent, results := r.now(), map[ident.Task]Result{}
+	for _, from := range []ident.Task{client.GroupTask(0), client.CombineTask(0)} {
+		for result, err := range c.Results(ctx, o.Job, from) {
+			if err != nil {
+				return err
+			}
+			results[result.Task] = Result{string(result.Sealed), string(result.Plain), slices.Clone(result.Inputs)}
+		}
+	}
+	span := r.since(sent)
+	r.note(o.ID(), func(j *Job) { j.Reads = append(j.Reads, Read{span, results}) })
+	return nil
+}
+
+func (r *recorder) count(ctx context.Context, c *client.Client, o *order) error {
+	sent := r.now()
+	list, err := c.Exposures(ctx, o.ID(), 0)
+	if err != nil {
+		return err
+	}
+	count := Count{r.since(sent), map[ident.Enrollment]int{}}
+	for _, exposure := range list.Exposures {
+		count.Charged[exposure.Owner] = int(exposure.Groups)
+	}
+	r.note(o.ID(), func(j *Job) { j.Counts = append(j.Counts, count) })
+	return nil
+}
+
+func (r *recorder) audit(c *client.Client, o *order) error {
+	report, bundle, err := audit.Job(r.ctx, c, audit.Known{Job: o.ID(), Manifests: o.Manifests(), Earlier: o.checkpoints})
+	if err != nil {
+		return err
+	}
+	verdict := string(report.Verdict)
+	if report.Violation != nil {
+		verdict += fmt.Sprintf(" %+v", *report.Violation)
+	}
+	o.checkpoints = append(o.checkpoints, audit.Checkpoint{Source: "an earlier audit", Note: bundle.Checkpoint})
+	r.note(o.ID(), func(j *Job) { j.Audits = append(j.Audits, verdict) })
+	return nil
+}
+
+// follow stays with a job until it ends. It submits it again and audits it now and then, answers
+// the holds that need the customer, and cancels it as soon as it is told to.
+func (r *recorder) follow(c *client.Client, o *order, dice *rand.Rand, cancel <-chan struct{}) error {
+	for {
+		status, err := r.status(r.ctx, c, o)
+		switch {
+		case err != nil:
+			return fmt.Errorf("following job %v: %w", o.ID(), err)
+		case status.State.Ended():
+			return nil
+		case status.State == client.Held && status.Hold != "owners":
+			r.note(o.ID(), func(j *Job) { j.Resumes = append(j.Resumes, Span{r.now(), Never}) })
+			if _, err = c.Resume(r.ctx, o.ID(), status.Notice); client.CodeOf(err) == client.Conflict {
+				err = nil // a later merge has brought a later hold
+			}
+		case dice.IntN(8) == 0:
+			err = errors.Join(r.submit(c, o), r.audit(c, o))
+		}
+		select {
+		case <-cancel:
+			err = errors.Join(err, r.cancel(c, o))
+		case <-time.After(between(dice, 50, 250)):
+		case <-r.ctx.Done():
+			return fmt.Errorf("the job did not finish: %+v", status)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// browse reads open jobs through one client until ctx ends. It favours the newest, and goes back to archived ones too.
+func (r *recorder) browse(ctx context.Context, c *client.Client, dice *rand.Rand) {
+	for sleep(ctx, between(dice, 30, 90)) {
+		var open []*order
+		r.write(func(h *History) {
+			open = slices.DeleteFunc(slices.Clone(r.orders), func(o *order) bool { return len(h.Jobs[o.ID()].Statuses) == 0 })
+		})
+		if len(open) == 0 {
+			continue
+		}
+		o := open[len(open)-1-dice.IntN(1+dice.IntN(len(open)))]
+		_, err := r.status(ctx, c, o)
+		for _, err := range []error{err, r.read(ctx, c, o), r.count(ctx, c, o)} {
+			if err != nil && ctx.Err() == nil && client.CodeOf(err) != client.Unavailable {
+				r.t.Errorf("reading job %v, whose submit was acknowledged: %v", o.ID(), err)
+			}
+		}
+	}
+}
+
+// lookLast waits until an ended job is archived, submits it once more, and records all that can be seen of it.
+func (r *recorder) lookLast(c *client.Client, o *order) error {
+	for {
+		status, err := r.status(r.ctx, c, o)
+		if err != nil {
+			return fmt.Errorf("waiting for job %v to be archived: %w", o.ID(), err)
+		}
+		if status.Archived {
+			break
+		}
+		sleep(r.ctx, 100*time.Millisecond)
+	}
+	summary, err := c.Summary(r.ctx, o.Job)
+	_, seen := r.stranger.Status(r.ctx, o.ID())
+	_, cancelled := r.stranger.Cancel(r.ctx, o.ID())
+	_, transcript := r.operator.Transcript(r.ctx, o.ID())
+	peeks := []error{seen, cancelled, transcript, r.read(r.ctx, r.stranger, o), r.read(r.ctx, r.operator, o)}
+	r.note(o.ID(), func(j *Job) {
+		j.Summary = summary.Counts
+		for _, peek := range peeks {
+			j.Peeks = append(j.Peeks, client.CodeOf(peek))
+		}
+	})
+	return errors.Join(err, r.submit(c, o), r.read(r.ctx, c, o), r.count(r.ctx, c, o), r.audit(c, o))
+}
+
+// closeBooks takes the last look at every job. Nothing else may be running.
+func (r *recorder) closeBooks(c *client.Client) {
+	for _, o := range r.orders {
+		must(r.t, r.lookLast(c, o))
+	}
+	listed, err := c.Jobs(r.ctx)
+	must(r.t, err)
+	for _, status := range listed {
+		r.history.Listed = append(r.history.Listed, status.ID)
+	}
+}

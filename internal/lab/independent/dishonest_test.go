@@ -1,0 +1,163 @@
+package independent
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"capline/client"
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/function"
+)
+
+// The ledgers are real, and every machine and the customer go through the crook alone.
+func TestADishonestPlacerGetsNoKeyPassesNoForgeryAndShiftsNoCharge(t *testing.T) {
+	t.Parallel()
+	r := newRecorder(t, clustertest.Start(t, localcluster.Options{Placers: 1}), 1)
+	victims, accomplice, scapegoat := r.enroll("victim", 40, 1), r.enroll("accomplice", 1, 40)[0], r.enroll("scapegoat", 1, 1)[0]
+	ctx, stop := context.WithCancel(r.ctx)
+	defer stop()
+	c := startCrook(ctx, r, accomplice, scapegoat)
+	customer := r.connect(r.cluster.CustomerToken, patience, c.addr)
+	o, err := r.prepare(r.dice(0), 400, client.JobOptions{Cap: 0.4})
+	must(t, err)
+	must(t, r.submit(customer, o))
+	job := r.history.Jobs[o.ID()]
+	c.locked(func() { c.shard = job.Statuses[0].Shard })
+
+	everyone := append(victims, accomplice)
+	stopMachines, misled := c.runMachines(everyone)
+	defer stopMachines()
+	must(t, r.follow(customer, o, r.dice(1), nil))
+	stopMachines()
+	r.closeBooks(customer)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.Logf("%d attempts worked on forged input; tricks: %v", misled.Load(), c.played)
+	if misled.Load() == 0 {
+		t.Error("no machine was misled, so the ledger's check of inputs was not tried")
+	}
+	r.judge()
+	c.checkCharges(job, everyone)
+	c.checkSecrets(o, everyone)
+}
+
+// runMachines starts real agents that know no other placer. misled counts honest attempts that gave the forged result.
+func (c *crook) runMachines(owners []owner) (stop func(), misled *atomic.Int32) {
+	forgedResult, err := function.BuiltIn(0).Run(c.ctx, forgedDocuments)
+	must(c.t, err)
+	ctx, cancel := context.WithCancel(c.ctx)
+	misled = new(atomic.Int32)
+	var running sync.WaitGroup
+	for _, o := range owners {
+		c.unsteady(o) // a report on forged input is answered and not counted
+		for _, machine := range o.machines {
+			hooks := c.hooks(machine)
+			hooks.Attempt = func(_ context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+				result, failure := run()
+				if bytes.Equal(result, forgedResult) {
+					misled.Add(1)
+				}
+				return result, failure, true
+			}
+			if o.Enrollment == c.accomplice.Enrollment {
+				c.conspire(&hooks, forgedResult)
+			}
+			a, err := agent.New(machine, agent.Config{Loader: &c.loader, Hooks: hooks, Placers: []string{c.addr}, Fresh: true})
+			must(c.t, err)
+			running.Go(func() {
+				if err := a.Run(ctx); ctx.Err() == nil {
+					c.t.Errorf("the placer stopped %v for good: %v", machine, err)
+				}
+			})
+		}
+	}
+	return func() { cancel(); running.Wait() }, misled
+}
+
+// checkCharges opens every reply that the ledgers gave, delivered or not. Each must open for the machine that asked and
+// not for the accomplice, and each owner must be charged for exactly the keys in its own machines' replies.
+func (c *crook) checkCharges(job *Job, owners []owner) {
+	machines := map[ident.Machine]agent.Identity{}
+	for _, o := range owners {
+		for _, machine := range o.machines {
+			machines[machine.Machine] = machine
+		}
+	}
+	given := &Job{}
+	for _, a := range c.answers {
+		machine, spy := machines[a.forward.Machine], c.accomplice.machines[0]
+		reply, err := openReply(machine, a.forward.Sealed, a.verdict)
+		must(c.t, err)
+		if _, err := openReply(spy, a.forward.Sealed, a.verdict); err == nil && spy != machine {
+			c.t.Errorf("the accomplice opened a reply to %v", machine)
+		}
+		given.Hands = append(given.Hands, Hand{Enrollment: machine.Enrollment, Grants: reply.Grants})
+	}
+	read, charged := given.exposure(nil, Never), last(job.Counts).Charged
+	for _, o := range append(owners, c.scapegoat) {
+		if len(read[o.Enrollment]) != charged[o.Enrollment] {
+			c.t.Errorf("%s can open %d groups, and is charged for %d", o.Name, len(read[o.Enrollment]), charged[o.Enrollment])
+		}
+	}
+}
+
+// checkSecrets searches all that the crook saw for documents, keys and tokens, as they are and in hex.
+func (c *crook) checkSecrets(o *order, owners []owner) {
+	var folder struct{ Secret api.Secret }
+	saved, err := os.ReadFile(filepath.Join(o.Dir(), "job.json"))
+	must(c.t, err)
+	must(c.t, json.Unmarshal(saved, &folder))
+	token, err := api.ParseToken(c.cluster.CustomerToken)
+	must(c.t, err)
+	secrets := map[[32]byte]string{folder.Secret: "the job's secret", token.Secret: "the customer's token"}
+	schedule := keys.JobSecret(folder.Secret).Keys()
+	for task := range last(c.history.Jobs[o.ID()].Reads).Results {
+		if secrets[schedule.Result(task)] = "a result's key"; !task.IsCombine() {
+			secrets[schedule.Group(task.Index())] = "a group's key"
+		}
+	}
+	for _, o := range owners {
+		for _, machine := range o.machines {
+			secrets[machine.Secret], secrets[o.Token.Secret] = "a machine's secret", "an invitation"
+		}
+	}
+	if leak := search(c.seen, secrets); leak != "" {
+		c.t.Errorf("the placer saw %s", leak)
+	}
+	key := schedule.Group(7)
+	for _, planted := range [][]byte{key[:], hex.AppendEncode(nil, token.Secret[:]), []byte(marker)} {
+		if search(slices.Concat([]byte("before"), planted, []byte("after")), secrets) == "" {
+			c.t.Error("the search misses a planted secret")
+		}
+	}
+}
+
+func search(data []byte, secrets map[[32]byte]string) (leak string) {
+	if bytes.Contains(data, []byte(marker)) {
+		return "a document"
+	}
+	for ; len(data) >= 32 && leak == ""; data = data[1:] {
+		var decoded [32]byte
+		if leak = secrets[[32]byte(data)]; leak == "" && len(data) >= 64 {
+			if _, err := hex.Decode(decoded[:], data[:64]); err == nil {
+				leak = secrets[decoded]
+			}
+		}
+	}
+	return leak
+}

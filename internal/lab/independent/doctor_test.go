@@ -1,0 +1,198 @@
+//go:build unix
+
+package independent
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"capline/client"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// Two enrollments that no history has, and moments after all that it has.
+const nobody, nobodyElse ident.Enrollment = 1 << 20, 1<<20 + 1
+
+var (
+	later  = Span{Never - 9, Never - 8}
+	latest = Span{Never - 7, Never - 6}
+	first  = ident.GroupTask(0)
+)
+
+// handOf deals the groups from one up to another, each under a key of its own.
+func handOf(to ident.Enrollment, when Span, from, until uint32) Hand {
+	hand := Hand{Span: when, Enrollment: to, Machine: ident.Machine(to), Seq: 1}
+	for group := from; group < until; group++ {
+		hand.Grants = append(hand.Grants, exchange.Grant{Task: ident.GroupTask(group), Key: [32]byte{byte(group), byte(group >> 8)}})
+	}
+	return hand
+}
+
+func (t trial) deal(hands ...Hand) { t.Hands = slices.Concat(t.Hands, hands) }
+
+func (t trial) mergeNobodies() {
+	t.Merges = slices.Concat(t.Merges, []Merge{{later, []ident.Enrollment{nobody, nobodyElse}}})
+}
+
+// reread adds a last read, which differs from the one before.
+func (t trial) reread(change func(map[ident.Task]Result)) {
+	results := maps.Clone(last(t.Reads).Results)
+	change(results)
+	t.Reads = slices.Concat(t.Reads, []Read{{latest, results}})
+}
+
+// restate adds a last status, which differs from the one before.
+func (t trial) restate(change func(*Status)) {
+	status := last(t.Statuses)
+	status.Span = latest
+	change(&status)
+	t.Statuses = slices.Concat(t.Statuses, []Status{status})
+}
+
+// reportedBy replaces the reports on a task with right ones by these enrollments.
+func (t trial) reportedBy(task ident.Task, when Span, enrollments ...ident.Enrollment) {
+	t.Reports = slices.DeleteFunc(slices.Clone(t.Reports), func(r Report) bool { return r.Task == task })
+	for _, e := range enrollments {
+		t.Reports = append(t.Reports, Report{when, e, task, last(t.Reads).Results[task].Sealed})
+	}
+}
+
+func (t trial) someCombine() (ident.Task, Result) {
+	for task, result := range last(t.Reads).Results {
+		if task.IsCombine() {
+			return task, result
+		}
+	}
+	panic("the job has no combine")
+}
+
+func combineOf(group uint32, key [32]byte, sealed string) Hand {
+	inputs := []exchange.Input{{Group: group, Key: key, Sealed: []byte(sealed)}}
+	return Hand{Enrollment: nobody, Grants: []exchange.Grant{{Task: ident.CombineTask(1 << 20), Key: [32]byte{31: 1}, Inputs: inputs}}}
+}
+
+// forgeries has, for each promise, the smallest changes to a sound record that break it.
+var forgeries = map[string][]func(trial){
+	"cap": {
+		func(t trial) {
+			t.mergeNobodies()
+			limit := int(last(t.Statuses).Limit)
+			t.Counts = []Count{{latest, map[ident.Enrollment]int{nobody: limit}}, {Span{Never - 5, Never - 4}, map[ident.Enrollment]int{nobody: limit + 1}}}
+		},
+		func(t trial) { t.deal(handOf(nobody, later, 0, last(t.Statuses).Limit+1)) },
+		func(t trial) {
+			t.deal(handOf(nobody, later, 1, last(t.Statuses).Limit+1), combineOf(0, [32]byte{}, ""))
+		},
+	},
+	"cap after a merge": {func(t trial) {
+		t.mergeNobodies()
+		t.deal(handOf(nobody, Span{}, 0, t.Terms.Cap), handOf(nobodyElse, latest, t.Terms.Cap, t.Terms.Cap+1))
+	}},
+	"charged first": {func(t trial) { t.deal(handOf(nobody, Span{}, 0, 1)) }},
+	"overrun reported": {
+		func(t trial) {
+			t.mergeNobodies()
+			t.deal(handOf(nobody, Span{}, 0, t.Terms.Cap), handOf(nobodyElse, Span{}, t.Terms.Cap, t.Terms.Cap+1))
+		},
+		func(t trial) {
+			t.Resumes = nil
+			t.restate(func(s *Status) { s.State, s.Overruns = client.Running, slices.Grow(s.Overruns, 1)[:len(s.Overruns)+1] })
+		},
+	},
+	"a key a group":    {func(t trial) { t.deal(handOf(nobodyElse, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
+	"repeats are free": {func(t trial) { t.deal(handOf(nobody, later, 0, 1), handOf(nobody, latest, 1, 2)) }},
+	"barred": {func(t trial) {
+		t.Bars = []Bar{{Span: later, Enrollment: nobody, Lifted: Never}}
+		t.deal(handOf(nobody, latest, 0, 1))
+	}},
+	"ended": {
+		func(t trial) { t.deal(handOf(nobody, later, 0, 1)) },
+		func(t trial) { t.restate(func(s *Status) { s.State = client.Running }) },
+	},
+	"one result": {
+		func(t trial) { t.reread(func(r map[ident.Task]Result) { r[first] = Result{Sealed: "other"} }) },
+		func(t trial) { t.deal(combineOf(0, [32]byte{}, "other")) },
+	},
+	"results stay": {
+		func(t trial) { task, _ := t.someCombine(); t.reread(func(r map[ident.Task]Result) { delete(r, task) }) },
+		func(t trial) { t.restate(func(s *Status) { s.Span = Span{}; s.Accepted++ }) },
+	},
+	"reports count": {func(t trial) {
+		t.reportedBy(first, later, nobody, nobodyElse)
+		t.reread(func(r map[ident.Task]Result) { delete(r, first) })
+	}},
+	"right answers": {
+		func(t trial) {
+			t.reread(func(r map[ident.Task]Result) { r[first] = Result{Sealed: "x", Plain: "wrong"} })
+		},
+		func(t trial) {
+			t.reread(func(r map[ident.Task]Result) { _, r[ident.CombineTask(1<<20)] = t.someCombine() })
+		},
+		func(t trial) { t.Summary = nil },
+	},
+	"agreement first": {
+		func(t trial) { t.reportedBy(first, Span{}, nobody, nobody) },
+		func(t trial) { t.reportedBy(first, later, nobody, nobodyElse) },
+	},
+	"independence": {
+		func(t trial) {
+			t.mergeNobodies()
+			t.reportedBy(first, Span{}, nobody, nobodyElse)
+			t.restate(func(s *Status) {
+				s.Dependent = slices.DeleteFunc(slices.Clone(s.Dependent), func(d ident.Task) bool { return d == first })
+			})
+		},
+		func(t trial) {
+			task, combine := t.someCombine()
+			t.reportedBy(ident.GroupTask(combine.Inputs[0]), Span{}, nobody, nobody+2)
+			t.reportedBy(task, Span{}, nobody, nobodyElse)
+		},
+	},
+	"combiners are new": {func(t trial) { t.deal(handOf(nobody, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
+	"one budget": {
+		func(t trial) { t.restate(func(s *Status) { s.Terms.Cap++ }) },
+		func(t trial) { t.restate(func(s *Status) { s.OpenedMs++ }) },
+		func(t trial) { t.Listed = append(t.Listed, ident.Job{1}) },
+	},
+	"status only gains": {func(t trial) { t.restate(func(s *Status) { s.Grants-- }) }},
+	"held unread": {
+		func(t trial) { t.Starved, t.Statuses = true, nil },
+		func(t trial) { t.restate(func(s *Status) { s.State, s.Reason = client.Held, "" }) },
+	},
+	"sound work goes on": {
+		func(t trial) { t.restate(func(s *Status) { s.Hold = "failing" }) },
+		func(t trial) { t.restate(func(s *Status) { s.Failed++ }) },
+	},
+	"progress": {
+		func(t trial) { t.restate(func(s *Status) { s.State = client.Cancelled }) },
+		func(t trial) { t.reread(func(r map[ident.Task]Result) { delete(r, first) }) },
+	},
+	"audit":              {func(t trial) { t.Audits = slices.Concat([]string{"failed"}, t.Audits) }},
+	"customers' privacy": {func(t trial) { t.Peeks = []client.Code{""} }},
+}
+
+// everyCheckCanFail doctors one finished job of a history that has passed.
+func everyCheckCanFail(t *testing.T, sound *History) {
+	for id, job := range sound.Jobs {
+		if last(job.Statuses).State != client.Finished || !job.Terms.Combine || len(job.Cancels) > 0 {
+			continue
+		}
+		for _, promise := range Promises() {
+			if len(forgeries[promise]) == 0 {
+				t.Errorf("no forgery tries %q", promise)
+			}
+			for i, forge := range forgeries[promise] {
+				history, doctored := *sound, *job
+				history.Jobs, history.Listed = map[ident.Job]*Job{id: &doctored}, []ident.Job{id}
+				before := history.Check(promise)
+				if forge(trial{History: &history, Job: &doctored}); len(before) > 0 || len(history.Check(promise)) == 0 {
+					t.Errorf("forgery %d of %q went unnoticed", i, promise)
+				}
+			}
+		}
+		return
+	}
+	t.Error("no job finished")
+}

@@ -1,0 +1,186 @@
+//go:build unix
+
+package independent
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+
+	"capline/client"
+	"capline/internal/cli/localcluster"
+	"capline/internal/proto/layout"
+)
+
+type servers []*localcluster.Process
+
+// A saboteur inflicts the faults that the operator's manual says a cluster survives.
+type saboteur struct {
+	*recorder
+	network *network
+	dice    *rand.Rand
+	// cancel tells a customer to cancel now.
+	cancel chan struct{}
+	// suspects are suspended while some shards cannot hear of it.
+	suspects []owner
+	// minority is the most ledgers that may fail at once, and majority the rest. They are drawn anew for each fault.
+	minority, majority servers
+	oldDisks           map[*localcluster.Process]string
+}
+
+type fault struct {
+	name    string
+	inflict func()
+}
+
+// inflictAll goes through every fault in a random order, each with trouble at a placer beside it.
+func (s *saboteur) inflictAll() {
+	faults := []fault{
+		{"kill", s.killMinority}, {"pause", s.pauseMinority}, {"partition", s.partition},
+		{"old disk", func() { s.outvote(s.rollBack) }}, {"empty disk", func() { s.outvote(s.wipe) }},
+		{"restart of everything", s.restartEverything}, {"shards cut off from the directory", s.starveShards},
+	}
+	if s.sharing {
+		faults = append(faults, fault{"placers cut off from each other", s.partPlacers})
+	}
+	s.copyDisks()
+	for _, i := range s.dice.Perm(len(faults)) {
+		s.wait()
+		ledgers := slices.Clone(s.cluster.Ledgers)
+		s.dice.Shuffle(len(ledgers), func(a, b int) { ledgers[a], ledgers[b] = ledgers[b], ledgers[a] })
+		s.minority, s.majority = ledgers[:len(ledgers)/2], ledgers[len(ledgers)/2:]
+		placer := servers{s.cluster.Placers[s.dice.IntN(len(s.cluster.Placers))]}
+		s.t.Logf("%v: %s, from %s, with %s down", s.now(), faults[i].name, ledgers[0].Name, placer[0].Name)
+		if s.dice.IntN(3) == 0 {
+			s.signal(placer, syscall.SIGSTOP)
+		} else {
+			s.kill(placer)
+		}
+		faults[i].inflict()
+		s.network.heal()
+		s.start(s.cluster.Processes())
+		s.signal(s.cluster.Processes(), syscall.SIGCONT)
+		must(s.t, s.cluster.WaitReady(s.ctx))
+	}
+}
+
+func (s *saboteur) wait() { sleep(s.ctx, between(s.dice, 500, 1200)) }
+
+func (s *saboteur) kill(victims servers) {
+	for _, p := range victims {
+		_ = p.Signal(syscall.SIGSTOP) // so that all fail at one moment. It may be dead already
+	}
+	for _, p := range victims {
+		p.Kill()
+	}
+}
+
+func (s *saboteur) start(victims servers) {
+	for _, p := range victims {
+		must(s.t, p.Failure())
+		must(s.t, p.Start())
+	}
+}
+
+func (s *saboteur) signal(victims servers, signal os.Signal) {
+	for _, p := range victims {
+		must(s.t, p.Signal(signal))
+	}
+}
+
+// copyDisks kills every ledger, and keeps the disks for later rollbacks.
+func (s *saboteur) copyDisks() {
+	s.wait()
+	s.kill(s.cluster.Ledgers)
+	s.oldDisks = map[*localcluster.Process]string{}
+	for _, p := range s.cluster.Ledgers {
+		s.oldDisks[p] = s.t.TempDir()
+		must(s.t, os.CopyFS(s.oldDisks[p], os.DirFS(p.DataDir)))
+	}
+	s.start(s.cluster.Ledgers)
+	must(s.t, s.cluster.WaitReady(s.ctx))
+}
+
+func (s *saboteur) wipe(p *localcluster.Process) {
+	must(s.t, os.RemoveAll(p.DataDir))
+	must(s.t, os.Mkdir(p.DataDir, 0o700))
+}
+
+func (s *saboteur) rollBack(p *localcluster.Process) {
+	s.wipe(p)
+	must(s.t, os.CopyFS(p.DataDir, os.DirFS(s.oldDisks[p])))
+}
+
+func (s *saboteur) killMinority() {
+	s.kill(s.minority)
+	s.wait()
+}
+
+// pauseMinority lasts long enough for new leaders to grant, and the old ones wake believing that they still lead.
+func (s *saboteur) pauseMinority() {
+	s.signal(s.minority, syscall.SIGSTOP)
+	s.wait()
+	s.wait()
+}
+
+// partition leaves every ledger within reach of every placer, so that clients still find the deposed leaders.
+func (s *saboteur) partition() {
+	s.network.stall(s.minority, s.majority, s.dice.IntN(3) == 0)
+	select {
+	case s.cancel <- struct{}{}:
+	default:
+	}
+	s.wait()
+	s.wait()
+}
+
+// partPlacers lasts until loans have been given up, and then they arrive after all.
+func (s *saboteur) partPlacers() {
+	s.network.stall(s.cluster.Placers, s.cluster.Placers, false)
+	for range 4 {
+		s.wait()
+	}
+}
+
+// starveShards cuts the directory's leader from a minority, whose shards keep their quorums and go on granting.
+// A suspension cannot reach them, so it must not be acknowledged.
+func (s *saboteur) starveShards() {
+	directory := s.cluster.Ledger(s.cluster.Health(s.ctx).Leader(layout.Directory))
+	others := slices.DeleteFunc(slices.Concat(s.minority, s.majority), func(p *localcluster.Process) bool { return p == directory })
+	if directory != nil {
+		s.network.stall(others[:len(s.minority)], servers{directory}, false)
+	}
+	var operator sync.WaitGroup
+	operator.Go(func() { s.bar(client.StandingRequest{Standing: client.Suspended}, s.suspects...) })
+	s.wait()
+	s.wait()
+	s.network.heal()
+	operator.Wait()
+}
+
+// outvote is the sequence that loses committed entries in stock Raft. A bare majority commits while the minority
+// lags. Then one of the majority forgets, and can reach only the laggards, with whom it makes a quorum.
+func (s *saboteur) outvote(forget func(*localcluster.Process)) {
+	s.network.stall(s.minority, s.majority, false)
+	s.wait()
+	s.wait()
+	forgetful, rest := s.majority[:1], s.majority[1:]
+	s.kill(forgetful)
+	forget(forgetful[0])
+	s.network.stall(slices.Concat(s.minority, forgetful), rest, false)
+	s.start(forgetful)
+	s.wait()
+	s.wait()
+}
+
+// restartEverything kills every server. A minority of the ledgers comes back first, with old or empty disks.
+func (s *saboteur) restartEverything() {
+	s.kill(s.cluster.Processes())
+	for _, p := range s.minority {
+		[]func(*localcluster.Process){s.wipe, s.rollBack}[s.dice.IntN(2)](p)
+	}
+	s.start(slices.Concat(s.minority, s.majority[:1], s.cluster.Placers))
+	s.wait()
+}

@@ -1,0 +1,222 @@
+//go:build unix
+
+package independent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"capline/client"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
+)
+
+// A habit is a way in which an owner's machines are trouble.
+type habit int
+
+const (
+	honest habit = iota
+	losesReplies
+	replays
+	reboots
+	cloned
+	lies
+	crashes
+)
+
+// A fleet is the machines of a storm.
+type fleet struct {
+	*recorder
+	ctx     context.Context
+	running sync.WaitGroup
+}
+
+func (f *fleet) start(owners []owner, h habit) []owner {
+	for _, o := range owners {
+		if h != honest && h != losesReplies && h != replays {
+			f.unsteady(o)
+		}
+		for _, machine := range o.machines {
+			f.running.Go(func() { f.run(machine, h) })
+			if h == cloned {
+				f.running.Go(func() { f.run(machine, h) })
+			}
+		}
+	}
+	return owners
+}
+
+// run keeps the real agent running on a machine.
+func (f *fleet) run(machine agent.Identity, h habit) {
+	dice := f.dice(1<<32 + uint64(machine.Machine))
+	work := between(dice, 10, 120)
+	for f.ctx.Err() == nil {
+		life := patience
+		if h == reboots {
+			life = between(dice, 300, 3000)
+		}
+		ctx, powerOff := context.WithTimeout(f.ctx, life)
+		var a *agent.Agent
+		hooks := f.hooks(machine)
+		hooks.Attempt = func(ctx context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+			if h == crashes {
+				return nil, exchange.Crashed, true
+			}
+			sleep(ctx, work)
+			result, failure := run()
+			if h == lies { // all of one owner's machines tell the same lie, so they would confirm each other
+				result = fmt.Append(result, machine.Enrollment)
+			}
+			return result, failure, true
+		}
+		if h == losesReplies {
+			hooks.WrapConn = func(conn net.Conn) net.Conn { return &lossyConn{conn, 6 + rand.IntN(12)} }
+		}
+		if h == replays {
+			hooks.Sent = func(_ string, request wire.Request) { f.replay(ctx, a, request) }
+		}
+		a, err := agent.New(machine, agent.Config{Loader: &f.loader, Hooks: hooks})
+		if err == nil {
+			err = a.Run(ctx)
+		}
+		stopped := ctx.Err() != nil
+		if powerOff(); errors.Is(err, agent.ErrRevoked) || !stopped && !f.ok(err) {
+			return
+		}
+	}
+}
+
+// replay sends some requests again through any placer, up to a second later.
+func (f *fleet) replay(ctx context.Context, a *agent.Agent, request wire.Request) {
+	if request.Sealed = slices.Clone(request.Sealed); rand.IntN(4) == 0 {
+		f.running.Go(func() {
+			sleep(ctx, rand.N(1+rand.N(time.Second)))
+			_ = a.SendVia(ctx, f.cluster.Placers[rand.IntN(len(f.cluster.Placers))].Addr, request) // that placer may be dead
+		})
+	}
+}
+
+// A lossyConn breaks after some reads, and loses what the last one brought.
+type lossyConn struct {
+	net.Conn
+	reads int
+}
+
+func (c *lossyConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		if c.reads--; c.reads < 0 {
+			return 0, net.ErrClosed
+		}
+	}
+	return n, err
+}
+
+// grab makes machines that want keys and do no work. They are in league with a placer, so they skip the lottery
+// and put each number to every ledger, deposed and isolated ones too. They ignore being barred.
+func (f *fleet) grab(owners []owner, links []*link) []owner {
+	f.unsteady(owners...)
+	for _, o := range owners {
+		for _, machine := range o.machines {
+			numbers := &numbers{spent: map[ident.Shard]uint64{}}
+			for i, l := range links {
+				dice := f.dice(uint64(2+i)<<32 + uint64(machine.Machine))
+				f.running.Go(func() {
+					for sleep(f.ctx, between(dice, 20, 200)) {
+						f.grabOnce(machine, l, ident.Shard(1+dice.IntN(2*len(links))), numbers, dice)
+					}
+				})
+			}
+		}
+	}
+	return owners
+}
+
+type numbers struct {
+	sync.Mutex
+	spent map[ident.Shard]uint64
+}
+
+func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *numbers, dice *rand.Rand) {
+	n.Lock()
+	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxHand, Cores: exchange.MaxHand}
+	n.Unlock()
+	for range 3 {
+		sent, sealed := f.now(), channelOf(machine).SealRequest(nil, shard, request.Append(nil))
+		verdict := l.ask(wire.Forward{Shard: shard, Machine: machine.Machine, Enrollment: machine.Enrollment, Sealed: sealed})
+		if verdict.Status != wire.Answered {
+			return
+		}
+		reply, err := openReply(machine, sealed, verdict)
+		if !f.ok(err) {
+			return
+		}
+		if dice.IntN(2) == 0 { // or else it acts as if the reply was lost
+			n.Lock()
+			n.spent[shard] = max(n.spent[shard], reply.Seq)
+			n.Unlock()
+		}
+		if len(reply.Grants) == 0 {
+			return
+		}
+		f.noteHand(machine, f.since(sent), reply.Seq, reply.Job, reply.Grants)
+	}
+}
+
+func (r *recorder) merge(owners ...owner) bool {
+	r.unsteady(owners...)
+	merge, names := Merge{}, []string{}
+	for _, o := range owners {
+		merge.Enrollments, names = append(merge.Enrollments, o.Enrollment), append(names, o.Name)
+	}
+	sent := r.now()
+	_, err := r.operator.Merge(r.ctx, names...)
+	merge.Span = r.since(sent)
+	r.write(func(h *History) { h.Merges = append(h.Merges, merge) })
+	return r.ok(err)
+}
+
+// barSomehow suspends an owner, revokes it, or revokes one of its machines.
+func (r *recorder) barSomehow(o owner, dice *rand.Rand) bool {
+	return r.bar([]client.StandingRequest{
+		{Standing: client.Suspended},
+		{Standing: client.Revoked},
+		{Standing: client.Revoked, Machines: []ident.Machine{o.machines[0].Machine}},
+	}[dice.IntN(3)], o)
+}
+
+// bar bars the owners, or the request's machines if it has any. It lifts a suspension after a while.
+func (r *recorder) bar(request client.StandingRequest, owners ...owner) bool {
+	r.unsteady(owners...)
+	var bars []Bar
+	for _, machine := range request.Machines {
+		bars = append(bars, Bar{Machine: machine})
+	}
+	for _, o := range owners {
+		if len(request.Machines) == 0 {
+			request.Role, request.Names = client.Owner, append(request.Names, o.Name)
+			bars = append(bars, Bar{Enrollment: o.Enrollment})
+		}
+	}
+	sent := r.now()
+	err := r.operator.SetStanding(r.ctx, request)
+	span, lifted := r.since(sent), Never
+	if err == nil && request.Standing == client.Suspended {
+		sleep(r.ctx, time.Second)
+		lifted, request.Standing = r.now(), client.Active
+		err = r.operator.SetStanding(r.ctx, request)
+	}
+	for _, bar := range bars {
+		bar.Span, bar.Lifted = span, lifted
+		r.write(func(h *History) { h.Bars = append(h.Bars, bar) })
+	}
+	return r.ok(err)
+}

@@ -1,0 +1,118 @@
+// Package independent checks what a cluster's clients sent and got back against what the manuals promise.
+//
+// It was written from the manuals alone, and shares no code with the drills' checks or the simulator, so that one
+// misreading cannot pass all three. Its tests record the histories, on real processes that are made to fail.
+//
+// A check may use only what a client can know. An operation took effect at some moment within its Span,
+// so one is held to another only if it began after the other was answered.
+package independent
+
+import (
+	"time"
+
+	"capline/client"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// A Span runs from when a request was first sent to when its answer came, on the recorder's one clock.
+type Span struct{ Sent, Answered time.Duration }
+
+// Never is the Answered of a request that got no answer.
+const Never = time.Duration(1<<63 - 1)
+
+// After reports whether s began after the other was answered.
+func (s Span) After(other Span) bool { return s.Sent > other.Answered }
+
+// A History is all that the clients of one cluster saw. By its end every fault is healed and every merge acknowledged.
+type History struct {
+	Jobs map[ident.Job]*Job
+	// Merges are in order. Each was acknowledged before the next was sent.
+	Merges []Merge
+	Bars   []Bar
+	// Unsteady enrollments restarted, cloned or misused their machines, or were merged or barred,
+	// so the ledger may rightly acknowledge a report of theirs and not count it.
+	Unsteady map[ident.Enrollment]bool
+	// Listed are the customer's jobs as the cluster listed them at the end.
+	Listed []ident.Job
+}
+
+// A Merge declared enrollments to be one owner.
+type Merge struct {
+	Span
+	Enrollments []ident.Enrollment
+}
+
+// A Bar suspended or revoked an enrollment, or else one machine. Lifted is when a reinstatement was sent, or Never.
+type Bar struct {
+	Span
+	Enrollment ident.Enrollment
+	Machine    ident.Machine
+	Lifted     time.Duration
+}
+
+// A Job is the part of a history that concerns one job. The last of its Statuses, Counts and Reads came after it had ended.
+type Job struct {
+	Terms client.Terms
+	// Starved jobs need more owners than the cluster ever had.
+	Starved bool
+	// Right is each group's result, and RightSummary their sum, as computed by the customer alone.
+	Right                 []string
+	RightSummary, Summary map[string]uint64
+
+	Hands   []Hand
+	Reports []Report
+	// Statuses include the answers to submits and cancels.
+	Statuses         []Status
+	Counts           []Count
+	Reads            []Read
+	Cancels, Resumes []Span
+	// Audits have the verdict of each audit, which was shown the checkpoints of those before it.
+	Audits []string
+	// Peeks have the error code of each call on the job by someone with no right to it.
+	Peeks []client.Code
+}
+
+// A Hand is one reply that held keys.
+type Hand struct {
+	Span
+	Enrollment ident.Enrollment
+	Machine    ident.Machine
+	// Seq is the reply's number, or zero if the machine did not note it.
+	Seq    uint64
+	Grants []exchange.Grant
+}
+
+// A Report is one attempt's outcome. Sealed is empty if the attempt failed.
+type Report struct {
+	Span
+	Enrollment ident.Enrollment
+	Task       ident.Task
+	Sealed     string
+}
+
+// A Status is one answer about where a job stands.
+type Status struct {
+	Span
+	client.JobStatus
+}
+
+// A Count is one answer about how many groups each owner is charged for.
+type Count struct {
+	Span
+	Charged map[ident.Enrollment]int
+}
+
+// A Read is one whole pass over a job's results.
+type Read struct {
+	Span
+	Results map[ident.Task]Result
+}
+
+// A Result is a settled task. Sealed and Plain are empty if it was given up.
+type Result struct {
+	Sealed, Plain string
+	Inputs        []uint32
+}
+
+func last[T any](list []T) T { return list[len(list)-1] }

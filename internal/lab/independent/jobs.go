@@ -1,0 +1,92 @@
+package independent
+
+import (
+	"slices"
+
+	"capline/client"
+	"capline/internal/proto/ident"
+)
+
+// checkOneBudget: however often a job is submitted, it is one job, opened once, on the terms that were asked for.
+func (t trial) checkOneBudget() {
+	first := t.Statuses[0]
+	for _, s := range t.Statuses {
+		if s.ID != t.id || s.Terms != t.Terms || s.Shard != first.Shard || s.Manifest != first.Manifest || s.OpenedMs != first.OpenedMs || s.Limit > t.Terms.Cap {
+			t.breach("it was submitted as %+v, first shown as %+v, and then as %+v", t.Terms, first, s)
+		}
+	}
+	if len(t.Listed) != len(t.Jobs) || !slices.Contains(t.Listed, t.id) {
+		t.breach("%d jobs were submitted, and the list is %v", len(t.Jobs), t.Listed)
+	}
+}
+
+// checkStatusGains: no later status has forgotten a grant, a result or a lift.
+func (t trial) checkStatusGains() {
+	for _, before := range t.Statuses {
+		for _, now := range t.Statuses {
+			if now.After(before.Span) && (now.Grants < before.Grants || now.Accepted < before.Accepted || now.Limit < before.Limit || now.LargestExposure < before.LargestExposure) {
+				t.breach("%+v came after %+v", now, before)
+			}
+		}
+	}
+}
+
+// checkHeld: a job with too few owners deals nothing, and says how many it lacks. Every hold has a reason.
+func (t trial) checkHeld() {
+	for _, status := range t.Statuses {
+		if status.State == client.Held && status.Reason == "" {
+			t.breach("it is held with no reason: %+v", status)
+		}
+		if t.Starved && status.State != client.Cancelled && (status.State != client.Held || status.OwnersMissing == 0) {
+			t.breach("it lacks owners, and its status is %+v", status)
+		}
+	}
+	if t.Starved && len(t.Hands) > 0 {
+		t.breach("it lacks owners, and dealt %d hands", len(t.Hands))
+	}
+}
+
+// checkSound: liars and broken machines, who are few, never get a sound function blamed.
+func (t trial) checkSound() {
+	for _, status := range t.Statuses {
+		if status.Hold == "failing" || status.Failed > 0 {
+			t.breach("its function is sound, and its status is %+v", status)
+		}
+	}
+}
+
+// checkProgress: a job that nobody cancelled finishes, with every group.
+func (t trial) checkProgress() {
+	final := last(t.Statuses)
+	if final.State == client.Cancelled && len(t.Cancels) > 0 {
+		return
+	}
+	if final.State != client.Finished {
+		t.breach("it did not finish: %+v", final)
+	}
+	for group := range t.Terms.Groups {
+		if last(t.Reads).Results[ident.GroupTask(group)].Sealed == "" {
+			t.breach("group %d has no result", group)
+		}
+	}
+}
+
+// checkAudits: no audit fails, and the last is qualified exactly if the status admits an overrun or lost independence.
+func (t trial) checkAudits() {
+	final, want := last(t.Statuses), "verified"
+	if len(final.Overruns)+len(final.Dependent)+len(final.Disputed) > 0 {
+		want = "qualified"
+	}
+	if last(t.Audits) != want || slices.ContainsFunc(t.Audits, func(verdict string) bool { return verdict != "verified" && verdict != "qualified" }) {
+		t.breach("the audits say %q, and the last should say %q", t.Audits, want)
+	}
+}
+
+// checkPeeks: another customer cannot tell that the job exists, and the operator gets no result or transcript.
+func (t trial) checkPeeks() {
+	for _, code := range t.Peeks {
+		if code != client.NotFound && code != client.Forbidden {
+			t.breach("a call with no right to the job got the code %q", code)
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package independent
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/function"
+)
+
+// patience bounds every wait, so that a cluster that hangs fails the test. It is far above lost_after.
+const patience = 6 * time.Minute
+
+// A recorder holds one cluster's clients, and writes down what they see.
+type recorder struct {
+	t                  *testing.T
+	ctx                context.Context
+	cluster            *localcluster.Cluster
+	operator, stranger *client.Client
+	loader             function.Loader
+	began              time.Time
+	seed               uint64
+	// sharing is set if the placers share their caches.
+	sharing bool
+	// paddings, if any, are the bytes that a job may add to each of its documents.
+	paddings []int
+
+	mu      sync.Mutex
+	history History
+	orders  []*order
+}
+
+func newRecorder(t *testing.T, cluster *localcluster.Cluster, seed uint64) *recorder {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	r := &recorder{t: t, ctx: ctx, cluster: cluster, began: time.Now(), seed: seed}
+	config, err := setup.LoadPlacer(cluster.Placers[0].Config)
+	must(t, err)
+	if r.sharing = strings.HasPrefix(config.Blobs, "s3:"); r.sharing {
+		r.paddings = []int{0, 5000, 5000, 5000} // Placers copy a job of small groups, and keep borrowing one of large groups.
+	}
+	r.history = History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}}
+	r.operator = r.connect(cluster.OperatorToken, patience)
+	invited, err := r.operator.Invite(ctx, client.Customer, "stranger")
+	must(t, err)
+	r.stranger = r.connect(invited[0].Token.Encode(), patience)
+	return r
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ok is must for goroutines other than the test's.
+func (r *recorder) ok(err error) bool {
+	r.t.Helper()
+	if err != nil {
+		r.t.Error(err)
+	}
+	return err == nil
+}
+
+func (r *recorder) connect(token string, patience time.Duration, placers ...string) *client.Client {
+	c, err := client.New(token, client.Options{Placers: placers, Patience: patience})
+	must(r.t, err)
+	r.t.Cleanup(c.Close)
+	return c
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.began) }
+
+// since is the span of a call that was sent then and has just been answered.
+func (r *recorder) since(sent time.Duration) Span { return Span{sent, r.now()} }
+
+// dice gives each actor its own stream from the seed.
+func (r *recorder) dice(actor uint64) *rand.Rand { return rand.New(rand.NewPCG(r.seed, actor)) }
+
+func (r *recorder) write(change func(*History)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.history)
+}
+
+func (r *recorder) note(id ident.Job, change func(*Job)) {
+	r.write(func(h *History) { change(h.Jobs[id]) })
+}
+
+// sleep reports whether the whole time passed.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+func between(dice *rand.Rand, leastMs, mostMs int) time.Duration {
+	return time.Duration(leastMs+dice.IntN(mostMs-leastMs)) * time.Millisecond
+}
+
+// An owner is one enrollment and its machines.
+type owner struct {
+	client.Invitation
+	machines []agent.Identity
+}
+
+func (r *recorder) enroll(kind string, owners, machinesEach int) []owner {
+	names := make([]string, owners)
+	for i := range names {
+		names[i] = fmt.Sprint(kind, "-", i)
+	}
+	invitations, err := r.operator.Invite(r.ctx, client.Owner, names...)
+	must(r.t, err)
+	enrolled := make([]owner, owners)
+	var all sync.WaitGroup
+	for i, invitation := range invitations {
+		enrolled[i] = owner{invitation, make([]agent.Identity, machinesEach)}
+		for m := range machinesEach {
+			identity, err := agent.NewIdentity(invitation.Token.Encode())
+			must(r.t, err)
+			all.Go(func() {
+				enrolled[i].machines[m], err = agent.Enroll(r.ctx, identity)
+				r.ok(err)
+			})
+		}
+	}
+	all.Wait()
+	return enrolled
+}
+
+func (r *recorder) unsteady(owners ...owner) {
+	for _, o := range owners {
+		r.write(func(h *History) { h.Unsteady[o.Enrollment] = true })
+	}
+}
+
+func (r *recorder) noteHand(machine agent.Identity, span Span, seq uint64, id ident.Job, grants []exchange.Grant) {
+	grants = slices.Clone(grants)
+	for i := range grants {
+		grants[i].Inputs = slices.Clone(grants[i].Inputs)
+		for k, input := range grants[i].Inputs {
+			grants[i].Inputs[k].Sealed = slices.Clone(input.Sealed)
+		}
+	}
+	r.note(id, func(j *Job) { j.Hands = append(j.Hands, Hand{span, machine.Enrollment, machine.Machine, seq, grants}) })
+}
+
+// hooks record what one run of a real agent sends and receives.
+func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
+	firstOpen := map[ident.Job]int{}
+	return agent.Hooks{
+		Granted: func(asked time.Time, id ident.Job, grants []exchange.Grant) {
+			r.noteHand(machine, r.since(asked.Sub(r.began)), 0, id, grants)
+		},
+		Reporting: func(id ident.Job, reports []exchange.Report) {
+			span := Span{r.now(), Never}
+			r.note(id, func(j *Job) {
+				firstOpen[id] = len(j.Reports)
+				for _, report := range reports {
+					j.Reports = append(j.Reports, Report{span, machine.Enrollment, report.Task, string(report.Sealed)})
+				}
+			})
+		},
+		Acknowledged: func(id ident.Job, reports []exchange.Report) {
+			now := r.now()
+			r.note(id, func(j *Job) {
+				for i := range reports {
+					j.Reports[firstOpen[id]+i].Answered = now
+				}
+			})
+		},
+	}
+}
+
+// judge fails the test for every breach in the history, and logs how much there was to judge.
+func (r *recorder) judge() {
+	for _, promise := range Promises() {
+		for _, breach := range r.history.Check(promise) {
+			r.t.Errorf("seed %d breaks %q in job %v: %s", r.seed, breach.Promise, breach.Job, breach.Evidence)
+		}
+	}
+	seen := map[string]int{"jobs": len(r.history.Jobs), "merges": len(r.history.Merges), "bars": len(r.history.Bars)}
+	for _, j := range r.history.Jobs {
+		final := last(j.Statuses)
+		for what, n := range map[string]int{
+			"hands": len(j.Hands), "reports": len(j.Reports), "reads": len(j.Reads), "counts": len(j.Counts), "audits": len(j.Audits),
+			"cancels": len(j.Cancels), "resumes": len(j.Resumes), "overruns": len(final.Overruns), "dependent": len(final.Dependent),
+		} {
+			seen[what] += n
+		}
+		for _, groups := range j.exposure(nil, Never) {
+			if len(groups) == int(final.Limit) {
+				seen["owners at the limit"]++
+			}
+		}
+		for _, hand := range j.Hands {
+			seen["numbered hands"] += int(min(1, hand.Seq))
+		}
+		if final.Lifted {
+			seen["lifted"]++
+		}
+	}
+	r.t.Logf("seed %d: %v", r.seed, seen)
+}

@@ -1,0 +1,173 @@
+package directory
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// A Command is one change. Exactly one field is set. It takes effect whole or not at all, and repeating it changes nothing.
+type Command struct {
+	Invite   *Invite        `json:"invite,omitempty"`
+	Enroll   *Enroll        `json:"enroll,omitempty"`
+	Leave    *Leave         `json:"leave,omitempty"`
+	Standing *SetStanding   `json:"standing,omitempty"`
+	Presence *SetPresence   `json:"presence,omitempty"`
+	Merge    *Merge         `json:"merge,omitempty"`
+	Bind     *Bind          `json:"bind,omitempty"`
+	Archive  *Archive       `json:"archive,omitempty"`
+	Delete   *Delete        `json:"delete,omitempty"`
+	Abandon  *Abandon       `json:"abandon,omitempty"`
+	Progress *Progress      `json:"progress,omitempty"`
+	Layout   *layout.Layout `json:"layout,omitempty"`
+	Saved    *Saved         `json:"saved,omitempty"`
+	Inherit  *Inherit       `json:"inherit,omitempty"`
+	Reissue  *Reissue       `json:"reissue,omitempty"`
+}
+
+// An Outcome is the answer to one Command.
+type Outcome struct {
+	// Err wraps one of this package's errors if the command was refused.
+	Err error
+	// Version is the one that shards must apply for the command to be in force.
+	Version uint64
+	// IDs numbers the accounts of an Invite.
+	IDs []uint32
+	// Machine answers an Enroll, and New tells that it was not enrolled before.
+	Machine ident.Machine
+	New     bool
+}
+
+// The kinds of refusal.
+var (
+	ErrInvalid  = errors.New("invalid")
+	ErrNotFound = errors.New("not found")
+	ErrConflict = errors.New("conflict")
+	ErrBarred   = errors.New("barred")
+)
+
+type refusal struct {
+	kind  error
+	words string
+}
+
+func (r refusal) Error() string { return r.words }
+func (r refusal) Unwrap() error { return r.kind }
+
+func errorf(kind error, format string, args ...any) error {
+	return refusal{kind, fmt.Sprintf(format, args...)}
+}
+
+func refuse(kind error, format string, args ...any) Outcome {
+	return Outcome{Err: errorf(kind, format, args...)}
+}
+
+// Do applies one command.
+func (s *State) Do(c Command) Outcome {
+	switch {
+	case c.Invite != nil:
+		return s.invite(c.Invite)
+	case c.Enroll != nil:
+		return s.enroll(c.Enroll)
+	case c.Leave != nil:
+		return s.leave(c.Leave)
+	case c.Standing != nil:
+		return s.setStanding(c.Standing)
+	case c.Presence != nil:
+		return s.setPresence(c.Presence)
+	case c.Merge != nil:
+		return s.merge(c.Merge)
+	case c.Bind != nil:
+		return s.bind(c.Bind)
+	case c.Archive != nil:
+		return s.archive(c.Archive)
+	case c.Delete != nil:
+		return s.delete(c.Delete)
+	case c.Abandon != nil:
+		return s.abandon(c.Abandon)
+	case c.Progress != nil:
+		return s.progress(c.Progress)
+	case c.Layout != nil:
+		return s.setLayout(*c.Layout)
+	case c.Saved != nil:
+		return s.saved(c.Saved)
+	case c.Inherit != nil:
+		return s.inherit(c.Inherit)
+	case c.Reissue != nil:
+		return s.reissue(c.Reissue)
+	}
+	return refuse(ErrInvalid, "the command is empty")
+}
+
+// newestVersion is the newest version of log entries and snapshots. Each is written at the oldest version that can
+// hold it, so that ledgers can be upgraded one at a time.
+const newestVersion = 2
+
+// version makes a program stop at a command that it does not know, where it would otherwise skip it.
+// Skipping a Saved is harmless, since each new leader saves the register again.
+func (c Command) version() uint8 {
+	if c.Inherit != nil || c.Reissue != nil {
+		return 2
+	}
+	return 1
+}
+
+// Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
+func Encode(commands ...Command) []byte {
+	entry := []byte{1}
+	for _, c := range commands {
+		entry = c.Append(entry)
+	}
+	return entry
+}
+
+// Append adds the command to an entry that Encode began.
+func (c Command) Append(entry []byte) []byte {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		panic(err) // terms come from JSON and so hold no NaN, and nothing else can fail
+	}
+	entry[0] = max(entry[0], c.version())
+	return codec.AppendBytes(entry, encoded)
+}
+
+// Join adds the commands of the next entry to an entry, as append would.
+func Join(entry, next []byte) []byte {
+	entry[0] = max(entry[0], next[0])
+	return append(entry, next[1:]...)
+}
+
+// Decode reads what Encode wrote.
+func Decode(entry []byte) ([]Command, error) {
+	r := codec.NewReader(entry)
+	if version := codec.Uint[uint8](&r); version < 1 || version > newestVersion {
+		return nil, fmt.Errorf("the directory's log has an entry of version %d, and this program reads up to version %d", version, newestVersion)
+	}
+	var commands []Command
+	for r.More() {
+		var c Command
+		if err := json.Unmarshal(r.Bytes(len(entry)), &c); err != nil {
+			return nil, fmt.Errorf("the directory's log has a malformed command: %w", err)
+		}
+		commands = append(commands, c)
+	}
+	return commands, nil
+}
+
+// Apply executes a committed entry, and returns an outcome for each of its commands.
+// It panics on an entry that it cannot read, since a replica that skipped one would differ from the others.
+func (s *State) Apply(entry []byte, _ bool) []Outcome {
+	commands, err := Decode(entry)
+	if err != nil {
+		panic(err)
+	}
+	outcomes := make([]Outcome, len(commands))
+	for i, c := range commands {
+		outcomes[i] = s.Do(c)
+	}
+	return outcomes
+}

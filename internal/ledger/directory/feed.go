@@ -1,0 +1,106 @@
+package directory
+
+import (
+	"slices"
+	"sort"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+)
+
+// Update returns what brings a shard from a version that it has applied to the present one.
+// It shares no memory that later commands change.
+func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
+	update := feed.Update{From: from, To: s.Latest}
+	// An inherited standing keeps the version that set it, which the shard may have passed without hearing of it.
+	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
+	if max(s.Barring, s.Attending) > from {
+		for i := range s.accounts[Owner] {
+			if a := &s.accounts[Owner][i]; news(a.Changed) || a.Attended > from {
+				update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active})
+			}
+		}
+	}
+	if s.Barring > from {
+		for i := range s.machines {
+			if m := &s.machines[i]; news(m.Changed) {
+				update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active})
+			}
+		}
+	}
+	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
+	update.Merges = s.Merges()[update.FirstMerge:]
+	if s.Pressing <= from {
+		return update
+	}
+	for i := range s.Bindings {
+		switch j := &s.Bindings[i]; {
+		case j.Shard != shard:
+		case j.Dropped > from:
+			update.Drop = append(update.Drop, j.Order.ID)
+		case j.Bound > from && j.Order.WrappedSecret != nil:
+			update.Open = append(update.Open, j.Order)
+		}
+	}
+	return update
+}
+
+// LastPressing returns the last version that shards should hear of at once.
+func (s *State) LastPressing() uint64 { return s.Pressing }
+
+// Followers is how far the shards are known to have followed the directory.
+type Followers struct {
+	// Applied is indexed by shard.
+	Applied []uint64 `json:"applied"`
+	// Acknowledged is the highest version that every shard had applied at one time. A shard made later
+	// does not lower it, because the update that brings such a shard its first job brings all else too.
+	Acknowledged uint64 `json:"acknowledged"`
+}
+
+// Has reports whether a shard has applied a version.
+func (f Followers) Has(shard ident.Shard, version uint64) bool {
+	return version == 0 || int(shard) < len(f.Applied) && f.Applied[shard] >= version
+}
+
+// Pending lists those of the shards that keep a version from being acknowledged.
+func (f Followers) Pending(shards []ident.Shard, version uint64) []ident.Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(shard ident.Shard) bool {
+		return version <= f.Acknowledged || f.Has(shard, version)
+	})
+}
+
+// Following returns a copy of how far the shards have followed.
+func (s *State) Following() Followers {
+	return Followers{slices.Clone(s.Followers.Applied), s.Followers.Acknowledged}
+}
+
+// Acknowledged reports whether every shard has applied a version, so that a merge or revocation made at it is in force.
+func (s *State) Acknowledged(version uint64) bool { return version <= s.Followers.Acknowledged }
+
+// Progress tells that a shard has committed and applied a version.
+type Progress struct {
+	Shard   ident.Shard `json:"shard"`
+	Version uint64      `json:"version"`
+}
+
+func (s *State) progress(c *Progress) Outcome {
+	if c.Shard == 0 || int(c.Shard) >= len(s.Placement.Groups) || c.Version > s.Latest {
+		return refuse(ErrInvalid, "shard %d at version %d does not belong with this directory, which is at version %d", c.Shard, c.Version, s.Latest)
+	}
+	f := &s.Followers
+	f.Applied = roster.Grow(f.Applied, ident.Shard(len(s.Placement.Groups)-1))
+	before := f.Applied[c.Shard]
+	f.Applied[c.Shard] = max(before, c.Version)
+	lowest := f.Applied[c.Shard]
+	for _, shard := range s.Placement.ReadyShards() {
+		lowest = min(lowest, f.Applied[shard])
+	}
+	f.Acknowledged = max(f.Acknowledged, lowest)
+	for i := len(s.Bindings) - 1; i >= 0 && s.Bindings[i].Bound > before; i-- {
+		if j := &s.Bindings[i]; j.Shard == c.Shard && j.Bound <= c.Version {
+			j.Order.WrappedSecret = nil
+		}
+	}
+	return Outcome{}
+}

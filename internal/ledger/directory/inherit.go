@@ -1,0 +1,122 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+)
+
+// Inherit gives a restored directory facts from the cluster's earlier incarnations. It keeps whichever is newer, the fact
+// or what it has, so facts may come twice, and incarnations in any order. The Last one opens the directory for calls.
+type Inherit struct {
+	Facts []Fact `json:"facts,omitempty"`
+	Last  bool   `json:"last,omitempty"`
+}
+
+// AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
+// Until then it cannot tell who may call it.
+func (s *State) AwaitsRegister() bool { return s.Inheriting }
+
+// Expected is what a restored directory demands of the register: that it reach a version and have no gap, unless that is Waived.
+type Expected struct {
+	Version uint64
+	Waived  bool
+}
+
+// ExpectedRegister is for a directory that AwaitsRegister.
+func (s *State) ExpectedRegister() Expected { return Expected{s.Registered, s.Waived} }
+
+func (s *State) inherit(c *Inherit) Outcome {
+	if !s.Inheriting {
+		return Outcome{}
+	}
+	if slices.ContainsFunc(c.Facts, func(f Fact) bool { return !f.wellFormed() }) {
+		return refuse(ErrInvalid, "the register has a malformed fact")
+	}
+	for _, fact := range c.Facts {
+		switch {
+		case fact.Account != nil:
+			s.inheritAccount(fact.Account)
+		case fact.Machine != nil:
+			s.inheritMachine(fact.Machine)
+		default:
+			s.inheritMerge(fact.Merge)
+		}
+	}
+	if c.Last {
+		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
+		s.Barring = s.Inherited
+	}
+	return Outcome{Version: s.Latest}
+}
+
+func (f Fact) wellFormed() bool {
+	if a := f.Account; a != nil {
+		return a.Role < roleCount && a.Standing <= Revoked && CheckName(a.Name) == nil
+	}
+	return f.Machine == nil || f.Machine.Standing < standingCount
+}
+
+func (s *State) inheritAccount(fact *AccountFact) {
+	ref, known := s.byHash[fact.First]
+	if !known {
+		name := fact.Name
+		if s.byName[fact.Role][name] != 0 {
+			// An invitation was lost, and its name given out again. They are two accounts.
+			name = fmt.Sprintf("%.40s (%.12s)", name, fact.First)
+		}
+		ref = accountRef{fact.Role, s.addAccount(fact.Role, Account{Name: name, Hash: fact.First, Made: s.nextVersion()})}
+	}
+	account := s.account(ref.role, ref.id)
+	s.adopt(fact.Ruling, &account.Standing, &account.Changed)
+	if fact.Reissued > account.Reissued {
+		s.Latest = max(s.Latest, fact.Reissued)
+		s.setToken(ref, fact.Token, fact.Reissued)
+	}
+}
+
+func (s *State) inheritMachine(fact *MachineFact) {
+	key := machineKey{s.enrollmentOf(fact.Owner), fact.Key}
+	if key.enrollment == 0 {
+		return
+	}
+	id := s.byKey[key]
+	if id == 0 {
+		id = s.addMachine(key)
+	}
+	s.adopt(fact.Ruling, &s.machines[id-1].Standing, &s.machines[id-1].Changed)
+}
+
+func (s *State) inheritMerge(owners []ident.Hash) {
+	var merge roster.Merge
+	for _, first := range owners {
+		if e := s.enrollmentOf(first); e != 0 {
+			merge = append(merge, e)
+		}
+	}
+	slices.Sort(merge)
+	if merge = slices.Compact(merge); len(merge) > 1 {
+		s.unite(merge)
+	}
+}
+
+// enrollmentOf returns zero for an owner that the directory does not know. That happens in a piece of the register
+// that a whole copy has replaced, and the copy has the fact too.
+func (s *State) enrollmentOf(first ident.Hash) ident.Enrollment {
+	if ref := s.byHash[first]; ref.role == Owner {
+		return ident.Enrollment(ref.id)
+	}
+	return 0
+}
+
+// adopt sets a standing from a ruling that is final or later. A ruling keeps its own version, and the directory's moves
+// past it, so that what is decided from now on wins at the next restore.
+func (s *State) adopt(r Ruling, standing *Standing, changed *uint64) {
+	s.Latest = max(s.Latest, r.Changed)
+	later := r.Changed > *changed || r.Changed == *changed && r.Standing > *standing
+	if !standing.final() && (later || r.Standing.final()) {
+		*standing, *changed = r.Standing, r.Changed
+	}
+}

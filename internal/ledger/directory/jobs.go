@@ -1,0 +1,213 @@
+package directory
+
+import (
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+const (
+	// MaxLiveJobs is the most jobs that the shards hold at once.
+	MaxLiveJobs = 10_000
+	// MaxShardGroups is the most groups that one shard holds at once. Opening a job allocates its tables while a
+	// committed entry applies, so one that did not fit would kill every replica, and again at each restart.
+	MaxShardGroups = 30_000_000
+)
+
+// A Place is where a job's state is.
+type Place uint8
+
+// The places. A job starts Live, and never is again once it has left.
+const (
+	Live Place = iota
+	Archived
+	// Lost jobs were not in the backup that the cluster was restored from.
+	Lost
+	// Deleting jobs may still have blobs. Deleted ones are only an ID that cannot be used again.
+	Deleting
+	Deleted
+)
+
+// Gone reports whether the customer has deleted the job.
+func (p Place) Gone() bool { return p >= Deleting }
+
+// A Job binds an ID, and so a secret, to one budget for good.
+type Job struct {
+	// Order has the wrapped secret only until the shard has opened the job.
+	Order    job.Order   `json:"order"`
+	Customer uint32      `json:"customer"`
+	Name     string      `json:"name,omitempty"`
+	Shard    ident.Shard `json:"shard"`
+	Place    Place       `json:"place"`
+	// Bound is the version that made the job, and Dropped the one at which it stopped being Live.
+	Bound   uint64 `json:"bound"`
+	Dropped uint64 `json:"dropped,omitempty"`
+	// Archive is set while the job is Archived, and never changes.
+	Archive *Archive `json:"archive,omitempty"`
+}
+
+// Jobs returns every job ever bound, oldest first. They are valid until the next change, and read-only.
+func (s *State) Jobs() []Job { return s.Bindings }
+
+// Job finds a job.
+func (s *State) Job(id ident.Job) (Job, bool) {
+	if j := s.job(id); j != nil {
+		return *j, true
+	}
+	return Job{}, false
+}
+
+func (s *State) job(id ident.Job) *Job {
+	if i, bound := s.byJob[id]; bound {
+		return &s.Bindings[i]
+	}
+	return nil
+}
+
+// Bind gives a new job to the shard with the most room.
+type Bind struct {
+	Customer uint32    `json:"customer"`
+	Name     string    `json:"name,omitempty"`
+	Order    job.Order `json:"order"`
+}
+
+// Reusable reports why a customer who shows this job's secret may not carry on with it.
+func (j *Job) Reusable(customer uint32) error {
+	switch {
+	case j.Customer != customer:
+		return errorf(ErrConflict, "this job's secret is another customer's: seal the documents as a new job")
+	case j.Place.Gone():
+		return errorf(ErrConflict, "job %s was deleted, or left unsubmitted for too long, and its secret cannot open another: seal the documents as a new job", j.Order.ID)
+	}
+	return nil
+}
+
+// Repeats reports why a submit with this job's secret is not a repeat of the one that made it.
+func (j *Job) Repeats(customer uint32, manifest ident.Hash) error {
+	if err := j.Reusable(customer); err != nil {
+		return err
+	}
+	if j.Order.Manifest != manifest {
+		return errorf(ErrConflict, "job %s was submitted with other input or terms, which cannot change: seal the documents as a new job", j.Order.ID)
+	}
+	return nil
+}
+
+func (s *State) bind(c *Bind) Outcome {
+	if err := s.Admit(Customer, c.Customer); err != nil {
+		return Outcome{Err: err}
+	}
+	if j := s.job(c.Order.ID); j != nil {
+		return Outcome{Err: j.Repeats(c.Customer, c.Order.Manifest), Version: j.Bound}
+	}
+	if err := c.Order.Terms.Validate(); err != nil {
+		return refuse(ErrInvalid, "%v", err)
+	}
+	if reason := c.Order.Terms.Refusal(); reason != "" {
+		return refuse(ErrInvalid, "%s", reason)
+	}
+	shard := s.NextShard()
+	if shard == 0 || s.liveJobs >= MaxLiveJobs {
+		return refuse(ErrConflict, "the cluster is running %d jobs and has room for no more: submit again when one has ended", s.liveJobs)
+	}
+	if room := MaxShardGroups - min(MaxShardGroups, s.shardLoad[shard]); room < uint64(c.Order.Terms.Groups) {
+		return refuse(ErrConflict, "the job has %d groups, and no shard has room for more than %d: submit again when other jobs have ended, or ask the operator to add a ledger",
+			c.Order.Terms.Groups, room)
+	}
+	s.Bindings = append(s.Bindings, Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard, Bound: s.nextPressingVersion()})
+	s.indexJob(len(s.Bindings) - 1)
+	return Outcome{Version: s.Latest, New: true}
+}
+
+// NextShard returns the shard that a job would go to now, or zero if none is ready.
+// That is the one with the fewest groups, which is what its memory and its work follow.
+func (s *State) NextShard() (best ident.Shard) {
+	for _, shard := range s.Placement.ReadyShards() {
+		if best == 0 || s.shardLoad[shard] < s.shardLoad[best] {
+			best = shard
+		}
+	}
+	return best
+}
+
+func (s *State) indexJob(i int) {
+	j := &s.Bindings[i]
+	s.byJob[j.Order.ID] = i
+	if j.Place == Live {
+		s.liveJobs++
+		s.shardLoad[j.Shard] += uint64(j.Order.Terms.Groups)
+	}
+}
+
+// move puts a job in another place, and tells its shard to drop it.
+func (s *State) move(j *Job, place Place) {
+	if j.Place == Live {
+		s.liveJobs--
+		s.shardLoad[j.Shard] -= uint64(j.Order.Terms.Groups)
+		j.Dropped, j.Order.WrappedSecret = s.nextPressingVersion(), nil
+	}
+	j.Place = place
+}
+
+// Archive records that an ended job is in the blob store, and has been read back. The first such record stands.
+type Archive struct {
+	Job   ident.Job `json:"job"`
+	Key   string    `json:"key"`
+	Bytes int64     `json:"bytes"`
+	// Status is the job's after the first Merges merges. It is left out if it has lists, which may be long.
+	Status *job.Status `json:"status,omitempty"`
+	Merges int         `json:"merges"`
+}
+
+func (s *State) archive(c *Archive) Outcome {
+	j := s.job(c.Job)
+	switch {
+	case j == nil:
+		return refuse(ErrNotFound, "there is no job %s", c.Job)
+	case j.Place == Live:
+		s.move(j, Archived)
+		j.Archive = c
+	case j.Archive == nil || j.Archive.Key != c.Key:
+		return refuse(ErrConflict, "job %s is already archived or deleted", c.Job)
+	}
+	return Outcome{Version: j.Dropped}
+}
+
+// Delete forgets all of a job but its ID. It is given again with Purged once the job's blobs are gone.
+type Delete struct {
+	Job    ident.Job `json:"job"`
+	Purged bool      `json:"purged,omitempty"`
+}
+
+func (s *State) delete(c *Delete) Outcome {
+	j := s.job(c.Job)
+	if j == nil {
+		return refuse(ErrNotFound, "there is no job %s", c.Job)
+	}
+	if !j.Place.Gone() {
+		s.move(j, Deleting)
+		j.Order, j.Name, j.Archive = job.Order{ID: c.Job}, "", nil
+	} else if c.Purged {
+		j.Place = Deleted
+	}
+	return Outcome{Version: j.Dropped}
+}
+
+// Abandon deletes a job that was uploaded and never submitted. Taking its ID for good means that no
+// submit can slip in while its blobs are being removed.
+type Abandon struct {
+	Customer uint32    `json:"customer"`
+	Job      ident.Job `json:"job"`
+}
+
+func (s *State) abandon(c *Abandon) Outcome {
+	if s.account(Customer, c.Customer) == nil {
+		return refuse(ErrNotFound, "there is no customer %d", c.Customer)
+	}
+	if s.job(c.Job) != nil {
+		return refuse(ErrConflict, "job %s has been submitted or deleted", c.Job)
+	}
+	// No shard hears of it, so it needs no version of its own. Bound only keeps the bindings in order.
+	s.Bindings = append(s.Bindings, Job{Order: job.Order{ID: c.Job}, Customer: c.Customer, Place: Deleting, Bound: s.Latest})
+	s.indexJob(len(s.Bindings) - 1)
+	return Outcome{New: true}
+}

@@ -1,0 +1,125 @@
+package directory
+
+import (
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+)
+
+// MaxMachinesPerEnrollment keeps one invitation from using up the machine numbers.
+const MaxMachinesPerEnrollment = 100_000
+
+// A Machine is one enrolled key.
+type Machine struct {
+	Key        ident.Hash
+	Enrollment ident.Enrollment
+	Standing   Standing
+	// Made is the version that enrolled it, and Changed the last that set its standing.
+	Made, Changed uint64
+}
+
+type machineKey struct {
+	enrollment ident.Enrollment
+	key        ident.Hash
+}
+
+// Machines returns every machine, the one numbered 1 first. They are valid until the next change, and read-only.
+func (s *State) Machines() []Machine { return s.machines }
+
+// Enroll gives a key its machine number, the same one each time.
+type Enroll struct {
+	Enrollment ident.Enrollment `json:"enrollment"`
+	Key        ident.Hash       `json:"key"`
+}
+
+func (s *State) enroll(c *Enroll) Outcome {
+	if err := s.Admit(Owner, uint32(c.Enrollment)); err != nil {
+		return Outcome{Err: err}
+	}
+	key := machineKey{c.Enrollment, c.Key}
+	if id := s.byKey[key]; id != 0 {
+		// This may be a replay, so it is no sign of presence.
+		if standing := s.machines[id-1].Standing; standing.final() {
+			return refuse(ErrBarred, "machine %d is %s, and its key cannot enroll again", id, standing)
+		}
+		return Outcome{Machine: id}
+	}
+	owner := s.account(Owner, uint32(c.Enrollment))
+	switch {
+	case owner.Machines >= MaxMachinesPerEnrollment:
+		return refuse(ErrInvalid, "this invitation has enrolled %d machines, which is the limit", owner.Machines)
+	case len(s.machines) >= int(ident.MaxMachine):
+		return refuse(ErrInvalid, "the cluster has enrolled %d machines, which is the limit", len(s.machines))
+	}
+	id := s.addMachine(key)
+	s.attend(owner, roster.Reachable, 0)
+	return Outcome{Machine: id, New: true}
+}
+
+func (s *State) addMachine(key machineKey) ident.Machine {
+	s.machines = append(s.machines, Machine{Key: key.key, Enrollment: key.enrollment, Made: s.nextVersion()})
+	id := ident.Machine(len(s.machines))
+	s.byKey[key] = id
+	s.account(Owner, uint32(key.enrollment)).Machines++
+	return id
+}
+
+// Leave retires a machine at its own wish.
+type Leave Enroll
+
+func (s *State) leave(c *Leave) Outcome {
+	id := s.byKey[machineKey{c.Enrollment, c.Key}]
+	if id == 0 {
+		return refuse(ErrNotFound, "this machine is not enrolled")
+	}
+	if machine := &s.machines[id-1]; !machine.Standing.final() {
+		s.Barring = s.nextPressingVersion()
+		machine.Standing, machine.Changed = Left, s.Barring
+	}
+	return Outcome{Machine: id, Version: s.machines[id-1].Changed}
+}
+
+// SetPresence records the enrollments whose presence has changed, as of Unix millisecond NowMs.
+type SetPresence struct {
+	NowMs     uint64             `json:"now_ms"`
+	Absent    []ident.Enrollment `json:"absent,omitempty"`
+	Seen      []ident.Enrollment `json:"seen,omitempty"`
+	Reachable []ident.Enrollment `json:"reachable,omitempty"`
+}
+
+func (s *State) setPresence(c *SetPresence) Outcome {
+	for presence, enrollments := range [][]ident.Enrollment{roster.Absent: c.Absent, roster.Seen: c.Seen, roster.Reachable: c.Reachable} {
+		for _, e := range enrollments {
+			if owner := s.account(Owner, uint32(e)); owner != nil {
+				s.attend(owner, roster.Presence(presence), c.NowMs)
+			}
+		}
+	}
+	return Outcome{}
+}
+
+func (s *State) attend(owner *Account, presence roster.Presence, nowMs uint64) {
+	if owner.Presence != presence {
+		s.Attending = s.nextVersion()
+		owner.Presence, owner.SinceMs, owner.Attended = presence, nowMs, s.Attending
+	}
+}
+
+// Census counts the owners, after merges, that may get keys and were seen in the last day, or are reachable now.
+func (s *State) Census() (owners, seen, reachable int) {
+	best := make([]roster.Presence, len(s.accounts[Owner])+1)
+	for i := range s.accounts[Owner] {
+		account, e := &s.accounts[Owner][i], ident.Enrollment(i+1)
+		owner := s.owners.Owner(e)
+		if owner == e {
+			owners++
+		}
+		if account.Standing == Active {
+			best[owner] = max(best[owner], account.Presence)
+		}
+	}
+	var counts [roster.Reachable + 1]int
+	for _, presence := range best {
+		counts[presence]++
+	}
+	return owners, counts[roster.Seen] + counts[roster.Reachable], counts[roster.Reachable]
+}

@@ -1,0 +1,99 @@
+package directory
+
+import (
+	"capline/internal/proto/ident"
+)
+
+// A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
+// restore forgets none of it. Exactly one field is set.
+//
+// A restore may give a lost name or number out again, so facts know an account only by the hash of its first token.
+type Fact struct {
+	Account *AccountFact `json:"account,omitempty"`
+	Machine *MachineFact `json:"machine,omitempty"`
+	Merge   []ident.Hash `json:"merge,omitempty"`
+}
+
+// An AccountFact is an account as it stood.
+type AccountFact struct {
+	Role  Role       `json:"role"`
+	Name  string     `json:"name"`
+	First ident.Hash `json:"first"`
+	Ruling
+	// Token is the hash that took the place of First, at version Reissued.
+	Token    ident.Hash `json:"token,omitzero"`
+	Reissued uint64     `json:"reissued,omitempty"`
+}
+
+// A MachineFact is a machine whose standing has been set. Others need none, because they enroll again by themselves.
+type MachineFact struct {
+	Owner ident.Hash `json:"owner"`
+	Key   ident.Hash `json:"key"`
+	Ruling
+}
+
+// A Ruling is a standing, and the version that set it.
+type Ruling struct {
+	Standing Standing `json:"standing,omitempty"`
+	Changed  uint64   `json:"changed,omitempty"`
+}
+
+// Facts returns what the register gained after a version, or all of it for zero. Accounts come before what refers to them.
+// It shares no memory with the state.
+func (s *State) Facts(since uint64) (facts []Fact) {
+	for role := range roleCount {
+		for i := range s.accounts[role] {
+			a := &s.accounts[role][i]
+			if since > 0 && max(a.Made, a.Changed, a.Reissued) <= since {
+				continue
+			}
+			fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}}
+			if a.Reissued > 0 {
+				fact.Token, fact.Reissued = a.Hash, a.Reissued
+			}
+			facts = append(facts, Fact{Account: fact})
+		}
+	}
+	for i := range s.machines {
+		if m := &s.machines[i]; m.Changed > since {
+			facts = append(facts, Fact{Machine: &MachineFact{s.account(Owner, uint32(m.Enrollment)).first(), m.Key, Ruling{m.Standing, m.Changed}}})
+		}
+	}
+	for _, record := range s.MergeLog {
+		if record.Version > since {
+			merge := make([]ident.Hash, len(record.Enrollments))
+			for i, e := range record.Enrollments {
+				merge[i] = s.account(Owner, uint32(e)).first()
+			}
+			facts = append(facts, Fact{Merge: merge})
+		}
+	}
+	return facts
+}
+
+// LastFact returns the last version that gave the register something to keep.
+func (s *State) LastFact() uint64 {
+	last := max(s.Barring, s.Reissuing)
+	for _, accounts := range s.accounts {
+		if len(accounts) > 0 {
+			last = max(last, accounts[len(accounts)-1].Made)
+		}
+	}
+	if len(s.MergeLog) > 0 {
+		last = max(last, s.MergeLog[len(s.MergeLog)-1].Version)
+	}
+	return last
+}
+
+// Saved tells that the blob store has confirmed every fact up to a version.
+type Saved struct {
+	Version uint64 `json:"version"`
+}
+
+func (s *State) saved(c *Saved) Outcome {
+	s.Registered = max(s.Registered, min(c.Version, s.Latest))
+	return Outcome{}
+}
+
+// LastSaved returns the version up to which a restore can forget no fact.
+func (s *State) LastSaved() uint64 { return s.Registered }

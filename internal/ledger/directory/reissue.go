@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"capline/internal/proto/ident"
+)
+
+// Reissue gives a customer or an operator a new token in place of its present one.
+type Reissue struct {
+	// By is the operator, or zero for someone who holds the cluster secret.
+	By uint32 `json:"by"`
+	// Seen is the version that the operator had seen. A replay cannot bring back a token that was replaced in turn.
+	Seen uint64     `json:"seen"`
+	Role Role       `json:"role"`
+	Name string     `json:"name"`
+	Hash ident.Hash `json:"hash"`
+}
+
+func (s *State) reissue(c *Reissue) Outcome {
+	if c.Role != Customer && c.Role != Operator {
+		return refuse(ErrInvalid, "only a customer's or an operator's token can be reissued: for an owner, invite a new name and merge the two")
+	}
+	if err := s.Admit(Operator, c.By); c.By != 0 && err != nil {
+		return Outcome{Err: err}
+	}
+	ids, err := s.Find(c.Role, []string{c.Name}, c.Seen)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	account := s.account(c.Role, ids[0])
+	_, taken := s.byHash[c.Hash]
+	switch {
+	case account.Standing.final():
+		return refuse(ErrConflict, "the %s %q is %s, which is final: it must be invited anew", c.Role, c.Name, account.Standing)
+	case account.Hash == c.Hash:
+	case account.Reissued > c.Seen:
+		return refuse(ErrConflict, "the token of %s %q was reissued after this call was made: repeat it if need be", c.Role, c.Name)
+	case taken:
+		return refuse(ErrConflict, "the new token for %q has been used before", c.Name)
+	default:
+		s.setToken(accountRef{c.Role, ids[0]}, c.Hash, s.nextVersion())
+	}
+	return Outcome{Version: account.Reissued}
+}
+
+func (s *State) setToken(ref accountRef, hash ident.Hash, version uint64) {
+	account := s.account(ref.role, ref.id)
+	if account.Reissued == 0 {
+		account.First = account.Hash
+	} else if account.Hash != account.First {
+		delete(s.byHash, account.Hash)
+	}
+	account.Hash, account.Reissued, s.byHash[hash] = hash, version, ref
+	s.Reissuing = max(s.Reissuing, version)
+}
+
+// first returns the hash of the token that the account was made with.
+func (a *Account) first() ident.Hash {
+	if a.Reissued > 0 {
+		return a.First
+	}
+	return a.Hash
+}

@@ -1,0 +1,41 @@
+package directory
+
+import (
+	"slices"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// A Copy is what a backup has of one shard.
+type Copy struct {
+	Version uint64
+	Jobs    []ident.Job
+}
+
+// Restart fits a directory from a backup to its shards' copies, which must know no merge or job that it does not.
+// A job that its shard's copy lacks is Lost: it may have dealt since, so it must never open again.
+// What was decided after the backup comes later, by Inherit.
+func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
+	s.Placement, s.Inheriting = l, true
+	s.Followers.Applied = make([]uint64, len(l.Groups))
+	for shard := range s.Followers.Applied {
+		s.Followers.Applied[shard] = copies[ident.Shard(shard)].Version
+	}
+	if ahead := slices.Max(s.Followers.Applied); ahead > s.Latest {
+		s.Latest = ahead
+		// The next update must overwrite what that shard heard from a later directory than this one.
+		s.Restated = s.nextPressingVersion()
+		s.Barring = s.Restated
+	}
+	for i := range s.Bindings {
+		if j := &s.Bindings[i]; j.Place == Live && !slices.Contains(copies[j.Shard].Jobs, j.Order.ID) {
+			s.move(j, Lost)
+		}
+		s.Bindings[i].Order.WrappedSecret = nil
+	}
+	s.nextPressingVersion()
+}
+
+// WaiveRegister lets a restored directory open with whatever is left of the register, even if that is nothing.
+func (s *State) WaiveRegister() { s.Waived = true }

@@ -1,0 +1,171 @@
+package directory
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"capline/internal/base/codec"
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+)
+
+const snapshotMagic = "CLDIRECT"
+
+var errSnapshot = errors.New("the directory's snapshot is malformed")
+
+// Snapshot captures the state, and returns a function that writes it while later commands are applied.
+func (s *State) Snapshot() func(io.Writer) error {
+	frozen := State{header: s.header, machines: slices.Clone(s.machines)}
+	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
+	for role := range roleCount {
+		frozen.accounts[role] = slices.Clone(s.accounts[role])
+	}
+	return frozen.write
+}
+
+// snapshotVersion is 2 once a restore or a reissue has left something that a reader of version 1 would drop.
+func (s *State) snapshotVersion() uint8 {
+	if s.Inheriting || s.Inherited > 0 || s.Reissuing > 0 {
+		return 2
+	}
+	return 1
+}
+
+func (s *State) write(w io.Writer) error {
+	header, err := json.Marshal(s.header)
+	if err != nil {
+		return err
+	}
+	version := s.snapshotVersion()
+	data := codec.AppendBytes(append([]byte(snapshotMagic), version), header)
+	for _, accounts := range s.accounts {
+		data = codec.AppendLen(data, len(accounts))
+		for _, a := range accounts {
+			data = append(codec.AppendBytes(data, []byte(a.Name)), a.Hash[:]...)
+			for _, v := range [...]uint64{uint64(a.Standing), a.Made, a.Changed, uint64(a.Presence), a.SinceMs, a.Attended} {
+				data = codec.AppendUint(data, v)
+			}
+			if version >= 2 {
+				if data = codec.AppendUint(data, a.Reissued); a.Reissued > 0 {
+					data = append(data, a.First[:]...)
+				}
+			}
+		}
+	}
+	data = codec.AppendLen(data, len(s.machines))
+	for _, m := range s.machines {
+		data = append(data, m.Key[:]...)
+		for _, v := range [...]uint64{uint64(m.Enrollment), uint64(m.Standing), m.Made, m.Changed} {
+			data = codec.AppendUint(data, v)
+		}
+	}
+	_, err = w.Write(data)
+	return err
+}
+
+// Restore replaces the state with what a snapshot wrote. After an error the state is as it was.
+func (s *State) Restore(from io.Reader) error {
+	data, err := io.ReadAll(from)
+	if err != nil {
+		return err
+	}
+	data, ours := bytes.CutPrefix(data, []byte(snapshotMagic))
+	if !ours {
+		return errors.New("this is not a snapshot of the directory")
+	}
+	r := codec.NewReader(data)
+	version := codec.Uint[uint8](&r)
+	if version < 1 || version > newestVersion {
+		return fmt.Errorf("the directory's snapshot has version %d, and this program reads up to version %d", version, newestVersion)
+	}
+	var read State
+	if err := json.Unmarshal(r.Bytes(len(data)), &read.header); err != nil {
+		return errSnapshot
+	}
+	for role := range roleCount {
+		read.accounts[role] = readTable(&r, func(r *codec.Reader) Account { return readAccount(r, version) })
+	}
+	read.machines = readTable(&r, readMachine)
+	if r.Done() != nil || !read.consistent() {
+		return errSnapshot
+	}
+	read.index()
+	*s = read
+	return nil
+}
+
+func readTable[T any](r *codec.Reader, readRow func(*codec.Reader) T) []T {
+	var table []T
+	for n := r.Len(int(ident.MaxMachine)); n > 0 && r.Err() == nil; n-- {
+		table = append(table, readRow(r))
+	}
+	return table
+}
+
+func readAccount(r *codec.Reader, version uint8) Account {
+	a := Account{Name: string(r.Bytes(MaxName))}
+	r.Fill(a.Hash[:])
+	a.Standing, a.Made, a.Changed = codec.Uint[Standing](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
+	a.Presence, a.SinceMs, a.Attended = codec.Uint[roster.Presence](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
+	if version >= 2 {
+		if a.Reissued = codec.Uint[uint64](r); a.Reissued > 0 {
+			r.Fill(a.First[:])
+		}
+	}
+	if a.Standing > Revoked || a.Presence > roster.Reachable {
+		r.Fail()
+	}
+	return a
+}
+
+func readMachine(r *codec.Reader) Machine {
+	var m Machine
+	r.Fill(m.Key[:])
+	m.Enrollment, m.Standing = codec.Uint[ident.Enrollment](r), codec.Uint[Standing](r)
+	m.Made, m.Changed = codec.Uint[uint64](r), codec.Uint[uint64](r)
+	if m.Standing >= standingCount {
+		r.Fail()
+	}
+	return m
+}
+
+// consistent reports whether every number in the state refers to something in it.
+func (s *State) consistent() bool {
+	unknown := func(e ident.Enrollment) bool { return s.account(Owner, uint32(e)) == nil }
+	return (s.Placement.Groups == nil || s.Placement.Validate() == nil) &&
+		!slices.ContainsFunc(s.machines, func(m Machine) bool { return unknown(m.Enrollment) }) &&
+		!slices.ContainsFunc(s.MergeLog, func(m MergeRecord) bool {
+			return len(m.Enrollments) < 2 || slices.ContainsFunc(m.Enrollments, unknown)
+		}) &&
+		!slices.ContainsFunc(s.Bindings, func(j Job) bool {
+			return s.account(Customer, j.Customer) == nil || j.Place > Deleted || (j.Place == Archived) != (j.Archive != nil)
+		})
+}
+
+// index builds the derived part of the state.
+func (s *State) index() {
+	s.byHash = make(map[ident.Hash]accountRef, len(s.accounts[Owner]))
+	for role := range roleCount {
+		s.byName[role] = make(map[string]uint32, len(s.accounts[role]))
+		for i, account := range s.accounts[role] {
+			ref := accountRef{role, uint32(i + 1)}
+			s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref
+		}
+	}
+	s.byKey = make(map[machineKey]ident.Machine, len(s.machines))
+	for i, machine := range s.machines {
+		s.byKey[machineKey{machine.Enrollment, machine.Key}] = ident.Machine(i + 1)
+		s.account(Owner, uint32(machine.Enrollment)).Machines++
+	}
+	for _, record := range s.MergeLog {
+		s.owners.Merge(record.Enrollments)
+	}
+	s.byJob, s.shardLoad = map[ident.Job]int{}, map[ident.Shard]uint64{}
+	for i := range s.Bindings {
+		s.indexJob(i)
+	}
+}

@@ -1,0 +1,100 @@
+// Package directory is the replicated record of what changes slowly: accounts, machines, merges,
+// the cluster's layout, and which shard has which job.
+//
+// It is pure. It has no I/O, clock, goroutine or dependence on map order. Each change takes the next
+// version, and shards follow by asking for an Update from the version that they have applied.
+package directory
+
+import (
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// A State is one replica's directory.
+type State struct {
+	header
+	// accounts and machines are numbered from 1, by their place in these tables.
+	accounts [roleCount][]Account
+	machines []Machine
+
+	// The rest is derived, and is not in a snapshot. byHash has each account's first token as well as its present one.
+	byHash    map[ident.Hash]accountRef
+	byName    [roleCount]map[string]uint32
+	byKey     map[machineKey]ident.Machine
+	byJob     map[ident.Job]int
+	owners    roster.Roster
+	liveJobs  int
+	shardLoad map[ident.Shard]uint64
+}
+
+// A header is the small part of the state, which a snapshot holds as JSON.
+type header struct {
+	Latest uint64 `json:"version"`
+	// Pressing is the last version that someone waits for shards to apply. Presence may lag, but not this.
+	Pressing uint64 `json:"pressing"`
+	// Barring and Attending are the last versions that changed a standing and a presence.
+	Barring   uint64 `json:"barring"`
+	Attending uint64 `json:"attending"`
+	// Reissuing is the last version that replaced a token, and Registered the last whose facts the blob store has.
+	Reissuing  uint64 `json:"reissuing,omitempty"`
+	Registered uint64 `json:"registered,omitempty"`
+	// Inheriting holds from a restore until the register has been read, which version Inherited completed.
+	Inheriting bool   `json:"inheriting,omitempty"`
+	Inherited  uint64 `json:"inherited,omitempty"`
+	// Waived tells, while Inheriting, that the operator has given up whatever the register has lost.
+	Waived bool `json:"waived,omitempty"`
+	// Restated is the version at which a restore found a shard that knew more than this directory.
+	Restated uint64 `json:"restated,omitempty"`
+
+	Placement layout.Layout `json:"layout"`
+	Followers Followers     `json:"followers"`
+	MergeLog  []MergeRecord `json:"merges"`
+	Bindings  []Job         `json:"jobs"`
+}
+
+// New returns an empty directory, for a replica that is about to restore a snapshot.
+func New() *State {
+	s := &State{}
+	s.index()
+	return s
+}
+
+// Found returns the first state of a cluster, with an operator named "admin" and,
+// unless its hash is zero, a customer named "default".
+func Found(l layout.Layout, operator, customer ident.Hash) *State {
+	s := New()
+	s.Placement = l
+	s.addAccount(Operator, Account{Name: "admin", Hash: operator})
+	if customer != (ident.Hash{}) {
+		s.addAccount(Customer, Account{Name: "default", Hash: customer})
+	}
+	return s
+}
+
+// Version counts the changes so far.
+func (s *State) Version() uint64 { return s.Latest }
+
+// Layout returns the cluster's layout.
+func (s *State) Layout() layout.Layout { return s.Placement }
+
+func (s *State) nextVersion() uint64 {
+	s.Latest++
+	return s.Latest
+}
+
+func (s *State) nextPressingVersion() uint64 {
+	s.Pressing = s.nextVersion()
+	return s.Pressing
+}
+
+func (s *State) setLayout(l layout.Layout) Outcome {
+	if l.Version != s.Placement.Version+1 {
+		return refuse(ErrConflict, "the cluster's layout changed meanwhile: try again")
+	}
+	if err := l.Validate(); err != nil {
+		return refuse(ErrInvalid, "%v", err)
+	}
+	s.Placement = l
+	return Outcome{}
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/store"
+)
+
+const groupPrefix = "group-"
+
+// ErrExists is returned by Create if the folder already holds the group.
+var ErrExists = store.ErrExists
+
+func groupPath(dir string, group GroupID) string {
+	return filepath.Join(dir, fmt.Sprint(groupPrefix, group))
+}
+
+// Create writes a new group's first state, before the group is opened. Call it on
+// every first member, with the same members and the same initial bytes: what a
+// machine's Snapshot wrote, or nil to start from the machine given to Open.
+//
+// Nothing else starts a group. To add one to a running cluster, call Create only
+// while a fresh read of another group says that it is being made, and give it work
+// only after that has ended. A late Create then leaves merely an old disk.
+func Create(dir string, group GroupID, members []Member, initial io.Reader) error {
+	folder, err := store.MakeDir(groupPath(dir, group))
+	if err == nil {
+		err = store.Create(folder, members, initial)
+	}
+	if err != nil {
+		return fmt.Errorf("create group %d: %w", group, err)
+	}
+	return nil
+}
+
+// Groups lists the groups that have a folder in dir, in order.
+func Groups(dir string) ([]GroupID, error) {
+	names, err := store.Dir(dir).List()
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	var groups []GroupID
+	for _, name := range names {
+		digits, ok := strings.CutPrefix(name, groupPrefix)
+		if n, err := strconv.ParseUint(digits, 10, 32); ok && err == nil {
+			groups = append(groups, GroupID(n))
+		}
+	}
+	slices.Sort(groups)
+	return groups, err
+}
+
+// Salvage loads into machine all that a stopped node's disk holds. It is only for
+// restoring a group that has lost its majority: the state may be old, and may end
+// with commands that were never confirmed.
+func Salvage[T any](dir string, group GroupID, machine Machine[T]) error {
+	if err := core.Salvage(store.Dir(groupPath(dir, group)), machine); err != nil {
+		return fmt.Errorf("salvage group %d: %w", group, err)
+	}
+	return nil
+}

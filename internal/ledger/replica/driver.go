@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+
+	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/wire"
+)
+
+// driver carries out what a Group's replica asks for.
+type driver[T any] struct{ *Group[T] }
+
+func (d driver[T]) Send(to Member, m *wire.Message) { d.host.send(to, m) }
+
+func (d driver[T]) SendSnapshot(to Member, m *wire.Message, file *store.SnapshotFile) {
+	if !d.host.enlist() {
+		_ = file.Close() // only read
+		return
+	}
+	go func() {
+		defer d.host.workers.Done()
+		err := errors.Join(d.host.sendSnapshot(to, m, file), file.Close())
+		d.locked(func() { d.replica.SnapshotSent(to.Node, err) })
+	}()
+}
+
+func (d driver[T]) Run(lane core.Lane, job core.Job) { d.lanes[lane].add(job) }
+
+func (d driver[T]) LeaderChanged(leader Member) {
+	close(d.leadership.Swap(&leadership{leader: leader, changed: make(chan struct{})}).changed)
+}
+
+func (d driver[T]) Failed(err error) { d.host.fail(err) }
+
+func (g *Group[T]) run(lane core.Lane, job core.Job) {
+	var then func()
+	if lane == core.MachineLane {
+		g.Inspect(func() { then = job() })
+	} else {
+		then = job()
+	}
+	if then != nil {
+		g.locked(func() { g.replica.Do(then) })
+	}
+}
+
+func (g *Group[T]) tick(count int64)        { g.locked(func() { g.replica.Tick(count) }) }
+func (g *Group[T]) receive(m *wire.Message) { g.locked(func() { g.replica.Receive(m) }) }
+func (g *Group[T]) peerClosed(node NodeID)  { g.locked(func() { g.replica.PeerClosed(node) }) }
+
+func (g *Group[T]) receiveSnapshot(m *wire.Message, stream io.Reader) error {
+	if !g.receiving.TryLock() {
+		return errors.New("another snapshot is arriving")
+	}
+	defer g.receiving.Unlock()
+	var accepted bool
+	if g.locked(func() { accepted = g.replica.Accepts(m) }); !accepted {
+		return errors.New("the snapshot was not meant for this boot of the replica")
+	}
+	snapshot, err := store.ReadSnapshot(stream)
+	if err != nil {
+		return err
+	}
+	saved, err := snapshot.Save(g.folder, "received")
+	if _, ownDisk := errors.AsType[*fs.PathError](err); ownDisk {
+		g.locked(func() { g.replica.Fail(err) })
+	}
+	if err == nil {
+		g.locked(func() { g.replica.ReceiveSnapshot(m, saved) })
+	}
+	return err
+}
+
+func (g *Group[T]) handOver(ctx context.Context) {
+	g.locked(g.replica.Retire)
+	// If time runs out, the others elect a leader as after a crash.
+	_ = g.pursue(ctx, func() (bool, error) { return g.replica.HandOver(), nil })
+}
+
+func (g *Group[T]) stop() error {
+	g.locked(g.replica.Stop)
+	g.receiving.Lock() // never unlocked: nothing more may arrive in the folder
+	for _, lane := range g.lanes {
+		lane.finish()
+	}
+	return g.replica.Close()
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"context"
+	crand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/store"
+)
+
+// Group is this node's replica of one group. Its methods are safe for concurrent use.
+type Group[T any] struct {
+	host   *Host
+	id     GroupID
+	folder store.FS
+
+	// mu guards replica. No goroutine owns it: whoever has a proposal, a message or
+	// a finished job steps it, which saves two handoffs on the path of each entry.
+	mu      sync.Mutex
+	replica *core.Replica[T]
+
+	lanes [core.Lanes]*lane
+	// machineMu is held while a job of the machine's lane runs.
+	machineMu sync.Mutex
+	// receiving is held while a snapshot arrives.
+	receiving sync.Mutex
+
+	leadership atomic.Pointer[leadership]
+}
+
+type leadership struct {
+	leader  Member
+	changed chan struct{}
+}
+
+// Open starts this node's replica of a group, whether its folder is current, old,
+// damaged or missing. It restores machine, which must be new, from the folder, and
+// returns without waiting for peers. seeds are whom to ask if the folder names no
+// members, or only ones that have left.
+func Open[T any](host *Host, group GroupID, machine Machine[T], seeds []Member) (*Group[T], error) {
+	if err := host.reserve(group, nil); err != nil {
+		return nil, err
+	}
+	g := &Group[T]{host: host, id: group}
+	if err := g.load(machine, seeds); err != nil {
+		host.release(group, nil)
+		return nil, fmt.Errorf("open group %d in %s: %w", group, host.config.Dir, err)
+	}
+	for i := range g.lanes {
+		g.lanes[i] = startLane(func(job core.Job) { g.run(core.Lane(i), job) })
+	}
+	host.release(group, g)
+	g.tick(0)
+	return g, nil
+}
+
+func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
+	config := g.host.config
+	if g.folder, err = store.MakeDir(groupPath(config.Dir, g.id)); err != nil {
+		return err
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // never fails
+	g.leadership.Store(&leadership{changed: make(chan struct{})})
+	g.replica, err = core.New(core.Config{
+		Group: g.id, Node: config.Node, Seeds: slices.Clone(seeds), FS: g.folder, Rand: rand.New(rand.NewChaCha8(seed)),
+		Logger: config.Logger.With("group", g.id), Limits: g.host.limits, SnapshotTurn: &g.host.snapshotTurn,
+	}, machine, driver[T]{g})
+	return err
+}
+
+// Propose appends a copy of command to the log, and calls done exactly once.
+//
+// On success done runs right after the command's Apply and before the next, so it
+// may read the machine; a linearizable read is simply a proposal. It should be
+// quick, and may propose again. A refusal may call done before Propose returns.
+// The errors are *NotLeaderError, ErrOverloaded, ErrCommandSize and ErrOutcomeUnknown.
+func (g *Group[T]) Propose(command []byte, done func(Applied[T], error)) {
+	if err := g.propose(command, done); err != nil {
+		done(Applied[T]{}, err)
+	}
+}
+
+func (g *Group[T]) propose(command []byte, done func(Applied[T], error)) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.replica.Propose(command, done)
+}
+
+// Inspect runs read between applies, and waits for it. The state may be out of
+// date, even on the leader. It must not be called from Apply or from a done.
+func (g *Group[T]) Inspect(read func()) {
+	g.machineMu.Lock()
+	defer g.machineMu.Unlock()
+	read()
+}
+
+// Leader returns the leader as far as this replica knows, whose Node is zero if it
+// knows none, and a channel that is closed when that changes.
+func (g *Group[T]) Leader() (leader Member, changed <-chan struct{}) {
+	now := g.leadership.Load()
+	return now.leader, now.changed
+}
+
+// IsLeader reports whether this replica takes proposals.
+func (g *Group[T]) IsLeader() bool { return g.leadership.Load().leader.Node == g.host.config.Node }
+
+// Status describes this replica.
+func (g *Group[T]) Status() (status Status) {
+	g.locked(func() { status = g.replica.Status() })
+	return status
+}
+
+// PreferLeader names the node that should lead whenever it is fit to, or none if
+// node is zero. Call it on every replica.
+func (g *Group[T]) PreferLeader(node NodeID) { g.locked(func() { g.replica.PreferLeader(node) }) }
+
+// RequestSnapshot asks for a snapshot soon, as after the state has shrunk.
+func (g *Group[T]) RequestSnapshot() { g.locked(g.replica.RequestSnapshot) }
+
+// TransferLeadership, on the leader, returns once node leads. A preferred leader
+// will take the lead back.
+func (g *Group[T]) TransferLeadership(ctx context.Context, node NodeID) error {
+	return g.pursue(ctx, func() (bool, error) { return g.replica.TransferLeadership(node) })
+}
+
+// AddMember, on the leader, adds a learner and returns once it has caught up and
+// become a voter. The node must open the group. For a member, it changes the
+// address. After an error it is safe to call again, on any leader.
+func (g *Group[T]) AddMember(ctx context.Context, member Member) error {
+	return g.pursue(ctx, func() (bool, error) { return g.replica.AddMember(member) })
+}
+
+// RemoveMember, on the leader, removes a voter or learner. Asked to remove itself,
+// the leader hands over and returns a *NotLeaderError. Replace a dead node by
+// removing it first: while it is a voter, a restarted replica may wait for it.
+func (g *Group[T]) RemoveMember(ctx context.Context, node NodeID) error {
+	return g.pursue(ctx, func() (bool, error) { return g.replica.RemoveMember(node) })
+}
+
+// pursue repeats step until it is done or fails.
+func (g *Group[T]) pursue(ctx context.Context, step func() (done bool, err error)) error {
+	for {
+		_, changed := g.Leader()
+		var done bool
+		var err error
+		if g.locked(func() { done, err = step() }); done || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-changed:
+		case <-time.After(core.TickInterval):
+		}
+	}
+}
+
+func (g *Group[T]) locked(f func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f()
+}

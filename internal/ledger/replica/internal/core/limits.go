@@ -1,0 +1,71 @@
+package core
+
+import (
+	"time"
+
+	"capline/internal/ledger/replica/internal/store"
+)
+
+// TickInterval is how often the driver calls Tick. A starved driver should skip
+// ticks, not make them up: time in which it could not listen is not silence.
+const TickInterval = 25 * time.Millisecond
+
+type ticks int64
+
+const second = ticks(time.Second / TickInterval)
+
+// Timing. It decides how long a failure stalls a group, and never what is safe.
+const (
+	heartbeatEvery = second / 10
+	probeEvery     = second / 10
+	// A follower gives up on a silent leader a little before it campaigns, so that
+	// the others have too by the time that they are asked.
+	forgetAfter   = 750 * second / 1000
+	campaignAfter = 825 * second / 1000
+	// rankStep separates the campaigns of successive voters.
+	rankStep = second / 10
+	// pollAgainAfter and electAgainAfter, and up to as much again at random, are
+	// the waits after an unanswered pre-vote and after a split election.
+	pollAgainAfter  = second / 4
+	electAgainAfter = 4 * second / 10
+	// orphanAfter is how long a former leader waits to see its proposals commit.
+	orphanAfter = second / 2
+	// settleFor is how long a preferred leader must be fit before it takes over.
+	settleFor = second
+	// keepLogFor lets a follower that was briefly away catch up from the log that a
+	// snapshot has replaced. One that is being fed may extend it to keepLogAtMost.
+	keepLogFor    = 10 * second
+	keepLogAtMost = 120 * second
+	// A changed state is snapshotted after refreshAfter, or a second for every
+	// refreshRate bytes of the last snapshot, so that a shrunken one frees its disk.
+	refreshAfter = 60 * second
+	refreshRate  = 2 << 20
+)
+
+// Bounds on queues.
+const (
+	maxMessageBytes     = 1 << 20
+	maxInflightMessages = 1024
+	maxInflightBytes    = 8 << 20
+	maxApplyingBytes    = 4 << 20
+	maxUnappliedBytes   = 32 << 20
+	maxHeldBytes        = 16 << 20
+	maxWaiting          = 8192
+	maxWriteBytes       = 4 << 20
+	// nearBytes is how far behind a replica may be and still count as caught up.
+	nearBytes = 4 << 20
+	// logPerSnapshot is how many times the snapshot's size the log may grow.
+	logPerSnapshot = 2
+)
+
+// Limits are the sizes that a simulation shrinks to reach rare paths quickly.
+type Limits struct {
+	store.Sizes
+	// MinLog is how far the log may grow however small the snapshot is.
+	MinLog int64
+	// KeepLog is whether to wait before dropping the log that a snapshot replaces.
+	KeepLog bool
+}
+
+// DefaultLimits are those of a real node.
+var DefaultLimits = Limits{Sizes: store.Sizes{Segment: 16 << 20, Cache: 8 << 20}, MinLog: 64 << 20, KeepLog: true}

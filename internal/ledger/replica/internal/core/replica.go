@@ -1,0 +1,220 @@
+// Package core is one replica of one group: Raft, recovery, elections, snapshots
+// and membership. It has no goroutines, clock, sockets or unseeded randomness.
+// A driver calls a Replica's methods one at a time and carries out its requests.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+
+	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/wire"
+)
+
+// Lane is a queue of slow work. Jobs of one lane run in order, one at a time.
+type Lane int
+
+// The lanes.
+const (
+	LogLane      Lane = iota // writes the log
+	MachineLane              // calls the machine and the proposers
+	SnapshotLane             // writes snapshots and removes files
+	Lanes                    // the number of lanes
+)
+
+// Job is slow work, which may run beside the Replica's methods. If it returns a
+// function, the driver passes that to Replica.Do.
+type Job func() (then func())
+
+// Driver is the world as a Replica sees it. No method may block or call back.
+type Driver interface {
+	// Send may lose, delay or reorder the message.
+	Send(to wire.Member, m *wire.Message)
+	// SendSnapshot delivers m and the file to the peer's ReceiveSnapshot, closes
+	// the file and calls SnapshotSent.
+	SendSnapshot(to wire.Member, m *wire.Message, file *store.SnapshotFile)
+	Run(lane Lane, job Job)
+	// LeaderChanged announces the leader; its Node is zero if none is known.
+	LeaderChanged(leader wire.Member)
+	// Failed announces that the Replica has stopped because of its disk or machine.
+	Failed(err error)
+}
+
+// Config configures a Replica.
+type Config struct {
+	Group wire.GroupID
+	Node  wire.NodeID
+	// Seeds are whom to ask while the disk names no members.
+	Seeds []wire.Member
+	FS    store.FS
+	// Rand must be seeded afresh for every boot.
+	Rand   *rand.Rand
+	Logger *slog.Logger
+	Limits Limits
+	// SnapshotTurn is shared by a host's replicas, and set while one is snapshotting.
+	SnapshotTurn *atomic.Bool
+}
+
+// Replica is one node's part in one group.
+type Replica[T any] struct {
+	config  Config
+	driver  Driver
+	applier *applier[T]
+	boot    uint64
+	now     ticks
+	stopped atomic.Bool // read by a snapshot in progress
+
+	// raft is nil until the replica is admitted.
+	raft *raft.RawNode
+	soft raft.SoftState
+	hard store.HardState
+	log  *store.Log
+	// active is the membership that Raft runs with. known is the newest that is
+	// committed, which may have been learnt from a peer.
+	active, known wire.Membership
+	peers         map[wire.NodeID]*peer
+	// leader is what the driver was last told.
+	leader wire.NodeID
+	// handed is the last entry given to the machine's lane, and applied the index
+	// of the last that it has finished.
+	handed   wire.Position
+	applied  uint64
+	retiring bool
+	// tickedAt is the last index at a leader's previous tick.
+	tickedAt uint64
+
+	recovery  recovery
+	election  election
+	writes    writes
+	proposals proposals[T]
+	snapshots snapshots
+}
+
+// New loads the folder, restores the machine from it, and returns a replica that
+// starts to recover at its first Tick.
+func New[T any](config Config, machine Machine[T], driver Driver) (*Replica[T], error) {
+	disk, err := store.Load(config.FS, config.Limits.Sizes)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica[T]{
+		config: config, driver: driver, applier: &applier[T]{machine: machine}, boot: config.Rand.Uint64() | 1,
+		hard: disk.Hard, log: disk.Log, active: disk.Snapshot.Membership, known: disk.Snapshot.Membership,
+		peers: map[wire.NodeID]*peer{}, handed: disk.Snapshot.Position, applied: disk.Snapshot.Index,
+		recovery:  recovery{lost: disk.Lost},
+		writes:    writes{writer: disk.Writer, durable: disk.Log.Last()},
+		snapshots: snapshots{current: disk.Snapshot, compactTo: disk.Snapshot.Index, compactAt: keepLogFor, sending: map[wire.NodeID]bool{}},
+	}
+	r.learnCommittedChanges()
+	if disk.Lost != "" {
+		config.Logger.Warn("replica needs its data from peers", "because", disk.Lost)
+	}
+	return r, r.applier.restoreFrom(config.FS, disk.Snapshot)
+}
+
+// fault carries a disk error out of Raft's Storage, which may only panic.
+type fault struct{ error }
+
+// Do runs f and then acts on all that it made ready. Once the replica has
+// stopped, it does nothing.
+func (r *Replica[T]) Do(f func()) {
+	if r.stopped.Load() {
+		return
+	}
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case fault:
+			r.Stop()
+			r.driver.Failed(fmt.Errorf("group %d stopped: %w; mend or replace the disk and restart this node, and it will catch up from its peers",
+				r.config.Group, cause.error))
+		default:
+			panic(cause)
+		}
+	}()
+	f()
+	r.flush()
+}
+
+// check stops the replica if err is not nil. It may be called only under Do.
+func check(err error) {
+	if err != nil {
+		panic(fault{err})
+	}
+}
+
+// Fail stops the replica because of an error of its disk that the driver met.
+func (r *Replica[T]) Fail(err error) { r.Do(func() { check(err) }) }
+
+// Tick tells the replica that TickInterval has passed. count is how many ticks the
+// host has made, so that all its groups' heartbeats can share a packet.
+func (r *Replica[T]) Tick(count int64) {
+	r.Do(func() {
+		r.tickRecovery()
+		r.now++
+		if r.raft != nil {
+			r.tickElection(ticks(count)%heartbeatEvery == 0)
+			r.tickProposals()
+			r.tickSnapshots()
+		}
+	})
+}
+
+// Stop fails every waiting proposal and ends all activity. The driver should then
+// finish the jobs that it holds, and call Close.
+func (r *Replica[T]) Stop() {
+	if r.stopped.Swap(true) {
+		return
+	}
+	r.announceLeader(0)
+	r.abandonProposals()
+	r.refuseHeld()
+	r.endSnapshotTurn()
+}
+
+// Close closes the log.
+func (r *Replica[T]) Close() error { return r.writes.writer.Close() }
+
+// Salvage loads into machine all that a folder holds, changing nothing on disk. It
+// goes past the stored commit index, which lags behind what callers were told.
+func Salvage[T any](fs store.FS, machine Machine[T]) error {
+	disk, err := store.Read(fs, DefaultLimits.Sizes)
+	if err != nil {
+		return err
+	}
+	if disk.Snapshot.Index == 0 {
+		return errors.New("nothing can be salvaged here, as " + disk.Lost + ": try another node's disk")
+	}
+	a := applier[T]{machine: machine}
+	if err := a.restoreFrom(fs, disk.Snapshot); err != nil {
+		return err
+	}
+	for next := disk.Snapshot.Index + 1; next <= disk.Log.Last().Index; {
+		entries, err := disk.Log.Entries(next, disk.Log.Last().Index+1, maxMessageBytes)
+		if err != nil {
+			return err
+		}
+		a.apply(entries, nil)
+		next += uint64(len(entries))
+	}
+	return nil
+}
+
+// stoppable makes a long snapshot end soon after its replica does.
+type stoppable struct {
+	io.Writer
+	stopped *atomic.Bool
+}
+
+func (w stoppable) Write(p []byte) (int, error) {
+	if w.stopped.Load() {
+		return 0, errors.New("the replica has stopped")
+	}
+	return w.Writer.Write(p)
+}

@@ -1,0 +1,63 @@
+// Package replica replicates state machines with Raft, and keeps every committed
+// command even when a node comes back with an old, damaged or empty disk.
+//
+// A process has one [Host], which carries any number of groups. [Create] makes a
+// group, once. [Open] starts this node's replica of it, on every boot.
+//
+// A replica cannot tell that its disk is old, so it distrusts every boot. It
+// stays silent until its peers have told it a term and a log position that cover
+// whatever it may have promised before. model/recovery.pml states the rule.
+//
+// This package is only the goroutines and sockets. The logic is in internal/core
+// and internal/store, which package replicasim runs under a seeded simulation.
+package replica
+
+import (
+	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/wire"
+)
+
+type (
+	// NodeID names a ledger node. Zero means no node.
+	NodeID = wire.NodeID
+	// GroupID names a replicated group.
+	GroupID = wire.GroupID
+	// Member is a node that holds a replica, and where its peers reach it.
+	Member = wire.Member
+	// Machine is the deterministic state machine that a group replicates.
+	Machine[T any] = core.Machine[T]
+	// Applied is the outcome of applying a committed entry. Nothing outside this
+	// package can construct a valid one.
+	Applied[T any] = core.Applied[T]
+	// NotLeaderError says that a command was not applied and never will be, and
+	// where to send it.
+	NotLeaderError = core.NotLeaderError
+	// Status describes one replica.
+	Status = core.Status
+	// MemberStatus describes a member as one replica sees it.
+	MemberStatus = core.MemberStatus
+	// Role is what a replica does in its group at present.
+	Role = core.Role
+)
+
+// The roles of a replica.
+const (
+	Recovering = core.Recovering
+	CatchingUp = core.CatchingUp
+	Learner    = core.Learner
+	Follower   = core.Follower
+	Candidate  = core.Candidate
+	Leader     = core.Leader
+	Outside    = core.Outside
+	Stopped    = core.Stopped
+)
+
+// MaxCommand is the size of the largest command, in bytes.
+const MaxCommand = core.MaxCommand
+
+// Errors of a proposal. Only after ErrOutcomeUnknown may the command take effect.
+var (
+	ErrOverloaded     = core.ErrOverloaded
+	ErrOutcomeUnknown = core.ErrOutcomeUnknown
+	ErrCommandSize    = core.ErrCommandSize
+)

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/pki"
+)
+
+// A Method is one kind of call, with request Q and reply R.
+type Method[Q, R any] struct {
+	Name string
+	// Roles may make the call.
+	Roles []Role
+	// Dated calls quote the Moment at which they were made, which costs one more round trip.
+	Dated bool
+}
+
+// None is the request or reply of a call that needs none.
+type None struct{}
+
+// Call makes the call, and repeats it through other addresses until it is answered,
+// ctx ends or the caller's Patience runs out.
+func (m Method[Q, R]) Call(ctx context.Context, c *Caller, request Q) (R, error) {
+	var reply R
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, Errorf(Invalid, "the request cannot be sent: %v", err)
+	}
+	call := Call{Method: m.Name, Token: c.token.Secret, Body: body}
+	if m.Dated {
+		who, err := WhoAmI.Call(ctx, c, None{})
+		if err != nil {
+			return reply, err
+		}
+		call.Seen = who.Now
+	}
+	err = c.do(ctx, call, &reply)
+	return reply, err
+}
+
+const (
+	// DefaultPatience outlasts an election, and a restart of every server.
+	DefaultPatience = 60 * time.Second
+	// firstTimeout is longer than a ledger waits before it answers Unavailable. It doubles for slow links.
+	firstTimeout = 8 * time.Second
+	maxTimeout   = 2 * time.Minute
+	firstBackoff = 20 * time.Millisecond
+	maxBackoff   = time.Second
+)
+
+// A Caller makes calls under one token. It is safe for concurrent use.
+type Caller struct {
+	// Patience is how long a call goes on starting new attempts. Set it before the first call.
+	Patience time.Duration
+
+	token  Token
+	client *http.Client
+	// current counts the addresses given up on, so that all calls stay with one that works.
+	current atomic.Uint32
+}
+
+// NewCaller returns a Caller that reaches the placers in the token.
+func NewCaller(token Token) *Caller {
+	return NewCallerWith(token, token.Cluster.CA.Client().HTTP(pki.Placer))
+}
+
+// NewCallerWith returns a Caller that uses the given client, which many Callers may share.
+func NewCallerWith(token Token, client *http.Client) *Caller {
+	c := &Caller{Patience: DefaultPatience, token: token, client: client}
+	c.current.Store(rand.Uint32N(1 << 16))
+	return c
+}
+
+// Token returns the caller's token.
+func (c *Caller) Token() Token { return c.token }
+
+// HTTP returns the client that reaches the token's addresses, for uploads.
+func (c *Caller) HTTP() *http.Client { return c.client }
+
+// Close closes idle connections. The Caller stays usable.
+func (c *Caller) Close() { c.client.CloseIdleConnections() }
+
+func (c *Caller) do(ctx context.Context, call Call, reply any) error {
+	if len(c.token.Addrs) == 0 {
+		return Errorf(Invalid, "the token names no address to connect to: ask the operator for another")
+	}
+	sealed, key, err := SealCall(c.token.Cluster.Envelope, call)
+	if err != nil {
+		return err
+	}
+	if len(sealed) > MaxCall {
+		return Errorf(Invalid, "the call has %d bytes, and the limit is %d: send less at a time", len(sealed), MaxCall)
+	}
+	start, timeout := time.Now(), firstTimeout
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		turn, began := c.current.Load(), time.Now()
+		answer, err := c.post(ctx, c.token.Addrs[int(turn)%len(c.token.Addrs)], sealed, timeout)
+		if err == nil {
+			err = key.Open(answer, reply)
+		}
+		if code := CodeOf(err); err == nil || code != "" && code != Unavailable {
+			return err
+		}
+		if time.Since(began) >= timeout {
+			timeout = min(2*timeout, maxTimeout)
+		}
+		c.current.CompareAndSwap(turn, turn+1)
+		unanswered := Errorf(Unavailable, "the cluster has not completed the call, which is safe to repeat: %v", err)
+		if time.Since(start) >= c.Patience {
+			return unanswered
+		}
+		if !sleep.For(ctx, backoff/2+rand.N(backoff)) {
+			return fmt.Errorf("%w (%w)", unanswered, ctx.Err())
+		}
+	}
+}
+
+func (c *Caller) post(ctx context.Context, addr string, sealed []byte, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+CallPath, bytes.NewReader(sealed))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		// These words are not authenticated, so they are quoted and never end the call.
+		words, _ := io.ReadAll(io.LimitReader(response.Body, 300))
+		return nil, fmt.Errorf("%s answered %d %q", addr, response.StatusCode, bytes.TrimSpace(words))
+	}
+	return io.ReadAll(io.LimitReader(response.Body, MaxReply))
+}

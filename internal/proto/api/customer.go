@@ -1,0 +1,138 @@
+package api
+
+import (
+	"encoding/json"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+var (
+	customers = []Role{Customer}
+	operators = []Role{Operator}
+	// Operators watch and stop every job, but get neither its results nor its seed's proof.
+	watchers = []Role{Customer, Operator}
+)
+
+// Calls about jobs. To a customer, another customer's job does not exist.
+var (
+	WhoAmI = Method[None, Who]{Name: "whoami", Roles: []Role{Owner, Customer, Operator}}
+	// Plan weighs the terms against the owners seen in the last day.
+	Plan = Method[job.Terms, job.Plan]{Name: "plan", Roles: watchers}
+	// Prepare gives a ticket to upload under, and changes nothing.
+	Prepare = Method[PrepareRequest, Prepared]{Name: "prepare", Roles: customers}
+	// Submit answers once the job is open. A repeat gives the same job.
+	Submit    = Method[SubmitRequest, JobStatus]{Name: "submit", Roles: customers}
+	Jobs      = Method[JobsRequest, JobList]{Name: "jobs", Roles: watchers}
+	Status    = Method[JobRef, JobStatus]{Name: "status", Roles: watchers}
+	Exposures = Method[ExposuresRequest, ExposureList]{Name: "exposures", Roles: watchers}
+	Results   = Method[ResultsRequest, ResultsPage]{Name: "results", Roles: customers}
+	// Cancel leaves a job that has already ended as it is.
+	Cancel = Method[JobRef, JobStatus]{Name: "cancel", Roles: watchers, Dated: true}
+	Resume = Method[ResumeRequest, JobStatus]{Name: "resume", Roles: customers}
+	// Delete ends the job if need be, and removes its input, results and transcript. Its ID is never free again.
+	Delete     = Method[JobRef, None]{Name: "delete", Roles: customers, Dated: true}
+	Transcript = Method[JobRef, TranscriptHead]{Name: "transcript", Roles: customers}
+	Records    = Method[RecordsRequest, RecordsPage]{Name: "records", Roles: customers}
+)
+
+// Who describes the holder of a token.
+type Who struct {
+	Role Role   `json:"role"`
+	Name string `json:"name"`
+	Now  Moment `json:"now"`
+	// Attest is the cluster's attest.Public, whose AttestPin is in the token.
+	Attest json.RawMessage `json:"attest"`
+}
+
+// A PrepareRequest shows the job's secret, so that nobody can get a ticket for another's job.
+type PrepareRequest struct {
+	Secret Secret `json:"secret"`
+}
+
+// Prepared is leave to upload a job.
+type Prepared struct {
+	Job    ident.Job `json:"job"`
+	Ticket string    `json:"ticket"`
+	// Incarnation goes in the manifest.
+	Incarnation ident.Hash `json:"incarnation"`
+	// Submitted is the hash of the job's manifest if the job exists already, and then there is no ticket.
+	Submitted ident.Hash `json:"submitted,omitzero"`
+}
+
+// A SubmitRequest opens a job whose packs, module and manifest are uploaded.
+type SubmitRequest struct {
+	Secret   Secret     `json:"secret"`
+	Manifest ident.Hash `json:"manifest"`
+	// Name is an optional label, which the operator can see.
+	Name string `json:"name,omitempty"`
+}
+
+// A JobRef names a job.
+type JobRef struct {
+	Job ident.Job `json:"job"`
+}
+
+// A JobStatus is where a job stands, counting every merge acknowledged before the call, even if the job had ended.
+type JobStatus struct {
+	ID       ident.Job   `json:"id"`
+	Name     string      `json:"name,omitempty"`
+	Customer string      `json:"customer"`
+	Shard    ident.Shard `json:"shard"`
+	Manifest ident.Hash  `json:"manifest"`
+	Archived bool        `json:"archived,omitempty"`
+	job.Status
+	// Names has the name of every enrollment in Overruns.
+	Names map[ident.Enrollment]string `json:"names,omitempty"`
+	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.
+	Problem string `json:"problem,omitempty"`
+}
+
+// MaxJobsPage is the most jobs in a JobList.
+const MaxJobsPage = 1000
+
+// A JobsRequest asks for a page of the caller's jobs, oldest first.
+type JobsRequest struct {
+	// Skip is the Next of the page before.
+	Skip int `json:"skip,omitempty"`
+}
+
+// A JobList is a page of jobs. Next is zero on the last.
+type JobList struct {
+	Jobs []JobStatus `json:"jobs"`
+	Next int         `json:"next,omitempty"`
+}
+
+// An ExposuresRequest asks for the Top most exposed owners, or all if that is zero.
+type ExposuresRequest struct {
+	Job ident.Job `json:"job"`
+	Top int       `json:"top,omitempty"`
+}
+
+// An ExposureList has the largest exposure first.
+type ExposureList struct {
+	Cap       uint32         `json:"cap_groups"`
+	Limit     uint32         `json:"limit"`
+	Owners    int            `json:"owners"`
+	Exposures []job.Exposure `json:"exposures"`
+	// Names is given to operators, for the first MaxPage owners.
+	Names map[ident.Enrollment]string `json:"names,omitempty"`
+}
+
+// A ResumeRequest answers the hold whose job.Status.Notice it quotes.
+type ResumeRequest struct {
+	Job    ident.Job `json:"job"`
+	Notice uint32    `json:"notice"`
+}
+
+// A TranscriptHead is a signed checkpoint of a job's transcript so far, and all else that an audit needs but the records.
+type TranscriptHead struct {
+	Checkpoint []byte `json:"checkpoint"`
+	// Records is how many records the checkpoint covers.
+	Records int `json:"records"`
+	// Proof is the VRF's proof of the job's seed.
+	Proof    []byte `json:"proof"`
+	Manifest []byte `json:"manifest"`
+	// Attest is the cluster's attest.Public, whose AttestPin is in the token.
+	Attest json.RawMessage `json:"attest"`
+}

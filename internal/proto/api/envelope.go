@@ -1,0 +1,148 @@
+package api
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"capline/internal/base/must"
+	"capline/internal/proto/ident"
+)
+
+// How calls travel over HTTP. A placer relays the body and the status as they are.
+// Status 200 carries a sealed reply, and any other means that the call should go elsewhere.
+const (
+	CallPath = "/v1/call"
+	// ClientHeader is set by the placer to the IP address that the call came from. It feeds only hints.
+	ClientHeader = "X-Forwarded-For"
+	// MaxCall and MaxReply bound the sealed bodies.
+	MaxCall  = 2 << 20
+	MaxReply = 64 << 20
+)
+
+const (
+	envelopeVersion = 1
+	envelopeInfo    = "capline call 1"
+	replyContext    = "capline reply"
+	encapsulated    = 32
+)
+
+const (
+	replyValue byte = iota
+	replyError
+)
+
+var kem = hpke.DHKEM(ecdh.X25519())
+
+// ErrEnvelope reports a call or reply that does not open.
+var ErrEnvelope = errors.New("the message is damaged, of another version, or meant for another cluster")
+
+// EnvelopeKey derives an HPKE key pair from a secret seed.
+func EnvelopeKey(seed [32]byte) hpke.PrivateKey { return must.Get(kem.DeriveKeyPair(seed[:])) }
+
+// EnvelopePublic gives the public half in the form that Identity holds.
+func EnvelopePublic(key hpke.PrivateKey) ident.Hash { return ident.Hash(key.PublicKey().Bytes()) }
+
+// A Call is what an envelope holds.
+type Call struct {
+	Method string `json:"method"`
+	Token  Secret `json:"token"`
+	// Seen is sent with methods whose replay could otherwise do harm later.
+	Seen Moment          `json:"seen,omitzero"`
+	Body json.RawMessage `json:"body"`
+}
+
+// A Moment is a point in the directory's history. A call that quotes one cannot touch what was made or changed after it.
+type Moment struct {
+	Incarnation ident.Hash `json:"incarnation"`
+	Version     uint64     `json:"version"`
+}
+
+// A ReplyKey seals and opens the replies to one call. Only the caller and the ledger can derive it.
+type ReplyKey struct{ aead cipher.AEAD }
+
+// A replayed call is answered again under the same key, so the nonce must be random.
+func newReplyKey(export func(string, int) ([]byte, error)) ReplyKey {
+	return ReplyKey{must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(must.Get(export(replyContext, 32))))))}
+}
+
+// SealCall seals a call to the cluster's public key.
+func SealCall(to ident.Hash, call Call) ([]byte, ReplyKey, error) {
+	plaintext, err := json.Marshal(call)
+	if err != nil {
+		return nil, ReplyKey{}, err
+	}
+	enc, sender, err := hpke.NewSender(must.Get(kem.NewPublicKey(to[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(envelopeInfo))
+	if err != nil {
+		return nil, ReplyKey{}, fmt.Errorf("the token's cluster key is unusable: %w", err)
+	}
+	return slices.Concat([]byte{envelopeVersion}, enc, must.Get(sender.Seal(nil, plaintext))), newReplyKey(sender.Export), nil
+}
+
+// OpenCall reverses SealCall.
+func OpenCall(key hpke.PrivateKey, sealed []byte) (Call, ReplyKey, error) {
+	if len(sealed) < 1+encapsulated || sealed[0] != envelopeVersion {
+		return Call{}, ReplyKey{}, ErrEnvelope
+	}
+	enc, ciphertext := slices.Clip(sealed[1:1+encapsulated]), sealed[1+encapsulated:]
+	recipient, err := hpke.NewRecipient(enc, key, hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(envelopeInfo))
+	if err != nil {
+		return Call{}, ReplyKey{}, ErrEnvelope
+	}
+	var call Call
+	plaintext, err := recipient.Open(nil, ciphertext)
+	if err != nil || json.Unmarshal(plaintext, &call) != nil {
+		return Call{}, ReplyKey{}, ErrEnvelope
+	}
+	return call, newReplyKey(recipient.Export), nil
+}
+
+// Seal seals a reply, or the error if there is one. An error that is not an Error travels as Unavailable.
+// Replies are JSON, except bulky ones that have a binary form.
+func (k ReplyKey) Seal(reply any, failure error) []byte {
+	var plaintext []byte
+	if failure == nil {
+		if bulky, ok := reply.(encoding.BinaryMarshaler); ok {
+			plaintext, failure = bulky.MarshalBinary()
+		} else {
+			plaintext, failure = json.Marshal(reply)
+		}
+	}
+	kind := replyValue
+	if failure != nil {
+		refusal := Error{Code: CodeOf(failure), Message: failure.Error()}
+		if refusal.Code == "" {
+			refusal.Code = Unavailable
+		}
+		kind, plaintext = replyError, must.Get(json.Marshal(refusal))
+	}
+	return k.aead.Seal([]byte{kind}, nil, plaintext, []byte{kind})
+}
+
+// Open decodes a reply into a pointer, or returns the Error that the ledger sent.
+func (k ReplyKey) Open(sealed []byte, reply any) error {
+	if len(sealed) == 0 {
+		return ErrEnvelope
+	}
+	plaintext, err := k.aead.Open(nil, nil, sealed[1:], sealed[:1])
+	if err != nil {
+		return ErrEnvelope
+	}
+	if sealed[0] == replyError {
+		var refusal Error
+		if err := json.Unmarshal(plaintext, &refusal); err != nil {
+			return err
+		}
+		return &refusal
+	}
+	if bulky, ok := reply.(encoding.BinaryUnmarshaler); ok {
+		return bulky.UnmarshalBinary(plaintext)
+	}
+	return json.Unmarshal(plaintext, reply)
+}

@@ -1,0 +1,255 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// Limits on operators' calls.
+const (
+	// MaxBatch is the most names or machines in one call.
+	MaxBatch = 5000
+	// MaxPage is the most accounts, machines, merges or hints in one reply.
+	MaxPage = 10_000
+)
+
+// Calls by which an operator runs the fleet.
+var (
+	// Invite makes all of the accounts or none. Use Caller.Invite. It is dated because a restore may forget a revocation.
+	Invite   = Method[InviteRequest, InviteReply]{Name: "invite", Roles: operators, Dated: true}
+	Accounts = Method[AccountsRequest, AccountList]{Name: "accounts", Roles: operators}
+	Machines = Method[MachinesRequest, MachineList]{Name: "machines", Roles: operators}
+	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys, and a restore would keep the change.
+	SetStanding = Method[StandingRequest, None]{Name: "standing", Roles: operators, Dated: true}
+	// Reissue replaces a customer's or an operator's token. Use Caller.Reissue.
+	Reissue = Method[ReissueRequest, None]{Name: "reissue", Roles: operators, Dated: true}
+	// Merge may answer while the merge is pending. Repeat it until it is acknowledged.
+	Merge  = Method[MergeRequest, MergeReply]{Name: "merge", Roles: operators, Dated: true}
+	Merges = Method[None, MergeList]{Name: "merges", Roles: operators}
+	Hints  = Method[None, HintList]{Name: "hints", Roles: operators}
+	Fleet  = Method[None, FleetSummary]{Name: "fleet", Roles: operators}
+)
+
+// A Standing says whether an account or a machine may take part.
+type Standing string
+
+// The standings. Revoked is final, and so is Left, which a machine chooses itself.
+const (
+	Active    Standing = "active"
+	Suspended Standing = "suspended"
+	Revoked   Standing = "revoked"
+	Left      Standing = "left"
+)
+
+// An InviteRequest names new accounts of one role. A name is never used twice in a role.
+type InviteRequest struct {
+	Role     Role      `json:"role"`
+	Invitees []Invitee `json:"invitees"`
+}
+
+// An Invitee is a name and the hash of its token's secret.
+type Invitee struct {
+	Name string     `json:"name"`
+	Hash ident.Hash `json:"hash"`
+}
+
+// An InviteReply numbers the accounts, in the order asked. An owner's number is its enrollment.
+type InviteReply struct {
+	IDs []uint32 `json:"ids"`
+}
+
+// An Invitation is a new account and its token, of which no other copy exists.
+type Invitation struct {
+	Name string
+	// Enrollment is set for owners.
+	Enrollment ident.Enrollment
+	Token      Token
+}
+
+// Invite makes accounts, MaxBatch to a call. Their tokens have the caller's own addresses.
+// With an error it returns those that were made before it.
+func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invitation, error) {
+	var made []Invitation
+	for batch := range slices.Chunk(names, MaxBatch) {
+		request, invitations := InviteRequest{Role: role}, make([]Invitation, len(batch))
+		for i, name := range batch {
+			token := Token{Role: role, Secret: NewSecret(), Cluster: c.token.Cluster, Addrs: c.token.Addrs}
+			invitations[i] = Invitation{Name: name, Token: token}
+			request.Invitees = append(request.Invitees, Invitee{Name: name, Hash: token.Secret.Hash()})
+		}
+		reply, err := Invite.Call(ctx, c, request)
+		if err != nil {
+			return made, err
+		}
+		if role == Owner {
+			for i, id := range reply.IDs {
+				invitations[i].Enrollment = ident.Enrollment(id)
+			}
+		}
+		made = append(made, invitations...)
+	}
+	return made, nil
+}
+
+// A ReissueRequest names an account, and the hash of its new token's secret.
+type ReissueRequest struct {
+	Role Role `json:"role"`
+	Invitee
+}
+
+// Reissued returns t with a fresh secret, once send has made that the named account's.
+// If the error's code is Unavailable the token is returned as well, because it may have replaced the old one.
+func (t Token) Reissued(name string, send func(Token, ReissueRequest) error) (Token, error) {
+	t.Secret = NewSecret()
+	err := send(t, ReissueRequest{t.Role, Invitee{name, t.Secret.Hash()}})
+	if err != nil && CodeOf(err) != Unavailable {
+		return Token{}, err
+	}
+	return t, err
+}
+
+// Reissue replaces the token of a customer or an operator, which keeps all that it has. It returns what Reissued does.
+func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
+	return Token{Role: role, Cluster: c.token.Cluster, Addrs: c.token.Addrs}.Reissued(name, func(token Token, request ReissueRequest) error {
+		_, err := Reissue.Call(ctx, c, request)
+		if CodeOf(err) == Unauthorized && role == Operator {
+			// An attempt that went unanswered may have replaced the caller's own token.
+			renewed := NewCallerWith(token, c.client)
+			renewed.Patience = c.Patience
+			_, err = Reissue.Call(ctx, renewed, request)
+		}
+		return err
+	})
+}
+
+// An AccountsRequest asks for a page of one role's accounts. After is the Next of the page before.
+type AccountsRequest struct {
+	Role  Role   `json:"role"`
+	After uint32 `json:"after,omitempty"`
+}
+
+// An AccountList is a page of accounts. Next is zero on the last.
+type AccountList struct {
+	Accounts []Account `json:"accounts"`
+	Next     uint32    `json:"next,omitempty"`
+}
+
+// An Account is the holder of one token. The last three fields are for owners.
+type Account struct {
+	ID       uint32   `json:"id"`
+	Name     string   `json:"name"`
+	Standing Standing `json:"standing"`
+	Machines int      `json:"machines,omitempty"`
+	// Presence is "reachable", "seen" (in the last day) or "absent".
+	Presence string `json:"presence,omitempty"`
+	// MergedInto names the first enrollment of this one's owner, if that is another.
+	MergedInto string `json:"merged_into,omitempty"`
+}
+
+// A MachinesRequest asks for a page of machines, of one enrollment if Owner names it.
+type MachinesRequest struct {
+	Owner string        `json:"owner,omitempty"`
+	After ident.Machine `json:"after,omitempty"`
+}
+
+// A MachineList is a page of machines. Next is zero on the last.
+type MachineList struct {
+	Machines []Machine     `json:"machines"`
+	Next     ident.Machine `json:"next,omitempty"`
+}
+
+// A Machine is one enrolled agent.
+type Machine struct {
+	ID       ident.Machine `json:"id"`
+	Owner    string        `json:"owner"`
+	Standing Standing      `json:"standing"`
+	// Online tells that the directory's present leader has heard from it within lost_after.
+	Online bool `json:"online"`
+}
+
+// A StandingRequest changes the named accounts of a role, or else machines: all of them or none.
+// An owner's name stands for every enrollment merged with it.
+type StandingRequest struct {
+	Standing Standing        `json:"standing"`
+	Role     Role            `json:"role,omitempty"`
+	Names    []string        `json:"names,omitempty"`
+	Machines []ident.Machine `json:"machines,omitempty"`
+}
+
+// A MergeRequest declares enrollments to be one owner, for good. A dry run changes nothing.
+type MergeRequest struct {
+	Names  []string `json:"names"`
+	DryRun bool     `json:"dry_run,omitempty"`
+}
+
+// A MergeReply describes the owner that a merge makes.
+type MergeReply struct {
+	// Names are all of its enrollments, those of earlier merges too. It is known by the first.
+	Names []string `json:"names"`
+	// Acknowledged tells that every shard has applied the merge, and that a restore would keep it.
+	// Until then, Pending lists the shards that have not, and Unsaved tells that the blob store has yet to confirm it.
+	Acknowledged bool          `json:"acknowledged"`
+	Pending      []ident.Shard `json:"pending,omitempty"`
+	Unsaved      bool          `json:"unsaved,omitempty"`
+	// Effects, in a dry run, lists the jobs that these enrollments have read any of.
+	Effects []JobEffect `json:"effects,omitempty"`
+}
+
+// A JobEffect is what a merge would do to one job.
+type JobEffect struct {
+	Job      ident.Job `json:"job"`
+	Name     string    `json:"name,omitempty"`
+	Customer string    `json:"customer"`
+	State    job.State `json:"state"`
+	job.MergeEffect
+	// Problem is set if the job could not be read, and then its effect is unknown.
+	Problem string `json:"problem,omitempty"`
+}
+
+// A MergeList has the latest MaxPage merges, oldest first.
+type MergeList struct {
+	Merges []MergeRecord `json:"merges"`
+}
+
+// A MergeRecord is one merge as the operator gave it.
+type MergeRecord struct {
+	Names        []string `json:"names"`
+	Acknowledged bool     `json:"acknowledged"`
+}
+
+// A HintList has what the directory's present leader has noticed.
+type HintList struct {
+	Hints []Hint `json:"hints"`
+}
+
+// The kinds of hint.
+const (
+	SharedAddress  = "shared_address"
+	ClonedIdentity = "cloned_identity"
+)
+
+// A Hint is a reason to look into whether enrollments are one owner. It never merges them.
+type Hint struct {
+	Kind string `json:"kind"`
+	// Detail says what was seen.
+	Detail string   `json:"detail"`
+	Names  []string `json:"names"`
+}
+
+// A FleetSummary counts the fleet. Owners are enrollments after merges.
+type FleetSummary struct {
+	Enrollments     int `json:"enrollments"`
+	Owners          int `json:"owners"`
+	OwnersSeen      int `json:"owners_seen"`
+	OwnersReachable int `json:"owners_reachable"`
+	// Barred counts enrollments that are suspended or revoked.
+	Barred         int `json:"barred"`
+	Machines       int `json:"machines"`
+	MachinesOnline int `json:"machines_online"`
+	Customers      int `json:"customers"`
+	Merges         int `json:"merges"`
+	MergesPending  int `json:"merges_pending"`
+}

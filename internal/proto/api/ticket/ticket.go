@@ -1,0 +1,47 @@
+// Package ticket lets a placer tell, with no secret and no call, that the ledger allows an upload for a job.
+package ticket
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"capline/internal/proto/ident"
+)
+
+// Lifetime is how long a ticket lasts. An upload that takes longer asks for another.
+const Lifetime = 24 * time.Hour
+
+const (
+	magic    = "capline ticket 1"
+	jobAt    = len(magic)
+	expiryAt = jobAt + len(ident.Job{})
+	signedAt = expiryAt + 8
+)
+
+// The reasons to refuse a ticket.
+var (
+	ErrInvalid = errors.New("the upload ticket is not from this cluster: prepare the job again")
+	ErrExpired = errors.New("the upload ticket has expired: prepare the job again")
+)
+
+// Issue returns a ticket for the job, in a form that fits an HTTP header.
+func Issue(key ed25519.PrivateKey, job ident.Job, now time.Time) string {
+	claim := binary.BigEndian.AppendUint64(append([]byte(magic), job[:]...), uint64(now.Add(Lifetime).Unix()))
+	return base64.RawURLEncoding.EncodeToString(append(claim, ed25519.Sign(key, claim)...))
+}
+
+// Verify returns the job that a ticket is for.
+func Verify(key ed25519.PublicKey, text string, now time.Time) (ident.Job, error) {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(raw) != signedAt+ed25519.SignatureSize || string(raw[:jobAt]) != magic ||
+		len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, raw[:signedAt], raw[signedAt:]) {
+		return ident.Job{}, ErrInvalid
+	}
+	if now.Unix() > int64(binary.BigEndian.Uint64(raw[expiryAt:])) {
+		return ident.Job{}, ErrExpired
+	}
+	return ident.Job(raw[jobAt:expiryAt]), nil
+}

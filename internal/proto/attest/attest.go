@@ -1,0 +1,144 @@
+// Package attest makes and checks the ledger's two proofs: that a job's seed follows from its manifest,
+// and that a transcript is the one that the ledger stands by.
+package attest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/ecvrf"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"capline/internal/proto/ident"
+)
+
+// Public holds the keys that check a cluster's proofs. They are fixed when the cluster is made, before any manifest.
+type Public struct {
+	// VRF is an RFC 9381 ECVRF-EDWARDS25519-SHA512-ELL2 public key.
+	VRF []byte `json:"vrf"`
+	// Checkpoint is a signed-note verifier key.
+	Checkpoint string `json:"checkpoint"`
+}
+
+// A Signer makes a cluster's proofs.
+type Signer struct {
+	vrf    ed25519.PrivateKey
+	notes  note.Signer
+	public Public
+}
+
+// NewSigner derives both keys from a secret seed.
+func NewSigner(seed [32]byte) *Signer {
+	vrfSeed := sha256.Sum256(append(seed[:], "vrf"...))
+	noteSeed := sha256.Sum256(append(seed[:], "checkpoint"...))
+	signerKey, verifierKey, err := note.GenerateKey(bytes.NewReader(noteSeed[:]), "capline")
+	if err != nil {
+		panic(err) // the reader holds a whole seed
+	}
+	notes, err := note.NewSigner(signerKey)
+	if err != nil {
+		panic(err) // the key was just generated
+	}
+	vrf := ed25519.NewKeyFromSeed(vrfSeed[:])
+	return &Signer{vrf, notes, Public{VRF: vrf.Public().(ed25519.PublicKey), Checkpoint: verifierKey}}
+}
+
+// Public returns the keys that check this signer's proofs.
+func (s *Signer) Public() Public { return s.public }
+
+// Seed returns the one seed that a manifest can have, and the proof of that. The proof reveals the seed.
+func (s *Signer) Seed(manifest ident.Hash) (seed ident.Hash, proof []byte) {
+	proof = ecvrf.Prove(s.vrf, manifest[:])
+	output, err := ecvrf.ProofToHash(proof)
+	if err != nil {
+		panic(err) // the proof was just made
+	}
+	return ident.Hash(output), proof
+}
+
+// VerifySeed returns the seed that the proof establishes for the manifest.
+func (p Public) VerifySeed(manifest ident.Hash, proof []byte) (ident.Hash, error) {
+	output, err := p.verifyVRF(manifest[:], proof)
+	if err != nil {
+		return ident.Hash{}, err
+	}
+	return ident.Hash(output), nil
+}
+
+func (p Public) verifyVRF(input, proof []byte) ([]byte, error) {
+	if len(p.VRF) == ed25519.PublicKeySize && len(proof) == ecvrf.ProofSize {
+		if ok, output := ecvrf.Verify(p.VRF, proof, input); ok {
+			return output, nil
+		}
+	}
+	return nil, errors.New("the seed's proof does not hold for this manifest under the cluster's key")
+}
+
+// Checkpoint returns a signed note that commits the ledger to these records as the start of the job's transcript.
+func (s *Signer) Checkpoint(job ident.Job, records [][]byte) ([]byte, error) {
+	text, err := checkpointText(job, records)
+	if err != nil {
+		return nil, err
+	}
+	return note.Sign(&note.Note{Text: text}, s.notes)
+}
+
+// ErrContradicted reports a genuine checkpoint of the job that the records do not bear out.
+var ErrContradicted = errors.New("the transcript contradicts the checkpoint")
+
+// VerifyCheckpoint checks that the ledger signed the checkpoint, and that the records begin with those that it covers.
+// It returns how many those are.
+func (p Public) VerifyCheckpoint(checkpoint []byte, job ident.Job, records [][]byte) (int, error) {
+	verifier, err := note.NewVerifier(p.Checkpoint)
+	if err != nil {
+		return 0, fmt.Errorf("the cluster's checkpoint key: %w", err)
+	}
+	signed, err := note.Open(checkpoint, note.VerifierList(verifier))
+	if err != nil {
+		return 0, fmt.Errorf("the checkpoint is not signed by this cluster: %w", err)
+	}
+	rest, ours := strings.CutPrefix(signed.Text, origin(job))
+	var size int
+	if _, err := fmt.Sscanln(rest, &size); !ours || err != nil || size < 0 {
+		return 0, fmt.Errorf("the checkpoint is not one of job %v", job)
+	}
+	if size > len(records) {
+		return 0, fmt.Errorf("%w: it covers %d records, and there are only %d", ErrContradicted, size, len(records))
+	}
+	text, err := checkpointText(job, records[:size])
+	if err != nil {
+		return 0, err
+	}
+	if text != signed.Text {
+		return 0, fmt.Errorf("%w: the first %d records are not those that it covers", ErrContradicted, size)
+	}
+	return size, nil
+}
+
+func origin(job ident.Job) string { return "capline transcript v1 " + job.String() + "\n" }
+
+// checkpointText is the origin, the number of records, and their RFC 6962 root hash, a line each.
+func checkpointText(job ident.Job, records [][]byte) (string, error) {
+	var stored []tlog.Hash
+	reader := tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+		hashes := make([]tlog.Hash, len(indexes))
+		for i, index := range indexes {
+			hashes[i] = stored[index]
+		}
+		return hashes, nil
+	})
+	for n, record := range records {
+		hashes, err := tlog.StoredHashes(int64(n), record, reader)
+		if err != nil {
+			return "", err
+		}
+		stored = append(stored, hashes...)
+	}
+	root, err := tlog.TreeHash(int64(len(records)), reader)
+	return fmt.Sprintf("%s%d\n%v\n", origin(job), len(records), root), err
+}

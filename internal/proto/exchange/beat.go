@@ -1,0 +1,63 @@
+package exchange
+
+import (
+	"time"
+
+	"capline/internal/base/codec"
+)
+
+// BeatEvery is about how often a machine tells the directory, as shard 0, that it is there.
+const BeatEvery = 15 * time.Second
+
+// A Beat is a machine's heartbeat.
+type Beat struct {
+	// Token comes from the last BeatReply, and is zero before any. It shows that the beat is no replay.
+	Token uint64
+	// Instance is drawn at random when the agent starts. Two that alternate reveal a cloned identity.
+	Instance uint64
+}
+
+// Append appends the beat's encoding to dst.
+func (b Beat) Append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(dst, b.Token), b.Instance)
+}
+
+// Decode reads what Append wrote.
+func (b *Beat) Decode(data []byte) error {
+	r := codec.NewReader(data)
+	*b = Beat{Token: codec.Uint[uint64](&r), Instance: codec.Uint[uint64](&r)}
+	return r.Done()
+}
+
+// A Bar is what keeps a machine from getting keys.
+type Bar uint8
+
+// The bars, from least to most. A suspended machine goes on beating, and so learns when it may work again.
+const (
+	NotBarred Bar = iota
+	Suspended
+	Revoked
+)
+
+// A BeatReply answers a Beat.
+type BeatReply struct {
+	Token uint64
+	// Again tells that the beat's token was stale. The machine beats once more with this one, without waiting.
+	Again bool
+	Bar   Bar
+}
+
+// Append appends the reply's encoding to dst.
+func (p BeatReply) Append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar)
+}
+
+// Decode reads what Append wrote.
+func (p *BeatReply) Decode(data []byte) error {
+	r := codec.NewReader(data)
+	*p = BeatReply{Token: codec.Uint[uint64](&r), Again: r.Bool(), Bar: codec.Uint[Bar](&r)}
+	if p.Bar > Revoked {
+		r.Fail()
+	}
+	return r.Done()
+}

@@ -1,0 +1,40 @@
+// Package feed is what the directory tells the shards: changes to the fleet, and jobs to open and drop.
+package feed
+
+import (
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// An Update brings one shard from one version of the directory to a later one. A shard applies it whole,
+// in the order of the fields, so a job opens with every merge that the directory knew.
+// It ignores an update that starts after its version or ends before it. One with no changes still shows
+// that the directory is in touch.
+type Update struct {
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+	// Enrollments and Machines give the present standing of those that changed after From.
+	Enrollments []Enrollment `json:"enrollments,omitempty"`
+	Machines    []Machine    `json:"machines,omitempty"`
+	// Merges are the directory's merges from number FirstMerge on, counting from zero.
+	FirstMerge int            `json:"first_merge,omitempty"`
+	Merges     []roster.Merge `json:"merges,omitempty"`
+	// Open lists the jobs bound to this shard after From, and Drop those archived or deleted after From.
+	Open []job.Order `json:"open,omitempty"`
+	Drop []ident.Job `json:"drop,omitempty"`
+}
+
+// An Enrollment is the standing of one enrollment.
+type Enrollment struct {
+	ID       ident.Enrollment `json:"id"`
+	Presence roster.Presence  `json:"presence,omitempty"`
+	// Barred is true while it is suspended or revoked.
+	Barred bool `json:"barred,omitempty"`
+}
+
+// A Machine is the standing of a machine that has been suspended or revoked at some time.
+type Machine struct {
+	ID     ident.Machine `json:"id"`
+	Barred bool          `json:"barred,omitempty"`
+}

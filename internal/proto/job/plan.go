@@ -1,0 +1,60 @@
+package job
+
+import "fmt"
+
+// A Plan says whether a fleet is enough for a job, before anything is uploaded.
+type Plan struct {
+	// Refusal is set if no fleet could run the job.
+	Refusal string `json:"refusal,omitempty"`
+	// Reads is how many groups all owners read together in a clean run.
+	Reads  uint64 `json:"reads"`
+	Owners int    `json:"owners"`
+	// OwnersNeeded is the least that is enough, and OwnersMissing how far the fleet is from that.
+	OwnersNeeded  int `json:"owners_needed"`
+	OwnersMissing int `json:"owners_missing"`
+	// OwnersForMargin is how many it takes to keep the merge margin. Zero means that no number would.
+	OwnersForMargin int `json:"owners_for_margin"`
+	// Limit is the most that one owner would be dealt.
+	Limit uint32 `json:"limit"`
+}
+
+// Plan works out what a fleet of so many owners can do for the job.
+func (t Terms) Plan(owners int) Plan {
+	plan := Plan{Refusal: t.Refusal(), Reads: uint64(t.ReadsPerGroup()) * uint64(t.Groups), Owners: owners}
+	if plan.Refusal != "" {
+		return plan
+	}
+	plan.OwnersNeeded = t.EnoughOwners(t.HighestLimit())
+	plan.OwnersMissing = max(0, plan.OwnersNeeded-owners)
+	plan.Limit = t.HighestLimit()
+	if first := t.FirstLimit(); first > 0 {
+		if plan.OwnersForMargin = t.EnoughOwners(first); owners >= plan.OwnersForMargin {
+			plan.Limit = first
+		}
+	}
+	return plan
+}
+
+// EnoughOwners is the fleet that finishes a clean run whatever order its machines ask in.
+//
+// A group waits for a reader only when every owner is either full or one of its k-1 other readers.
+// So with k-1 owners more than the reads can fill, no group ever waits. An owner whose limit is
+// the whole job is never full, and then k owners will do.
+func (t Terms) EnoughOwners(limit uint32) int {
+	k := t.ReadsPerGroup()
+	if limit >= t.Groups {
+		return k
+	}
+	return OwnersFor(int64(k)*int64(t.Groups), limit) + k - 1
+}
+
+// OwnersFor is how many owners it takes to make so many reads under a limit.
+func OwnersFor(reads int64, limit uint32) int {
+	return int((reads + int64(limit) - 1) / int64(limit))
+}
+
+// Shortfall says in numbers why the fleet is too small.
+func (p Plan) Shortfall() string {
+	return fmt.Sprintf("the job needs %d reads at no more than %d groups an owner, which takes %d owners; %d were seen in the last day, so %d more must enroll",
+		p.Reads, p.Limit, p.OwnersNeeded, p.Owners, p.OwnersMissing)
+}

@@ -1,0 +1,40 @@
+package job
+
+import (
+	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// A Result is what came of a task: its accepted bytes, which never change, or the failure that ended it.
+type Result struct {
+	Task    ident.Task
+	Sealed  []byte
+	Failure exchange.Failure
+	// Disputed results were accepted, and then not confirmed by independent owners after a merge.
+	Disputed bool
+	// Inputs are the groups under a combine.
+	Inputs []uint32
+}
+
+// ReadResults calls visit for each result in a page, until it returns an error. Sealed aliases the page.
+func ReadResults(page []byte, visit func(Result) error) error {
+	r := codec.NewReader(page)
+	for r.More() {
+		result := Result{Task: codec.Uint[ident.Task](&r), Failure: codec.Uint[exchange.Failure](&r)}
+		if result.Failure == exchange.NoFailure {
+			result.Disputed = r.Bool()
+			result.Sealed = r.Bytes(exchange.MaxSealedResult)
+		}
+		if result.Task.IsCombine() {
+			result.Inputs = codec.List[uint32](&r, nil, exchange.MaxFanIn)
+		}
+		if err := r.Err(); err != nil {
+			return err
+		}
+		if err := visit(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package job
+
+import "capline/internal/proto/ident"
+
+// A State is where a job stands.
+type State string
+
+// The states. Finished and Cancelled are final.
+const (
+	Running   State = "running"
+	Held      State = "held"
+	Finished  State = "finished"
+	Cancelled State = "cancelled"
+)
+
+// Ended reports whether the job will never deal again.
+func (s State) Ended() bool { return s == Finished || s == Cancelled }
+
+// A Hold is the kind of thing that a held job waits for.
+type Hold string
+
+// The holds. HoldOwners lifts by itself; the others wait for the customer to resume or cancel.
+const (
+	HoldOwners   Hold = "owners"
+	HoldOverrun  Hold = "overrun"
+	HoldFailing  Hold = "failing"
+	HoldDisputed Hold = "disputed"
+)
+
+// A Status is a job's progress and exposure, as its customer sees them.
+type Status struct {
+	State State `json:"state"`
+	Hold  Hold  `json:"hold,omitempty"`
+	// Reason explains a hold, a cancellation or failed tasks in words and numbers.
+	Reason        string `json:"reason,omitempty"`
+	OwnersMissing int    `json:"owners_missing,omitempty"`
+	// Notice counts the holds that have needed the customer. A resume quotes it, so it cannot answer a later one.
+	Notice uint32 `json:"notice,omitempty"`
+
+	Terms Terms `json:"terms"`
+	// Limit is the most that an owner is dealt, and Lifted tells that it rose from half the cap to the cap.
+	Limit  uint32 `json:"limit"`
+	Lifted bool   `json:"lifted,omitempty"`
+
+	// Accepted and Failed count groups. Combines counts numbers given out, some of them to combines since split.
+	Accepted         uint32 `json:"accepted"`
+	Failed           uint32 `json:"failed,omitempty"`
+	Combines         uint32 `json:"combines"`
+	CombinesAccepted uint32 `json:"combines_accepted"`
+	// Grants counts cards dealt, and Reads distinct pairs of owner and group.
+	Grants uint64 `json:"grants"`
+	Reads  uint64 `json:"reads"`
+	// Owners counts those that have read anything, and LargestExposure is the most that one has.
+	Owners          uint32 `json:"owners"`
+	LargestExposure uint32 `json:"largest_exposure"`
+
+	Overruns []Overrun `json:"overruns,omitempty"`
+	// Dependent lists accepted tasks that lack independent agreement since a merge, and
+	// Disputed those on which independent owners agreed on other bytes.
+	Dependent []ident.Task `json:"dependent,omitempty"`
+	Disputed  []ident.Task `json:"disputed,omitempty"`
+
+	// OpenedMs and EndedMs are Unix milliseconds.
+	OpenedMs int64 `json:"opened_ms"`
+	EndedMs  int64 `json:"ended_ms,omitempty"`
+}
+
+// An Overrun is an owner whom a merge showed to have read more than the cap.
+type Overrun struct {
+	Owner       ident.Enrollment   `json:"owner"`
+	Enrollments []ident.Enrollment `json:"enrollments"`
+	Groups      []uint32           `json:"groups"`
+	// Acknowledged tells that the customer chose to go on without this owner.
+	Acknowledged bool `json:"acknowledged,omitempty"`
+}
+
+// An Exposure is how many distinct groups of a job one owner has been given keys to.
+type Exposure struct {
+	Owner  ident.Enrollment `json:"owner"`
+	Groups uint32           `json:"groups"`
+}
+
+// A MergeEffect is what a merge does, or would do, to one job.
+type MergeEffect struct {
+	// Exposure is the size of the union of what the enrollments have read.
+	Exposure uint32 `json:"exposure"`
+	Cap      uint32 `json:"cap_groups"`
+	// Dependent counts tasks on which the enrollments checked or combined each other's work.
+	Dependent uint32 `json:"dependent"`
+}

@@ -1,0 +1,129 @@
+// Package job describes a job to all who deal with it: its terms, its plan, its status and its results.
+package job
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+)
+
+// Limits on a job.
+const (
+	MaxGroups = 20_000_000
+	MaxChecks = 4
+	MaxWeight = 1000
+)
+
+// Terms are what a customer asks for. They are part of the manifest and never change.
+type Terms struct {
+	Groups uint32 `json:"groups"`
+	// Documents counts the documents in all groups. It is zero in jobs from before result sizes were fixed.
+	Documents uint64 `json:"documents,omitempty"`
+	// Cap is the most groups that one owner may ever read.
+	Cap uint32 `json:"cap_groups"`
+	// MergeMargin k deals an owner at most Cap/k, strictly. Zero is the default:
+	// half the cap, lifted to the cap if the job cannot finish otherwise.
+	MergeMargin uint32 `json:"merge_margin,omitempty"`
+	// Checks is how many further owners must agree with a task's producer.
+	Checks  uint32 `json:"checks"`
+	Combine bool   `json:"combine"`
+	// Weight is the job's share of the fleet, relative to other jobs.
+	Weight   float64   `json:"weight"`
+	Function spec.Spec `json:"function"`
+}
+
+// CapGroups turns a share of a job into whole groups, rounding down.
+func CapGroups(share float64, groups uint32) (uint32, error) {
+	if !(share > 0 && share <= 1) {
+		return 0, fmt.Errorf("the cap is %v, but must be a share above 0 and at most 1, such as 0.005 for 0.5%%", share)
+	}
+	// In binary 0.29 × 100 is a hair under 29. The nudge is far too small to reach the next group otherwise.
+	return uint32(math.Floor(share * float64(groups) * (1 + 1e-14))), nil
+}
+
+// Validate reports terms that are malformed.
+func (t Terms) Validate() error {
+	switch {
+	case t.Groups == 0:
+		return errors.New("the job has no documents")
+	case t.Groups > MaxGroups:
+		return fmt.Errorf("the job has %d groups, and the limit is %d: put more documents in a group, or split the job", t.Groups, MaxGroups)
+	case t.Cap > t.Groups:
+		return fmt.Errorf("the cap of %d groups is more than the job's %d", t.Cap, t.Groups)
+	case t.Checks < 1 || t.Checks > MaxChecks:
+		return fmt.Errorf("the job asks for %d checks, but must have 1 to %d", t.Checks, MaxChecks)
+	case !(t.Weight >= 1.0/MaxWeight && t.Weight <= MaxWeight):
+		return fmt.Errorf("the weight is %v, but must be between %v and %d", t.Weight, 1.0/MaxWeight, MaxWeight)
+	}
+	return t.Function.Validate()
+}
+
+// Refusal says why no fleet could run a job on these terms, or is empty.
+func (t Terms) Refusal() string {
+	switch {
+	case t.Cap == 0:
+		return fmt.Sprintf("the cap rounds down to 0 of the job's %d groups, so no owner could read any: raise the cap, or use more groups", t.Groups)
+	case t.HighestLimit() == 0:
+		return fmt.Sprintf("a cap of %d groups with a merge margin of %d leaves 0 groups for each owner: lower the margin, or raise the cap", t.Cap, t.MergeMargin)
+	}
+	return ""
+}
+
+// Quorum is how many different owners must agree on a result.
+func (t Terms) Quorum() int { return int(t.Checks) + 1 }
+
+// ReadsPerGroup is how many different owners read each group in a clean run.
+func (t Terms) ReadsPerGroup() int {
+	if t.Combine {
+		return 2 * t.Quorum()
+	}
+	return t.Quorum()
+}
+
+// FirstLimit is the most that an owner is dealt until the limit lifts.
+func (t Terms) FirstLimit() uint32 {
+	if t.MergeMargin == 0 {
+		return t.Cap / 2
+	}
+	return t.Cap / t.MergeMargin
+}
+
+// HighestLimit is the most that an owner may ever be dealt.
+func (t Terms) HighestLimit() uint32 { return t.Cap / max(1, t.MergeMargin) }
+
+// An Order is a submitted job, as the directory hands it to a shard.
+type Order struct {
+	ID    ident.Job `json:"id"`
+	Terms Terms     `json:"terms"`
+	// Customer is the account that shares the fleet between its jobs.
+	Customer uint32 `json:"customer,omitempty"`
+	// Rerun is set if the job runs the input of an earlier one again.
+	Rerun *Rerun `json:"rerun,omitempty"`
+	// Manifest is the hash of the job's manifest, and Seed the first half of the VRF's output over it.
+	Manifest ident.Hash `json:"manifest"`
+	Seed     ident.Hash `json:"seed"`
+	// InputBytes is the size of all the job's records, which bounds hands of large groups.
+	InputBytes uint64 `json:"input_bytes"`
+	// WrappedSecret is the job secret under the cluster's key. It is dropped when the job ends.
+	WrappedSecret []byte `json:"wrapped_secret,omitempty"`
+}
+
+// A Rerun ties a job to the runs before it, whose budget it shares.
+type Rerun struct {
+	// Input is the job that uploaded the groups, and After the run that came last before this one.
+	Input ident.Job `json:"input"`
+	After ident.Job `json:"after"`
+	// Charges is the digest of all that earlier runs gave out, and of which groups this run leaves out.
+	Charges ident.Hash `json:"charges"`
+}
+
+// Input is the job whose packs and group keys this one uses.
+func (o *Order) Input() ident.Job {
+	if o.Rerun != nil {
+		return o.Rerun.Input
+	}
+	return o.ID
+}

@@ -1,0 +1,93 @@
+package layout
+
+import (
+	"slices"
+
+	"capline/internal/proto/ident"
+)
+
+// Health is what every ledger that answers says of itself. Gathering it needs no quorum.
+type Health struct {
+	// Layout is the newest that any of them knows.
+	Layout Layout       `json:"layout"`
+	Nodes  []NodeHealth `json:"nodes"`
+}
+
+// NodeHealth is one node's account of itself.
+type NodeHealth struct {
+	Node
+	// Error says why the node did not answer.
+	Error string `json:"error,omitempty"`
+	// BlobError says why it cannot reach the blob store.
+	BlobError string `json:"blob_error,omitempty"`
+	// Rules is the newest edition of the logs' rules that it can apply.
+	Rules    uint8     `json:"rules,omitempty"`
+	Placers  int       `json:"placers"`
+	Replicas []Replica `json:"replicas"`
+}
+
+// A Replica is one node's copy of one group.
+type Replica struct {
+	Group   ident.Shard `json:"group"`
+	Role    string      `json:"role"`
+	Leading bool        `json:"leading"`
+	// Cleared is true once it holds all that it may have promised before its node started.
+	Cleared bool `json:"cleared"`
+	// Waiting says what keeps it from serving.
+	Waiting   string `json:"waiting,omitempty"`
+	Term      uint64 `json:"term"`
+	Applied   uint64 `json:"applied"`
+	DiskBytes int64  `json:"disk_bytes"`
+	// Voters and Learners are the group's membership, as this replica sees it.
+	Voters   []NodeID `json:"voters"`
+	Learners []NodeID `json:"learners,omitempty"`
+}
+
+// Replica returns a node's copy of a group.
+func (h Health) Replica(node NodeID, group ident.Shard) (Replica, bool) {
+	for _, n := range h.Nodes {
+		if i := slices.IndexFunc(n.Replicas, func(r Replica) bool { return r.Group == group }); n.ID == node && i >= 0 {
+			return n.Replicas[i], true
+		}
+	}
+	return Replica{}, false
+}
+
+// Leader returns the node that leads a group in the highest term, or zero.
+func (h Health) Leader(group ident.Shard) NodeID {
+	var leader NodeID
+	var term uint64
+	for _, node := range h.Nodes {
+		if r, _ := h.Replica(node.ID, group); r.Leading && r.Term >= term {
+			leader, term = node.ID, r.Term
+		}
+	}
+	return leader
+}
+
+// MayDelete reports whether a node may delete its replica of a group: the layout has moved the group off it, and
+// the group's leader has confirmed that. Nothing else keeps a voter from losing its data.
+func (h Health) MayDelete(node NodeID, id ident.Shard) bool {
+	if int(id) >= len(h.Layout.Groups) {
+		return false
+	}
+	group := h.Layout.Groups[id]
+	return !slices.Contains(group.Members, node) && (group.Abandoned() || h.Settled(group))
+}
+
+// Settled reports whether a group has a leader, and exactly the members that it should.
+func (h Health) Settled(group Group) bool {
+	lead, led := h.Replica(h.Leader(group.ID), group.ID)
+	return led && len(lead.Learners) == 0 &&
+		slices.Equal(slices.Sorted(slices.Values(lead.Voters)), slices.Sorted(slices.Values(group.Members)))
+}
+
+// Rules is the newest edition that every node can apply. One that does not say is taken to know only the first.
+func (h Health) Rules() (common uint8) {
+	for i, node := range h.Nodes {
+		if known := max(1, node.Rules); i == 0 || known < common {
+			common = known
+		}
+	}
+	return common
+}

@@ -1,0 +1,90 @@
+package layout
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"capline/internal/proto/ident"
+)
+
+// A finding is a sentence with a gap for the groups that it is true of.
+type finding struct{ before, after string }
+
+// Problems says in words what differs from a whole cluster at rest. With none, any one node may be restarted.
+func (h Health) Problems() []string {
+	var problems []string
+	for _, node := range h.Nodes {
+		switch {
+		case node.Leaving:
+			problems = append(problems, fmt.Sprintf("ledger %d is being removed", node.ID))
+		case node.Error != "":
+			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
+		case node.BlobError != "":
+			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
+		}
+	}
+	var order []finding
+	groups := map[finding][]ident.Shard{}
+	for _, group := range h.Layout.Groups {
+		for _, f := range h.findings(group) {
+			if groups[f] == nil {
+				order = append(order, f)
+			}
+			groups[f] = append(groups[f], group.ID)
+		}
+	}
+	for _, f := range order {
+		problems = append(problems, f.before+groupNames(groups[f])+f.after)
+	}
+	return problems
+}
+
+func (h Health) findings(group Group) []finding {
+	var found []finding
+	switch {
+	case group.Abandoned():
+		return nil
+	case group.Creating:
+		return []finding{{"creating ", " needs every member to be up"}}
+	case h.Leader(group.ID) == 0:
+		found = append(found, finding{before: "there is no leader for "})
+	case !h.Settled(group):
+		found = append(found, finding{"replicas of ", " are moving"})
+	}
+	for _, node := range h.Nodes {
+		switch r, held := h.Replica(node.ID, group.ID); {
+		case held && !slices.Contains(group.Members, node.ID):
+			found = append(found, finding{before: fmt.Sprintf("ledger %d is giving up ", node.ID)})
+		case held && r.Waiting != "":
+			found = append(found, finding{fmt.Sprintf("ledger %d is %s for ", node.ID, r.Role), ": " + r.Waiting})
+		case held && !r.Cleared:
+			found = append(found, finding{before: fmt.Sprintf("ledger %d is %s for ", node.ID, r.Role)})
+		case !held && node.Error == "" && slices.Contains(group.Members, node.ID):
+			found = append(found, finding{before: fmt.Sprintf("ledger %d has yet to open ", node.ID)})
+		}
+	}
+	return found
+}
+
+// GroupName gives "the directory" or "shard 3".
+func GroupName(group ident.Shard) string { return groupNames([]ident.Shard{group}) }
+
+// groupNames gives "the directory and shards 1, 2" for groups in order.
+func groupNames(groups []ident.Shard) string {
+	var parts, numbers []string
+	for _, group := range groups {
+		if group == Directory {
+			parts = append(parts, "the directory")
+		} else {
+			numbers = append(numbers, strconv.Itoa(int(group)))
+		}
+	}
+	if len(numbers) == 1 {
+		parts = append(parts, "shard "+numbers[0])
+	} else if len(numbers) > 1 {
+		parts = append(parts, "shards "+strings.Join(numbers, ", "))
+	}
+	return strings.Join(parts, " and ")
+}

@@ -1,0 +1,123 @@
+package pack
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+const (
+	// MaxPacks is the most packs in a job, which makes for at least 1 TiB.
+	MaxPacks = 1 << 18
+	// MaxManifestBytes is the size of the largest manifest.
+	MaxManifestBytes = 32 << 20
+
+	manifestFormat = "capline-manifest"
+	// maxCommas is three for each pack, and room for the other fields. Counting them bounds the list of packs before
+	// it is decoded, which would otherwise turn each three bytes of "{}," into a Ref.
+	maxCommas = 3*MaxPacks + 1000
+)
+
+// A Manifest fixes everything about a job. Its hash seeds the job's draws. It names no file or document.
+type Manifest struct {
+	Job   ident.Job `json:"job"`
+	Terms job.Terms `json:"terms"`
+	// Incarnation is the cluster's when the job was first submitted. After a restore it no longer matches,
+	// so the job cannot open a second budget.
+	Incarnation ident.Hash `json:"incarnation"`
+	// Nonce is the customer's part of the seed.
+	Nonce ident.Hash `json:"nonce"`
+	// Packs hold the groups in order, from group 0.
+	Packs []Ref `json:"packs"`
+}
+
+// A Ref names one pack.
+type Ref struct {
+	Hash   ident.Hash `json:"sha256"`
+	Size   uint32     `json:"size"`
+	Groups uint32     `json:"groups"`
+}
+
+type storedManifest struct {
+	Format  string `json:"format"`
+	Version int    `json:"version"`
+	Manifest
+}
+
+// Encode returns the manifest as it is stored, which is JSON so that an auditor can read it, and its hash.
+func (m *Manifest) Encode() ([]byte, ident.Hash, error) {
+	if err := m.validate(); err != nil {
+		return nil, ident.Hash{}, err
+	}
+	data, err := json.Marshal(storedManifest{manifestFormat, version, *m})
+	return data, sha256.Sum256(data), err
+}
+
+// DecodeManifest checks data against the hash that names it, and returns the valid manifest in it.
+func DecodeManifest(data []byte, hash ident.Hash) (*Manifest, error) {
+	if len(data) > MaxManifestBytes || sha256.Sum256(data) != hash {
+		return nil, fmt.Errorf("manifest %s is damaged: it does not match its hash", hash)
+	}
+	if bytes.Count(data, []byte(",")) > maxCommas {
+		return nil, fmt.Errorf("the manifest is malformed: it lists more than the limit of %d packs", MaxPacks)
+	}
+	var stored storedManifest
+	err := json.Unmarshal(data, &stored)
+	switch {
+	case stored.Format == manifestFormat && stored.Version != version:
+		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads version %d: upgrade it", stored.Version, version)
+	case err != nil:
+		return nil, fmt.Errorf("the manifest is malformed: %w", err)
+	case stored.Format != manifestFormat:
+		return nil, errors.New("this is not a Capline manifest")
+	}
+	if err := stored.validate(); err != nil {
+		return nil, err
+	}
+	return &stored.Manifest, nil
+}
+
+func (m *Manifest) validate() error {
+	if err := m.Terms.Validate(); err != nil {
+		return err
+	}
+	if len(m.Packs) > MaxPacks {
+		return fmt.Errorf("the job has %d packs, and the limit is %d: split it into jobs of under 1 TiB", len(m.Packs), MaxPacks)
+	}
+	var groups uint64
+	for _, ref := range m.Packs {
+		if !fits(ref.Groups, ref.Size) {
+			return fmt.Errorf("the manifest is malformed: no pack has %d groups in %d bytes", ref.Groups, ref.Size)
+		}
+		groups += uint64(ref.Groups)
+	}
+	if groups != uint64(m.Terms.Groups) {
+		return fmt.Errorf("the manifest is malformed: its packs hold %d groups, and its terms say %d", groups, m.Terms.Groups)
+	}
+	return nil
+}
+
+// InputBytes is the size of all the job's packs.
+func (m *Manifest) InputBytes() uint64 {
+	var size uint64
+	for _, ref := range m.Packs {
+		size += uint64(ref.Size)
+	}
+	return size
+}
+
+// Layouts returns the layout of each pack.
+func (m *Manifest) Layouts() []Layout {
+	layouts := make([]Layout, len(m.Packs))
+	var first uint32
+	for i, ref := range m.Packs {
+		layouts[i] = Layout{Job: m.Job, First: first, Groups: ref.Groups, Size: ref.Size}
+		first += ref.Groups
+	}
+	return layouts
+}

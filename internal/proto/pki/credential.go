@@ -1,0 +1,157 @@
+package pki
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/proto/ident"
+)
+
+// CertificatePath is where a ledger serves Authority.PlacerHandler.
+const CertificatePath = "/v1/placer-certificate"
+
+const (
+	// renewAfter leaves a placer most of a Lifetime in which to ride out an outage of the ledgers.
+	renewAfter     = time.Hour
+	renewCheck     = 10 * time.Second
+	issueTimeout   = 3 * time.Second
+	maxCertificate = 4 << 10
+)
+
+// ErrTokenRefused reports a placer token that the ledgers do not accept.
+var ErrTokenRefused = errors.New("the ledger refused this placer's token: use the placer config that `capline init` wrote for this cluster")
+
+type issuer func(ctx context.Context, key ed25519.PublicKey) (der []byte, err error)
+
+// A Credential is a server's present certificate and key.
+type Credential struct {
+	root    Root
+	issue   issuer
+	current atomic.Pointer[tls.Certificate]
+}
+
+func newCredential(ctx context.Context, root Root, issue issuer) (*Credential, error) {
+	c := &Credential{root: root, issue: issue}
+	if err := c.renew(ctx); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Root returns the authority that the credential's holder trusts.
+func (c *Credential) Root() Root { return c.root }
+
+// KeepFresh replaces the key and the certificate every hour, until ctx ends.
+func (c *Credential) KeepFresh(ctx context.Context, log *slog.Logger) {
+	for tick := time.Tick(renewCheck); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if err := c.renewIfDue(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			log.Warn("cannot renew the certificate yet", "expires", c.current.Load().Leaf.NotAfter, "error", err)
+		}
+	}
+}
+
+func (c *Credential) renewIfDue(ctx context.Context, now time.Time) error {
+	if now.Sub(c.current.Load().Leaf.NotBefore).Abs() < renewAfter {
+		return nil
+	}
+	return c.renew(ctx)
+}
+
+func (c *Credential) renew(ctx context.Context) error {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	der, err := c.issue(ctx, public)
+	if err != nil {
+		return err
+	}
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil {
+		return err
+	}
+	c.current.Store(&tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private, Leaf: leaf})
+	return nil
+}
+
+// PlacerCredential gets a placer's credential from the first of the ledgers that answers.
+// No quorum is needed. ledgers is called again at each renewal.
+func PlacerCredential(ctx context.Context, root Root, token string, ledgers func() []string) (*Credential, error) {
+	client := root.Client().HTTP(Ledger)
+	return newCredential(ctx, root, func(ctx context.Context, key ed25519.PublicKey) ([]byte, error) {
+		defer client.CloseIdleConnections()
+		failures := []error{errors.New("no ledger gave a certificate")}
+		for _, addr := range ledgers() {
+			der, err := requestCertificate(ctx, client, addr, token, key)
+			if err == nil {
+				return der, nil
+			}
+			failures = append(failures, err)
+		}
+		return nil, errors.Join(failures...)
+	})
+}
+
+func requestCertificate(ctx context.Context, client *http.Client, addr, token string, key ed25519.PublicKey) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, issueTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+CertificatePath, bytes.NewReader(key))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	switch response.StatusCode {
+	case http.StatusOK:
+		return io.ReadAll(io.LimitReader(response.Body, maxCertificate))
+	case http.StatusUnauthorized:
+		return nil, ErrTokenRefused
+	}
+	return nil, fmt.Errorf("ledger %s answered %s", addr, response.Status)
+}
+
+// HashToken returns what a ledger keeps of a placer token.
+func HashToken(token string) ident.Hash { return sha256.Sum256([]byte(token)) }
+
+// PlacerHandler gives a placer's certificate to whoever shows a token with one of these hashes.
+func (a *Authority) PlacerHandler(accepted []ident.Hash) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !slices.Contains(accepted, HashToken(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))) {
+			http.Error(w, ErrTokenRefused.Error(), http.StatusUnauthorized)
+			return
+		}
+		key, err := io.ReadAll(io.LimitReader(r.Body, ed25519.PublicKeySize+1))
+		if err != nil || len(key) != ed25519.PublicKeySize {
+			http.Error(w, "the body must be an Ed25519 public key", http.StatusBadRequest)
+			return
+		}
+		der, err := a.issue(Placer, key, time.Now())
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		_, _ = w.Write(der)
+	})
+}

@@ -1,0 +1,167 @@
+// Package transcript is the record of everything that decides who read what in one job.
+//
+// A transcript is a list of records, which are the leaves of its Merkle tree, and a record is a run of events.
+// It holds no document, result or key, so a customer can show it to anyone.
+package transcript
+
+import (
+	"fmt"
+
+	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
+)
+
+// Version is the number in a transcript's first event.
+const Version = 1
+
+// A Kind is a kind of event. The comments name the fields that each one uses.
+type Kind uint8
+
+// The kinds. Their numbers are stored.
+const (
+	// Open is the first event. Number is the Version. The deck of groups starts with a quorum of cards for each.
+	Open Kind = iota
+	// Limit sets the most that an owner may be dealt to Number.
+	Limit
+	// Draw deals Task to Enrollment from the deck of its kind, and charges its owner for each group that is new to it.
+	Draw
+	// Handover gives Task's keys to another machine, of Enrollment, whose owner has paid for them already.
+	Handover
+	// Report is Enrollment's result for Task. Reports with the same Number have the same bytes.
+	Report
+	// Fail is Enrollment's failure at Task. Number is the exchange.Failure.
+	Fail
+	// Lapse stops waiting for Enrollment's attempt at Task. A late report still counts, and its owner may draw it again.
+	Lapse
+	// Void discounts Enrollment's attempt at Task, which a merge showed not to be independent.
+	Void
+	// Accept makes the reports with Number the result of Task, for good.
+	Accept
+	// Dispute marks Task's result as contradicted, or impossible to confirm, after a merge.
+	Dispute
+	// GiveUp ends Task without a result. Number is the exchange.Failure.
+	GiveUp
+	// Combine makes Task, a combine over the groups in List.
+	Combine
+	// Split retires the combine Task. The Combine events that follow cover its groups, and each inherits its attempts
+	// free of charge: reported ones as still held, and the others as they are.
+	Split
+	// AddCard and Withdraw put a card for Task in its deck, and take one out.
+	AddCard
+	Withdraw
+	// Merge makes the enrollments in List, and all merged with them before, one owner.
+	Merge
+	// Overrun notes that a merge left Enrollment's owner with Number groups, which is over the cap.
+	Overrun
+	// Resume is the customer's choice to go on after a hold.
+	Resume
+	// Finish and Cancel end the job. Only merges, and what they bring about, can follow.
+	Finish
+	Cancel
+
+	kindCount
+)
+
+// An Event is one step in a job's history.
+type Event struct {
+	Kind       Kind
+	Enrollment ident.Enrollment
+	Task       ident.Task
+	Number     uint32
+	List       []uint32
+}
+
+type fields uint8
+
+const (
+	hasEnrollment fields = 1 << iota
+	hasTask
+	hasNumber
+	hasList
+)
+
+var kinds = [kindCount]struct {
+	name   string
+	fields fields
+}{
+	Open:     {"open", hasNumber},
+	Limit:    {"limit", hasNumber},
+	Draw:     {"draw", hasEnrollment | hasTask},
+	Handover: {"handover", hasEnrollment | hasTask},
+	Report:   {"report", hasEnrollment | hasTask | hasNumber},
+	Fail:     {"fail", hasEnrollment | hasTask | hasNumber},
+	Lapse:    {"lapse", hasEnrollment | hasTask},
+	Void:     {"void", hasEnrollment | hasTask},
+	Accept:   {"accept", hasTask | hasNumber},
+	Dispute:  {"dispute", hasTask},
+	GiveUp:   {"give up", hasTask | hasNumber},
+	Combine:  {"combine", hasTask | hasList},
+	Split:    {"split", hasTask},
+	AddCard:  {"add card", hasTask},
+	Withdraw: {"withdraw", hasTask},
+	Merge:    {"merge", hasList},
+	Overrun:  {"overrun", hasEnrollment | hasNumber},
+	Resume:   {"resume", 0},
+	Finish:   {"finish", 0},
+	Cancel:   {"cancel", 0},
+}
+
+func (k Kind) String() string {
+	if k >= kindCount {
+		return fmt.Sprintf("kind %d", uint8(k))
+	}
+	return kinds[k].name
+}
+
+// An event's first byte is its kind, and which fields it leaves out because they are zero or
+// repeat the last of their sort in the record. That halves a transcript, which ledgers keep in memory.
+const (
+	kindMask       = 1<<5 - 1
+	sameEnrollment = 1 << 5
+	sameTask       = 1 << 6
+	zeroNumber     = 1 << 7
+)
+
+// Read calls visit for each event of one record, until it returns an error. The event's List is reused.
+func Read(record []byte, visit func(Event) error) error {
+	var (
+		r          = codec.NewReader(record)
+		enrollment ident.Enrollment
+		task       ident.Task
+		list       []uint32
+	)
+	for r.More() {
+		first := r.Take(1)[0]
+		event := Event{Kind: Kind(first & kindMask)}
+		if event.Kind >= kindCount {
+			return fmt.Errorf("the transcript has an event of unknown %v", event.Kind)
+		}
+		has := kinds[event.Kind].fields
+		if has&hasEnrollment != 0 {
+			if first&sameEnrollment == 0 {
+				enrollment = codec.Uint[ident.Enrollment](&r)
+			}
+			event.Enrollment = enrollment
+		}
+		if has&hasTask != 0 {
+			if first&sameTask == 0 {
+				task = codec.Uint[ident.Task](&r)
+			}
+			event.Task = task
+		}
+		if has&hasNumber != 0 && first&zeroNumber == 0 {
+			event.Number = codec.Uint[uint32](&r)
+		}
+		if has&hasList != 0 {
+			list = codec.List(&r, list[:0], len(record))
+			event.List = list
+		}
+		if err := r.Err(); err != nil {
+			return fmt.Errorf("the transcript has a broken %v event: %w", event.Kind, err)
+		}
+		if err := visit(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+package wire
+
+import (
+	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+)
+
+// The frames that a machine sends.
+const (
+	KindHello Kind = iota + 1
+	KindRequest
+	// KindIdle has no body. The machine has nothing to do, and waits to be woken.
+	KindIdle
+	KindWantModule
+	// KindPing has no body. A placer answers it with KindPong.
+	KindPing
+)
+
+// The frames that a placer sends to a machine.
+const (
+	KindNotice Kind = iota + 16
+	KindAnswer
+	KindPiece
+	KindWake
+	// KindPong has no body.
+	KindPong
+)
+
+// Limits on frames.
+const (
+	// MaxRequestFrame bounds what a placer reads from a machine, and a ledger node from a placer.
+	MaxRequestFrame = exchange.MaxRequest + 1024
+	// MaxReplyFrame bounds what travels the other way: a full hand of full combines.
+	MaxReplyFrame = exchange.MaxHand*exchange.MaxFanIn*(exchange.MaxSealedResult+64) + 16<<10
+	// MaxInput bounds a record or a module.
+	MaxInput = spec.MaxGroupBytes + 1<<20
+)
+
+// A Hello opens a machine's connection. The placer trusts it once the ledger has answered a request under these numbers.
+type Hello struct {
+	Machine    ident.Machine
+	Enrollment ident.Enrollment
+}
+
+// Append implements Message.
+func (h *Hello) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindHello)
+	return finish(codec.AppendUint(codec.AppendUint(dst, h.Machine), h.Enrollment), start)
+}
+
+// Decode reads a frame's body.
+func (h *Hello) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	h.Machine, h.Enrollment = readMachine(&r)
+	return r.Done()
+}
+
+// A Notice answers a Hello, and comes again whenever the placer loses or regains the ledgers.
+type Notice struct {
+	// Serving is false while the placer is cut off. Its machines should then try other placers.
+	Serving bool
+	// Shards is the highest shard number that the placer has heard of.
+	Shards ident.Shard
+}
+
+// Append implements Message.
+func (n *Notice) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindNotice)
+	return finish(codec.AppendUint(codec.AppendBool(dst, n.Serving), n.Shards), start)
+}
+
+// Decode reads a frame's body.
+func (n *Notice) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	n.Serving, n.Shards = r.Bool(), readShard(&r)
+	return r.Done()
+}
+
+// A Request is a sealed exchange.Request, or with Shard 0 a sealed heartbeat.
+// A connection may have one open for each shard. A second is a breach of the protocol, and closes it.
+type Request struct {
+	Shard ident.Shard
+	// Asks is set if the machine wants work. If it gets none, it is idle.
+	Asks bool
+	// Bounceable marks an ask with no reports that has never been sent before, which a placer may turn back by itself.
+	Bounceable bool
+	Sealed     []byte
+}
+
+// Append implements Message.
+func (q *Request) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindRequest)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, q.Shard), q.Asks), q.Bounceable)
+	return finish(append(dst, q.Sealed...), start)
+}
+
+// Decode reads a frame's body.
+func (q *Request) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	q.Shard, q.Asks, q.Bounceable, q.Sealed = readShard(&r), r.Bool(), r.Bool(), r.Rest()
+	return r.Done()
+}
+
+// An Answer closes the open request at a shard. The records of the groups that it grants follow as Pieces.
+type Answer struct {
+	Shard  ident.Shard
+	Status Status
+	// Next is a shard to ask at once, for a machine that asked and got nothing. If it is zero, that machine is parked.
+	Next   ident.Shard
+	Sealed []byte
+}
+
+// Append implements Message.
+func (a *Answer) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindAnswer)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, a.Shard), a.Status), a.Next)
+	return finish(append(dst, a.Sealed...), start)
+}
+
+// Decode reads a frame's body.
+func (a *Answer) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	a.Shard, a.Status, a.Next, a.Sealed = readShard(&r), readStatus(&r), readShard(&r), r.Rest()
+	return r.Done()
+}
+
+// ModuleItem is the Item of a job's WASI module. No group has so high a number.
+const ModuleItem = 1<<32 - 1
+
+// A Piece is the next part of a record or module. Large ones travel in many, so that other frames can pass between.
+type Piece struct {
+	Shard ident.Shard
+	// Item is a group's number, or ModuleItem.
+	Item uint32
+	// Size is the length of the whole item. Zero means that the placer could not get it.
+	Size uint32
+	Data []byte
+}
+
+// Append implements Message.
+func (p *Piece) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindPiece)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, p.Shard), p.Item), p.Size)
+	return finish(append(dst, p.Data...), start)
+}
+
+// Decode reads a frame's body.
+func (p *Piece) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	p.Shard, p.Item, p.Size, p.Data = readShard(&r), codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput), r.Rest()
+	if len(p.Data) > int(p.Size) {
+		r.Fail()
+	}
+	return r.Done()
+}
+
+// A Wake tells a machine that it is its turn to ask a shard.
+type Wake struct{ Shard ident.Shard }
+
+// Append implements Message.
+func (w *Wake) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindWake)
+	return finish(codec.AppendUint(dst, w.Shard), start)
+}
+
+// Decode reads a frame's body.
+func (w *Wake) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	w.Shard = readShard(&r)
+	return r.Done()
+}
+
+// A WantModule asks for the WASI module of a hand from Shard. It comes in Pieces.
+type WantModule struct {
+	Shard  ident.Shard
+	Job    ident.Job
+	Module ident.Hash
+}
+
+// Append implements Message.
+func (w *WantModule) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindWantModule)
+	return finish(append(append(codec.AppendUint(dst, w.Shard), w.Job[:]...), w.Module[:]...), start)
+}
+
+// Decode reads a frame's body.
+func (w *WantModule) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	w.Shard = readShard(&r)
+	r.Fill(w.Job[:])
+	r.Fill(w.Module[:])
+	return r.Done()
+}

@@ -1,0 +1,284 @@
+// Package agent is the volunteer's side of Capline: it takes hands of tasks from a placer, decrypts and computes
+// them in memory, and reports each hand in the same message that asks for the next.
+//
+// It writes nothing to disk. After a restart the ledger gives it its open hands again, at no new charge.
+// It reads only the monotonic clock. An idle agent is one goroutine, whose read deadline is its only timer,
+// so that one process can hold thousands.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/function"
+)
+
+// DefaultMemory is the memory that an agent's tasks may use, unless Config says otherwise.
+const DefaultMemory = 4 << 30
+
+// ErrRevoked ends Run when the operator has revoked the machine or its owner, or the machine has left.
+var ErrRevoked = errors.New("this machine may no longer take part: ask the operator for a new invitation")
+
+// Config adjusts an agent. The zero value runs one task at a time, silently.
+type Config struct {
+	// Cores is how many tasks run at once, up to exchange.MaxHand.
+	Cores int
+	// Memory bounds the bytes of a hand's input and of its running modules. A task that does not fit is disowned.
+	Memory int64
+	// Save keeps an identity that has changed, as it does when the cluster is restored from a backup.
+	Save func(Identity) error
+	// Loader may be shared by many agents, which then compile each module once.
+	Loader *function.Loader
+	Logger *slog.Logger
+	// Placers replaces the addresses in the invitation.
+	Placers []string
+	// Fresh says that the identity has never run, so that there are no open hands to look for.
+	Fresh bool
+	Hooks Hooks
+
+	// For tests: haste halves the waits before a move so many times, and siblings stands in for pki.Siblings.
+	haste    uint
+	siblings func(context.Context, string, net.Addr) []string
+}
+
+// Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
+//
+// All but WrapConn and Attempt are called under the agent's lock: never two at once, and they must not
+// call the agent or keep their arguments.
+type Hooks struct {
+	// WrapConn wraps each connection, under its TLS.
+	WrapConn func(net.Conn) net.Conn
+	// Online is called when the ledger first answers on a connection.
+	Online func()
+	// Idle is called when the machine is parked, and Woken when its turn comes.
+	Idle, Woken func()
+	// Sent is called each time that a request for a shard leaves.
+	Sent func(placer string, request wire.Request)
+	// Granted is called for every reply that holds keys, with the time at which its request was first sent.
+	Granted func(asked time.Time, job ident.Job, grants []exchange.Grant)
+	// Reporting is called when reports are first sent, and Acknowledged when the ledger has them.
+	Reporting, Acknowledged func(job ident.Job, reports []exchange.Report)
+	// Attempt stands in for running one task, which run does. If report is false, the task is never reported.
+	Attempt func(ctx context.Context, job ident.Job, task ident.Task,
+		run func() ([]byte, exchange.Failure)) (result []byte, failure exchange.Failure, report bool)
+}
+
+// A State says in a word what an agent is doing.
+type State string
+
+// The states.
+const (
+	Connecting State = "connecting"
+	Idle       State = "idle"
+	Working    State = "working"
+	Paused     State = "paused"
+	Suspended  State = "suspended"
+	Draining   State = "draining"
+	Leaving    State = "leaving"
+	Stopped    State = "stopped"
+)
+
+// Stats are an agent's state, and what it has contributed since New.
+type Stats struct {
+	State State `json:"state"`
+	// Placer is the address that it is connected to, if any.
+	Placer string `json:"placer,omitempty"`
+	// Tasks and Combines count acknowledged results, and Failures acknowledged attempts that gave none.
+	Tasks    uint64 `json:"tasks"`
+	Combines uint64 `json:"combines"`
+	Failures uint64 `json:"failures"`
+	// Bytes is the size of the input that it has read.
+	Bytes uint64 `json:"bytes"`
+	// Busy is the time spent on tasks, summed over cores.
+	Busy time.Duration `json:"busy_ns"`
+}
+
+// An Agent is one machine. Its methods are safe for concurrent use.
+type Agent struct {
+	config Config
+	token  api.Token
+	// placers are the token's addresses in this machine's own random order. The first is its home.
+	placers  []string
+	log      *slog.Logger
+	born     time.Time
+	instance uint64
+	ran      atomic.Bool
+	workers  sync.WaitGroup
+
+	mu       sync.Mutex
+	identity Identity
+	channel  keys.Channel
+	// wish is "", or the Paused, Draining or Leaving that the volunteer asked for.
+	wish      State
+	suspended bool
+	stats     Stats
+	// ctx lasts as long as Run, and finish ends it.
+	ctx    context.Context
+	finish context.CancelCauseFunc
+	// link is nil between connections.
+	link *link
+	// troubles counts the connections that have failed since the ledger last answered.
+	troubles int
+	lanes    []*lane
+	// searched is the highest shard that has been asked for an open hand.
+	searched ident.Shard
+	// working is the hand that is being computed, if any.
+	working   *hand
+	beatToken uint64
+}
+
+// New returns an agent for an enrolled identity.
+func New(identity Identity, config Config) (*Agent, error) {
+	token, err := identity.token()
+	if err != nil {
+		return nil, err
+	}
+	if identity.Machine == 0 {
+		return nil, errors.New("the machine is not enrolled yet")
+	}
+	if len(config.Placers) > 0 {
+		token.Addrs = slices.Clone(config.Placers)
+	}
+	if len(token.Addrs) == 0 {
+		return nil, errors.New("the invitation names no address to connect to: ask the operator for another")
+	}
+	config.Cores = min(max(config.Cores, 1), exchange.MaxHand)
+	config.Memory = cmp.Or(max(config.Memory, 0), DefaultMemory)
+	if config.siblings == nil {
+		config.siblings = pki.Siblings
+	}
+	if config.Loader == nil {
+		config.Loader = new(function.Loader)
+	}
+	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), born: time.Now(), instance: rand.Uint64()}
+	a.placers = slices.Clone(token.Addrs)
+	rand.Shuffle(len(a.placers), func(i, j int) { a.placers[i], a.placers[j] = a.placers[j], a.placers[i] })
+	a.adopt(identity)
+	if config.Fresh {
+		a.searched = wire.MaxShard
+	}
+	return a, nil
+}
+
+var silent = slog.New(slog.DiscardHandler)
+
+// adopt starts afresh under an identity.
+func (a *Agent) adopt(identity Identity) {
+	a.identity, a.channel = identity, keys.MachineSecret(identity.Secret).Channel()
+	a.lanes, a.searched, a.beatToken = nil, 0, 0
+	if a.working != nil {
+		a.working.stop()
+	}
+}
+
+// A moment is a reading of the agent's monotonic clock.
+type moment = time.Duration
+
+func (a *Agent) now() moment { return time.Since(a.born) }
+
+// errDone is the cause with which a drained agent ends its own context.
+var errDone = errors.New("nothing is left to report")
+
+// Run works until ctx ends, which stops it at once, as a crash would. It returns nil once Drain or Leave is complete.
+// It outlasts any outage, and may be called only once.
+func (a *Agent) Run(ctx context.Context) error {
+	if a.ran.Swap(true) {
+		return errors.New("an agent runs only once")
+	}
+	ctx, finish := context.WithCancelCause(ctx)
+	a.change(func() { a.ctx, a.finish = ctx, finish })
+	finish(a.stayConnected(ctx))
+	a.workers.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, errDone) {
+		return err
+	}
+	return nil
+}
+
+// Pause finishes the work in hand, and takes no more until Resume.
+func (a *Agent) Pause() { a.change(func() { a.wish = cmp.Or(a.wish, Paused) }) }
+
+// Resume undoes Pause.
+func (a *Agent) Resume() {
+	a.change(func() {
+		if a.wish == Paused {
+			a.wish = ""
+		}
+	})
+}
+
+// Drain finishes and reports the work in hand, and then ends Run.
+func (a *Agent) Drain() {
+	a.change(func() {
+		if a.wish != Leaving {
+			a.wish = Draining
+		}
+	})
+}
+
+// Leave reports what is finished, gives back the rest of the work in hand, and then ends Run.
+func (a *Agent) Leave() {
+	a.change(func() {
+		if a.wish = Leaving; a.working != nil {
+			a.working.stop()
+		}
+	})
+}
+
+// change makes a change under the lock, and then whatever follows from it.
+func (a *Agent) change(apply func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	apply()
+	a.advance(a.now())
+}
+
+// Placers returns the addresses that the agent chooses among. The caller must not change them.
+func (a *Agent) Placers() []string { return a.token.Addrs }
+
+// Stats returns the present figures.
+func (a *Agent) Stats() Stats {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	stats := a.stats
+	if stats.State = a.state(); a.link != nil {
+		stats.Placer = a.link.address
+	}
+	return stats
+}
+
+func (a *Agent) state() State {
+	switch {
+	case a.ctx != nil && a.ctx.Err() != nil:
+		return Stopped
+	case a.wish != "":
+		return a.wish
+	case a.working != nil:
+		return Working
+	case a.link == nil || !a.link.online || !a.link.serving:
+		return Connecting
+	case a.suspended:
+		return Suspended
+	}
+	return Idle
+}
+
+func call(hook func()) {
+	if hook != nil {
+		hook()
+	}
+}

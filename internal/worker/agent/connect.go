@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
+)
+
+const (
+	// The pause before another connection is random, up to a bound that doubles between these.
+	shortestPause, longestPause = 100 * time.Millisecond, 2 * time.Second
+	// A placer is given a time to answer that doubles between these while connections keep failing,
+	// so that a fleet does not worsen an overload by starting over.
+	leastPatience, mostPatience = 2500 * time.Millisecond, 30 * time.Second
+	// sample is how many placers must time out before a machine takes all to be in trouble, however many there are.
+	sample = 3
+	// readBuffer holds any frame of a hand of small groups.
+	readBuffer = 4 << 10
+)
+
+var errRefused = errors.New("the ledger refused this machine's secret")
+
+// backOff doubles least for each doubling, up to most.
+func backOff(least, most time.Duration, doublings int) time.Duration {
+	return min(least<<min(doublings, 16), most)
+}
+
+// jitter returns between a half and one and a half of d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+
+// rounds is how many times every placer has been tried since the ledger last answered. The caller holds the lock.
+func (a *Agent) rounds() int { return a.troubles / len(a.token.Addrs) }
+
+// strain is how many times to double a wait, after so many connections in a row have timed out.
+func (a *Agent) strain(timeouts int) int { return timeouts / min(sample, len(a.token.Addrs)) }
+
+// stayConnected goes from placer to placer, in an order of its own, until ctx ends or the agent cannot go on.
+func (a *Agent) stayConnected(ctx context.Context) error {
+	// A refused dial is no sign of overload, so only connections that timed out add to the patience.
+	for next, timeouts := (move{}), 0; ctx.Err() == nil || next.conn != nil; { // a visit closes the connection of a move
+		l := a.newLink(next, a.strain(timeouts))
+		online, err := a.visit(ctx, l)
+		if online {
+			timeouts = 0
+		}
+		if l.doubt != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
+			timeouts++
+		}
+		if l.move != nil {
+			next = *l.move
+			continue
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if errors.Is(err, errRefused) {
+			if err := a.enrollAgain(ctx); err != nil {
+				return err
+			}
+		}
+		next = move{rank: (l.rank + 1) % len(a.placers)}
+		sleep.For(ctx, a.noteTrouble(l.address, err))
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) newLink(to move, strain int) *link {
+	l := &link{
+		rank: to.rank, address: a.placers[to.rank], conn: to.conn,
+		patience:  backOff(leastPatience, mostPatience, strain),
+		stay:      backOff(shortestStay, longestStay, 2*strain),
+		inputWait: jitter(shortestInputWait >> a.config.haste),
+	}
+	l.home.putOff(a.now(), a.shortestAway(), longestAway)
+	return l
+}
+
+// noteTrouble counts a failed connection, and returns how long to pause before the next.
+func (a *Agent) noteTrouble(address string, err error) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.troubles++; a.troubles&(a.troubles-1) == 0 { // a long outage logs ever less often
+		a.log.Warn("no connection to the cluster; still trying", "placer", address, "reason", err)
+	}
+	return rand.N(backOff(shortestPause, longestPause, a.rounds()))
+}
+
+// visit runs one connection until it fails, and reports whether the ledger ever answered on it.
+func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
+	if l.conn == nil {
+		if l.conn, err = a.dial(ctx, l.address, l.patience); err != nil {
+			return false, err
+		}
+	}
+	hangUp := func() { _ = l.conn.NetConn().Close() }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	a.change(func() { a.attach(l) })
+	defer a.change(a.detach)
+	for frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame); ; {
+		batch, err := frames.Next()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = ctx.Err() // That is the alarm. Once ctx has ended nothing sets it again, so it would ring without end.
+		}
+		if online, err = a.receive(batch, err); err != nil {
+			return online, err
+		}
+	}
+}
+
+// dial connects to a placer. If it is turned away, it tries one other placer that has the same name.
+func (a *Agent) dial(ctx context.Context, address string, patience time.Duration, terms ...string) (conn *tls.Conn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	done := make(chan struct{})
+	go func() { // whose large stack is then freed
+		defer close(done)
+		var reached net.Addr
+		if conn, reached, err = a.handshake(ctx, address, terms); err == nil || reached == nil || ctx.Err() != nil {
+			return
+		}
+		if others := a.config.siblings(ctx, address, reached); len(others) > 0 {
+			conn, _, err = a.handshake(ctx, others[rand.N(len(others))], terms)
+		}
+	}()
+	<-done
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "remote error" {
+		err = fmt.Errorf("the placer refused this machine, most likely because it is full (%w)", err)
+	}
+	return conn, err
+}
+
+func (a *Agent) handshake(ctx context.Context, address string, terms []string) (_ *tls.Conn, reached net.Addr, _ error) {
+	raw, err := pki.DialTCP(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	if wrap := a.config.Hooks.WrapConn; wrap != nil {
+		raw = wrap(raw)
+	}
+	conn, err := a.token.Cluster.CA.Client().Handshake(ctx, raw, pki.Placer, wire.MachineProtocol, terms...)
+	return conn, raw.RemoteAddr(), err
+}
+
+// SendVia sends a copy of a request through another placer, on a connection of its own, and waits for the answer.
+// The ledger treats copies as one request, so at most one of them draws.
+func (a *Agent) SendVia(ctx context.Context, placer string, request wire.Request) error {
+	asked := time.Now()
+	conn, err := a.dial(ctx, placer, mostPatience)
+	if err != nil {
+		return err
+	}
+	hangUp := func() { _ = conn.NetConn().Close() }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	a.mu.Lock()
+	hello := a.hello()
+	a.mu.Unlock()
+	request.Bounceable = false
+	if _, err := conn.Write(request.Append(hello.Append(nil))); err != nil {
+		return err
+	}
+	for frames := wire.NewReader(conn, readBuffer, wire.MaxReplyFrame); ; {
+		batch, err := frames.Next()
+		if err != nil {
+			return err
+		}
+		for kind, body := range batch.All() {
+			if kind == wire.KindAnswer {
+				return a.takeCopy(body, request.Sealed, asked)
+			}
+		}
+	}
+}
+
+func (a *Agent) takeCopy(body, request []byte, asked time.Time) error {
+	var answer wire.Answer
+	if err := answer.Decode(body); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	reply, err := a.openReply(request, answer.Sealed, asked)
+	if l := a.findLane(answer.Shard); err == nil && l != nil && len(reply.Grants) > 0 && reply.Seq > l.spent {
+		l.unsearched = true // the copy drew, and the first may have been bounced
+		a.advance(a.now())
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+
+	"capline/internal/proto/api"
+)
+
+// identityVersion is the version of an Identity's JSON form.
+const identityVersion = 1
+
+// An Identity is all that a machine keeps between runs. It holds secrets: store its JSON where only its user can read.
+type Identity struct {
+	Version    int    `json:"capline_machine"`
+	Invitation string `json:"invitation"`
+	// Seed gives the machine's key pair. Enrolling the same seed again gives the same machine.
+	Seed api.Secret `json:"seed"`
+	// Enrolled is zero until Enroll has succeeded.
+	api.Enrolled
+}
+
+// NewIdentity makes a key pair for a machine. Save it before Enroll, so that a retry is the same machine.
+func NewIdentity(invitation string) (Identity, error) {
+	identity := Identity{Version: identityVersion, Invitation: invitation, Seed: api.NewSecret()}
+	_, err := identity.token()
+	return identity, err
+}
+
+// String keeps the secrets out of logs and errors.
+func (id Identity) String() string { return fmt.Sprintf("machine %d of %q", id.Machine, id.Owner) }
+
+func (id Identity) token() (api.Token, error) {
+	if id.Version != identityVersion {
+		return api.Token{}, fmt.Errorf("the machine's identity has version %d, and this capline reads version %d: upgrade it", id.Version, identityVersion)
+	}
+	token, err := api.ParseToken(id.Invitation)
+	if err == nil && token.Role != api.Owner {
+		err = fmt.Errorf("this is a %s's token, and a machine needs an owner's invitation: ask the operator for one", token.Role)
+	}
+	return token, err
+}
+
+// Enroll returns the identity with its numbers and its secret. It is safe to repeat.
+// Placers, if any are given, replace the addresses in the invitation.
+func Enroll(ctx context.Context, identity Identity, placers ...string) (Identity, error) {
+	err := identity.call(placers, func(caller *api.Caller) error {
+		enrolled, err := caller.Enroll(ctx, identity.Seed)
+		if err == nil {
+			identity.Enrolled = enrolled
+		}
+		return err
+	})
+	return identity, err
+}
+
+// Retire ends the identity for good, after Agent.Leave has given its work back.
+func Retire(ctx context.Context, identity Identity, placers ...string) error {
+	return identity.call(placers, func(caller *api.Caller) error {
+		_, err := api.Leave.Call(ctx, caller, api.MachineOf(identity.Seed))
+		return err
+	})
+}
+
+func (id Identity) call(placers []string, use func(*api.Caller) error) error {
+	token, err := id.token()
+	if err != nil {
+		return err
+	}
+	if len(placers) > 0 {
+		token.Addrs = placers
+	}
+	caller := api.NewCaller(token)
+	defer caller.Close()
+	return use(caller)
+}
+
+// enrollAgain follows a refusal, which a restore of the cluster causes and which a placer can fake.
+// Only the ledger's sealed answer changes anything. It returns an error if the agent cannot go on.
+func (a *Agent) enrollAgain(ctx context.Context) error {
+	a.mu.Lock()
+	before := a.identity
+	a.mu.Unlock()
+	after, err := Enroll(ctx, before, a.token.Addrs...)
+	switch {
+	case api.CodeOf(err) == api.Unauthorized:
+		return fmt.Errorf("%w (%w)", ErrRevoked, err)
+	case err != nil:
+		a.log.Warn("cannot check this machine's enrollment; will try again", "error", err)
+		return nil
+	case after == before:
+		return nil
+	}
+	a.log.Info("the cluster was restored, and this machine has enrolled again", "machine", after.Machine)
+	a.change(func() { a.adopt(after) })
+	if a.config.Save != nil {
+		if err := a.config.Save(after); err != nil {
+			a.log.Warn("cannot save the identity, so the next start will enroll again", "error", err)
+		}
+	}
+	return nil
+}

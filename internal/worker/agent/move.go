@@ -1,0 +1,103 @@
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"slices"
+	"time"
+
+	"capline/internal/proto/wire"
+)
+
+// A machine that has a connection moves for three reasons: to go back to its first choice, which is what keeps placers
+// evenly loaded, to get input that its placer cannot, and to escape one that seems useless. Each time it keeps its connection
+// until it has another, and only a placer that is fit gives it one. In an overload every placer seems useless,
+// and if machines simply left, their handshakes would keep the overload going.
+const (
+	// Each wait doubles between these, for as long as the machine finds no placer to move to.
+	shortestAway, longestAway           = 20 * time.Second, 2 * time.Minute
+	shortestInputWait, longestInputWait = 4 * time.Second, 30 * time.Second
+	shortestEscapeGap, longestEscapeGap = time.Second, 15 * time.Second
+
+	// longestDoubt is about how long a machine waits for a fit placer before it takes any.
+	longestDoubt = time.Minute
+)
+
+var errMoved = errors.New("the machine has found a better placer")
+
+// A move is a connection that is ready to take over from the present one.
+type move struct {
+	rank int
+	conn *tls.Conn
+}
+
+// An errand is a reason to move.
+type errand struct {
+	notBefore moment
+	tries     int
+}
+
+// putOff counts a try, and sets the time of the next.
+func (e *errand) putOff(now moment, shortest, longest time.Duration) {
+	e.notBefore = now + jitter(backOff(shortest, longest, e.tries))
+	e.tries++
+}
+
+// considerMoving starts to look for another placer, if it is time. Probes wake the agent often enough for it.
+func (a *Agent) considerMoving(now, owedSince moment) {
+	l, others := a.link, len(a.placers)-1
+	switch {
+	case l.scouting || l.failure != nil:
+	case l.doubt != nil && now >= l.escape.notBefore:
+		rank := (l.rank + 1 + l.escape.tries) % len(a.placers) // its own comes last, since the fault may be the connection's
+		l.escape.putOff(now, shortestEscapeGap, longestEscapeGap)
+		a.scout(l, rank, func() bool { return l.doubt != nil })
+	case l.doubt != nil || others == 0:
+	case a.starving(now) && now >= l.input.notBefore:
+		rank := (l.rank + 1 + l.input.tries%others) % len(a.placers)
+		l.input.putOff(now, shortestInputWait, longestInputWait)
+		a.scout(l, rank, func() bool { return a.starving(a.now()) })
+	case l.rank != 0 && now >= l.home.notBefore && owedSince == never && l.module == nil:
+		l.home.putOff(now, a.shortestAway(), longestAway)
+		a.scout(l, 0, func() bool { return true })
+	}
+}
+
+func (a *Agent) shortestAway() time.Duration { return shortestAway >> a.config.haste }
+
+// starving reports that the placer has long sent nothing of some records or a module that it owes.
+// The wait doubles each time that a hand has to be asked for again, so input that is slow everywhere does arrive.
+func (a *Agent) starving(now moment) bool {
+	late := func(h *hand, progressAt moment) bool {
+		return now-progressAt >= backOff(a.link.inputWait, never, h.stalls)
+	}
+	if module := a.link.module; module != nil && a.working != nil && late(a.working, module.progressAt) {
+		return true
+	}
+	return slices.ContainsFunc(a.lanes, func(l *lane) bool {
+		return l.hand != nil && l.hand.stage == arriving && late(l.hand, l.progressAt)
+	})
+}
+
+// scout dials a placer in the background, and ends the link in its favour if it is fit and still wanted.
+func (a *Agent) scout(l *link, rank int, wanted func() bool) {
+	l.scouting = true
+	ctx, patience := a.ctx, l.patience
+	a.workers.Go(func() { a.tryMove(ctx, l, rank, patience, wanted) })
+}
+
+func (a *Agent) tryMove(ctx context.Context, l *link, rank int, patience time.Duration, wanted func() bool) {
+	conn, err := a.dial(ctx, a.placers[rank], patience, wire.OnlyIfFit)
+	moved := false
+	a.change(func() {
+		l.scouting = false
+		if moved = err == nil && a.link == l && l.failure == nil && wanted(); moved {
+			l.move = &move{rank, conn}
+			l.fail(errMoved)
+		}
+	})
+	if err == nil && !moved {
+		_ = conn.NetConn().Close()
+	}
+}

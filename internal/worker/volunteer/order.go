@@ -1,0 +1,89 @@
+package volunteer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"capline/internal/proto/api"
+	"capline/internal/worker/agent"
+)
+
+// An Order is what a volunteer can tell its worker.
+type Order string
+
+// The orders. Each also works on a worker that is not running.
+const (
+	// Report changes nothing.
+	Report Order = "status"
+	// Pause finishes the work in hand and takes no more, also after a restart, until Resume.
+	Pause  Order = "pause"
+	Resume Order = "resume"
+	// Drain finishes the work in hand and stops.
+	Drain Order = "drain"
+	// Leave gives back the work in hand, stops, and ends the machine's identity for good.
+	Leave Order = "leave"
+)
+
+// Left is the state of a machine after Leave.
+const Left agent.State = "left"
+
+// Tell gives an order to the worker of a folder. After Drain and Leave it returns once the worker has stopped.
+func Tell(ctx context.Context, dir string, order Order) (Status, error) {
+	f, status, err := reach(ctx, dir, order)
+	if err == nil && f == nil && (order == Drain || order == Leave) {
+		f, err = openFolder(ctx, dir, math.MaxInt64/2)
+	}
+	if f == nil {
+		return status, err
+	}
+	status, err = f.obey(ctx, order)
+	return status, errors.Join(err, f.close())
+}
+
+// reach returns the locked folder of a worker that is not running, or else the running worker's answer.
+// A worker that is just starting or stopping holds the lock and does not answer, so it tries for a while.
+func reach(ctx context.Context, dir string, order Order) (*folder, Status, error) {
+	for deadline := time.Now().Add(controlTimeout); ; time.Sleep(5 * lockRetry) {
+		if f, err := openFolder(ctx, dir, 0); !errors.Is(err, ErrInUse) {
+			return f, Status{}, err
+		}
+		status, err := send(ctx, dir, order)
+		if err == nil {
+			return nil, status, nil
+		}
+		if time.Now().After(deadline) {
+			return nil, status, fmt.Errorf("the worker has not taken the order; it may still be joining, so look at its log: %w", err)
+		}
+	}
+}
+
+// obey carries out an order for a worker that is not running.
+func (f *folder) obey(ctx context.Context, order Order) (Status, error) {
+	if !f.joined() {
+		return Status{}, ErrNotJoined
+	}
+	var err error
+	state := agent.Stopped
+	switch order {
+	case Pause, Resume:
+		f.Settings.Paused = order == Pause
+		err = f.write(f.record)
+	case Leave:
+		state, err = Left, f.retire(ctx)
+	}
+	return f.status(agent.Stats{State: state}), err
+}
+
+func (f *folder) retire(ctx context.Context) error {
+	path := filepath.Join(f.dir, recordFile)
+	// A cluster that refuses this machine has no use for it either.
+	if err := agent.Retire(ctx, f.Identity); api.CodeOf(err) == api.Unavailable || ctx.Err() != nil {
+		return fmt.Errorf("the worker has stopped, but the cluster has not heard that it left: %w\nTry again later, or just delete %s", err, path)
+	}
+	return os.Remove(path)
+}
