@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"capline/internal/kernel/deck"
+	"capline/internal/migrate/deck"
 	"capline/internal/migrate/job"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"capline/internal/kernel/deck"
+	"capline/internal/migrate/deck"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/transcript"

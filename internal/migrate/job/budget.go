@@ -3,7 +3,7 @@ package job
 import (
 	"fmt"
 
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/kernel/deck"
+	"capline/internal/migrate/deck"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )

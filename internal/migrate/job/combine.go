@@ -3,7 +3,7 @@ package job
 import (
 	"slices"
 
-	"capline/internal/proto/exchange"
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )

@@ -1,8 +1,8 @@
 package job
 
 import (
-	"capline/internal/kernel/deck"
-	"capline/internal/proto/exchange"
+	"capline/internal/migrate/deck"
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -23,7 +23,6 @@ func (j *Job) Deal(e ident.Enrollment, hand []ident.Task, n int) []ident.Task {
 	may := func(id ident.Task) bool { return j.mayTake(owner, id) }
 	n = min(n, max(1, int(handBytes*uint64(j.terms().Groups)/max(1, j.order.InputBytes))))
 	for dealt, reads := 0, uint32(0); dealt < n && reads < handReads; dealt++ {
-		j.warmDraws()
 		first, second := j.decksFor(owner)
 		id, ok := first.Draw(may)
 		if !ok {
@@ -92,14 +91,3 @@ func (j *Job) Holds(e ident.Enrollment, id ident.Task) bool {
 	a := j.attemptOf(owner, id)
 	return a != nil && a.awaited()
 }
-
-// AppendInputs appends what a combine works on, without the keys.
-func (j *Job) AppendInputs(dst []exchange.Input, combine ident.Task) []exchange.Input {
-	for _, group := range j.inputs(combine) {
-		dst = append(dst, exchange.Input{Group: group, Sealed: j.result(ident.GroupTask(group))})
-	}
-	return dst
-}
-
-// FanIn is how many inputs a combine has.
-func (j *Job) FanIn(combine ident.Task) int { return int(j.cost(combine)) }

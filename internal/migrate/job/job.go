@@ -1,14 +1,17 @@
+// Package job is the budget and the deck of one job, as release 84cb0bb kept them. It is frozen: see package migrate.
 package job
 
 import (
 	"time"
 
 	"capline/internal/base/paged"
-	"capline/internal/kernel/deck"
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/deck"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
+
+const transcriptVersion = 1
 
 // A World is what the jobs of one shard share. The shard changes it between calls.
 type World struct {
@@ -33,7 +36,6 @@ type Job struct {
 	combines
 	overdue
 	holds
-	warmth
 
 	transcript transcript.Writer
 	// merges counts the roster's merges that the job has applied.
@@ -46,20 +48,20 @@ type Job struct {
 
 // Open starts a job. It deals nothing until the fleet is enough to finish it.
 func Open(world *World, order Order) *Job {
-	terms := order.Terms
+	terms := (*Terms)(&order.Terms)
 	j := &Job{world: world, order: &order, openedMs: world.WallMs}
-	fresh := task{cards: uint8(terms.Quorum())}
+	fresh := task{cards: uint8(j.quorum())}
 	j.groupTasks = paged.Of(int(terms.Groups), func(int) task { return fresh })
 	j.reservePool()
 	j.unsettled = int(terms.Groups)
 	j.offers = map[ident.Enrollment][]ident.Task{}
 	j.takingOver = map[ident.Enrollment]time.Duration{}
-	j.groupDeck = deck.ForGroups(order.Seed, terms.Groups, terms.Quorum())
+	j.groupDeck = deck.ForGroups(order.Seed, terms.Groups, j.quorum())
 	j.combineDeck = deck.ForCombines(order.Seed)
 	j.cardReads = int64(j.groupDeck.Len())
 
-	j.note(transcript.Event{Kind: transcript.Open, Number: transcript.Version})
-	j.setLimit(terms.FirstLimit())
+	j.note(transcript.Event{Kind: transcript.Open, Number: transcriptVersion})
+	j.setLimit(terms.firstLimit())
 	for _, merge := range world.Roster.Merges() {
 		j.noteMerge(merge)
 	}
@@ -140,6 +142,6 @@ func (j *Job) noteAttempt(kind transcript.Kind, e ident.Enrollment, id ident.Tas
 
 func (j *Job) owner(e ident.Enrollment) ident.Enrollment { return j.world.Roster.Owner(e) }
 
-func (j *Job) terms() *Terms { return &j.order.Terms }
+func (j *Job) terms() *Terms { return (*Terms)(&j.order.Terms) }
 
 func (j *Job) quorum() int { return int(j.order.Terms.Checks) + 1 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"capline/internal/proto/exchange"
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )

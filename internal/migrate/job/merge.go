@@ -3,7 +3,7 @@ package job
 import (
 	"slices"
 
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -29,12 +29,6 @@ func (j *Job) CatchUp(merges []roster.Merge) {
 		j.world.Roster.Merge(merge)
 		j.ApplyMerge()
 	}
-}
-
-// PreviewMerge reports what a merge would do, and changes nothing.
-func (j *Job) PreviewMerge(merge roster.Merge) MergeEffect {
-	found := j.overlapOf(j.world.Roster.Union(merge))
-	return MergeEffect{Exposure: found.exposure, Cap: j.terms().Cap, Dependent: uint32(len(found.dependent))}
 }
 
 func (j *Job) noteMerge(merge roster.Merge) {

@@ -163,11 +163,11 @@ func (j *Job) rebuildOffers() {
 	}
 }
 
-// spare is the reachable owners' headroom beyond what guarantees the finish. See Terms.EnoughOwners.
+// spare is the reachable owners' headroom beyond what guarantees the finish. See Terms.enoughOwners.
 func (j *Job) spare() int64 {
 	reserved := j.readsNeeded()
 	if j.limit < j.terms().Groups {
-		reserved += int64(j.terms().ReadsPerGroup()-1) * int64(j.limit)
+		reserved += int64(j.terms().readsPerGroup()-1) * int64(j.limit)
 	}
 	wanted := reserved + int64(len(j.claims))*int64(j.fanIn)
 	return j.headroom(j.able(j.world.Roster.Census().Reachable), j.limit, wanted) - reserved

@@ -11,7 +11,7 @@ import (
 func (j *Job) Status() Status {
 	s := Status{
 		State: j.State(), Notice: j.notice,
-		Terms: *j.terms(), Limit: j.limit, Lifted: j.limit > j.terms().FirstLimit(),
+		Limit: j.limit, Lifted: j.limit > j.terms().firstLimit(),
 		Accepted: j.acceptedGroups, Failed: j.failedGroups,
 		Combines: uint32(j.combineTasks.Len()), CombinesAccepted: j.acceptedCombines,
 		Grants: j.grants, Reads: uint64(j.reads), Owners: j.readers, LargestExposure: j.largestExposure,

@@ -1,32 +1,55 @@
 package job
 
 import (
-	"capline/internal/base/codec"
-	"capline/internal/proto/exchange"
+	"iter"
+
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 )
 
-// pageScan bounds the tasks that one page looks at, so that a read of a barely started job cannot hold up dealing.
-const pageScan = 1 << 18
+// A Result is what came of a task: its accepted bytes, or the failure that ended it.
+type Result struct {
+	Task     ident.Task
+	Sealed   []byte
+	Failure  exchange.Failure
+	Disputed bool
+	Inputs   []uint32
+}
 
-// Results encodes, in order and in about maxBytes, the results of the tasks of from's kind, starting at from.
-// If more is true, the next page starts at next. A page may be empty even then.
-func (j *Job) Results(from ident.Task, maxBytes int) (page []byte, next ident.Task, more bool) {
-	total := j.listOf(from).Len()
-	end := min(total, int(from.Index())+pageScan)
-	for next = from; int(next.Index()) < end && len(page) < max(1, maxBytes); next += 2 {
-		switch t := j.peek(next); {
-		case t.verdict.hasResult():
-			page = codec.AppendUint(codec.AppendUint(page, next), exchange.NoFailure)
-			page = codec.AppendBytes(codec.AppendBool(page, t.verdict == disputed), j.result(next))
-		case t.verdict == givenUp:
-			page = codec.AppendUint(codec.AppendUint(page, next), t.decided)
-		default:
-			continue
-		}
-		if next.IsCombine() {
-			page = codec.AppendList(page, j.inputs(next))
+// Results yields those of the groups, and then those of the combines.
+func (j *Job) Results() iter.Seq[Result] {
+	return func(yield func(Result) bool) {
+		for id := range j.allTasks {
+			result := Result{Task: id, Inputs: j.Inputs(id)}
+			switch t := j.peek(id); {
+			case t.verdict.hasResult():
+				result.Sealed, result.Disputed = j.result(id), t.verdict == disputed
+			case t.verdict == givenUp:
+				result.Failure = exchange.Failure(t.decided)
+			default:
+				continue
+			}
+			if !yield(result) {
+				return
+			}
 		}
 	}
-	return page, next, int(next.Index()) < total
+}
+
+func (j *Job) allTasks(yield func(ident.Task) bool) {
+	for _, first := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
+		for n := range ident.Task(j.listOf(first).Len()) {
+			if !yield(first + 2*n) {
+				return
+			}
+		}
+	}
+}
+
+// Inputs returns the groups under a combine, and none for a group's own task.
+func (j *Job) Inputs(id ident.Task) []uint32 {
+	if !id.IsCombine() {
+		return nil
+	}
+	return j.inputs(id)
 }

@@ -5,23 +5,24 @@ import (
 	"io"
 
 	"capline/internal/base/image"
-	"capline/internal/kernel/deck"
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/deck"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 )
 
-const archiveHeader = "capline job 1\n"
+// ArchiveHeader starts an archive.
+const ArchiveHeader = "capline job 1\n"
 
 // Snapshot captures the job alone, as an archive, and returns the function that writes it.
 func (j *Job) Snapshot() func(io.Writer) error {
-	return image.Capture(archiveHeader, func(im *image.Image) { Visit(im, j.world, &j) })
+	return image.Capture(ArchiveHeader, func(im *image.Image) { Visit(im, j.world, &j) })
 }
 
 // LoadArchive reads an ended job. merges is the directory's whole list, and the job applies those that it has not seen.
 func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 	var j *Job
 	world := new(World)
-	if err := image.Load(r, archiveHeader, func(im *image.Image) { Visit(im, world, &j) }); err != nil {
+	if err := image.Load(r, ArchiveHeader, func(im *image.Image) { Visit(im, world, &j) }); err != nil {
 		return nil, err
 	}
 	if !j.Ended() || j.merges < 0 || j.merges > len(merges) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/kernel/deck"
-	"capline/internal/proto/exchange"
+	"capline/internal/migrate/deck"
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -50,7 +50,7 @@ func (j *Job) NoteUnfit(e ident.Enrollment) {
 // It spares itself the pass while the job is dealing and has ample room without any owner who has failed.
 func (j *Job) able(owners []ident.Enrollment) []ident.Enrollment {
 	h := &j.health
-	ample := (int64(len(owners))-int64(h.FailingOwners))*int64(j.limit)-j.reads > j.readsNeeded()+int64(j.terms().ReadsPerGroup())*int64(j.limit)
+	ample := (int64(len(owners))-int64(h.FailingOwners))*int64(j.limit)-j.reads > j.readsNeeded()+int64(j.terms().readsPerGroup())*int64(j.limit)
 	if j.world.Rules < ThirdRules || h.Causes[exchange.Disowned]+h.Causes[exchange.TimeLimit] == 0 || ample && j.Undealt() < stallAfter {
 		return owners
 	}
@@ -58,12 +58,12 @@ func (j *Job) able(owners []ident.Enrollment) []ident.Enrollment {
 }
 
 func (j *Job) admit(seen, reachable int) bool {
-	plan := j.terms().Plan(seen)
-	if plan.OwnersMissing > 0 {
-		j.shortage = &shortage{Missing: plan.OwnersMissing, Reason: plan.Shortfall(), Hopeless: true}
+	plan := j.terms().plan(seen)
+	if plan.missing > 0 {
+		j.shortage = &shortage{Missing: plan.missing, Reason: plan.shortfall(), Hopeless: true}
 		return false
 	}
-	if j.limit == 0 || reachable >= plan.OwnersNeeded && reachable < plan.OwnersForMargin {
+	if j.limit == 0 || reachable >= plan.needed && reachable < plan.neededForFirstLimit {
 		j.lift()
 	}
 	j.admitted, j.lastDealt = true, j.world.Now
@@ -71,13 +71,13 @@ func (j *Job) admit(seen, reachable int) bool {
 }
 
 func (j *Job) lift() {
-	if highest := j.terms().HighestLimit(); j.limit < highest {
+	if highest := j.terms().highestLimit(); j.limit < highest {
 		j.setLimit(highest)
 	}
 }
 
 func (j *Job) reconsider(seen, reachable []ident.Enrollment) {
-	needed, highest := j.readsNeeded(), j.terms().HighestLimit()
+	needed, highest := j.readsNeeded(), j.terms().highestLimit()
 	// Holds and lifts go by the least that the job may need, so that neither comes too soon.
 	least := needed - j.unanswered
 	if room := j.headroom(seen, highest, least); room < least {
@@ -101,7 +101,7 @@ func (j *Job) reconsider(seen, reachable []ident.Enrollment) {
 
 // liftHelps reports whether the owners could make so many reads at the highest limit, and not at the present one.
 func (j *Job) liftHelps(owners []ident.Enrollment, reads int64, stuck bool) bool {
-	return (stuck || j.headroom(owners, j.limit, reads) < reads) && j.headroom(owners, j.terms().HighestLimit(), reads) >= reads
+	return (stuck || j.headroom(owners, j.limit, reads) < reads) && j.headroom(owners, j.terms().highestLimit(), reads) >= reads
 }
 
 // readsNeeded is what the rest of the job costs if every card goes to a new reader who answers.
@@ -113,11 +113,11 @@ func (j *Job) readsNeeded() int64 {
 }
 
 func (j *Job) short(needed, room int64, which string) *shortage {
-	limit := j.terms().HighestLimit()
+	limit := j.terms().highestLimit()
 	needed += j.overdueReads()
-	missing := OwnersFor(max(0, needed-room), limit) + j.terms().ReadsPerGroup() - 1
+	missing := ownersFor(max(0, needed-room), limit) + j.terms().readsPerGroup() - 1
 	if limit >= j.terms().Groups {
-		missing = j.terms().ReadsPerGroup()
+		missing = j.terms().readsPerGroup()
 	}
 	missing = int(max(1, min(int64(missing), needed)))
 	reason := fmt.Sprintf("the job needs %d more reads, and the owners %s have room for %d at no more than %d groups each", needed, which, room, limit)
@@ -142,7 +142,7 @@ func (j *Job) cardsInReach() []ident.Task {
 
 // giveUpHopeless ends the tasks that have failed for every known owner who could try them, as in a very small fleet.
 func (j *Job) giveUpHopeless(seen []ident.Enrollment) {
-	takers := j.takersAmong(seen, j.terms().HighestLimit())
+	takers := j.takersAmong(seen, j.terms().highestLimit())
 	for _, id := range j.someCards() {
 		if tally := count(j.attempts(id)); tally.faults >= hopelessFaults && tally.holding == 0 && !takers(id) {
 			j.giveUp(id, tally.failure)

@@ -30,7 +30,7 @@ func (s shardMachine) apply(command []byte) string {
 		for _, grant := range o.Grants {
 			text.WriteString(" " + taskName(grant.Task))
 			for _, input := range grant.Inputs {
-				fmt.Fprintf(&text, "+%d", input.Group)
+				fmt.Fprintf(&text, "+%d", input)
 			}
 		}
 		text.WriteString("\n")
@@ -75,17 +75,8 @@ func (s shardMachine) summary() string {
 
 func resultsDigest(j *job.Job) []byte {
 	digest := sha256.New()
-	for _, from := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
-		for more := true; more; {
-			var page []byte
-			page, from, more = j.Results(from, 1<<20)
-			if err := job.ReadResults(page, func(r job.Result) error {
-				_, err := fmt.Fprintf(digest, "%s %x %d %t %d\n", taskName(r.Task), r.Sealed, r.Failure, r.Disputed, r.Inputs)
-				return err
-			}); err != nil {
-				panic(err)
-			}
-		}
+	for r := range j.Results() {
+		digest.Write(fmt.Appendf(nil, "%s %x %d %t %d\n", taskName(r.Task), r.Sealed, r.Failure, r.Disputed, r.Inputs))
 	}
 	return digest.Sum(nil)
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/job"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 )
 

@@ -5,13 +5,10 @@ import (
 	"encoding/gob"
 	"flag"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"capline/internal/migrate/shard/shardtest"
 )
 
 var release = flag.String("release", "", "record this code's logs in testdata, under this name")
@@ -19,12 +16,6 @@ var release = flag.String("release", "", "record this code's logs in testdata, u
 // TestTodaysLogsReplayToo is also the generator. It never replaces a release's file.
 func TestTodaysLogsReplayToo(t *testing.T) {
 	var recordings []recording
-	for _, name := range slices.Sorted(maps.Keys(scenes)) {
-		recordings = append(recordings, record(t, "shard: "+name, newShard(), play(1, scenes[name])))
-	}
-	for _, seed := range stormSeeds {
-		recordings = append(recordings, record(t, fmt.Sprint("shard: storm ", seed), newShard(), play(seed, storm)))
-	}
 	for seed := range uint64(3) {
 		recordings = append(recordings, record(t, fmt.Sprint("directory: ", seed), founded(t), directoryLog(t, seed)))
 	}
@@ -41,13 +32,6 @@ func save(t *testing.T, path string, recordings []recording) {
 	must(t, gob.NewEncoder(zipped).Encode(recordings))
 	must(t, zipped.Close())
 	must(t, file.Close())
-}
-
-func play(seed uint64, scene func(stage)) (commands [][]byte) {
-	f := shardtest.New(seed)
-	f.Observe = func(command []byte) { commands = append(commands, slices.Clone(command)) }
-	scene(stage{f})
-	return commands
 }
 
 // record takes a snapshot after each third of the log's bytes, which puts them where there is work in hand.

@@ -3,9 +3,9 @@ package shard
 import (
 	"time"
 
-	"capline/internal/kernel/deck"
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/deck"
 	"capline/internal/migrate/job"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 )
 

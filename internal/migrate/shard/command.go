@@ -5,8 +5,7 @@ import (
 	"time"
 
 	"capline/internal/base/codec"
-	"capline/internal/proto/exchange"
-	"capline/internal/proto/feed"
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -40,11 +39,11 @@ func NewCommand(buf []byte, now time.Time, elapsed time.Duration, serving bool) 
 // Applying a command gives one Outcome for each turn, in order.
 func AppendTurn(steps []byte, machine ident.Machine, enrollment ident.Enrollment, request *exchange.Request) []byte {
 	steps = codec.AppendUint(codec.AppendUint(append(steps, opTurn), machine), enrollment)
-	return request.AppendVerified(steps)
+	return request.Append(steps)
 }
 
 // AppendSync appends news from the directory.
-func AppendSync(steps []byte, update *feed.Update) []byte {
+func AppendSync(steps []byte, update *Update) []byte {
 	encoded, err := json.Marshal(update)
 	if err != nil {
 		panic(err) // validated terms hold no NaN, and nothing else can fail
@@ -55,11 +54,6 @@ func AppendSync(steps []byte, update *feed.Update) []byte {
 // AppendCancel appends the end of a job, for the reason given.
 func AppendCancel(steps []byte, id ident.Job, reason string) []byte {
 	return codec.AppendBytes(append(append(steps, opCancel), id[:]...), []byte(reason))
-}
-
-// AppendCancelAll appends the end of every running job, which is how a restored shard starts.
-func AppendCancelAll(steps []byte, reason string) []byte {
-	return codec.AppendBytes(append(steps, opCancelAll), []byte(reason))
 }
 
 // AppendResume appends a customer's answer to the hold whose job.Status.Notice it quotes.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/kernel/deck"
+	"capline/internal/migrate/deck"
 	"capline/internal/migrate/job"
 	"capline/internal/proto/ident"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/proto/exchange"
+	"capline/internal/migrate/exchange"
 	"capline/internal/proto/ident"
 )
 

@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
-	"capline/internal/kernel/roster"
 	"capline/internal/migrate/job"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 )
 

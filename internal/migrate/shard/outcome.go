@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -205,7 +205,7 @@ func (s *State) sweep() {
 
 func (s *State) checkDeadline(machine ident.Machine) {
 	m, now := &s.sessions[machine], s.world.Now
-	allowed := blindDeadline + time.Duration(m.run.job.Order().Terms.Function.WithDefaults().Seconds)*time.Second
+	allowed := blindDeadline + (*job.Terms)(&m.run.job.Order().Terms).TimeLimit()
 	if m.run.samples > 0 {
 		expected := max(m.expected(m.run.taskTime), m.run.taskTime/2)
 		allowed = deadlineSlack + deadlineFactor*expected*time.Duration(m.rounds)

@@ -1,18 +1,14 @@
-// Package shard is the state machine of one ledger shard: whole jobs, and the machines that work on them.
-//
-// It is pure, like package job. Time and presence arrive in commands. Whatever a command charges is in the state
-// before its outcomes exist, and those carry no keys: only custody can add them, to the outcome of a committed command.
+// Package shard is the state machine of one ledger shard, as release 84cb0bb ran it. It is frozen: see package migrate.
 package shard
 
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"capline/internal/base/codec"
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
-	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
 
@@ -46,9 +42,9 @@ type State struct {
 	epoch uint64
 
 	// Derived at each command.
-	market market
-	window [windowSize]turn
-	out    outcomes
+	market  market
+	request exchange.Request
+	out     outcomes
 }
 
 // New returns a shard with no jobs.
@@ -63,26 +59,18 @@ func (s *State) Apply(command []byte, wanted bool) []Outcome {
 	}
 	s.advance(int64(codec.Uint[uint64](&r)), time.Duration(codec.Uint[uint64](&r))*time.Microsecond)
 	s.serving = r.Bool()
-	s.out.reset(wanted)
+	s.out = outcomes{wanted: wanted}
 	s.tick()
-	turns := s.window[:0]
 	for r.More() {
-		op := codec.Uint[uint8](&r)
-		if op != opTurn || len(turns) == windowSize {
-			s.serve(turns)
-			turns = turns[:0]
-		}
-		if op != opTurn {
+		if op := codec.Uint[uint8](&r); op == opTurn {
+			s.readTurn(&r)
+		} else {
 			s.step(op, &r)
-			continue
 		}
-		turns = turns[:len(turns)+1]
-		turns[len(turns)-1].read(&r)
 	}
 	if err := r.Err(); err != nil {
 		panic(fmt.Sprintf("the log has a command that cannot be read: %v", err))
 	}
-	s.serve(turns)
 	s.benchRefuted()
 	return s.out.list
 }
@@ -98,7 +86,7 @@ func (s *State) step(op uint8, r *codec.Reader) {
 	const anyLength = 1 << 30
 	switch op {
 	case opSync:
-		var update feed.Update
+		var update Update
 		if json.Unmarshal(r.Bytes(anyLength), &update) != nil {
 			r.Fail()
 			return
@@ -129,6 +117,13 @@ func (s *State) step(op uint8, r *codec.Reader) {
 	s.openMarket()
 }
 
+func (s *State) readTurn(r *codec.Reader) {
+	machine, enrollment := codec.Uint[ident.Machine](r), codec.Uint[ident.Enrollment](r)
+	s.request.Read(r)
+	s.session(machine).enrollment = enrollment
+	s.turn(machine, &s.request)
+}
+
 func (s *State) readJob(r *codec.Reader) *job.Job {
 	var id ident.Job
 	r.Fill(id[:])
@@ -152,11 +147,6 @@ func (s *State) Version() uint64 { return s.version }
 
 // MergeCount is how many of the directory's merges the shard has applied.
 func (s *State) MergeCount() int { return len(s.world.Roster.Merges()) }
-
-// Busy reports whether any job is waiting for time to pass in small steps.
-func (s *State) Busy() bool {
-	return slices.ContainsFunc(s.runs, func(r *run) bool { return r.job.Dealing() })
-}
 
 // Job returns one of the shard's jobs, or nil.
 func (s *State) Job(id ident.Job) *job.Job {

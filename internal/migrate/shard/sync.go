@@ -5,13 +5,12 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"capline/internal/kernel/roster"
 	"capline/internal/migrate/job"
-	"capline/internal/proto/feed"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 )
 
-func (s *State) sync(update *feed.Update) {
+func (s *State) sync(update *Update) {
 	if update.From > s.version || update.To < s.version {
 		return
 	}
@@ -38,7 +37,7 @@ func (s *State) sync(update *feed.Update) {
 	}
 }
 
-func (s *State) syncStandings(update *feed.Update) {
+func (s *State) syncStandings(update *Update) {
 	anyBarred := false
 	for _, e := range update.Enrollments {
 		standing := s.world.Roster.Standing(e.ID)

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
-	"capline/internal/proto/exchange"
+	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 )
 
@@ -141,22 +141,10 @@ func (s *State) openHand(machine ident.Machine, r *run, cores uint8) {
 	s.due[machine] = s.world.Now + deadlineSlack
 }
 
-// outcomes gathers the answers to one command's turns. Its slices are new for each command, since they leave with it.
+// outcomes gathers the answers to one command's turns.
 type outcomes struct {
 	wanted bool
 	list   []Outcome
-	grants []exchange.Grant
-	inputs []exchange.Input
-}
-
-// slab is how many grants or inputs are allocated at once.
-const slab = 512
-
-func (o *outcomes) reset(wanted bool) {
-	expected := len(o.list)
-	if o.wanted, o.list = wanted, nil; wanted {
-		o.list = make([]Outcome, 0, expected)
-	}
 }
 
 // add records an outcome, with the open hand of the session if it is given one.
@@ -167,24 +155,9 @@ func (o *outcomes) add(outcome Outcome, m *session) {
 	if m != nil && m.run != nil {
 		j := m.run.job
 		outcome.Order, outcome.Exposure = j.Order(), j.Exposure(m.enrollment)
-		outcome.Grants = carve(&o.grants, len(m.hand))
 		for _, id := range m.hand {
-			grant := exchange.Grant{Task: id}
-			if id.IsCombine() {
-				grant.Inputs = j.AppendInputs(carve(&o.inputs, j.FanIn(id)), id)
-			}
-			outcome.Grants = append(outcome.Grants, grant)
+			outcome.Grants = append(outcome.Grants, exchange.Grant{Task: id, Inputs: j.Inputs(id)})
 		}
 	}
 	o.list = append(o.list, outcome)
-}
-
-// carve cuts an empty slice with room for n from the front of a slab.
-func carve[T any](from *[]T, n int) []T {
-	if len(*from) < n {
-		*from = make([]T, slab)
-	}
-	part := (*from)[:0:n]
-	*from = (*from)[n:]
-	return part
 }

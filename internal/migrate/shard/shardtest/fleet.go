@@ -8,12 +8,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"capline/internal/kernel/roster"
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
+	"capline/internal/migrate/roster"
 	"capline/internal/migrate/shard"
-	"capline/internal/proto/exchange"
-	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	proto "capline/internal/proto/job"
 )
 
 // A Fleet is a shard, its directory and its machines.
@@ -35,7 +35,7 @@ type Fleet struct {
 	// Observe, if set, sees every command before the shard does.
 	Observe func(command []byte)
 
-	news        feed.Update
+	news        shard.Update
 	lastSync    time.Duration
 	enrollments ident.Enrollment
 	witness     witness
@@ -64,12 +64,12 @@ func (f *Fleet) Enroll(owners, machines int) []*Machine {
 
 // SetPresence changes what the directory says of an enrollment.
 func (f *Fleet) SetPresence(e ident.Enrollment, presence roster.Presence) {
-	f.news.Enrollments = append(f.news.Enrollments, feed.Enrollment{ID: e, Presence: presence})
+	f.news.Enrollments = append(f.news.Enrollments, shard.Enrollment{ID: e, Presence: presence})
 }
 
 // Bar revokes an enrollment, and returns once the shard knows.
 func (f *Fleet) Bar(e ident.Enrollment) {
-	f.news.Enrollments = append(f.news.Enrollments, feed.Enrollment{ID: e, Presence: roster.Reachable, Barred: true})
+	f.news.Enrollments = append(f.news.Enrollments, shard.Enrollment{ID: e, Presence: roster.Reachable, Barred: true})
 	f.Apply(f.appendNews(nil))
 }
 
@@ -81,12 +81,12 @@ func (f *Fleet) Merge(enrollments ...ident.Enrollment) {
 }
 
 // Terms returns a job's terms with the product's defaults.
-func Terms(groups, capGroups uint32) job.Terms {
-	return job.Terms{Groups: groups, Cap: capGroups, Checks: 1, Combine: true, Weight: 1}
+func Terms(groups, capGroups uint32) proto.Terms {
+	return proto.Terms{Groups: groups, Cap: capGroups, Checks: 1, Combine: true, Weight: 1}
 }
 
 // Submit opens a job with a random seed.
-func (f *Fleet) Submit(terms job.Terms) *job.Job {
+func (f *Fleet) Submit(terms proto.Terms) *job.Job {
 	order := job.Order{Terms: terms, WrappedSecret: []byte("secret")}
 	order.Seed = sha256.Sum256(binary.AppendUvarint(nil, f.Rand.Uint64()))
 	binary.BigEndian.PutUint64(order.ID[:], f.Rand.Uint64())
@@ -106,7 +106,7 @@ func (f *Fleet) appendNews(steps []byte) []byte {
 	}
 	f.news.From, f.news.To = f.Shard.Version(), f.Shard.Version()+1
 	steps = shard.AppendSync(steps, &f.news)
-	f.news, f.lastSync = feed.Update{}, f.Now
+	f.news, f.lastSync = shard.Update{}, f.Now
 	return steps
 }
 

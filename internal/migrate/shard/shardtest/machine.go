@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/shard"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 

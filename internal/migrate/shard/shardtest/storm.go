@@ -3,9 +3,9 @@ package shardtest
 import (
 	"time"
 
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
 	"capline/internal/migrate/shard"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 

@@ -70,10 +70,10 @@ func (w *witness) see(outcome *shard.Outcome) {
 			read[grant.Task.Index()] = true
 		}
 		for _, input := range grant.Inputs {
-			if read[input.Group] {
-				panic(fmt.Sprintf("enrollment %d was given %v, over group %d which its owner has read", outcome.Enrollment, grant.Task, input.Group))
+			if read[input] {
+				panic(fmt.Sprintf("enrollment %d was given %v, over group %d which its owner has read", outcome.Enrollment, grant.Task, input))
 			}
-			read[input.Group] = false
+			read[input] = false
 		}
 	}
 	if len(read) > int(outcome.Order.Terms.Cap) || len(read) > int(outcome.Exposure) {

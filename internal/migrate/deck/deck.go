@@ -1,0 +1,189 @@
+// Package deck draws cards as release 84cb0bb did, for the replay of its logs and the audit of its transcripts.
+package deck
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"capline/internal/base/image"
+	"capline/internal/base/paged"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// probes is how many cards a draw tries at random before it concludes that few will do.
+	probes = 64
+	// SearchLimit is the largest deck that a draw then searches whole. In a larger one it gives up,
+	// so that an owner who has read nearly everything cannot make each draw cost a pass over the job.
+	SearchLimit = 1024
+	// sweepShare is the share of withdrawn cards, as a divisor, at which they are swept out.
+	sweepShare = 64
+)
+
+// A Deck is a multiset of tasks.
+type Deck struct {
+	cards paged.List[ident.Task]
+	// withdrawn counts cards that are still in the list but no longer count. Sweeping them
+	// out together keeps a withdrawal cheap without an index from task to position.
+	withdrawn      map[ident.Task]int
+	withdrawnCount int
+	draws          uint64
+
+	stream byte
+	prf    cipher.Block
+	block  [aes.BlockSize]byte
+}
+
+// ForGroups returns a job's deck of group tasks, with so many cards for each.
+func ForGroups(seed ident.Hash, groups uint32, copies int) *Deck {
+	d := newDeck(seed, 'g')
+	d.cards = paged.Of(int(groups)*copies, func(at int) ident.Task { return ident.GroupTask(uint32(at / copies)) })
+	return d
+}
+
+// ForCombines returns a job's deck of combines, which starts empty.
+func ForCombines(seed ident.Hash) *Deck { return newDeck(seed, 'c') }
+
+func newDeck(seed ident.Hash, stream byte) *Deck {
+	prf, err := aes.NewCipher(seed[:])
+	if err != nil {
+		panic(err) // 32 bytes is a valid key size
+	}
+	return &Deck{stream: stream, prf: prf, withdrawn: map[ident.Task]int{}}
+}
+
+// Len is the number of cards.
+func (d *Deck) Len() int { return d.cards.Len() - d.withdrawnCount }
+
+// Add puts in one more card for a task.
+func (d *Deck) Add(task ident.Task) {
+	if !d.forget(task) {
+		d.cards.Append(task)
+	}
+}
+
+// Withdraw takes out one card of a task that has one.
+func (d *Deck) Withdraw(task ident.Task) {
+	d.withdrawn[task]++
+	d.withdrawnCount++
+	d.sweep()
+}
+
+// Draw removes and returns a card chosen uniformly from those that may be taken.
+// If it finds none it changes nothing, so only successful draws need to be on the record.
+func (d *Deck) Draw(may func(ident.Task) bool) (ident.Task, bool) {
+	at, found := d.find(func(task ident.Task) bool {
+		return (d.withdrawnCount == 0 || d.withdrawn[task] == 0) && may(task)
+	})
+	if !found {
+		return 0, false
+	}
+	task, last := *d.cards.Peek(at), d.cards.Len()-1
+	*d.cards.At(at) = *d.cards.Peek(last)
+	d.cards.Truncate(last)
+	d.draws++
+	d.sweep()
+	return task, true
+}
+
+func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
+	for probe := range min(probes, d.cards.Len()) {
+		if at := d.random(d.draws, probe, d.cards.Len()); may(*d.cards.Peek(at)) {
+			return at, true
+		}
+	}
+	if d.cards.Len() > SearchLimit {
+		return 0, false
+	}
+	var fit []int
+	for at := range d.cards.Len() {
+		if may(*d.cards.Peek(at)) {
+			fit = append(fit, at)
+		}
+	}
+	if len(fit) == 0 {
+		return 0, false
+	}
+	return fit[d.random(d.draws, probes, len(fit))], true
+}
+
+// random maps AES-256(seed, stream ‖ probe ‖ zeros ‖ draw) onto [0, n). The bias is under n/2^64.
+func (d *Deck) random(draw uint64, probe, n int) int {
+	d.block = [aes.BlockSize]byte{d.stream, byte(probe)}
+	binary.BigEndian.PutUint64(d.block[8:], draw)
+	d.prf.Encrypt(d.block[:], d.block[:])
+	at, _ := bits.Mul64(binary.BigEndian.Uint64(d.block[:]), uint64(n))
+	return int(at)
+}
+
+// Forecast fills tasks with the cards that the next draws will most likely give. It changes nothing,
+// and is for a caller that wants them in the processor's cache. The deck must have at least as many cards.
+func (d *Deck) Forecast(tasks []ident.Task) {
+	for i := range tasks {
+		tasks[i] = ident.Task(d.random(d.draws+uint64(i), 0, d.cards.Len()-i))
+	}
+	for i, at := range tasks {
+		tasks[i] = *d.cards.Peek(int(at))
+	}
+}
+
+// Tasks returns the distinct tasks among the first so many cards, in order. Some may have been withdrawn.
+func (d *Deck) Tasks(limit int) []ident.Task {
+	tasks := make([]ident.Task, min(limit, d.cards.Len()))
+	for at := range tasks {
+		tasks[at] = *d.cards.Peek(at)
+	}
+	slices.Sort(tasks)
+	return slices.Compact(tasks)
+}
+
+// InReach returns the tasks that the next draw can give, to anyone. Some may have been withdrawn.
+func (d *Deck) InReach() []ident.Task {
+	if d.cards.Len() <= SearchLimit {
+		return d.Tasks(SearchLimit)
+	}
+	tasks := make([]ident.Task, 0, probes)
+	for probe := range probes {
+		if task := *d.cards.Peek(d.random(d.draws, probe, d.cards.Len())); d.withdrawn[task] == 0 {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+func (d *Deck) sweep() {
+	if d.withdrawnCount*sweepShare <= d.cards.Len() {
+		return
+	}
+	kept := 0
+	for at := range d.cards.Len() {
+		if task := *d.cards.Peek(at); !d.forget(task) {
+			*d.cards.At(kept) = task
+			kept++
+		}
+	}
+	d.cards.Truncate(kept)
+}
+
+// forget cancels one withdrawal of the task, if there is one.
+func (d *Deck) forget(task ident.Task) bool {
+	if d.withdrawn[task] == 0 {
+		return false
+	}
+	if d.withdrawn[task]--; d.withdrawn[task] == 0 {
+		delete(d.withdrawn, task)
+	}
+	d.withdrawnCount--
+	return true
+}
+
+// Visit saves or loads the deck.
+func (d *Deck) Visit(im *image.Image) {
+	d.cards.Visit(im, image.Int)
+	image.Map(im, &d.withdrawn, image.Int)
+	image.Int(im, &d.withdrawnCount)
+	image.Int(im, &d.draws)
+}
