@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"capline/internal/base/codec"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
@@ -21,18 +20,23 @@ type message[T any] interface {
 }
 
 func sampleRequest() *exchange.Request {
-	return &exchange.Request{Seq: 300, Want: 4, Cores: 2, Job: ident.Job{1}, Reports: []exchange.Report{
-		{Task: ident.GroupTask(7), Sealed: []byte("result"), Witness: [32]byte{1}},
-		{Task: ident.GroupTask(8), Failure: exchange.Crashed, Witness: [32]byte{2}},
-		{Task: ident.GroupTask(9), Failure: exchange.Disowned},
-		{Task: ident.CombineTask(1), Sealed: []byte("partial")},
+	first, second := ident.Job{1}, ident.Job{2}
+	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, Reports: []exchange.Report{
+		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e6, Witness: [32]byte{1}},
+		{Job: first, Task: ident.GroupTask(8), Failure: exchange.Crashed, Witness: [32]byte{2}},
+		{Job: second, Task: ident.GroupTask(9), Failure: exchange.Disowned},
+		{Job: second, Task: ident.GroupTask(10), Failure: exchange.NoRoom},
+		{Job: first, Task: ident.CombineTask(1), Sealed: []byte("partial")},
 	}}
 }
 
 func sampleReply() *exchange.Reply {
-	return &exchange.Reply{Seq: 300, Job: ident.Job{1}, Function: spec.Spec{Module: [32]byte{5}, MemoryMiB: 64, Seconds: 9}, Grants: []exchange.Grant{
-		{Task: ident.GroupTask(7), Key: [32]byte{1}},
-		{Task: ident.CombineTask(1), Key: [32]byte{2}, Inputs: []exchange.Input{{Group: 3, Key: [32]byte{3}, Sealed: []byte("result")}}},
+	return &exchange.Reply{Seq: 300, Prompt: true, Parts: []exchange.Part{
+		{Job: ident.Job{1}, Input: ident.Job{1}, Function: spec.Spec{Module: [32]byte{5}, MemoryMiB: 64, Seconds: 9}, Grants: []exchange.Grant{
+			{Task: ident.GroupTask(7), Key: [32]byte{1}},
+			{Task: ident.CombineTask(1), Key: [32]byte{2}, Inputs: []exchange.Input{{Group: 3, Key: [32]byte{3}, Sealed: []byte("result")}}},
+		}},
+		{Job: ident.Job{2}, Input: ident.Job{3}, Grants: []exchange.Grant{{Task: ident.GroupTask(7), Key: [32]byte{4}}}},
 	}}
 }
 
@@ -61,24 +65,38 @@ func TestMessagesReadBackOnlyWhenWhole(t *testing.T) {
 	checkWhole(t, &exchange.BeatReply{Token: 1, Again: true, Bar: exchange.Revoked})
 }
 
-func TestTheLogKeepsARequestWithoutItsWitnesses(t *testing.T) {
-	want, read := sampleRequest(), sampleRequest()
-	r := codec.NewReader(want.AppendVerified(nil))
-	want.Reports[0].Witness, want.Reports[1].Witness = [32]byte{}, [32]byte{}
-	if read.ReadVerified(&r); r.Done() != nil || !reflect.DeepEqual(read, want) {
-		t.Fatalf("%+v, %v", read, r.Err())
+func TestARequestsLengthShowsNeitherFaultsNorTimes(t *testing.T) {
+	other := sampleRequest()
+	other.Reports[0].Faulty, other.Reports[0].WorkedMicros = false, 1
+	if got, want := len(other.Append(nil)), len(sampleRequest().Append(nil)); got != want {
+		t.Fatalf("%d bytes against %d", got, want)
+	}
+}
+
+func TestAReplyListsNoMoreThanAMachineMayHold(t *testing.T) {
+	half := exchange.Part{Grants: make([]exchange.Grant, exchange.MaxHeld/2)}
+	reply := exchange.Reply{Parts: []exchange.Part{half, half}}
+	if err := new(exchange.Reply).Decode(reply.Append(nil)); err != nil {
+		t.Error(err)
+	}
+	if reply.Parts = append(reply.Parts, sampleReply().Parts[1]); new(exchange.Reply).Decode(reply.Append(nil)) == nil {
+		t.Error("one grant too many is accepted")
 	}
 }
 
 func TestTheLargestRequestFitsAndNoneBeyondALimitIsAccepted(t *testing.T) {
 	largest := exchange.Report{Task: math.MaxUint32 - 1, Sealed: make([]byte, exchange.MaxSealedResult)}
-	full := exchange.Request{Seq: math.MaxUint64, Want: 255, Cores: 255, Reports: slices.Repeat([]exchange.Report{largest}, exchange.MaxHand)}
+	full := exchange.Request{Seq: math.MaxUint64, Want: 255, Cores: 255, Reports: slices.Repeat([]exchange.Report{largest}, exchange.MaxGrants)}
+	for i := range full.Reports {
+		full.Reports[i].Job[0] = byte(i + 1)
+	}
 	if data := full.Append(nil); len(data) > exchange.MaxRequest || new(exchange.Request).Decode(data) != nil {
 		t.Errorf("the largest request, of %d bytes, does not pass", len(data))
 	}
 	for name, reports := range map[string][]exchange.Report{
-		"too many reports":                   make([]exchange.Report, exchange.MaxHand+1),
+		"too many reports":                   make([]exchange.Report, exchange.MaxGrants+1),
 		"too large a result":                 {{Sealed: make([]byte, exchange.MaxSealedResult+1)}},
+		"a faulty result that is none":       {{Failure: exchange.Crashed, Faulty: true}},
 		"an unknown failure":                 {{Failure: exchange.FailureKinds}},
 		"a failure that only a ledger finds": {{Failure: exchange.Disagreed}},
 	} {

@@ -1,19 +1,29 @@
 package exchange
 
 import (
+	"slices"
+
 	"capline/internal/base/codec"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 )
 
-// A Reply acknowledges a request's reports, which are durable by then, and lists the machine's whole open hand.
+// A Reply acknowledges a request's reports, which are durable by then. To a new number it lists only new grants.
+// To a spent number it lists all that the machine still holds at the shard.
 type Reply struct {
 	// Seq is the highest number that the machine has spent at this shard.
 	Seq uint64
-	// Job and Function are sent only with grants.
-	Job      ident.Job
-	Function spec.Spec
-	Grants   []Grant
+	// Prompt tells that a job of these is near its end: report each task as it finishes, and expect nothing ahead.
+	Prompt bool
+	Parts  []Part
+}
+
+// A Part is a reply's grants of one job.
+type Part struct {
+	// Input is the job that uploaded the groups. It differs from Job only in a rerun.
+	Job, Input ident.Job
+	Function   spec.Spec
+	Grants     []Grant
 }
 
 // A Grant is one task and the keys for it.
@@ -35,50 +45,77 @@ type Input struct {
 
 // Append appends the reply's encoding to dst.
 func (p *Reply) Append(dst []byte) []byte {
-	dst = codec.AppendLen(codec.AppendUint(dst, p.Seq), len(p.Grants))
-	if len(p.Grants) == 0 {
-		return dst
-	}
-	dst = appendFunction(append(dst, p.Job[:]...), p.Function)
-	for i := range p.Grants {
-		grant := &p.Grants[i]
-		dst = append(codec.AppendUint(dst, grant.Task), grant.Key[:]...)
-		if !grant.Task.IsCombine() {
-			continue
-		}
-		dst = codec.AppendLen(dst, len(grant.Inputs))
-		for _, input := range grant.Inputs {
-			dst = append(codec.AppendUint(dst, input.Group), input.Key[:]...)
-			dst = codec.AppendBytes(dst, input.Sealed)
+	dst = codec.AppendLen(codec.AppendBool(codec.AppendUint(dst, p.Seq), p.Prompt), len(p.Parts))
+	for i := range p.Parts {
+		part := &p.Parts[i]
+		dst = appendFunction(AppendJobs(dst, part.Job, part.Input), part.Function)
+		dst = codec.AppendLen(dst, len(part.Grants))
+		for j := range part.Grants {
+			dst = part.Grants[j].append(dst)
 		}
 	}
 	return dst
 }
 
-// Decode reads what Append wrote. It reuses p's list of grants, whose inputs alias data.
+func (g *Grant) append(dst []byte) []byte {
+	if dst = append(codec.AppendUint(dst, g.Task), g.Key[:]...); !g.Task.IsCombine() {
+		return dst
+	}
+	dst = codec.AppendLen(dst, len(g.Inputs))
+	for _, input := range g.Inputs {
+		dst = codec.AppendBytes(append(codec.AppendUint(dst, input.Group), input.Key[:]...), input.Sealed)
+	}
+	return dst
+}
+
+// Decode reads what Append wrote. It reuses p's lists of parts and grants, whose inputs alias data.
 func (p *Reply) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	*p = Reply{Seq: codec.Uint[uint64](&r), Grants: p.Grants[:0]}
-	count := r.Len(MaxHand)
-	if count > 0 {
-		r.Fill(p.Job[:])
-		p.Function = readFunction(&r)
-	}
-	for range count {
-		grant := Grant{Task: codec.Uint[ident.Task](&r)}
-		r.Fill(grant.Key[:])
-		if grant.Task.IsCombine() {
-			grant.Inputs = make([]Input, r.Len(MaxFanIn))
+	*p = Reply{Seq: codec.Uint[uint64](&r), Prompt: r.Bool(), Parts: p.Parts[:0]}
+	count, room := r.Len(MaxHeld), MaxHeld
+	p.Parts = slices.Grow(p.Parts, count)[:count]
+	for i := range p.Parts {
+		part := &p.Parts[i]
+		part.Job, part.Input = ReadJobs(&r)
+		part.Function = readFunction(&r)
+		grants := r.Len(room)
+		part.Grants, room = slices.Grow(part.Grants[:0], grants), room-grants
+		for range grants {
+			part.Grants = append(part.Grants, readGrant(&r))
 		}
-		for i := range grant.Inputs {
-			input := &grant.Inputs[i]
-			input.Group = codec.Uint[uint32](&r)
-			r.Fill(input.Key[:])
-			input.Sealed = r.Bytes(MaxSealedResult)
-		}
-		p.Grants = append(p.Grants, grant)
 	}
 	return r.Done()
+}
+
+func readGrant(r *codec.Reader) Grant {
+	grant := Grant{Task: codec.Uint[ident.Task](r)}
+	if r.Fill(grant.Key[:]); grant.Task.IsCombine() {
+		grant.Inputs = make([]Input, r.Len(MaxFanIn))
+	}
+	for i := range grant.Inputs {
+		input := &grant.Inputs[i]
+		input.Group = codec.Uint[uint32](r)
+		r.Fill(input.Key[:])
+		input.Sealed = r.Bytes(MaxSealedResult)
+	}
+	return grant
+}
+
+// AppendJobs appends a job, and its input's job if that is another.
+func AppendJobs(dst []byte, job, input ident.Job) []byte {
+	if dst = codec.AppendBool(append(dst, job[:]...), input != job); input != job {
+		dst = append(dst, input[:]...)
+	}
+	return dst
+}
+
+// ReadJobs reads what AppendJobs wrote.
+func ReadJobs(r *codec.Reader) (job, input ident.Job) {
+	r.Fill(job[:])
+	if input = job; r.Bool() {
+		r.Fill(input[:])
+	}
+	return job, input
 }
 
 func appendFunction(dst []byte, f spec.Spec) []byte {

@@ -1,79 +1,91 @@
 // Package exchange defines what a machine and the ledger say to each other inside their sealed channel.
 //
-// A machine holds at most one hand of tasks from each shard, all of one job. It reports the whole hand
-// and asks for the next in one Request, which it repeats until a Reply comes.
+// A machine holds tasks of any jobs at a shard, each until it reports on it. One Request reports what is finished
+// and asks for more. The machine repeats it until a Reply comes, and sends that shard no other meanwhile.
 package exchange
 
 import (
+	"encoding/binary"
+	"time"
+
 	"capline/internal/base/codec"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 )
 
-// Limits on one message.
 const (
-	// MaxHand is the most tasks in a hand.
-	MaxHand = 64
+	// MaxGrants is the most new grants in one reply, and the most reports in one request.
+	MaxGrants = 64
+	// MaxHeld is the most tasks that a machine holds at one shard.
+	MaxHeld = 128
+	// StillEvery is the longest that a machine which holds work at a shard goes without sending it a request.
+	StillEvery = 10 * time.Second
 	// MaxFanIn is the most inputs of a combine.
 	MaxFanIn = 64
 	// MaxSealedResult is the largest result with its SIV.
 	MaxSealedResult = spec.MaxResult + 16
 	// MaxRequest bounds an encoded Request.
-	MaxRequest = 64 + MaxHand*(MaxSealedResult+64)
+	MaxRequest = 64 + MaxGrants*(MaxSealedResult+96)
 )
 
-// A Request reports on the last hand from a shard, and may ask for another.
+// A Request reports on some of the tasks that a machine holds at a shard, and may ask for more.
 type Request struct {
-	// Seq is one more than the Seq of the shard's last reply, and 1 before any. A spent number, such as 0,
-	// draws nothing and gets the machine's open hand again, free. A new number disowns what it leaves unreported.
+	// Seq is one more than the Seq of the shard's last reply, and 1 before any. A new number may draw, and disowns nothing.
+	// A spent one, such as 0 after a restart, draws nothing. Its results still count, and it gets every task
+	// that the machine holds again, free.
 	Seq uint64
-	// Want is the most tasks that the machine will take. Zero only reports.
+	// Want is the most new tasks that the machine will take, those to hold ahead included.
 	Want uint8
-	// Cores is how many tasks the machine runs at once.
-	Cores uint8
-	// Job is the job of the reports, and WorkedMicros the time that they took, by the machine's word and over all its cores.
-	// Both are sent only with reports.
-	Job          ident.Job
-	WorkedMicros uint64
-	Reports      []Report
+	// Idle is how many of Want would start at once: cores with nothing running or queued, across all shards.
+	Idle uint8
+	// Cores and MemoryMiB are what the machine lends, by its own word.
+	Cores     uint16
+	MemoryMiB uint32
+	Reports   []Report
 }
 
 // A Report is the outcome of one attempt.
 type Report struct {
+	Job     ident.Job
 	Task    ident.Task
 	Failure Failure
+	// Faulty tells that the result records the function's failure for a document.
+	Faulty bool
 	// Sealed is the result, unless the attempt failed.
 	Sealed []byte
+	// WorkedMicros is how long the task ran, by the machine's word.
+	WorkedMicros uint32
 	// Witness is a keys.Witness of the input. It is sent when Witnessed says so.
 	Witness [32]byte
 }
 
 // Witnessed reports whether the report speaks of an input that came through a placer.
-func (r *Report) Witnessed() bool { return !r.Task.IsCombine() && r.Failure != Disowned }
+func (r *Report) Witnessed() bool { return !r.Task.IsCombine() && !r.Failure.Untried() }
 
 // Append appends the request's encoding to dst.
-func (q *Request) Append(dst []byte) []byte { return q.append(dst, true) }
-
-// AppendVerified is Append without the witnesses, which the log does not need once they are checked.
-func (q *Request) AppendVerified(dst []byte) []byte { return q.append(dst, false) }
-
-func (q *Request) append(dst []byte, witnesses bool) []byte {
-	dst = codec.AppendUint(dst, q.Seq)
-	dst = codec.AppendUint(dst, q.Want)
-	dst = codec.AppendUint(dst, q.Cores)
+func (q *Request) Append(dst []byte) []byte {
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Seq), q.Want), q.Idle)
+	dst = codec.AppendUint(codec.AppendUint(dst, q.Cores), q.MemoryMiB)
 	dst = codec.AppendLen(dst, len(q.Reports))
-	if len(q.Reports) > 0 {
-		dst = codec.AppendUint(append(dst, q.Job[:]...), q.WorkedMicros)
-	}
+	var job ident.Job
 	for i := range q.Reports {
 		report := &q.Reports[i]
-		dst = codec.AppendUint(codec.AppendUint(dst, report.Task), report.Failure)
-		if report.Failure == NoFailure {
-			dst = codec.AppendBytes(dst, report.Sealed)
+		if dst = codec.AppendBool(dst, report.Job != job); report.Job != job {
+			job, dst = report.Job, append(dst, report.Job[:]...)
 		}
-		if witnesses && report.Witnessed() {
-			dst = append(dst, report.Witness[:]...)
-		}
+		dst = report.append(dst)
+	}
+	return dst
+}
+
+// append gives Faulty and WorkedMicros a fixed width, since placers see a request's length.
+func (r *Report) append(dst []byte) []byte {
+	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, r.Task), r.Failure), r.Faulty)
+	if dst = binary.BigEndian.AppendUint32(dst, r.WorkedMicros); r.Failure == NoFailure {
+		dst = codec.AppendBytes(dst, r.Sealed)
+	}
+	if r.Witnessed() {
+		dst = append(dst, r.Witness[:]...)
 	}
 	return dst
 }
@@ -81,31 +93,32 @@ func (q *Request) append(dst []byte, witnesses bool) []byte {
 // Decode reads what Append wrote. It reuses q's list of reports, whose results alias data.
 func (q *Request) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	q.read(&r, true)
+	*q = Request{
+		Seq: codec.Uint[uint64](&r), Want: codec.Uint[uint8](&r), Idle: codec.Uint[uint8](&r),
+		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), Reports: q.Reports[:0],
+	}
+	var job ident.Job
+	for range r.Len(MaxGrants) {
+		if r.Bool() {
+			r.Fill(job[:])
+		}
+		q.Reports = append(q.Reports, readReport(&r, job))
+	}
 	return r.Done()
 }
 
-// ReadVerified reads what AppendVerified wrote.
-func (q *Request) ReadVerified(r *codec.Reader) { q.read(r, false) }
-
-func (q *Request) read(r *codec.Reader, witnesses bool) {
-	*q = Request{Seq: codec.Uint[uint64](r), Want: codec.Uint[uint8](r), Cores: codec.Uint[uint8](r), Reports: q.Reports[:0]}
-	count := r.Len(MaxHand)
-	if count > 0 {
-		r.Fill(q.Job[:])
-		q.WorkedMicros = codec.Uint[uint64](r)
+func readReport(r *codec.Reader, job ident.Job) Report {
+	report := Report{Job: job, Task: codec.Uint[ident.Task](r), Failure: codec.Uint[Failure](r), Faulty: r.Bool()}
+	if report.Failure == Disagreed || report.Failure >= FailureKinds || report.Faulty && report.Failure != NoFailure {
+		r.Fail()
 	}
-	for range count {
-		report := Report{Task: codec.Uint[ident.Task](r), Failure: codec.Uint[Failure](r)}
-		if report.Failure > Disowned {
-			r.Fail()
-		}
-		if report.Failure == NoFailure {
-			report.Sealed = r.Bytes(MaxSealedResult)
-		}
-		if witnesses && report.Witnessed() {
-			r.Fill(report.Witness[:])
-		}
-		q.Reports = append(q.Reports, report)
+	var worked [4]byte
+	r.Fill(worked[:])
+	if report.WorkedMicros = binary.BigEndian.Uint32(worked[:]); report.Failure == NoFailure {
+		report.Sealed = r.Bytes(MaxSealedResult)
 	}
+	if report.Witnessed() {
+		r.Fill(report.Witness[:])
+	}
+	return report
 }

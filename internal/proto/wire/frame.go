@@ -17,10 +17,13 @@ import (
 
 // The ALPN names of the protocols. They carry the version.
 const (
-	MachineProtocol = "capline-machine/1"
-	LinkProtocol    = "capline-link/1"
+	MachineProtocol = "capline-machine/2"
+	LinkProtocol    = "capline-link/2"
 	PeerProtocol    = "capline-peer/1"
 )
+
+// OutdatedProtocol is what workers of earlier releases speak. A placer answers them with KindUpgrade, and hangs up.
+const OutdatedProtocol = "capline-machine/1"
 
 // OnlyIfFit is no protocol, and is never chosen. A machine that has a placer already offers it beside MachineProtocol.
 // A placer that is overloaded or cut off, or whose blob store is slow, then refuses the handshake before it costs anything.

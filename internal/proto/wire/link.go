@@ -1,20 +1,21 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/base/codec"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
-// The frames of a link. A placer sends Forwards and KindPing, and a ledger node sends the rest.
+// The frames of a link. A placer sends Forwards, Gones and KindPing, and a ledger node sends the rest.
 const (
 	KindForward Kind = iota + 32
 	KindVerdict
 	KindBulletin
 	KindPulse
+	KindGone
 )
 
 // Limits and timing of a link.
@@ -83,21 +84,42 @@ const (
 	statuses
 )
 
+// Dry is why a machine that asked got nothing.
+type Dry uint8
+
+// The reasons.
+const (
+	// NotDry machines got work, did not ask, were refused only work to hold ahead, or sent a spent number.
+	NotDry Dry = iota
+	// Empty means that no job has a card now.
+	Empty
+	// Spent means that the owner may read no more of any job that is dealing. That lasts until the offer's Epoch changes.
+	Spent
+	// Resting means that the machine is barred, or may take none of the present cards. It may ask after Rest.
+	Resting
+)
+
 // A Verdict answers a Forward. The fields after Status are sent only with Answered.
 type Verdict struct {
 	ID     uint64
 	Status Status
-	Dry    shard.Dry
+	Dry    Dry
 	Rest   time.Duration
-	// Grants counts the tasks in the reply, combines too. Again, Job, Manifest and Groups are sent only if there are any.
+	// Again tells that the request's number was spent, so that the reply lists all that the machine holds.
+	// The placer then sends only the records that the machine asks for.
+	Again bool
+	// Grants counts the tasks in the reply, combines too.
 	Grants uint8
-	// Again tells that the hand was sent before, and so that its input may have failed. It travels in place of Rest.
-	Again    bool
-	Job      ident.Job
-	Manifest ident.Hash
-	// Groups are those whose records the placer attaches.
-	Groups []uint32
+	Parts  []VerdictPart
 	Sealed []byte
+}
+
+// A VerdictPart names the groups of one job whose records the machine may have.
+type VerdictPart struct {
+	// Input is the job that uploaded the groups. Manifest is Job's.
+	Job, Input ident.Job
+	Manifest   ident.Hash
+	Groups     []uint32
 }
 
 // Append implements Message.
@@ -107,31 +129,67 @@ func (v *Verdict) Append(dst []byte) []byte {
 	if v.Status != Answered {
 		return finish(dst, start)
 	}
-	if dst = codec.AppendUint(dst, v.Dry); v.Grants > 0 {
-		dst = codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants)
-		dst = codec.AppendList(append(append(dst, v.Job[:]...), v.Manifest[:]...), v.Groups)
-	} else {
-		dst = codec.AppendUint(codec.AppendUint(dst, uint32(min(max(v.Rest, 0), 24*time.Hour).Milliseconds())), v.Grants)
+	dst = codec.AppendUint(codec.AppendUint(dst, v.Dry), uint32(min(max(v.Rest, 0), 24*time.Hour).Milliseconds()))
+	dst = codec.AppendLen(codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants), len(v.Parts))
+	for i := range v.Parts {
+		part := &v.Parts[i]
+		dst = codec.AppendList(append(exchange.AppendJobs(dst, part.Job, part.Input), part.Manifest[:]...), part.Groups)
 	}
 	return finish(append(dst, v.Sealed...), start)
 }
 
-// Decode reads a frame's body. It reuses v's list of groups.
+// Decode reads a frame's body. It reuses v's lists of parts and groups.
 func (v *Verdict) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	*v = Verdict{ID: codec.Uint[uint64](&r), Status: readStatus(&r), Groups: v.Groups[:0]}
+	*v = Verdict{ID: codec.Uint[uint64](&r), Status: readStatus(&r), Parts: v.Parts[:0]}
 	if v.Status != Answered {
 		return r.Done()
 	}
-	v.Dry, v.Rest = readAtMost(&r, shard.Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
-	if v.Grants = codec.Uint[uint8](&r); v.Grants > 0 {
-		v.Again, v.Rest = v.Rest != 0, 0
-		r.Fill(v.Job[:])
-		r.Fill(v.Manifest[:])
-		v.Groups = codec.List(&r, v.Groups, exchange.MaxHand)
+	v.Dry, v.Rest = readAtMost(&r, Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
+	v.Again, v.Grants = r.Bool(), codec.Uint[uint8](&r)
+	count := r.Len(exchange.MaxHeld)
+	v.Parts = slices.Grow(v.Parts, count)[:count]
+	for i := range v.Parts {
+		part := &v.Parts[i]
+		part.Job, part.Input = exchange.ReadJobs(&r)
+		r.Fill(part.Manifest[:])
+		part.Groups = codec.List(&r, part.Groups[:0], exchange.MaxHeld)
 	}
 	v.Sealed = r.Rest()
 	return r.Done()
+}
+
+// A Gone tells a shard's leader that the connection of a machine which asked that shard has closed. It has no answer.
+// The machine may be back already, through another placer.
+type Gone struct {
+	Shard   ident.Shard
+	Machine ident.Machine
+}
+
+// Append implements Message.
+func (g *Gone) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindGone)
+	return finish(codec.AppendUint(codec.AppendUint(dst, g.Shard), g.Machine), start)
+}
+
+// Decode reads a frame's body.
+func (g *Gone) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	g.Shard, g.Machine = readShard(&r), readAtMost(&r, ident.MaxMachine)
+	return r.Done()
+}
+
+// An Offer tells placers what a shard has to deal, so that idle machines need not poll it.
+type Offer struct {
+	// Cards is how many cards may be dealt now.
+	Cards uint64
+	// Weight is the share of the fleet that this shard should get, relative to other shards.
+	Weight float64
+	// Epoch changes when a Spent owner may have something to take again.
+	Epoch uint64
+	// Called lists enrollments that the shard has chosen for a retry or a combine, even if Spent or with no Cards.
+	// Placers tell one machine of each to ask, busy or not.
+	Called []ident.Enrollment
 }
 
 // A Bulletin is a node's word on one shard, or with Shard 0 on the directory. A node sends one for each group
@@ -142,7 +200,7 @@ type Bulletin struct {
 	Term    uint64
 	Leading bool
 	// Offer should have no Cards while the shard deals nothing, as when the blob store is down.
-	Offer shard.Bulletin
+	Offer Offer
 }
 
 // Append implements Message.

@@ -26,14 +26,16 @@ const (
 	KindWake
 	// KindPong has no body.
 	KindPong
+	// KindUpgrade has no body. A worker of any release that gets it tells its volunteer to upgrade.
+	KindUpgrade
 )
 
 // Limits on frames.
 const (
 	// MaxRequestFrame bounds what a placer reads from a machine, and a ledger node from a placer.
 	MaxRequestFrame = exchange.MaxRequest + 1024
-	// MaxReplyFrame bounds what travels the other way: a full hand of full combines.
-	MaxReplyFrame = exchange.MaxHand*exchange.MaxFanIn*(exchange.MaxSealedResult+64) + 16<<10
+	// MaxReplyFrame bounds what travels the other way: all that a machine may hold, in full combines.
+	MaxReplyFrame = exchange.MaxHeld*exchange.MaxFanIn*(exchange.MaxSealedResult+64) + 64<<10
 	// MaxInput bounds a record or a module.
 	MaxInput = spec.MaxGroupBytes + 1<<20
 )

@@ -33,7 +33,7 @@ func (b *Borrow) Decode(body []byte) error {
 	*b = Borrow{ID: codec.Uint[uint64](&r)}
 	r.Fill(b.Job[:])
 	r.Fill(b.Manifest[:])
-	b.Groups = codec.List(&r, b.Groups, exchange.MaxHand)
+	b.Groups = codec.List(&r, b.Groups, exchange.MaxHeld)
 	return r.Done()
 }
 

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
 )
 
@@ -31,11 +30,12 @@ var samples = []message{
 	&Wake{Shard: MaxShard},
 	&WantModule{Shard: 1, Job: ident.Job{1}, Module: ident.Hash{2}},
 	&Forward{ID: 1 << 40, Shard: 1, Machine: 2, Enrollment: 3, NoDraw: true, Address: []byte("::1"), Sealed: []byte("sealed")},
-	&Verdict{ID: 9, Grants: 3, Job: ident.Job{1}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}, Sealed: []byte("sealed")},
-	&Verdict{ID: 9, Grants: 1, Again: true, Groups: []uint32{4}, Sealed: []byte("sealed")},
-	&Verdict{ID: 9, Dry: shard.Resting, Rest: time.Second, Sealed: []byte("sealed")},
+	&Verdict{ID: 9, Grants: 3, Parts: []VerdictPart{{Job: ident.Job{1}, Input: ident.Job{3}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}}, {Groups: []uint32{6}}}, Sealed: []byte("sealed")},
+	&Verdict{ID: 9, Grants: 1, Again: true, Sealed: []byte("sealed")},
+	&Verdict{ID: 9, Dry: Resting, Rest: time.Second, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Status: Retry},
-	&Bulletin{Shard: 3, Term: 4, Leading: true, Offer: shard.Bulletin{Cards: 5, Weight: 1.5, Epoch: 6, Called: []ident.Enrollment{7}}},
+	&Bulletin{Shard: 3, Term: 4, Leading: true, Offer: Offer{Cards: 5, Weight: 1.5, Epoch: 6, Called: []ident.Enrollment{7}}},
+	&Gone{Shard: 3, Machine: 70_000},
 	&Borrow{ID: 7, Job: ident.Job{1}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}},
 	&Loan{ID: 7, Records: []byte("records")},
 	&Pulse{Placers: 6, Ledgers: []string{"a:1", "b:2"}},
