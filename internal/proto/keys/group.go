@@ -14,11 +14,8 @@ import (
 )
 
 const (
-	stampSize   = 16
 	gcmOverhead = 12 + 16
 
-	// RecordOverhead is how much longer a group's record is than its plaintext.
-	RecordOverhead = gcmOverhead + stampSize
 	// ResultOverhead is how much longer a sealed result is than its plaintext.
 	ResultOverhead = 16
 )
@@ -32,34 +29,18 @@ type GroupKey [32]byte
 // String keeps the key out of logs and errors.
 func (GroupKey) String() string { return "[group key]" }
 
-// A Witness is the digest of the ciphertext that a machine worked on, and the stamp that came with it.
-type Witness [2 * stampSize]byte
-
-// Open appends the plaintext of a record to dst, and returns the witness to report with the result.
-func (k GroupKey) Open(dst, record []byte) ([]byte, Witness, error) {
-	var seen Witness
-	if len(record) < RecordOverhead {
-		return nil, seen, ErrDamaged
-	}
-	ciphertext, stamp := record[:len(record)-stampSize], record[len(record)-stampSize:]
-	plaintext, err := k.aead().Open(dst, nil, ciphertext, nil)
-	if err != nil {
-		return nil, seen, ErrDamaged
-	}
-	digest := sha256.Sum256(ciphertext)
-	copy(seen[:stampSize], digest[:])
-	copy(seen[stampSize:], stamp)
-	return plaintext, seen, nil
-}
-
 func (k GroupKey) aead() cipher.AEAD { return newGCM(k) }
 
-// Result returns the key of the group's result.
-func (k GroupKey) Result() ResultKey {
+// Result returns the key of the group's result in a job. input is the job that uploaded the group, which is job
+// itself but in a rerun. No run's result key gives another's.
+func (k GroupKey) Result(job, input ident.Job) ResultKey {
 	const label = "capline result key"
-	var message [len(label) + len(k)]byte
-	copy(message[copy(message[:], label):], k[:])
-	return sha256.Sum256(message[:])
+	var space [len(label) + len(k) + len(job)]byte
+	message := append(append(space[:0], label...), k[:]...)
+	if job != input {
+		message = append(message, job[:]...)
+	}
+	return sha256.Sum256(message)
 }
 
 // A ResultKey seals and opens one task's result with AES-SIV. Equal results seal to equal bytes,

@@ -4,6 +4,7 @@
 //	job secret ─┬─► job ID
 //	            ├─► group key ──► result key      (one way: a combiner cannot go back)
 //	            ├─► combine's result key
+//	            ├─► the shuffle of the groups
 //	            └─► stamps, which prove to the ledger that an input is the customer's
 package keys
 
@@ -15,6 +16,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"math/bits"
+	mathrand "math/rand/v2"
 
 	"capline/internal/base/must"
 	"capline/internal/proto/ident"
@@ -34,59 +37,78 @@ func NewJobSecret() JobSecret {
 func (JobSecret) String() string { return "[job secret]" }
 
 // ID names the one job that this secret may open.
-func (s JobSecret) ID() ident.Job {
-	sum := s.Keys().derive(purposeID, 0, nil)
-	return ident.Job(sum[:16])
-}
+func (s JobSecret) ID() ident.Job { return newDeriver(s).id() }
 
-// Keys returns the job's key schedule.
-func (s JobSecret) Keys() *Job { return &Job{mac: hmac.New(sha256.New, s[:])} }
+// Keys returns the key schedule of a job that has its own input.
+func (s JobSecret) Keys() *Job { return s.RerunKeys(s) }
+
+// RerunKeys returns the key schedule of a job that runs another's input again: that job's group keys, stamps
+// and shuffle, and result keys of its own.
+func (s JobSecret) RerunKeys(input JobSecret) *Job {
+	j := &Job{own: newDeriver(s), input: newDeriver(input)}
+	j.id, j.inputID = j.own.id(), j.input.id()
+	return j
+}
 
 // A Job derives one job's keys without allocating. It is not safe for concurrent use.
 type Job struct {
-	mac     hash.Hash
-	scratch [sha256.Size]byte
+	own, input  *deriver
+	id, inputID ident.Job
 }
 
 const (
 	purposeID byte = iota + 1
 	purposeGroup
 	purposeCombine
+	purposeUncountedStamp
 	purposeStamp
+	purposeShuffle
+	purposeDigest
 )
 
-func (j *Job) derive(purpose byte, n uint32, context []byte) [32]byte {
-	message := append(binary.BigEndian.AppendUint32(append(j.scratch[:0], purpose), n), context...)
-	j.mac.Reset()
-	j.mac.Write(message)
-	return [32]byte(j.mac.Sum(j.scratch[:0]))
+type deriver struct {
+	mac     hash.Hash
+	scratch [2 * sha256.Size]byte
+}
+
+func newDeriver(secret JobSecret) *deriver { return &deriver{mac: hmac.New(sha256.New, secret[:])} }
+
+func (d *deriver) derive(purpose byte, n uint32, context []byte) [32]byte {
+	message := append(binary.BigEndian.AppendUint32(append(d.scratch[:0], purpose), n), context...)
+	d.mac.Reset()
+	d.mac.Write(message)
+	return [32]byte(d.mac.Sum(d.scratch[:0]))
+}
+
+func (d *deriver) id() ident.Job {
+	sum := d.derive(purposeID, 0, nil)
+	return ident.Job(sum[:len(ident.Job{})])
 }
 
 // Group returns the key of one group's documents.
-func (j *Job) Group(group uint32) GroupKey { return j.derive(purposeGroup, group, nil) }
+func (j *Job) Group(group uint32) GroupKey { return j.input.derive(purposeGroup, group, nil) }
 
 // Result returns the key of a task's result.
 func (j *Job) Result(task ident.Task) ResultKey {
 	if task.IsCombine() {
-		return j.derive(purposeCombine, task.Index(), nil)
+		return j.own.derive(purposeCombine, task.Index(), nil)
 	}
-	return j.Group(task.Index()).Result()
+	return j.Group(task.Index()).Result(j.id, j.inputID)
 }
 
-// Genuine reports whether the input that a machine saw is the one that the customer sealed for that group.
-// A group's cipher alone cannot tell: its first reader holds the key, and with a placer could forge the checker's input.
-func (j *Job) Genuine(group uint32, seen Witness) bool {
-	stamp := j.derive(purposeStamp, group, seen[:stampSize])
-	return hmac.Equal(stamp[:stampSize], seen[stampSize:])
-}
+// Digest keys a digest of the input, so that whoever can guess the documents cannot confirm the guess.
+func (j *Job) Digest(digest [32]byte) ident.Hash { return j.input.derive(purposeDigest, 0, digest[:]) }
 
-// SealGroup appends a group's record, which is its ciphertext and then its stamp, to dst.
-func (j *Job) SealGroup(dst []byte, group uint32, plaintext []byte) []byte {
-	start := len(dst)
-	dst = j.Group(group).aead().Seal(dst, nil, plaintext, nil)
-	digest := sha256.Sum256(dst[start:])
-	stamp := j.derive(purposeStamp, group, digest[:stampSize])
-	return append(dst, stamp[:stampSize]...)
+// Shuffle returns, for each of the job's group numbers, that group's place in the customer's input.
+// The steps are spelled out because results are matched to their documents only while they never change.
+func (j *Job) Shuffle(groups uint32) []uint32 {
+	places, dice := make([]uint32, groups), mathrand.NewChaCha8(j.input.derive(purposeShuffle, groups, nil))
+	for i := range groups {
+		swap, _ := bits.Mul64(dice.Uint64(), uint64(i)+1)
+		places[i] = places[swap]
+		places[swap] = i
+	}
+	return places
 }
 
 // newGCM returns AES-256-GCM with a random nonce in front of each message, which stays safe

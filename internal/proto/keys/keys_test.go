@@ -34,16 +34,16 @@ func TestTheKeyScheduleNeverChanges(t *testing.T) {
 
 func TestAGroupOpensOnlyWithItsOwnKey(t *testing.T) {
 	job := secret.Keys()
-	record := job.SealGroup(nil, 7, documents)
+	record := job.SealGroup(nil, 7, 1, documents)
 	plain, seen, err := job.Group(7).Open(nil, record)
-	if err != nil || !bytes.Equal(plain, documents) || !job.Genuine(7, seen) || len(record) != len(documents)+keys.RecordOverhead {
+	if err != nil || !bytes.Equal(plain, documents) || !job.Genuine(7, seen) || len(record) > keys.RecordBound(len(documents)) {
 		t.Fatalf("the record opens as %q, %v", plain, err)
 	}
-	if job.Genuine(8, seen) || bytes.Equal(record, job.SealGroup(nil, 7, documents)) {
+	if job.Genuine(8, seen) || bytes.Equal(record, job.SealGroup(nil, 7, 1, documents)) {
 		t.Error("a witness passes for another group's, or a nonce was used twice")
 	}
 	// A combiner holds the result key.
-	for _, other := range []keys.GroupKey{job.Group(8), keys.JobSecret{2}.Keys().Group(7), keys.GroupKey(job.Group(7).Result())} {
+	for _, other := range []keys.GroupKey{job.Group(8), keys.JobSecret{2}.Keys().Group(7), keys.GroupKey(job.Group(7).Result(secret.ID(), secret.ID()))} {
 		if _, _, err := other.Open(nil, record); !errors.Is(err, keys.ErrDamaged) {
 			t.Errorf("another key gives %v", err)
 		}
@@ -52,9 +52,9 @@ func TestAGroupOpensOnlyWithItsOwnKey(t *testing.T) {
 
 func TestInputThatAReaderForgedOpensButIsNotGenuine(t *testing.T) {
 	job := secret.Keys()
-	record := job.SealGroup(nil, 7, documents)
+	record := job.SealGroup(nil, 7, 1, documents)
 	// A reader can encrypt anything under the group's key, but has only the stamp of the true input.
-	forged := job.SealGroup(nil, 7, []byte("nothing to see"))
+	forged := job.SealGroup(nil, 7, 1, []byte("nothing to see"))
 	copy(forged[len(forged)-16:], record[len(record)-16:])
 	if _, seen, err := job.Group(7).Open(nil, forged); err != nil || job.Genuine(7, seen) {
 		t.Fatalf("the forgery is genuine, or does not open: %v", err)
@@ -68,7 +68,7 @@ func TestEqualResultsSealAlikeAndOnlyForTheirOwnJobAndTask(t *testing.T) {
 	if plain, err := key.Open(secret.ID(), task, sealed); err != nil || !bytes.Equal(plain, documents) || len(sealed) != len(documents)+keys.ResultOverhead {
 		t.Fatalf("the result opens as %q, %v", plain, err)
 	}
-	if !bytes.Equal(sealed, secret.Keys().Group(7).Result().Seal(secret.ID(), task, documents)) {
+	if !bytes.Equal(sealed, secret.Keys().Group(7).Result(secret.ID(), secret.ID()).Seal(secret.ID(), task, documents)) {
 		t.Error("two owners with the same result would disagree")
 	}
 	_, otherJob := key.Open(ident.Job{1}, task, sealed)
@@ -111,7 +111,7 @@ func TestSecretsDoNotPrint(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	job, channel, task := secret.Keys(), keys.MachineSecret{1}.Channel(), ident.GroupTask(7)
 	f.Add([]byte{})
-	f.Add(job.SealGroup(nil, 7, documents))
+	f.Add(job.SealGroup(nil, 7, 1, documents))
 	f.Add(job.Result(task).Seal(secret.ID(), task, documents))
 	f.Add(channel.SealRequest(nil, 3, documents))
 	f.Fuzz(func(t *testing.T, sealed []byte) {

@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 const (
@@ -18,12 +19,15 @@ const (
 	MaxManifestBytes = 32 << 20
 
 	manifestFormat = "capline-manifest"
+	// A manifest of the first version was written after the upload, and lists each pack's hash and exact size.
+	listingVersion, headerVersion = 1, 2
 	// maxCommas is three for each pack, and room for the other fields. Counting them bounds the list of packs before
 	// it is decoded, which would otherwise turn each three bytes of "{}," into a Ref.
 	maxCommas = 3*MaxPacks + 1000
 )
 
-// A Manifest fixes everything about a job. Its hash seeds the job's draws. It names no file or document.
+// A Manifest is a job's header, which is fixed before any group is uploaded. Its hash seeds the job's draws.
+// It names no file or document.
 type Manifest struct {
 	Job   ident.Job `json:"job"`
 	Terms job.Terms `json:"terms"`
@@ -32,15 +36,36 @@ type Manifest struct {
 	Incarnation ident.Hash `json:"incarnation"`
 	// Nonce is the customer's part of the seed.
 	Nonce ident.Hash `json:"nonce"`
-	// Packs hold the groups in order, from group 0.
-	Packs []Ref `json:"packs"`
+	// Digest covers the documents, under a key from the job's secret.
+	Digest ident.Hash `json:"input_digest,omitzero"`
+	// Packs hold the groups in order, from group 0. A rerun has none, and names the job that has them.
+	Packs []Ref   `json:"packs"`
+	Rerun *Source `json:"rerun,omitempty"`
 }
 
-// A Ref names one pack.
+// A Source names a job and its manifest.
+type Source struct {
+	Job      ident.Job  `json:"job"`
+	Manifest ident.Hash `json:"manifest"`
+}
+
+// A Ref describes one pack.
 type Ref struct {
-	Hash   ident.Hash `json:"sha256"`
-	Size   uint32     `json:"size"`
-	Groups uint32     `json:"groups"`
+	// Hash is set only in a manifest that ListsHashes.
+	Hash ident.Hash `json:"sha256,omitzero"`
+	// Size is the most bytes that the pack may have.
+	Size   uint32 `json:"size"`
+	Groups uint32 `json:"groups"`
+}
+
+// ListsHashes reports whether the manifest is from before jobs were dealt while they uploaded.
+func (m *Manifest) ListsHashes() bool { return m.Terms.Documents == 0 }
+
+func (m *Manifest) version() int {
+	if m.ListsHashes() {
+		return listingVersion
+	}
+	return headerVersion
 }
 
 type storedManifest struct {
@@ -54,7 +79,7 @@ func (m *Manifest) Encode() ([]byte, ident.Hash, error) {
 	if err := m.validate(); err != nil {
 		return nil, ident.Hash{}, err
 	}
-	data, err := json.Marshal(storedManifest{manifestFormat, version, *m})
+	data, err := json.Marshal(storedManifest{manifestFormat, m.version(), *m})
 	return data, sha256.Sum256(data), err
 }
 
@@ -69,11 +94,11 @@ func DecodeManifest(data []byte, hash ident.Hash) (*Manifest, error) {
 	var stored storedManifest
 	err := json.Unmarshal(data, &stored)
 	switch {
-	case stored.Format == manifestFormat && stored.Version != version:
-		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads version %d: upgrade it", stored.Version, version)
+	case stored.Format == manifestFormat && stored.Version > headerVersion:
+		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads up to version %d: upgrade it", stored.Version, headerVersion)
 	case err != nil:
 		return nil, fmt.Errorf("the manifest is malformed: %w", err)
-	case stored.Format != manifestFormat:
+	case stored.Format != manifestFormat || stored.Version != stored.version():
 		return nil, errors.New("this is not a Capline manifest")
 	}
 	if err := stored.validate(); err != nil {
@@ -89,6 +114,12 @@ func (m *Manifest) validate() error {
 	if len(m.Packs) > MaxPacks {
 		return fmt.Errorf("the job has %d packs, and the limit is %d: split it into jobs of under 1 TiB", len(m.Packs), MaxPacks)
 	}
+	if documents, groups := m.Terms.Documents, uint64(m.Terms.Groups); !m.ListsHashes() && (documents < groups || documents > groups*spec.MaxGroupDocs) {
+		return fmt.Errorf("the manifest is malformed: %d groups cannot hold %d documents", groups, documents)
+	}
+	if m.Rerun != nil && len(m.Packs) == 0 {
+		return nil
+	}
 	var groups uint64
 	for _, ref := range m.Packs {
 		if !fits(ref.Groups, ref.Size) {
@@ -102,7 +133,7 @@ func (m *Manifest) validate() error {
 	return nil
 }
 
-// InputBytes is the size of all the job's packs.
+// InputBytes bounds the size of all the job's packs. It is about the size of the documents before compression.
 func (m *Manifest) InputBytes() uint64 {
 	var size uint64
 	for _, ref := range m.Packs {
@@ -111,7 +142,7 @@ func (m *Manifest) InputBytes() uint64 {
 	return size
 }
 
-// Layouts returns the layout of each pack.
+// Layouts returns the layout of each pack, with the most bytes that it may have.
 func (m *Manifest) Layouts() []Layout {
 	layouts := make([]Layout, len(m.Packs))
 	var first uint32

@@ -1,4 +1,4 @@
-// Package pack defines how a job's sealed groups lie in the blob store: packs of records, and the manifest that lists them.
+// Package pack defines how a job's sealed groups lie in the blob store: packs of records, and the manifest that lays them out.
 //
 // A pack holds the records of consecutive groups. All numbers are little-endian uint32s.
 //
@@ -48,7 +48,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// A Layout says which groups a pack holds and how long it is, which is all it takes to find a record.
+// A Layout says which groups a pack holds and how long it is at most, which is all it takes to find a record.
 type Layout struct {
 	Job           ident.Job
 	First, Groups uint32
@@ -66,6 +66,17 @@ func (r Range) Of(data []byte) []byte { return data[r.Start:r.End] }
 
 // Head is the range of the header and the index.
 func (l Layout) Head() Range { return Range{0, EmptyBytes + l.Groups*offsetSize} }
+
+func (l Layout) appendHeader(dst []byte) []byte {
+	dst = append(append(append(dst, magic...), version), l.Job[:]...)
+	return order.AppendUint32(order.AppendUint32(dst, l.First), l.Groups)
+}
+
+// Length returns the size of the pack that starts with the bytes at Head.
+func (l Layout) Length(head []byte) (uint32, error) {
+	last, err := l.Entry(l.Offsets(l.First + l.Groups - 1).Of(head))
+	return last.End, err
+}
 
 // Offsets is the range of the index that Entry needs for one of the pack's groups.
 func (l Layout) Offsets(group uint32) Range {
@@ -137,8 +148,7 @@ func fits(groups, size uint32) bool {
 // Build writes a pack over buffer and returns it. appendRecord is called for each group in turn,
 // and appends that group's record to dst.
 func Build(buffer []byte, job ident.Job, first, groups uint32, appendRecord func(dst []byte, group uint32) []byte) []byte {
-	data := append(append(append(buffer[:0], magic...), version), job[:]...)
-	data = order.AppendUint32(order.AppendUint32(data, first), groups)
+	data := Layout{Job: job, First: first, Groups: groups}.appendHeader(buffer[:0])
 	data = append(data, make([]byte, (groups+1)*offsetSize)...)
 	order.PutUint32(data[headerSize:], uint32(len(data)))
 	for i := range groups {

@@ -85,7 +85,7 @@ func TestAnotherPackInAPacksPlaceIsNoticed(t *testing.T) {
 }
 
 func TestTheLargestGroupFitsARecord(t *testing.T) {
-	if largest := function.MaxGroupPlaintext + keys.RecordOverhead; largest > pack.MaxRecord {
+	if largest := keys.RecordBound(function.MaxGroupPlaintext); largest > pack.MaxRecord {
 		t.Errorf("the largest sealed group has %d bytes, and a record %d", largest, pack.MaxRecord)
 	}
 }
@@ -102,12 +102,12 @@ func manifestOf(packs ...[]byte) *pack.Manifest {
 
 func TestUnknownVersionsAreRefusedByName(t *testing.T) {
 	data := build(0, 1)
-	data[7] = 2
+	data[7] = 3
 	_, packErr := pack.Verify(data)
-	manifest := []byte(`{"format":"capline-manifest","version":2,"packs":"elsewhere"}`)
+	manifest := []byte(`{"format":"capline-manifest","version":3,"packs":"elsewhere"}`)
 	_, manifestErr := pack.DecodeManifest(manifest, sha256.Sum256(manifest))
 	for _, err := range []error{packErr, manifestErr} {
-		if err == nil || !strings.Contains(err.Error(), "version 2") {
+		if err == nil || !strings.Contains(err.Error(), "version 3") {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -119,6 +119,7 @@ func TestAManifestMustAddUp(t *testing.T) {
 		"a pack too small":        func(m *pack.Manifest) { m.Packs[0].Size = pack.EmptyBytes },
 		"a pack too large":        func(m *pack.Manifest) { m.Packs[0].Size = pack.MaxBytes + 1 },
 		"an empty pack":           func(m *pack.Manifest) { m.Packs = append(m.Packs, pack.Ref{Size: 100}) },
+		"too few documents":       func(m *pack.Manifest) { m.Terms.Documents = 3 },
 		"no checks":               func(m *pack.Manifest) { m.Terms.Checks = 0 },
 	} {
 		m := manifestOf(build(0, 4))
@@ -153,7 +154,7 @@ func TestAManifestOfTheMostPacksReadsBack(t *testing.T) {
 	}
 }
 
-func TestAJobIsStoredOnlyWithEveryPackInFull(t *testing.T) {
+func TestOnlyWhatIsInTheStorePassesAsStored(t *testing.T) {
 	store, err := blob.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -165,6 +166,7 @@ func TestAJobIsStoredOnlyWithEveryPackInFull(t *testing.T) {
 	}
 	first, second := build(0, 4), build(4, 2)
 	m := manifestOf(first, second)
+	m.Terms.Documents = 6
 	data, hash, _ := m.Encode()
 	put(pack.Manifests, someJob, hash, data)
 	if loaded, err := pack.LoadManifest(t.Context(), store, someJob, hash); err != nil || !reflect.DeepEqual(loaded, m) {
@@ -175,17 +177,19 @@ func TestAJobIsStoredOnlyWithEveryPackInFull(t *testing.T) {
 		t.Errorf("another job's manifest: got %v", err)
 	}
 
-	put(pack.Packs, someJob, m.Packs[0].Hash, first)
-	put(pack.Packs, someJob, m.Packs[1].Hash, second[:10])
-	if err := m.CheckStored(t.Context(), store); !errors.Is(err, pack.ErrInvalid) {
-		t.Errorf("with a short pack: got %v", err)
-	}
-	put(pack.Packs, someJob, m.Packs[1].Hash, second)
-	if err := m.CheckStored(t.Context(), store); err != nil {
-		t.Errorf("with every pack: got %v", err)
+	layout := m.Layouts()[1]
+	for _, stored := range [][]byte{nil, second[:10], first, build(4, 3), second} {
+		if stored != nil {
+			if err := store.Put(t.Context(), layout.Key(), bytes.NewReader(stored), int64(len(stored))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := layout.CheckStored(t.Context(), store); errors.Is(err, pack.ErrInvalid) == bytes.Equal(stored, second) {
+			t.Errorf("with %d bytes in the store: got %v", len(stored), err)
+		}
 	}
 	m.Terms.Function.Module[0] = 1
-	if err := m.CheckStored(t.Context(), store); !errors.Is(err, pack.ErrInvalid) {
+	if err := m.CheckModule(t.Context(), store); !errors.Is(err, pack.ErrInvalid) {
 		t.Errorf("without its module: got %v", err)
 	}
 }

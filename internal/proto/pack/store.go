@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func (k Kind) MaxSize() int64 {
 // Prefix covers everything that was uploaded for a job.
 func Prefix(job ident.Job) string { return "jobs/" + job.String() }
 
-// Key is the name in the blob store of the job's blob with this SHA-256.
+// Key is the name under which the job's blob with this SHA-256 is uploaded and, but for a pack, stored.
 func (k Kind) Key(job ident.Job, hash ident.Hash) string {
 	return Prefix(job) + "/" + string(k) + "/" + hash.String()
 }
@@ -76,22 +77,36 @@ func LoadManifest(ctx context.Context, store blob.Store, job ident.Job, hash ide
 	return manifest, nil
 }
 
-// CheckStored reports whether the store has every pack of the manifest at its size, and the job's module.
-func (m *Manifest) CheckStored(ctx context.Context, store blob.Store) error {
-	sizes := make(map[string]int64, len(m.Packs))
-	for info, err := range store.List(ctx, Prefix(m.Job)) {
-		if err != nil {
-			return err
-		}
-		sizes[info.Key] = info.Size
+// CheckModule reports whether the store has the job's module, if it needs one.
+func (m *Manifest) CheckModule(ctx context.Context, store blob.Store) error {
+	if m.Terms.Function.IsBuiltIn() {
+		return nil
 	}
-	for i, ref := range m.Packs {
-		if size := sizes[Packs.Key(m.Job, ref.Hash)]; size != int64(ref.Size) {
-			return fmt.Errorf("%w: the store has %d of pack %d's %d bytes; submit again to upload it", ErrInvalid, size, i, ref.Size)
-		}
-	}
-	if function := m.Terms.Function; !function.IsBuiltIn() && sizes[Modules.Key(m.Job, ident.Hash(function.Module))] == 0 {
+	_, err := store.Stat(ctx, Modules.Key(m.Job, ident.Hash(m.Terms.Function.Module)))
+	if errors.Is(err, blob.ErrNotFound) {
 		return fmt.Errorf("%w: the store lacks the function's module; submit again to upload it", ErrInvalid)
 	}
-	return nil
+	return err
+}
+
+// Key is the pack's name in the blob store. It follows from the manifest, so a placer needs no word of
+// what has arrived, and a job can store no more than its manifest says.
+func (l Layout) Key() string { return fmt.Sprintf("%s/%s/from-%d", Prefix(l.Job), Packs, l.First) }
+
+// PackKey is the name in the blob store of one of the manifest's packs, which has this layout.
+func (m *Manifest) PackKey(number int, l Layout) string {
+	if m.ListsHashes() {
+		return Packs.Key(m.Job, m.Packs[number].Hash)
+	}
+	return l.Key()
+}
+
+// CheckStored reports whether the store has a pack of exactly these groups.
+func (l Layout) CheckStored(ctx context.Context, store blob.Store) error {
+	header := make([]byte, headerSize)
+	err := store.ReadAt(ctx, l.Key(), header, 0)
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) || err == nil && !bytes.Equal(header, l.appendHeader(nil)) {
+		return fmt.Errorf("%w: the store lacks the pack that starts at group %d; submit again to upload it", ErrInvalid, l.First)
+	}
+	return err
 }

@@ -22,6 +22,8 @@ type Job struct {
 	Size func(group uint32) int
 	// PackBytes is the size at which a pack is closed.
 	PackBytes int
+	// Listed stores the job as the first version of the manifest has it.
+	Listed bool
 }
 
 // AppendRecord appends a group's record to dst.
@@ -37,6 +39,9 @@ func (j Job) AppendRecord(dst []byte, group uint32) []byte {
 // Store writes the job's packs and manifest, and returns the manifest with its hash.
 func (j Job) Store(ctx context.Context, store blob.Store) (*pack.Manifest, ident.Hash, error) {
 	m := &pack.Manifest{Job: j.ID, Terms: job.Terms{Groups: j.Groups, Cap: 1, Checks: 1, Weight: 1}}
+	if !j.Listed {
+		m.Terms.Documents = uint64(j.Groups)
+	}
 	var data []byte
 	for first := uint32(0); first < j.Groups; {
 		var groups uint32
@@ -44,11 +49,16 @@ func (j Job) Store(ctx context.Context, store blob.Store) (*pack.Manifest, ident
 			size += j.Size(first+groups) + pack.EntryOverhead
 		}
 		data = pack.Build(data, j.ID, first, groups, j.AppendRecord)
-		ref := pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: groups}
-		if err := store.Put(ctx, pack.Packs.Key(j.ID, ref.Hash), bytes.NewReader(data), int64(len(data))); err != nil {
+		ref := pack.Ref{Size: min(2*uint32(len(data)), pack.MaxBytes), Groups: groups}
+		if j.Listed {
+			ref.Hash, ref.Size = sha256.Sum256(data), uint32(len(data))
+		}
+		m.Packs = append(m.Packs, ref)
+		key := m.PackKey(len(m.Packs)-1, pack.Layout{Job: j.ID, First: first})
+		if err := store.Put(ctx, key, bytes.NewReader(data), int64(len(data))); err != nil {
 			return nil, ident.Hash{}, err
 		}
-		m.Packs, first = append(m.Packs, ref), first+groups
+		first += groups
 	}
 	data, hash, err := m.Encode()
 	if err == nil {

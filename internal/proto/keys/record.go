@@ -1,0 +1,98 @@
+package keys
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+)
+
+// A record is a group's packed plaintext under AES-GCM, and then its stamp: the group's count of documents,
+// and a MAC of that count and of the ciphertext's digest.
+const (
+	digestSize = 16
+	countSize  = 2
+	stampSize  = 16
+
+	recordOverhead = gcmOverhead + stampSize
+)
+
+// A Witness is the digest of the ciphertext that a machine worked on, and the stamp that came with it.
+type Witness [digestSize + stampSize]byte
+
+// Documents is the group's count of documents. It means something only once the witness is known to be Genuine.
+func (w Witness) Documents() int { return int(binary.BigEndian.Uint16(w[digestSize:])) }
+
+// RecordBound is the most bytes in the record of a plaintext of this length.
+func RecordBound(plaintext int) int { return padded(packedHeader+plaintext) + recordOverhead }
+
+// SealGroup compresses and pads the plaintext of a group of so many documents, and appends its record to dst.
+func (j *Job) SealGroup(dst []byte, group uint32, documents int, plaintext []byte) []byte {
+	space := spaces.Get().(*space)
+	defer space.release()
+	space.bytes = appendPacked(space.bytes[:0], plaintext)
+	start := len(dst)
+	dst = j.Group(group).aead().Seal(dst, nil, space.bytes, nil)
+	seen := witnessOf(dst[start:])
+	binary.BigEndian.PutUint16(seen[digestSize:], uint16(documents))
+	stamp := j.stamp(group, seen)
+	return append(dst, stamp[:]...)
+}
+
+func witnessOf(ciphertext []byte) (seen Witness) {
+	digest := sha256.Sum256(ciphertext)
+	copy(seen[:digestSize], digest[:])
+	return seen
+}
+
+func (j *Job) stamp(group uint32, seen Witness) (stamp [stampSize]byte) {
+	mac := j.input.derive(purposeStamp, group, seen[:digestSize+countSize])
+	copy(stamp[copy(stamp[:], seen[digestSize:digestSize+countSize]):], mac[:])
+	return stamp
+}
+
+// Genuine reports whether the input that a machine saw is the one that the customer sealed for that group.
+// A group's cipher alone cannot tell: its first reader holds the key, and with a placer could forge the checker's input.
+func (j *Job) Genuine(group uint32, seen Witness) bool {
+	stamp := j.stamp(group, seen)
+	return hmac.Equal(stamp[:], seen[digestSize:])
+}
+
+// GenuineUncounted is Genuine for a job whose function has format 0, where a stamp holds no count of documents.
+func (j *Job) GenuineUncounted(group uint32, seen Witness) bool {
+	stamp := j.input.derive(purposeUncountedStamp, group, seen[:digestSize])
+	return hmac.Equal(stamp[:stampSize], seen[digestSize:])
+}
+
+// Open appends the plaintext of a record to dst, and returns the witness to report with the result.
+func (k GroupKey) Open(dst, record []byte) ([]byte, Witness, error) {
+	if len(record) <= recordOverhead {
+		return nil, Witness{}, ErrDamaged
+	}
+	ciphertext, stamp := record[:len(record)-stampSize], record[len(record)-stampSize:]
+	space := spaces.Get().(*space)
+	defer space.release()
+	packed, err := k.aead().Open(space.bytes[:0], nil, ciphertext, nil)
+	if err == nil {
+		space.bytes = packed
+		dst, err = appendUnpacked(dst, packed)
+	}
+	if err != nil {
+		return nil, Witness{}, ErrDamaged
+	}
+	seen := witnessOf(ciphertext)
+	copy(seen[digestSize:], stamp)
+	return dst, seen, nil
+}
+
+// A space holds a group while it is packed.
+type space struct{ bytes []byte }
+
+var spaces = sync.Pool{New: func() any { return new(space) }}
+
+func (s *space) release() {
+	clear(s.bytes)
+	if cap(s.bytes) <= 1<<20 { // A rare huge group must not pin its space.
+		spaces.Put(s)
+	}
+}
