@@ -143,7 +143,7 @@ func (im *Image) Fixed(b []byte) {
 }
 
 // Int visits an integer.
-func Int[T ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](im *Image, v *T) {
+func Int[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](im *Image, v *T) {
 	if !im.Loading() {
 		im.buf = binary.AppendUvarint(im.buf, uint64(*v))
 	} else if im.err == nil {
@@ -154,7 +154,7 @@ func Int[T ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](im *Image, v *T) {
 }
 
 // Ints visits integers of one type.
-func Ints[T ~int | ~int64 | ~uint8 | ~uint32 | ~uint64](im *Image, values ...*T) {
+func Ints[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](im *Image, values ...*T) {
 	for _, v := range values {
 		Int(im, v)
 	}
@@ -254,7 +254,7 @@ func Growing[T any](im *Image, s *[]T, visit func(*Image, *T)) {
 }
 
 // Map visits each entry, in the order of the keys.
-func Map[K ~uint32, V any](im *Image, m *map[K]V, visit func(*Image, *V)) {
+func Map[K ~uint32 | ~uint64, V any](im *Image, m *map[K]V, visit func(*Image, *V)) {
 	keys := slices.Sorted(maps.Keys(*m))
 	if im.Loading() {
 		*m = map[K]V{}

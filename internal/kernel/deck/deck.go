@@ -7,7 +7,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"capline/internal/base/image"
 	"capline/internal/base/paged"
@@ -38,17 +37,8 @@ type Deck struct {
 	block  [aes.BlockSize]byte
 }
 
-// ForGroups returns a job's deck of group tasks, with so many cards for each.
-func ForGroups(seed ident.Hash, groups uint32, copies int) *Deck {
-	d := newDeck(seed, 'g')
-	d.cards = paged.Of(int(groups)*copies, func(at int) ident.Task { return ident.GroupTask(uint32(at / copies)) })
-	return d
-}
-
-// ForCombines returns a job's deck of combines, which starts empty.
-func ForCombines(seed ident.Hash) *Deck { return newDeck(seed, 'c') }
-
-func newDeck(seed ident.Hash, stream byte) *Deck {
+// New returns an empty deck. The decks of one job differ in their stream.
+func New(seed ident.Hash, stream byte) *Deck {
 	prf, err := aes.NewCipher(seed[:])
 	if err != nil {
 		panic(err) // 32 bytes is a valid key size
@@ -120,40 +110,8 @@ func (d *Deck) random(draw uint64, probe, n int) int {
 	return int(at)
 }
 
-// Forecast fills tasks with the cards that the next draws will most likely give. It changes nothing,
-// and is for a caller that wants them in the processor's cache. The deck must have at least as many cards.
-func (d *Deck) Forecast(tasks []ident.Task) {
-	for i := range tasks {
-		tasks[i] = ident.Task(d.random(d.draws+uint64(i), 0, d.cards.Len()-i))
-	}
-	for i, at := range tasks {
-		tasks[i] = *d.cards.Peek(int(at))
-	}
-}
-
-// Tasks returns the distinct tasks among the first so many cards, in order. Some may have been withdrawn.
-func (d *Deck) Tasks(limit int) []ident.Task {
-	tasks := make([]ident.Task, min(limit, d.cards.Len()))
-	for at := range tasks {
-		tasks[at] = *d.cards.Peek(at)
-	}
-	slices.Sort(tasks)
-	return slices.Compact(tasks)
-}
-
-// InReach returns the tasks that the next draw can give, to anyone. Some may have been withdrawn.
-func (d *Deck) InReach() []ident.Task {
-	if d.cards.Len() <= SearchLimit {
-		return d.Tasks(SearchLimit)
-	}
-	tasks := make([]ident.Task, 0, probes)
-	for probe := range probes {
-		if task := *d.cards.Peek(d.random(d.draws, probe, d.cards.Len())); d.withdrawn[task] == 0 {
-			tasks = append(tasks, task)
-		}
-	}
-	return tasks
-}
+// Peek returns the card at a position, which wraps around. The deck must not be empty, and the card may have been withdrawn.
+func (d *Deck) Peek(at uint32) ident.Task { return *d.cards.Peek(int(at) % d.cards.Len()) }
 
 func (d *Deck) sweep() {
 	if d.withdrawnCount*sweepShare <= d.cards.Len() {

@@ -1,4 +1,4 @@
-// Package roster knows which enrollments are one owner, and which owners are around.
+// Package roster knows which enrollments are one owner.
 package roster
 
 import (
@@ -24,23 +24,12 @@ const (
 // A Merge declares enrollments, and all that were merged with them before, to be one owner.
 type Merge []ident.Enrollment
 
-// A Standing is what is known of one enrollment apart from its owner.
-type Standing struct {
-	Presence Presence
-	// Barred enrollments are suspended or revoked, and get no keys.
-	Barred bool
-	// Suspect enrollments have a benched machine and no good work since, so their headroom is not relied on.
-	Suspect bool
-}
-
-// A Roster maps enrollments to owners. The zero value is ready: every enrollment is its own owner, and absent.
+// A Roster maps enrollments to owners. The zero value is ready: every enrollment is its own owner.
 type Roster struct {
-	standings []Standing
 	// owners reaches only as far as the highest merged enrollment, and holds zero for one that is its own owner.
 	owners  []ident.Enrollment
 	members map[ident.Enrollment][]ident.Enrollment
 	merges  []Merge
-	census  *Census
 }
 
 // Owner returns the lowest enrollment that is one owner with e.
@@ -86,69 +75,10 @@ func (r *Roster) Merge(merge Merge) {
 	}
 	r.members[union[0]] = union
 	r.merges = append(r.merges, merge)
-	r.census = nil
 }
 
 // Merges returns every merge so far, in order. The caller must not change them.
 func (r *Roster) Merges() []Merge { return slices.Clip(r.merges) }
-
-// Standing returns what is known of an enrollment.
-func (r *Roster) Standing(e ident.Enrollment) Standing {
-	if int(e) < len(r.standings) {
-		return r.standings[e]
-	}
-	return Standing{}
-}
-
-// SetStanding replaces what is known of an enrollment.
-func (r *Roster) SetStanding(e ident.Enrollment, standing Standing) {
-	if r.Standing(e) != standing {
-		r.standings = Grow(r.standings, e)
-		r.standings[e], r.census = standing, nil
-	}
-}
-
-// Standings returns a copy of every standing, by enrollment.
-func (r *Roster) Standings() []Standing { return slices.Clone(r.standings) }
-
-// A Census lists owners in order. Every reachable owner is also seen.
-type Census struct {
-	Seen, Reachable []ident.Enrollment
-	// Online has the reachable owners, and those who would be but for being suspect.
-	Online []ident.Enrollment
-}
-
-// Census returns the owners that may get keys. It is kept until the roster changes.
-func (r *Roster) Census() *Census {
-	if r.census != nil {
-		return r.census
-	}
-	best, online := make([]Presence, len(r.standings)), make([]bool, len(r.standings))
-	for e, standing := range r.standings {
-		if standing.Barred {
-			continue
-		}
-		owner := r.Owner(ident.Enrollment(e))
-		online[owner] = online[owner] || standing.Presence == Reachable
-		if standing.Suspect {
-			standing.Presence = min(standing.Presence, Seen)
-		}
-		best[owner] = max(best[owner], standing.Presence)
-	}
-	r.census = &Census{}
-	for owner, presence := range best {
-		if online[owner] {
-			r.census.Online = append(r.census.Online, ident.Enrollment(owner))
-		}
-		if presence >= Seen {
-			r.census.Seen = append(r.census.Seen, ident.Enrollment(owner))
-		}
-		if presence == Reachable {
-			r.census.Reachable = append(r.census.Reachable, ident.Enrollment(owner))
-		}
-	}
-	return r.census
-}
 
 // Grow extends a table with zero values until it has the given index.
 func Grow[T any, I ~uint32](table []T, index I) []T {
@@ -160,10 +90,6 @@ func Grow[T any, I ~uint32](table []T, index I) []T {
 
 // Visit saves the roster, or loads an empty one.
 func (r *Roster) Visit(im *image.Image) {
-	image.Table(im, &r.standings, func(im *image.Image, s *Standing) {
-		image.Int(im, &s.Presence)
-		image.Bools(im, &s.Barred, &s.Suspect)
-	})
 	merges := r.merges
 	image.Slice(im, &merges, func(im *image.Image, merge *Merge) {
 		image.Slice(im, (*[]ident.Enrollment)(merge), image.Int)

@@ -23,6 +23,12 @@ type Update struct {
 	// Open lists the jobs bound to this shard after From, and Drop those archived or deleted after From.
 	Open []job.Order `json:"open,omitempty"`
 	Drop []ident.Job `json:"drop,omitempty"`
+
+	// The rest, and the enrollments' presence, is for the policy and stays out of the log.
+	// Whole tells that Enrollments lists every one, as a new leader needs.
+	Whole bool `json:"whole,omitempty"`
+	// Shares has, if any may have changed, the part of its customer's share of the fleet that each of the shard's jobs should get.
+	Shares map[ident.Job]float64 `json:"shares,omitempty"`
 }
 
 // An Enrollment is the standing of one enrollment.

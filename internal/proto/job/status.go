@@ -19,28 +19,41 @@ func (s State) Ended() bool { return s == Finished || s == Cancelled }
 // A Hold is the kind of thing that a held job waits for.
 type Hold string
 
-// The holds. HoldOwners lifts by itself; the others wait for the customer to resume or cancel.
+// The holds. HoldOwners lifts by itself when owners appear; the others wait for the customer to resume or cancel.
 const (
 	HoldOwners   Hold = "owners"
 	HoldOverrun  Hold = "overrun"
 	HoldFailing  Hold = "failing"
 	HoldDisputed Hold = "disputed"
+	// HoldParked is a job of which only tasks are left that fit no machine, or have used their readers without a verdict.
+	HoldParked Hold = "parked"
 )
 
 // A Status is a job's progress and exposure, as its customer sees them.
 type Status struct {
 	State State `json:"state"`
 	Hold  Hold  `json:"hold,omitempty"`
-	// Reason explains a hold, a cancellation or failed tasks in words and numbers.
+	// Reason explains a hold, a cancellation, failed tasks, or why a running job is not moving, in words and numbers.
 	Reason        string `json:"reason,omitempty"`
 	OwnersMissing int    `json:"owners_missing,omitempty"`
 	// Notice counts the holds that have needed the customer. A resume quotes it, so it cannot answer a later one.
 	Notice uint32 `json:"notice,omitempty"`
 
 	Terms Terms `json:"terms"`
-	// Limit is the most that an owner is dealt, and Lifted tells that it rose from half the cap to the cap.
+	// Limit is the most that an owner is dealt, and Lifted tells that it is above half the cap.
 	Limit  uint32 `json:"limit"`
 	Lifted bool   `json:"lifted,omitempty"`
+
+	// Stored counts the groups that have been uploaded, and Skipped those that a rerun leaves out.
+	Stored  uint32 `json:"stored"`
+	Skipped uint32 `json:"skipped,omitempty"`
+	// Parked counts the tasks that wait for the customer, or for a machine that fits.
+	Parked uint32 `json:"parked,omitempty"`
+	// Faulty counts the accepted groups in which the function failed on a document.
+	Faulty uint32 `json:"faulty,omitempty"`
+	// Rate is the groups done a second of late, and SecondsLeft what that leaves. Both are zero when unknown.
+	Rate        float64 `json:"groups_per_second,omitempty"`
+	SecondsLeft float64 `json:"seconds_left,omitempty"`
 
 	// Accepted and Failed count groups. Combines counts numbers given out, some of them to combines since split.
 	Accepted         uint32 `json:"accepted"`

@@ -5,6 +5,7 @@
 package transcript
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"capline/internal/base/codec"
@@ -12,26 +13,27 @@ import (
 )
 
 // Version is the number in a transcript's first event.
-const Version = 1
+const Version = 2
 
 // A Kind is a kind of event. The comments name the fields that each one uses.
 type Kind uint8
 
 // The kinds. Their numbers are stored.
 const (
-	// Open is the first event. Number is the Version. The deck of groups starts with a quorum of cards for each.
+	// Open is the first event. Number is the Version. It comes again where a job of version 1 goes on under version 2.
 	Open Kind = iota
 	// Limit sets the most that an owner may be dealt to Number.
 	Limit
-	// Draw deals Task to Enrollment from the deck of its kind, and charges its owner for each group that is new to it.
+	// Draw deals Task to Enrollment from the deck Number, and charges its owner for each group that is new to it.
 	Draw
-	// Handover gives Task's keys to another machine, of Enrollment, whose owner has paid for them already.
+	// Handover gives Task's keys again to a machine of Enrollment, whose owner has paid for them already.
 	Handover
 	// Report is Enrollment's result for Task. Reports with the same Number have the same bytes.
+	// Number counts a task's distinct results from one, and has 64 added if the result says that a document failed.
 	Report
-	// Fail is Enrollment's failure at Task. Number is the exchange.Failure.
+	// Fail says that a machine of Enrollment gave no result for Task. Number is the exchange.Failure.
 	Fail
-	// Lapse stops waiting for Enrollment's attempt at Task. A late report still counts, and its owner may draw it again.
+	// Lapse occurs only in version 1, where it stops waiting for Enrollment's attempt at Task.
 	Lapse
 	// Void discounts Enrollment's attempt at Task, which a merge showed not to be independent.
 	Void
@@ -41,12 +43,11 @@ const (
 	Dispute
 	// GiveUp ends Task without a result. Number is the exchange.Failure.
 	GiveUp
-	// Combine makes Task, a combine over the groups in List.
+	// Combine makes Task, a combine over the groups in List, with no card yet.
 	Combine
-	// Split retires the combine Task. The Combine events that follow cover its groups, and each inherits its attempts
-	// free of charge: reported ones as still held, and the others as they are.
+	// Split retires the combine Task, and frees its groups for other combines. Its readers stay charged for them.
 	Split
-	// AddCard and Withdraw put a card for Task in its deck, and take one out.
+	// AddCard and Withdraw put a card for Task in the deck Number, and take one out.
 	AddCard
 	Withdraw
 	// Merge makes the enrollments in List, and all merged with them before, one owner.
@@ -58,6 +59,12 @@ const (
 	// Finish and Cancel end the job. Only merges, and what they bring about, can follow.
 	Finish
 	Cancel
+	// Window sets to Number how many cards the deck of fresh groups is kept at.
+	Window
+	// Pack records that the next Number groups are in the blob store. List is the pack's hash, as HashList gives it.
+	Pack
+	// Inherit records that a rerun has all the charges of the runs before it. List is their digest, as HashList gives it.
+	Inherit
 
 	kindCount
 )
@@ -71,6 +78,15 @@ type Event struct {
 	List       []uint32
 }
 
+// HashList returns a hash as an event's List.
+func HashList(hash ident.Hash) []uint32 {
+	list := make([]uint32, len(hash)/4)
+	for i := range list {
+		list[i] = binary.BigEndian.Uint32(hash[4*i:])
+	}
+	return list
+}
+
 type fields uint8
 
 const (
@@ -78,6 +94,8 @@ const (
 	hasTask
 	hasNumber
 	hasList
+	// hasOptional is a Number that version 1 lacks, and so is marked when it is there and not when it is zero.
+	hasOptional
 )
 
 var kinds = [kindCount]struct {
@@ -86,7 +104,7 @@ var kinds = [kindCount]struct {
 }{
 	Open:     {"open", hasNumber},
 	Limit:    {"limit", hasNumber},
-	Draw:     {"draw", hasEnrollment | hasTask},
+	Draw:     {"draw", hasEnrollment | hasTask | hasOptional},
 	Handover: {"handover", hasEnrollment | hasTask},
 	Report:   {"report", hasEnrollment | hasTask | hasNumber},
 	Fail:     {"fail", hasEnrollment | hasTask | hasNumber},
@@ -97,13 +115,16 @@ var kinds = [kindCount]struct {
 	GiveUp:   {"give up", hasTask | hasNumber},
 	Combine:  {"combine", hasTask | hasList},
 	Split:    {"split", hasTask},
-	AddCard:  {"add card", hasTask},
-	Withdraw: {"withdraw", hasTask},
+	AddCard:  {"add card", hasTask | hasOptional},
+	Withdraw: {"withdraw", hasTask | hasOptional},
 	Merge:    {"merge", hasList},
 	Overrun:  {"overrun", hasEnrollment | hasNumber},
 	Resume:   {"resume", 0},
 	Finish:   {"finish", 0},
 	Cancel:   {"cancel", 0},
+	Window:   {"window", hasNumber},
+	Pack:     {"pack", hasNumber | hasList},
+	Inherit:  {"inherit", hasList},
 }
 
 func (k Kind) String() string {
@@ -120,6 +141,7 @@ const (
 	sameEnrollment = 1 << 5
 	sameTask       = 1 << 6
 	zeroNumber     = 1 << 7
+	withOptional   = 1 << 7
 )
 
 // Read calls visit for each event of one record, until it returns an error. The event's List is reused.
@@ -149,7 +171,7 @@ func Read(record []byte, visit func(Event) error) error {
 			}
 			event.Task = task
 		}
-		if has&hasNumber != 0 && first&zeroNumber == 0 {
+		if has&hasNumber != 0 && first&zeroNumber == 0 || has&hasOptional != 0 && first&withOptional != 0 {
 			event.Number = codec.Uint[uint32](&r)
 		}
 		if has&hasList != 0 {

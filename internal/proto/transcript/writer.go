@@ -45,6 +45,10 @@ func (w *Writer) Append(event Event) {
 			b = codec.AppendUint(b, event.Number)
 		}
 	}
+	if has&hasOptional != 0 && event.Number != 0 {
+		b[first] |= withOptional
+		b = codec.AppendUint(b, event.Number)
+	}
 	if has&hasList != 0 {
 		b = codec.AppendList(b, event.List)
 	}

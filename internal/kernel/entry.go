@@ -1,0 +1,194 @@
+package kernel
+
+import (
+	"encoding/json"
+
+	"capline/internal/base/codec"
+	"capline/internal/base/must"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+)
+
+// EntryVersion is the first byte of a log entry.
+const EntryVersion = 2
+
+// The commands. Their numbers are stored.
+const (
+	opTurn uint8 = iota + 1
+	opFollow
+	opCancelAll
+	// Each of the rest starts with a job's ID.
+	opStore
+	opInherit
+	opSetLimit
+	opSetWindow
+	opSetReaders
+	opFormCombine
+	opSplit
+	opGiveUp
+	opResume
+	opCancel
+	opCheckpoint
+	opSetNote
+)
+
+const anyLength = 1 << 30
+
+// An Entry is a list of commands. Each method appends one. Two lists are joined by appending their bytes.
+type Entry []byte
+
+// NewEntry starts, in buf, a list that can go in the log.
+func NewEntry(buf []byte) Entry { return append(buf[:0], EntryVersion) }
+
+// Follow applies news from the directory: bars, merges, and jobs to open and drop.
+func (e Entry) Follow(update *feed.Update) Entry {
+	return codec.AppendBytes(append(e, opFollow), must.Get(json.Marshal(update)))
+}
+
+// CancelAll ends every running job, which is how a restored shard starts.
+func (e Entry) CancelAll(reason string) Entry {
+	return codec.AppendBytes(append(e, opCancelAll), []byte(reason))
+}
+
+func (e Entry) about(op uint8, id ident.Job) []byte { return append(append(e, op), id[:]...) }
+
+// Store records that the job's next groups, from first on, are in the blob store as the pack with this hash.
+func (e Entry) Store(id ident.Job, first, groups uint32, pack ident.Hash) Entry {
+	return append(codec.AppendUint(codec.AppendUint(e.about(opStore, id), first), groups), pack[:]...)
+}
+
+// Inherit gives a rerun the nth part of [Job.Charges] of the run before it.
+func (e Entry) Inherit(id ident.Job, n uint32, part []byte) Entry {
+	return codec.AppendBytes(codec.AppendUint(e.about(opInherit, id), n), part)
+}
+
+// SetLimit sets the most that an owner is dealt, up to what the job's terms allow.
+func (e Entry) SetLimit(id ident.Job, limit uint32) Entry {
+	return codec.AppendUint(e.about(opSetLimit, id), limit)
+}
+
+// SetWindow sets how many cards the deck of fresh groups is kept at.
+func (e Entry) SetWindow(id ident.Job, cards uint32) Entry {
+	return codec.AppendUint(e.about(opSetWindow, id), cards)
+}
+
+// SetReaders adds cards to a deck, or withdraws them, until the task's readers and cards come to n.
+// A draw turns a card into a reader, so the command means the same however many draws it crosses on its way.
+func (e Entry) SetReaders(id ident.Job, task ident.Task, n uint8, in Deck) Entry {
+	return append(codec.AppendUint(e.about(opSetReaders, id), task), n, uint8(in))
+}
+
+// FormCombine makes a combine over accepted groups that are in none, and gives it a quorum of cards.
+func (e Entry) FormCombine(id ident.Job, groups []uint32) Entry {
+	return codec.AppendList(e.about(opFormCombine, id), groups)
+}
+
+// Split retires a combine that has no result, and frees its groups for other combines.
+func (e Entry) Split(id ident.Job, combine ident.Task) Entry {
+	return codec.AppendUint(e.about(opSplit, id), combine)
+}
+
+// GiveUp ends a task without a result.
+func (e Entry) GiveUp(id ident.Job, task ident.Task, why exchange.Failure) Entry {
+	return codec.AppendUint(codec.AppendUint(e.about(opGiveUp, id), task), why)
+}
+
+// Resume is the customer's choice to go on after so many findings. It cannot answer a later one.
+func (e Entry) Resume(id ident.Job, findings uint32) Entry {
+	return codec.AppendUint(e.about(opResume, id), findings)
+}
+
+// Cancel ends a job. Accepted results stay, and nothing that was read is refunded.
+func (e Entry) Cancel(id ident.Job, reason string) Entry {
+	return codec.AppendBytes(e.about(opCancel, id), []byte(reason))
+}
+
+// Checkpoint makes every event so far visible in the job's transcript.
+func (e Entry) Checkpoint(id ident.Job) Entry { return e.about(opCheckpoint, id) }
+
+// SetNote keeps bytes with a job, for the next leader's policy. The kernel never reads them.
+func (e Entry) SetNote(id ident.Job, note []byte) Entry {
+	return codec.AppendBytes(e.about(opSetNote, id), note)
+}
+
+// Apply runs one committed entry. If wanted, it returns what came of it, which never affects the state.
+// Only a ledger writes entries and the log checks their integrity, so one that cannot be read stops the replica.
+func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
+	r := codec.NewReader(entry)
+	if codec.Uint[uint8](&r) != EntryVersion {
+		r.Fail()
+	}
+	k.out.reset(wanted)
+	for r.More() {
+		switch op := codec.Uint[uint8](&r); op {
+		case opTurn:
+			k.turn(&r)
+		case opFollow:
+			var update feed.Update
+			if json.Unmarshal(r.Bytes(anyLength), &update) != nil {
+				r.Fail()
+				break
+			}
+			k.follow(&update)
+		case opCancelAll:
+			reason := r.Bytes(anyLength)
+			for _, j := range k.jobs {
+				j.cancel(reason)
+			}
+		default:
+			k.command(op, &r)
+		}
+	}
+	if err := r.Err(); err != nil {
+		panic(err)
+	}
+	return k.out.Outcome
+}
+
+// command runs one that names a job. For a job that the shard lacks, it runs on an ended one that nobody sees.
+func (k *Kernel) command(op uint8, r *codec.Reader) {
+	var id ident.Job
+	r.Fill(id[:])
+	j := k.byID[id]
+	if j == nil {
+		j = &Job{ended: cancelled}
+	}
+	switch op {
+	case opStore:
+		first, groups := codec.Uint[uint32](r), codec.Uint[uint32](r)
+		var pack ident.Hash
+		r.Fill(pack[:])
+		j.store(first, groups, pack)
+	case opInherit:
+		j.inherit(codec.Uint[uint32](r), r.Bytes(anyLength))
+	case opSetLimit:
+		j.setLimit(codec.Uint[uint32](r))
+	case opSetWindow:
+		j.setWindow(codec.Uint[uint32](r))
+	case opSetReaders:
+		j.setReaders(codec.Uint[ident.Task](r), int(readByte(r)), Deck(readByte(r)))
+	case opFormCombine:
+		j.formCombine(codec.List[uint32](r, nil, anyLength))
+	case opSplit:
+		j.split(codec.Uint[ident.Task](r))
+	case opGiveUp:
+		j.giveUp(codec.Uint[ident.Task](r), codec.Uint[exchange.Failure](r))
+	case opResume:
+		j.resume(codec.Uint[uint32](r))
+	case opCancel:
+		j.cancel(r.Bytes(anyLength))
+	case opCheckpoint:
+		j.transcript.CloseRecord()
+	case opSetNote:
+		j.note = append([]byte(nil), r.Bytes(anyLength)...)
+	default:
+		r.Fail()
+	}
+}
+
+func readByte(r *codec.Reader) uint8 {
+	var b [1]byte
+	r.Fill(b[:])
+	return b[0]
+}

@@ -1,0 +1,141 @@
+// Package kernel is the replicated state of one shard, and all that the cap, the one result and independence rest on.
+//
+// It draws cards, checks the cap, charges, judges reports, applies merges and writes the transcript. What to deal, when,
+// and to which machine is decided by a policy outside the log. The kernel trusts none of that: a command that is stale
+// or illegal does nothing, so a policy that is wrong, or hostile, can cost time and budget and nothing else.
+//
+// The argument, with the place where each step is kept:
+//
+// Cap. Keys are made only from a [Grant], and only [Kernel.grant] makes one. It does so only for a task in which the
+// machine's owner has an attempt. Attempts are never removed, and only [Job.draw] adds one, after charging the owner for
+// every group under the task that it has not read. So an owner's account is the number of distinct groups that it can
+// read. A charge that would pass the limit is refused, and the limit never passes the cap. The only other change to an
+// account is a merge, which recounts it from the attempts; an owner who is then over the cap gets no Grant again.
+// A Grant exists only in the outcome of a committed entry, so its charge is durable.
+//
+// One result. Only [Job.accept] stores a result, and only for a task that is open. No verdict leads back to open.
+//
+// Independence. An owner has at most one live attempt at a task, and so one vote: [Job.price] refuses it a second, and
+// a merge voids all but one. The same two keep an owner from being on both sides of a combine.
+//
+// Placement. A command names a deck, never a card. The card follows from the job's seed and the draws before it, and
+// every draw and every change to a deck is in the transcript, for the audit to replay.
+//
+// The package has no I/O, clock, goroutine or dependence on map order, so replicas that apply the same entries agree.
+package kernel
+
+import (
+	"slices"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+)
+
+// A Kernel is one shard. The zero value has no jobs. It must not be copied once it has any.
+type Kernel struct {
+	// version is how far the shard has followed the directory.
+	version uint64
+	roster  roster.Roster
+	// barred is indexed by enrollment, and machines by machine.
+	barred   []bool
+	machines []machine
+
+	// jobs is in the order of opening, and so of number. opened counts every job that there has been.
+	jobs   []*Job
+	opened uint32
+	byID   map[ident.Job]*Job
+
+	out outcomes
+}
+
+// follow applies news from the directory. Versions only rise, so an update that is repeated or late cannot open
+// a job a second time, with a fresh budget, or lift a bar that came after it.
+func (k *Kernel) follow(update *feed.Update) {
+	if update.From > k.version || update.To < k.version {
+		return
+	}
+	// Bars too many for one entry come ahead in parts, which leave the version as it is.
+	for _, e := range update.Enrollments {
+		k.barred = roster.Grow(k.barred, e.ID)
+		k.barred[e.ID] = e.Barred
+	}
+	for _, m := range update.Machines {
+		k.machine(m.ID).barred = m.Barred
+	}
+	if update.To == k.version {
+		return
+	}
+	k.version = update.To
+	for i, merge := range update.Merges {
+		if update.FirstMerge+i == len(k.roster.Merges()) {
+			k.roster.Merge(merge)
+			for _, j := range k.jobs {
+				j.applyMerge()
+			}
+		}
+	}
+	for _, order := range update.Open {
+		if k.byID[order.ID] == nil {
+			k.opened++
+			k.add(open(k, k.opened, order))
+		}
+	}
+	for _, id := range update.Drop {
+		k.drop(id)
+	}
+}
+
+func (k *Kernel) add(j *Job) {
+	if k.byID == nil {
+		k.byID = map[ident.Job]*Job{}
+	}
+	k.jobs, k.byID[j.order.ID] = append(k.jobs, j), j
+}
+
+func (k *Kernel) drop(id ident.Job) {
+	j := k.byID[id]
+	if j == nil {
+		return
+	}
+	j.cancel(nil)
+	delete(k.byID, id)
+	k.jobs = slices.DeleteFunc(k.jobs, func(other *Job) bool { return other == j })
+}
+
+// numbered returns the job with a number, or nil.
+func (k *Kernel) numbered(number uint32) *Job {
+	low, high := 0, len(k.jobs)
+	for low < high {
+		if middle := (low + high) / 2; k.jobs[middle].number < number {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	if low < len(k.jobs) && k.jobs[low].number == number {
+		return k.jobs[low]
+	}
+	return nil
+}
+
+// Version is the version of the directory that the shard has applied.
+func (k *Kernel) Version() uint64 { return k.version }
+
+// MergeCount is how many of the directory's merges the shard has applied.
+func (k *Kernel) MergeCount() int { return len(k.roster.Merges()) }
+
+// Owner returns the lowest enrollment that is one owner with e.
+func (k *Kernel) Owner(e ident.Enrollment) ident.Enrollment { return k.roster.Owner(e) }
+
+// Members returns the enrollments of e's owner. The caller must not change them.
+func (k *Kernel) Members(e ident.Enrollment) []ident.Enrollment { return k.roster.Members(e) }
+
+// Barred reports whether an enrollment is suspended or revoked.
+func (k *Kernel) Barred(e ident.Enrollment) bool { return int(e) < len(k.barred) && k.barred[e] }
+
+// Job returns one of the shard's jobs, or nil.
+func (k *Kernel) Job(id ident.Job) *Job { return k.byID[id] }
+
+// Jobs returns the shard's jobs, oldest first. The caller must not change the list, or keep it.
+func (k *Kernel) Jobs() []*Job { return k.jobs }

@@ -1,0 +1,111 @@
+package kernel
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"capline/internal/base/codec"
+	"capline/internal/base/paged"
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
+)
+
+// partGroups is how many groups one part of a job's charges covers. It is part of their format.
+const partGroups = 4096
+
+// Charges returns who has read each group in this run and all before it, in parts for [Entry.Inherit], and their digest
+// for the next run's order. That run leaves out the groups for which skip is true. The job must have ended, and be Inherited.
+//
+// A part has, for each group, whether it is left out and then the list of its readers' enrollments in order.
+// The digest starts as zeros, and each part replaces it with the SHA-256 of it and the part.
+func (j *Job) Charges(skip func(group uint32) bool) (parts [][]byte, sum ident.Hash) {
+	var part []byte
+	var readers []ident.Enrollment
+	for group := range j.terms().Groups {
+		readers = j.appendReaders(readers[:0], group)
+		slices.Sort(readers)
+		part = codec.AppendList(codec.AppendBool(part, skip(group)), slices.Compact(readers))
+		if (group+1)%partGroups == 0 || group+1 == j.terms().Groups {
+			parts, sum, part = append(parts, part), chain(sum, part), nil
+		}
+	}
+	return parts, sum
+}
+
+func (j *Job) appendReaders(readers []ident.Enrollment, group uint32) []ident.Enrollment {
+	if int(group) >= j.groups.Len() {
+		return readers
+	}
+	id := ident.GroupTask(group)
+	for _, a := range j.attemptsAt(id) {
+		readers = append(readers, a.enrollment())
+	}
+	if covering := j.peek(id).combine; covering != 0 {
+		for _, a := range j.attemptsAt(ident.CombineTask(covering - 1)) {
+			readers = append(readers, a.enrollment())
+		}
+	}
+	return readers
+}
+
+func chain(sum ident.Hash, part []byte) ident.Hash { return sha256.Sum256(append(sum[:], part...)) }
+
+// Inherited reports whether the job has the charges of every run before it.
+func (j *Job) Inherited() bool { return j.order.Rerun == nil || j.counts.Stored > 0 }
+
+// inherit takes the next part of the earlier runs' charges. A rerun has nothing stored, and so no card and no room,
+// until the parts add up to the digest in its order. Parts that do not are thrown away.
+func (j *Job) inherit(n uint32, part []byte) {
+	if j.ended != 0 || j.Inherited() || uint64(n)*partGroups != uint64(j.groups.Len()) {
+		return
+	}
+	j.inherited = chain(j.inherited, part)
+	r, end := codec.NewReader(part), min(j.groups.Len()+partGroups, int(j.terms().Groups))
+	var readers []ident.Enrollment
+	for j.groups.Len() < end {
+		id := ident.GroupTask(uint32(j.groups.Len()))
+		if j.groups.Append(task{}); r.Bool() {
+			j.task(id).verdict = Retired
+		}
+		readers = codec.List(&r, readers[:0], anyLength)
+		for _, e := range readers {
+			j.addAttempt(id, e, inherited)
+		}
+	}
+	switch {
+	case end < int(j.terms().Groups):
+	case j.inherited == j.order.Rerun.Charges:
+		j.openInherited()
+	default:
+		j.groups, j.attempts, j.inherited = paged.List[task]{}, paged.List[attempt]{}, ident.Hash{}
+	}
+}
+
+// openInherited counts the accounts under today's merges, of which the earlier runs may have known nothing.
+func (j *Job) openInherited() {
+	j.record(transcript.Event{Kind: transcript.Inherit, List: transcript.HashList(j.inherited)})
+	var owners []ident.Enrollment
+	for group := range j.terms().Groups {
+		if j.peek(ident.GroupTask(group)).verdict == Retired {
+			j.counts.Skipped++
+		}
+		owners = j.appendReaders(owners[:0], group)
+		for i, e := range owners {
+			if owners[i] = j.owner(e); !slices.Contains(owners[:i], owners[i]) {
+				j.accounts = roster.Grow(j.accounts, owners[i])
+				j.accounts[owners[i]]++
+				j.counts.Reads++
+			}
+		}
+	}
+	for owner, groups := range j.accounts {
+		if groups > j.terms().Cap {
+			members := j.shard.roster.Members(ident.Enrollment(owner))
+			j.checkOverrun(members, j.overlapOf(members).groups)
+		}
+	}
+	j.counts.Stored, j.counts.Unsettled = j.terms().Groups, j.terms().Groups-j.counts.Skipped
+	j.fillWindow()
+	j.finishIfDone()
+}

@@ -1,0 +1,32 @@
+package job
+
+import (
+	"encoding/json"
+
+	"capline/internal/base/must"
+)
+
+// A Note is what a shard's policy leaves with a job for the next leader. It is advice: no promise rests on it.
+type Note struct {
+	// OpenedMs and EndedMs are Unix milliseconds.
+	OpenedMs int64 `json:"opened_ms,omitempty"`
+	EndedMs  int64 `json:"ended_ms,omitempty"`
+	// Answers counts the policy's holds that the customer has answered, and Retries those that gave parked tasks more readers.
+	Answers uint32 `json:"answers,omitempty"`
+	Retries uint32 `json:"retries,omitempty"`
+	// Tolerated is set once the customer has chosen to go on with a function that mostly fails.
+	Tolerated bool `json:"tolerated,omitempty"`
+	// Impatient is set once the limit may follow the owners who are reachable, and not all who are known.
+	Impatient bool `json:"impatient,omitempty"`
+	// ShortMinutes is how long the job has lacked reachable owners.
+	ShortMinutes uint32 `json:"short_minutes,omitempty"`
+}
+
+// Encode returns the note as the kernel keeps it.
+func (n Note) Encode() []byte { return must.Get(json.Marshal(n)) }
+
+// ReadNote reverses Encode. A job with no note has the zero one.
+func ReadNote(encoded []byte) (n Note) {
+	_ = json.Unmarshal(encoded, &n)
+	return n
+}
