@@ -128,8 +128,8 @@ func (k *Kernel) MergeCount() int { return len(k.roster.Merges()) }
 // Owner returns the lowest enrollment that is one owner with e.
 func (k *Kernel) Owner(e ident.Enrollment) ident.Enrollment { return k.roster.Owner(e) }
 
-// Members returns the enrollments of e's owner. The caller must not change them.
-func (k *Kernel) Members(e ident.Enrollment) []ident.Enrollment { return k.roster.Members(e) }
+// Merged reports whether an enrollment has been in a merge.
+func (k *Kernel) Merged(e ident.Enrollment) bool { return k.roster.Merged(e) }
 
 // Barred reports whether an enrollment is suspended or revoked.
 func (k *Kernel) Barred(e ident.Enrollment) bool { return int(e) < len(k.barred) && k.barred[e] }

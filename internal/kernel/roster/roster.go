@@ -34,11 +34,14 @@ type Roster struct {
 
 // Owner returns the lowest enrollment that is one owner with e.
 func (r *Roster) Owner(e ident.Enrollment) ident.Enrollment {
-	if int(e) < len(r.owners) && r.owners[e] != 0 {
+	if r.Merged(e) {
 		return r.owners[e]
 	}
 	return e
 }
+
+// Merged reports whether e has been in a merge.
+func (r *Roster) Merged(e ident.Enrollment) bool { return int(e) < len(r.owners) && r.owners[e] != 0 }
 
 // Members returns the enrollments of e's owner in order. The caller must not change them.
 func (r *Roster) Members(e ident.Enrollment) []ident.Enrollment {

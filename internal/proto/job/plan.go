@@ -26,14 +26,23 @@ func (t Terms) Plan(owners int) Plan {
 	}
 	plan.OwnersNeeded = t.EnoughOwners(t.HighestLimit())
 	plan.OwnersMissing = max(0, plan.OwnersNeeded-owners)
+	// The limit rises from half the cap by as much as the owners need, with slack. One that the customer states stays.
+	reads, others := int64(plan.Reads)+t.Slack(), t.ReadsPerGroup()-1
 	plan.Limit = t.HighestLimit()
-	if first := t.FirstLimit(); first > 0 {
-		if plan.OwnersForMargin = t.EnoughOwners(first); owners >= plan.OwnersForMargin {
-			plan.Limit = first
-		}
+	if owners > others {
+		plan.Limit = uint32(min(int64(plan.Limit), max(int64(t.FirstLimit()), int64(OwnersFor(reads, uint32(owners-others))))))
+	}
+	switch first := t.FirstLimit(); {
+	case first == t.HighestLimit():
+		plan.OwnersForMargin = plan.OwnersNeeded
+	case first > 0:
+		plan.OwnersForMargin = OwnersFor(reads, first) + others
 	}
 	return plan
 }
+
+// Slack is the reads that a job's limit allows for beyond those of a clean run: a tenth, for owners who are away and for retries.
+func (t Terms) Slack() int64 { return int64(t.ReadsPerGroup()) * int64(t.Groups) / 10 }
 
 // EnoughOwners is the fleet that finishes a clean run whatever order its machines ask in.
 //

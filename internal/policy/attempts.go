@@ -1,0 +1,234 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+)
+
+const (
+	// LostAfter is how long a silent machine's work is waited for, and how long a silent owner counts as reachable.
+	LostAfter = 120 * time.Second
+	// silentAfter is two of the requests that a machine sends while it holds work, and some slack.
+	silentAfter = 5 * exchange.StillEvery / 2
+	// An attempt is late after lateFactor times what a long task of its job would take its machine, plus lateSlack.
+	lateFactor = 2
+	lateSlack  = 2 * time.Second
+	// Each round of copies that a task has had multiplies that by copyBackoff, since the cause is then likely the task.
+	copyBackoff = 8
+	// siblingGrace is how long the owner's other machines have a late attempt to themselves.
+	siblingGrace = time.Second
+	watchEvery   = 500 * time.Millisecond
+)
+
+// A holding is a task that a machine was granted and has not reported on.
+type holding struct {
+	run     *run
+	dealtAt Moment
+	task    ident.Task
+	// workedMicros is what the report says that is on its way, if reported.
+	workedMicros uint32
+	reported     bool
+	// rounds is how many tasks its core had to run to finish it, itself included.
+	rounds uint8
+	stage  stage
+}
+
+type stage uint8
+
+const (
+	onTime stage = iota
+	late
+	// writtenOff attempts are no longer waited for. Their results still count.
+	writtenOff
+)
+
+func (h *holding) name() kernel.Held { return kernel.Held{Job: h.run.job.Number(), Task: h.task} }
+
+// A taskState is what the policy knows of a task beyond what the kernel does.
+type taskState struct {
+	// first is the first vote, which the task's verdict will judge. Later ones are in retries.votes.
+	firstVoter ident.Machine
+	firstVote  kernel.Answer
+	// awaited counts the attempts that are waited for, and retakes those that an owner was asked to make again.
+	awaited, retakes uint8
+	pooled           bool
+}
+
+func (r *run) state(id ident.Task) *taskState {
+	r.tasks = roster.Grow(r.tasks, id)
+	return &r.tasks[id]
+}
+
+type watch struct {
+	machine ident.Machine
+	at      Moment
+}
+
+// A claim is a late attempt.
+type claim struct {
+	machine ident.Machine
+	task    ident.Task
+	// copyAt is the earliest that another owner may get a copy.
+	copyAt Moment
+}
+
+func (p *Policy) hold(id ident.Machine, m *machine, r *run, task ident.Task) {
+	m.held = append(m.held, holding{run: r, task: task, dealtAt: p.now, rounds: uint8(len(m.held)/m.cores + 1)})
+	r.state(task).awaited++
+	r.awaited++
+	p.watch(id, m)
+}
+
+func (p *Policy) watch(id ident.Machine, m *machine) {
+	if !m.watched {
+		m.watched, p.watched = true, append(p.watched, watch{id, p.now + watchEvery})
+	}
+}
+
+func (m *machine) find(r *run, task ident.Task) *holding {
+	for i := range m.held {
+		if h := &m.held[i]; h.task == task && h.run == r {
+			return h
+		}
+	}
+	return nil
+}
+
+// close follows a report, or the kernel's taking a task back.
+func (p *Policy) close(id ident.Machine, m *machine, closed *kernel.Closed) {
+	at := slices.IndexFunc(m.held, func(h holding) bool { return h.task == closed.Task && h.run.job.Number() == closed.Job })
+	if at < 0 {
+		return
+	}
+	h := m.held[at]
+	m.held = slices.Delete(m.held, at, at+1)
+	r := h.run
+	switch {
+	case r.ended:
+		return
+	case closed.Withdrawn:
+	case closed.Failure == exchange.NoFailure:
+		r.time(m, time.Duration(h.workedMicros)*time.Microsecond)
+		p.takeVote(r, closed, id)
+	default:
+		if p.takeFailure(r, closed, m, h.stage != writtenOff) {
+			return
+		}
+	}
+	switch {
+	case h.stage == writtenOff:
+		p.touched = append(p.touched, touch{r, h.task})
+	case closed.Accepted && r.calm():
+		r.state(h.task).awaited--
+		r.awaited--
+	default:
+		p.stopAwaiting(r, h.task)
+	}
+}
+
+func (p *Policy) stopAwaiting(r *run, task ident.Task) {
+	r.state(task).awaited--
+	r.awaited--
+	p.touched = append(p.touched, touch{r, task})
+}
+
+func (p *Policy) writeOff(h *holding) {
+	h.stage = writtenOff
+	p.stopAwaiting(h.run, h.task)
+}
+
+// Gone tells that a machine's connection has closed. What it holds is late from now, until it comes back.
+func (p *Policy) Gone(id ident.Machine) {
+	if int(id) < len(p.machines) {
+		p.machines[id].gone = true
+	}
+}
+
+// checkWatched looks at the machines that hold work, each in its turn. Idle ones cost nothing.
+func (p *Policy) checkWatched() {
+	for ; len(p.watched) > 0 && p.watched[0].at <= p.now; p.watched = p.watched[1:] {
+		id := p.watched[0].machine
+		m := &p.machines[id]
+		m.watched = false
+		_, barred := p.k.Seq(id)
+		dead := barred || p.k.Barred(m.enrollment) || p.now-m.heardAt > LostAfter
+		for i := range m.held {
+			if h := &m.held[i]; !h.run.ended && h.stage != writtenOff {
+				p.check(id, m, h, dead)
+				p.watch(id, m)
+			}
+		}
+	}
+}
+
+func (p *Policy) check(id ident.Machine, m *machine, h *holding, dead bool) {
+	r := h.run
+	switch age := p.now - h.dealtAt; {
+	case dead:
+		p.writeOff(h)
+	case age < lateSlack && !m.gone:
+	case age > LostAfter && age > r.lostAfter(m, h) && !p.silent(m):
+		p.fault(m)
+		p.writeOff(h)
+	case h.stage == onTime && p.isLate(m, h):
+		h.stage = late
+		c := claim{machine: id, task: h.task, copyAt: p.now}
+		if len(p.owners[m.enrollment].machines) > 1 && r.state(h.task).retakes < mostRetakes {
+			r.state(h.task).retakes++
+			c.copyAt += siblingGrace
+			p.invite(m.enrollment, invitation{run: r, deck: kernel.Again, task: h.task, relieves: id}, true)
+		}
+		r.late = append(r.late, c)
+	}
+}
+
+func (p *Policy) silent(m *machine) bool { return m.gone || p.now-m.heardAt > silentAfter }
+
+// lostAfter is well past the function's own time limit, for a machine that still says that it is running the task.
+func (r *run) lostAfter(m *machine, h *holding) time.Duration {
+	limit := time.Duration(cmp.Or(r.terms().Function.WithDefaults().Seconds, spec.MaxSeconds)) * time.Second
+	return 2*limit + r.longTask(m)*time.Duration(h.rounds)
+}
+
+// isLate judges by the job's times only once most attempts have come back, since the quickest come back first.
+func (p *Policy) isLate(m *machine, h *holding) bool {
+	r := h.run
+	if p.silent(m) {
+		return true
+	}
+	allowed := lateSlack + lateFactor*max(r.longTask(m), r.long)*time.Duration(h.rounds)
+	if !r.timed() || p.now-h.dealtAt < allowed || !r.job.Verdict(h.task).NeedsWork() {
+		return false
+	}
+	for range min(8, (r.job.Standing(h.task).Readers-1)/r.terms().Quorum()) {
+		allowed = min(allowed*copyBackoff, 24*time.Hour)
+	}
+	return p.now-h.dealtAt >= allowed
+}
+
+// chaseLate has copies dealt of late attempts. That spends budget for good, so it waits until the job has little else to do,
+// and takes only what the job can spare.
+func (p *Policy) chaseLate(r *run) {
+	r.late = slices.DeleteFunc(r.late, func(c claim) bool {
+		m := &p.machines[c.machine]
+		h := m.find(r, c.task)
+		switch {
+		case h == nil || h.stage != late:
+			return true
+		case !p.isLate(m, h):
+			h.stage = onTime
+			return true
+		case !r.ending || p.now < c.copyAt || !r.spend(c.task):
+			return false
+		}
+		p.writeOff(h)
+		return true
+	})
+}

@@ -1,0 +1,224 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+const (
+	// An invitation waits unhurried for its owner to come by, unless its job is in a hurry. Then the placers call
+	// the owner, which has answerWithin: the longest round trip, twice.
+	unhurried    = 3 * time.Second
+	answerWithin = 1500 * time.Millisecond
+	callEvery    = 10 * time.Millisecond
+	// lotTries is how many owners a lot tries at random before it looks at all of them.
+	lotTries = 96
+	// mostLots bounds a deck's lots for one entry, and mostInvited the owners that are waited for.
+	mostLots, mostInvited = 1024, 4 * wire.MaxCalled
+	// lotPause is how long a deck is left after a lot for which there was nobody.
+	lotPause = 200 * time.Millisecond
+)
+
+// lots is how the readers of retries and combines are chosen. Their decks are small, so whoever could ask
+// at the right moment would know what it would draw. Only an owner who was drawn by lot is dealt from them.
+type lots struct {
+	// invitees lists the enrollments that have invitations, and called those that the placers should call.
+	invitees, called []ident.Enrollment
+	calledAt         Moment
+	candidates       []ident.Enrollment
+}
+
+// An invitation lets one machine of an enrollment draw one card, or take up one task again.
+type invitation struct {
+	run  *run
+	deck kernel.Deck
+	// task is the one to take up again, from the machine that it relieves, or from none after a failure.
+	task     ident.Task
+	relieves ident.Machine
+	// picky invitations are only for a machine that suits the job in every way.
+	picky  bool
+	callAt Moment
+}
+
+func (p *Policy) invite(e ident.Enrollment, inv invitation, hurry bool) {
+	if inv.callAt = p.now; !hurry {
+		inv.callAt += unhurried
+	}
+	o := p.owner(e)
+	if o.invitations = append(o.invitations, inv); !o.listed {
+		o.listed, p.invitees = true, append(p.invitees, e)
+	}
+}
+
+// drawLots invites one owner for each card that has none.
+func (p *Policy) drawLots(r *run) {
+	for deck := kernel.Retries; deck < kernel.Decks; deck++ {
+		missed := 0
+		for n := min(mostLots, r.job.Cards(deck)-r.invited[deck]); n > 0 && p.now >= r.lotAt[deck] && len(p.invitees) < mostInvited; n-- {
+			card := r.job.Card(deck, p.random.Uint32())
+			if e, picky := p.drawOwner(r, deck, card); e != 0 {
+				r.invited[deck]++
+				p.invite(e, invitation{run: r, deck: deck, picky: picky}, r.hurried())
+			} else if missed++; missed == min(4, r.job.Cards(deck)) || n == 1 {
+				r.lotAt[deck] = p.now + lotPause
+			}
+		}
+	}
+}
+
+func (r *run) hurried() bool { return r.ending || len(r.waiting) > 0 }
+
+// drawOwner draws one of the reachable owners who could take a card, or returns zero. It is picky where it can be.
+func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.Enrollment, picky bool) {
+	if len(p.reachable) == 0 || !r.job.Verdict(card).NeedsWork() {
+		return 0, false
+	}
+	for range min(lotTries, 8*len(p.reachable)) {
+		e := p.reachable[p.random.IntN(len(p.reachable))]
+		if m := p.someMachine(e); p.suits(r, deck, m) && p.random.Float32() < p.trust(m) &&
+			len(p.owners[e].invitations) < exchange.MaxGrants && r.job.MayDraw(e, card) {
+			return e, true
+		}
+	}
+	takers := p.takers(r, deck, card)
+	if len(takers) == 0 {
+		p.unblock(r, card)
+		return 0, false
+	}
+	// Of two, the better, so that a machine in bad standing gets the card only when few others can.
+	e, other := takers[p.random.IntN(len(takers))], takers[p.random.IntN(len(takers))]
+	if p.trust(p.someMachine(other)) > p.trust(p.someMachine(e)) {
+		e = other
+	}
+	if len(p.owners[e].invitations) >= exchange.MaxGrants {
+		return 0, false
+	}
+	return e, false
+}
+
+// takers lists the reachable owners who could take a card. The list is valid until the next call.
+func (p *Policy) takers(r *run, deck kernel.Deck, card ident.Task) []ident.Enrollment {
+	p.candidates = p.candidates[:0]
+	for _, e := range p.reachable {
+		if r.job.MayDraw(e, card) && p.hasMachine(e, func(m *machine) bool { return r.largeEnough(deck, m) }) {
+			p.candidates = append(p.candidates, e)
+		}
+	}
+	return p.candidates
+}
+
+// unblock helps a card that no reachable owner could take: a combine is split, and otherwise those who left the task are asked again.
+func (p *Policy) unblock(r *run, card ident.Task) {
+	if card.IsCombine() && p.split(r, card) {
+		return
+	}
+	s := r.state(card)
+	for e := range r.job.Pending(card) {
+		if _, large := r.gaveBack[card]; !large && s.awaited == 0 && s.retakes < mostRetakes*uint8(2+min(r.note.Retries, 32)) {
+			s.retakes, s.awaited = s.retakes+1, s.awaited+1
+			r.awaited++
+			p.invite(e, invitation{run: r, deck: kernel.Again, task: card}, true)
+		}
+	}
+}
+
+// stranger stands for the machine of an owner that has not come to this shard.
+var stranger = machine{cores: 1, pace: 1}
+
+func (p *Policy) someMachine(e ident.Enrollment) *machine {
+	machines := p.owners[e].machines
+	if len(machines) == 0 {
+		return &stranger
+	}
+	return &p.machines[machines[p.random.IntN(len(machines))]]
+}
+
+// hasMachine reports whether one of an enrollment's machines passes a test, or none is known.
+func (p *Policy) hasMachine(e ident.Enrollment, test func(*machine) bool) bool {
+	machines := p.owners[e].machines
+	return len(machines) == 0 || slices.ContainsFunc(machines, func(id ident.Machine) bool { return test(&p.machines[id]) })
+}
+
+func (r *run) largeEnough(deck kernel.Deck, m *machine) bool {
+	return r.fits(m) && (deck != kernel.Large || m.memoryMiB == 0 || m.memoryMiB > r.tooSmallMiB)
+}
+
+// suits reports whether a machine is there, in good standing, large enough, and quick enough not to hold up the job's end.
+func (p *Policy) suits(r *run, deck kernel.Deck, m *machine) bool {
+	if m.gone || m.restUntil > p.now || len(m.held) > 0 && p.silent(m) || !r.largeEnough(deck, m) {
+		return false
+	}
+	return r.inTime(m, p.quickestPace, 1)
+}
+
+// offerInvited offers a machine what its owner has been invited to, and returns how many tasks that is.
+func (p *Policy) offerInvited(a *Ask, m *machine, want int) (offered int) {
+	o := &p.owners[a.Enrollment]
+	o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
+		r := inv.run
+		if offered >= want || !p.mayDeal(r) || !r.largeEnough(inv.deck, m) || inv.picky && !p.suits(r, inv.deck, m) {
+			return false
+		}
+		if inv.deck == kernel.Again {
+			if h := m.find(r, inv.task); h != nil && !h.reported {
+				return false
+			}
+			if !p.relieve(inv) {
+				return true
+			}
+		}
+		p.offer(a, promise{run: r, deck: inv.deck, n: 1, task: inv.task})
+		offered++
+		return true
+	})
+	return offered
+}
+
+// relieve passes the wait for a late attempt from its machine to the offer, and reports whether there is still one.
+func (p *Policy) relieve(inv invitation) bool {
+	if inv.relieves == 0 {
+		return true
+	}
+	h := p.machines[inv.relieves].find(inv.run, inv.task)
+	if h == nil || h.stage != late {
+		return false
+	}
+	h.stage = writtenOff
+	return true
+}
+
+// reviewInvitations drops those that went unanswered, whose cards then get another lot, and lists whom to call.
+func (p *Policy) reviewInvitations() {
+	if p.now < p.calledAt+callEvery {
+		return
+	}
+	p.calledAt, p.called = p.now, nil
+	p.invitees = slices.DeleteFunc(p.invitees, func(e ident.Enrollment) bool {
+		o, call := &p.owners[e], false
+		for i := range o.invitations {
+			if inv := &o.invitations[i]; inv.run.hurried() {
+				inv.callAt = min(inv.callAt, p.now)
+			}
+		}
+		o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
+			if !inv.run.ended && p.now < inv.callAt+answerWithin {
+				call = call || p.now >= inv.callAt
+				return false
+			}
+			if inv.relieves == 0 {
+				p.redeem(promise{run: inv.run, deck: inv.deck, n: 1, task: inv.task})
+			}
+			return true
+		})
+		if call && len(p.called) < wire.MaxCalled {
+			p.called = append(p.called, e)
+		}
+		o.listed = len(o.invitations) > 0
+		return !o.listed
+	})
+}

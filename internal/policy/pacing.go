@@ -1,0 +1,83 @@
+package policy
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// timeWindow is how many tasks a job's times are averaged over.
+	timeWindow = 512
+	// rateWindow is the least time over which its rate is.
+	rateWindow = 2 * time.Second
+	// hairBreadth is a delay to a job's end that is not worth turning a machine away for.
+	hairBreadth = 500 * time.Millisecond
+	never       = time.Duration(math.MaxInt64 / 4)
+)
+
+// pacing is how long a job's tasks take, by its machines' word, and how soon it will end.
+type pacing struct {
+	// done counts results. mean is over the last of them, and variance is of their times at the fleet's mean pace.
+	done           int
+	mean, variance float64
+	// long is the time of a long task at that pace.
+	long time.Duration
+
+	// rate is results a second of late. It is the quotient of two sums that decay alike, so it needs no first guess.
+	rate, recentDone, recentSeconds float64
+	measuredAt                      Moment
+	measuredDone                    int
+	// freshLeft is how long the fresh cards will last, and ending tells that this is no longer than a long task.
+	freshLeft time.Duration
+	ending    bool
+}
+
+func (r *run) time(m *machine, worked time.Duration) {
+	r.done++
+	m.finished++
+	seconds, weight := worked.Seconds(), 1/float64(min(r.done, timeWindow))
+	if r.done > timeWindow/8 {
+		seconds = min(seconds, 4*r.long.Seconds()+lateSlack.Seconds()) // a machine that was paused says little of the job
+	}
+	r.mean += (seconds - r.mean) * weight
+	off := seconds/float64(m.pace) - r.mean
+	r.variance += (off*off - r.variance) * weight
+	if r.mean > 0 {
+		m.pace += (float32(min(max(seconds/r.mean, 1.0/64), 64)) - m.pace) / float32(min(m.finished+1, paceWindow))
+	}
+	if r.done < timeWindow/8 || r.done%16 == 0 {
+		r.long = time.Duration((r.mean + 2*math.Sqrt(r.variance)) * float64(time.Second))
+	}
+}
+
+// timed reports whether most of the attempts so far have come back, so that the job's times are not just those of the quickest.
+func (r *run) timed() bool { return r.done > r.awaited }
+
+func (r *run) longTask(m *machine) time.Duration {
+	return time.Duration(float64(r.long) * float64(m.pace))
+}
+
+func (r *run) measure(now Moment) {
+	if elapsed := (now - r.measuredAt).Seconds(); r.done > 0 {
+		kept := math.Exp(-elapsed / max(rateWindow.Seconds(), r.mean/2))
+		r.recentDone, r.recentSeconds = r.recentDone*kept+float64(r.done-r.measuredDone), r.recentSeconds*kept+elapsed
+		r.rate = r.recentDone / max(r.recentSeconds, surveyEvery.Seconds())
+	}
+	r.measuredAt, r.measuredDone = now, r.done
+	switch cards := float64(r.job.FreshLeft()); {
+	case cards == 0:
+		r.freshLeft = 0
+	case cards < r.rate*never.Seconds():
+		r.freshLeft = time.Duration(cards / r.rate * float64(time.Second))
+	default:
+		r.freshLeft = never
+	}
+	r.ending = r.freshLeft <= r.long+time.Second
+}
+
+// inTime reports whether a machine could run so many long tasks, one after another,
+// by when one of the given pace would have finished the job's last fresh card.
+func (r *run) inTime(m *machine, quickPace float32, rounds int) bool {
+	quick := time.Duration(float64(r.long) * float64(quickPace))
+	return r.longTask(m)*time.Duration(rounds) <= r.freshLeft+quick+hairBreadth
+}

@@ -1,0 +1,189 @@
+package policy
+
+import (
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// extraReaders is how many owners beyond its quorum may read a task before it is parked.
+	// Fewer would park sound tasks where a third of the fleet lies.
+	extraReaders = 14
+	// mostRetakes is how often the owners of one task are asked to try again, free.
+	mostRetakes = 4
+	// firstRetries is how many tasks are retried at once before any has a result. Each result allows one more.
+	firstRetries = 32
+	// leastFailed is how many tasks must be parked or faulty before the function is blamed.
+	leastFailed = 8
+)
+
+// retries is a job's tasks that have gone wrong.
+type retries struct {
+	// retrying has the tasks that have been given further cards (true), or wait for their turn to be (false).
+	retrying map[ident.Task]bool
+	waiting  []ident.Task
+	active   int
+	// parked has the tasks that have used their readers.
+	parked map[ident.Task]bool
+	// votes has those after the first, on tasks that have no verdict yet.
+	votes map[ident.Task][]vote
+	// gaveBack has, for a task that did not fit, the largest memory that was too small. tooSmallMiB is the largest of those.
+	gaveBack    map[ident.Task]uint32
+	tooSmallMiB uint32
+	// causes counts the attempts that went wrong.
+	causes [exchange.FailureKinds]uint64
+}
+
+type vote struct {
+	machine ident.Machine
+	answer  kernel.Answer
+}
+
+// calm reports whether nothing is on record that a task's acceptance would have to clear.
+func (r *run) calm() bool { return len(r.retrying)+len(r.parked)+len(r.gaveBack) == 0 }
+
+// sound counts the groups that have a result for every document.
+func (r *run) sound() int { return int(r.job.Counts().Accepted - r.job.Counts().Faulty) }
+
+// failing reports whether most of the tasks that have come to an end have failed. The last readers of those were drawn by lot,
+// so this is the fleet's word on the function, and not that of the machines that ask most.
+func (r *run) failing() bool {
+	failed := len(r.parked) + int(r.job.Counts().Faulty)
+	return failed >= leastFailed && failed > r.sound() && !r.note.Tolerated
+}
+
+// takeVote keeps a vote until the task has a verdict, and then scores every machine that voted.
+func (p *Policy) takeVote(r *run, closed *kernel.Closed, id ident.Machine) {
+	s := r.state(closed.Task)
+	switch {
+	case closed.Answer == 0:
+	case closed.Accepted:
+		p.credit(&p.machines[id])
+		p.judge(r, vote{s.firstVoter, s.firstVote}, closed.Answer)
+		if len(r.votes) > 0 {
+			for _, v := range r.votes[closed.Task] {
+				p.judge(r, v, closed.Answer)
+			}
+			delete(r.votes, closed.Task)
+		}
+		if !closed.Task.IsCombine() {
+			r.pool(closed.Task.Index())
+		}
+	case s.firstVote == 0:
+		s.firstVoter, s.firstVote = id, closed.Answer
+	default:
+		r.votes[closed.Task] = append(r.votes[closed.Task], vote{id, closed.Answer})
+		if closed.Answer != s.firstVote {
+			r.causes[exchange.Disagreed]++
+		}
+	}
+}
+
+func (p *Policy) judge(r *run, v vote, accepted kernel.Answer) {
+	switch m := &p.machines[v.machine]; v.answer {
+	case 0: // it was given to an earlier leader
+	case accepted:
+		p.credit(m)
+	default:
+		p.fault(m)
+	}
+}
+
+// takeFailure reports whether the machine's owner has been asked to try again, and so is still waited for.
+// That is free, so it comes first when the job has no budget to spare, as when owners are few.
+func (p *Policy) takeFailure(r *run, closed *kernel.Closed, m *machine, awaited bool) bool {
+	id, s := closed.Task, r.state(closed.Task)
+	r.causes[closed.Failure]++
+	p.fault(m)
+	if closed.Failure == exchange.NoRoom && !id.IsCombine() {
+		r.gaveBack[id] = max(r.gaveBack[id], m.memoryMiB)
+		r.tooSmallMiB = max(r.tooSmallMiB, m.memoryMiB)
+		return false
+	}
+	if !awaited || s.retakes >= mostRetakes || !r.job.Awaits(m.enrollment, id) || r.spend(id) {
+		return false
+	}
+	s.retakes++
+	p.invite(m.enrollment, invitation{run: r, deck: kernel.Again, task: id}, true)
+	return true
+}
+
+// review gives a task as many cards as it lacks votes that nobody is working on. Every change to a task ends here.
+func (p *Policy) review(r *run, id ident.Task) {
+	s := r.job.Standing(id)
+	if !s.Verdict.NeedsWork() {
+		r.settle(id, s.Verdict)
+		return
+	}
+	cards := max(0, s.Lacking-int(r.state(id).awaited)-s.Fresh)
+	if cards == 0 && s.Extra == 0 {
+		return
+	}
+	deck := kernel.Retries
+	if _, large := r.gaveBack[id]; large {
+		deck = kernel.Large
+	} else if id.IsCombine() {
+		deck = kernel.Combines
+	}
+	if allowed := max(0, r.mostReaders()-s.Readers-s.Fresh); cards > allowed {
+		cards = 0
+		r.leaveRetrying(id)
+		r.parked[id] = true
+	}
+	if cards > s.Extra && !r.mayRetry(id) {
+		return
+	}
+	if cards != s.Extra || cards > 0 && deck != s.ExtraIn {
+		p.commands = p.commands.SetReaders(r.id(), id, uint8(s.Readers+s.Fresh+cards), deck)
+	}
+}
+
+func (r *run) mostReaders() int {
+	return min(kernel.MaxReaders, r.terms().Quorum()+extraReaders*int(1+r.note.Retries))
+}
+
+// mayRetry lets a few tasks at a time go through their readers, so that a broken function shows before it has burnt the budget.
+func (r *run) mayRetry(id ident.Task) bool {
+	active, known := r.retrying[id]
+	switch {
+	case active:
+	case r.active < firstRetries+r.sound() || r.note.Tolerated:
+		r.retrying[id], active = true, true
+		r.active++
+	case !known:
+		r.retrying[id], r.waiting = false, append(r.waiting, id)
+	}
+	return active
+}
+
+func (p *Policy) admitRetries(r *run) {
+	for len(r.waiting) > 0 && (r.active < firstRetries+r.sound() || r.note.Tolerated) {
+		id := r.waiting[0]
+		r.waiting = r.waiting[1:]
+		if active, known := r.retrying[id]; known && !active {
+			delete(r.retrying, id)
+			p.review(r, id)
+		}
+	}
+}
+
+func (r *run) leaveRetrying(id ident.Task) {
+	if r.retrying[id] {
+		r.active--
+	}
+	delete(r.retrying, id)
+}
+
+// settle forgets a task that needs no more work.
+func (r *run) settle(id ident.Task, verdict kernel.Verdict) {
+	r.leaveRetrying(id)
+	delete(r.parked, id)
+	delete(r.votes, id)
+	if delete(r.gaveBack, id); len(r.gaveBack) == 0 {
+		r.tooSmallMiB = 0
+	}
+	if verdict == kernel.Retired && id.IsCombine() {
+		r.regroup(id)
+	}
+}

@@ -1,0 +1,201 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// sealOverhead is how much longer a sealed result is than its plaintext.
+const sealOverhead = 16
+
+// Conditions are what the policy needs to know of the world, for each entry.
+type Conditions struct {
+	// Elapsed is the time since the last entry for which machines could be served.
+	Elapsed time.Duration
+	// Wall is shown to people. No deadline depends on it.
+	Wall time.Time
+	// Serving is false while machines cannot get their input. Reports are taken, but nothing is dealt.
+	Serving bool
+}
+
+// An Ask is a machine's request, authenticated and with its witnesses checked, and what becomes of it.
+type Ask struct {
+	Machine    ident.Machine
+	Enrollment ident.Enrollment
+	Request    exchange.Request
+
+	// Planned is set by Plan if the ask has a turn in the entry. Otherwise the machine has another on its way, and must ask again.
+	Planned bool
+	// Dry and Rest tell the placer when a machine that got nothing is worth waking, and Prompt is for the reply. Observe completes them.
+	Dry    wire.Dry
+	Rest   time.Duration
+	Prompt bool
+
+	promises []promise
+}
+
+// A promise is an offer on its way through the log.
+type promise struct {
+	run  *run
+	deck kernel.Deck
+	n    int
+	// task is the one that is offered again.
+	task ident.Task
+}
+
+// A touch is a task to be reviewed once the policy has caught up with a whole entry.
+type touch struct {
+	run  *run
+	task ident.Task
+}
+
+// Reset readies an ask for another request, and keeps its memory.
+func (a *Ask) Reset() {
+	clear(a.Request.Reports)
+	clear(a.promises)
+	*a = Ask{Request: exchange.Request{Reports: a.Request.Reports[:0]}, promises: a.promises[:0]}
+}
+
+// Plan appends to an entry the policy's commands, and a turn for each ask that can have one.
+// If the entry then fails to commit, the policy is spent, and a new one must take its place.
+func (p *Policy) Plan(entry kernel.Entry, c Conditions, asks []Ask) kernel.Entry {
+	p.now, p.wallMs, p.serving = p.now+c.Elapsed, c.Wall.UnixMilli(), c.Serving
+	p.tick()
+	entry, p.commands = append(entry, p.commands...), p.commands[:0]
+	p.openMarket()
+	for i := range asks {
+		// One turn at a time keeps the view of what a machine holds exact, so it can put nothing in the log but reports on that.
+		a := &asks[i]
+		if m := p.meet(a.Machine, a.Enrollment); !m.inFlight {
+			m.inFlight, a.Planned = true, true
+			entry = entry.Turn(p.planTurn(a, m))
+		}
+	}
+	return entry
+}
+
+func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
+	q, t := &a.Request, &p.turn
+	*t = kernel.Turn{Machine: a.Machine, Enrollment: a.Enrollment, Seq: q.Seq, Reports: t.Reports[:0], Offers: t.Offers[:0]}
+	spent, barred := p.k.Seq(a.Machine)
+	// Only a new number shows that the machine is there. Anyone can replay an old one.
+	if fresh := q.Seq > spent; fresh || q.Seq == 0 {
+		m.heardAt, m.gone, m.cores, m.memoryMiB = p.now, false, max(1, int(q.Cores)), q.MemoryMiB
+	}
+	m.held = slices.DeleteFunc(m.held, func(h holding) bool { return h.run.ended })
+	for i := range q.Reports {
+		p.planReport(m, &q.Reports[i])
+	}
+	switch {
+	case barred || p.k.Barred(a.Enrollment):
+		a.Dry, a.Rest = wire.Resting, barredRest
+	case q.Seq <= spent || q.Want == 0:
+	case m.restUntil > p.now:
+		a.Dry, a.Rest = wire.Resting, m.restUntil-p.now
+	default:
+		held := len(m.held) - len(t.Reports)
+		want := min(int(q.Want), exchange.MaxGrants, p.mayHold(m)-held)
+		t.Want = uint8(max(0, want))
+		taken := p.offerInvited(a, m, want)
+		p.offerFresh(a, m, want-taken, int(q.Idle)-taken, held+taken)
+	}
+	return t
+}
+
+// planReport passes on the first report on a task that the machine holds.
+func (p *Policy) planReport(m *machine, report *exchange.Report) {
+	at := slices.IndexFunc(m.held, func(h holding) bool { return h.task == report.Task && !h.reported && h.run.id() == report.Job })
+	if at < 0 {
+		return
+	}
+	h := &m.held[at]
+	h.reported, h.workedMicros = true, report.WorkedMicros
+	failure := report.Failure
+	if h.task.IsCombine() && failure == exchange.NoFailure {
+		if size := h.run.terms().Function.PartialSize(len(h.run.job.Inputs(h.task))); size != 0 && len(report.Sealed) != size+sealOverhead {
+			failure = exchange.BadOutput
+		}
+	}
+	p.turn.Reports = append(p.turn.Reports, kernel.Report{Held: h.name(), Failure: failure, Faulty: report.Faulty, Sealed: report.Sealed})
+}
+
+func (p *Policy) offer(a *Ask, made promise) {
+	a.promises = append(a.promises, made)
+	p.turn.Offers = append(p.turn.Offers, kernel.Offer{Job: made.run.job.Number(), Deck: made.deck, N: uint8(made.n), Task: made.task})
+}
+
+// Observe follows an entry that has just applied. asks are those that it was planned with.
+func (p *Policy) Observe(outcome kernel.Outcome, asks []Ask) {
+	replies := outcome.Replies
+	for i := range asks {
+		if asks[i].Planned {
+			p.observeTurn(&asks[i], &replies[0])
+			replies = replies[1:]
+		}
+	}
+	for _, changed := range outcome.Changed {
+		if r := p.numbered[changed.Job]; r != nil {
+			p.touched = append(p.touched, touch{r, changed.Task})
+		}
+	}
+	for _, t := range p.touched {
+		if !t.run.ended && !t.run.job.Ended() {
+			p.review(t.run, t.task)
+		}
+	}
+	clear(p.touched)
+	p.touched = p.touched[:0]
+	p.followJobs()
+}
+
+func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
+	m := &p.machines[a.Machine]
+	m.inFlight = false
+	for i := range reply.Closed {
+		p.close(a.Machine, m, &reply.Closed[i])
+	}
+	var r *run
+	for i := range reply.Grants {
+		held := reply.Grants[i].Held()
+		if r == nil || r.job.Number() != held.Job {
+			r = p.numbered[held.Job]
+		}
+		if r != nil && !reply.Again {
+			p.hold(a.Machine, m, r, held.Task)
+			if r.grantedAt = p.now; reply.Grants[i].From() == kernel.Fresh {
+				r.drawnAt = p.now
+			}
+		}
+	}
+	for _, made := range a.promises {
+		p.redeem(made)
+	}
+	for i := range m.held {
+		m.held[i].reported = false
+		a.Prompt = a.Prompt || m.held[i].run.ending
+	}
+	switch {
+	case len(reply.Grants) > 0:
+		a.Dry, a.Rest = wire.NotDry, 0
+	case len(a.promises) > 0:
+		a.Dry, a.Rest = wire.Resting, passedRest
+	}
+}
+
+// redeem ends a promise, whether or not the kernel could keep it.
+func (p *Policy) redeem(made promise) {
+	switch r := made.run; {
+	case r.ended:
+	case made.deck == kernel.Fresh:
+		r.promised -= made.n
+	case made.deck == kernel.Again:
+		p.stopAwaiting(r, made.task)
+	default:
+		r.invited[made.deck] -= made.n
+	}
+}
