@@ -18,11 +18,16 @@ func Example() {
 	}
 	defer c.Close()
 
-	in := client.InputOf([][]client.Document{
-		{{ID: "mail-1", Bytes: []byte("Privileged: advice from counsel")}, {ID: "mail-1.pdf", Bytes: []byte("Draft agreement")}},
-		{{ID: "mail-2", Bytes: []byte("The invoice is due on Friday")}},
-	})
-	job, err := client.NewJob("jobs", in, client.JobOptions{Cap: 0.5})
+	var groups [][]client.Document
+	for n := range 2000 {
+		groups = append(groups, []client.Document{
+			{ID: fmt.Sprint("mail-", n), Bytes: []byte("Privileged: advice from counsel")},
+			{ID: fmt.Sprint("mail-", n, ".pdf"), Bytes: []byte("Draft agreement")},
+		})
+	}
+	in := client.InputOf(groups)
+	// No owner may read more than half of one percent: 10 of these groups.
+	job, err := client.NewJob("jobs", in, client.JobOptions{Cap: client.Percent(0.5)})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -11,9 +11,6 @@ import (
 	"capline/internal/worker/function"
 )
 
-// DefaultCap is the share of a job that one owner may read, unless the customer says otherwise.
-const DefaultCap = 0.005
-
 // An Input is a job's documents, in groups. One volunteer sees a whole group at a time.
 type Input struct {
 	// Groups is how many groups All yields.
@@ -39,8 +36,8 @@ func InputOf(groups [][]Document) Input {
 type JobOptions struct {
 	// Name is a label, which the operator can see.
 	Name string
-	// Cap is the share of the job's groups that one owner may ever read: above 0 and at most 1, such as DefaultCap.
-	Cap float64
+	// Cap is the share of the job's groups that one owner may ever read, such as Percent(0.5).
+	Cap Share
 	// MergeMargin k deals an owner at most 1/k of the cap, strictly. By default an owner is dealt half the cap,
 	// and the whole cap only if the job cannot finish otherwise.
 	MergeMargin uint32
@@ -63,6 +60,8 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 	switch {
 	case groups < 0 || groups > job.MaxGroups:
 		return Terms{}, api.Errorf(Invalid, "the job has %d groups, and the limit is %d: put more documents in a group, or split the job", groups, job.MaxGroups)
+	case !(o.Cap.percent > 0 && o.Cap.percent <= 100):
+		return Terms{}, api.Errorf(Invalid, "the cap is %v, but must be above 0 and at most 100%%, such as Percent(0.5)", o.Cap)
 	case len(o.Module) > spec.MaxModuleBytes:
 		return Terms{}, api.Errorf(Invalid, "the module has %d bytes, and the limit is %d", len(o.Module), spec.MaxModuleBytes)
 	}
@@ -80,7 +79,7 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 	}
 	terms.Function = terms.Function.WithDefaults()
 	var err error
-	if terms.Cap, err = job.CapGroups(o.Cap, terms.Groups); err == nil {
+	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
 		err = terms.Validate()
 	}
 	if err != nil {

@@ -134,7 +134,7 @@ func TestATranscriptArrivesInOrderAsFarAsItIsSignedOrNotAtAll(t *testing.T) {
 func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
 	for name, module := range map[string][]byte{"built-in": nil, "module": functiontest.Example(t)} {
 		t.Run(name, func(t *testing.T) {
-			s := submit(t, corpus(20, 60), JobOptions{Cap: 0.5, Module: module})
+			s := submit(t, corpus(20, 60), JobOptions{Cap: Percent(50), Module: module})
 			var counted []uint32
 			for group := range uint32(18) {
 				s.accept(s.j, GroupTask(group), s.right[group])

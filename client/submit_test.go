@@ -21,7 +21,7 @@ import (
 	"capline/internal/proto/pack"
 )
 
-var halfCap = JobOptions{Cap: 0.5}
+var halfCap = JobOptions{Cap: Percent(50)}
 
 // fourPacks is an input that fills three packs and starts a fourth.
 func fourPacks() [][]Document { return corpus(210, 32<<10) }
@@ -114,7 +114,7 @@ func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 	if _, err := c.Submit(t.Context(), must(NewJob(root, in, halfCap)), broken, nil); !errors.Is(err, io.ErrUnexpectedEOF) || m.packPuts.Load() != 2 {
 		t.Fatalf("got %v after %d packs", err, m.packPuts.Load())
 	}
-	if other := must(FindUnsubmitted(root, in, JobOptions{Cap: 0.25})); other != nil {
+	if other := must(FindUnsubmitted(root, in, JobOptions{Cap: Percent(25)})); other != nil {
 		t.Error("a job with another cap was offered for resuming")
 	}
 	j := must(FindUnsubmitted(root, in, halfCap))
@@ -151,7 +151,7 @@ func TestASealedJobNeedsNoInputUnlessItsSpoolIsDamaged(t *testing.T) {
 	m, groups := newCluster(t, 1), fourPacks()
 	c, in := m.client(Options{}), InputOf(groups)
 	sealed := func() *Job {
-		j := must(NewJob(t.TempDir(), in, JobOptions{Cap: 0.5, DiscardIDs: true}))
+		j := must(NewJob(t.TempDir(), in, JobOptions{Cap: Percent(50), DiscardIDs: true}))
 		if _, err := c.Submit(t.Context(), j, Input{}, nil); CodeOf(err) != Incomplete {
 			t.Errorf("with neither input nor spool: got %v", err)
 		}
@@ -253,12 +253,12 @@ func TestBadJobsAreRefusedAndOpenNothing(t *testing.T) {
 	}{
 		{InputOf(nil), halfCap, "no documents"},
 		{good, JobOptions{}, "above 0 and at most 1"},
-		{good, JobOptions{Cap: math.NaN()}, "above 0 and at most 1"},
+		{good, JobOptions{Cap: Percent(math.NaN())}, "above 0 and at most 1"},
 		{good, JobOptions{Cap: DefaultCap}, "rounds down to 0"},
-		{good, JobOptions{Cap: 1, Checks: 9}, "checks"},
-		{good, JobOptions{Cap: 1, Name: strings.Repeat("n", 1000)}, "name"},
-		{good, JobOptions{Cap: 1, Name: "two\nlines"}, "name"},
-		{good, JobOptions{Cap: 1, Module: []byte("not wasm")}, "not a Capline function"},
+		{good, JobOptions{Cap: Percent(100), Checks: 9}, "checks"},
+		{good, JobOptions{Cap: Percent(100), Name: strings.Repeat("n", 1000)}, "name"},
+		{good, JobOptions{Cap: Percent(100), Name: "two\nlines"}, "name"},
+		{good, JobOptions{Cap: Percent(100), Module: []byte("not wasm")}, "not a Capline function"},
 		{miscounted(9), halfCap, "more than the 9 groups"},
 		{miscounted(11), halfCap, "has 10 groups"},
 		{miscounted(math.MaxInt32), halfCap, "the limit is"},

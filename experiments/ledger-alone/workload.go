@@ -51,7 +51,7 @@ func prepare(ctx context.Context, cluster *localcluster.Cluster, dir string) *wo
 			for i := 0; i < size && yield(group, nil); i++ {
 			}
 		}}
-		options := client.JobOptions{Cap: 0.005, MergeMargin: 1, NoCombine: true, Weight: jobCount / float64(rank+1), DiscardIDs: true}
+		options := client.JobOptions{Cap: client.Percent(0.5), MergeMargin: 1, NoCombine: true, Weight: jobCount / float64(rank+1), DiscardIDs: true}
 		job := must(client.NewJob(filepath.Join(dir, "jobs"), in, options))
 		must(w.customer.Submit(ctx, job, in, nil))
 		w.jobs, w.rank[job.ID()] = append(w.jobs, job), uint8(rank)

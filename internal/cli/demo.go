@@ -120,9 +120,10 @@ func demoTerms(options client.JobOptions, groups int) (client.Terms, error) {
 	if problem == "" {
 		problem = "it needs " + words.Count(terms.Plan(0).OwnersNeeded, "owner") + ", and a demo has at most " + words.Number(demo.MaxOwners)
 	}
-	for _, options.Cap = range []float64{0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1} {
+	for _, percent := range []float64{0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100} {
+		options.Cap = client.Percent(percent)
 		if wider, err := options.Terms(groups); err == nil && demo.OwnersFor(wider) > 0 {
-			return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap %s", problem, (*share)(&options.Cap))
+			return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap %s", problem, options.Cap)
 		}
 	}
 	return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap 100%%, and leave out any --merge-margin", problem)

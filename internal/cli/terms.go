@@ -58,13 +58,14 @@ func (p *positive) Set(text string) error {
 // termsFlags say how a job is to be run. The commands plan and submit share them.
 type termsFlags struct {
 	options client.JobOptions
+	cap     share
 	run     functionFlags
 }
 
 func (f *termsFlags) addTo(cmd *cobra.Command) {
 	flags, o := cmd.Flags(), &f.options
-	o.Cap, o.Checks = client.DefaultCap, 1
-	flags.Var((*share)(&o.Cap), "cap", "most of the job that one owner may ever read, as a percentage with its sign")
+	f.cap, o.Checks = share(client.DefaultCap.Fraction()), 1
+	flags.Var(&f.cap, "cap", "most of the job that one owner may ever read, as a percentage with its sign")
 	flags.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
 	flags.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly (default: half, lifted if the job cannot finish otherwise)")
 	flags.BoolVar(&o.NoCombine, "no-combine", false, "sum the results up on this machine, which halves what volunteers read")
@@ -75,6 +76,7 @@ func (f *termsFlags) addTo(cmd *cobra.Command) {
 // jobOptions checks the flags, and that the function loads, before any document is read.
 func (f termsFlags) jobOptions(ctx context.Context) (client.JobOptions, error) {
 	options := f.options
+	options.Cap = client.Percent(100 * float64(f.cap))
 	if options.Weight == 0 {
 		return options, usageErrorf("--weight must be above 0")
 	}

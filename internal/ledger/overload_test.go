@@ -48,7 +48,7 @@ func (r *rig) enroll(invitation client.Invitation, hooks agent.Hooks) (agent.Ide
 
 func TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
-	held := r.open(rigGroups, client.JobOptions{Cap: 0.01})
+	held := r.open(rigGroups, client.JobOptions{Cap: client.Percent(1)})
 	invitations, err := r.operator.Invite(t.Context(), client.Owner, "faulty")
 	check(t, err)
 	identity, machine := r.enroll(invitations[0], agent.Hooks{})
@@ -83,7 +83,7 @@ func TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie(t *testing.T) {
 
 func TestAJobWithNoRoomIsRefusedAndGetsInWhenAnotherEnds(t *testing.T) {
 	r := newRig(t, smallLedgers)
-	first := r.open(100_000, client.JobOptions{Cap: 0.005, Checks: 4})
+	first := r.open(100_000, client.JobOptions{Cap: client.Percent(0.5), Checks: 4})
 	input := filepath.Join(t.TempDir(), "documents.csv")
 	var rows strings.Builder
 	rows.WriteString("id,text\n")
@@ -114,7 +114,7 @@ func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
 	const groups, submits, fit = 40_000, 12, 6
 	var customers sync.WaitGroup
 	for range submits {
-		job, err := client.NewJob(t.TempDir(), documents(groups), client.JobOptions{Cap: 0.005, Checks: 4})
+		job, err := client.NewJob(t.TempDir(), documents(groups), client.JobOptions{Cap: client.Percent(0.5), Checks: 4})
 		check(t, err)
 		customers.Go(func() {
 			if _, err := r.customer.Submit(t.Context(), job, documents(groups), nil); err != nil && client.CodeOf(err) != client.Refused {
@@ -130,8 +130,8 @@ func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
 
 func TestAJobWhoseResultsWouldFillTheLedgersEndsAlone(t *testing.T) {
 	r := newRig(t, smallLedgers)
-	hog := r.open(200_000, client.JobOptions{Cap: 1, NoCombine: true})
-	modest := r.open(20_000, client.JobOptions{Cap: 1, NoCombine: true})
+	hog := r.open(200_000, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
+	modest := r.open(20_000, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
 	var fleet sync.WaitGroup
 	t.Cleanup(fleet.Wait)
 	for _, invitation := range invite(t, r.operator, 16) {

@@ -170,7 +170,7 @@ func documents(groups int) client.Input {
 }
 
 func (r *rig) submit(ctx context.Context) (*client.Job, error) {
-	job, err := client.NewJob(r.t.TempDir(), documents(rigGroups), client.JobOptions{Cap: rigCap})
+	job, err := client.NewJob(r.t.TempDir(), documents(rigGroups), client.JobOptions{Cap: client.Percent(100 * rigCap)})
 	if err == nil {
 		_, err = r.customer.Submit(ctx, job, documents(rigGroups), nil)
 	}

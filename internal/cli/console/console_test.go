@@ -61,9 +61,9 @@ func newScene(t *testing.T) *scene {
 	}
 
 	alice := ok(client.New(s.alice.Encode(), client.Options{}))(t)
-	s.finished = submit(t, alice, client.JobOptions{Name: hostileName, Cap: 0.9, NoCombine: true, MergeMargin: 1})
+	s.finished = submit(t, alice, client.JobOptions{Name: hostileName, Cap: client.Percent(90), NoCombine: true, MergeMargin: 1})
 	ok(alice.Wait(ctx, s.finished))(t)
-	s.held = submit(t, alice, client.JobOptions{Name: "too-tight", Cap: 0.05})
+	s.held = submit(t, alice, client.JobOptions{Name: "too-tight", Cap: client.Percent(5)})
 
 	server := httptest.NewServer(New(Config{Cluster: s.alice.Cluster, Placers: s.alice.Addrs, Logger: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(server.Close)

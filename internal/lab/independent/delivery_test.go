@@ -32,7 +32,7 @@ func calm(t *testing.T, binary, store string) (r *recorder, finish func()) {
 }
 
 func (r *recorder) runJob(c *client.Client, actor uint64, groups int) *order {
-	o, err := r.prepare(r.dice(actor), groups, client.JobOptions{Cap: 0.5})
+	o, err := r.prepare(r.dice(actor), groups, client.JobOptions{Cap: client.Percent(50)})
 	_ = r.ok(err) && r.ok(r.submit(c, o)) && r.ok(r.follow(c, o, r.dice(actor), nil))
 	return o
 }
@@ -107,7 +107,7 @@ func TestASlowStoreStillDeliversAJobAboutOnce(t *testing.T) {
 	r.awaitPeers(r.cluster.Placers, 2)
 	r.paddings = []int{15_000}
 	customer := r.connect(r.cluster.CustomerToken, patience)
-	o, err := r.prepare(r.dice(1), 2000, client.JobOptions{Cap: 0.5})
+	o, err := r.prepare(r.dice(1), 2000, client.JobOptions{Cap: client.Percent(50)})
 	must(t, err)
 	must(t, r.submit(customer, o))
 	slow.Store(true)
@@ -136,7 +136,7 @@ func TestAForgedRecordIsLentOnceToEachMachine(t *testing.T) {
 	r.paddings = []int{30_000}
 	customer := r.connect(r.cluster.CustomerToken, patience)
 	for dice, forgeries := r.dice(1), 0; forgeries < 10; {
-		o, err := r.prepare(dice, 40, client.JobOptions{Cap: 1, MergeMargin: 1, NoCombine: true})
+		o, err := r.prepare(dice, 40, client.JobOptions{Cap: client.Percent(100), MergeMargin: 1, NoCombine: true})
 		must(t, err)
 		must(t, r.submit(customer, o))
 		must(t, r.follow(customer, o, dice, nil))

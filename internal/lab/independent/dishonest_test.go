@@ -32,7 +32,7 @@ func TestADishonestPlacerGetsNoKeyPassesNoForgeryAndShiftsNoCharge(t *testing.T)
 	defer stop()
 	c := startCrook(ctx, r, accomplice, scapegoat)
 	customer := r.connect(r.cluster.CustomerToken, patience, c.addr)
-	o, err := r.prepare(r.dice(0), 400, client.JobOptions{Cap: 0.4})
+	o, err := r.prepare(r.dice(0), 400, client.JobOptions{Cap: client.Percent(40)})
 	must(t, err)
 	must(t, r.submit(customer, o))
 	job := r.history.Jobs[o.ID()]

@@ -95,7 +95,7 @@ func (d *disaster) finish(terms []client.JobOptions) {
 
 // open submits a job that the disaster will cut short, and returns once it has results.
 func (d *disaster) open(actor uint64) *order {
-	o, err := d.prepare(d.dice(actor), 20_000, client.JobOptions{Cap: 0.1, MergeMargin: 2})
+	o, err := d.prepare(d.dice(actor), 20_000, client.JobOptions{Cap: client.Percent(10), MergeMargin: 2})
 	must(d.t, err)
 	d.orders = d.orders[:len(d.orders)-1]
 	must(d.t, d.submit(d.customer, o))

@@ -29,9 +29,9 @@ const (
 )
 
 var largeTerms = []client.JobOptions{
-	{Cap: 0.15, Checks: 2},
-	{Cap: 0.05, MergeMargin: 1}, // merges overrun it
-	{Cap: 0.042},                // the limit lifts
+	{Cap: client.Percent(15), Checks: 2},
+	{Cap: client.Percent(5), MergeMargin: 1}, // merges overrun it
+	{Cap: client.Percent(4.2)},                // the limit lifts
 }
 
 func TestEveryPromiseHoldsWhenLedgersComeBackFromSnapshotsOfLargeJobs(t *testing.T) {

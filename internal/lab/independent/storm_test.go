@@ -46,10 +46,10 @@ func storms(t *testing.T, newStore func() string, trouble func(*saboteur)) {
 
 // The fleet has 173 owners, of which 135 work steadily. On these terms a job needs 83 to 99.
 var mixedTerms = []client.JobOptions{
-	{Cap: 0.1},
-	{Cap: 0.05, MergeMargin: 1}, // any merge of two giants is an overrun
-	{Cap: 0.042},                // too few owners for half the cap, so the limit lifts
-	{Cap: 0.1, MergeMargin: 3, Checks: 2, NoCombine: true},
+	{Cap: client.Percent(10)},
+	{Cap: client.Percent(5), MergeMargin: 1}, // any merge of two giants is an overrun
+	{Cap: client.Percent(4.2)},                // too few owners for half the cap, so the limit lifts
+	{Cap: client.Percent(10), MergeMargin: 3, Checks: 2, NoCombine: true},
 }
 
 func storm(t *testing.T, options localcluster.Options, seed uint64, trouble func(*saboteur)) *recorder {
@@ -138,7 +138,7 @@ func (r *recorder) keepSubmitting(ctx context.Context, c *client.Client, lane ui
 // keepCancelling has a slow job running for every partition to cancel.
 func (r *recorder) keepCancelling(ctx context.Context, c *client.Client, cancel <-chan struct{}) {
 	for dice := r.dice(3); ctx.Err() == nil; {
-		o, err := r.prepare(dice, 3000, client.JobOptions{Cap: 0.05, Weight: 0.3})
+		o, err := r.prepare(dice, 3000, client.JobOptions{Cap: client.Percent(5), Weight: 0.3})
 		if !r.ok(err) || !r.ok(r.submit(c, o)) || !r.ok(r.follow(c, o, dice, cancel)) {
 			return
 		}

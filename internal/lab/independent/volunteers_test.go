@@ -55,7 +55,7 @@ func TestMishapsOfVolunteers(t *testing.T) {
 			var log strings.Builder
 			m.log = slog.New(slog.NewTextHandler(&log, nil))
 			var err error
-			m.order, err = m.prepare(m.dice(0), mishapGroups, client.JobOptions{Cap: 1, NoCombine: true})
+			m.order, err = m.prepare(m.dice(0), mishapGroups, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
 			must(t, err)
 			must(t, m.submit(m.customer, m.order))
 			ctx, stop := context.WithCancel(m.ctx)

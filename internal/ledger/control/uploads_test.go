@@ -16,7 +16,7 @@ import (
 func (s *site) uploadOnly(root string, fingerprint byte) (*client.Job, client.Input) {
 	_, input := s.seal(20, 1)
 	input.Fingerprint[0] = fingerprint
-	job := must(client.NewJob(root, input, client.JobOptions{Cap: 1}))
+	job := must(client.NewJob(root, input, client.JobOptions{Cap: client.Percent(100)}))
 	ctx, interrupt := context.WithCancel(s.ctx)
 	defer interrupt()
 	_, err := s.customer.Submit(ctx, job, input, func(p client.Progress) {
@@ -61,7 +61,7 @@ func onlyUploadsLongGivenUpAreRemoved(s *site) {
 	}
 	s.check(errOf(s.customer.Submit(s.ctx, recent, recentInput, nil)))
 	s.expect(api.Conflict, "carrying on an abandoned upload", errOf(s.customer.Submit(s.ctx, stale, staleInput, nil)))
-	if again := must(client.FindUnsubmitted(root, staleInput, client.JobOptions{Cap: 1})); again != nil {
+	if again := must(client.FindUnsubmitted(root, staleInput, client.JobOptions{Cap: client.Percent(100)})); again != nil {
 		s.t.Error("the next submit would take up the abandoned job again")
 	}
 }

@@ -61,7 +61,7 @@ type Options struct {
 func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, plan *scenario.Job, options Options) (*Job, error) {
 	in, class := Input(corpus, plan), cast.Jobs[plan.Class]
 	sealed, err := client.NewJob(options.Dir, in, client.JobOptions{
-		Name: plan.Name, Cap: class.Cap, MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight, DiscardIDs: true,
+		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight, DiscardIDs: true,
 	})
 	if err != nil {
 		return nil, err
