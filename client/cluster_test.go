@@ -124,11 +124,17 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 		api.SubmitRequest
 		api.ResultsRequest
 	}
-	if err := json.Unmarshal(call.Body, &request); err != nil {
+	body, err := call.Request()
+	if err == nil {
+		err = json.Unmarshal(body, &request)
+	}
+	if err != nil {
 		return nil, err
 	}
 	id := keys.JobSecret(request.Secret).ID()
 	switch call.Method {
+	case api.InnerKey.Name:
+		return api.CurrentInnerKey(), nil
 	case api.Prepare.Name:
 		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, id, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil
 	case api.Submit.Name:

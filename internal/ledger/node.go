@@ -71,6 +71,7 @@ func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Re
 	if n.credential, err = n.vault.Authority().Credential(pki.Ledger); err != nil {
 		return nil, err
 	}
+	n.vault.UseStore(store)
 	n.blobs = newBlobProbe(store, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
 	n.control = control.New(control.Config{Vault: n.vault, Blobs: store, Mesh: n.mesh, Logger: log, Memory: usableMemory()})

@@ -31,7 +31,7 @@ const (
 var largeTerms = []client.JobOptions{
 	{Cap: client.Percent(15), Checks: 2},
 	{Cap: client.Percent(5), MergeMargin: 1}, // merges overrun it
-	{Cap: client.Percent(4.2)},                // the limit lifts
+	{Cap: client.Percent(4.2)},               // the limit lifts
 }
 
 func TestEveryPromiseHoldsWhenLedgersComeBackFromSnapshotsOfLargeJobs(t *testing.T) {

@@ -48,7 +48,7 @@ func storms(t *testing.T, newStore func() string, trouble func(*saboteur)) {
 var mixedTerms = []client.JobOptions{
 	{Cap: client.Percent(10)},
 	{Cap: client.Percent(5), MergeMargin: 1}, // any merge of two giants is an overrun
-	{Cap: client.Percent(4.2)},                // too few owners for half the cap, so the limit lifts
+	{Cap: client.Percent(4.2)},               // too few owners for half the cap, so the limit lifts
 	{Cap: client.Percent(10), MergeMargin: 3, Checks: 2, NoCombine: true},
 }
 

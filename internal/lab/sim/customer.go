@@ -112,7 +112,7 @@ func (w *world) newCustomer(terms job.Terms) *customer {
 	return c
 }
 
-// wrapSecret is Vault.WrapJobSecret with a nonce from the seed. The result goes into the log, so it must replay exactly.
+// wrapSecret wraps as the releases without job keys did, with a nonce from the seed. The result goes into the log, so it must replay exactly.
 func (c *customer) wrapSecret() []byte {
 	key, random := c.vault.Derive("job secrets"), c.hash()
 	gcm := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(key[:]))))

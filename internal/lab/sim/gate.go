@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"capline/internal/base/must"
+	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
 	"capline/internal/migrate/shard"
 	"capline/internal/proto/exchange"
@@ -128,7 +131,7 @@ func (g *gate) observe() {
 		if j.Ended() {
 			g.vault.Forget(j.Order().ID)
 		} else {
-			check(g.vault.Admit(j.Order()))
+			check(g.vault.Admit(context.Background(), j.Order()))
 		}
 	}
 	g.shard.bulletin = g.state.Bulletin()
@@ -142,7 +145,9 @@ func (g *gate) release(b *batch, applied replica.Applied[[]shard.Outcome]) {
 		releaser := g.vault.Releaser()
 		for i, t := range turns {
 			sealed, err := releaser.Release(nil, applied, i, t.receipt)
-			if err != nil {
+			if errors.Is(err, custody.ErrNotAdmitted) {
+				continue
+			} else if err != nil {
 				g.Failf("custody: it had to withhold a reply: %v", err)
 				return
 			}

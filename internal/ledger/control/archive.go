@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"capline/internal/base/blob"
@@ -53,34 +55,72 @@ func (s *Server) serveMerges(ctx context.Context, from int) (merges []roster.Mer
 
 func archivePrefix(id ident.Job) string { return "archives/" + id.String() }
 
-// archiveEnded moves a shard's ended jobs to the blob store, one at a time, while this node leads it.
+// archiveEnded destroys the keys of a shard's ended jobs and moves the jobs to the blob store, while this node leads it.
+// The two go side by side, so that no key waits for an archive.
 func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct{}) {
-	// recorded has the jobs that the directory knows to be archived, and that the shard has yet to drop.
-	recorded := map[ident.Job]bool{}
-	for {
+	toArchive := make(chan []ident.Job, 1)
+	var archiving sync.WaitGroup
+	defer archiving.Wait()
+	defer close(toArchive)
+	archiving.Go(func() {
+		archived := chore{}
+		for ids := range toArchive {
+			archived.doEach(ctx, ids, func(ctx context.Context, id ident.Job) error { return s.archive(ctx, sh, id) },
+				s.Logger, "cannot archive a job, which stays in its shard meanwhile")
+		}
+	})
+	for destroyed := (chore{}); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ended:
 		}
-		var waiting []ident.Job
-		if sh.Do(ctx, nil, func(state *shard.State) {
-			maps.DeleteFunc(recorded, func(id ident.Job, _ bool) bool { return state.Job(id) == nil })
-			for _, j := range state.Jobs() {
-				if j.State().Ended() && !recorded[j.Order().ID] {
-					waiting = append(waiting, j.Order().ID)
-				}
-			}
-		}) != nil {
+		ids, err := endedJobs(ctx, sh)
+		if err != nil {
 			continue
 		}
-		for _, id := range waiting {
-			err := s.archive(ctx, sh, id)
-			if recorded[id] = err == nil; err != nil && ctx.Err() == nil {
-				s.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
-				sleep.For(ctx, archiveRetry)
+		destroyed.doEach(ctx, ids, s.destroyKey, s.Logger, "cannot destroy the key of an ended job, and will keep trying")
+		select {
+		case <-toArchive: // it is out of date
+		default:
+		}
+		toArchive <- ids
+	}
+}
+
+func endedJobs(ctx context.Context, sh Shard) ([]ident.Job, error) {
+	var ids []ident.Job
+	err := sh.Do(ctx, nil, func(state *shard.State) {
+		for _, j := range state.Jobs() {
+			if j.State().Ended() {
+				ids = append(ids, j.Order().ID)
 			}
 		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ids, nil
+}
+
+// A chore is something to do once for each ended job. It holds the jobs that it is done for, until their shard drops them.
+type chore map[ident.Job]bool
+
+func (done chore) doEach(ctx context.Context, ended []ident.Job, do func(context.Context, ident.Job) error, log *slog.Logger, failure string) {
+	maps.DeleteFunc(done, func(id ident.Job, _ bool) bool { return !slices.Contains(ended, id) })
+	var failed bool
+	for _, id := range ended {
+		if done[id] || ctx.Err() != nil {
+			continue
+		}
+		err := do(ctx, id)
+		if done[id] = err == nil; err != nil && ctx.Err() == nil {
+			log.Warn(failure, "job", id, "error", err)
+			failed = true
+		}
+	}
+	if failed {
+		sleep.For(ctx, archiveRetry)
 	}
 }
 

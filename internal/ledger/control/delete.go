@@ -33,6 +33,9 @@ func (s *Server) purge(ctx context.Context, d *localDirectory, id ident.Job, fro
 	if err := d.awaitShard(waiting, from, dropped); err != nil {
 		return err
 	}
+	if err := s.Vault.DestroyKey(ctx, id); err != nil {
+		return err
+	}
 	for _, prefix := range []string{pack.Prefix(id), archivePrefix(id), s.uploadNotes() + id.String()} {
 		if err := s.Blobs.DeletePrefix(ctx, prefix); err != nil {
 			return fmt.Errorf("the job has ended, and its blobs will be removed when the blob store answers: %w", err)

@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
@@ -146,7 +147,7 @@ func (s *Server) answer(ctx context.Context, call api.Call, key api.ReplyKey, fr
 	c := &caller{Server: s, directory: d, from: from, seen: math.MaxUint64}
 	var reply any
 	if err = c.authenticate(ctx, call, h); err == nil {
-		reply, err = h.serve(c, ctx, call.Body)
+		reply, err = h.serve(c, ctx, call)
 	}
 	if deposed(err) {
 		return nil, err
@@ -188,6 +189,10 @@ func (c *caller) authenticate(ctx context.Context, call api.Call, h handler) err
 func (c *caller) whoAmI(context.Context, api.None) (api.Who, error) {
 	now := api.Moment{Incarnation: c.Vault.Incarnation(), Version: c.version}
 	return api.Who{Role: apiRoles[c.role], Name: c.name, Now: now, Attest: c.attested}, nil
+}
+
+func (c *caller) innerKey(context.Context, api.None) (ident.Hash, error) {
+	return api.CurrentInnerKey(), nil
 }
 
 func (c *caller) clusterStatus(ctx context.Context, _ api.None) (layout.Health, error) {

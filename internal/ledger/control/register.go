@@ -97,6 +97,9 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 			return err
 		}
 	}
+	if err := s.Vault.DestroyEarlierKeys(ctx); err != nil {
+		return err
+	}
 	next.Last = true
 	err := flush()
 	if err == nil {

@@ -32,11 +32,18 @@ type handler struct {
 	roles []api.Role
 	dated bool
 	cost
-	serve func(*caller, context.Context, []byte) (any, error)
+	serve func(*caller, context.Context, api.Call) (any, error)
 }
 
 func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost, serve func(*caller, context.Context, Q) (R, error)) {
-	handlers[m.Name] = handler{m.Roles, m.Dated, cost, func(c *caller, ctx context.Context, body []byte) (any, error) {
+	handlers[m.Name] = handler{m.Roles, m.Dated, cost, func(c *caller, ctx context.Context, call api.Call) (any, error) {
+		if m.Confidential() && call.Inner == nil {
+			return nil, api.Errorf(api.Invalid, "this program sends a job's secret in a way that a recording could reveal: upgrade it, and seal the documents as a new job")
+		}
+		body, err := call.Request()
+		if err != nil {
+			return nil, err
+		}
 		var request Q
 		if err := json.Unmarshal(body, &request); err != nil {
 			return nil, api.Errorf(api.Invalid, "the %s call is malformed: %.200s", m.Name, err)
@@ -48,6 +55,7 @@ func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost
 func routes() map[string]handler {
 	h := map[string]handler{}
 	handle(h, api.WhoAmI, quick, (*caller).whoAmI)
+	handle(h, api.InnerKey, quick, (*caller).innerKey)
 	handle(h, api.Enroll, quick, (*caller).enroll)
 	handle(h, api.Leave, quick, (*caller).leave)
 

@@ -125,7 +125,7 @@ func (s *Server) RunDirectory(ctx context.Context, group *replica.Group[[]direct
 	defer s.directory.CompareAndSwap(d, nil)
 	var wg sync.WaitGroup
 	wg.Go(func() { d.run(ctx) })
-	for _, duty := range []func(context.Context, *localDirectory){s.trackPresence, s.sweepUploads, s.watchMemory, s.keepRegister, s.sweepDeleted} {
+	for _, duty := range []func(context.Context, *localDirectory){s.trackPresence, s.sweepUploads, s.watchMemory, s.keepRegister, s.sweepDeleted, s.sweepKeys} {
 		wg.Go(func() { whileLeading(ctx, group, func(ctx context.Context) { duty(ctx, d) }) })
 	}
 	wg.Wait()

@@ -88,10 +88,14 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	} else if err != nil {
 		return err
 	}
+	wrapped, err := c.Vault.Wrap(ctx, keys.JobSecret(request.Secret))
+	if err != nil {
+		return err
+	}
 	seed, _ := c.signer.Seed(request.Manifest)
 	order := job.Order{
 		ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes(),
-		WrappedSecret: c.Vault.WrapJobSecret(keys.JobSecret(request.Secret)),
+		WrappedSecret: wrapped,
 	}
 	return c.room.admit(ctx, c.directory, order, func(ctx context.Context) error {
 		outcome, err := c.directory.commit(ctx, directory.Command{Bind: &directory.Bind{Customer: c.id, Name: request.Name, Order: order}}, nil)

@@ -9,6 +9,8 @@ import (
 	"net"
 	"testing"
 
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
 	"capline/internal/migrate/shard"
@@ -19,8 +21,9 @@ import (
 )
 
 var (
-	vault  = custody.NewVault(custody.Secret{1}, ident.Hash{1})
-	secret = keys.JobSecret{7}
+	vault   = custody.NewVault(custody.Secret{1}, ident.Hash{1})
+	secret  = keys.JobSecret{7}
+	receipt = keys.ReceiptOf(vault.MachineSecret(4, 2).Channel().SealRequest(nil, 1, nil))
 )
 
 func check(t *testing.T, err error) {
@@ -30,8 +33,12 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func order() *job.Order {
-	return &job.Order{ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 5}, WrappedSecret: vault.WrapJobSecret(secret)}
+// order wraps the secret under a key in a new store, and admits the job.
+func order(t *testing.T) *job.Order {
+	vault.UseStore(must.Get(blob.Open(t.TempDir())))
+	o := &job.Order{ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 5}, WrappedSecret: must.Get(vault.Wrap(t.Context(), secret))}
+	check(t, vault.Admit(t.Context(), o))
+	return o
 }
 
 // fixed is a state machine with one answer, which stands for a core that may be wrong.
@@ -66,7 +73,7 @@ func TestNoKeyLeavesWithoutACommittedEntry(t *testing.T) {
 }
 
 func TestNoKeyLeavesPastTheCapEvenIfTheCoreGrantsIt(t *testing.T) {
-	applied := commit(t, shard.Outcome{Machine: 1, Enrollment: 1, Order: order(), Exposure: 6, Grants: []exchange.Grant{{}}})
+	applied := commit(t, shard.Outcome{Machine: 1, Enrollment: 1, Order: order(t), Exposure: 6, Grants: []exchange.Grant{{}}})
 	if sealed, err := vault.Releaser().Release(nil, applied, 0, keys.Receipt{}); !errors.Is(err, custody.ErrOverCap) || sealed != nil {
 		t.Errorf("got %d bytes and %v", len(sealed), err)
 	}
@@ -74,17 +81,17 @@ func TestNoKeyLeavesPastTheCapEvenIfTheCoreGrantsIt(t *testing.T) {
 
 func TestAReplyOpensOnlyForTheChargedMachineAndGivesACombinerNoGroupKey(t *testing.T) {
 	grants := []exchange.Grant{{Task: ident.GroupTask(3)}, {Task: ident.CombineTask(0), Inputs: []exchange.Input{{Group: 9, Sealed: []byte("x")}}}}
-	applied := commit(t, shard.Outcome{Machine: 4, Enrollment: 2, Seq: 1, Order: order(), Exposure: 5, Grants: grants})
-	sealed, err := vault.Releaser().Release(nil, applied, 0, keys.Receipt{1})
+	applied := commit(t, shard.Outcome{Machine: 4, Enrollment: 2, Seq: 1, Order: order(t), Exposure: 5, Grants: grants})
+	sealed, err := vault.Releaser().Release(nil, applied, 0, receipt)
 	check(t, err)
 
 	restored := custody.NewVault(custody.Secret{1}, ident.Hash{2})
 	for _, other := range []keys.MachineSecret{vault.MachineSecret(4, 3), vault.MachineSecret(5, 2), vault.MachineSecret(2, 4), restored.MachineSecret(4, 2)} {
-		if _, err := other.Channel().OpenReply(nil, keys.Receipt{1}, sealed); err == nil {
+		if _, err := other.Channel().OpenReply(nil, receipt, sealed); err == nil {
 			t.Error("another machine opened the reply")
 		}
 	}
-	plain, err := vault.MachineSecret(4, 2).Channel().OpenReply(nil, keys.Receipt{1}, sealed)
+	plain, err := vault.MachineSecret(4, 2).Channel().OpenReply(nil, receipt, sealed)
 	check(t, err)
 	var reply exchange.Reply
 	check(t, reply.Decode(plain))
@@ -100,9 +107,9 @@ func TestAReplyOpensOnlyForTheChargedMachineAndGivesACombinerNoGroupKey(t *testi
 }
 
 func TestOneJobsWrappedSecretDoesNotOpenAsAnothers(t *testing.T) {
-	swapped := order()
+	swapped := order(t)
 	swapped.ID = ident.Job{1}
-	if vault.Admit(swapped) == nil {
+	if vault.Admit(t.Context(), swapped) == nil {
 		t.Error("it opened")
 	}
 }
@@ -121,7 +128,7 @@ func TestARequestOpensOnlyAsItsOwnMachineEvenWhenCached(t *testing.T) {
 }
 
 func TestSiftDropsReportsOnForgedInputAndDisownsNothing(t *testing.T) {
-	check(t, vault.Admit(order()))
+	order(t)
 	schedule := secret.Keys()
 	_, witness, err := schedule.Group(1).Open(nil, schedule.SealGroup(nil, 1, []byte("text")))
 	check(t, err)

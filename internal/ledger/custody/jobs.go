@@ -1,7 +1,8 @@
 package custody
 
 import (
-	"fmt"
+	"context"
+	"errors"
 	"sync"
 
 	"capline/internal/proto/exchange"
@@ -10,31 +11,32 @@ import (
 	"capline/internal/proto/keys"
 )
 
-// jobCache holds the unwrapped secrets of running jobs, as pools of key schedules by ident.Job.
+// ErrNotAdmitted tells that a job's secret is not in memory: it has ended, its shard has moved, or Admit has yet to succeed.
+var ErrNotAdmitted = errors.New("this ledger does not hold the job's secret")
+
+// jobCache holds the unwrapped secrets of running jobs by ident.Job, as a pool of key schedules for each that Wrap was given.
 type jobCache struct{ schedules sync.Map }
 
-func (v *Vault) unwrap(order *job.Order) (*sync.Pool, error) {
-	plain, err := v.wrapper.Open(nil, nil, order.WrappedSecret, order.ID[:])
-	if err != nil || len(plain) != len(keys.JobSecret{}) {
-		return nil, fmt.Errorf("the secret of job %s does not open under this cluster's key", order.ID)
-	}
-	secret := keys.JobSecret(plain)
-	return &sync.Pool{New: func() any { return secret.Keys() }}, nil
-}
-
+// get returns the schedules of a job's own secret, or nil.
 func (c *jobCache) get(id ident.Job) *sync.Pool {
-	pool, _ := c.schedules.Load(id)
-	schedules, _ := pool.(*sync.Pool)
-	return schedules
+	if pools, admitted := c.schedules.Load(id); admitted {
+		return pools.([]*sync.Pool)[0]
+	}
+	return nil
 }
 
-// Admit unwraps a running job's secret, and keeps it until Forget.
-func (v *Vault) Admit(order *job.Order) error {
-	schedules, err := v.unwrap(order)
-	if err == nil {
-		v.jobs.schedules.Store(order.ID, schedules)
+// Admit unwraps a running job's secret with its key from the blob store, and keeps it until Forget.
+func (v *Vault) Admit(ctx context.Context, order *job.Order) error {
+	secrets, err := v.unwrap(ctx, order)
+	if err != nil {
+		return err
 	}
-	return err
+	pools := make([]*sync.Pool, len(secrets))
+	for i, secret := range secrets {
+		pools[i] = &sync.Pool{New: func() any { return secret.Keys() }}
+	}
+	v.jobs.schedules.Store(order.ID, pools)
+	return nil
 }
 
 // Forget drops the secret of a job that has ended, or that this node no longer leads.

@@ -46,16 +46,14 @@ func (r *Releaser) Release(dst []byte, applied replica.Applied[[]shard.Outcome],
 }
 
 // fillKeys copies the outcome's grants into r.grants with their keys, so that no key touches the shard's memory.
-func (r *Releaser) fillKeys(outcome *shard.Outcome) (err error) {
+func (r *Releaser) fillKeys(outcome *shard.Outcome) error {
 	order := outcome.Order
 	if outcome.Exposure > order.Terms.Cap {
 		return fmt.Errorf("%w: %d groups of job %s, whose cap is %d", ErrOverCap, outcome.Exposure, order.ID, order.Terms.Cap)
 	}
 	schedules := r.vault.jobs.get(order.ID)
-	if schedules == nil { // it has ended, or its shard has moved, since this entry
-		if schedules, err = r.vault.unwrap(order); err != nil {
-			return err
-		}
+	if schedules == nil {
+		return ErrNotAdmitted
 	}
 	schedule := schedules.Get().(*keys.Job)
 	defer schedules.Put(schedule)

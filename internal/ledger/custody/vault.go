@@ -4,8 +4,6 @@
 package custody
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -17,6 +15,7 @@ import (
 
 	"github.com/tink-crypto/tink-go/v2/streamingaead/subtle"
 
+	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
@@ -43,7 +42,7 @@ type Vault struct {
 	secret      Secret
 	incarnation ident.Hash
 	machineRoot [32]byte
-	wrapper     cipher.AEAD
+	store       blob.Store
 	channels    channelCache
 	jobs        jobCache
 }
@@ -52,8 +51,6 @@ type Vault struct {
 func NewVault(secret Secret, incarnation ident.Hash) *Vault {
 	v := &Vault{secret: secret, incarnation: incarnation}
 	v.machineRoot = v.Derive("machines " + incarnation.String())
-	wrapping := v.Derive("job secrets")
-	v.wrapper = must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(wrapping[:]))))
 	return v
 }
 
@@ -91,12 +88,6 @@ func (v *Vault) TicketKey() ed25519.PrivateKey {
 func (v *Vault) MachineSecret(machine ident.Machine, enrollment ident.Enrollment) keys.MachineSecret {
 	numbers := binary.BigEndian.AppendUint64(nil, uint64(machine)<<32|uint64(enrollment))
 	return expand(v.machineRoot, string(numbers))
-}
-
-// WrapJobSecret encrypts a job's secret for job.Order, bound to the job's ID.
-func (v *Vault) WrapJobSecret(secret keys.JobSecret) []byte {
-	id := secret.ID()
-	return v.wrapper.Seal(nil, nil, secret[:], id[:])
 }
 
 // SealArchive encrypts a stream, bound to its label. The stream is whole only once the writer is closed.

@@ -1,6 +1,8 @@
 package gate
 
 import (
+	"errors"
+
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
 	"capline/internal/migrate/shard"
@@ -30,7 +32,9 @@ func (g *Gate) answer(turns []turn, applied replica.Applied[[]shard.Outcome]) {
 		t := &turns[i]
 		verdict := wire.Verdict{ID: t.id, Status: wire.Retry}
 		if applied.Valid() {
-			if err := a.release(&verdict, applied, i, t); err != nil {
+			if err := a.release(&verdict, applied, i, t); errors.Is(err, custody.ErrNotAdmitted) {
+				g.config.Logger.Debug("a machine must ask again", "error", err)
+			} else if err != nil {
 				g.metrics.withheld.Inc()
 				g.config.Logger.Error("withheld a reply", "error", err)
 			} else {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
@@ -51,6 +53,7 @@ func newRig(t testing.TB) *rig {
 		Ledgers: func() []string { return nil }, BlobsUp: func() bool { return !r.blobsDown.Load() },
 		Heartbeat: func([]byte, Beat) ([]byte, error) { return nil, errors.New("not leading") },
 	})
+	r.gate.config.Vault.UseStore(must.Get(blob.Open(t.TempDir())))
 	check(t, replica.Create(dir, 1, members, nil))
 	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: quiet, Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 	check(t, err)
@@ -74,7 +77,7 @@ func newRig(t testing.TB) *rig {
 
 func (r *rig) openJob() {
 	update := feed.Update{To: 1, Open: []job.Order{{
-		ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: r.gate.config.Vault.WrapJobSecret(secret),
+		ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
 	}}}
 	for e := range ident.Enrollment(50) {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e + 1, Presence: roster.Reachable})

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -101,13 +102,15 @@ func (s *Shard) reviewJobs() {
 			continue
 		}
 		order := j.Order()
-		s.tenure.admitted[order.ID] = true
-		if before[order.ID] {
+		if s.tenure.admitted[order.ID] = before[order.ID]; before[order.ID] || !s.gate.config.BlobsUp() {
 			continue
 		}
-		if err := vault.Admit(order); err != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		err := vault.Admit(ctx, order)
+		if cancel(); err != nil {
 			s.gate.config.Logger.Error("cannot serve a job", "job", order.ID, "error", err)
 		}
+		s.tenure.admitted[order.ID] = err == nil
 	}
 	for id := range before {
 		if !s.tenure.admitted[id] {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/pki"
 )
 
@@ -43,7 +44,11 @@ func (m Method[Q, R]) Call(ctx context.Context, c *Caller, request Q) (R, error)
 		}
 		call.Seen = who.Now
 	}
-	err = c.do(ctx, call, &reply)
+	if m.Confidential() {
+		err = c.confide(ctx, call, &reply)
+	} else {
+		err = c.do(ctx, call, &reply)
+	}
 	return reply, err
 }
 
@@ -65,7 +70,8 @@ type Caller struct {
 	token  Token
 	client *http.Client
 	// current counts the addresses given up on, so that all calls stay with one that works.
-	current atomic.Uint32
+	current  atomic.Uint32
+	innerKey atomic.Pointer[ident.Hash]
 }
 
 // NewCaller returns a Caller that reaches the placers in the token.
@@ -114,7 +120,7 @@ func (c *Caller) do(ctx context.Context, call Call, reply any) error {
 			timeout = min(2*timeout, maxTimeout)
 		}
 		c.current.CompareAndSwap(turn, turn+1)
-		unanswered := Errorf(Unavailable, "the cluster has not completed the call, which is safe to repeat: %v", err)
+		unanswered := errUnanswered(err)
 		if time.Since(start) >= c.Patience {
 			return unanswered
 		}
@@ -122,6 +128,10 @@ func (c *Caller) do(ctx context.Context, call Call, reply any) error {
 			return fmt.Errorf("%w (%w)", unanswered, ctx.Err())
 		}
 	}
+}
+
+func errUnanswered(cause error) error {
+	return Errorf(Unavailable, "the cluster has not completed the call, which is safe to repeat: %v", cause)
 }
 
 func (c *Caller) post(ctx context.Context, addr string, sealed []byte, timeout time.Duration) ([]byte, error) {

@@ -54,8 +54,10 @@ type Call struct {
 	Method string `json:"method"`
 	Token  Secret `json:"token"`
 	// Seen is sent with methods whose replay could otherwise do harm later.
-	Seen Moment          `json:"seen,omitzero"`
-	Body json.RawMessage `json:"body"`
+	Seen Moment `json:"seen,omitzero"`
+	// The request is Body, or else Inner if it is confidential. Read it with Request.
+	Body  json.RawMessage `json:"body"`
+	Inner []byte          `json:"inner,omitempty"`
 }
 
 // A Moment is a point in the directory's history. A call that quotes one cannot touch what was made or changed after it.

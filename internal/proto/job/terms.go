@@ -107,7 +107,7 @@ type Order struct {
 	Seed     ident.Hash `json:"seed"`
 	// InputBytes is the size of all the job's records, which bounds hands of large groups.
 	InputBytes uint64 `json:"input_bytes"`
-	// WrappedSecret is the job secret under the cluster's key. It is dropped when the job ends.
+	// WrappedSecret is the job secret under a key in the blob store, which is destroyed when the job ends.
 	WrappedSecret []byte `json:"wrapped_secret,omitempty"`
 }
 

@@ -1,0 +1,129 @@
+package custody
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
+)
+
+// A wrapped secret is in logs, snapshots and backups, which nobody can be sure to erase. So it opens only with both the
+// cluster secret and a random job key, whose one copy is in the blob store as keys/CLUSTER/INCARNATION/JOB/NAME.
+// Each attempt to submit has its own NAME, so none can replace the key of the one that was bound.
+//
+// Its form is wrapVersion, NAME, and then the secrets under AES-GCM.
+const (
+	wrapVersion = 2
+	nameSize    = 16
+	jobKeySize  = 32
+	secretSize  = len(keys.JobSecret{})
+	// firstWrapSize is the size of a secret wrapped under the cluster secret alone, by a release that had no job keys.
+	firstWrapSize = 12 + secretSize + 16
+)
+
+// UseStore tells the vault where job keys are. Call it once, before Wrap or Admit.
+func (v *Vault) UseStore(store blob.Store) { v.store = store }
+
+func (v *Vault) clusterKeys() string { return "keys/" + ident.Hash(v.Root()).String() + "/" }
+
+func (v *Vault) ownKeys() string { return v.clusterKeys() + v.incarnation.String() + "/" }
+
+func (v *Vault) jobKeyAt(id ident.Job, name []byte) string {
+	return fmt.Sprintf("%s%s/%x", v.ownKeys(), id, name)
+}
+
+// Wrap stores a new job key, and returns the job's secret under it, for job.Order. A rerun gives its input's secret too.
+func (v *Vault) Wrap(ctx context.Context, secret keys.JobSecret, input ...keys.JobSecret) ([]byte, error) {
+	id, name, key := secret.ID(), make([]byte, nameSize), make([]byte, jobKeySize)
+	rand.Read(name)
+	rand.Read(key)
+	if err := v.store.Put(ctx, v.jobKeyAt(id, name), bytes.NewReader(key), jobKeySize); err != nil {
+		return nil, fmt.Errorf("the blob store did not take the job's key: %w", err)
+	}
+	plain := secret[:]
+	for _, more := range input {
+		plain = append(plain, more[:]...)
+	}
+	return v.wrapper(key).Seal(append([]byte{wrapVersion}, name...), nil, plain, id[:]), nil
+}
+
+// unwrap returns the secrets that Wrap was given, in order.
+func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.JobSecret, err error) {
+	var key []byte
+	sealed := order.WrappedSecret
+	if len(sealed) > firstWrapSize && sealed[0] == wrapVersion {
+		if key, err = v.readJobKey(ctx, v.jobKeyAt(order.ID, sealed[1:1+nameSize])); err != nil {
+			return nil, fmt.Errorf("cannot read the key of job %s from the blob store: %w", order.ID, err)
+		}
+		sealed = sealed[1+nameSize:]
+	}
+	plain, err := v.wrapper(key).Open(nil, nil, sealed, order.ID[:])
+	if err != nil {
+		return nil, fmt.Errorf("the secret of job %s does not open under its key and this cluster's", order.ID)
+	}
+	for secret := range slices.Chunk(plain, secretSize) {
+		secrets = append(secrets, keys.JobSecret(secret))
+	}
+	return secrets, nil
+}
+
+func (v *Vault) readJobKey(ctx context.Context, at string) ([]byte, error) {
+	stored, err := v.store.Get(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stored.Close() }()
+	key := make([]byte, jobKeySize)
+	_, err = io.ReadFull(stored, key)
+	return key, err
+}
+
+// wrapper with no job key is the cipher of the releases that had none.
+func (v *Vault) wrapper(jobKey []byte) cipher.AEAD {
+	key := v.Derive("job secrets" + string(jobKey))
+	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
+}
+
+// DestroyKey makes every copy of a job's wrapped secret useless. The job must never deal again.
+func (v *Vault) DestroyKey(ctx context.Context, id ident.Job) error {
+	return v.store.DeletePrefix(ctx, v.ownKeys()+id.String())
+}
+
+// KeyedJobs returns the jobs that this incarnation has a key for.
+func (v *Vault) KeyedJobs(ctx context.Context) (map[ident.Job]bool, error) {
+	own, keyed := v.ownKeys(), map[ident.Job]bool{}
+	for info, err := range v.store.List(ctx, own) {
+		if err != nil {
+			return nil, err
+		}
+		var id ident.Job
+		if name, _, _ := strings.Cut(strings.TrimPrefix(info.Key, own), "/"); id.UnmarshalText([]byte(name)) == nil {
+			keyed[id] = true
+		}
+	}
+	return keyed, nil
+}
+
+// DestroyEarlierKeys destroys the keys of the cluster's other incarnations, all of whose jobs a restore has ended.
+func (v *Vault) DestroyEarlierKeys(ctx context.Context) (failures error) {
+	own := v.ownKeys()
+	for info, err := range v.store.List(ctx, v.clusterKeys()) {
+		if err == nil && !strings.HasPrefix(info.Key, own) {
+			err = v.store.Delete(ctx, info.Key)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
