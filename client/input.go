@@ -78,6 +78,7 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 		return Terms{}, api.Errorf(Invalid, "the function names a module, but the options do not hold it")
 	}
 	terms.Function = terms.Function.WithDefaults()
+	terms.Function.Format = spec.Current
 	var err error
 	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
 		err = terms.Validate()

@@ -57,7 +57,7 @@ func (c *Client) eachLabel(ctx context.Context, j *Job, yield func(Label) bool) 
 		if resultErr != nil {
 			return resultErr
 		}
-		label, labels := Label{State: Pending}, []string(nil)
+		label, labels := Label{State: Pending}, []function.Record(nil)
 		if more && result.Task.Index() == g.group {
 			label, labels = judge(program, result, len(g.ids))
 			result, resultErr, more = next()
@@ -65,9 +65,13 @@ func (c *Client) eachLabel(ctx context.Context, j *Job, yield func(Label) bool) 
 		label.Group = g.group
 		for i, id := range g.ids {
 			if label.ID = id; labels != nil {
-				label.Label = labels[i]
+				label.Label = labels[i].Label
 			}
-			if !yield(label) {
+			own := label
+			if labels != nil && labels[i].Failure != exchange.NoFailure {
+				own.State, own.Failure = Failed, labels[i].Failure
+			}
+			if !yield(own) {
 				return nil
 			}
 		}
@@ -76,11 +80,11 @@ func (c *Client) eachLabel(ctx context.Context, j *Job, yield func(Label) bool) 
 }
 
 // judge returns the state that a group's documents share, and their labels if they have any.
-func judge(program function.Program, result Result, documents int) (Label, []string) {
+func judge(program function.Program, result Result, documents int) (Label, []function.Record) {
 	if result.Failure != exchange.NoFailure {
 		return Label{State: Failed, Failure: result.Failure}, nil
 	}
-	labels, err := program.Labels(result.Plain)
+	labels, err := program.Records(result.Plain)
 	switch {
 	case err != nil || len(labels) != documents:
 		return Label{State: Failed, Failure: exchange.BadOutput}, nil

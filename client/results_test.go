@@ -67,7 +67,7 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 			s.accept(s.j, task, s.right[8]) // one label too many
 		default:
 			result := s.accept(s.j, task, s.right[group])
-			shared.State, labels = Accepted, must(s.program.Labels(s.right[group]))
+			shared.State, labels = Accepted, must(function.Labels(s.program, s.right[group]))
 			if result.Disputed = group == 9; result.Disputed {
 				shared.State = Disputed
 				s.settle(result)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"unicode/utf8"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
@@ -44,7 +43,7 @@ func (c *Client) Summary(ctx context.Context, j *Job) (Summary, error) {
 			f.summary.Disputed++
 		}
 	}
-	admitCombine := func(result Result) bool { return f.isSound(ctx, result) && f.claim(result.Inputs) }
+	admitCombine := func(result Result) bool { return f.isSound(result) && f.claim(result.Inputs) }
 	if err := f.run(ctx, c, j, CombineTask(0), admitCombine, program.Fold); err != nil {
 		return Summary{}, err
 	}
@@ -63,7 +62,7 @@ type fold struct {
 	counted []bool
 	summary Summary
 	// texts are the summaries so far of a module with its own combine.
-	texts [][]byte
+	texts []function.Summary
 }
 
 // run sums up the results from one task on, of those that admit accepts.
@@ -92,15 +91,11 @@ func (f *fold) run(ctx context.Context, c *Client, j *Job, from Task, admit func
 }
 
 // isSound reports whether a combine may stand in for its groups. Owners who collude can agree on a malformed one.
-func (f *fold) isSound(ctx context.Context, combine Result) bool {
+func (f *fold) isSound(combine Result) bool {
 	if combine.Failure != exchange.NoFailure || combine.Disputed || len(combine.Inputs) == 0 {
 		return false
 	}
-	if f.program.HasOwnCombine() { // Running the module on each would take milliseconds apiece.
-		return utf8.Valid(combine.Plain)
-	}
-	_, err := f.program.Fold(ctx, [][]byte{combine.Plain})
-	return err == nil
+	return f.program.CheckPartial(combine.Plain) == nil
 }
 
 // claim counts all of the groups, or none if that would count any twice.
@@ -124,7 +119,7 @@ func (f *fold) admitGroup(result Result) bool {
 		return false
 	}
 	f.counted[group] = true
-	if _, err := f.program.Labels(result.Plain); err != nil || result.Failure != exchange.NoFailure {
+	if _, err := f.program.Records(result.Plain); err != nil || result.Failure != exchange.NoFailure {
 		f.summary.Failed++
 		return false
 	}
@@ -134,7 +129,7 @@ func (f *fold) admitGroup(result Result) bool {
 
 func (f *fold) add(part function.Summary) {
 	if f.program.HasOwnCombine() {
-		f.texts = append(f.texts, []byte(part.Text))
+		f.texts = append(f.texts, part)
 	}
 	for label, count := range part.Counts {
 		if f.summary.Counts == nil {
@@ -147,7 +142,7 @@ func (f *fold) add(part function.Summary) {
 func (f *fold) finish(ctx context.Context) (Summary, error) {
 	f.summary.TotalGroups = len(f.counted)
 	if len(f.texts) > 0 {
-		whole, err := f.program.Fold(ctx, f.texts)
+		whole, err := f.program.Join(ctx, f.texts)
 		if err != nil {
 			return Summary{}, err
 		}

@@ -71,7 +71,7 @@ func (r *localRun) run(ctx context.Context, program function.Program) {
 		texts[i] = doc.Bytes
 	}
 	if r.result, r.err = program.Run(ctx, texts); r.err == nil {
-		r.labels, r.err = program.Labels(r.result)
+		r.labels, r.err = function.Labels(program, r.result)
 	}
 }
 

@@ -83,6 +83,7 @@ func (p *Reply) Decode(data []byte) error {
 
 func appendFunction(dst []byte, f spec.Spec) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, f.Cost), f.MemoryMiB), f.Seconds)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, f.Format), f.ResultBytes), f.SummaryBytes)
 	if f.Module == [32]byte{} {
 		return codec.AppendBool(dst, false)
 	}
@@ -91,6 +92,7 @@ func appendFunction(dst []byte, f spec.Spec) []byte {
 
 func readFunction(r *codec.Reader) spec.Spec {
 	f := spec.Spec{Cost: codec.Uint[uint32](r), MemoryMiB: codec.Uint[uint32](r), Seconds: codec.Uint[uint32](r)}
+	f.Format, f.ResultBytes, f.SummaryBytes = codec.Uint[spec.Format](r), codec.Uint[uint32](r), codec.Uint[uint32](r)
 	if r.Bool() {
 		r.Fill(f.Module[:])
 	}

@@ -12,11 +12,11 @@ import (
 // Limits on what a function is given and what it returns.
 const (
 	// MaxResult is the most bytes in a group's result or a combine's output.
-	MaxResult = 4096
+	MaxResult = 16 << 10
 	// MaxGroupBytes is the most bytes in the documents of one group.
 	MaxGroupBytes = 64 << 20
-	// MaxGroupDocs is the most documents in one group. Each takes one byte of
-	// the result, and the rest is left for a module's labels and summary.
+	// MaxGroupDocs is the most documents in one group. Each takes a byte or two
+	// of the result, and the rest is left for a module's records and summary.
 	MaxGroupDocs = 2048
 	// MaxModuleBytes is the size of the largest WASI module.
 	MaxModuleBytes = 32 << 20
@@ -42,6 +42,12 @@ type Spec struct {
 	// MemoryMiB and Seconds limit one run of a module.
 	MemoryMiB uint32 `json:"memory_mib,omitzero"`
 	Seconds   uint32 `json:"seconds,omitzero"`
+	// Format is the encoding of the job's groups and results. The client sets it.
+	Format Format `json:"format,omitzero"`
+	// ResultBytes is the longest line that a module may print for a document, and SummaryBytes the room
+	// for a group's summary. While ResultBytes is zero, any group has UndeclaredRoom for both.
+	ResultBytes  uint32 `json:"result_bytes,omitzero"`
+	SummaryBytes uint32 `json:"summary_bytes,omitzero"`
 }
 
 // IsBuiltIn reports whether s names the built-in classifier.
@@ -67,6 +73,12 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a function's memory limit is at most %d MiB, not %d", MaxMemoryMiB, s.MemoryMiB)
 	case s.Seconds > MaxSeconds:
 		return fmt.Errorf("a function's time limit is at most %d seconds, not %d", MaxSeconds, s.Seconds)
+	case s.Format > Current:
+		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, Current)
+	case s.ResultBytes > MaxResultBytes:
+		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
+	case s.SummaryBytes > MaxSummaryBytes:
+		return fmt.Errorf("a group's summary is at most %d bytes, not %d", MaxSummaryBytes, s.SummaryBytes)
 	}
 	return nil
 }

@@ -11,12 +11,12 @@ import (
 // BuiltIn returns the built-in classifier, which reads each document cost
 // times. Zero means spec.DefaultCost.
 func BuiltIn(cost uint32) Program {
-	return builtIn{spec.Spec{Cost: cost}.WithDefaults().Cost}
+	return builtIn{spec.Spec{Cost: cost, Format: spec.Current}.WithDefaults()}
 }
 
 // builtIn's result is one class code for each document, and its partial is one
-// varint count for each class.
-type builtIn struct{ cost uint32 }
+// varint count for each class, then zeros.
+type builtIn struct{ spec spec.Spec }
 
 type classCounts [len(classes)]uint64
 
@@ -27,7 +27,7 @@ func (b builtIn) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	result := make([]byte, len(docs))
 	for i, doc := range docs {
 		var found evidence
-		for range b.cost {
+		for range b.spec.Cost {
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
@@ -38,7 +38,7 @@ func (b builtIn) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	return result, nil
 }
 
-func (builtIn) Combine(_ context.Context, results [][]byte) ([]byte, error) {
+func (b builtIn) Combine(_ context.Context, results [][]byte) ([]byte, error) {
 	var counts classCounts
 	for _, result := range results {
 		if err := checkCodes(result); err != nil {
@@ -52,18 +52,27 @@ func (builtIn) Combine(_ context.Context, results [][]byte) ([]byte, error) {
 	for _, count := range counts {
 		partial = binary.AppendUvarint(partial, count)
 	}
-	return partial, nil
+	return pad(partial, b.spec.PartialSize(len(results))), nil
 }
 
-func (builtIn) Labels(result []byte) ([]string, error) {
+func (builtIn) Records(result []byte) ([]Record, error) {
 	if err := checkCodes(result); err != nil {
 		return nil, err
 	}
-	labels := make([]string, len(result))
+	records := make([]Record, len(result))
 	for i, code := range result {
-		labels[i] = classes[code].label
+		records[i].Label = classes[code].label
 	}
-	return labels, nil
+	return records, nil
+}
+
+func (builtIn) Fields() []string { return nil }
+
+func (b builtIn) Sized() spec.Spec { return spec.Spec{Cost: b.spec.Cost, Format: spec.Current} }
+
+func (b builtIn) CheckPartial(partial []byte) error {
+	_, err := b.Fold(context.Background(), [][]byte{partial})
+	return err
 }
 
 func (builtIn) Fold(_ context.Context, partials [][]byte) (Summary, error) {
@@ -78,7 +87,7 @@ func (builtIn) Fold(_ context.Context, partials [][]byte) (Summary, error) {
 				counts[class.label] += count
 			}
 		}
-		if len(partial) > 0 {
+		if !isPadding(partial) {
 			return Summary{}, errBadPartial
 		}
 	}
@@ -91,6 +100,10 @@ func (b builtIn) Summarize(ctx context.Context, results [][]byte) (Summary, erro
 		return Summary{}, err
 	}
 	return b.Fold(ctx, [][]byte{partial})
+}
+
+func (builtIn) Join(_ context.Context, parts []Summary) (Summary, error) {
+	return Summary{Counts: addCounts(parts)}, nil
 }
 
 func (builtIn) HasOwnCombine() bool { return false }
@@ -106,7 +119,7 @@ func checkCodes(result []byte) error {
 			return errBadResult
 		}
 	}
-	if len(result) == 0 {
+	if len(result) == 0 || len(result) > spec.MaxGroupDocs {
 		return errBadResult
 	}
 	return nil

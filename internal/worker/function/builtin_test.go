@@ -47,7 +47,7 @@ func labelsOf(t *testing.T, p Program, docs [][]byte) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return must(p.Labels(result))
+	return must(Labels(p, result))
 }
 
 func TestBuiltInFindsEveryStemAtEveryOffset(t *testing.T) {
@@ -175,13 +175,15 @@ func FuzzGroupsDecodeToWhatWasEncoded(f *testing.F) {
 
 func FuzzResultsAndPartialsAreCheckedBeforeUse(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3, 4, 5})
-	f.Add(moduleResult{labels: []string{"a", "b", "a"}}.encode())
+	sample, sized := moduleResult{entries: []entry{{line: "a"}, {line: "b"}, {line: "a"}}}, spec.Spec{Module: spec.Hash{1}, Format: spec.Current, ResultBytes: 2}
+	f.Add(must(encodeResultInFormat0(sample)))
+	f.Add(pad(sample.encode(), sized.ResultSize(3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, p := range []Program{BuiltIn(1), wasiProgram{sandbox{module: &compiledModule{}}}} {
-			labels, labelsErr := p.Labels(data)
+		for _, p := range []Program{BuiltIn(1), moduleProgram{}, moduleProgram{spec: sized}} {
+			labels, labelsErr := Labels(p, data)
 			_, combineErr := p.Summarize(t.Context(), [][]byte{data})
 			_, foldErr := p.Fold(t.Context(), [][]byte{data})
-			if (labelsErr == nil) != (combineErr == nil) || labelsErr == nil && len(labels) == 0 || foldErr != nil && !errors.Is(foldErr, ErrBadInput) {
+			if (labelsErr == nil) != (combineErr == nil) || labelsErr == nil && len(labels) == 0 || foldErr != nil && !errors.Is(foldErr, ErrBadInput) && !errors.Is(foldErr, ErrNoPartial) {
 				t.Fatal(labels, labelsErr, combineErr, foldErr)
 			}
 		}

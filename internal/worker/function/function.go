@@ -11,8 +11,8 @@ package function
 import (
 	"context"
 	"errors"
-	"fmt"
 
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 )
 
@@ -20,22 +20,32 @@ import (
 // safe for concurrent use, keeps none of its arguments, and returns at most
 // spec.MaxResult bytes. No error ever quotes a document.
 type Function interface {
-	// Run returns the result of one group.
+	// Run returns the result of one group, of spec.ResultSize bytes. A module that fails on a document by its own
+	// fault still has a result: see Faulty. A job of format 0 has results of any length, and errors instead.
 	Run(ctx context.Context, docs [][]byte) (result []byte, err error)
-	// Combine returns the partial of one or more results of Run.
+	// Combine returns the partial of one or more results of Run, of spec.PartialSize bytes.
 	Combine(ctx context.Context, results [][]byte) (partial []byte, err error)
 }
 
 // Program is a Function with what the customer needs to read its output.
 type Program interface {
 	Function
-	// Labels splits a result of Run into one label for each document.
-	Labels(result []byte) ([]string, error)
+	// Records splits a result of Run into one record for each document.
+	Records(result []byte) ([]Record, error)
+	// Fields names the values that records have besides their label, in order.
+	Fields() []string
+	// CheckPartial reports whether Fold can use a partial, without running a module. It fails with ErrNoPartial
+	// if the combine left its groups to the customer.
+	CheckPartial(partial []byte) error
+	// Sized returns the program's spec for a new job. Sizes that are not set become what the module declares.
+	Sized() spec.Spec
 	// Fold sums up any number of partials from Combine.
 	Fold(ctx context.Context, partials [][]byte) (Summary, error)
 	// Summarize sums up any number of results of Run, for a job that has no
-	// network combine or is unfinished. It agrees with Combine and Fold.
+	// network combine or is unfinished. It agrees with Combine and Fold, and leaves out failed documents.
 	Summarize(ctx context.Context, results [][]byte) (Summary, error)
+	// Join sums up what Fold and Summarize returned for different parts of a job.
+	Join(ctx context.Context, parts []Summary) (Summary, error)
 	// HasOwnCombine reports whether summaries hold Text rather than Counts.
 	HasOwnCombine() bool
 }
@@ -46,6 +56,16 @@ type Summary struct {
 	Counts map[string]uint64 `json:"counts,omitempty"`
 	// Text takes the place of Counts for a module with its own combine.
 	Text string `json:"text,omitempty"`
+}
+
+func addCounts(parts []Summary) map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, part := range parts {
+		for label, count := range part.Counts {
+			counts[label] += count
+		}
+	}
+	return counts
 }
 
 // The ways in which a function fails. Test for them with errors.Is. When the
@@ -60,12 +80,35 @@ var (
 	ErrBadModule      = errors.New("the module is not a Capline function")
 	// ErrWrongModule is the source's fault, not the task's: fetch again.
 	ErrWrongModule = errors.New("the module does not match the job's hash")
+	// ErrNoPartial marks a combine whose output did not fit, or whose module failed. Summarize its groups instead.
+	ErrNoPartial = errors.New("the combine left its groups to the customer")
 )
 
-// fit returns output if the ledger can store it.
-func fit(output []byte, advice string) ([]byte, error) {
-	if len(output) > spec.MaxResult {
-		return nil, fmt.Errorf("%w: %d bytes where the limit is %d; %s", ErrOutputTooLarge, len(output), spec.MaxResult, advice)
+// Failures of the machine, which say nothing about the function or the task.
+var (
+	// ErrSandbox means that the sandbox cannot start, or was ended from outside.
+	ErrSandbox = errors.New("this machine's sandbox failed")
+	// ErrNoRoom means that the machine lacks memory that the function is allowed.
+	ErrNoRoom = errors.New("this machine lacks the memory for the function")
+)
+
+// FailureOf returns the code that stands for a function's error.
+func FailureOf(err error) exchange.Failure {
+	switch {
+	case err == nil:
+		return exchange.NoFailure
+	case errors.Is(err, ErrTimeLimit):
+		return exchange.TimeLimit
+	case errors.Is(err, ErrMemoryLimit):
+		return exchange.MemoryLimit
+	case errors.Is(err, ErrOutputTooLarge):
+		return exchange.ResultTooLarge
+	case errors.Is(err, ErrBadOutput):
+		return exchange.BadOutput
+	case errors.Is(err, ErrBadInput):
+		return exchange.BadInput
+	case errors.Is(err, ErrTrap), errors.Is(err, ErrBadModule):
+		return exchange.Crashed
 	}
-	return output, nil
+	return exchange.Disowned
 }

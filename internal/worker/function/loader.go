@@ -53,7 +53,7 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 		return nil, err
 	}
 	if s.IsBuiltIn() {
-		return BuiltIn(s.Cost), nil
+		return builtIn{s.WithDefaults()}, nil
 	}
 	s = s.WithDefaults()
 	slot := l.slot(s.Module)
@@ -80,7 +80,7 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 			return nil, err
 		}
 	}
-	return wasiProgram{sandbox{slot.module, s, l.Stderr}}, nil
+	return newModuleProgram(s, slot.module.description, sandbox{slot.module, s, l.Stderr}), nil
 }
 
 // slot finds or makes hash's place in the cache. An evicted module is only

@@ -2,101 +2,139 @@ package function
 
 import (
 	"bytes"
-	"fmt"
-	"unicode"
-	"unicode/utf8"
+	"encoding/binary"
+	"slices"
 
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 )
 
+// A module's result is a mark, the number of documents, an entry for each, a field with the summary, and zeros.
+// An entry is newLine and a field with the line, or a failure's code, or firstRepeat plus the number of an earlier
+// line. So a family of a thousand attachments spells each label once.
+//
+// Its partial is a mark, a field and zeros.
 const (
-	maxLabelBytes = 255
-	// maxDistinctLabels lets one byte stand for a label within a group.
-	maxDistinctLabels = 256
-	summaryRule       = "a summary is UTF-8 text with no control characters but tab and newline"
+	markWhole     = 0
+	markFaulty    = 1
+	markNoPartial = 2
+
+	newLine     = 0
+	firstRepeat = 16
 )
 
-// moduleResult is what a module made of one group.
-//
-// It is encoded as three parts: a field with one code for each document, a
-// field with the summary, and a field for each distinct label in the order of
-// first use. So a family of a thousand attachments spells each label once.
+// ownFaults are the failures that a function brings on itself, and so has on every machine.
+var ownFaults = []exchange.Failure{exchange.Crashed, exchange.MemoryLimit, exchange.ResultTooLarge, exchange.BadOutput}
+
+// Faulty reports whether a result of Run has a failed document. It is false for any output of Combine.
+func Faulty(s spec.Spec, result []byte) bool {
+	return s.Format != 0 && !s.IsBuiltIn() && len(result) > 0 && result[0] == markFaulty
+}
+
+// An entry is the line that a module printed for a document, or why there is none.
+type entry struct {
+	line    string
+	failure exchange.Failure
+}
+
+// moduleResult is what a module made of one group. The summary covers the documents that did not fail.
 type moduleResult struct {
-	labels  []string
+	entries []entry
 	summary []byte
 }
 
-// parseOutput reads a line for each document, then the summary if there is one.
-func parseOutput(output []byte, docs int, wantSummary bool) (moduleResult, error) {
-	var result moduleResult
-	distinct := map[string]bool{}
-	for i := range docs {
-		if len(output) == 0 {
-			return result, fmt.Errorf("%w: %d labels for %d documents; print one line for each", ErrBadOutput, i, docs)
-		}
-		var line []byte
-		if line, output, _ = bytes.Cut(output, []byte("\n")); !isLabel(line) {
-			return result, fmt.Errorf("%w: label %d is not 1 to %d bytes of UTF-8 without control characters", ErrBadOutput, i+1, maxLabelBytes)
-		}
-		result.labels = append(result.labels, string(line))
-		distinct[result.labels[i]] = true
+func (r moduleResult) mark() byte {
+	if slices.ContainsFunc(r.entries, func(e entry) bool { return e.failure != exchange.NoFailure }) {
+		return markFaulty
 	}
-	switch {
-	case len(distinct) > maxDistinctLabels:
-		return result, fmt.Errorf("%w: more than %d different labels in one group", ErrOutputTooLarge, maxDistinctLabels)
-	case len(output) > 0 && !wantSummary:
-		return result, fmt.Errorf("%w: more lines than the group's %d documents, from a module with no combine", ErrBadOutput, docs)
-	case !isText(output):
-		return result, fmt.Errorf("%w: %s", ErrBadOutput, summaryRule)
-	}
-	result.summary = output
-	return result, nil
+	return markWhole
 }
 
+// hasLines reports whether any document has a record, without which there is no summary either.
+func (r moduleResult) hasLines() bool {
+	return slices.ContainsFunc(r.entries, func(e entry) bool { return e.failure == exchange.NoFailure })
+}
+
+// lineNumbers numbers a result's different lines, in the order of first use.
+type lineNumbers map[string]uint64
+
+func (n lineNumbers) appendEntry(dst []byte, e entry) []byte {
+	if e.failure != exchange.NoFailure {
+		return append(dst, byte(e.failure))
+	}
+	if number, known := n[e.line]; known {
+		return binary.AppendUvarint(dst, firstRepeat+number)
+	}
+	n[e.line] = uint64(len(n))
+	return appendField(append(dst, newLine), e.line)
+}
+
+// encode returns the result without its padding.
 func (r moduleResult) encode() []byte {
-	codeOf := map[string]byte{}
-	var codes, dictionary []byte
-	for _, label := range r.labels {
-		if _, known := codeOf[label]; !known {
-			codeOf[label] = byte(len(codeOf))
-			dictionary = appendField(dictionary, label)
-		}
-		codes = append(codes, codeOf[label])
+	encoded, numbers := binary.AppendUvarint([]byte{r.mark()}, uint64(len(r.entries))), lineNumbers{}
+	for _, e := range r.entries {
+		encoded = numbers.appendEntry(encoded, e)
 	}
-	return append(appendField(appendField(nil, codes), r.summary), dictionary...)
+	return appendField(encoded, r.summary)
 }
 
-func decodeResult(encoded []byte) (moduleResult, error) {
-	codes, rest, _ := cutField(encoded)
-	summary, rest, ok := cutField(rest)
-	if !ok || len(codes) == 0 || len(encoded) > spec.MaxResult || !isText(summary) {
+func decodeResult(s spec.Spec, encoded []byte) (r moduleResult, err error) {
+	if len(encoded) == 0 {
+		return r, errBadResult
+	}
+	docs, rest, ok := cutNumber(encoded[1:])
+	if docs == 0 || docs > spec.MaxGroupDocs || len(encoded) != s.ResultSize(int(docs)) {
+		return r, errBadResult
+	}
+	var lines []string
+	for ; ok && docs > 0; docs-- {
+		var code uint64
+		switch code, rest, ok = cutNumber(rest); {
+		case code == newLine:
+			var line []byte
+			line, rest, ok = cutField(rest)
+			lines = append(lines, string(line))
+			r.entries = append(r.entries, entry{line: lines[len(lines)-1]})
+		case code < firstRepeat:
+			ok = slices.Contains(ownFaults, exchange.Failure(code))
+			r.entries = append(r.entries, entry{failure: exchange.Failure(code)})
+		case code-firstRepeat < uint64(len(lines)):
+			r.entries = append(r.entries, entry{line: lines[code-firstRepeat]})
+		default:
+			ok = false
+		}
+	}
+	if ok {
+		r.summary, rest, ok = cutField(rest)
+	}
+	if !ok || !isText(r.summary) || !isPadding(rest) || encoded[0] != r.mark() {
 		return moduleResult{}, errBadResult
 	}
-	var dictionary []string
-	for len(rest) > 0 {
-		var label []byte
-		if label, rest, _ = cutField(rest); !isLabel(label) {
-			return moduleResult{}, errBadResult
-		}
-		dictionary = append(dictionary, string(label))
-	}
-	labels := make([]string, len(codes))
-	for i, code := range codes {
-		if int(code) >= len(dictionary) {
-			return moduleResult{}, errBadResult
-		}
-		labels[i] = dictionary[code]
-	}
-	return moduleResult{labels, summary}, nil
+	return r, nil
 }
 
-func isLabel(b []byte) bool {
-	return len(b) > 0 && len(b) <= maxLabelBytes && utf8.Valid(b) && !bytes.ContainsFunc(b, unicode.IsControl)
+// encodePartial pads a combine's summary to size. One that does not fit is left to the customer.
+func encodePartial(summary []byte, size int) []byte {
+	if encoded := appendField([]byte{markWhole}, summary); len(encoded) <= size {
+		return pad(encoded, size)
+	}
+	return noPartial(size)
 }
 
-// isText reports whether b is safe to print on a terminal.
-func isText(b []byte) bool {
-	return utf8.Valid(b) && !bytes.ContainsFunc(b, func(r rune) bool {
-		return unicode.IsControl(r) && r != '\n' && r != '\t'
-	})
+func noPartial(size int) []byte { return pad([]byte{markNoPartial}, size) }
+
+func decodePartial(encoded []byte) (summary []byte, err error) {
+	switch {
+	case len(encoded) > 0 && encoded[0] == markNoPartial:
+		return nil, ErrNoPartial
+	case len(encoded) > 0 && encoded[0] == markWhole:
+		if summary, rest, ok := cutField(encoded[1:]); ok && isPadding(rest) {
+			return summary, nil
+		}
+	}
+	return nil, errBadPartial
 }
+
+func pad(b []byte, size int) []byte { return append(b, make([]byte, max(0, size-len(b)))...) }
+
+func isPadding(b []byte) bool { return len(bytes.TrimLeft(b, "\x00")) == 0 }

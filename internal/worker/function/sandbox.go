@@ -3,7 +3,6 @@ package function
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -29,10 +28,10 @@ const (
 // compiledModule is machine code and what the module said of itself. Each has a
 // runtime of its own, so that dropping it frees everything.
 type compiledModule struct {
-	runtime    wazero.Runtime
-	code       wazero.CompiledModule
-	startBytes uint64
-	ownCombine bool
+	runtime     wazero.Runtime
+	code        wazero.CompiledModule
+	startBytes  uint64
+	description description
 }
 
 // translate makes machine code of a module, and runs none of it.
@@ -69,7 +68,7 @@ func compile(ctx context.Context, wasm []byte, limits spec.Spec, stderr io.Write
 		return nil, fmt.Errorf("%w: it must export memory and _start; build it as a WASI command", ErrBadModule)
 	}
 	m.startBytes = uint64(memory.Min()) * pageBytes
-	m.ownCombine, err = sandbox{m, limits, stderr}.describe(ctx)
+	m.description, err = sandbox{m, limits, stderr}.describe(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -83,19 +82,12 @@ type sandbox struct {
 	stderr io.Writer
 }
 
-func (s sandbox) describe(ctx context.Context) (ownCombine bool, err error) {
+func (s sandbox) describe(ctx context.Context) (description, error) {
 	output, err := s.call(ctx, "describe", nil)
 	if err != nil {
-		return false, fmt.Errorf("asking the module to describe itself: %w", err)
+		return description{}, fmt.Errorf("asking the module to describe itself: %w", err)
 	}
-	var description struct {
-		ABI     int  `json:"abi"`
-		Combine bool `json:"combine"`
-	}
-	if json.Unmarshal(output, &description) != nil || description.ABI != abiVersion {
-		return false, fmt.Errorf(`%w: given the argument "describe" it must print {"abi": %d}`, ErrBadModule, abiVersion)
-	}
-	return description.Combine, nil
+	return parseDescription(output, abiVersion)
 }
 
 // call runs one operation in a fresh instance and returns its standard output.
@@ -128,7 +120,7 @@ func (s sandbox) call(ctx context.Context, operation string, items [][]byte) ([]
 	case err == nil:
 		return stdout.bytes, nil
 	case ctx.Err() != nil:
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	case memory.refused:
 		return nil, s.memoryError()
 	case limited.Err() != nil:

@@ -79,7 +79,7 @@ func TestModuleSeesNothingButItsInput(t *testing.T) {
 		var runs sync.WaitGroup
 		for range 8 {
 			runs.Go(func() {
-				if again := must(p.Labels(must(p.Run(t.Context(), group(command)))))[0]; again != first {
+				if again := must(Labels(p, must(p.Run(t.Context(), group(command)))))[0]; again != first {
 					t.Errorf("%s gave %q, then %q", command, first, again)
 				}
 			})
@@ -226,19 +226,6 @@ func FuzzConfineKeepsWhatItAcceptsWellFormed(f *testing.F) {
 	f.Fuzz(func(t *testing.T, wasm []byte) {
 		if confined, err := confine(wasm); err == nil {
 			must(confine(confined))
-		}
-	})
-}
-
-func FuzzModuleOutputSurvivesEncoding(f *testing.F) {
-	f.Add([]byte("a\nb\na\nsummary\n"), uint8(3))
-	f.Fuzz(func(t *testing.T, output []byte, docs uint8) {
-		parsed, err := parseOutput(output, int(docs)+1, true)
-		if err != nil || len(parsed.encode()) > spec.MaxResult {
-			return
-		}
-		if got := must(decodeResult(parsed.encode())); !slices.Equal(got.labels, parsed.labels) || string(got.summary) != string(parsed.summary) {
-			t.Fatalf("got %q, want %q", got, parsed)
 		}
 	})
 }

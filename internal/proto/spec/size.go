@@ -1,0 +1,75 @@
+package spec
+
+import "math/bits"
+
+// A Format is an encoding of a job's groups and results. It never changes while the job lives, since two owners'
+// results must match byte for byte. In format 0, that of the first release, results have any length.
+type Format uint8
+
+// Current is the format of new jobs. Every result has a length that is known beforehand, so that a length shows
+// nothing of the result, and the ledgers can reserve memory exactly.
+const Current Format = 1
+
+// Sizes that a module's job may declare.
+const (
+	// MaxLabelBytes is the longest label, and the ResultBytes of a module that has only labels and declares nothing.
+	MaxLabelBytes   = 255
+	MaxResultBytes  = 8 << 10
+	MaxSummaryBytes = 4 << 10
+	// UndeclaredRoom is what format 0 allows a group's labels and summary together.
+	UndeclaredRoom = 4096
+)
+
+// What the encodings in package function add to a module's own bytes, at most.
+const (
+	resultHeader   = 5 // whether a document failed, the count of documents and the summary's length
+	recordHeader   = 3 // a code and a length
+	partialHeader  = 3 // whether there is a summary, and its length
+	builtInClasses = 6
+)
+
+// partialRoom is the room for each input in a module's partial. The customer sums up the groups of one that does
+// not fit, so a small figure costs no result.
+const partialRoom = 128
+
+// ResultSize is the exact length of a group's result before it is sealed, or 0 in format 0.
+func (s Spec) ResultSize(docs int) int {
+	fixed, each := s.resultTerms()
+	return min(fixed+docs*each, MaxResult)
+}
+
+func (s Spec) resultTerms() (fixed, each int) {
+	switch {
+	case s.Format == 0:
+		return 0, 0
+	case s.IsBuiltIn():
+		return 0, 1
+	case s.ResultBytes == 0:
+		return resultHeader + UndeclaredRoom, 1 // A repeated label's code may take a byte more than in format 0.
+	}
+	return resultHeader + int(s.SummaryBytes), recordHeader + int(s.ResultBytes)
+}
+
+// PartialSize is the exact length of the output of a combine over so many groups before it is sealed, or 0 in format 0.
+func (s Spec) PartialSize(inputs int) int {
+	switch {
+	case s.Format == 0:
+		return 0
+	case s.IsBuiltIn():
+		return builtInClasses * ((bits.Len64(uint64(inputs)*MaxGroupDocs) + 6) / 7) // A varint for each count.
+	case s.ResultBytes > 0 && s.SummaryBytes > 0:
+		return partialHeader + min(inputs*partialRoom, int(s.SummaryBytes))
+	}
+	return partialHeader + min(inputs*partialRoom, UndeclaredRoom)
+}
+
+// ResultRoom bounds the sum of ResultSize over a job's groups, however its documents are grouped. With combine it
+// adds the sum of PartialSize, however the groups are divided among combines. It leaves out what sealing adds.
+func (s Spec) ResultRoom(groups, documents uint64, combine bool) int64 {
+	fixed, each := s.resultTerms()
+	room := min(groups*uint64(fixed)+min(documents, groups*MaxGroupDocs)*uint64(each), groups*MaxResult)
+	if combine {
+		room += groups * uint64(s.PartialSize(1))
+	}
+	return int64(room)
+}

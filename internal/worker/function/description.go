@@ -1,0 +1,63 @@
+package function
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"capline/internal/proto/spec"
+)
+
+const maxFields = 32
+
+var (
+	fieldName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,39}$`)
+	// takenNames are the columns that results have besides a module's fields.
+	takenNames = []string{"id", "label", "problem"}
+)
+
+// A description is what a module says of itself.
+type description struct {
+	ABI          int      `json:"abi"`
+	Combine      bool     `json:"combine"`
+	Fields       []string `json:"fields"`
+	ResultBytes  uint32   `json:"result_bytes"`
+	SummaryBytes uint32   `json:"summary_bytes"`
+}
+
+// parseDescription reads the description of a module that was built to the given interface.
+func parseDescription(output []byte, abi int) (description, error) {
+	var d description
+	if json.Unmarshal(output, &d) != nil || d.ABI != abi {
+		return d, fmt.Errorf(`%w: asked to describe itself it must print {"abi": %d}`, ErrBadModule, abi)
+	}
+	if err := (spec.Spec{ResultBytes: d.ResultBytes, SummaryBytes: d.SummaryBytes}).Validate(); err != nil {
+		return d, fmt.Errorf("%w: %w", ErrBadModule, err)
+	}
+	if len(d.Fields) > maxFields {
+		return d, fmt.Errorf("%w: it has more than %d fields", ErrBadModule, maxFields)
+	}
+	for i, name := range d.Fields {
+		if !fieldName.MatchString(name) || slices.Contains(takenNames, name) || slices.Contains(d.Fields[:i], name) {
+			return d, fmt.Errorf("%w: the name of field %d must match %s, and differ from the others and from %q", ErrBadModule, i+1, fieldName, takenNames)
+		}
+	}
+	return d, nil
+}
+
+// size fills in the sizes that s leaves open. A module that declares none gets room for all that it could print in
+// format 0, and no more: a label for each document, or UndeclaredRoom if it has a summary too.
+func (d description) size(s spec.Spec) spec.Spec {
+	s.Format, s.ResultBytes = spec.Current, cmp.Or(s.ResultBytes, d.ResultBytes)
+	if s.SummaryBytes = cmp.Or(s.SummaryBytes, d.SummaryBytes); !d.Combine {
+		s.SummaryBytes = 0
+	} else if s.ResultBytes == 0 && s.SummaryBytes == 0 {
+		return s
+	} else {
+		s.SummaryBytes = cmp.Or(s.SummaryBytes, spec.MaxSummaryBytes)
+	}
+	s.ResultBytes = cmp.Or(s.ResultBytes, spec.MaxLabelBytes)
+	return s
+}

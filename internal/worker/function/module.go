@@ -1,0 +1,174 @@
+package function
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+)
+
+// A caller runs one operation of a module from a fresh start, and returns what it printed.
+type caller interface {
+	call(ctx context.Context, operation string, items [][]byte) ([]byte, error)
+}
+
+// moduleProgram is a customer's module, under one job's spec.
+type moduleProgram struct {
+	spec        spec.Spec
+	description description
+	caller
+}
+
+func newModuleProgram(s spec.Spec, d description, c caller) moduleProgram {
+	return moduleProgram{s, d, c}
+}
+
+func (p moduleProgram) HasOwnCombine() bool { return p.description.Combine }
+
+func (p moduleProgram) Sized() spec.Spec { return p.description.size(p.spec) }
+
+func (p moduleProgram) Fields() []string {
+	if p.spec.Format == 0 {
+		return nil
+	}
+	return p.description.Fields
+}
+
+func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
+	if err := checkGroup(docs); err != nil {
+		return nil, err
+	}
+	result, err := p.runTogether(ctx, docs)
+	if p.spec.Format == 0 {
+		if err != nil {
+			return nil, err
+		}
+		return encodeResultInFormat0(result)
+	}
+	size := p.spec.ResultSize(len(docs))
+	if err == nil {
+		if encoded := result.encode(); len(encoded) <= size {
+			return pad(encoded, size), nil
+		}
+		err = ErrOutputTooLarge
+	}
+	switch {
+	case !isOwnFault(err):
+		return nil, err
+	case len(docs) == 1:
+		result = moduleResult{entries: []entry{{failure: FailureOf(err)}}}
+	default:
+		if result, err = p.runOneByOne(ctx, docs, size); err != nil {
+			return nil, err
+		}
+	}
+	return pad(result.encode(), size), nil
+}
+
+func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(err)) }
+
+// runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
+func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
+	var result moduleResult
+	output, err := p.call(ctx, "run", docs)
+	if err != nil {
+		return result, err
+	}
+	for i := range docs {
+		if len(output) == 0 {
+			return result, fmt.Errorf("%w: %d lines for %d documents; print one for each", ErrBadOutput, i, len(docs))
+		}
+		var line []byte
+		line, output, _ = bytes.Cut(output, []byte("\n"))
+		result.entries = append(result.entries, entry{line: string(line)})
+		if _, err := parseRecord(result.entries[i].line, p.Fields()); err != nil {
+			return result, err
+		}
+		if most := int(p.spec.ResultBytes); most > 0 && len(line) > most {
+			return result, fmt.Errorf("%w: a line of %d bytes, where the job declares %d", ErrOutputTooLarge, len(line), most)
+		}
+	}
+	switch {
+	case len(output) > 0 && !p.HasOwnCombine():
+		return result, fmt.Errorf("%w: more lines than the group's %d documents, from a module with no combine", ErrBadOutput, len(docs))
+	case !isText(output):
+		return result, errBadSummary
+	}
+	result.summary = output
+	return result, nil
+}
+
+// runOneByOne finds the documents that made a group fail, and returns a result that fits in size. All of its calls
+// share one time limit, so that a module cannot hold a core for that long for each document.
+func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, size int) (moduleResult, error) {
+	ctx, stop := context.WithTimeoutCause(ctx, time.Duration(p.spec.Seconds)*time.Second, timeError(p.spec))
+	defer stop()
+	result := moduleResult{entries: make([]entry, len(docs))}
+	// Every document has room to be marked as failed, and each record takes what more it needs.
+	spare := size - len(failAll(len(docs), exchange.ResultTooLarge).encode()) - int(p.spec.SummaryBytes)
+	numbers := lineNumbers{}
+	var summaries [][]byte
+	for i := range docs {
+		alone, err := p.runTogether(ctx, docs[i:i+1])
+		if err == nil {
+			_, repeated := numbers[alone.entries[0].line]
+			if more := len(numbers.appendEntry(nil, alone.entries[0])) - 1; more <= spare {
+				result.entries[i], summaries, spare = alone.entries[0], append(summaries, alone.summary), spare-more
+				continue
+			}
+			if err = ErrOutputTooLarge; !repeated {
+				delete(numbers, alone.entries[0].line)
+			}
+		}
+		if !isOwnFault(err) {
+			return result, err
+		}
+		result.entries[i].failure = FailureOf(err)
+	}
+	var err error
+	if p.HasOwnCombine() {
+		result.summary, err = p.merge(ctx, summaries)
+	}
+	if err == nil && len(result.encode()) > size {
+		err = ErrOutputTooLarge
+	}
+	if isOwnFault(err) { // A summary must cover every record, so without one there are none.
+		return failAll(len(docs), FailureOf(err)), nil
+	}
+	return result, err
+}
+
+func failAll(docs int, failure exchange.Failure) moduleResult {
+	return moduleResult{entries: slices.Repeat([]entry{{failure: failure}}, docs)}
+}
+
+func timeError(s spec.Spec) error { return fmt.Errorf("%w of %d s", ErrTimeLimit, s.Seconds) }
+
+func (p moduleProgram) decode(result []byte) (decoded moduleResult, records []Record, err error) {
+	if p.spec.Format == 0 {
+		decoded, err = decodeResultInFormat0(result)
+	} else {
+		decoded, err = decodeResult(p.spec, result)
+	}
+	if err != nil {
+		return decoded, nil, err
+	}
+	records = make([]Record, len(decoded.entries))
+	for i, e := range decoded.entries {
+		if e.failure != exchange.NoFailure {
+			records[i].Failure = e.failure
+		} else if records[i], err = parseRecord(e.line, p.Fields()); err != nil {
+			return decoded, nil, errBadResult
+		}
+	}
+	return decoded, records, nil
+}
+
+func (p moduleProgram) Records(result []byte) ([]Record, error) {
+	_, records, err := p.decode(result)
+	return records, err
+}

@@ -1,0 +1,138 @@
+package function
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"capline/internal/proto/exchange"
+)
+
+// A module's partial holds its own summary if it has a combine, and otherwise each label with its count, sorted by label.
+
+// foldFanIn is how many summaries a module is given at a time on the customer's
+// machine, so that a large job stays within the module's limits.
+const foldFanIn = 256
+
+func (p moduleProgram) Combine(ctx context.Context, results [][]byte) ([]byte, error) {
+	size := p.spec.PartialSize(len(results))
+	summary, err := p.Summarize(ctx, results)
+	if p.spec.Format != 0 && isOwnFault(err) {
+		return noPartial(size), nil
+	} else if err != nil {
+		return nil, err
+	}
+	partial := []byte(summary.Text)
+	for _, label := range slices.Sorted(maps.Keys(summary.Counts)) {
+		partial = binary.AppendUvarint(appendField(partial, label), summary.Counts[label])
+	}
+	if p.spec.Format == 0 {
+		return fitFormat0(partial)
+	}
+	return encodePartial(partial, size), nil
+}
+
+func (p moduleProgram) Summarize(ctx context.Context, results [][]byte) (Summary, error) {
+	counts := map[string]uint64{}
+	var summaries [][]byte
+	for _, result := range results {
+		decoded, records, err := p.decode(result)
+		if err != nil {
+			return Summary{}, err
+		}
+		if decoded.hasLines() {
+			summaries = append(summaries, decoded.summary)
+		}
+		for _, record := range records {
+			if record.Failure == exchange.NoFailure {
+				counts[record.Label]++
+			}
+		}
+	}
+	return p.sum(ctx, summaries, counts)
+}
+
+func (p moduleProgram) Fold(ctx context.Context, partials [][]byte) (Summary, error) {
+	counts := map[string]uint64{}
+	summaries := make([][]byte, len(partials))
+	for i, partial := range partials {
+		var err error
+		if summaries[i], err = p.openPartial(partial, counts); err != nil {
+			return Summary{}, err
+		}
+	}
+	return p.sum(ctx, summaries, counts)
+}
+
+func (p moduleProgram) Join(ctx context.Context, parts []Summary) (Summary, error) {
+	var texts [][]byte
+	for _, part := range parts {
+		if part.Text != "" {
+			texts = append(texts, []byte(part.Text))
+		}
+	}
+	return p.sum(ctx, texts, addCounts(parts))
+}
+
+func (p moduleProgram) CheckPartial(partial []byte) error {
+	_, err := p.openPartial(partial, map[string]uint64{})
+	return err
+}
+
+// openPartial returns the summary of a module with its own combine, and for any other adds to counts.
+func (p moduleProgram) openPartial(partial []byte, counts map[string]uint64) (summary []byte, err error) {
+	if p.spec.Format != 0 {
+		if partial, err = decodePartial(partial); err != nil {
+			return nil, err
+		}
+	}
+	if p.HasOwnCombine() {
+		if !isText(partial) {
+			return nil, errBadPartial
+		}
+		return partial, nil
+	}
+	for len(partial) > 0 {
+		label, rest, _ := cutField(partial)
+		count, rest, ok := cutNumber(rest)
+		if !ok || !isLabel(label) {
+			return nil, errBadPartial
+		}
+		counts[string(label)] += count
+		partial = rest
+	}
+	return nil, nil
+}
+
+func (p moduleProgram) sum(ctx context.Context, summaries [][]byte, counts map[string]uint64) (Summary, error) {
+	if !p.HasOwnCombine() {
+		return Summary{Counts: counts}, nil
+	}
+	text, err := p.merge(ctx, summaries)
+	return Summary{Text: string(text)}, err
+}
+
+// merge reduces summaries to one with the module's combine. Sorting them makes
+// two owners agree even if the module is sensitive to order.
+func (p moduleProgram) merge(ctx context.Context, summaries [][]byte) ([]byte, error) {
+	for len(summaries) > 0 {
+		var merged [][]byte
+		for batch := range slices.Chunk(slices.SortedFunc(slices.Values(summaries), bytes.Compare), foldFanIn) {
+			summary, err := p.call(ctx, "combine", batch)
+			if err != nil {
+				return nil, err
+			}
+			if !isText(summary) {
+				return nil, errBadSummary
+			}
+			merged = append(merged, summary)
+		}
+		if len(merged) == 1 {
+			return merged[0], nil
+		}
+		summaries = merged
+	}
+	return nil, nil
+}

@@ -1,0 +1,88 @@
+package function
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"unicode"
+	"unicode/utf8"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+)
+
+// A Record is what a function made of one document.
+type Record struct {
+	Label string
+	// Fields has a value for each of the program's Fields.
+	Fields []Field
+	// Failure, if set, takes the place of the rest: Crashed, MemoryLimit, ResultTooLarge or BadOutput.
+	Failure exchange.Failure
+}
+
+// A Field is one named value of a record: a JSON string, number, boolean or null.
+type Field struct {
+	Name  string
+	Value json.RawMessage
+}
+
+// Text returns the value as a table shows it: a string without its quotes, and nothing for null.
+func (f Field) Text() string {
+	var text string
+	if json.Unmarshal(f.Value, &text) != nil {
+		return string(f.Value)
+	}
+	return text
+}
+
+// Labels splits a result of Run into one label for each document, which is empty if the document failed.
+func Labels(p Program, result []byte) ([]string, error) {
+	records, err := p.Records(result)
+	if err != nil {
+		return nil, err
+	}
+	labels := make([]string, len(records))
+	for i, record := range records {
+		labels[i] = record.Label
+	}
+	return labels, nil
+}
+
+var (
+	errBadLabel   = fmt.Errorf("%w: a label is 1 to %d bytes of UTF-8 without control characters", ErrBadOutput, spec.MaxLabelBytes)
+	errBadSummary = fmt.Errorf("%w: a summary is UTF-8 text with no control characters but tab and newline", ErrBadOutput)
+)
+
+// parseRecord reads the line that a module printed for a document: a label, or with fields a JSON array of the
+// label and their values.
+func parseRecord(line string, fields []string) (Record, error) {
+	record := Record{Label: line}
+	if len(fields) > 0 {
+		var values []json.RawMessage
+		if !utf8.ValidString(line) || json.Unmarshal([]byte(line), &values) != nil || len(values) != 1+len(fields) || values[0][0] != '"' {
+			return Record{}, fmt.Errorf("%w: a record is a JSON array of a label and %d values, in UTF-8 on one line", ErrBadOutput, len(fields))
+		}
+		record.Label = Field{Value: values[0]}.Text()
+		for i, value := range values[1:] {
+			if value[0] == '[' || value[0] == '{' {
+				return Record{}, fmt.Errorf("%w: the field %s must be a string, number, boolean or null", ErrBadOutput, fields[i])
+			}
+			record.Fields = append(record.Fields, Field{fields[i], value})
+		}
+	}
+	if !isLabel([]byte(record.Label)) {
+		return Record{}, errBadLabel
+	}
+	return record, nil
+}
+
+func isLabel(b []byte) bool {
+	return len(b) > 0 && len(b) <= spec.MaxLabelBytes && utf8.Valid(b) && !bytes.ContainsFunc(b, unicode.IsControl)
+}
+
+// isText reports whether b is safe to print on a terminal.
+func isText(b []byte) bool {
+	return utf8.Valid(b) && !bytes.ContainsFunc(b, func(r rune) bool {
+		return unicode.IsControl(r) && r != '\n' && r != '\t'
+	})
+}
