@@ -1,0 +1,95 @@
+package s3front
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+)
+
+// serveUpload answers the requests by which a large object arrives in parts.
+func (s *Store) serveUpload(w http.ResponseWriter, r *http.Request, key string) error {
+	id := r.URL.Query().Get("uploadId")
+	switch {
+	case r.Method == http.MethodPost && id == "":
+		return s.beginUpload(w)
+	case r.Method == http.MethodPut:
+		return s.putPart(w, r, id)
+	}
+	s.mu.Lock()
+	parts, exists := s.uploads[id]
+	delete(s.uploads, id)
+	s.mu.Unlock()
+	if !exists {
+		return errNoUpload
+	}
+	defer func() {
+		for _, part := range parts {
+			s.discard(part)
+		}
+	}()
+	if r.Method == http.MethodDelete {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	return s.completeUpload(w, r, key, parts)
+}
+
+func (s *Store) beginUpload(w http.ResponseWriter) error {
+	id := fmt.Sprint(s.serial.Add(1))
+	s.mu.Lock()
+	s.uploads[id] = map[int]object{}
+	s.mu.Unlock()
+	return xml.NewEncoder(w).Encode(struct {
+		XMLName  xml.Name `xml:"InitiateMultipartUploadResult"`
+		UploadID string   `xml:"UploadId"`
+	}{UploadID: id})
+}
+
+func (s *Store) putPart(w http.ResponseWriter, r *http.Request, id string) error {
+	number, err := strconv.Atoi(r.URL.Query().Get("partNumber"))
+	if err != nil {
+		return err
+	}
+	part, err := s.write(content(r))
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.uploads[id] == nil {
+		s.discard(part)
+		return errNoUpload
+	}
+	s.discard(s.uploads[id][number])
+	s.uploads[id][number] = part
+	w.Header().Set("ETag", part.etag())
+	return nil
+}
+
+func (s *Store) completeUpload(w http.ResponseWriter, r *http.Request, key string, parts map[int]object) error {
+	var files []io.Reader
+	for _, number := range slices.Sorted(maps.Keys(parts)) {
+		file, err := os.Open(s.path(parts[number]))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		files = append(files, file)
+	}
+	whole, err := s.write(io.MultiReader(files...))
+	if err != nil {
+		return err
+	}
+	if err := s.commit(r, key, whole); err != nil {
+		return err
+	}
+	return xml.NewEncoder(w).Encode(struct {
+		XMLName           xml.Name `xml:"CompleteMultipartUploadResult"`
+		Bucket, Key, ETag string
+	}{Bucket: bucket, Key: key, ETag: whole.etag()})
+}

@@ -1,0 +1,127 @@
+// Package s3front is a blob store on loopback that speaks as much of S3 as Capline uses, answers as late as a real
+// store does, and counts what it serves. It checks no signature, and nothing in it outlives its process.
+package s3front
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/base/sleep"
+)
+
+const bucket = "drill"
+
+// Env gives a server the credentials with which it signs its requests, in place of any that the user has.
+var Env = []string{"AWS_ACCESS_KEY_ID=drill", "AWS_SECRET_ACCESS_KEY=drill", "AWS_SESSION_TOKEN="}
+
+// Options describe a store.
+type Options struct {
+	// Dir is a new folder for the objects' bytes.
+	Dir string
+	// Delay is how long every request waits for its first byte.
+	Delay time.Duration
+	// Counted picks the keys whose reads count.
+	Counted func(key string) bool
+}
+
+// A Store is running.
+type Store struct {
+	options Options
+	addr    net.Addr
+	server  http.Server
+
+	reads, readBytes, serial atomic.Int64
+
+	mu      sync.Mutex
+	objects map[string]object
+	// uploads has the parts of each upload in progress, by number.
+	uploads map[string]map[int]object
+}
+
+// Start serves an empty store.
+func Start(options Options) (*Store, error) {
+	if err := os.Mkdir(options.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{options: options, addr: listener.Addr(), objects: map[string]object{}, uploads: map[string]map[int]object{}}
+	s.server.Handler = http.HandlerFunc(s.serve)
+	go func() { _ = s.server.Serve(listener) }() // it ends with Close
+	return s, nil
+}
+
+// URL is the store's location, for blob.Open.
+func (s *Store) URL() string {
+	return fmt.Sprintf("s3://%s?endpoint=http://%s&region=local", bucket, s.addr)
+}
+
+// Served returns the requests that read counted keys, and the bytes that they got.
+func (s *Store) Served() (reads, bytes int64) { return s.reads.Load(), s.readBytes.Load() }
+
+// Close stops serving.
+func (s *Store) Close() { _ = s.server.Close() }
+
+func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
+	if !sleep.For(r.Context(), s.options.Delay) {
+		return
+	}
+	name, key, _ := strings.Cut(r.URL.Path[1:], "/")
+	var err error
+	switch query := r.URL.Query(); {
+	case name != bucket:
+		err = errNoBucket
+	case key == "" && r.Method == http.MethodGet:
+		err = s.list(w, query.Get("prefix"))
+	case query.Has("uploads") || query.Has("uploadId"):
+		err = s.serveUpload(w, r, key)
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		err = s.get(w, r, key)
+	case r.Method == http.MethodPut:
+		err = s.put(w, r, key)
+	case r.Method == http.MethodDelete:
+		s.delete(w, key)
+	default:
+		err = errUnsupported
+	}
+	if err != nil {
+		refusal, known := err.(*refusal)
+		if !known {
+			refusal = newRefusal(http.StatusInternalServerError, "InternalError")
+			refusal.Message = err.Error()
+		}
+		w.WriteHeader(refusal.status)
+		_ = xml.NewEncoder(w).Encode(refusal) // the client may have gone
+	}
+}
+
+// A refusal is an error as S3 words it.
+type refusal struct {
+	XMLName       xml.Name `xml:"Error"`
+	Code, Message string
+	status        int
+}
+
+func newRefusal(status int, code string) *refusal {
+	return &refusal{Code: code, Message: http.StatusText(status), status: status}
+}
+
+func (r *refusal) Error() string { return r.Code }
+
+var (
+	errNoBucket    = newRefusal(http.StatusNotFound, "NoSuchBucket")
+	errNoKey       = newRefusal(http.StatusNotFound, "NoSuchKey")
+	errNoUpload    = newRefusal(http.StatusNotFound, "NoSuchUpload")
+	errCondition   = newRefusal(http.StatusPreconditionFailed, "PreconditionFailed")
+	errRange       = newRefusal(http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
+	errUnsupported = newRefusal(http.StatusNotImplemented, "NotImplemented")
+)
