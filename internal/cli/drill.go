@@ -101,9 +101,13 @@ func (a *app) completeDrill(options *drill.Options, attach bool) (err error) {
 
 func printDrill(p *page, s *drill.Summary) {
 	if s.Grants > 0 {
-		p.row("time", fmt.Sprintf("%.1f s, where the ideal is %.1f s", s.Seconds, s.IdealSeconds))
+		p.row("time", fmt.Sprintf("%.1f s, where the ideal is %.1f s and the floor %.1f s; cores were %.0f%% busy", s.Seconds, s.IdealSeconds, s.FloorSeconds, 100*s.BusyShare))
 		p.row("grants", fmt.Sprintf("%s, or %s a second", words.Number(s.Grants), words.Number(int64(float64(s.Grants)/s.Seconds))))
 		p.row("waits", fmt.Sprintf("%.1f ms at the median, %.1f ms at p99; the longest stall was %.2f s", s.GrantWaitP50Ms, s.GrantWaitP99Ms, s.LongestStall))
+	}
+	if s.StoredBytes > 0 && s.StoreReads != nil {
+		p.row("blob store", fmt.Sprintf("holds %.0f%% of the input's size, and served that %.2f times in %s requests",
+			100*float64(s.StoredBytes)/float64(max(1, s.InputBytes)), float64(*s.StoreReadBytes)/float64(s.StoredBytes), words.Number(*s.StoreReads)))
 	}
 	if s.Grants > 0 && s.ServerCPUSeconds > 0 {
 		p.row("CPU a grant", fmt.Sprintf("%.1f µs at ledgers, %.1f µs at placers, %.1f µs in the fleet", perGrant(s, s.Ledgers), perGrant(s, s.Placers), perGrant(s, s.Fleet)))

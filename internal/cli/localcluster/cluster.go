@@ -30,12 +30,14 @@ const (
 type Options struct {
 	// Binary is the capline executable. The default is the running one.
 	Binary string
-	// Dir holds everything. If it already holds a cluster, that one starts again, and the next four fields are ignored.
+	// Dir holds everything. If it already holds a cluster, that one starts again, and the next five fields are ignored.
 	Dir string
 	// Ledgers and Placers default to 3 and 2. Replicas defaults to 3.
 	Ledgers, Placers, Replicas int
 	// Blobs is the blob store. The default is a folder in Dir.
 	Blobs string
+	// CacheMiB is every placer's setting.
+	CacheMiB int64
 	// Env, if set, gives further environment variables for the process with this name, such as "ledger-1".
 	Env func(name string) []string
 	// ShareMemory gives each ledger its part of the machine, unless GOMEMLIMIT is set. Otherwise each counts on all of it.
@@ -107,7 +109,7 @@ func (c *Cluster) found() error {
 	}
 	return setup.Init(c.home, setup.Plan{
 		Ledgers: addrs[:ledgers], Placers: addrs[ledgers:],
-		Replicas: cmp.Or(o.Replicas, 3), Blobs: cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")),
+		Replicas: cmp.Or(o.Replicas, 3), Blobs: cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")), CacheMiB: o.CacheMiB,
 	})
 }
 

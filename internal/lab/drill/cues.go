@@ -90,6 +90,9 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 		heal := r.stage.Fleet.Inflict(fault, machines)
 		return fmt.Sprintf("%d machines", len(machines)), func() error { heal(); return nil }, nil
 	}
+	if event.Do == scenario.Rollback && event.Target == scenario.AllLedgers {
+		r.rolledBack.Store(true)
+	}
 	var shard ident.Shard
 	if event.Target == scenario.Leader || event.Target == scenario.Follower {
 		for shard = r.busiestShard(); shard == 0; shard = r.busiestShard() {

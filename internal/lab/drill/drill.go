@@ -54,7 +54,10 @@ type run struct {
 	injector *faults.Injector
 	store    *history.Store
 	jobs     []*customer.Job
+	uplinks  []*customer.Uplink
 	overruns *overrunWatch
+	// rolledBack is set once every ledger has been.
+	rolledBack atomic.Bool
 
 	// mu guards the log and all below.
 	mu        sync.Mutex
@@ -140,6 +143,7 @@ func (r *run) seal(ctx context.Context) error {
 			return err
 		}
 		context.AfterFunc(ctx, clients[i].Close)
+		r.uplinks = append(r.uplinks, customer.Connect(clients[i], class.UploadMbit))
 	}
 	corpus, ids := r.cast.Corpus(), make([]ident.Job, len(r.cast.Work))
 	r.jobs = make([]*customer.Job, len(ids))
@@ -153,7 +157,7 @@ func (r *run) seal(ctx context.Context) error {
 			plan := &r.cast.Work[i]
 			r.jobs[i], err = customer.Seal(ctx, r.cast, corpus, plan, customer.Options{
 				Client: clients[plan.Class], Dir: filepath.Join(r.folder.work(), "jobs"),
-				Record: func(page history.Log) { r.store.Add(i, page) },
+				Record: func(page history.Log) { r.store.Add(i, page) }, RolledBack: r.rolledBack.Load,
 			})
 			if err != nil {
 				return fmt.Errorf("sealing %s: %w", plan.Name, err)

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -18,6 +20,7 @@ import (
 	"capline/internal/lab/drill"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/stage"
+	"capline/internal/ledger/setup"
 )
 
 // A user runs the capline binary.
@@ -85,6 +88,8 @@ func TestOnRealProcesses(t *testing.T) {
 		"a drill that misses its deadline fails": missedDeadlineFails,
 		"a class that is rarely online enrolls":  rarelyOnlineEnrolls,
 		"slices join an attached cluster":        slicesJoin,
+		"links, cores and the store take effect": realismTakesEffect,
+		"keys that were never read are recorded": unreadKeysAreRecorded,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +103,39 @@ func rarelyOnlineEnrolls(u user) {
 	u.drill(0, u.file("rare.json", `{
 		"fleet": [{"name": "home", "owners": 16}, {"name": "rare", "owners": 4, "on_s": 0.0001, "off_s": 100000}],
 		"jobs": [{"name": "j", "groups": 20, "cap": 1}]}`))
+}
+
+func realismTakesEffect(u user) {
+	summary, out := u.drill(0, u.file("real.json", `{"cluster": {"cache_mib": 64, "store_ms": 5},
+		"fleet": [{"name": "home", "owners": 30, "cores": 4, "rtt_ms": 100, "down_mbit": 50, "up_mbit": 5}],
+		"jobs": [{"name": "j", "groups": 300, "cap": 1, "checks": 2, "text": "mail", "doc_bytes": 2000, "work_ms_per_kb": 10, "upload_mbit": 8}]}`), "--keep")
+	uploadSeconds := float64(summary.StoredBytes) / 1e6
+	if summary.InputBytes != 3e6 || summary.StoredBytes < 1e6 || summary.Seconds < uploadSeconds-0.1 || *summary.StoreReadBytes < 1e6 || *summary.StoreReads == 0 {
+		u.Errorf("the bytes are off in %+v", summary)
+	}
+	if work := summary.BusyShare * 120 * summary.Seconds; summary.Cores != 120 || work < 90 || math.Abs(summary.IdealSeconds-0.75) > 1e-6 || summary.Jobs[0].ReadsPerGroup < 6 {
+		u.Errorf("the work is off in %+v", summary)
+	}
+	for _, key := range u.rows(filepath.Join(out, "keys*.csv")) {
+		asked, _ := strconv.ParseInt(key[0], 10, 64)
+		if got, _ := strconv.ParseInt(key[1], 10, 64); got-asked < 99e6 && summary.UnreadKeys == 0 {
+			u.Fatalf("a key came quicker than the round trip: %v", key)
+		}
+	}
+	if config, err := setup.LoadPlacer(filepath.Join(localcluster.Home(filepath.Join(out, "drill-work")), setup.PlacerName(1))); config.CacheMiB != 64 {
+		u.Errorf("got a cache of %d MiB: %v", config.CacheMiB, err)
+	}
+}
+
+// With no work to do, machines always have a request or its reply in their links.
+func unreadKeysAreRecorded(u user) {
+	summary, _ := u.drill(0, u.file("unread.json", `{
+		"fleet": [{"name": "far", "owners": 40, "rtt_ms": [200, 600]}],
+		"jobs": [{"name": "j", "groups": 200, "cap": 1, "combine": false}],
+		"events": [{"at": "20%", "do": "pause_machines", "share": 1, "for_s": 1}, {"at": "20%", "do": "drop_machines", "share": 1, "for_s": 1}]}`))
+	if summary.UnreadKeys == 0 {
+		u.Errorf("got %+v", summary)
+	}
 }
 
 func smokePasses(u user) {

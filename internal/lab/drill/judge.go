@@ -54,7 +54,7 @@ func (r *run) judge(ctx context.Context) error {
 
 func (r *run) judgeJob(ctx context.Context, n int) (check.Verdict, error) {
 	job := r.jobs[n]
-	evidence := check.Case{Cast: r.cast, Job: job.Job, Merges: r.merges, Skew: r.stage.Fleet.Skew()}
+	evidence := check.Case{Transcript: &check.Transcript{}, Cast: r.cast, Job: job.Job, Merges: r.merges, Skew: r.stage.Fleet.Skew()}
 	unread := r.lastPass(ctx, job, &evidence)
 	evidence.Ending = r.endingOf(job.View())
 	var err error
@@ -73,6 +73,10 @@ func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.C
 	}
 	if err := job.Refresh(ctx); err != nil {
 		return err
+	}
+	if job.View().Unserved {
+		evidence.Transcript = nil
+		return nil
 	}
 	var reading errgroup.Group
 	reading.Go(func() error { return job.ReadAll(ctx) })
@@ -117,13 +121,25 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 			finished = append(finished, job.Job)
 			s.Groups += int64(job.Terms.Groups)
 		}
-		s.Grants += verdict.Grants
+		if ending.State != scenario.Refused && ending.State != scenario.Unsubmitted {
+			s.InputBytes += job.InputBytes
+		}
+		s.Grants, s.UnreadKeys = s.Grants+verdict.Grants, s.UnreadKeys+verdict.UnreadKeys
 		s.LongestStall = max(s.LongestStall, verdict.LongestStall.Seconds())
 		waits = append(waits, verdict.Waits...)
 	}
 	slices.Sort(waits)
 	s.GrantWaitP50Ms, s.GrantWaitP99Ms = quantileMs(waits, 0.5), quantileMs(waits, 0.99)
-	s.IdealSeconds = r.cast.IdealSeconds(finished)
+	s.IdealSeconds, s.FloorSeconds = r.cast.LeastSeconds(finished)
+	for _, uplink := range r.uplinks {
+		s.StoredBytes += uplink.Stored()
+	}
+	for _, machine := range r.cast.Machines {
+		s.Cores += machine.Cores
+	}
+	if offered := float64(s.Cores) * s.Seconds; offered > 0 {
+		s.BusyShare = r.stage.Fleet.Tally().Busy.Seconds() / offered
+	}
 	s.Machines, s.Owners = len(r.cast.Machines), len(r.cast.Enrollments)
 	s.ClockSkewMs = r.stage.Fleet.Skew().Seconds() * 1000
 }

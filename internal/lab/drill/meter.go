@@ -45,6 +45,10 @@ func (m *meter) finish(summary *Summary) {
 	summary.Placers = role(m.first.Placers, m.latest.Placers)
 	summary.Fleet = role(m.first.Fleet, m.latest.Fleet)
 	summary.ServerCPUSeconds = summary.Ledgers.CPUSeconds + summary.Placers.CPUSeconds
+	if m.stage.Store != nil {
+		reads, bytes := m.stage.Store.Served()
+		summary.StoreReads, summary.StoreReadBytes = &reads, &bytes
+	}
 	tally := m.stage.Fleet.Tally()
 	summary.Requests, summary.BytesDelivered = tally.Requests-m.firstTally.Requests, tally.Bytes-m.firstTally.Bytes
 }

@@ -8,15 +8,25 @@ type Summary struct {
 
 	Seconds          float64 `json:"seconds"`
 	IdealSeconds     float64 `json:"ideal_seconds"`
+	FloorSeconds     float64 `json:"floor_seconds"`
+	BusyShare        float64 `json:"busy_share"`
 	Groups           int64   `json:"groups"`
 	Grants           int64   `json:"grants"`
 	ServerCPUSeconds float64 `json:"server_cpu_seconds"`
 	LongestStall     float64 `json:"longest_stall_s"`
 	GrantWaitP99Ms   float64 `json:"grant_wait_p99_ms"`
 
+	InputBytes  int64 `json:"input_bytes"`
+	StoredBytes int64 `json:"stored_bytes"`
+	// These are nil without store_ms.
+	StoreReadBytes *int64 `json:"store_read_bytes,omitempty"`
+	StoreReads     *int64 `json:"store_reads,omitempty"`
+
 	GrantWaitP50Ms float64 `json:"grant_wait_p50_ms"`
 	StartedNs      int64   `json:"started_ns"`
 	Machines       int     `json:"machines"`
+	Cores          int     `json:"cores"`
+	UnreadKeys     int64   `json:"unread_keys"`
 	Owners         int     `json:"owners"`
 	Requests       int64   `json:"requests"`
 	BytesDelivered int64   `json:"bytes_delivered"`

@@ -43,6 +43,8 @@ type Plan struct {
 	// Replicas is 3 or 5. Zero means 5 if there are that many ledgers.
 	Replicas int
 	Blobs    string
+	// CacheMiB is every placer's setting.
+	CacheMiB int64
 }
 
 // LedgerName is the name of a ledger's folder.
@@ -79,7 +81,7 @@ func Init(dir string, plan Plan) error {
 		}
 		return errors.Join(
 			writeLedgers(dir, config, map[ident.Shard][]byte{layout.Directory: founded.Bytes()}),
-			writePlacers(dir, config, plan.Placers, placerToken),
+			writePlacers(dir, config, plan, placerToken),
 			token(OperatorTokenName, api.Operator, operator),
 			token(CustomerTokenName, api.Customer, customer),
 		)
@@ -183,12 +185,12 @@ func writeLedgers(dir string, shared LedgerConfig, states map[ident.Shard][]byte
 	return nil
 }
 
-func writePlacers(dir string, ledger LedgerConfig, addrs []string, token string) error {
+func writePlacers(dir string, ledger LedgerConfig, plan Plan, token string) error {
 	vault := ledger.Vault()
-	for i, addr := range addrs {
+	for i, addr := range plan.Placers {
 		config := PlacerConfig{
 			Server: serverAt(placerFormat, addr, ledger.Blobs), Ledgers: ledger.Layout.Addrs(), Root: vault.Root(), Token: token,
-			TicketKey: vault.TicketKey().Public().(ed25519.PublicKey),
+			TicketKey: vault.TicketKey().Public().(ed25519.PublicKey), CacheMiB: plan.CacheMiB,
 		}
 		if err := save(filepath.Join(dir, PlacerName(i+1), ConfigName), config); err != nil {
 			return err

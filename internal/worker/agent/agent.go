@@ -70,6 +70,8 @@ type Hooks struct {
 	Sent func(placer string, request wire.Request)
 	// Granted is called for every reply that holds keys, with the time at which its request was first sent.
 	Granted func(asked time.Time, job ident.Job, grants []exchange.Grant)
+	// Unread is called likewise for replies that a connection still yields after the agent has closed it.
+	Unread func(asked time.Time, job ident.Job, grants []exchange.Grant)
 	// Reporting is called when reports are first sent, and Acknowledged when the ledger has them.
 	Reporting, Acknowledged func(job ident.Job, reports []exchange.Report)
 	// Attempt stands in for running one task, which run does. If report is false, the task is never reported.

@@ -106,7 +106,14 @@ func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
 	defer context.AfterFunc(ctx, hangUp)()
 	a.change(func() { a.attach(l) })
 	defer a.change(a.detach)
-	for frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame); ; {
+	frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame)
+	if a.config.Hooks.Unread != nil {
+		defer func() {
+			rest := a.leftovers(l.conn, frames, a.openQuestions())
+			a.workers.Go(rest)
+		}()
+	}
+	for {
 		batch, err := frames.Next()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			err = ctx.Err() // That is the alarm. Once ctx has ended nothing sets it again, so it would ring without end.
@@ -169,7 +176,11 @@ func (a *Agent) SendVia(ctx context.Context, placer string, request wire.Request
 	if _, err := conn.Write(request.Append(hello.Append(nil))); err != nil {
 		return err
 	}
-	for frames := wire.NewReader(conn, readBuffer, wire.MaxReplyFrame); ; {
+	frames := wire.NewReader(conn, readBuffer, wire.MaxReplyFrame)
+	if a.config.Hooks.Unread != nil {
+		defer func() { a.leftovers(conn, frames, []question{{request, asked}})() }()
+	}
+	for {
 		batch, err := frames.Next()
 		if err != nil {
 			return err

@@ -21,7 +21,8 @@ type Case struct {
 	Merges []history.Merge
 	Ending Ending
 	// Transcript is what the job's audit transcript said after the last fault.
-	Transcript Transcript
+	// It is nil for a job that the cluster no longer serves.
+	Transcript *Transcript
 	// Skew is how far two hosts' records of one instant may differ. It is zero on one host.
 	Skew time.Duration
 }
@@ -85,7 +86,9 @@ func (b Breach) String() string {
 type Verdict struct {
 	Breaches []Breach
 	// Grants counts distinct pairs of machine and task, and Reads of owner and group.
-	Grants, Reads   int64
+	Grants, Reads int64
+	// UnreadKeys counts the keys in replies that their machines never read.
+	UnreadKeys      int64
 	LargestExposure int
 	LongestStall    time.Duration
 	StallBegan      int64
@@ -100,7 +103,9 @@ func Judge(c Case) (Verdict, error) {
 		return Verdict{}, fmt.Errorf("reading the history of %s: %w", c.Job.Name, err)
 	}
 	t.checkCap()
-	t.checkCharges()
+	if c.Transcript != nil {
+		t.checkCharges()
+	}
 	t.checkComplete()
 	t.checkAccepted()
 	t.checkCombiners()

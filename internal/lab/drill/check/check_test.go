@@ -18,6 +18,7 @@ var plantedFaults = []struct {
 	words   string
 }{
 	{"a key past the cap", func(s *story) { s.grant(0, 60, g(2)) }, check.Cap, "home-0 has keys to 3 groups"},
+	{"a key past the cap that was never read", func(s *story) { s.grant(0, 60, g(2)).Unread = true }, check.Cap, "3 groups"},
 	{"a combine that takes an owner past the cap", func(s *story) { s.grant(0, 60, c(1)) }, check.Cap, "4 groups"},
 	{"an overrun that the job does not report", func(s *story) { s.merge(100, 0, 2) }, check.Cap, "no such overrun"},
 	{"an overrun made by a chain of merges", func(s *story) { s.merge(100, 0, gang0); s.merge(110, gang0, 2) }, check.Cap, "no such overrun"},
@@ -57,6 +58,7 @@ var plantedFaults = []struct {
 	}, check.RightResult, "g3 in 2 accepted combines"},
 
 	{"an unchecked result", func(s *story) { s.reportOf(1, g(0)).Results[0].Digest++ }, check.Independence, "g0 was accepted"},
+	{"one check where two were asked for", func(s *story) { s.Job.Terms.Checks = 2 }, check.Independence, "from 3 different"},
 	{"a result checked by its producer", func(s *story) { s.reportOf(1, g(0)).Machine = 0 }, check.Independence, "g0 was accepted"},
 	{"a result shown before its check", func(s *story) { s.reportOf(1, g(0)).Sent = ms(801) }, check.Independence, "g0 was accepted"},
 	{"a checker merged with its producer", func(s *story) { s.merge(899, 0, 1) }, check.Independence, "g0 was accepted"},

@@ -104,41 +104,44 @@ func (t *trial) checkAccepted() {
 					backers = append(backers, r)
 				}
 			}
-			inTime := func(a, b report) bool { return max(a.sent, b.sent) <= seen.at+int64(t.Skew) }
-			if !anyPair(backers, t.independent) || !anyPair(backers, inTime) {
-				t.breach(Independence, "%s was accepted without reports from two different owners", task)
+			inTime := t.isQuorum(backers, 0, func(r report) bool { return r.sent <= seen.at+int64(t.Skew) })
+			if !inTime || !t.independent(backers) {
+				t.breach(Independence, "%s was accepted without reports from %d different owners", task, t.Job.Terms.Quorum())
 			}
-			if seen.wrong && !anyPair(backers, t.colluded) {
+			if seen.wrong && !t.colluded(backers) {
 				t.breach(RightResult, "%s differs from the function computed locally", task)
 			}
 		}
 	}
 }
 
-// anyPair reports whether some two reports from separate enrollments pass the test.
-func anyPair(reports []report, test func(a, b report) bool) bool {
-	for i, a := range reports {
-		if slices.ContainsFunc(reports[:i], func(b report) bool { return a.enrollment != b.enrollment && test(a, b) }) {
-			return true
+// isQuorum reports whether the reports that count come from as many owners as must agree, given the merges before a time.
+func (t *trial) isQuorum(reports []report, when int64, counts func(report) bool) bool {
+	owners := make([]uint32, 0, 8)
+	for _, r := range reports {
+		if owner := t.owners.at(r.enrollment, when); counts(r) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
 		}
 	}
-	return false
+	return len(owners) >= t.Job.Terms.Quorum()
 }
 
 // independent counts the merges acknowledged before the job finished. A job that has not finished may still be
-// waiting to check a result again, so there it counts those acknowledged before the second report.
-func (t *trial) independent(a, b report) bool {
-	when := t.Ending.Ended
-	if t.Ending.State != scenario.Finished {
-		when = max(a.sent, b.sent)
+// waiting to check a result again, so there it counts those acknowledged before the report that made the quorum.
+func (t *trial) independent(backers []report) bool {
+	if t.Ending.State == scenario.Finished {
+		return t.isQuorum(backers, t.Ending.Ended-int64(t.Skew), func(report) bool { return true })
 	}
-	when -= int64(t.Skew)
-	return t.owners.at(a.enrollment, when) != t.owners.at(b.enrollment, when)
+	return slices.ContainsFunc(backers, func(last report) bool {
+		return t.isQuorum(backers, last.sent-int64(t.Skew), func(r report) bool { return r.sent <= last.sent })
+	})
 }
 
-func (t *trial) colluded(a, b report) bool {
-	class := t.Cast.Enrollments[a.enrollment].Class
-	return t.Cast.Fleet[class].Collude && class == t.Cast.Enrollments[b.enrollment].Class
+func (t *trial) colluded(backers []report) bool {
+	return slices.ContainsFunc(backers, func(one report) bool {
+		class := t.Cast.Enrollments[one.enrollment].Class
+		return t.Cast.Fleet[class].Collude && t.isQuorum(backers, 0, func(r report) bool { return t.Cast.Enrollments[r.enrollment].Class == class })
+	})
 }
 
 // checkCombiners looks for an owner who got a combine over a group that it had reported on.

@@ -45,7 +45,7 @@ func cleanStory(t *testing.T) *story {
 	s := &story{Case: check.Case{
 		Cast: cast, Job: &cast.Work[0],
 		Ending:     check.Ending{State: scenario.Finished, Opened: ms(1), Ended: ms(900), Seconds: 0.9},
-		Transcript: check.Transcript{Inputs: map[ident.Task][]uint32{c(0): {0, 1}, c(1): {2, 3}}},
+		Transcript: &check.Transcript{Inputs: map[ident.Task][]uint32{c(0): {0, 1}, c(1): {2, 3}}},
 	}}
 	for owner := range uint32(4) {
 		s.work(owner, 10+int(owner), g(owner/2*2))

@@ -24,6 +24,7 @@ type trial struct {
 type hand struct {
 	machine, enrollment uint32
 	idle, asked, got    int64
+	unread              bool
 }
 
 type key struct {
@@ -65,7 +66,10 @@ func (t *trial) addHand(h *history.Hand) {
 		}
 		t.keys.add(uint32(given.Task), k)
 	}
-	t.hands = append(t.hands, hand{h.Machine, enrollment, h.Idle, h.Asked, h.Got})
+	if h.Unread {
+		t.verdict.UnreadKeys += int64(len(h.Keys))
+	}
+	t.hands = append(t.hands, hand{h.Machine, enrollment, h.Idle, h.Asked, h.Got, h.Unread})
 }
 
 func (t *trial) addReport(r *history.Report) {

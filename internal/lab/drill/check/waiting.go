@@ -31,6 +31,9 @@ func (t *trial) measureWaiting() {
 		if lifted, _ := slices.BinarySearch(t.Ending.HeldUntil, h.got); lifted > 0 {
 			dealable = max(dealable, t.Ending.HeldUntil[lifted-1])
 		}
+		if h.unread {
+			h.idle = h.got // nobody waited for it, though it ends a stall
+		}
 		asked := max(h.idle, h.asked)
 		since := max(h.idle, dealable)
 		switch {
@@ -40,7 +43,9 @@ func (t *trial) measureWaiting() {
 			asked = h.idle // if it was told to park though its card existed, it has waited since it first asked
 		}
 		waits = append(waits, wait{since, h.got})
-		t.verdict.Waits = append(t.verdict.Waits, uint32(min(max(h.got-asked, 0)/1000, math.MaxUint32)))
+		if !h.unread {
+			t.verdict.Waits = append(t.verdict.Waits, uint32(min(max(h.got-asked, 0)/1000, math.MaxUint32)))
+		}
 	}
 
 	// Between two grants in a row, the stall starts with the earliest wait that the second or a later one ends.

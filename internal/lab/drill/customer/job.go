@@ -25,8 +25,12 @@ const glanceTimeout = 2 * time.Second
 // A Job is one of a drill's jobs in the hands of its customer.
 type Job struct {
 	*scenario.Job
-	client *client.Client
-	reader reader
+	// InputBytes is the size of its documents.
+	InputBytes int64
+
+	client     *client.Client
+	reader     reader
+	rolledBack func() bool
 
 	mu   sync.Mutex
 	view View
@@ -43,6 +47,9 @@ type View struct {
 	// HeldUntil lists when each hold that lifted was last seen in force.
 	HeldUntil []int64
 
+	// Unserved marks a job that counts as held because the ledgers were rolled back, and say so in place of its status.
+	Unserved bool
+
 	// confirmed is a time at which the State certainly held.
 	confirmed int64
 }
@@ -55,19 +62,22 @@ type Options struct {
 	Client *client.Client
 	Dir    string
 	Record func(history.Log)
+	// RolledBack reports whether the drill has rolled back every ledger.
+	RolledBack func() bool
 }
 
 // Seal makes the job's documents, seals them, and computes the results that they should give.
 func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, plan *scenario.Job, options Options) (*Job, error) {
 	in, class := Input(corpus, plan), cast.Jobs[plan.Class]
 	sealed, err := client.NewJob(options.Dir, in, client.JobOptions{
-		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight, DiscardIDs: true,
+		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight,
+		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true,
 	})
 	if err != nil {
 		return nil, err
 	}
 	j := &Job{
-		Job: plan, client: options.Client, view: View{State: scenario.Unsubmitted},
+		Job: plan, client: options.Client, rolledBack: options.RolledBack, view: View{State: scenario.Unsubmitted},
 		reader: reader{job: sealed, record: options.Record, wrong: map[uint32][]byte{}},
 	}
 	both, ctx := errgroup.WithContext(ctx)
@@ -81,6 +91,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 				return err
 			}
 			j.reader.truth.add(result)
+			j.InputBytes += int64(plan.Pace.Contents.Bytes(group))
 		}
 		return nil
 	})
@@ -123,13 +134,13 @@ func (j *Job) Submit(ctx context.Context) error {
 	}
 	if client.CodeOf(err) == client.Refused {
 		status.State, status.Reason = client.State(scenario.Refused), err.Error()
-	} else if err != nil {
+	} else if err != nil && !j.unserved(err) {
 		return fmt.Errorf("submitting it: %w", err)
 	}
 	j.mu.Lock()
 	j.view.Submitted, j.view.Opened = began, time.Now().UnixNano()
 	j.mu.Unlock()
-	j.saw(status, began)
+	j.saw(status, err, began)
 	return nil
 }
 
@@ -145,19 +156,27 @@ func (j *Job) Glance(ctx context.Context) error {
 func (j *Job) Refresh(ctx context.Context) error {
 	asked := time.Now().UnixNano()
 	status, err := j.client.Status(ctx, j.ID())
-	if err != nil {
+	if err != nil && !j.unserved(err) {
 		return fmt.Errorf("asking for its status: %w", err)
 	}
-	if before := j.View(); before.State == scenario.Finished && status.State != client.Finished {
+	if before := j.View(); err == nil && before.State == scenario.Finished && status.State != client.Finished {
 		return fmt.Errorf("it had finished, and is now %s", status.State)
 	}
-	j.saw(status, asked)
+	j.saw(status, err, asked)
 	return nil
 }
 
-func (j *Job) saw(status client.JobStatus, asked int64) {
+// unserved reports whether err is the cluster's word that it was rolled back, at a time when that is true.
+func (j *Job) unserved(err error) bool { return client.CodeOf(err) == "rolled_back" && j.rolledBack() }
+
+// saw takes in a status, or the refusal that came in its place.
+func (j *Job) saw(status client.JobStatus, refusal error, asked int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	if j.view.Unserved = j.unserved(refusal); j.view.Unserved {
+		status = j.view.Status
+		status.State, status.Reason = client.Held, refusal.Error()
+	}
 	v, state := &j.view, scenario.State(status.State)
 	if state != v.State {
 		v.Since = time.Now().UnixNano()

@@ -74,6 +74,9 @@ func (j *Job) Sample(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
 	_, err := r.read(ctx, j.anyPlacer(), from, sampleBytes, false)
+	if j.unserved(err) {
+		return nil
+	}
 	return unlessPassing(ctx, err)
 }
 

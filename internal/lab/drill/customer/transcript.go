@@ -11,7 +11,7 @@ import (
 )
 
 // Transcript fetches the job's transcript and lists its charges. places gives each enrollment's place in the cast.
-func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32) (check.Transcript, error) {
+func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32) (*check.Transcript, error) {
 	fetched, err := j.client.Transcript(ctx, j.ID())
 	book := newChargeBook(places)
 	for _, record := range fetched.Records {
@@ -20,9 +20,9 @@ func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32
 		}
 	}
 	if err != nil {
-		return check.Transcript{}, fmt.Errorf("reading its transcript: %w", err)
+		return nil, fmt.Errorf("reading its transcript: %w", err)
 	}
-	return book.Transcript, nil
+	return &book.Transcript, nil
 }
 
 type chargeBook struct {

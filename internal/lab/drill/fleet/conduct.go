@@ -45,26 +45,29 @@ func (m *machine) roll() uint64 {
 	return m.Dice.Uint64()
 }
 
+// unpaced is for jobs that are not the drill's.
+var unpaced scenario.Pace
+
 // attempt runs the real function, and adds what the drill file says about the machine and the job.
 func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
-	m.idle.Store(working)
-	defer func() { m.idle.Store(m.slice.now()) }()
+	m.cores.occupy(+1)
+	defer m.cores.occupy(-1)
 	switch {
 	case m.chance(m.conduct.Fail):
 		return nil, exchange.Crashed, true
 	case m.chance(m.conduct.Abandon):
 		return nil, exchange.NoFailure, false
 	}
-	var pace scenario.Pace
+	pace := &unpaced
 	if recorded := m.slice.job(job); recorded != nil {
-		pace = recorded.Pace
+		pace = &recorded.Pace
 	}
 	if !m.frozen.Spend(ctx, time.Duration(float64(pace.Of(task))/m.Speed)) {
 		return nil, exchange.NoFailure, false
 	}
-	if cores := m.slice.cores; cores != nil {
-		cores <- struct{}{}
-		defer func() { <-cores }()
+	if throttle := m.slice.throttle; throttle != nil {
+		throttle <- struct{}{}
+		defer func() { <-throttle }()
 	}
 	result, failure := run()
 	if failure != exchange.NoFailure || !m.chance(m.conduct.Lie) {
@@ -90,6 +93,9 @@ func falsify(result []byte, story uint64) []byte {
 // sent counts a request, and may send it a second time through another placer.
 func (s *spell) sent(placer string, request wire.Request) {
 	s.slice.requests.Add(1)
+	if request.Asks {
+		s.cores.ask()
+	}
 	if s.replays.Load() >= ReplaysAtOnce || !s.chance(s.conduct.Replay) {
 		return
 	}

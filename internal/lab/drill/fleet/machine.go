@@ -8,18 +8,22 @@ import (
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/latch"
+	"capline/internal/lab/drill/link"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/worker/agent"
 )
 
-// enrollPatience outlasts a fault of the servers that begins as a class joins.
-const enrollPatience = 5 * time.Minute
+const (
+	// enrollPatience outlasts a fault of the servers that begins as a class joins.
+	enrollPatience = 5 * time.Minute
+	// enrollTrips are the round trips of TCP, TLS and the call, which does not cross the machine's link.
+	enrollTrips = 3
+)
 
 // A machine is one volunteer's computer, across its restarts.
 type machine struct {
@@ -28,8 +32,8 @@ type machine struct {
 	conduct *conduct
 
 	frozen, gone latch.Latch
-	// idle is since when it has been awake with nothing to do, or working while it has a task.
-	idle atomic.Int64
+	link         *link.Link
+	cores        cores
 
 	// mu guards the dice and all below.
 	mu     sync.Mutex
@@ -39,16 +43,13 @@ type machine struct {
 	unanswered []sentReport
 }
 
-const working = math.MaxInt64
-
 func (m *machine) suffer(fault Fault, undo bool) {
 	switch {
 	case fault == Paused && undo:
-		if idle := m.idle.Load(); idle != working {
-			m.idle.CompareAndSwap(idle, m.slice.now())
-		}
+		m.cores.pause(-1)
 		m.frozen.Release()
 	case fault == Paused:
+		m.cores.pause(+1)
 		m.frozen.Hold()
 	case undo:
 		m.gone.Release()
@@ -63,7 +64,7 @@ func (m *machine) suffer(fault Fault, undo bool) {
 
 // live enrolls the machine, and then runs its agent whenever it is online.
 func (m *machine) live(ctx context.Context, invitation string) error {
-	if !m.gone.Wait(ctx) || !m.frozen.Wait(ctx) {
+	if !m.gone.Wait(ctx) || !m.frozen.Spend(ctx, enrollTrips*m.Link.RTT) {
 		return nil
 	}
 	select {
@@ -123,21 +124,21 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 		vanish()
 	}
 	m.mu.Unlock()
-	m.idle.Store(working)
+	m.cores.waited(time.Now()) // an earlier spell's wait is over
 
 	var err error
 	connected := make(chan struct{})
-	s.agent, err = agent.New(identity, agent.Config{Cores: 1, Loader: &m.slice.loader, Fresh: fresh, Hooks: agent.Hooks{
-		WrapConn: func(conn net.Conn) net.Conn { return &freezable{conn, s} },
+	s.agent, err = agent.New(identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Fresh: fresh, Hooks: agent.Hooks{
+		WrapConn: func(conn net.Conn) net.Conn { return &freezable{m.link.Carry(conn), s} },
 		Online: func() {
 			if !s.wasOnline {
 				s.wasOnline = true
-				m.idle.CompareAndSwap(working, m.slice.now())
+				m.cores.ask()
 				close(connected)
 				online()
 			}
 		},
-		Granted: m.recordHand, Reporting: m.noteReports, Acknowledged: m.recordReports,
+		Granted: s.recordRead, Unread: m.recordUnread, Reporting: m.noteReports, Acknowledged: m.recordReports,
 		Attempt: m.attempt, Sent: s.sent,
 	}})
 	if err != nil {
@@ -178,9 +179,7 @@ func (c *freezable) thawed() bool { return c.spell.frozen.Wait(c.spell.ctx) }
 
 func (c *freezable) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if !c.thawed() {
-		return 0, net.ErrClosed
-	}
+	c.thawed() // if the machine vanishes instead, the keys in these bytes must still be recorded
 	c.spell.slice.bytes.Add(int64(n))
 	return n, err
 }

@@ -16,7 +16,7 @@ import (
 const SecretVariable = "CAPLINE_DRILL_SECRET"
 
 // greeting opens a slice's connection, followed by the SHA-256 of the secret. Messages in gob follow.
-const greeting = "capline drill slice 1\n"
+const greeting = "capline drill slice 2\n"
 
 // clockSamples is how many round trips go into finding a slice's clock.
 const clockSamples = 8
@@ -103,8 +103,10 @@ type Tally struct {
 	Requests, Tasks int64
 	// Bytes counts all that machines read from their connections.
 	Bytes int64
+	// Busy is the time that cores have spent on tasks, once those are over.
+	Busy time.Duration
 }
 
 func (t *Tally) add(more Tally) {
-	*t = Tally{t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Bytes + more.Bytes}
+	*t = Tally{t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Bytes + more.Bytes, t.Busy + more.Busy}
 }

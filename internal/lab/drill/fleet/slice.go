@@ -14,6 +14,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/link"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/function"
 )
@@ -28,11 +29,11 @@ type slice struct {
 	jobs     atomic.Pointer[map[ident.Job]*jobLog]
 	loader   function.Loader
 	arriving chan struct{}
-	// cores, if not nil, bounds the machines that compute at one time.
-	cores chan struct{}
+	// throttle, if not nil, bounds the tasks that compute at one time.
+	throttle chan struct{}
 
-	ready, requests, tasks, bytes atomic.Int64
-	problem                       atomic.Pointer[string]
+	ready, requests, tasks, bytes, busy atomic.Int64
+	problem                             atomic.Pointer[string]
 }
 
 // A jobLog gathers one job's records until the next news.
@@ -90,7 +91,7 @@ func newSlice(setup setup) *slice {
 	s := &slice{setup: setup, machines: map[uint32]*machine{}, arriving: make(chan struct{}, setup.Arrivals)}
 	s.jobs.Store(&map[ident.Job]*jobLog{})
 	if setup.Throttle {
-		s.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+		s.throttle = make(chan struct{}, runtime.GOMAXPROCS(0))
 	}
 	return s
 }
@@ -130,7 +131,7 @@ func (s *slice) obey(ctx context.Context, next order, running *sync.WaitGroup) {
 	for _, r := range next.Enroll {
 		m := s.machines[r.Index]
 		if m == nil {
-			m = &machine{slice: s, Machine: r.Machine, conduct: &s.Classes[r.Class]}
+			m = &machine{slice: s, Machine: r.Machine, conduct: &s.Classes[r.Class], link: link.New(r.Link), cores: cores{count: r.Cores, total: &s.busy}}
 			s.machines[r.Index] = m
 		}
 		if r.Invitation != "" {
@@ -151,7 +152,7 @@ func (s *slice) complain(err error) {
 }
 
 func (s *slice) gather(last bool) news {
-	report := news{Last: last, Tally: Tally{s.ready.Load(), s.requests.Load(), s.tasks.Load(), s.bytes.Load()}}
+	report := news{Last: last, Tally: Tally{s.ready.Load(), s.requests.Load(), s.tasks.Load(), s.bytes.Load(), time.Duration(s.busy.Load())}}
 	if problem := s.problem.Load(); problem != nil {
 		report.Problem = *problem
 	}

@@ -23,10 +23,12 @@ func DigestOf(sealed []byte) Digest {
 // A Hand is the keys in one reply to a machine.
 type Hand struct {
 	Machine uint32
-	// Idle is since when the machine had been awake with nothing to do, Asked when it first sent
-	// the request that this reply answers, and Got when it had unwrapped the keys.
+	// Asked is when the machine first sent the request that this reply answers, and Got when it had unwrapped the keys.
+	// Idle lies before Got by the time that it had spent awake, asking for work, with a core free.
 	Idle, Asked, Got int64
-	Keys             []Key
+	// Unread marks a reply that was on its way when the machine vanished or hung up. Its keys count as given.
+	Unread bool
+	Keys   []Key
 }
 
 // A Key opens one task.
@@ -97,7 +99,7 @@ type Record interface {
 // Append appends the record's encoding to dst.
 func (h *Hand) Append(dst []byte) []byte {
 	dst = appendTimes(codec.AppendUint(append(dst, kindHand), h.Machine), h.Idle, h.Asked, h.Got)
-	dst = codec.AppendLen(dst, len(h.Keys))
+	dst = codec.AppendLen(codec.AppendBool(dst, h.Unread), len(h.Keys))
 	for _, key := range h.Keys {
 		if dst = codec.AppendUint(dst, key.Task); key.Task.IsCombine() {
 			dst = codec.AppendList(dst, key.Inputs)
@@ -107,7 +109,7 @@ func (h *Hand) Append(dst []byte) []byte {
 }
 
 func (h *Hand) read(r *codec.Reader) {
-	*h = Hand{Machine: codec.Uint[uint32](r), Idle: readTime(r), Asked: readTime(r), Got: readTime(r), Keys: h.Keys[:0]}
+	*h = Hand{Machine: codec.Uint[uint32](r), Idle: readTime(r), Asked: readTime(r), Got: readTime(r), Unread: r.Bool(), Keys: h.Keys[:0]}
 	for range r.Len(math.MaxInt) {
 		key := Key{Task: codec.Uint[ident.Task](r)}
 		if key.Task.IsCombine() {

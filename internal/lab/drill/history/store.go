@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	fileHeader = "capline drill history 1\n"
+	fileHeader = "capline drill history 2\n"
 	spillAt    = 256 << 10
 )
 
@@ -72,7 +72,7 @@ func (s *Store) Load(job int) (Log, error) {
 	}
 	log, known := bytes.CutPrefix(data, []byte(fileHeader))
 	if !known {
-		return nil, fmt.Errorf("%s is not a drill history of version 1", s.path(job))
+		return nil, fmt.Errorf("%s is not a drill history of version 2", s.path(job))
 	}
 	return log, nil
 }

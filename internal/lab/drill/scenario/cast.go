@@ -1,12 +1,13 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
 
-	"capline/internal/proto/ident"
+	"capline/internal/lab/drill/link"
 	"capline/internal/proto/job"
 )
 
@@ -30,6 +31,8 @@ type Machine struct {
 	Index, Enrollment uint32
 	Class             int
 	Speed             float64
+	Cores             int
+	Link              link.Shape
 	// Dice decides when it lies, fails or goes offline.
 	Dice Dice
 }
@@ -40,19 +43,6 @@ type Job struct {
 	Class int
 	Terms job.Terms
 	Pace  Pace
-	text  Dice
-}
-
-// A Pace says how long each task of a job takes.
-type Pace struct {
-	WorkMs Range
-	Dice   Dice
-}
-
-// Of returns how long the task keeps a machine of speed 1.
-func (p Pace) Of(task ident.Task) time.Duration {
-	dice := p.Dice.Stream(uint64(task))
-	return time.Duration(p.WorkMs.At(dice.Float()) * float64(time.Millisecond))
 }
 
 // The seed's streams. Each has its own, so that a change to one part of a file leaves the other parts' draws alone.
@@ -61,6 +51,7 @@ const (
 	streamJobs
 	streamEvents
 	streamCorpus
+	streamHardware
 )
 
 // Draw makes the file's draws.
@@ -71,8 +62,12 @@ func (f *File) Draw() (*Cast, error) {
 			return nil, err
 		}
 	}
+	slowest := math.Inf(1)
+	for _, machine := range cast.Machines {
+		slowest = min(slowest, machine.Speed)
+	}
 	for class := range f.Jobs {
-		if err := cast.drawJobs(class); err != nil {
+		if err := cast.drawJobs(class, slowest); err != nil {
 			return nil, err
 		}
 	}
@@ -82,7 +77,7 @@ func (f *File) Draw() (*Cast, error) {
 func (f *File) dice(stream, n int) Dice { return Dice(f.Seed).Stream(uint64(stream)).Stream(uint64(n)) }
 
 func (c *Cast) drawOwners(index int) error {
-	class, dice := c.Fleet[index], c.dice(streamFleet, index)
+	class, dice, hardware := c.Fleet[index], c.dice(streamFleet, index), c.dice(streamHardware, index)
 	for n := range class.Owners {
 		count := class.Machines.Count(dice.Float())
 		if len(c.Machines)+count > MaxMachines {
@@ -92,6 +87,7 @@ func (c *Cast) drawOwners(index int) error {
 			c.Machines = append(c.Machines, Machine{
 				Index: uint32(len(c.Machines)), Enrollment: uint32(len(c.Enrollments)), Class: index,
 				Speed: class.Speed.At(dice.Float()), Dice: Dice(dice.Uint64()),
+				Cores: class.Cores.Count(hardware.Float()), Link: class.drawLink(&hardware),
 			})
 		}
 		c.Enrollments = append(c.Enrollments, Enrollment{fmt.Sprintf("%s-%d", class.Name, n), index})
@@ -99,7 +95,12 @@ func (c *Cast) drawOwners(index int) error {
 	return nil
 }
 
-func (c *Cast) drawJobs(index int) error {
+func (o OwnerClass) drawLink(dice *Dice) link.Shape {
+	rate := func(r *Range) float64 { return cmp.Or(r, &Range{}).At(dice.Float()) }
+	return link.Shape{RTT: time.Duration(o.RTTMs.At(dice.Float()) * float64(time.Millisecond)), DownMbit: rate(o.DownMbit), UpMbit: rate(o.UpMbit)}
+}
+
+func (c *Cast) drawJobs(index int, slowest float64) error {
 	class, dice := c.Jobs[index], c.dice(streamJobs, index)
 	if len(c.Work)+class.Count > MaxJobs {
 		return fmt.Errorf("the drill has more than %d jobs", MaxJobs)
@@ -110,11 +111,11 @@ func (c *Cast) drawJobs(index int) error {
 		if err != nil {
 			return err
 		}
-		c.Work = append(c.Work, Job{
-			Name: fmt.Sprintf("%s-%d", class.Name, n), Class: index,
-			Terms: job.Terms{Groups: groups, Cap: capGroups, MergeMargin: class.MergeMargin, Checks: 1, Combine: class.Combine, Weight: class.Weight},
-			Pace:  Pace{class.WorkMs, Dice(dice.Uint64())}, text: Dice(dice.Uint64()),
-		})
+		pace := Pace{WorkMs: class.WorkMs, SlowMs: class.SlowMs, SlowShare: class.SlowShare, MsPerKB: class.WorkMsPerKB, Dice: Dice(dice.Uint64())}
+		pace.Contents = Contents{class.DocsPerGroup, class.DocBytes, Dice(dice.Uint64())}
+		terms := job.Terms{Groups: groups, Cap: capGroups, MergeMargin: class.MergeMargin, Checks: class.Checks, Combine: class.Combine, Weight: class.Weight}
+		terms.Function.Seconds = pace.timeLimit(groups, slowest)
+		c.Work = append(c.Work, Job{fmt.Sprintf("%s-%d", class.Name, n), index, terms, pace})
 	}
 	return nil
 }

@@ -28,6 +28,10 @@ type Cluster struct {
 	Placers int `json:"placers"`
 	// Replicas is how many ledgers hold each shard. Zero means ReplicaCount's default.
 	Replicas int `json:"replicas,omitempty"`
+	// CacheMiB is each placer's setting. Zero leaves it to the placer.
+	CacheMiB int64 `json:"cache_mib,omitempty"`
+	// StoreMs, if set, puts the blobs behind an S3 interface that takes so long to answer.
+	StoreMs *float64 `json:"store_ms,omitempty"`
 }
 
 // ReplicaCount is Replicas, or by default 5 in a cluster of five ledgers and 3 in any other.
@@ -47,6 +51,11 @@ type OwnerClass struct {
 	Owners   int    `json:"owners"`
 	Machines Range  `json:"machines"`
 	Speed    Range  `json:"speed"`
+	Cores    Range  `json:"cores"`
+	RTTMs    Range  `json:"rtt_ms,omitzero"`
+	// DownMbit and UpMbit are nil for no limit.
+	DownMbit *Range `json:"down_mbit,omitempty"`
+	UpMbit   *Range `json:"up_mbit,omitempty"`
 	// JoinAt is nil for a class that enrolls before the start.
 	JoinAt  *Moment `json:"join_at,omitempty"`
 	On      Seconds `json:"on_s,omitempty"`
@@ -65,17 +74,29 @@ type JobClass struct {
 	Groups       Range   `json:"groups"`
 	DocsPerGroup Range   `json:"docs_per_group"`
 	DocBytes     Range   `json:"doc_bytes"`
+	Text         Text    `json:"text,omitempty"`
 	Cap          float64 `json:"cap"`
 	MergeMargin  uint32  `json:"merge_margin,omitempty"`
 	Combine      bool    `json:"combine"`
 	WorkMs       Range   `json:"work_ms"`
+	WorkMsPerKB  float64 `json:"work_ms_per_kb,omitempty"`
+	SlowShare    float64 `json:"slow_share,omitempty"`
+	SlowMs       Range   `json:"slow_ms,omitzero"`
+	Checks       uint32  `json:"checks"`
 	Weight       float64 `json:"weight"`
 	SubmitAt     Moment  `json:"submit_at"`
 	Expect       []State `json:"expect"`
-	// FinishWithin and MaxReadsPerGroup are nil for no limit.
+	// These are nil for no limit.
+	UploadMbit       *float64 `json:"upload_mbit,omitempty"`
 	FinishWithin     *Seconds `json:"finish_within_s,omitempty"`
 	MaxReadsPerGroup *float64 `json:"max_reads_per_group,omitempty"`
 }
+
+// A Text is a kind of contents. The zero value is words from a small vocabulary.
+type Text string
+
+// Mail compresses as real mail does.
+const Mail Text = "mail"
 
 // A State is where a job stands, as its customer sees it.
 type State string
@@ -154,7 +175,7 @@ func Parse(data []byte) (*File, error) {
 
 // NewOwnerClass returns a class with the format's defaults.
 func NewOwnerClass(name string, owners int) OwnerClass {
-	return OwnerClass{Name: name, Owners: owners, Machines: Exactly(1), Speed: Exactly(1)}
+	return OwnerClass{Name: name, Owners: owners, Machines: Exactly(1), Speed: Exactly(1), Cores: Exactly(1)}
 }
 
 // UnmarshalJSON reads the class over its defaults.
@@ -168,7 +189,7 @@ func (c *OwnerClass) UnmarshalJSON(data []byte) error {
 func NewJobClass(name string, groups Range) JobClass {
 	return JobClass{
 		Name: name, Count: 1, Groups: groups, DocsPerGroup: Exactly(5), DocBytes: Range{100, 400},
-		Cap: 0.005, Combine: true, Weight: 1, Expect: []State{Finished},
+		Cap: 0.005, Combine: true, Checks: 1, Weight: 1, Expect: []State{Finished},
 	}
 }
 

@@ -9,6 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"capline/internal/proto/ident"
 )
 
 func mustDraw(t *testing.T, text string) *Cast {
@@ -44,7 +49,7 @@ func TestDefaultsAreThoseOfTheFormat(t *testing.T) {
 	cast := mustDraw(t, "\uFEFF"+`{"fleet": [{"name": "a", "owners": 2}], "jobs": [{"name": "j", "groups": 399}]}`)
 	wantJobs := JobClass{
 		Name: "j", Count: 1, Groups: Exactly(399), DocsPerGroup: Exactly(5), DocBytes: Range{100, 400},
-		Cap: 0.005, Combine: true, Weight: 1, Expect: []State{Finished},
+		Cap: 0.005, Combine: true, Checks: 1, Weight: 1, Expect: []State{Finished},
 	}
 	if cast.Cluster != (Cluster{Ledgers: 3, Placers: 2}) || !reflect.DeepEqual(cast.Jobs[0], wantJobs) {
 		t.Errorf("got %+v", cast.File)
@@ -65,22 +70,28 @@ func TestABadFileIsRefusedWithItsCause(t *testing.T) {
 		`{` + jobs + `} {}`:            "more text",
 		`{` + jobs + `, "deadline":1}`: `unknown field "deadline"`,
 		`{` + fleet + `}`:              "at least one class",
-		`{` + jobs + `, "cluster": {"ledgers": 3, "replicas": 5}}`:        "replicas",
-		`{` + jobs + `, "fleet": [{"name": "a", "owners": 1, "lies":1}]}`: `unknown field "lies"`,
-		`{` + jobs + `, "fleet": [{"name": "a"}]}`:                        "fleet[0]: owners",
-		`{"jobs": [{"name": "j", "groups": 9, "cpa": 1}]}`:                `unknown field "cpa"`,
-		`{"jobs": [{"name": "j"}]}`:                                       "jobs[0]: groups",
-		`{"jobs": [{"name": "j", "groups": [9, 1]}]}`:                     "at most high",
-		`{"jobs": [{"name": "j", "groups": 9, "cap": 1.5}]}`:              "cap",
-		`{"jobs": [{"name": "j", "groups": 9, "submit_at": "soon"}]}`:     "not a moment",
-		`{"jobs": [{"name": "j", "groups": 9, "expect": ["done"]}]}`:      `"done"`,
-		withEvent(`{"at": "1s", "do": "explode"}`):                        `"explode"`,
-		withEvent(`{"at": "1s", "do": "kill", "tgt": "leader"}`):          `unknown field "tgt"`,
-		withEvent(`{"do": "kill", "target": "leader"}`):                   "needs at",
-		withEvent(`{"at": "overrun", "do": "kill", "target": "leader"}`):  "only a merge",
-		withEvent(`{"at": "1s", "do": "wipe", "target": "ledgers"}`):      "all ledgers",
-		withEvent(`{"at": "1s", "do": "rollback", "target": "leader"}`):   "needs age_s",
-		withEvent(`{"at": "1s", "do": "merge", "owners": ["a-0","a-2"]}`): `no enrollment "a-2"`,
+		`{` + jobs + `, "cluster": {"ledgers": 3, "replicas": 5}}`:            "replicas",
+		`{` + jobs + `, "fleet": [{"name": "a", "owners": 1, "lies":1}]}`:     `unknown field "lies"`,
+		`{` + jobs + `, "fleet": [{"name": "a"}]}`:                            "fleet[0]: owners",
+		`{"jobs": [{"name": "j", "groups": 9, "cpa": 1}]}`:                    `unknown field "cpa"`,
+		`{"jobs": [{"name": "j"}]}`:                                           "jobs[0]: groups",
+		`{"jobs": [{"name": "j", "groups": [9, 1]}]}`:                         "at most high",
+		`{"jobs": [{"name": "j", "groups": 9, "cap": 1.5}]}`:                  "cap",
+		`{"jobs": [{"name": "j", "groups": 9, "submit_at": "soon"}]}`:         "not a moment",
+		`{"jobs": [{"name": "j", "groups": 9, "expect": ["done"]}]}`:          `"done"`,
+		`{"jobs": [{"name": "j", "groups": 9, "text": "poems"}]}`:             `"poems"`,
+		`{"jobs": [{"name": "j", "groups": 9, "checks": 0}]}`:                 "checks",
+		`{"jobs": [{"name": "j", "groups": 9, "slow_share": 0.1}]}`:           "needs slow_ms",
+		`{` + jobs + `, "fleet": [{"name": "a", "owners": 1, "cores": 0}]}`:   "cores",
+		`{` + jobs + `, "fleet": [{"name": "a", "owners": 1, "up_mbit": 0}]}`: "up_mbit",
+		`{` + jobs + `, "cluster": {"store_ms": -1}}`:                         "store_ms",
+		withEvent(`{"at": "1s", "do": "explode"}`):                            `"explode"`,
+		withEvent(`{"at": "1s", "do": "kill", "tgt": "leader"}`):              `unknown field "tgt"`,
+		withEvent(`{"do": "kill", "target": "leader"}`):                       "needs at",
+		withEvent(`{"at": "overrun", "do": "kill", "target": "leader"}`):      "only a merge",
+		withEvent(`{"at": "1s", "do": "wipe", "target": "ledgers"}`):          "all ledgers",
+		withEvent(`{"at": "1s", "do": "rollback", "target": "leader"}`):       "needs age_s",
+		withEvent(`{"at": "1s", "do": "merge", "owners": ["a-0","a-2"]}`):     `no enrollment "a-2"`,
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", text, err, want)
@@ -118,16 +129,68 @@ func TestTheIdealTimeKeepsGiantsUnderTheCap(t *testing.T) {
 		`{"name": "capped", "groups": 1000, "work_ms": 1000, "cap": 0.1}`: 19,
 		// The giant may do only half of the open job, since it cannot check its own work.
 		`{"name": "open", "groups": 100, "work_ms": 1000, "cap": 1}, {"name": "capped", "groups": 1000, "work_ms": 1000, "cap": 0.1}`: 20,
-		`{"name": "instant", "groups": 1000}`: 0,
+		`{"name": "instant", "groups": 1000}`:                                                                    0,
+		`{"name": "thrice", "groups": 1000, "work_ms": 1000, "cap": 1, "checks": 2}`:                             20,
+		`{"name": "by-size", "groups": 1000, "doc_bytes": 400, "work_ms": 500, "work_ms_per_kb": 250, "cap": 1}`: 10,
 	} {
 		cast := mustDraw(t, fleet+jobs+"]}")
-		var all []*Job
-		for i := range cast.Work {
-			all = append(all, &cast.Work[i])
-		}
-		if got := cast.IdealSeconds(all); math.Abs(got-want) > 1e-6 {
+		if got, _ := leastSeconds(cast); math.Abs(got-want) > 1e-6 {
 			t.Errorf("%s: got %v, want %v", jobs, got, want)
 		}
+	}
+}
+
+func leastSeconds(cast *Cast) (ideal, floor float64) {
+	var all []*Job
+	for i := range cast.Work {
+		all = append(all, &cast.Work[i])
+	}
+	return cast.LeastSeconds(all)
+}
+
+func TestTheFloorKeepsGiantsUnderTheFirstLimit(t *testing.T) {
+	const fleet = `{"fleet": [{"name": "home", "owners": 100, "cores": 2}, {"name": "giant", "owners": 1, "cores": 32, "speed": 50}],
+		"jobs": [{"name": "j", "groups": 1000, "work_ms": 1000, `
+	for terms, giantsGroups := range map[string]float64{
+		`"cap": 0.2`:                    100,
+		`"cap": 0.2, "merge_margin": 4`: 50,
+		`"cap": 0.05`:                   50, // half of it would take 163 owners
+	} {
+		if _, got := leastSeconds(mustDraw(t, fleet+terms+"}]}")); math.Abs(got-(2000-giantsGroups)/200) > 1e-6 {
+			t.Errorf("%s: got %v", terms, got)
+		}
+	}
+}
+
+func TestOnlyGroupsAreSlowOrPayForTheirBytesAndTheTimeLimitCoversThem(t *testing.T) {
+	cast := mustDraw(t, `{"fleet": [{"name": "a", "owners": 1, "speed": 0.5}], "jobs": [{"name": "j", "groups": 10000,
+		"doc_bytes": 200, "work_ms": 100, "work_ms_per_kb": 10, "slow_share": 0.1, "slow_ms": 300000}]}`)
+	job, took := &cast.Work[0], map[time.Duration]int{}
+	for n := range job.Terms.Groups {
+		took[job.Pace.Of(ident.GroupTask(n))]++
+		took[job.Pace.Of(ident.CombineTask(n))]++
+	}
+	if slow := took[300_010*time.Millisecond]; slow < 900 || slow > 1100 || took[110*time.Millisecond] != 10000-slow || took[100*time.Millisecond] != 10000 {
+		t.Errorf("got %v", took)
+	}
+	if limit := job.Terms.Function.Seconds; limit != 602 {
+		t.Errorf("the time limit is %d s", limit)
+	}
+}
+
+func TestMailCompressesAsRealMailDoes(t *testing.T) {
+	cast := mustDraw(t, `{"jobs": [{"name": "j", "groups": 200, "doc_bytes": 5000, "text": "mail"}]}`)
+	corpus, compressed := cast.Corpus(), 0
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for group := range uint32(200) {
+		compressed += len(encoder.EncodeAll(slices.Concat(corpus.AppendDocs(nil, &cast.Work[0], group)...), nil))
+	}
+	ratio := 200 * 25_000 / float64(compressed)
+	if t.Logf("it shrinks %.2f times", ratio); ratio < 2.5 || ratio > 3 {
+		t.Fail()
 	}
 }
 

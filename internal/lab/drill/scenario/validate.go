@@ -15,11 +15,14 @@ import (
 
 // Limits on a drill file.
 const (
-	MaxMachines = 2_000_000
-	MaxJobs     = 5000
-	maxPlacers  = 192
-	maxSeconds  = 7 * 24 * 3600
-	maxName     = 48
+	MaxMachines         = 2_000_000
+	MaxJobs             = 5000
+	maxPlacers          = 192
+	maxSeconds          = 7 * 24 * 3600
+	maxName             = 48
+	maxCores            = 1024
+	maxDelayMs          = 60_000
+	leastMbit, mostMbit = 0.001, 1e6
 )
 
 // complaints gathers everything that is wrong with a file, so that one run names it all.
@@ -54,6 +57,10 @@ func (f *File) Validate() error {
 	c.between("cluster.placers", Exactly(float64(f.Cluster.Placers)), 1, maxPlacers)
 	replicas := f.Cluster.ReplicaCount()
 	c.unless(replicas == 3 || replicas == 5 && f.Cluster.Ledgers >= 5, "cluster.replicas must be 3 or 5, and at most the ledgers")
+	c.between("cluster.cache_mib", Exactly(float64(f.Cluster.CacheMiB)), 0, 1<<30)
+	if f.Cluster.StoreMs != nil {
+		c.between("cluster.store_ms", Exactly(*f.Cluster.StoreMs), 0, maxDelayMs)
+	}
 	c.between("deadline_s", Exactly(float64(f.Deadline)), 0.001, maxSeconds)
 	c.unless(len(f.Jobs) > 0, "jobs needs at least one class")
 
@@ -84,6 +91,14 @@ func (o OwnerClass) validate(c *complaints) {
 	c.between("owners", Exactly(float64(o.Owners)), 1, MaxMachines)
 	c.between("machines", o.Machines, 1, MaxMachines)
 	c.between("speed", o.Speed, 0.000001, 1e6)
+	c.between("cores", o.Cores, 1, maxCores)
+	c.between("rtt_ms", o.RTTMs, 0, maxDelayMs)
+	if o.DownMbit != nil {
+		c.between("down_mbit", *o.DownMbit, leastMbit, mostMbit)
+	}
+	if o.UpMbit != nil {
+		c.between("up_mbit", *o.UpMbit, leastMbit, mostMbit)
+	}
 	c.unless(o.JoinAt == nil || o.JoinAt.Kind != AtOverrun, `only a merge can be at "overrun"`)
 	c.between("on_s and off_s", Range{float64(min(o.On, o.Off)), float64(max(o.On, o.Off))}, 0, maxSeconds)
 	c.unless((o.On > 0) == (o.Off > 0), "on_s and off_s go together")
@@ -99,6 +114,15 @@ func (j JobClass) validate(c *complaints) {
 	c.between("docs_per_group", j.DocsPerGroup, 1, spec.MaxGroupDocs)
 	c.between("doc_bytes", j.DocBytes, 0, spec.MaxGroupBytes)
 	c.between("work_ms", j.WorkMs, 0, 1000*maxSeconds)
+	c.between("work_ms_per_kb", Exactly(j.WorkMsPerKB), 0, 1e6)
+	c.between("slow_share", Exactly(j.SlowShare), 0, 1)
+	c.between("slow_ms", j.SlowMs, 0, 1000*maxSeconds)
+	c.unless(j.SlowShare == 0 || j.SlowMs.High > 0, "slow_share needs slow_ms")
+	c.between("checks", Exactly(float64(j.Checks)), 1, job.MaxChecks)
+	c.unless(j.Text == "" || j.Text == Mail, `text is %q, but can only be "mail"`, j.Text)
+	if j.UploadMbit != nil {
+		c.between("upload_mbit", Exactly(*j.UploadMbit), leastMbit, mostMbit)
+	}
 	c.between("weight", Exactly(j.Weight), 1.0/job.MaxWeight, job.MaxWeight)
 	c.unless(j.Cap > 0 && j.Cap <= 1, "cap must be above 0 and at most 1")
 	c.unless(j.SubmitAt.Kind != AtOverrun, `only a merge can be at "overrun"`)
@@ -133,7 +157,7 @@ func (e Event) validate(c *complaints) {
 	c.unless(e.Age == nil || *e.Age >= 0 && *e.Age <= maxSeconds, "age_s must be from 0 to %d", maxSeconds)
 	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers}, e.Target),
 		"target is %q, but must be leader, follower, ledgers, placer or placers", e.Target)
-	c.unless(e.Target != AllLedgers || e.Do != Wipe && e.Do != Rollback, "%s cannot hit all ledgers: no current disk would be left", e.Do)
+	c.unless(e.Target != AllLedgers || e.Do != Wipe, "wipe cannot hit all ledgers: no disk would be left")
 }
 
 // enrollmentNamed returns the place of NAME-n among all the fleet's enrollments.

@@ -4,8 +4,11 @@ package stage
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
+	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +19,10 @@ import (
 	"capline/internal/lab/drill/faults"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/s3front"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 const (
@@ -49,7 +54,8 @@ type Options struct {
 
 // A Stage is a cluster and a fleet.
 type Stage struct {
-	// Cluster is nil when attached to another, and Network is nil unless the drill isolates servers.
+	// Cluster is nil when attached to another. Network is nil unless the drill isolates servers, and Store unless it has store_ms.
+	Store    *s3front.Store
 	Cluster  *localcluster.Cluster
 	Network  *faults.Network
 	Fleet    *fleet.Fleet
@@ -75,6 +81,9 @@ func Fits(cast *scenario.Cast, options Options) error {
 		if err := faults.Supported(event); err != nil {
 			return err
 		}
+	}
+	if cast.Cluster.StoreMs != nil && options.Blobs != "" {
+		return errors.New("store_ms gives the drill a blob store of its own: take it out, or leave out --blobs")
 	}
 	if options.Listen != "" {
 		return nil
@@ -118,17 +127,19 @@ func (s *Stage) startCluster(ctx context.Context) (token string, err error) {
 	shape := s.cast.Cluster
 	options := localcluster.Options{
 		Binary: s.options.Binary, Dir: s.options.Dir, Blobs: s.options.Blobs,
-		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(),
+		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(), CacheMiB: shape.CacheMiB, Env: s.serverEnv,
+	}
+	if shape.StoreMs != nil {
+		s.Store, err = s3front.Start(s3front.Options{
+			Dir: filepath.Join(s.options.Dir, "blobs"), Delay: scenario.Seconds(*shape.StoreMs / 1000).Duration(), Counted: isInput,
+		})
+		if err != nil {
+			return "", err
+		}
+		options.Blobs = s.Store.URL()
 	}
 	if slices.ContainsFunc(s.cast.Events, func(e scenario.Event) bool { return e.Do == scenario.Isolate }) {
 		s.Network = faults.NewNetwork()
-		options.Env = func(name string) []string {
-			proxy, err := s.Network.Proxy(name)
-			if err != nil {
-				s.options.Failed(fmt.Errorf("opening a relay for %s: %w", name, err))
-			}
-			return []string{"ALL_PROXY=" + proxy, "all_proxy=" + proxy, "NO_PROXY=", "no_proxy="}
-		}
 	}
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
@@ -137,6 +148,25 @@ func (s *Stage) startCluster(ctx context.Context) (token string, err error) {
 	s.Cluster = cluster
 	go s.watchServers()
 	return cluster.OperatorToken, nil
+}
+
+// isInput reports whether a blob is under some job's prefix, where all that customers upload goes.
+func isInput(key string) bool { return strings.HasPrefix(key, uploads) }
+
+var uploads = path.Dir(pack.Prefix(ident.Job{})) + "/"
+
+func (s *Stage) serverEnv(name string) (env []string) {
+	if s.Store != nil {
+		env = append(env, s3front.Env...)
+	}
+	if s.Network != nil {
+		proxy, err := s.Network.Proxy(name)
+		if err != nil {
+			s.options.Failed(fmt.Errorf("opening a relay for %s: %w", name, err))
+		}
+		env = append(env, "ALL_PROXY="+proxy, "all_proxy="+proxy, "NO_PROXY=", "no_proxy=")
+	}
+	return env
 }
 
 func (s *Stage) watchServers() {
@@ -243,5 +273,8 @@ func (s *Stage) Close() {
 	}
 	if s.Network != nil {
 		s.Network.Close()
+	}
+	if s.Store != nil {
+		s.Store.Close()
 	}
 }

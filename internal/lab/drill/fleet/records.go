@@ -15,7 +15,19 @@ type sentReport struct {
 	history.Report
 }
 
-func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Grant) {
+func (s *spell) recordRead(asked time.Time, id ident.Job, grants []exchange.Grant) {
+	if s.ctx.Err() != nil {
+		s.recordUnread(asked, id, grants)
+		return
+	}
+	s.recordHand(asked, id, grants, s.cores.waited(asked), false)
+}
+
+func (m *machine) recordUnread(asked time.Time, id ident.Job, grants []exchange.Grant) {
+	m.recordHand(asked, id, grants, 0, true)
+}
+
+func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Grant, waited time.Duration, unread bool) {
 	m.slice.tasks.Add(int64(len(grants)))
 	job := m.slice.job(id)
 	if job == nil {
@@ -24,7 +36,7 @@ func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Gr
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	got := m.slice.now()
-	m.hand = history.Hand{Machine: m.Index, Idle: min(m.idle.Load(), got), Asked: m.slice.stamp(asked), Got: got, Keys: m.hand.Keys[:0]}
+	m.hand = history.Hand{Machine: m.Index, Idle: got - int64(waited), Asked: m.slice.stamp(asked), Got: got, Unread: unread, Keys: m.hand.Keys[:0]}
 	for _, grant := range grants {
 		key := history.Key{Task: grant.Task, Inputs: make([]uint32, len(grant.Inputs))}
 		for i, input := range grant.Inputs {

@@ -1,0 +1,72 @@
+package scenario
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+)
+
+// Contents say which documents each group of a job has.
+type Contents struct {
+	DocsPerGroup, DocBytes Range
+	Dice                   Dice
+}
+
+// documents yields the length of each of a group's documents, with a random number that picks its text.
+func (c Contents) documents(group uint32) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		dice := c.Dice.Stream(uint64(group))
+		for range c.DocsPerGroup.Count(dice.Float()) {
+			pick := dice.Uint64()
+			if !yield(c.DocBytes.Count(dice.Float()), pick) {
+				return
+			}
+		}
+	}
+}
+
+// Bytes is the size of a group's documents.
+func (c Contents) Bytes(group uint32) (sum int) {
+	for length := range c.documents(group) {
+		sum += length
+	}
+	return sum
+}
+
+// A Pace says how long each task of a job takes.
+type Pace struct {
+	WorkMs, SlowMs     Range
+	SlowShare, MsPerKB float64
+	Contents           Contents
+	Dice               Dice
+}
+
+// Of returns how long the task keeps a core of speed 1.
+func (p *Pace) Of(task ident.Task) time.Duration {
+	dice := p.Dice.Stream(uint64(task))
+	ms := p.WorkMs.At(dice.Float())
+	if !task.IsCombine() {
+		if dice.Chance(p.SlowShare) {
+			ms = p.SlowMs.At(dice.Float())
+		}
+		if p.MsPerKB > 0 {
+			ms += p.MsPerKB * float64(p.Contents.Bytes(task.Index())) / 1000
+		}
+	}
+	return time.Duration(ms * float64(time.Millisecond))
+}
+
+// timeLimit is the default, unless a task could take longer than that at the given speed.
+func (p *Pace) timeLimit(groups uint32, speed float64) uint32 {
+	longest := p.WorkMs.High / 1000
+	if p.SlowShare > 0 || p.MsPerKB > 0 {
+		for group := range groups {
+			longest = max(longest, p.Of(ident.GroupTask(group)).Seconds())
+		}
+	}
+	const forTheFunction = 1
+	return uint32(min(max(math.Ceil(longest/speed)+forTheFunction, spec.DefaultSeconds), spec.MaxSeconds))
+}
