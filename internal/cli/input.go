@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,7 +18,7 @@ import (
 	"capline/internal/worker/function"
 )
 
-const inputHelp = `PATH is a folder of documents, a JSON Lines file, or a load file (CSV, TSV, pipe-separated or Concordance DAT)
+const inputHelp = `PATH is a folder of documents or of shards, a JSON Lines file, or a load file (CSV, TSV, pipe-separated or Concordance DAT)
 with an ID and either the text or a path to it. Rows of one family stay in one group.`
 
 // inputFlags say how to read a customer's documents.
@@ -24,13 +26,18 @@ type inputFlags struct{ options intake.Options }
 
 func (f *inputFlags) addTo(cmd *cobra.Command) {
 	flags, o := cmd.Flags(), &f.options
-	flags.IntVar(&o.DocsPerGroup, "docs-per-group", intake.DefaultDocsPerGroup, "documents in a group, the unit that the cap counts (also --group-size)")
+	flags.IntVar(&o.DocsPerGroup, "docs-per-group", intake.DefaultDocsPerGroup, "most documents without a family in a group, the unit that the cap counts (also --group-size)")
 	flags.StringVar(&o.IDColumn, "id-column", "", "`name` of the column or JSON key with the document's ID")
 	flags.StringVar(&o.TextColumn, "text-column", "", "`name` of the column or JSON key with the text")
 	flags.StringVar(&o.PathColumn, "path-column", "", "`name` of the column or JSON key with a path to the text")
 	flags.StringVar(&o.FamilyColumn, "family-column", "", "`name` of the column or JSON key with the family")
 	flags.BoolVar(&o.NoFamilies, "no-families", false, "ignore any family column")
-	flags.StringVar(&o.Encoding, "encoding", "", "`encoding` of a load file with no byte-order mark, such as windows-1252, or raw (default utf-8)")
+	flags.StringVar(&o.Encoding, "encoding", "", "`encoding` of a load file or a folder's files, such as windows-1252, or raw to convert nothing (default: by byte-order mark, or utf-8)")
+	flags.BoolVar(&o.NoHeader, "no-header", false, "the load file has no header: give its columns by number, as in --id-column 1 --text-column 2")
+	flags.StringVar(&o.Separator, "separator", "", "`character` between a load file's fields, such as tab or \\x14 (default: as its header shows)")
+	flags.StringVar(&o.Quote, "quote", "", "`character` around a load file's fields, or none (default: as the file shows)")
+	flags.StringVar(&o.NewlineMark, "newline-mark", "", "`character` that stands for a line break in a load file's text, or none (default: ® in a DAT file)")
+	flags.BoolVar(&o.WholeFiles, "whole-files", false, "take every file in a folder as one document, even a mailbox, an archive or JSON Lines")
 	flags.StringVar(&o.Root, "root", "", "a further `folder` that the input's paths and links may lead into")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		if name == "group-size" {
@@ -53,10 +60,36 @@ func (a *app) scan(ctx context.Context, path string, flags inputFlags) (*intake.
 		return nil, exitError{exitUsage, err}
 	}
 	a.notef("Read %s (%s) in %s.", words.Count(in.Documents, "document"), humanize.Bytes(uint64(in.Bytes)), words.Count(in.Groups, "group"))
+	if in.Shards > 0 {
+		a.notef("The folder has %s of JSON Lines, and %s taken as one document each.", words.Count(in.Shards, "shard"), words.Count(in.Files, "other file"))
+	}
+	if len(in.Columns.ID) > 0 {
+		a.notef("Columns: %s.", columnsText(in.Columns))
+	}
+	if in.Empty > 0 {
+		a.notef("Empty: %s, whose label will say nothing.", words.Count(in.Empty, "document"))
+	}
 	if in.Skipped > 0 {
 		a.notef("Left out %s.", words.Count(in.Skipped, "hidden or system file"))
 	}
 	return in, nil
+}
+
+// columnsText writes `ID from "DocID", text from "Body", no families`.
+func columnsText(c intake.Columns) string {
+	var parts []string
+	add := func(role string, names []string) {
+		if len(names) > 0 {
+			parts = append(parts, fmt.Sprintf(`%s from "%s"`, role, strings.Join(names, `" or "`)))
+		}
+	}
+	add("ID", c.ID)
+	add("text", c.Text)
+	add("path of the text", c.Path)
+	if add("family", c.Family); len(c.Family) == 0 {
+		parts = append(parts, "no families (--family-column names their column)")
+	}
+	return strings.Join(parts, ", ")
 }
 
 // functionFlags choose the function that a job runs.

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,24 +12,47 @@ import (
 	"strings"
 )
 
-// openFolder lists the folder's files, each ending in a zero byte. A file's ID
-// is its path within the folder.
-func (s *source) openFolder(ctx context.Context) error {
-	s.newParser = func() parser { return listingParser{} }
-	return s.useScratch(func(w io.Writer) error { return s.list(ctx, w, "") })
+// openFolder lists the folder's files, each ending in a zero byte, and then copies the lines of its shards.
+// A listed file's ID is its path within the folder.
+func (s *source) openFolder(ctx context.Context) (err error) {
+	s.newParser = func() parser { return folderParser{s, &jsonParser{options: s.options}} }
+	if s.documentCharset, err = encodingOf(nil, s.options.Encoding); err != nil {
+		return err
+	}
+	return s.useScratch(func(w io.Writer) error {
+		if err := s.list(ctx, w, ""); err != nil {
+			return err
+		}
+		offset := s.listingEnd
+		for i := range s.shards {
+			s.shards[i].start = offset
+			err := s.readShard(s.shards[i].name, func(text io.Reader) error {
+				n, err := io.Copy(w, io.MultiReader(text, strings.NewReader("\n")))
+				offset += n
+				return cmp.Or(err, ctx.Err())
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
-	entries, err := s.readFolder(ctx, filepath.Join(s.path, prefix))
-	if err != nil {
+	entries, skipped, err := readFolder(ctx, filepath.Join(s.path, prefix))
+	if s.skipped += skipped; err != nil {
 		return err
 	}
 	slices.SortFunc(entries.starts, func(a, b int) int { return bytes.Compare(entries.name(a), entries.name(b)) })
 	for _, start := range entries.starts {
 		if path := prefix + string(entries.name(start)); strings.HasSuffix(path, "/") {
 			err = s.list(ctx, w, path)
+		} else if s.isShard(path) {
+			s.shards = append(s.shards, shard{name: path})
 		} else {
 			_, err = io.WriteString(w, path+"\x00")
+			s.listingEnd += int64(len(path)) + 1
 		}
 		if err != nil {
 			return err
@@ -48,23 +72,23 @@ func (e *folderEntries) name(start int) []byte {
 	return e.names[start : start+bytes.IndexByte(e.names[start:], 0)]
 }
 
-func (s *source) readFolder(ctx context.Context, path string) (entries folderEntries, err error) {
+func readFolder(ctx context.Context, path string) (entries folderEntries, skipped int, err error) {
 	folder, err := os.Open(path)
 	if err != nil {
-		return entries, err
+		return entries, skipped, err
 	}
 	defer func() { err = errors.Join(err, folder.Close()) }()
 	for ctx.Err() == nil {
 		batch, err := folder.ReadDir(1024)
 		if err == io.EOF {
-			return entries, nil
+			return entries, skipped, nil
 		}
 		if err != nil {
-			return entries, err
+			return entries, skipped, err
 		}
 		for _, entry := range batch {
 			if isSystemFile(entry.Name()) {
-				s.skipped++
+				skipped++
 				continue
 			}
 			entries.starts = append(entries.starts, len(entries.names))
@@ -74,18 +98,24 @@ func (s *source) readFolder(ctx context.Context, path string) (entries folderEnt
 			entries.names = append(entries.names, 0)
 		}
 	}
-	return entries, ctx.Err()
+	return entries, skipped, ctx.Err()
 }
 
 // isSystemFile matches what file managers and tools leave among documents.
 func isSystemFile(name string) bool {
-	return name[0] == '.' || name == "__MACOSX" || strings.EqualFold(name, "Thumbs.db") || strings.EqualFold(name, "desktop.ini")
+	return name[0] == '.' || name == "__MACOSX" || name == "_SUCCESS" || strings.EqualFold(name, "Thumbs.db") || strings.EqualFold(name, "desktop.ini")
 }
 
-type listingParser struct{}
+type folderParser struct {
+	source *source
+	shards parser
+}
 
-func (listingParser) next(lines *lineReader) (record, error) {
+func (p folderParser) next(lines *lineReader) (record, error) {
 	offset := lines.offset
-	path, err := lines.until(0)
-	return record{offset: offset, id: path, path: path}, err
+	if offset < p.source.listingEnd {
+		path, err := lines.until(0)
+		return record{offset: offset, id: path, path: path, isListed: true}, err
+	}
+	return p.shards.next(lines)
 }

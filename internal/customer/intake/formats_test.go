@@ -131,12 +131,12 @@ func expectError(t *testing.T, path string, options Options, wants ...string) {
 func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 	crowd := "id,family,text\n"
 	for i := range spec.MaxGroupDocs + 1 {
-		crowd += fmt.Sprintf("%d,f,\n", i)
+		crowd += fmt.Sprintf("%d,f,x\n", i)
 	}
 	for _, test := range []struct{ content, want string }{
 		{"", "holds no documents"},
 		{"id,text\n", "holds no documents"},
-		{"Title\nid,text\na,\"two\nlines\"\n\nb,x\na,y\n", `line 7: duplicate ID "a", first used on line 3`},
+		{"Title\nid,text\na,\"two\nlines\"\n\nb,x\na,y\n", `line 7: duplicate ID "a", first used in`},
 		{"id,path\na,load\nb,gone.txt\n", "line 3: missing file `gone.txt`"},
 		{"id,path\na,.\n", "not an ordinary file"},
 		{"id,text,textpath\na,x,load\n", "line 2: the row has both"},
@@ -149,14 +149,14 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		{"Title\nname;text\na;x\n", `no ID column (name one with --id-column) among ["name" "text"]`},
 		{"id,words\na,x\n", "--text-column or --path-column"},
 		{"id,text,Text\na,x,y\n", "two columns are named"},
-		{"id,parent,text\na,b,\nb,c,\nc,b,\n", "parents form a loop"},
+		{"id,parent,text\na,b,x\nb,c,\nc,b,\n", "parents form a loop"},
 		{crowd, "line 2: the family that starts here has 2049 documents"},
 		{"id,text\n" + strings.Repeat("a,x\n", 50), "stopped after 10 problems"},
 		{"id,text\ra,x\r", "bare carriage return"},
 		{"i\x00d\x00", "--encoding utf-16le"},
 		{"PK\x03\x04", "save it as CSV"},
 		{`[{"id": "a"}]`, "one JSON array"},
-		{"{\"id\": 1, \"text\": \"\"}\n{\"id\": \"1\", \"text\": \"\"}", `line 2: duplicate ID "1"`},
+		{"{\"id\": 1, \"text\": \"x\"}\n{\"id\": \"1\", \"text\": \"\"}", `line 2: duplicate ID "1"`},
 		{"{\"id\": 1, \"text\": \"\"}\n{\"id\": 2", "line 2: the line is not one whole JSON object"},
 		{`{"id": 1, "text": ["a"]}`, `"text" must be a string`},
 		{"{\"id\": 1, \"text\": \"\xe9\"}", "line 1: the line is not UTF-8"},

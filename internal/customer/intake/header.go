@@ -5,33 +5,70 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 )
 
-// The usual names of each column, in order of preference, as plainName spells them.
+// A vocabulary is what exports call one kind of column, as plainName spells it.
+type vocabulary struct {
+	// usual are whole names, in order of preference.
+	usual []string
+	// Any other name fits if it is made of words alone and has the marks. Vendors join the same few words in any order.
+	words, marks *regexp.Regexp
+}
+
+func madeOf(words string) *regexp.Regexp {
+	return regexp.MustCompile("^(" + strings.Join(strings.Fields(words), "|") + ")+$")
+}
+
+func (v vocabulary) spells(name string) bool {
+	return v.words != nil && !slices.Contains(v.usual, name) && v.words.MatchString(name) && v.marks.MatchString(name)
+}
+
+const numberWords = "prod production bates control ctrl doc document item id identifier guid uuid key number num no beg begin beginning start starting first "
+
 var (
-	idNames = strings.Fields(`id docid documentid controlnumber controlno controlid docno docnumber documentnumber
-		begdoc begindoc begdocno begbates batesbeg batesbegin beginbates batesstart startbates prodbeg prodbegbates
-		begno batesnumber bates identifier`)
-	textNames = strings.Fields(`text extractedtext fulltext doctext documenttext ocrtext body content contents`)
-	pathNames = strings.Fields(`textpath textlink textfile textfilepath extractedtextpath fulltextpath ocrpath txtpath`)
+	idNames = vocabulary{
+		strings.Fields(`id docid documentid controlnumber controlno controlid docno docnumber documentnumber
+			begdoc begindoc begdocno begbates batesbeg batesbegin beginbates batesstart startbates prodbeg prodbegbates
+			begno batesnumber bates identifier`),
+		madeOf(numberWords), regexp.MustCompile(`bates|(control|ctrl|doc|prod).*(id|num|no|beg|start)|(beg|start).*(control|doc|prod)`),
+	}
+	textNames = vocabulary{usual: strings.Fields(`text extractedtext fulltext doctext documenttext ocrtext body content contents`)}
+	pathNames = vocabulary{
+		strings.Fields(`textpath textlink textfile textfilepath extractedtextpath fulltextpath ocrpath txtpath`),
+		madeOf("extracted full ocr doc document prod production text txt file path link location loc name relative rel to"),
+		regexp.MustCompile(`(text|txt|ocr).*(path|link|file|loc)|(path|link|loc).*(text|txt|ocr)`),
+	}
 	// Beside a text column, these names more likely tell where the original was.
-	loosePathNames = strings.Fields(`path filepath file filename`)
-	familyNames    = strings.Fields(`family familyid familygroup familygroupid familynumber groupidentifier groupid
-		begattach beginattach attachbeg attachbegin begattachment begfamily prodbegattach attachrange
-		parentid parentdocid parentdocumentid parentbates parent`)
+	loosePathNames = vocabulary{usual: strings.Fields(`path filepath file filename`)}
+	familyNames    = vocabulary{
+		strings.Fields(`family familyid familygroup familygroupid familynumber groupidentifier groupid
+			begattach beginattach attachbeg attachbegin begattachment begfamily prodbegattach attachrange
+			parentid parentdocid parentdocumentid parentbates parent`),
+		madeOf(numberWords + "family fam parent attachments attachment attach att group range top root ultimate email message msg"),
+		regexp.MustCompile(`fam|parent|att.*(beg|start|range|group)|(beg|start|group).*att`),
+	}
 )
 
-// absent is the position of a column that a header lacks.
-const absent = -1
+// The roles of a column.
+const (
+	idRole = iota
+	textRole
+	pathRole
+	familyRole
+	roles
+)
 
-// header says which field of a row is which.
+// header says which fields of a row may play each role. Of several, a row uses the first that it fills,
+// because exports keep the columns that they leave blank.
 type header struct {
-	id, text, path, family int
-	// familyIsParent is set if the family column names each document's own parent.
-	familyIsParent bool
+	names   []string
+	columns [roles][]int
+	// namesParent tells for each column whether it names a document's own parent.
+	namesParent []bool
 }
 
 // plainName drops case, spaces and punctuation: "Doc ID" and "doc_id" are alike.
@@ -47,82 +84,103 @@ func plainName(name string) string {
 // readHeader finds the columns among names. It fails if the ID or the content
 // is not there, or if a column that it needs is there twice.
 func readHeader(names []string, options Options) (header, error) {
+	h := header{names: names, namesParent: make([]bool, len(names))}
 	plain := make([]string, len(names))
 	for i, name := range names {
 		plain[i] = plainName(name)
+		h.namesParent[i] = strings.Contains(plain[i], "parent")
 	}
 	var twice error
-	find := func(chosen string, usual []string) int {
+	find := func(chosen string, v vocabulary) (found []int) {
 		if chosen != "" {
 			if i := slices.Index(names, chosen); i >= 0 && !slices.Contains(names[i+1:], chosen) {
-				return i
+				return []int{i}
 			}
-			usual = []string{cmp.Or(plainName(chosen), chosen)}
+			v = vocabulary{usual: []string{cmp.Or(plainName(chosen), chosen)}}
 		}
-		for _, name := range usual {
+		for _, name := range v.usual {
 			if i := slices.Index(plain, name); i >= 0 {
-				if slices.Contains(plain[i+1:], name) {
+				if len(found) == 0 && slices.Contains(plain[i+1:], name) {
 					twice = fmt.Errorf("two columns are named %q: rename one", names[i])
 				}
-				return i
+				found = append(found, i)
 			}
 		}
-		return absent
+		for i, name := range plain {
+			if v.spells(name) {
+				found = append(found, i)
+			}
+		}
+		return found
 	}
-	h := header{id: find(options.IDColumn, idNames), text: absent, path: absent, family: absent}
+	h.columns[idRole] = find(options.IDColumn, idNames)
 	if options.TextColumn != "" || options.PathColumn == "" {
-		h.text = find(options.TextColumn, textNames)
+		h.columns[textRole] = find(options.TextColumn, textNames)
 	}
 	if options.PathColumn != "" || options.TextColumn == "" {
-		h.path = find(options.PathColumn, pathNames)
+		h.columns[pathRole] = find(options.PathColumn, pathNames)
 	}
-	if h.text == absent && h.path == absent && options.TextColumn+options.PathColumn == "" {
-		h.path = find("", loosePathNames)
+	if !h.has(textRole) && !h.has(pathRole) && options.TextColumn+options.PathColumn == "" {
+		h.columns[pathRole] = find("", loosePathNames)
 	}
 	if !options.NoFamilies {
-		h.family = find(options.FamilyColumn, familyNames)
-		h.familyIsParent = h.family != absent && strings.Contains(plain[h.family], "parent")
+		h.columns[familyRole] = find(options.FamilyColumn, familyNames)
 	}
-	return h, cmp.Or(h.checkComplete(names, options), twice)
+	return h, cmp.Or(h.checkComplete(options), twice)
 }
 
-func (h header) checkComplete(names []string, options Options) error {
+func (h *header) has(role int) bool { return len(h.columns[role]) > 0 }
+
+func (h *header) checkComplete(options Options) error {
 	var lack string
 	switch {
-	case h.id == absent && options.IDColumn != "":
+	case !h.has(idRole) && options.IDColumn != "":
 		lack = fmt.Sprintf("column %q for --id-column", options.IDColumn)
-	case h.id == absent:
+	case !h.has(idRole):
 		lack = "ID column (name one with --id-column)"
-	case h.text == absent && options.TextColumn != "":
+	case !h.has(textRole) && options.TextColumn != "":
 		lack = fmt.Sprintf("column %q for --text-column", options.TextColumn)
-	case h.path == absent && options.PathColumn != "":
+	case !h.has(pathRole) && options.PathColumn != "":
 		lack = fmt.Sprintf("column %q for --path-column", options.PathColumn)
-	case h.text == absent && h.path == absent:
+	case !h.has(textRole) && !h.has(pathRole):
 		lack = "column of text or of paths (name one with --text-column or --path-column)"
 	default:
 		return nil
 	}
-	return fmt.Errorf("found no %s among %.40q", lack, names[:min(len(names), 30)])
+	return fmt.Errorf("found no %s among %.40q", lack, h.names[:min(len(h.names), 30)])
 }
 
 // record picks a row's fields. Those past the row's end are empty.
-func (h header) record(fields [][]byte) record {
-	field := func(i int) []byte {
-		if i == absent || i >= len(fields) {
-			return nil
+func (h *header) record(fields [][]byte) (r record) {
+	pick := func(role int, isBlank func([]byte) bool) (value []byte) {
+		for _, i := range h.columns[role] {
+			if i < len(fields) && !isBlank(fields[i]) {
+				r.columns[role] = h.names[i]
+				r.familyIsParent = role == familyRole && h.namesParent[i]
+				return fields[i]
+			}
 		}
-		return fields[i]
+		return nil
 	}
-	r := record{
-		id:              bytes.TrimSpace(field(h.id)),
-		family:          bytes.TrimSpace(field(h.family)),
-		text:            field(h.text),
-		path:            bytes.TrimSpace(field(h.path)),
-		hasFamilyColumn: h.family != absent,
-		familyIsParent:  h.familyIsParent,
+	r.id = bytes.TrimSpace(pick(idRole, isBlank))
+	r.path = bytes.TrimSpace(pick(pathRole, isBlank))
+	if r.text = pick(textRole, isBlank); r.text == nil && r.path == nil && h.has(textRole) && h.columns[textRole][0] < len(fields) {
+		r.text = fields[h.columns[textRole][0]]
 	}
+	r.family = bytes.TrimSpace(pick(familyRole, isPlaceholder))
+	r.hasFamilyColumn = h.has(familyRole)
 	if len(r.path) > 0 && len(r.text) > 0 {
 		r.problem = errors.New("the row has both text and a path: choose with --text-column or --path-column")
 	}
 	return r
+}
+
+func isBlank(cell []byte) bool { return len(bytes.TrimSpace(cell)) == 0 }
+
+// placeholders are how exports spell an empty cell.
+var placeholders = bytes.Split([]byte(`,-,n/a,#n/a,na,<na>,nan,none,null,(null),\N`), []byte(","))
+
+func isPlaceholder(cell []byte) bool {
+	cell = bytes.TrimSpace(cell)
+	return slices.ContainsFunc(placeholders, func(p []byte) bool { return bytes.EqualFold(cell, p) })
 }

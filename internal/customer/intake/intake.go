@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"slices"
 
 	"capline/internal/proto/spec"
 )
@@ -27,7 +28,7 @@ const (
 	// MaxIDBytes is the length of the longest document ID.
 	MaxIDBytes = 1024
 
-	// RawEncoding is the Options.Encoding that takes a load file's text byte for byte.
+	// RawEncoding is the Options.Encoding that takes all text byte for byte.
 	RawEncoding = "raw"
 
 	manyDocuments = 1_000_000
@@ -46,9 +47,19 @@ type Options struct {
 	IDColumn, TextColumn, PathColumn, FamilyColumn string
 	// NoFamilies ignores any family column (--no-families).
 	NoFamilies bool
-	// Encoding, such as "windows-1252", is that of a load file with no
+	// Encoding, such as "windows-1252", is that of a load file, or of a folder's files, with no
 	// byte-order mark (--encoding). The default is UTF-8. See also RawEncoding.
 	Encoding string
+	// NoHeader takes a load file's first row as a document. Its columns are then named by their numbers, from 1 (--no-header).
+	NoHeader bool
+	// Separator, Quote and NewlineMark are a load file's delimiters, where they are not the usual ones (--separator, and so on).
+	Separator, Quote, NewlineMark string
+	// WholeFiles takes every file in a folder as one document, even one that holds many (--whole-files).
+	WholeFiles bool
+	// MaxGroupDocs, if set, lowers spec.MaxGroupDocs, for a function with large results.
+	MaxGroupDocs int
+	// SplitOversized splits a family that no group can hold, which is otherwise an error.
+	SplitOversized bool
 	// Root is a folder, besides the input's own, that paths may start from and
 	// that paths and links may lead into (--root).
 	Root string
@@ -75,13 +86,39 @@ type Input struct {
 	Bytes int64
 	// Skipped counts the hidden and system files passed over in a folder.
 	Skipped int
+	// Empty counts the documents that have nothing but white space.
+	Empty int
+	// Files counts a folder's files that are one document each, and Shards those that are JSON Lines.
+	Files, Shards int
+	Columns       Columns
 	// Fingerprint covers every ID, every document's bytes and the grouping, and
 	// nothing else: a moved or re-saved input keeps it.
 	Fingerprint [32]byte
 
-	source *source
-	places column[place]
-	layout layout
+	source  *source
+	places  column[place]
+	digests column[Digest]
+	// contents covers every ID and every document's bytes, in order.
+	contents         [32]byte
+	families, layout layout
+	maxGroupDocs     int
+}
+
+// Columns names the columns, or JSON keys, that gave any document its ID, text, path or family.
+type Columns struct {
+	ID     []string `json:"id,omitempty"`
+	Text   []string `json:"text,omitempty"`
+	Path   []string `json:"path,omitempty"`
+	Family []string `json:"family,omitempty"`
+}
+
+func (c *Columns) add(used [roles]string) {
+	const most = 10 // JSON Lines may spell a key differently on every line.
+	for role, names := range [roles]*[]string{&c.ID, &c.Text, &c.Path, &c.Family} {
+		if name := used[role]; name != "" && len(*names) < most && !slices.Contains(*names, name) {
+			*names = append(*names, name)
+		}
+	}
 }
 
 // Scan reads and checks the input at path. Its error names up to ten faulty
@@ -91,11 +128,17 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 	if options.DocsPerGroup < 1 || options.DocsPerGroup > spec.MaxGroupDocs {
 		return nil, fmt.Errorf("--docs-per-group must be 1 to %d, not %d", spec.MaxGroupDocs, options.DocsPerGroup)
 	}
+	for flag, value := range map[string]*string{"--separator": &options.Separator, "--quote": &options.Quote, "--newline-mark": &options.NewlineMark} {
+		var err error
+		if *value, err = character(flag, *value); err != nil {
+			return nil, err
+		}
+	}
 	source, err := openSource(ctx, path, options)
 	if err != nil {
 		return nil, err
 	}
-	in := &Input{source: source, Skipped: source.skipped}
+	in := &Input{source: source, Skipped: source.skipped, Shards: len(source.shards), maxGroupDocs: cmp.Or(options.MaxGroupDocs, spec.MaxGroupDocs)}
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
 	}
@@ -104,7 +147,7 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 		// would let the upload's garbage grow to twice the scan's peak.
 		runtime.GC()
 	}
-	return in, nil
+	return in.Regroup(Grouping{DocsPerGroup: options.DocsPerGroup}), nil
 }
 
 // All yields every group, in an order that depends only on the input and the

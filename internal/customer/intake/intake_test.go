@@ -124,9 +124,9 @@ func TestScatteredFamiliesStayWhole(t *testing.T) {
 }
 
 func TestParentColumnsJoinEveryGeneration(t *testing.T) {
-	path := loadFile(t, "DocID,ParentID,Text\nzipped,zip,\nloose,NULL,\nzip,mail,\norphan1,gone,\nmail,,\norphan2,gone,\nalone,NULL,\n")
-	expectGroups(t, scan(t, path, Options{}), "zipped= zip= mail=", "orphan1= orphan2=", "loose= alone=")
-	expectGroups(t, scan(t, path, Options{NoFamilies: true}), "zipped= loose= zip= orphan1= mail=", "orphan2= alone=")
+	path := loadFile(t, "DocID,ParentID,Text\nzipped,zip,\nloose,NULL,\nzip,mail,\norphan1,gone,\nmail,,\norphan2,gone,\nalone,NULL,x\n")
+	expectGroups(t, scan(t, path, Options{}), "zipped= zip= mail=", "orphan1= orphan2=", "loose= alone=x")
+	expectGroups(t, scan(t, path, Options{NoFamilies: true}), "zipped= loose= zip= orphan1= mail=", "orphan2= alone=x")
 }
 
 func TestGroupsKeepWithinTheByteLimit(t *testing.T) {

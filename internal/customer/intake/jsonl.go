@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -41,7 +42,7 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 		return record{}, fmt.Errorf("the line %w", errNotUTF8)
 	}
 	clear(p.object)
-	if err := json.Unmarshal(line, &p.object); err != nil {
+	if err := json.Unmarshal(line, &p.object); err != nil && json.Unmarshal(withNulls(line), &p.object) != nil {
 		return record{}, fmt.Errorf("the line is not one whole JSON object: %w", err)
 	}
 	if !p.hasSameKeys() {
@@ -52,16 +53,37 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 	if p.headerErr != nil {
 		return record{}, p.headerErr
 	}
-	for _, i := range [...]int{p.header.id, p.header.text, p.header.path, p.header.family} {
-		if i == absent {
-			continue
-		}
-		var ok bool
-		if p.fields[i], ok = scalar(p.object[p.keys[i]]); !ok {
-			return record{}, fmt.Errorf("%q must be a string or a number", p.keys[i])
+	for _, columns := range p.header.columns {
+		for rank, i := range columns {
+			var ok bool
+			if p.fields[i], ok = scalar(p.object[p.keys[i]]); !ok && rank == 0 {
+				return record{}, fmt.Errorf("%q must be a string or a number", p.keys[i])
+			}
 		}
 	}
 	return p.header.record(p.fields), nil
+}
+
+// withNulls replaces the numbers that Python writes although JSON has none for them.
+func withNulls(line []byte) []byte {
+	out, quoted := make([]byte, 0, len(line)), false
+	for len(line) > 0 {
+		taken := 1
+		switch {
+		case line[0] == '"':
+			quoted = !quoted
+		case quoted && line[0] == '\\':
+			taken = min(2, len(line))
+		case !quoted:
+			for _, word := range [...]string{"NaN", "Infinity", "-Infinity"} {
+				if rest, found := bytes.CutPrefix(line, []byte(word)); found {
+					out, line, taken = append(out, "null"...), rest, 0
+				}
+			}
+		}
+		out, line = append(out, line[:taken]...), line[taken:]
+	}
+	return out
 }
 
 func (p *jsonParser) hasSameKeys() bool {

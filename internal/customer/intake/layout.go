@@ -81,19 +81,19 @@ func runs(rows []uint32, key func(uint32) uint64) iter.Seq[[]uint32] {
 }
 
 func (s *scanner) findDuplicates(byID []uint32) {
-	for suspects := range runs(byID, s.id) {
-		if len(suspects) == 1 {
+	for alike := range runs(byID, s.id) {
+		if len(alike) == 1 {
 			continue
 		}
 		firstAt := map[string]int64{}
-		for _, row := range suspects {
+		for _, row := range alike {
 			if s.full() {
 				return
 			}
 			offset := s.in.places.at(row).offset
 			record, err := s.reader.recordAt(offset)
 			if first, seen := firstAt[string(record.id)]; seen {
-				err = fmt.Errorf("duplicate ID %q, first used on line %d", record.id, s.in.source.lineOf(first))
+				err = fmt.Errorf("duplicate ID %q, first used in %s", record.id, s.in.source.locate(first))
 			} else {
 				firstAt[string(record.id)] = offset
 			}
@@ -126,9 +126,9 @@ func (s *scanner) followParents(byID []uint32) {
 	}
 }
 
-// group gives each family a group, and packs the other documents in file order.
-// It reuses rows, and the family hashes, as working space.
-func (s *scanner) group(rows []uint32) {
+// gather lists the families in the order of their first documents. A document with none is a family of one.
+// It takes over rows, and uses the family hashes as working space.
+func (s *scanner) gather(rows []uint32) {
 	sortBy(rows, s.family)
 	for family := range runs(rows, s.family) {
 		for _, row := range family {
@@ -136,39 +136,15 @@ func (s *scanner) group(rows []uint32) {
 		}
 	}
 	sortBy(rows, s.family)
-
-	layout := &s.in.layout
-	layout.rows = make([]uint32, 0, len(rows))
-	var loose []uint32
-	var looseBytes int64
+	s.in.families.rows = rows
+	end := 0
 	for family := range runs(rows, s.family) {
-		size := s.sizeOf(family)
-		if len(family) > 1 {
-			s.checkFamily(family, size)
-			s.in.Families++
-			layout.add(family)
-			continue
+		end += len(family)
+		s.in.families.ends = append(s.in.families.ends, uint32(end))
+		if !s.options.SplitOversized && !s.in.fitsAGroup(family) {
+			s.complain(s.in.places.at(family[0]).offset, fmt.Errorf(
+				"the family that starts here has %d documents and %d bytes, and a group holds at most %d documents and %d MiB: divide the family, or check that --family-column is right",
+				len(family), s.in.sizeOf(family), s.in.maxGroupDocs, spec.MaxGroupBytes>>20))
 		}
-		if len(loose) == s.options.DocsPerGroup || looseBytes+size > spec.MaxGroupBytes {
-			layout.add(loose)
-			loose, looseBytes = loose[:0], 0
-		}
-		loose, looseBytes = append(loose, family[0]), looseBytes+size
-	}
-	layout.add(loose)
-}
-
-func (s *scanner) sizeOf(rows []uint32) (size int64) {
-	for _, row := range rows {
-		size += int64(s.in.places.at(row).size)
-	}
-	return size
-}
-
-func (s *scanner) checkFamily(rows []uint32, size int64) {
-	if len(rows) > spec.MaxGroupDocs || size > spec.MaxGroupBytes {
-		s.complain(s.in.places.at(rows[0]).offset, fmt.Errorf(
-			"the family that starts here has %d documents and %d bytes, and a group holds at most %d documents and %d MiB: divide the family, or check that --family-column is right",
-			len(rows), size, spec.MaxGroupDocs, spec.MaxGroupBytes>>20))
 	}
 }

@@ -53,13 +53,10 @@ func (r roots) outside(what string) error {
 // find returns the file that a record's path names.
 func (r *reader) find(written string) (string, fs.FileInfo, error) {
 	roots := r.source.roots
-	if r.source.isFolder {
-		return r.follow(filepath.Join(roots.named[0], written))
-	}
 	given := filepath.FromSlash(strings.ReplaceAll(written, `\`, "/"))
 	// A leading backslash means the top of the delivery, not of the disk.
 	isAbsolute := filepath.IsAbs(given) && (written[0] != '\\' || filepath.VolumeName(given) != "")
-	confined := false
+	var missing []string
 	for _, root := range roots.named {
 		path := filepath.Clean(given)
 		if !isAbsolute {
@@ -68,18 +65,27 @@ func (r *reader) find(written string) (string, fs.FileInfo, error) {
 		if !within(roots.named, path) && !within(roots.real, path) {
 			continue
 		}
-		confined = true
 		if path, info, err := r.follow(path); !errors.Is(err, fs.ErrNotExist) {
 			return path, info, err
 		}
+		missing = append(missing, path)
+	}
+	for _, path := range missing {
+		if path, err := r.source.spellings.respell(roots.named, path); err == nil {
+			if path, info, err := r.follow(path); !errors.Is(err, fs.ErrNotExist) {
+				return path, info, err
+			}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return "", nil, err
+		}
 	}
 	switch {
-	case !confined:
+	case len(missing) == 0:
 		return "", nil, roots.outside(fmt.Sprintf("the file %#.300q", written))
 	case !utf8.ValidString(written):
 		return "", nil, fmt.Errorf("the path %.300q %w", written, errNotUTF8)
 	}
-	return "", nil, fmt.Errorf("missing file %#.300q, looked for in %s: check its spelling and case, or name the folder that paths start from with --root", written, strings.Join(roots.named, " and "))
+	return "", nil, fmt.Errorf("missing file %#.300q, looked for in %s: check its spelling, or name the folder that paths start from with --root", written, strings.Join(roots.named, " and "))
 }
 
 // follow resolves the links in path, and refuses any that lead outside the

@@ -2,10 +2,15 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
+
+	"golang.org/x/text/transform"
 
 	"capline/internal/proto/spec"
 )
@@ -19,6 +24,10 @@ type record struct {
 	text, path      []byte
 	hasFamilyColumn bool
 	familyIsParent  bool
+	// isListed is set for a file in a folder, whose ID and path are its name there.
+	isListed bool
+	// columns names the column that played each role, if any was filled.
+	columns [roles]string
 	// problem is a fault in this record alone.
 	problem error
 }
@@ -35,7 +44,9 @@ type reader struct {
 	source *source
 	lines  *lineReader
 	parser parser
-	loaded bytes.Buffer
+	// loaded is the last file read, and decoded is that as UTF-8.
+	loaded  bytes.Buffer
+	decoded []byte
 	// folder is where the last file was, and realFolder is that without links.
 	folder, realFolder string
 }
@@ -44,7 +55,16 @@ func (s *source) newReader() *reader {
 	return &reader{source: s, lines: newLineReader(s.file, s.start), parser: s.newParser()}
 }
 
-func (r *reader) next() (record, error) { return r.parser.next(r.lines) }
+func (r *reader) next() (record, error) {
+	record, err := r.parser.next(r.lines)
+	if r.source.textIsPaths && len(record.path) == 0 {
+		if !isPlaceholder(record.text) {
+			record.path, record.columns[pathRole] = bytes.TrimSpace(record.text), record.columns[textRole]
+		}
+		record.text, record.columns[textRole] = nil, ""
+	}
+	return record, err
+}
 
 func (r *reader) recordAt(offset int64) (record, error) {
 	r.lines.seek(offset)
@@ -64,26 +84,64 @@ func (r *reader) content(record record) ([]byte, error) {
 		}
 		return record.text, nil
 	}
-	path, info, err := r.find(string(record.path))
-	switch {
-	case err != nil:
-		return nil, err
-	case !info.Mode().IsRegular():
-		return nil, fmt.Errorf("%q is not an ordinary file", path)
-	case os.SameFile(info, r.source.output):
-		return nil, fmt.Errorf("%q %w", path, errIsOutput)
-	case info.Size() > spec.MaxGroupBytes:
-		return nil, fmt.Errorf("%q %w", path, errTooLarge)
-	}
-	file, err := os.Open(path)
+	found, err := r.fileOf(record)
 	if err != nil {
 		return nil, err
 	}
-	r.loaded.Reset()
-	r.loaded.Grow(int(info.Size()) + bytes.MinRead)
-	n, err := r.loaded.ReadFrom(io.LimitReader(file, info.Size()+1))
-	if err == nil && n != info.Size() {
-		err = fmt.Errorf("%q changed while it was being read", path)
+	if found.size > spec.MaxGroupBytes {
+		return nil, cmp.Or(r.checkListed(record, nil), fmt.Errorf("%q %w", found.path, errTooLarge))
 	}
-	return r.loaded.Bytes(), errors.Join(err, file.Close())
+	if err := r.load(found); err != nil {
+		return nil, err
+	}
+	if r.decoded, _, err = transform.Append(r.source.documentDecoder(), r.decoded[:0], r.loaded.Bytes()); err == nil && len(r.decoded) > spec.MaxGroupBytes {
+		err = fmt.Errorf("%q %w", found.path, errTooLarge)
+	}
+	return r.decoded, err
+}
+
+// checkListed refuses a file in a folder that is not one document.
+func (r *reader) checkListed(record record, content []byte) error {
+	if !record.isListed || r.source.options.WholeFiles {
+		return nil
+	}
+	return checkIsOneDocument(string(record.id), content)
+}
+
+// An inputFile is an ordinary file that the input may lead to.
+type inputFile struct {
+	path string
+	size int64
+}
+
+func (r *reader) fileOf(record record) (found inputFile, err error) {
+	var info fs.FileInfo
+	if record.isListed {
+		found.path, info, err = r.follow(filepath.Join(r.source.roots.named[0], string(record.path)))
+	} else {
+		found.path, info, err = r.find(string(record.path))
+	}
+	switch {
+	case err != nil:
+		return found, err
+	case !info.Mode().IsRegular():
+		return found, fmt.Errorf("%q is not an ordinary file", found.path)
+	case os.SameFile(info, r.source.output):
+		return found, fmt.Errorf("%q %w", found.path, errIsOutput)
+	}
+	return inputFile{found.path, info.Size()}, nil
+}
+
+func (r *reader) load(found inputFile) error {
+	file, err := os.Open(found.path)
+	if err != nil {
+		return err
+	}
+	r.loaded.Reset()
+	r.loaded.Grow(int(found.size) + bytes.MinRead)
+	n, err := r.loaded.ReadFrom(io.LimitReader(file, found.size+1))
+	if err == nil && n != found.size {
+		err = fmt.Errorf("%q changed while it was being read", found.path)
+	}
+	return errors.Join(err, file.Close())
 }

@@ -56,13 +56,16 @@ func (s *scanner) scan(ctx context.Context) error {
 	if len(s.problems) == 0 && s.in.Documents == 0 {
 		return fmt.Errorf("%s holds no documents", s.in.source.path)
 	}
+	if len(s.problems) == 0 && s.in.Empty == s.in.Documents {
+		return s.allEmpty()
+	}
 	rows := s.rowsByID()
 	s.findDuplicates(rows)
 	if len(s.problems) == 0 {
 		s.followParents(rows)
 	}
 	if len(s.problems) == 0 {
-		s.group(rows)
+		s.gather(rows)
 	}
 	if s.full() {
 		s.problems = append(s.problems, fmt.Errorf("stopped after %d problems", maxProblems))
@@ -70,16 +73,24 @@ func (s *scanner) scan(ctx context.Context) error {
 	if len(s.problems) > 0 {
 		return errors.Join(s.problems...)
 	}
-	s.in.Groups = len(s.in.layout.ends)
-	s.in.layout.writeTo(s.digest)
-	s.digest.Sum(s.in.Fingerprint[:0])
+	s.digest.Sum(s.in.contents[:0])
 	return ctx.Err()
+}
+
+func (s *scanner) allEmpty() error {
+	if s.in.source.isFolder && len(s.in.source.shards) == 0 || len(s.in.Columns.Path) > 0 {
+		return fmt.Errorf("every document of %s is an empty file", s.in.source.path)
+	}
+	return fmt.Errorf("every document of %s is empty: export it with its text, or name the column that has it with --text-column or --path-column", s.in.source.path)
 }
 
 func (s *scanner) readRecords(ctx context.Context) error {
 	sawFamily, inTurn := false, s.in.source.newReader()
-	if _, isJSON := inTurn.parser.(*jsonParser); isJSON {
+	switch inTurn.parser.(type) {
+	case *jsonParser:
 		inTurn.parser = &blockParser{options: s.options}
+	case folderParser:
+		inTurn.parser = folderParser{s.in.source, &blockParser{options: s.options}}
 	}
 	for !s.full() {
 		if err := ctx.Err(); err != nil {
@@ -118,45 +129,58 @@ func (s *scanner) admit(record record) error {
 		return errors.New("the ID is empty")
 	case len(record.id) > MaxIDBytes:
 		return fmt.Errorf("the ID is longer than %d bytes", MaxIDBytes)
-	case !utf8.Valid(record.id) && s.in.source.isFolder:
+	case !utf8.Valid(record.id) && record.isListed:
 		return fmt.Errorf("the name %q is not UTF-8: rename the file", record.id)
 	case !utf8.Valid(record.id):
 		return fmt.Errorf("the ID %q %w", record.id, errNotUTF8)
 	case s.options.Encoding != RawEncoding && !utf8.Valid(record.text):
 		// Passed on, the same words would get another label than in a UTF-8 file.
 		return fmt.Errorf("the text %w (--encoding %s takes its bytes as they are)", errNotUTF8, RawEncoding)
+	case len(record.path) > 0 && !record.isListed && s.in.source.listingEnd > 0:
+		return errors.New("the row names a file, and the folder's files are documents too: pass this file in place of the folder")
+	case s.options.TextColumn == "" && asPath(record.text) != nil && s.reader.exists(asPath(record.text)):
+		return fmt.Errorf("the text %q is the path of a file, and other rows hold text: give paths a column of their own, or take it as text with --text-column", record.text)
 	}
 	content, err := s.reader.content(record)
+	if err == nil {
+		err = s.reader.checkListed(record, content)
+	}
 	if err != nil {
 		return err
 	}
+	sum := sha256.Sum256(content)
+	digest := digestOf(record.id, content, sum)
 	s.in.places.add(place{record.offset, uint32(len(content)), checksum(record.id, content)})
-	s.names.add(names{xxhash.Sum64(record.id), xxhash.Sum64(familyOf(record))})
+	s.in.digests.add(digest)
+	s.names.add(names{nameHash(record.id), nameHash(familyOf(record))})
 	s.byParent = s.byParent || record.familyIsParent
+	s.in.Columns.add(record.columns)
 
 	s.scratch = binary.AppendUvarint(s.scratch[:0], uint64(len(record.id)))
-	s.scratch = binary.AppendUvarint(append(s.scratch, record.id...), uint64(len(content)))
+	s.scratch = append(append(s.scratch, record.id...), sum[:]...)
 	s.digest.Write(s.scratch)
-	s.digest.Write(content)
 
+	if digest.Text == 0 {
+		s.in.Empty++
+	}
+	if record.isListed {
+		s.in.Files++
+	}
 	s.in.Documents++
-	s.in.Bytes += int64(len(content))
 	if s.options.Progress != nil && s.in.Documents%progressEvery == 0 {
 		s.options.Progress(s.in.Documents)
 	}
 	return nil
 }
 
-// noFamily is how exports spell an empty cell.
-var noFamily = bytes.Split([]byte(`,-,n/a,#n/a,na,nan,none,null,\N`), []byte(","))
+// nameHash takes 17.0 for 17, since pandas writes whole numbers so in a column that has an empty cell.
+func nameHash(name []byte) uint64 { return xxhash.Sum64(bytes.TrimSuffix(name, []byte(".0"))) }
 
 // familyOf puts a document with no family in one named by its own ID, which is
 // what its attachments hold if the file leaves a parent's cell empty.
 func familyOf(record record) []byte {
-	for _, placeholder := range noFamily {
-		if bytes.EqualFold(record.family, placeholder) {
-			return record.id
-		}
+	if len(record.family) == 0 {
+		return record.id
 	}
 	return record.family
 }

@@ -10,15 +10,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
-
-var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252 for Excel's plain CSV")
 
 // source is a file of records that can be read from any record's offset. An
 // input that is not such a file already (a folder, a pipe, another encoding) is
@@ -29,6 +24,15 @@ type source struct {
 	removeOnClose bool
 	isFolder      bool
 	skipped       int
+	options       Options
+	// listingEnd is where a folder's list of files ends, and its shards begin.
+	listingEnd int64
+	shards     []shard
+	// textIsPaths is set if the column of text holds paths.
+	textIsPaths bool
+	// documentCharset is that of a document in a file with no byte-order mark.
+	documentCharset encoding.Encoding
+	spellings       spellings
 	// start is the offset of the first record.
 	start     int64
 	newParser func() parser
@@ -42,7 +46,7 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the input: %w", err)
 	}
-	s := &source{path: path, isFolder: info.IsDir()}
+	s := &source{path: path, isFolder: info.IsDir(), options: options, documentCharset: encoding.Nop}
 	if s.output, _ = os.Stat(options.Output); os.SameFile(info, s.output) { // What cannot be found is not overwritten.
 		return nil, fmt.Errorf("%s %w", path, errIsOutput)
 	}
@@ -57,6 +61,9 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	if options.TextColumn == "" && (!s.isFolder || len(s.shards) > 0) {
+		s.textIsPaths = s.newReader().textIsPaths()
+	}
 	return s, nil
 }
 
@@ -64,45 +71,24 @@ func (s *source) openFile(seekable bool, options Options) (err error) {
 	if s.file, err = os.Open(s.path); err != nil {
 		return fmt.Errorf("cannot read the input: %w", err)
 	}
-	buffered := bufio.NewReader(s.file)
-	head, _ := buffered.Peek(buffered.Size()) // A read error recurs below.
-	charset, err := encodingOf(head, options.Encoding)
+	text, changed, err := asText(s.file, options.Encoding)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", s.path, err)
 	}
-	if charset != encoding.Nop || !seekable {
+	defer func() { err = errors.Join(err, text.Close()) }()
+	if changed || !seekable {
 		original := s.file
 		err := s.useScratch(func(w io.Writer) error {
-			_, err := io.Copy(w, transform.NewReader(buffered, charset.NewDecoder()))
-			return err
+			if _, err := io.Copy(w, text); err != nil {
+				return fmt.Errorf("%s: %w", s.path, err)
+			}
+			return nil
 		})
 		if err = errors.Join(err, original.Close()); err != nil {
 			return err
 		}
 	}
 	return s.chooseParser(options)
-}
-
-// encodingOf goes only by what the file or the user declares, and never guesses.
-func encodingOf(head []byte, name string) (encoding.Encoding, error) {
-	switch {
-	case bytes.HasPrefix(head, []byte("\xfe\xff")), bytes.HasPrefix(head, []byte("\xff\xfe")):
-		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM), nil
-	case bytes.HasPrefix(head, byteOrderMark), name == RawEncoding:
-		return encoding.Nop, nil
-	case name != "":
-		charset, err := htmlindex.Get(name)
-		if err != nil {
-			return nil, fmt.Errorf("unknown --encoding %q: try windows-1252, utf-16le or shift_jis", name)
-		}
-		if charset == unicode.UTF8 {
-			return encoding.Nop, nil
-		}
-		return charset, nil
-	case bytes.Contains(head, []byte("\xfe\x14\xfe")): // Concordance's þ, in one byte
-		return charmap.Windows1252, nil
-	}
-	return encoding.Nop, nil
 }
 
 func (s *source) chooseParser(options Options) error {
@@ -114,7 +100,7 @@ func (s *source) chooseParser(options Options) error {
 		return fmt.Errorf("%s holds no documents", s.path)
 	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0")):
 		return fmt.Errorf("%s is a workbook or an archive: save it as CSV, or unpack it", s.path)
-	case bytes.HasPrefix(head, []byte("\x1f\x8b")):
+	case bytes.HasPrefix(head, []byte("\xfd7zXZ")):
 		return fmt.Errorf("%s is compressed: unpack it first", s.path)
 	case head[0] == '[' && bytes.HasPrefix(bytes.TrimSpace(head[1:]), []byte("{")):
 		return fmt.Errorf("%s is one JSON array: write one object on each line, as jq -c '.[]' does", s.path)
@@ -128,7 +114,6 @@ func (s *source) chooseParser(options Options) error {
 	}
 	s.start = lines.offset
 	s.newParser = table.newParser
-	table.resolveTextOrPath(s.newReader(), options)
 	return nil
 }
 
@@ -156,15 +141,18 @@ func (s *source) close() error {
 
 // locate names the record at offset for an error message.
 func (s *source) locate(offset int64) string {
+	if shard := s.shardAt(offset); shard != nil {
+		return fmt.Sprintf("%s line %d", filepath.Join(s.path, shard.name), s.lineOf(shard.start, offset))
+	}
 	if s.isFolder {
 		return s.path
 	}
-	return fmt.Sprintf("%s line %d", s.path, s.lineOf(offset))
+	return fmt.Sprintf("%s line %d", s.path, s.lineOf(0, offset))
 }
 
 // lineOf counts lines afresh: only errors need it, so rows do not carry one.
-func (s *source) lineOf(offset int64) int {
-	before := io.NewSectionReader(s.file, 0, offset)
+func (s *source) lineOf(start, offset int64) int {
+	before := io.NewSectionReader(s.file, start, offset-start)
 	chunk := make([]byte, 1<<16)
 	for line := 1; ; {
 		n, err := before.Read(chunk)

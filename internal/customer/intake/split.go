@@ -10,26 +10,6 @@ import (
 // maxFields bounds a row of nothing but separators. It is Excel's own limit.
 const maxFields = 16384
 
-// dialect is how a load file separates and quotes its fields.
-type dialect struct {
-	separator, quote []byte
-	// loneQuotes is set if a quote within a field is not doubled. Such a quote
-	// (in a DAT file, the letter þ) ends a field only before a separator or line end.
-	loneQuotes bool
-	// padded is set if spaces follow each separator.
-	padded bool
-}
-
-var dialects = []dialect{
-	{separator: []byte("\x14"), quote: []byte("þ"), loneQuotes: true},
-	{separator: []byte("¶"), quote: []byte("þ"), loneQuotes: true},
-	{separator: []byte(","), quote: []byte(`"`)},
-	{separator: []byte("\t"), quote: []byte(`"`)},
-	{separator: []byte(";"), quote: []byte(`"`)},
-	{separator: []byte("|"), quote: []byte("^"), loneQuotes: true},
-	{separator: []byte("|"), quote: []byte(`"`)},
-}
-
 // splitter divides rows into fields. encoding/csv has no choice of quote, and
 // can only accept a quote inside a bare field by also accepting an unclosed one,
 // which swallows the rows after it.
@@ -56,7 +36,7 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 			line = bytes.TrimLeft(line, " ")
 		}
 		var field []byte
-		if rest, isQuoted := bytes.CutPrefix(line, s.quote); isQuoted {
+		if rest, isQuoted := bytes.CutPrefix(line, s.quote); isQuoted && len(s.quote) > 0 {
 			if line, err = s.readQuoted(rest, lines); err != nil {
 				return offset, err
 			}
@@ -84,7 +64,7 @@ func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err 
 		if !found {
 			s.data = append(s.data, '\n')
 			if line, err = lines.next(); errors.Is(err, io.EOF) {
-				return nil, errors.New("a quote in this row is never closed")
+				return nil, errors.New("a quote in this row is never closed (--quote names another, or none)")
 			} else if err != nil {
 				return nil, err
 			}
@@ -93,9 +73,9 @@ func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err 
 		if after := bytes.TrimLeft(rest, " "); len(after) == 0 || bytes.HasPrefix(after, s.separator) {
 			return after, nil
 		}
-		if line = rest; !s.loneQuotes {
+		if line = rest; s.doublesQuotes() {
 			if line, found = bytes.CutPrefix(rest, s.quote); !found {
-				return nil, errors.New(`a quoted field has text after its closing quote: write a quote within it as ""`)
+				return nil, errors.New(`a quoted field has text after its closing quote: write a quote within it as "", or name another with --quote, or none`)
 			}
 		}
 		s.data = append(s.data, s.quote...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"capline/internal/base/words"
@@ -20,9 +21,11 @@ const (
 
 // table is the shape of a load file.
 type table struct {
-	dialect dialect
-	header  header
-	names   []string
+	dialect     dialect
+	header      header
+	newlineMark []byte
+	// isNumbered is set if the file has no header, and its columns are named by their numbers.
+	isNumbered bool
 }
 
 // findTable reads up to the header: the first row that, in some dialect, names
@@ -31,7 +34,7 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 	// Should no row do, the complaint is about the one most like a header.
 	likeliest, complaint := -1, errors.New("found no header row")
 	for row := range maxTitleRows + 1 {
-		line, _, err := lines.nextRecord()
+		line, offset, err := lines.nextRecord()
 		if errors.Is(err, io.EOF) {
 			break
 		}
@@ -41,12 +44,19 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 		if err != nil {
 			return nil, err
 		}
+		if options.NoHeader {
+			return numberedTable(lines, bytes.Clone(line), offset, options)
+		}
 		if len(line) > maxHeaderBytes {
 			break
 		}
-		for _, dialect := range dialects {
-			t := tableOf(line, dialect)
-			if t.header, err = readHeader(t.names, options); err == nil {
+		for _, dialect := range dialectsOf(line, options) {
+			t := &table{dialect: dialect}
+			if t.header, err = readHeader(namesIn(line, dialect), options); err == nil {
+				if options.Quote == "" && dialect.quoteShownBy(line) == nil {
+					t.dialect.learnQuote(newLineReader(lines.file, lines.offset))
+				}
+				t.newlineMark = t.dialect.newlineMark(options)
 				return t, nil
 			}
 			if likeness := t.likeness(); likeness > likeliest {
@@ -54,7 +64,48 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 			}
 		}
 	}
-	return nil, complaint
+	return nil, fmt.Errorf("%w. If the file has no header, pass --no-header and the columns' numbers; if it has other delimiters, --separator and --quote", complaint)
+}
+
+// numberedTable finds the shape of a file with no header from its first row, and leaves lines at that row.
+// Any line of prose divides at its commas, so it refuses to choose between two separators that both fit.
+func numberedTable(lines *lineReader, line []byte, offset int64, options Options) (*table, error) {
+	if options.IDColumn == "" || options.TextColumn+options.PathColumn == "" {
+		return nil, errors.New("with --no-header, give the columns by number, as in --id-column 1 --text-column 2")
+	}
+	defer lines.seek(offset)
+	var fitting []*table
+	widest, complaint := 0, errors.New("its first row cannot be divided: name its delimiters with --separator and --quote")
+	for _, dialect := range dialectsOf(line, options) {
+		if options.Quote == "" {
+			dialect.learnQuote(newLineReader(lines.file, offset))
+		}
+		row := splitter{dialect: dialect}
+		if _, err := row.read(newLineReader(lines.file, offset)); err != nil {
+			continue
+		}
+		names := make([]string, len(row.fields))
+		for i := range names {
+			names[i] = strconv.Itoa(i + 1)
+		}
+		header, err := readHeader(names, options)
+		t := &table{dialect, header, dialect.newlineMark(options), true}
+		switch {
+		case err == nil && dialect.isConcordance() && bytes.HasPrefix(line, dialect.quote) && bytes.Contains(line, slices.Concat(dialect.quote, dialect.separator)):
+			return t, nil
+		case err == nil:
+			fitting = append(fitting, t)
+		case len(names) > widest:
+			widest, complaint = len(names), err
+		}
+	}
+	switch len(fitting) {
+	case 0:
+		return nil, complaint
+	case 1:
+		return fitting[0], nil
+	}
+	return nil, fmt.Errorf("its fields could be separated by %q or by %q: say which with --separator", fitting[0].dialect.separator, fitting[1].dialect.separator)
 }
 
 func checkIsText(line []byte) error {
@@ -67,53 +118,24 @@ func checkIsText(line []byte) error {
 	return nil
 }
 
-// tableOf takes line as a header. It has no names if line is not in the dialect.
-func tableOf(line []byte, dialect dialect) *table {
-	dialect.padded = bytes.Contains(line, slices.Concat(dialect.separator, []byte(" ")))
-	t := &table{dialect: dialect}
-	if string(dialect.quote) == "^" && !bytes.HasPrefix(line, dialect.quote) {
-		return t // Pipes with no carets are the next dialect's.
-	}
+// namesIn takes line as a header. It has no names if line is not in the dialect.
+func namesIn(line []byte, dialect dialect) (names []string) {
 	row := splitter{dialect: dialect}
 	if _, err := row.read(newLineReader(bytes.NewReader(line), 0)); err == nil {
 		for _, name := range row.fields[:filled(row.fields)] {
-			t.names = append(t.names, strings.TrimSpace(string(name)))
+			names = append(names, strings.TrimSpace(string(name)))
 		}
 	}
-	return t
+	return names
 }
 
 // likeness ranks a row that has one of the needed columns above any other, and
 // otherwise a row of several fields above a title.
 func (t *table) likeness() int {
-	if max(t.header.id, t.header.text, t.header.path) != absent {
+	if t.header.has(idRole) || t.header.has(textRole) || t.header.has(pathRole) {
 		return 3
 	}
-	return min(len(t.names), 2)
-}
-
-// resolveTextOrPath handles exports whose "Extracted Text" column holds paths,
-// which would otherwise be labelled as if they were the documents. If the first
-// text ends like a path and some later one is no file, that row is reported.
-func (t *table) resolveTextOrPath(r *reader, options Options) {
-	for t.header.path == absent && options.TextColumn == "" {
-		record, err := r.next()
-		if err != nil {
-			return
-		}
-		text := string(bytes.TrimSpace(record.text))
-		if text == "" {
-			continue
-		}
-		if !strings.HasSuffix(strings.ToLower(text), ".txt") || strings.Contains(text, "\n") || strings.Contains(text, "://") {
-			return
-		}
-		_, _, err = r.find(text)
-		if err == nil || strings.Contains(text, `\`) || strings.Contains(text, "/") && !strings.Contains(text, " ") {
-			t.header.text, t.header.path = absent, t.header.text
-		}
-		return
-	}
+	return min(len(t.header.names), 2)
 }
 
 func (t *table) newParser() parser { return &tableParser{t, splitter{dialect: t.dialect}} }
@@ -136,20 +158,26 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		}
 		r := p.header.record(fields)
 		r.offset = offset
+		if len(p.newlineMark) > 0 && bytes.Contains(r.text, p.newlineMark) {
+			r.text = bytes.ReplaceAll(r.text, p.newlineMark, []byte("\n"))
+		}
 		// Spreadsheets drop a row's last empty cells, so only the content's
 		// own cell is insisted on.
-		content := max(p.header.text, p.header.path)
-		if width > len(p.names) || len(fields) <= content {
+		if width > len(p.header.names) || !p.reaches(textRole) || !p.reaches(pathRole) {
 			r.problem = fmt.Errorf("the row has %s and the header has %d: text with a separator or a line break must be in quotes",
-				words.Count(len(fields), "field"), len(p.names))
+				words.Count(len(fields), "field"), len(p.header.names))
 		}
 		return r, nil
 	}
 }
 
+func (p *tableParser) reaches(role int) bool {
+	return !p.header.has(role) || p.header.columns[role][0] < len(p.row.fields)
+}
+
 // isHeader spots the header's repeats in files that were joined end to end.
 func (t *table) isHeader(fields [][]byte) bool {
-	return slices.EqualFunc(fields, t.names, func(field []byte, name string) bool { return string(bytes.TrimSpace(field)) == name })
+	return !t.isNumbered && slices.EqualFunc(fields, t.header.names, func(field []byte, name string) bool { return string(bytes.TrimSpace(field)) == name })
 }
 
 // filled is the number of fields up to the last that is not blank.

@@ -1,0 +1,86 @@
+package intake
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A container is a file in a folder that holds many documents, and would get one label for them all.
+type container struct {
+	kind, advice string
+	extensions   []string
+	holds        func(extension string, content []byte) bool
+}
+
+var containers = []container{
+	{"a mailbox", "export each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), isMailbox},
+	{"an archive", "unpack it", strings.Fields(".zip .7z .rar .tar .tgz .gz .bz2 .xz .zst .lz4 .warc"), hasMagic("\x1f\x8b\x08", "7z\xbc\xaf", "Rar!\x1a")},
+	{"a table of data", "save it as JSON Lines or CSV, and pass that", strings.Fields(".parquet .avro .orc .arrow .feather .sqlite"), hasMagic("PAR1\x15", "SQLite format 3\x00")},
+	{"a load file for images", "pass the load file that names the texts, with --root for this folder", strings.Fields(".opt .lfp .dii"), nil},
+	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isLoadFile},
+	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList},
+}
+
+// checkIsOneDocument refuses a container.
+func checkIsOneDocument(name string, content []byte) error {
+	extension := strings.ToLower(path.Ext(name))
+	for _, c := range containers {
+		if slices.Contains(c.extensions, extension) || c.holds != nil && c.holds(extension, content) {
+			return fmt.Errorf("%q is %s, and would get one label for all that is in it: %s, or take every file as one document with --whole-files", name, c.kind, c.advice)
+		}
+	}
+	return nil
+}
+
+func hasMagic(magics ...string) func(string, []byte) bool {
+	return func(_ string, content []byte) bool {
+		return slices.ContainsFunc(magics, func(magic string) bool { return bytes.HasPrefix(content, []byte(magic)) })
+	}
+}
+
+// messageStart is what follows "From " between two messages of a mailbox.
+var messageStart = regexp.MustCompile(`^\S+ +[A-Z][a-z]{2} [A-Z][a-z]{2} +\d+ \d+:\d+[^\n]*\n[\w-]+:`)
+
+// isMailbox needs a second message, since mail that is saved one message to a file often keeps its "From " line.
+func isMailbox(_ string, content []byte) bool {
+	for more := bytes.HasPrefix(content, []byte("From ")); more; {
+		if _, content, more = bytes.Cut(content, []byte("\nFrom ")); more && messageStart.Match(content[:min(len(content), 500)]) {
+			return true
+		}
+	}
+	return bytes.HasPrefix(content, []byte("!BDN"))
+}
+
+// isLoadFile leaves alone a spreadsheet that is itself a document: one with no column of IDs and of text.
+func isLoadFile(extension string, content []byte) bool {
+	first, _, _ := bytes.Cut(content[:min(len(content), readAhead)], []byte("\n"))
+	if bytes.Contains(first, []byte("þ\x14þ")) || bytes.Contains(first, []byte("\xfe\x14\xfe")) {
+		return true
+	}
+	if !slices.Contains([]string{".dat", ".csv", ".tsv", ".psv", ".tab"}, extension) {
+		return false
+	}
+	_, err := findTable(newLineReader(bytes.NewReader(content), 0), Options{})
+	return err == nil
+}
+
+// isJSONList matches an array or a run of objects whose first is a document.
+func isJSONList(_ string, content []byte) bool {
+	content = bytes.TrimSpace(content)
+	if !bytes.HasPrefix(content, []byte("{")) && !bytes.HasPrefix(content, []byte("[")) {
+		return false
+	}
+	values := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("["))))
+	var first map[string]json.RawMessage
+	if values.Decode(&first) != nil || !values.More() {
+		return false
+	}
+	_, err := readHeader(slices.Collect(maps.Keys(first)), Options{})
+	return err == nil
+}
