@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"capline/client"
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/customer"
 	"capline/internal/lab/drill/history"
@@ -23,6 +24,7 @@ func (r *run) judge(ctx context.Context) error {
 		return err
 	}
 	verdicts, unread := make([]check.Verdict, len(r.jobs)), make([]error, len(r.jobs))
+	fleet := whoIsWho(r.cast)
 	var judging errgroup.Group
 	judging.SetLimit(jobsAtOnce())
 	var judged atomic.Int64
@@ -30,7 +32,7 @@ func (r *run) judge(ctx context.Context) error {
 	for i := range r.jobs {
 		judging.Go(func() error {
 			defer judged.Add(1)
-			verdicts[i], unread[i] = r.judgeJob(ctx, i)
+			verdicts[i], unread[i] = r.judgeJob(ctx, i, fleet)
 			return ctx.Err()
 		})
 	}
@@ -52,9 +54,38 @@ func (r *run) judge(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) judgeJob(ctx context.Context, n int) (check.Verdict, error) {
+func whoIsWho(cast *scenario.Cast) *check.Fleet {
+	fleet := &check.Fleet{}
+	for _, enrollment := range cast.Enrollments {
+		known := check.Enrollment{Name: enrollment.Name}
+		if cast.Fleet[enrollment.Class].Collude {
+			known.Ring = 1 + enrollment.Class
+		}
+		fleet.Enrollments = append(fleet.Enrollments, known)
+	}
+	for _, machine := range cast.Machines {
+		fleet.Machines = append(fleet.Machines, machine.Enrollment)
+	}
+	return fleet
+}
+
+func expectationOf(class scenario.JobClass) check.Expectation {
+	expect := check.Expectation{Seconds: (*float64)(class.FinishWithin), ReadsPerGroup: class.MaxReadsPerGroup}
+	for _, state := range class.Expect {
+		expect.States = append(expect.States, client.State(state))
+	}
+	return expect
+}
+
+func (r *run) judgeJob(ctx context.Context, n int, fleet *check.Fleet) (check.Verdict, error) {
 	job := r.jobs[n]
-	evidence := check.Case{Transcript: &check.Transcript{}, Cast: r.cast, Job: job.Job, Merges: r.merges, Skew: r.stage.Fleet.Skew()}
+	evidence := check.Case{
+		Fleet: fleet, Terms: job.Terms, Expect: expectationOf(r.cast.Jobs[job.Class]),
+		Merges: r.merges, Transcript: &check.Transcript{}, Skew: r.stage.Fleet.Skew(),
+	}
+	if seen := job.View().EndSeen; seen != 0 {
+		evidence.Closures = []check.Closure{{Since: seen, Cause: "the job was shown to have ended"}}
+	}
 	unread := r.lastPass(ctx, job, &evidence)
 	evidence.Ending = r.endingOf(job.View())
 	var err error
@@ -85,7 +116,7 @@ func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.C
 }
 
 func (r *run) endingOf(view customer.View) check.Ending {
-	ending := check.Ending{State: view.State, Reason: view.Status.Reason, Opened: view.Opened, HeldUntil: view.HeldUntil}
+	ending := check.Ending{State: client.State(view.State), Reason: view.Status.Reason, Opened: view.Opened, HeldUntil: view.HeldUntil}
 	if view.State != scenario.Running && view.State != scenario.Unsubmitted {
 		ending.Seconds = time.Duration(view.Since - view.Submitted).Seconds()
 	}
@@ -117,11 +148,11 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 			Grants: verdict.Grants, LargestExposure: verdict.LargestExposure, LongestStall: verdict.LongestStall.Seconds(),
 			StallAt: time.Duration(max(0, verdict.StallBegan-s.StartedNs)).Seconds(),
 		})
-		if ending.State == scenario.Finished {
+		if ending.State == client.Finished {
 			finished = append(finished, job.Job)
 			s.Groups += int64(job.Terms.Groups)
 		}
-		if ending.State != scenario.Refused && ending.State != scenario.Unsubmitted {
+		if job.View().Submitted != 0 && ending.State != check.Refused {
 			s.InputBytes += job.InputBytes
 		}
 		s.Grants, s.UnreadKeys = s.Grants+verdict.Grants, s.UnreadKeys+verdict.UnreadKeys

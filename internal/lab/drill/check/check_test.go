@@ -8,7 +8,7 @@ import (
 
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
-	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/job"
 )
 
 var plantedFaults = []struct {
@@ -39,7 +39,7 @@ var plantedFaults = []struct {
 		s.pages[1], s.pages[3] = s.pages[3], s.pages[1]
 	}, check.OneResult, "g1 showed a result, and later none"},
 	{"a held job's last result vanishing", func(s *story) {
-		s.Ending.State, s.Ending.Reason, s.Cast.Jobs[0].Expect = scenario.Held, "why", []scenario.State{scenario.Held}
+		s.Ending.State, s.Ending.Reason, s.Expect.States = job.Held, "why", []job.State{job.Held}
 		s.pages[1].Results = s.pages[1].Results[:3]
 	}, check.OneResult, "g3 showed a result, and later none"},
 	{"a result listed twice", func(s *story) { s.read(1002, false, c(0), c(1), c(1)) }, check.OneResult, "out of place"},
@@ -58,20 +58,24 @@ var plantedFaults = []struct {
 	}, check.RightResult, "g3 in 2 accepted combines"},
 
 	{"an unchecked result", func(s *story) { s.reportOf(1, g(0)).Results[0].Digest++ }, check.Independence, "g0 was accepted"},
-	{"one check where two were asked for", func(s *story) { s.Job.Terms.Checks = 2 }, check.Independence, "from 3 different"},
+	{"one check where two were asked for", func(s *story) { s.Terms.Checks = 2 }, check.Independence, "from 3 different"},
 	{"a result checked by its producer", func(s *story) { s.reportOf(1, g(0)).Machine = 0 }, check.Independence, "g0 was accepted"},
 	{"a result shown before its check", func(s *story) { s.reportOf(1, g(0)).Sent = ms(801) }, check.Independence, "g0 was accepted"},
 	{"a checker merged with its producer", func(s *story) { s.merge(899, 0, 1) }, check.Independence, "g0 was accepted"},
 	{"a combine over the owner's own result", func(s *story) { s.grant(0, 60, c(0)) }, check.Independence, "home-0 got c0"},
 	{"a combine over a merged owner's result", func(s *story) { s.merge(49, 0, 4) }, check.Independence, "home-4 got c0"},
 
-	{"an unexpected hold", func(s *story) { s.Ending.State, s.Ending.Reason = scenario.Held, "too few" }, check.EndState, "too few"},
+	{"a key after the job's end", func(s *story) { s.Closures = []check.Closure{{Since: ms(52), Cause: "its end"}} }, check.Closed, "home-7 got a key that it asked for after its end"},
+	{"a key for a revoked machine", func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Machines: []uint32{1}}} }, check.Closed, "home-1"},
+	{"a key for a suspended owner", func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(40), Enrollments: []uint32{2}}} }, check.Closed, "home-2"},
+
+	{"an unexpected hold", func(s *story) { s.Ending.State, s.Ending.Reason = job.Held, "too few" }, check.EndState, "too few"},
 	{"a hold with no reason", func(s *story) {
-		s.Ending.State, s.Cast.Jobs[0].Expect = scenario.Held, []scenario.State{scenario.Held}
+		s.Ending.State, s.Expect.States = job.Held, []job.State{job.Held}
 	}, check.EndState, "no reason"},
-	{"a slow job", func(s *story) { s.Cast.Jobs[0].FinishWithin = new(scenario.Seconds(0.8)) }, check.Limit, "finish_within_s"},
+	{"a slow job", func(s *story) { s.Expect.Seconds = new(0.8) }, check.Limit, "finish_within_s"},
 	{"a needless retry", func(s *story) {
-		s.Cast.Jobs[0].MaxReadsPerGroup = new(4.0)
+		s.Expect.ReadsPerGroup = new(4.0)
 		s.grant(gang0, 60, g(0))
 	}, check.Limit, "4.2500"},
 }
@@ -104,6 +108,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a merge that was never acknowledged":   func(s *story) { s.merge(0, 0, 1) },
 		"a merge after the combine was asked":   func(s *story) { s.merge(51, 0, 4) },
 		"a merged checker, and a further check": func(s *story) { s.merge(100, 0, 1); s.work(gang0, 810, g(0)); s.work(gang0, 830, g(1)) },
+		"a key after a suspension was lifted":   func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(33), Enrollments: []uint32{2}}} },
 		"a page that stops short": func(s *story) {
 			s.pages = slices.Insert(s.pages, 1, &history.Page{At: ms(850), From: g(1), Until: 2, Results: s.pages[0].Results[1:2]})
 		},

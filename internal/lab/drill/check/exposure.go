@@ -16,8 +16,8 @@ func (t *trial) checkCap() {
 		}
 	}
 	for enrollment, groups := range t.exposures(&readers, func(e uint32) uint32 { return e }) {
-		if groups > int(t.Job.Terms.Cap) {
-			t.breach(Cap, "%s has keys to %d groups, and the cap is %d", t.name(uint32(enrollment)), groups, t.Job.Terms.Cap)
+		if groups > int(t.Terms.Cap) {
+			t.breach(Cap, "%s has keys to %d groups, and the cap is %d", t.name(uint32(enrollment)), groups, t.Terms.Cap)
 		}
 	}
 	for _, groups := range t.exposures(&readers, func(e uint32) uint32 { return t.owners.at(e, forever) }) {
@@ -31,7 +31,7 @@ func (t *trial) checkCap() {
 
 // exposures returns each owner's count of distinct groups.
 func (t *trial) exposures(readers *multimap[uint32], ownerOf func(uint32) uint32) []int {
-	counts := make([]int, len(t.Cast.Enrollments))
+	counts := make([]int, len(t.Fleet.Enrollments))
 	counted := make([]uint32, len(counts)) // the last group counted for each owner, plus one
 	for group := range readers.limit() {
 		for enrollment := range readers.at(group) {
@@ -45,7 +45,7 @@ func (t *trial) exposures(readers *multimap[uint32], ownerOf func(uint32) uint32
 }
 
 func (t *trial) checkMerged(owner formation, readers *multimap[uint32]) {
-	member := make([]bool, len(t.Cast.Enrollments))
+	member := make([]bool, len(t.Fleet.Enrollments))
 	for _, enrollment := range owner.members {
 		member[enrollment] = true
 	}
@@ -56,16 +56,28 @@ func (t *trial) checkMerged(owner formation, readers *multimap[uint32]) {
 		}
 		return e
 	})[first]
-	if groups <= int(t.Job.Terms.Cap) {
+	if groups <= int(t.Terms.Cap) {
 		return
 	}
 	for _, h := range t.hands {
 		if member[h.enrollment] && h.asked > owner.acked+int64(t.Skew) {
-			t.breach(Cap, "%s asked after its merge and got a key, though its owner ends with %d groups and the cap is %d", t.name(h.enrollment), groups, t.Job.Terms.Cap)
+			t.breach(Cap, "%s asked after its merge and got a key, though its owner ends with %d groups and the cap is %d", t.name(h.enrollment), groups, t.Terms.Cap)
 		}
 	}
 	if !slices.ContainsFunc(t.Ending.Overruns, func(reported []uint32) bool { return slices.Contains(reported, first) }) {
-		t.breach(Cap, "the owner of %s has keys to %d groups and the cap is %d, but the job reports no such overrun", t.name(first), groups, t.Job.Terms.Cap)
+		t.breach(Cap, "the owner of %s has keys to %d groups and the cap is %d, but the job reports no such overrun", t.name(first), groups, t.Terms.Cap)
+	}
+}
+
+// checkClosures looks for keys that were asked for when they could no longer be had.
+func (t *trial) checkClosures() {
+	for _, c := range t.Closures {
+		for _, h := range t.hands {
+			bound := c.Enrollments == nil && c.Machines == nil || slices.Contains(c.Enrollments, h.enrollment) || slices.Contains(c.Machines, h.machine)
+			if bound && h.asked > c.Since+int64(t.Skew) && (c.Until == 0 || h.got < c.Until-int64(t.Skew)) {
+				t.breach(Closed, "%s got a key that it asked for after %s", t.name(h.enrollment), c.Cause)
+			}
+		}
 	}
 }
 

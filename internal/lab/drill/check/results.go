@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"capline/internal/lab/drill/history"
-	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -32,7 +32,7 @@ func (t *trial) addPage(page *history.Page) {
 	kind, next := kindOf(page.From), page.From.Index()
 	for _, result := range page.Results {
 		index := result.Task.Index()
-		if kindOf(result.Task) != kind || index < next || kind == groupKind && index >= t.Job.Terms.Groups {
+		if kindOf(result.Task) != kind || index < next || kind == groupKind && index >= t.Terms.Groups {
 			t.breach(OneResult, "a page of results from %s has %s out of place", page.From, result.Task)
 			continue
 		}
@@ -60,10 +60,10 @@ func (t *trial) checkNoneShown(kind int, from, until uint32) {
 
 // checkComplete demands of a finished job a result for every group, and each group in exactly one combine.
 func (t *trial) checkComplete() {
-	if t.Ending.State != scenario.Finished {
+	if t.Ending.State != job.Finished {
 		return
 	}
-	combined := make([]int, t.Job.Terms.Groups)
+	combined := make([]int, t.Terms.Groups)
 	for index, seen := range t.shown[combineKind] {
 		if seen.final {
 			for _, group := range t.inputsOf(ident.CombineTask(uint32(index))) {
@@ -71,11 +71,11 @@ func (t *trial) checkComplete() {
 			}
 		}
 	}
-	results := grown(t.shown[groupKind], t.Job.Terms.Groups-1)
+	results := grown(t.shown[groupKind], t.Terms.Groups-1)
 	for group, times := range combined {
 		if !results[group].final {
 			t.breach(RightResult, "the job finished with no result for g%d", group)
-		} else if t.Job.Terms.Combine && times != 1 {
+		} else if t.Terms.Combine && times != 1 {
 			t.breach(RightResult, "the job finished with g%d in %d accepted combines", group, times)
 		}
 	}
@@ -106,7 +106,7 @@ func (t *trial) checkAccepted() {
 			}
 			inTime := t.isQuorum(backers, 0, func(r report) bool { return r.sent <= seen.at+int64(t.Skew) })
 			if !inTime || !t.independent(backers) {
-				t.breach(Independence, "%s was accepted without reports from %d different owners", task, t.Job.Terms.Quorum())
+				t.breach(Independence, "%s was accepted without reports from %d different owners", task, t.Terms.Quorum())
 			}
 			if seen.wrong && !t.colluded(backers) {
 				t.breach(RightResult, "%s differs from the function computed locally", task)
@@ -123,13 +123,13 @@ func (t *trial) isQuorum(reports []report, when int64, counts func(report) bool)
 			owners = append(owners, owner)
 		}
 	}
-	return len(owners) >= t.Job.Terms.Quorum()
+	return len(owners) >= t.Terms.Quorum()
 }
 
 // independent counts the merges acknowledged before the job finished. A job that has not finished may still be
 // waiting to check a result again, so there it counts those acknowledged before the report that made the quorum.
 func (t *trial) independent(backers []report) bool {
-	if t.Ending.State == scenario.Finished {
+	if t.Ending.State == job.Finished {
 		return t.isQuorum(backers, t.Ending.Ended-int64(t.Skew), func(report) bool { return true })
 	}
 	return slices.ContainsFunc(backers, func(last report) bool {
@@ -139,8 +139,8 @@ func (t *trial) independent(backers []report) bool {
 
 func (t *trial) colluded(backers []report) bool {
 	return slices.ContainsFunc(backers, func(one report) bool {
-		class := t.Cast.Enrollments[one.enrollment].Class
-		return t.Cast.Fleet[class].Collude && t.isQuorum(backers, 0, func(r report) bool { return t.Cast.Enrollments[r.enrollment].Class == class })
+		ring := t.Fleet.Enrollments[one.enrollment].Ring
+		return ring != 0 && t.isQuorum(backers, 0, func(r report) bool { return t.Fleet.Enrollments[r.enrollment].Ring == ring })
 	})
 }
 
@@ -163,19 +163,19 @@ func (t *trial) checkCombiners() {
 	}
 }
 
-// checkEnding holds the job against what its class expects.
+// checkEnding holds the job against what was expected of it.
 func (t *trial) checkEnding() {
-	class, end := &t.Cast.Jobs[t.Job.Class], t.Ending
-	if !slices.Contains(class.Expect, end.State) {
-		t.breach(EndState, "the job is %s, where %v was expected; its reason: %q", end.State, class.Expect, end.Reason)
+	expect, end := t.Expect, t.Ending
+	if !slices.Contains(expect.States, end.State) {
+		t.breach(EndState, "the job is %s, where %v was expected; its reason: %q", end.State, expect.States, end.Reason)
 	}
-	if (end.State == scenario.Held || end.State == scenario.Refused) && end.Reason == "" {
+	if (end.State == job.Held || end.State == Refused) && end.Reason == "" {
 		t.breach(EndState, "the job is %s and states no reason", end.State)
 	}
-	if within := class.FinishWithin; within != nil && end.State == scenario.Finished && end.Seconds > float64(*within) {
+	if within := expect.Seconds; within != nil && end.State == job.Finished && end.Seconds > *within {
 		t.breach(Limit, "the job took %.2f s, and finish_within_s is %v", end.Seconds, *within)
 	}
-	if reads := float64(t.verdict.Reads) / float64(t.Job.Terms.Groups); class.MaxReadsPerGroup != nil && reads > *class.MaxReadsPerGroup {
-		t.breach(Limit, "the job read each group %.4f times, and max_reads_per_group is %v", reads, *class.MaxReadsPerGroup)
+	if reads := float64(t.verdict.Reads) / float64(t.Terms.Groups); expect.ReadsPerGroup != nil && reads > *expect.ReadsPerGroup {
+		t.breach(Limit, "the job read each group %.4f times, and max_reads_per_group is %v", reads, *expect.ReadsPerGroup)
 	}
 }

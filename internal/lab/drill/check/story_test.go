@@ -1,19 +1,16 @@
 package check_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
-	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
-
-const storyFile = `{
- "fleet": [{"name": "home", "owners": 8}, {"name": "gang", "owners": 2, "lie": 1, "collude": true}],
- "jobs": [{"name": "cases", "groups": 4, "cap": 0.5}]}`
 
 // The gang's enrollments. Each enrollment has one machine, with the same number.
 const gang0, gang1 = 8, 9
@@ -34,17 +31,14 @@ type story struct {
 // Owners 4 and 5 combine the first pair, and 6 and 7 the second.
 func cleanStory(t *testing.T) *story {
 	t.Helper()
-	file, err := scenario.Parse([]byte(storyFile))
-	if err != nil {
-		t.Fatal(err)
+	fleet := &check.Fleet{}
+	for n := range uint32(10) {
+		fleet.Enrollments, fleet.Machines = append(fleet.Enrollments, check.Enrollment{Name: fmt.Sprint("home-", n)}), append(fleet.Machines, n)
 	}
-	cast, err := file.Draw()
-	if err != nil {
-		t.Fatal(err)
-	}
+	fleet.Enrollments[gang0].Ring, fleet.Enrollments[gang1].Ring = 1, 1
 	s := &story{Case: check.Case{
-		Cast: cast, Job: &cast.Work[0],
-		Ending:     check.Ending{State: scenario.Finished, Opened: ms(1), Ended: ms(900), Seconds: 0.9},
+		Fleet: fleet, Terms: job.Terms{Groups: 4, Cap: 2, Checks: 1, Combine: true}, Expect: check.Expectation{States: []job.State{job.Finished}},
+		Ending:     check.Ending{State: job.Finished, Opened: ms(1), Ended: ms(900), Seconds: 0.9},
 		Transcript: &check.Transcript{Inputs: map[ident.Task][]uint32{c(0): {0, 1}, c(1): {2, 3}}},
 	}}
 	for owner := range uint32(4) {

@@ -52,10 +52,10 @@ func (t *trial) load() error {
 }
 
 func (t *trial) addHand(h *history.Hand) {
-	enrollment := t.Cast.Machines[h.Machine].Enrollment
+	enrollment := t.Fleet.Machines[h.Machine]
 	for _, given := range h.Keys {
 		known := true
-		given.Groups(func(group uint32) { known = known && group < t.Job.Terms.Groups })
+		given.Groups(func(group uint32) { known = known && group < t.Terms.Groups })
 		if !known {
 			t.breach(ChargedFirst, "%s got a key to %s, which is not in the job", t.name(enrollment), given.Task)
 			continue
@@ -74,7 +74,7 @@ func (t *trial) addHand(h *history.Hand) {
 
 func (t *trial) addReport(r *history.Report) {
 	for _, result := range r.Results {
-		t.reports.add(uint32(result.Task), report{t.Cast.Machines[r.Machine].Enrollment, result.Digest, r.Sent, r.Acked})
+		t.reports.add(uint32(result.Task), report{t.Fleet.Machines[r.Machine], result.Digest, r.Sent, r.Acked})
 	}
 }
 

@@ -79,7 +79,7 @@ func (t *trial) dealableSince() []int64 {
 				continue
 			}
 			t.verdict.Grants++
-			if cards++; cards > t.Job.Terms.Quorum() {
+			if cards++; cards > t.Terms.Quorum() {
 				formed = retried
 			}
 			since[h] = min(since[h], formed)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/client"
+	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/api"
@@ -44,6 +45,8 @@ type View struct {
 	Submitted, Opened int64
 	// Since is when the job came into its State.
 	Since int64
+	// EndSeen is when the customer first saw that it had ended, or zero.
+	EndSeen int64
 	// HeldUntil lists when each hold that lifted was last seen in force.
 	HeldUntil []int64
 
@@ -181,6 +184,7 @@ func (j *Job) saw(status client.JobStatus, refusal error, asked int64) {
 	if state != v.State {
 		v.Since = time.Now().UnixNano()
 		if status.State.Ended() {
+			v.EndSeen = v.Since
 			// The ledger knows the moment better, but is believed only as far as agrees with what was seen.
 			v.Since = min(max(time.UnixMilli(status.EndedMs).UnixNano(), v.confirmed, v.Submitted), v.Since)
 		}
@@ -189,6 +193,15 @@ func (j *Job) saw(status client.JobStatus, refusal error, asked int64) {
 		}
 	}
 	v.State, v.Status, v.confirmed = state, status, asked
+}
+
+// Transcript fetches the job's transcript and lists its charges. places gives each enrollment's place in the cast.
+func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32) (*check.Transcript, error) {
+	fetched, err := j.client.Transcript(ctx, j.ID())
+	if err != nil {
+		return nil, fmt.Errorf("fetching its transcript: %w", err)
+	}
+	return check.ReadTranscript(fetched.Records, places)
 }
 
 // anyPlacer returns a caller that starts at a placer drawn at random, over the client's connections.

@@ -1,32 +1,38 @@
-package customer
+package check
 
 import (
-	"context"
-	"fmt"
 	"slices"
 
-	"capline/internal/lab/drill/check"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
 
-// Transcript fetches the job's transcript and lists its charges. places gives each enrollment's place in the cast.
-func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32) (*check.Transcript, error) {
-	fetched, err := j.client.Transcript(ctx, j.ID())
+// A Transcript is the part of a job's audit transcript that charges owners.
+type Transcript struct {
+	Charges []Charge
+	// Inputs lists the groups under each combine.
+	Inputs map[ident.Task][]uint32
+}
+
+// A Charge is a task that an enrollment was dealt or handed.
+type Charge struct {
+	Enrollment uint32
+	Task       ident.Task
+}
+
+// ReadTranscript lists the charges in a transcript's records. places gives each enrollment's place in the Fleet.
+func ReadTranscript(records [][]byte, places map[ident.Enrollment]uint32) (*Transcript, error) {
 	book := newChargeBook(places)
-	for _, record := range fetched.Records {
-		if err == nil {
-			err = transcript.Read(record, book.enter)
+	for _, record := range records {
+		if err := transcript.Read(record, book.enter); err != nil {
+			return nil, err
 		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading its transcript: %w", err)
 	}
 	return &book.Transcript, nil
 }
 
 type chargeBook struct {
-	check.Transcript
+	Transcript
 	places    map[ident.Enrollment]uint32
 	combiners map[ident.Task][]uint32
 	// split is the last combine that was split.
@@ -34,7 +40,7 @@ type chargeBook struct {
 }
 
 func newChargeBook(places map[ident.Enrollment]uint32) *chargeBook {
-	return &chargeBook{Transcript: check.Transcript{Inputs: map[ident.Task][]uint32{}}, places: places, combiners: map[ident.Task][]uint32{}}
+	return &chargeBook{Transcript: Transcript{Inputs: map[ident.Task][]uint32{}}, places: places, combiners: map[ident.Task][]uint32{}}
 }
 
 func (b *chargeBook) enter(event transcript.Event) error {
@@ -59,7 +65,7 @@ func (b *chargeBook) enter(event transcript.Event) error {
 }
 
 func (b *chargeBook) charge(enrollment uint32, task ident.Task) {
-	b.Charges = append(b.Charges, check.Charge{Enrollment: enrollment, Task: task})
+	b.Charges = append(b.Charges, Charge{Enrollment: enrollment, Task: task})
 	if task.IsCombine() {
 		b.combiners[task] = append(b.combiners[task], enrollment)
 	}

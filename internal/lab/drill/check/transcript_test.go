@@ -1,10 +1,9 @@
-package customer
+package check
 
 import (
 	"slices"
 	"testing"
 
-	"capline/internal/lab/drill/check"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -27,7 +26,7 @@ func TestASplitCombinesPartsAreChargedOnlyToThoseWhoPaidForIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	want := []check.Charge{{Enrollment: 0, Task: c(0)}, {Enrollment: 0, Task: c(1)}, {Enrollment: 0, Task: c(2)}, {Enrollment: 1, Task: c(3)}}
+	want := []Charge{{Enrollment: 0, Task: c(0)}, {Enrollment: 0, Task: c(1)}, {Enrollment: 0, Task: c(2)}, {Enrollment: 1, Task: c(3)}}
 	if !slices.Equal(book.Charges, want) {
 		t.Errorf("got %v, want %v", book.Charges, want)
 	}

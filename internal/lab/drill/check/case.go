@@ -1,0 +1,73 @@
+package check
+
+import (
+	"time"
+
+	"capline/internal/lab/drill/history"
+	"capline/internal/proto/job"
+)
+
+// A Case is the evidence on one job. Enrollments and machines are places in the Fleet.
+type Case struct {
+	Fleet  *Fleet
+	Terms  job.Terms
+	Expect Expectation
+
+	Log      history.Log
+	Merges   []history.Merge
+	Closures []Closure
+	Ending   Ending
+	// Transcript is what the job's audit transcript said after the last fault.
+	// It is nil for a job that the cluster no longer serves.
+	Transcript *Transcript
+	// Skew is how far two hosts' records of one instant may differ. It is zero on one host.
+	Skew time.Duration
+}
+
+// A Fleet says who is who.
+type Fleet struct {
+	Enrollments []Enrollment
+	// Machines gives each machine's enrollment.
+	Machines []uint32
+}
+
+// An Enrollment is one invited owner.
+type Enrollment struct {
+	Name string
+	// Ring is zero, or a number that it shares with those who tell the same lies.
+	Ring int
+}
+
+// Refused is the state of a job that the cluster would not open.
+const Refused job.State = "refused"
+
+// An Expectation is how a job should end.
+type Expectation struct {
+	States []job.State
+	// These are nil for no limit.
+	Seconds, ReadsPerGroup *float64
+}
+
+// A Closure is a time in which no request may get a key, as after a revocation or the job's end was acknowledged.
+type Closure struct {
+	// Until is zero for one that was never lifted.
+	Since, Until int64
+	// It binds the Enrollments and the Machines, or with neither the whole fleet.
+	Enrollments, Machines []uint32
+	// Cause completes "after ...".
+	Cause string
+}
+
+// An Ending is what the job's customer was told.
+type Ending struct {
+	State  job.State
+	Reason string
+	// Overruns lists the enrollments of each owner that the job reports as over its cap.
+	Overruns [][]uint32
+	// Seconds runs from the start of the submit to the job's end, or to the start of its present hold.
+	Seconds float64
+	// Opened is when the submit was answered, and Ended when the job finished or was refused, if it did.
+	Opened, Ended int64
+	// HeldUntil lists, in order, when each hold that lifted was last seen in force.
+	HeldUntil []int64
+}
