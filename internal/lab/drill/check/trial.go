@@ -24,6 +24,7 @@ type trial struct {
 type hand struct {
 	machine, enrollment uint32
 	idle, asked, got    int64
+	unread              bool
 }
 
 type key struct {
@@ -51,10 +52,10 @@ func (t *trial) load() error {
 }
 
 func (t *trial) addHand(h *history.Hand) {
-	enrollment := t.Cast.Machines[h.Machine].Enrollment
+	enrollment := t.Fleet.Machines[h.Machine]
 	for _, given := range h.Keys {
 		known := true
-		given.Groups(func(group uint32) { known = known && group < t.Job.Terms.Groups })
+		given.Groups(func(group uint32) { known = known && group < t.Terms.Groups })
 		if !known {
 			t.breach(ChargedFirst, "%s got a key to %s, which is not in the job", t.name(enrollment), given.Task)
 			continue
@@ -65,12 +66,15 @@ func (t *trial) addHand(h *history.Hand) {
 		}
 		t.keys.add(uint32(given.Task), k)
 	}
-	t.hands = append(t.hands, hand{h.Machine, enrollment, h.Idle, h.Asked, h.Got})
+	if h.Unread {
+		t.verdict.UnreadKeys += int64(len(h.Keys))
+	}
+	t.hands = append(t.hands, hand{h.Machine, enrollment, h.Idle, h.Asked, h.Got, h.Unread})
 }
 
 func (t *trial) addReport(r *history.Report) {
 	for _, result := range r.Results {
-		t.reports.add(uint32(result.Task), report{t.Cast.Machines[r.Machine].Enrollment, result.Digest, r.Sent, r.Acked})
+		t.reports.add(uint32(result.Task), report{t.Fleet.Machines[r.Machine], result.Digest, r.Sent, r.Acked})
 	}
 }
 
