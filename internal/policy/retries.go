@@ -50,7 +50,7 @@ func (r *run) sound() int { return int(r.job.Counts().Accepted - r.job.Counts().
 // so this is the fleet's word on the function, and not that of the machines that ask most.
 func (r *run) failing() bool {
 	failed := len(r.parked) + int(r.job.Counts().Faulty)
-	return failed >= leastFailed && failed > r.sound() && !r.note.Tolerated
+	return (failed >= leastFailed && failed > r.sound() || r.note.Failing != "") && !r.note.Tolerated
 }
 
 // takeVote keeps a vote until the task has a verdict, and then scores every machine that voted.

@@ -116,12 +116,15 @@ func (r *run) cause() string {
 func (p *Policy) holdReason(r *run, hold job.Hold) (reason string, ownersMissing int) {
 	switch hold {
 	case job.HoldFailing:
+		const advice = "; cancel the job and fix the function, or resume it to go on regardless"
+		if r.note.Failing != "" {
+			return r.note.Failing + advice, 0
+		}
 		failed, cause := len(r.parked)+int(r.job.Counts().Faulty), "the function crashed on a document, ran past its memory limit, or gave bad output"
 		if len(r.parked) > int(r.job.Counts().Faulty) {
 			cause = r.cause()
 		}
-		return fmt.Sprintf("%d of the first %d groups failed: %s; cancel the job and fix the function, or resume it to go on regardless",
-			failed, failed+r.sound(), cause), 0
+		return fmt.Sprintf("%d of the first %d groups failed: %s", failed, failed+r.sound(), cause) + advice, 0
 	case job.HoldParked:
 		cause := r.cause()
 		if len(r.gaveBack) > len(r.parked) {

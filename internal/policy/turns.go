@@ -63,14 +63,13 @@ func (a *Ask) Reset() {
 
 // Plan appends to an entry the policy's commands, and a turn for each ask that can have one.
 // If the entry then fails to commit, the policy is spent, and a new one must take its place.
-func (p *Policy) Plan(entry kernel.Entry, c Conditions, asks []Ask) kernel.Entry {
+func (p *Policy) Plan(entry kernel.Entry, c Conditions, asks []*Ask) kernel.Entry {
 	p.now, p.wallMs, p.serving = p.now+c.Elapsed, c.Wall.UnixMilli(), c.Serving
 	p.tick()
 	entry, p.commands = append(entry, p.commands...), p.commands[:0]
 	p.openMarket()
-	for i := range asks {
+	for _, a := range asks {
 		// One turn at a time keeps the view of what a machine holds exact, so it can put nothing in the log but reports on that.
-		a := &asks[i]
 		if m := p.meet(a.Machine, a.Enrollment); !m.inFlight {
 			m.inFlight, a.Planned = true, true
 			entry = entry.Turn(p.planTurn(a, m))
@@ -130,11 +129,11 @@ func (p *Policy) offer(a *Ask, made promise) {
 }
 
 // Observe follows an entry that has just applied. asks are those that it was planned with.
-func (p *Policy) Observe(outcome kernel.Outcome, asks []Ask) {
+func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 	replies := outcome.Replies
-	for i := range asks {
-		if asks[i].Planned {
-			p.observeTurn(&asks[i], &replies[0])
+	for _, a := range asks {
+		if a.Planned {
+			p.observeTurn(a, &replies[0])
 			replies = replies[1:]
 		}
 	}

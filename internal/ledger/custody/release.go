@@ -2,23 +2,25 @@ package custody
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 
-	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
+	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 )
 
-// Reasons for which Release gives no key. Either means a bug elsewhere.
+// Reasons for which Release gives no key.
 var (
-	ErrNotCommitted = errors.New("no committed entry stands behind this outcome")
-	ErrOverCap      = errors.New("the outcome would take an owner past the cap")
+	ErrNotCommitted = errors.New("no committed entry stands behind this reply")
+	// ErrOverCap means a bug in the kernel, unless a merge came later in the same entry.
+	ErrOverCap = errors.New("by the ledger's second count, the reply would take an owner past the cap")
 )
 
 // A Releaser turns committed outcomes into sealed replies. It keeps scratch space, so each goroutine needs its own.
 type Releaser struct {
 	vault  *Vault
+	parts  []exchange.Part
 	grants []exchange.Grant
 	inputs []exchange.Input
 	plain  []byte
@@ -29,28 +31,30 @@ func (v *Vault) Releaser() *Releaser { return &Releaser{vault: v} }
 
 // Release appends to dst the reply to one turn of a committed entry, with the keys of its grants.
 // The reply is sealed to the machine and enrollment that the entry charged, whoever sent the request.
-func (r *Releaser) Release(dst []byte, applied replica.Applied[[]shard.Outcome], turn int, request keys.Receipt) ([]byte, error) {
-	if !applied.Valid() || turn >= len(applied.Outcome()) {
+func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.Receipt, prompt bool) ([]byte, error) {
+	if turn >= len(cleared.replies) {
 		return nil, ErrNotCommitted
 	}
-	outcome := &applied.Outcome()[turn]
-	reply := exchange.Reply{Seq: outcome.Seq}
-	if len(outcome.Grants) > 0 {
-		if err := r.fillKeys(outcome); err != nil {
+	if slices.Contains(cleared.refused, turn) {
+		return nil, ErrOverCap
+	}
+	outcome := &cleared.replies[turn]
+	r.parts, r.grants, r.inputs = r.parts[:0], r.grants[:0], r.inputs[:0]
+	for grants := range kernel.ByJob(outcome.Grants) {
+		if machine, enrollment := grants[0].To(); machine != outcome.Machine || enrollment != outcome.Enrollment {
+			return nil, ErrNotCommitted
+		}
+		if err := r.addPart(grants); err != nil {
 			return nil, err
 		}
-		reply.Job, reply.Function, reply.Grants = outcome.Order.ID, outcome.Order.Terms.Function, r.grants
 	}
-	r.plain = reply.Append(r.plain[:0])
+	r.plain = (&exchange.Reply{Seq: outcome.Seq, Prompt: prompt, Parts: r.parts}).Append(r.plain[:0])
 	return r.vault.Channel(outcome.Machine, outcome.Enrollment).SealReply(dst, request, r.plain), nil
 }
 
-// fillKeys copies the outcome's grants into r.grants with their keys, so that no key touches the shard's memory.
-func (r *Releaser) fillKeys(outcome *shard.Outcome) error {
-	order := outcome.Order
-	if outcome.Exposure > order.Terms.Cap {
-		return fmt.Errorf("%w: %d groups of job %s, whose cap is %d", ErrOverCap, outcome.Exposure, order.ID, order.Terms.Cap)
-	}
+// addPart copies one job's grants with their keys, so that no key touches the kernel's memory.
+func (r *Releaser) addPart(grants []kernel.Grant) error {
+	order := grants[0].Order()
 	schedules := r.vault.jobs.get(order.ID)
 	if schedules == nil {
 		return ErrNotAdmitted
@@ -58,19 +62,21 @@ func (r *Releaser) fillKeys(outcome *shard.Outcome) error {
 	schedule := schedules.Get().(*keys.Job)
 	defer schedules.Put(schedule)
 
-	r.grants, r.inputs = r.grants[:0], r.inputs[:0]
-	for _, grant := range outcome.Grants {
+	first := len(r.grants)
+	for i := range grants {
+		grant := exchange.Grant{Task: grants[i].Held().Task}
 		if grant.Task.IsCombine() {
-			first := len(r.inputs)
-			for _, input := range grant.Inputs {
-				input.Key = schedule.Group(input.Group).Result()
+			firstInput := len(r.inputs)
+			for _, input := range grants[i].Inputs() {
+				input.Key = schedule.Result(ident.GroupTask(input.Group))
 				r.inputs = append(r.inputs, input)
 			}
-			grant.Key, grant.Inputs = schedule.Result(grant.Task), r.inputs[first:]
+			grant.Key, grant.Inputs = schedule.Result(grant.Task), r.inputs[firstInput:]
 		} else {
 			grant.Key = schedule.Group(grant.Task.Index())
 		}
 		r.grants = append(r.grants, grant)
 	}
+	r.parts = append(r.parts, exchange.Part{Job: order.ID, Input: order.Input(), Function: order.Terms.Function, Grants: r.grants[first:]})
 	return nil
 }

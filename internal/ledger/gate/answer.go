@@ -2,10 +2,10 @@ package gate
 
 import (
 	"errors"
+	"slices"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/custody"
-	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/wire"
 )
 
@@ -20,56 +20,86 @@ type answerer struct {
 	releaser *custody.Releaser
 	sealed   []byte
 	groups   []uint32
-	frames   []byte
+	parts    []wire.VerdictPart
+	// outboxes gathers the verdicts for each placer, so that it gets an entry's in one write.
+	outboxes []outbox
 }
 
-// answer sends each turn's verdict: the reply if the entry committed, and otherwise wire.Retry.
-func (g *Gate) answer(turns []turn, applied replica.Applied[[]shard.Outcome]) {
+type outbox struct {
+	out    *wire.Sender
+	frames []byte
+}
+
+// answer sends each turn's verdict: the reply if it was in an entry that committed, and otherwise wire.Retry.
+func (g *Gate) answer(batches []*batch, cleared *custody.Cleared) {
 	a := g.answerers.Get().(*answerer)
 	defer g.answerers.Put(a)
-	var answered, grants int
-	for i := range turns {
-		t := &turns[i]
-		verdict := wire.Verdict{ID: t.id, Status: wire.Retry}
-		if applied.Valid() {
-			if err := a.release(&verdict, applied, i, t); errors.Is(err, custody.ErrNotAdmitted) {
-				g.config.Logger.Debug("a machine must ask again", "error", err)
-			} else if err != nil {
-				g.metrics.withheld.Inc()
-				g.config.Logger.Error("withheld a reply", "error", err)
-			} else {
-				answered, grants = answered+1, grants+int(verdict.Grants)
+	var turns, planned, answered, grants int
+	for _, b := range batches {
+		box := a.outbox(b.out)
+		for i := range b.turns {
+			t := &b.turns[i]
+			verdict := wire.Verdict{ID: t.id, Status: wire.Retry}
+			if turns++; t.Planned && planned < len(cleared.Replies()) {
+				if err := a.release(&verdict, cleared, planned, t); err == nil {
+					answered, grants = answered+1, grants+int(verdict.Grants)
+				} else if !errors.Is(err, custody.ErrNotAdmitted) {
+					g.metrics.withheld.Inc()
+					g.config.Logger.Error("withheld a reply", "machine", t.Machine, "error", err)
+				}
+				planned++
+			}
+			if box.frames = verdict.Append(box.frames); len(box.frames) >= sendAt {
+				box.send()
 			}
 		}
-		a.frames = verdict.Append(a.frames)
-		if i+1 == len(turns) || turns[i+1].out != t.out || len(a.frames) >= sendAt {
-			t.out.Send(a.frames)
-			a.frames = a.frames[:0]
-		}
+		b.release()
 	}
+	for i := range a.outboxes {
+		a.outboxes[i].send()
+		a.outboxes[i].out = nil
+	}
+	a.outboxes = a.outboxes[:0]
 	g.metrics.requests.Add(float64(answered))
 	g.metrics.grants.Add(float64(grants))
-	g.metrics.retries.Add(float64(len(turns) - answered))
+	g.metrics.retries.Add(float64(turns - answered))
+}
+
+func (a *answerer) outbox(out *wire.Sender) *outbox {
+	at := slices.IndexFunc(a.outboxes, func(box outbox) bool { return box.out == out })
+	if at < 0 {
+		at, a.outboxes = len(a.outboxes), slices.Grow(a.outboxes, 1)[:len(a.outboxes)+1]
+		a.outboxes[at].out = out
+	}
+	return &a.outboxes[at]
+}
+
+func (box *outbox) send() {
+	if len(box.frames) > 0 {
+		box.out.Send(box.frames)
+		box.frames = box.frames[:0]
+	}
 }
 
 // release fills in a verdict, whose slices are valid until the next call.
-func (a *answerer) release(verdict *wire.Verdict, applied replica.Applied[[]shard.Outcome], i int, t *turn) (err error) {
-	if a.sealed, err = a.releaser.Release(a.sealed[:0], applied, i, t.receipt); err != nil {
+func (a *answerer) release(verdict *wire.Verdict, cleared *custody.Cleared, i int, t *turn) (err error) {
+	if a.sealed, err = a.releaser.Release(a.sealed[:0], cleared, i, t.receipt, t.Prompt); err != nil {
 		return err
 	}
-	outcome := &applied.Outcome()[i]
-	verdict.Status, verdict.Sealed = wire.Answered, a.sealed
-	verdict.Dry, verdict.Rest = outcome.Dry, outcome.Rest
-	if len(outcome.Grants) == 0 {
-		return nil
-	}
-	a.groups = a.groups[:0]
-	for j := range outcome.Grants {
-		if task := outcome.Grants[j].Task; !task.IsCombine() {
-			a.groups = append(a.groups, task.Index())
+	reply := &cleared.Replies()[i]
+	a.groups, a.parts = a.groups[:0], a.parts[:0]
+	for grants := range kernel.ByJob(reply.Grants) {
+		first, order := len(a.groups), grants[0].Order()
+		for j := range grants {
+			if task := grants[j].Held().Task; !task.IsCombine() {
+				a.groups = append(a.groups, task.Index())
+			}
 		}
+		a.parts = append(a.parts, wire.VerdictPart{Job: order.ID, Input: order.Input(), Manifest: order.Manifest, Groups: a.groups[first:]})
 	}
-	verdict.Grants, verdict.Groups = uint8(len(outcome.Grants)), a.groups
-	verdict.Job, verdict.Manifest, verdict.Again = outcome.Order.ID, outcome.Order.Manifest, outcome.Again
+	*verdict = wire.Verdict{
+		ID: t.id, Status: wire.Answered, Dry: t.Dry, Rest: t.Rest,
+		Again: reply.Again, Grants: uint8(len(reply.Grants)), Parts: a.parts, Sealed: a.sealed,
+	}
 	return nil
 }

@@ -3,125 +3,162 @@ package gate
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"capline/internal/migrate/shard"
+	"capline/internal/kernel"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
 )
 
-// Limits on a shard's queue. A batch is small enough to apply in a few milliseconds, and the queue
-// holds a request from each of 130,000 machines.
+// Limits on a shard's entries and its queue. An entry is small enough to apply in a few milliseconds,
+// and the queue holds a request from each of 130,000 machines.
 const (
-	fullBytes  = 1 << 20
-	fullTurns  = 4096
-	maxBatches = 32
+	fullBytes, fullTurns = 1 << 20, 4096
+	queueEntries         = 32
 	// Calls have room of their own, so that no flood of requests keeps out a merge or a cancellation.
 	maxCalls = 4096
 )
 
-// A turn is where one request's verdict must go.
+// A turn is one request, and where its verdict must go.
 type turn struct {
-	out     *wire.Sender
+	policy.Ask
 	id      uint64
 	receipt keys.Receipt
 }
 
+// A batch is the requests that one read of a link had for one shard.
+type batch struct {
+	out   *wire.Sender
+	turns []turn
+	// plaintext holds the requests, which their reports point into.
+	plaintext []byte
+	// idle tells that a core waits for one of the replies.
+	idle bool
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// next adds a turn, and reuses the memory of one that was there before.
+func (b *batch) next() *turn {
+	if len(b.turns) == cap(b.turns) {
+		b.turns = append(b.turns, turn{})
+	} else {
+		b.turns = b.turns[:len(b.turns)+1]
+	}
+	t := &b.turns[len(b.turns)-1]
+	t.Reset()
+	return t
+}
+
+func (b *batch) release() {
+	*b = batch{turns: b.turns[:0], plaintext: b.plaintext[:0]}
+	batches.Put(b)
+}
+
 // A call is one Shard.Do.
 type call struct {
-	read func(*shard.State)
+	steps []byte
+	read  func(*kernel.Kernel, *policy.Policy)
 	// settled is set by whichever comes first: the entry's end, or the caller's giving up.
 	settled atomic.Bool
 	done    chan error
 }
 
-func (c *call) finish(state *shard.State, err error) {
+func (c *call) finish(k *kernel.Kernel, p *policy.Policy, err error) {
 	if !c.settled.CompareAndSwap(false, true) {
 		return
 	}
 	if err == nil && c.read != nil {
-		c.read(state)
+		c.read(k, p)
 	}
 	c.done <- err
 }
 
-// A batch is the steps of one entry, and those who wait for it.
-type batch struct {
-	steps []byte
-	turns []turn
-	calls []*call
-	// suspects wait for the entry without being in it. screened has the machines whose turns in it were suspects.
-	suspects []suspect
-	screened []ident.Machine
-	// quickest is the least time that any of the turns says it worked, or zero if none says.
-	quickest time.Duration
-}
-
-var batches = sync.Pool{New: func() any { return new(batch) }}
-
-func (b *batch) reset() {
-	clear(b.turns)
-	clear(b.calls)
-	b.steps, b.turns, b.calls = b.steps[:0], b.turns[:0], b.calls[:0]
-	b.suspects, b.screened, b.quickest = nil, nil, 0
-}
-
-func (b *batch) noteWork(worked time.Duration) {
-	if worked > 0 && (b.quickest == 0 || worked < b.quickest) {
-		b.quickest = worked
-	}
-}
-
-// spacing is how long after this batch's entry the next should wait.
-func (b *batch) spacing() time.Duration {
-	return min(max(b.quickest/workPerSpacing, leastSpacing), mostSpacing)
-}
-
-// A queue holds the batches that are not proposed yet. Only the last still grows.
-type queue struct {
-	mu      sync.Mutex
+// A load is what goes into one entry, and those who wait for it.
+type load struct {
 	batches []*batch
-	calls   int
-	closed  bool
+	calls   []*call
+	// gone and admitted are news for the policy.
+	gone     []ident.Machine
+	admitted []ident.Job
 }
 
-// add copies more onto the end of the queue, and reports whether there was room.
-func (q *queue) add(more *batch) bool {
+// A queue holds what is not proposed yet.
+type queue struct {
+	mu sync.Mutex
+	load
+	turns, bytes int
+	// urgent tells that a core or a caller waits for something in the queue.
+	urgent, closed bool
+}
+
+// change runs add on an open queue. It reports whether that found room, and whether the proposer should look again.
+func (q *queue) change(add func() bool) (added, news bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.closed || len(more.turns)+len(more.suspects) > 0 && len(q.batches) >= maxBatches || q.calls+len(more.calls) > maxCalls {
+	before := q.pressure()
+	added = !q.closed && add()
+	return added, q.pressure() != before
+}
+
+func (q *queue) addBatch(b *batch) bool {
+	if q.turns >= queueEntries*fullTurns || q.bytes >= queueEntries*fullBytes {
 		return false
 	}
-	if n := len(q.batches); n == 0 || len(q.batches[n-1].steps)+len(more.steps) > fullBytes || len(q.batches[n-1].turns) >= fullTurns {
-		q.batches = append(q.batches, batches.Get().(*batch))
-	}
-	last := q.batches[len(q.batches)-1]
-	last.steps = append(last.steps, more.steps...)
-	last.turns = append(last.turns, more.turns...)
-	last.calls = append(last.calls, more.calls...)
-	last.suspects = append(last.suspects, more.suspects...)
-	last.screened = append(last.screened, more.screened...)
-	last.noteWork(more.quickest)
-	q.calls += len(more.calls)
+	q.batches, q.turns, q.bytes, q.urgent = append(q.batches, b), q.turns+len(b.turns), q.bytes+len(b.plaintext), q.urgent || b.idle
 	return true
 }
 
-// take removes the first batch, if there is one, and tells whether others wait behind it.
-func (q *queue) take() (first *batch, backlog bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.batches) == 0 {
-		return nil, false
+func (q *queue) addCall(c *call) bool {
+	if len(q.calls) >= maxCalls {
+		return false
 	}
-	first = q.batches[0]
-	q.batches = q.batches[:copy(q.batches, q.batches[1:])]
-	q.calls -= len(first.calls)
-	return first, len(q.batches) > 0
+	q.calls, q.urgent = append(q.calls, c), true
+	return true
 }
 
-func (q *queue) close() {
+// A pressure is how soon a queue wants an entry.
+type pressure uint8
+
+const (
+	empty pressure = iota
+	relaxed
+	urgent
+	full
+)
+
+func (q *queue) pressure() pressure {
+	switch {
+	case q.turns >= fullTurns || q.bytes >= fullBytes:
+		return full
+	case q.urgent:
+		return urgent
+	case len(q.batches) > 0:
+		return relaxed
+	}
+	return empty
+}
+
+func (q *queue) peek() pressure {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.closed = true
+	return q.pressure()
+}
+
+// take removes one entry's worth.
+func (q *queue) take() (l load) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var batches, calls, turns, bytes int
+	for ; batches < len(q.batches) && turns < fullTurns && bytes < fullBytes; batches++ {
+		turns, bytes = turns+len(q.batches[batches].turns), bytes+len(q.batches[batches].plaintext)
+	}
+	for steps := 0; calls < len(q.calls) && steps < fullBytes; calls++ {
+		steps += len(q.calls[calls].steps)
+	}
+	l = load{q.batches[:batches:batches], q.calls[:calls:calls], q.gone, q.admitted}
+	q.load, q.turns, q.bytes = load{batches: q.batches[batches:], calls: q.calls[calls:]}, q.turns-turns, q.bytes-bytes
+	q.urgent = q.urgent && len(q.batches)+len(q.calls) > 0
+	return l
 }

@@ -1,15 +1,13 @@
 // Package gate is the ledger's hot path. It turns the requests that placers forward into Raft entries,
 // and the outcomes of committed entries into sealed replies.
 //
-//	link ──► batch ──► Raft ──► shard.Apply ──► custody.Release ──► link
-//	one goroutine     one entry    the apply       one goroutine
-//	for each placer   per batch    goroutine       for each entry
+//	link ──► policy.Plan ──► Raft ──► kernel.Apply, policy.Observe, custody.Clear ──► custody.Release ──► link
+//	one goroutine  between applies    the apply goroutine                              one goroutine
+//	for each placer                                                                    for each entry
 //
-// The apply goroutine is a shard's only serial step, so all cryptography happens before it or after it.
+// Planning and applying are a shard's only serial steps, so the opening and sealing of messages happens before or after them.
 // Nothing is allocated, timed or scheduled for an ordinary request. Every queue is bounded, and a request
 // that does not fit is answered with wire.Retry.
-//
-// A machine can put no more reports in the log than it was dealt tasks for: see passes and suspect.
 package gate
 
 import (

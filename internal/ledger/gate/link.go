@@ -3,14 +3,11 @@ package gate
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"capline/internal/base/codec"
-	"capline/internal/migrate/shard"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"
@@ -30,7 +27,6 @@ type link struct {
 	silentPulses atomic.Int32
 
 	forward   wire.Forward
-	request   exchange.Request
 	plaintext []byte
 	// verdicts answers the forwards that never reach a shard.
 	verdicts []byte
@@ -63,9 +59,12 @@ func (g *Gate) ServeLink(conn net.Conn) {
 
 func (l *link) serve(frames wire.Batch) error {
 	l.silentPulses.Store(0)
+	var gone wire.Gone
 	for kind, body := range frames.All() {
 		switch {
 		case kind == wire.KindPing:
+		case kind == wire.KindGone && gone.Decode(body) == nil:
+			l.noteGone(gone)
 		case kind != wire.KindForward || l.forward.Decode(body) != nil:
 			return fmt.Errorf("frame of kind %d: %w", kind, codec.ErrMalformed)
 		case l.forward.Shard == layout.Directory:
@@ -76,12 +75,13 @@ func (l *link) serve(frames wire.Batch) error {
 	}
 	for _, s := range l.touched {
 		staged := l.staged[s.id]
-		if !s.enqueue(staged) {
-			for _, t := range staged.turns {
-				l.turnBack(t.id, wire.Retry)
+		l.staged[s.id] = nil
+		if len(staged.turns) == 0 || !s.enqueue(func() bool { return s.queue.addBatch(staged) }) {
+			for i := range staged.turns {
+				l.turnBack(staged.turns[i].id, wire.Retry)
 			}
+			staged.release()
 		}
-		staged.reset()
 	}
 	if len(l.verdicts) > 0 {
 		l.out.Send(l.verdicts)
@@ -90,13 +90,10 @@ func (l *link) serve(frames wire.Batch) error {
 	return nil
 }
 
-func (l *link) open() (authentic bool) {
+// open appends the plaintext of the forwarded request to dst.
+func (l *link) open(dst []byte) ([]byte, error) {
 	f := &l.forward
-	plaintext, err := l.gate.config.Vault.OpenRequest(l.plaintext[:0], f.Machine, f.Enrollment, f.Shard, f.Sealed)
-	if err == nil {
-		l.plaintext = plaintext
-	}
-	return err == nil
+	return l.gate.config.Vault.OpenRequest(dst, f.Machine, f.Enrollment, f.Shard, f.Sealed)
 }
 
 func (l *link) stage() {
@@ -106,42 +103,48 @@ func (l *link) stage() {
 		l.turnBack(f.ID, wire.Retry)
 		return
 	}
-	if !l.open() || l.request.Decode(l.plaintext) != nil {
+	b := l.staged[s.id]
+	if b == nil {
+		b = batches.Get().(*batch)
+		b.out, l.staged[s.id], l.touched = l.out, b, append(l.touched, s)
+	}
+	t := b.next()
+	plaintext, err := l.open(b.plaintext)
+	if err != nil || t.Request.Decode(plaintext[len(b.plaintext):]) != nil {
+		b.turns = b.turns[:len(b.turns)-1]
 		l.turnBack(f.ID, wire.Refused)
 		return
 	}
-	if dropped := l.gate.config.Vault.Sift(&l.request); dropped > 0 {
+	if dropped := l.gate.config.Vault.Sift(&t.Request); dropped > 0 {
 		l.gate.metrics.sifted.Add(float64(dropped))
 	}
 	if f.NoDraw {
-		l.request.Want = 0
+		t.Request.Want, t.Request.Idle = 0, 0
 	}
-	t := turn{out: l.out, id: f.ID, receipt: keys.ReceiptOf(f.Sealed)}
-	if reports := len(l.request.Reports); reports > 0 && !s.passes.use(f.Machine, l.request.Seq, reports) {
-		l.gate.metrics.screened.Inc()
-		if !s.detain(suspect{t, f.Machine, f.Enrollment, l.request}) {
-			l.turnBack(f.ID, wire.Retry)
-		}
-		return
+	t.Machine, t.Enrollment, t.id, t.receipt = f.Machine, f.Enrollment, f.ID, keys.ReceiptOf(f.Sealed)
+	b.plaintext, b.idle = plaintext, b.idle || t.Request.Idle > 0
+}
+
+// noteGone passes a placer's word to the policy. It can cost the job no more than a copy out of spare budget.
+func (l *link) noteGone(gone wire.Gone) {
+	if s := l.gate.shards[gone.Shard].Load(); s != nil && s.open.Load() {
+		s.enqueue(func() bool {
+			if len(s.queue.gone) < queueEntries*fullTurns {
+				s.queue.gone = append(s.queue.gone, gone.Machine)
+			}
+			return true
+		})
 	}
-	if l.staged[s.id] == nil {
-		l.staged[s.id] = new(batch)
-	}
-	staged := l.staged[s.id]
-	if len(staged.turns) == 0 {
-		l.touched = append(l.touched, s)
-	}
-	staged.steps = shard.AppendTurn(staged.steps, f.Machine, f.Enrollment, &l.request)
-	staged.turns = append(staged.turns, t)
-	staged.noteWork(time.Duration(min(l.request.WorkedMicros, math.MaxUint32)) * time.Microsecond)
 }
 
 func (l *link) heartbeat() {
 	f, config := &l.forward, &l.gate.config
-	if !l.open() {
+	plaintext, err := l.open(l.plaintext[:0])
+	if err != nil {
 		l.turnBack(f.ID, wire.Refused)
 		return
 	}
+	l.plaintext = plaintext
 	reply, err := config.Heartbeat(nil, Beat{Machine: f.Machine, Enrollment: f.Enrollment, Address: f.Address, Plaintext: l.plaintext})
 	switch {
 	case errors.Is(err, codec.ErrMalformed):

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	requests, grants, retries, refusals, screened, sifted, withheld prometheus.Counter
-	placers                                                         prometheus.Gauge
-	commit                                                          prometheus.Histogram
+	requests, grants, retries, refusals, sifted, withheld prometheus.Counter
+	placers                                               prometheus.Gauge
+	commit                                                prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -22,8 +22,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		grants:   counter("grants", "Tasks whose keys were released, resends included."),
 		retries:  counter("retries", "Requests turned back by overload or a change of leader."),
 		refusals: counter("refusals", "Requests that were forged or malformed."),
-		screened: counter("screened_requests", "Requests whose reports had to be checked against the machine's hand: resends, or junk."),
-		sifted:   counter("dropped_reports", "Reports on a forged input, on a job that had ended, or on no task that the machine held."),
+		sifted:   counter("dropped_reports", "Reports on a forged input, or on a job that had ended."),
 		withheld: counter("withheld_replies", "Replies that failed the last check before a key leaves. Any is a bug."),
 		placers:  add.NewGauge(prometheus.GaugeOpts{Name: prefix + "placers", Help: "Placers heard from in the last second."}),
 		commit: add.NewHistogram(prometheus.HistogramOpts{

@@ -5,57 +5,59 @@ import (
 	"sync/atomic"
 	"time"
 
+	"capline/internal/kernel"
+	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 )
 
 const (
-	// Entries are spaced. An entry costs a write and an fsync on every replica,
-	// however small it is, so requests that come close together share one. A lone request waits for nothing.
-	// Machines whose hands take long lose nothing by a wider spacing, so it grows with the quickest of them.
-	leastSpacing, mostSpacing = 2 * time.Millisecond, 8 * time.Millisecond
-	workPerSpacing            = 200
-	// maxInFlight lets entries overlap on a slow disk or a long link.
-	maxInFlight = 4
+	// Entries are spaced. One costs an fsync on every replica and a write to the blob store, however small it is, so requests
+	// that come close together share one. A lone request waits for nothing. The spacing is a small part of a task's time
+	// while a core waits for a reply, and a larger one while every machine that asks has work in hand.
+	leastSpacing                  = 2 * time.Millisecond
+	urgentSpacing, urgentPerTask  = 10 * time.Millisecond, 200
+	relaxedSpacing, relaxedToTask = 50 * time.Millisecond, 40
+	// maxInFlight lets entries overlap on a slow disk, a long link or a slow store.
+	maxInFlight = 32
+	// maxFullInFlight is for entries that are full, which would otherwise only wait in the log.
+	maxFullInFlight = 8
 
+	// busyTick is the most time between entries while the policy has something to wait for.
 	busyTick   = 20 * time.Millisecond
-	idleTick   = time.Second
+	idleTick   = time.Minute
 	maxElapsed = time.Second
 )
 
 // A Group is a shard's replica on this node.
-type Group = replica.Group[[]shard.Outcome]
+type Group = replica.Group[kernel.Outcome]
 
 // A Shard is the one way in which this node proposes to a shard.
 type Shard struct {
-	gate  *Gate
-	id    ident.Shard
-	group *Group
-	state *shard.State
+	gate   *Gate
+	id     ident.Shard
+	group  *Group
+	kernel *kernel.Kernel
 
 	queue    queue
 	wake     chan struct{}
-	inFlight chan struct{}
-	// open is true while this node leads the shard and holds the secrets of its jobs.
-	open   atomic.Bool
-	busy   atomic.Bool
-	tenure tenure
-
-	passes    *passes
-	screening screening
+	inFlight atomic.Int32
+	// open is true while this node leads the shard and has a policy.
+	open atomic.Bool
+	// busy, pressing and taskTime are the policy's, as of the last entry.
+	busy, pressing atomic.Bool
+	taskTime       atomic.Int64
+	tenure         tenure
 
 	// These belong to Run.
-	command  []byte
+	entry    kernel.Entry
 	proposed time.Time
 }
 
 // Shard returns the way in to a replica. It takes requests while its Run runs.
-func (g *Gate) Shard(id ident.Shard, group *Group, state *shard.State) *Shard {
-	return &Shard{
-		gate: g, id: id, group: group, state: state, wake: make(chan struct{}, 1), inFlight: make(chan struct{}, maxInFlight),
-		passes: new(passes), screening: screening{sizes: map[ident.Machine]int{}},
-	}
+func (g *Gate) Shard(id ident.Shard, group *Group, k *kernel.Kernel) *Shard {
+	return &Shard{gate: g, id: id, group: group, kernel: k, wake: make(chan struct{}, 1)}
 }
 
 // ID returns the shard's number.
@@ -68,32 +70,32 @@ func (s *Shard) Leader() (replica.Member, <-chan struct{}) { return s.group.Lead
 func (s *Shard) IsLeader() bool { return s.group.IsLeader() }
 
 // Do adds steps, which must hold no turn, to the shard's next entry, and runs read right after that entry applies.
-// Either may be nil. read runs on the apply goroutine, so it is linearizable and must be quick.
-// It never runs after Do has returned. The errors are those of replica.Group.Propose, and ctx's.
-func (s *Shard) Do(ctx context.Context, steps []byte, read func(*shard.State)) error {
+// Either may be nil. read runs on the apply goroutine, so it is linearizable and must be quick. What it tells the policy
+// is in the log by the end of the next Do. It never runs after Do has returned. The errors are those of replica.Group.Propose, and ctx's.
+func (s *Shard) Do(ctx context.Context, steps []byte, read func(*kernel.Kernel, *policy.Policy)) error {
 	if !s.IsLeader() {
 		leader, _ := s.Leader()
 		return &replica.NotLeaderError{Leader: leader}
 	}
-	c := &call{read: read, done: make(chan error, 1)}
-	if !s.enqueue(&batch{steps: steps, calls: []*call{c}}) {
+	c := &call{steps: steps, read: read, done: make(chan error, 1)}
+	if !s.enqueue(func() bool { return s.queue.addCall(c) }) {
 		return replica.ErrOverloaded
 	}
 	select {
 	case err := <-c.done:
 		return err
 	case <-ctx.Done():
-		c.finish(nil, ctx.Err())
+		c.finish(nil, nil, ctx.Err())
 		return <-c.done
 	}
 }
 
-func (s *Shard) enqueue(more *batch) bool {
-	if !s.queue.add(more) {
-		return false
+func (s *Shard) enqueue(add func() bool) bool {
+	added, news := s.queue.change(add)
+	if news {
+		s.nudge()
 	}
-	s.nudge()
-	return true
+	return added
 }
 
 func (s *Shard) nudge() {
@@ -110,7 +112,6 @@ func (s *Shard) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for changed := s.followLeadership(); ; {
-		due := true
 		select {
 		case <-ctx.Done():
 			return
@@ -118,102 +119,88 @@ func (s *Shard) Run(ctx context.Context) {
 			changed = s.followLeadership()
 		case <-timer.C:
 		case <-s.wake:
-			due = false
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-			changed = s.followLeadership()
+		wait := s.untilDue()
+		if wait <= 0 {
+			s.propose()
+			wait = s.untilDue()
+		}
+		timer.Reset(wait)
+	}
+}
+
+// untilDue is how long the next entry can wait, unless something wakes Run first.
+func (s *Shard) untilDue() time.Duration {
+	pressure, taskTime, inFlight := s.queue.peek(), time.Duration(s.taskTime.Load()), s.inFlight.Load()
+	spacing := idleTick
+	switch {
+	case inFlight >= maxInFlight || pressure == full && inFlight >= maxFullInFlight || pressure == empty && !s.IsLeader():
+		return idleTick
+	case pressure == full:
+		return 0
+	case pressure == urgent || s.pressing.Load():
+		spacing = min(max(taskTime/urgentPerTask, leastSpacing), urgentSpacing)
+	case pressure == relaxed:
+		spacing = min(max(taskTime/relaxedToTask, leastSpacing), relaxedSpacing)
+	case inFlight == 0 && (s.busy.Load() || !s.open.Load()):
+		spacing = min(max(taskTime/relaxedToTask, busyTick), relaxedSpacing)
+	}
+	return spacing - time.Since(s.proposed)
+}
+
+// A flight is an entry on its way through the log.
+type flight struct {
+	load
+	// dealer planned it. It is nil for the entries before this leader has one, which hold no turn.
+	dealer *dealer
+	asks   []*policy.Ask
+	began  time.Time
+}
+
+func (s *Shard) propose() {
+	f := &flight{load: s.queue.take(), began: time.Now()}
+	conditions := policy.Conditions{Wall: f.began, Serving: s.gate.config.BlobsUp()}
+	if conditions.Serving && s.gate.Placers() > 0 {
+		conditions.Elapsed = min(f.began.Sub(s.proposed), maxElapsed)
+	}
+	for _, b := range f.batches {
+		for i := range b.turns {
+			f.asks = append(f.asks, &b.turns[i].Ask)
+		}
+	}
+	s.proposed, s.entry = f.began, kernel.NewEntry(s.entry)
+	for _, c := range f.calls {
+		s.entry = append(s.entry, c.steps...)
+	}
+	s.group.Inspect(func() { s.plan(f, conditions) })
+	s.inFlight.Add(1)
+	s.group.Propose(s.entry, func(applied replica.Applied[kernel.Outcome], err error) {
+		s.land(f, s.settle(f, applied, err))
+		if left := s.inFlight.Add(-1); left == 0 || left >= maxFullInFlight-1 || s.pressing.Load() {
 			s.nudge()
-			timer.Reset(0)
-			continue
-		case s.inFlight <- struct{}{}:
 		}
-		s.proposeNext(due)
-		timer.Reset(s.tick())
-	}
-}
-
-func (s *Shard) tick() time.Duration {
-	if s.busy.Load() || s.IsLeader() && !s.open.Load() {
-		return busyTick
-	}
-	return idleTick
-}
-
-// proposeNext uses or returns the slot that the caller took in inFlight. If due, it proposes even an empty entry.
-func (s *Shard) proposeNext(due bool) {
-	b, backlog := s.queue.take()
-	if b == nil && due && s.IsLeader() {
-		b = batches.Get().(*batch)
-	}
-	if b == nil {
-		<-s.inFlight
-		return
-	}
-	now, serving := time.Now(), s.gate.config.BlobsUp()
-	var elapsed time.Duration
-	if serving && s.open.Load() && s.gate.Placers() > 0 {
-		elapsed = min(now.Sub(s.proposed), maxElapsed)
-	}
-	s.proposed = now
-	spacing := b.spacing()
-	s.command = append(shard.NewCommand(s.command, now, elapsed, serving), b.steps...)
-	s.group.Propose(s.command, func(applied replica.Applied[[]shard.Outcome], err error) {
-		if err == nil {
-			s.gate.metrics.commit.Observe(time.Since(now).Seconds())
-			s.observe(now, serving)
-		}
-		s.finish(b, applied, err)
-		<-s.inFlight
 	})
-	if backlog {
-		s.nudge()
-	} else {
-		time.Sleep(spacing - time.Since(now))
-	}
 }
 
-func (s *Shard) finish(b *batch, applied replica.Applied[[]shard.Outcome], err error) {
-	for _, c := range b.calls {
-		c.finish(s.state, err)
-	}
-	for _, machine := range b.screened {
-		s.screening.end(machine)
-	}
-	for i := range b.suspects {
-		s.screen(&b.suspects[i], err == nil)
-	}
-	if len(b.turns) == 0 {
-		b.reset()
-		batches.Put(b)
+// land answers an entry's requests, off the apply goroutine.
+func (s *Shard) land(f *flight, cleared custody.Cleared) {
+	if len(f.batches) == 0 {
 		return
 	}
 	// This blocks only when sealing has fallen behind applying, which then should wait.
 	s.gate.answering <- struct{}{}
 	go func() {
-		s.issuePasses(applied.Outcome())
-		s.gate.answer(b.turns, applied)
-		b.reset()
-		batches.Put(b)
+		s.gate.answer(f.batches, &cleared)
 		<-s.gate.answering
 	}()
 }
 
-func (s *Shard) issuePasses(outcomes []shard.Outcome) {
-	for i := range outcomes {
-		if o := &outcomes[i]; len(o.Grants) > 0 {
-			s.passes.issue(o.Machine, o.Seq, len(o.Grants))
-		}
-	}
-}
-
 func (s *Shard) stop() {
 	s.gate.shards[s.id].CompareAndSwap(s, nil)
-	s.queue.close()
+	s.queue.change(func() bool { s.queue.closed = true; return true })
 	s.setTerm(0)
-	for b, _ := s.queue.take(); b != nil; b, _ = s.queue.take() {
-		s.finish(b, replica.Applied[[]shard.Outcome]{}, &replica.NotLeaderError{})
+	for s.queue.peek() != empty {
+		f := &flight{load: s.queue.take()}
+		s.land(f, s.settle(f, replica.Applied[kernel.Outcome]{}, &replica.NotLeaderError{}))
 	}
 }

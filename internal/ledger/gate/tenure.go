@@ -2,33 +2,55 @@ package gate
 
 import (
 	"context"
+	crand "crypto/rand"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"capline/internal/migrate/shard"
+	"capline/internal/base/sleep"
+	"capline/internal/kernel"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/replica"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/wire"
 )
 
 const (
-	// bulletinEvery spaces the bulletins that only count cards down. Other news goes at once.
-	bulletinEvery = 10 * time.Millisecond
+	// bulletinEvery spaces the bulletins that change whom to call, and countEvery those that only count many cards down.
+	// Other news goes at once.
+	bulletinEvery, countEvery = 10 * time.Millisecond, 100 * time.Millisecond
 	// reviewEvery is how soon an ended job's secret leaves memory.
-	reviewEvery = 100 * time.Millisecond
+	reviewEvery              = 100 * time.Millisecond
+	admitTimeout, admitRetry = 10 * time.Second, 250 * time.Millisecond
 )
 
-// A tenure is what this node keeps only while it leads a shard: its jobs' secrets, and what placers were told.
+// A tenure is what this node keeps only while it leads a shard: a policy, its jobs' secrets, and what placers were told.
 type tenure struct {
-	mu   sync.Mutex
-	term uint64 // zero while another leads
+	mu     sync.Mutex
+	term   uint64 // zero while another leads
+	dealer *dealer
 
-	admitted map[ident.Job]bool
-	version  uint64
-	reviewed time.Time
+	// admissions has the jobs whose secrets the vault holds, or is fetching.
+	admissions map[ident.Job]*admission
+	version    uint64
+	reviewed   time.Time
 
-	offer     shard.Bulletin
+	offer     wire.Offer
 	announced time.Time
+}
+
+// A dealer has seen every entry since it was made. It is replaced when one that it planned fails.
+type dealer struct {
+	policy *policy.Policy
+	books  custody.Books
+}
+
+type admission struct {
+	cancel context.CancelFunc
+	done   bool
 }
 
 // followLeadership starts or ends the tenure, and returns a channel that closes when it should be called again.
@@ -49,72 +71,161 @@ func (s *Shard) setTerm(term uint64) {
 	if term == t.term {
 		return
 	}
-	s.busy.Store(false)
-	if s.open.Swap(false) {
-		s.gate.Announce(wire.Bulletin{Shard: s.id, Term: t.term})
+	s.dismiss()
+	for id := range t.admissions {
+		s.forget(id)
 	}
-	for id := range t.admitted {
-		s.gate.config.Vault.Forget(id)
-	}
-	t.term, t.admitted = term, nil
+	t.term, t.admissions = term, map[ident.Job]*admission{}
 }
 
-// observe runs on the apply goroutine after each of this node's entries, and before any of its keys leave.
-func (s *Shard) observe(now time.Time, serving bool) {
+func (s *Shard) dismiss() {
+	s.tenure.dealer = nil
+	s.busy.Store(false)
+	s.pressing.Store(false)
+	if s.open.Swap(false) {
+		s.gate.Announce(wire.Bulletin{Shard: s.id, Term: s.tenure.term})
+	}
+}
+
+// plan runs between applies, and has the policy complete s.entry.
+func (s *Shard) plan(f *flight, conditions policy.Conditions) {
 	t := &s.tenure
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.term == 0 {
+	if f.dealer = t.dealer; f.dealer == nil {
 		return
 	}
-	first, busy := !s.open.Load(), s.state.Busy()
-	if first || !busy || s.state.Version() != t.version || now.Sub(t.reviewed) >= reviewEvery {
-		s.reviewJobs()
-		t.version, t.reviewed = s.state.Version(), now
+	for _, machine := range f.gone {
+		f.dealer.policy.Gone(machine)
 	}
-	if first {
-		s.state.OpenHands(s.passes.issue)
+	for _, id := range f.admitted {
+		f.dealer.policy.Admit(id)
 	}
-	s.open.Store(true)
-	if wasBusy := s.busy.Swap(busy); busy && !wasBusy {
-		s.nudge()
-	}
+	s.entry = f.dealer.policy.Plan(s.entry, conditions, f.asks)
+	s.pressing.Store(false)
+}
 
-	offer := s.state.Bulletin()
-	if !serving {
-		offer.Cards, offer.Called = 0, nil
+// settle ends an entry. If that committed, it runs on the apply goroutine, before any of its keys leave.
+func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err error) (cleared custody.Cleared) {
+	t := &s.tenure
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case err != nil && f.dealer != nil && f.dealer == t.dealer:
+		s.dismiss()
+	case err != nil:
+	case f.dealer != nil:
+		f.dealer.policy.Observe(applied.Outcome(), f.asks)
+		cleared = f.dealer.books.Clear(applied, s.kernel)
+	case t.dealer != nil:
+		t.dealer.policy.Observe(applied.Outcome(), nil)
+	case t.term != 0:
+		s.appoint()
 	}
-	urgent := first || offer.Epoch != t.offer.Epoch || (offer.Cards == 0) != (t.offer.Cards == 0)
-	changed := offer.Cards != t.offer.Cards || offer.Weight != t.offer.Weight || !slices.Equal(offer.Called, t.offer.Called)
-	if urgent || changed && now.Sub(t.announced) >= bulletinEvery {
-		offer.Called = slices.Clone(offer.Called)
-		t.offer, t.announced = offer, now
-		s.gate.Announce(wire.Bulletin{Shard: s.id, Term: t.term, Leading: true, Offer: offer})
+	if err == nil && t.dealer == nil {
+		err = replica.ErrOutcomeUnknown
 	}
+	if err != nil {
+		for _, c := range f.calls {
+			c.finish(nil, nil, err)
+		}
+		return cleared
+	}
+	s.gate.metrics.commit.Observe(time.Since(f.began).Seconds())
+	for _, c := range f.calls {
+		c.finish(s.kernel, t.dealer.policy, nil)
+	}
+	s.observe(f.began)
+	return cleared
+}
+
+// appoint makes a dealer, now that the kernel has every entry that an earlier one planned.
+func (s *Shard) appoint() {
+	var seed [32]byte
+	crand.Read(seed[:]) // machines must not foresee the lots
+	p := policy.New(s.kernel, rand.New(rand.NewChaCha8(seed)))
+	for id, a := range s.tenure.admissions {
+		if a.done {
+			p.Admit(id)
+		}
+	}
+	s.tenure.dealer = &dealer{policy: p}
+}
+
+// observe tells Run and the placers what the policy now wants.
+func (s *Shard) observe(now time.Time) {
+	t := &s.tenure
+	p := t.dealer.policy
+	first, busy := !s.open.Swap(true), p.Busy()
+	if first || !busy || s.kernel.Version() != t.version || now.Sub(t.reviewed) >= reviewEvery {
+		s.reviewJobs()
+		t.version, t.reviewed = s.kernel.Version(), now
+		s.taskTime.Store(int64(p.TaskTime()))
+	}
+	s.busy.Store(busy)
+	s.pressing.Store(p.Pressing())
+
+	offer, since := p.Offer(), now.Sub(t.announced)
+	switch {
+	case first || offer.Epoch != t.offer.Epoch || (offer.Cards == 0) != (t.offer.Cards == 0):
+	case since < bulletinEvery:
+		return
+	case offer.Weight != t.offer.Weight || !slices.Equal(offer.Called, t.offer.Called):
+	case offer.Cards == t.offer.Cards || since < countEvery && offer.Cards > t.offer.Cards/8*7 && offer.Cards < t.offer.Cards:
+		return
+	}
+	t.offer, t.announced = offer, now
+	s.gate.Announce(wire.Bulletin{Shard: s.id, Term: t.term, Leading: true, Offer: offer})
 }
 
 // reviewJobs makes the vault hold the secrets of exactly the jobs that have not ended.
 func (s *Shard) reviewJobs() {
-	vault, before := s.gate.config.Vault, s.tenure.admitted
-	s.tenure.admitted = make(map[ident.Job]bool, len(before))
-	for _, j := range s.state.Jobs() {
-		if j.State().Ended() {
-			continue
+	t := &s.tenure
+	for id := range t.admissions {
+		if j := s.kernel.Job(id); j == nil || j.Ended() {
+			s.forget(id)
 		}
-		order := j.Order()
-		if s.tenure.admitted[order.ID] = before[order.ID]; before[order.ID] || !s.gate.config.BlobsUp() {
-			continue
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		err := vault.Admit(ctx, order)
-		if cancel(); err != nil {
-			s.gate.config.Logger.Error("cannot serve a job", "job", order.ID, "error", err)
-		}
-		s.tenure.admitted[order.ID] = err == nil
 	}
-	for id := range before {
-		if !s.tenure.admitted[id] {
-			vault.Forget(id)
+	for _, j := range s.kernel.Jobs() {
+		if order := j.Order(); !j.Ended() && t.admissions[order.ID] == nil {
+			ctx, cancel := context.WithCancel(context.Background())
+			t.admissions[order.ID] = &admission{cancel: cancel}
+			go s.admit(ctx, order)
 		}
+	}
+}
+
+func (s *Shard) forget(id ident.Job) {
+	s.tenure.admissions[id].cancel()
+	delete(s.tenure.admissions, id)
+	s.gate.config.Vault.Forget(id)
+}
+
+// admit fetches a job's key from the blob store, for as long as that takes.
+func (s *Shard) admit(ctx context.Context, order *job.Order) {
+	for tries := 0; ; tries++ {
+		trying, cancel := context.WithTimeout(ctx, admitTimeout)
+		err := s.gate.config.Vault.Admit(trying, order)
+		if cancel(); err == nil {
+			break
+		}
+		if tries == 0 && ctx.Err() == nil {
+			s.gate.config.Logger.Error("cannot serve a job yet", "job", order.ID, "error", err)
+		}
+		if !sleep.For(ctx, admitRetry<<min(tries, 4)) {
+			return
+		}
+	}
+	t := &s.tenure
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if a := t.admissions[order.ID]; a == nil {
+		s.gate.config.Vault.Forget(order.ID)
+	} else {
+		a.done = true
+		s.enqueue(func() bool {
+			s.queue.admitted, s.queue.urgent = append(s.queue.admitted, order.ID), true
+			return true
+		})
 	}
 }

@@ -14,6 +14,8 @@ type Note struct {
 	// Answers counts the policy's holds that the customer has answered, and Retries those that gave parked tasks more readers.
 	Answers uint32 `json:"answers,omitempty"`
 	Retries uint32 `json:"retries,omitempty"`
+	// Failing is why the job was held for its function before an upgrade.
+	Failing string `json:"failing,omitempty"`
 	// Tolerated is set once the customer has chosen to go on with a function that mostly fails.
 	Tolerated bool `json:"tolerated,omitempty"`
 	// Impatient is set once the limit may follow the owners who are reachable, and not all who are known.
