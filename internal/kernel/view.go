@@ -43,6 +43,9 @@ func (j *Job) FreshLeft() int {
 // Card returns the task of one card in a deck that has some. The card may have been withdrawn.
 func (j *Job) Card(in Deck, at uint32) ident.Task { return j.decks[in].Peek(at) }
 
+// MergeCount is how many of the directory's merges the job has applied.
+func (j *Job) MergeCount() int { return j.merges }
+
 // Findings counts the job's overruns and disputes so far.
 func (j *Job) Findings() uint32 { return j.findings }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/layout"
 )
 
@@ -18,7 +17,7 @@ import (
 func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem()),
-		Placers: n.gate.Placers(), Rules: uint8(shard.LatestRules),
+		Placers: n.gate.Placers(),
 	}
 	for _, h := range n.replicas() {
 		status := h.Status()

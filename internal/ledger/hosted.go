@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"
@@ -78,15 +78,13 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 		h.group, h.directory = g, &hostedDirectory{g, state}
 		loops = append(loops, func(ctx context.Context) { n.control.RunDirectory(ctx, g, state) })
 	} else {
-		state := shard.New()
-		g, err := replica.Open(n.host, replica.GroupID(id), state, seeds)
+		k := new(kernel.Kernel)
+		g, err := replica.Open(n.host, replica.GroupID(id), migrate.Shard(k), seeds)
 		if err != nil {
 			return err
 		}
-		h.group, h.shard = g, n.gate.Shard(id, g, state)
-		loops = append(loops, h.shard.Run,
-			func(ctx context.Context) { n.control.RunShard(ctx, h.shard) },
-			func(ctx context.Context) { n.adoptRules(ctx, h.shard) })
+		h.group, h.shard = g, n.gate.Shard(id, g, k)
+		loops = append(loops, h.shard.Run, func(ctx context.Context) { n.control.RunShard(ctx, h.shard) })
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
 	for _, loop := range loops {

@@ -7,9 +7,10 @@ import (
 	"net/http"
 	"strconv"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
@@ -60,7 +61,7 @@ func (n *node) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 	case h.directory != nil:
 		err = h.directory.do(r.Context(), func(s *directory.State) { write = s.Snapshot() })
 	default:
-		err = h.shard.Do(r.Context(), nil, func(s *shard.State) { write = s.Snapshot() })
+		err = h.shard.Do(r.Context(), nil, func(k *kernel.Kernel, _ *policy.Policy) { write = k.Snapshot() })
 	}
 	if err != nil {
 		mesh.WriteError(w, err)

@@ -97,8 +97,8 @@ func (p *Policy) meet(id ident.Machine, e ident.Enrollment) *machine {
 // Informed reports whether the policy has had an update that was Whole.
 func (p *Policy) Informed() bool { return p.informed }
 
-// Follow takes news from the directory, and passes on to the kernel what concerns it.
-func (p *Policy) Follow(update feed.Update) {
+// Follow takes news from the directory, and passes on to the kernel what concerns it, if anything.
+func (p *Policy) Follow(update feed.Update) (passedOn bool) {
 	p.followedAt, p.informed = p.now, p.informed || update.Whole
 	var bars []feed.Enrollment
 	for _, e := range update.Enrollments {
@@ -110,11 +110,12 @@ func (p *Policy) Follow(update feed.Update) {
 	if update.Shares != nil {
 		p.shares = update.Shares
 	}
-	if update.To > p.k.Version() || len(bars)+len(update.Machines) > 0 {
+	if passedOn = update.To > p.k.Version() || len(bars)+len(update.Machines) > 0; passedOn {
 		update.Enrollments, update.Whole, update.Shares = bars, false, nil
 		p.commands = p.commands.Follow(&update)
 	}
 	p.surveyAt = p.now
+	return passedOn
 }
 
 func (p *Policy) surveyFleet() {

@@ -7,10 +7,9 @@ import (
 	"io"
 	"time"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/setup"
-	"capline/internal/migrate/job"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -100,28 +99,30 @@ type restorer struct {
 }
 
 func (r *restorer) endShard(group ident.Shard) error {
-	state := shard.New()
-	if err := r.folder.load(group, state.Restore); err != nil {
+	loaded := newShardCopy()
+	if err := r.folder.load(group, loaded.Restore); err != nil {
 		return err
 	}
+	r.upgraded = r.upgraded || !loaded.OfFirstRelease()
+	loaded.Convert()
+	state := loaded.kernel
 	if state.MergeCount() > len(r.directory.Merges()) {
 		return errAhead(group)
 	}
-	r.upgraded = r.upgraded || state.Rules() > job.FirstRules
 	copied := directory.Copy{Version: state.Version()}
 	for _, j := range state.Jobs() {
 		id := j.Order().ID
 		if _, known := r.directory.Job(id); !known {
 			return errAhead(group)
 		}
-		if copied.Jobs = append(copied.Jobs, id); !j.State().Ended() {
+		if copied.Jobs = append(copied.Jobs, id); !j.Ended() {
 			r.ended = append(r.ended, id)
 		}
 	}
 	r.copies[group] = copied
 	reason := fmt.Sprintf("the cluster was restored from a backup of %s. The results accepted by then are kept. "+
 		"What owners read after then was within the cap, but is not on this record", r.folder.Taken.Format(time.RFC3339))
-	state.Apply(shard.AppendCancelAll(shard.NewCommand(nil, time.Now(), 0, false), reason), false)
+	state.Apply(kernel.NewEntry(nil).CancelAll(reason), false)
 	return r.keep(group, state.Snapshot())
 }
 

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
@@ -32,7 +32,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		if group == layout.Directory {
 			return f.save(group, found.Snapshot())
 		}
-		state, err := furthest(survivors, group, shard.New, shardProgress)
+		state, err := furthest(survivors, group, newShardCopy, shardCopy.progress)
 		if err != nil {
 			return err
 		}
@@ -40,14 +40,26 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	})
 }
 
-// shardProgress only ever rises along a shard's log, when compared in order: jobs come and go only with the version.
-func shardProgress(s *shard.State) []uint64 {
+// A shardCopy is a shard's state that no replica keeps.
+type shardCopy struct {
+	*migrate.Machine
+	kernel *kernel.Kernel
+}
+
+func newShardCopy() shardCopy {
+	k := new(kernel.Kernel)
+	return shardCopy{migrate.Shard(k), k}
+}
+
+// progress only ever rises along a shard's log, when compared in order: jobs come and go only with the version.
+func (s shardCopy) progress() []uint64 {
+	s.Convert()
 	var work uint64
-	for _, j := range s.Jobs() {
-		status := j.Status()
-		work += status.Grants + uint64(status.Accepted) + uint64(status.CombinesAccepted)
+	for _, j := range s.kernel.Jobs() {
+		counts := j.Counts()
+		work += counts.Grants + uint64(counts.Accepted) + uint64(counts.CombinesAccepted)
 	}
-	return []uint64{s.Version(), work}
+	return []uint64{s.kernel.Version(), work}
 }
 
 func furthest[T any, S replica.Machine[T]](survivors []setup.LedgerConfig, group ident.Shard, empty func() S, progress func(S) []uint64) (best S, err error) {

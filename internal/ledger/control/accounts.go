@@ -5,9 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -113,7 +114,7 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 }
 
 func online(sightings []sighting, id ident.Machine, now tick) bool {
-	return int(id) < len(sightings) && sightings[id].heard.within(shard.LostAfter, now)
+	return int(id) < len(sightings) && sightings[id].heard.within(policy.LostAfter, now)
 }
 
 func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummary, _ error) {
@@ -198,7 +199,7 @@ func (c *caller) cancelJobsOf(ctx context.Context, names []string) error {
 		return j.Place == directory.Live && slices.Contains(customers, j.Customer)
 	})
 	_, err = eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobStatus, error) {
-		return now.statusAfter(ctx, id, shard.AppendCancel(nil, id, "the operator revoked the job's customer"))
+		return now.statusAfter(ctx, id, kernel.Entry(nil).Cancel(id, "the operator revoked the job's customer"))
 	})
 	return err
 }

@@ -15,12 +15,13 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/job"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 )
 
@@ -90,9 +91,9 @@ func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct
 
 func endedJobs(ctx context.Context, sh Shard) ([]ident.Job, error) {
 	var ids []ident.Job
-	err := sh.Do(ctx, nil, func(state *shard.State) {
+	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		for _, j := range state.Jobs() {
-			if j.State().Ended() {
+			if j.Ended() {
 				ids = append(ids, j.Order().ID)
 			}
 		}
@@ -132,9 +133,9 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	archive := &directory.Archive{Job: id, Key: archivePrefix(id) + "/" + rand.Text()}
 	var write func(io.Writer) error
 	var status job.Status
-	err := sh.Do(ctx, nil, func(state *shard.State) {
+	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
-			write, status, archive.Merges = j.Snapshot(), j.Status(), state.MergeCount()
+			write, status, archive.Merges = j.Snapshot(), policy.Status(j), state.MergeCount()
 		}
 	})
 	if err != nil || write == nil {
@@ -205,7 +206,7 @@ func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, 
 	if err != nil {
 		return err
 	}
-	if got := loaded.Status(); loaded.Order().ID != archive.Job || got.State != want.State || got.Accepted != want.Accepted ||
+	if got := policy.Status(loaded); loaded.Order().ID != archive.Job || got.State != want.State || got.Accepted != want.Accepted ||
 		got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants {
 		return errors.New("the archive reads back as another job than was written")
 	}
@@ -213,7 +214,7 @@ func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, 
 }
 
 // loadArchive reads an archive, and applies at least the merges that the job had seen.
-func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (*job.Job, error) {
+func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (*kernel.Job, error) {
 	merges, err := s.mergesUpTo(ctx, archive.Merges)
 	if err != nil {
 		return nil, err
@@ -236,13 +237,13 @@ func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (*
 	return loaded, nil
 }
 
-func (s *Server) decodeArchive(sealed io.Reader, key string, merges []roster.Merge) (*job.Job, error) {
+func (s *Server) decodeArchive(sealed io.Reader, key string, merges []roster.Merge) (*kernel.Job, error) {
 	plain, err := s.Vault.OpenArchive(sealed, key)
 	if err != nil {
 		return nil, err
 	}
 	buffered := bufio.NewReader(plain)
-	loaded, err := job.LoadArchive(buffered, merges)
+	loaded, err := migrate.LoadArchive(buffered, merges)
 	if err == nil {
 		// Only the end of the stream shows that it is whole.
 		_, err = io.Copy(io.Discard, buffered)
@@ -288,7 +289,7 @@ func (s *Server) mergesUpTo(ctx context.Context, count int) ([]roster.Merge, err
 }
 
 // readArchive runs read on an archived job that has seen at least so many merges.
-func (s *Server) readArchive(ctx context.Context, archive *directory.Archive, mergeCount int, read func(*job.Job)) error {
+func (s *Server) readArchive(ctx context.Context, archive *directory.Archive, mergeCount int, read func(*kernel.Job)) error {
 	merges, err := s.mergesUpTo(ctx, mergeCount)
 	if err != nil {
 		return err

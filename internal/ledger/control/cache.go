@@ -9,9 +9,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/job"
+	"capline/internal/policy"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -30,7 +32,7 @@ const (
 
 // An archiveCache keeps the archives that are being read in memory.
 type archiveCache struct {
-	load     func(context.Context, *directory.Archive) (*job.Job, error)
+	load     func(context.Context, *directory.Archive) (*kernel.Job, error)
 	capacity int64
 	// admission lets one load at a time wait for room, in order of arrival.
 	admission *semaphore.Weighted
@@ -52,7 +54,7 @@ type cachedArchive struct {
 	lastRead time.Time
 
 	mu     sync.Mutex
-	job    *job.Job
+	job    *kernel.Job
 	merges int
 }
 
@@ -61,7 +63,7 @@ type cachedStatus struct {
 	merges int
 }
 
-func newArchiveCache(load func(context.Context, *directory.Archive) (*job.Job, error), capacity int64) *archiveCache {
+func newArchiveCache(load func(context.Context, *directory.Archive) (*kernel.Job, error), capacity int64) *archiveCache {
 	return &archiveCache{
 		load: load, capacity: capacity, admission: semaphore.NewWeighted(1),
 		entries: map[string]*cachedArchive{}, statuses: map[string]cachedStatus{},
@@ -77,7 +79,7 @@ func (c *archiveCache) status(key string, merges int) (job.Status, bool) {
 }
 
 // read runs read on the archived job, after the merges. A load goes on if ctx ends, so that a retry finds it done.
-func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, merges []roster.Merge, read func(*job.Job)) error {
+func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, merges []roster.Merge, read func(*kernel.Job)) error {
 	entry := c.open(archive)
 	defer c.release(entry)
 	select {
@@ -91,9 +93,17 @@ func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, mer
 	entry.mu.Lock()
 	defer entry.mu.Unlock()
 	if len(merges) > entry.merges {
-		entry.job.CatchUp(merges)
+		if migrate.CanCatchUp(entry.job) {
+			entry.job.CatchUp(merges)
+		} else if entry.job.MergeCount() < len(merges) {
+			loaded, err := c.load(ctx, archive)
+			if err != nil {
+				return err
+			}
+			entry.job = loaded
+		}
 		entry.merges = len(merges)
-		c.remember(archive.Key, cachedStatus{entry.job.Status(), entry.merges})
+		c.remember(archive.Key, cachedStatus{policy.Status(entry.job), entry.merges})
 	}
 	read(entry.job)
 	return nil

@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/job"
 )
 
 func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
@@ -19,7 +19,7 @@ func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
 		const downloads, room, pages = 12, 3, 20
 		var loads atomic.Int32
 		var cache *archiveCache
-		cache = newArchiveCache(func(context.Context, *directory.Archive) (*job.Job, error) {
+		cache = newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
 			loads.Add(1)
 			time.Sleep(200 * time.Millisecond)
 			cache.mu.Lock()
@@ -33,7 +33,7 @@ func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
 		for i := range downloads {
 			wg.Go(func() {
 				for range pages {
-					if err := cache.read(t.Context(), &directory.Archive{Key: fmt.Sprint(i)}, nil, func(*job.Job) {}); err != nil {
+					if err := cache.read(t.Context(), &directory.Archive{Key: fmt.Sprint(i)}, nil, func(*kernel.Job) {}); err != nil {
 						t.Error(err)
 					}
 					time.Sleep(50 * time.Millisecond)
@@ -57,7 +57,7 @@ func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var loads atomic.Int32
 		down := errors.New("the store is down")
-		cache := newArchiveCache(func(context.Context, *directory.Archive) (*job.Job, error) {
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
 			if loads.Add(1) == 1 {
 				return nil, down
 			}
@@ -66,7 +66,7 @@ func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
 		}, 1)
 		for _, want := range []error{down, context.DeadlineExceeded, nil} {
 			ctx, cancel := context.WithTimeout(t.Context(), answerWithin)
-			if err := cache.read(ctx, &directory.Archive{Key: "larger than the cache"}, nil, func(*job.Job) {}); !errors.Is(err, want) {
+			if err := cache.read(ctx, &directory.Archive{Key: "larger than the cache"}, nil, func(*kernel.Job) {}); !errors.Is(err, want) {
 				t.Errorf("read = %v, and not %v", err, want)
 			}
 			cancel()

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/job"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -27,14 +27,20 @@ const (
 )
 
 // A poll says what a shard has applied, and asks for what came after.
-var pollRPC = rpc[directory.Progress, feed.Update]("/v1/control/poll")
+type poll struct {
+	directory.Progress
+	// Whole asks for every enrollment's presence, which a shard keeps outside its log.
+	Whole bool
+}
 
-func (s *Server) servePoll(ctx context.Context, poll directory.Progress) (update feed.Update, err error) {
+var pollRPC = rpc[poll, feed.Update]("/v1/control/poll")
+
+func (s *Server) servePoll(ctx context.Context, poll poll) (update feed.Update, err error) {
 	d, err := s.leadingDirectory()
 	if err != nil {
 		return update, err
 	}
-	progress := directory.Command{Progress: &poll}
+	progress := directory.Command{Progress: &poll.Progress}
 	if v := d.view.Load(); !v.followers.Has(poll.Shard, min(poll.Version, v.pressing)) {
 		// Someone may be waiting for this, so it does not wait for the news.
 		if _, err := d.commit(ctx, progress, nil); err != nil {
@@ -43,22 +49,27 @@ func (s *Server) servePoll(ctx context.Context, poll directory.Progress) (update
 	}
 	waiting, cancel := context.WithTimeout(ctx, pollWait)
 	defer cancel()
-	if err := d.await(waiting, func(v *view) bool { return v.pressing > poll.Version }); deposed(err) {
+	if err := d.await(waiting, func(v *view) bool { return v.pressing > poll.Version || poll.Whole }); deposed(err) {
 		return update, err
 	}
 	// The update comes from a committed entry, so a deposed leader cannot keep a shard granting.
 	_, err = d.commit(ctx, progress, func(state *directory.State, _ directory.Outcome) {
-		update = state.Update(poll.Shard, poll.Version)
+		if update = state.Update(poll.Shard, poll.Version); poll.Whole {
+			update.Whole, update.Enrollments = true, state.Standings()
+		}
+		if poll.Whole || state.LastPressing() > poll.Version {
+			update.Shares = state.Shares(poll.Shard)
+		}
 	})
 	return update, err
 }
 
 // follow keeps a shard that this node leads up to date with the directory, and signals when it holds an ended job.
 func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
-	progress := directory.Progress{Shard: sh.ID()}
-	read := func(state *shard.State) {
-		progress.Version = state.Version()
-		if slices.ContainsFunc(state.Jobs(), func(j *job.Job) bool { return j.State().Ended() }) {
+	progress := poll{Progress: directory.Progress{Shard: sh.ID()}}
+	read := func(state *kernel.Kernel, p *policy.Policy) {
+		progress.Version, progress.Whole = state.Version(), !p.Informed()
+		if slices.ContainsFunc(state.Jobs(), func(j *kernel.Job) bool { return j.Ended() }) {
 			select {
 			case ended <- struct{}{}:
 			default:
@@ -83,14 +94,21 @@ func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
 	}
 }
 
-func (s *Server) sync(ctx context.Context, sh Shard, progress directory.Progress, read func(*shard.State)) error {
+func (s *Server) sync(ctx context.Context, sh Shard, progress poll, read func(*kernel.Kernel, *policy.Policy)) error {
 	polling, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	update, err := pollRPC.call(polling, s.Mesh, layout.Directory, progress)
+	var pressing bool
 	for _, part := range splitUpdate(update) {
 		if err == nil {
-			err = sh.Do(ctx, shard.AppendSync(nil, &part), read)
+			err = sh.Do(ctx, nil, func(k *kernel.Kernel, p *policy.Policy) {
+				pressing = p.Follow(part)
+				read(k, p)
+			})
 		}
+	}
+	if err == nil && pressing {
+		err = sh.Do(ctx, nil, read)
 	}
 	return err
 }

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/blob"
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -25,15 +25,19 @@ func (c *caller) status(ctx context.Context, ref api.JobRef) (api.JobStatus, err
 }
 
 func (c *caller) cancel(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
-	return c.statusAfter(ctx, ref.Job, shard.AppendCancel(nil, ref.Job, "the "+c.role.String()+" cancelled the job"))
+	return c.statusAfter(ctx, ref.Job, kernel.Entry(nil).Cancel(ref.Job, "the "+c.role.String()+" cancelled the job"))
 }
 
 func (c *caller) resume(ctx context.Context, request api.ResumeRequest) (api.JobStatus, error) {
-	return c.statusAfter(ctx, request.Job, shard.AppendResume(nil, request.Job, request.Notice))
+	return c.statusOf(ctx, request.Job, query{Resume: &request})
 }
 
 func (c *caller) statusAfter(ctx context.Context, id ident.Job, steps []byte) (api.JobStatus, error) {
-	bound, found, err := c.ask(ctx, id, query{Steps: steps})
+	return c.statusOf(ctx, id, query{Steps: steps})
+}
+
+func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobStatus, error) {
+	bound, found, err := c.ask(ctx, id, q)
 	if bound.Customer == 0 {
 		return api.JobStatus{}, err
 	}
@@ -144,7 +148,7 @@ func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.R
 }
 
 func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
-	bound, found, err := c.ask(ctx, ref.Job, query{Steps: shard.AppendCheckpoint(nil, ref.Job), Checkpoint: true})
+	bound, found, err := c.ask(ctx, ref.Job, query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true})
 	if err != nil {
 		return api.TranscriptHead{}, err
 	}

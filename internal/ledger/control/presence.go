@@ -10,7 +10,7 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
@@ -39,11 +39,18 @@ type presence struct {
 	mu          sync.Mutex
 	enrollments []tick
 	machines    []sighting
+	// outages are the stretches in which most of the fleet was unreachable. They make no owner absent.
+	// One that a new leader finds under way may have lasted for any time.
+	outages   []outage
+	scannedMs uint64
 	// The bars are a copy of the directory's as of version barring, so that a heartbeat never waits for it.
 	barring        uint64
 	enrollmentBars map[ident.Enrollment]exchange.Bar
 	machineBars    map[ident.Machine]exchange.Bar
 }
+
+// An outage lasts between two Unix milliseconds.
+type outage struct{ from, to uint64 }
 
 // A sighting is the latest news of one machine.
 type sighting struct {
@@ -120,19 +127,20 @@ func (p *presence) hear(machine ident.Machine, enrollment ident.Enrollment, from
 func (p *presence) changes(state *directory.State, at time.Time) (c directory.SetPresence, count int) {
 	now, owners := p.tickAt(at), state.Accounts(directory.Owner)
 	// Until machines have had lost_after to find this leader, silence means nothing.
-	grace := tick(1).within(shard.LostAfter, now)
+	grace := tick(1).within(policy.LostAfter, now)
 	c.NowMs = uint64(at.UnixMilli())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.enrollments = roster.Grow(p.enrollments, uint32(len(owners)))
+	p.noteOutage(owners, c.NowMs)
 	for i := 0; i < len(owners) && count < maxPresenceChanges; i++ {
 		e, owner := ident.Enrollment(i+1), &owners[i]
-		switch heard := p.enrollments[e].within(shard.LostAfter, now); {
+		switch heard := p.enrollments[e].within(policy.LostAfter, now); {
 		case heard && owner.Presence != roster.Reachable:
 			c.Reachable = append(c.Reachable, e)
 		case !heard && !grace && owner.Presence == roster.Reachable:
 			c.Seen = append(c.Seen, e)
-		case !heard && !grace && owner.Presence == roster.Seen && c.NowMs > owner.SinceMs+uint64((seenFor-shard.LostAfter).Milliseconds()):
+		case !heard && !grace && owner.Presence == roster.Seen && p.awayTooLong(owner.SinceMs, c.NowMs):
 			c.Absent = append(c.Absent, e)
 		default:
 			continue
@@ -140,6 +148,30 @@ func (p *presence) changes(state *directory.State, at time.Time) (c directory.Se
 		count++
 	}
 	return c, count
+}
+
+func (p *presence) noteOutage(owners []directory.Account, nowMs uint64) {
+	var counts [roster.Reachable + 1]int
+	for i := range owners {
+		counts[owners[i].Presence]++
+	}
+	switch last := len(p.outages) - 1; {
+	case counts[roster.Reachable] >= counts[roster.Seen]:
+	case last >= 0 && p.outages[last].to >= p.scannedMs:
+		p.outages[last].to = nowMs
+	default:
+		p.outages = append(p.outages, outage{p.scannedMs, nowMs})
+	}
+	p.scannedMs = nowMs
+}
+
+// awayTooLong reports whether a day has passed, outages aside.
+func (p *presence) awayTooLong(sinceMs, nowMs uint64) bool {
+	untilMs := sinceMs + uint64((seenFor - policy.LostAfter).Milliseconds())
+	for i := len(p.outages) - 1; i >= 0 && p.outages[i].to > sinceMs && untilMs < nowMs; i-- {
+		untilMs += p.outages[i].to - max(p.outages[i].from, sinceMs)
+	}
+	return untilMs < nowMs
 }
 
 func (p *presence) copyBars(state *directory.State) {

@@ -8,7 +8,7 @@ import (
 
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -57,7 +57,7 @@ func TestAnOwnerFadesWithSilenceAndReturnsWithOneBeat(t *testing.T) {
 	for _, step := range []struct {
 		after time.Duration
 		want  roster.Presence
-	}{{shard.LostAfter, roster.Reachable}, {time.Second, roster.Seen}, {23 * time.Hour, roster.Seen}, {time.Hour, roster.Absent}} {
+	}{{policy.LostAfter, roster.Reachable}, {time.Second, roster.Seen}, {23 * time.Hour, roster.Seen}, {time.Hour, roster.Absent}} {
 		if got := w.pass(step.after); got != step.want {
 			t.Fatalf("after a further %v the owner is %v, and not %v", step.after, got, step.want)
 		}
@@ -69,7 +69,7 @@ func TestAnOwnerFadesWithSilenceAndReturnsWithOneBeat(t *testing.T) {
 
 func TestANewLeaderBlamesNobodyForSilenceAtFirst(t *testing.T) {
 	w := newWatch()
-	if w.pass(shard.LostAfter) != roster.Reachable || w.pass(time.Second) != roster.Seen {
+	if w.pass(policy.LostAfter) != roster.Reachable || w.pass(time.Second) != roster.Seen {
 		t.Error("the grace period is not lost_after")
 	}
 }
@@ -78,7 +78,7 @@ func TestReplayedOrWithheldHeartbeatsKeepNobodyPresent(t *testing.T) {
 	w := newWatch()
 	counted := w.hello(1, 7, "")
 	withheld := exchange.Beat{Instance: 7, Token: w.beat(1, 1, counted, netip.Addr{}, w.now).Token}
-	for range shard.LostAfter / time.Second {
+	for range policy.LostAfter / time.Second {
 		w.pass(time.Second)
 		w.beat(1, 1, counted, netip.Addr{}, w.now)
 	}

@@ -2,13 +2,15 @@ package control
 
 import (
 	"context"
+	"slices"
 
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/job"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A query reads one job at its shard's leader, which answers in the same way whether the job is live or archived.
@@ -18,8 +20,9 @@ type query struct {
 	// Archive is set if the job is archived, and then Merges is how many merges the answer must count.
 	Archive *directory.Archive
 	Merges  int
-	// Steps are committed first, if the job is live.
-	Steps []byte
+	// Steps are committed first, and so is what Resume calls for, if the job is live.
+	Steps  []byte
+	Resume *api.ResumeRequest
 
 	// At most one of these is set.
 	Exposures  bool
@@ -122,16 +125,15 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		return found, err
 	}
 	var transcript [][]byte
-	read := func(j *job.Job) { found, transcript = q.read(j) }
 	if q.Archive != nil {
 		if status, known := s.archives.status(q.Archive.Key, q.Merges); known && q.statusOnly() {
 			return finding{Status: status}, nil
 		}
-		err = s.readArchive(ctx, q.Archive, q.Merges, read)
-	} else {
-		err = sh.Do(ctx, q.Steps, func(state *shard.State) {
-			if j := state.Job(q.Job); j != nil {
-				read(j)
+		err = s.readArchive(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, policy.Status) })
+	} else if err = resume(ctx, sh, q.Resume); err == nil {
+		err = sh.Do(ctx, q.Steps, func(k *kernel.Kernel, p *policy.Policy) {
+			if j := k.Job(q.Job); j != nil {
+				found, transcript = q.read(j, p.Status)
 			} else {
 				found.Missing = true
 			}
@@ -148,8 +150,15 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 	return found, err
 }
 
+func resume(ctx context.Context, sh Shard, r *api.ResumeRequest) error {
+	if r == nil {
+		return nil
+	}
+	return sh.Do(ctx, nil, func(_ *kernel.Kernel, p *policy.Policy) { p.Resume(r.Job, r.Notice, r.GiveUp) })
+}
+
 // read holds up the shard's apply goroutine, so it only copies. The transcript's records are immutable.
-func (q *query) read(j *job.Job) (found finding, transcript [][]byte) {
+func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found finding, transcript [][]byte) {
 	switch {
 	case q.Results != nil:
 		found.Attached, found.Next, found.More = j.Results(q.Results.From, q.Results.MaxBytes)
@@ -157,11 +166,11 @@ func (q *query) read(j *job.Job) (found finding, transcript [][]byte) {
 	case q.Records != nil, q.Checkpoint:
 		return found, j.Transcript()
 	case q.Exposures:
-		found.Exposures = j.Exposures()
+		found.Exposures = slices.Collect(j.Exposures())
 	case q.Preview != nil:
 		found.Effect = j.PreviewMerge(q.Preview)
 	}
-	found.Status = j.Status()
+	found.Status = status(j)
 	return found, nil
 }
 

@@ -7,13 +7,9 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
-	"capline/internal/migrate/job"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 )
-
-// reissueRules is the first edition of the logs' rules that has reissues.
-const reissueRules = uint8(job.SecondRules)
 
 var reissueRPC = rpc[api.ReissueRequest, api.None]("/v1/control/reissue")
 
@@ -49,9 +45,6 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 	if err == nil {
 		err = directory.CheckName(request.Name)
 	}
-	if err == nil {
-		err = c.checkUpgraded(ctx)
-	}
 	if err != nil {
 		return api.None{}, err
 	}
@@ -65,15 +58,4 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 		err = c.directory.errUnsaved()
 	}
 	return api.None{}, err
-}
-
-// checkUpgraded keeps a reissue out of the log while a ledger runs a program that would stop at it.
-// One that does not answer is no reason to leave a leaked token working.
-func (c *caller) checkUpgraded(ctx context.Context) error {
-	for _, node := range c.Mesh.Survey(ctx).Nodes {
-		if node.Error == "" && node.Rules < reissueRules {
-			return api.Errorf(api.Conflict, "ledger %d runs a release that cannot reissue tokens: upgrade it first", node.ID)
-		}
-	}
-	return nil
 }

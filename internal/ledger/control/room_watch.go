@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
@@ -55,7 +56,7 @@ func (s *Server) serveUsage(ctx context.Context, id ident.Shard) (usage, error) 
 	}
 	leader, _ := sh.Leader()
 	u := usage{Node: layout.NodeID(leader.Node), Memory: s.Memory}
-	err = sh.Do(ctx, nil, func(state *shard.State) {
+	err = sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		for _, j := range state.Jobs() {
 			o := overgrown{j.Order().ID, id, j.Bytes(), j.Order().Terms.Reservation()}
 			u.All, u.Excess = u.All.plusJob(o.Bytes), u.Excess+max(0, o.excess())
@@ -132,7 +133,7 @@ func (s *Server) shed(ctx context.Context, o overgrown) (cancelled bool) {
 	reason := fmt.Sprintf("the ledgers ran short of memory, and this job's results had grown furthest past what was set aside for it, to %s against %s. "+
 		"Its accepted results are kept. For the other documents, use smaller results or smaller jobs, or ask the operator for larger ledgers",
 		size(o.Bytes), size(o.Reserved))
-	if _, err := queryRPC.call(ctx, s.Mesh, o.Shard, query{Job: o.Job, Shard: o.Shard, Steps: shard.AppendCancel(nil, o.Job, reason)}); err != nil {
+	if _, err := queryRPC.call(ctx, s.Mesh, o.Shard, query{Job: o.Job, Shard: o.Shard, Steps: kernel.Entry(nil).Cancel(o.Job, reason)}); err != nil {
 		s.Logger.Warn("cannot cancel a job that is filling the ledgers' memory", "job", o.Job, "error", err)
 		return false
 	}

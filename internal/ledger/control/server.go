@@ -21,13 +21,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/blob"
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
@@ -53,7 +54,7 @@ type Shard interface {
 	IsLeader() bool
 	Leader() (leader replica.Member, changed <-chan struct{})
 	// Do commits steps, and runs read on the state that results. Either may be nil.
-	Do(ctx context.Context, steps []byte, read func(*shard.State)) error
+	Do(ctx context.Context, steps []byte, read func(*kernel.Kernel, *policy.Policy)) error
 }
 
 // A Server is one ledger's control plane.

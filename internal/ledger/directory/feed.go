@@ -18,7 +18,7 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	if max(s.Barring, s.Attending) > from {
 		for i := range s.accounts[Owner] {
 			if a := &s.accounts[Owner][i]; news(a.Changed) || a.Attended > from {
-				update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active})
+				update.Enrollments = append(update.Enrollments, s.standingAt(i))
 			}
 		}
 	}
@@ -44,6 +44,38 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 		}
 	}
 	return update
+}
+
+func (s *State) standingAt(i int) feed.Enrollment {
+	a := &s.accounts[Owner][i]
+	return feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active}
+}
+
+// Standings returns every enrollment's.
+func (s *State) Standings() []feed.Enrollment {
+	all := make([]feed.Enrollment, len(s.accounts[Owner]))
+	for i := range all {
+		all[i] = s.standingAt(i)
+	}
+	return all
+}
+
+// Shares gives each of a shard's jobs its part of the fleet. Every customer with a job gets one whole,
+// which its jobs on all shards divide by weight.
+func (s *State) Shares(shard ident.Shard) map[ident.Job]float64 {
+	weights, shares := map[uint32]float64{}, map[ident.Job]float64{}
+	var here []*Job
+	for i := range s.Bindings {
+		if j := &s.Bindings[i]; j.Place == Live {
+			if weights[j.Customer] += j.Order.Terms.Weight; j.Shard == shard {
+				here = append(here, j)
+			}
+		}
+	}
+	for _, j := range here {
+		shares[j.Order.ID] = j.Order.Terms.Weight / weights[j.Customer]
+	}
+	return shares
 }
 
 // LastPressing returns the last version that shards should hear of at once.

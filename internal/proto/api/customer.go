@@ -123,6 +123,8 @@ type ExposureList struct {
 type ResumeRequest struct {
 	Job    ident.Job `json:"job"`
 	Notice uint32    `json:"notice"`
+	// GiveUp ends the tasks that the job is held for, with no result.
+	GiveUp bool `json:"give_up,omitempty"`
 }
 
 // A TranscriptHead is a signed checkpoint of a job's transcript so far, and all else that an audit needs but the records.
