@@ -98,13 +98,17 @@ func (j *Job) votesLacking(id ident.Task, answer Answer) int {
 	return lacking
 }
 
-// accept is the only place that stores a result. Its caller has seen that the task is open, which it never is again.
+// accept is the only way for an entry to store a result. Its caller has seen that the task is open, which it never is again.
 func (j *Job) accept(id ident.Task, answer Answer, sealed []byte) {
-	t := j.task(id)
-	t.result, t.decided = j.results.add(sealed), uint8(answer)
+	j.keepResult(id, answer, sealed)
 	delete(j.digests, keyOf(id, answer))
 	j.record(transcript.Event{Kind: transcript.Accept, Task: id, Number: uint32(answer)})
 	j.setVerdict(id, Accepted)
+}
+
+func (j *Job) keepResult(id ident.Task, answer Answer, sealed []byte) {
+	t := j.task(id)
+	t.result, t.decided = j.results.add(sealed), uint8(answer)
 	switch {
 	case id.IsCombine():
 		j.counts.CombinesAccepted++
@@ -132,13 +136,17 @@ func (j *Job) giveUp(id ident.Task, why exchange.Failure) {
 		j.dispute(id)
 		return
 	}
-	j.task(id).decided = uint8(why)
+	j.keepFailure(id, why)
 	j.record(transcript.Event{Kind: transcript.GiveUp, Task: id, Number: uint32(why)})
 	j.setVerdict(id, GivenUp)
+	j.finishIfDone()
+}
+
+func (j *Job) keepFailure(id ident.Task, why exchange.Failure) {
+	j.task(id).decided = uint8(why)
 	if j.counts.Failures[why]++; !id.IsCombine() {
 		j.counts.GivenUp++
 	}
-	j.finishIfDone()
 }
 
 func (j *Job) setVerdict(id ident.Task, v Verdict) {

@@ -82,23 +82,25 @@ func (j *Job) inherit(n uint32, part []byte) {
 	}
 }
 
-// openInherited counts the accounts under today's merges, of which the earlier runs may have known nothing.
+// openInherited writes the charges into the transcript, so that the run can be audited after the earlier ones are deleted.
+// It counts the accounts under today's merges, of which those runs may have known nothing.
 func (j *Job) openInherited() {
-	j.record(transcript.Event{Kind: transcript.Inherit, List: transcript.HashList(j.inherited)})
-	var owners []ident.Enrollment
+	event := transcript.Event{Kind: transcript.Prior}
 	for group := range j.terms().Groups {
-		if j.peek(ident.GroupTask(group)).verdict == Retired {
+		event.Task, event.Number, event.List = ident.GroupTask(group), 0, event.List[:0]
+		if j.peek(event.Task).verdict == Retired {
+			event.Number = 1
 			j.counts.Skipped++
 		}
-		owners = j.appendReaders(owners[:0], group)
-		for i, e := range owners {
-			if owners[i] = j.owner(e); !slices.Contains(owners[:i], owners[i]) {
-				j.accounts = roster.Grow(j.accounts, owners[i])
-				j.accounts[owners[i]]++
-				j.counts.Reads++
-			}
+		for _, a := range j.attemptsAt(event.Task) {
+			event.List = append(event.List, uint32(a.enrollment()))
+		}
+		if event.Number > 0 || len(event.List) > 0 {
+			j.record(event)
 		}
 	}
+	j.record(transcript.Event{Kind: transcript.Inherit, List: transcript.InheritList(j.inherited, j.order.Rerun.After)})
+	j.countAccounts()
 	for owner, groups := range j.accounts {
 		if groups > j.terms().Cap {
 			members := j.shard.roster.Members(ident.Enrollment(owner))
@@ -108,4 +110,19 @@ func (j *Job) openInherited() {
 	j.counts.Stored, j.counts.Unsettled = j.terms().Groups, j.terms().Groups-j.counts.Skipped
 	j.fillWindow()
 	j.finishIfDone()
+}
+
+// countAccounts fills the accounts of a job that has none, from its attempts.
+func (j *Job) countAccounts() {
+	var owners []ident.Enrollment
+	for group := range j.terms().Groups {
+		owners = j.appendReaders(owners[:0], group)
+		for i, e := range owners {
+			if owners[i] = j.owner(e); !slices.Contains(owners[:i], owners[i]) {
+				j.accounts = roster.Grow(j.accounts, owners[i])
+				j.accounts[owners[i]]++
+				j.counts.Reads++
+			}
+		}
+	}
 }

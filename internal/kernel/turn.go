@@ -96,7 +96,11 @@ func (k *Kernel) Seq(id ident.Machine) (seq uint64, barred bool) {
 // and under any leader, costs nothing: it gets again what the machine holds, and nobody can ask twice to pick the better card.
 func (k *Kernel) turn(r *codec.Reader) {
 	id, enrollment, seq := codec.Uint[ident.Machine](r), codec.Uint[ident.Enrollment](r), codec.Uint[uint64](r)
-	m := k.machine(id)
+	// The directory gives out no higher numbers. An attempt has no room for one, and would stand for an owner who was not charged.
+	m := &machine{barred: true}
+	if id <= ident.MaxMachine && enrollment <= ident.MaxEnrollment {
+		m = k.machine(id)
+	}
 	if m.enrollment != enrollment {
 		m.enrollment, m.held = enrollment, nil // what it holds was charged to another
 	}

@@ -109,7 +109,7 @@ func (j *Job) Standing(id ident.Task) Standing {
 		s.Lacking = j.terms().Quorum()
 		for _, a := range j.attemptsAt(id) {
 			if a.live() && a.state() != pending {
-				s.Lacking = min(s.Lacking, j.votesLacking(id, Answer(a.state())))
+				s.Lacking = min(s.Lacking, max(1, j.votesLacking(id, Answer(a.state()))))
 			}
 		}
 	}

@@ -1,7 +1,7 @@
 // Package audit checks, from a job's signed transcript alone, that the ledger kept its promises.
 //
 // It replays the transcript entry by entry. The deck and the encoding are the ledger's own, but the rules are
-// written afresh here, so that a mistake in package job does not excuse itself. It needs no document, result or key.
+// written afresh here, so that a mistake in the kernel does not excuse itself. It needs no document, result or key.
 package audit
 
 import (
@@ -28,6 +28,8 @@ type Known struct {
 	Manifests []ident.Hash
 	// Earlier are checkpoints of the job that were seen before. The transcript must carry on from each.
 	Earlier []Checkpoint
+	// Runs are the earlier runs of the job's input, oldest first. The job must have inherited all that they gave out.
+	Runs []*Bundle
 }
 
 // A Checkpoint is a signed note, and where it was kept.
@@ -45,66 +47,98 @@ func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
 
 // verify also returns the replayed job, if the bundle passed.
 func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay, error) {
-	report := &Report{Cluster: api.AttestPin(bundle.Keys), Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
-	seed, err := report.checkProofs(bundle, known)
+	var before lineage
+	for _, run := range known.Runs {
+		report, replayed, err := verifyRun(ctx, run, Known{Cluster: api.AttestPin(bundle.Keys)}, before)
+		if err != nil {
+			return nil, nil, err
+		}
+		if replayed == nil {
+			return failedEarlier(bundle, known, report)
+		}
+		before = replayed.passOn()
+	}
+	return verifyRun(ctx, bundle, known, before)
+}
+
+// failedEarlier fails a job for the fault of a run before it, since the job's charges rest on that run's.
+func failedEarlier(bundle *Bundle, known Known, earlier *Report) (*Report, *replay, error) {
+	report := newReport(bundle)
+	_, _, err := report.checkProofs(bundle, known)
+	if err == nil {
+		err = violation(earlier.Violation.Rule, "in the earlier run %v, %v", earlier.Job, earlier.Violation)
+	}
+	return report, nil, report.conclude(err)
+}
+
+func newReport(bundle *Bundle) *Report {
+	return &Report{Cluster: api.AttestPin(bundle.Keys), Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
+}
+
+func verifyRun(ctx context.Context, bundle *Bundle, known Known, before lineage) (*Report, *replay, error) {
+	report := newReport(bundle)
+	manifest, seed, err := report.checkProofs(bundle, known)
 	if err != nil {
 		return report, nil, report.conclude(err)
 	}
-	r := newReplay(report.Terms, seed)
-	if err := r.run(ctx, bundle.Records); err != nil {
+	r := newReplay(manifest, seed, before)
+	if err = r.checkLineage(); err == nil {
+		err = r.run(ctx, bundle.Records)
+	}
+	if err != nil {
 		return report, nil, report.conclude(err)
 	}
 	report.sumUp(r)
 	return report, r, nil
 }
 
-// checkProofs checks everything but the entries, and returns the job's seed.
-func (report *Report) checkProofs(bundle *Bundle, known Known) (seed ident.Hash, err error) {
+// checkProofs checks everything but the entries, and returns the job's manifest and seed.
+func (report *Report) checkProofs(bundle *Bundle, known Known) (manifest *pack.Manifest, seed ident.Hash, err error) {
 	var keys attest.Public
 	if err := json.Unmarshal(bundle.Keys, &keys); err != nil {
-		return seed, violation(Signature, "the cluster's public keys cannot be read")
+		return nil, seed, violation(Signature, "the cluster's public keys cannot be read")
 	}
 	if report.ClusterPinned = known.Cluster != (ident.Hash{}); report.ClusterPinned && known.Cluster != report.Cluster {
-		return seed, violation(Signature, "the record is signed with the keys %v, and not the expected %v", report.Cluster, known.Cluster)
+		return nil, seed, violation(Signature, "the record is signed with the keys %v, and not the expected %v", report.Cluster, known.Cluster)
 	}
-	if err := report.checkManifest(bundle.Manifest, known); err != nil {
-		return seed, err
+	if manifest, err = report.checkManifest(bundle.Manifest, known); err != nil {
+		return nil, seed, err
 	}
 	covered, err := keys.VerifyCheckpoint(bundle.Checkpoint, report.Job, bundle.Records)
 	if err != nil {
-		return seed, violation(Signature, "%v", err)
+		return nil, seed, violation(Signature, "%v", err)
 	}
 	if covered != len(bundle.Records) {
-		return seed, violation(Signature, "the signature covers only %d of the transcript's %d records", covered, len(bundle.Records))
+		return nil, seed, violation(Signature, "the signature covers only %d of the transcript's %d records", covered, len(bundle.Records))
 	}
 	report.Checkpoint = string(bundle.Checkpoint)
 	for _, earlier := range known.Earlier {
 		if _, err := keys.VerifyCheckpoint(earlier.Note, report.Job, bundle.Records); errors.Is(err, attest.ErrContradicted) {
-			return seed, violation(History, "this history does not carry on from the one that the cluster signed in %s: %v", earlier.Source, err)
+			return nil, seed, violation(History, "this history does not carry on from the one that the cluster signed in %s: %v", earlier.Source, err)
 		} else if err != nil {
-			return seed, api.Errorf(api.Invalid, "%s cannot be compared, as it is damaged or belongs to another job: %v", earlier.Source, err)
+			return nil, seed, api.Errorf(api.Invalid, "%s cannot be compared, as it is damaged or belongs to another job: %v", earlier.Source, err)
 		}
 		report.EarlierCheckpoints++
 	}
 	if seed, err = keys.VerifySeed(report.Manifest, bundle.Proof); err != nil {
-		return seed, violation(Seed, "%v", err)
+		return nil, seed, violation(Seed, "%v", err)
 	}
-	return seed, nil
+	return manifest, seed, nil
 }
 
-func (report *Report) checkManifest(data []byte, known Known) error {
+func (report *Report) checkManifest(data []byte, known Known) (*pack.Manifest, error) {
 	manifest, err := pack.DecodeManifest(data, report.Manifest)
 	if err != nil {
-		return violation(Manifest, "%v", err)
+		return nil, violation(Manifest, "%v", err)
 	}
 	report.Job, report.Terms = manifest.Job, manifest.Terms
 	if known.Job != (ident.Job{}) && known.Job != manifest.Job {
-		return violation(Manifest, "the record is that of job %v, and not of job %v", manifest.Job, known.Job)
+		return nil, violation(Manifest, "the record is that of job %v, and not of job %v", manifest.Job, known.Job)
 	}
 	if report.ManifestPinned = len(known.Manifests) > 0; report.ManifestPinned && !slices.Contains(known.Manifests, report.Manifest) {
-		return violation(Manifest, "the job ran under the manifest %v, which is not the one that was submitted", report.Manifest)
+		return nil, violation(Manifest, "the job ran under the manifest %v, which is not the one that was submitted", report.Manifest)
 	}
-	return nil
+	return manifest, nil
 }
 
 // A Rule is one of the things that an audit checks.

@@ -1,30 +1,25 @@
 package audit
 
 import (
-	"capline/internal/migrate/deck"
-	"capline/internal/migrate/job"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
 
-// setLimit allows the customer's margin and nothing else, but for one lift from half the cap where none was set.
+// setLimit allows any limit within the cap, and within the customer's margin if there is one.
 func (r *replay) setLimit(event transcript.Event) error {
-	first, limit := r.terms.Cap/2, event.Number
-	if r.terms.MergeMargin > 0 {
-		first = r.terms.Cap / r.terms.MergeMargin
+	if highest := r.terms.Cap / max(1, r.terms.MergeMargin); event.Number > highest {
+		return violation(Cap, "the limit was set to %d groups an owner, and the job's terms allow %d", event.Number, highest)
 	}
-	switch {
-	case r.counts.Entries == 2:
-		if limit != first {
-			return violation(Cap, "the job opened with a limit of %d groups an owner, and its terms allow %d", limit, first)
-		}
-	case r.terms.MergeMargin == 0 && r.liftedAfter < 0 && limit == r.terms.Cap:
+	r.limit, r.peakLimit = int(event.Number), max(r.peakLimit, int(event.Number))
+	if r.terms.MergeMargin == 0 && r.liftedAfter < 0 && event.Number > r.terms.Cap/2 {
 		r.liftedAfter = int64(r.counts.Draws)
-	default:
-		return violation(Cap, "the limit changed from %d to %d groups an owner, which the job's terms do not allow", r.limit, limit)
 	}
-	r.limit = int(limit)
 	return nil
+}
+
+// limitNow keeps to the cap's share of what is stored.
+func (r *replay) limitNow() int {
+	return min(r.limit, int(uint64(r.terms.Cap)*uint64(r.stored)/uint64(r.terms.Groups)))
 }
 
 // A bar is why an owner may not take a card.
@@ -39,26 +34,30 @@ const (
 
 // barOf is the rule of the draw.
 func (r *replay) barOf(owner reader, t *task) bar {
-	if r.hasRead(owner, t) {
-		if own, _ := r.standing(owner, t); own != nil && own.mayResume() {
-			return notBarred
-		}
+	switch {
+	case r.hasRead(owner, t):
 		return barredAsReader
-	}
-	if r.owners.exposure(owner)+r.cost(t) > r.limit {
-		return barredByLimit
-	}
-	if r.onOtherSide(owner, t) {
+	case r.has(owner, t, glimpsed) || r.onOtherSide(owner, t):
 		return barredAcrossCombine
+	}
+	// A limit of the whole job cannot be passed, and leaves nobody full.
+	if needed, limit := r.roomNeeded(owner, t), r.limitNow(); needed > 0 && r.owners.exposure(owner)+needed > limit && limit < len(r.groups) {
+		return barredByLimit
 	}
 	return notBarred
 }
 
-func (r *replay) deckOf(t *task) *deck.Deck {
-	if t.id.IsCombine() {
-		return r.combineDeck
+// roomNeeded counts the groups of an earlier run too, though they are free. Only those of a split combine need none.
+func (r *replay) roomNeeded(owner reader, t *task) (needed int) {
+	if !t.id.IsCombine() {
+		return 1
 	}
-	return r.groupDeck
+	for _, group := range r.groupsUnder(t) {
+		if !r.has(owner, &r.groups[group], glimpsed) {
+			needed++
+		}
+	}
+	return needed
 }
 
 // recipient returns the reader and the owner to whom an entry gives keys.
@@ -75,34 +74,45 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 	if err != nil {
 		return err
 	}
-	if err := r.allowDraw(event.Enrollment, owner, t); err != nil {
+	from := event.Number
+	if from >= deckCount {
+		return violation(Draws, "%v was drawn from a deck that the job does not have", t)
+	}
+	if cards := uint32(r.decks[from].Len()); from == freshDeck && r.frontier < r.terms.Groups {
+		if cards < r.width {
+			return violation(Draws, "%v was drawn from a window that had run down to %d of its %d cards", t, cards, r.width)
+		}
+		if r.narrowest == 0 || cards < r.narrowest {
+			r.narrowest = cards
+		}
+	}
+	if err := r.repeatDraw(event.Enrollment, owner, t, r.decks[from].Draw, r.barOf); err != nil {
 		return err
 	}
-	// allowDraw has cleared t.
-	drawn, found := r.deckOf(t).Draw(func(id ident.Task) bool { return id == t.id || r.barOf(owner, r.task(id)) == notBarred })
-	if !found {
-		return violation(Draws, "enrollment %d was given %v, when the seed gives it no card", event.Enrollment, t)
-	}
-	if drawn != t.id {
-		return violation(Draws, "enrollment %d was given %v, when the seed gives it %v", event.Enrollment, t, r.task(drawn))
-	}
-	t.cards--
-	r.counts.Draws++
-	if own, _ := r.standing(owner, t); own != nil {
-		*own = attempt{reader: own.reader, retried: own.retried || own.stage == failed}
-		return nil
+	record := &r.owners.list[owner]
+	for _, group := range r.groupsUnder(t) {
+		if !r.knows(owner, &r.groups[group]) {
+			record.groups = append(record.groups, group)
+		}
 	}
 	t.attempts = append(t.attempts, attempt{reader: who})
-	record := &r.owners.list[owner]
-	record.groups = append(record.groups, r.groupsUnder(t)...)
+	if from == freshDeck {
+		t.cards--
+		r.fillWindow()
+		return nil
+	}
+	if t.extra--; from != combineDeck {
+		r.counts.Retries++
+	}
 	return nil
 }
 
-func (r *replay) allowDraw(e ident.Enrollment, owner reader, t *task) error {
-	switch r.barOf(owner, t) {
+// repeatDraw checks that the owner may have the task, and that the seed gives it that one.
+func (r *replay) repeatDraw(e ident.Enrollment, owner reader, t *task, draw func(func(ident.Task) bool) (ident.Task, bool), barOf func(reader, *task) bar) error {
+	switch barOf(owner, t) {
 	case barredByLimit:
 		return violation(Cap, "enrollment %d was given %v, which took its owner to %d groups, past the limit of %d (the cap is %d)",
-			e, t, r.owners.exposure(owner)+r.cost(t), r.limit, r.terms.Cap)
+			e, t, r.owners.exposure(owner)+r.roomNeeded(owner, t), r.limitNow(), r.terms.Cap)
 	case barredAsReader:
 		return violation(Independence, "enrollment %d was given %v, which its owner had worked on already", e, t)
 	case barredAcrossCombine:
@@ -111,43 +121,38 @@ func (r *replay) allowDraw(e ident.Enrollment, owner reader, t *task) error {
 	if r.held() {
 		return violation(Procedure, "%v was dealt while the job was held for the customer's decision", t)
 	}
+	drawn, found := draw(func(id ident.Task) bool { return id == t.id || barOf(owner, r.task(id)) == notBarred })
+	if !found {
+		return violation(Draws, "enrollment %d was given %v, when the seed gives it no card", e, t)
+	}
+	if drawn != t.id {
+		return violation(Draws, "enrollment %d was given %v, when the seed gives it %v", e, t, r.task(drawn))
+	}
+	r.counts.Draws++
 	return nil
 }
 
-func (r *replay) handOver(event transcript.Event, t *task) error {
+// paidAttempt returns the attempt that lets an entry give a task's keys again.
+func (r *replay) paidAttempt(event transcript.Event, t *task) (*attempt, error) {
 	_, owner, err := r.recipient(event, t)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	own, _ := r.standing(owner, t)
 	if own == nil {
-		return violation(Cap, "enrollment %d was handed %v, for which its owner had not been charged", event.Enrollment, t)
+		return nil, violation(Cap, "enrollment %d was handed %v, for which its owner had not been charged", event.Enrollment, t)
 	}
-	if own.stage != working || own.handedOver || !t.needsWork(r.quorum) {
-		return violation(Procedure, "%v was handed to enrollment %d without cause", t, event.Enrollment)
+	if own.stage != working || !t.needsWork(r.quorum) {
+		return nil, violation(Procedure, "%v was handed to enrollment %d without cause", t, event.Enrollment)
 	}
-	own.handedOver = true
 	r.counts.Handovers++
-	return nil
+	return own, nil
 }
 
-func (r *replay) addCard(_ transcript.Event, t *task) error {
-	due := t.cardsDue(r.quorum)
-	if int(t.cards) >= due || len(t.attempts)+due > job.MaxReaders {
-		return violation(Procedure, "a card for %v was put in the deck without cause", t)
+func (r *replay) handOver(event transcript.Event, t *task) error {
+	_, err := r.paidAttempt(event, t)
+	if err == nil && r.held() {
+		return violation(Procedure, "%v was handed on while the job was held for the customer's decision", t)
 	}
-	t.cards++
-	r.deckOf(t).Add(t.id)
-	return nil
-}
-
-// withdraw may take a needed card only from a task that the same step goes on to split or give up.
-func (r *replay) withdraw(_ transcript.Event, t *task) error {
-	if t.cards == 0 {
-		return violation(Procedure, "a card for %v was taken out of a deck that had none", t)
-	}
-	t.robbed = t.robbed || int(t.cards) <= t.cardsDue(r.quorum)
-	t.cards--
-	r.deckOf(t).Withdraw(t.id)
-	return nil
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/transcript"
 )
 
@@ -21,22 +22,27 @@ func (r *replay) merge(event transcript.Event) error {
 		owner = r.owners.join(owner, part, r.shares)
 	}
 	r.counts.Merges++
-	r.step.merged = true
+	r.step.merged, r.merges = true, append(r.merges, event.List)
+	r.expectOverrun(owner)
+	return nil
+}
+
+// expectOverrun demands an entry for an owner who is over the cap, and holds the job unless the customer knows already.
+func (r *replay) expectOverrun(owner reader) {
 	record := &r.owners.list[owner]
 	if exposure := len(record.groups); exposure > int(r.terms.Cap) {
-		r.step.overrun = &transcript.Event{Enrollment: record.lowest, Number: uint32(exposure)}
+		r.step.overruns = append(r.step.overruns, job.Exposure{Owner: record.lowest, Groups: uint32(exposure)})
 		if record.acknowledged != exposure {
 			r.newOverruns[owner] = true
 		}
 	}
-	return nil
 }
 
 // shares reports whether an owner has read a group of the owner that it is being merged with.
-// Only over such a group can either have vouched for the other, so its tasks are marked for review.
+// Only over such a group can either have checked the other, so its tasks are marked for review.
 func (r *replay) shares(owner reader, group uint32) bool {
 	t := &r.groups[group]
-	if !r.hasRead(owner, t) && !r.onOtherSide(owner, t) {
+	if !r.knows(owner, t) {
 		return false
 	}
 	if r.touch(t); t.combine != 0 {
@@ -46,10 +52,10 @@ func (r *replay) shares(owner reader, group uint32) bool {
 }
 
 func (r *replay) overrun(event transcript.Event) error {
-	if due := r.step.overrun; due == nil || due.Enrollment != event.Enrollment || due.Number != event.Number {
+	if due := r.step.overruns; len(due) == 0 || due[0].Owner != event.Enrollment || due[0].Groups != event.Number {
 		return violation(Cap, "the record says that owner %d has read %d groups, and the recount differs", event.Enrollment, event.Number)
 	}
-	r.step.overrun = nil
+	r.step.overruns = r.step.overruns[1:]
 	return nil
 }
 
@@ -61,7 +67,7 @@ func (r *replay) dependent(owner reader, t *task) bool {
 
 func (r *replay) discount(event transcript.Event, t *task) error {
 	who := r.owners.readerOf(event.Enrollment)
-	at := slices.IndexFunc(t.attempts, func(a attempt) bool { return a.reader == who && a.stage != discounted })
+	at := slices.IndexFunc(t.attempts, func(a attempt) bool { return a.reader == who && a.counts() })
 	if at < 0 || !r.dependent(r.owners.root(who), t) {
 		return violation(Procedure, "the work of enrollment %d on %v was discounted without cause", event.Enrollment, t)
 	}
@@ -70,7 +76,7 @@ func (r *replay) discount(event transcript.Event, t *task) error {
 }
 
 func (r *replay) dispute(_ transcript.Event, t *task) error {
-	if !t.unconfirmed(r.quorum) || t.mostVotes() < r.quorum && !t.hopeless(r.quorum) {
+	if !t.unconfirmed(r.quorum) {
 		return violation(Procedure, "the result of %v was marked as disputed without cause", t)
 	}
 	t.outcome, t.doubted, r.newDispute = disputed, true, true

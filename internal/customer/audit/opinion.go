@@ -74,15 +74,18 @@ func (report *Report) findings() (findings []string) {
 		{report.Disputed, "Disputed: for %s, an owner was found to have checked its own work, and independent owners did not confirm the result (%s)."},
 		{report.Dependent, "Not independently checked: for %s, an owner was found to have checked or combined its own work, and no further check has been completed (%s)."},
 		{report.Reconfirmed, "Checked again: for %s, an owner was found to have checked or combined its own work, and independent owners then confirmed the result (%s)."},
-		{report.GivenUp, "No result: the cluster gave up on %s, after attempts that failed, disagreed or never came back (%s)."},
+		{report.GivenUp, "No result: the job gave up on %s (%s)."},
 	} {
 		if len(list.tasks) > 0 {
 			add(list.what, words.Count(len(list.tasks), "task"), some(list.tasks))
 		}
 	}
+	if report.Faulty > 0 {
+		add("Failed documents: in %s, %d owners agreed that the function fails on a document.", words.Count(report.Faulty, "group"), 2+report.Terms.Checks)
+	}
 	if report.LiftedAfter != nil {
-		add("Margin lifted: an owner is at first given at most half the cap, in case two turn out to be one. After %s the cluster raised that to the full cap, as the job's terms allow when owners are few.",
-			words.Count(*report.LiftedAfter, "draw"))
+		add("Margin lifted: an owner is normally given at most half the cap, in case two turn out to be one. After %s the cluster raised that, to at most %s, as the job's terms allow when owners are few.",
+			words.Count(*report.LiftedAfter, "draw"), words.Count(report.PeakLimit, "group"))
 	}
 	switch report.State {
 	case job.Running:
@@ -99,10 +102,17 @@ func (report *Report) checked() []string {
 		fmt.Sprintf("The draws were not steered. The random seed provably follows from the job's own description, and repeating the %s from it gave the recorded outcome each time.",
 			words.Count(report.Draws, "draw")),
 		fmt.Sprintf("Reading was recounted for %s, including work that was abandoned, repeated or only combined. No draw took an owner, as then known, past %s.",
-			words.Count(len(report.Exposures), "owner"), words.Count(report.Limit, "group")),
+			words.Count(len(report.Exposures), "owner"), words.Count(report.PeakLimit, "group")),
 		fmt.Sprintf("Work was checked. Each of the %s was accepted only when %d owners, then known as different, agreed on it. None was given its own work to check or combine.",
 			words.Count(report.Accepted+report.CombinesAccepted, "result"), 1+report.Terms.Checks),
-		"No work was handed out again, withdrawn or given up without a cause on the record.",
+	}
+	if report.NarrowestWindow > 0 {
+		checked = append(checked, fmt.Sprintf("Groups were dealt from a moving window, which held at least %s until the last group had come in.",
+			words.Count(report.NarrowestWindow, "card")))
+	}
+	if rerun := report.Rerun; rerun != nil && len(rerun.Audited) > 0 {
+		checked = append(checked, fmt.Sprintf("The counts cover the same documents' %s too (%s). Each was audited, and passed on all that it gave out.",
+			words.Count(len(rerun.Audited), "earlier run"), some(rerun.Audited)))
 	}
 	if report.ManifestPinned {
 		checked = append(checked, "The job's description, which sets its cap, is the one that the customer submitted.")
@@ -123,7 +133,12 @@ func (report *Report) limits() (limits []string) {
 	if !report.ManifestPinned {
 		limits = append(limits, "That this is the job as the customer submitted it was not checked. Compare the manifest's fingerprint with the customer's.")
 	}
+	if rerun := report.Rerun; rerun != nil && !rerun.Whole {
+		limits = append(limits, "Not every earlier run of these documents was at hand. What the missing ones gave out is counted as the cluster's signed record states it.")
+	}
 	return append(limits,
+		fmt.Sprintf("The seed fixes which card a draw gives. The cluster decides when a group is given a further card (%s were drawn), which results are combined, who is asked to draw those, and when a task is given up.",
+			words.Number(report.Retries)),
 		"Owners are counted as the operator knows them. One person who enrolled twice, unnoticed, counts as two.",
 		"The operator holds the keys and orders the requests. The record cannot show a key given out off the record, nor why one request came before another.",
 		"The record says which owners agreed, and does not hold the results themselves.")

@@ -25,6 +25,8 @@ type owners struct {
 	// parents lead to the reader that holds an owner's record in list. They are apart so that they stay in the cache.
 	parents []reader
 	list    []owner
+	// names has each reader's own enrollment.
+	names []ident.Enrollment
 }
 
 func (o *owners) readerOf(e ident.Enrollment) reader {
@@ -32,7 +34,7 @@ func (o *owners) readerOf(e ident.Enrollment) reader {
 	if !known {
 		found = reader(len(o.list))
 		o.readers[e] = found
-		o.parents = append(o.parents, found)
+		o.parents, o.names = append(o.parents, found), append(o.names, e)
 		o.list = append(o.list, owner{lowest: e, enrollments: []ident.Enrollment{e}})
 	}
 	return found

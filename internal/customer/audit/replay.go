@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"capline/internal/migrate/deck"
+	"capline/internal/kernel/deck"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 	"capline/internal/proto/transcript"
 )
 
@@ -17,19 +18,25 @@ import (
 // such as an acceptance or a withdrawn card. Each entry is checked for being allowed when it comes,
 // and each step, once the next begins, for having left nothing undone.
 type replay struct {
-	terms  job.Terms
-	quorum int
-	state  job.State
-	limit  int
+	manifest *pack.Manifest
+	terms    job.Terms
+	seed     ident.Hash
+	quorum   int
+	state    job.State
+	// handlers are those of the transcript's version, and release is set while that is the first.
+	handlers *handlers
+	release  *release
 
-	groupDeck, combineDeck *deck.Deck
-	owners                 owners
-	groups                 []task
+	limit, peakLimit int
+	decks            [deckCount]*deck.Deck
+	window
+	lineage
+
+	owners owners
+	groups []task
 	// combines holds pointers, since it grows while a step refers to its tasks.
 	combines []*task
 	inputs   [][]uint32
-	// uncombined lists the accepted groups that no combine covers yet, in the order of acceptance.
-	uncombined []uint32
 
 	// The customer has yet to answer these, and until then nothing may be dealt.
 	newOverruns map[reader]bool
@@ -37,7 +44,7 @@ type replay struct {
 
 	step   step
 	counts Counts
-	// liftedAfter is how many draws came before the limit was lifted, or -1.
+	// liftedAfter is how many draws came before the limit first passed half the cap, or -1.
 	liftedAfter int64
 	// warmth keeps the compiler from dropping the reads in warm.
 	warmth uint8
@@ -48,21 +55,22 @@ type step struct {
 	changed []*task
 	// merged is set by a merge, which alone can make work dependent that was not when it was drawn.
 	merged bool
-	// overrun is the entry that a merge has made necessary.
-	overrun *transcript.Event
-	// whole is a combine being split, and uncovered its groups that no part has taken yet.
-	whole     *task
-	uncovered []uint32
+	// overruns are the entries that the cause has made necessary.
+	overruns []job.Exposure
+	// decided is a task on which the step's report completed an agreement.
+	decided *task
 }
 
-func newReplay(terms job.Terms, seed ident.Hash) *replay {
-	quorum := 1 + int(terms.Checks)
-	return &replay{
-		terms: terms, quorum: quorum, state: job.Running, liftedAfter: -1,
-		groupDeck: deck.ForGroups(seed, terms.Groups, quorum), combineDeck: deck.ForCombines(seed),
-		owners: owners{readers: map[ident.Enrollment]reader{}},
-		groups: newGroups(terms.Groups, quorum), newOverruns: map[reader]bool{},
+func newReplay(manifest *pack.Manifest, seed ident.Hash, before lineage) *replay {
+	r := &replay{
+		manifest: manifest, terms: manifest.Terms, seed: seed, quorum: 1 + int(manifest.Terms.Checks), state: job.Running,
+		handlers: &current, lineage: before, liftedAfter: -1, owners: owners{readers: map[ident.Enrollment]reader{}},
+		groups: newGroups(manifest.Terms.Groups), newOverruns: map[reader]bool{},
 	}
+	for d := range r.decks {
+		r.decks[d] = deck.New(seed, byte(d))
+	}
+	return r
 }
 
 func (r *replay) run(ctx context.Context, records [][]byte) error {
@@ -73,74 +81,75 @@ func (r *replay) run(ctx context.Context, records [][]byte) error {
 		r.warm(batch)
 		for _, event := range batch {
 			if err := r.apply(event); err != nil {
-				return r.locate(err)
+				return r.locate(err, 0)
 			}
 		}
 		if broken != nil {
-			return r.locate(broken)
+			return r.locate(violation(Procedure, "%v", broken), 1)
 		}
 	}
-	if r.counts.Entries < 2 {
+	if r.counts.Entries == 0 {
 		return violation(Procedure, "the transcript lacks the job's opening")
 	}
 	// A record closes when it is full, so a running job's checkpoint may fall within a step. An ended job's never does.
 	if r.state.Ended() {
-		return r.locate(r.endStep())
+		return r.locate(r.endStep(), 0)
 	}
 	return nil
 }
 
-// locate adds the present entry to a violation, and makes one of an entry that cannot be read.
-func (r *replay) locate(err error) error {
-	if err == nil || errors.Is(err, errVersion) {
-		return err
+// locate adds to a violation its entry, which is so many past the last that was read.
+func (r *replay) locate(err error, past uint64) error {
+	if found, ok := errors.AsType[*Violation](err); ok {
+		found.Entry = r.counts.Entries + past
 	}
-	found, ok := errors.AsType[*Violation](err)
-	if !ok {
-		return &Violation{Rule: Procedure, Problem: err.Error(), Entry: r.counts.Entries + 1}
-	}
-	found.Entry = r.counts.Entries
-	return found
+	return err
 }
 
-var errVersion = fmt.Errorf("this capline reads only transcripts of version %d: upgrade it", transcript.Version)
+var errVersion = fmt.Errorf("this capline reads only transcripts up to version %d: upgrade it", transcript.Version)
 
-// handlers has, for each kind of entry, its check and whether it begins a step.
-var handlers = [...]struct {
+// handlers has, for each kind of entry that a version knows, its check and whether it begins a step.
+type handlers [transcript.Kinds]struct {
 	ofJob  func(*replay, transcript.Event) error
 	ofTask func(*replay, transcript.Event, *task) error
 	cause  bool
 	// afterEnd entries may follow the end of the job.
 	afterEnd bool
-}{
-	transcript.Open:     {ofJob: (*replay).open, cause: true},
+}
+
+var current = handlers{
 	transcript.Limit:    {ofJob: (*replay).setLimit, cause: true},
+	transcript.Window:   {ofJob: (*replay).setWindow, cause: true},
+	transcript.Pack:     {ofJob: (*replay).store, cause: true},
+	transcript.Prior:    {ofJob: (*replay).prior, cause: true},
+	transcript.Inherit:  {ofJob: (*replay).inherit, cause: true},
 	transcript.Draw:     {ofTask: (*replay).draw, cause: true},
 	transcript.Handover: {ofTask: (*replay).handOver, cause: true},
 	transcript.Report:   {ofTask: (*replay).report, cause: true},
 	transcript.Fail:     {ofTask: (*replay).report, cause: true},
-	transcript.Lapse:    {ofTask: (*replay).lapse, cause: true},
 	transcript.AddCard:  {ofTask: (*replay).addCard, cause: true},
+	transcript.GiveUp:   {ofTask: (*replay).giveUp, cause: true},
+	transcript.Split:    {ofTask: (*replay).split, cause: true},
+	transcript.Combine:  {ofJob: (*replay).combine, cause: true},
 	transcript.Merge:    {ofJob: (*replay).merge, cause: true, afterEnd: true},
 	transcript.Resume:   {ofJob: (*replay).resume, cause: true},
 	transcript.Finish:   {ofJob: (*replay).finish, cause: true},
 	transcript.Cancel:   {ofJob: (*replay).cancel, cause: true},
 	transcript.Accept:   {ofTask: (*replay).accept},
-	transcript.GiveUp:   {ofTask: (*replay).giveUp},
 	transcript.Withdraw: {ofTask: (*replay).withdraw},
-	transcript.Split:    {ofTask: (*replay).split},
-	transcript.Combine:  {ofJob: (*replay).combine},
+	transcript.Dispute:  {ofTask: (*replay).dispute},
 	transcript.Overrun:  {ofJob: (*replay).overrun, afterEnd: true},
 	transcript.Void:     {ofTask: (*replay).discount, afterEnd: true},
-	transcript.Dispute:  {ofTask: (*replay).dispute, afterEnd: true},
 }
 
 func (r *replay) apply(event transcript.Event) error {
-	r.counts.Entries++
-	handler := &handlers[event.Kind]
+	if r.counts.Entries++; r.counts.Entries == 1 || event.Kind == transcript.Open {
+		return r.open(event)
+	}
+	handler := &r.handlers[event.Kind]
 	switch {
-	case (r.counts.Entries == 1) != (event.Kind == transcript.Open), r.counts.Entries == 2 && event.Kind != transcript.Limit:
-		return violation(Procedure, "the job does not open once, at the start, with its limit")
+	case handler.ofJob == nil && handler.ofTask == nil:
+		return violation(Procedure, "a transcript of this version has no entry of the kind %q", event.Kind)
 	case r.state.Ended() && !handler.afterEnd:
 		return violation(Procedure, "an entry of the kind %q follows the end of the job", event.Kind)
 	case handler.cause:
@@ -159,6 +168,24 @@ func (r *replay) apply(event transcript.Event) error {
 	return handler.ofTask(r, event, t)
 }
 
+// open takes the first entry, or the one at which a job of the first version goes on under the second.
+func (r *replay) open(event transcript.Event) error {
+	first := r.counts.Entries == 1
+	switch {
+	case event.Kind != transcript.Open:
+	case event.Number > transcript.Version:
+		return errVersion
+	case first && event.Number == transcript.Version:
+		return nil
+	case first && event.Number == releaseVersion && r.manifest.ListsHashes():
+		r.beginRelease()
+		return nil
+	case r.release != nil && event.Number == transcript.Version:
+		return r.leaveRelease()
+	}
+	return violation(Procedure, "the job does not open once, at the start, under the rules that its manifest calls for")
+}
+
 func (r *replay) touch(t *task) {
 	if !t.unreviewed {
 		t.unreviewed, r.step.changed = true, append(r.step.changed, t)
@@ -166,17 +193,22 @@ func (r *replay) touch(t *task) {
 }
 
 func (r *replay) endStep() error {
-	if due := r.step.overrun; due != nil {
-		return violation(Cap, "a merge left owner %d with %d groups, over the cap of %d, and the record passes over it", due.Enrollment, due.Number, r.terms.Cap)
+	if due := r.step.overruns; len(due) > 0 {
+		return violation(Cap, "owner %d is left with %d groups, over the cap of %d, and the record passes over it", due[0].Owner, due[0].Groups, r.terms.Cap)
 	}
-	if len(r.step.uncovered) > 0 {
-		return violation(Procedure, "%v was split, and its parts leave out %d of its groups", r.step.whole, len(r.step.uncovered))
+	if r.release != nil {
+		if err := r.reviewReleaseStep(); err != nil {
+			return err
+		}
+	}
+	if t := r.step.decided; t != nil && t.needsWork(r.quorum) {
+		return violation(Procedure, "enough owners agreed on a result for %v, and the ledger ignored them", t)
 	}
 	for _, t := range r.step.changed {
 		if err := r.review(t); err != nil {
 			return err
 		}
-		t.unreviewed, t.robbed = false, false
+		t.unreviewed = false
 	}
 	r.step = step{changed: r.step.changed[:0]}
 	return nil
@@ -184,29 +216,16 @@ func (r *replay) endStep() error {
 
 // review checks that a step drew all its consequences for a task.
 func (r *replay) review(t *task) error {
-	if r.step.merged && t.outcome != replaced {
+	if r.step.merged && t.outcome != retired {
 		for _, a := range t.attempts {
-			if owner := r.owners.root(a.reader); a.stage != discounted && r.dependent(owner, t) {
+			if owner := r.owners.root(a.reader); a.counts() && r.dependent(owner, t) {
 				return violation(Independence, "after a merge, owner %d still counts as independent of itself on %v", r.owners.list[owner].lowest, t)
 			}
 		}
 	}
 	t.doubted = t.doubted || t.unconfirmed(r.quorum)
-	switch {
-	case t.needsWork(r.quorum) && t.mostVotes() >= r.quorum:
-		return violation(Procedure, "%d owners agreed on a result for %v, and the ledger ignored them", r.quorum, t)
-	case r.state.Ended():
-	case int(t.cards) > t.cardsDue(r.quorum):
+	if t.cards+t.extra > 0 && !r.state.Ended() && !t.needsWork(r.quorum) {
 		return violation(Procedure, "a card for %v was left in the deck when it was no longer needed", t)
-	case t.robbed && t.needsWork(r.quorum):
-		return violation(Procedure, "a card for %v was taken out of the deck while it was needed", t)
-	}
-	return nil
-}
-
-func (r *replay) open(event transcript.Event) error {
-	if event.Number != transcript.Version {
-		return errVersion
 	}
 	return nil
 }
@@ -223,9 +242,11 @@ func (r *replay) resume(transcript.Event) error {
 }
 
 func (r *replay) cancel(transcript.Event) error {
-	r.state = job.Cancelled
+	r.end(job.Cancelled)
 	return nil
 }
+
+func (r *replay) end(state job.State) { r.state, r.mergesAtEnd = state, len(r.merges) }
 
 func (r *replay) finish(transcript.Event) error {
 	if r.held() {
@@ -236,9 +257,11 @@ func (r *replay) finish(transcript.Event) error {
 			return violation(Independence, "the job finished without %d independent owners agreeing on %v", r.quorum, t)
 		}
 	}
-	if len(r.uncombined) > 0 {
-		return violation(Procedure, "the job finished with %d results left out of its combines", len(r.uncombined))
+	for t := range r.tasks {
+		if r.combinable(t) {
+			return violation(Procedure, "the job finished with the result of %v left out of its combines", t)
+		}
 	}
-	r.state = job.Finished
+	r.end(job.Finished)
 	return nil
 }

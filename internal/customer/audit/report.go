@@ -49,19 +49,28 @@ type Recount struct {
 	State job.State `json:"state"`
 	Counts
 
-	// Limit is the most that an owner could be dealt in the end. LiftedAfter is set, to the number of draws
-	// made until then, if it rose from half the cap to the cap.
+	// Limit is the most that an owner could be dealt in the end, and PeakLimit at any time. LiftedAfter is set,
+	// to the number of draws made until then, if the limit ever rose above half the cap.
 	Limit       uint32 `json:"limit"`
+	PeakLimit   uint32 `json:"peak_limit"`
 	LiftedAfter *int64 `json:"lifted_after_draws,omitempty"`
+	// Stored counts the groups that were uploaded. NarrowestWindow is the fewest cards that a group's first readers
+	// drew from while more groups were to come, and zero if the whole job was in the window at every draw.
+	Stored          uint32 `json:"stored"`
+	NarrowestWindow uint32 `json:"narrowest_window,omitempty"`
+	// Rerun is set if the job shares its budget with earlier runs. Its exposures then count those too.
+	Rerun *Rerun `json:"rerun,omitempty"`
 	// Reads counts distinct pairs of owner and group, and Exposures has every owner who read any, largest first.
 	Reads     uint64         `json:"reads"`
 	Exposures []job.Exposure `json:"exposures"`
 	Overruns  []job.Overrun  `json:"overruns,omitempty"`
 
 	// Accepted and CombinesAccepted count the groups and the combines that have a result.
-	Accepted         uint32       `json:"accepted"`
-	CombinesAccepted uint32       `json:"combines_accepted"`
-	GivenUp          []ident.Task `json:"given_up,omitempty"`
+	Accepted         uint32 `json:"accepted"`
+	CombinesAccepted uint32 `json:"combines_accepted"`
+	// Faulty counts the accepted groups in which the function failed on a document.
+	Faulty  uint32       `json:"faulty,omitempty"`
+	GivenUp []ident.Task `json:"given_up,omitempty"`
 	// A merge left these accepted tasks short of independent agreement. Further owners have since
 	// Reconfirmed some. The rest are still Dependent, or Disputed.
 	Reconfirmed []ident.Task `json:"reconfirmed,omitempty"`
@@ -70,16 +79,42 @@ type Recount struct {
 
 	// ResultsCompared is set if what the cluster shows the customer was found to match the transcript.
 	ResultsCompared bool `json:"results_compared"`
+
+	owners *owners
+}
+
+// A Rerun says how far the charges that a job inherited were checked.
+type Rerun struct {
+	// Input is the job that uploaded the groups, and Skipped counts those that this run leaves out.
+	Input   ident.Job `json:"input"`
+	Skipped uint32    `json:"skipped"`
+	// Audited lists the earlier runs that were replayed and compared, oldest first. Whole tells that they start with Input.
+	Audited []ident.Job `json:"audited,omitempty"`
+	Whole   bool        `json:"whole"`
+}
+
+// GivenTo returns the enrollments that are one owner with e, and the groups that it was given in this run or an earlier one, in order.
+func (c *Recount) GivenTo(e ident.Enrollment) (enrollments []ident.Enrollment, groups []uint32) {
+	who, known := c.owners.readers[e]
+	if !known {
+		return []ident.Enrollment{e}, nil
+	}
+	record := c.owners.list[c.owners.root(who)]
+	return sorted(record.enrollments), sorted(record.groups)
 }
 
 // Counts are numbers of entries in a transcript.
 type Counts struct {
-	Entries   uint64 `json:"entries"`
-	Draws     uint64 `json:"draws"`
+	Entries uint64 `json:"entries"`
+	Draws   uint64 `json:"draws"`
+	// Retries counts the draws of a group's further cards.
+	Retries   uint64 `json:"retries"`
 	Handovers uint64 `json:"handovers"`
 	Splits    uint64 `json:"splits"`
 	Merges    uint64 `json:"merges"`
 	Resumes   uint64 `json:"resumes"`
+	// UpgradedAt is the entry at which a job that began under version 1 of the rules went on under version 2.
+	UpgradedAt uint64 `json:"upgraded_at,omitempty"`
 }
 
 // LargestExposure is the most groups that one owner could read.
@@ -91,7 +126,14 @@ func (c *Recount) LargestExposure() uint32 {
 }
 
 func (report *Report) sumUp(r *replay) {
-	c := &Recount{State: r.state, Counts: r.counts, Limit: uint32(r.limit), Exposures: []job.Exposure{}}
+	owners := r.owners // a copy, so that the report does not keep the tasks in memory
+	c := &Recount{
+		State: r.state, Counts: r.counts, Limit: uint32(r.limit), PeakLimit: uint32(r.peakLimit),
+		Stored: r.stored, NarrowestWindow: r.narrowest, Exposures: []job.Exposure{}, owners: &owners,
+	}
+	if r.manifest.Rerun != nil {
+		c.Rerun = &Rerun{Input: r.input(), Skipped: r.skipped, Audited: r.earlier, Whole: r.whole}
+	}
 	if r.liftedAfter >= 0 {
 		c.LiftedAfter = new(r.liftedAfter)
 	}
@@ -136,9 +178,12 @@ func (c *Recount) countTask(t *task, quorum int) {
 		c.Reconfirmed = append(c.Reconfirmed, t.id)
 	}
 	switch {
-	case t.outcome != accepted && t.outcome != disputed:
+	case !t.hasResult():
 	case t.id.IsCombine():
 		c.CombinesAccepted++
+	case t.result&faulty != 0:
+		c.Faulty++
+		fallthrough
 	default:
 		c.Accepted++
 	}

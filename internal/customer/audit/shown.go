@@ -50,7 +50,7 @@ func (r *replay) compareResults(nth func(uint32) ident.Task, shown iter.Seq2[job
 
 func (r *replay) noneSettled(nth func(uint32) ident.Task, from, until uint32) error {
 	for n := from; n < until && r.task(nth(n)) != nil; n++ {
-		if t := r.task(nth(n)); t.outcome != undecided && t.outcome != replaced {
+		if t := r.task(nth(n)); t.outcome != undecided && t.outcome != retired {
 			return violation(Results, "%v was settled, and its outcome is not shown", t)
 		}
 	}
@@ -68,7 +68,7 @@ func (r *replay) compareResult(shown job.Result) error {
 		same = running
 	case t.outcome == givenUp:
 		same = shown.Failure == exchange.Failure(t.result)
-	case t.outcome != replaced:
+	case t.outcome != retired:
 		same = shown.Failure == exchange.NoFailure && (shown.Disputed || t.outcome == accepted)
 	}
 	if !same {

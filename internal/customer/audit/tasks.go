@@ -4,30 +4,27 @@ import (
 	"fmt"
 	"slices"
 
-	"capline/internal/migrate/job"
 	"capline/internal/proto/ident"
 )
 
-// leastFaults is how many attempts must have failed or disagreed before a task may be given up, in the smallest fleet.
-const leastFaults = 3
+// faulty is added to the number of an answer that marks a document as failed.
+const faulty = 64
 
 // A task is what the transcript has said so far about one group or combine.
 type task struct {
 	attempts []attempt
-	// room holds the first attempts, and makes a task exactly one cache line.
-	room [3]attempt
+	// room holds the first attempts.
+	room [2]attempt
 	id   ident.Task
 	// combine is the task that covers this group, or zero.
 	combine ident.Task
 	outcome outcome
 	// result is the number of the accepted answer, or the exchange.Failure of a task that was given up.
 	result uint8
-	// answers counts the distinct answers reported, and cards the task's cards in the deck.
-	answers, cards uint8
-	// doubted tasks were left short of agreement by a merge at some time.
-	doubted bool
-	// unreviewed tasks have changed in the step under way, and robbed ones lost a card in it that they needed.
-	unreviewed, robbed bool
+	// answers counts the distinct answers reported, cards the task's fresh cards, and extra those in the deck extraIn.
+	answers, cards, extra, extraIn uint8
+	// doubted tasks were left short of agreement by a merge at some time, and unreviewed ones have changed in the step under way.
+	doubted, unreviewed bool
 }
 
 type outcome uint8
@@ -37,7 +34,8 @@ const (
 	accepted
 	disputed
 	givenUp
-	replaced
+	// retired is a combine that was split, or a group that a rerun leaves out.
+	retired
 )
 
 // An attempt is one enrollment's reading of a task.
@@ -45,7 +43,7 @@ type attempt struct {
 	reader reader
 	stage  stage
 	answer uint8
-	// An attempt may be handed over once for each draw, and taken up again once after a failure.
+	// In version 1, an attempt may be handed over once for each draw, and taken up again once after a failure.
 	handedOver, retried bool
 }
 
@@ -53,14 +51,21 @@ type stage uint8
 
 const (
 	working stage = iota
+	// Only version 1 has lapsed and failed attempts.
 	lapsed
 	failed
 	reported
+	// discounted attempts were shown by a merge not to be independent.
 	discounted
+	// These two stand at a group for one who did not draw it: a reader of a combine that was split, or one in an earlier run.
+	glimpsed
+	inherited
 )
 
-// mayResume reports whether the attempt's owner may draw the task again, which shows it nothing new.
-func (a *attempt) mayResume() bool { return a.stage == lapsed || a.stage == failed && !a.retried }
+// counts reports whether the attempt has a vote, or may come to have one.
+func (a attempt) counts() bool { return a.stage < discounted }
+
+func (a attempt) drawn() bool { return a.stage <= discounted }
 
 func (t *task) String() string {
 	if t.id.IsCombine() {
@@ -88,33 +93,28 @@ func (t *task) votes(answer uint8) (n int) {
 	return n
 }
 
-func (t *task) mostVotes() (most int) {
-	for answer := range t.answers {
-		most = max(most, t.votes(answer))
+func (t *task) readers() int { return len(t.attempts) - t.count(glimpsed) - t.count(inherited) }
+
+// votesNeeded is one more for a failure than for a label.
+func votesNeeded(answer uint8, quorum int) int {
+	if answer&faulty != 0 {
+		return quorum + 1
 	}
-	return most
+	return quorum
 }
+
+func (t *task) agreed(answer uint8, quorum int) bool {
+	return t.votes(answer) >= votesNeeded(answer, quorum)
+}
+
+func (t *task) hasResult() bool { return t.outcome == accepted || t.outcome == disputed }
 
 // unconfirmed reports whether a merge has left the accepted result short of independent agreement.
 func (t *task) unconfirmed(quorum int) bool {
-	return t.outcome == accepted && t.votes(t.result) < quorum
+	return t.outcome == accepted && !t.agreed(t.result, quorum)
 }
 
 func (t *task) needsWork(quorum int) bool { return t.outcome == undecided || t.unconfirmed(quorum) }
-
-// cardsDue is how many more readers the task needs if all who are at work on it agree.
-func (t *task) cardsDue(quorum int) int {
-	if !t.needsWork(quorum) {
-		return 0
-	}
-	return max(0, quorum-t.mostVotes()-t.count(working))
-}
-
-// hopeless reports whether the ledger may stop looking for readers of the task.
-func (t *task) hopeless(quorum int) bool {
-	due, faults := t.cardsDue(quorum), t.count(failed)+t.count(reported)-t.mostVotes()
-	return due > 0 && (faults >= leastFaults || len(t.attempts)+due > job.MaxReaders)
-}
 
 // task returns a task of the job, or nil if it has none of that number.
 func (r *replay) task(id ident.Task) *task {
@@ -137,11 +137,11 @@ func (r *replay) tasks(yield func(*task) bool) {
 	slices.Values(r.combines)(yield)
 }
 
-func newGroups(count uint32, quorum int) []task {
+func newGroups(count uint32) []task {
 	groups := make([]task, count)
 	for group := range count {
 		t := &groups[group]
-		t.id, t.cards, t.attempts = ident.GroupTask(group), uint8(quorum), t.room[:0]
+		t.id, t.attempts = ident.GroupTask(group), t.room[:0]
 	}
 	return groups
 }
@@ -154,22 +154,24 @@ func (r *replay) groupsUnder(t *task) []uint32 {
 	return []uint32{t.id.Index()}
 }
 
-func (r *replay) cost(t *task) int {
-	if t.id.IsCombine() {
-		return len(r.inputs[t.id.Index()])
-	}
-	return 1
+// hasRead reports whether the owner has drawn the task in this run.
+func (r *replay) hasRead(owner reader, t *task) bool {
+	return slices.ContainsFunc(t.attempts, func(a attempt) bool { return a.drawn() && r.owners.root(a.reader) == owner })
 }
 
-// hasRead reports whether the owner was ever given the task's keys.
-func (r *replay) hasRead(owner reader, t *task) bool {
-	return slices.ContainsFunc(t.attempts, func(a attempt) bool { return r.owners.root(a.reader) == owner })
+func (r *replay) has(owner reader, t *task, s stage) bool {
+	return slices.ContainsFunc(t.attempts, func(a attempt) bool { return a.stage == s && r.owners.root(a.reader) == owner })
+}
+
+// knows reports whether the owner has been charged for a group, in whatever way.
+func (r *replay) knows(owner reader, group *task) bool {
+	return slices.ContainsFunc(group.attempts, func(a attempt) bool { return r.owners.root(a.reader) == owner }) || r.onOtherSide(owner, group)
 }
 
 // standing returns the owner's first attempt at the task that still counts, and how many it has.
 func (r *replay) standing(owner reader, t *task) (first *attempt, n int) {
 	for i := range t.attempts {
-		if a := &t.attempts[i]; a.stage != discounted && r.owners.root(a.reader) == owner {
+		if a := &t.attempts[i]; a.counts() && r.owners.root(a.reader) == owner {
 			if n++; n == 1 {
 				first = a
 			}

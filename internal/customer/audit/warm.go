@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/transcript"
 )
 
-// Uniform draws make each entry's card and task a miss in the processor's cache, and one at a time those misses are most
+// Draws from a wide window make each entry's card and task a miss in the processor's cache, and one at a time those misses are most
 // of a replay. So entries are read in batches, and what a batch names is fetched first, in tight loops where misses overlap.
 // Nothing here changes the job or judges an entry.
 
@@ -43,14 +43,16 @@ func batches(records [][]byte) iter.Seq2[[]transcript.Event, error] {
 
 // warm brings into the cache the cards and tasks that a batch will need.
 func (r *replay) warm(batch []transcript.Event) {
-	var cards [batchSize]ident.Task
-	groupDraws := 0
-	for _, event := range batch {
-		if event.Kind == transcript.Draw && !event.Task.IsCombine() {
-			groupDraws++
+	if old := r.release; old != nil {
+		var cards [batchSize]ident.Task
+		groupDraws := 0
+		for _, event := range batch {
+			if event.Kind == transcript.Draw && !event.Task.IsCombine() {
+				groupDraws++
+			}
 		}
+		old.groupDeck.Forecast(cards[:min(groupDraws, old.groupDeck.Len())])
 	}
-	r.groupDeck.Forecast(cards[:min(groupDraws, r.groupDeck.Len())])
 	for _, event := range batch {
 		if t := r.task(event.Task); t != nil {
 			r.warmth += t.cards

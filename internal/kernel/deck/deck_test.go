@@ -19,12 +19,20 @@ func drain(d *deck.Deck) (drawn []ident.Task) {
 	return drawn
 }
 
+func ofGroups(seed ident.Hash, groups uint32, copies int) *deck.Deck {
+	d := deck.New(seed, 'g')
+	for at := range int(groups) * copies {
+		d.Add(ident.GroupTask(uint32(at / copies)))
+	}
+	return d
+}
+
 func seedOf(n int) ident.Hash { return ident.Hash{byte(n), byte(n >> 8)} }
 
 // Saved transcripts replay only while this holds. The order was worked out apart from this package, with OpenSSL's AES.
 func TestTheOrderOfASeedNeverChanges(t *testing.T) {
 	want := []ident.Task{2, 8, 0, 2, 4, 8, 6, 4, 6, 0}
-	if drawn := drain(deck.ForGroups(ident.Hash{1}, 5, 2)); !slices.Equal(drawn, want) {
+	if drawn := drain(ofGroups(ident.Hash{1}, 5, 2)); !slices.Equal(drawn, want) {
 		t.Fatalf("the order is %v", drawn)
 	}
 }
@@ -35,7 +43,7 @@ func TestEveryCardThatMayBeTakenIsEquallyLikely(t *testing.T) {
 		const allowed, trials = 5, 10_000
 		var counts [allowed]float64
 		for n := range trials {
-			task, ok := deck.ForGroups(seedOf(n), allowed*every, 2).Draw(func(task ident.Task) bool { return task.Index()%every == 0 })
+			task, ok := ofGroups(seedOf(n), allowed*every, 2).Draw(func(task ident.Task) bool { return task.Index()%every == 0 })
 			if !ok || task.Index()%every != 0 {
 				t.Fatalf("drew %v, %v", task, ok)
 			}
@@ -54,7 +62,7 @@ func TestEveryCardThatMayBeTakenIsEquallyLikely(t *testing.T) {
 
 func TestADrawThatFindsNothingLeavesNoTrace(t *testing.T) {
 	for _, groups := range []uint32{10, deck.SearchLimit} {
-		asked, left := deck.ForGroups(seedOf(1), groups, 2), deck.ForGroups(seedOf(1), groups, 2)
+		asked, left := ofGroups(seedOf(1), groups, 2), ofGroups(seedOf(1), groups, 2)
 		if _, ok := asked.Draw(func(ident.Task) bool { return false }); ok || !slices.Equal(drain(asked), drain(left)) {
 			t.Errorf("a refusal changed the order of %d groups", groups)
 		}
@@ -66,8 +74,8 @@ func FuzzDeck(f *testing.F) {
 	f.Add(uint8(3), []byte{1, 1, 0, 2, 2, 5, 4, 2})
 	f.Add(uint8(200), []byte{1, 1, 4, 0, 2, 2, 7, 2, 6, 3})
 	f.Fuzz(func(t *testing.T, groups uint8, steps []byte) {
-		d := deck.ForGroups(seedOf(1), uint32(groups), 2)
-		cards := drain(deck.ForGroups(seedOf(2), uint32(groups), 2))
+		d := ofGroups(seedOf(1), uint32(groups), 2)
+		cards := drain(ofGroups(seedOf(2), uint32(groups), 2))
 		remove := func(task ident.Task) bool {
 			at := slices.Index(cards, task)
 			if at >= 0 {
@@ -89,7 +97,7 @@ func FuzzDeck(f *testing.F) {
 			}
 		}
 		var saved bytes.Buffer
-		loaded := deck.ForGroups(seedOf(1), 0, 0)
+		loaded := ofGroups(seedOf(1), 0, 0)
 		if image.Capture("", d.Visit)(&saved) != nil || image.Load(&saved, "", loaded.Visit) != nil || d.Len() != len(cards) {
 			t.Fatalf("the deck does not load, or has %d cards for %d", d.Len(), len(cards))
 		}

@@ -54,35 +54,14 @@ func TestChainsOfMergesMakeOneOwnerKnownByItsLowestEnrollment(t *testing.T) {
 	}
 }
 
-func TestTheCensusCountsEachOwnerOnceByItsBestUsableEnrollment(t *testing.T) {
-	r := new(roster.Roster)
-	expect := func(seen, reachable, online enrollments) {
-		t.Helper()
-		for _, have := range []*roster.Census{r.Census(), reload(t, r).Census()} {
-			if want := (&roster.Census{Seen: seen, Reachable: reachable, Online: online}); !reflect.DeepEqual(have, want) {
-				t.Fatalf("the census is %v, and not %v", have, want)
-			}
-		}
-	}
-	r.SetStanding(2, roster.Standing{Presence: roster.Seen})
-	r.SetStanding(3, roster.Standing{Presence: roster.Reachable})
-	r.SetStanding(4, roster.Standing{Presence: roster.Reachable, Barred: true})
-	r.SetStanding(5, roster.Standing{Presence: roster.Reachable, Suspect: true})
-	expect(enrollments{2, 3, 5}, enrollments{3}, enrollments{3, 5})
-	r.Merge(roster.Merge{3, 2, 1, 99})
-	expect(enrollments{1, 5}, enrollments{1}, enrollments{1, 5})
-	r.SetStanding(3, roster.Standing{})
-	expect(enrollments{1, 5}, nil, enrollments{5})
-}
-
 func FuzzLoad(f *testing.F) {
-	f.Add([]byte{2, 0, 0, 0, 2, 0, 1, 1, 2, 1, 7})
-	f.Add([]byte{0, 1, 0})
-	f.Add([]byte{0, 1, 1, 0xff, 0xff, 0xff, 0xff, 0x0f})
+	f.Add([]byte{1, 2, 1, 7})
+	f.Add([]byte{1, 0})
+	f.Add([]byte{1, 1, 0xff, 0xff, 0xff, 0xff, 0x0f})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := new(roster.Roster)
-		if image.Load(bytes.NewReader(data), "", r.Visit) == nil && !reflect.DeepEqual(r.Census(), reload(t, r).Census()) {
-			t.Fatal("the census changes when the roster is saved and loaded")
+		if image.Load(bytes.NewReader(data), "", r.Visit) == nil && !reflect.DeepEqual(r.Merges(), reload(t, r).Merges()) {
+			t.Fatal("the merges change when the roster is saved and loaded")
 		}
 	})
 }

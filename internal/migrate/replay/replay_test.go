@@ -108,7 +108,7 @@ func firstDifference(released, today string) error {
 	return fmt.Errorf("\n  released: %.300s\n  today:    %.300s", was[i], is[i])
 }
 
-func snapshot(t *testing.T, m machine) []byte {
+func snapshot(t *testing.T, m interface{ Snapshot() func(io.Writer) error }) []byte {
 	var buf bytes.Buffer
 	must(t, m.Snapshot()(&buf))
 	return buf.Bytes()

@@ -108,6 +108,15 @@ func (r *Roster) SetStanding(e ident.Enrollment, standing Standing) {
 	}
 }
 
+// Barred tells, by enrollment, which are suspended or revoked.
+func (r *Roster) Barred() []bool {
+	barred := make([]bool, len(r.standings))
+	for e, standing := range r.standings {
+		barred[e] = standing.Barred
+	}
+	return barred
+}
+
 // A Census lists owners in order. Every reachable owner is also seen.
 type Census struct {
 	Seen, Reachable []ident.Enrollment

@@ -9,7 +9,8 @@ import (
 	"capline/internal/proto/ident"
 )
 
-const commandVersion = 1
+// CommandVersion is the first byte of a log entry.
+const CommandVersion = 1
 
 const (
 	opTurn uint8 = iota + 1
@@ -31,7 +32,7 @@ type Command []byte
 // It alone moves deadlines, so neither an outage nor a jump of the wall clock can make work overdue.
 // A shard that is not serving, as when the blob store is down, takes reports but deals nothing new.
 func NewCommand(buf []byte, now time.Time, elapsed time.Duration, serving bool) Command {
-	buf = codec.AppendUint(append(buf[:0], commandVersion), uint64(now.UnixMilli()))
+	buf = codec.AppendUint(append(buf[:0], CommandVersion), uint64(now.UnixMilli()))
 	return codec.AppendBool(codec.AppendUint(buf, uint64(elapsed.Microseconds())), serving)
 }
 

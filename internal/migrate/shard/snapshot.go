@@ -11,6 +11,11 @@ import (
 // A snapshot's version is the edition of its rules, so that ledgers can exchange snapshots while only some are upgraded.
 const snapshotHeader = "capline shard "
 
+// SnapshotHeaders returns what a snapshot starts with, under each edition.
+func SnapshotHeaders() []string {
+	return []string{snapshotHeader + "1\n", snapshotHeader + "2\n", snapshotHeader + "3\n"}
+}
+
 // Snapshot captures the shard, and returns the function that writes it while later commands apply.
 func (s *State) Snapshot() func(io.Writer) error { return image.Capture(snapshotHeader, s.visit) }
 

@@ -54,8 +54,8 @@ func New() *State { return &State{world: job.World{Rules: job.FirstRules}, byID:
 // Only a ledger writes commands, and the log checks their integrity, so a malformed one is a bug and stops the replica.
 func (s *State) Apply(command []byte, wanted bool) []Outcome {
 	r := codec.NewReader(command)
-	if version := codec.Uint[uint8](&r); version != commandVersion {
-		panic(fmt.Sprintf("the log has a command of version %d, and this release reads only version %d", version, commandVersion))
+	if version := codec.Uint[uint8](&r); version != CommandVersion {
+		panic(fmt.Sprintf("the log has a command of version %d, and this release reads only version %d", version, CommandVersion))
 	}
 	s.advance(int64(codec.Uint[uint64](&r)), time.Duration(codec.Uint[uint64](&r))*time.Microsecond)
 	s.serving = r.Bool()

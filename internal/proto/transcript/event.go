@@ -63,10 +63,14 @@ const (
 	Window
 	// Pack records that the next Number groups are in the blob store. List is the pack's hash, as HashList gives it.
 	Pack
-	// Inherit records that a rerun has all the charges of the runs before it. List is their digest, as HashList gives it.
+	// Inherit records that a rerun has all the charges of the runs before it, which the Prior events just before it list.
+	// List is their digest and then the ID of the last of those runs, as InheritList gives them.
 	Inherit
+	// Prior lists in List the enrollments that read the group Task in earlier runs. Number is 1 if this run leaves it out.
+	Prior
 
-	kindCount
+	// Kinds is the number of kinds.
+	Kinds
 )
 
 // An Event is one step in a job's history.
@@ -79,10 +83,29 @@ type Event struct {
 }
 
 // HashList returns a hash as an event's List.
-func HashList(hash ident.Hash) []uint32 {
-	list := make([]uint32, len(hash)/4)
+func HashList(hash ident.Hash) []uint32 { return wordsOf(hash[:]) }
+
+// InheritList returns the List of an Inherit event.
+func InheritList(charges ident.Hash, after ident.Job) []uint32 {
+	return wordsOf(append(charges[:], after[:]...))
+}
+
+// Predecessor returns the run that an event names as the one before, if it is a whole Inherit event.
+func Predecessor(event Event) (after ident.Job, found bool) {
+	const hashWords = len(ident.Hash{}) / 4
+	if event.Kind != Inherit || len(event.List) != hashWords+len(after)/4 {
+		return after, false
+	}
+	for i, word := range event.List[hashWords:] {
+		binary.BigEndian.PutUint32(after[4*i:], word)
+	}
+	return after, true
+}
+
+func wordsOf(b []byte) []uint32 {
+	list := make([]uint32, len(b)/4)
 	for i := range list {
-		list[i] = binary.BigEndian.Uint32(hash[4*i:])
+		list[i] = binary.BigEndian.Uint32(b[4*i:])
 	}
 	return list
 }
@@ -98,7 +121,7 @@ const (
 	hasOptional
 )
 
-var kinds = [kindCount]struct {
+var kinds = [Kinds]struct {
 	name   string
 	fields fields
 }{
@@ -125,10 +148,11 @@ var kinds = [kindCount]struct {
 	Window:   {"window", hasNumber},
 	Pack:     {"pack", hasNumber | hasList},
 	Inherit:  {"inherit", hasList},
+	Prior:    {"prior", hasTask | hasNumber | hasList},
 }
 
 func (k Kind) String() string {
-	if k >= kindCount {
+	if k >= Kinds {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
 	return kinds[k].name
@@ -155,7 +179,7 @@ func Read(record []byte, visit func(Event) error) error {
 	for r.More() {
 		first := r.Take(1)[0]
 		event := Event{Kind: Kind(first & kindMask)}
-		if event.Kind >= kindCount {
+		if event.Kind >= Kinds {
 			return fmt.Errorf("the transcript has an event of unknown %v", event.Kind)
 		}
 		has := kinds[event.Kind].fields

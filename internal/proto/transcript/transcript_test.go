@@ -15,7 +15,7 @@ import (
 // randomEvent draws from few values, so that fields often repeat and are left out.
 func randomEvent(r *rand.Rand) Event {
 	value := func() uint32 { return []uint32{0, 1, 300, 1<<32 - 1}[r.IntN(4)] }
-	event := Event{Kind: Kind(r.IntN(int(kindCount)))}
+	event := Event{Kind: Kind(r.IntN(int(Kinds)))}
 	has := kinds[event.Kind].fields
 	if has&hasEnrollment != 0 {
 		event.Enrollment = ident.Enrollment(value())
@@ -74,7 +74,7 @@ func TestEventsReadBackAcrossRecordsAndSnapshotsAndClosedRecordsNeverChange(t *t
 func TestTheStoredFormNeverChanges(t *testing.T) {
 	var w Writer
 	for _, event := range []Event{
-		{Kind: Open, Number: Version}, {Kind: Draw, Enrollment: 300, Task: 4}, {Kind: Report, Enrollment: 300, Task: 4},
+		{Kind: Open, Number: 1}, {Kind: Draw, Enrollment: 300, Task: 4}, {Kind: Report, Enrollment: 300, Task: 4},
 		{Kind: Merge, List: []uint32{1, 2}}, {Kind: Cancel},
 	} {
 		w.Append(event)
@@ -86,7 +86,7 @@ func TestTheStoredFormNeverChanges(t *testing.T) {
 }
 
 func TestAnUnknownOrCutEventIsRefused(t *testing.T) {
-	for _, record := range [][]byte{{byte(kindCount)}, {byte(Draw), 1}, {byte(Merge), 200, 1}} {
+	for _, record := range [][]byte{{byte(Kinds)}, {byte(Draw), 1}, {byte(Merge), 200, 1}} {
 		if events, err := readAll(record); err == nil || len(events) > 0 {
 			t.Errorf("%v reads as %v", record, events)
 		}

@@ -1,0 +1,61 @@
+package kernel_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/customer/audit"
+	"capline/internal/kernel"
+	"capline/internal/lab/hostile"
+)
+
+var seeds = flag.Uint64("seeds", 300, "how many histories the hostile policy plays")
+
+// The rig panics if the cap, the one result or independence is broken, if a job cannot be finished, or if two replicas differ.
+func TestAHostilePolicyBreaksNoPromiseAndPassesTheAudit(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rig := hostile.New(seed)
+			hostile.Play(rig)
+			for _, run := range rig.Runs {
+				checkAudit(t, rig, run)
+			}
+		})
+	}
+}
+
+func bundleOf(rig *hostile.Rig, run *hostile.Run) *audit.Bundle {
+	rig.Apply(kernel.Entry(nil).Checkpoint(run.ID))
+	records := run.Job.Transcript()
+	checkpoint := must.Get(hostile.Signer.Checkpoint(run.ID, records))
+	return &audit.Bundle{Keys: hostile.Keys, Manifest: run.Manifest, Proof: run.Proof, Checkpoint: checkpoint, Records: records}
+}
+
+// checkAudit demands that the audit, from the transcripts alone, names exactly the groups that each owner was sent.
+func checkAudit(t *testing.T, rig *hostile.Rig, run *hostile.Run) {
+	var known audit.Known
+	for before := run.Before; before != nil; before = before.Before {
+		known.Runs = slices.Insert(known.Runs, 0, bundleOf(rig, before))
+	}
+	report, err := audit.Verify(t.Context(), bundleOf(rig, run), known)
+	if err != nil || report.Verdict == audit.Failed {
+		t.Fatalf("the audit fails: %v, %v", report.Violation, err)
+	}
+	counts := run.Job.Counts()
+	ledger := fmt.Sprint(counts.Grants, counts.Reads, counts.Accepted, counts.Faulty, counts.CombinesAccepted, counts.Stored, run.Job.Limit(),
+		len(run.Job.Overruns()), run.Job.Doubted(kernel.Rechecking), run.Job.Doubted(kernel.Disputed))
+	recount := fmt.Sprint(report.Draws, report.Reads, report.Accepted, report.Faulty, report.CombinesAccepted, report.Stored, report.Limit,
+		len(report.Overruns), slices.Sorted(slices.Values(report.Dependent)), slices.Sorted(slices.Values(report.Disputed)))
+	if ledger != recount {
+		t.Fatalf("the kernel has %s, and the audit %s", ledger, recount)
+	}
+	for _, e := range run.Readers() {
+		if _, groups := report.GivenTo(e); run.Job.Inherited() && !slices.Equal(groups, run.Read(e)) {
+			t.Fatalf("the owner of enrollment %d was sent %v, and the audit lists %v", e, run.Read(e), groups)
+		}
+	}
+}
