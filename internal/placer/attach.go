@@ -1,11 +1,11 @@
 package placer
 
 import (
-	"errors"
 	"slices"
 
 	"capline/internal/base/codec"
 	"capline/internal/placer/supply"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
@@ -15,8 +15,8 @@ const (
 	inlineRecords = 64 << 10
 	// A transfer reads as many records at a time as make about helpingBytes. It starts with fewer, but at least firstHelping.
 	firstHelping, helpingBytes = 4, 384 << 10
-	// mostTransfers is more than an honest machine causes, which is one for each hand that it holds.
-	mostTransfers = 16
+	// mostTransfers is more than an honest machine causes, which is at most one for each record that it awaits.
+	mostTransfers = 2 * exchange.MaxHeld
 )
 
 func (s *session) answer(answer *wire.Answer) {
@@ -26,20 +26,35 @@ func (s *session) answer(answer *wire.Answer) {
 	frames.release()
 }
 
-// grant sends an answer and the records of its groups. It waits for neither the store nor the machine:
-// records that are large or not at hand follow from a goroutine of their own.
+// grant sends an answer and the records of its new groups. It waits for neither the store nor the machine:
+// records that are large, not at hand or past the machine's credit follow from a goroutine of their own.
 func (s *session) grant(answer *wire.Answer, verdict *wire.Verdict) {
-	if len(verdict.Groups) == 0 {
+	if verdict.Again {
+		s.keepListing(answer.Shard, verdict.Parts)
 		s.answer(answer)
 		return
 	}
-	t := transfer{session: s, shard: answer.Shard, job: supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, again: verdict.Again, records: newBuffer()}
-	if t.takeIfSmall(verdict.Groups) && t.sendInline(answer, verdict.Groups) {
-		t.records.release()
-		return
+	frames := newBuffer()
+	defer frames.release()
+	frames.bytes = answer.Append(frames.bytes)
+	var later []func()
+	for i := range verdict.Parts {
+		part := &verdict.Parts[i]
+		if len(part.Groups) == 0 {
+			continue
+		}
+		t := s.newTransfer(answer.Shard, part)
+		if len(frames.bytes) < inlineRecords && t.takeIfSmall(part.Groups) && t.appendInline(frames, part.Groups) {
+			t.records.release()
+		} else {
+			t, groups := t, slices.Clone(part.Groups)
+			later = append(later, func() { t.sendRecords(groups) })
+		}
 	}
-	s.answer(answer)
-	s.startRecords(t, slices.Clone(verdict.Groups))
+	s.send(frames.bytes)
+	for _, send := range later {
+		s.startTransfer(send)
+	}
 }
 
 func (s *session) startRecords(t transfer, groups []uint32) {
@@ -48,8 +63,7 @@ func (s *session) startRecords(t transfer, groups []uint32) {
 
 func (s *session) startTransfer(run func()) {
 	if s.transfers.Add(1) > mostTransfers {
-		s.placer.counters.dropped.Add(1)
-		s.socket.abort()
+		s.drop()
 		return
 	}
 	go func() {
@@ -58,18 +72,27 @@ func (s *session) startTransfer(run func()) {
 	}()
 }
 
-// A transfer takes the records of one hand to a machine.
+// A transfer takes some records of one job to a machine.
 type transfer struct {
 	session *session
 	shard   ident.Shard
 	job     supply.Job
-	again   bool
+	// offsets is nil unless the records were sent before. It then says where each resumes.
+	offsets map[uint32]uint32
 	// records holds those of the next few groups, as package supply appends them, and taken says how many.
 	records *buffer
 	taken   int
 }
 
-// takeIfSmall takes the whole hand's records, if they are at hand and the first suggests that they are small.
+func (s *session) newTransfer(shard ident.Shard, part *wire.VerdictPart) transfer {
+	return transfer{session: s, shard: shard, job: supply.Job{ID: part.Job, Manifest: part.Manifest}, records: newBuffer()}
+}
+
+func (t *transfer) firstPiece(group uint32) wire.Piece {
+	return wire.Piece{Shard: t.shard, Job: t.job.ID, Item: group, Offset: t.offsets[group]}
+}
+
+// takeIfSmall takes all the records, if they are at hand and the first suggests that they are small.
 func (t *transfer) takeIfSmall(groups []uint32) bool {
 	take := func(groups []uint32) (ok bool) {
 		if t.records.bytes, ok = t.session.placer.supply.TryAppend(t.records.bytes, t.job, groups); ok {
@@ -81,29 +104,31 @@ func (t *transfer) takeIfSmall(groups []uint32) bool {
 		take(groups[1:]) && len(t.records.bytes) <= 2*inlineRecords
 }
 
-// sendInline writes the answer and its records together, unless a record is missing.
-func (t *transfer) sendInline(answer *wire.Answer, groups []uint32) bool {
-	frames, records := newBuffer(), codec.NewReader(t.records.bytes)
-	defer frames.release()
-	frames.bytes = answer.Append(frames.bytes)
+// appendInline adds the records to their answer, unless one is missing or the machine's credit is too low.
+func (t *transfer) appendInline(frames *buffer, groups []uint32) bool {
+	out, records, size := frames.bytes, codec.NewReader(t.records.bytes), 0
 	for _, group := range groups {
-		record := records.Bytes(wire.MaxInput)
-		if len(record) == 0 {
+		piece := t.firstPiece(group)
+		if piece.Data = records.Bytes(wire.MaxInput); len(piece.Data) == 0 {
 			return false
 		}
-		frames.bytes = (&wire.Piece{Shard: t.shard, Item: group, Size: uint32(len(record)), Data: record}).Append(frames.bytes)
+		piece.Size, size = uint32(len(piece.Data)), size+len(piece.Data)
+		out = piece.Append(out)
 	}
-	t.session.send(frames.bytes)
-	t.session.placer.counters.inputBytes.Add(uint64(len(t.records.bytes)))
+	if !t.session.credit.takeAll(size) {
+		return false
+	}
+	frames.bytes = out
+	t.session.placer.counters.inputBytes.Add(uint64(size))
 	return true
 }
 
-// sendRecords reads and sends a hand a helping at a time, so that a large hand never lies in memory whole.
+// sendRecords reads and sends a helping at a time, so that many large records never lie in memory together.
 func (t *transfer) sendRecords(groups []uint32) {
 	p := t.session.placer
 	defer t.records.release()
 	var failure error
-	history := &supply.History{Again: t.again}
+	history := &supply.History{Again: t.offsets != nil}
 	for helping := max(firstHelping, p.supply.Fitting(t.job, helpingBytes/4)); len(groups) > 0; groups, t.taken = groups[t.taken:], 0 {
 		if t.taken == 0 {
 			t.taken, t.records.bytes = min(helping, len(groups)), t.records.bytes[:0]
@@ -123,13 +148,13 @@ func (t *transfer) sendHelping(groups []uint32, storeAnswered bool) (sent bool) 
 		return false
 	}
 	defer t.session.placer.outbound.give(len(t.records.bytes))
-	records, out := codec.NewReader(t.records.bytes), t.session.newParcel(t.shard)
+	records, out := codec.NewReader(t.records.bytes), t.session.newPieceWriter()
 	defer out.frames.release()
 	for _, group := range groups {
 		if record := records.Bytes(wire.MaxInput); len(record) == 0 && storeAnswered {
 			sent = out.send() && t.sendAlone(group)
 		} else {
-			sent = out.add(group, record)
+			sent = out.add(t.firstPiece(group), record)
 		}
 		if !sent {
 			return false
@@ -138,7 +163,7 @@ func (t *transfer) sendHelping(groups []uint32, storeAnswered bool) (sent bool) 
 	return out.send()
 }
 
-// sendAlone reads and sends a record that was too large to come with the rest of its hand.
+// sendAlone reads and sends a record that was too large to come with the others.
 func (t *transfer) sendAlone(group uint32) bool {
 	p := t.session.placer
 	record, _ := p.supply.Refetch(t.session.ctx, nil, t.job, group) // a failure leaves it empty, which the machine is told
@@ -147,36 +172,15 @@ func (t *transfer) sendAlone(group uint32) bool {
 	}
 	defer p.outbound.give(len(record))
 	entry := codec.NewReader(record)
-	return t.session.sendItem(t.shard, group, entry.Bytes(wire.MaxInput))
+	return t.session.sendItem(t.firstPiece(group), entry.Bytes(wire.MaxInput))
 }
 
 // hold charges for data that stays in memory while a machine reads it. If there is no room it drops the machine,
-// which gets the same hand again, free, from another placer.
+// which gets the same tasks again, free, from another placer.
 func (t *transfer) hold(data []byte) bool {
 	held := t.session.placer.outbound.take(len(data))
 	if !held {
-		t.session.placer.counters.dropped.Add(1)
-		t.session.socket.abort()
+		t.session.drop()
 	}
 	return held
-}
-
-func (s *session) wantModule(body []byte) error {
-	var want wire.WantModule
-	if err := want.Decode(body); err != nil {
-		return err
-	}
-	if !s.vouched.Load() {
-		return errors.New("a machine asked for a module before any work")
-	}
-	s.pacer.charge(moduleCost)
-	s.startTransfer(func() {
-		p := s.placer
-		module, err := p.supply.Module(s.ctx, want.Job, want.Module)
-		if err != nil {
-			p.log.Debug("cannot read a module", "job", want.Job, "error", err)
-		}
-		s.sendItem(want.Shard, wire.ModuleItem, module)
-	})
-	return nil
 }

@@ -68,7 +68,7 @@ func (p *placer) deliver(from *link, frames wire.Batch) {
 		if kind != wire.KindVerdict {
 			continue
 		}
-		deliveries = slices.Grow(deliveries, 1)[:len(deliveries)+1] // and not append, to reuse its list of groups
+		deliveries = slices.Grow(deliveries, 1)[:len(deliveries)+1] // and not append, to reuse its lists of parts and groups
 		if err := deliveries[len(deliveries)-1].verdict.Decode(body); err != nil {
 			p.log.Error("closing a link that sent a malformed verdict", "ledger", from.address)
 			from.sender.Close()
@@ -82,7 +82,7 @@ func (p *placer) deliver(from *link, frames wire.Batch) {
 		d := &deliveries[i]
 		if d.to != nil {
 			grants += int(d.verdict.Grants)
-			d.to.grant(&wire.Answer{Shard: d.shard, Status: d.verdict.Status, Next: d.next, Sealed: d.verdict.Sealed}, &d.verdict)
+			d.to.grant(&wire.Answer{Shard: d.shard, Status: d.verdict.Status, Next: d.next, Again: d.verdict.Again, Sealed: d.verdict.Sealed}, &d.verdict)
 		}
 		d.to, d.verdict.Sealed = nil, nil
 	}

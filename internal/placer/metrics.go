@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/wire"
 )
 
@@ -14,14 +13,14 @@ type counters struct {
 	forwarded, bounced, resent, grants, wakes atomic.Uint64
 	inputBytes, missing, calls                atomic.Uint64
 	slowed, dropped, turnedAway               atomic.Uint64
-	// hands counts the asks that got work, and dry the others, by the ledger's reason.
-	hands atomic.Uint64
-	dry   [shard.Resting + 1]atomic.Uint64
+	// dealt counts the asks that got work, and dry the others, by the ledger's reason.
+	dealt atomic.Uint64
+	dry   [wire.Resting + 1]atomic.Uint64
 }
 
 func (n *counters) countAsk(verdict *wire.Verdict) {
 	if verdict.Grants > 0 {
-		n.hands.Add(1)
+		n.dealt.Add(1)
 	} else {
 		n.dry[verdict.Dry].Add(1)
 	}
@@ -52,7 +51,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("machines", "Connected machines.", int64(machines))
 	gauge("machines_limit", "The most machines that the limit on open files allows.", p.door.machines.limit)
 	gauge("fit", "1 while the placer has the ledgers, and it, they and its blob store keep up.", fit)
-	gauge("machines_parked", "Idle machines that wait to be woken.", int64(parked))
+	gauge("machines_parked", "Machines with an idle core that wait to be woken.", int64(parked))
 	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
 	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
 	gauge("peers", "Other placers that share their caches with this one.", int64(p.peers.Others()))
@@ -62,11 +61,11 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())
 	count("requests_resent", "Requests sent again, to a new or a busy leader.", n.resent.Load())
 	count("grants", "Tasks passed to machines, resends included.", n.grants.Load())
-	count("asks_granted", "Asks that got a hand.", n.hands.Load())
-	count("asks_undrawn", "Asks that only reported, since it was not their turn at that shard.", n.dry[shard.NotDry].Load())
-	count("asks_empty", "Asks that found no cards.", n.dry[shard.Empty].Load())
-	count("asks_spent", "Asks by owners with no budget left.", n.dry[shard.Spent].Load())
-	count("asks_resting", "Asks by machines that may take none of the present cards.", n.dry[shard.Resting].Load())
+	count("asks_granted", "Asks that got work.", n.dealt.Load())
+	count("asks_undrawn", "Asks that only reported, since it was not their turn at that shard or they held enough.", n.dry[wire.NotDry].Load())
+	count("asks_empty", "Asks that found no cards.", n.dry[wire.Empty].Load())
+	count("asks_spent", "Asks by owners that may read no more.", n.dry[wire.Spent].Load())
+	count("asks_resting", "Asks by machines that may take none of the present cards.", n.dry[wire.Resting].Load())
 	count("wakes", "Parked machines woken.", n.wakes.Load())
 	count("input_bytes", "Bytes of records and modules sent to machines.", n.inputBytes.Load())
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())

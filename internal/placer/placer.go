@@ -119,8 +119,9 @@ func Run(ctx context.Context, config Config) error {
 	server := pki.Server{
 		Credential: config.Credential,
 		Protocols: map[string]pki.Protocol{
-			wire.MachineProtocol: {Serve: p.serveMachine},
-			wire.PeerProtocol:    {Role: pki.Placer, Serve: func(conn *tls.Conn) { peers.Serve(ctx, conn, p.supply.Supply) }},
+			wire.MachineProtocol:  {Serve: p.serveMachine},
+			wire.OutdatedProtocol: {Serve: turnAwayOutdated},
+			wire.PeerProtocol:     {Role: pki.Placer, Serve: func(conn *tls.Conn) { peers.Serve(ctx, conn, p.supply.Supply) }},
 		},
 		HTTP:            p.routes(),
 		AskCertificates: true,
@@ -181,7 +182,7 @@ func (p *placer) keepTime() {
 			serving = heard
 			p.announce(serving)
 		}
-		p.fitness.judge(!p.supply.starved(p.counters.hands.Load(), now) && serving, now)
+		p.fitness.judge(!p.supply.starved(p.counters.dealt.Load(), now) && serving, now)
 	}
 }
 

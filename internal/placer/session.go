@@ -5,11 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"capline/internal/placer/lottery"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
 
@@ -19,7 +22,7 @@ const (
 	tlsRecordSize = 16 << 10
 	// freeBytes of a request count against no budget, so that small requests pass however many large ones wait.
 	freeBytes = 8 << 10
-	// strangerLimit is how long a connection lasts unless the ledger vouches for it, and silenceLimit how long it may then say nothing.
+	// strangerLimit is how long a connection lasts unless the ledger answers its machine, and silenceLimit how long it may then say nothing.
 	// A machine that is frozen for longer reconnects when it thaws, and loses nothing.
 	strangerLimit, silenceLimit = 30 * time.Second, 3 * time.Minute
 )
@@ -38,12 +41,16 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// hello is set before the session is on the switchboard, and never changes.
-	hello wire.Hello
-	pacer pacer
+	hello  wire.Hello
+	pacer  pacer
+	credit credit
 	// transfers counts the goroutines that are sending it records or modules.
 	transfers atomic.Int32
-	// vouched is set once the ledger has answered a request under the numbers in hello.
-	vouched atomic.Bool
+	// proven is set once the ledger has answered a request under the numbers in hello.
+	proven atomic.Bool
+
+	listingsMu sync.Mutex
+	listings   []listing
 
 	// Receive owns these. unframed counts the bytes read since the last whole frame, and charged their cost.
 	frames            wire.Reader
@@ -55,6 +62,10 @@ type session struct {
 	// The switchboard's lock guards these.
 	ticket lottery.Ticket[*session]
 	open   []*request
+	// asked lists the shards that may have dealt to the machine on this connection.
+	asked []ident.Shard
+	// elsewhere is set if the machine has said that it has another connection.
+	elsewhere bool
 }
 
 func (p *placer) serveMachine(conn *tls.Conn) {
@@ -127,7 +138,7 @@ func (s *session) handle(kind wire.Kind, body []byte, now lottery.Moment) error 
 	if (kind == wire.KindHello) == s.greeted {
 		return errors.New("a connection must open with one hello")
 	}
-	if (s.deadlineSetAt == 0 || now-s.deadlineSetAt > silenceLimit/8) && s.vouched.Load() {
+	if (s.deadlineSetAt == 0 || now-s.deadlineSetAt > silenceLimit/8) && s.proven.Load() {
 		s.deadlineSetAt = now
 		_ = s.conn.SetReadDeadline(time.Now().Add(silenceLimit)) // the read reports a closed connection
 	}
@@ -146,6 +157,15 @@ func (s *session) handle(kind wire.Kind, body []byte, now lottery.Moment) error 
 		s.send(pong)
 	case wire.KindWantModule:
 		return s.wantModule(body)
+	case wire.KindFetch:
+		return s.fetch(body)
+	case wire.KindCredit:
+		var allowed wire.Credit
+		err := allowed.Decode(body)
+		s.credit.raise(int64(allowed.Bytes))
+		return err
+	case wire.KindElsewhere:
+		s.placer.board.noteElsewhere(s)
 	default:
 		return fmt.Errorf("unknown frame %d", kind)
 	}
@@ -186,6 +206,22 @@ func (s *session) send(frames []byte) bool {
 		s.socket.abort()
 	}
 	return err == nil
+}
+
+// drop closes the connection of a machine that has passed a limit.
+func (s *session) drop() {
+	s.placer.counters.dropped.Add(1)
+	s.socket.abort()
+}
+
+// turnAwayOutdated has a worker of an earlier release tell its volunteer to upgrade.
+// It waits for the worker to hang up, since a reset could overtake the frame.
+func turnAwayOutdated(conn *tls.Conn) {
+	_ = conn.SetDeadline(time.Now().Add(staleHello)) // the write reports a closed connection
+	if _, err := conn.Write(wire.KindUpgrade.Append(nil)); err == nil {
+		_, _ = io.CopyN(io.Discard, conn, freeBytes)
+	}
+	_ = conn.NetConn().Close()
 }
 
 func host(address string) string {

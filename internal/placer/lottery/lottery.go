@@ -1,7 +1,8 @@
 // Package lottery decides whose turn it is to draw, and at which shard.
 //
-// Idle machines are parked. While a shard has cards, parked machines that may be able to take them are woken
-// at random, with one chance for each enrollment. A machine that walks in unbidden draws only if none is left waiting.
+// Machines with an idle core are parked. While a shard has cards, parked machines that may be able to take them are woken
+// at random, with one chance for each enrollment. A machine that walks in unbidden, or tops up the work that it holds,
+// draws only if none is left waiting.
 // So asking often, at a chosen moment or from many machines buys no better chance at any card.
 //
 // The package has no I/O, clock or lock. Its caller serialises all calls and passes the time.
@@ -11,8 +12,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // A Moment is a reading of a monotonic clock.
@@ -25,12 +26,14 @@ const (
 	turnLasts = time.Second
 	// A rest is clamped to these. The ledger keeps a longer one, and will say so again.
 	shortestRest, longestRest = TickEvery, time.Minute
+	// declinedRest keeps a machine that a shard will deal no more to from being woken at once. It may still ask as it reports.
+	declinedRest = 2 * time.Second
 )
 
 // A Lottery holds one placer's machines. H is the caller's handle for a machine's connection.
 type Lottery[H any] struct {
 	random  *rand.Rand
-	wake    func(H, ident.Shard)
+	wake    func(holder H, at ident.Shard, called bool)
 	placers uint64
 	// tables is indexed by shard, and holds nil for a shard that has made no offer.
 	tables     []*table[H]
@@ -44,8 +47,8 @@ type Lottery[H any] struct {
 	reaction time.Duration
 }
 
-// New returns a Lottery that calls wake, from within its own methods, for each machine whose turn has come.
-func New[H any](random *rand.Rand, wake func(H, ident.Shard)) *Lottery[H] {
+// New returns a Lottery that calls wake, from within its own methods, for each machine whose turn has come or that is called.
+func New[H any](random *rand.Rand, wake func(holder H, at ident.Shard, called bool)) *Lottery[H] {
 	return &Lottery[H]{
 		random: random, wake: wake, placers: 1,
 		households: map[ident.Enrollment]*household[H]{}, parked: map[ident.Machine]*Ticket[H]{},
@@ -58,14 +61,14 @@ func (l *Lottery[H]) Parked() int { return len(l.parked) }
 // SetPlacers says how many placers share the shards' cards.
 func (l *Lottery[H]) SetPlacers(n int) { l.placers = uint64(max(n, 1)) }
 
-// Join admits a ticket whose numbers the ledger has vouched for. Until then it is never woken.
+// Join admits a ticket whose numbers the ledger has proved. Until then it is never woken.
 func (l *Lottery[H]) Join(t *Ticket[H], machine ident.Machine, enrollment ident.Enrollment, now Moment) {
 	home := l.households[enrollment]
 	if home == nil {
 		home = &household[H]{enrollment: enrollment}
 		l.households[enrollment] = home
 	}
-	home.members++
+	t.memberPosition, home.members = len(home.members), append(home.members, t)
 	t.machine, t.home = machine, home
 	if t.idle {
 		l.Park(t, now)
@@ -78,7 +81,7 @@ func (l *Lottery[H]) Leave(t *Ticket[H]) {
 	l.endTurn(t)
 	l.seat(t, nil)
 	if t.home != nil {
-		if t.home.members--; t.home.members == 0 {
+		if swapOut(&t.home.members, t.memberPosition).memberPosition = t.memberPosition; len(t.home.members) == 0 {
 			delete(l.households, t.home.enrollment)
 		}
 	}
@@ -95,7 +98,7 @@ func (l *Lottery[H]) Ask(t *Ticket[H], id ident.Shard, now Moment) (mayDraw, pro
 	}
 	t.place(id).generation = at.generation
 	if t.turn.at == at && now < t.turn.since+turnLasts {
-		return true, at.offer.Cards > 0 || at.calls[t.home.enrollment] != nil
+		return true, at.offer.Cards > 0
 	}
 	l.endTurn(t)
 	if len(at.pool) > 0 || l.shouldMove(t, at, now) {
@@ -104,21 +107,34 @@ func (l *Lottery[H]) Ask(t *Ticket[H], id ident.Shard, now Moment) (mayDraw, pro
 	return true, at.admits(t, now)
 }
 
-// An Outcome is the part of a shard's answer that a placer can see. The zero Outcome is an ask that did not draw.
+// An Outcome is what a placer can see of an ask and its answer. The zero Outcome is an idle machine's ask that did not draw.
 type Outcome struct {
+	// Busy machines asked only for work to hold ahead.
+	Busy bool
+	// Drew is set if the shard was free to deal, and Called if that was for AnswerCall.
+	Drew, Called bool
+	// Again is set if the shard answered a repeat, which says nothing of its cards.
+	Again  bool
 	Grants int
-	Dry    shard.Dry
+	Dry    wire.Dry
 	Rest   time.Duration
 }
 
-// Settle records the outcome of an ask. A machine that got nothing is parked, unless it is sent to the shard returned.
+// declined reports that the shard may have cards, and thinks that the machine holds enough.
+func (o Outcome) declined() bool { return o.Drew && o.Grants == 0 && o.Dry == wire.NotDry }
+
+// Settle records the outcome of an ask. A machine that got nothing may be sent to the shard returned.
+// Otherwise it is parked, unless it is busy.
 func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now Moment) (next ident.Shard) {
 	at := l.table(id)
-	if at != nil && t.home != nil {
+	if at != nil && t.home != nil && !outcome.Again {
 		l.learn(t, at, outcome, now)
 	}
+	if outcome.Called && outcome.Busy {
+		return 0 // it goes on working where it was
+	}
 	l.endTurn(t)
-	if outcome.Grants > 0 {
+	if outcome.Again || outcome.Grants > 0 || outcome.Busy && outcome.declined() {
 		l.unpark(t)
 		l.seat(t, at)
 		l.draw(at, now)
@@ -131,7 +147,9 @@ func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now M
 		l.giveTurn(t, to, now)
 		return to.id
 	}
-	l.Park(t, now)
+	if !outcome.Busy {
+		l.Park(t, now)
+	}
 	return 0
 }
 
@@ -143,17 +161,20 @@ func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Mome
 	}
 	switch {
 	case outcome.Grants > 0:
-		at.dealt(outcome.Grants, t.home.enrollment, now)
+		at.dealt(outcome.Grants, now)
+		t.place(at.id).restsUntil = 0
 		return
-	case outcome.Dry == shard.Empty:
+	case outcome.Dry == wire.Empty:
 		at.foundEmpty(now)
 		return
-	case outcome.Dry == shard.Spent:
+	case outcome.Dry == wire.Spent:
 		// The mark names the offer that was known when the ask left. If a newer one has come since, it is void already.
 		*grow(&t.home.spentIn, at.id) = t.place(at.id).generation
 		at.anySpent = true
-	case outcome.Dry == shard.Resting:
+	case outcome.Dry == wire.Resting:
 		l.rest(t, at, now+min(max(outcome.Rest, shortestRest), longestRest))
+	case outcome.declined() && !outcome.Busy:
+		l.rest(t, at, now+declinedRest)
 	default:
 		return
 	}
@@ -162,7 +183,7 @@ func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Mome
 	}
 }
 
-// Park enters an idle machine in the lottery of every shard where it is not known to be dry.
+// Park enters a machine with an idle core in the lottery of every shard where it is not known to be dry.
 func (l *Lottery[H]) Park(t *Ticket[H], now Moment) {
 	if t.parked {
 		return

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // A room is a lottery, its machines and a clock. Machine n is the only one of enrollment n, unless a test joins it anew.
@@ -25,7 +25,7 @@ type wakeUp struct {
 
 func newRoom(machines int, seed uint64) *room {
 	r := &room{tickets: make([]Ticket[int], machines), now: time.Second}
-	r.Lottery = New(rand.New(rand.NewPCG(seed, 0)), func(m int, at ident.Shard) { r.woken = append(r.woken, wakeUp{m, at}) })
+	r.Lottery = New(rand.New(rand.NewPCG(seed, 0)), func(m int, at ident.Shard, _ bool) { r.woken = append(r.woken, wakeUp{m, at}) })
 	for m := range machines {
 		r.connect(m, ident.Machine(m), ident.Enrollment(m))
 	}
@@ -40,7 +40,7 @@ func (r *room) connect(m int, machine ident.Machine, enrollment ident.Enrollment
 }
 
 func (r *room) offer(at ident.Shard, cards uint64) {
-	r.Offer(at, shard.Bulletin{Cards: cards, Weight: 1}, r.now)
+	r.Offer(at, wire.Offer{Cards: cards, Weight: 1}, r.now)
 }
 
 func (r *room) pass(d time.Duration) {
@@ -59,8 +59,9 @@ func (r *room) takeWoken() []wakeUp {
 // ask plays one request. It gets the outcome only if it may draw, and reports whether it did.
 func (r *room) ask(m int, at ident.Shard, outcome Outcome) (drew bool) {
 	if drew, _ = r.Ask(&r.tickets[m], at, r.now); !drew {
-		outcome = Outcome{}
+		outcome = Outcome{Busy: outcome.Busy}
 	}
+	outcome.Drew = drew
 	if next := r.Settle(&r.tickets[m], at, outcome, r.now); next != 0 {
 		r.woken = append(r.woken, wakeUp{m, next})
 	}
@@ -130,7 +131,7 @@ func TestEnrollingMoreMachinesBuysAnOwnerNoBetterChance(t *testing.T) {
 		r.offer(1, 1<<20)
 		for _, w := range r.takeWoken() {
 			if w.machine >= honest+farm {
-				r.ask(w.machine, 1, Outcome{Dry: shard.Spent})
+				r.ask(w.machine, 1, Outcome{Dry: wire.Spent})
 			}
 		}
 		r.offer(1, 0)
@@ -187,7 +188,7 @@ func TestALastCardFindsTheOneMachineThatMayTakeItInAFewRoundTrips(t *testing.T) 
 		for found := false; !found; trips++ {
 			for _, w := range r.takeWoken() {
 				if found = found || w.machine == 0; w.machine != 0 {
-					r.ask(w.machine, 1, Outcome{Dry: shard.Spent})
+					r.ask(w.machine, 1, Outcome{Dry: wire.Spent})
 				}
 			}
 		}
@@ -211,11 +212,11 @@ func TestOneSpentMachineSpeaksForItsEnrollmentUntilTheEpochChanges(t *testing.T)
 		r.connect(m, ident.Machine(m), 7)
 	}
 	r.offer(1, 1)
-	r.ask(r.takeWoken()[0].machine, 1, Outcome{Dry: shard.Spent})
+	r.ask(r.takeWoken()[0].machine, 1, Outcome{Dry: wire.Spent})
 	if r.pass(time.Second); len(r.woken) != 0 {
 		t.Fatalf("%d machines of a spent owner were woken", len(r.woken))
 	}
-	if r.Offer(1, shard.Bulletin{Cards: 50, Epoch: 1}, r.now); len(r.woken) != 50 {
+	if r.Offer(1, wire.Offer{Cards: 50, Epoch: 1}, r.now); len(r.woken) != 50 {
 		t.Fatalf("%d of 50 were woken for a new epoch", len(r.woken))
 	}
 }
@@ -225,8 +226,8 @@ func TestSpentFromBeforeAnEpochLeavesNoMark(t *testing.T) {
 	r.offer(1, 1)
 	r.takeWoken()
 	r.Ask(&r.tickets[0], 1, r.now)
-	r.Offer(1, shard.Bulletin{Cards: 1, Epoch: 1}, r.now) // overtakes the answer
-	if next := r.Settle(&r.tickets[0], 1, Outcome{Dry: shard.Spent}, r.now); next != 1 {
+	r.Offer(1, wire.Offer{Cards: 1, Epoch: 1}, r.now) // overtakes the answer
+	if next := r.Settle(&r.tickets[0], 1, Outcome{Dry: wire.Spent}, r.now); next != 1 {
 		t.Fatal("the machine was not sent back to ask")
 	}
 }
@@ -235,15 +236,16 @@ func TestACalledEnrollmentIsWokenThoughSpentButNotPestered(t *testing.T) {
 	r := newRoom(5, 1)
 	r.offer(1, 100)
 	for _, w := range r.takeWoken() {
-		r.ask(w.machine, 1, Outcome{Dry: shard.Spent})
+		r.ask(w.machine, 1, Outcome{Dry: wire.Spent})
 	}
-	r.Offer(1, shard.Bulletin{Called: []ident.Enrollment{3}}, r.now)
+	r.Offer(1, wire.Offer{Called: []ident.Enrollment{3}}, r.now)
 	calls := 0
 	for range 10 * time.Second / TickEvery {
 		for _, w := range r.takeWoken() {
-			if calls++; w.machine != 3 || !r.ask(3, 1, Outcome{Dry: shard.Empty}) {
+			if calls++; w.machine != 3 || !r.AnswerCall(&r.tickets[3], 1, r.now) {
 				t.Fatalf("machine %d was woken, or might not draw", w.machine)
 			}
+			r.Settle(&r.tickets[3], 1, Outcome{Drew: true, Called: true, Dry: wire.Empty}, r.now)
 		}
 		r.pass(TickEvery)
 	}
@@ -258,7 +260,7 @@ func TestAnOfferThatDealsNothingDoesNotKeepTheFleetAsking(t *testing.T) {
 	for range 10 * time.Second / TickEvery {
 		for _, w := range r.takeWoken() {
 			asks++
-			r.ask(w.machine, 1, Outcome{Dry: shard.Empty})
+			r.ask(w.machine, 1, Outcome{Dry: wire.Empty})
 		}
 		r.pass(TickEvery)
 	}
@@ -271,7 +273,7 @@ func TestShardsShareMachinesByWeightWithFewMoves(t *testing.T) {
 	for _, machines := range []int{1, 600} {
 		r, hands, moves := newRoom(machines, 1), [4]float64{}, 0
 		for at := ident.Shard(1); at <= 3; at++ {
-			r.Offer(at, shard.Bulletin{Cards: 1 << 40, Weight: 1000 * float64(at)}, r.now)
+			r.Offer(at, wire.Offer{Cards: 1 << 40, Weight: 1000 * float64(at)}, r.now)
 		}
 		const total = 60_000
 		for queue := r.takeWoken(); hands[1]+hands[2]+hands[3] < total; queue = queue[1:] {
@@ -306,7 +308,7 @@ func TestNoHistoryStrandsACard(t *testing.T) {
 			r.Park(&r.tickets[m], r.now)
 		}
 		r.Withdraw(2, r.now)
-		r.Offer(1, shard.Bulletin{Cards: 1, Epoch: r.tables[1].offer.Epoch}, r.now)
+		r.Offer(1, wire.Offer{Cards: 1, Epoch: r.tables[1].offer.Epoch}, r.now)
 		r.pass(2 * marksLast)
 		if r.Parked() != 0 {
 			t.Fatalf("seed %d: %d machines were never woken", seed, r.Parked())
@@ -325,11 +327,11 @@ func (r *room) stir(dice *rand.Rand) {
 	m, at := dice.IntN(len(r.tickets)), ident.Shard(1+dice.IntN(2))
 	switch dice.IntN(6) {
 	case 0:
-		r.Offer(at, shard.Bulletin{Cards: dice.Uint64N(4), Epoch: dice.Uint64N(2), Called: []ident.Enrollment{0, 1}[:dice.IntN(3)]}, r.now)
+		r.Offer(at, wire.Offer{Cards: dice.Uint64N(4), Epoch: dice.Uint64N(2), Called: []ident.Enrollment{0, 1}[:dice.IntN(3)]}, r.now)
 	case 1:
 		r.Ask(&r.tickets[m], at, r.now)
 	case 2:
-		r.Settle(&r.tickets[m], at, Outcome{Grants: dice.IntN(2), Dry: shard.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
+		r.Settle(&r.tickets[m], at, Outcome{Grants: dice.IntN(2), Dry: wire.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
 	case 3:
 		r.Park(&r.tickets[m], r.now)
 	case 4:

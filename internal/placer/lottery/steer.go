@@ -1,6 +1,6 @@
 package lottery
 
-// Shards share the fleet by weight. Choosing a shard afresh for every hand would do that, but a machine that
+// Shards share the fleet by weight. Choosing a shard afresh for every ask would do that, but a machine that
 // changes shards needs two requests: one to report and one to ask. So a machine stays where it is, and is moved
 // only while its shard has more than its share of the seats and another has less.
 
@@ -8,8 +8,8 @@ const (
 	// A shard with less than starvedBelow of its seats gets the next machines that ask anywhere,
 	// and one that is over by as much loses the next.
 	starvedBelow = 0.75
-	// handsToSettle is about how many hands a smaller imbalance lasts.
-	handsToSettle = 2
+	// asksToSettle is about how many of each machine's asks a smaller imbalance lasts.
+	asksToSettle = 2
 )
 
 func (l *Lottery[H]) seat(t *Ticket[H], at *table[H]) {
@@ -48,9 +48,6 @@ func (l *Lottery[H]) shouldMove(t *Ticket[H], from *table[H], now Moment) bool {
 	if t.home == nil || t.seat != from {
 		return false
 	}
-	if to := l.calling(t, now); to != nil {
-		return to != from
-	}
 	fair := l.seatsPerWeight(0)
 	surplus := float64(from.seated) - from.weight()*fair
 	if surplus <= 0 {
@@ -68,17 +65,13 @@ func (l *Lottery[H]) shouldMove(t *Ticket[H], from *table[H], now Moment) bool {
 		needed += shortfall
 	}
 	// Moving by chance does not chase every flicker of the weights, and can share even a fleet of one.
-	return l.random.Float64()*handsToSettle*float64(from.seated) < min(surplus, needed)
+	return l.random.Float64()*asksToSettle*float64(from.seated) < min(surplus, needed)
 }
 
-// destination picks a shard that a machine with no work may walk in to, or nil.
+// destination picks a shard that a machine which got no work may walk in to, or nil.
 func (l *Lottery[H]) destination(t *Ticket[H], now Moment) (chosen *table[H]) {
 	if t.home == nil {
 		return nil
-	}
-	if to := l.calling(t, now); to != nil {
-		to.calls[t.home.enrollment].made(now)
-		return to
 	}
 	fair, total := l.seatsPerWeight(1), 0.0
 	for _, to := range l.tables {
@@ -92,16 +85,4 @@ func (l *Lottery[H]) destination(t *Ticket[H], now Moment) (chosen *table[H]) {
 		}
 	}
 	return chosen
-}
-
-// calling returns a shard that is due to call the machine's enrollment, or nil.
-func (l *Lottery[H]) calling(t *Ticket[H], now Moment) *table[H] {
-	for _, at := range l.tables {
-		if at != nil && len(at.calls) > 0 {
-			if c := at.calls[t.home.enrollment]; c != nil && c.due <= now {
-				return at
-			}
-		}
-	}
-	return nil
 }

@@ -3,8 +3,8 @@ package lottery
 import (
 	"time"
 
-	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 const (
@@ -19,14 +19,12 @@ const (
 	longestLull = 500 * time.Millisecond
 	// marksLast is how long Spent marks may keep cards undealt before they are all tested again.
 	marksLast = 10 * time.Second
-	// An enrollment that is called in vain is called again after a gap that doubles between these.
-	shortestCallGap, longestCallGap = 50 * time.Millisecond, 2 * time.Second
 )
 
 // A table is the lottery of one shard.
 type table[H any] struct {
 	id    ident.Shard
-	offer shard.Bulletin
+	offer wire.Offer
 	// pool holds the parked tickets that are not known to be dry here. Those whose household
 	// has been found Spent since are dropped when drawn.
 	pool []*Ticket[H]
@@ -55,19 +53,8 @@ type sleeper[H any] struct {
 	since  Moment
 }
 
-// A call paces the waking of one enrollment that has work waiting for it.
-type call struct {
-	due Moment
-	gap time.Duration
-}
-
-func (c *call) made(now Moment) {
-	c.gap = min(max(2*c.gap, shortestCallGap), longestCallGap)
-	c.due = now + c.gap
-}
-
 // Offer takes a shard's bulletin, and wakes machines for it.
-func (l *Lottery[H]) Offer(id ident.Shard, offer shard.Bulletin, now Moment) {
+func (l *Lottery[H]) Offer(id ident.Shard, offer wire.Offer, now Moment) {
 	slot := grow(&l.tables, id)
 	fresh := *slot == nil
 	if fresh {
@@ -89,7 +76,7 @@ func (l *Lottery[H]) Offer(id ident.Shard, offer shard.Bulletin, now Moment) {
 // Withdraw records that a shard has no leader to deal its cards.
 func (l *Lottery[H]) Withdraw(id ident.Shard, now Moment) {
 	if at := l.table(id); at != nil {
-		l.Offer(id, shard.Bulletin{Epoch: at.offer.Epoch}, now)
+		l.Offer(id, wire.Offer{Epoch: at.offer.Epoch}, now)
 	}
 }
 
@@ -142,13 +129,10 @@ func (at *table[H]) remove(t *Ticket[H]) {
 
 func (at *table[H]) widen(by int) { at.extra = min(at.extra+by, mostWidened) }
 
-func (at *table[H]) dealt(cards int, to ident.Enrollment, now Moment) {
+func (at *table[H]) dealt(cards int, now Moment) {
 	at.taken += cards
 	at.extra /= 2
 	at.lull, at.dealing = 0, now
-	if c := at.calls[to]; c != nil {
-		*c = call{}
-	}
 }
 
 // foundEmpty pauses the waking until the next offer, or for a time that grows while none comes.
@@ -219,7 +203,7 @@ func (l *Lottery[H]) pick(at *table[H]) (t *Ticket[H]) {
 func (l *Lottery[H]) wakeFor(t *Ticket[H], at *table[H], now Moment) {
 	l.unpark(t)
 	l.giveTurn(t, at, now)
-	l.wake(t.Holder, at.id)
+	l.wake(t.Holder, at.id, false)
 }
 
 func (l *Lottery[H]) giveTurn(t *Ticket[H], at *table[H], now Moment) {
@@ -247,30 +231,6 @@ func (l *Lottery[H]) giveUpOnSleepers(at *table[H], now Moment) {
 			at.awaited--
 			at.widen(1)
 			l.reaction += (patience - l.reaction) / 256 // or a fleet that is far away would never be waited for
-		}
-	}
-}
-
-func (at *table[H]) setCalls(called []ident.Enrollment) {
-	previous := at.calls
-	if at.calls = nil; len(called) == 0 {
-		return
-	}
-	at.calls = make(map[ident.Enrollment]*call, len(called))
-	for _, enrollment := range called {
-		if at.calls[enrollment] = previous[enrollment]; at.calls[enrollment] == nil {
-			at.calls[enrollment] = new(call)
-		}
-	}
-}
-
-// call wakes a parked machine of each called enrollment. Which one is random, since some may be frozen.
-func (l *Lottery[H]) call(at *table[H], now Moment) {
-	for _, enrollment := range at.offer.Called {
-		c, home := at.calls[enrollment], l.households[enrollment]
-		if c.due <= now && home != nil && len(home.parked) > 0 {
-			c.made(now)
-			l.wakeFor(home.parked[l.random.IntN(len(home.parked))], at, now)
 		}
 	}
 }

@@ -12,8 +12,9 @@ type Ticket[H any] struct {
 
 	machine ident.Machine
 	// home is nil until the ticket has joined.
-	home         *household[H]
-	homePosition int
+	home *household[H]
+	// homePosition and memberPosition are its indexes in the household's lists.
+	homePosition, memberPosition int
 	// idle machines want to be parked, and are once they have joined.
 	idle, parked bool
 	// seat is the shard that the machine works for, or is on its way to.
@@ -35,17 +36,16 @@ type place struct {
 	// position is 1 more than the ticket's index in the shard's pool, or 0.
 	position int32
 	// generation is the shard's at the time of the ticket's last ask.
-	generation uint32
-	restsUntil Moment
+	generation              uint32
+	restsUntil, calledUntil Moment
 }
 
 func (t *Ticket[H]) place(id ident.Shard) *place { return grow(&t.places, id) }
 
-// A household is the connected machines of one enrollment. They share a budget, so one's Spent holds for all.
+// A household is the connected machines of one enrollment. They share one limit on reads, so one's Spent holds for all.
 type household[H any] struct {
-	enrollment ident.Enrollment
-	members    int
-	parked     []*Ticket[H]
+	enrollment      ident.Enrollment
+	members, parked []*Ticket[H]
 	// position is its index in the lottery's waiting list, while any machine is parked.
 	position int
 	// spentIn holds, by shard, the generation in which the enrollment was last found Spent.
@@ -112,7 +112,9 @@ func (l *Lottery[H]) endRests(now Moment) {
 	for len(l.resting) > 0 && l.resting[0].until <= now {
 		ended := heap.Pop(&l.resting).(rest[H])
 		t := ended.ticket
-		t.place(ended.at.id).restsUntil = 0
+		if place := t.place(ended.at.id); place.restsUntil <= now { // unless a grant ended that rest, and this is another
+			place.restsUntil = 0
+		}
 		if t.parked && ended.at.eligible(t, now) {
 			ended.at.add(t)
 		}

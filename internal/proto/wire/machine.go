@@ -11,11 +11,15 @@ import (
 const (
 	KindHello Kind = iota + 1
 	KindRequest
-	// KindIdle has no body. The machine has nothing to do, and waits to be woken.
+	// KindIdle has no body. The machine has an idle core, and waits to be woken.
 	KindIdle
 	KindWantModule
 	// KindPing has no body. A placer answers it with KindPong.
 	KindPing
+	KindFetch
+	KindCredit
+	// KindElsewhere has no body. The machine has another connection, so the end of this one is no news to any shard.
+	KindElsewhere
 )
 
 // The frames that a placer sends to a machine.
@@ -84,8 +88,10 @@ func (n *Notice) Decode(body []byte) error {
 // A connection may have one open for each shard. A second is a breach of the protocol, and closes it.
 type Request struct {
 	Shard ident.Shard
-	// Asks is set if the machine wants work. If it gets none, it is idle.
-	Asks bool
+	// Asks is set if the machine wants work, and Idle if a core waits for it. Such a machine is parked if it gets none.
+	Asks, Idle bool
+	// Called marks the ask that a Wake with Called brought about.
+	Called bool
 	// Bounceable marks an ask with no reports that has never been sent before, which a placer may turn back by itself.
 	Bounceable bool
 	Sealed     []byte
@@ -94,14 +100,15 @@ type Request struct {
 // Append implements Message.
 func (q *Request) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindRequest)
-	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, q.Shard), q.Asks), q.Bounceable)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, q.Shard), q.Asks), q.Idle)
+	dst = codec.AppendBool(codec.AppendBool(dst, q.Called), q.Bounceable)
 	return finish(append(dst, q.Sealed...), start)
 }
 
 // Decode reads a frame's body.
 func (q *Request) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	q.Shard, q.Asks, q.Bounceable, q.Sealed = readShard(&r), r.Bool(), r.Bool(), r.Rest()
+	*q = Request{Shard: readShard(&r), Asks: r.Bool(), Idle: r.Bool(), Called: r.Bool(), Bounceable: r.Bool(), Sealed: r.Rest()}
 	return r.Done()
 }
 
@@ -109,8 +116,10 @@ func (q *Request) Decode(body []byte) error {
 type Answer struct {
 	Shard  ident.Shard
 	Status Status
-	// Next is a shard to ask at once, for a machine that asked and got nothing. If it is zero, that machine is parked.
-	Next   ident.Shard
+	// Next is a shard to ask at once, for a machine that asked and got nothing.
+	Next ident.Shard
+	// Again is the Verdict's. No records follow, and the machine sends a Fetch for those that it lacks.
+	Again  bool
 	Sealed []byte
 }
 
@@ -118,80 +127,32 @@ type Answer struct {
 func (a *Answer) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindAnswer)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, a.Shard), a.Status), a.Next)
-	return finish(append(dst, a.Sealed...), start)
+	return finish(append(codec.AppendBool(dst, a.Again), a.Sealed...), start)
 }
 
 // Decode reads a frame's body.
 func (a *Answer) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	a.Shard, a.Status, a.Next, a.Sealed = readShard(&r), readStatus(&r), readShard(&r), r.Rest()
-	return r.Done()
-}
-
-// ModuleItem is the Item of a job's WASI module. No group has so high a number.
-const ModuleItem = 1<<32 - 1
-
-// A Piece is the next part of a record or module. Large ones travel in many, so that other frames can pass between.
-type Piece struct {
-	Shard ident.Shard
-	// Item is a group's number, or ModuleItem.
-	Item uint32
-	// Size is the length of the whole item. Zero means that the placer could not get it.
-	Size uint32
-	Data []byte
-}
-
-// Append implements Message.
-func (p *Piece) Append(dst []byte) []byte {
-	dst, start := begin(dst, KindPiece)
-	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, p.Shard), p.Item), p.Size)
-	return finish(append(dst, p.Data...), start)
-}
-
-// Decode reads a frame's body.
-func (p *Piece) Decode(body []byte) error {
-	r := codec.NewReader(body)
-	p.Shard, p.Item, p.Size, p.Data = readShard(&r), codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput), r.Rest()
-	if len(p.Data) > int(p.Size) {
-		r.Fail()
-	}
+	a.Shard, a.Status, a.Next, a.Again, a.Sealed = readShard(&r), readStatus(&r), readShard(&r), r.Bool(), r.Rest()
 	return r.Done()
 }
 
 // A Wake tells a machine that it is its turn to ask a shard.
-type Wake struct{ Shard ident.Shard }
+type Wake struct {
+	Shard ident.Shard
+	// Called means that the shard has chosen the machine's owner for a task, so the machine asks even if it is busy.
+	Called bool
+}
 
 // Append implements Message.
 func (w *Wake) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindWake)
-	return finish(codec.AppendUint(dst, w.Shard), start)
+	return finish(codec.AppendBool(codec.AppendUint(dst, w.Shard), w.Called), start)
 }
 
 // Decode reads a frame's body.
 func (w *Wake) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	w.Shard = readShard(&r)
-	return r.Done()
-}
-
-// A WantModule asks for the WASI module of a hand from Shard. It comes in Pieces.
-type WantModule struct {
-	Shard  ident.Shard
-	Job    ident.Job
-	Module ident.Hash
-}
-
-// Append implements Message.
-func (w *WantModule) Append(dst []byte) []byte {
-	dst, start := begin(dst, KindWantModule)
-	return finish(append(append(codec.AppendUint(dst, w.Shard), w.Job[:]...), w.Module[:]...), start)
-}
-
-// Decode reads a frame's body.
-func (w *WantModule) Decode(body []byte) error {
-	r := codec.NewReader(body)
-	w.Shard = readShard(&r)
-	r.Fill(w.Job[:])
-	r.Fill(w.Module[:])
+	w.Shard, w.Called = readShard(&r), r.Bool()
 	return r.Done()
 }

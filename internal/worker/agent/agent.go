@@ -1,7 +1,7 @@
-// Package agent is the volunteer's side of Capline: it takes hands of tasks from a placer, decrypts and computes
-// them in memory, and reports each hand in the same message that asks for the next.
+// Package agent is the volunteer's side of Capline. It keeps a queue of tasks from all shards and jobs, decrypts and
+// computes each in memory as soon as a core is free, and reports results in the same message that tops the queue up.
 //
-// It writes nothing to disk. After a restart the ledger gives it its open hands again, at no new charge.
+// It writes nothing to disk. After a restart the ledger gives it the tasks that it held again, at no new charge.
 // It reads only the monotonic clock. An idle agent is one goroutine, whose read deadline is its only timer,
 // so that one process can hold thousands.
 package agent
@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -27,6 +28,9 @@ import (
 	"capline/internal/worker/function"
 )
 
+// MaxCores is the most tasks that an agent runs at once. It leaves room to hold as many again at one shard.
+const MaxCores = exchange.MaxHeld / 2
+
 // DefaultMemory is the memory that an agent's tasks may use, unless Config says otherwise.
 const DefaultMemory = 4 << 30
 
@@ -35,10 +39,12 @@ var ErrRevoked = errors.New("this machine may no longer take part: ask the opera
 
 // Config adjusts an agent. The zero value runs one task at a time, silently.
 type Config struct {
-	// Cores is how many tasks run at once, up to exchange.MaxHand.
+	// Cores is how many tasks run at once, up to MaxCores.
 	Cores int
-	// Memory bounds the bytes of a hand's input and of its running modules. A task that does not fit is disowned.
+	// Memory bounds the bytes of the tasks' input and of their running modules. A task that cannot fit alone is given back.
 	Memory int64
+	// DownloadRate, unless it is zero, limits the input to so many bytes a second. It is at least LeastDownloadRate.
+	DownloadRate int64
 	// Save keeps an identity that has changed, as it does when the cluster is restored from a backup.
 	Save func(Identity) error
 	// Loader may be shared by many agents, which then compile each module once.
@@ -46,13 +52,14 @@ type Config struct {
 	Logger *slog.Logger
 	// Placers replaces the addresses in the invitation.
 	Placers []string
-	// Fresh says that the identity has never run, so that there are no open hands to look for.
+	// Fresh says that the identity has never run, so that it holds no tasks to look for.
 	Fresh bool
 	Hooks Hooks
 
-	// For tests: haste halves the waits before a move so many times, and siblings stands in for pki.Siblings.
-	haste    uint
-	siblings func(context.Context, string, net.Addr) []string
+	// For tests: haste halves the long waits so many times, and the others stand in for pki.Siblings and function.SandboxReady.
+	haste        uint
+	siblings     func(context.Context, string, net.Addr) []string
+	sandboxReady func(context.Context) error
 }
 
 // Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
@@ -66,15 +73,17 @@ type Hooks struct {
 	Online func()
 	// Idle is called when the machine is parked, and Woken when its turn comes.
 	Idle, Woken func()
+	// Busy is called whenever the number of cores that have a task changes.
+	Busy func(cores int)
 	// Sent is called each time that a request for a shard leaves.
 	Sent func(placer string, request wire.Request)
-	// Granted is called for every reply that holds keys, with the time at which its request was first sent.
+	// Granted is called for each job's keys in a reply, with the time at which the request was first sent.
 	Granted func(asked time.Time, job ident.Job, grants []exchange.Grant)
 	// Unread is called likewise for replies that a connection still yields after the agent has closed it.
 	Unread func(asked time.Time, job ident.Job, grants []exchange.Grant)
 	// Reporting is called when reports are first sent, and Acknowledged when the ledger has them.
 	Reporting, Acknowledged func(job ident.Job, reports []exchange.Report)
-	// Attempt stands in for running one task, which run does. If report is false, the task is never reported.
+	// Attempt stands in for running one task, which run does. If report is false, the task stays held and is never reported.
 	Attempt func(ctx context.Context, job ident.Job, task ident.Task,
 		run func() ([]byte, exchange.Failure)) (result []byte, failure exchange.Failure, report bool)
 }
@@ -89,6 +98,7 @@ const (
 	Working    State = "working"
 	Paused     State = "paused"
 	Suspended  State = "suspended"
+	Unable     State = "unable"
 	Draining   State = "draining"
 	Leaving    State = "leaving"
 	Stopped    State = "stopped"
@@ -99,6 +109,8 @@ type Stats struct {
 	State State `json:"state"`
 	// Placer is the address that it is connected to, if any.
 	Placer string `json:"placer,omitempty"`
+	// Trouble says why the machine takes no work, while that is a fault of its own.
+	Trouble string `json:"trouble,omitempty"`
 	// Tasks and Combines count acknowledged results, and Failures acknowledged attempts that gave none.
 	Tasks    uint64 `json:"tasks"`
 	Combines uint64 `json:"combines"`
@@ -136,11 +148,31 @@ type Agent struct {
 	// troubles counts the connections that have failed since the ledger last answered.
 	troubles int
 	lanes    []*lane
-	// searched is the highest shard that has been asked for an open hand.
-	searched ident.Shard
-	// working is the hand that is being computed, if any.
-	working   *hand
+	// searched is the highest shard that has been asked what the machine holds.
+	searched  ident.Shard
 	beatToken uint64
+
+	// tally counts the tasks of all lanes, and queue holds the ready ones in the order in which they start.
+	tally   tally
+	queue   []*task
+	modules []*download
+	// busy counts the cores that have a task, and shownBusy is what Hooks.Busy was last told.
+	busy, shownBusy int
+	workedAt        moment
+	faults          int
+	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.
+	recordBytes, workspaceBytes, taskBytes int64
+
+	pace pace
+	// seat is the shard that dealt to the machine last, unless it has since dealt nothing.
+	seat *lane
+	// lowAtMost bounds the length at which the queue is topped up, while shards deal less than is wanted.
+	lowAtMost int
+	// recordSize is a running mean, and downloadAt when Config.DownloadRate next allows input.
+	recordSize int64
+	downloadAt moment
+	// inputMoves counts the connections that have ended since a record last came whole.
+	inputMoves int
 }
 
 // New returns an agent for an enrolled identity.
@@ -158,10 +190,16 @@ func New(identity Identity, config Config) (*Agent, error) {
 	if len(token.Addrs) == 0 {
 		return nil, errors.New("the invitation names no address to connect to: ask the operator for another")
 	}
-	config.Cores = min(max(config.Cores, 1), exchange.MaxHand)
+	if config.DownloadRate != 0 && config.DownloadRate < LeastDownloadRate {
+		return nil, fmt.Errorf("a limit on the download rate is at least %d bytes a second", LeastDownloadRate)
+	}
+	config.Cores = min(max(config.Cores, 1), MaxCores)
 	config.Memory = cmp.Or(max(config.Memory, 0), DefaultMemory)
 	if config.siblings == nil {
 		config.siblings = pki.Siblings
+	}
+	if config.sandboxReady == nil {
+		config.sandboxReady = func(context.Context) error { return nil }
 	}
 	if config.Loader == nil {
 		config.Loader = new(function.Loader)
@@ -181,10 +219,12 @@ var silent = slog.New(slog.DiscardHandler)
 // adopt starts afresh under an identity.
 func (a *Agent) adopt(identity Identity) {
 	a.identity, a.channel = identity, keys.MachineSecret(identity.Secret).Channel()
-	a.lanes, a.searched, a.beatToken = nil, 0, 0
-	if a.working != nil {
-		a.working.stop()
+	for _, l := range a.lanes {
+		for _, t := range l.tasks {
+			a.move(t, gone)
+		}
 	}
+	a.lanes, a.seat, a.searched, a.beatToken = nil, nil, 0, 0
 }
 
 // A moment is a reading of the agent's monotonic clock.
@@ -233,13 +273,7 @@ func (a *Agent) Drain() {
 }
 
 // Leave reports what is finished, gives back the rest of the work in hand, and then ends Run.
-func (a *Agent) Leave() {
-	a.change(func() {
-		if a.wish = Leaving; a.working != nil {
-			a.working.stop()
-		}
-	})
-}
+func (a *Agent) Leave() { a.change(func() { a.wish = Leaving }) }
 
 // change makes a change under the lock, and then whatever follows from it.
 func (a *Agent) change(apply func()) {
@@ -269,7 +303,9 @@ func (a *Agent) state() State {
 		return Stopped
 	case a.wish != "":
 		return a.wish
-	case a.working != nil:
+	case a.stats.Trouble != "":
+		return Unable
+	case a.busy+a.tally.queued() > 0:
 		return Working
 	case a.link == nil || !a.link.online || !a.link.serving:
 		return Connecting

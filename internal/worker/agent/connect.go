@@ -23,7 +23,7 @@ const (
 	leastPatience, mostPatience = 2500 * time.Millisecond, 30 * time.Second
 	// sample is how many placers must time out before a machine takes all to be in trouble, however many there are.
 	sample = 3
-	// readBuffer holds any frame of a hand of small groups.
+	// readBuffer holds any frame of a reply with small groups.
 	readBuffer = 4 << 10
 )
 
@@ -106,7 +106,7 @@ func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
 	defer context.AfterFunc(ctx, hangUp)()
 	a.change(func() { a.attach(l) })
 	defer a.change(a.detach)
-	frames := wire.NewReader(l, readBuffer, wire.MaxReplyFrame)
+	frames := wire.NewReader(l.conn, readBuffer, wire.MaxReplyFrame)
 	if a.config.Hooks.Unread != nil {
 		defer func() {
 			rest := a.leftovers(l.conn, frames, a.openQuestions())
@@ -124,19 +124,19 @@ func (a *Agent) visit(ctx context.Context, l *link) (online bool, err error) {
 	}
 }
 
-// dial connects to a placer. If it is turned away, it tries one other placer that has the same name.
+// dial connects to a placer. If that one turns it away or hangs, it tries one other that has the same name.
 func (a *Agent) dial(ctx context.Context, address string, patience time.Duration, terms ...string) (conn *tls.Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	done := make(chan struct{})
 	go func() { // whose large stack is then freed
 		defer close(done)
 		var reached net.Addr
-		if conn, reached, err = a.handshake(ctx, address, terms); err == nil || reached == nil || ctx.Err() != nil {
+		if conn, reached, err = a.handshake(ctx, address, patience, terms); err == nil || reached == nil {
 			return
 		}
-		if others := a.config.siblings(ctx, address, reached); len(others) > 0 {
-			conn, _, err = a.handshake(ctx, others[rand.N(len(others))], terms)
+		lookup, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if others := a.config.siblings(lookup, address, reached); len(others) > 0 {
+			conn, _, err = a.handshake(ctx, others[rand.N(len(others))], patience, terms)
 		}
 	}()
 	<-done
@@ -146,7 +146,9 @@ func (a *Agent) dial(ctx context.Context, address string, patience time.Duration
 	return conn, err
 }
 
-func (a *Agent) handshake(ctx context.Context, address string, terms []string) (_ *tls.Conn, reached net.Addr, _ error) {
+func (a *Agent) handshake(ctx context.Context, address string, patience time.Duration, terms []string) (_ *tls.Conn, reached net.Addr, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	raw, err := pki.DialTCP(ctx, address)
 	if err != nil {
 		return nil, nil, err
@@ -154,7 +156,7 @@ func (a *Agent) handshake(ctx context.Context, address string, terms []string) (
 	if wrap := a.config.Hooks.WrapConn; wrap != nil {
 		raw = wrap(raw)
 	}
-	conn, err := a.token.Cluster.CA.Client().Handshake(ctx, raw, pki.Placer, wire.MachineProtocol, terms...)
+	conn, err := a.token.Cluster.CA.Client().Handshake(ctx, &heardConn{Conn: raw}, pki.Placer, wire.MachineProtocol, terms...)
 	return conn, raw.RemoteAddr(), err
 }
 
@@ -173,7 +175,7 @@ func (a *Agent) SendVia(ctx context.Context, placer string, request wire.Request
 	hello := a.hello()
 	a.mu.Unlock()
 	request.Bounceable = false
-	if _, err := conn.Write(request.Append(hello.Append(nil))); err != nil {
+	if _, err := conn.Write(request.Append(wire.KindElsewhere.Append(hello.Append(nil)))); err != nil {
 		return err
 	}
 	frames := wire.NewReader(conn, readBuffer, wire.MaxReplyFrame)
@@ -200,10 +202,14 @@ func (a *Agent) takeCopy(body, request []byte, asked time.Time) error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	reply, err := a.openReply(request, answer.Sealed, asked)
-	if l := a.findLane(answer.Shard); err == nil && l != nil && len(reply.Grants) > 0 && reply.Seq > l.spent {
-		l.unsearched = true // the copy drew, and the first may have been bounced
+	reply, err := a.openReply(request, answer.Sealed)
+	if err != nil {
+		return err
+	}
+	showGrants(a.config.Hooks.Granted, asked, &reply)
+	if l := a.findLane(answer.Shard); l != nil && len(reply.Parts) > 0 && reply.Seq > l.spent {
+		l.unlisted = true // the copy drew, and the first may have been bounced
 		a.advance(a.now())
 	}
-	return err
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -16,6 +17,8 @@ import (
 const (
 	// A silent placer is pinged after these: sooner if it owes an answer, and later if a report will soon tell.
 	probeWhenOwed, probeWhenIdle, probeWhenBusy = time.Second, 5 * time.Second, time.Minute
+	// longestUnheard is well within the time after which a placer hangs up on a machine that sends nothing.
+	longestUnheard = time.Minute
 	// Others are tried once a placer has said for so long that it is cut off. The time doubles between these.
 	shortestStay, longestStay = 200 * time.Millisecond, 30 * time.Second
 	// answerPatiences bounds how long a lively placer may sit on a request, in case it alone cannot reach that leader.
@@ -37,7 +40,7 @@ var (
 	errMalformed = errors.New("the placer sent something that was not asked for")
 )
 
-// A link is one connection to a placer. The agent's lock guards all of it but conn and heard.
+// A link is one connection to a placer. The agent's lock guards all of it but conn.
 type link struct {
 	// rank is the placer's place in the machine's order.
 	rank    int
@@ -45,24 +48,24 @@ type link struct {
 	conn    *tls.Conn
 	// The placer has patience to answer, stay to regain the ledgers, and inputWait to send input before others are tried.
 	patience, stay, inputWait time.Duration
-	// heard is set by the reader when any bytes come, even part of a frame.
-	heard bool
 	// failure, once set, ends the connection.
 	failure error
 	out     []byte
 
-	// vouched is set once the ledger has answered anything, and online once it has counted a heartbeat.
-	vouched, online bool
+	// trusted is set once the ledger has answered anything, and online once it has counted a heartbeat.
+	trusted, online bool
 	// serving is the placer's own word.
 	serving bool
-	// parked is set while the placer knows that the machine is idle. next is a shard whose turn it has been given.
+	// parked is set while the placer knows that the machine has an idle core. next is a shard whose turn it has been given.
 	parked bool
 	next   ident.Shard
 	// beat is the open heartbeat, sealed.
 	beat   []byte
-	module *download
+	window window
 
-	quietSince, pingedAt, beatAt, leaveAt, alarmAt moment
+	quietSince, pingedAt, beatAt, leaveAt, alarmAt, wroteAt moment
+	// inputAt is when part of a record, a module or a long reply last came, or when the wait for input began.
+	inputAt moment
 
 	// scouting is set while another placer is being dialled, and move once that has succeeded.
 	scouting            bool
@@ -73,9 +76,15 @@ type link struct {
 	giveUpAt moment
 }
 
-func (l *link) Read(p []byte) (int, error) {
-	n, err := l.conn.Read(p)
-	l.heard = l.heard || n > 0
+// A heardConn lies under TLS, since on a slow link even one of its records takes seconds. Only the reader uses heard.
+type heardConn struct {
+	net.Conn
+	heard bool
+}
+
+func (c *heardConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.heard = c.heard || n > 0
 	return n, err
 }
 
@@ -94,24 +103,28 @@ func (a *Agent) hello() *wire.Hello {
 func (a *Agent) attach(l *link) {
 	now := a.now()
 	l.out, l.quietSince, l.leaveAt, l.alarmAt = a.hello().Append(nil), now, never, never
+	l.wroteAt, l.window.allowed = now, wire.FirstCredit
 	a.link = l
 	for _, lane := range a.lanes {
-		if lane.open {
-			lane.request.Bounceable = false
+		// The request for the list also tells the shard, which has heard that the last connection closed, that the machine is back.
+		if lane.unlisted = lane.unlisted || lane.tally.owed() > lane.tally[reported]; lane.open {
+			lane.request.Bounceable, lane.timed = false, false
 			a.transmit(lane, now)
 		}
 	}
 }
 
-// detach gives up on what the connection had yet to bring.
+// detach keeps what has come of each record, for the next connection to complete.
 func (a *Agent) detach() {
-	if a.link.module != nil {
-		close(a.link.module.done)
+	if a.awaitsInput() {
+		a.inputMoves++
 	}
 	a.link = nil
 	for _, lane := range a.lanes {
-		if lane.hand != nil && lane.hand.stage == arriving {
-			lane.hand.stage = ready // what did arrive can be worked meanwhile
+		for _, t := range lane.tasks {
+			if t.stage == awaited {
+				a.move(t, missing)
+			}
 		}
 	}
 }
@@ -121,8 +134,10 @@ func (a *Agent) receive(batch wire.Batch, err error) (online bool, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l, now := a.link, a.now()
-	if l.heard {
-		l.heard, l.quietSince, l.pingedAt = false, now, 0
+	if raw := l.conn.NetConn().(*heardConn); raw.heard {
+		if raw.heard, l.quietSince, l.pingedAt = false, now, 0; len(batch) == 0 {
+			l.inputAt = now // part of a long frame
+		}
 	}
 	for kind, body := range batch.All() {
 		if err == nil {
@@ -141,19 +156,31 @@ func (a *Agent) handle(kind wire.Kind, body []byte, now moment) error {
 	case wire.KindAnswer:
 		return a.handleAnswer(body, now)
 	case wire.KindPiece:
-		return a.handlePiece(body)
+		return a.handlePiece(body, now)
 	case wire.KindWake:
-		var wake wire.Wake
-		err := wake.Decode(body)
-		a.link.next, a.link.parked = wake.Shard, false
-		call(a.config.Hooks.Woken)
-		return err
+		return a.handleWake(body)
 	case wire.KindNotice:
 		return a.handleNotice(body, now)
 	case wire.KindPong:
 		return nil
+	case wire.KindUpgrade:
+		return errors.New("the cluster runs a later release: upgrade capline")
 	}
 	return fmt.Errorf("unknown frame %d: upgrade capline", kind)
+}
+
+func (a *Agent) handleWake(body []byte) error {
+	var wake wire.Wake
+	if err := wake.Decode(body); err != nil || wake.Shard == 0 {
+		return errMalformed
+	}
+	if a.link.parked = false; wake.Called {
+		a.lane(wake.Shard).called = true
+	} else {
+		a.link.next = wake.Shard
+	}
+	call(a.config.Hooks.Woken)
+	return nil
 }
 
 func (a *Agent) handleNotice(body []byte, now moment) error {
@@ -168,19 +195,19 @@ func (a *Agent) handleNotice(body []byte, now moment) error {
 		l.leaveAt = min(l.leaveAt, now+jitter(l.stay))
 	}
 	for ; a.searched < notice.Shards; a.searched++ {
-		a.lane(a.searched + 1).unsearched = true
+		a.lane(a.searched + 1).unlisted = true
 	}
 	return nil
 }
 
 // keepAlive sends heartbeats and pings, and doubts a placer that is silent or useless. It returns when it is next due.
-func (a *Agent) keepAlive(now moment) (due moment) {
+func (a *Agent) keepAlive(n need, now moment) (due moment) {
 	l := a.link
 	if now-l.alarmAt > overslept {
 		a.restartWaits(now)
 	}
-	// A paused machine sends no heartbeats, so that jobs do not count on it.
-	if due = never; l.beat == nil && (a.wish != Paused || !l.online) {
+	// A machine that is paused or unable sends no heartbeats, so that jobs do not count on it.
+	if due = never; l.beat == nil && (a.wish != Paused && a.stats.Trouble == "" || !l.online) {
 		if now >= l.beatAt {
 			a.sendBeat(now)
 		} else {
@@ -189,11 +216,12 @@ func (a *Agent) keepAlive(now moment) (due moment) {
 	}
 	owedSince := a.owedSince()
 	probeAt := l.quietSince + probeWhenIdle
-	if owedSince != never || l.module != nil {
+	if owedSince != never {
 		probeAt = l.quietSince + probeWhenOwed
-	} else if a.working != nil {
+	} else if n.idle == 0 && a.busy > 0 {
 		probeAt = l.quietSince + probeWhenBusy
 	}
+	probeAt = min(probeAt, l.wroteAt+longestUnheard)
 	if l.pingedAt == 0 && now >= probeAt {
 		// Parking again changes nothing if all is well, and otherwise makes up for a lost wake.
 		l.out, l.pingedAt, l.parked, l.next = wire.KindPing.Append(l.out), now, false, 0
@@ -235,28 +263,25 @@ func (a *Agent) restartWaits(now moment) {
 	if l.pingedAt, l.alarmAt = 0, never; l.beat != nil {
 		l.beatAt = now
 	}
-	if l.module != nil {
-		l.module.progressAt = now
-	}
-	for _, lane := range a.lanes {
-		lane.progressAt = now
-	}
+	l.inputAt = now
 }
 
 // owedSince is when the placer was sent the oldest request that it has not answered in full, or never.
+// While input keeps coming, the placer is not late: its answers are behind that input.
 func (a *Agent) owedSince() moment {
-	since := never
-	if a.link.beat != nil {
-		since = a.link.beatAt
+	l, since := a.link, never
+	if l.beat != nil {
+		since = l.beatAt
 	}
 	for _, lane := range a.lanes {
 		if lane.open {
-			since = min(since, lane.progressAt)
-		} else if lane.hand != nil && lane.hand.stage == arriving {
-			since = min(since, lane.progressAt+storeGrace)
+			since = min(since, lane.sentAt)
 		}
 	}
-	return since
+	if a.awaitsInput() {
+		since = min(since, l.inputAt+storeGrace)
+	}
+	return max(since, l.inputAt)
 }
 
 func (a *Agent) sendBeat(now moment) {
@@ -308,6 +333,7 @@ func (a *Agent) noteOnline() {
 func (a *Agent) flush(due, now moment) {
 	l := a.link
 	if len(l.out) > 0 && l.failure == nil {
+		l.wroteAt = now
 		if err := l.write(); err != nil {
 			l.fail(err)
 		}

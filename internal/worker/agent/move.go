@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"slices"
 	"time"
 
 	"capline/internal/proto/wire"
@@ -58,7 +57,7 @@ func (a *Agent) considerMoving(now, owedSince moment) {
 		rank := (l.rank + 1 + l.input.tries%others) % len(a.placers)
 		l.input.putOff(now, shortestInputWait, longestInputWait)
 		a.scout(l, rank, func() bool { return a.starving(a.now()) })
-	case l.rank != 0 && now >= l.home.notBefore && owedSince == never && l.module == nil:
+	case l.rank != 0 && now >= l.home.notBefore && owedSince == never:
 		l.home.putOff(now, a.shortestAway(), longestAway)
 		a.scout(l, 0, func() bool { return true })
 	}
@@ -67,17 +66,9 @@ func (a *Agent) considerMoving(now, owedSince moment) {
 func (a *Agent) shortestAway() time.Duration { return shortestAway >> a.config.haste }
 
 // starving reports that the placer has long sent nothing of some records or a module that it owes.
-// The wait doubles each time that a hand has to be asked for again, so input that is slow everywhere does arrive.
+// The wait doubles with each move, so input that is slow everywhere does arrive.
 func (a *Agent) starving(now moment) bool {
-	late := func(h *hand, progressAt moment) bool {
-		return now-progressAt >= backOff(a.link.inputWait, never, h.stalls)
-	}
-	if module := a.link.module; module != nil && a.working != nil && late(a.working, module.progressAt) {
-		return true
-	}
-	return slices.ContainsFunc(a.lanes, func(l *lane) bool {
-		return l.hand != nil && l.hand.stage == arriving && late(l.hand, l.progressAt)
-	})
+	return a.awaitsInput() && now-a.link.inputAt >= backOff(a.link.inputWait, never, a.inputMoves)
 }
 
 // scout dials a placer in the background, and ends the link in its favour if it is fit and still wanted.
@@ -93,7 +84,8 @@ func (a *Agent) tryMove(ctx context.Context, l *link, rank int, patience time.Du
 	a.change(func() {
 		l.scouting = false
 		if moved = err == nil && a.link == l && l.failure == nil && wanted(); moved {
-			l.move = &move{rank, conn}
+			l.move, l.out = &move{rank, conn}, wire.KindElsewhere.Append(l.out)
+			a.flush(never, a.now())
 			l.fail(errMoved)
 		}
 	})

@@ -3,8 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
+	"math"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -13,192 +12,200 @@ import (
 	"capline/internal/worker/function"
 )
 
-var errNoModule = errors.New("the placer did not send the module")
+// errNeedsRoom means that a record opened to more than there is memory for at present.
+var errNeedsRoom = errors.New("the plaintext is larger than its workspace")
 
-// startWork starts on a hand whose input is in, unless one is under way. A leaving agent disowns its hands instead.
-func (a *Agent) startWork() {
-	for _, l := range a.lanes {
-		switch h := l.hand; {
-		case h == nil || h.stage == computing || h.stage == finished:
-		case a.wish == Leaving:
-			for i := range h.tasks {
-				h.tasks[i].disown()
-			}
-			h.stage = finished
-		case h.stage == ready && a.working == nil:
-			ctx, stop := context.WithCancel(a.ctx)
-			a.working, h.stage, h.stop = h, computing, stop
-			a.workers.Go(func() { a.work(ctx, h) })
+// A run is one core's go at a task. It has the task's record and workspace until it ends, even if the task is dropped.
+type run struct {
+	agent  *Agent
+	ctx    context.Context
+	task   *task
+	record *scratch
+	// workspace is the memory that is set aside for it, and opened the length of its plaintext.
+	workspace, opened int64
+
+	program  function.Function
+	report   exchange.Report
+	withheld bool
+	took     time.Duration
+	// fault is an error that is the machine's own.
+	fault error
+}
+
+// startTasks gives each free core a task, as far as memory allows.
+func (a *Agent) startTasks() {
+	for r := a.nextRun(); r != nil; r = a.nextRun() {
+		a.workers.Go(func() { a.work(r) })
+	}
+	if hook := a.config.Hooks.Busy; hook != nil && a.busy != a.shownBusy {
+		a.shownBusy = a.busy
+		hook(a.busy)
+	}
+}
+
+// nextRun takes the first task in the queue, if it can start. None may pass it, or a large task would wait for ever.
+func (a *Agent) nextRun() *run {
+	if a.busy == a.config.Cores || len(a.queue) == 0 || a.ctx.Err() != nil {
+		return nil
+	}
+	t := a.queue[0]
+	workspace := t.workspace()
+	if a.taskBytes = t.size + workspace; workspace > a.freeMemory() {
+		if a.busy > 0 {
+			return nil
+		}
+		a.makeRoom(t)
+	}
+	r := &run{agent: a, task: t, record: t.record, workspace: workspace}
+	r.ctx, t.stop = context.WithCancel(a.ctx)
+	t.record, a.busy, a.workspaceBytes = nil, a.busy+1, a.workspaceBytes+workspace
+	a.move(t, running)
+	return r
+}
+
+// work is one core. It goes on to the next task itself, and ends when none can start.
+func (a *Agent) work(r *run) {
+	space := newScratch()
+	defer space.release()
+	for r != nil {
+		err := r.attempt(space)
+		a.change(func() {
+			a.conclude(r, err, a.now())
+			r = a.nextRun()
+		})
+		if cap(space.bytes) > largestPooled {
+			*space = scratch{}
 		}
 	}
 }
 
-// A shift is one go at a hand.
-type shift struct {
-	agent   *Agent
-	hand    *hand
-	program function.Function
-	// next is the first task that no core has taken.
-	next        atomic.Int32
-	bytes, busy atomic.Int64
-}
-
-func (a *Agent) work(ctx context.Context, h *hand) {
-	s := &shift{agent: a, hand: h}
-	forged := s.run(ctx)
-	h.stop()
-	a.change(func() {
-		a.working, h.stage = nil, finished
-		a.stats.Bytes += uint64(s.bytes.Load())
-		a.stats.Busy += time.Duration(s.busy.Load())
-		h.worked += time.Duration(s.busy.Load())
-		for i := range h.tasks {
-			t := &h.tasks[i]
-			t.record.release()
-			if t.record, forged = nil, forged || t.damaged; !t.settled {
-				h.stage = stalled
-			}
-		}
-		if h.stage == stalled {
-			h.retryAt = a.now() + jitter(backOff(shortestRefetch, longestRefetch, h.stalls))
-			h.stalls++
-		}
-		// One failure is most likely the blob store's, but a placer that keeps failing may be the only one that does.
-		if a.link != nil && (forged || h.stage == stalled && h.stalls%4 == 0) {
-			a.link.fail(errBadInput)
-		}
-	})
-}
-
-// run works the hand on as many cores as fit in memory. It reports whether the placer sent a false module.
-func (s *shift) run(ctx context.Context) (forged bool) {
-	a, h := s.agent, s.hand
-	cores := s.cores()
-	if cores == 0 {
-		for i := range h.tasks {
-			h.tasks[i].disown()
-		}
-		return false
+// conclude takes back what a run had, and moves its task on.
+func (a *Agent) conclude(r *run, err error, now moment) {
+	t := r.task
+	t.record, t.opened = r.record, max(t.opened, r.opened)
+	a.busy, a.workspaceBytes, a.workedAt = a.busy-1, a.workspaceBytes-r.workspace, now
+	a.stats.Busy += r.took
+	damaged := errors.Is(err, keys.ErrDamaged)
+	if a.link != nil && (damaged || errors.Is(err, function.ErrWrongModule)) {
+		a.link.fail(errBadInput)
 	}
-	program, err := a.config.Loader.Load(ctx, h.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, h) })
+	if damaged || t.stage != running {
+		a.freeRecord(t)
+	}
 	switch {
-	case ctx.Err() != nil || errors.Is(err, errNoModule) || errors.Is(err, function.ErrWrongModule):
-		return errors.Is(err, function.ErrWrongModule)
+	case t.stage != running || a.ctx.Err() != nil:
+	case errors.Is(err, errNeedsRoom):
+		if a.checkFit(t, now) {
+			a.move(t, ready)
+		}
 	case err != nil:
-		s.program = unloadable{err}
+		a.miss(t, now)
+	case r.fault != nil:
+		a.giveBack(t, exchange.Disowned, now)
+		a.noteFault(r.fault, now)
+	case r.withheld:
+		a.move(t, withheld)
 	default:
-		s.program = program
+		if a.stats.Bytes += uint64(r.opened); !t.Task.IsCombine() && !r.report.Failure.Untried() {
+			learn(&a.pace.task, r.took)
+		}
+		if t.missingSince != 0 {
+			t.lane.refetches = 0
+		}
+		a.settle(t, r.report, now)
 	}
-	if cores == 1 {
-		s.takeTasks(ctx)
-		return false
-	}
-	var all sync.WaitGroup
-	for range cores {
-		all.Go(func() { s.takeTasks(ctx) })
-	}
-	all.Wait()
-	return false
 }
 
-// cores is how many of the hand's tasks can run at once.
-func (s *shift) cores() int {
-	h, config, largest := s.hand, &s.agent.config, 1
-	for i := range h.tasks {
-		if record := h.tasks[i].record; record != nil {
-			largest = max(largest, len(record.bytes))
-		}
+// attempt fills in the run's outcome. It fails if the task's input is not at hand after all.
+func (r *run) attempt(space *scratch) error {
+	a, t := r.agent, r.task
+	if err := r.load(); err != nil {
+		return err
 	}
-	return int(min((config.Memory-h.held)/h.workspace(int64(largest)), int64(min(config.Cores, len(h.tasks)))))
-}
-
-func (s *shift) takeTasks(ctx context.Context) {
-	space, began := newScratch(), time.Now()
-	for ctx.Err() == nil {
-		i := int(s.next.Add(1)) - 1
-		if i >= len(s.hand.tasks) {
-			break
-		}
-		if t := &s.hand.tasks[i]; !t.settled {
-			s.attempt(ctx, t, space)
-		}
-	}
-	space.release()
-	s.busy.Add(int64(time.Since(began)))
-}
-
-// attempt settles a task, unless its input is missing or damaged, or ctx ends first.
-func (s *shift) attempt(ctx context.Context, t *task, space *scratch) {
-	report, key := exchange.Report{Task: t.Task}, keys.ResultKey(t.Key)
+	began, key := time.Now(), keys.ResultKey(t.Key)
 	if !t.Task.IsCombine() {
-		if t.record == nil || t.awaited {
-			return
-		}
-		plaintext, witness, err := keys.GroupKey(t.Key).Open(space.bytes[:0], t.record.bytes)
-		if t.damaged = err != nil; t.damaged {
-			return
+		plaintext, witness, err := keys.GroupKey(t.Key).Open(space.bytes[:0], r.record.bytes)
+		if err != nil {
+			return err
 		}
 		defer clear(plaintext)
-		space.bytes, report.Witness, key = plaintext, witness, keys.GroupKey(t.Key).Result()
-		s.bytes.Add(int64(len(plaintext)))
+		space.bytes, r.report.Witness, key = plaintext, witness, keys.GroupKey(t.Key).Result(t.job, t.input)
+		if r.opened = int64(len(plaintext)); !r.widen() {
+			return errNeedsRoom
+		}
 	}
 	var result []byte
 	reported := true
-	if hook := s.agent.config.Hooks.Attempt; hook != nil {
-		result, report.Failure, reported = hook(ctx, s.hand.job, t.Task, func() ([]byte, exchange.Failure) { return s.compute(ctx, t, space) })
+	if hook := a.config.Hooks.Attempt; hook != nil {
+		result, r.report.Failure, reported = hook(r.ctx, t.job, t.Task, func() ([]byte, exchange.Failure) { return r.compute(space) })
 	} else {
-		result, report.Failure = s.compute(ctx, t, space)
+		result, r.report.Failure = r.compute(space)
 	}
-	if ctx.Err() != nil {
-		return
+	if r.withheld = !reported; reported && r.report.Failure == exchange.NoFailure {
+		r.report.Sealed, r.report.Faulty = key.Seal(t.job, t.Task, result), function.Faulty(t.function, result)
 	}
-	if reported && report.Failure == exchange.NoFailure {
-		report.Sealed = key.Seal(s.hand.job, t.Task, result)
+	r.took = time.Since(began)
+	r.report.WorkedMicros = uint32(min(r.took.Microseconds(), math.MaxUint32))
+	return nil
+}
+
+func (r *run) load() error {
+	a, t := r.agent, r.task
+	program, err := a.config.Loader.Load(r.ctx, t.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, t) })
+	switch {
+	case r.ctx.Err() != nil:
+		return r.ctx.Err()
+	case errors.Is(err, errNoModule) || errors.Is(err, function.ErrWrongModule):
+		return err
+	case err != nil:
+		r.program = unloadable{err}
+	default:
+		r.program = program
 	}
-	t.settled, t.withheld, t.report = true, !reported, report
+	return nil
+}
+
+// widen sets aside the memory by which the plaintext is longer than was thought, if it is free.
+func (r *run) widen() bool {
+	a, t := r.agent, r.task
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t.opened = r.opened
+	more := t.workspace() - r.workspace
+	if a.taskBytes = t.size + t.workspace(); more > a.freeMemory() {
+		return false
+	}
+	r.workspace, a.workspaceBytes = r.workspace+more, a.workspaceBytes+more
+	return true
 }
 
 // compute runs the function on a combine's inputs, or on the plaintext in space.
-func (s *shift) compute(ctx context.Context, t *task, space *scratch) (result []byte, _ exchange.Failure) {
+func (r *run) compute(space *scratch) (result []byte, _ exchange.Failure) {
 	var err error
-	if t.Task.IsCombine() {
-		result, err = s.combine(ctx, t.Inputs)
+	if r.task.Task.IsCombine() {
+		result, err = r.combine()
 	} else if space.docs, err = function.DecodeGroup(space.docs, space.bytes); err == nil {
-		result, err = s.program.Run(ctx, space.docs)
+		result, err = r.program.Run(r.ctx, space.docs)
 	}
-	return result, failureOf(err)
+	failure := function.FailureOf(err)
+	if failure == exchange.Disowned {
+		r.fault = err
+	}
+	return result, failure
 }
 
-func (s *shift) combine(ctx context.Context, inputs []exchange.Input) ([]byte, error) {
-	results := make([][]byte, len(inputs))
-	for i, input := range inputs {
+func (r *run) combine() ([]byte, error) {
+	results := make([][]byte, len(r.task.Inputs))
+	for i, input := range r.task.Inputs {
 		var err error
-		if results[i], err = keys.ResultKey(input.Key).Open(s.hand.job, ident.GroupTask(input.Group), input.Sealed); err != nil {
+		if results[i], err = keys.ResultKey(input.Key).Open(r.task.job, ident.GroupTask(input.Group), input.Sealed); err != nil {
 			return nil, function.ErrBadInput
 		}
 	}
-	return s.program.Combine(ctx, results)
+	return r.program.Combine(r.ctx, results)
 }
 
-func failureOf(err error) exchange.Failure {
-	switch {
-	case err == nil:
-		return exchange.NoFailure
-	case errors.Is(err, function.ErrTimeLimit):
-		return exchange.TimeLimit
-	case errors.Is(err, function.ErrMemoryLimit):
-		return exchange.MemoryLimit
-	case errors.Is(err, function.ErrOutputTooLarge):
-		return exchange.ResultTooLarge
-	case errors.Is(err, function.ErrBadOutput):
-		return exchange.BadOutput
-	case errors.Is(err, function.ErrBadInput):
-		return exchange.BadInput
-	}
-	return exchange.Crashed
-}
-
-// unloadable stands for a module that is the job's own and does not compile. Every task of the job fails with it.
+// unloadable stands for a function that could not be loaded. Every task of its job ends with that error.
 type unloadable struct{ err error }
 
 func (u unloadable) Run(context.Context, [][]byte) ([]byte, error)     { return nil, u.err }

@@ -1,0 +1,136 @@
+package placer
+
+import (
+	"sync"
+	"time"
+
+	"capline/internal/proto/wire"
+)
+
+const (
+	// pieceSize bounds a transfer's share of its socket's backlog, and how long it keeps other frames waiting.
+	pieceSize = 256 << 10
+	// creditPatience is how long a machine may allow no more input while slow readers hold much of the placer's memory.
+	// An honest one allows more about twice a second.
+	creditPatience = 5 * time.Second
+)
+
+// A credit is how much more input a machine has allowed. See wire.Credit.
+type credit struct {
+	mu sync.Mutex
+	// raised is the machine's latest figure, and sent what has been taken of it.
+	raised, sent int64
+	// more, if set, is closed when the figure rises.
+	more chan struct{}
+}
+
+func (c *credit) left() int { return int(min(max(c.raised, wire.FirstCredit)-c.sent, wire.MaxInput)) }
+
+func (c *credit) raise(to int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if to <= c.raised {
+		return
+	}
+	if c.raised = to; c.more != nil {
+		close(c.more)
+		c.more = nil
+	}
+}
+
+// takeAll takes n bytes if there are so many.
+func (c *credit) takeAll(n int) (taken bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if taken = n <= c.left(); taken {
+		c.sent += int64(n)
+	}
+	return taken
+}
+
+// takeSome takes up to n bytes. If there are none, it returns what to wait on.
+func (c *credit) takeSome(n int) (taken int, more <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if taken = min(n, c.left()); taken > 0 || n == 0 {
+		c.sent += int64(taken)
+		return taken, nil
+	}
+	if c.more == nil {
+		c.more = make(chan struct{})
+	}
+	return 0, c.more
+}
+
+// A pieceWriter sends items at the machine's pace: large ones in pieces, and small ones together in one write.
+type pieceWriter struct {
+	session *session
+	frames  *buffer
+}
+
+func (s *session) newPieceWriter() pieceWriter { return pieceWriter{s, newBuffer()} }
+
+// add sends an item from its first piece's offset on, and reports whether the connection still works.
+// Empty data tells the machine that the item is missing.
+func (w pieceWriter) add(piece wire.Piece, data []byte) bool {
+	counters := &w.session.placer.counters
+	if int(piece.Offset) >= len(data) {
+		if w.session.ctx.Err() != nil {
+			return false // the machine's leaving ended the read, and the store is not at fault
+		}
+		piece.Offset, data = 0, nil
+		counters.missing.Add(1)
+	}
+	for piece.Size = uint32(len(data)); ; {
+		rest := data[piece.Offset:]
+		n, more := w.session.credit.takeSome(min(len(rest), pieceSize))
+		if more != nil {
+			if !w.send() || !w.awaitCredit(more) {
+				return false
+			}
+			continue
+		}
+		piece.Data = rest[:n]
+		w.frames.bytes = piece.Append(w.frames.bytes)
+		counters.inputBytes.Add(uint64(n))
+		if len(w.frames.bytes) >= inlineRecords && !w.send() {
+			return false
+		}
+		if piece.Offset += uint32(n); n == len(rest) {
+			return true
+		}
+	}
+}
+
+func (w pieceWriter) awaitCredit(more <-chan struct{}) bool {
+	for s := w.session; ; {
+		select {
+		case <-more:
+			return true
+		case <-s.ctx.Done():
+			return false
+		case <-time.After(creditPatience):
+			if s.placer.outbound.tight() {
+				s.drop()
+				return false
+			}
+		}
+	}
+}
+
+// send writes what has been added, and waits until the kernel has taken it.
+func (w pieceWriter) send() bool {
+	if len(w.frames.bytes) == 0 {
+		return true
+	}
+	sent := w.session.send(w.frames.bytes)
+	w.frames.bytes = w.frames.bytes[:0]
+	w.session.socket.flush()
+	return sent
+}
+
+func (s *session) sendItem(first wire.Piece, data []byte) bool {
+	out := s.newPieceWriter()
+	defer out.frames.release()
+	return out.add(first, data) && out.send()
+}

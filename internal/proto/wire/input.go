@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// ModuleItem is the Item of a job's WASI module. No group has so high a number.
+const ModuleItem = 1<<32 - 1
+
+// A Piece is the next part of a record or module. Large ones travel in many, so that other frames can pass between.
+type Piece struct {
+	// Shard is that of a record's grant.
+	Shard ident.Shard
+	Job   ident.Job
+	// Item is a group's number, or ModuleItem.
+	Item uint32
+	// Size is the length of the whole item, or zero if the placer could not get it. Data lies at Offset in it.
+	Size, Offset uint32
+	Data         []byte
+}
+
+// Append implements Message.
+func (p *Piece) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindPiece)
+	dst = codec.AppendUint(append(codec.AppendUint(dst, p.Shard), p.Job[:]...), p.Item)
+	dst = codec.AppendUint(codec.AppendUint(dst, p.Size), p.Offset)
+	return finish(append(dst, p.Data...), start)
+}
+
+// Decode reads a frame's body.
+func (p *Piece) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	p.Shard = readShard(&r)
+	r.Fill(p.Job[:])
+	p.Item, p.Size = codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput)
+	if p.Offset, p.Data = readAtMost(&r, p.Size), r.Rest(); len(p.Data) > int(p.Size-p.Offset) {
+		r.Fail()
+	}
+	return r.Done()
+}
+
+// FirstCredit is the Credit with which every connection starts.
+const FirstCredit = 32 << 10
+
+// A Credit bounds the Data of all the Pieces that a placer sends on a connection.
+type Credit struct{ Bytes uint64 }
+
+// Append implements Message.
+func (c *Credit) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindCredit)
+	return finish(codec.AppendUint(dst, c.Bytes), start)
+}
+
+// Decode reads a frame's body.
+func (c *Credit) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	c.Bytes = readAtMost[uint64](&r, 1<<62)
+	return r.Done()
+}
+
+// A Fetch follows an Answer with Again, and asks for records among those that its verdict named. They come in Pieces.
+type Fetch struct {
+	Shard   ident.Shard
+	Records []Rest
+}
+
+// A Rest is a group's record from an offset on.
+type Rest struct {
+	Job           ident.Job
+	Group, Offset uint32
+}
+
+// Append implements Message.
+func (f *Fetch) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindFetch)
+	dst = codec.AppendLen(codec.AppendUint(dst, f.Shard), len(f.Records))
+	for _, rest := range f.Records {
+		dst = codec.AppendUint(codec.AppendUint(append(dst, rest.Job[:]...), rest.Group), rest.Offset)
+	}
+	return finish(dst, start)
+}
+
+// Decode reads a frame's body.
+func (f *Fetch) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	f.Shard = readShard(&r)
+	f.Records = make([]Rest, r.Len(exchange.MaxHeld))
+	for i := range f.Records {
+		rest := &f.Records[i]
+		r.Fill(rest.Job[:])
+		rest.Group, rest.Offset = codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput)
+	}
+	return r.Done()
+}
+
+// A WantModule asks for a job's WASI module from an offset on. It comes in Pieces.
+type WantModule struct {
+	Job    ident.Job
+	Module ident.Hash
+	Offset uint32
+}
+
+// Append implements Message.
+func (w *WantModule) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindWantModule)
+	return finish(codec.AppendUint(append(append(dst, w.Job[:]...), w.Module[:]...), w.Offset), start)
+}
+
+// Decode reads a frame's body.
+func (w *WantModule) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	r.Fill(w.Job[:])
+	r.Fill(w.Module[:])
+	w.Offset = readAtMost[uint32](&r, MaxInput)
+	return r.Done()
+}

@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+const (
+	// Input that did not come is asked for again, after a gap that doubles between these.
+	shortestRefetch, longestRefetch = 100 * time.Millisecond, 5 * time.Second
+	// longestMissing is how long a task is kept while its input fails. Its key is charged already,
+	// and the fault is most often the blob store's, which any other machine would meet too.
+	longestMissing = 2 * time.Minute
+)
+
+func (a *Agent) handlePiece(body []byte, now moment) error {
+	var piece wire.Piece
+	if err := piece.Decode(body); err != nil {
+		return err
+	}
+	a.link.inputAt = now
+	a.link.window.received += int64(len(piece.Data))
+	if piece.Item == wire.ModuleItem {
+		return a.takeModule(&piece)
+	}
+	// A task may have been dropped, given back or deferred while its record was on the way.
+	if l := a.findLane(piece.Shard); l != nil {
+		if t := l.find(piece.Job, ident.GroupTask(piece.Item)); t != nil && t.stage == awaited {
+			a.takeRecord(t, &piece, now)
+		}
+	}
+	return nil
+}
+
+func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
+	if piece.Size == 0 {
+		a.miss(t, now)
+		return
+	}
+	if t.record != nil && t.size != int64(piece.Size) { // This placer or the last is lying.
+		a.freeRecord(t)
+		a.miss(t, now)
+		return
+	}
+	if t.record == nil {
+		learn(&a.recordSize, int64(piece.Size))
+		if t.size = int64(piece.Size); !a.checkFit(t, now) {
+			return
+		}
+		if !a.reserveRecord(t) {
+			a.move(t, deferred)
+			return
+		}
+	}
+	if t.record.bytes = appendPiece(t.record.bytes, piece); t.hasInput() {
+		a.inputMoves = 0
+		a.move(t, ready)
+	}
+}
+
+// appendPiece adds the part of a piece that continues an item. The rest is from a transfer that the agent has outrun or restarted.
+func appendPiece(item []byte, piece *wire.Piece) []byte {
+	if known := len(item) - int(piece.Offset); known >= 0 && known < len(piece.Data) {
+		return append(item, piece.Data[known:]...)
+	}
+	return item
+}
+
+// miss notes that a task's input has failed.
+func (a *Agent) miss(t *task, now moment) {
+	if t.missingSince == 0 {
+		t.missingSince = now
+	} else if now-t.missingSince > longestMissing>>a.config.haste {
+		a.giveBack(t, exchange.Disowned, now)
+		return
+	}
+	if l := t.lane; l.tally[missing] == 0 {
+		l.refetchAt = now + jitter(backOff(shortestRefetch, longestRefetch, l.refetches))
+		// One failure is most likely the blob store's, but a placer that keeps failing may be the only one that does.
+		if l.refetches++; l.refetches%4 == 0 && a.link != nil {
+			a.link.fail(errBadInput)
+		}
+	}
+	a.move(t, missing)
+}
+
+// refetchDue reports whether a lane should get the shard's list, which is what lets a placer send records a second time.
+func (a *Agent) refetchDue(l *lane, now moment) bool {
+	return l.tally[missing] > 0 && now >= l.refetchAt ||
+		l.tally[deferred] > 0 && slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage == deferred && a.hasRoomFor(t) })
+}
+
+// refetch follows a shard's list. It asks for each record that is lacking, from where it broke off.
+func (a *Agent) refetch(l *lane, now moment) {
+	fetch := wire.Fetch{Shard: l.shard}
+	for _, t := range l.tasks {
+		switch {
+		case t.stage != missing && t.stage != deferred:
+		case t.missingSince != 0 && now < l.refetchAt:
+		case t.hasInput():
+			a.move(t, ready)
+		case t.record == nil && t.size > 0 && !a.reserveRecord(t):
+			a.move(t, deferred)
+		default:
+			rest := wire.Rest{Job: t.job, Group: t.Task.Index()}
+			if t.record != nil {
+				rest.Offset = uint32(len(t.record.bytes))
+			}
+			fetch.Records = append(fetch.Records, rest)
+			a.move(t, awaited)
+		}
+	}
+	if len(fetch.Records) > 0 {
+		a.link.out = fetch.Append(a.link.out)
+	}
+}
+
+// awaitsInput reports whether the placer owes any record or module.
+func (a *Agent) awaitsInput() bool { return a.tally[awaited] > 0 || len(a.modules) > 0 }

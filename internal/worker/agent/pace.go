@@ -1,0 +1,59 @@
+package agent
+
+import "time"
+
+// journal/holding-ahead.md has the measurements behind these.
+const (
+	// reportWithin is the longest that a result waits for others to share its request.
+	reportWithin = 4 * time.Second
+	// A request is worth leastBatch tasks, or one for every second core, or batchTime of work if that is more.
+	// But no task is taken that would wait for a core for longer than longestQueue.
+	leastBatch              = 4
+	batchTime, longestQueue = 500 * time.Millisecond, 2 * reportWithin
+	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.
+	worthHiding = 50
+)
+
+// A pace is what a machine has learned of its own speed. Each figure is a running mean, or zero while unknown.
+type pace struct {
+	// task is the time that one core takes over a task, and download the time that the link takes over its record.
+	task, download time.Duration
+	// roundTrip is the time from a request to its answer.
+	roundTrip time.Duration
+}
+
+func learn[T ~int64](mean *T, sample T) {
+	if *mean == 0 {
+		*mean = max(sample, 1)
+	} else {
+		*mean += (sample - *mean) / 4
+	}
+}
+
+// noteRoundTrip discounts a sample that is far above the rest, since a change of leader says nothing of the next request.
+func (p *pace) noteRoundTrip(took time.Duration) {
+	if p.roundTrip != 0 {
+		took = min(took, 2*p.roundTrip+batchTime/4)
+	}
+	learn(&p.roundTrip, took)
+}
+
+// ahead returns how many tasks to queue behind those that run, and the length at which the queue is topped up.
+func (p *pace) ahead(cores int) (most, low int) {
+	if p.task == 0 {
+		return 0, -1
+	}
+	// A task starts about every gap, and one that is asked for now could start after delay.
+	gap, delay := max(p.task/time.Duration(cores), p.download, time.Microsecond), p.roundTrip+p.download
+	batch := min(int(longestQueue/gap), max(leastBatch, cores/2, int(batchTime/gap)))
+	if batch < 2 && p.task > worthHiding*delay {
+		return 0, -1
+	}
+	low = int(2 * delay / gap)
+	return low + max(batch, 1), low
+}
+
+// downloadable is how many records may be on their way, so that a slow link holds no tasks that it cannot start for long.
+func (p *pace) downloadable() int {
+	return 1 + int((reportWithin+2*p.roundTrip)/max(p.download, time.Millisecond))
+}

@@ -1,0 +1,59 @@
+package agent
+
+import (
+	"time"
+
+	"capline/internal/proto/wire"
+)
+
+// A placer sends only as much input as the machine has allowed, which is about what its link carries in windowTime.
+// So however slow the link, and however much a relay would buffer, an answer never waits long behind records.
+// The same allowance keeps to Config.DownloadRate.
+const (
+	windowTime              = time.Second
+	leastWindow, mostWindow = 8 << 10, 16 << 20
+	// windowGrowth bounds each step, since a short sample can look far quicker than the link is.
+	windowGrowth = 8
+	// LeastDownloadRate is the lowest limit that a volunteer may set, in bytes a second.
+	LeastDownloadRate = leastWindow
+)
+
+// A window is one connection's allowance of input, in bytes from its start.
+type window struct {
+	received, allowed int64
+	// sampled is what had been received at the last renewal, and waited the time since in which input was expected.
+	sampled int64
+	waited  time.Duration
+	// expectingSince is zero unless input is expected.
+	expectingSince moment
+}
+
+// pull asks for modules, and renews the allowance when half of it is used. It returns when it is next due.
+func (a *Agent) pull(now moment) (due moment) {
+	a.wantModules(now)
+	w := &a.link.window
+	if w.expectingSince != 0 {
+		w.waited += now - w.expectingSince
+	}
+	if w.expectingSince = 0; a.awaitsInput() || a.asking(now) {
+		w.expectingSince = now
+	}
+	used, size := w.received-w.sampled, w.allowed-w.sampled
+	// A renewal that can share a write costs the placer almost nothing, so it may leave early.
+	if used < size/2 && (used < size/4 || len(a.link.out) == 0) {
+		return never
+	}
+	if now < a.downloadAt {
+		return a.downloadAt
+	}
+	rate := float64(used) / max(w.waited, time.Microsecond).Seconds()
+	a.pace.download = time.Duration(float64(a.recordSize) / rate * float64(time.Second))
+	next := max(leastWindow, int64(min(rate*(windowTime+2*a.pace.roundTrip).Seconds(), float64(min(windowGrowth*size, mostWindow)))))
+	if limit := a.config.DownloadRate; limit > 0 {
+		next = min(next, limit)
+		a.downloadAt = now + time.Duration(max(0, w.received+next-w.allowed))*time.Second/time.Duration(limit)
+	}
+	w.allowed, w.sampled, w.waited = max(w.allowed, w.received+next), w.received, 0
+	a.link.out = (&wire.Credit{Bytes: uint64(w.allowed)}).Append(a.link.out)
+	return never
+}
