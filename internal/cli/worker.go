@@ -44,8 +44,8 @@ Ctrl-C finishes the work in hand and stops.`,
   capline worker status`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if cmd.Flags().Changed("cores") && (options.Cores < 1 || options.Cores > exchange.MaxHand) {
-				return usageErrorf("--cores must be 1 to %d", exchange.MaxHand)
+			if cmd.Flags().Changed("cores") && (options.Cores < 1 || options.Cores > agent.MaxCores) {
+				return usageErrorf("--cores must be 1 to %d", agent.MaxCores)
 			}
 			if options.Memory, err = parseMemory(memory); err != nil {
 				return err

@@ -21,9 +21,9 @@ func hello(machine ident.Machine) []byte {
 }
 
 func ask(machine ident.Machine, seq uint64) []byte {
-	plaintext := (&exchange.Request{Seq: seq, Want: exchange.MaxHand, Cores: 1}).Append(nil)
+	plaintext := (&exchange.Request{Seq: seq, Want: exchange.MaxGrants, Cores: 1}).Append(nil)
 	sealed := edgetest.Secret(machine).Channel().SealRequest(nil, edgetest.Shard, plaintext)
-	return (&wire.Request{Shard: edgetest.Shard, Asks: true, Sealed: sealed}).Append(nil)
+	return (&wire.Request{Shard: edgetest.Shard, Asks: true, Idle: true, Sealed: sealed}).Append(nil)
 }
 
 func write(t *testing.T, conn net.Conn, frames ...[]byte) {
@@ -59,6 +59,7 @@ func TestABreachOfTheProtocolClosesOnlyThatConnection(t *testing.T) {
 		"too long to forward": (&wire.Request{Shard: 1, Sealed: make([]byte, wire.MaxRequestFrame-8)}).Append(hello(99)),
 		"two open requests":   slices.Concat(hello(99), ask(99, 1), ask(99, 2)),
 		"unknown shards":      append(hello(99), unknownShards...),
+		"a record not held":   (&wire.Fetch{Shard: 1, Records: []wire.Rest{{Group: 1}}}).Append(hello(99)),
 		"a stranger's module": (&wire.WantModule{}).Append(hello(99)),
 	} {
 		conn := c.Dial(p.Address)
@@ -100,7 +101,7 @@ func TestAMachineThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	c.Ledger.Open(large)
 	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") == 2 })
 	conn := c.Dial(p.Address)
-	write(t, conn, hello(99), ask(99, 1))
+	write(t, conn, hello(99), (&wire.Credit{Bytes: 1 << 40}).Append(nil), ask(99, 1))
 	c.Await("its records wait at the placer", func() bool { return p.Metric("outbound_bytes") > 0 })
 
 	startFleet(c, 5)
@@ -111,7 +112,7 @@ func TestAMachineThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	c.Await("its memory is given back", func() bool { return p.Metric("outbound_bytes") == 0 })
 }
 
-func TestAClaimThatTheLedgerHasNotVouchedForGetsNoTicket(t *testing.T) {
+func TestAClaimThatTheLedgerHasNotProvedGetsNoTicket(t *testing.T) {
 	c := edgetest.Start(t)
 	p := c.AddPlacer()
 	honest := c.AddMachine(1, agent.Config{Fresh: true})

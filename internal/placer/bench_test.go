@@ -29,7 +29,7 @@ func BenchmarkWakingAFleet(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		job := c.Upload(machines, 100, nil)
-		job.Hand = 1
+		job.Held = 1
 		c.Await("all are parked", func() bool { return p.Metric("machines_parked") == machines })
 		runtime.GC()
 		granted.Add(machines)

@@ -14,7 +14,7 @@ const (
 	// lateInput is less than any machine waits before it looks for another placer.
 	// So if the store is slow for all, every placer knows by then, and no machine moves.
 	lateInput = time.Second
-	// A placer is starved while more than one hand in lateShare is late, and for starvedFor afterwards.
+	// A placer is starved while more than one delivery in lateShare is late, and for starvedFor afterwards.
 	lateShare  = 10
 	starvedFor = 10 * time.Second
 	judgeEvery = 250 * time.Millisecond
@@ -58,7 +58,7 @@ type watchedSupply struct {
 
 	// The placer's clock owns these.
 	judgedAt, starvedUntil lottery.Moment
-	hands                  uint64
+	dealt                  uint64
 }
 
 // Append first borrows from other placers.
@@ -102,13 +102,13 @@ func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) 
 	return data, err
 }
 
-// starved is given the count of all hands so far.
-func (w *watchedSupply) starved(hands uint64, now lottery.Moment) bool {
+// starved is given the count of all asks that have got work.
+func (w *watchedSupply) starved(dealt uint64, now lottery.Moment) bool {
 	if now-w.judgedAt >= judgeEvery {
-		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(hands-w.hands) || w.WasSlow() {
+		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(dealt-w.dealt) || w.WasSlow() {
 			w.starvedUntil = now + starvedFor
 		}
-		w.judgedAt, w.hands = now, hands
+		w.judgedAt, w.dealt = now, dealt
 	}
 	return now < w.starvedUntil
 }

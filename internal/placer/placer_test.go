@@ -72,10 +72,10 @@ func TestOpenRequestsGoToTheNewLeaderAndDrawOnce(t *testing.T) {
 	job := c.Upload(400, 100, nil)
 	c.Ledger.Open(job)
 	startFleet(c, 20)
-	c.Await("every machine has drawn a hand that it never heard of", func() bool { return job.Dealt() == 20*job.Hand })
+	c.Await("every machine has drawn a task that it never heard of", func() bool { return job.Dealt() == 20 })
 	c.Ledger.SetFate(nil)
 	c.Ledger.Elect()
-	job.AwaitResults(builtIn) // a second draw would have lost the first hand for good
+	job.AwaitResults(builtIn) // a second draw would have lost the first task for good
 	if resent := p.Metric("requests_resent_total"); resent < 20 {
 		t.Errorf("the placer sent %v requests again, and left the rest of the 20 to the machines", resent)
 	}

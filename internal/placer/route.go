@@ -14,8 +14,6 @@ const (
 	// A request that its leader turned away is sent again after a gap that doubles between these.
 	// A new leader gets it at once.
 	shortestRetry, longestRetry = 10 * time.Millisecond, 320 * time.Millisecond
-	// strandedAfter is how long a machine waits on one shard before it is offered to the others.
-	strandedAfter = 2 * time.Second
 )
 
 // A route is the way to one shard's leader, or for shard 0 the directory's.
@@ -26,8 +24,7 @@ type route struct {
 	// waiting holds the open requests, in no order. Each knows its own index.
 	waiting []*request
 	// retries counts those of them that are due to be sent again.
-	retries    int
-	reviewedAt lottery.Moment
+	retries int
 }
 
 // A request is a Forward that has no final Verdict yet. It is kept, framed, to be sent again.
@@ -36,8 +33,9 @@ type request struct {
 	session *session
 	shard   ident.Shard
 	index   int
-	// asks is set while the machine waits on this request for work.
+	// If the machine asks for work, outcome holds what is known of that before the answer.
 	asks    bool
+	outcome lottery.Outcome
 	frame   []byte
 	opened  lottery.Moment
 	retryAt lottery.Moment // or zero
@@ -55,13 +53,13 @@ func (b *switchboard) route(shard ident.Shard) *route {
 	return b.routes[shard]
 }
 
-func (b *switchboard) open(s *session, forward *wire.Forward, asks bool, now lottery.Moment) error {
+func (b *switchboard) open(s *session, forward *wire.Forward, asks bool, outcome lottery.Outcome, now lottery.Moment) error {
 	b.lastID++
 	forward.ID = b.lastID
 	route, r := b.route(forward.Shard), requests.Get().(*request)
 	*r = request{
 		id: forward.ID, session: s, shard: forward.Shard, index: len(route.waiting),
-		asks: asks, frame: forward.Append(r.frame[:0]), opened: now,
+		asks: asks, outcome: outcome, frame: forward.Append(r.frame[:0]), opened: now,
 	}
 	if cost := r.cost(); cost > 0 && !b.placer.pending.take(cost) {
 		return errOverloaded
@@ -113,20 +111,15 @@ func (b *switchboard) retryLater(r *request, from *link, now lottery.Moment) {
 	}
 }
 
-// review sends the retries that are due, and frees for other shards the machines that have waited too long.
+// review sends the retries that are due.
 func (b *switchboard) review(route *route, now lottery.Moment) {
-	if route.retries == 0 && now-route.reviewedAt < strandedAfter/4 {
+	if route.retries == 0 {
 		return
 	}
-	route.reviewedAt = now
 	for _, r := range route.waiting {
 		if r.retryAt != 0 && r.retryAt <= now {
 			b.placer.counters.resent.Add(1)
 			route.send(r)
-		}
-		if r.asks && now-r.opened > strandedAfter {
-			r.asks = false
-			b.lottery.Park(&r.session.ticket, now)
 		}
 	}
 }

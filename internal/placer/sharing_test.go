@@ -69,7 +69,7 @@ func TestPlacersTogetherLoadAJobOnce(t *testing.T) {
 	all := startCircle(c, far, far, far, far, far, far, far, far)
 	startFleet(c, 64)
 	job := c.Upload(80, 100<<10, nil)
-	job.Hand = 1
+	job.Held = 1
 	c.Ledger.Open(job)
 	job.AwaitResults(builtIn)
 	if loads, borrowed := total(all, "pack_loads_total"), total(all, "borrowed_records_total"); loads != 2 || borrowed == 0 {

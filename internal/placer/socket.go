@@ -15,7 +15,7 @@ const (
 	// stallLimit is how long a machine may take none of its backlog, and stallLimitWhenTight
 	// the same while slow readers together hold much of the placer's memory.
 	stallLimit, stallLimitWhenTight = 30 * time.Second, time.Second
-	// leastProgress is the bytes a second below which a reader counts as stalled.
+	// leastProgress is the bytes a second below which a reader counts as stalled while memory is tight.
 	leastProgress = 8 << 10
 	// mostBacklog is a backlog that an honest machine cannot cause: it asks again only after it has read.
 	mostBacklog = 48 << 20
@@ -129,7 +129,7 @@ func (s *socket) drain() {
 	for batch := s.nextBatch(nil, 0); len(batch) > 0; {
 		_ = s.SetWriteDeadline(time.Now().Add(time.Second)) // the write reports a closed connection
 		n, err := batch.WriteTo(s.Conn)
-		if stalled += time.Second; err == nil || n >= leastProgress {
+		if stalled += time.Second; err == nil || n >= leastProgress || n > 0 && !s.backlogs.tight() {
 			stalled = 0
 		}
 		tooSlow := stalled >= stallLimit || stalled >= stallLimitWhenTight && s.backlogs.tight()

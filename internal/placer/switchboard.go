@@ -39,16 +39,17 @@ type switchboard struct {
 
 // A signal is a small frame for one machine: a wake, or with shard 0 the present notice.
 type signal struct {
-	to    *session
-	shard ident.Shard
+	to     *session
+	shard  ident.Shard
+	called bool
 }
 
 func newSwitchboard(p *placer) *switchboard {
 	b := &switchboard{placer: p, sessions: map[*session]struct{}{}, requests: map[uint64]*request{}}
 	var seed [32]byte
 	rand.Read(seed[:])
-	b.lottery = lottery.New(mathrand.New(mathrand.NewChaCha8(seed)), func(s *session, shard ident.Shard) {
-		b.signals = append(b.signals, signal{s, shard})
+	b.lottery = lottery.New(mathrand.New(mathrand.NewChaCha8(seed)), func(s *session, shard ident.Shard, called bool) {
+		b.signals = append(b.signals, signal{s, shard, called})
 	})
 	return b
 }
@@ -76,7 +77,7 @@ func (b *switchboard) send(signals []signal) {
 			continue
 		}
 		b.placer.counters.wakes.Add(1)
-		frame.bytes = (&wire.Wake{Shard: signal.shard}).Append(frame.bytes[:0])
+		frame.bytes = (&wire.Wake{Shard: signal.shard, Called: signal.called}).Append(frame.bytes[:0])
 		signal.to.send(frame.bytes)
 	}
 }
@@ -115,6 +116,21 @@ func (b *switchboard) leave(s *session) {
 	}
 	b.lottery.Leave(&s.ticket)
 	delete(b.sessions, s)
+	// Anyone can claim a machine's number, so only a proven connection's end is reported.
+	if !s.proven.Load() || s.elsewhere || b.stopped {
+		return
+	}
+	for _, shard := range s.asked {
+		if leader := b.routes[shard].leader; leader != nil {
+			leader.sender.Send((&wire.Gone{Shard: shard, Machine: s.hello.Machine}).Append(nil))
+		}
+	}
+}
+
+func (b *switchboard) noteElsewhere(s *session) {
+	b.mu.Lock()
+	defer b.unlock()
+	s.elsewhere = true
 }
 
 func (b *switchboard) park(s *session, now lottery.Moment) {
@@ -131,21 +147,27 @@ func (b *switchboard) submit(s *session, asked *wire.Request, forward *wire.Forw
 		b.unlock()
 		return errors.New("the machine has more than one request open at a shard")
 	}
-	mayDraw, promising := false, false
-	if asked.Asks {
-		mayDraw, promising = b.lottery.Ask(&s.ticket, asked.Shard, now)
+	outcome, promising := lottery.Outcome{Busy: !asked.Idle}, false
+	if asked.Asks && asked.Called && b.lottery.AnswerCall(&s.ticket, asked.Shard, now) {
+		outcome.Called, outcome.Drew, promising = true, true, true
+	} else if asked.Asks {
+		outcome.Drew, promising = b.lottery.Ask(&s.ticket, asked.Shard, now)
 	}
 	if asked.Asks && asked.Bounceable && !promising {
 		answer := wire.Answer{Shard: asked.Shard, Status: wire.Bounced}
-		answer.Next = b.lottery.Settle(&s.ticket, asked.Shard, lottery.Outcome{}, now)
+		answer.Next = b.lottery.Settle(&s.ticket, asked.Shard, lottery.Outcome{Busy: outcome.Busy}, now)
 		b.unlock()
 		b.placer.counters.bounced.Add(1)
 		s.answer(&answer)
 		return nil
 	}
 	defer b.unlock()
-	forward.NoDraw = !mayDraw
-	return b.open(s, forward, asked.Asks, now)
+	if asked.Shard != 0 && !slices.Contains(s.asked, asked.Shard) {
+		b.route(asked.Shard)
+		s.asked = append(s.asked, asked.Shard)
+	}
+	forward.NoDraw = !outcome.Drew
+	return b.open(s, forward, asked.Asks, outcome, now)
 }
 
 // settle closes the requests that a ledger has answered, and fills in where each answer goes.
@@ -175,15 +197,16 @@ func (b *switchboard) conclude(r *request, verdict *wire.Verdict, now lottery.Mo
 		s.pacer.charge(refusalCost)
 		return 0
 	}
-	if !s.vouched.Load() {
-		s.vouched.Store(true)
+	if !s.proven.Load() {
+		s.proven.Store(true)
 		b.lottery.Join(&s.ticket, s.hello.Machine, s.hello.Enrollment, now)
 	}
-	if !r.asks && verdict.Grants == 0 {
+	if !r.asks {
 		return 0
 	}
 	b.placer.counters.countAsk(verdict)
-	outcome := lottery.Outcome{Grants: int(verdict.Grants), Dry: verdict.Dry, Rest: verdict.Rest}
+	outcome := r.outcome
+	outcome.Again, outcome.Grants, outcome.Dry, outcome.Rest = verdict.Again, int(verdict.Grants), verdict.Dry, verdict.Rest
 	return b.lottery.Settle(&s.ticket, r.shard, outcome, now)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 
 	"capline/internal/base/must"
 	"capline/internal/proto/exchange"
@@ -19,14 +20,15 @@ import (
 type Job struct {
 	ID       ident.Job
 	Function spec.Spec
-	// Hand is the most tasks that are dealt at once. Set it before Ledger.Open.
-	Hand int
+	// Held is the most tasks that a machine may hold, and Prompt what replies say. Set them before Ledger.Open.
+	Held   int
+	Prompt bool
 
 	cluster  *Cluster
 	keys     *keys.Job
 	manifest ident.Hash
 	groups   uint32
-	docBytes int
+	document func(group uint32) []byte
 
 	dealt   uint32
 	reports map[ident.Task]exchange.Report
@@ -34,23 +36,36 @@ type Job struct {
 
 // Upload stores a job of groups that each hold one document. With no module it runs the built-in function.
 func (c *Cluster) Upload(groups uint32, docBytes int, module []byte) *Job {
+	return c.UploadDocuments(groups, module, func(group uint32) []byte { return Noise(group, docBytes) })
+}
+
+// Noise returns a document that does not compress.
+func Noise(seed uint32, size int) []byte {
+	document := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed))).Read(document) // It never fails.
+	return document
+}
+
+// UploadDocuments is Upload for a test that chooses each group's document.
+func (c *Cluster) UploadDocuments(groups uint32, module []byte, document func(group uint32) []byte) *Job {
 	secret := keys.NewJobSecret()
-	j := &Job{ID: secret.ID(), Hand: 4, cluster: c, keys: secret.Keys(), groups: groups, docBytes: docBytes}
+	j := &Job{ID: secret.ID(), Held: 4, cluster: c, keys: secret.Keys(), groups: groups, document: document}
 	j.reports = map[ident.Task]exchange.Report{}
 	if module != nil {
 		j.Function = function.ModuleSpec(module)
 		c.put(pack.Modules.Key(j.ID, ident.Hash(j.Function.Module)), module)
 	}
-	manifest := pack.Manifest{Job: j.ID, Terms: job.Terms{Groups: groups, Cap: groups, Checks: 1, Weight: 1, Function: j.Function}}
-	perPack := uint32(max(1, 4<<20/(docBytes+100)))
+	j.Function.Format = spec.Current
+	terms := job.Terms{Groups: groups, Documents: uint64(groups), Cap: groups, Checks: 1, Weight: 1, Function: j.Function}
+	manifest := pack.Manifest{Job: j.ID, Terms: terms}
+	perPack := uint32(max(1, 4<<20/(len(document(0))+200)))
 	for first := uint32(0); first < groups; first += perPack {
 		count := min(perPack, groups-first)
 		data := pack.Build(nil, j.ID, first, count, func(dst []byte, group uint32) []byte {
-			return j.keys.SealGroup(dst, group, must.Get(function.AppendGroup(nil, j.Documents(group))))
+			return j.keys.SealGroup(dst, group, 1, must.Get(function.AppendGroup(nil, j.Documents(group))))
 		})
-		ref := pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: count}
-		c.put(pack.Packs.Key(j.ID, ref.Hash), data)
-		manifest.Packs = append(manifest.Packs, ref)
+		manifest.Packs = append(manifest.Packs, pack.Ref{Size: uint32(len(data)), Groups: count})
+		c.put(manifest.PackKey(len(manifest.Packs)-1, pack.Layout{Job: j.ID, First: first}), data)
 	}
 	encoded, hash, err := manifest.Encode()
 	j.manifest = must.Get(hash, err)
@@ -59,12 +74,9 @@ func (c *Cluster) Upload(groups uint32, docBytes int, module []byte) *Job {
 }
 
 // Documents returns a group's plaintext.
-func (j *Job) Documents(group uint32) [][]byte {
-	words := fmt.Appendf(nil, "document %d ", group)
-	return [][]byte{bytes.Repeat(words, j.docBytes/len(words)+1)[:j.docBytes]}
-}
+func (j *Job) Documents(group uint32) [][]byte { return [][]byte{j.document(group)} }
 
-// Dealt is how many groups have been drawn. A hand that is sent again does not count twice.
+// Dealt is how many groups have been drawn. A task that is sent again does not count twice.
 func (j *Job) Dealt() int {
 	defer j.cluster.Ledger.lock()()
 	return int(j.dealt)

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,9 @@ type Ledger struct {
 	mu       sync.Mutex
 	links    map[*wire.Sender]int // to the number of the node
 	term     uint64
-	job      *Job
+	jobs     []*Job
+	called   []ident.Enrollment
+	gone     []ident.Machine
 	machines map[ident.Machine]*account
 	fate     func(ident.Machine, *exchange.Request) Fate
 	bar      exchange.Bar
@@ -51,8 +54,12 @@ type Ledger struct {
 type account struct {
 	channel keys.Channel
 	spent   uint64
-	job     *Job
-	hand    []uint32
+	held    []holding
+}
+
+type holding struct {
+	job   *Job
+	group uint32
 }
 
 func startLedger(c *Cluster) *Ledger {
@@ -84,10 +91,10 @@ func (l *Ledger) lock() (unlock func()) {
 	return l.mu.Unlock
 }
 
-// Open starts dealing a job, in place of the last.
+// Open starts dealing a job, beside any others. They deal in turn.
 func (l *Ledger) Open(j *Job) {
 	defer l.lock()()
-	l.job = j
+	l.jobs = append(l.jobs, j)
 	l.announce()
 }
 
@@ -96,6 +103,28 @@ func (l *Ledger) Elect() {
 	defer l.lock()()
 	l.term++
 	l.announce()
+}
+
+// Call lists enrollments in the shard's offer, in place of the last list.
+func (l *Ledger) Call(enrollments ...ident.Enrollment) {
+	defer l.lock()()
+	l.called = enrollments
+	l.announce()
+}
+
+// Cancel ends a job, whose tasks no machine then holds.
+func (l *Ledger) Cancel(j *Job) {
+	defer l.lock()()
+	l.jobs = slices.DeleteFunc(l.jobs, func(other *Job) bool { return other == j })
+	for _, m := range l.machines {
+		m.held = slices.DeleteFunc(m.held, func(h holding) bool { return h.job == j })
+	}
+}
+
+// Gone lists the machines that placers have reported gone.
+func (l *Ledger) Gone() []ident.Machine {
+	defer l.lock()()
+	return slices.Clone(l.gone)
 }
 
 // SetFate decides, under the ledger's lock, what becomes of each request from now on. Nil answers all.
@@ -118,11 +147,15 @@ func (l *Ledger) Requests() int {
 
 func (l *Ledger) leads(node int) bool { return node == int(l.term%2) }
 
-func (l *Ledger) announce() {
-	offer := wire.Bulletin{Shard: Shard, Term: l.term, Leading: true}
-	if l.job != nil {
-		offer.Offer.Cards, offer.Offer.Weight = uint64(l.job.groups-l.job.dealt), 1
+func (l *Ledger) cards() (cards uint64) {
+	for _, j := range l.jobs {
+		cards += uint64(j.groups - j.dealt)
 	}
+	return cards
+}
+
+func (l *Ledger) announce() {
+	offer := wire.Bulletin{Shard: Shard, Term: l.term, Leading: true, Offer: wire.Offer{Cards: l.cards(), Weight: 1, Called: l.called}}
 	frames := offer.Append((&wire.Bulletin{Term: l.term, Leading: true}).Append(nil))
 	for link, node := range l.links {
 		if l.leads(node) {
@@ -163,6 +196,11 @@ func (l *Ledger) serve(conn *tls.Conn, node int) {
 			if kind == wire.KindForward && forward.Decode(body) == nil {
 				link.Send(l.judge(&forward, node))
 			}
+			if gone := new(wire.Gone); kind == wire.KindGone && gone.Decode(body) == nil {
+				l.mu.Lock()
+				l.gone = append(l.gone, gone.Machine)
+				l.mu.Unlock()
+			}
 		}
 	}
 }
@@ -194,40 +232,63 @@ func (l *Ledger) judge(f *wire.Forward, node int) []byte {
 			verdict.Status = wire.Retry
 			return verdict.Append(nil)
 		}
-		verdict.Again = request.Seq <= m.spent
-		if l.apply(m, &request, f.NoDraw); fate == LoseAnswer {
+		if f.NoDraw {
+			request.Want = 0
+		}
+		if reply = l.apply(m, &request, &verdict); fate == LoseAnswer {
 			return nil
 		}
-		reply = m.reply(&verdict)
 	}
 	verdict.Sealed = m.channel.SealReply(nil, keys.ReceiptOf(f.Sealed), reply)
 	return verdict.Append(nil)
 }
 
-func (l *Ledger) apply(m *account, request *exchange.Request, noDraw bool) {
-	if request.Seq <= m.spent {
-		return
-	}
+// apply fills in the verdict, and returns the reply.
+func (l *Ledger) apply(m *account, request *exchange.Request, verdict *wire.Verdict) []byte {
 	for _, report := range request.Reports {
-		report.Sealed = bytes.Clone(report.Sealed)
-		m.job.reports[report.Task] = report
-	}
-	j := l.job
-	m.spent, m.job, m.hand = request.Seq, j, nil
-	for !noDraw && j != nil && j.dealt < j.groups && len(m.hand) < min(j.Hand, int(request.Want)) {
-		m.hand = append(m.hand, j.dealt)
-		if j.dealt++; j.dealt == j.groups {
-			l.announce()
+		if i := slices.IndexFunc(m.held, func(h holding) bool { return h.job.ID == report.Job && h.group == report.Task.Index() }); i >= 0 {
+			report.Sealed = bytes.Clone(report.Sealed)
+			m.held[i].job.reports[report.Task] = report
+			m.held = slices.Delete(m.held, i, i+1)
 		}
+	}
+	if verdict.Again = request.Seq <= m.spent; verdict.Again {
+		return m.reply(m.held, verdict)
+	}
+	before := len(m.held)
+	m.spent = request.Seq
+	for range request.Want {
+		l.deal(m)
+	}
+	if l.cards() == 0 && len(m.held) > before {
+		l.announce()
+	} else if l.cards() == 0 && request.Want > 0 {
+		verdict.Dry = wire.Empty
+	}
+	return m.reply(m.held[before:], verdict)
+}
+
+// deal gives the machine a group of the first job that has one for it, which then goes last.
+func (l *Ledger) deal(m *account) {
+	if i := slices.IndexFunc(l.jobs, func(j *Job) bool { return j.dealt < j.groups && len(m.held) < j.Held }); i >= 0 {
+		j := l.jobs[i]
+		m.held, l.jobs = append(m.held, holding{j, j.dealt}), append(slices.Delete(l.jobs, i, i+1), j)
+		j.dealt++
 	}
 }
 
-func (m *account) reply(verdict *wire.Verdict) []byte {
+func (m *account) reply(granted []holding, verdict *wire.Verdict) []byte {
 	reply := exchange.Reply{Seq: m.spent}
-	for _, group := range m.hand {
-		reply.Job, reply.Function = m.job.ID, m.job.Function
-		reply.Grants = append(reply.Grants, exchange.Grant{Task: ident.GroupTask(group), Key: m.job.keys.Group(group)})
-		verdict.Grants, verdict.Groups, verdict.Job, verdict.Manifest = uint8(len(m.hand)), m.hand, m.job.ID, m.job.manifest
+	verdict.Grants = uint8(len(granted))
+	for _, h := range granted {
+		j := h.job
+		i := slices.IndexFunc(reply.Parts, func(part exchange.Part) bool { return part.Job == j.ID })
+		if reply.Prompt = reply.Prompt || j.Prompt; i < 0 {
+			i, reply.Parts = len(reply.Parts), append(reply.Parts, exchange.Part{Job: j.ID, Input: j.ID, Function: j.Function})
+			verdict.Parts = append(verdict.Parts, wire.VerdictPart{Job: j.ID, Input: j.ID, Manifest: j.manifest})
+		}
+		reply.Parts[i].Grants = append(reply.Parts[i].Grants, exchange.Grant{Task: ident.GroupTask(h.group), Key: j.keys.Group(h.group)})
+		verdict.Parts[i].Groups = append(verdict.Parts[i].Groups, h.group)
 	}
 	return reply.Append(nil)
 }

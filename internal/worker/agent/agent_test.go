@@ -66,7 +66,7 @@ func TestACycleIsOneRoundTrip(t *testing.T) {
 	m := c.AddMachine(1, agent.Config{Fresh: true})
 	job.AwaitResults(builtIn)
 	c.Await("the last report is acknowledged", func() bool { return m.Stats().Tasks == 400 })
-	if got, hands := c.Ledger.Requests(), 400/job.Hand; got != hands+1 {
+	if got, hands := c.Ledger.Requests(), 400/job.Held; got != hands+1 {
 		t.Errorf("%d hands took %d requests", hands, got)
 	}
 	if stats := m.Stats(); stats.Bytes < 400*100 || stats.Busy <= 0 || stats.Failures != 0 {

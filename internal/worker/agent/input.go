@@ -100,7 +100,7 @@ func (a *Agent) refetch(l *lane, now moment) {
 	for _, t := range l.tasks {
 		switch {
 		case t.stage != missing && t.stage != deferred:
-		case t.missingSince != 0 && now < l.refetchAt:
+		case t.stage == missing && t.missingSince != 0 && now < l.refetchAt:
 		case t.hasInput():
 			a.move(t, ready)
 		case t.record == nil && t.size > 0 && !a.reserveRecord(t):

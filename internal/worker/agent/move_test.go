@@ -97,7 +97,7 @@ func TestAMachineGetsItsInputElsewhereWhenOnlyItsPlacersStoreIsSlow(t *testing.T
 	awaitFit(c, 0, slow)
 	c.Await("the machine has moved", func() bool { return good.Metric("grants_total") > 0 })
 	job.AwaitResults(builtIn)
-	if sent := slow.Metric("grants_total"); sent > float64(job.Hand) {
+	if sent := slow.Metric("grants_total"); sent > float64(job.Held) {
 		t.Errorf("the slow placer passed on %v grants: the machine waited for it to give up, and asked it again", sent)
 	}
 }
@@ -136,7 +136,7 @@ func TestNoMachineMovesWhenTheStoreIsSlowForAll(t *testing.T) {
 	awaitFit(c, 0, placers...)
 	close(known)
 	c.Await("they have looked elsewhere", func() bool { return refused.Load() >= machines })
-	if after := whereabouts(fleet); !slices.Equal(before, after) || total("grants_total") > float64(machines*job.Hand) {
+	if after := whereabouts(fleet); !slices.Equal(before, after) || total("grants_total") > float64(machines*job.Held) {
 		t.Errorf("machines went from %v to %v, and got %v grants", before, after, total("grants_total"))
 	}
 	close(store.freed)

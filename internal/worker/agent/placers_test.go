@@ -74,7 +74,7 @@ func TestAMachineLeavesAPlacerThatMisbehaves(t *testing.T) {
 		"claims that records are missing": func(kind wire.Kind, frame []byte) []byte {
 			var piece wire.Piece
 			if kind == wire.KindPiece && piece.Decode(frame[5:]) == nil {
-				return (&wire.Piece{Shard: piece.Shard, Item: piece.Item}).Append(nil)
+				return (&wire.Piece{Shard: piece.Shard, Job: piece.Job, Item: piece.Item}).Append(nil)
 			}
 			return frame
 		},
@@ -115,7 +115,7 @@ func TestAMachineLeavesAPlacerThatIsCutOff(t *testing.T) {
 	job.AwaitResults(builtIn)
 }
 
-func TestAFleetOutlivesItsPlacerAndLosesNoHand(t *testing.T) {
+func TestAFleetOutlivesItsPlacerAndLosesNoTask(t *testing.T) {
 	t.Parallel()
 	c := edgetest.Start(t)
 	doomed := c.AddPlacer()

@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"time"
 
-	"capline/internal/proto/exchange"
-	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
 )
 
@@ -45,10 +43,8 @@ func (a *Agent) showUnread(answer *wire.Answer, open []question) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, q := range open {
-		var reply exchange.Reply
-		plaintext, err := a.channel.OpenReply(nil, keys.ReceiptOf(q.Sealed), answer.Sealed)
-		if err == nil && reply.Decode(plaintext) == nil && len(reply.Grants) > 0 {
-			a.config.Hooks.Unread(q.asked, reply.Job, reply.Grants)
+		if reply, err := a.openReply(q.Sealed, answer.Sealed); err == nil {
+			showGrants(a.config.Hooks.Unread, q.asked, &reply)
 		}
 	}
 }

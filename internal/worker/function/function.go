@@ -109,6 +109,8 @@ func FailureOf(err error) exchange.Failure {
 		return exchange.BadInput
 	case errors.Is(err, ErrTrap), errors.Is(err, ErrBadModule):
 		return exchange.Crashed
+	case errors.Is(err, ErrNoRoom):
+		return exchange.NoRoom
 	}
 	return exchange.Disowned
 }

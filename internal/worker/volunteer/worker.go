@@ -37,7 +37,7 @@ type Options struct {
 }
 
 // defaultCores leaves half of the machine to its owner.
-func defaultCores() int { return min(max(1, runtime.NumCPU()/2), exchange.MaxHand) }
+func defaultCores() int { return min(max(1, runtime.NumCPU()/2), agent.MaxCores) }
 
 // A Status describes a worker, running or not.
 type Status struct {
