@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/words"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/volunteer"

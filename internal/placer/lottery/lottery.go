@@ -134,7 +134,7 @@ func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now M
 		return 0 // it goes on working where it was
 	}
 	l.endTurn(t)
-	if outcome.Again || outcome.Grants > 0 || outcome.Busy && outcome.declined() {
+	if outcome.Again || outcome.Grants > 0 || outcome.Busy && outcome.declined() && at != nil && at.admits(t, now) {
 		l.unpark(t)
 		l.seat(t, at)
 		l.draw(at, now)

@@ -11,7 +11,6 @@ import (
 
 	"capline/internal/base/safefile"
 	"capline/internal/base/sleep"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
