@@ -21,7 +21,7 @@ const (
 	lateFactor = 2
 	lateSlack  = 2 * time.Second
 	// Each round of copies that a task has had multiplies that by copyBackoff, since the cause is then likely the task.
-	copyBackoff = 8
+	copyBackoff = 12
 	// siblingGrace is how long the owner's other machines have a late attempt to themselves.
 	siblingGrace = time.Second
 	watchEvery   = 500 * time.Millisecond
@@ -37,6 +37,8 @@ type holding struct {
 	reported     bool
 	// rounds is how many tasks its core had to run to finish it, itself included.
 	rounds uint8
+	// copies is its task's count when it was dealt.
+	copies uint8
 	stage  stage
 }
 
@@ -54,11 +56,12 @@ func (h *holding) name() kernel.Held { return kernel.Held{Job: h.run.job.Number(
 // A taskState is what the policy knows of a task beyond what the kernel does.
 type taskState struct {
 	// first is the first vote, which the task's verdict will judge. Later ones are in retries.votes.
-	firstVoter ident.Machine
-	firstVote  kernel.Answer
-	// awaited counts the attempts that are waited for, and retakes those that an owner was asked to make again.
-	awaited, retakes uint8
-	pooled           bool
+	first vote
+	// awaited counts the attempts that are waited for, retakes those that an owner was asked to make again,
+	// and copies those that were dealt again for being late.
+	awaited, retakes, copies uint8
+	// pooled groups wait for a combine, and deferred ones for their fresh cards to be drawn before they are retried.
+	pooled, deferred bool
 }
 
 func (r *run) state(id ident.Task) *taskState {
@@ -80,9 +83,11 @@ type claim struct {
 }
 
 func (p *Policy) hold(id ident.Machine, m *machine, r *run, task ident.Task) {
-	m.held = append(m.held, holding{run: r, task: task, dealtAt: p.now, rounds: uint8(len(m.held)/m.cores + 1)})
-	r.state(task).awaited++
-	r.awaited++
+	m.held = append(m.held, holding{run: r, task: task, dealtAt: p.now, rounds: uint8(len(m.held)/m.cores + 1), copies: r.state(task).copies})
+	s := r.state(task)
+	if s.awaited, r.awaited = s.awaited+1, r.awaited+1; s.deferred {
+		s.deferred, p.touched = false, append(p.touched, touch{r, task})
+	}
 	p.watch(id, m)
 }
 
@@ -90,6 +95,16 @@ func (p *Policy) watch(id ident.Machine, m *machine) {
 	if !m.watched {
 		m.watched, p.watched = true, append(p.watched, watch{id, p.now + watchEvery})
 	}
+}
+
+// overdue counts the tasks that a machine should have reported on by now.
+func (m *machine) overdue() (n int) {
+	for i := range m.held {
+		if h := &m.held[i]; h.stage != onTime && !h.run.ended {
+			n++
+		}
+	}
+	return n
 }
 
 func (m *machine) find(r *run, task ident.Task) *holding {
@@ -115,8 +130,8 @@ func (p *Policy) close(id ident.Machine, m *machine, closed *kernel.Closed) {
 		return
 	case closed.Withdrawn:
 	case closed.Failure == exchange.NoFailure:
-		r.time(m, time.Duration(h.workedMicros)*time.Microsecond)
-		p.takeVote(r, closed, id)
+		r.done++
+		p.takeVote(r, closed, vote{id, h.workedMicros, closed.Answer})
 	default:
 		if p.takeFailure(r, closed, m, h.stage != writtenOff) {
 			return
@@ -204,13 +219,18 @@ func (p *Policy) isLate(m *machine, h *holding) bool {
 		return true
 	}
 	allowed := lateSlack + lateFactor*max(r.longTask(m), r.long)*time.Duration(h.rounds)
-	if !r.timed() || p.now-h.dealtAt < allowed || !r.job.Verdict(h.task).NeedsWork() {
+	if !r.timed() || !r.job.Verdict(h.task).NeedsWork() {
 		return false
 	}
-	for range min(8, (r.job.Standing(h.task).Readers-1)/r.terms().Quorum()) {
+	for range int(h.copies) / r.terms().Quorum() {
 		allowed = min(allowed*copyBackoff, 24*time.Hour)
 	}
 	return p.now-h.dealtAt >= allowed
+}
+
+// hasReadersForCopy keeps copies from using up a task's readers, which would park it while machines still work on it.
+func (r *run) hasReadersForCopy(id ident.Task) bool {
+	return int(r.state(id).copies) < extraReaders/2 && r.job.Standing(id).Readers+2*r.terms().Quorum() <= r.mostReaders()
 }
 
 // chaseLate has copies dealt of late attempts. That spends budget for good, so it waits until the job has little else to do,
@@ -225,9 +245,10 @@ func (p *Policy) chaseLate(r *run) {
 		case !p.isLate(m, h):
 			h.stage = onTime
 			return true
-		case !r.ending || p.now < c.copyAt || !r.spend(c.task):
+		case !r.ending || p.now < c.copyAt || !r.hasReadersForCopy(c.task) || !r.spend(c.task):
 			return false
 		}
+		r.state(c.task).copies++
 		p.writeOff(h)
 		return true
 	})

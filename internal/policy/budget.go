@@ -127,12 +127,12 @@ func (p *Policy) surveyBudget(r *run) {
 	}
 	// The limit follows the owners who are known, and not those who are connected, so that no outage moves it.
 	room, _ := known.under(limit)
-	wanted := r.limitFor(known, reads)
+	wanted := max(r.limitFor(known, reads), terms.Plan(len(known)).Limit)
 	switch {
 	case limit == 0 || r.beyond(room, reads, limit) < 0:
 		limit = max(limit, wanted)
 	case r.note.Impatient:
-		limit = min(limit, r.limitFor(reachable, reads))
+		limit = min(limit, max(r.limitFor(reachable, reads), terms.Plan(len(reachable)).Limit))
 	default:
 		limit = min(limit, wanted)
 	}

@@ -55,8 +55,8 @@ type machine struct {
 	enrollment ident.Enrollment
 	cores      int
 	memoryMiB  uint32
-	// heardAt is when it last sent a request. It is gone if its connection has closed since.
-	heardAt                 Moment
+	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
+	heardAt, reportedAt     Moment
 	gone, inFlight, watched bool
 	held                    []holding
 

@@ -17,7 +17,8 @@ const (
 	answerWithin = 1500 * time.Millisecond
 	callEvery    = 10 * time.Millisecond
 	// lotTries is how many owners a lot tries at random before it looks at all of them.
-	lotTries = 96
+	lotTries  = 96
+	lotRivals = 6
 	// mostLots bounds a deck's lots for one entry, and mostInvited the owners that are waited for.
 	mostLots, mostInvited = 1024, 4 * wire.MaxCalled
 	// lotPause is how long a deck is left after a lot for which there was nobody.
@@ -78,27 +79,37 @@ func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.E
 	if len(p.reachable) == 0 || !r.job.Verdict(card).NeedsWork() {
 		return 0, false
 	}
-	for range min(lotTries, 8*len(p.reachable)) {
-		e := p.reachable[p.random.IntN(len(p.reachable))]
-		if m := p.someMachine(e); p.suits(r, deck, m) && p.random.Float32() < p.trust(m) &&
-			len(p.owners[e].invitations) < exchange.MaxGrants && r.job.MayDraw(e, card) {
-			return e, true
-		}
+	drawn := p.bestOfLots(p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
+		return p.suits(r, deck, m) && r.job.MayDraw(e, card)
+	})
+	if drawn != 0 {
+		return drawn, true
 	}
 	takers := p.takers(r, deck, card)
 	if len(takers) == 0 {
 		p.unblock(r, card)
 		return 0, false
 	}
-	// Of two, the better, so that a machine in bad standing gets the card only when few others can.
-	e, other := takers[p.random.IntN(len(takers))], takers[p.random.IntN(len(takers))]
-	if p.trust(p.someMachine(other)) > p.trust(p.someMachine(e)) {
-		e = other
+	return p.bestOfLots(takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }), false
+}
+
+// bestOfLots draws owners until one that passes the test has a spotless machine. After lotRivals who pass, it takes the best of those.
+func (p *Policy) bestOfLots(among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool) (best ident.Enrollment) {
+	var least float32
+	for rivals := 0; tries > 0 && rivals < lotRivals; tries-- {
+		e := among[p.random.IntN(len(among))]
+		m := p.someMachine(e)
+		if len(p.owners[e].invitations) >= exchange.MaxGrants || !test(e, m) {
+			continue
+		}
+		if blemish := p.scoreOf(m) + float32(m.overdue())/scoreWindow; best == 0 || blemish < least {
+			best, least = e, blemish
+		}
+		if rivals++; least < 1.0/(4*scoreWindow) {
+			break
+		}
 	}
-	if len(p.owners[e].invitations) >= exchange.MaxGrants {
-		return 0, false
-	}
-	return e, false
+	return best
 }
 
 // takers lists the reachable owners who could take a card. The list is valid until the next call.
@@ -148,9 +159,18 @@ func (r *run) largeEnough(deck kernel.Deck, m *machine) bool {
 	return r.fits(m) && (deck != kernel.Large || m.memoryMiB == 0 || m.memoryMiB > r.tooSmallMiB)
 }
 
-// suits reports whether a machine is there, in good standing, large enough, and quick enough not to hold up the job's end.
+// stuck reports whether a machine has reported nothing for so long that a further task might wait behind a very slow one.
+func (p *Policy) stuck(m *machine) bool {
+	if len(m.held) < m.cores {
+		return false
+	}
+	h := &m.held[0]
+	return p.silent(m) || h.run.confirmed > 0 && p.now-max(m.reportedAt, h.dealtAt) > h.run.longTask(m)+hairBreadth
+}
+
+// suits reports whether a machine is there and at work, in good standing, large enough, and quick enough not to hold up the job's end.
 func (p *Policy) suits(r *run, deck kernel.Deck, m *machine) bool {
-	if m.gone || m.restUntil > p.now || len(m.held) > 0 && p.silent(m) || !r.largeEnough(deck, m) {
+	if m.gone || m.restUntil > p.now || p.stuck(m) || !r.largeEnough(deck, m) {
 		return false
 	}
 	return r.inTime(m, p.quickestPace, 1)

@@ -167,7 +167,7 @@ func (p *Policy) mayYetDeal(owner ident.Enrollment) bool {
 }
 
 func (r *run) taskSeconds(now Moment) float64 {
-	if r.done == 0 {
+	if r.confirmed == 0 {
 		return max(guessedTask, now-r.drawnAt).Seconds()
 	}
 	return max(r.mean, time.Millisecond.Seconds())
@@ -207,7 +207,7 @@ func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle
 // They are charged, and are lost with the machine, so it holds none on a tight budget, nor any that would hold up the job's end.
 func (p *Policy) roundsAhead(r *run, m *machine) int {
 	long := max(r.longTask(m), time.Microsecond)
-	if r.done == 0 || r.spare < int64(r.awaited/4) && long > passedRest {
+	if r.confirmed == 0 || r.spare < int64(r.awaited/4) && long > passedRest || m.overdue() > 0 {
 		return 0
 	}
 	rounds := int(min(max(aheadTime/long, 1), exchange.MaxGrants))

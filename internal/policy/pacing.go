@@ -17,9 +17,10 @@ const (
 
 // pacing is how long a job's tasks take, by its machines' word, and how soon it will end.
 type pacing struct {
-	// done counts results. mean is over the last of them, and variance is of their times at the fleet's mean pace.
-	done           int
-	mean, variance float64
+	// done counts results, and confirmed those that were accepted. Only these are timed, since a lie takes no time.
+	// mean is over the last of them, and variance is of their times at the fleet's mean pace.
+	done, confirmed int
+	mean, variance  float64
 	// long is the time of a long task at that pace.
 	long time.Duration
 
@@ -33,10 +34,10 @@ type pacing struct {
 }
 
 func (r *run) time(m *machine, worked time.Duration) {
-	r.done++
+	r.confirmed++
 	m.finished++
-	seconds, weight := worked.Seconds(), 1/float64(min(r.done, timeWindow))
-	if r.done > timeWindow/8 {
+	seconds, weight := worked.Seconds(), 1/float64(min(r.confirmed, timeWindow))
+	if r.confirmed > timeWindow/8 {
 		seconds = min(seconds, 4*r.long.Seconds()+lateSlack.Seconds()) // a machine that was paused says little of the job
 	}
 	r.mean += (seconds - r.mean) * weight
@@ -45,13 +46,13 @@ func (r *run) time(m *machine, worked time.Duration) {
 	if r.mean > 0 {
 		m.pace += (float32(min(max(seconds/r.mean, 1.0/64), 64)) - m.pace) / float32(min(m.finished+1, paceWindow))
 	}
-	if r.done < timeWindow/8 || r.done%16 == 0 {
+	if r.confirmed < timeWindow/8 || r.confirmed%16 == 0 {
 		r.long = time.Duration((r.mean + 2*math.Sqrt(r.variance)) * float64(time.Second))
 	}
 }
 
 // timed reports whether most of the attempts so far have come back, so that the job's times are not just those of the quickest.
-func (r *run) timed() bool { return r.done > r.awaited }
+func (r *run) timed() bool { return r.confirmed > r.awaited }
 
 func (r *run) longTask(m *machine) time.Duration {
 	return time.Duration(float64(r.long) * float64(m.pace))

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -36,8 +38,9 @@ type retries struct {
 }
 
 type vote struct {
-	machine ident.Machine
-	answer  kernel.Answer
+	machine      ident.Machine
+	workedMicros uint32
+	answer       kernel.Answer
 }
 
 // calm reports whether nothing is on record that a task's acceptance would have to clear.
@@ -54,13 +57,13 @@ func (r *run) failing() bool {
 }
 
 // takeVote keeps a vote until the task has a verdict, and then scores every machine that voted.
-func (p *Policy) takeVote(r *run, closed *kernel.Closed, id ident.Machine) {
+func (p *Policy) takeVote(r *run, closed *kernel.Closed, v vote) {
 	s := r.state(closed.Task)
 	switch {
 	case closed.Answer == 0:
 	case closed.Accepted:
-		p.credit(&p.machines[id])
-		p.judge(r, vote{s.firstVoter, s.firstVote}, closed.Answer)
+		p.judge(r, s.first, closed.Answer)
+		p.judge(r, v, closed.Answer)
 		if len(r.votes) > 0 {
 			for _, v := range r.votes[closed.Task] {
 				p.judge(r, v, closed.Answer)
@@ -70,11 +73,11 @@ func (p *Policy) takeVote(r *run, closed *kernel.Closed, id ident.Machine) {
 		if !closed.Task.IsCombine() {
 			r.pool(closed.Task.Index())
 		}
-	case s.firstVote == 0:
-		s.firstVoter, s.firstVote = id, closed.Answer
+	case s.first.answer == 0:
+		s.first = v
 	default:
-		r.votes[closed.Task] = append(r.votes[closed.Task], vote{id, closed.Answer})
-		if closed.Answer != s.firstVote {
+		r.votes[closed.Task] = append(r.votes[closed.Task], v)
+		if closed.Answer != s.first.answer {
 			r.causes[exchange.Disagreed]++
 		}
 	}
@@ -85,6 +88,7 @@ func (p *Policy) judge(r *run, v vote, accepted kernel.Answer) {
 	case 0: // it was given to an earlier leader
 	case accepted:
 		p.credit(m)
+		r.time(m, time.Duration(v.workedMicros)*time.Microsecond)
 	default:
 		p.fault(m)
 	}
@@ -118,6 +122,10 @@ func (p *Policy) review(r *run, id ident.Task) {
 	}
 	cards := max(0, s.Lacking-int(r.state(id).awaited)-s.Fresh)
 	if cards == 0 && s.Extra == 0 {
+		return
+	}
+	if cards > 0 && s.Fresh > 0 {
+		r.state(id).deferred = true
 		return
 	}
 	deck := kernel.Retries

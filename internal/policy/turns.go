@@ -113,7 +113,7 @@ func (p *Policy) planReport(m *machine, report *exchange.Report) {
 		return
 	}
 	h := &m.held[at]
-	h.reported, h.workedMicros = true, report.WorkedMicros
+	h.reported, h.workedMicros, m.reportedAt = true, report.WorkedMicros, p.now
 	failure := report.Failure
 	if h.task.IsCombine() && failure == exchange.NoFailure {
 		if size := h.run.terms().Function.PartialSize(len(h.run.job.Inputs(h.task))); size != 0 && len(report.Sealed) != size+sealOverhead {

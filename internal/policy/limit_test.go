@@ -1,0 +1,143 @@
+package policy_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+func TestExactlyEnoughOwnersFinishAndOneFewerIsHeldUnread(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(120) {
+		f := newFleet(t, seed)
+		groups := 1 + f.random.Uint32N(600)
+		asked := terms(groups, 1+f.random.Uint32N(max(1, groups>>f.random.IntN(6))))
+		asked.Checks, asked.Combine = 1+f.random.Uint32N(2), f.random.IntN(4) > 0
+		f.takes(10*time.Millisecond, 200*time.Millisecond)
+		f.vary(f.enroll(asked.Plan(0).OwnersNeeded-1, 1+f.random.IntN(3)), [2]int{1, 8}, [2]float64{0.3, 3})
+		j := f.submit(asked)
+		if f.runFor(2 * time.Second); f.status(j).Hold != job.HoldOwners || f.status(j).OwnersMissing != 1 || j.Counts().Reads != 0 {
+			t.Fatalf("seed %d, with one owner too few: %+v", seed, f.status(j))
+		}
+		f.enroll(1, 1)
+		if !f.runUntil(5*time.Minute, j.Ended) {
+			t.Fatalf("seed %d, with %d owners: %+v", seed, len(f.owners)-1, f.status(j))
+		}
+	}
+}
+
+func TestTheLimitRisesOnlyAsFarAsThePlanSays(t *testing.T) {
+	t.Parallel()
+	asked := terms(10_000, 50)
+	for owners, want := range map[int]uint32{803: 50, 1000: 45, 1500: 30, 1762: 26, 1763: 25, 4000: 25} {
+		f := newFleet(t, 1)
+		f.enroll(owners, 1)
+		j := f.submit(asked)
+		if f.finish(j, time.Minute); f.largestExposure(j) > int(want) || asked.Plan(owners).Limit != want {
+			t.Errorf("with %d owners one read %d groups, and the plan said %d: want %d", owners, f.largestExposure(j), asked.Plan(owners).Limit, want)
+		}
+	}
+}
+
+func TestTheLimitComesDownWhenOwnersAppear(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	f.enroll(900, 1)
+	j := f.submit(terms(40_000, 200))
+	f.runFor(2 * time.Second)
+	raised := j.Limit()
+	f.enroll(2000, 1)
+	if f.runFor(2 * time.Second); raised <= 100 || j.Limit() != 100 {
+		t.Errorf("the limit went from %d to %d", raised, j.Limit())
+	}
+}
+
+func TestAStatedMarginIsNeverLifted(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.enroll(1000, 1)
+	asked := terms(10_000, 50)
+	asked.MergeMargin = 2
+	j := f.submit(asked)
+	f.held(j, job.HoldOwners, 2*time.Second)
+	if f.resume(j, false); j.Counts().Reads > 0 {
+		t.Errorf("it read %d groups", j.Counts().Reads)
+	}
+}
+
+func TestNoOutageMovesTheLimit(t *testing.T) {
+	t.Parallel()
+	for _, placersUp := range []bool{false, true} {
+		f := newFleet(t, 4)
+		f.step = 100 * time.Millisecond
+		homes, farms := f.enroll(2400, 1), f.enroll(2, 300)
+		j := f.submit(terms(100_000, 500))
+		f.runFor(2 * time.Second)
+		for _, m := range homes {
+			m.awayUntil = f.now + 3*time.Hour
+		}
+		f.down = !placersUp
+		f.runFor(2 * time.Minute)
+		f.setPresence(homes, roster.Seen)
+		f.step = time.Second
+		f.runFor(3*time.Hour - 2*time.Minute)
+		f.step, f.down = 100*time.Millisecond, false
+		f.setPresence(homes, roster.Reachable)
+		f.runUntil(10*time.Minute, j.Ended)
+		f.merge(farms[0].enrollment, farms[len(farms)-1].enrollment)
+		if s := f.status(j); s.State != job.Finished || f.largestExposure(j) > 250 || len(s.Overruns) > 0 {
+			t.Errorf("the job is %s, an enrollment read %d groups, and there are %d overruns", s.State, f.largestExposure(j), len(s.Overruns))
+		}
+	}
+}
+
+func TestAShortageRaisesTheLimitAfterAnHourOrAtTheCustomersWord(t *testing.T) {
+	t.Parallel()
+	for _, word := range []bool{false, true} {
+		f := newFleet(t, 5)
+		f.step = 100 * time.Millisecond
+		away := f.enroll(2000, 1)[:800]
+		for _, m := range away {
+			m.awayUntil = 100 * time.Hour
+		}
+		f.setPresence(away, roster.Seen)
+		j := f.submit(terms(10_000, 50))
+		if s := f.held(j, job.HoldOwners, 2*time.Minute); j.Limit() != 25 || !strings.Contains(s.Reason, "resume") {
+			t.Fatalf("the limit is %d: %s", j.Limit(), s.Reason)
+		}
+		if word {
+			f.resume(j, false)
+		} else {
+			f.step = time.Second
+			f.runFor(30 * time.Minute)
+			f.failOver()
+			if f.runFor(25 * time.Minute); j.Limit() != 25 {
+				t.Fatalf("the limit rose to %d within the hour", j.Limit())
+			}
+			f.runUntil(10*time.Minute, func() bool { return j.Limit() > 25 })
+			f.step = 100 * time.Millisecond
+			f.runFor(time.Second)
+		}
+		if f.finish(j, 2*time.Minute); f.largestExposure(j) > 40 {
+			t.Errorf("an owner read %d groups, where 37 would do", f.largestExposure(j))
+		}
+	}
+}
+
+func TestAJobDealsWhileItIsUploadedAndSaysWhenThatStops(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 6)
+	f.enroll(1000, 1)
+	j := f.open(terms(30_000, 600))
+	f.steps = f.steps.Store(j.Order().ID, 0, 10_000, ident.Hash{})
+	f.runFor(30 * time.Second)
+	if s := f.status(j); s.Accepted < 6000 || s.State != job.Running || !strings.Contains(s.Reason, "10000 of the job's 30000") || f.largestExposure(j) > 200 {
+		t.Fatalf("%+v", s)
+	}
+	f.steps = f.steps.Store(j.Order().ID, 10_000, 20_000, ident.Hash{})
+	f.finish(j, time.Minute)
+}

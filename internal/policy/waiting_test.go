@@ -1,0 +1,185 @@
+package policy_test
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/ident"
+)
+
+func TestATaskThatIsBeingWorkedOnIsNeverLost(t *testing.T) {
+	t.Parallel()
+	for _, checks := range []uint32{1, 4} {
+		for _, long := range []time.Duration{3 * time.Minute, 30 * time.Minute} {
+			t.Run(fmt.Sprint(checks, " ", long), func(t *testing.T) {
+				t.Parallel()
+				f := newFleet(t, 1)
+				f.step = 100 * time.Millisecond
+				f.enroll(300, 1)
+				f.work = func(_ ident.Job, task ident.Task) time.Duration {
+					if !task.IsCombine() && task.Index()%1000 == 7 {
+						return long
+					}
+					return 200 * time.Millisecond
+				}
+				asked := withLimit(terms(10_000, 1000), 3600)
+				asked.Checks = checks
+				j := f.submit(asked)
+				if s := f.finish(j, 3*long+time.Minute); s.Failed > 0 || f.readsPerGroup(j) > 1.02*float64(asked.ReadsPerGroup()) {
+					t.Errorf("%d groups failed, at %.3f reads a group", s.Failed, f.readsPerGroup(j))
+				}
+			})
+		}
+	}
+}
+
+func TestAFewQuickMachinesMakeNobodyLate(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	f.step = 100 * time.Millisecond
+	f.takes(170*time.Second, 170*time.Second)
+	f.enroll(1000, 1)
+	f.vary(f.enroll(10, 1), [2]int{1, 1}, [2]float64{100, 100})
+	j := f.submit(withLimit(terms(400, 2), 200))
+	if f.finish(j, 600*time.Second); f.readsPerGroup(j) > 4.02 {
+		t.Errorf("%.2f reads a group", f.readsPerGroup(j))
+	}
+}
+
+func TestAPauseInATightFleetCostsNoBudgetThatTheJobNeeds(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.step = 50 * time.Millisecond
+	f.takes(4*time.Second, 12*time.Second)
+	all := f.enroll(820, 10)
+	j := f.submit(terms(10_000, 50))
+	f.runFor(6 * time.Second)
+	for _, m := range all {
+		if m.enrollment <= 82 || f.random.IntN(10) == 0 {
+			m.awayUntil = f.now + 90*time.Second
+		}
+	}
+	f.finish(j, 200*time.Second)
+}
+
+func TestALateAttemptGoesFirstToItsOwnersOtherMachine(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4)
+	all := f.enroll(200, 3)
+	j := f.submit(terms(5000, 500))
+	f.runFor(time.Second)
+	for _, m := range all {
+		if m.id%3 == 0 {
+			f.drop(m, time.Hour)
+		}
+	}
+	if f.finish(j, 20*time.Second); f.readsPerGroup(j) > 4.002 {
+		t.Errorf("%.3f reads a group", f.readsPerGroup(j))
+	}
+}
+
+func TestWorkThatLeftWithItsMachineIsCopiedFromSpareBudget(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5)
+	all := f.enroll(500, 1)
+	j := f.submit(terms(5000, 200))
+	f.runFor(time.Second)
+	for _, m := range all[:50] {
+		f.drop(m, time.Hour)
+	}
+	f.finish(j, 15*time.Second)
+}
+
+func TestSmallJobsFinishOnMachinesThatAreAwayHalfOfTheTime(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 6)
+	f.takes(20*time.Millisecond, 200*time.Millisecond)
+	all := f.enroll(1700, 1)
+	f.vary(all, [2]int{1, 1}, [2]float64{0.5, 2})
+	spell := func() time.Duration { return time.Duration(f.random.ExpFloat64() * float64(15*time.Second)) }
+	for _, m := range all[:850] {
+		m.awayUntil = spell()
+	}
+	var jobs []*kernel.Job
+	for range 50 {
+		jobs = append(jobs, f.submit(terms(400, 2)))
+	}
+	for _, j := range jobs {
+		if !f.runUntil(30*time.Second-f.now, func() bool {
+			for _, m := range all {
+				if m.awayUntil <= f.now && f.random.Float64() < float64(f.step)/float64(15*time.Second) {
+					f.drop(m, spell())
+				}
+			}
+			return j.Ended()
+		}) {
+			t.Fatalf("a job is unfinished: %+v", f.status(j))
+		}
+	}
+	t.Logf("finished after %v", f.now)
+}
+
+func TestJobsShareTheFleetsTimeByWeight(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 7)
+	f.enroll(500, 1)
+	heavy := terms(100_000, 10_000)
+	heavy.Weight = 3
+	quick, slow := f.submit(heavy), f.submit(terms(100_000, 10_000))
+	f.work = func(id ident.Job, _ ident.Task) time.Duration {
+		if id == slow.Order().ID {
+			return time.Second
+		}
+		return 100 * time.Millisecond
+	}
+	f.runFor(5 * time.Second)
+	before, slowBefore := quick.Counts().Grants, slow.Counts().Grants
+	f.runFor(20 * time.Second)
+	if ratio := float64(quick.Counts().Grants-before) / 10 / float64(slow.Counts().Grants-slowBefore); math.Abs(ratio-3) > 0.3 {
+		t.Errorf("the job of weight 3 had %.2f times the time", ratio)
+	}
+}
+
+func TestTheForecastIsWithinAQuarterOnceAThirdIsDone(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 8)
+	f.step = 50 * time.Millisecond
+	f.takes(time.Second, 15*time.Second)
+	f.vary(f.enroll(1000, 1), [2]int{2, 8}, [2]float64{0.5, 2})
+	j := f.submit(terms(60_000, 1200))
+	f.runUntil(time.Hour, func() bool { return j.Counts().Accepted > 20_000 })
+	forecast, from := f.status(j).SecondsLeft, f.now
+	if f.finish(j, time.Hour); math.Abs(forecast/(f.now-from).Seconds()-1) > 0.25 {
+		t.Errorf("it forecast %.0f s, and took %v", forecast, f.now-from)
+	}
+}
+
+// Each new policy has another seed and nothing but the kernel to go by. A replica that has no policy at all stays identical.
+func TestAJobOutlivesItsPoliciesAndReplicasAgree(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 9)
+	f.replica = new(kernel.Kernel)
+	all := f.enroll(400, 2)
+	f.misbehave(all, 0.03, fail)
+	f.misbehave(all, 0.03, lie)
+	j := f.submit(terms(20_000, 500))
+	for round := 0; !j.Ended(); round++ {
+		if f.runFor(900 * time.Millisecond); round == 5 {
+			f.merge(1, 2, 3)
+		}
+		if f.failOver(); f.status(j).Hold == "overrun" {
+			f.resume(j, false)
+		}
+		if round > 100 {
+			t.Fatalf("%+v", f.status(j))
+		}
+	}
+	var leaders, replicas bytes.Buffer
+	if f.k.Snapshot()(&leaders) != nil || f.replica.Snapshot()(&replicas) != nil || !bytes.Equal(leaders.Bytes(), replicas.Bytes()) {
+		t.Error("the snapshots differ")
+	}
+}
