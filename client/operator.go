@@ -21,6 +21,9 @@ type (
 	MachineID = ident.Machine
 	// A StandingRequest suspends, reinstates or revokes accounts or machines.
 	StandingRequest = api.StandingRequest
+	// A QuotaRequest changes a quota, and a Usage is how much of one is taken.
+	QuotaRequest = api.QuotaRequest
+	Usage        = api.Usage
 	// A MergeReply describes the owner that a merge makes, and a MergeRecord is a merge as it was given.
 	MergeReply  = api.MergeReply
 	MergeRecord = api.MergeRecord
@@ -78,6 +81,12 @@ func (c *Client) Machines(ctx context.Context, owner string) ([]Machine, error) 
 // SetStanding returns once every shard obeys the change, and a restore would keep it.
 func (c *Client) SetStanding(ctx context.Context, request StandingRequest) error {
 	_, err := api.SetStanding.Call(ctx, c.caller, request)
+	return err
+}
+
+// SetQuota changes a customer's quota, or the default. It returns once a restore would keep the change.
+func (c *Client) SetQuota(ctx context.Context, request QuotaRequest) error {
+	_, err := api.SetQuota.Call(ctx, c.caller, request)
 	return err
 }
 

@@ -94,13 +94,6 @@ func (c *Client) Resume(ctx context.Context, id JobID, notice uint32) (JobStatus
 	return api.Resume.Call(ctx, c.caller, api.ResumeRequest{Job: id, Notice: notice})
 }
 
-// Delete ends a job if need be, and removes its input, results and transcript from the cluster.
-// It leaves the job's folder.
-func (c *Client) Delete(ctx context.Context, id JobID) error {
-	_, err := api.Delete.Call(ctx, c.caller, api.JobRef{Job: id})
-	return err
-}
-
 // recordStreams is how many pages of a transcript travel at once, since each is copied and sealed at several servers in turn.
 const recordStreams = 4
 

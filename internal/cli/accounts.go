@@ -20,8 +20,8 @@ func (a *app) ownersCommand() *cobra.Command {
 }
 
 func (a *app) customersCommand() *cobra.Command {
-	cmd := a.accountsCommand(api.Customer, "smith-llp", "List, suspend and revoke customers, and reissue their tokens")
-	cmd.AddCommand(a.reissueCommand(api.Customer, "smith-llp"))
+	cmd := a.accountsCommand(api.Customer, "smith-llp", "List, suspend and revoke customers, reissue their tokens and set their quotas")
+	cmd.AddCommand(a.reissueCommand(api.Customer, "smith-llp"), a.quotaCommand())
 	return cmd
 }
 
@@ -65,6 +65,11 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "PRESENCE", "MERGED INTO")
 			for _, o := range accounts {
 				p.row(o.ID, o.Name, o.Standing, o.Machines, o.Presence, o.MergedInto)
+			}
+		case role == api.Customer:
+			p.row("NAME", "STANDING", "LEDGER MEMORY", "STORED")
+			for _, customer := range accounts {
+				p.row(customer.Name, customer.Standing, describeUsage(customer.Memory), describeUsage(customer.Stored))
 			}
 		default:
 			p.row("NAME", "STANDING")

@@ -67,9 +67,9 @@ func (a *app) restoreCommand() *cobra.Command {
 		Use:   "restore BACKUP FOLDER",
 		Short: "Write new ledger folders from a backup",
 		Long: "Write into FOLDER a new config and data folder for every ledger. This contacts no server.\n\n" +
-			"Accepted results are kept. Every job that was running ends, because the backup does not know what was read after it.\n" +
+			"Accepted results are kept. A job that ended after the backup is kept whole, and any other that was running ends.\n" +
 			"Tokens and volunteers carry on. When the new ledgers start, they read from the blob store the accounts, merges,\n" +
-			"suspensions, revocations and reissued tokens that came after the backup, and take no call before that.",
+			"suspensions, revocations, reissued tokens, quotas, jobs and deletions that came after the backup, and take no call before that.",
 		Example: `  capline restore backups/monday restored --config ledger-1
   capline restore backups/monday restored --config ledger-1 --ledgers m1:7400,m2:7400,m3:7400 --replicas 3`,
 		Args: cobra.ExactArgs(2),
@@ -83,12 +83,12 @@ func (a *app) restoreCommand() *cobra.Command {
 				return err
 			}
 			return a.emit(restored, func(p *page) {
-				p.linef("Restored the state of %s, which ends %s.", restored.Taken.Format(time.RFC3339), words.Count(len(restored.Ended), "running job"))
+				p.linef("Restored the state of %s, which ends %s unless the blob store has the archive.", restored.Taken.Format(time.RFC3339), words.Count(len(restored.Ended), "running job"))
 				p.linef("Stop every old ledger. Then move each folder to its machine, and start every ledger:")
 				p.linef("")
 				showFolders(p, ledgerFolders(args[1], restored.Layout.Nodes))
 				p.linef("")
-				p.linef("They need the same blob store, from which they learn the merges, revocations and accounts made since then.")
+				p.linef("They need the same blob store, from which they learn the accounts, decisions, jobs and deletions since then.")
 				if options.RegisterLost {
 					p.linef("Before customers submit, repeat those that the store has lost.")
 				} else if !restored.Registered {

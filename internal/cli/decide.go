@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -95,6 +96,7 @@ func (a *app) deleteCommand() *cobra.Command {
 		Short: "Remove a job's documents, results, transcript and secret",
 		Long: `End a job if need be, remove its sealed documents, results and transcript from the cluster, and remove its
 secret from this machine. This cannot be undone. Volunteers may have kept what they were allowed to read.
+If the blob store or a shard is away, the command says what is pending and exits with 5. The cluster finishes by itself.
 ` + jobHelp,
 		Example: "  capline delete 3fa9\n  capline delete 3fa9 --yes",
 		Args:    cobra.ExactArgs(1),
@@ -116,17 +118,25 @@ secret from this machine. This cannot be undone. Volunteers may have kept what t
 	return cmd
 }
 
-// delete removes the secret only after the cluster has confirmed, so that a wrong token cannot cost the results.
+// delete removes the secret only after the cluster has taken the deletion on, so that a wrong token cannot cost the results.
 func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID) error {
-	if err := c.Delete(ctx, id); err != nil {
+	err := c.Delete(ctx, id)
+	pending, unfinished := errors.AsType[*client.PendingDeletion](err)
+	if err != nil && !unfinished {
 		return err
 	}
 	if local, err := a.openJob(id); err == nil {
 		if err := os.RemoveAll(local.Dir()); err != nil {
-			return fmt.Errorf("the job is gone from the cluster, but its folder remains: %w", err)
+			return fmt.Errorf("the cluster has taken the deletion on, but the job's folder remains: %w", err)
 		}
 	}
-	return a.emit(map[string]any{"id": id, "deleted": true}, func(p *page) { p.linef("Deleted job %s.", id) })
+	if !unfinished {
+		return a.emit(map[string]any{"id": id, "deleted": true}, func(p *page) { p.linef("Deleted job %s.", id) })
+	}
+	if err := a.emit(map[string]any{"id": id, "deleted": false, "pending": pending.Pending, "problem": pending.Problem}, func(*page) {}); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. To see how far it has got, run `capline delete %s --yes`", pending, id)
 }
 
 // confirm asks the person at the terminal. A script must pass --yes.

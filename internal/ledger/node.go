@@ -74,7 +74,7 @@ func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Re
 	n.vault.UseStore(store)
 	n.blobs = newBlobProbe(store, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
-	n.control = control.New(control.Config{Vault: n.vault, Blobs: store, Mesh: n.mesh, Logger: log, Memory: usableMemory()})
+	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: store, Mesh: n.mesh, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },

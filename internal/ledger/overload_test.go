@@ -1,23 +1,21 @@
 package ledger_test
 
 import (
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
-	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
+	"capline/internal/worker/function/functiontest"
 )
 
 var smallLedgers = localcluster.Options{Env: func(string) []string { return []string{"GOMEMLIMIT=256MiB"} }}
@@ -83,11 +81,11 @@ func TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie(t *testing.T) {
 
 func TestAJobWithNoRoomIsRefusedAndGetsInWhenAnotherEnds(t *testing.T) {
 	r := newRig(t, smallLedgers)
-	first := r.open(100_000, client.JobOptions{Cap: client.Percent(0.5), Checks: 4})
+	first := r.open(350_000, client.JobOptions{Cap: client.Percent(0.5), Checks: 4})
 	input := filepath.Join(t.TempDir(), "documents.csv")
 	var rows strings.Builder
 	rows.WriteString("id,text\n")
-	for group, err := range documents(100_000).All {
+	for group, err := range documents(350_000).All {
 		check(t, err)
 		rows.WriteString(group[0].ID + ",text\n")
 	}
@@ -111,7 +109,7 @@ func TestAJobWithNoRoomIsRefusedAndGetsInWhenAnotherEnds(t *testing.T) {
 
 func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
 	r := newRig(t, smallLedgers)
-	const groups, submits, fit = 40_000, 12, 6
+	const groups, submits, fit = 120_000, 12, 6
 	var customers sync.WaitGroup
 	for range submits {
 		job, err := client.NewJob(t.TempDir(), documents(groups), client.JobOptions{Cap: client.Percent(0.5), Checks: 4})
@@ -128,32 +126,21 @@ func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
 	}
 }
 
-func TestAJobWhoseResultsWouldFillTheLedgersEndsAlone(t *testing.T) {
+func TestAJobWhoseResultsWouldFillTheLedgersIsRefusedAndAnAdmittedOneFinishes(t *testing.T) {
 	r := newRig(t, smallLedgers)
-	hog := r.open(200_000, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
 	modest := r.open(20_000, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
+	hog, err := client.NewJob(t.TempDir(), documents(200_000), client.JobOptions{Cap: client.Percent(100), NoCombine: true, Module: functiontest.Example(t)})
+	check(t, err)
+	if _, err := r.customer.Submit(t.Context(), hog, documents(200_000), nil); client.CodeOf(err) != client.Refused || !strings.Contains(err.Error(), "--result-bytes") {
+		t.Errorf("a job with results too large gave %v", err)
+	}
 	var fleet sync.WaitGroup
 	t.Cleanup(fleet.Wait)
 	for _, invitation := range invite(t, r.operator, 16) {
-		_, a := r.enroll(invitation, agent.Hooks{
-			Attempt: func(_ context.Context, job ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
-				result, failure := run()
-				if job == hog.ID() {
-					time.Sleep(time.Millisecond)
-					result = make([]byte, spec.MaxResult)
-				}
-				return result, failure, true
-			},
-		})
+		_, a := r.enroll(invitation, agent.Hooks{})
 		fleet.Go(func() { _ = a.Run(t.Context()) })
 	}
-	r.await("both jobs to be archived", func() bool { return r.status(hog).Archived && r.status(modest).Archived })
-	status := r.status(hog)
-	results, err := r.results(t.Context(), hog)
-	check(t, err)
-	if status.State != client.Cancelled || !strings.Contains(status.Reason, "short of memory") || status.Accepted == 0 || len(results) != int(status.Accepted) {
-		t.Errorf("the large job is %s, with %d of %d results: %s", status.State, len(results), status.Accepted, status.Reason)
-	}
+	r.await("the job to be archived", func() bool { return r.status(modest).Archived })
 	if status := r.status(modest); status.State != client.Finished {
 		t.Errorf("the other job is %s: %s", status.State, status.Reason)
 	}

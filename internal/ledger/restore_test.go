@@ -57,10 +57,10 @@ func (r *rig) install(restored string) {
 	r.holdCombines.Store(false)
 }
 
-func (r *rig) checkEndedWith(job *client.Job, seen map[ident.Task]string) {
+func (r *rig) checkEndedWith(job *client.Job, seen map[ident.Task]string, state client.State) {
 	status, err := r.customer.Status(r.t.Context(), job.ID())
 	check(r.t, err)
-	if status.State != client.Cancelled || !strings.Contains(status.Reason, "restored from a backup") {
+	if status.State != state || state == client.Cancelled && !strings.Contains(status.Reason, "restored from a backup") {
 		r.t.Errorf("the job is %s: %s", status.State, status.Reason)
 	}
 	kept, err := r.results(r.t.Context(), job)
@@ -87,42 +87,127 @@ func TestARestoreKeepsResultsAndOpensNoSecondBudget(t *testing.T) {
 	r.holdCombines.Store(false)
 	later, err := r.runJob()
 	check(t, err)
-	_, err = r.customer.Wait(t.Context(), running.ID())
-	check(t, err)
-	ended, readBefore := time.Now(), r.keysSeen(running.ID())+r.keysSeen(later.ID())
+	whole := map[*client.Job]map[ident.Task]string{finished: finishedResults}
+	for _, job := range []*client.Job{running, later} {
+		r.await("an archive", func() bool { return r.status(job).Archived })
+		whole[job], err = r.results(t.Context(), job)
+		check(t, err)
+	}
+	unfinished, _ := r.halfRun()
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	ended := time.Now()
 
 	r.restore(backup)
-	r.checkEndedWith(running, seen)
-	if kept, err := r.results(t.Context(), finished); err != nil || !maps.Equal(kept, finishedResults) {
-		t.Errorf("the finished job has %d results, which differ: %v", len(kept), err)
+	for job, results := range whole {
+		if kept, err := r.results(t.Context(), job); err != nil || len(kept) != rigGroups || !maps.Equal(kept, results) || r.status(job).State != client.Finished {
+			t.Errorf("a finished job is %s with %d results, which differ: %v", r.status(job).State, len(kept), err)
+		}
 	}
-	if status, err := r.customer.Submit(t.Context(), running, documents(rigGroups), nil); err == nil && !status.State.Ended() {
-		t.Errorf("submitting the ended job again makes it %s", status.State)
+	r.checkEndedWith(running, seen, client.Finished)
+	if status := r.status(unfinished); status.State != client.Cancelled || !strings.Contains(status.Reason, "restored from a backup") {
+		t.Errorf("the job that the backup does not know is %s: %s", status.State, status.Reason)
 	}
-	if _, err := r.customer.Submit(t.Context(), later, documents(rigGroups), nil); err == nil {
-		t.Error("a job that the backup does not know was opened again")
+	old := []*client.Job{running, later, unfinished}
+	for _, job := range old {
+		if status, err := r.customer.Submit(t.Context(), job, documents(rigGroups), nil); err == nil && !status.State.Ended() {
+			t.Errorf("submitting an ended job again makes it %s", status.State)
+		}
+		if status, err := r.replaySubmit(job); err != nil || !status.State.Ended() {
+			t.Errorf("a replay of its submit makes it %s: %v", status.State, err)
+		}
 	}
-	if err := r.replaySubmit(later); api.CodeOf(err) != api.Conflict {
-		t.Errorf("a replay of that job's submit gave: %v", err)
+	r.checkNoKeysSince(ended, old...)
+}
+
+// checkNoKeysSince runs a job on the same machines and tokens, and checks that the old jobs deal nothing meanwhile.
+func (r *rig) checkNoKeysSince(ended time.Time, old ...*client.Job) {
+	before := map[*client.Job]uint64{}
+	for _, job := range old {
+		before[job] = r.keysSeen(job.ID())
 	}
-	_, err = r.runJob() // the same machines and tokens
-	check(t, err)
-	if read := r.keysSeen(running.ID()) + r.keysSeen(later.ID()); read != readBefore {
-		t.Errorf("%d more keys of the old jobs left after the restore", read-readBefore)
-	}
-	if r.grantedSince(running.ID(), ended) || r.grantedSince(later.ID(), ended) {
-		t.Error("keys of the old jobs were sent again after the restore")
+	_, err := r.runJob()
+	check(r.t, err)
+	for _, job := range old {
+		if r.keysSeen(job.ID()) != before[job] || r.grantedSince(job.ID(), ended) {
+			r.t.Error("keys of an old job left after the restore")
+		}
 	}
 }
 
+func TestARestoreWithoutTheRegisterFindsArchivesAndOpensNoSecondBudget(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	running, seen := r.halfRun()
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.capline("backup", backup, "--config", r.Ledgers[1].Config)
+	r.holdCombines.Store(false)
+	later, err := r.runJob()
+	check(t, err)
+	r.await("an archive", func() bool { return r.status(running).Archived })
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	ended := time.Now()
+	check(t, os.RemoveAll(r.inStore("register")))
+
+	r.restore(backup, "--register-lost")
+	r.checkEndedWith(running, seen, client.Finished)
+	if _, err := r.customer.Submit(t.Context(), later, documents(rigGroups), nil); err == nil {
+		t.Error("a job that the cluster does not know was opened again")
+	}
+	if _, err := r.replaySubmit(later); api.CodeOf(err) != api.Conflict {
+		t.Errorf("a replay of that job's submit gave: %v", err)
+	}
+	r.checkNoKeysSince(ended, running, later)
+}
+
+func TestARestoreKeepsDeletionsAndQuotasAndDestroysTheKeysOfTheJobsThatItEnds(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	deleted, err := r.runJob()
+	check(t, err)
+	running, seen := r.halfRun()
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.capline("backup", backup, "--config", r.Ledgers[1].Config)
+	later, err := r.submit(t.Context())
+	check(t, err)
+	check(t, r.customer.Delete(t.Context(), deleted.ID()))
+	r.capline("customers", "quota", "default", "--stored", "3GiB", "--token", r.OperatorToken)
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	ended := time.Now()
+
+	r.restore(backup)
+	r.checkEndedWith(running, seen, client.Cancelled)
+	if keys := r.stored("keys"); len(keys) > 0 {
+		t.Errorf("the keys %q remain", keys)
+	}
+	if _, err := r.customer.Status(t.Context(), deleted.ID()); api.CodeOf(err) != api.NotFound {
+		t.Errorf("the deleted job's status gave: %v", err)
+	}
+	if check(t, r.customer.Delete(t.Context(), later.ID())); len(r.stored("jobs", later.ID().String())) > 0 {
+		t.Error("the input of a job from after the backup cannot be deleted")
+	}
+	if out, _ := r.try("customers", "list", "--token", r.OperatorToken); !strings.Contains(out, "of 3.0 GiB") {
+		t.Errorf("the quota is lost:\n%s", out)
+	}
+	r.checkNoKeysSince(ended, running, later)
+}
+
 // replaySubmit repeats the call that opened a job. The client would refuse by itself, and so never test the ledger.
-func (r *rig) replaySubmit(job *client.Job) error {
+func (r *rig) replaySubmit(job *client.Job) (api.JobStatus, error) {
+	return api.Submit.Call(r.t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: r.secretOf(job), Manifest: job.Manifests()[0]})
+}
+
+func (r *rig) secretOf(job *client.Job) api.Secret {
 	var saved struct{ Secret api.Secret }
 	text, err := os.ReadFile(filepath.Join(job.Dir(), "job.json"))
 	check(r.t, err)
 	check(r.t, json.Unmarshal(text, &saved))
-	_, err = api.Submit.Call(r.t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: saved.Secret, Manifest: job.Manifests()[0]})
-	return err
+	return saved.Secret
 }
 
 // A tape keeps the sealed calls that pass, as any placer could.
@@ -178,7 +263,7 @@ func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	r.capline("backup", backup, "--salvage", survivor.Config)
 	r.restore(backup)
-	r.checkEndedWith(running, seen)
+	r.checkEndedWith(running, seen, client.Cancelled)
 	_, err = r.runJob()
 	check(t, err)
 }

@@ -39,8 +39,8 @@ type Options struct {
 // Its directory takes no call until it has read the register, which has what was decided after the backup.
 //
 // A backup has forgotten the charges made after it, so no job in it may ever deal again. Every one keeps its
-// accepted results and ends. A job that was submitted later cannot open again either, because its manifest
-// names the old incarnation.
+// accepted results and ends, unless the blob store has a later archive of it.
+// A job that was submitted later cannot open again either, because its manifest names the old incarnation.
 func Restore(dir, from string, config setup.LedgerConfig, options Options) (Restored, error) {
 	if err := setup.CheckEmpty(dir); err != nil {
 		return Restored{}, invalid(err)
@@ -108,13 +108,14 @@ func (r *restorer) endShard(group ident.Shard) error {
 		return errAhead(group)
 	}
 	r.upgraded = r.upgraded || state.Rules() > job.FirstRules
-	copied := directory.Copy{Version: state.Version()}
+	copied := directory.Copy{Version: state.Version(), Jobs: map[ident.Job]uint64{}}
 	for _, j := range state.Jobs() {
 		id := j.Order().ID
-		if _, known := r.directory.Job(id); !known {
+		if !r.directory.Knows(id) {
 			return errAhead(group)
 		}
-		if copied.Jobs = append(copied.Jobs, id); !j.State().Ended() {
+		status := j.Status()
+		if copied.Jobs[id] = directory.Work(&status); !status.State.Ended() {
 			r.ended = append(r.ended, id)
 		}
 	}

@@ -44,8 +44,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 func shardProgress(s *shard.State) []uint64 {
 	var work uint64
 	for _, j := range s.Jobs() {
-		status := j.Status()
-		work += status.Grants + uint64(status.Accepted) + uint64(status.CombinesAccepted)
+		work += directory.Work(new(j.Status()))
 	}
 	return []uint64{s.Version(), work}
 }

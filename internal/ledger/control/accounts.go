@@ -82,6 +82,9 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 			list.Accounts = append(list.Accounts, account)
 		}
 	})
+	if role == directory.Customer {
+		c.withQuotas(list.Accounts)
+	}
 	return list, nil
 }
 

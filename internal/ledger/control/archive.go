@@ -124,7 +124,7 @@ func (done chore) doEach(ctx context.Context, ended []ident.Job, do func(context
 	}
 }
 
-// archive writes a job, reads it back, and only then has the directory tell the shard to drop it.
+// archive writes a job, has it read back here and elsewhere, and only then has the directory tell the shard to drop it.
 func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
@@ -140,11 +140,12 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	if err != nil || write == nil {
 		return err
 	}
-	if isBrief(&status) {
-		archive.Status = &status
-	}
+	describe(archive, &status)
 	if err = s.writeArchive(ctx, archive, write); err == nil {
 		err = s.verifyArchive(ctx, archive, &status)
+	}
+	if err == nil {
+		err = s.readBackElsewhere(ctx, archive)
 	}
 	if err != nil {
 		s.discard(ctx, archive)
@@ -160,6 +161,13 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 		s.Logger.Info("job archived", "job", id, "state", status.State, "bytes", archive.Bytes)
 	}
 	return err
+}
+
+// describe puts in an archive's record what the directory keeps of its job's status.
+func describe(archive *directory.Archive, status *job.Status) {
+	if archive.Work = directory.Work(status); isBrief(status) {
+		archive.Status = status
+	}
 }
 
 // isBrief reports whether a status is small enough to keep for every job.
@@ -201,53 +209,71 @@ func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, w
 }
 
 func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) error {
+	got, err := s.statusInArchive(ctx, archive)
+	if err == nil && (got.State != want.State || got.Accepted != want.Accepted || got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants) {
+		return errors.New("the archive reads back as another job than was written")
+	}
+	return err
+}
+
+func (s *Server) statusInArchive(ctx context.Context, archive *directory.Archive) (job.Status, error) {
+	if err := s.checking.Acquire(ctx, 1); err != nil {
+		return job.Status{}, err
+	}
+	defer s.checking.Release(1)
 	loaded, err := s.loadArchive(ctx, archive)
 	if err != nil {
+		return job.Status{}, err
+	}
+	if loaded.Order().ID != archive.Job {
+		return job.Status{}, damagedArchive(archive, errors.New("it holds another job"))
+	}
+	return loaded.Status(), nil
+}
+
+// loadArchive reads an archive, and applies at least the merges that the job had seen.
+func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (loaded *job.Job, err error) {
+	merges, err := s.mergesUpTo(ctx, archive.Merges)
+	if err == nil {
+		err = s.streamArchive(ctx, archive, func(plain io.Reader) (err error) {
+			loaded, err = job.LoadArchive(plain, merges)
+			return err
+		})
+	}
+	return loaded, err
+}
+
+// streamArchive gives read an archive's plaintext, and then checks that the whole of it is sound.
+func (s *Server) streamArchive(ctx context.Context, archive *directory.Archive, read func(io.Reader) error) error {
+	stored, err := s.Blobs.Get(ctx, archive.Key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return damagedArchive(archive, err)
+	} else if err != nil {
 		return err
 	}
-	if got := loaded.Status(); loaded.Order().ID != archive.Job || got.State != want.State || got.Accepted != want.Accepted ||
-		got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants {
-		return errors.New("the archive reads back as another job than was written")
+	defer func() { _ = stored.Close() }()
+	source := &watchedReader{r: stored}
+	err = s.decodeArchive(source, archive.Key, read)
+	switch {
+	case source.err != nil:
+		return fmt.Errorf("the blob store failed while reading the archive of job %s: %w", archive.Job, source.err)
+	case err != nil:
+		return damagedArchive(archive, err)
 	}
 	return nil
 }
 
-// loadArchive reads an archive, and applies at least the merges that the job had seen.
-func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (*job.Job, error) {
-	merges, err := s.mergesUpTo(ctx, archive.Merges)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := s.Blobs.Get(ctx, archive.Key)
-	if errors.Is(err, blob.ErrNotFound) {
-		return nil, damagedArchive(archive, err)
-	} else if err != nil {
-		return nil, err
-	}
-	defer func() { _ = stored.Close() }()
-	source := &watchedReader{r: stored}
-	loaded, err := s.decodeArchive(source, archive.Key, merges)
-	switch {
-	case source.err != nil:
-		return nil, fmt.Errorf("the blob store failed while reading the archive of job %s: %w", archive.Job, source.err)
-	case err != nil:
-		return nil, damagedArchive(archive, err)
-	}
-	return loaded, nil
-}
-
-func (s *Server) decodeArchive(sealed io.Reader, key string, merges []roster.Merge) (*job.Job, error) {
+func (s *Server) decodeArchive(sealed io.Reader, key string, read func(io.Reader) error) error {
 	plain, err := s.Vault.OpenArchive(sealed, key)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	buffered := bufio.NewReader(plain)
-	loaded, err := job.LoadArchive(buffered, merges)
-	if err == nil {
+	if err = read(buffered); err == nil {
 		// Only the end of the stream shows that it is whole.
 		_, err = io.Copy(io.Discard, buffered)
 	}
-	return loaded, err
+	return err
 }
 
 func damagedArchive(archive *directory.Archive, cause error) error {

@@ -28,6 +28,9 @@ type localDirectory struct {
 	presence atomic.Pointer[presence]
 	// registerFault says why this node, as leader, last failed to read or write the register.
 	registerFault atomic.Pointer[error]
+	// purges has the api.Deletion of each job that this node, as leader, is removing. deleted tells it of a new one.
+	purges  sync.Map
+	deleted chan struct{}
 }
 
 // A view is how far the directory and its followers were after one of this node's entries.
@@ -51,7 +54,7 @@ type proposal struct {
 }
 
 func newLocalDirectory(group *replica.Group[[]directory.Outcome], state *directory.State) *localDirectory {
-	d := &localDirectory{group: group, state: state, waiting: make(chan *proposal, maxWaiting)}
+	d := &localDirectory{group: group, state: state, waiting: make(chan *proposal, maxWaiting), deleted: make(chan struct{}, 1)}
 	d.view.Store(&view{stale: make(chan struct{})})
 	return d
 }

@@ -1,9 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
@@ -12,54 +16,129 @@ import (
 	"capline/internal/proto/pack"
 )
 
-const sweepEvery = 30 * time.Second
+const (
+	sweepEvery   = 30 * time.Second
+	purgeRetry   = 2 * time.Second
+	purgeTimeout = 10 * time.Minute
+	// maxPurges is how many jobs have their blobs removed at once.
+	maxPurges = 8
+	// deletionLook is how often a delete call looks whether it is done.
+	deletionLook = 10 * time.Millisecond
+)
 
-func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.None, error) {
-	bound, _, err := c.find(ref.Job)
-	if err != nil {
-		return api.None{}, err
-	}
-	outcome, err := c.directory.commit(ctx, directory.Command{Delete: &directory.Delete{Job: ref.Job}}, nil)
-	if err != nil {
-		return api.None{}, err
-	}
-	return api.None{}, c.purge(ctx, c.directory, ref.Job, bound.Shard, outcome.Version)
-}
+var everyRemnant = []api.Remnant{api.Dealing, api.JobKey, api.Documents, api.Archive}
 
-// purge removes a deleted job's blobs, once its shard has dropped it and so deals no more.
-func (s *Server) purge(ctx context.Context, d *localDirectory, id ident.Job, from ident.Shard, dropped uint64) error {
-	waiting, cancel := context.WithTimeout(ctx, answerWithin)
+// delete records the deletion, which purgeDeleted carries out, and waits a little for that.
+func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, error) {
+	if _, _, err := c.find(ref.Job); err != nil {
+		return api.Deletion{}, err
+	}
+	if _, err := c.directory.commit(ctx, directory.Command{Delete: &directory.Delete{Job: ref.Job, Registered: true}}, nil); err != nil {
+		return api.Deletion{}, err
+	}
+	c.directory.nudgePurges()
+	ctx, cancel := context.WithTimeout(ctx, awaitWithin)
 	defer cancel()
-	if err := d.awaitShard(waiting, from, dropped); err != nil {
-		return err
-	}
-	if err := s.Vault.DestroyKey(ctx, id); err != nil {
-		return err
-	}
-	for _, prefix := range []string{pack.Prefix(id), archivePrefix(id), s.uploadNotes() + id.String()} {
-		if err := s.Blobs.DeletePrefix(ctx, prefix); err != nil {
-			return fmt.Errorf("the job has ended, and its blobs will be removed when the blob store answers: %w", err)
+	for {
+		if deletion := c.directory.deletion(ref.Job); len(deletion.Pending) == 0 || !sleep.For(ctx, deletionLook) {
+			return deletion, nil
 		}
 	}
-	_, err := d.commit(ctx, directory.Command{Delete: &directory.Delete{Job: id, Purged: true}}, nil)
-	return err
 }
 
-// sweepDeleted finishes deletions that a crash or the blob store cut short.
-func (s *Server) sweepDeleted(ctx context.Context, d *localDirectory) {
-	for sleep.For(ctx, sweepEvery) {
+// deletion says what is left of a deleted job.
+func (d *localDirectory) deletion(id ident.Job) (deletion api.Deletion) {
+	var j directory.Job
+	var saved uint64
+	d.inspect(func(state *directory.State) { j, _ = state.Job(id); saved = state.LastSaved() })
+	if j.Place == directory.Deleting {
+		deletion.Pending = everyRemnant
+		if known, ok := d.purges.Load(id); ok {
+			deletion = known.(api.Deletion)
+		}
+	}
+	if saved < j.Noted {
+		deletion.Pending = append(slices.Clip(deletion.Pending), api.Record)
+		if fault := d.registerFault.Load(); fault != nil {
+			deletion.Problem = cmp.Or(deletion.Problem, (*fault).Error())
+		}
+	}
+	return deletion
+}
+
+func (d *localDirectory) nudgePurges() {
+	select {
+	case d.deleted <- struct{}{}:
+	default:
+	}
+}
+
+// purgeDeleted removes what deleted jobs have left, however long that takes, for as long as this node leads.
+func (s *Server) purgeDeleted(ctx context.Context, d *localDirectory) {
+	var purging sync.WaitGroup
+	defer purging.Wait()
+	slots := semaphore.NewWeighted(maxPurges)
+	for {
 		var deleting []directory.Job
 		d.inspect(func(state *directory.State) {
-			for _, j := range state.Jobs() {
+			for j := range state.AllJobs() {
 				if j.Place == directory.Deleting {
-					deleting = append(deleting, j)
+					deleting = append(deleting, *j)
 				}
 			}
 		})
 		for _, j := range deleting {
-			if err := s.purge(ctx, d, j.Order.ID, j.Shard, j.Dropped); err != nil && ctx.Err() == nil {
-				s.Logger.Warn("cannot finish deleting a job", "job", j.Order.ID, "error", err)
+			if _, begun := d.purges.LoadOrStore(j.Order.ID, api.Deletion{Pending: everyRemnant}); !begun {
+				purging.Go(func() { s.purge(ctx, d, j, slots) })
 			}
 		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.deleted:
+		case <-time.After(sweepEvery):
+		}
 	}
+}
+
+// purge removes a deleted job's blobs, once its shard has dropped it and so neither deals nor archives it.
+func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, slots *semaphore.Weighted) {
+	id := j.Order.ID
+	defer d.purges.Delete(id)
+	for warned := false; ctx.Err() == nil; sleep.For(ctx, purgeRetry) {
+		waiting, cancel := context.WithTimeout(ctx, purgeRetry)
+		left, err := everyRemnant, d.awaitShard(waiting, j.Shard, j.Dropped)
+		if cancel(); err == nil && slots.Acquire(ctx, 1) == nil {
+			left, err = s.removeBlobs(ctx, id)
+			slots.Release(1)
+		}
+		if len(left) == 0 {
+			if _, err = d.commit(ctx, directory.Command{Delete: &directory.Delete{Job: id, Purged: true}}, nil); err == nil {
+				return
+			}
+			left = []api.Remnant{api.Record}
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if d.purges.Store(id, api.Deletion{Pending: left, Problem: err.Error()}); !warned {
+			s.Logger.Warn("cannot finish deleting a job, and will keep trying", "job", id, "pending", left, "error", err)
+			warned = true
+		}
+	}
+}
+
+// removeBlobs tries each kind of a job's blobs, and returns those that may be left, with the first error.
+func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remnant, failure error) {
+	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
+	defer cancel()
+	note := func(remnant api.Remnant, err error) {
+		if err != nil {
+			left, failure = append(left, remnant), cmp.Or(failure, err)
+		}
+	}
+	note(api.JobKey, s.destroyKey(ctx, id))
+	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
+	note(api.Archive, s.Blobs.DeletePrefix(ctx, archivePrefix(id)))
+	return left, failure
 }

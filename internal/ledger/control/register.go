@@ -13,17 +13,16 @@ import (
 
 const (
 	// piecesPerWhole bounds how many pieces a restore has to read.
-	piecesPerWhole = 1000
-	registerRetry  = 250 * time.Millisecond
-	// hashesPerInherit keeps a command at about a megabyte, or two with the longest names.
-	hashesPerInherit = 2000
-	firstSaveWithin  = time.Second
+	piecesPerWhole  = 1000
+	registerRetry   = 250 * time.Millisecond
+	firstSaveWithin = time.Second
 )
 
 // keepRegister saves each new fact in the register, for as long as this node leads. Shards hear of the fact meanwhile,
 // so a blob store that is down delays only its acknowledgement.
 func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 	s.persist(ctx, d, func() error { return s.inherit(ctx, d) })
+	d.nudgePurges()
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
 	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
@@ -71,41 +70,14 @@ func (s *Server) saveFacts(ctx context.Context, d *localDirectory, from uint64) 
 	return to, err
 }
 
-// inherit opens a restored directory, once it has all that earlier incarnations saved. The restore itself could not
-// do that, because the old ledgers may go on deciding until they are stopped.
-func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
-	var restored bool
-	var expected directory.Expected
-	if err := d.barrier(ctx, func(state *directory.State) { restored, expected = state.AwaitsRegister(), state.ExpectedRegister() }); err != nil || !restored {
-		return err
+// awaitSaved waits a while for the register to reach a version.
+func (d *localDirectory) awaitSaved(ctx context.Context, version uint64) (saved bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, awaitWithin)
+	defer cancel()
+	if err = d.await(ctx, func(v *view) bool { return v.saved >= version }); deposed(err) {
+		return false, err
 	}
-	var next directory.Inherit
-	var hashes, count int
-	flush := func() error {
-		_, err := d.commit(ctx, directory.Command{Inherit: &next}, nil)
-		next.Facts, hashes = nil, 0
-		return err
-	}
-	for facts, err := range s.register.Earlier(ctx, expected) {
-		for i := 0; i < len(facts) && err == nil; i++ {
-			next.Facts = append(next.Facts, facts[i])
-			if count, hashes = count+1, hashes+max(1, len(facts[i].Merge)); hashes >= hashesPerInherit {
-				err = flush()
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := s.Vault.DestroyEarlierKeys(ctx); err != nil {
-		return err
-	}
-	next.Last = true
-	err := flush()
-	if err == nil {
-		s.Logger.Info("the restored cluster has read the register", "facts", count)
-	}
-	return err
+	return err == nil, nil
 }
 
 // awaitFirstSave keeps the merges of a cluster that has just been upgraded from showing as pending for a moment.

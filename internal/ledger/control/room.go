@@ -17,25 +17,19 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// How a ledger's memory is shared out, in percent. Each limit on jobs counts the largest twice,
-// because an archive is read back before its job is dropped.
+// How a ledger's memory is shared out, in percent. The rest is for retries beyond the usual, connections and garbage.
 const (
-	// admitPercent is where new jobs are refused.
-	admitPercent = 55
-	// shedPercent is where a job that has outgrown its reservation is cancelled.
-	shedPercent = 70
-	// brimPercent is where that no longer waits for ended jobs to be archived.
-	brimPercent = 85
-	// smallPercent is an excess too small to be worth cancelling a job for meanwhile.
-	smallPercent = 1
-	// archivesPercent is for the archives that are being read.
-	archivesPercent = 20
+	// admitPercent is for jobs' reservations. The largest counts twice, because an archive is read back before its job is dropped.
+	admitPercent = 70
+	// archivesPercent is for the archives that customers are reading.
+	archivesPercent = 15
 )
 
 const (
 	admitPause = 5 * time.Millisecond
 	// bindTimeout is how long a job's room is kept for an entry that does not settle.
-	bindTimeout = 30 * time.Second
+	bindTimeout    = 30 * time.Second
+	askMemoryEvery = 2 * time.Second
 )
 
 // A room is what the directory's leader knows of the ledgers' memory. None of it is in a log,
@@ -45,36 +39,36 @@ type room struct {
 	// memory is by node. One that has not been heard from is taken to be like this one, which has own.
 	memory map[layout.NodeID]int64
 	own    int64
-	usage  map[ident.Shard]usage
-	// binding sums the reservations of the admitted jobs that the directory may not show yet.
-	binding int64
+	// binding sums, by customer, the admitted jobs that the directory may not show yet.
+	binding map[uint32]use
+	// crowdedOut has when each customer was last refused for want of room that others had taken.
+	crowdedOut map[uint32]time.Time
 }
 
 func newRoom(memory int64) *room {
-	return &room{own: memory, memory: map[layout.NodeID]int64{}, usage: map[ident.Shard]usage{}}
+	return &room{own: memory, memory: map[layout.NodeID]int64{}, binding: map[uint32]use{}, crowdedOut: map[uint32]time.Time{}}
 }
 
-func (r *room) percentOf(node layout.NodeID, percent int64) int64 {
-	return cmp.Or(r.memory[node], r.own) / 100 * percent
+func (r *room) limitOf(node layout.NodeID) int64 {
+	return cmp.Or(r.memory[node], r.own) / 100 * admitPercent
 }
 
 // A load is the memory of some jobs.
-type load struct{ Sum, Largest int64 }
+type load struct{ sum, largest int64 }
 
-func (l load) plus(other load) load { return load{l.Sum + other.Sum, max(l.Largest, other.Largest)} }
+func (l load) plus(other load) load { return load{l.sum + other.sum, max(l.largest, other.largest)} }
 
 func (l load) plusJob(bytes int64) load { return l.plus(load{bytes, bytes}) }
 
-func (l load) peak() int64 { return l.Sum + l.Largest }
+func (l load) peak() int64 { return l.sum + l.largest }
 
-// admit runs bind if the ledgers have room for a job, and keeps that room until bind has settled.
-func (r *room) admit(ctx context.Context, d *localDirectory, order job.Order, bind func(context.Context) error) error {
-	needed := order.Terms.Reservation()
+// admit runs bind if the ledgers have room for a job and its customer's quota allows it, and keeps that room until bind has settled.
+func (r *room) admit(ctx context.Context, d *localDirectory, order *job.Order, bind func(context.Context) error) error {
 	for {
 		var admitted bool
 		var refusal error
 		r.mu.Lock()
-		d.inspect(func(state *directory.State) { admitted, refusal = r.reserve(state, order.ID, needed) })
+		d.inspect(func(state *directory.State) { admitted, refusal = r.reserve(state, order, time.Now()) })
 		r.mu.Unlock()
 		if refusal != nil {
 			return refusal
@@ -84,62 +78,116 @@ func (r *room) admit(ctx context.Context, d *localDirectory, order job.Order, bi
 			return ctx.Err()
 		}
 	}
-	defer func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.binding -= needed
-	}()
+	defer r.settle(order)
 	// The entry commits even if the caller hangs up.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bindTimeout)
 	defer cancel()
 	return bind(ctx)
 }
 
-// reserve neither admits nor refuses while the answer depends on which shards other submits get.
+// reserve neither admits nor refuses while the answer depends on how other submits settle.
 // A submit that was overtaken by its own repeat must not be refused, since its job is running.
-func (r *room) reserve(state *directory.State, id ident.Job, needed int64) (admitted bool, refusal error) {
-	_, repeated := state.Job(id)
-	groups, next := state.Layout().Groups, state.NextShard()
-	for node, taken := range r.promised(state) {
-		limit := r.percentOf(node, admitPercent)
-		switch {
-		case repeated, taken.plusJob(needed).plusJob(r.binding).peak() <= limit:
-		case r.binding > 0:
+func (r *room) reserve(state *directory.State, order *job.Order, now time.Time) (admitted bool, refusal error) {
+	if !state.Knows(order.ID) {
+		if refusal = r.refusal(state, order, now); refusal != nil && len(r.binding) > 0 {
 			return false, nil
-		case slices.Contains(groups[next].Members, node):
-			return false, noRoom(needed, taken, limit)
+		} else if refusal != nil {
+			return false, refusal
 		}
 	}
-	r.binding += needed
+	r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), 1)
 	return true, nil
 }
 
-// promised returns, for each node, what its jobs have reserved or have taken beyond that.
-func (r *room) promised(state *directory.State) map[layout.NodeID]load {
-	shards, jobs := map[ident.Shard]load{}, state.Jobs()
-	for i := range jobs {
-		if j := &jobs[i]; j.Place == directory.Live {
+func (r *room) settle(order *job.Order) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), -1); r.binding[order.Customer].jobs == 0 {
+		delete(r.binding, order.Customer)
+	}
+}
+
+// refusal counts each job that is being bound on every ledger, since it has no shard yet.
+func (r *room) refusal(state *directory.State, order *job.Order, now time.Time) error {
+	needed, promised := useOf(order), promised(state)
+	var binding int64
+	for _, u := range r.binding {
+		binding += u.memory
+	}
+	var shortage error
+	members := state.Layout().Groups[state.NextShard()].Members
+	for _, node := range state.Layout().Nodes {
+		taken, limit := promised[node.ID].plusJob(binding), r.limitOf(node.ID)
+		switch {
+		case binding == 0 && !slices.Contains(members, node.ID):
+		case 2*needed.memory > limit:
+			return tooLarge(order.Terms, limit)
+		case taken.plusJob(needed.memory).peak() > limit:
+			shortage = noRoom(needed.memory, taken, limit)
+		}
+	}
+	if err := r.accounting(state, now).refusal(order.Customer, needed); err != nil {
+		return err
+	}
+	if shortage != nil && binding == 0 {
+		r.crowdedOut[order.Customer] = now
+	}
+	return shortage
+}
+
+// promised returns, for each node, what its jobs have reserved.
+func promised(state *directory.State) map[layout.NodeID]load {
+	shards := map[ident.Shard]load{}
+	for j := range state.AllJobs() {
+		if j.Place == directory.Live {
 			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Terms.Reservation())
 		}
 	}
 	nodes := map[layout.NodeID]load{}
 	for _, group := range state.Layout().Groups {
-		used := r.usage[group.ID]
 		for _, node := range group.Members {
-			nodes[node] = nodes[node].plus(shards[group.ID]).plus(load{used.Excess, used.All.Largest})
+			nodes[node] = nodes[node].plus(shards[group.ID])
 		}
 	}
 	return nodes
 }
 
-func noRoom(needed int64, taken load, limit int64) error {
-	if alone := (load{}).plusJob(needed).peak(); alone > limit {
-		return api.Errorf(api.Refused, "the job needs %s of a ledger's memory, and a ledger has %s for all jobs: "+
-			"put more documents in a group, split the job, or ask the operator for larger ledgers", size(alone), size(limit))
+func tooLarge(terms job.Terms, limit int64) error {
+	remedy := "put more documents in a group"
+	if !terms.Function.IsBuiltIn() {
+		remedy = "declare smaller results with --result-bytes and --summary-bytes"
 	}
+	return api.Errorf(api.Refused, "the job needs %s of a ledger's memory, and a ledger has %s for all jobs: "+
+		"%s, split the job, or ask the operator for larger ledgers", size(2*terms.Reservation()), size(limit), remedy)
+}
+
+func noRoom(needed int64, taken load, limit int64) error {
 	return api.Errorf(api.Refused, "the ledgers have no room for the job now: it needs %s of memory, and other jobs have %s of the %s that there is. "+
-		"The upload is kept: submit again when some have ended, or ask the operator to add a ledger",
+		"Submit again when some have ended, or ask the operator to add a ledger",
 		size(taken.plusJob(needed).peak()-taken.peak()), size(taken.peak()), size(limit))
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+
+var memoryRPC = rpc[api.None, int64]("/v1/control/memory")
+
+func (s *Server) serveMemory(context.Context, api.None) (int64, error) { return s.Memory, nil }
+
+// learnMemory keeps up with how much memory each ledger has, for as long as this node leads the directory.
+func (s *Server) learnMemory(ctx context.Context, _ *localDirectory) {
+	for wait := time.Duration(0); sleep.For(ctx, wait); wait = askMemoryEvery {
+		asking, cancel := context.WithTimeout(ctx, askMemoryEvery)
+		var wg sync.WaitGroup
+		for _, node := range s.Mesh.Layout().Nodes {
+			wg.Go(func() {
+				if memory, err := memoryRPC.callAt(asking, s.Mesh, node.Addr, api.None{}); err == nil {
+					s.room.mu.Lock()
+					defer s.room.mu.Unlock()
+					s.room.memory[node.ID] = memory
+				}
+			})
+		}
+		wg.Wait()
+		cancel()
+	}
+}

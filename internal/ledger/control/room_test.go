@@ -1,13 +1,16 @@
 package control
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
+	"capline/internal/proto/spec"
 )
 
 // usableOf is what a ledger may use on a machine that is sold as having so many GiB, of which the kernel keeps some.
@@ -15,7 +18,10 @@ func usableOf(gib int64) int64 { return gib << 30 / 100 * 95 / 10 * 9 }
 
 // ledgers returns a directory with two shards for each ledger, in three replicas.
 func ledgers(count int) *directory.State {
-	var l layout.Layout
+	l := layout.Layout{Replicas: 3}
+	for id := range count {
+		l.Nodes = append(l.Nodes, layout.Node{ID: layout.NodeID(1 + id)})
+	}
 	for id := range 1 + 2*count {
 		group := layout.Group{ID: ident.Shard(id)}
 		for replica := range 3 {
@@ -26,27 +32,65 @@ func ledgers(count int) *directory.State {
 	return directory.Found(l, ident.Hash{1}, ident.Hash{2})
 }
 
-// submitUntilRefused returns how many of so many jobs get in.
-func submitUntilRefused(t *testing.T, r *room, state *directory.State, jobs int, groups uint32) int {
-	t.Helper()
-	terms := job.Terms{Groups: groups, Cap: groups, Checks: 1, Weight: 1}
-	for i := range jobs {
-		if admitted, refusal := r.reserve(state, ident.Job{}, terms.Reservation()); api.CodeOf(refusal) == api.Refused {
-			return i
-		} else if !admitted {
-			t.Fatalf("a lone submit has to wait: %v", refusal)
-		}
-		n := len(state.Jobs())
-		bind := directory.Bind{Customer: 1, Order: job.Order{ID: ident.Job{byte(n), byte(n >> 8), 1}, Terms: terms}}
-		if err := state.Apply(directory.Encode(directory.Command{Bind: &bind}), true)[0].Err; err != nil {
-			t.Fatal(err)
-		}
-		r.binding = 0
-	}
-	return jobs
+// A market is a directory and its leader's room, with customers numbered from 1.
+type market struct {
+	*room
+	t     *testing.T
+	state *directory.State
+	now   time.Time
 }
 
-func TestTheReferenceLoadsFitAndOverloadDoesNot(t *testing.T) {
+func newMarket(t *testing.T, nodes int, memory int64) *market {
+	m := &market{room: newRoom(memory), t: t, state: ledgers(nodes)}
+	m.do(directory.Command{Invite: &directory.Invite{Role: directory.Customer, Invitees: []directory.Invitee{{Name: "second", Hash: ident.Hash{3}}}}})
+	return m
+}
+
+func (m *market) do(c directory.Command) {
+	m.t.Helper()
+	if err := m.state.Do(c).Err; err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// order is for a job like the reference load's, with five documents of 10 KB in a group.
+func (m *market) order(customer, groups uint32) *job.Order {
+	n := len(m.state.Jobs())
+	terms := job.Terms{Groups: groups, Documents: 5 * uint64(groups), Cap: groups / 200, Checks: 1, Combine: true, Weight: 1, Function: spec.Spec{Format: spec.Current}}
+	return &job.Order{ID: ident.Job{byte(n), byte(n >> 8), 1}, Customer: customer, Terms: terms, InputBytes: 50_000 * uint64(groups)}
+}
+
+// submit returns how many of so many jobs get in, and why the next does not.
+func (m *market) submit(customer uint32, jobs int, groups uint32) (int, string) {
+	m.t.Helper()
+	for i := range jobs {
+		order := m.order(customer, groups)
+		if admitted, refusal := m.reserve(m.state, order, m.now); api.CodeOf(refusal) == api.Refused {
+			return i, refusal.Error()
+		} else if !admitted {
+			m.t.Fatalf("a lone submit has to wait: %v", refusal)
+		}
+		m.do(directory.Command{Bind: &directory.Bind{Customer: customer, Order: *order}})
+		m.settle(order)
+	}
+	return jobs, ""
+}
+
+func (m *market) expect(customer uint32, jobs int, groups uint32, admitted int, reason string) {
+	m.t.Helper()
+	if got, why := m.submit(customer, jobs, groups); got != admitted || !strings.Contains(why, reason) {
+		m.t.Fatalf("%d of customer %d's %d jobs of %d groups got in, and not %d: %s", got, customer, jobs, groups, admitted, why)
+	}
+}
+
+// archive ends the first jobs.
+func (m *market) archive(jobs int) {
+	for _, j := range m.state.Jobs()[:jobs] {
+		m.do(directory.Command{Archive: &directory.Archive{Job: j.Order.ID, Key: "archive", Bytes: 1 << 20}})
+	}
+}
+
+func TestALoneCustomersReferenceLoadsFitAndOverloadDoesNot(t *testing.T) {
 	for _, test := range []struct {
 		ledgers, gib, jobs int
 		groups             uint32
@@ -57,69 +101,81 @@ func TestTheReferenceLoadsFitAndOverloadDoesNot(t *testing.T) {
 		{3, 4, 500, 20_000, 500},
 		{3, 4, 12, 250_000, 12},
 		{12, 4, 48, 250_000, 48},
-		{3, 4, 50, 600_000, 25},
-		{6, 4, 50, 600_000, 49},
+		{3, 4, 50, 600_000, 27},
+		{6, 4, 50, 600_000, 50},
 		{3, 4, 1, 20_000_000, 0},
 	} {
-		if got := submitUntilRefused(t, newRoom(usableOf(int64(test.gib))), ledgers(test.ledgers), test.jobs, test.groups); got != test.admitted {
-			t.Errorf("%+v: %d were admitted", test, got)
+		if got, why := newMarket(t, test.ledgers, usableOf(int64(test.gib))).submit(1, test.jobs, test.groups); got != test.admitted {
+			t.Errorf("%+v: %d were admitted: %s", test, got, why)
 		}
 	}
 }
 
-func TestSubmitsThatRaceCannotShareTheSameRoom(t *testing.T) {
-	r, state := newRoom(1000<<20), ledgers(3)
-	if admitted, _ := r.reserve(state, ident.Job{}, 200<<20); !admitted {
-		t.Fatal("the first did not fit")
-	}
-	if admitted, refusal := r.reserve(state, ident.Job{}, 200<<20); admitted || refusal != nil {
-		t.Errorf("the second did not wait for the first: admitted %v, %v", admitted, refusal)
+func TestSubmitsThatRaceCannotShareTheSameRoomOrQuota(t *testing.T) {
+	for name, limit := range map[string]func(*market){
+		"room":  func(m *market) { m.own = 300 << 20 },
+		"quota": func(m *market) { m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Stored: new(int64(40e9))}}) },
+	} {
+		m := newMarket(t, 3, usableOf(8))
+		limit(m)
+		if admitted, refusal := m.reserve(m.state, m.order(1, 600_000), m.now); !admitted {
+			t.Fatalf("%s: the first did not fit: %v", name, refusal)
+		}
+		if admitted, refusal := m.reserve(m.state, m.order(1, 600_000), m.now); admitted || refusal != nil {
+			t.Errorf("%s: the second did not wait for the first: admitted %v, %v", name, admitted, refusal)
+		}
 	}
 }
 
 func TestARepeatedSubmitIsNotRefusedForTheRoomThatItTook(t *testing.T) {
-	r, state := newRoom(usableOf(4)), ledgers(3)
-	submitUntilRefused(t, r, state, 50, 600_000)
-	order := state.Jobs()[0].Order
-	if admitted, refusal := r.reserve(state, order.ID, order.Terms.Reservation()); !admitted {
+	m := newMarket(t, 3, usableOf(4))
+	m.submit(1, 50, 600_000)
+	if admitted, refusal := m.reserve(m.state, &m.state.Jobs()[0].Order, m.now); !admitted {
 		t.Errorf("it got %v", refusal)
 	}
 }
 
-func TestASmallLedgerAndOvergrownJobsCountAtSubmit(t *testing.T) {
-	for name, shrink := range map[string]func(*room){
-		"a small ledger":   func(r *room) { r.memory[2] = 100 << 20 },
-		"an overgrown job": func(r *room) { r.usage[4] = usage{Excess: usableOf(8) / 3, All: load{Largest: usableOf(8) / 3}} },
-	} {
-		r := newRoom(usableOf(8))
-		if shrink(r); submitUntilRefused(t, r, ledgers(3), 1, 600_000) != 0 {
-			t.Errorf("a job was admitted beside %s", name)
-		}
+func TestASmallLedgerAndLargeResultsCountAtSubmit(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	order := m.order(1, 600_000)
+	order.Terms.Function = spec.Spec{Format: spec.Current, Module: spec.Hash{1}, ResultBytes: 1000}
+	if _, refusal := m.reserve(m.state, order, m.now); refusal == nil || !strings.Contains(refusal.Error(), "--result-bytes") {
+		t.Errorf("3 GB of results got %v", refusal)
 	}
+	m.memory[2] = 100 << 20
+	m.expect(1, 1, 600_000, 0, "larger ledgers")
 }
 
-func TestOnlyTheJobFurthestPastItsReservationIsShedAndOnlyInNeed(t *testing.T) {
-	running := func(id byte, bytes, reserved int64) usage {
-		return usage{Running: load{bytes, bytes}, All: load{bytes, bytes}, Worst: overgrown{Job: ident.Job{id}, Bytes: bytes, Reserved: reserved}}
-	}
-	ended := usage{All: load{400, 400}}
-	for name, test := range map[string]struct {
-		first, second usage
-		shed          byte
-	}{
-		"with memory to spare":        {running(1, 300, 1), running(2, 50, 40), 0},
-		"beside a larger, honest job": {running(1, 150, 1), running(2, 300, 290), 1},
-		"within their reservations":   {running(1, 300, 300), running(2, 300, 400), 0},
-		"a little over, behind one":   {ended, running(2, 100, 90), 0},
-		"far over, behind one":        {ended, running(2, 100, 1), 2},
-		"tiny, behind a vast one":     {usage{All: load{440, 440}}, running(2, 4, 1), 0},
-		"beside one that is silent":   {running(1, 360, 1).unanswered(), running(2, 50, 40), 0},
-		"far over, beside that one":   {running(1, 360, 1).unanswered(), running(2, 150, 1), 2},
-	} {
-		r := newRoom(1000)
-		r.usage[1], r.usage[2] = test.first, test.second
-		if worst, found := r.mustShed(ledgers(3).Layout()); found != (test.shed != 0) || worst.Job[0] != test.shed {
-			t.Errorf("%s: %+v is shed: %v", name, worst, found)
-		}
-	}
+func TestACustomerCannotKeepAnotherOut(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	m.expect(1, 100, 600_000, 55, "your quota")
+	m.expect(2, 1, 5_000_000, 0, "other jobs have")
+	m.archive(20)
+	m.expect(1, 1, 600_000, 0, "your quota") // the room that came free is kept for the one that waits
+	m.expect(2, 1, 5_000_000, 1, "")
+
+	m = newMarket(t, 3, usableOf(8))
+	m.submit(1, 100, 600_000)
+	m.expect(2, 1, 600_000, 1, "")
+}
+
+func TestACustomerThatGivesUpLosesItsShare(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	m.submit(1, 100, 600_000)
+	m.expect(2, 1, 5_000_000, 0, "other jobs have")
+	m.archive(20)
+	m.now = m.now.Add(wantingFor + time.Second)
+	m.expect(1, 20, 600_000, 20, "")
+}
+
+func TestStoredBytesCountUntilAJobIsDeleted(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Stored: new(int64(100e9))}})
+	m.expect(1, 4, 600_000, 3, "delete jobs")
+	m.archive(3)
+	m.expect(1, 1, 600_000, 0, "delete jobs")
+	m.do(directory.Command{Delete: &directory.Delete{Job: m.state.Jobs()[0].Order.ID}})
+	m.expect(1, 2, 600_000, 1, "delete jobs")
+	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Seen: m.state.Version(), Name: "second", Stored: new(int64(200e9))}})
+	m.expect(2, 7, 600_000, 6, "delete jobs")
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// answerWithin is under a client's first time-out, so that it hears why a call is stuck.
 	answerWithin = 5 * time.Second
+	// awaitWithin leaves a call that has waited in vain the time to say what for.
+	awaitWithin = answerWithin - time.Second
 	// slowAnswerWithin is for calls whose work grows with the job or the blob store.
 	slowAnswerWithin = 2 * time.Minute
 )
@@ -68,7 +70,7 @@ func routes() map[string]handler {
 	handle(h, api.Results, paged, (*caller).results)
 	handle(h, api.Cancel, quick, (*caller).cancel)
 	handle(h, api.Resume, quick, (*caller).resume)
-	handle(h, api.Delete, slow, (*caller).delete)
+	handle(h, api.Delete, quick, (*caller).delete)
 	handle(h, api.Transcript, slowPaged, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
 
@@ -76,6 +78,7 @@ func routes() map[string]handler {
 	handle(h, api.Accounts, paged, (*caller).accounts)
 	handle(h, api.Machines, paged, (*caller).machines)
 	handle(h, api.SetStanding, quick, (*caller).setStanding)
+	handle(h, api.SetQuota, quick, (*caller).setQuota)
 	handle(h, api.Reissue, quick, (*caller).reissue)
 	handle(h, api.Merge, slow, (*caller).merge)
 	handle(h, api.Merges, paged, (*caller).merges)

@@ -50,10 +50,19 @@ func (m *message[T]) decode(data []byte) error {
 }
 
 func (path rpc[Q, R]) call(ctx context.Context, m *mesh.Mesh, group ident.Shard, request Q) (R, error) {
+	return path.exchange(request, func(body []byte) ([]byte, error) { return m.Post(ctx, group, string(path), body) })
+}
+
+// callAt makes the call once, to one ledger.
+func (path rpc[Q, R]) callAt(ctx context.Context, m *mesh.Mesh, addr string, request Q) (R, error) {
+	return path.exchange(request, func(body []byte) ([]byte, error) { return m.PostTo(ctx, addr, string(path), body) })
+}
+
+func (rpc[Q, R]) exchange(request Q, post func([]byte) ([]byte, error)) (R, error) {
 	var reply message[R]
 	body, err := (&message[Q]{Value: request}).encode()
 	if err == nil {
-		body, err = m.Post(ctx, group, string(path), body)
+		body, err = post(body)
 	}
 	if err == nil {
 		err = reply.decode(body)

@@ -31,6 +31,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 )
 
@@ -39,6 +40,7 @@ var ErrNotLeading = mesh.ErrNotHere
 
 // Config is what a Server needs from its node.
 type Config struct {
+	Node   layout.NodeID
 	Vault  *custody.Vault
 	Blobs  blob.Store
 	Mesh   *mesh.Mesh
@@ -69,6 +71,8 @@ type Server struct {
 	register *register.Register
 	room     *room
 	archives *archiveCache
+	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
+	checking *semaphore.Weighted
 	// knownMerges is a prefix of the directory's merges, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
 
@@ -84,6 +88,7 @@ func New(config Config) *Server {
 	s.attested = publicJSON(s.signer)
 	s.room = newRoom(config.Memory)
 	s.archives = newArchiveCache(s.loadArchive, min(archiveCacheBytes, config.Memory/100*archivesPercent))
+	s.checking = semaphore.NewWeighted(1)
 	s.register = register.New(config.Blobs, config.Vault)
 	s.handlers = routes()
 	return s
@@ -114,7 +119,8 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	recordRPC.mount(mux, s.serveRecord)
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)
-	usageRPC.mount(mux, s.serveUsage)
+	memoryRPC.mount(mux, s.serveMemory)
+	readBackRPC.mount(mux, s.serveReadBack)
 	reissueRPC.mount(mux, s.serveReissue)
 }
 
@@ -125,7 +131,7 @@ func (s *Server) RunDirectory(ctx context.Context, group *replica.Group[[]direct
 	defer s.directory.CompareAndSwap(d, nil)
 	var wg sync.WaitGroup
 	wg.Go(func() { d.run(ctx) })
-	for _, duty := range []func(context.Context, *localDirectory){s.trackPresence, s.sweepUploads, s.watchMemory, s.keepRegister, s.sweepDeleted, s.sweepKeys} {
+	for _, duty := range []func(context.Context, *localDirectory){s.trackPresence, s.sweepUploads, s.learnMemory, s.keepRegister, s.purgeDeleted, s.sweepKeys} {
 		wg.Go(func() { whileLeading(ctx, group, func(ctx context.Context) { duty(ctx, d) }) })
 	}
 	wg.Wait()

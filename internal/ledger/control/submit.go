@@ -88,22 +88,9 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	} else if err != nil {
 		return err
 	}
-	wrapped, err := c.Vault.Wrap(ctx, keys.JobSecret(request.Secret))
-	if err != nil {
-		return err
-	}
 	seed, _ := c.signer.Seed(request.Manifest)
-	order := job.Order{
-		ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes(),
-		WrappedSecret: wrapped,
-	}
-	return c.room.admit(ctx, c.directory, order, func(ctx context.Context) error {
-		outcome, err := c.directory.commit(ctx, directory.Command{Bind: &directory.Bind{Customer: c.id, Name: request.Name, Order: order}}, nil)
-		if outcome.New {
-			c.Logger.Info("job submitted", "job", id, "customer", c.name, "groups", order.Terms.Groups, "cap", order.Terms.Cap)
-		}
-		return err
-	})
+	order := job.Order{ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes()}
+	return c.admit(ctx, request.Name, order, keys.JobSecret(request.Secret))
 }
 
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {

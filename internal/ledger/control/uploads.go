@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
+	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
 )
 
@@ -67,16 +68,27 @@ func (s *Server) sweepUploads(ctx context.Context, d *localDirectory) {
 func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory, now time.Time) error {
 	notes, failures := s.latestUploadNotes(ctx)
 	for id, note := range notes {
+		var j directory.Job
 		var bound bool
-		d.inspect(func(state *directory.State) { _, bound = state.Job(id) })
-		switch {
-		case bound:
-			failures = errors.Join(failures, s.Blobs.DeletePrefix(ctx, s.uploadNotes()+id.String()))
-		case now.Sub(time.Unix(note.hour, 0)) > abandonAfter+time.Hour:
+		d.inspect(func(state *directory.State) { j, bound = state.Job(id) })
+		switch age := now.Sub(time.Unix(note.hour, 0)) - time.Hour; {
+		case bound && age > ticket.Lifetime:
+			failures = errors.Join(failures, s.closeUpload(ctx, id, j.Place.Gone()))
+		case !bound && age > abandonAfter:
 			failures = errors.Join(failures, s.abandon(ctx, d, id, note.customer))
 		}
 	}
 	return failures
+}
+
+// closeUpload forgets a job's tickets, which have expired. They may have been used after the job was deleted.
+func (s *Server) closeUpload(ctx context.Context, id ident.Job, deleted bool) error {
+	if deleted {
+		if _, err := s.removeBlobs(ctx, id); err != nil {
+			return err
+		}
+	}
+	return s.Blobs.DeletePrefix(ctx, s.uploadNotes()+id.String())
 }
 
 // abandon touches no blob until the directory has ruled out a submit.
@@ -85,5 +97,6 @@ func (s *Server) abandon(ctx context.Context, d *localDirectory, id ident.Job, c
 		return err
 	}
 	s.Logger.Info("removing an upload that was never submitted", "job", id)
-	return s.purge(ctx, d, id, 0, 0)
+	d.nudgePurges()
+	return s.closeUpload(ctx, id, true)
 }

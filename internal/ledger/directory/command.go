@@ -27,6 +27,7 @@ type Command struct {
 	Saved    *Saved         `json:"saved,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
+	Quota    *SetQuota      `json:"quota,omitempty"`
 }
 
 // An Outcome is the answer to one Command.
@@ -35,6 +36,8 @@ type Outcome struct {
 	Err error
 	// Version is the one that shards must apply for the command to be in force.
 	Version uint64
+	// Unsaved answers a Bind with the version that the register must reach for the job to exist.
+	Unsaved uint64
 	// IDs numbers the accounts of an Invite.
 	IDs []uint32
 	// Machine answers an Enroll, and New tells that it was not enrolled before.
@@ -99,26 +102,18 @@ func (s *State) Do(c Command) Outcome {
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:
 		return s.reissue(c.Reissue)
+	case c.Quota != nil:
+		return s.setQuota(c.Quota)
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }
 
-// newestVersion is the newest version of log entries and snapshots. Each is written at the oldest version that can
-// hold it, so that ledgers can be upgraded one at a time.
-const newestVersion = 2
-
-// version makes a program stop at a command that it does not know, where it would otherwise skip it.
-// Skipping a Saved is harmless, since each new leader saves the register again.
-func (c Command) version() uint8 {
-	if c.Inherit != nil || c.Reissue != nil {
-		return 2
-	}
-	return 1
-}
+// newestVersion is the version of the log entries and snapshots that this program writes.
+const newestVersion = 3
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {
-	entry := []byte{1}
+	entry := []byte{newestVersion}
 	for _, c := range commands {
 		entry = c.Append(entry)
 	}
@@ -131,15 +126,11 @@ func (c Command) Append(entry []byte) []byte {
 	if err != nil {
 		panic(err) // terms come from JSON and so hold no NaN, and nothing else can fail
 	}
-	entry[0] = max(entry[0], c.version())
 	return codec.AppendBytes(entry, encoded)
 }
 
 // Join adds the commands of the next entry to an entry, as append would.
-func Join(entry, next []byte) []byte {
-	entry[0] = max(entry[0], next[0])
-	return append(entry, next[1:]...)
-}
+func Join(entry, next []byte) []byte { return append(entry, next[1:]...) }
 
 // Decode reads what Encode wrote.
 func Decode(entry []byte) ([]Command, error) {

@@ -231,7 +231,7 @@ func TestARestoreNeverReopensAJob(t *testing.T) {
 	s := founded(t, 0)
 	do(t, s, binding(1, 100))
 	kept := s.Jobs()[0].Shard
-	copies := map[ident.Shard]Copy{kept: {Version: s.Version(), Jobs: []ident.Job{{1}}}}
+	copies := map[ident.Shard]Copy{kept: {Version: s.Version(), Jobs: map[ident.Job]uint64{{1}: 1}}}
 	do(t, s, binding(2, 100))
 	s.Restart(s.Layout(), copies)
 	for _, shard := range s.Layout().ReadyShards() {
@@ -256,8 +256,8 @@ func TestAShardSalvagedAheadOfItsDirectoryFollowsAgain(t *testing.T) {
 
 func TestASnapshotOfAnotherVersionIsRefusedByName(t *testing.T) {
 	data := snapshotOf(t, founded(t, 1))
-	data[len(snapshotMagic)] = 3
-	if err := New().Restore(bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), "version 3") {
+	data[len(snapshotMagic)] = 4
+	if err := New().Restore(bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), "version 4") {
 		t.Errorf("Restore = %v", err)
 	}
 }

@@ -15,14 +15,20 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	update := feed.Update{From: from, To: s.Latest}
 	// An inherited standing keeps the version that set it, which the shard may have passed without hearing of it.
 	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
-	if max(s.Barring, s.Attending) > from {
+	tell := func(e ident.Enrollment) {
+		a := s.account(Owner, uint32(e))
+		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e, Presence: a.Presence, Barred: a.Standing != Active})
+	}
+	if s.Barring <= from {
+		for _, e := range s.attendedAfter(from) {
+			tell(e)
+		}
+	} else {
 		for i := range s.accounts[Owner] {
 			if a := &s.accounts[Owner][i]; news(a.Changed) || a.Attended > from {
-				update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active})
+				tell(ident.Enrollment(i + 1))
 			}
 		}
-	}
-	if s.Barring > from {
 		for i := range s.machines {
 			if m := &s.machines[i]; news(m.Changed) {
 				update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active})

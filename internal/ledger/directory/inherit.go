@@ -41,6 +41,10 @@ func (s *State) inherit(c *Inherit) Outcome {
 			s.inheritAccount(fact.Account)
 		case fact.Machine != nil:
 			s.inheritMachine(fact.Machine)
+		case fact.Quota != nil:
+			s.inheritQuota(fact.Quota)
+		case fact.Job != nil:
+			s.inheritJob(fact.Job)
 		default:
 			s.inheritMerge(fact.Merge)
 		}
@@ -48,6 +52,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 	if c.Last {
 		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
 		s.Barring = s.Inherited
+		for i := range s.Bindings {
+			s.Bindings[i].Copied = 0
+		}
 	}
 	return Outcome{Version: s.Latest}
 }
@@ -55,6 +62,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 func (f Fact) wellFormed() bool {
 	if a := f.Account; a != nil {
 		return a.Role < roleCount && a.Standing <= Revoked && CheckName(a.Name) == nil
+	}
+	if j := f.Job; j != nil && (j.Place > Deleted || j.Order.WrappedSecret != nil) {
+		return false
 	}
 	return f.Machine == nil || f.Machine.Standing < standingCount
 }
@@ -87,6 +97,16 @@ func (s *State) inheritMachine(fact *MachineFact) {
 		id = s.addMachine(key)
 	}
 	s.adopt(fact.Ruling, &s.machines[id-1].Standing, &s.machines[id-1].Changed)
+}
+
+func (s *State) inheritQuota(fact *QuotaFact) {
+	ref := s.byHash[fact.Customer]
+	if s.Latest = max(s.Latest, fact.Changed); fact.Customer != (ident.Hash{}) && ref.role != Customer {
+		return // as in enrollmentOf
+	}
+	if fact.Changed > s.quotaRuling(ref.id).Changed {
+		s.putQuota(ref.id, fact.QuotaRuling)
+	}
 }
 
 func (s *State) inheritMerge(owners []ident.Hash) {

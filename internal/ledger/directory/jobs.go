@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"iter"
+	"slices"
+
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -41,12 +44,39 @@ type Job struct {
 	// Bound is the version that made the job, and Dropped the one at which it stopped being Live.
 	Bound   uint64 `json:"bound"`
 	Dropped uint64 `json:"dropped,omitempty"`
-	// Archive is set while the job is Archived, and never changes.
+	// Noted is the last version that gave the register something to keep of it.
+	Noted uint64 `json:"noted,omitempty"`
+	// Copied is the Work of the job's copy in a backup, until the restored directory opens.
+	Copied uint64 `json:"copied,omitempty"`
+	// Archive is set while the job is Archived, and never changes while the directory is open.
 	Archive *Archive `json:"archive,omitempty"`
 }
 
 // Jobs returns every job ever bound, oldest first. They are valid until the next change, and read-only.
 func (s *State) Jobs() []Job { return s.Bindings }
+
+// AllJobs yields the Jobs, and then those that wait for the register. They are read-only.
+func (s *State) AllJobs() iter.Seq[*Job] {
+	return func(yield func(*Job) bool) {
+		for _, jobs := range [][]Job{s.Bindings, s.Unsaved} {
+			for i := range jobs {
+				if !yield(&jobs[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Knows reports whether an ID is taken, even by a job that waits for the register.
+func (s *State) Knows(id ident.Job) bool { return s.job(id) != nil || s.unsavedJob(id) != nil }
+
+func (s *State) unsavedJob(id ident.Job) *Job {
+	if i := slices.IndexFunc(s.Unsaved, func(j Job) bool { return j.Order.ID == id }); i >= 0 {
+		return &s.Unsaved[i]
+	}
+	return nil
+}
 
 // Job finds a job.
 func (s *State) Job(id ident.Job) (Job, bool) {
@@ -68,6 +98,8 @@ type Bind struct {
 	Customer uint32    `json:"customer"`
 	Name     string    `json:"name,omitempty"`
 	Order    job.Order `json:"order"`
+	// Registered keeps the job from its shard, and from calls, until the register has it. Earlier releases' commands lack it.
+	Registered bool `json:"registered,omitempty"`
 }
 
 // Reusable reports why a customer who shows this job's secret may not carry on with it.
@@ -99,6 +131,9 @@ func (s *State) bind(c *Bind) Outcome {
 	if j := s.job(c.Order.ID); j != nil {
 		return Outcome{Err: j.Repeats(c.Customer, c.Order.Manifest), Version: j.Bound}
 	}
+	if j := s.unsavedJob(c.Order.ID); j != nil {
+		return Outcome{Err: j.Repeats(c.Customer, c.Order.Manifest), Unsaved: j.Noted}
+	}
 	if err := c.Order.Terms.Validate(); err != nil {
 		return refuse(ErrInvalid, "%v", err)
 	}
@@ -113,10 +148,25 @@ func (s *State) bind(c *Bind) Outcome {
 		return refuse(ErrConflict, "the job has %d groups, and no shard has room for more than %d: submit again when other jobs have ended, or ask the operator to add a ledger",
 			c.Order.Terms.Groups, room)
 	}
-	s.Bindings = append(s.Bindings, Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard, Bound: s.nextPressingVersion()})
-	s.indexJob(len(s.Bindings) - 1)
-	return Outcome{Version: s.Latest, New: true}
+	j := Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard}
+	s.countJob(&j)
+	if !c.Registered {
+		s.open(j)
+		return Outcome{Version: s.Latest, New: true}
+	}
+	s.note(&j, s.nextVersion())
+	s.Unsaved = append(s.Unsaved, j)
+	return Outcome{Unsaved: j.Noted, New: true}
 }
+
+// open tells a job's shard of it.
+func (s *State) open(j Job) {
+	j.Bound = s.nextPressingVersion()
+	s.addJob(j)
+}
+
+// note gives the register a job's new state to keep.
+func (s *State) note(j *Job, version uint64) { j.Noted, s.Noting = version, max(s.Noting, version) }
 
 // NextShard returns the shard that a job would go to now, or zero if none is ready.
 // That is the one with the fewest groups, which is what its memory and its work follow.
@@ -129,9 +179,13 @@ func (s *State) NextShard() (best ident.Shard) {
 	return best
 }
 
-func (s *State) indexJob(i int) {
-	j := &s.Bindings[i]
-	s.byJob[j.Order.ID] = i
+func (s *State) addJob(j Job) *Job {
+	s.byJob[j.Order.ID] = len(s.Bindings)
+	s.Bindings = append(s.Bindings, j)
+	return s.job(j.Order.ID)
+}
+
+func (s *State) countJob(j *Job) {
 	if j.Place == Live {
 		s.liveJobs++
 		s.shardLoad[j.Shard] += uint64(j.Order.Terms.Groups)
@@ -148,7 +202,7 @@ func (s *State) move(j *Job, place Place) {
 	j.Place = place
 }
 
-// Archive records that an ended job is in the blob store, and has been read back. The first such record stands.
+// Archive records that an ended job is in the blob store, and that another ledger has read it there. The first such record stands.
 type Archive struct {
 	Job   ident.Job `json:"job"`
 	Key   string    `json:"key"`
@@ -156,6 +210,8 @@ type Archive struct {
 	// Status is the job's after the first Merges merges. It is left out if it has lists, which may be long.
 	Status *job.Status `json:"status,omitempty"`
 	Merges int         `json:"merges"`
+	// Work is the job's, and zero in earlier releases' records.
+	Work uint64 `json:"work,omitempty"`
 }
 
 func (s *State) archive(c *Archive) Outcome {
@@ -165,7 +221,9 @@ func (s *State) archive(c *Archive) Outcome {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	case j.Place == Live:
 		s.move(j, Archived)
-		j.Archive = c
+		if j.Archive = c; c.Work > 0 { // an earlier release's command must replay as it ran
+			s.note(j, j.Dropped)
+		}
 	case j.Archive == nil || j.Archive.Key != c.Key:
 		return refuse(ErrConflict, "job %s is already archived or deleted", c.Job)
 	}
@@ -176,6 +234,8 @@ func (s *State) archive(c *Archive) Outcome {
 type Delete struct {
 	Job    ident.Job `json:"job"`
 	Purged bool      `json:"purged,omitempty"`
+	// Registered has the register keep the deletion. Earlier releases' commands lack it.
+	Registered bool `json:"registered,omitempty"`
 }
 
 func (s *State) delete(c *Delete) Outcome {
@@ -184,12 +244,18 @@ func (s *State) delete(c *Delete) Outcome {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	}
 	if !j.Place.Gone() {
-		s.move(j, Deleting)
-		j.Order, j.Name, j.Archive = job.Order{ID: c.Job}, "", nil
+		if s.forget(j); c.Registered {
+			s.note(j, s.nextVersion())
+		}
 	} else if c.Purged {
 		j.Place = Deleted
 	}
 	return Outcome{Version: j.Dropped}
+}
+
+func (s *State) forget(j *Job) {
+	s.move(j, Deleting)
+	j.Order, j.Name, j.Archive = job.Order{ID: j.Order.ID}, "", nil
 }
 
 // Abandon deletes a job that was uploaded and never submitted. Taking its ID for good means that no
@@ -203,11 +269,10 @@ func (s *State) abandon(c *Abandon) Outcome {
 	if s.account(Customer, c.Customer) == nil {
 		return refuse(ErrNotFound, "there is no customer %d", c.Customer)
 	}
-	if s.job(c.Job) != nil {
+	if s.Knows(c.Job) {
 		return refuse(ErrConflict, "job %s has been submitted or deleted", c.Job)
 	}
 	// No shard hears of it, so it needs no version of its own. Bound only keeps the bindings in order.
-	s.Bindings = append(s.Bindings, Job{Order: job.Order{ID: c.Job}, Customer: c.Customer, Place: Deleting, Bound: s.Latest})
-	s.indexJob(len(s.Bindings) - 1)
+	s.addJob(Job{Order: job.Order{ID: c.Job}, Customer: c.Customer, Place: Deleting, Bound: s.Latest})
 	return Outcome{New: true}
 }

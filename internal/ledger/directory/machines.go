@@ -51,7 +51,7 @@ func (s *State) enroll(c *Enroll) Outcome {
 		return refuse(ErrInvalid, "the cluster has enrolled %d machines, which is the limit", len(s.machines))
 	}
 	id := s.addMachine(key)
-	s.attend(owner, roster.Reachable, 0)
+	s.attend(c.Enrollment, roster.Reachable, 0)
 	return Outcome{Machine: id, New: true}
 }
 
@@ -89,18 +89,17 @@ type SetPresence struct {
 func (s *State) setPresence(c *SetPresence) Outcome {
 	for presence, enrollments := range [][]ident.Enrollment{roster.Absent: c.Absent, roster.Seen: c.Seen, roster.Reachable: c.Reachable} {
 		for _, e := range enrollments {
-			if owner := s.account(Owner, uint32(e)); owner != nil {
-				s.attend(owner, roster.Presence(presence), c.NowMs)
-			}
+			s.attend(e, roster.Presence(presence), c.NowMs)
 		}
 	}
 	return Outcome{}
 }
 
-func (s *State) attend(owner *Account, presence roster.Presence, nowMs uint64) {
-	if owner.Presence != presence {
+func (s *State) attend(e ident.Enrollment, presence roster.Presence, nowMs uint64) {
+	if owner := s.account(Owner, uint32(e)); owner != nil && owner.Presence != presence {
 		s.Attending = s.nextVersion()
 		owner.Presence, owner.SinceMs, owner.Attended = presence, nowMs, s.Attending
+		s.noteAttendance(e)
 	}
 }
 

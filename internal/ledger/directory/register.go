@@ -2,6 +2,7 @@ package directory
 
 import (
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
@@ -12,6 +13,23 @@ type Fact struct {
 	Account *AccountFact `json:"account,omitempty"`
 	Machine *MachineFact `json:"machine,omitempty"`
 	Merge   []ident.Hash `json:"merge,omitempty"`
+	Quota   *QuotaFact   `json:"quota,omitempty"`
+	Job     *JobFact     `json:"job,omitempty"`
+}
+
+// A QuotaFact is a customer's quota, or the default if Customer is zero.
+type QuotaFact struct {
+	Customer ident.Hash `json:"customer,omitzero"`
+	QuotaRuling
+}
+
+// A JobFact is a job as it stood, without its wrapped secret.
+type JobFact struct {
+	Order    job.Order  `json:"order"`
+	Customer ident.Hash `json:"customer"`
+	Name     string     `json:"name,omitempty"`
+	Place    Place      `json:"place"`
+	Archive  *Archive   `json:"archive,omitempty"`
 }
 
 // An AccountFact is an account as it stood.
@@ -39,7 +57,7 @@ type Ruling struct {
 }
 
 // Facts returns what the register gained after a version, or all of it for zero. Accounts come before what refers to them.
-// It shares no memory with the state.
+// It shares no memory that later commands change.
 func (s *State) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
 		for i := range s.accounts[role] {
@@ -68,12 +86,28 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, Fact{Merge: merge})
 		}
 	}
+	for customer, ruling := range s.Quotas {
+		if ruling.Changed > since {
+			fact := &QuotaFact{QuotaRuling: ruling}
+			if customer > 0 {
+				fact.Customer = s.account(Customer, uint32(customer)).first()
+			}
+			facts = append(facts, Fact{Quota: fact})
+		}
+	}
+	for j := range s.AllJobs() {
+		if since == 0 || j.Noted > since {
+			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive}
+			fact.Order.WrappedSecret = nil
+			facts = append(facts, Fact{Job: fact})
+		}
+	}
 	return facts
 }
 
 // LastFact returns the last version that gave the register something to keep.
 func (s *State) LastFact() uint64 {
-	last := max(s.Barring, s.Reissuing)
+	last := max(s.Barring, s.Reissuing, s.Noting)
 	for _, accounts := range s.accounts {
 		if len(accounts) > 0 {
 			last = max(last, accounts[len(accounts)-1].Made)
@@ -92,6 +126,10 @@ type Saved struct {
 
 func (s *State) saved(c *Saved) Outcome {
 	s.Registered = max(s.Registered, min(c.Version, s.Latest))
+	for len(s.Unsaved) > 0 && s.Unsaved[0].Noted <= s.Registered {
+		s.open(s.Unsaved[0])
+		s.Unsaved = s.Unsaved[1:]
+	}
 	return Outcome{}
 }
 

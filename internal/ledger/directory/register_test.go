@@ -166,19 +166,6 @@ func TestAReissueKeepsTheAccountAndNoReplayBringsATokenBack(t *testing.T) {
 	refused(t, s, ErrConflict, reissuing(s, Customer, "default", "fourth"))
 }
 
-func TestFormatsStayAtVersionOneUntilAnOlderReaderWouldGoWrong(t *testing.T) {
-	s := founded(t, 2)
-	saved, reissue := Command{Saved: &Saved{Version: 1}}, reissuing(s, Operator, "admin", "new")
-	do(t, s, saved)
-	if entry, snapshot := Encode(saved)[0], snapshotOf(t, s)[len(snapshotMagic)]; entry != 1 || snapshot != 1 {
-		t.Errorf("before a reissue the versions are %d and %d", entry, snapshot)
-	}
-	do(t, s, reissue)
-	if entry, snapshot := Join(Join(Encode(), Encode(reissue)), Encode(saved))[0], snapshotOf(t, s)[len(snapshotMagic)]; entry != 2 || snapshot != 2 {
-		t.Errorf("after one the versions are %d and %d", entry, snapshot)
-	}
-}
-
 func FuzzInherit(f *testing.F) {
 	r, s := rand.New(rand.NewPCG(1, 6)), founded(f, 3)
 	backup := snapshotOf(f, s)

@@ -10,7 +10,8 @@ import (
 // A Copy is what a backup has of one shard.
 type Copy struct {
 	Version uint64
-	Jobs    []ident.Job
+	// Jobs has the Work of each job.
+	Jobs map[ident.Job]uint64
 }
 
 // Restart fits a directory from a backup to its shards' copies, which must know no merge or job that it does not.
@@ -28,11 +29,18 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 		s.Restated = s.nextPressingVersion()
 		s.Barring = s.Restated
 	}
+	for _, j := range s.Unsaved {
+		s.open(j)
+	}
+	s.Unsaved = nil
 	for i := range s.Bindings {
-		if j := &s.Bindings[i]; j.Place == Live && !slices.Contains(copies[j.Shard].Jobs, j.Order.ID) {
+		j := &s.Bindings[i]
+		if j.Order.WrappedSecret = nil; j.Place != Live {
+			continue
+		}
+		if j.Copied = copies[j.Shard].Jobs[j.Order.ID]; j.Copied == 0 {
 			s.move(j, Lost)
 		}
-		s.Bindings[i].Order.WrappedSecret = nil
 	}
 	s.nextPressingVersion()
 }

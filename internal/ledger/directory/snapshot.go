@@ -21,18 +21,11 @@ var errSnapshot = errors.New("the directory's snapshot is malformed")
 func (s *State) Snapshot() func(io.Writer) error {
 	frozen := State{header: s.header, machines: slices.Clone(s.machines)}
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
+	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])
 	}
 	return frozen.write
-}
-
-// snapshotVersion is 2 once a restore or a reissue has left something that a reader of version 1 would drop.
-func (s *State) snapshotVersion() uint8 {
-	if s.Inheriting || s.Inherited > 0 || s.Reissuing > 0 {
-		return 2
-	}
-	return 1
 }
 
 func (s *State) write(w io.Writer) error {
@@ -40,8 +33,7 @@ func (s *State) write(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	version := s.snapshotVersion()
-	data := codec.AppendBytes(append([]byte(snapshotMagic), version), header)
+	data := codec.AppendBytes(append([]byte(snapshotMagic), newestVersion), header)
 	for _, accounts := range s.accounts {
 		data = codec.AppendLen(data, len(accounts))
 		for _, a := range accounts {
@@ -49,10 +41,8 @@ func (s *State) write(w io.Writer) error {
 			for _, v := range [...]uint64{uint64(a.Standing), a.Made, a.Changed, uint64(a.Presence), a.SinceMs, a.Attended} {
 				data = codec.AppendUint(data, v)
 			}
-			if version >= 2 {
-				if data = codec.AppendUint(data, a.Reissued); a.Reissued > 0 {
-					data = append(data, a.First[:]...)
-				}
+			if data = codec.AppendUint(data, a.Reissued); a.Reissued > 0 {
+				data = append(data, a.First[:]...)
 			}
 		}
 	}
@@ -141,7 +131,8 @@ func (s *State) consistent() bool {
 		!slices.ContainsFunc(s.MergeLog, func(m MergeRecord) bool {
 			return len(m.Enrollments) < 2 || slices.ContainsFunc(m.Enrollments, unknown)
 		}) &&
-		!slices.ContainsFunc(s.Bindings, func(j Job) bool {
+		len(s.Quotas) <= 1+len(s.accounts[Customer]) &&
+		!slices.ContainsFunc(slices.Concat(s.Bindings, s.Unsaved), func(j Job) bool {
 			return s.account(Customer, j.Customer) == nil || j.Place > Deleted || (j.Place == Archived) != (j.Archive != nil)
 		})
 }
@@ -166,6 +157,10 @@ func (s *State) index() {
 	}
 	s.byJob, s.shardLoad = map[ident.Job]int{}, map[ident.Shard]uint64{}
 	for i := range s.Bindings {
-		s.indexJob(i)
+		s.byJob[s.Bindings[i].Order.ID] = i
 	}
+	for j := range s.AllJobs() {
+		s.countJob(j)
+	}
+	s.indexAttendances()
 }

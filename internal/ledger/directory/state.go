@@ -19,13 +19,14 @@ type State struct {
 	machines []Machine
 
 	// The rest is derived, and is not in a snapshot. byHash has each account's first token as well as its present one.
-	byHash    map[ident.Hash]accountRef
-	byName    [roleCount]map[string]uint32
-	byKey     map[machineKey]ident.Machine
-	byJob     map[ident.Job]int
-	owners    roster.Roster
-	liveJobs  int
-	shardLoad map[ident.Shard]uint64
+	byHash      map[ident.Hash]accountRef
+	byName      [roleCount]map[string]uint32
+	byKey       map[machineKey]ident.Machine
+	byJob       map[ident.Job]int
+	owners      roster.Roster
+	attendances []attendance
+	liveJobs    int
+	shardLoad   map[ident.Shard]uint64
 }
 
 // A header is the small part of the state, which a snapshot holds as JSON.
@@ -39,6 +40,8 @@ type header struct {
 	// Reissuing is the last version that replaced a token, and Registered the last whose facts the blob store has.
 	Reissuing  uint64 `json:"reissuing,omitempty"`
 	Registered uint64 `json:"registered,omitempty"`
+	// Noting is the last version that gave the register a job or a quota to keep.
+	Noting uint64 `json:"noting,omitempty"`
 	// Inheriting holds from a restore until the register has been read, which version Inherited completed.
 	Inheriting bool   `json:"inheriting,omitempty"`
 	Inherited  uint64 `json:"inherited,omitempty"`
@@ -51,6 +54,10 @@ type header struct {
 	Followers Followers     `json:"followers"`
 	MergeLog  []MergeRecord `json:"merges"`
 	Bindings  []Job         `json:"jobs"`
+	// Unsaved jobs join the bindings when the register has them.
+	Unsaved []Job `json:"unsaved,omitempty"`
+	// Quotas is by customer, with the default at zero.
+	Quotas []QuotaRuling `json:"quotas,omitempty"`
 }
 
 // New returns an empty directory, for a replica that is about to restore a snapshot.

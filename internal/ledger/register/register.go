@@ -1,4 +1,4 @@
-// Package register keeps the directory's accounts, merges and standings in the blob store, where they outlast the ledgers.
+// Package register keeps the directory's accounts, decisions and jobs in the blob store, where they outlast the ledgers.
 // A cluster that is restored from a backup learns from it what was decided after the backup.
 //
 // Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/TO-FROM. A piece has the
@@ -26,7 +26,9 @@ import (
 )
 
 const (
-	format = "capline-register/1"
+	format = "capline-register/2"
+	// firstFormat has no facts about jobs or quotas.
+	firstFormat = "capline-register/1"
 
 	// A piece may take writeTimeout to store, and a second more for each slowestRate bytes.
 	writeTimeout = 10 * time.Second
@@ -172,7 +174,7 @@ func (r *Register) load(ctx context.Context, key string) ([]directory.Fact, erro
 	switch err := r.open(sealed, key, &p); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged (%w): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, err)
-	case p.Format != format:
+	case p.Format != format && p.Format != firstFormat:
 		return nil, fmt.Errorf("%s has the format %.40q, and this release reads %q: upgrade the ledgers", key, p.Format, format)
 	}
 	return p.Facts, nil

@@ -31,7 +31,8 @@ var (
 	Cancel = Method[JobRef, JobStatus]{Name: "cancel", Roles: watchers, Dated: true}
 	Resume = Method[ResumeRequest, JobStatus]{Name: "resume", Roles: customers}
 	// Delete ends the job if need be, and removes its input, results and transcript. Its ID is never free again.
-	Delete     = Method[JobRef, None]{Name: "delete", Roles: customers, Dated: true}
+	// It may answer while some of that is pending. Repeat it to see how far it has got.
+	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: customers, Dated: true}
 	Transcript = Method[JobRef, TranscriptHead]{Name: "transcript", Roles: customers}
 	Records    = Method[RecordsRequest, RecordsPage]{Name: "records", Roles: customers}
 )

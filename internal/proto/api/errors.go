@@ -22,7 +22,7 @@ const (
 	NotFound Code = "not_found"
 	// Conflict means that the call contradicts what has already happened.
 	Conflict Code = "conflict"
-	// Refused jobs could be run by no fleet, or do not fit in the ledgers' memory.
+	// Refused jobs could be run by no fleet, or do not fit in the ledgers' memory or the customer's quota.
 	Refused Code = "refused"
 	// Incomplete jobs lack part of their upload.
 	Incomplete Code = "incomplete"

@@ -26,6 +26,8 @@ var (
 	SetStanding = Method[StandingRequest, None]{Name: "standing", Roles: operators, Dated: true}
 	// Reissue replaces a customer's or an operator's token. Use Caller.Reissue.
 	Reissue = Method[ReissueRequest, None]{Name: "reissue", Roles: operators, Dated: true}
+	// SetQuota answers once a restore would keep the change.
+	SetQuota = Method[QuotaRequest, None]{Name: "quota", Roles: operators, Dated: true}
 	// Merge may answer while the merge is pending. Repeat it until it is acknowledged.
 	Merge  = Method[MergeRequest, MergeReply]{Name: "merge", Roles: operators, Dated: true}
 	Merges = Method[None, MergeList]{Name: "merges", Roles: operators}
@@ -137,7 +139,7 @@ type AccountList struct {
 	Next     uint32    `json:"next,omitempty"`
 }
 
-// An Account is the holder of one token. The last three fields are for owners.
+// An Account is the holder of one token. Machines, Presence and MergedInto are for owners, and the rest for customers.
 type Account struct {
 	ID       uint32   `json:"id"`
 	Name     string   `json:"name"`
@@ -147,6 +149,23 @@ type Account struct {
 	Presence string `json:"presence,omitempty"`
 	// MergedInto names the first enrollment of this one's owner, if that is another.
 	MergedInto string `json:"merged_into,omitempty"`
+	// Memory is what the customer's running jobs reserve in the ledgers, and Stored what its jobs take in the blob store.
+	Memory *Usage `json:"memory,omitempty"`
+	Stored *Usage `json:"stored,omitempty"`
+}
+
+// A Usage is how many bytes of a quota are taken.
+type Usage struct {
+	Used  int64 `json:"used"`
+	Quota int64 `json:"quota"`
+}
+
+// A QuotaRequest changes a customer's quota in bytes, or the default if it names nobody.
+// A part that is nil stays as it is, and one that is zero goes back to the default.
+type QuotaRequest struct {
+	Customer string `json:"customer,omitempty"`
+	Memory   *int64 `json:"memory,omitempty"`
+	Stored   *int64 `json:"stored,omitempty"`
 }
 
 // A MachinesRequest asks for a page of machines, of one enrollment if Owner names it.

@@ -1,12 +1,40 @@
 package job
 
+import "capline/internal/proto/exchange"
+
+// What the kernel takes, in bytes.
 const (
-	// A reservation has room for those parts, and for results of about 40 bytes with their seals.
-	reservedForJob   = 256 << 10
-	reservedForCheck = 128
+	// bytesForJob covers its tables' first pages, and an account for each of 200,000 owners.
+	bytesForJob = 1 << 20
+	// bytesForTask is a group's or a combine's own record, its place in a combine, and what the leader keeps of it.
+	bytesForTask = 52
+	// bytesForReader is an attempt, and its events in the transcript.
+	bytesForReader = 22
+	bytesForSeal   = 16
+	// bytesForCombine is what a combine takes beyond a task.
+	bytesForCombine = 48
+	// firstFormatResult is a guess at a result in format 0, where it has no known size.
+	firstFormatResult = 40
 )
 
-// Reservation is the memory that a ledger sets aside for a job on these terms. How large its results will be is not known yet.
+const (
+	// retryEvery allows one task in so many a further reader. More than that comes out of the memory that is never reserved.
+	retryEvery = 4
+	// combinesPerCap is how many combines fit in an owner's cap at least, which makes their inputs few in a small job.
+	combinesPerCap = 8
+)
+
+// Reservation is the memory that a ledger sets aside for a job on these terms, with all its results.
 func (t Terms) Reservation() int64 {
-	return reservedForJob + int64(t.Groups)*int64(t.Checks)*reservedForCheck
+	groups := int64(t.Groups)
+	perTask := bytesForTask + bytesForSeal + int64(t.Quorum())*bytesForReader + bytesForReader/retryEvery
+	total := bytesForJob + groups*perTask + t.Function.ResultRoom(uint64(t.Groups), t.Documents, t.Combine)
+	if t.Function.Format == 0 {
+		total += groups * firstFormatResult
+	}
+	if t.Combine {
+		fanIn := int64(min(max(t.Cap/combinesPerCap, 1), exchange.MaxFanIn))
+		total += (groups/fanIn + 1) * (perTask + bytesForCombine)
+	}
+	return total
 }

@@ -1,0 +1,133 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"time"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/job"
+)
+
+const (
+	// sharedPercent of the room for jobs is divided among the customers that want it. The rest lets a newcomer start at once.
+	sharedPercent = 90
+	// wantingFor is how long a customer that was crowded out keeps its share, so that room which comes free is left for it.
+	wantingFor    = time.Hour
+	defaultStored = 4 << 40
+)
+
+// A use is what some jobs take. Only those in the ledgers count as jobs.
+type use struct{ jobs, memory, stored int64 }
+
+func (u use) plus(other use, times int64) use {
+	return use{u.jobs + times*other.jobs, u.memory + times*other.memory, u.stored + times*other.stored}
+}
+
+// useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
+func useOf(order *job.Order) use {
+	memory := order.Terms.Reservation()
+	return use{1, memory, uploaded(order) + memory}
+}
+
+func uploaded(order *job.Order) int64 {
+	if order.Rerun != nil {
+		return 0
+	}
+	return int64(order.InputBytes)
+}
+
+// An accounting is what every customer uses at one moment. It is valid only while its state does not change.
+type accounting struct {
+	state *directory.State
+	uses  map[uint32]use
+	// wanting has the customers that divide shared between them.
+	wanting map[uint32]bool
+	shared  int64
+}
+
+func (r *room) accounting(state *directory.State, now time.Time) accounting {
+	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}}
+	for j := range state.AllJobs() {
+		u := use{stored: uploaded(&j.Order)}
+		if j.Place == directory.Live {
+			u = useOf(&j.Order)
+		} else if j.Archive != nil {
+			u.stored += j.Archive.Bytes
+		}
+		a.uses[j.Customer] = a.uses[j.Customer].plus(u, 1)
+	}
+	maps.DeleteFunc(r.crowdedOut, func(_ uint32, at time.Time) bool { return now.Sub(at) > wantingFor })
+	for customer := range r.crowdedOut {
+		a.wanting[customer] = true
+	}
+	for customer, u := range a.uses {
+		if u.jobs > 0 {
+			a.wanting[customer] = true
+		}
+	}
+	for _, node := range state.Layout().Nodes {
+		if !node.Leaving {
+			a.shared += r.limitOf(node.ID) / int64(state.Layout().Replicas) / 100 * sharedPercent
+		}
+	}
+	return a
+}
+
+// quotaOf returns the most that a customer may use.
+func (a accounting) quotaOf(customer uint32) use {
+	sharers := int64(len(a.wanting))
+	if !a.wanting[customer] {
+		sharers++
+	}
+	set := a.state.Quota(customer)
+	return use{max(1, directory.MaxLiveJobs/100*sharedPercent/sharers), cmp.Or(set.Memory, a.shared/sharers), cmp.Or(set.Stored, defaultStored)}
+}
+
+func (a accounting) refusal(customer uint32, needed use) error {
+	used, quota := a.uses[customer], a.quotaOf(customer)
+	switch after := used.plus(needed, 1); {
+	case after.stored > quota.stored:
+		return api.Errorf(api.Refused, "the job would store up to %s, and your other jobs have %s of your quota of %s: "+
+			"delete jobs that you no longer need, or ask the operator to raise the quota", size(needed.stored), size(used.stored), size(quota.stored))
+	case after.memory > quota.memory:
+		return api.Errorf(api.Refused, "your quota has no room for the job now: it needs %s of the ledgers' memory, and your running jobs have %s of your %s. "+
+			"Submit again when jobs have ended, or ask the operator to raise the quota", size(needed.memory), size(used.memory), size(quota.memory))
+	case after.jobs > quota.jobs:
+		return api.Errorf(api.Refused, "you have %d jobs running, which is your share of the cluster's %d: submit again when some have ended", used.jobs, directory.MaxLiveJobs)
+	}
+	return nil
+}
+
+// withQuotas adds to a list of customers what each uses and may use.
+func (c *caller) withQuotas(customers []api.Account) {
+	c.room.mu.Lock()
+	defer c.room.mu.Unlock()
+	c.directory.inspect(func(state *directory.State) {
+		a := c.room.accounting(state, time.Now())
+		for i := range customers {
+			used, quota := a.uses[customers[i].ID], a.quotaOf(customers[i].ID)
+			customers[i].Memory, customers[i].Stored = &api.Usage{Used: used.memory, Quota: quota.memory}, &api.Usage{Used: used.stored, Quota: quota.stored}
+		}
+	})
+}
+
+func (c *caller) setQuota(ctx context.Context, request api.QuotaRequest) (api.None, error) {
+	command := directory.SetQuota{By: c.id, Seen: c.seen, Name: request.Customer, Memory: request.Memory, Stored: request.Stored}
+	if request.Customer != "" {
+		if err := directory.CheckName(request.Customer); err != nil {
+			return api.None{}, err
+		}
+	}
+	outcome, err := c.directory.commit(ctx, directory.Command{Quota: &command}, nil)
+	if err != nil {
+		return api.None{}, err
+	}
+	c.Logger.Info("quota set", "by", c.name, "customer", request.Customer)
+	if saved, err := c.directory.awaitSaved(ctx, outcome.Version); saved || err != nil {
+		return api.None{}, err
+	}
+	return api.None{}, c.directory.errUnsaved()
+}

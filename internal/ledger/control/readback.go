@@ -1,0 +1,44 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
+)
+
+const (
+	// A ledger has readBackWithin to read an archive, and a second more for each slowestReadBack bytes.
+	readBackWithin  = 5 * time.Second
+	slowestReadBack = 4 << 20
+)
+
+// readBackRPC has a ledger read an archive to its end, through its own view of the blob store.
+var readBackRPC = rpc[directory.Archive, api.None]("/v1/control/readback")
+
+func (s *Server) serveReadBack(ctx context.Context, archive directory.Archive) (api.None, error) {
+	return api.None{}, s.streamArchive(ctx, &archive, func(io.Reader) error { return nil })
+}
+
+// readBackElsewhere succeeds once another ledger has read the archive. The writer's own reading proves little:
+// it would find its archive in a folder that only it can see.
+func (s *Server) readBackElsewhere(ctx context.Context, archive *directory.Archive) (failures error) {
+	others := slices.DeleteFunc(slices.Clone(s.Mesh.Layout().Nodes), func(n layout.Node) bool { return n.ID == s.Node })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, node := range others {
+		reading, cancel := context.WithTimeout(ctx, readBackWithin+time.Duration(archive.Bytes/slowestReadBack)*time.Second)
+		_, err := readBackRPC.callAt(reading, s.Mesh, node.Addr, *archive)
+		if cancel(); err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("ledger %d cannot read the archive: %w", node.ID, err))
+	}
+	return failures
+}

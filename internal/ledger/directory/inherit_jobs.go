@@ -1,0 +1,65 @@
+package directory
+
+import (
+	"math"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// Work measures how far a job has got. It only rises during the job's life, so of two copies the one with more is the later.
+func Work(status *job.Status) uint64 {
+	work := 1 + status.Grants + uint64(status.Accepted) + uint64(status.CombinesAccepted)
+	if status.State == job.Finished {
+		work++
+	}
+	return work
+}
+
+// work takes an archive from before Work was recorded for the job's last state.
+func (a *Archive) work() uint64 {
+	if a.Work == 0 {
+		return math.MaxUint64
+	}
+	return a.Work
+}
+
+// MayHaveLaterArchive reports, until a restored directory opens, whether the blob store may have more of the job than it does.
+func (j *Job) MayHaveLaterArchive() bool { return j.Place == Lost || j.Copied > 0 && !j.Place.Gone() }
+
+// inheritJob makes a job that the backup lacks Lost, and then keeps its deletion, or else its latest archive.
+func (s *State) inheritJob(fact *JobFact) {
+	j := s.job(fact.Order.ID)
+	if j == nil {
+		customer := s.byHash[fact.Customer]
+		if customer.role != Customer || customer.id == 0 {
+			return // as in enrollmentOf
+		}
+		place := Lost
+		if fact.Place == Deleted {
+			place = Deleted
+		}
+		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion()})
+	}
+	switch {
+	case j.Place.Gone():
+	case fact.Place.Gone():
+		s.forget(j)
+	case fact.Archive != nil && fact.Archive.Merges <= len(s.MergeLog) && fact.Archive.work() > j.work():
+		s.move(j, Archived)
+		j.Archive = fact.Archive
+	}
+}
+
+func (j *Job) work() uint64 {
+	if j.Archive != nil {
+		return j.Archive.work()
+	}
+	return j.Copied
+}
+
+// readerOf spreads the reading of archives that no shard of this incarnation wrote.
+func (s *State) readerOf(id ident.Job) ident.Shard {
+	shards := s.Placement.ReadyShards()
+	return shards[int(id[0])%len(shards)]
+}
