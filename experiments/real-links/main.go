@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
@@ -20,7 +21,7 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/lab/drill/stage"
-	"capline/internal/worker/function"
+	"capline/internal/worker/volunteer"
 )
 
 var (
@@ -52,25 +53,14 @@ func main() {
 			draw := func(msPerKB float64) *scenario.Cast {
 				return must.Get(must.Get(scenario.Parse(fmt.Appendf(nil, file, trial.machine, msPerKB, trial.job))).Draw())
 			}
-			cast := draw(0)
-			if trial.cost > 1 {
-				cast = draw(msPerKB(ctx, cast, trial.cost))
+			real, msPerKB := runWorkers(ctx, draw(0), trial.cost)
+			if trial.cost == 1 { // the simulated machine runs that much of the function itself
+				msPerKB = 0
 			}
-			simulated, real := simulate(ctx, cast), runWorkers(ctx, cast, trial.cost)
+			simulated := simulate(ctx, draw(msPerKB))
 			fmt.Printf("%-9s %11.2f %7.2f %6.2f\n", trial.limit, simulated, real, simulated/real)
 		}
 	}
-}
-
-// msPerKB times the classifier on the job's first groups.
-func msPerKB(ctx context.Context, cast *scenario.Cast, cost uint32) float64 {
-	corpus, job, bytes := cast.Corpus(), &cast.Work[0], 0
-	began := time.Now()
-	for group := range uint32(10) {
-		must.Get(function.BuiltIn(cost).Run(ctx, corpus.AppendDocs(nil, job, group)))
-		bytes += job.Pace.Contents.Bytes(group)
-	}
-	return time.Since(began).Seconds() * 1e6 / float64(bytes)
 }
 
 func simulate(ctx context.Context, cast *scenario.Cast) (seconds float64) {
@@ -83,7 +73,8 @@ func simulate(ctx context.Context, cast *scenario.Cast) (seconds float64) {
 	return summary.Jobs[0].Seconds
 }
 
-func runWorkers(ctx context.Context, cast *scenario.Cast, cost uint32) (seconds float64) {
+// runWorkers also returns how long the workers took over each KB by their own account, on this host as busy as it is.
+func runWorkers(ctx context.Context, cast *scenario.Cast, cost uint32) (seconds, msPerKB float64) {
 	dir := must.Get(os.MkdirTemp("", "real-links"))
 	defer os.RemoveAll(dir)
 	s := must.Get(stage.Open(ctx, cast, stage.Options{Binary: *binary, Dir: dir, Failed: func(error) {}}))
@@ -105,11 +96,22 @@ func runWorkers(ctx context.Context, cast *scenario.Cast, cost uint32) (seconds 
 	if err != nil {
 		log.Fatal(err)
 	}
-	return time.Duration(job.View().Since - job.View().Submitted).Seconds()
+	var busy time.Duration
+	for _, machine := range cast.Machines {
+		var stats volunteer.Status
+		status := must.Get(exec.Command(*binary, "worker", "status", "--json", "--dir", filepath.Join(dir, nameOf(machine))).Output())
+		if err := json.Unmarshal(status, &stats); err != nil {
+			log.Fatal(err)
+		}
+		busy += stats.Contributed.Busy
+	}
+	return time.Duration(job.View().Since - job.View().Submitted).Seconds(), busy.Seconds() * 1e6 / float64(2*job.InputBytes)
 }
 
+func nameOf(machine scenario.Machine) string { return fmt.Sprint("worker-", machine.Index) }
+
 func startWorker(ctx context.Context, s *stage.Stage, machine scenario.Machine, dir string) (stop func()) {
-	name := fmt.Sprint("worker-", machine.Index)
+	name := nameOf(machine)
 	token := must.Get(s.Operator.Invite(ctx, client.Owner, name))[0].Token
 	relay := must.Get(startRelay(token.Addrs[0], machine.Link))
 	token.Addrs = []string{relay.Addr().String()}

@@ -4,6 +4,7 @@ package s3front
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -94,7 +95,7 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 		err = errUnsupported
 	}
 	if err != nil {
-		refusal, known := err.(*refusal)
+		refusal, known := errors.AsType[*refusal](err)
 		if !known {
 			refusal = newRefusal(http.StatusInternalServerError, "InternalError")
 			refusal.Message = err.Error()
