@@ -5,7 +5,9 @@ Ledger memory must follow the running jobs only. Yet an ended job must stay read
 that come later, and must never fail or flicker for a customer who is reading it while it moves.
 
 ## The order of steps
-The shard's leader writes the job, sealed, reads it back and loads it. Only then does the directory record it, and only
+The shard's leader writes the job, sealed, reads it back and loads it. Another ledger then reads it to its end, because a writer
+with a private folder finds its own archive there: 4 of 4 jobs were lost that way. That reader only checks the seal, so it needs no room
+for the job. Only then does the directory record it, and only
 that record makes the shard drop the job. A read that finds the job gone from its shard asks the directory again, which
 by then must know why.
 

@@ -55,3 +55,7 @@ older, and a 90 s pause plus two such periods is exactly `lost_after`.
 
 Hints come from the same memory, so they start afresh at each leader. A clone is two agents that *alternate* under one
 identity, which a restart never does.
+
+## Presence at 220,000 owners
+Any change of presence made each shard's next update scan every owner, on the directory's apply goroutine. The directory now keeps those changes in order.
+With 100 changes an update takes 2.9 µs, against 2.8 ms for the scan, which a change of standing still needs (`BenchmarkUpdate`, once, on a busy host).

@@ -16,7 +16,7 @@ A job's tables are known at submit, and its results are not: 4 KiB is allowed, a
 | stop dealing when memory is short | nothing finishes, so nothing is freed, for any customer |
 | hold the job that grows | frees nothing, and hands that are out still report: up to 256 KiB from each of 40,000 machines |
 | let the customer declare a result size | an option that most would leave at a default, which is one of the rows above |
-| **reserve the usual case, and cancel what outgrows both that and the spare memory** | built |
+| **reserve the usual case, and cancel what outgrows both that and the spare memory** | built, and later [replaced](#reserving-exactly) |
 
 The others were reasoned through, not built. The directory's leader admits jobs, and asks each shard's leader for its sizes and its memory four times a
 second. Nothing new is in any log: the cancellation is the one that a customer sends. Submits do not wait for each other unless the
@@ -26,19 +26,16 @@ With `GOMEMLIMIT=1GiB` the same job was cancelled at 359 MiB, the ledgers peaked
 (one run each, busy host). The price is real: the job had only 4,127 accepted results, since a shuffled deck spreads first readings
 widely, and what volunteers read stays read.
 
-## The shares
-A finished job of 250,000 groups with the built-in classifier came to 110 bytes a group by the estimate, under the 128 reserved.
-`drills/many-hosts-3-ledgers.json` passed with `GOMEMLIMIT=3500MiB`, and its ledgers peaked at 603 MiB.
+## Reserving exactly
+That watch broke its own promise: liars' results could push a sound job past its reservation, and have it cancelled. Its rule for whom to
+cancel had also been mended twice. Now every job has a result size that is known at submit and enforced, so the watch is deleted, with its four
+measurements a second at each shard.
 
-55% for admission is about the least that lets the reference load into ledgers of 8 GiB. Cancelling starts at 70%, which leaves a fifth for archives
-being read. A ledger now also gives Go its limit. [The gate's journal](gate.md#the-garbage-collector) rejected a fixed one as a guess, but this one
-is the machine's own, and the alternative to collecting often there is being killed.
-
-## Who is cancelled
-Cancelling frees nothing until the job is archived, so the first rule could cancel one job after another. Past 85% it took any job at twice its reservation,
-and 220,000 owners' accounts alone make a small job that. And when the large job's shard missed a measurement, its last size still counted while it could not be chosen.
-Now a silent shard's jobs count as ended, and a job pays for ended ones only if its own excess is over 1% of the memory.
+`Terms.Reservation` adds up the kernel's tables, the transcript and the sealed results, and allows one task in four a further reader. A reference
+job reserves 80 MiB. With nothing left to outgrow, admission rose from 55% of a ledger's memory to 70%, where cancelling used to start. Archives being read
+get 15%, and a ledger checks one new archive at a time. A ledger also gives Go its limit. [The gate's journal](gate.md#the-garbage-collector) rejected a fixed one as a guess,
+but this one is the machine's own, and the alternative to collecting often there is being killed.
 
 ## Not done
-There are no quotas, so one customer can take all the room; the reference load is itself one customer's. The refusal comes after
-the upload, which is kept. Sizes are estimates from the tables' lengths, not the allocator's figures.
+Retries beyond that allowance come out of the 15% that is never reserved. Jobs from before result sizes were fixed reserve 40 bytes a result,
+and nothing bounds them but that format's 4 KiB.

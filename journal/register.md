@@ -49,8 +49,24 @@ On S3 a merge also waits for one small upload, beside its wait for the shards. T
 By hand, a cluster of the first release was backed up, made a merge and a revocation, was upgraded one ledger at a time, and was restored
 from that backup. It had both.
 
+## Jobs and deletions
+A restore cancelled a job that had finished since the backup, and forgot one submitted since, though both archives were in the store.
+It also brought deleted jobs back.
+
+| option | verdict |
+|---|---|
+| list `archives/` and load each | finds no job's customer or name, no deletion, and no input without an archive. It loads every archive before the cluster opens |
+| record archives in the register | misses one that was written just before the ledgers stopped, and those of a release that recorded none |
+| hold the shards' feed until the register has each new job | a register that is down would then delay revocations |
+| **record each job before it opens, then its archive and its deletion; and list `archives/ID` only for jobs with no archive on record** | built |
+
+A new job waits in a list of its own, and joins the bindings when `Saved` reaches it, so neither the feed nor any read knows of the wait.
+One job can have several archives after several restores. The one with the most grants and results wins, also against the backup's own copy.
+Otherwise a restore from an old backup would spoil a later restore from a newer one.
+
+The first version noted every `Archive` command for the register. The replay of released logs caught it: their snapshots no longer matched.
+
 ## What is left
 - The loss of the register's last pieces cannot be seen, if they are newer than the backup.
 - An invitation does not wait for the store, because a failed call would lose its token and use up its name. The next acknowledged decision covers it.
-- Deleting a job is not in the register. A job that ran at the backup and was deleted later comes back as cancelled, and must be deleted again.
 - Each restore leaves one more whole copy in the store. Removing the older ones would let a rehearsal remove the real cluster's.

@@ -36,6 +36,10 @@ func (r *rig) inStore(path ...string) string {
 
 func (r *rig) stored(path ...string) []string { return filesUnder(r.inStore(path...)) }
 
+func (r *rig) jobKeys() []string {
+	return slices.DeleteFunc(r.stored("keys"), func(name string) bool { return filepath.Base(name) == "pulse" })
+}
+
 func filesUnder(dir string) (files []string) {
 	_ = filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error { // Files come and go meanwhile.
 		if err == nil && !entry.IsDir() {
@@ -88,7 +92,7 @@ func TestWhatALedgersDiskKeepsOfAJobsSecretStopsOpeningWhenTheJobEnds(t *testing
 	r.holdCombines.Store(false)
 	r.await("the job to finish", func() bool { return r.status(running).State == client.Finished })
 	r.await("the secret to be gone", func() bool { return !opens() })
-	if keys := r.stored("keys"); len(keys) > 0 || r.status(running).Archived {
+	if keys := r.jobKeys(); len(keys) > 0 || r.status(running).Archived {
 		t.Errorf("the keys %q remain, or the job was archived after all", keys)
 	}
 }

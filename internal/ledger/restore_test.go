@@ -182,9 +182,6 @@ func TestARestoreKeepsDeletionsAndQuotasAndDestroysTheKeysOfTheJobsThatItEnds(t 
 
 	r.restore(backup)
 	r.checkEndedWith(running, seen, client.Cancelled)
-	if keys := r.stored("keys"); len(keys) > 0 {
-		t.Errorf("the keys %q remain", keys)
-	}
 	if _, err := r.customer.Status(t.Context(), deleted.ID()); api.CodeOf(err) != api.NotFound {
 		t.Errorf("the deleted job's status gave: %v", err)
 	}
@@ -195,6 +192,7 @@ func TestARestoreKeepsDeletionsAndQuotasAndDestroysTheKeysOfTheJobsThatItEnds(t 
 		t.Errorf("the quota is lost:\n%s", out)
 	}
 	r.checkNoKeysSince(ended, running, later)
+	r.await("the keys to go", func() bool { return len(r.jobKeys()) == 0 })
 }
 
 // replaySubmit repeats the call that opened a job. The client would refuse by itself, and so never test the ledger.

@@ -55,6 +55,7 @@ type Store interface {
 	// error. The empty prefix covers the whole store.
 	List(ctx context.Context, prefix string) iter.Seq2[Info, error]
 	// DeletePrefix removes every blob under prefix, which must not be empty.
+	// It removes their earlier versions too, in a store that keeps those.
 	DeletePrefix(ctx context.Context, prefix string) error
 }
 

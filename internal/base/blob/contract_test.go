@@ -52,6 +52,7 @@ func TestS3Store(t *testing.T) {
 			t.Errorf("wrong key: %v", err)
 		}
 	})
+	t.Run("DeletingAPrefixLeavesNoVersion", func(t *testing.T) { deletingAPrefixLeavesNoVersion(t, location) })
 }
 
 func open(t *testing.T, location string) blob.Store {

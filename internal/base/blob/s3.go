@@ -197,9 +197,24 @@ func (b bucket) DeletePrefix(ctx context.Context, prefix string) error {
 		if err != nil {
 			return cmp.Or(deletes.Wait(), err)
 		}
-		deletes.Go(func() error { return b.Delete(ctx, info.Key) })
+		deletes.Go(func() error { return b.erase(ctx, info.Key) })
 	}
 	return deletes.Wait()
+}
+
+// erase deletes an object by its versions, if it has any. In a bucket that keeps them, a plain delete only hides it.
+func (b bucket) erase(ctx context.Context, key string) error {
+	for {
+		info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
+		if err == nil {
+			err = b.core.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: info.VersionID})
+		}
+		if err = b.explain(key, err); errors.Is(err, ErrNotFound) {
+			return nil
+		} else if err != nil || info.VersionID == "" {
+			return err
+		}
+	}
 }
 
 // explain turns the store's error codes into this package's errors, or advice.

@@ -56,7 +56,7 @@ func (s *Server) serveMerges(ctx context.Context, from int) (merges []roster.Mer
 func archivePrefix(id ident.Job) string { return "archives/" + id.String() }
 
 // archiveEnded destroys the keys of a shard's ended jobs and moves the jobs to the blob store, while this node leads it.
-// The two go side by side, so that no key waits for an archive.
+// The two go side by side, so that neither waits for the other.
 func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct{}) {
 	toArchive := make(chan []ident.Job, 1)
 	var archiving sync.WaitGroup
@@ -79,12 +79,12 @@ func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct
 		if err != nil {
 			continue
 		}
-		destroyed.doEach(ctx, ids, s.destroyKey, s.Logger, "cannot destroy the key of an ended job, and will keep trying")
 		select {
 		case <-toArchive: // it is out of date
 		default:
 		}
 		toArchive <- ids
+		destroyed.doEach(ctx, ids, s.destroyKey, s.Logger, "cannot destroy the key of an ended job, and will keep trying")
 	}
 }
 

@@ -34,10 +34,10 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 	if err := s.inheritArchives(ctx, d); err != nil {
 		return err
 	}
-	if err := s.Vault.DestroyEarlierKeys(ctx); err != nil {
-		return err
+	superseded, err := s.Vault.OtherIncarnations(ctx)
+	if err == nil {
+		_, err = d.commit(ctx, directory.Command{Inherit: &directory.Inherit{Last: true, Superseded: superseded}}, nil)
 	}
-	_, err := d.commit(ctx, directory.Command{Inherit: &directory.Inherit{Last: true}}, nil)
 	if err == nil {
 		s.Logger.Info("the restored cluster has read the register", "facts", count)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -17,6 +18,8 @@ const (
 	// wantingFor is how long a customer that was crowded out keeps its share, so that room which comes free is left for it.
 	wantingFor    = time.Hour
 	defaultStored = 4 << 40
+	// maxUnsubmitted bounds what a customer stores outside its quota: the header and module of each job that is not bound.
+	maxUnsubmitted = 1000
 )
 
 // A use is what some jobs take. Only those in the ledgers count as jobs.
@@ -98,6 +101,30 @@ func (a accounting) refusal(customer uint32, needed use) error {
 	case after.jobs > quota.jobs:
 		return api.Errorf(api.Refused, "you have %d jobs running, which is your share of the cluster's %d: submit again when some have ended", used.jobs, directory.MaxLiveJobs)
 	}
+	return nil
+}
+
+// allowTicket counts a job among its customer's that are not bound, unless those are too many.
+func (r *room) allowTicket(d *localDirectory, customer uint32, id ident.Job) (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d.inspect(func(state *directory.State) { err = r.ticket(state, customer, id) })
+	return err
+}
+
+func (r *room) ticket(state *directory.State, customer uint32, id ident.Job) error {
+	if r.ticketed[customer] == nil {
+		r.ticketed[customer] = map[ident.Job]bool{}
+	}
+	jobs := r.ticketed[customer]
+	if jobs[id] || state.Knows(id) {
+		return nil
+	}
+	if maps.DeleteFunc(jobs, func(id ident.Job, _ bool) bool { return state.Knows(id) }); len(jobs) >= maxUnsubmitted {
+		return api.Errorf(api.Refused, "you have begun %d jobs that were never admitted, which is the limit: "+
+			"carry on with some of those, or wait for the cluster to remove them after a week", len(jobs))
+	}
+	jobs[id] = true
 	return nil
 }
 

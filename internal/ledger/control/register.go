@@ -25,6 +25,7 @@ func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 	d.nudgePurges()
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
+	pruning.Go(func() { s.destroySuperseded(ctx, d) })
 	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
 	for saved, pieces := uint64(0), 0; ctx.Err() == nil; pieces++ {
 		from := saved

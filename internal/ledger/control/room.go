@@ -43,10 +43,15 @@ type room struct {
 	binding map[uint32]use
 	// crowdedOut has when each customer was last refused for want of room that others had taken.
 	crowdedOut map[uint32]time.Time
+	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
+	ticketed map[uint32]map[ident.Job]bool
 }
 
 func newRoom(memory int64) *room {
-	return &room{own: memory, memory: map[layout.NodeID]int64{}, binding: map[uint32]use{}, crowdedOut: map[uint32]time.Time{}}
+	return &room{
+		own: memory, memory: map[layout.NodeID]int64{}, binding: map[uint32]use{},
+		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{},
+	}
 }
 
 func (r *room) limitOf(node layout.NodeID) int64 {

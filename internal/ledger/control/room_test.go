@@ -179,3 +179,21 @@ func TestStoredBytesCountUntilAJobIsDeleted(t *testing.T) {
 	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Seen: m.state.Version(), Name: "second", Stored: new(int64(200e9))}})
 	m.expect(2, 7, 600_000, 6, "delete jobs")
 }
+
+func TestACustomerCannotGatherTicketsWithoutBound(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	ticket := func(customer uint32, n int) error {
+		return m.ticket(m.state, customer, ident.Job{byte(n), byte(n >> 8), 1})
+	}
+	for n := range maxUnsubmitted {
+		if err := ticket(1, n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if ticket(1, maxUnsubmitted) == nil || ticket(1, 7) != nil || ticket(2, maxUnsubmitted+1) != nil {
+		t.Error("the limit does not bind exactly one customer's new jobs")
+	}
+	if m.expect(1, 1, 1000, 1, ""); ticket(1, maxUnsubmitted) != nil {
+		t.Error("a job that is admitted still counts")
+	}
+}

@@ -24,6 +24,9 @@ const (
 func (s *Server) uploadNotes() string { return "uploads/" + s.Vault.Incarnation().String() + "/" }
 
 func (c *caller) noteUpload(ctx context.Context, id ident.Job, now time.Time) error {
+	if err := c.room.allowTicket(c.directory, c.id, id); err != nil {
+		return err
+	}
 	key := fmt.Sprintf("%s%s/%d/%d", c.uploadNotes(), id, c.id, now.Truncate(time.Hour).Unix())
 	if err := c.Blobs.Put(ctx, key, strings.NewReader(""), 0); err != nil {
 		return fmt.Errorf("the blob store takes no uploads: %w", err)
@@ -71,6 +74,7 @@ func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory, now ti
 		var j directory.Job
 		var bound bool
 		d.inspect(func(state *directory.State) { j, bound = state.Job(id) })
+		_ = s.room.allowTicket(d, note.customer, id) // A new leader learns here of the tickets that others gave.
 		switch age := now.Sub(time.Unix(note.hour, 0)) - time.Hour; {
 		case bound && age > ticket.Lifetime:
 			failures = errors.Join(failures, s.closeUpload(ctx, id, j.Place.Gone()))

@@ -6,11 +6,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
@@ -38,7 +35,11 @@ func (v *Vault) UseStore(store blob.Store) { v.store = store }
 
 func (v *Vault) clusterKeys() string { return "keys/" + ident.Hash(v.Root()).String() + "/" }
 
-func (v *Vault) ownKeys() string { return v.clusterKeys() + v.incarnation.String() + "/" }
+func (v *Vault) keysOf(incarnation ident.Hash) string {
+	return v.clusterKeys() + incarnation.String() + "/"
+}
+
+func (v *Vault) ownKeys() string { return v.keysOf(v.incarnation) }
 
 func (v *Vault) jobKeyAt(id ident.Job, name []byte) string {
 	return fmt.Sprintf("%s%s/%x", v.ownKeys(), id, name)
@@ -64,10 +65,11 @@ func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.Jo
 	var key []byte
 	sealed := order.WrappedSecret
 	if len(sealed) > firstWrapSize && sealed[0] == wrapVersion {
-		if key, err = v.readJobKey(ctx, v.jobKeyAt(order.ID, sealed[1:1+nameSize])); err != nil {
+		stored, err := v.read32(ctx, v.jobKeyAt(order.ID, sealed[1:1+nameSize]))
+		if err != nil {
 			return nil, fmt.Errorf("cannot read the key of job %s from the blob store: %w", order.ID, err)
 		}
-		sealed = sealed[1+nameSize:]
+		key, sealed = stored[:], sealed[1+nameSize:]
 	}
 	plain, err := v.wrapper(key).Open(nil, nil, sealed, order.ID[:])
 	if err != nil {
@@ -79,15 +81,9 @@ func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.Jo
 	return secrets, nil
 }
 
-func (v *Vault) readJobKey(ctx context.Context, at string) ([]byte, error) {
-	stored, err := v.store.Get(ctx, at)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = stored.Close() }()
-	key := make([]byte, jobKeySize)
-	_, err = io.ReadFull(stored, key)
-	return key, err
+func (v *Vault) read32(ctx context.Context, at string) (value [32]byte, err error) {
+	err = v.store.ReadAt(ctx, at, value[:], 0)
+	return value, err
 }
 
 // wrapper with no job key is the cipher of the releases that had none.
@@ -103,27 +99,11 @@ func (v *Vault) DestroyKey(ctx context.Context, id ident.Job) error {
 
 // KeyedJobs returns the jobs that this incarnation has a key for.
 func (v *Vault) KeyedJobs(ctx context.Context) (map[ident.Job]bool, error) {
-	own, keyed := v.ownKeys(), map[ident.Job]bool{}
-	for info, err := range v.store.List(ctx, own) {
-		if err != nil {
-			return nil, err
-		}
+	keyed := map[ident.Job]bool{}
+	return keyed, v.eachFolder(ctx, v.ownKeys(), func(name []byte) {
 		var id ident.Job
-		if name, _, _ := strings.Cut(strings.TrimPrefix(info.Key, own), "/"); id.UnmarshalText([]byte(name)) == nil {
+		if id.UnmarshalText(name) == nil {
 			keyed[id] = true
 		}
-	}
-	return keyed, nil
-}
-
-// DestroyEarlierKeys destroys the keys of the cluster's other incarnations, all of whose jobs a restore has ended.
-func (v *Vault) DestroyEarlierKeys(ctx context.Context) (failures error) {
-	own := v.ownKeys()
-	for info, err := range v.store.List(ctx, v.clusterKeys()) {
-		if err == nil && !strings.HasPrefix(info.Key, own) {
-			err = v.store.Delete(ctx, info.Key)
-		}
-		failures = errors.Join(failures, err)
-	}
-	return failures
+	})
 }

@@ -62,8 +62,9 @@ func TestARestoreDestroysOnlyItsOwnClustersEarlierKeys(t *testing.T) {
 	for _, v := range []*Vault{earlier, restored, neighbour} {
 		orders[v] = wrapped(t, v, keys.JobSecret{7})
 	}
-	if err := restored.DestroyEarlierKeys(t.Context()); err != nil {
-		t.Fatal(err)
+	others := must.Get(restored.OtherIncarnations(t.Context()))
+	if len(others) != 1 || restored.DestroyKeysOf(t.Context(), others[0]) != nil {
+		t.Fatalf("cannot destroy the keys of %v", others)
 	}
 	for v, order := range orders {
 		if err := v.Admit(t.Context(), order); (err != nil) != (v == earlier) {

@@ -13,11 +13,16 @@ import (
 type Inherit struct {
 	Facts []Fact `json:"facts,omitempty"`
 	Last  bool   `json:"last,omitempty"`
+	// Superseded comes with the Last.
+	Superseded []ident.Hash `json:"superseded,omitempty"`
 }
 
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
 // Until then it cannot tell who may call it.
 func (s *State) AwaitsRegister() bool { return s.Inheriting }
+
+// SupersededIncarnations lists those whose job keys this one is to destroy.
+func (s *State) SupersededIncarnations() []ident.Hash { return s.Superseded }
 
 // Expected is what a restored directory demands of the register: that it reach a version and have no gap, unless that is Waived.
 type Expected struct {
@@ -51,7 +56,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 	}
 	if c.Last {
 		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
-		s.Barring = s.Inherited
+		s.Barring, s.Superseded = s.Inherited, c.Superseded
 		for i := range s.Bindings {
 			s.Bindings[i].Copied = 0
 		}

@@ -47,6 +47,8 @@ type header struct {
 	Inherited  uint64 `json:"inherited,omitempty"`
 	// Waived tells, while Inheriting, that the operator has given up whatever the register has lost.
 	Waived bool `json:"waived,omitempty"`
+	// Superseded lists the earlier incarnations that had job keys when this one opened.
+	Superseded []ident.Hash `json:"superseded,omitempty"`
 	// Restated is the version at which a restore found a shard that knew more than this directory.
 	Restated uint64 `json:"restated,omitempty"`
 
