@@ -11,6 +11,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/replica"
+	"capline/internal/migrate"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
@@ -47,8 +48,8 @@ type fleet struct {
 	merges           int
 
 	sampledAt Moment
-	// usualScore is the lower quartile of scores. A fifth of machines beat quickPace, and a tenth quickestPace.
-	usualScore, quickPace, quickestPace float32
+	// usualScore is the lower quartile of scores. A fifth of machines beat quickPace.
+	usualScore, quickPace float32
 }
 
 type machine struct {
@@ -139,7 +140,7 @@ func (p *Policy) surveyFleet() {
 			paces = append(paces, m.pace)
 		}
 	}
-	p.usualScore, p.quickPace, p.quickestPace = quantile(scores, 4, 0), quantile(paces, 5, 1), quantile(paces, 10, 1)
+	p.usualScore, p.quickPace = quantile(scores, 4, 0), quantile(paces, 5, 1)
 }
 
 // quantile returns the value that one in so many is below.
@@ -202,13 +203,7 @@ func (p *Policy) fault(m *machine) {
 }
 
 // mayHold is how many tasks a machine may have at once. Its cores are only a claim.
-func (p *Policy) mayHold(m *machine) int {
-	most := firstHold + holdGrowth*min(m.finished, 1<<10)
-	if trust := p.trust(m); trust < 0.5 {
-		return max(1, int(float32(min(most, 2*m.cores))*2*trust))
-	}
-	return most
-}
+func (m *machine) mayHold() int { return firstHold + holdGrowth*min(m.finished, exchange.MaxHeld) }
 
 // fits reports whether a machine has the memory for a job's function and a group of the usual size.
 func (r *run) fits(m *machine) bool {

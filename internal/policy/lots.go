@@ -17,8 +17,9 @@ const (
 	answerWithin = 1500 * time.Millisecond
 	callEvery    = 10 * time.Millisecond
 	// lotTries is how many owners a lot tries at random before it looks at all of them.
-	lotTries  = 96
-	lotRivals = 6
+	lotTries = 96
+	// lotRivals is how many of those who could take a card are compared, unless one is as good as any.
+	lotRivals = 16
 	// mostLots bounds a deck's lots for one entry, and mostInvited the owners that are waited for.
 	mostLots, mostInvited = 1024, 4 * wire.MaxCalled
 	// lotPause is how long a deck is left after a lot for which there was nobody.
@@ -41,8 +42,8 @@ type invitation struct {
 	// task is the one to take up again, from the machine that it relieves, or from none after a failure.
 	task     ident.Task
 	relieves ident.Machine
-	// picky invitations are only for a machine that suits the job in every way.
-	picky  bool
+	// pace is that of the machine that won the lot. One that is much slower may not stand in for it. Zero takes any.
+	pace   float32
 	callAt Moment
 }
 
@@ -62,9 +63,9 @@ func (p *Policy) drawLots(r *run) {
 		missed := 0
 		for n := min(mostLots, r.job.Cards(deck)-r.invited[deck]); n > 0 && p.now >= r.lotAt[deck] && len(p.invitees) < mostInvited; n-- {
 			card := r.job.Card(deck, p.random.Uint32())
-			if e, picky := p.drawOwner(r, deck, card); e != 0 {
+			if e, pace := p.drawOwner(r, deck, card); e != 0 {
 				r.invited[deck]++
-				p.invite(e, invitation{run: r, deck: deck, picky: picky}, r.hurried())
+				p.invite(e, invitation{run: r, deck: deck, pace: pace}, r.hurried())
 			} else if missed++; missed == min(4, r.job.Cards(deck)) || n == 1 {
 				r.lotAt[deck] = p.now + lotPause
 			}
@@ -74,42 +75,55 @@ func (p *Policy) drawLots(r *run) {
 
 func (r *run) hurried() bool { return r.ending || len(r.waiting) > 0 }
 
-// drawOwner draws one of the reachable owners who could take a card, or returns zero. It is picky where it can be.
-func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.Enrollment, picky bool) {
+// drawOwner draws one of the reachable owners who could take a card, or returns zero.
+func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.Enrollment, pace float32) {
 	if len(p.reachable) == 0 || !r.job.Verdict(card).NeedsWork() {
-		return 0, false
+		return 0, 0
 	}
-	drawn := p.bestOfLots(p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
-		return p.suits(r, deck, m) && r.job.MayDraw(e, card)
-	})
+	drawn, pace := p.bestOfLots(r, p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
+		return p.available(m) && r.largeEnough(deck, m) && r.job.Room(e) > 0
+	}, card)
 	if drawn != 0 {
-		return drawn, true
+		return drawn, pace
 	}
 	takers := p.takers(r, deck, card)
 	if len(takers) == 0 {
 		p.unblock(r, card)
-		return 0, false
+		return 0, 0
 	}
-	return p.bestOfLots(takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }), false
+	drawn, _ = p.bestOfLots(r, takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }, card)
+	return drawn, 0
 }
 
-// bestOfLots draws owners until one that passes the test has a spotless machine. After lotRivals who pass, it takes the best of those.
-func (p *Policy) bestOfLots(among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool) (best ident.Enrollment) {
+// bestOfLots draws owners, and a machine of each, until one is as good as any or lotRivals have been compared.
+func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool, card ident.Task) (best ident.Enrollment, pace float32) {
 	var least float32
-	for rivals := 0; tries > 0 && rivals < lotRivals; tries-- {
+	for rivals := 0; tries > 0 && rivals < lotRivals && (best == 0 || least > 0); tries-- {
 		e := among[p.random.IntN(len(among))]
 		m := p.someMachine(e)
 		if len(p.owners[e].invitations) >= exchange.MaxGrants || !test(e, m) {
 			continue
 		}
-		if blemish := p.scoreOf(m) + float32(m.overdue())/scoreWindow; best == 0 || blemish < least {
-			best, least = e, blemish
-		}
-		if rivals++; least < 1.0/(4*scoreWindow) {
-			break
+		if drawback := p.drawback(r, e, m); best != 0 && drawback >= least {
+			rivals++
+		} else if r.job.MayDraw(e, card) {
+			best, pace, least, rivals = e, m.pace, drawback, rivals+1
 		}
 	}
-	return best
+	return best, pace
+}
+
+// drawback is zero for a machine with a clean record that would not hold up the job's end.
+// One recent fault counts as much as a delay of one long task.
+func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
+	drawback := max(0, p.scoreOf(m)*scoreWindow-0.25) + float32(m.overdue())
+	// The task would go before those that the machine holds ahead, but after its other invitations.
+	before := min(len(m.held), m.cores) + len(p.owners[e].invitations)/max(1, len(p.owners[e].machines))
+	wait := float64(max(0, before+1-m.cores)) / float64(m.cores) / 2
+	if delay := time.Duration(float64(r.longTask(m))*(1+wait)) - r.freshLeft - hairBreadth; delay > 0 {
+		drawback += float32(delay) / float32(r.long)
+	}
+	return drawback
 }
 
 // takers lists the reachable owners who could take a card. The list is valid until the next call.
@@ -161,19 +175,23 @@ func (r *run) largeEnough(deck kernel.Deck, m *machine) bool {
 
 // stuck reports whether a machine has reported nothing for so long that a further task might wait behind a very slow one.
 func (p *Policy) stuck(m *machine) bool {
-	if len(m.held) < m.cores {
+	at := slices.IndexFunc(m.held, func(h holding) bool { return h.stage != writtenOff && !h.run.ended })
+	if len(m.held) < m.cores || at < 0 {
 		return false
 	}
-	h := &m.held[0]
+	h := &m.held[at]
 	return p.silent(m) || h.run.confirmed > 0 && p.now-max(m.reportedAt, h.dealtAt) > h.run.longTask(m)+hairBreadth
 }
 
-// suits reports whether a machine is there and at work, in good standing, large enough, and quick enough not to hold up the job's end.
-func (p *Policy) suits(r *run, deck kernel.Deck, m *machine) bool {
-	if m.gone || m.restUntil > p.now || p.stuck(m) || !r.largeEnough(deck, m) {
-		return false
-	}
-	return r.inTime(m, p.quickestPace, 1)
+// available reports whether a machine is there, at work, in good standing, and may hold another task.
+func (p *Policy) available(m *machine) bool {
+	return !m.gone && m.restUntil <= p.now && len(m.held) < m.mayHold() && !p.stuck(m)
+}
+
+// answers reports whether a machine may take up its owner's invitation.
+func (inv *invitation) answers(m *machine) bool {
+	r := inv.run
+	return r.largeEnough(inv.deck, m) && (inv.pace == 0 || r.inTime(m, 1.25*inv.pace, 1))
 }
 
 // offerInvited offers a machine what its owner has been invited to, and returns how many tasks that is.
@@ -181,7 +199,7 @@ func (p *Policy) offerInvited(a *Ask, m *machine, want int) (offered int) {
 	o := &p.owners[a.Enrollment]
 	o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
 		r := inv.run
-		if offered >= want || !p.mayDeal(r) || !r.largeEnough(inv.deck, m) || inv.picky && !p.suits(r, inv.deck, m) {
+		if offered >= want || !p.mayDeal(r) || !inv.answers(m) {
 			return false
 		}
 		if inv.deck == kernel.Again {

@@ -204,10 +204,10 @@ func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle
 }
 
 // roundsAhead is how many tasks each of a machine's cores may hold beyond the one that it runs.
-// They are charged, and are lost with the machine, so it holds none on a tight budget, nor any that would hold up the job's end.
+// They are charged, and are lost with the machine, so it holds none on a tight budget or with a poor record, nor any that would hold up the job's end.
 func (p *Policy) roundsAhead(r *run, m *machine) int {
 	long := max(r.longTask(m), time.Microsecond)
-	if r.confirmed == 0 || r.spare < int64(r.awaited/4) && long > passedRest || m.overdue() > 0 {
+	if r.confirmed == 0 || r.spare < int64(r.awaited/4) && long > passedRest || m.overdue() > 0 || p.trust(m) < 0.5 {
 		return 0
 	}
 	rounds := int(min(max(aheadTime/long, 1), exchange.MaxGrants))

@@ -98,7 +98,7 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 		a.Dry, a.Rest = wire.Resting, m.restUntil-p.now
 	default:
 		held := len(m.held) - len(t.Reports)
-		want := min(int(q.Want), exchange.MaxGrants, p.mayHold(m)-held)
+		want := min(int(q.Want), exchange.MaxGrants, m.mayHold()-held)
 		t.Want = uint8(max(0, want))
 		taken := p.offerInvited(a, m, want)
 		p.offerFresh(a, m, want-taken, int(q.Idle)-taken, held+taken)

@@ -9,6 +9,8 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
+	"capline/internal/migrate"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
@@ -56,8 +58,7 @@ func (s shardCopy) progress() []uint64 {
 	s.Convert()
 	var work uint64
 	for _, j := range s.kernel.Jobs() {
-		counts := j.Counts()
-		work += counts.Grants + uint64(counts.Accepted) + uint64(counts.CombinesAccepted)
+		work += directory.Work(new(policy.Status(j)))
 	}
 	return []uint64{s.kernel.Version(), work}
 }

@@ -12,6 +12,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
+	"capline/internal/migrate"
 	"capline/internal/policy"
 	"capline/internal/proto/job"
 )

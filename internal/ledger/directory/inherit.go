@@ -13,11 +13,16 @@ import (
 type Inherit struct {
 	Facts []Fact `json:"facts,omitempty"`
 	Last  bool   `json:"last,omitempty"`
+	// Superseded comes with the Last.
+	Superseded []ident.Hash `json:"superseded,omitempty"`
 }
 
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
 // Until then it cannot tell who may call it.
 func (s *State) AwaitsRegister() bool { return s.Inheriting }
+
+// SupersededIncarnations lists those whose job keys this one is to destroy.
+func (s *State) SupersededIncarnations() []ident.Hash { return s.Superseded }
 
 // Expected is what a restored directory demands of the register: that it reach a version and have no gap, unless that is Waived.
 type Expected struct {
@@ -41,13 +46,20 @@ func (s *State) inherit(c *Inherit) Outcome {
 			s.inheritAccount(fact.Account)
 		case fact.Machine != nil:
 			s.inheritMachine(fact.Machine)
+		case fact.Quota != nil:
+			s.inheritQuota(fact.Quota)
+		case fact.Job != nil:
+			s.inheritJob(fact.Job)
 		default:
 			s.inheritMerge(fact.Merge)
 		}
 	}
 	if c.Last {
 		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
-		s.Barring = s.Inherited
+		s.Barring, s.Superseded = s.Inherited, c.Superseded
+		for i := range s.Bindings {
+			s.Bindings[i].Copied = 0
+		}
 	}
 	return Outcome{Version: s.Latest}
 }
@@ -55,6 +67,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 func (f Fact) wellFormed() bool {
 	if a := f.Account; a != nil {
 		return a.Role < roleCount && a.Standing <= Revoked && CheckName(a.Name) == nil
+	}
+	if j := f.Job; j != nil && (j.Place > Deleted || j.Order.WrappedSecret != nil) {
+		return false
 	}
 	return f.Machine == nil || f.Machine.Standing < standingCount
 }
@@ -87,6 +102,16 @@ func (s *State) inheritMachine(fact *MachineFact) {
 		id = s.addMachine(key)
 	}
 	s.adopt(fact.Ruling, &s.machines[id-1].Standing, &s.machines[id-1].Changed)
+}
+
+func (s *State) inheritQuota(fact *QuotaFact) {
+	ref := s.byHash[fact.Customer]
+	if s.Latest = max(s.Latest, fact.Changed); fact.Customer != (ident.Hash{}) && ref.role != Customer {
+		return // as in enrollmentOf
+	}
+	if fact.Changed > s.quotaRuling(ref.id).Changed {
+		s.putQuota(ref.id, fact.QuotaRuling)
+	}
 }
 
 func (s *State) inheritMerge(owners []ident.Hash) {
