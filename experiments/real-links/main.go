@@ -98,7 +98,7 @@ func runWorkers(ctx context.Context, cast *scenario.Cast, cost uint32) (seconds 
 	}))
 	const toConnect = 8 * time.Second
 	time.Sleep(toConnect)
-	err := job.Submit(ctx)
+	err := job.Submit(ctx, func() {})
 	for ; err == nil && job.View().Open(); err = job.Refresh(ctx) {
 		time.Sleep(100 * time.Millisecond)
 	}

@@ -21,10 +21,10 @@ func (r *run) cues(pacer *pacer, actors *sync.WaitGroup) (cues []*cue) {
 	for _, job := range r.jobs {
 		moment := r.cast.Jobs[job.Class].SubmitAt
 		cues = append(cues, at(moment, fmt.Sprintf("the submit of %s at %s", job.Name, moment), func(ctx context.Context) error {
-			err := job.Submit(ctx)
-			actors.Go(func() { r.whileOpen(ctx, job, pacer.betweenGlances, job.Glance) })
-			actors.Go(func() { r.whileOpen(ctx, job, pacer.betweenReads, job.Sample) })
-			return err
+			return job.Submit(ctx, func() {
+				actors.Go(func() { r.whileOpen(ctx, job, pacer.betweenGlances, job.Glance) })
+				actors.Go(func() { r.whileOpen(ctx, job, pacer.betweenReads, job.Sample) })
+			})
 		}))
 	}
 	for i, class := range r.cast.Fleet {

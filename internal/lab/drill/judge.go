@@ -116,7 +116,7 @@ func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.C
 }
 
 func (r *run) endingOf(view customer.View) check.Ending {
-	ending := check.Ending{State: client.State(view.State), Reason: view.Status.Reason, Opened: view.Opened, HeldUntil: view.HeldUntil}
+	ending := check.Ending{State: client.State(view.State), Reason: view.Status.Reason, Opened: view.Opened, Uploaded: view.Uploaded, HeldUntil: view.HeldUntil}
 	if view.State != scenario.Running && view.State != scenario.Unsubmitted {
 		ending.Seconds = time.Duration(view.Since - view.Submitted).Seconds()
 	}

@@ -44,6 +44,8 @@ const Refused job.State = "refused"
 // An Expectation is how a job should end.
 type Expectation struct {
 	States []job.State
+	// Unanswered lists the groups that need no result, and Uncombined those that need no combine, in a finished job.
+	Unanswered, Uncombined []uint32
 	// These are nil for no limit.
 	Seconds, ReadsPerGroup *float64
 }
@@ -58,6 +60,12 @@ type Closure struct {
 	Cause string
 }
 
+// An Upload says that a job's first so many groups were there by a time.
+type Upload struct {
+	Groups uint32
+	At     int64
+}
+
 // An Ending is what the job's customer was told.
 type Ending struct {
 	State  job.State
@@ -66,8 +74,10 @@ type Ending struct {
 	Overruns [][]uint32
 	// Seconds runs from the start of the submit to the job's end, or to the start of its present hold.
 	Seconds float64
-	// Opened is when the submit was answered, and Ended when the job finished or was refused, if it did.
+	// Opened is when the job was opened, and Ended when it finished or was refused, if it did.
 	Opened, Ended int64
+	// Uploaded is the upload's progress, in order. Without any, all groups were there when the job was opened.
+	Uploaded []Upload
 	// HeldUntil lists, in order, when each hold that lifted was last seen in force.
 	HeldUntil []int64
 }

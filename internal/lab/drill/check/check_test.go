@@ -109,6 +109,10 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a merge after the combine was asked":   func(s *story) { s.merge(51, 0, 4) },
 		"a merged checker, and a further check": func(s *story) { s.merge(100, 0, 1); s.work(gang0, 810, g(0)); s.work(gang0, 830, g(1)) },
 		"a key after a suspension was lifted":   func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(33), Enrollments: []uint32{2}}} },
+		"a group that was rightly given up, and one left out of combines": func(s *story) {
+			s.pages[0].Results, s.pages[1].Results, s.pages[2].Results = s.pages[0].Results[:3], s.pages[1].Results[:3], s.pages[2].Results[:1]
+			s.Expect.Unanswered, s.Expect.Uncombined = []uint32{3}, []uint32{2}
+		},
 		"a page that stops short": func(s *story) {
 			s.pages = slices.Insert(s.pages, 1, &history.Page{At: ms(850), From: g(1), Until: 2, Results: s.pages[0].Results[1:2]})
 		},
@@ -156,6 +160,15 @@ func TestStallsAndWaitsCountOnlyTimeWhenBothWorkAndAMachineWereThere(t *testing.
 				t.Errorf("got a stall of %v and a wait of %d µs, want %v and %v", v.LongestStall, v.Waits[0], test.stall, test.wait)
 			}
 		})
+	}
+}
+
+func TestNobodyWaitsForAGroupUntilItIsUploaded(t *testing.T) {
+	s := cleanStory(t)
+	s.hands, s.Ending.Uploaded = nil, []check.Upload{{Groups: 1, At: ms(10)}, {Groups: 2, At: ms(450)}, {Groups: 4, At: ms(490)}}
+	s.grant(0, 100, g(1)).Got = ms(500)
+	if got := s.judge(t).LongestStall; got != 50*time.Millisecond {
+		t.Errorf("got %v", got)
 	}
 }
 

@@ -73,9 +73,9 @@ func (t *trial) checkComplete() {
 	}
 	results := grown(t.shown[groupKind], t.Terms.Groups-1)
 	for group, times := range combined {
-		if !results[group].final {
+		if !results[group].final && !slices.Contains(t.Expect.Unanswered, uint32(group)) {
 			t.breach(RightResult, "the job finished with no result for g%d", group)
-		} else if t.Terms.Combine && times != 1 {
+		} else if results[group].final && t.Terms.Combine && (times > 1 || times == 0 && !slices.Contains(t.Expect.Uncombined, uint32(group))) {
 			t.breach(RightResult, "the job finished with g%d in %d accepted combines", group, times)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -88,10 +89,14 @@ func (t *trial) dealableSince() []int64 {
 	return since
 }
 
-// formedAt returns when a task could first be dealt: at the submit, or for a combine at the last report on its inputs.
+// formedAt returns when a task could first be dealt: once it was uploaded, or for a combine at the last report on its inputs.
 func (t *trial) formedAt(task ident.Task) int64 {
 	formed := t.Ending.Opened
-	if !task.IsCombine() {
+	if uploads := t.Ending.Uploaded; !task.IsCombine() {
+		if len(uploads) > 0 {
+			first := sort.Search(len(uploads)-1, func(i int) bool { return uploads[i].Groups > task.Index() })
+			formed = uploads[first].At
+		}
 		return formed
 	}
 	for _, group := range t.inputsOf(task) {

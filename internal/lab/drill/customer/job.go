@@ -41,8 +41,9 @@ type Job struct {
 type View struct {
 	State  scenario.State
 	Status client.JobStatus
-	// Submitted is when the upload began, and Opened when the submit was answered.
+	// Submitted is when the submit began, and Opened when the job was opened or refused.
 	Submitted, Opened int64
+	Uploaded          []check.Upload
 	// Since is when the job came into its State.
 	Since int64
 	// EndSeen is when the customer first saw that it had ended, or zero.
@@ -71,7 +72,8 @@ type Options struct {
 
 // Seal makes the job's documents, seals them, and computes the results that they should give.
 func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, plan *scenario.Job, options Options) (*Job, error) {
-	in, class := Input(corpus, plan), cast.Jobs[plan.Class]
+	docs, class := &documents{corpus: corpus, plan: plan}, cast.Jobs[plan.Class]
+	in := docs.input()
 	sealed, err := client.NewJob(options.Dir, in, client.JobOptions{
 		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight,
 		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true,
@@ -79,6 +81,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	if err != nil {
 		return nil, err
 	}
+	docs.arrangeFor(sealed)
 	j := &Job{
 		Job: plan, client: options.Client, rolledBack: options.RolledBack, view: View{State: scenario.Unsubmitted},
 		reader: reader{job: sealed, record: options.Record, wrong: map[uint32][]byte{}},
@@ -86,36 +89,21 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return sealed.Seal(ctx, in, nil) })
 	both.Go(func() error {
-		var docs [][]byte
+		var texts [][]byte
 		for group := range plan.Terms.Groups {
-			docs = corpus.AppendDocs(docs[:0], plan, group)
-			result, err := classifier.Run(ctx, docs)
+			texts = corpus.AppendDocs(texts[:0], plan, group)
+			result, err := classifier.Run(ctx, texts)
 			if err != nil {
 				return err
 			}
 			j.reader.truth.add(result)
-			j.InputBytes += int64(plan.Pace.Contents.Bytes(group))
+			for _, text := range texts {
+				j.InputBytes += int64(len(text))
+			}
 		}
 		return nil
 	})
 	return j, both.Wait()
-}
-
-// Input returns a job's documents, which have no IDs.
-func Input(corpus *scenario.Corpus, plan *scenario.Job) client.Input {
-	return client.Input{Groups: int(plan.Terms.Groups), All: func(yield func([]client.Document, error) bool) {
-		var texts [][]byte
-		var docs []client.Document
-		for group := range plan.Terms.Groups {
-			texts, docs = corpus.AppendDocs(texts[:0], plan, group), docs[:0]
-			for _, text := range texts {
-				docs = append(docs, client.Document{Bytes: text})
-			}
-			if !yield(docs, nil) {
-				return
-			}
-		}
-	}}
 }
 
 // ID names the job at the cluster.
@@ -128,22 +116,38 @@ func (j *Job) View() View {
 	return j.view
 }
 
-// Submit uploads and opens the job. A refusal is a state, and not an error.
-func (j *Job) Submit(ctx context.Context) error {
-	began := time.Now().UnixNano()
-	status, err := j.client.Submit(ctx, j.reader.job, client.Input{}, nil)
-	for client.CodeOf(err) == client.Unavailable && ctx.Err() == nil {
-		status, err = j.client.Submit(ctx, j.reader.job, client.Input{}, nil)
+// Submit opens the job, calls opened, and uploads its groups. A refusal is a state, and not an error.
+func (j *Job) Submit(ctx context.Context, opened func()) error {
+	began, isOpen := time.Now().UnixNano(), false
+	answered := func(status client.JobStatus, refusal error) {
+		j.mu.Lock()
+		j.view.Submitted, j.view.Opened, isOpen = began, time.Now().UnixNano(), true
+		j.mu.Unlock()
+		j.saw(status, refusal, began)
+		opened()
 	}
-	if client.CodeOf(err) == client.Refused {
-		status.State, status.Reason = client.State(scenario.Refused), err.Error()
+	progress := func(done client.Progress) {
+		if !isOpen { // From here on, only Glance and Refresh say what state it is in.
+			var status client.JobStatus
+			status.State = client.Running
+			answered(status, nil)
+		}
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.view.Uploaded = append(j.view.Uploaded, check.Upload{Groups: uint32(done.Groups), At: time.Now().UnixNano()})
+	}
+	status, err := j.client.Submit(ctx, j.reader.job, client.Input{}, progress)
+	for client.CodeOf(err) == client.Unavailable && ctx.Err() == nil {
+		status, err = j.client.Submit(ctx, j.reader.job, client.Input{}, progress)
+	}
+	if client.CodeOf(err) == client.Refused && !isOpen {
+		status.State, status.Reason = check.Refused, err.Error()
 	} else if err != nil && !j.unserved(err) {
 		return fmt.Errorf("submitting it: %w", err)
 	}
-	j.mu.Lock()
-	j.view.Submitted, j.view.Opened = began, time.Now().UnixNano()
-	j.mu.Unlock()
-	j.saw(status, err, began)
+	if !isOpen {
+		answered(status, err)
+	}
 	return nil
 }
 

@@ -50,8 +50,6 @@ var unpaced scenario.Pace
 
 // attempt runs the real function, and adds what the drill file says about the machine and the job.
 func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
-	m.cores.occupy(+1)
-	defer m.cores.occupy(-1)
 	switch {
 	case m.chance(m.conduct.Fail):
 		return nil, exchange.Crashed, true
@@ -74,20 +72,9 @@ func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, r
 		return result, failure, true
 	}
 	if m.conduct.Collude {
-		story := pace.Dice.Stream(uint64(m.Class)).Stream(uint64(task))
-		return falsify(result, story.Uint64()), failure, true
+		return sharedLie(result, pace.Dice.Stream(uint64(m.Class)).Stream(uint64(task))), failure, true
 	}
-	return falsify(result, m.roll()), failure, true
-}
-
-// falsify adds labels for documents that do not exist. They spell out the story, so that two lies are equal only if
-// their stories are, and they are valid, so that a combine over an accepted lie still works.
-func falsify(result []byte, story uint64) []byte {
-	result = slices.Clip(result)
-	for shift := 0; shift < 64; shift += 2 {
-		result = append(result, byte(story>>shift&3))
-	}
-	return result
+	return ownLie(len(result), m.slice.nextLie(job, task)), failure, true
 }
 
 // sent counts a request, and may send it a second time through another placer.

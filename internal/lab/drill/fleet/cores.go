@@ -40,8 +40,8 @@ func (c *cores) change(apply func()) {
 	apply()
 }
 
-// occupy counts a task that starts, or with -1 one that ends.
-func (c *cores) occupy(tasks int) { c.change(func() { c.running += tasks }) }
+// occupy sets how many cores have a task.
+func (c *cores) occupy(running int) { c.change(func() { c.running = running }) }
 
 // pause counts a pause that starts, or with -1 one that ends. What the machine had waited before it does not count.
 func (c *cores) pause(pauses int) { c.change(func() { c.pauses, c.starved = c.pauses+pauses, 0 }) }

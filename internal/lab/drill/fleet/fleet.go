@@ -54,7 +54,7 @@ func Gather(ctx context.Context, cast *scenario.Cast, options Options) (*Fleet, 
 	}
 	for i, m := range members {
 		own := base
-		own.ClockOffset = m.offset
+		own.Number, own.Slices, own.ClockOffset = i, len(members), m.offset
 		m.send(order{Setup: &own})
 		f.heard.Go(func() {
 			if err := m.listen(options); err != nil && !f.abandoned.Load() {

@@ -117,6 +117,7 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 	defer func() {
 		vanish()
 		s.helpers.Wait()
+		m.cores.occupy(0)
 		m.recordUnanswered()
 	}()
 	m.mu.Lock()
@@ -139,7 +140,7 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 			}
 		},
 		Granted: s.recordRead, Unread: m.recordUnread, Reporting: m.noteReports, Acknowledged: m.recordReports,
-		Attempt: m.attempt, Sent: s.sent,
+		Busy: m.cores.occupy, Attempt: m.attempt, Sent: s.sent,
 	}})
 	if err != nil {
 		return err

@@ -35,7 +35,9 @@ type order struct {
 }
 
 type setup struct {
-	Classes []conduct
+	// Number is the slice's own, among so many Slices.
+	Number, Slices int
+	Classes        []conduct
 	// ClockOffset turns the slice's clock into the fleet's.
 	ClockOffset time.Duration
 	NewsEvery   time.Duration

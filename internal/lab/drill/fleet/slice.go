@@ -32,6 +32,10 @@ type slice struct {
 	// throttle, if not nil, bounds the tasks that compute at one time.
 	throttle chan struct{}
 
+	// lies counts those told on each task.
+	liesMu sync.Mutex
+	lies   map[liedOn]uint64
+
 	ready, requests, tasks, bytes, busy atomic.Int64
 	problem                             atomic.Pointer[string]
 }
@@ -88,7 +92,7 @@ func dialFleet(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 func newSlice(setup setup) *slice {
-	s := &slice{setup: setup, machines: map[uint32]*machine{}, arriving: make(chan struct{}, setup.Arrivals)}
+	s := &slice{setup: setup, machines: map[uint32]*machine{}, lies: map[liedOn]uint64{}, arriving: make(chan struct{}, setup.Arrivals)}
 	s.jobs.Store(&map[ident.Job]*jobLog{})
 	if setup.Throttle {
 		s.throttle = make(chan struct{}, runtime.GOMAXPROCS(0))

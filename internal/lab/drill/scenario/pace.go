@@ -28,12 +28,12 @@ func (c Contents) documents(group uint32) iter.Seq2[int, uint64] {
 	}
 }
 
-// Bytes is the size of a group's documents.
-func (c Contents) Bytes(group uint32) (sum int) {
+// Measure counts a group's documents and their bytes.
+func (c Contents) Measure(group uint32) (documents, bytes int) {
 	for length := range c.documents(group) {
-		sum += length
+		documents, bytes = documents+1, bytes+length
 	}
-	return sum
+	return documents, bytes
 }
 
 // A Pace says how long each task of a job takes.
@@ -53,7 +53,8 @@ func (p *Pace) Of(task ident.Task) time.Duration {
 			ms = p.SlowMs.At(dice.Float())
 		}
 		if p.MsPerKB > 0 {
-			ms += p.MsPerKB * float64(p.Contents.Bytes(task.Index())) / 1000
+			_, bytes := p.Contents.Measure(task.Index())
+			ms += p.MsPerKB * float64(bytes) / 1000
 		}
 	}
 	return time.Duration(ms * float64(time.Millisecond))

@@ -11,6 +11,7 @@ import (
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/agent"
 )
 
 // Limits on a drill file.
@@ -20,7 +21,6 @@ const (
 	maxPlacers          = 192
 	maxSeconds          = 7 * 24 * 3600
 	maxName             = 48
-	maxCores            = 1024
 	maxDelayMs          = 60_000
 	leastMbit, mostMbit = 0.001, 1e6
 )
@@ -91,7 +91,7 @@ func (o OwnerClass) validate(c *complaints) {
 	c.between("owners", Exactly(float64(o.Owners)), 1, MaxMachines)
 	c.between("machines", o.Machines, 1, MaxMachines)
 	c.between("speed", o.Speed, 0.000001, 1e6)
-	c.between("cores", o.Cores, 1, maxCores)
+	c.between("cores", o.Cores, 1, agent.MaxCores)
 	c.between("rtt_ms", o.RTTMs, 0, maxDelayMs)
 	if o.DownMbit != nil {
 		c.between("down_mbit", *o.DownMbit, leastMbit, mostMbit)
