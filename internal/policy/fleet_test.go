@@ -60,6 +60,8 @@ type machine struct {
 	// behave may change a report, or return false to keep the task for ever. hasty machines take no time.
 	behave func(*exchange.Report) bool
 	hasty  bool
+	// insistent machines ask at every step, whatever the placers say.
+	insistent bool
 	// away machines do nothing. Their tasks wait.
 	awayUntil time.Duration
 
@@ -279,7 +281,7 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 		}
 		switch f.runTasks(m); {
 		case m.asking:
-		case m.restarted, len(m.reports) > 0 && (m.prompt || len(m.queue) < m.cores/2+1 || f.now-m.askedAt > 2*time.Second),
+		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || len(m.queue) < m.cores/2+1 || f.now-m.askedAt > 2*time.Second),
 			len(m.running)+len(m.hoarded) > 0 && f.now-m.askedAt >= exchange.StillEvery:
 			asks = append(asks, f.ask(m))
 		case len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:

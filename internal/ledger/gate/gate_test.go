@@ -12,15 +12,17 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 )
 
@@ -57,7 +59,7 @@ func newRig(t testing.TB) *rig {
 	check(t, replica.Create(dir, 1, members, nil))
 	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: quiet, Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 	check(t, err)
-	state := shard.New()
+	state := new(kernel.Kernel)
 	group, err := replica.Open(host, 1, state, members)
 	check(t, err)
 	r.shard = r.gate.Shard(1, group, state)
@@ -76,14 +78,16 @@ func newRig(t testing.TB) *rig {
 }
 
 func (r *rig) openJob() {
-	update := feed.Update{To: 1, Open: []job.Order{{
-		ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
+	update := feed.Update{To: 1, Whole: true, Open: []job.Order{{
+		ID: secret.ID(), Terms: job.Terms{Groups: 100, Documents: 100, Function: spec.Spec{Format: spec.Current}, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
 	}}}
 	for e := range ident.Enrollment(50) {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e + 1, Presence: roster.Reachable})
 	}
-	for steps := shard.AppendSync(nil, &update); steps != nil || !r.shard.open.Load() || !r.shard.busy.Load(); steps = nil {
-		check(r.t, r.shard.Do(r.t.Context(), steps, nil))
+	check(r.t, r.shard.Do(r.t.Context(), nil, func(_ *kernel.Kernel, p *policy.Policy) { p.Follow(update) }))
+	for dealing := false; !dealing; {
+		store := kernel.Entry(nil).Store(secret.ID(), 0, 100, ident.Hash{})
+		check(r.t, r.shard.Do(r.t.Context(), store, func(_ *kernel.Kernel, p *policy.Policy) { dealing = p.Offer().Cards > 0 }))
 	}
 }
 
@@ -123,11 +127,11 @@ func (r *rig) send(f *wire.Forward) (verdict wire.Verdict, reply exchange.Reply)
 }
 
 func (r *rig) reads() (reads uint64) {
-	check(r.t, r.shard.Do(r.t.Context(), nil, func(s *shard.State) { reads = s.Job(secret.ID()).Status().Reads }))
+	check(r.t, r.shard.Do(r.t.Context(), nil, func(k *kernel.Kernel, _ *policy.Policy) { reads = k.Job(secret.ID()).Counts().Reads }))
 	return reads
 }
 
-var firstAsk = exchange.Request{Seq: 1, Want: 1, Cores: 1}
+var firstAsk = exchange.Request{Seq: 1, Want: 1, Idle: 1, Cores: 1}
 
 func TestARepeatedRequestGetsTheSameKeyForOneCharge(t *testing.T) {
 	r := newRig(t)
@@ -137,11 +141,11 @@ func TestARepeatedRequestGetsTheSameKeyForOneCharge(t *testing.T) {
 	if verdict.Again || !repeated.Again {
 		t.Errorf("placers must be told of the repeat alone, and got %+v and %+v", verdict, repeated)
 	}
-	if len(first.Grants) != 1 || first.Grants[0].Key != secret.Keys().Group(verdict.Groups[0]) {
-		t.Fatalf("the reply %+v does not open the groups %v", first, verdict.Groups)
+	if len(first.Parts) != 1 || first.Parts[0].Grants[0].Key != secret.Keys().Group(verdict.Parts[0].Groups[0]) {
+		t.Fatalf("the reply %+v does not open the groups %v", first, verdict.Parts)
 	}
-	if again.Grants[0].Key != first.Grants[0].Key || r.reads() != 1 {
-		t.Errorf("the repeat got %s, and there are %d reads", again.Grants[0].Task, r.reads())
+	if again.Parts[0].Grants[0].Key != first.Parts[0].Grants[0].Key || r.reads() != 1 {
+		t.Errorf("the repeat got %s, and there are %d reads", again.Parts[0].Grants[0].Task, r.reads())
 	}
 }
 
@@ -177,9 +181,9 @@ func TestNothingIsDealtOutOfTurnOrWhileTheBlobStoreIsDown(t *testing.T) {
 func TestAReportOnForgedInputGetsItsTaskAgainFree(t *testing.T) {
 	r := newRig(t)
 	_, first := r.send(r.forward(1, firstAsk))
-	task := first.Grants[0].Task
-	verdict, again := r.send(r.forward(1, exchange.Request{Seq: 2, Want: 1, Job: secret.ID(), Reports: []exchange.Report{{Task: task, Sealed: make([]byte, 20)}}}))
-	if len(again.Grants) != 1 || again.Grants[0].Task != task || again.Seq != 1 || r.reads() != 1 || !verdict.Again {
+	task := first.Parts[0].Grants[0].Task
+	verdict, again := r.send(r.forward(1, exchange.Request{Seq: 2, Want: 1, Reports: []exchange.Report{{Job: secret.ID(), Task: task, Sealed: make([]byte, 20)}}}))
+	if len(again.Parts) != 1 || again.Parts[0].Grants[0].Task != task || again.Seq != 1 || r.reads() != 1 || !verdict.Again {
 		t.Errorf("got %+v in %+v, and %d reads", again, verdict, r.reads())
 	}
 }
@@ -187,7 +191,9 @@ func TestAReportOnForgedInputGetsItsTaskAgainFree(t *testing.T) {
 func TestAStalledShardTurnsAFloodBackAndStillTakesCalls(t *testing.T) {
 	r := newRig(t)
 	stalled, resume := make(chan struct{}), make(chan struct{})
-	go func() { _ = r.shard.Do(t.Context(), nil, func(*shard.State) { close(stalled); <-resume }) }()
+	go func() {
+		_ = r.shard.Do(t.Context(), nil, func(*kernel.Kernel, *policy.Policy) { close(stalled); <-resume })
+	}()
 	<-stalled
 	const flood = 240_000
 	f := r.forward(1, firstAsk)
@@ -195,7 +201,7 @@ func TestAStalledShardTurnsAFloodBackAndStillTakesCalls(t *testing.T) {
 		r.out.Send(f.Append(nil))
 	}
 	first := <-r.verdicts
-	if !r.shard.enqueue(&batch{calls: []*call{{done: make(chan error, 1)}}}) || first.Status != wire.Retry {
+	if !r.shard.enqueue(func() bool { return r.shard.queue.addCall(&call{done: make(chan error, 1)}) }) || first.Status != wire.Retry {
 		t.Errorf("the first verdict has status %d, or a call was turned away", first.Status)
 	}
 	close(resume)
@@ -208,14 +214,31 @@ func TestAStalledShardTurnsAFloodBackAndStillTakesCalls(t *testing.T) {
 	}
 }
 
+func TestReportsOnTasksThatAMachineDoesNotHoldStayOutOfTheLog(t *testing.T) {
+	r := newRig(t)
+	junk := exchange.Request{}
+	for n := range uint32(exchange.MaxGrants) {
+		junk.Reports = append(junk.Reports, exchange.Report{Job: secret.ID(), Task: ident.CombineTask(n), Sealed: make([]byte, 100)})
+	}
+	before := r.shard.group.Status().LogBytes
+	for junk.Seq = 1; junk.Seq <= 200; junk.Seq++ {
+		if verdict, _ := r.send(r.forward(1, junk)); verdict.Status != wire.Answered {
+			t.Fatalf("status %d", verdict.Status)
+		}
+	}
+	if grown := r.shard.group.Status().LogBytes - before; grown > 200*exchange.MaxGrants*10 {
+		t.Errorf("the log grew by %d bytes", grown)
+	}
+}
+
 func TestAJobsSecretLeavesMemoryWhenTheJobOrTheTenureEnds(t *testing.T) {
 	for name, end := range map[string]func(*rig){
-		"job":    func(r *rig) { check(t, r.shard.Do(t.Context(), shard.AppendCancelAll(nil, "test"), nil)) },
+		"job":    func(r *rig) { check(t, r.shard.Do(t.Context(), kernel.Entry(nil).CancelAll("test"), nil)) },
 		"tenure": func(r *rig) { r.stop() },
 	} {
 		r := newRig(t)
 		held := func() bool {
-			return r.gate.config.Vault.Sift(&exchange.Request{Job: secret.ID(), Reports: []exchange.Report{{Task: ident.CombineTask(0)}}}) == 0
+			return r.gate.config.Vault.Sift(&exchange.Request{Reports: []exchange.Report{{Job: secret.ID(), Task: ident.CombineTask(0)}}}) == 0
 		}
 		before := held()
 		if end(r); !before || held() {
@@ -235,7 +258,7 @@ func TestRequestsForAShardThatIsElsewhereAreTurnedBack(t *testing.T) {
 // FuzzSealedRequest seals any bytes as an enrolled machine could, and sends them through to the shard.
 func FuzzSealedRequest(f *testing.F) {
 	f.Add(firstAsk.Append(nil))
-	f.Add((&exchange.Request{Seq: 2, Job: secret.ID(), Reports: []exchange.Report{{Task: ident.CombineTask(1 << 30), Sealed: []byte("x")}}}).Append(nil))
+	f.Add((&exchange.Request{Seq: 2, Reports: []exchange.Report{{Job: secret.ID(), Task: ident.CombineTask(1 << 30), Sealed: []byte("x")}}}).Append(nil))
 	r := newRig(f)
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
 		sealed := r.gate.config.Vault.Channel(1, 1).SealRequest(nil, 1, plaintext[:min(len(plaintext), exchange.MaxRequest)])
