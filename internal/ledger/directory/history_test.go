@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
-	"capline/internal/migrate/shard"
+	"capline/internal/kernel"
 	"capline/internal/proto/ident"
 )
 
@@ -63,16 +62,16 @@ func TestAReplicaFromAnySnapshotEndsTheSame(t *testing.T) {
 func TestShardsThatFollowAtAnyPaceHoldWhatIsAcknowledged(t *testing.T) {
 	for seed := range uint64(50) {
 		r, s := rand.New(rand.NewPCG(seed, 2)), founded(t, 8)
-		shards := map[ident.Shard]*shard.State{}
+		shards := map[ident.Shard]*kernel.Kernel{}
 		for _, id := range s.Layout().ReadyShards() {
-			shards[id] = shard.New()
+			shards[id] = new(kernel.Kernel)
 		}
 		// Updates and reports of progress arrive late, twice and out of order.
 		var inFlight []func()
 		send := func(id ident.Shard) {
 			update, progress := s.Update(id, shards[id].Version()), Progress{id, shards[id].Version()}
 			inFlight = append(inFlight, func() { do(t, s, Command{Progress: &progress}) }, func() {
-				shards[id].Apply(shard.AppendSync(shard.NewCommand(nil, time.UnixMilli(1), 0, true), &update), false)
+				shards[id].Apply(kernel.NewEntry(nil).Follow(&update), false)
 			})
 		}
 		for range 400 {
