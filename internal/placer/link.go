@@ -150,11 +150,12 @@ func (ls *linkSet) maintain(address string) {
 func (ls *linkSet) dial(ctx context.Context, address string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, deadAfter)
 	defer cancel()
-	raw, err := pki.DialTCP(ctx, address)
+	client := ls.placer.config.Credential.Client()
+	raw, err := client.DialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return ls.placer.config.Credential.Client().Handshake(ctx, poll.Direct(raw), pki.Ledger, wire.LinkProtocol)
+	return client.Handshake(ctx, poll.Direct(raw), pki.Ledger, wire.LinkProtocol)
 }
 
 // connect runs one link until it fails, and reports whether the node was ever heard on it.

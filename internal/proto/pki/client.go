@@ -4,17 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/proxy"
 )
 
 const (
 	// handshakeTimeout is long enough for a placer that a whole fleet reconnects to at once.
 	handshakeTimeout = 30 * time.Second
-	// peerTimeout is shorter, because a server that dials a frozen peer has others to try.
+	// peerTimeout is shorter, for whoever has others to try if this peer is frozen.
 	peerTimeout = 5 * time.Second
 )
 
@@ -22,26 +21,33 @@ const (
 type Client struct {
 	root       Root
 	credential *Credential
+	// names is nil in a client that tries only the address that it is given.
+	names resolver
+}
+
+type resolver interface {
+	LookupHost(ctx context.Context, host string) ([]string, error)
 }
 
 // Client returns a client with no certificate, for machines and customers. It ignores certificates' dates:
 // a volunteer's clock may be anything, and nothing that it sends through a placer depends on the placer's honesty.
-func (r Root) Client() Client { return Client{root: r} }
+func (r Root) Client() Client { return Client{root: r, names: net.DefaultResolver} }
 
 // Client returns a client that shows this credential, and refuses expired peers.
-func (c *Credential) Client() Client { return Client{root: c.root, credential: c} }
-
-// DialTCP makes every outbound connection. It goes through the SOCKS5 proxy in ALL_PROXY, if that is set.
-func DialTCP(ctx context.Context, addr string) (net.Conn, error) { return proxy.Dial(ctx, "tcp", addr) }
+func (c *Credential) Client() Client {
+	client := c.root.Client()
+	client.credential = c
+	return client
+}
 
 // Siblings returns the addresses that addr's name stands for, other than the one that was reached.
 // Behind a proxy there are none, since names are the proxy's to look up.
-func Siblings(ctx context.Context, addr string, reached net.Addr) (others []string) {
+func (c Client) Siblings(ctx context.Context, addr string, reached net.Addr) (others []string) {
 	name, port, err := net.SplitHostPort(addr)
-	if err != nil || proxy.FromEnvironment() != proxy.Direct {
+	if via, _ := c.proxy(); err != nil || via != nil || c.names == nil {
 		return nil
 	}
-	hosts, _ := net.DefaultResolver.LookupHost(ctx, name) // a failure leaves none
+	hosts, _ := c.names.LookupHost(ctx, name) // a failure leaves none
 	for _, host := range hosts {
 		if other := net.JoinHostPort(host, port); other != reached.String() {
 			others = append(others, other)
@@ -51,22 +57,33 @@ func Siblings(ctx context.Context, addr string, reached net.Addr) (others []stri
 }
 
 // Dial connects to a server that has the role, and agrees on the protocol.
+// If the server fails or hangs in the handshake, Dial tries one other that has the same name.
 func (c Client) Dial(ctx context.Context, addr string, role Role, protocol string) (*tls.Conn, error) {
 	timeout := handshakeTimeout
 	if c.credential != nil {
 		timeout = peerTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	first, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	raw, err := DialTCP(ctx, addr)
+	raw, err := c.DialTCP(first, addr)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := c.Handshake(ctx, raw, role, protocol)
-	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w", role, addr, err)
+	others := c.Siblings(first, addr, raw.RemoteAddr())
+	if len(others) > 0 {
+		defer time.AfterFunc(peerTimeout, cancel).Stop()
 	}
-	return conn, nil
+	conn, err := c.Handshake(first, raw, role, protocol)
+	if err == nil {
+		return conn, nil
+	}
+	if len(others) > 0 {
+		c.names = nil
+		if conn, err := c.Dial(ctx, others[rand.N(len(others))], role, protocol); err == nil {
+			return conn, nil
+		}
+	}
+	return nil, fmt.Errorf("%s %s: %w", role, addr, err)
 }
 
 // Handshake is Dial for a connection that is open already. It closes the connection if it fails.

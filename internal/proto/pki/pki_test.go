@@ -82,7 +82,7 @@ func TestEachProtocolAdmitsOnlyItsRole(t *testing.T) {
 		for _, protocol := range []string{"raft", "link", "open", "unknown"} {
 			config := trusting.Client().TLS(Ledger, protocol)
 			config.GetClientCertificate = c.own.Client().TLS(Ledger, protocol).GetClientCertificate
-			conn := tls.Client(must(DialTCP(t.Context(), addr)), config)
+			conn := tls.Client(must(net.Dial("tcp", addr)), config)
 			greeting, _ := io.ReadAll(conn)
 			_ = conn.Close()
 			if got, want := string(greeting) == protocol, strings.Contains(c.opens, protocol); got != want {

@@ -23,7 +23,6 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
-	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/function"
 )
@@ -56,7 +55,7 @@ type Config struct {
 	Fresh bool
 	Hooks Hooks
 
-	// For tests: haste halves the long waits so many times, and the others stand in for pki.Siblings and function.SandboxReady.
+	// For tests: haste halves the long waits so many times, and the others stand in for pki.Client.Siblings and function.SandboxReady.
 	haste        uint
 	siblings     func(context.Context, string, net.Addr) []string
 	sandboxReady func(context.Context) error
@@ -190,13 +189,16 @@ func New(identity Identity, config Config) (*Agent, error) {
 	if len(token.Addrs) == 0 {
 		return nil, errors.New("the invitation names no address to connect to: ask the operator for another")
 	}
+	if err := token.Cluster.CA.Client().CheckProxy(); err != nil {
+		return nil, err
+	}
 	if config.DownloadRate != 0 && config.DownloadRate < LeastDownloadRate {
 		return nil, fmt.Errorf("a limit on the download rate is at least %d bytes a second", LeastDownloadRate)
 	}
 	config.Cores = min(max(config.Cores, 1), MaxCores)
 	config.Memory = cmp.Or(max(config.Memory, 0), DefaultMemory)
 	if config.siblings == nil {
-		config.siblings = pki.Siblings
+		config.siblings = token.Cluster.CA.Client().Siblings
 	}
 	if config.sandboxReady == nil {
 		config.sandboxReady = func(context.Context) error { return nil }

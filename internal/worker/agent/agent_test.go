@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/internal/lab/edgetest"
 	"capline/internal/proto/api"
@@ -37,7 +38,9 @@ func (g *gate) config() agent.Config {
 	return agent.Config{Hooks: agent.Hooks{Attempt: g.attempt}}
 }
 
-func (g *gate) holding() bool { return g.held.Load() > 0 }
+func (g *gate) awaitHolding(c *edgetest.Cluster, job *edgetest.Job, dealt int) {
+	c.Await("the machine is stuck with all that it may hold", func() bool { return g.held.Load() > 0 && job.Dealt() == dealt })
+}
 
 func (g *gate) attempt(ctx context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
 	if g.pass.Add(-1) < 0 {
@@ -52,72 +55,137 @@ func (g *gate) attempt(ctx context.Context, _ ident.Job, _ ident.Task, run func(
 	return result, failure, true
 }
 
-func startJob(t *testing.T, groups uint32) (*edgetest.Cluster, *edgetest.Job) {
+func uploadJob(t *testing.T, groups uint32, docBytes int) (*edgetest.Cluster, *edgetest.Job) {
 	t.Parallel()
 	c := edgetest.Start(t)
 	c.AddPlacer()
-	job := c.Upload(groups, 100, nil)
+	return c, c.Upload(groups, docBytes, nil)
+}
+
+func startJob(t *testing.T, groups uint32) (*edgetest.Cluster, *edgetest.Job) {
+	c, job := uploadJob(t, groups, 100)
 	c.Ledger.Open(job)
 	return c, job
 }
 
-func TestACycleIsOneRoundTrip(t *testing.T) {
-	c, job := startJob(t, 400)
+func TestTinyTasksComeInBulk(t *testing.T) {
+	c, job := uploadJob(t, 4000, 100)
+	job.Held = exchange.MaxHeld
+	c.Ledger.Open(job)
+	c.Ledger.SetFate(func(ident.Machine, *exchange.Request) edgetest.Fate {
+		time.Sleep(5 * time.Millisecond) // a commit
+		return edgetest.Answer
+	})
 	m := c.AddMachine(1, agent.Config{Fresh: true})
 	job.AwaitResults(builtIn)
-	c.Await("the last report is acknowledged", func() bool { return m.Stats().Tasks == 400 })
-	if got, hands := c.Ledger.Requests(), 400/job.Held; got != hands+1 {
-		t.Errorf("%d hands took %d requests", hands, got)
+	c.Await("the last report is acknowledged", func() bool { return m.Stats().Tasks == 4000 })
+	if got := c.Ledger.Requests(); got > 4000/20 {
+		t.Errorf("4000 tasks took %d requests", got)
 	}
-	if stats := m.Stats(); stats.Bytes < 400*100 || stats.Busy <= 0 || stats.Failures != 0 {
+	if stats := m.Stats(); stats.Bytes < 4000*100 || stats.Busy <= 0 || stats.Failures != 0 {
 		t.Errorf("the stats are %+v", stats)
 	}
 }
 
-func TestARestartResumesTheOpenHandWithoutDrawing(t *testing.T) {
+func TestARestartResumesWhatWasHeldWithoutDrawing(t *testing.T) {
 	c, job := startJob(t, 4)
 	g := newGate(1)
 	first := c.AddMachine(1, g.config())
-	c.Await("the hand is half done", g.holding)
+	g.awaitHolding(c, job, 4)
 	first.Stop()
 	c.AddMachine(1, agent.Config{})
-	job.AwaitResults(builtIn) // there are no cards left to wake it, so it must have looked for its hand
+	job.AwaitResults(builtIn) // there are no cards left to wake it, so it must have asked what it holds
 }
 
-func TestAHandRunsOnAllItsCores(t *testing.T) {
-	c, job := startJob(t, 8)
+func TestOneLongTaskKeepsNoOtherCoreWaiting(t *testing.T) {
+	c, job := startJob(t, 200)
+	other := c.Upload(200, 100, nil)
+	c.Ledger.Open(other)
 	g := newGate(0)
-	config := g.config()
-	config.Cores = 3
-	c.AddMachine(1, config)
-	c.Await("three tasks run at once", func() bool { return g.held.Load() == 3 })
+	c.AddMachine(1, agent.Config{Cores: 3, Hooks: agent.Hooks{
+		Attempt: func(ctx context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+			if task.Index() == 0 {
+				return g.attempt(ctx, id, task, run)
+			}
+			result, failure := run()
+			return result, failure, true
+		},
+	}})
+	c.Await("the third core has done all the rest", func() bool {
+		return job.Reported(exchange.NoFailure) == 199 && other.Reported(exchange.NoFailure) == 199
+	})
 	close(g.opened)
 	job.AwaitResults(builtIn)
+	other.AwaitResults(builtIn)
 }
 
-func TestPauseFinishesTheHandAndTakesNoMore(t *testing.T) {
+func TestABusyMachineSaysSoWithoutPollingAndDropsACancelledTask(t *testing.T) {
+	c, job := uploadJob(t, 40, 100)
+	job.Held = 1
+	c.Ledger.Open(job)
+	g := newGate(1)
+	m := c.AddMachine(1, g.config())
+	g.awaitHolding(c, job, 2)
+	before := c.Ledger.Requests()
+	c.Ledger.Cancel(job)
+	c.Await("the task is ended", func() bool { return g.ran.Load() == 2 && m.Stats().State == agent.Idle })
+	if sent := c.Ledger.Requests() - before; sent < 1 || sent > 2 {
+		t.Errorf("it sent %d requests meanwhile", sent)
+	}
+}
+
+func TestABusyMachineAnswersACall(t *testing.T) {
+	c, job := startJob(t, 1)
+	g := newGate(0)
+	c.AddMachine(1, g.config())
+	g.awaitHolding(c, job, 1)
+	var asked atomic.Bool
+	c.Ledger.SetFate(func(_ ident.Machine, request *exchange.Request) edgetest.Fate {
+		if request.Want > 0 && request.Idle == 0 {
+			asked.Store(true)
+		}
+		return edgetest.Answer
+	})
+	c.Ledger.Call(1)
+	c.Await("it has asked, though the shard offers no cards", asked.Load)
+}
+
+func TestAResultDoesNotWaitForALongTaskBesideIt(t *testing.T) {
+	for _, prompt := range []bool{false, true} {
+		t.Run(fmt.Sprint("prompt=", prompt), func(t *testing.T) {
+			c, job := uploadJob(t, 4, 100)
+			job.Prompt = prompt
+			c.Ledger.Open(job)
+			g := newGate(2)
+			c.AddMachine(1, g.config())
+			c.Await("both results are in", func() bool { return job.Reported(exchange.NoFailure) == 2 })
+		})
+	}
+}
+
+func TestPauseFinishesWhatIsHeldAndTakesNoMore(t *testing.T) {
 	c, job := startJob(t, 40)
 	g := newGate(1)
 	m := c.AddMachine(1, g.config())
-	c.Await("the hand is half done", g.holding)
+	g.awaitHolding(c, job, 5)
 	m.Pause()
 	close(g.opened)
-	c.Await("the hand is acknowledged", func() bool { return m.Stats().Tasks == 4 })
-	if job.Dealt() != 4 || m.Stats().State != agent.Paused {
+	c.Await("all is acknowledged", func() bool { return m.Stats().Tasks == 5 })
+	if job.Dealt() != 5 || m.Stats().State != agent.Paused {
 		t.Fatalf("%d groups were dealt, and the machine is %s", job.Dealt(), m.Stats().State)
 	}
 	m.Resume()
 	job.AwaitResults(builtIn)
 }
 
-func TestDrainReportsTheHandAndEnds(t *testing.T) {
+func TestDrainReportsWhatIsHeldAndEnds(t *testing.T) {
 	c, job := startJob(t, 40)
 	g := newGate(1)
 	m := c.AddMachine(1, g.config())
-	c.Await("the hand is half done", g.holding)
+	g.awaitHolding(c, job, 5)
 	m.Drain()
 	close(g.opened)
-	if err := <-m.Ended; err != nil || job.Dealt() != 4 || job.Reported(exchange.NoFailure) != 4 {
+	if err := <-m.Ended; err != nil || job.Dealt() != 5 || job.Reported(exchange.NoFailure) != 5 {
 		t.Fatalf("it ended with %v, having reported %d of %d", err, job.Reported(exchange.NoFailure), job.Dealt())
 	}
 }
@@ -126,23 +194,30 @@ func TestLeaveReportsWhatIsDoneAndGivesBackTheRest(t *testing.T) {
 	c, job := startJob(t, 40)
 	g := newGate(1)
 	m := c.AddMachine(1, g.config())
-	c.Await("the hand is half done", g.holding)
+	g.awaitHolding(c, job, 5)
 	m.Leave()
 	err := <-m.Ended
-	if done, back := job.Reported(exchange.NoFailure), job.Reported(exchange.Disowned); err != nil || done != 1 || back != 3 || job.Dealt() != 4 {
+	if done, back := job.Reported(exchange.NoFailure), job.Reported(exchange.Disowned); err != nil || done != 1 || back != 4 || job.Dealt() != 5 {
 		t.Fatalf("it ended with %v, having done %d and given back %d of %d", err, done, back, job.Dealt())
 	}
 }
 
-func TestWhatDoesNotFitInMemoryIsDisowned(t *testing.T) {
+func TestATaskThatFitsAloneWaitsForMemoryAndOnlyOthersAreGivenBack(t *testing.T) {
 	t.Parallel()
 	c := edgetest.Start(t)
 	c.AddPlacer()
-	job := c.Upload(4, 300<<10, nil)
+	const KiB = 1 << 10
+	documents := [][]byte{
+		edgetest.Noise(0, 100*KiB), edgetest.Noise(1, 470*KiB), edgetest.Noise(2, 300*KiB), edgetest.Noise(3, KiB),
+		make([]byte, 950*KiB), edgetest.Noise(5, 300*KiB), edgetest.Noise(6, 300*KiB), make([]byte, 950*KiB),
+		edgetest.Noise(8, 600*KiB), make([]byte, 2048*KiB), // a record and its plaintext must fit together
+	}
+	job := c.UploadDocuments(10, nil, func(group uint32) []byte { return documents[group] })
+	job.Held = 10
 	c.Ledger.Open(job)
-	c.AddMachine(1, agent.Config{Memory: 1 << 20}) // two records and one plaintext
-	c.Await("two are done and two given back", func() bool {
-		return job.Reported(exchange.NoFailure) == 2 && job.Reported(exchange.Disowned) == 2
+	c.AddMachine(1, agent.Config{Cores: 10, Memory: 1024 * KiB})
+	c.Await("eight are done and two given back", func() bool {
+		return job.Reported(exchange.NoFailure) == 8 && job.Reported(exchange.NoRoom) == 2
 	})
 }
 

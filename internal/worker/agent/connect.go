@@ -149,14 +149,15 @@ func (a *Agent) dial(ctx context.Context, address string, patience time.Duration
 func (a *Agent) handshake(ctx context.Context, address string, patience time.Duration, terms []string) (_ *tls.Conn, reached net.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	raw, err := pki.DialTCP(ctx, address)
+	client := a.token.Cluster.CA.Client()
+	raw, err := client.DialTCP(ctx, address)
 	if err != nil {
 		return nil, nil, err
 	}
 	if wrap := a.config.Hooks.WrapConn; wrap != nil {
 		raw = wrap(raw)
 	}
-	conn, err := a.token.Cluster.CA.Client().Handshake(ctx, &heardConn{Conn: raw}, pki.Placer, wire.MachineProtocol, terms...)
+	conn, err := client.Handshake(ctx, &heardConn{Conn: raw}, pki.Placer, wire.MachineProtocol, terms...)
 	return conn, raw.RemoteAddr(), err
 }
 

@@ -70,6 +70,9 @@ func (id Identity) call(placers []string, use func(*api.Caller) error) error {
 	if len(placers) > 0 {
 		token.Addrs = placers
 	}
+	if err := token.Cluster.CA.Client().CheckProxy(); err != nil {
+		return err
+	}
 	caller := api.NewCaller(token)
 	defer caller.Close()
 	return use(caller)
