@@ -3,13 +3,14 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,7 +22,6 @@ import (
 	"capline/internal/placer/supply"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
@@ -50,7 +50,10 @@ type mockCluster struct {
 	mu          sync.Mutex
 	incarnation ident.Hash
 	opened      map[ident.Job]ident.Hash
-	results     map[ident.Task]job.Result
+	// stored counts each job's recorded groups, and cancelled makes every job take no more.
+	stored    map[ident.Job]uint32
+	cancelled bool
+	results   map[ident.Task]job.Result
 	// pages, if set, take the place of results.
 	pages map[ident.Task]api.ResultsPage
 	// records are the transcript, of which the checkpoint covers signed.
@@ -62,7 +65,7 @@ func newCluster(t testing.TB, placers int) *mockCluster {
 	authority := pki.NewAuthority([32]byte{2})
 	m := &mockCluster{
 		t: t, store: must(blob.Open(t.TempDir())), incarnation: ident.Hash{1},
-		opened: map[ident.Job]ident.Hash{}, results: map[ident.Task]job.Result{},
+		opened: map[ident.Job]ident.Hash{}, stored: map[ident.Job]uint32{}, results: map[ident.Task]job.Result{},
 		token: api.Token{Role: Customer, Cluster: api.Identity{CA: authority.Root(), Envelope: api.EnvelopePublic(envelopeKey)}},
 	}
 	for placer := range placers {
@@ -92,12 +95,11 @@ func (m *mockCluster) onUpload(intercept func(placer int, w http.ResponseWriter,
 }
 
 func (m *mockCluster) placer(number int) http.Handler {
-	uploads := supply.NewUploads(m.store, func(text string, id ident.Job) error {
-		if named, err := ticket.Verify(ticketKey.Public().(ed25519.PublicKey), text, time.Now()); err != nil || named != id {
-			return errors.New("wrong ticket")
-		}
-		return nil
-	}, quiet)
+	s := supply.New(m.store, supply.Options{Log: quiet})
+	m.t.Cleanup(s.Close)
+	uploads := s.Uploads(func(text string) (ticket.Claim, error) {
+		return ticket.Verify(ticketKey.Public().(ed25519.PublicKey), text, time.Now())
+	})
 	mux := http.NewServeMux()
 	mux.HandleFunc(pack.UploadRoot, func(w http.ResponseWriter, r *http.Request) {
 		if intercept := m.intercept.Load(); intercept != nil && (*intercept)(number, w, r) {
@@ -123,6 +125,7 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 	var request struct {
 		api.SubmitRequest
 		api.ResultsRequest
+		Packs []api.StoredPack
 	}
 	body, err := call.Request()
 	if err == nil {
@@ -136,19 +139,33 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 	case api.InnerKey.Name:
 		return api.CurrentInnerKey(), nil
 	case api.Prepare.Name:
-		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, id, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil
+		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, ticket.Claim{Job: id, Manifest: m.opened[id]}, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil
 	case api.Submit.Name:
 		manifest, err := pack.LoadManifest(ctx, m.store, id, request.Manifest)
 		if err == nil {
-			err = manifest.CheckStored(ctx, m.store)
+			err = manifest.CheckModule(ctx, m.store)
 		}
 		if err != nil {
 			return nil, api.Errorf(Incomplete, "%v", err)
 		}
 		m.opened[id] = request.Manifest
-		return JobStatus{ID: id, Manifest: request.Manifest}, nil
+		return m.status(id), nil
+	case api.Store.Name:
+		for _, p := range request.Packs {
+			if err := (pack.Layout{Job: request.Job, First: p.First, Groups: p.Groups}).CheckStored(ctx, m.store); err != nil {
+				return nil, api.Errorf(Incomplete, "%v", err)
+			}
+			stored := must(m.store.Get(ctx, pack.Layout{Job: request.Job, First: p.First}.Key()))
+			if sha256.Sum256(must(io.ReadAll(stored))) != p.Hash || stored.Close() != nil {
+				m.t.Errorf("the pack from group %d is recorded under another's hash", p.First)
+			}
+			if p.First == m.stored[request.Job] && !m.cancelled {
+				m.stored[request.Job] += p.Groups
+			}
+		}
+		return m.status(request.Job), nil
 	case api.Status.Name:
-		return JobStatus{ID: request.Job}, nil
+		return m.status(request.Job), nil
 	case api.Results.Name:
 		return m.page(request.From), nil
 	case api.Transcript.Name:
@@ -161,6 +178,14 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 	return nil, api.Errorf(Invalid, "the mock lacks %s", call.Method)
 }
 
+func (m *mockCluster) status(id JobID) JobStatus {
+	status := JobStatus{ID: id, Manifest: m.opened[id], Status: job.Status{State: Running, Stored: m.stored[id]}}
+	if m.cancelled {
+		status.State = Cancelled
+	}
+	return status
+}
+
 // page looks at only a few tasks, so that tests cross many pages, empty ones too.
 func (m *mockCluster) page(from ident.Task) api.ResultsPage {
 	if m.pages != nil {
@@ -168,15 +193,8 @@ func (m *mockCluster) page(from ident.Task) api.ResultsPage {
 	}
 	page := api.ResultsPage{Next: from + 2*7}
 	for task := from; task < page.Next; task += 2 {
-		result, settled := m.results[task]
-		if !settled {
-			continue
-		}
-		if page.Page = codec.AppendUint(codec.AppendUint(page.Page, task), result.Failure); result.Failure == exchange.NoFailure {
-			page.Page = codec.AppendBytes(codec.AppendBool(page.Page, result.Disputed), result.Sealed)
-		}
-		if task.IsCombine() {
-			page.Page = codec.AppendList(page.Page, result.Inputs)
+		if result, settled := m.results[task]; settled {
+			page.Page = result.Append(page.Page)
 		}
 	}
 	for task := range m.results {
@@ -185,15 +203,29 @@ func (m *mockCluster) page(from ident.Task) api.ResultsPage {
 	return page
 }
 
-func (m *mockCluster) settle(result job.Result) {
+// settle takes a result whose groups are named by their places in the input.
+func (m *mockCluster) settle(j *Job, result job.Result) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	result.Task, result.Inputs = dealt(j, result.Task), slices.Clone(result.Inputs)
+	for i, place := range result.Inputs {
+		if place < j.record.Terms.Groups {
+			result.Inputs[i] = j.clusterGroups()[place]
+		}
+	}
 	m.results[result.Task] = result
 }
 
+func dealt(j *Job, task Task) Task {
+	if task.IsCombine() {
+		return task
+	}
+	return GroupTask(j.clusterGroups()[task.Index()])
+}
+
 func (m *mockCluster) accept(j *Job, task Task, plain []byte, inputs ...uint32) job.Result {
-	result := job.Result{Task: task, Sealed: j.keys().Result(task).Seal(j.id, task, plain), Inputs: inputs}
-	m.settle(result)
+	result := job.Result{Task: task, Sealed: j.keys().Result(dealt(j, task)).Seal(j.id, dealt(j, task), plain), Inputs: inputs}
+	m.settle(j, result)
 	return result
 }
 
@@ -202,11 +234,14 @@ func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Documen
 	m.t.Helper()
 	s := supply.New(m.store, supply.Options{Log: quiet})
 	defer s.Close()
-	for number, want := range groups {
-		group := uint32(number)
+	if int(status.Stored) != len(groups) {
+		m.t.Fatalf("%d of %d groups are recorded", status.Stored, len(groups))
+	}
+	for group := range status.Stored {
+		want := groups[j.InputGroup(group)]
 		r := codec.NewReader(must(s.Complete(m.t.Context(), nil, supply.NewHand(supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group}))))
 		plaintext, witness, err := j.keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
-		if err != nil || !j.keys().Genuine(group, witness) {
+		if err != nil || !j.keys().Genuine(group, witness) || witness.Documents() != len(want) {
 			m.t.Fatalf("group %d is not genuine: %v", group, err)
 		}
 		if string(plaintext) != string(must(function.AppendGroup(nil, contentsOf(want)))) {

@@ -17,6 +17,9 @@ type Input struct {
 	Groups int
 	// All yields the groups in the same order each time. It may reuse its buffers from one group to the next.
 	All iter.Seq2[[]Document, error]
+	// Index, if set, lets the upload begin at once. It needs a Fingerprint. Without it the groups, which are uploaded
+	// in a secret order, are first sealed into a scratch file in the job's folder.
+	Index Index
 	// Fingerprint, if set, identifies the documents, their IDs and their grouping, for FindUnsubmitted.
 	Fingerprint [32]byte
 }

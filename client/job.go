@@ -22,14 +22,17 @@ import (
 
 // What a job's folder holds.
 const (
-	recordFile = "job.json"
-	moduleFile = "module.wasm"
-	lockFile   = "lock"
-	partsDir   = "parts"
-	spoolDir   = "spool"
+	recordFile  = "job.json"
+	outlineFile = "outline.json"
+	moduleFile  = "module.wasm"
+	lockFile    = "lock"
+	partsDir    = "parts"
+	spoolDir    = "spool"
 
 	recordFormat  = "capline-job"
-	recordVersion = 1
+	recordVersion = 2
+	// unshuffledVersion is that of a folder whose groups have the same numbers in the input and at the cluster.
+	unshuffledVersion = 1
 )
 
 // A Job is the customer's own side of a job: a folder with its secret and its documents' IDs.
@@ -38,6 +41,9 @@ type Job struct {
 	dir    string
 	id     JobID
 	record jobRecord
+
+	shuffleOnce sync.Once
+	places      []uint32
 
 	// mu guards course, which only the holder of the folder's lock changes.
 	mu     sync.Mutex
@@ -59,14 +65,12 @@ type jobRecord struct {
 
 // A jobCourse is how far a job's submission has come.
 type jobCourse struct {
-	// Uploading tells that the cluster may have some of the packs.
-	Uploading bool `json:"uploading,omitempty"`
 	// Incarnation is the cluster's when the job was first offered to it. No other cluster, and no restored copy
 	// of this one, is offered the same secret, since that would open a second budget for the same keys.
 	Incarnation ident.Hash `json:"incarnation,omitzero"`
-	// Manifests are the hashes of those offered to the cluster. A resumed upload may seal again, and so add one.
+	// Manifests are the hashes of those offered to the cluster. Only a folder of the first version may have several.
 	Manifests []ident.Hash `json:"manifests,omitempty"`
-	// Settled tells that the job was opened, or never can be.
+	// Settled tells that the job was uploaded in full, or never can be.
 	Settled bool `json:"settled,omitempty"`
 }
 
@@ -109,7 +113,7 @@ func OpenJob(dir string) (*Job, error) {
 	}
 	var stored storedJob
 	err = json.Unmarshal(data, &stored)
-	if stored.Format == recordFormat && stored.Version != recordVersion {
+	if stored.Format == recordFormat && stored.Version != recordVersion && stored.Version != unshuffledVersion {
 		return nil, api.Errorf(Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, recordVersion)
 	}
 	if err != nil || stored.Format != recordFormat || keys.JobSecret(stored.Secret).ID() != stored.ID || stored.Terms.Validate() != nil {

@@ -8,14 +8,14 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"capline/internal/base/codec"
 	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/spec"
 )
 
 const (
@@ -33,6 +33,13 @@ type part struct {
 	digest [16]byte
 	// ids has each group's count of documents, followed by their IDs.
 	ids []byte
+}
+
+// add takes in the next group's digest and IDs.
+func (p *part) add(digest [16]byte, ids []byte) {
+	var both [32]byte
+	copy(both[copy(both[:], p.digest[:]):], digest[:])
+	p.digest, p.ids = xxh3.Hash128(both[:]).Bytes(), append(p.ids, ids...)
 }
 
 func partName(number int) string { return fmt.Sprintf("%06d", number) }
@@ -106,67 +113,4 @@ func (j *Job) parts() iter.Seq2[*part, error] {
 			first += p.Groups
 		}
 	}
-}
-
-// A groupIDs is the IDs of one group's documents.
-type groupIDs struct {
-	group uint32
-	ids   []string
-}
-
-func appendIDs(dst []byte, docs []Document) []byte {
-	dst = codec.AppendLen(dst, len(docs))
-	for _, doc := range docs {
-		dst = append(codec.AppendLen(dst, len(doc.ID)), doc.ID...)
-	}
-	return dst
-}
-
-// groups yields the IDs of every group in turn. It reuses their slice.
-func (j *Job) groups() iter.Seq2[groupIDs, error] {
-	return func(yield func(groupIDs, error) bool) {
-		if j.record.DiscardIDs {
-			yield(groupIDs{}, api.Errorf(Invalid, "the job was sealed without its documents' IDs: read its results by group"))
-			return
-		}
-		var g groupIDs
-		for p, err := range j.parts() {
-			if err != nil {
-				yield(groupIDs{}, err)
-				return
-			}
-			r := codec.NewReader(p.ids)
-			for g.group = p.first; g.group < p.first+p.Groups; g.group++ {
-				g.ids = g.ids[:0]
-				for range r.Len(spec.MaxGroupDocs) {
-					g.ids = append(g.ids, string(r.Bytes(len(p.ids))))
-				}
-				if r.Err() != nil {
-					yield(groupIDs{}, damagedFile(j.path(partsDir, partName(p.number))))
-					return
-				}
-				if !yield(g, nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// DocumentIDs returns the IDs of the documents in each of the given groups, such as those that an overrun names.
-func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
-	found := make(map[uint32][]string, len(groups))
-	wanted := slices.Compact(slices.Sorted(slices.Values(groups)))
-	for g, err := range j.groups() {
-		if err != nil {
-			return nil, err
-		}
-		if len(wanted) > 0 && g.group == wanted[0] {
-			found[g.group], wanted = slices.Clone(g.ids), wanted[1:]
-		}
-		if len(wanted) == 0 {
-			return found, nil
-		}
-	}
-	return nil, api.Errorf(Invalid, "the job has no group %d", wanted[0])
 }

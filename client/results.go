@@ -13,30 +13,91 @@ import (
 	"capline/internal/proto/keys"
 )
 
+// reorderedPage is about how many bytes of results are opened at a time.
+const reorderedPage = 256 << 10
+
 // A SealedResult is a settled task as the ledger keeps it: accepted with its Sealed bytes, or failed.
 type SealedResult = job.Result
 
 // A Result is a settled task with its opened bytes, which a failed one lacks.
+// Its Task and Inputs name groups by their places in the input.
 type Result struct {
 	SealedResult
 	Plain []byte
+	// Dealt is the task as the cluster knows it.
+	Dealt Task
 }
 
 // SealedResults yields the tasks of from's kind that are settled by now, in order, and stops after an error.
-// Start at GroupTask(0) or CombineTask(0). It needs no secret.
+// Start at GroupTask(0) or CombineTask(0). It needs no secret, so its groups have the cluster's
+// numbers: see [Job.InputGroup].
 func (c *Client) SealedResults(ctx context.Context, id JobID, from Task) iter.Seq2[SealedResult, error] {
-	return flatten(c.pages(ctx, id, from))
+	return flatten(ctx, c.pages(ctx, id, from))
 }
 
-// Results is SealedResults with each result opened.
+// Results is SealedResults with each result opened, and with the groups numbered and ordered as in the input.
 func (c *Client) Results(ctx context.Context, j *Job, from Task) iter.Seq2[Result, error] {
-	return flatten(ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
-		for page, err := range c.pages(ctx, j.id, from) {
+	return flatten(ctx, ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
+		pages := c.pages(ctx, j.id, from)
+		if !from.IsCombine() {
+			pages = c.groupPages(ctx, j, from.Index())
+		}
+		for page, err := range pages {
 			if !yield(j.openAll(page), err) {
 				return
 			}
 		}
 	}))
+}
+
+// groupPages fetches all of the groups' results, and then yields those from a place in the input on, in its order.
+func (c *Client) groupPages(ctx context.Context, j *Job, from uint32) iter.Seq2[[]SealedResult, error] {
+	return func(yield func([]SealedResult, error) bool) {
+		ordered, err := j.inInputOrder(func(put func(uint32, []byte) error) error {
+			var entry []byte
+			for result, err := range c.SealedResults(ctx, j.id, GroupTask(0)) {
+				if err == nil && (result.Task.IsCombine() || result.Task.Index() >= j.record.Terms.Groups) {
+					err = api.Errorf(Damaged, "the cluster lists a result for task %s, which is none of the job's groups", result.Task)
+				}
+				if err == nil {
+					entry = result.Append(entry[:0])
+					err = put(result.Task.Index(), entry)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer ordered.discard()
+		var entry []byte
+		for place := from; place < j.record.Terms.Groups; {
+			var encoded []byte
+			for ; place < j.record.Terms.Groups && len(encoded) < reorderedPage && err == nil; place++ {
+				entry, err = ordered.get(entry, place)
+				encoded = append(encoded, entry...)
+			}
+			var page []SealedResult
+			if err == nil {
+				page, err = appendPage(nil, encoded)
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+func appendPage(page []SealedResult, encoded []byte) ([]SealedResult, error) {
+	err := job.ReadResults(encoded, func(result SealedResult) error {
+		page = append(page, result)
+		return nil
+	})
+	return page, err
 }
 
 // pages yields the results a page at a time, in a slice that it reuses.
@@ -54,10 +115,7 @@ func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]Sea
 		var page []SealedResult
 		for encoded, err := range fetched {
 			if page = page[:0]; err == nil {
-				err = job.ReadResults(encoded, func(result SealedResult) error {
-					page = append(page, result)
-					return nil
-				})
+				page, err = appendPage(page, encoded)
 			}
 			if !yield(page, err) || err != nil {
 				return
@@ -66,24 +124,24 @@ func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]Sea
 	}
 }
 
-func flatten[T any](pages iter.Seq2[[]T, error]) iter.Seq2[T, error] {
+func flatten[T any](ctx context.Context, pages iter.Seq2[[]T, error]) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for page, err := range pages {
+			for i := 0; i < len(page) && err == nil; i++ {
+				if err = ctx.Err(); err == nil && !yield(page[i], nil) {
+					return
+				}
+			}
 			if err != nil {
 				var none T
 				yield(none, err)
 				return
 			}
-			for _, item := range page {
-				if !yield(item, nil) {
-					return
-				}
-			}
 		}
 	}
 }
 
-// Open returns the plaintext of one task's sealed result.
+// Open returns the plaintext of one task's sealed result. The task is named as the cluster knows it.
 func (j *Job) Open(task Task, sealed []byte) ([]byte, error) { return j.open(j.keys(), task, sealed) }
 
 func (j *Job) open(jobKeys *keys.Job, task Task, sealed []byte) ([]byte, error) {
@@ -99,7 +157,13 @@ func (j *Job) open(jobKeys *keys.Job, task Task, sealed []byte) ([]byte, error) 
 func (j *Job) openAll(page []SealedResult) []Result {
 	opened := make([]Result, len(page))
 	for i, sealed := range page {
-		opened[i].SealedResult = sealed
+		opened[i] = Result{SealedResult: sealed, Dealt: sealed.Task}
+		if !sealed.Task.IsCombine() {
+			opened[i].Task = GroupTask(j.InputGroup(sealed.Task.Index()))
+		}
+		for k, number := range sealed.Inputs {
+			sealed.Inputs[k] = j.InputGroup(number)
+		}
 	}
 	var workers sync.WaitGroup
 	for share := range slices.Chunk(opened, 256+len(opened)/runtime.GOMAXPROCS(0)) {
@@ -108,7 +172,7 @@ func (j *Job) openAll(page []SealedResult) []Result {
 			for i := range share {
 				if result := &share[i]; result.Failure == exchange.NoFailure {
 					var err error
-					if result.Plain, err = j.open(jobKeys, result.Task, result.Sealed); err != nil {
+					if result.Plain, err = j.open(jobKeys, result.Dealt, result.Sealed); err != nil {
 						result.Failure = exchange.BadOutput
 					}
 				}

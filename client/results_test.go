@@ -58,10 +58,10 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 			shared.State = Pending
 		case group == 5:
 			shared.Failure = exchange.TimeLimit
-			s.settle(job.Result{Task: task, Failure: exchange.TimeLimit})
+			s.settle(s.j, job.Result{Task: task, Failure: exchange.TimeLimit})
 		case group == 6:
 			shared.Failure = exchange.BadOutput
-			s.settle(job.Result{Task: task, Sealed: []byte("agreed on, but sealed under no key")})
+			s.settle(s.j, job.Result{Task: task, Sealed: []byte("agreed on, but sealed under no key")})
 		case group == 7:
 			shared.Failure = exchange.BadOutput
 			s.accept(s.j, task, s.right[8]) // one label too many
@@ -70,7 +70,7 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 			shared.State, labels = Accepted, must(function.Labels(s.program, s.right[group]))
 			if result.Disputed = group == 9; result.Disputed {
 				shared.State = Disputed
-				s.settle(result)
+				s.settle(s.j, result)
 			}
 		}
 		for i, doc := range docs {
@@ -140,17 +140,17 @@ func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
 				s.accept(s.j, GroupTask(group), s.right[group])
 				counted = append(counted, group)
 			}
-			s.settle(job.Result{Task: GroupTask(18), Failure: exchange.Crashed})
+			s.settle(s.j, job.Result{Task: GroupTask(18), Failure: exchange.Crashed})
 			s.combine(0, 0, 9, 4)
 			s.combine(1, 5, 4, 6) // overlaps the one before
 			s.combine(2, 7, 7)
 			s.combine(30, 5, 17)
-			s.settle(job.Result{Task: CombineTask(3), Failure: exchange.Crashed, Inputs: []uint32{10, 11}})
+			s.settle(s.j, job.Result{Task: CombineTask(3), Failure: exchange.Crashed, Inputs: []uint32{10, 11}})
 			s.accept(s.j, CombineTask(4), []byte("out of range"), 12, 20)
 			s.accept(s.j, CombineTask(6), []byte("\xff not a partial"), 15)
 			disputed := s.accept(s.j, CombineTask(5), must(s.program.Combine(t.Context(), s.resultsOf(0))), 13, 14)
 			disputed.Disputed = true
-			s.settle(disputed)
+			s.settle(s.j, disputed)
 
 			direct := must(s.program.Summarize(t.Context(), s.resultsOf(counted...)))
 			got := must(s.c.Summary(t.Context(), s.j))
@@ -173,8 +173,9 @@ func TestTheSummaryOfCombinesNeedsNoGroupResults(t *testing.T) {
 
 func TestGroupsAreTracedBackToTheirDocuments(t *testing.T) {
 	s := submit(t, fourPacks(), halfCap)
-	want := map[uint32][]string{0: {"SECRET-NAME-0-0"}, 208: {"SECRET-NAME-208-0", "SECRET-NAME-208-1"}}
-	if got := must(s.j.DocumentIDs([]uint32{208, 0, 208})); !reflect.DeepEqual(got, want) {
+	first, late := s.j.clusterGroups()[0], s.j.clusterGroups()[208]
+	want := map[uint32][]string{first: {"SECRET-NAME-0-0"}, late: {"SECRET-NAME-208-0", "SECRET-NAME-208-1"}}
+	if got := must(s.j.DocumentIDs([]uint32{late, first, late})); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v", got)
 	}
 	if _, err := s.j.DocumentIDs([]uint32{210}); CodeOf(err) != Invalid {

@@ -4,55 +4,25 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"io"
-	"iter"
 	"os"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
 	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
 
 // Progress is how far sealing or uploading has come.
 type Progress struct {
-	// Groups of TotalGroups are done, and their packs have Bytes.
+	// Groups of TotalGroups are done. The packs that this call has done have Bytes.
 	Groups, TotalGroups int
 	Bytes               int64
 }
 
-// A tally collects the packs of a job as workers finish them, in any order.
-type tally struct {
-	mu       sync.Mutex
-	packs    []pack.Ref
-	progress Progress
-	report   func(Progress)
-}
-
-func (j *Job) newTally(report func(Progress)) *tally {
-	return &tally{progress: Progress{TotalGroups: int(j.record.Terms.Groups)}, report: report}
-}
-
-func (t *tally) add(p *part) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if missing := p.number + 1 - len(t.packs); missing > 0 {
-		t.packs = append(t.packs, make([]pack.Ref, missing)...)
-	}
-	t.packs[p.number] = p.Ref
-	t.progress.Groups += int(p.Groups)
-	t.progress.Bytes += int64(p.Size)
-	if t.report != nil {
-		t.report(t.progress)
-	}
-}
-
 // Seal seals the input into the job's folder, without the cluster, so that Submit needs no input and has only
-// to upload. It is optional, and takes as much disk as the input until the job is submitted.
+// to upload. It is optional, and takes as much disk as the compressed input until the job is submitted.
 // progress may be nil. It is never called concurrently.
 func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error {
 	unlock, err := j.lock()
@@ -60,33 +30,94 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 		return err
 	}
 	defer unlock()
-	if in.All == nil {
+	if in.All == nil && in.Index == nil {
 		return api.Errorf(Invalid, "the input has no documents to seal")
 	}
-	if err := safefile.MkdirAll(j.path(spoolDir)); err != nil {
+	if err := cmp.Or(j.checkSealable(), safefile.MkdirAll(j.path(spoolDir))); err != nil {
 		return err
 	}
-	done, spare := j.newTally(progress), newSpares()
-	return j.eachBatch(ctx, in, spare, func(_ context.Context, b *batch, p *part, saved bool) error {
-		return spare.withPack(p.Size, func(buffer []byte) error {
-			if !saved || j.readSpool(buffer, p) == nil {
-				data, err := j.seal(buffer, b, p)
-				if err != nil {
-					return err
-				}
-				// The spool is not synced: its hash is checked, and it can be sealed again.
-				if err := os.WriteFile(j.path(spoolDir, partName(p.number)), data, 0o600); err != nil {
-					return err
-				}
+	k, err := j.startPacking(ctx, in)
+	if err != nil {
+		return err
+	}
+	defer k.close()
+	var mu sync.Mutex
+	done := Progress{TotalGroups: in.Groups}
+	return k.eachPack(ctx, 0, func(_ context.Context, p *part, data []byte) error {
+		// The spool is not synced: its hash is checked, and it can be sealed again.
+		if err := os.WriteFile(j.path(spoolDir, partName(p.number)), data, 0o600); err != nil || progress == nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		done.Groups, done.Bytes = done.Groups+int(p.Groups), done.Bytes+int64(p.Size)
+		progress(done)
+		return nil
+	})
+}
+
+func (j *Job) checkSealable() error {
+	if j.record.Version == unshuffledVersion {
+		return api.Errorf(Conflict, "%s was sealed by an earlier version of capline and never opened, so nobody has read any of it: submit the documents again", j)
+	}
+	return nil
+}
+
+// eachPack calls use, in parallel and in about their order, with the packs from the one that starts at a group.
+// Each pack's part is saved by then.
+func (k *packing) eachPack(ctx context.Context, from uint32, use func(ctx context.Context, p *part, data []byte) error) error {
+	layouts := k.manifest(ident.Hash{}).Layouts()
+	numbers := func(yield func(int, error) bool) {
+		for number := 0; number < len(layouts) && yield(number, nil); number++ {
+		}
+	}
+	return inParallel(ctx, numbers, func(number int) int { return int(layouts[number].Size) }, func(ctx context.Context, number int) error {
+		l := layouts[number]
+		p, err := k.job.loadPart(number)
+		// A pack that the cluster has is sealed again only for its IDs, in a folder that was copied before it had them.
+		if err != nil || p != nil && l.First < from {
+			return err
+		}
+		return k.spares.lend(l.Size, func(buffer []byte) error {
+			data := k.job.readSpool(buffer, p)
+			if data == nil {
+				p, data, err = k.seal(ctx, buffer, number, l, p)
 			}
-			done.add(p)
-			return nil
+			if err != nil || l.First < from {
+				return err
+			}
+			return use(ctx, p, data)
 		})
 	})
 }
 
-// readSpool reads a part's pack over buffer, or returns nil if the spool has no sound copy.
+// seal builds a pack over buffer and saves its part. earlier is the part of a run that sealed it before, or nil.
+func (k *packing) seal(ctx context.Context, buffer []byte, number int, l pack.Layout, earlier *part) (p *part, data []byte, err error) {
+	if k.source == nil {
+		return nil, nil, api.Errorf(Incomplete, "sealed pack %d in %s is missing or damaged: submit the job again with its input", number, k.job.dir)
+	}
+	p, seal := &part{number: number, first: l.First}, k.source.sealer(ctx)
+	data = pack.Build(buffer, l.Job, l.First, l.Groups, func(dst []byte, group uint32) []byte {
+		if err == nil {
+			dst, err = seal(dst, group, p)
+		}
+		return dst
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if earlier != nil && earlier.digest != p.digest {
+		return nil, nil, ErrInputChanged
+	}
+	p.Ref = pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: l.Groups}
+	return p, data, k.job.savePart(p)
+}
+
+// readSpool reads a part's pack over buffer, or returns nil if there is no part or the spool has no sound copy.
 func (j *Job) readSpool(buffer []byte, p *part) []byte {
+	if p == nil || int(p.Size) > cap(buffer) {
+		return nil
+	}
 	file, err := os.Open(j.path(spoolDir, partName(p.number)))
 	if err != nil {
 		return nil
@@ -97,49 +128,4 @@ func (j *Job) readSpool(buffer []byte, p *part) []byte {
 		return nil
 	}
 	return data
-}
-
-// ErrInputChanged reports an attempt to carry on a job with other documents than it began with.
-var ErrInputChanged error = &Error{Code: Conflict, Message: "the input is not the one that this job began with: restore it as it was, or submit it as a new job"}
-
-// eachBatch calls work for the input's batches in parallel. saved tells that an earlier run has sealed this very
-// batch, and then p has the hash of that pack.
-func (j *Job) eachBatch(ctx context.Context, in Input, spare *spares, work func(ctx context.Context, b *batch, p *part, saved bool) error) error {
-	if in.Fingerprint != j.record.Fingerprint || in.Groups != int(j.record.Terms.Groups) {
-		return ErrInputChanged
-	}
-	return inParallel(ctx, j.batches(in, spare), (*batch).packSize, func(ctx context.Context, b *batch) error {
-		defer spare.keepBatch(b)
-		p := b.part()
-		earlier, err := j.loadPart(p.number)
-		if err != nil {
-			return err
-		}
-		if earlier != nil {
-			if p.Hash = earlier.Hash; earlier.first != p.first || earlier.Ref != p.Ref || earlier.digest != p.digest {
-				return ErrInputChanged
-			}
-		}
-		return work(ctx, b, p, earlier != nil)
-	})
-}
-
-// inParallel calls work for each item, on as many at a time as fit in workingBytes, and stops at the first error.
-func inParallel[T any](ctx context.Context, items iter.Seq2[T, error], size func(T) int, work func(context.Context, T) error) error {
-	workers, working := errgroup.WithContext(ctx)
-	memory := semaphore.NewWeighted(workingBytes)
-	for item, err := range items {
-		if err != nil {
-			return errors.Join(err, workers.Wait())
-		}
-		weight := int64(min(max(size(item), usualBytes), workingBytes))
-		if err := memory.Acquire(working, weight); err != nil {
-			return cmp.Or(workers.Wait(), err)
-		}
-		workers.Go(func() error {
-			defer memory.Release(weight)
-			return work(working, item)
-		})
-	}
-	return workers.Wait()
 }

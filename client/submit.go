@@ -12,12 +12,13 @@ import (
 	"capline/internal/worker/function"
 )
 
-// Submit seals the input, uploads it and opens the job. After [Job.Seal] the input may be the zero Input.
-// progress may be nil. It is never called concurrently.
+// Submit opens the job, and then seals and uploads its groups, which are dealt as they arrive. It returns once all
+// have. After [Job.Seal] the input may be the zero Input.
+// progress may be nil. It is first called when the job is open, and never concurrently.
 //
-// Repeating Submit carries on an interrupted upload, or returns the job that is already open. A job that no fleet
-// could run is refused before anything is uploaded, with the code Refused. One that lacks owners is opened and held.
-// One that the ledgers have no memory for is Refused after its upload, which is kept for the next Submit.
+// Repeating Submit carries on an interrupted upload, or returns the job that is already there. A job that no fleet
+// could run, or that the ledgers have no memory for, is Refused before any group is uploaded.
+// One that lacks owners is opened and held.
 func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Progress)) (JobStatus, error) {
 	unlock, err := j.lock()
 	if err != nil {
@@ -33,17 +34,38 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 	} else if err != nil {
 		return JobStatus{}, err
 	}
-	manifest := prepared.Submitted
-	if manifest == (ident.Hash{}) {
-		if manifest, err = c.upload(ctx, j, prepared, in, progress); err != nil {
+	var status JobStatus
+	isOpen := prepared.Submitted != ident.Hash{}
+	if isOpen {
+		if status, err = c.open(ctx, j, prepared.Submitted); err != nil {
 			return JobStatus{}, err
 		}
+	} else if err := j.checkOfferable(prepared.Incarnation); err != nil {
+		return JobStatus{}, errors.Join(err, j.settle())
 	}
-	status, err := api.Submit.Call(ctx, c.caller, api.SubmitRequest{Secret: j.record.Secret, Manifest: manifest, Name: j.record.Name})
-	if err != nil {
-		return JobStatus{}, err
+	if !isOpen || j.awaitsUpload(status) {
+		if status, err = c.upload(ctx, j, in, prepared, status, progress); err != nil {
+			return status, err
+		}
 	}
 	return status, j.settle()
+}
+
+func (j *Job) awaitsUpload(status JobStatus) bool {
+	return !status.State.Ended() && status.Stored < j.record.Terms.Groups
+}
+
+func (j *Job) checkOfferable(incarnation ident.Hash) error {
+	if offered := j.courseSoFar().Incarnation; offered != (ident.Hash{}) && offered != incarnation {
+		return api.Errorf(Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
+			"and running it here could let an owner read past its cap: submit the documents as a new job")
+	}
+	return j.checkSealable()
+}
+
+// open is safe to repeat.
+func (c *Client) open(ctx context.Context, j *Job, manifest ident.Hash) (JobStatus, error) {
+	return api.Submit.Call(ctx, c.caller, api.SubmitRequest{Secret: j.record.Secret, Manifest: manifest, Name: j.record.Name})
 }
 
 func (c *Client) prepare(ctx context.Context, j *Job) (api.Prepared, error) {
@@ -57,41 +79,55 @@ func (j *Job) settle() error {
 	return errors.Join(j.save(course), os.RemoveAll(j.path(spoolDir)))
 }
 
-// upload stores all of the job's blobs, and returns the hash of its manifest.
-func (c *Client) upload(ctx context.Context, j *Job, prepared api.Prepared, in Input, progress func(Progress)) (ident.Hash, error) {
-	course := j.courseSoFar()
-	if course.Incarnation != (ident.Hash{}) && course.Incarnation != prepared.Incarnation {
-		return ident.Hash{}, errors.Join(api.Errorf(Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
-			"and running it here could let an owner read past its cap: submit the documents as a new job"), j.settle())
+// upload opens the job, unless status is its own already, and brings the rest of its packs into the store.
+func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prepared, status JobStatus, progress func(Progress)) (JobStatus, error) {
+	k, err := j.startPacking(ctx, in)
+	if err != nil {
+		return status, err
+	}
+	defer k.close()
+	data, hash, err := k.manifest(prepared.Incarnation).Encode()
+	if err != nil {
+		return status, api.Errorf(Invalid, "%v", err)
 	}
 	u := c.newUploader(j, prepared.Ticket)
-	resuming := course.Uploading
-	course.Uploading = true
-	if err := j.save(course); err != nil {
-		return ident.Hash{}, err
+	switch prepared.Submitted {
+	case hash:
+	case ident.Hash{}:
+		err = c.uploadHeader(ctx, j, u, hash, data)
+		if err == nil {
+			err = j.noteOffer(prepared.Incarnation, hash)
+		}
+		if err == nil {
+			status, err = c.open(ctx, j, hash)
+		}
+		if err == nil { // Only a ticket for a job that is open lets packs in.
+			err = u.renewTicket(ctx)
+		}
+	default:
+		err = ErrInputChanged
 	}
+	if err != nil {
+		return status, err
+	}
+	return c.uploadPacks(ctx, k, u, status, progress)
+}
+
+func (c *Client) uploadHeader(ctx context.Context, j *Job, u *uploader, hash ident.Hash, manifest []byte) error {
 	if !j.record.Terms.Function.IsBuiltIn() {
 		if err := c.uploadModule(ctx, j, u); err != nil {
-			return ident.Hash{}, err
+			return err
 		}
 	}
-	packs := &packUpload{job: j, uploader: u, resuming: resuming, done: j.newTally(progress), spare: newSpares()}
-	if err := packs.all(ctx, in); err != nil {
-		return ident.Hash{}, err
+	return u.put(ctx, pack.Manifests, hash, manifest)
+}
+
+func (j *Job) noteOffer(incarnation, manifest ident.Hash) error {
+	course := j.courseSoFar()
+	if course.Incarnation = incarnation; !slices.Contains(course.Manifests, manifest) {
+		course.Manifests = append(course.Manifests, manifest)
 	}
-	manifest := pack.Manifest{Job: j.id, Terms: j.record.Terms, Incarnation: prepared.Incarnation, Nonce: j.record.Nonce, Packs: packs.done.packs}
-	data, hash, err := manifest.Encode()
-	if err != nil {
-		return ident.Hash{}, api.Errorf(Invalid, "%v", err)
-	}
-	if err := u.put(ctx, pack.Manifests, hash, data); err != nil {
-		return ident.Hash{}, err
-	}
-	course.Incarnation = prepared.Incarnation
-	if !slices.Contains(course.Manifests, hash) {
-		course.Manifests = append(course.Manifests, hash)
-	}
-	return hash, j.save(course)
+	return j.save(course)
 }
 
 // uploadModule first makes sure that the module loads, so that no budget is spent on one that cannot.
@@ -106,56 +142,4 @@ func (c *Client) uploadModule(ctx context.Context, j *Job, u *uploader) error {
 		return err
 	}
 	return u.put(ctx, pack.Modules, ident.Hash(j.record.Terms.Function.Module), wasm)
-}
-
-// A packUpload brings each of a job's packs into the blob store by the least work.
-type packUpload struct {
-	job      *Job
-	uploader *uploader
-	resuming bool
-	done     *tally
-	spare    *spares
-}
-
-func (u *packUpload) all(ctx context.Context, in Input) error {
-	if in.All != nil {
-		return u.job.eachBatch(ctx, in, u.spare, u.one)
-	}
-	size := func(p *part) int { return int(p.Size) }
-	return inParallel(ctx, u.job.parts(), size, func(ctx context.Context, p *part) error { return u.one(ctx, nil, p, true) })
-}
-
-// one uploads a part, unless the store has it. b is nil if there is no input to seal it from.
-func (u *packUpload) one(ctx context.Context, b *batch, p *part, saved bool) (err error) {
-	stored := false
-	if saved && u.resuming {
-		if stored, err = u.uploader.has(ctx, p.Ref); err != nil {
-			return err
-		}
-	}
-	if !stored {
-		err = u.spare.withPack(p.Size, func(buffer []byte) error {
-			data, err := u.packOf(buffer, b, p, saved)
-			if err != nil {
-				return err
-			}
-			return u.uploader.put(ctx, pack.Packs, p.Hash, data)
-		})
-	}
-	if err == nil {
-		u.done.add(p)
-	}
-	return err
-}
-
-func (u *packUpload) packOf(buffer []byte, b *batch, p *part, saved bool) ([]byte, error) {
-	if saved {
-		if data := u.job.readSpool(buffer, p); data != nil {
-			return data, nil
-		}
-	}
-	if b == nil {
-		return nil, api.Errorf(Incomplete, "sealed pack %d in %s is missing or damaged: submit the job again with its input", p.number, u.job.dir)
-	}
-	return u.job.seal(buffer, b, p)
 }

@@ -2,6 +2,9 @@ package client
 
 import (
 	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,11 +14,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -26,23 +31,75 @@ var halfCap = JobOptions{Cap: Percent(50)}
 // fourPacks is an input that fills three packs and starts a fourth.
 func fourPacks() [][]Document { return corpus(210, 32<<10) }
 
-// failingAfter returns an input that breaks off after so many groups.
-func failingAfter(groups [][]Document, count int) Input {
-	return Input{Groups: len(groups), All: func(yield func([]Document, error) bool) {
-		for _, group := range groups[:count] {
-			if !yield(group, nil) {
-				return
-			}
+// An index reads groups that are in memory, and counts its reads.
+type index struct {
+	groups [][]Document
+	reads  atomic.Int32
+}
+
+func (x *index) Measure(group int) (documents int, size int64) {
+	for _, doc := range x.groups[group] {
+		size += int64(len(doc.Bytes))
+	}
+	return len(x.groups[group]), size
+}
+
+func (x *index) Reader(context.Context) func(int) ([]Document, error) {
+	return func(group int) ([]Document, error) {
+		x.reads.Add(1)
+		return x.groups[group], nil
+	}
+}
+
+func indexed(groups [][]Document) Input {
+	return Input{Groups: len(groups), Index: &index{groups: groups}, Fingerprint: [32]byte{1}}
+}
+
+var inputKinds = map[string]func([][]Document) Input{"in order": InputOf, "indexed": indexed}
+
+// breakOff submits a job through placers that lose every pack from the third on, but say that they have stored it.
+func (m *mockCluster) breakOff(j *Job, in Input) {
+	m.t.Helper()
+	firstPack := func() uint32 {
+		var o outline
+		_ = json.Unmarshal(must(os.ReadFile(j.path(outlineFile))), &o)
+		return o.Packs[0].Groups
+	}
+	m.onUpload(func(_ int, w http.ResponseWriter, r *http.Request) bool {
+		data := must(io.ReadAll(r.Body))
+		r.Body = io.NopCloser(bytes.NewReader(data))
+		layout, err := pack.Verify(data)
+		if err != nil || layout.First <= firstPack() {
+			return false
 		}
-		yield(nil, io.ErrUnexpectedEOF)
-	}}
+		for m.recorded(j) < layout.First && sleep.For(r.Context(), time.Millisecond) {
+		}
+		_, _ = io.WriteString(w, Hash(sha256.Sum256(data)).String())
+		return true
+	})
+	defer m.intercept.Store(nil)
+	if _, err := m.client(Options{}).Submit(m.t.Context(), j, in, nil); CodeOf(err) != Incomplete || m.packPuts.Load() != 2 {
+		m.t.Fatalf("got %v after %d packs", err, m.packPuts.Load())
+	}
+}
+
+func (m *mockCluster) recorded(j *Job) uint32 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stored[j.id]
 }
 
 func TestSubmitUploadsEveryGroupAndNothingInTheClear(t *testing.T) {
+	for name, inputOf := range inputKinds {
+		t.Run(name, func(t *testing.T) { submitsEveryGroup(t, inputOf) })
+	}
+}
+
+func submitsEveryGroup(t *testing.T, inputOf func([][]Document) Input) {
 	m, groups := newCluster(t, 2), fourPacks()
-	j := must(NewJob(t.TempDir(), InputOf(groups), halfCap))
-	var last Progress
-	status := must(m.client(Options{}).Submit(t.Context(), j, InputOf(groups), func(p Progress) {
+	j := must(NewJob(t.TempDir(), inputOf(groups), halfCap))
+	last := Progress{Groups: -1}
+	status := must(m.client(Options{}).Submit(t.Context(), j, inputOf(groups), func(p Progress) {
 		if p.Groups <= last.Groups {
 			t.Errorf("progress went from %+v to %+v", last, p)
 		}
@@ -58,6 +115,44 @@ func TestSubmitUploadsEveryGroupAndNothingInTheClear(t *testing.T) {
 			t.Errorf("%s holds an ID or a document's text", info.Key)
 		}
 		_ = body.Close()
+	}
+}
+
+func TestTheJobOpensFromItsHeaderBeforeAnyGroupIsRead(t *testing.T) {
+	m, in := newCluster(t, 1), indexed(fourPacks())
+	j, first := must(NewJob(t.TempDir(), in, halfCap)), true
+	status := must(m.client(Options{}).Submit(t.Context(), j, in, func(p Progress) {
+		if reads := in.Index.(*index).reads.Load(); first && (reads > 0 || p.Groups > 0 || len(m.opened) == 0) {
+			t.Errorf("at %+v, %d groups were read and %d jobs open", p, reads, len(m.opened))
+		}
+		first = false
+	}))
+	header := must(pack.LoadManifest(t.Context(), m.store, j.id, status.Manifest))
+	if header.Terms.Documents != 420 || header.Digest == in.Fingerprint || header.Digest == (Hash{}) || in.Index.(*index).reads.Load() != 210 {
+		t.Errorf("the header is %+v, and %d groups were read", header, in.Index.(*index).reads.Load())
+	}
+}
+
+func TestGroupsAreUploadedInAnOrderThatOnlyTheSecretTells(t *testing.T) {
+	in := InputOf(corpus(200, 10))
+	one, other := must(NewJob(t.TempDir(), in, halfCap)), must(NewJob(t.TempDir(), in, halfCap))
+	if order := one.clusterGroups(); slices.IsSorted(order) || slices.Equal(order, other.clusterGroups()) || !slices.Equal(order, must(OpenJob(one.dir)).clusterGroups()) {
+		t.Errorf("the order is %v", order)
+	}
+	if one.record.Version = unshuffledVersion; !slices.IsSorted(one.clusterGroups()) {
+		t.Error("a folder of the first version is shuffled")
+	}
+}
+
+func TestAnUploadStopsWhenItsJobIsCancelled(t *testing.T) {
+	m, in := newCluster(t, 1), InputOf(fourPacks())
+	c, j := m.client(Options{}), must(NewJob(t.TempDir(), in, halfCap))
+	_, err := c.Submit(t.Context(), j, in, func(Progress) { m.cancelled = true })
+	if CodeOf(err) != Conflict || !strings.Contains(err.Error(), "cancelled") {
+		t.Errorf("got %v", err)
+	}
+	if status, err := c.Submit(t.Context(), j, Input{}, nil); err != nil || status.State != Cancelled {
+		t.Errorf("a repeat gave %v, %v", status.State, err)
 	}
 }
 
@@ -109,21 +204,17 @@ func TestOneFolderIsSubmittedByOneRunAtATime(t *testing.T) {
 
 func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 	m, groups, root := newCluster(t, 2), fourPacks(), t.TempDir()
-	c, in, broken := m.client(Options{}), InputOf(groups), failingAfter(groups, 150)
-	in.Fingerprint, broken.Fingerprint = [32]byte{1}, [32]byte{1}
-	if _, err := c.Submit(t.Context(), must(NewJob(root, in, halfCap)), broken, nil); !errors.Is(err, io.ErrUnexpectedEOF) || m.packPuts.Load() != 2 {
-		t.Fatalf("got %v after %d packs", err, m.packPuts.Load())
-	}
+	c, in := m.client(Options{}), indexed(groups)
+	m.breakOff(must(NewJob(root, in, halfCap)), in)
 	if other := must(FindUnsubmitted(root, in, JobOptions{Cap: Percent(25)})); other != nil {
 		t.Error("a job with another cap was offered for resuming")
 	}
 	j := must(FindUnsubmitted(root, in, halfCap))
-	if err := m.store.Delete(t.Context(), pack.Packs.Key(j.id, must(j.loadPart(0)).Hash)); err != nil {
-		t.Fatal(err)
-	}
+	// A pack that arrived and was never recorded stays as it is, though it is sealed anew.
+	m.stored[j.id] = must(j.loadPart(0)).Groups
 	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
-	if puts := m.packPuts.Load(); puts != 5 {
-		t.Errorf("%d uploads in all, where four packs and the one that the store lost make 5", puts)
+	if puts := m.packPuts.Load(); puts != 5 || len(j.Manifests()) != 1 {
+		t.Errorf("%d uploads in all, where four packs and the one that was not recorded make 5, under %d manifests", puts, len(j.Manifests()))
 	}
 	if again := must(FindUnsubmitted(root, in, halfCap)); again != nil {
 		t.Error("a job that is open was offered for resuming")
@@ -138,12 +229,22 @@ func TestResumingWithOtherInputIsRefused(t *testing.T) {
 		"a group less":    func(g [][]Document) Input { return InputOf(g[1:]) },
 		"the fingerprint": func(g [][]Document) Input { in := InputOf(g); in.Fingerprint[0]++; return in },
 	} {
-		m, groups := newCluster(t, 1), corpus(80, 32<<10)
-		c, j := m.client(Options{}), must(NewJob(t.TempDir(), InputOf(groups), halfCap))
-		_, _ = c.Submit(t.Context(), j, failingAfter(groups, 79), nil)
-		if _, err := c.Submit(t.Context(), j, change(groups), nil); !errors.Is(err, ErrInputChanged) || len(m.opened) > 0 {
+		m, groups := newCluster(t, 1), fourPacks()
+		j := must(NewJob(t.TempDir(), InputOf(groups), halfCap))
+		m.breakOff(j, InputOf(groups))
+		if _, err := m.client(Options{}).Submit(t.Context(), j, change(groups), nil); !errors.Is(err, ErrInputChanged) || m.packPuts.Load() != 2 {
 			t.Errorf("with %s changed: got %v", name, err)
 		}
+	}
+}
+
+func TestNoGroupIsSealedWithTwoContentsEvenIfTheFingerprintLies(t *testing.T) {
+	m, groups := newCluster(t, 1), fourPacks()
+	j := must(NewJob(t.TempDir(), indexed(groups), halfCap))
+	m.breakOff(j, indexed(groups))
+	groups[j.InputGroup(m.recorded(j))][0].Bytes[9] ^= 1
+	if _, err := m.client(Options{}).Submit(t.Context(), j, indexed(groups), nil); !errors.Is(err, ErrInputChanged) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -292,7 +393,7 @@ func TestADamagedFolderIsNamed(t *testing.T) {
 		want  Code
 	}{
 		{func(r *jobRecord) { r.Secret = api.NewSecret() }, Damaged},
-		{func(r *jobRecord) { r.Version = 2 }, Invalid},
+		{func(r *jobRecord) { r.Version = recordVersion + 1 }, Invalid},
 	} {
 		c.spoil(&j.record)
 		if err := j.save(j.course); err != nil {

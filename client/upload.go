@@ -53,26 +53,28 @@ func (c *Client) newUploader(j *Job, ticket string) *uploader {
 
 // put returns nil once the blob is durable.
 func (u *uploader) put(ctx context.Context, kind pack.Kind, hash ident.Hash, data []byte) error {
-	return u.lanes.run(ctx, func() error {
-		_, err := u.do(ctx, http.MethodPut, kind.Key(u.job.id, hash), data)
+	_, err := u.send(ctx, kind.Key(u.job.id, hash), data)
+	return err
+}
+
+// putPack returns the hash of the pack that the store holds for these groups. That is an earlier sealing
+// of them, if one arrived before an upload broke off.
+func (u *uploader) putPack(ctx context.Context, hash ident.Hash, data []byte) (stored ident.Hash, err error) {
+	err = u.lanes.run(ctx, func() error {
+		stored, err = u.send(ctx, pack.Packs.Key(u.job.id, hash), data)
 		return err
 	})
+	return stored, err
 }
 
-// has reports whether the store holds a pack in full.
-func (u *uploader) has(ctx context.Context, ref pack.Ref) (bool, error) {
-	size, err := u.do(ctx, http.MethodHead, pack.Packs.Key(u.job.id, ref.Hash), nil)
-	return size == int64(ref.Size), err
-}
-
-// do repeats a request until it is answered, and returns the answer's length, which is zero for a missing blob.
-func (u *uploader) do(ctx context.Context, method, key string, data []byte) (int64, error) {
+// send repeats a request until it is answered, and returns the hash of what is stored.
+func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
 	for backoff, rejections := 20*time.Millisecond, 0; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
-		status, length, err := u.try(ctx, method, "https://"+u.addrs[placer]+pack.UploadRoot+key, ticket, data, stall)
+		status, stored, err := u.try(ctx, "https://"+u.addrs[placer]+pack.UploadRoot+key, ticket, data, stall)
 		if err == nil || ctx.Err() != nil {
-			return length, ctx.Err()
+			return stored, ctx.Err()
 		}
 		if failingSince.IsZero() {
 			failingSince = time.Now()
@@ -81,18 +83,18 @@ func (u *uploader) do(ctx context.Context, method, key string, data []byte) (int
 		switch {
 		case status == http.StatusUnauthorized: // A long upload outlives its ticket.
 			if err := u.renewTicket(ctx); err != nil {
-				return 0, err
+				return stored, err
 			}
 		case status/100 == 4:
 			if rejections++; rejections == finalRejections {
-				return 0, api.Errorf(Invalid, "the upload was rejected: %v", err)
+				return stored, api.Errorf(Invalid, "the upload was rejected: %v", err)
 			}
 		}
 		if time.Since(failingSince) >= u.client.caller.Patience {
-			return 0, api.Errorf(Unavailable, "the upload is interrupted; submit again to carry on where it stopped: %v", err)
+			return stored, api.Errorf(Unavailable, "the upload is interrupted; submit again to carry on where it stopped: %v", err)
 		}
 		if !sleep.For(ctx, backoff/2+rand.N(backoff)) {
-			return 0, ctx.Err()
+			return stored, ctx.Err()
 		}
 	}
 }
@@ -129,7 +131,7 @@ func (u *uploader) renewTicket(ctx context.Context) error {
 		return err
 	}
 	if prepared.Ticket == "" {
-		return api.Errorf(Conflict, "the job was opened by another run meanwhile: submit again to see it")
+		return api.Errorf(Conflict, "job %s has ended, and takes no more of its upload", u.job.id)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -137,35 +139,30 @@ func (u *uploader) renewTicket(ctx context.Context) error {
 	return nil
 }
 
-func (u *uploader) try(ctx context.Context, method, url, ticket string, data []byte, stall time.Duration) (status int, length int64, err error) {
+func (u *uploader) try(ctx context.Context, url, ticket string, data []byte, stall time.Duration) (status int, stored ident.Hash, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body := &watchedBody{rest: data, stall: stall, watchdog: time.AfterFunc(stall, func() { cancel(errStalled) })}
 	defer body.detach()
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, nil)
 	if err != nil {
-		return 0, 0, err
+		return 0, stored, err
 	}
-	if data != nil {
-		request.Body, request.ContentLength = io.NopCloser(body), int64(len(data))
-	}
+	request.Body, request.ContentLength = io.NopCloser(body), int64(len(data))
 	request.Header.Set("Authorization", "Bearer "+ticket)
 	response, err := u.client.caller.HTTP().Do(request)
 	if err != nil {
 		if errors.Is(context.Cause(ctx), errStalled) {
 			err = fmt.Errorf("%s: %w", request.Host, errStalled)
 		}
-		return 0, 0, err
+		return 0, stored, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	switch status = response.StatusCode; {
-	case status == http.StatusOK:
-		return status, response.ContentLength, nil
-	case status == http.StatusNotFound && method == http.MethodHead:
-		return status, 0, nil
-	}
 	words, _ := io.ReadAll(io.LimitReader(response.Body, 300))
-	return status, 0, fmt.Errorf("%s answered %d %q", request.Host, status, bytes.TrimSpace(words))
+	if status = response.StatusCode; status == http.StatusOK && stored.UnmarshalText(words) == nil {
+		return status, stored, nil
+	}
+	return status, stored, fmt.Errorf("%s answered %d %q", request.Host, status, bytes.TrimSpace(words))
 }
 
 // A watchedBody feeds a watchdog as it is read.

@@ -75,7 +75,7 @@ func (a *app) submit(ctx context.Context, c *client.Client, path string, input i
 		return report, err
 	}
 
-	in := client.Input{Groups: scanned.Groups, All: scanned.All(ctx), Fingerprint: scanned.Fingerprint}
+	in := client.Input{Groups: scanned.Groups, All: scanned.All(ctx), Index: scanned, Fingerprint: scanned.Fingerprint}
 	local, resumed, err := a.findOrMakeJob(in, options)
 	if err != nil {
 		return report, err

@@ -29,7 +29,6 @@ import (
 	"capline/internal/placer/supply"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
@@ -154,16 +153,12 @@ func (p *placer) now() lottery.Moment { return time.Since(p.started) }
 func (p *placer) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+api.CallPath, p.relay)
-	mux.Handle(pack.UploadRoot, supply.NewUploads(p.config.Blobs, p.checkTicket, p.log))
+	mux.Handle(pack.UploadRoot, p.supply.Uploads(p.checkTicket))
 	return mux
 }
 
-func (p *placer) checkTicket(text string, job ident.Job) error {
-	granted, err := ticket.Verify(p.config.TicketKey, text, time.Now())
-	if err == nil && granted != job {
-		return errors.New("the upload ticket is for another job")
-	}
-	return err
+func (p *placer) checkTicket(text string) (ticket.Claim, error) {
+	return ticket.Verify(p.config.TicketKey, text, time.Now())
 }
 
 // keepTime drives everything that waits, so that no request needs a timer of its own.

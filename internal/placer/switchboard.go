@@ -223,7 +223,6 @@ func (b *switchboard) setPlacers(n int) {
 	b.mu.Lock()
 	defer b.unlock()
 	b.lottery.SetPlacers(n)
-	b.placer.supply.SetPlacers(n)
 }
 
 func (b *switchboard) setServing(serving bool) {

@@ -43,6 +43,9 @@ type Store interface {
 	// UnknownSize. The blob is durable when Put returns nil, and readers see
 	// either all of it or what was there before.
 	Put(ctx context.Context, key string, r io.Reader, size int64) error
+	// Create is Put for a blob that must never be replaced. Of the calls for
+	// one key, on any hosts, all but the first fail with ErrExists.
+	Create(ctx context.Context, key string, data []byte) error
 	// Get streams a blob. The caller closes the reader.
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	// ReadAt fills p from offset off, or fails with ErrRange.

@@ -26,6 +26,7 @@ var contract = []struct {
 	{"AbsentBlobsAreNotFound", absentBlobsAreNotFound},
 	{"AFailedPutChangesNothing", failedPutChangesNothing},
 	{"ReadersNeverSeeHalfABlob", readersNeverSeeHalf},
+	{"ACreatedBlobIsNeverReplaced", createdBlobIsNeverReplaced},
 	{"PrefixesAreWholeSegments", prefixesAreWholeSegments},
 	{"LongListingsAreComplete", longListingsAreComplete},
 	{"UnsafeKeysAreRefused", unsafeKeysAreRefused},
@@ -66,6 +67,28 @@ func expect(t *testing.T, got, want error) {
 	t.Helper()
 	if !errors.Is(got, want) {
 		t.Fatalf("got error %v, want %v", got, want)
+	}
+}
+
+func createdBlobIsNeverReplaced(t *testing.T, s blob.Store) {
+	errs := make([]error, 8)
+	var writers sync.WaitGroup
+	for i := range errs {
+		writers.Go(func() { errs[i] = s.Create(t.Context(), "once/a", bytes.Repeat([]byte{byte(i)}, 1<<20)) })
+	}
+	writers.Wait()
+	stored := make([]byte, 1)
+	expect(t, s.ReadAt(t.Context(), "once/a", stored, 0), nil)
+	for i, err := range errs {
+		if (err == nil) != (i == int(stored[0])) {
+			t.Errorf("writer %d got %v, and the blob is writer %d's", i, err, stored[0])
+		}
+	}
+	expect(t, s.Create(t.Context(), "once/a", []byte("late")), blob.ErrExists)
+	for info, err := range s.List(t.Context(), "once") {
+		if err != nil || info != (blob.Info{Key: "once/a", Size: 1 << 20}) {
+			t.Errorf("the store lists %+v, %v", info, err)
+		}
 	}
 }
 

@@ -55,7 +55,6 @@ func (r *recorder) startKeeper(answer conduct) *keeper {
 	ctx, stop := context.WithCancel(r.ctx)
 	k, quiet := &keeper{addr: listener.Addr().String(), stop: stop, asked: map[ident.Job][]uint32{}}, slog.New(slog.DiscardHandler)
 	cache := supply.New(store, supply.Options{Log: quiet})
-	cache.SetPlacers(1)
 	r.t.Cleanup(cache.Close)
 	server := pki.Server{Credential: credential, AskCertificates: true, Logger: quiet, Protocols: map[string]pki.Protocol{
 		wire.PeerProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { k.lend(ctx, conn, cache, answer) }},

@@ -64,6 +64,7 @@ func routes() map[string]handler {
 	handle(h, api.Plan, quick, (*caller).plan)
 	handle(h, api.Prepare, quick, (*caller).prepare)
 	handle(h, api.Submit, slow, (*caller).submit)
+	handle(h, api.Store, quick, (*caller).store)
 	handle(h, api.Jobs, slowPaged, (*caller).jobs)
 	handle(h, api.Status, quick, (*caller).status)
 	handle(h, api.Exposures, paged, (*caller).exposures)

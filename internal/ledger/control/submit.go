@@ -13,9 +13,10 @@ import (
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
 )
 
-// maxManifests is how many submits have their uploads checked at once. Each may hold a manifest of 32 MiB, decoded.
+// maxManifests is how many submits have their manifests checked at once. Each may hold a manifest of 32 MiB, decoded.
 const maxManifests = 8
 
 func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
@@ -49,13 +50,15 @@ func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.P
 	prepared := api.Prepared{Job: id, Incarnation: c.Vault.Incarnation()}
 	if bound != nil {
 		prepared.Submitted = bound.Order.Manifest
-		return prepared, bound.Reusable(c.id)
+		if err := bound.Reusable(c.id); err != nil || bound.Place != directory.Live {
+			return prepared, err
+		}
 	}
 	now := time.Now()
 	if err := c.noteUpload(ctx, id, now); err != nil {
 		return api.Prepared{}, err
 	}
-	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), id, now)
+	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted}, now)
 	return prepared, nil
 }
 
@@ -105,8 +108,14 @@ func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash)
 	if manifest.Incarnation != c.Vault.Incarnation() {
 		return nil, api.Errorf(api.Conflict, "the job was sealed before the cluster was restored from a backup, and may already have been read up to its cap: seal the documents as a new job")
 	}
+	if manifest.ListsHashes() || manifest.Terms.Function.Format != spec.Current {
+		return nil, api.Errorf(api.Invalid, "the job was sealed by an earlier version of capline: upgrade it, and submit the documents again")
+	}
+	if manifest.Rerun != nil {
+		return nil, api.Errorf(api.Invalid, "the manifest is a rerun's, and has no packs of its own")
+	}
 	if reason := manifest.Terms.Refusal(); reason != "" {
 		return nil, api.Errorf(api.Refused, "%s", reason)
 	}
-	return manifest, manifest.CheckStored(ctx, c.Blobs)
+	return manifest, manifest.CheckModule(ctx, c.Blobs)
 }

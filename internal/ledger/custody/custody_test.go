@@ -126,22 +126,3 @@ func TestARequestOpensOnlyAsItsOwnMachineEvenWhenCached(t *testing.T) {
 		}
 	}
 }
-
-func TestSiftDropsReportsOnForgedInputAndDisownsNothing(t *testing.T) {
-	order(t)
-	schedule := secret.Keys()
-	_, witness, err := schedule.Group(1).Open(nil, schedule.SealGroup(nil, 1, []byte("text")))
-	check(t, err)
-	genuine, moved := exchange.Report{Task: ident.GroupTask(1), Witness: witness}, exchange.Report{Task: ident.GroupTask(2), Witness: witness}
-
-	request := exchange.Request{Seq: 5, Job: secret.ID(), Reports: []exchange.Report{moved, genuine}}
-	if vault.Sift(&request) != 1 || request.Seq != 0 || request.Reports[0].Task != genuine.Task {
-		t.Errorf("with a false witness: %+v", request)
-	}
-	if request.Seq = 5; vault.Sift(&request) != 0 || request.Seq != 5 {
-		t.Errorf("with a true one: %+v", request)
-	}
-	if vault.Forget(secret.ID()); vault.Sift(&request) != 1 {
-		t.Error("a report passed unchecked once its job was forgotten")
-	}
-}

@@ -1,7 +1,7 @@
 // Package peers joins placers' caches, so that the blob store delivers a job once and not once to each placer.
 //
-// Every stripe of a job has one keeper, chosen by rendezvous hashing among the placers that answer. Placers need
-// not agree on who those are: a difference costs one more copy of a stripe. A placer that reaches no other keeps everything.
+// Every pack of a job has one keeper, chosen by rendezvous hashing among the placers that answer. Placers need
+// not agree on who those are: a difference costs one more copy of a pack. A placer that reaches no other keeps everything.
 package peers
 
 import (
@@ -48,7 +48,7 @@ type Circle struct {
 	known map[netip.AddrPort]*peer
 }
 
-// A seating is the placers that keep stripes. It is replaced, never changed.
+// A seating is the placers that keep packs. It is replaced, never changed.
 type seating struct {
 	self   uint64
 	others []*peer
@@ -109,14 +109,14 @@ func (c *Circle) callRoll(ctx context.Context) {
 	})
 }
 
-// Others counts the other placers that keep stripes.
+// Others counts the other placers that keep packs.
 func (c *Circle) Others() int { return len(c.seated.Load().others) }
 
-// Of returns the keeper of a stripe, or nil if that is this placer.
-func (c *Circle) Of(job ident.Job, stripe int) (keeper supply.Keeper) {
+// Of returns the keeper of a pack, or nil if that is this placer.
+func (c *Circle) Of(job ident.Job, number int) (keeper supply.Keeper) {
 	seated := c.seated.Load()
 	var key [len(job) + 16]byte
-	binary.LittleEndian.PutUint64(key[copy(key[:], job[:]):], uint64(stripe))
+	binary.LittleEndian.PutUint64(key[copy(key[:], job[:]):], uint64(number))
 	score := func(seed uint64) uint64 {
 		binary.LittleEndian.PutUint64(key[len(key)-8:], seed)
 		return xxhash.Sum64(key[:])

@@ -47,13 +47,13 @@ func answer(conn *tls.Conn) { Serve(context.Background(), conn, nil) }
 
 func TestAPlacerThatOnlyShakesHandsKeepsNothing(t *testing.T) {
 	if runRounds(t, 1, func(conn *tls.Conn) { _, _ = io.Copy(io.Discard, conn) }, func(*peer) {}) != 0 {
-		t.Error("it was given stripes")
+		t.Error("it was given packs")
 	}
 }
 
 func TestAKeeperThatIsShunnedKeepsNothingThoughItAnswers(t *testing.T) {
 	if runRounds(t, 2, answer, func(p *peer) { p.Shun("a test") }) != 0 {
-		t.Error("it still has its stripes")
+		t.Error("it still has its packs")
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	shunFor     = time.Hour
 )
 
-// A peer is another placer. It keeps stripes while it has an open link.
+// A peer is another placer. It keeps packs while it has an open link.
 type peer struct {
 	address netip.AddrPort
 	seed    uint64
@@ -50,7 +50,7 @@ func (p *peer) hangUp() {
 	}
 }
 
-// check leaves the peer with an open link if it may keep stripes and answers, and otherwise with none.
+// check leaves the peer with an open link if it may keep packs and answers, and otherwise with none.
 func (p *peer) check(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
@@ -66,7 +66,7 @@ func (p *peer) check(ctx context.Context) {
 		}
 		l = newLink(conn)
 	}
-	// A new link must answer too, or a placer that only shakes hands would be given its stripes again and again.
+	// A new link must answer too, or a placer that only shakes hands would be given its packs again and again.
 	if _, err := l.borrow(ctx, nil, wire.Borrow{}); err != nil {
 		l.out.Close()
 		p.hangUp()

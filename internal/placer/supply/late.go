@@ -47,7 +47,7 @@ func (s *Supply) deliversQuickly(f *shelf) bool {
 	size, err, _ := s.probing.Do("", func() (_ any, err error) {
 		ctx, cancel := context.WithTimeout(s.ctx, probeTime)
 		defer cancel()
-		body, err := s.store.Get(ctx, f.key())
+		body, err := s.store.Get(ctx, f.key)
 		if err == nil {
 			_, err = io.Copy(io.Discard, body)
 			_ = body.Close()

@@ -9,13 +9,13 @@ import (
 // ErrBusy reports that too many reads already wait for the blob store.
 var ErrBusy = errors.New("too many reads are waiting for the blob store: try again shortly")
 
-// A budget is an amount that is taken without waiting, or not at all.
-type budget struct {
+// A quota is an amount that is taken without waiting, or not at all.
+type quota struct {
 	limit int64
 	used  atomic.Int64
 }
 
-func (b *budget) take(n int64) bool {
+func (b *quota) take(n int64) bool {
 	for {
 		used := b.used.Load()
 		if used+n > b.limit {
@@ -27,16 +27,16 @@ func (b *budget) take(n int64) bool {
 	}
 }
 
-func (b *budget) give(n int64) { b.used.Add(-n) }
+func (b *quota) give(n int64) { b.used.Add(-n) }
 
 // A line lets a few callers work and a bounded number wait, and turns away the rest.
 type line struct {
-	present budget
+	present quota
 	working chan struct{}
 }
 
 func newLine(working int, waiting int64) *line {
-	return &line{present: budget{limit: int64(working) + waiting}, working: make(chan struct{}, working)}
+	return &line{present: quota{limit: int64(working) + waiting}, working: make(chan struct{}, working)}
 }
 
 // run calls work when its turn comes, with a context that bounds the wait and the work together.

@@ -2,8 +2,6 @@ package supply
 
 import (
 	"os"
-	"slices"
-	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -12,27 +10,13 @@ import (
 const canMap = true
 
 // mapFile maps a file and faults all of it in, so that the fast path does not wait for the disk.
-func mapFile(path string, size int) ([]byte, error) { return mapWith(path, size, unix.MAP_POPULATE) }
-
-// isCached reports whether every page of a file is in the kernel's cache.
-func isCached(path string, size int) bool {
-	data, err := mapWith(path, size, 0)
-	if err != nil {
-		return false
-	}
-	defer unmap(data)
-	pages := make([]byte, 1+(size-1)/os.Getpagesize())
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&data[0])), uintptr(size), uintptr(unsafe.Pointer(&pages[0])))
-	return errno == 0 && !slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 })
-}
-
-func mapWith(path string, size, flags int) ([]byte, error) {
+func mapFile(path string, size int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED|flags)
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
 }
 
 // mapMemory allocates outside the heap, which the collector would let grow to twice the cache.

@@ -9,8 +9,6 @@ const canMap = false
 
 func mapFile(string, int) ([]byte, error) { return nil, errors.ErrUnsupported }
 
-func isCached(string, int) bool { return false }
-
 func mapMemory(size int) ([]byte, error) { return make([]byte, size), nil }
 
 func unmap([]byte) {}

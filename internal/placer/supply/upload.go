@@ -7,38 +7,35 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"log/slog"
+	"io"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"capline/internal/base/blob"
+	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
 
-// An Authorizer returns an error unless ticket lets its bearer upload to the job.
-type Authorizer func(ticket string, job ident.Job) error
+// An Authorizer returns what a ticket allows, or why it allows nothing.
+type Authorizer func(text string) (ticket.Claim, error)
 
 type uploads struct {
-	store     blob.Store
+	*Supply
 	authorize Authorizer
-	log       *slog.Logger
-	line      budget
-	dock      *dock
+	present   quota
+	receiver  *receiver
 }
 
-// NewUploads returns the handler for paths under pack.UploadRoot. A request bears its ticket as a bearer token.
+// Uploads returns the handler for paths under pack.UploadRoot. A request bears its ticket as a bearer token.
 //
-// PUT answers 200 only once the blob has been checked and is durable, and may be repeated. HEAD gives a stored
-// blob's size. A 4xx answer is final, and a 5xx answer is worth another try.
-func NewUploads(store blob.Store, authorize Authorizer, log *slog.Logger) http.Handler {
-	u := &uploads{store: store, authorize: authorize, log: cmp.Or(log, slog.Default()), dock: newDock()}
-	u.line.limit = 1024
-	path := pack.UploadRoot + "jobs/{job}/{kind}/{hash}"
+// PUT answers 200 only once the blob has been checked and is durable, and may be repeated. Its answer is the SHA-256
+// of what the store holds: a pack is never replaced, so that may be an earlier one of the same groups.
+// A 4xx answer is final, and a 5xx answer is worth another try.
+func (s *Supply) Uploads(authorize Authorizer) http.Handler {
+	u := &uploads{Supply: s, authorize: authorize, present: quota{limit: 1024}, receiver: newReceiver()}
 	mux := http.NewServeMux()
-	mux.Handle("PUT "+path, u.handle(u.put))
-	mux.Handle("HEAD "+path, u.handle(u.head))
+	mux.Handle("PUT "+pack.UploadRoot+"jobs/{job}/{kind}/{hash}", u)
 	return mux
 }
 
@@ -47,20 +44,20 @@ type target struct {
 	job  ident.Job
 	kind pack.Kind
 	hash ident.Hash
+	// manifest is the one that the job is open under, or zero.
+	manifest ident.Hash
 }
 
 func (t target) key() string { return t.kind.Key(t.job, t.hash) }
 
-func (u *uploads) handle(serve func(http.ResponseWriter, *http.Request, target) (int, error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		t, status, err := u.admit(r)
-		if err == nil {
-			defer u.line.give(1)
-			status, err = serve(w, r, t)
-		}
-		if err != nil {
-			http.Error(w, err.Error(), status)
-		}
+func (u *uploads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	t, status, err := u.admit(r)
+	if err == nil {
+		defer u.present.give(1)
+		status, err = u.put(w, r, t)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), status)
 	}
 }
 
@@ -72,26 +69,18 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 	if t.kind.MaxSize() == 0 {
 		return t, http.StatusBadRequest, errors.New("an upload is one of packs, manifests and modules")
 	}
-	if err := u.authorize(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "), t.job); err != nil {
+	claim, err := u.authorize(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	switch t.manifest = claim.Manifest; {
+	case err != nil:
 		return t, http.StatusUnauthorized, err
-	}
-	if !u.line.take(1) {
+	case claim.Job != t.job:
+		return t, http.StatusUnauthorized, errors.New("the upload ticket is for another job")
+	case t.kind == pack.Packs && t.manifest == ident.Hash{}:
+		return t, http.StatusUnauthorized, errors.New("the upload ticket is from before the job was opened: prepare the job again, or upgrade capline")
+	case !u.present.take(1):
 		return t, http.StatusServiceUnavailable, errUploadsBusy
 	}
 	return t, http.StatusOK, nil
-}
-
-func (u *uploads) head(w http.ResponseWriter, r *http.Request, t target) (int, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), storeTimeout)
-	defer cancel()
-	info, err := u.store.Stat(ctx, t.key())
-	if errors.Is(err, blob.ErrNotFound) {
-		return http.StatusNotFound, blob.ErrNotFound
-	} else if err != nil {
-		return u.storeFailed(t, err)
-	}
-	w.Header().Set("Content-Length", strconv.FormatInt(info.Size, 10))
-	return http.StatusOK, nil
 }
 
 func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, error) {
@@ -102,46 +91,78 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	if size > t.kind.MaxSize() {
 		return http.StatusRequestEntityTooLarge, fmt.Errorf("the upload has %d bytes, and the limit for %s is %d", size, t.kind, t.kind.MaxSize())
 	}
-	data, release, err := u.dock.receive(r.Context(), newPatientBody(w, r), size)
+	data, release, err := u.receiver.receive(r.Context(), newPatientBody(w, r), size)
 	if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
 	defer release()
-	if err := t.check(data); err != nil {
+	layout, err := t.check(data)
+	if err != nil {
 		return http.StatusUnprocessableEntity, err
 	}
-	// A blob that is there already is written again: it may be damaged, or another placer may not have synced it yet.
 	ctx, cancel := context.WithTimeout(r.Context(), 2*storeTimeout)
 	defer cancel()
-	if err := u.store.Put(ctx, t.key(), bytes.NewReader(data), size); err != nil {
+	stored := t.hash
+	if t.kind == pack.Packs {
+		stored, err = u.putPack(ctx, t, layout, data)
+	} else { // One that is there already is written again: it may be damaged, or another placer may not have synced it yet.
+		err = u.store.Put(ctx, t.key(), bytes.NewReader(data), size)
+	}
+	if errors.Is(err, errNotInManifest) {
+		return http.StatusUnprocessableEntity, err
+	} else if err != nil {
 		return u.storeFailed(t, err)
 	}
+	_, _ = io.WriteString(w, stored.String()) // A customer who has left will send it again.
 	return http.StatusOK, nil
 }
 
-func (t target) check(data []byte) error {
+var errNotInManifest = errors.New("the job's manifest has no pack of these groups and this size")
+
+func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []byte) (stored ident.Hash, err error) {
+	in, err := u.open(ctx, Job{t.job, t.manifest})
+	if err != nil {
+		return stored, err
+	}
+	if f := in.shelfOf(l.First); f == nil || f.key != l.Key() || f.Groups != l.Groups || f.Size < l.Size {
+		return stored, errNotInManifest
+	}
+	if err := u.store.Create(ctx, l.Key(), data); !errors.Is(err, blob.ErrExists) {
+		return t.hash, err
+	}
+	earlier, err := u.store.Get(ctx, l.Key())
+	if err != nil {
+		return stored, err
+	}
+	defer func() { _ = earlier.Close() }()
+	digest := sha256.New()
+	_, err = io.Copy(digest, earlier)
+	return ident.Hash(digest.Sum(nil)), err
+}
+
+// check returns a pack's layout.
+func (t target) check(data []byte) (layout pack.Layout, err error) {
 	if sha256.Sum256(data) != t.hash {
-		return errors.New("the upload is damaged: it does not match the SHA-256 in its name")
+		return layout, errors.New("the upload is damaged: it does not match the SHA-256 in its name")
 	}
 	owner := t.job
 	switch t.kind {
 	case pack.Packs:
-		layout, err := pack.Verify(data)
-		if err != nil {
-			return err
+		if layout, err = pack.Verify(data); err != nil {
+			return layout, err
 		}
 		owner = layout.Job
 	case pack.Manifests:
 		manifest, err := pack.DecodeManifest(data, t.hash)
 		if err != nil {
-			return err
+			return layout, err
 		}
 		owner = manifest.Job
 	}
 	if owner != t.job {
-		return fmt.Errorf("the upload was sealed for job %s", owner)
+		return layout, fmt.Errorf("the upload was sealed for job %s", owner)
 	}
-	return nil
+	return layout, nil
 }
 
 // storeFailed keeps the store's own error, which may name its address, from the customer.

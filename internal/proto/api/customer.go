@@ -22,7 +22,9 @@ var (
 	// Prepare gives a ticket to upload under, and changes nothing.
 	Prepare = Method[PrepareRequest, Prepared]{Name: "prepare", Roles: customers}
 	// Submit answers once the job is open. A repeat gives the same job.
-	Submit    = Method[SubmitRequest, JobStatus]{Name: "submit", Roles: customers}
+	Submit = Method[SubmitRequest, JobStatus]{Name: "submit", Roles: customers}
+	// Store records packs that have been uploaded, so that their groups are dealt. A repeat changes nothing.
+	Store     = Method[StoreRequest, JobStatus]{Name: "store", Roles: customers}
 	Jobs      = Method[JobsRequest, JobList]{Name: "jobs", Roles: watchers}
 	Status    = Method[JobRef, JobStatus]{Name: "status", Roles: watchers}
 	Exposures = Method[ExposuresRequest, ExposureList]{Name: "exposures", Roles: watchers}
@@ -57,16 +59,33 @@ type Prepared struct {
 	Ticket string    `json:"ticket"`
 	// Incarnation goes in the manifest.
 	Incarnation ident.Hash `json:"incarnation"`
-	// Submitted is the hash of the job's manifest if the job exists already, and then there is no ticket.
+	// Submitted is the hash of the job's manifest if the job exists already. Only then does the ticket let packs in,
+	// and there is none once the job has left the ledgers.
 	Submitted ident.Hash `json:"submitted,omitzero"`
 }
 
-// A SubmitRequest opens a job whose packs, module and manifest are uploaded.
+// A SubmitRequest opens a job whose module and manifest are uploaded.
 type SubmitRequest struct {
 	Secret   Secret     `json:"secret"`
 	Manifest ident.Hash `json:"manifest"`
 	// Name is an optional label, which the operator can see.
 	Name string `json:"name,omitempty"`
+}
+
+// MaxStoredPacks is the most packs in a StoreRequest.
+const MaxStoredPacks = 64
+
+// A StoreRequest lists packs that follow each other, from the first that the job lacks or an earlier one.
+type StoreRequest struct {
+	Job   ident.Job    `json:"job"`
+	Packs []StoredPack `json:"packs"`
+}
+
+// A StoredPack is a pack that a placer has confirmed.
+type StoredPack struct {
+	First  uint32     `json:"first"`
+	Groups uint32     `json:"groups"`
+	Hash   ident.Hash `json:"sha256"`
 }
 
 // A JobRef names a job.

@@ -17,6 +17,17 @@ type Result struct {
 	Inputs []uint32
 }
 
+// Append appends the result as a page has it.
+func (r *Result) Append(page []byte) []byte {
+	if page = codec.AppendUint(codec.AppendUint(page, r.Task), r.Failure); r.Failure == exchange.NoFailure {
+		page = codec.AppendBytes(codec.AppendBool(page, r.Disputed), r.Sealed)
+	}
+	if r.Task.IsCombine() {
+		page = codec.AppendList(page, r.Inputs)
+	}
+	return page
+}
+
 // ReadResults calls visit for each result in a page, until it returns an error. Sealed aliases the page.
 func ReadResults(page []byte, visit func(Result) error) error {
 	r := codec.NewReader(page)

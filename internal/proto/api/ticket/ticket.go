@@ -15,10 +15,11 @@ import (
 const Lifetime = 24 * time.Hour
 
 const (
-	magic    = "capline ticket 1"
-	jobAt    = len(magic)
-	expiryAt = jobAt + len(ident.Job{})
-	signedAt = expiryAt + 8
+	magic      = "capline ticket 2"
+	jobAt      = len(magic)
+	manifestAt = jobAt + len(ident.Job{})
+	expiryAt   = manifestAt + len(ident.Hash{})
+	signedAt   = expiryAt + 8
 )
 
 // The reasons to refuse a ticket.
@@ -27,21 +28,27 @@ var (
 	ErrExpired = errors.New("the upload ticket has expired: prepare the job again")
 )
 
-// Issue returns a ticket for the job, in a form that fits an HTTP header.
-func Issue(key ed25519.PrivateKey, job ident.Job, now time.Time) string {
-	claim := binary.BigEndian.AppendUint64(append([]byte(magic), job[:]...), uint64(now.Add(Lifetime).Unix()))
+// A Claim is what a ticket allows: a job's module and manifest and, once the job is open under Manifest, the packs in that.
+type Claim struct {
+	Job      ident.Job
+	Manifest ident.Hash
+}
+
+// Issue returns a ticket, in a form that fits an HTTP header.
+func Issue(key ed25519.PrivateKey, c Claim, now time.Time) string {
+	claim := binary.BigEndian.AppendUint64(append(append([]byte(magic), c.Job[:]...), c.Manifest[:]...), uint64(now.Add(Lifetime).Unix()))
 	return base64.RawURLEncoding.EncodeToString(append(claim, ed25519.Sign(key, claim)...))
 }
 
-// Verify returns the job that a ticket is for.
-func Verify(key ed25519.PublicKey, text string, now time.Time) (ident.Job, error) {
+// Verify returns what a ticket allows.
+func Verify(key ed25519.PublicKey, text string, now time.Time) (Claim, error) {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(raw) != signedAt+ed25519.SignatureSize || string(raw[:jobAt]) != magic ||
 		len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, raw[:signedAt], raw[signedAt:]) {
-		return ident.Job{}, ErrInvalid
+		return Claim{}, ErrInvalid
 	}
 	if now.Unix() > int64(binary.BigEndian.Uint64(raw[expiryAt:])) {
-		return ident.Job{}, ErrExpired
+		return Claim{}, ErrExpired
 	}
-	return ident.Job(raw[jobAt:expiryAt]), nil
+	return Claim{ident.Job(raw[jobAt:manifestAt]), ident.Hash(raw[manifestAt:expiryAt])}, nil
 }

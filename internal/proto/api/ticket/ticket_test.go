@@ -13,7 +13,7 @@ var (
 	key    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	public = key.Public().(ed25519.PublicKey)
 	issued = time.Unix(1_800_000_000, 0)
-	job    = ident.Job{1, 2, 3}
+	job    = Claim{ident.Job{1, 2, 3}, ident.Hash{4}}
 )
 
 func TestATicketIsGoodForOneJobOneClusterAndOneDay(t *testing.T) {
@@ -28,7 +28,7 @@ func TestATicketIsGoodForOneJobOneClusterAndOneDay(t *testing.T) {
 	if _, err := Verify(foreign, text, issued); !errors.Is(err, ErrInvalid) {
 		t.Errorf("another cluster's key gave %v", err)
 	}
-	other := Issue(key, ident.Job{9}, issued)
+	other := Issue(key, Claim{Job: ident.Job{9}}, issued)
 	if _, err := Verify(public, other[:48]+text[48:], issued); !errors.Is(err, ErrInvalid) {
 		t.Errorf("one job's signature on another's ticket gave %v", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"capline/internal/base/safefile"
 	"capline/internal/proto/pack"
 )
 
@@ -33,24 +34,24 @@ const (
 
 var errUploadsBusy = errors.New("this placer is busy with other uploads: try again shortly")
 
-// A dock is where uploads arrive.
-type dock struct {
+// A receiver takes in uploads.
+type receiver struct {
 	memory  *semaphore.Weighted
 	buffers sync.Pool
-	spooled budget
+	spooled quota
 }
 
-func newDock() *dock {
-	return &dock{
+func newReceiver() *receiver {
+	return &receiver{
 		memory:  semaphore.NewWeighted(uploadBytes),
 		buffers: sync.Pool{New: func() any { return new([pooledUpload]byte) }},
-		spooled: budget{limit: spoolBytes},
+		spooled: quota{limit: spoolBytes},
 	}
 }
 
 // receive returns size bytes of body, in memory that needs release.
-func (d *dock) receive(ctx context.Context, body io.Reader, size int64) (data []byte, release func(), err error) {
-	if data, release, err = d.allocate(ctx, size); err != nil {
+func (r *receiver) receive(ctx context.Context, body io.Reader, size int64) (data []byte, release func(), err error) {
+	if data, release, err = r.allocate(ctx, size); err != nil {
 		return nil, nil, err
 	}
 	got := 0
@@ -59,15 +60,15 @@ func (d *dock) receive(ctx context.Context, body io.Reader, size int64) (data []
 		n, err = io.ReadAtLeast(body, data[got:], 1)
 		got += n
 	}
-	if got < len(data) && err == nil && d.spooled.take(size) {
-		defer d.spooled.give(size)
+	if got < len(data) && err == nil && r.spooled.take(size) {
+		defer r.spooled.give(size)
 		// The file gets its full size at once. With no room for that the upload stays in memory, which only keeps others waiting.
 		clear(data[got:])
-		if file, err := os.CreateTemp("", "capline-upload-"); err == nil {
-			defer discardLater(file)()
+		if file, discard, err := safefile.Scratch(""); err == nil {
+			defer discard()
 			if _, err := file.Write(data); err == nil {
 				release()
-				return d.receiveInto(ctx, file, body, int64(got), size)
+				return r.receiveInto(ctx, file, body, int64(got), size)
 			}
 		}
 	}
@@ -78,11 +79,11 @@ func (d *dock) receive(ctx context.Context, body io.Reader, size int64) (data []
 }
 
 // receiveInto writes the rest of an upload to file, and only then takes memory for it.
-func (d *dock) receiveInto(ctx context.Context, file *os.File, body io.Reader, got, size int64) (data []byte, release func(), err error) {
+func (r *receiver) receiveInto(ctx context.Context, file *os.File, body io.Reader, got, size int64) (data []byte, release func(), err error) {
 	if _, err := io.CopyN(io.NewOffsetWriter(file, got), body, size-got); err != nil {
 		return whole(nil, func() {}, err)
 	}
-	if data, release, err = d.allocate(ctx, size); err != nil {
+	if data, release, err = r.allocate(ctx, size); err != nil {
 		return nil, nil, err
 	}
 	_, err = file.ReadAt(data, 0)
@@ -98,28 +99,18 @@ func whole(data []byte, release func(), err error) ([]byte, func(), error) {
 	return data, release, nil
 }
 
-// discardLater takes the file's name at once where the system allows, so that not even a crash leaves it behind.
-func discardLater(file *os.File) func() {
-	named := os.Remove(file.Name()) != nil
-	return func() {
-		if _ = file.Close(); named {
-			_ = os.Remove(file.Name())
-		}
-	}
-}
-
-func (d *dock) allocate(ctx context.Context, size int64) (data []byte, release func(), err error) {
+func (r *receiver) allocate(ctx context.Context, size int64) (data []byte, release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
 	defer cancel()
 	weight := max(size, uploadBytes/usualUploads)
-	if d.memory.Acquire(ctx, weight) != nil {
+	if r.memory.Acquire(ctx, weight) != nil {
 		return nil, nil, errUploadsBusy
 	}
 	if size > pooledUpload {
-		return make([]byte, size), func() { d.memory.Release(weight) }, nil
+		return make([]byte, size), func() { r.memory.Release(weight) }, nil
 	}
-	pooled := d.buffers.Get().(*[pooledUpload]byte)
-	return pooled[:size], func() { d.buffers.Put(pooled); d.memory.Release(weight) }, nil
+	pooled := r.buffers.Get().(*[pooledUpload]byte)
+	return pooled[:size], func() { r.buffers.Put(pooled); r.memory.Release(weight) }, nil
 }
 
 // A patientBody bears with a slow link, but not with one that has stopped.

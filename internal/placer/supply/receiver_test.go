@@ -19,7 +19,7 @@ func (t trickle) Read(p []byte) (int, error) {
 	return t.Reader.Read(p[:1])
 }
 
-func expectReceived(t *testing.T, d *dock, body io.Reader, want []byte) {
+func expectReceived(t *testing.T, d *receiver, body io.Reader, want []byte) {
 	data, release, err := d.receive(t.Context(), body, int64(len(want)))
 	if err != nil || !bytes.Equal(data, want) {
 		t.Errorf("received %q, %v", data, err)
@@ -28,7 +28,7 @@ func expectReceived(t *testing.T, d *dock, body io.Reader, want []byte) {
 	release()
 }
 
-func expectEmpty(t *testing.T, d *dock, scratch string) {
+func expectEmpty(t *testing.T, d *receiver, scratch string) {
 	if left, _ := os.ReadDir(scratch); len(left) > 0 || d.spooled.used.Load() != 0 || !d.memory.TryAcquire(uploadBytes) {
 		t.Errorf("the files %v, %d spooled bytes or some memory are left", left, d.spooled.used.Load())
 	}
@@ -38,7 +38,7 @@ func TestSlowUploadsArriveWholeAndKeepNoOtherWaiting(t *testing.T) {
 	scratch := t.TempDir()
 	t.Setenv("TMPDIR", scratch)
 	synctest.Test(t, func(t *testing.T) {
-		d := newDock()
+		d := newReceiver()
 		var slow sync.WaitGroup
 		for i := range 3 * usualUploads {
 			want := bytes.Repeat([]byte{byte(i), 1, 2}, 100)
@@ -63,7 +63,7 @@ func TestASlowUploadArrivesWithNoRoomForAFile(t *testing.T) {
 	scratch := t.TempDir()
 	t.Setenv("TMPDIR", scratch+"/missing")
 	synctest.Test(t, func(t *testing.T) {
-		d := newDock()
+		d := newReceiver()
 		expectReceived(t, d, trickle{strings.NewReader("slowly")}, []byte("slowly"))
 		expectEmpty(t, d, scratch)
 	})

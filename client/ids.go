@@ -1,0 +1,101 @@
+package client
+
+import (
+	"iter"
+
+	"capline/internal/base/codec"
+	"capline/internal/proto/api"
+	"capline/internal/proto/spec"
+)
+
+// A groupIDs is the IDs of the documents of the group at one place in the input.
+type groupIDs struct {
+	group uint32
+	ids   []string
+}
+
+func appendIDs(dst []byte, docs []Document) []byte {
+	dst = codec.AppendLen(dst, len(docs))
+	for _, doc := range docs {
+		dst = append(codec.AppendLen(dst, len(doc.ID)), doc.ID...)
+	}
+	return dst
+}
+
+func readIDs(dst []string, encoded []byte) []string {
+	r := codec.NewReader(encoded)
+	for range r.Len(spec.MaxGroupDocs) {
+		dst = append(dst, string(r.Bytes(len(encoded))))
+	}
+	return dst
+}
+
+// eachIDs shows visit what appendIDs wrote for each group, under the cluster's numbers and in their order.
+func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
+	if j.record.DiscardIDs {
+		return api.Errorf(Invalid, "the job was sealed without its documents' IDs: read its results by group")
+	}
+	for p, err := range j.parts() {
+		if err != nil {
+			return err
+		}
+		for number, rest := p.first, p.ids; number < p.first+p.Groups; number++ {
+			r := codec.NewReader(rest)
+			for range r.Len(spec.MaxGroupDocs) {
+				r.Bytes(len(rest))
+			}
+			length := len(rest) - len(r.Rest())
+			if r.Err() != nil {
+				return damagedFile(j.path(partsDir, partName(p.number)))
+			}
+			if err := visit(number, rest[:length]); err != nil {
+				return err
+			}
+			rest = rest[length:]
+		}
+	}
+	return nil
+}
+
+// groups yields the IDs of every group, in the order of the input. It reuses their slice.
+func (j *Job) groups() iter.Seq2[groupIDs, error] {
+	return func(yield func(groupIDs, error) bool) {
+		ordered, err := j.inInputOrder(j.eachIDs)
+		if err != nil {
+			yield(groupIDs{}, err)
+			return
+		}
+		defer ordered.discard()
+		var g groupIDs
+		var encoded []byte
+		for ; g.group < j.record.Terms.Groups; g.group++ {
+			encoded, err = ordered.get(encoded, g.group)
+			if g.ids = readIDs(g.ids[:0], encoded); !yield(g, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// DocumentIDs returns the IDs of the documents in each of the groups that the cluster knows by these numbers,
+// such as those that an overrun names.
+func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
+	found := make(map[uint32][]string, len(groups))
+	for _, number := range groups {
+		if number >= j.record.Terms.Groups {
+			return nil, api.Errorf(Invalid, "the job has no group %d", number)
+		}
+		found[number] = nil
+	}
+	missing := len(found)
+	err := j.eachIDs(func(number uint32, encoded []byte) error {
+		if _, wanted := found[number]; wanted {
+			found[number], missing = readIDs(nil, encoded), missing-1
+		}
+		return nil
+	})
+	if missing > 0 { // An upload that broke off has the IDs of every group that was dealt.
+		return nil, err
+	}
+	return found, nil
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"capline/internal/base/safefile"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+)
+
+// packDocuments closes a pack of tiny documents early, so that their IDs stay within a few megabytes.
+const packDocuments = 16 << 10
+
+// An outline is what the input fixes of a job's manifest. It is saved before anything leaves the machine.
+type outline struct {
+	Documents uint64     `json:"documents"`
+	Digest    ident.Hash `json:"digest"`
+	Packs     []pack.Ref `json:"packs"`
+}
+
+// ErrInputChanged reports an attempt to carry on a job with other documents than it began with.
+var ErrInputChanged error = &Error{Code: Conflict, Message: "the input is not the one that this job began with: restore it as it was, or submit it as a new job"}
+
+// A packing is a job's outline and, unless the caller gave no input, the source of its groups.
+type packing struct {
+	outline
+	job    *Job
+	source *source
+	spares spares
+}
+
+// startPacking reads the input as far as its outline needs, and holds it to the outline of any earlier run.
+func (j *Job) startPacking(ctx context.Context, in Input) (*packing, error) {
+	k := &packing{job: j, spares: make(spares, workingPacks)}
+	data, err := os.ReadFile(j.path(outlineFile))
+	saved := err == nil
+	switch {
+	case saved && json.Unmarshal(data, &k.outline) != nil:
+		return nil, damagedFile(j.path(outlineFile))
+	case !saved && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case in.All == nil && in.Index == nil && saved:
+		return k, nil
+	case in.All == nil && in.Index == nil:
+		return nil, api.Errorf(Incomplete, "%s has not been sealed, so it needs its input", j)
+	}
+	if k.source, err = j.openSource(ctx, in); err != nil {
+		return nil, err
+	}
+	fresh, err := j.outlineOf(k.source)
+	switch {
+	case err != nil:
+	case !saved:
+		k.outline, err = fresh, j.saveOutline(fresh)
+	case fresh.Digest != k.Digest || fresh.Documents != k.Documents || !slices.Equal(fresh.Packs, k.Packs):
+		err = ErrInputChanged
+	}
+	if err != nil {
+		k.close()
+		return nil, err
+	}
+	return k, nil
+}
+
+func (k *packing) close() {
+	if k.source != nil {
+		k.source.close()
+	}
+}
+
+func (j *Job) outlineOf(s *source) (outline, error) {
+	o := outline{Digest: j.keys().Digest(s.digest)}
+	packed := packDocuments
+	for group := range j.record.Terms.Groups {
+		place := int(j.InputGroup(group))
+		documents, bytes := s.measure(place)
+		if documents < 1 || documents > spec.MaxGroupDocs || bytes < 0 || bytes > spec.MaxGroupBytes {
+			return o, api.Errorf(Invalid, "group %d has %d documents and %d bytes, and a group holds 1 to %d documents and at most %d MiB",
+				place, documents, bytes, spec.MaxGroupDocs, spec.MaxGroupBytes>>20)
+		}
+		if packed >= packDocuments || o.Packs[len(o.Packs)-1].Size >= pack.TargetBytes {
+			o.Packs, packed = append(o.Packs, pack.Ref{Size: pack.EmptyBytes}), 0
+		}
+		last := &o.Packs[len(o.Packs)-1]
+		last.Groups, last.Size = last.Groups+1, last.Size+uint32(entryBound(documents, bytes))
+		packed, o.Documents = packed+documents, o.Documents+uint64(documents)
+	}
+	return o, nil
+}
+
+func (j *Job) saveOutline(o outline) error {
+	data, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	return safefile.Write(j.path(outlineFile), data)
+}
+
+func (k *packing) manifest(incarnation ident.Hash) *pack.Manifest {
+	record := &k.job.record
+	m := &pack.Manifest{Job: record.ID, Terms: record.Terms, Incarnation: incarnation, Nonce: record.Nonce, Digest: k.Digest, Packs: k.Packs}
+	m.Terms.Documents = k.Documents
+	return m
+}

@@ -1,0 +1,47 @@
+package custody
+
+import (
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
+)
+
+// Sift removes the reports whose input was not the customer's, or whose job is not admitted.
+// It then marks the request as spent, so that those tasks are sent again free. It returns how many it removed.
+//
+// It also turns a group's result of the wrong length into a failure. No owners, however many agree, can so make
+// a job outgrow the memory that was reserved for it.
+func (v *Vault) Sift(request *exchange.Request) int {
+	sent, kept := len(request.Reports), request.Reports[:0]
+	for rest := request.Reports; len(rest) > 0; {
+		run := 1
+		for run < len(rest) && rest[run].Job == rest[0].Job {
+			run++
+		}
+		if job := v.jobs.get(rest[0].Job); job != nil {
+			schedule := job.Get().(*keys.Job)
+			for _, report := range rest[:run] {
+				if !report.Witnessed() || sift(&report, schedule, job.function) {
+					kept = append(kept, report)
+				}
+			}
+			job.Put(schedule)
+		}
+		rest = rest[run:]
+	}
+	if request.Reports = kept; len(kept) < sent {
+		request.Seq = 0
+	}
+	return sent - len(kept)
+}
+
+func sift(report *exchange.Report, schedule *keys.Job, function spec.Spec) (genuine bool) {
+	group, seen := report.Task.Index(), keys.Witness(report.Witness)
+	if function.Format == 0 {
+		return schedule.GenuineUncounted(group, seen)
+	}
+	if report.Failure == exchange.NoFailure && len(report.Sealed) != function.ResultSize(seen.Documents())+keys.ResultOverhead {
+		report.Failure, report.Faulty, report.Sealed = exchange.BadOutput, false, nil
+	}
+	return schedule.Genuine(group, seen)
+}

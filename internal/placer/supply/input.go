@@ -1,0 +1,122 @@
+package supply
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"capline/internal/proto/pack"
+)
+
+var errNoSuchGroup = errors.New("the job has no such group")
+
+// An input is what the placer knows of one job's packs.
+type input struct {
+	job    Job
+	groups uint32
+	// bytes bounds the size of all packs.
+	bytes uint64
+	// readers is how many owners read each group in a clean run.
+	readers uint8
+	firsts  []uint32 // the first group of each shelf, packed for searching
+	shelves []shelf
+	breaks  sync.Map // Keeper → *breaks
+
+	usedAt  atomic.Int64
+	retired atomic.Bool
+}
+
+// open returns the job's input, and reads its manifest if need be.
+func (s *Supply) open(ctx context.Context, job Job) (*input, error) {
+	for {
+		if known := s.known(job); known != nil {
+			return known, nil
+		}
+		select {
+		case result := <-s.opening.DoChan(string(job.ID[:])+string(job.Manifest[:]), func() (any, error) { return s.readInput(job) }):
+			// A caller that joined a hung read late has time left for one of its own.
+			if !result.Shared || !errors.Is(result.Err, context.DeadlineExceeded) {
+				known, _ := result.Val.(*input)
+				return known, result.Err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// known returns nil for a job that is not open.
+func (s *Supply) known(job Job) *input {
+	in := (*s.inputs.Load())[job]
+	if now := s.tendings.Load(); in != nil && in.usedAt.Load() != now {
+		in.usedAt.Store(now)
+	}
+	return in
+}
+
+// readInput is shared among callers, so it must not end with the context of whichever came first.
+func (s *Supply) readInput(job Job) (*input, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	defer cancel()
+	manifest, err := pack.LoadManifest(ctx, s.store, job.ID, job.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	in := &input{job: job, readers: uint8(manifest.Terms.Quorum())}
+	if source := manifest.Rerun; source != nil {
+		if manifest, err = pack.LoadManifest(ctx, s.store, source.Job, source.Manifest); err != nil {
+			return nil, err
+		}
+	}
+	in.bytes, in.shelves = max(1, manifest.InputBytes()), make([]shelf, len(manifest.Packs))
+	for i, layout := range manifest.Layouts() {
+		in.firsts, in.groups = append(in.firsts, layout.First), in.groups+layout.Groups
+		in.shelves[i] = shelf{Layout: layout, input: in, number: i, key: manifest.PackKey(i, layout)}
+	}
+	in.usedAt.Store(s.tendings.Load())
+	s.changeInputs(func(inputs map[Job]*input) {
+		if inputs[job] == nil {
+			inputs[job] = in
+		}
+		in = inputs[job]
+	})
+	return in, nil
+}
+
+func (s *Supply) changeInputs(change func(map[Job]*input)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	inputs := maps.Clone(*s.inputs.Load())
+	change(inputs)
+	s.inputs.Store(&inputs)
+}
+
+// retire lets a job go. Reads that still hold its input carry on from the store.
+func (s *Supply) retire(in *input) {
+	s.changeInputs(func(inputs map[Job]*input) {
+		if inputs[in.job] == in { // and not a newer input of the same job, whose packs nothing would then free
+			delete(inputs, in.job)
+		}
+	})
+	in.retired.Store(true)
+	for i := range in.shelves {
+		s.cache.drop(&in.shelves[i])
+	}
+}
+
+// shelfOf returns the shelf that holds a group, or nil.
+func (in *input) shelfOf(group uint32) *shelf {
+	if group >= in.groups {
+		return nil
+	}
+	i, found := slices.BinarySearch(in.firsts, group)
+	if !found {
+		i--
+	}
+	return &in.shelves[i]
+}
+
+func (in *input) fitting(bytes int) int { return int(uint64(bytes) * uint64(in.groups) / in.bytes) }

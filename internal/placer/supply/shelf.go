@@ -1,0 +1,148 @@
+package supply
+
+import (
+	"errors"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"capline/internal/base/codec"
+	"capline/internal/proto/pack"
+)
+
+var errNotHeld = errors.New("the record is not in the cache")
+
+// A shelf is the place for one pack.
+type shelf struct {
+	pack.Layout
+	input  *input
+	number int
+	key    string
+
+	// head is the pack's header and index, once they have been read.
+	head atomic.Pointer[[]byte]
+	// loaded tells that the pack has had the one load that it gets unasked. rent is what ranged reads have cost since, in bytes.
+	loaded atomic.Bool
+	rent   atomic.Int64
+	// reached tells that a record has been delivered, and usedAt at which tending the last one was.
+	reached atomic.Bool
+	usedAt  atomic.Int64
+
+	mu sync.Mutex
+	// data is the whole pack, until it is thinned to rest: the entries of the groups that have readers to come.
+	data []byte
+	rest map[uint32][]byte
+	// reads counts each group's deliveries, and spent the groups that have had them all.
+	reads []uint8
+	spent uint32
+}
+
+// isLendable reports whether a pack's average record fits in a loan. Larger ones are read one by one.
+func (f *shelf) isLendable() bool { return uint64(f.Size) <= uint64(f.Groups)*MaxLent }
+
+func (f *shelf) isHeld() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.reads != nil
+}
+
+// appendHeld appends a group's record as codec.AppendBytes does, or an empty one if it is longer than room.
+// After an error, what it returns is of no use.
+func (f *shelf) appendHeld(dst []byte, group uint32, room int) (_ []byte, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer faultsAreDamage(debug.SetPanicOnFault(true), &err)
+	entry, err := f.entry(group)
+	if err != nil {
+		return nil, err
+	}
+	size := pack.Range{End: uint32(len(entry))}.RecordLen()
+	if size > room {
+		return codec.AppendLen(dst, 0), nil
+	}
+	dst = codec.AppendLen(dst, size)
+	start := len(dst)
+	// It is the copy that is checked, because a mapped file can change at any moment.
+	dst = append(dst, entry...)
+	_, err = f.Record(group, dst[start:])
+	return dst[:start+size], err
+}
+
+func (f *shelf) entry(group uint32) ([]byte, error) {
+	if f.data == nil {
+		if entry := f.rest[group]; entry != nil {
+			return entry, nil
+		}
+		return nil, errNotHeld
+	}
+	at, err := f.Entry(f.Offsets(group).Of(f.data))
+	if err != nil || int(at.End) > len(f.data) {
+		return nil, pack.ErrDamaged
+	}
+	return at.Of(f.data), nil
+}
+
+// faultsAreDamage is deferred by readers of a mapped file, which faults if it was cut short or its disk fails.
+func faultsAreDamage(panicOnFault bool, err *error) {
+	debug.SetPanicOnFault(panicOnFault)
+	if cause := recover(); cause != nil {
+		if _, fault := cause.(interface{ Addr() uintptr }); !fault {
+			panic(cause)
+		}
+		*err = pack.ErrDamaged
+	}
+}
+
+// spend counts a delivery of a group, and returns how many bytes that freed.
+func (f *shelf) spend(group uint32) (freed int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if i := group - f.First; f.reads != nil && f.reads[i] < f.input.readers {
+		if f.reads[i]++; f.reads[i] == f.input.readers {
+			f.spent, freed = f.spent+1, len(f.rest[group])
+			delete(f.rest, group)
+		}
+	}
+	return freed
+}
+
+// thin keeps only the entries that have readers to come, once half have none. A pack's last cards stay in the window
+// several times as long as its average one, so whole packs would take several times the memory.
+func (f *shelf) thin() (freed int, allSpent bool, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer faultsAreDamage(debug.SetPanicOnFault(true), &err)
+	if f.data == nil || 2*f.spent < f.Groups {
+		return 0, f.spent == f.Groups, nil
+	}
+	rest, kept := make(map[uint32][]byte, f.Groups-f.spent), 0
+	for i, reads := range f.reads {
+		if group := f.First + uint32(i); reads < f.input.readers {
+			entry, err := f.entry(group)
+			if err != nil {
+				return 0, false, err
+			}
+			rest[group], kept = append([]byte(nil), entry...), kept+len(entry)
+		}
+	}
+	freed = len(f.data) - kept
+	unmap(f.data)
+	f.data, f.rest = nil, rest
+	return freed, len(rest) == 0, nil
+}
+
+// replace puts a whole pack, or nothing, in the place of what is held, and returns how many bytes that freed.
+func (f *shelf) replace(data []byte) (freed int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if freed = len(f.data); f.data != nil {
+		unmap(f.data)
+	}
+	for _, entry := range f.rest {
+		freed += len(entry)
+	}
+	if f.data, f.rest, f.reads, f.spent = data, nil, nil, 0; data != nil {
+		f.reads = make([]uint8, f.Groups)
+	}
+	return freed
+}
