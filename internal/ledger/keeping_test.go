@@ -197,3 +197,55 @@ func TestAQuotaRefusesOneCustomerUntilTheOperatorRaisesIt(t *testing.T) {
 		t.Error("a customer set a quota")
 	}
 }
+
+func TestAJobStaysInItsShardWhileOnlyItsWriterCanReadItsArchive(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	_, err := r.runJob() // so that the store has all its folders
+	check(t, err)
+
+	// One ledger sees the real store, but for a private folder of archives.
+	private, stray := t.TempDir(), r.Ledgers[1]
+	folders, err := os.ReadDir(r.inStore())
+	check(t, err)
+	for _, folder := range folders {
+		if folder.Name() != "archives" {
+			check(t, os.Symlink(r.inStore(folder.Name()), filepath.Join(private, folder.Name())))
+		}
+	}
+	config, err := os.ReadFile(stray.Config)
+	check(t, err)
+	restart := func(config []byte) {
+		stray.Stop()
+		check(t, os.WriteFile(stray.Config, config, 0o600))
+		check(t, stray.Start())
+		r.whole()
+	}
+	restart(bytes.Replace(config, []byte(r.inStore()), []byte(private), 1))
+	r.await("that ledger to lead a shard", func() bool { return r.Health(t.Context()).Leader(1) == stray.Node })
+
+	r.holdCombines.Store(true)
+	var jobs []*client.Job
+	for range 6 { // one for each shard
+		submitted, err := r.submit(t.Context())
+		check(t, err)
+		jobs = append(jobs, submitted)
+	}
+	r.holdCombines.Store(false)
+	for _, j := range jobs {
+		r.await("the jobs to finish", func() bool { return r.status(j).State == client.Finished })
+	}
+	r.await("that ledger to write an archive", func() bool {
+		log, _ := os.ReadFile(stray.LogPath)
+		return len(filesUnder(filepath.Join(private, "archives"))) > 0 || bytes.Contains(log, []byte("cannot read the archive"))
+	})
+	time.Sleep(time.Second) // in which it must not record that
+
+	restart(config)
+	for _, j := range jobs {
+		r.await("the jobs to be archived", func() bool { return r.status(j).Archived })
+		if results, err := r.results(t.Context(), j); len(results) != rigGroups {
+			t.Errorf("a finished job has %d results: %v", len(results), err)
+		}
+	}
+}
