@@ -12,13 +12,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/monitor"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/setup"
 	"capline/internal/placer"
 	"capline/internal/proto/pki"
 )
+
+// storeWithin is how long the blob store may take to show that it is this cluster's.
+const storeWithin = time.Second
 
 func (a *app) placerCommand() *cobra.Command {
 	var flags serverFlags
@@ -48,17 +50,17 @@ func (a *app) placerCommand() *cobra.Command {
 
 func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger) error {
 	go placer.TuneRuntime(ctx)
-	store, err := blob.Open(config.Blobs)
+	store, err := config.OpenStore()
 	if err != nil {
 		return err
 	}
 	var ready atomic.Bool
 	registry := monitor.NewRegistry()
 	stopMonitor, err := monitor.Start(config.Metrics, registry, func() error {
-		if !ready.Load() {
-			return errors.New("no ledger answers")
+		if err := strangeStore(ctx, store); err != nil || ready.Load() {
+			return err
 		}
-		return nil
+		return errors.New("no ledger answers")
 	})
 	if err != nil {
 		return err
@@ -67,11 +69,18 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 
 	var learnt atomic.Pointer[[]string]
 	learnt.Store(new([]string))
-	credential, err := awaitCredential(ctx, config, log, func() []string { return slices.Concat(*learnt.Load(), config.Ledgers) })
+	var credential *pki.Credential
+	err = await(ctx, log, "a ledger", func() (err error) {
+		credential, err = pki.PlacerCredential(ctx, config.Root, config.Token, func() []string { return slices.Concat(*learnt.Load(), config.Ledgers) })
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	go credential.KeepFresh(ctx, log)
+	if err := await(ctx, log, "the blob store", func() error { return strangeStore(ctx, store) }); err != nil {
+		return err
+	}
 	// Listening only now lets machines move on at once from a placer that cannot serve them.
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
@@ -79,25 +88,36 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 	}
 	log.Info("started", "listen", config.Listen, "metrics", config.Metrics)
 	return placer.Run(ctx, placer.Config{
-		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store,
+		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store.Store,
 		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
 		Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
 	})
 }
 
-// awaitCredential waits for a ledger to certify this placer, so that servers may start in any order.
-func awaitCredential(ctx context.Context, config setup.PlacerConfig, log *slog.Logger, ledgers func() []string) (*pki.Credential, error) {
+// strangeStore reports a store that is not this cluster's. One that is only down is no reason to turn callers away,
+// since the ledgers can tell them so.
+func strangeStore(ctx context.Context, store *setup.Store) error {
+	ctx, cancel := context.WithTimeout(ctx, storeWithin)
+	defer cancel()
+	if err := store.Check(ctx); errors.Is(err, setup.ErrStrangeStore) {
+		return err
+	}
+	return nil
+}
+
+// await repeats try until it succeeds or this placer's token is refused, so that servers may start in any order.
+func await(ctx context.Context, log *slog.Logger, what string, try func() error) error {
 	const longestPause = 2 * time.Second
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longestPause) {
-		credential, err := pki.PlacerCredential(ctx, config.Root, config.Token, ledgers)
+		err := try()
 		if err == nil || errors.Is(err, pki.ErrTokenRefused) {
-			return credential, err
+			return err
 		}
 		if pause == longestPause {
-			log.Warn("waiting for a ledger", "error", err)
+			log.Warn("waiting for "+what, "error", err)
 		}
 		if !sleep.For(ctx, pause) {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

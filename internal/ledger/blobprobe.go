@@ -2,31 +2,30 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"capline/internal/base/blob"
+	"capline/internal/base/sleep"
 )
 
 const (
-	probeKey     = "probe"
 	probeEvery   = 500 * time.Millisecond
 	probeTimeout = 3 * time.Second
+	// For startGrace a failed probe is tried again at once and not logged: a new cluster's ledgers are meeting in the store.
+	startGrace, graceProbeEvery = 2 * time.Second, 25 * time.Millisecond
 )
 
 // A blobProbe watches the blob store. While the store is down machines cannot get their input,
 // so dealing would spend budget for nothing, and deadlines would blame machines for the wait.
 type blobProbe struct {
-	store blob.Store
+	check func(context.Context) error
 	log   *slog.Logger
 	last  atomic.Value // a string, which is empty while all is well
 }
 
-func newBlobProbe(store blob.Store, log *slog.Logger) *blobProbe {
-	p := &blobProbe{store: store, log: log}
+func newBlobProbe(check func(context.Context) error, log *slog.Logger) *blobProbe {
+	p := &blobProbe{check: check, log: log}
 	p.last.Store("it has not answered yet")
 	return p
 }
@@ -34,28 +33,31 @@ func newBlobProbe(store blob.Store, log *slog.Logger) *blobProbe {
 func (p *blobProbe) problem() string { return p.last.Load().(string) }
 
 func (p *blobProbe) run(ctx context.Context) {
-	for tick, failing := time.Tick(probeEvery), false; ; {
+	for start, failing := time.Now(), false; ; {
 		// A hung mount ignores contexts, so the verdict cannot wait for the probe to return.
 		overdue := time.AfterFunc(probeTimeout, func() { p.last.Store("it is too slow to answer") })
 		err := p.probe(ctx)
 		overdue.Stop()
+		pause := probeEvery
 		switch {
 		case ctx.Err() != nil:
 			return
+		case err != nil && time.Since(start) < startGrace:
+			pause = graceProbeEvery
 		case err != nil && !failing:
-			p.log.Warn("the blob store is down, so dealing waits for it", "error", err)
+			failing = true
+			p.log.Warn("the blob store cannot be used, so this ledger waits for it", "error", err)
 		case err == nil && failing:
+			failing = false
 			p.log.Info("the blob store is back")
 		}
-		if failing = err != nil; failing {
+		if err != nil {
 			p.last.Store(err.Error())
 		} else {
 			p.last.Store("")
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return
-		case <-tick:
 		}
 	}
 }
@@ -63,10 +65,5 @@ func (p *blobProbe) run(ctx context.Context) {
 func (p *blobProbe) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := p.store.Stat(ctx, probeKey)
-	if errors.Is(err, blob.ErrNotFound) {
-		const text = "Capline's ledgers look at this to see that the store is up.\n"
-		return p.store.Put(ctx, probeKey, strings.NewReader(text), int64(len(text)))
-	}
-	return err
+	return p.check(ctx)
 }

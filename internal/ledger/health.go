@@ -38,10 +38,13 @@ func (n *node) health() layout.NodeHealth {
 	return health
 }
 
-// ready is nil once every replica that this node should hold is cleared and has a leader.
+// ready is nil once the blob store works, and every replica that this node should hold is cleared and has a leader.
 // In a rolling restart, that is when the next node may go down.
 func (n *node) ready() error {
 	var problems []error
+	if problem := n.blobs.problem(); problem != "" {
+		problems = append(problems, fmt.Errorf("cannot use the blob store: %s", problem))
+	}
 	for _, group := range n.mesh.Layout().Groups {
 		if !slices.Contains(group.Members, n.config.Node) {
 			continue

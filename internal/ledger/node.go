@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/codec"
 	"capline/internal/base/monitor"
 	"capline/internal/ledger/control"
@@ -64,17 +63,17 @@ func Run(ctx context.Context, config setup.LedgerConfig, log *slog.Logger) error
 
 func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
 	n = &node{config: config, log: log, vault: config.Vault(), hosted: map[ident.Shard]*hosted{}}
-	store, err := blob.Open(config.Blobs)
+	store, err := config.OpenStore()
 	if err != nil {
 		return nil, err
 	}
 	if n.credential, err = n.vault.Authority().Credential(pki.Ledger); err != nil {
 		return nil, err
 	}
-	n.vault.UseStore(store)
-	n.blobs = newBlobProbe(store, log)
+	n.vault.UseStore(store.Store)
+	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
-	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: store, Mesh: n.mesh, Logger: log, Memory: usableMemory()})
+	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: store.Store, Mesh: n.mesh, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },

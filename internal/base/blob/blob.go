@@ -57,6 +57,15 @@ type Store interface {
 	// DeletePrefix removes every blob under prefix, which must not be empty.
 	// It removes their earlier versions too, in a store that keeps those.
 	DeletePrefix(ctx context.Context, prefix string) error
+
+	// Load reads a cell: a value of up to MaxCell bytes that only Swap changes.
+	// A cell's key is for Load and Swap alone.
+	Load(ctx context.Context, key string) ([]byte, Version, error)
+	// Swap durably replaces a cell's value if it is at the version old, and
+	// creates the cell if that is zero. Of the swaps from one version, on any
+	// hosts, at most one succeeds, provided that no value ever recurs. After any
+	// error, ErrChanged too, the swap may have happened and its answer been lost.
+	Swap(ctx context.Context, key string, old Version, value []byte) (Version, error)
 }
 
 // Local is a Store whose blobs are files on this machine.
@@ -73,8 +82,8 @@ type Local interface {
 //	file:///a/folder
 //	s3://bucket/prefix?endpoint=http://host:port&region=name
 //
-// A folder is created if need be; a bucket must exist. Opening an S3 store
-// makes no request, so a server can start while its store is down.
+// The first write creates a folder; a bucket must exist. Opening makes no
+// request, so a server can start while its store is down.
 func Open(location string) (Store, error) {
 	if location == "" {
 		return nil, errors.New("no blob store given: name a folder or s3://bucket/prefix")

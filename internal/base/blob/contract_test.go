@@ -29,6 +29,8 @@ var contract = []struct {
 	{"PrefixesAreWholeSegments", prefixesAreWholeSegments},
 	{"LongListingsAreComplete", longListingsAreComplete},
 	{"UnsafeKeysAreRefused", unsafeKeysAreRefused},
+	{"ACellChangesOnlyFromItsPresentVersion", cellChangesOnlyFromItsVersion},
+	{"OneOfRacingSwapsWins", oneRacingSwapWins},
 }
 
 func TestFolderStore(t *testing.T) {
@@ -236,5 +238,62 @@ func unsafeKeysAreRefused(t *testing.T, s blob.Store) {
 		expect(t, s.Put(t.Context(), key, strings.NewReader(""), 0), blob.ErrKey)
 		expect(t, s.Delete(t.Context(), key), blob.ErrKey)
 		expect(t, s.DeletePrefix(t.Context(), key), blob.ErrKey)
+	}
+}
+
+func cellChangesOnlyFromItsVersion(t *testing.T, s blob.Store) {
+	ctx := t.Context()
+	_, _, err := s.Load(ctx, "a/cell")
+	expect(t, err, blob.ErrNotFound)
+	first, err := s.Swap(ctx, "a/cell", "", []byte("first"))
+	expect(t, err, nil)
+	largest := bytes.Repeat([]byte{0xff}, blob.MaxCell)
+	second, err := s.Swap(ctx, "a/cell", first, largest)
+	expect(t, err, nil)
+	for _, stale := range []blob.Version{"", first} {
+		_, err = s.Swap(ctx, "a/cell", stale, []byte("stale"))
+		expect(t, err, blob.ErrChanged)
+	}
+	if _, err = s.Swap(ctx, "a/cell", second, append(largest, 0)); err == nil {
+		t.Error("a value past the limit was stored")
+	}
+	if value, version, err := s.Load(ctx, "a/cell"); !bytes.Equal(value, largest) || version != second {
+		t.Errorf("the cell holds %q at %q, not %q: %v", value, version, second, err)
+	}
+	expect(t, s.DeletePrefix(ctx, "a"), nil)
+	_, err = s.Swap(ctx, "a/cell", second, []byte("back"))
+	expect(t, err, blob.ErrChanged)
+}
+
+// The cells are many and the rounds few, because SeaweedFS makes a writer that meets another wait for a second.
+func oneRacingSwapWins(t *testing.T, s blob.Store) {
+	var cells sync.WaitGroup
+	for cell := range 30 {
+		cells.Go(func() { raceAt(t, s, fmt.Sprint("cell-", cell)) })
+	}
+	cells.Wait()
+}
+
+func raceAt(t *testing.T, s blob.Store, key string) {
+	var version blob.Version
+	for round := range 2 {
+		winners := make(chan string, 3)
+		var racers sync.WaitGroup
+		for racer := range cap(winners) {
+			racers.Go(func() {
+				value := fmt.Sprint(round, " by ", racer)
+				if _, err := s.Swap(t.Context(), key, version, []byte(value)); err == nil {
+					winners <- value
+				} else if !errors.Is(err, blob.ErrChanged) {
+					t.Error(err)
+				}
+			})
+		}
+		racers.Wait()
+		value, next, err := s.Load(t.Context(), key)
+		if count := len(winners); err != nil || count != 1 || string(value) != <-winners {
+			t.Errorf("round %d at %s had %d winners, and left %q: %v", round, key, count, value, err)
+		}
+		version = next
 	}
 }

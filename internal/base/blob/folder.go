@@ -27,9 +27,6 @@ type folder struct{ root string }
 
 func openFolder(path string) (Store, error) {
 	root, err := filepath.Abs(path)
-	if err == nil {
-		err = makeFolderDurably(filepath.Join(root, stagingName))
-	}
 	if err != nil {
 		return nil, fmt.Errorf("opening the blob folder: %w", err)
 	}
@@ -43,12 +40,16 @@ func (f folder) sweepStaging() {
 	entries, _ := os.ReadDir(f.file(stagingName))
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(f.root, stagingName, entry.Name()))
+			_ = os.RemoveAll(filepath.Join(f.root, stagingName, entry.Name()))
 		}
 	}
 }
 
 func (f folder) file(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
+
+func (f folder) staging() (string, error) {
+	return f.file(stagingName), makeFolderDurably(f.file(stagingName))
+}
 
 func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) error {
 	if err := checkKey(key); err != nil {
@@ -58,7 +59,11 @@ func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) er
 	if err != nil {
 		return blobError(key, err)
 	}
-	staged, err := os.CreateTemp(f.file(stagingName), "")
+	staging, err := f.staging()
+	if err != nil {
+		return blobError(key, err)
+	}
+	staged, err := os.CreateTemp(staging, "")
 	if err != nil {
 		return blobError(key, err)
 	}

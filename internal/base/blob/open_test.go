@@ -25,7 +25,7 @@ func TestAFolderIsSharedByPathAndURL(t *testing.T) {
 
 func TestOpeningAFolderSweepsOnlyAbandonedUploads(t *testing.T) {
 	dir := t.TempDir()
-	open(t, dir)
+	put(t, open(t, dir), "a", "makes the staging folder")
 	fresh, stale := filepath.Join(dir, ".staging", "fresh"), filepath.Join(dir, ".staging", "stale")
 	expect(t, os.WriteFile(fresh, nil, 0o600), nil)
 	expect(t, os.WriteFile(stale, nil, 0o600), nil)

@@ -72,7 +72,7 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 		return Restored{}, err
 	}
 	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: r.upgraded && r.directory.LastSaved() > 0}
-	return restored, setup.Refound(dir, config, next, r.states)
+	return restored, setup.Refound(dir, config, next, r.states, options.RegisterLost)
 }
 
 // invalid marks an error as the caller's mistake.

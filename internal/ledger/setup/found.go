@@ -80,7 +80,7 @@ func Init(dir string, plan Plan) error {
 			return safefile.Write(filepath.Join(dir, name), []byte(text+"\n"))
 		}
 		return errors.Join(
-			writeLedgers(dir, config, map[ident.Shard][]byte{layout.Directory: founded.Bytes()}),
+			writeLedgers(dir, config, map[ident.Shard][]byte{layout.Directory: founded.Bytes()}, true),
 			writePlacers(dir, config, plan, placerToken),
 			token(OperatorTokenName, api.Operator, operator),
 			token(CustomerTokenName, api.Customer, customer),
@@ -95,10 +95,10 @@ func WriteJoiner(dir string, peer LedgerConfig, l layout.Layout, node layout.Nod
 }
 
 // Refound writes into dir the ledgers of the cluster's next incarnation, with these first states.
-// Tokens and placers' configs from before it still work.
-func Refound(dir string, before LedgerConfig, l layout.Layout, states map[ident.Shard][]byte) error {
+// Tokens and placers' configs from before it still work. Only with newStore may they claim a store that holds nothing of the cluster.
+func Refound(dir string, before LedgerConfig, l layout.Layout, states map[ident.Shard][]byte, newStore bool) error {
 	before.Incarnation, before.Layout = newIncarnation(), l
-	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, before, states) })
+	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, before, states, newStore) })
 }
 
 func newIncarnation() (id ident.Hash) {
@@ -156,7 +156,7 @@ func (c LedgerConfig) forNode(node layout.Node) LedgerConfig {
 }
 
 // writeLedgers writes every node's config and first data folder. A group with no state starts empty.
-func writeLedgers(dir string, shared LedgerConfig, states map[ident.Shard][]byte) error {
+func writeLedgers(dir string, shared LedgerConfig, states map[ident.Shard][]byte, newStore bool) error {
 	l := shared.Layout
 	groupsDir := map[replica.NodeID]string{}
 	for _, node := range l.Nodes {
@@ -167,6 +167,11 @@ func writeLedgers(dir string, shared LedgerConfig, states map[ident.Shard][]byte
 		config.Data = filepath.Join(folder, config.Data)
 		if err := config.Remember(l); err != nil {
 			return err
+		}
+		if newStore {
+			if err := safefile.Write(config.storeStatePath(), []byte(storeNew)); err != nil {
+				return err
+			}
 		}
 		groupsDir[replica.NodeID(node.ID)] = config.GroupsDir()
 	}

@@ -28,6 +28,9 @@ const (
 	Incomplete Code = "incomplete"
 	// Damaged means that stored data failed its check.
 	Damaged Code = "damaged"
+	// RolledBack means that the ledgers lack what they once confirmed, or cannot show that they have it.
+	// They serve nothing until the operator has acted.
+	RolledBack Code = "rolled_back"
 	// Unavailable calls may or may not have taken effect, and are safe to repeat.
 	Unavailable Code = "unavailable"
 )

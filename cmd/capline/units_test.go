@@ -1,0 +1,17 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"testing"
+)
+
+func TestEveryUnitRestartsAProcessThatPanics(t *testing.T) {
+	restarts, exempts := regexp.MustCompile(`(?m)^Restart=on-failure`), regexp.MustCompile(`(?m)^(RestartPrevent|Success)ExitStatus=.*\b2\b`)
+	for _, role := range []string{"ledger", "placer", "worker"} {
+		unit, err := os.ReadFile("../../deploy/capline-" + role + ".service")
+		if must(t, err); !restarts.Match(unit) || exempts.Match(unit) {
+			t.Errorf("the %s's unit would not restart it after an exit with 2", role)
+		}
+	}
+}

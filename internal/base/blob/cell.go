@@ -1,0 +1,121 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// MaxCell is the size of a cell's largest value. A folder keeps the value in a file's name.
+const MaxCell = 120
+
+// ErrChanged reports that a cell is not at the version that a Swap named.
+var ErrChanged = errors.New("another writer has changed it")
+
+// A Version stands for one value of a cell. The zero Version stands for no cell.
+type Version string
+
+func checkCell(ctx context.Context, key string, value []byte) error {
+	if len(value) == 0 || len(value) > MaxCell {
+		return blobError(key, fmt.Errorf("a cell holds 1 to %d bytes, not %d", MaxCell, len(value)))
+	}
+	return errors.Join(checkKey(key), ctx.Err())
+}
+
+// In a folder a cell is a folder with one empty file, whose name is the value. A swap renames that file, which the
+// file server does atomically and only if the old name is there. No lock is held, so a frozen writer blocks nobody.
+
+func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
+	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
+		return nil, "", err
+	}
+	entries, err := os.ReadDir(f.file(key))
+	if err != nil {
+		return nil, "", fileError(key, err)
+	}
+	switch entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return checkKey(e.Name()) != nil }); len(entries) {
+	case 0:
+		return nil, "", blobError(key, ErrNotFound)
+	case 1:
+		value, err := hex.DecodeString(entries[0].Name())
+		return value, Version(entries[0].Name()), blobError(key, err)
+	}
+	return nil, "", blobError(key, fmt.Errorf("the folder must hold one file and has %d, as after one copy was laid over another: keep the last by name", len(entries)))
+}
+
+func (f folder) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
+	if err := checkCell(ctx, key, value); err != nil {
+		return "", err
+	}
+	cell, name := f.file(key), hex.EncodeToString(value)
+	if old == "" {
+		return Version(name), blobError(key, f.createCell(cell, name))
+	}
+	err := os.Rename(filepath.Join(cell, string(old)), filepath.Join(cell, name))
+	if isAbsent(err) {
+		err = ErrChanged
+	} else if err == nil {
+		err = syncFolder(cell)
+	}
+	return Version(name), blobError(key, err)
+}
+
+// createCell relies on a rename's refusal to replace a folder that holds anything.
+func (f folder) createCell(cell, name string) error {
+	staging, err := f.staging()
+	if err != nil {
+		return err
+	}
+	staged, err := os.MkdirTemp(staging, "")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(staged) }() // Otherwise sweepStaging will.
+	if err := errors.Join(os.WriteFile(filepath.Join(staged, name), nil, 0o600), syncFolder(staged)); err != nil {
+		return err
+	}
+	if err = f.publish(staged, cell); errors.Is(err, fs.ErrExist) {
+		return ErrChanged
+	}
+	return err
+}
+
+func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
+	if err := checkKey(key); err != nil {
+		return nil, "", err
+	}
+	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, "", b.explain(key, err)
+	}
+	defer func() { _ = body.Close() }()
+	value, err := io.ReadAll(io.LimitReader(body, MaxCell+1))
+	return value, Version(info.ETag), blobError(key, err)
+}
+
+func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
+	if err := checkCell(ctx, key, value); err != nil {
+		return "", err
+	}
+	options := minio.PutObjectOptions{SendContentMd5: true}
+	if old == "" {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(string(old))
+	}
+	info, err := b.core.Client.PutObject(ctx, b.name, b.root+key, bytes.NewReader(value), int64(len(value)), options)
+	switch minio.ToErrorResponse(err).Code {
+	case minio.PreconditionFailed, minio.NoSuchKey, "ConditionalRequestConflict":
+		return "", blobError(key, ErrChanged)
+	}
+	return Version(info.ETag), b.explain(key, err)
+}
