@@ -7,6 +7,9 @@
 // The folder holds the only lasting copy of the secret, and of the documents' IDs, which never leave this machine.
 // Losing the folder loses the results.
 //
+// The cap is counted for each job. The capline command also remembers which documents it has sent, and sends none
+// twice; a program that makes two jobs of the same documents lets an owner read a share of each.
+//
 // Every call is safe to repeat, and rides out dead placers and elections by itself. [CodeOf] tells errors apart.
 package client
 

@@ -119,7 +119,7 @@ func OpenJob(dir string) (*Job, error) {
 }
 
 func damagedFile(path string) error {
-	return api.Errorf(Damaged, "%s is damaged: restore the job's folder from a backup, or submit the documents as a new job", path)
+	return api.Errorf(Damaged, "%s is damaged: restore the job's folder from a backup", path)
 }
 
 // FindUnsubmitted returns a job under root that was made for the same input and options and whose submission

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"capline/internal/proto/exchange"
@@ -15,81 +16,162 @@ type LabelState string
 const (
 	// Accepted labels were computed alike by independent owners.
 	Accepted LabelState = "accepted"
+	// Local labels were computed on the customer's own machine: see [Client.Finish].
+	Local LabelState = "local"
 	// Pending documents have no result yet, or had none when the job was cancelled.
 	Pending LabelState = "pending"
-	// Failed documents will get no label, for the reason in Failure.
+	// Failed documents will get no label from the cluster, for the reason in Failure.
 	Failed LabelState = "failed"
+	// Unchecked labels were accepted, but a merge has shown the owners who agreed on them to be one.
+	Unchecked LabelState = "unchecked"
 	// Disputed labels were accepted, but after a merge independent owners agreed on others.
 	Disputed LabelState = "disputed"
 )
 
 // A Label is what the job made of one document.
 type Label struct {
-	ID      string
-	Label   string
+	ID    string
+	Label string
+	// Fields has a value for each of [Client.Fields], if the document has a label.
+	Fields []Field
+	// Group is a place in the input. Groups that were kept from the cluster follow all others.
 	Group   uint32
 	State   LabelState
 	Failure Failure
 }
 
+// Fields names the values that a job's function gives a document besides its label.
+func (c *Client) Fields(ctx context.Context, j *Job) ([]string, error) {
+	program, err := c.program(ctx, j)
+	if err != nil {
+		return nil, err
+	}
+	return program.Fields(), nil
+}
+
+func (c *Client) program(ctx context.Context, j *Job) (function.Program, error) {
+	return c.loader.Load(ctx, j.record.Terms.Function, j.module)
+}
+
+var errEnough = errors.New("the caller wants no more labels")
+
 // Labels yields a Label for every document of the job, in the order of its input, and stops after an error.
 // It may be used while the job runs.
 func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
 	return func(yield func(Label, error) bool) {
-		if err := c.eachLabel(ctx, j, func(label Label) bool { return yield(label, nil) }); err != nil {
+		err := c.eachOutcome(ctx, j, j.groups(), func(o outcome) error {
+			return o.eachLabel(func(label Label) error {
+				if !yield(label, nil) {
+					return errEnough
+				}
+				return nil
+			})
+		})
+		if err != nil && !errors.Is(err, errEnough) {
 			yield(Label{}, err)
 		}
 	}
 }
 
-func (c *Client) eachLabel(ctx context.Context, j *Job, yield func(Label) bool) error {
-	program, err := c.loader.Load(ctx, j.record.Terms.Function, j.module)
+// An outcome is what is known of one group.
+type outcome struct {
+	groupIDs
+	state   LabelState
+	failure Failure
+	// records are nil if the group has no result.
+	records []function.Record
+	// plain is the cluster's result, if it has a sound one. text is the function's own summary of a Local one.
+	plain []byte
+	text  string
+}
+
+// unlabelled counts the documents whose label is missing or in doubt.
+func (o outcome) unlabelled() (count int) {
+	if o.state != Accepted && o.state != Local {
+		return max(1, len(o.ids))
+	}
+	for _, record := range o.records {
+		if record.Failure != exchange.NoFailure {
+			count++
+		}
+	}
+	return count
+}
+
+func (o outcome) eachLabel(visit func(Label) error) error {
+	for i, id := range o.ids {
+		label := Label{ID: id, Group: o.group, State: o.state, Failure: o.failure}
+		if o.records != nil {
+			record := o.records[i]
+			if label.Label, label.Fields = record.Label, record.Fields; record.Failure != exchange.NoFailure {
+				label.State, label.Failure = Failed, record.Failure
+			}
+		}
+		if err := visit(label); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachOutcome visits the job's groups, and then those that it kept from the cluster.
+func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[groupIDs, error], visit func(outcome) error) error {
+	program, err := c.program(ctx, j)
 	if err != nil {
 		return err
+	}
+	local, err := j.localResults()
+	if err != nil {
+		return err
+	}
+	status, err := c.Status(ctx, j.id)
+	if err != nil {
+		return err
+	}
+	unchecked := map[uint32]bool{}
+	for _, task := range status.Dependent {
+		if !task.IsCombine() {
+			unchecked[j.InputGroup(task.Index())] = true
+		}
 	}
 	next, stop := iter.Pull2(c.Results(ctx, j, GroupTask(0)))
 	defer stop()
 	result, resultErr, more := next()
-	for g, err := range j.groups() {
+	for g, err := range groups {
 		if err != nil {
 			return err
 		}
 		if resultErr != nil {
 			return resultErr
 		}
-		label, labels := Label{State: Pending}, []function.Record(nil)
+		o := outcome{groupIDs: g, state: Pending}
 		if more && result.Task.Index() == g.group {
-			label, labels = judge(program, result, len(g.ids))
+			o.judge(program, result, unchecked[g.group])
 			result, resultErr, more = next()
 		}
-		label.Group = g.group
-		for i, id := range g.ids {
-			if label.ID = id; labels != nil {
-				label.Label = labels[i].Label
-			}
-			own := label
-			if labels != nil && labels[i].Failure != exchange.NoFailure {
-				own.State, own.Failure = Failed, labels[i].Failure
-			}
-			if !yield(own) {
-				return nil
-			}
+		if err := visit(local.improve(o)); err != nil {
+			return err
 		}
 	}
-	return nil
+	return j.eachKept(local, visit)
 }
 
-// judge returns the state that a group's documents share, and their labels if they have any.
-func judge(program function.Program, result Result, documents int) (Label, []function.Record) {
+func (o *outcome) judge(program function.Program, result Result, unchecked bool) {
 	if result.Failure != exchange.NoFailure {
-		return Label{State: Failed, Failure: result.Failure}, nil
+		o.state, o.failure = Failed, result.Failure
+		return
 	}
-	labels, err := program.Records(result.Plain)
+	records, err := program.Records(result.Plain)
 	switch {
-	case err != nil || len(labels) != documents:
-		return Label{State: Failed, Failure: exchange.BadOutput}, nil
+	case err != nil || o.ids != nil && len(records) != len(o.ids):
+		o.state, o.failure = Failed, exchange.BadOutput
+		return
 	case result.Disputed:
-		return Label{State: Disputed}, labels
+		o.state = Disputed
+	case unchecked:
+		o.state = Unchecked
+	default:
+		o.state = Accepted
 	}
-	return Label{State: Accepted}, labels
+	o.records, o.plain = records, result.Plain
 }

@@ -82,7 +82,7 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 	for label, err := range s.c.Labels(t.Context(), must(OpenJob(s.j.Dir()))) {
 		got = append(got, must(label, err))
 	}
-	if !slices.Equal(got, want) {
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v\nwant %v", got, want)
 	}
 }
@@ -161,13 +161,51 @@ func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
 	}
 }
 
-func TestTheSummaryOfCombinesNeedsNoGroupResults(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap)
-	s.combine(0, 3, 0)
-	s.combine(1, 1, 2)
-	want := Summary{Counts: must(s.program.Summarize(t.Context(), s.right)).Counts, Groups: 4, TotalGroups: 4, Combined: 4}
-	if got := must(s.c.Summary(t.Context(), s.j)); !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, want %+v", got, want)
+func TestAForgedCombineNeverReachesTheSummary(t *testing.T) {
+	for name, module := range map[string][]byte{"built-in": nil, "module": functiontest.Example(t)} {
+		t.Run(name, func(t *testing.T) {
+			s := submit(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: module})
+			for group, plain := range s.right {
+				s.accept(s.j, GroupTask(uint32(group)), plain)
+			}
+			s.combine(0, 3, 0)
+			right := must(s.program.Summarize(t.Context(), s.right))
+			want := Summary{Counts: right.Counts, Text: right.Text, Groups: 4, TotalGroups: 4, Combined: 2}
+			if got := must(s.c.Summary(t.Context(), s.j)); !reflect.DeepEqual(got, want) {
+				t.Errorf("got %+v, want %+v", got, want)
+			}
+			s.accept(s.j, CombineTask(1), must(s.program.Combine(t.Context(), s.resultsOf(1, 1, 1, 1, 2))), 1, 2)
+			want.Combined, want.CombinesDiffer = 4, true
+			if got := must(s.c.Summary(t.Context(), s.j)); !reflect.DeepEqual(got, want) {
+				t.Errorf("got %+v, want %+v", got, want)
+			}
+		})
+	}
+}
+
+func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing.T) {
+	s := submit(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: functiontest.Example(t)})
+	all := append(slices.Clone(s.groups), []Document{{ID: "kept", Bytes: []byte("never sent")}})
+	if err := s.j.Keep([][]string{{"kept"}}); err != nil {
+		t.Fatal(err)
+	}
+	s.accept(s.j, GroupTask(0), s.right[0])
+	s.settle(job.Result{Task: GroupTask(1), Failure: exchange.TimeLimit})
+	options := FinishOptions{Documents: func(group uint32, _ []string) ([]Document, error) { return all[group], nil }}
+	if first, second := must(s.c.Finish(t.Context(), s.j, options)), must(s.c.Finish(t.Context(), s.j, options)); first != 4 || second != 0 {
+		t.Errorf("ran %d groups and then %d, want 4 and 0", first, second)
+	}
+	s.accept(s.j, GroupTask(2), s.right[2])
+
+	want := must(s.program.Summarize(t.Context(), append(s.right, must(s.program.Run(t.Context(), contentsOf(all[4]))))))
+	states := map[uint32]LabelState{}
+	got := must(s.c.Read(t.Context(), must(OpenJob(s.j.Dir())), func(label Label) error {
+		states[label.Group] = label.State
+		return nil
+	}))
+	if got.Text != want.Text || !maps.Equal(got.Counts, want.Counts) || got.Groups != 5 || got.Failed != 0 ||
+		!maps.Equal(states, map[uint32]LabelState{0: Accepted, 1: Local, 2: Accepted, 3: Local, 4: Local}) {
+		t.Errorf("got %+v with the states %v, want %+v", got, states, want)
 	}
 }
 

@@ -2,14 +2,14 @@ package client
 
 import (
 	"context"
-	"slices"
+	"maps"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
 
-// foldAtOnce bounds the results and partials in memory while they are summed up.
-const foldAtOnce = 1 << 14
+// foldAtOnce bounds the bytes of results and partials in memory while they are summed up.
+const foldAtOnce = 8 << 20
 
 // A Summary is a job's final answer, or the answer so far.
 type Summary struct {
@@ -17,136 +17,178 @@ type Summary struct {
 	Counts map[string]uint64 `json:"counts,omitempty"`
 	// Text takes the place of Counts for a module with its own combine.
 	Text string `json:"text,omitempty"`
-	// Groups of the job's TotalGroups are in the answer, each once. Combined of them came through a network combine.
+	// Groups of the job's TotalGroups are in the answer, each once. Network combines cover Combined of them.
 	Groups      int `json:"groups"`
 	TotalGroups int `json:"total_groups"`
 	Combined    int `json:"combined_groups"`
-	// Failed groups will never be in the answer. Disputed ones are, with the result that was first accepted.
-	Failed   int `json:"failed_groups,omitempty"`
-	Disputed int `json:"disputed_groups,omitempty"`
+	// CombinesDiffer tells that those combines do not add up to their groups' results, which the answer follows.
+	// Either owners agreed on a false combine, or the module's summary depends on how groups are divided.
+	CombinesDiffer bool `json:"combines_differ,omitempty"`
+	// Failed groups are not in the answer. Unchecked and Disputed ones are, with the result that was first accepted.
+	Failed    int `json:"failed_groups,omitempty"`
+	Unchecked int `json:"unchecked_groups,omitempty"`
+	Disputed  int `json:"disputed_groups,omitempty"`
 }
 
-// Summary sums up a job, which may still be running. It folds the accepted combines, and the groups' own results
-// for whatever those leave out, so each group counts exactly once.
-func (c *Client) Summary(ctx context.Context, j *Job) (Summary, error) {
-	program, err := c.loader.Load(ctx, j.record.Terms.Function, j.module)
+// Summary sums up a job, which may still be running. It always agrees with the labels, since it is made from them.
+func (c *Client) Summary(ctx context.Context, j *Job) (Summary, error) { return c.Read(ctx, j, nil) }
+
+// Read passes each of [Client.Labels] to visit, which may be nil, and returns the summary of just those labels.
+//
+// No combine is taken on trust, since two owners who collude can agree on any total: each is only compared with
+// its groups' own results.
+func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Summary, error) {
+	program, err := c.program(ctx, j)
 	if err != nil {
 		return Summary{}, err
 	}
-	status, err := c.Status(ctx, j.id)
+	claimed, covered, rest := &fold{sum: program.Fold}, &fold{sum: program.Summarize}, &fold{sum: program.Summarize}
+	isCovered, err := c.foldCombines(ctx, j, program, claimed)
 	if err != nil {
 		return Summary{}, err
 	}
-	f := &fold{program: program, counted: make([]bool, j.record.Terms.Groups)}
-	for _, task := range status.Disputed {
-		if !task.IsCombine() {
-			f.summary.Disputed++
-		}
+	groups := j.groups()
+	if visit == nil && j.record.DiscardIDs {
+		groups = j.bareGroups
 	}
-	admitCombine := func(result Result) bool { return f.isSound(result) && f.claim(result.Inputs) }
-	if err := f.run(ctx, c, j, CombineTask(0), admitCombine, program.Fold); err != nil {
-		return Summary{}, err
-	}
-	f.summary.Combined = f.summary.Groups
-	if first := slices.Index(f.counted, false); first >= 0 {
-		if err := f.run(ctx, c, j, GroupTask(uint32(first)), f.admitGroup, program.Summarize); err != nil {
-			return Summary{}, err
+	var summary Summary
+	err = c.eachOutcome(ctx, j, groups, func(o outcome) error {
+		summary.count(o, program)
+		if int(o.group) < len(isCovered) && isCovered[o.group] {
+			summary.Combined++
+			err = covered.add(ctx, o.plain)
 		}
-	}
-	return f.finish(ctx)
-}
-
-// A fold is a Summary in the making.
-type fold struct {
-	program function.Program
-	counted []bool
-	summary Summary
-	// texts are the summaries so far of a module with its own combine.
-	texts []function.Summary
-}
-
-// run sums up the results from one task on, of those that admit accepts.
-func (f *fold) run(ctx context.Context, c *Client, j *Job, from Task, admit func(Result) bool, sum func(context.Context, [][]byte) (function.Summary, error)) error {
-	var held [][]byte
-	flush := func() error {
-		if len(held) == 0 {
-			return nil
+		if err == nil && program.HasOwnCombine() && o.state == Local {
+			rest.parts = append(rest.parts, function.Summary{Text: o.text})
+		} else if err == nil && program.HasOwnCombine() {
+			err = rest.add(ctx, o.plain)
 		}
-		part, err := sum(ctx, held)
-		held = held[:0]
-		f.add(part)
-		return err
-	}
-	for result, err := range c.Results(ctx, j, from) {
-		if err == nil && admit(result) {
-			if held = append(held, result.Plain); len(held) == foldAtOnce {
-				err = flush()
-			}
-		}
-		if err != nil {
+		if err != nil || visit == nil {
 			return err
 		}
+		return o.eachLabel(visit)
+	})
+	if err != nil {
+		return Summary{}, err
 	}
-	return flush()
+	whole, err := rest.total(ctx, program)
+	if err != nil {
+		return Summary{}, err
+	}
+	actual, err := covered.total(ctx, program)
+	if err != nil {
+		return Summary{}, err
+	}
+	told, err := claimed.total(ctx, program)
+	summary.Text, summary.CombinesDiffer = whole.Text, claimed.spoiled || told.Text != actual.Text || !maps.Equal(told.Counts, actual.Counts)
+	return summary, err
 }
 
-// isSound reports whether a combine may stand in for its groups. Owners who collude can agree on a malformed one.
-func (f *fold) isSound(combine Result) bool {
-	if combine.Failure != exchange.NoFailure || combine.Disputed || len(combine.Inputs) == 0 {
-		return false
+func (s *Summary) count(o outcome, program function.Program) {
+	s.TotalGroups++
+	switch o.state {
+	case Failed:
+		s.Failed++
+	case Unchecked:
+		s.Unchecked++
+	case Disputed:
+		s.Disputed++
 	}
-	return f.program.CheckPartial(combine.Plain) == nil
+	if o.records != nil {
+		s.Groups++
+	}
+	for _, record := range o.records {
+		if record.Failure == exchange.NoFailure && !program.HasOwnCombine() {
+			if s.Counts == nil {
+				s.Counts = map[string]uint64{}
+			}
+			s.Counts[record.Label]++
+		}
+	}
 }
 
-// claim counts all of the groups, or none if that would count any twice.
-func (f *fold) claim(groups []uint32) bool {
+// bareGroups stands in for groups where the IDs were not kept.
+func (j *Job) bareGroups(yield func(groupIDs, error) bool) {
+	for group := range j.record.Terms.Groups {
+		if !yield(groupIDs{group: group}, nil) {
+			return
+		}
+	}
+}
+
+// foldCombines adds the sound combines that do not overlap to claimed, and tells which groups they cover.
+func (c *Client) foldCombines(ctx context.Context, j *Job, program function.Program, claimed *fold) (isCovered []bool, err error) {
+	if !j.record.Terms.Combine {
+		return nil, nil
+	}
+	isCovered, claimed.untrusted = make([]bool, j.record.Terms.Groups), true
+	for combine, err := range c.Results(ctx, j, CombineTask(0)) {
+		if err == nil && combine.Failure == exchange.NoFailure && !combine.Disputed && program.CheckPartial(combine.Plain) == nil && claim(isCovered, combine.Inputs) {
+			err = claimed.add(ctx, combine.Plain)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return isCovered, nil
+}
+
+// claim covers all of the groups, or none if that would cover any twice.
+func claim(isCovered []bool, groups []uint32) bool {
 	for i, group := range groups {
-		if int(group) >= len(f.counted) || f.counted[group] {
+		if int(group) >= len(isCovered) || isCovered[group] {
 			for _, undone := range groups[:i] {
-				f.counted[undone] = false
+				isCovered[undone] = false
 			}
 			return false
 		}
-		f.counted[group] = true
+		isCovered[group] = true
 	}
-	f.summary.Groups += len(groups)
-	return true
+	return len(groups) > 0
 }
 
-func (f *fold) admitGroup(result Result) bool {
-	group := int(result.Task.Index())
-	if group >= len(f.counted) || f.counted[group] {
-		return false
-	}
-	f.counted[group] = true
-	if _, err := f.program.Records(result.Plain); err != nil || result.Failure != exchange.NoFailure {
-		f.summary.Failed++
-		return false
-	}
-	f.summary.Groups++
-	return true
+// A fold sums up results or partials, a batch at a time.
+type fold struct {
+	sum   func(context.Context, [][]byte) (function.Summary, error)
+	held  [][]byte
+	bytes int
+	parts []function.Summary
+	// If the function fails on what an untrusted fold holds, that only leaves it spoiled.
+	untrusted, spoiled bool
 }
 
-func (f *fold) add(part function.Summary) {
-	if f.program.HasOwnCombine() {
-		f.texts = append(f.texts, part)
+func (f *fold) add(ctx context.Context, plain []byte) error {
+	const sliceBytes = 24
+	if plain != nil {
+		f.held, f.bytes = append(f.held, plain), f.bytes+sliceBytes+len(plain)
 	}
-	for label, count := range part.Counts {
-		if f.summary.Counts == nil {
-			f.summary.Counts = map[string]uint64{}
-		}
-		f.summary.Counts[label] += count
+	if f.bytes < foldAtOnce {
+		return nil
 	}
+	return f.flush(ctx)
 }
 
-func (f *fold) finish(ctx context.Context) (Summary, error) {
-	f.summary.TotalGroups = len(f.counted)
-	if len(f.texts) > 0 {
-		whole, err := f.program.Join(ctx, f.texts)
-		if err != nil {
-			return Summary{}, err
-		}
-		f.summary.Text = whole.Text
+func (f *fold) flush(ctx context.Context) error {
+	if len(f.held) == 0 {
+		return nil
 	}
-	return f.summary, nil
+	part, err := f.sum(ctx, f.held)
+	f.parts, f.held, f.bytes = append(f.parts, part), f.held[:0], 0
+	return f.excuse(ctx, err)
+}
+
+func (f *fold) total(ctx context.Context, program function.Program) (function.Summary, error) {
+	if err := f.flush(ctx); err != nil {
+		return function.Summary{}, err
+	}
+	total, err := program.Join(ctx, f.parts)
+	return total, f.excuse(ctx, err)
+}
+
+func (f *fold) excuse(ctx context.Context, err error) error {
+	if err == nil || !f.untrusted {
+		return err
+	}
+	f.spoiled = true
+	return ctx.Err()
 }

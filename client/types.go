@@ -7,6 +7,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
 // Types that the client shares with the servers.
@@ -33,6 +34,8 @@ type (
 	ExposureList = api.ExposureList
 	// A Failure says why a task has no result.
 	Failure = exchange.Failure
+	// A Field is one named value that a function gave a document.
+	Field = function.Field
 	// A TranscriptHead is a transcript's signed checkpoint, with the proof of the job's seed.
 	TranscriptHead = api.TranscriptHead
 	// Who describes the holder of a token.

@@ -46,5 +46,8 @@ func TestAThirdPartyVerifiesOfflineWhatTheCustomerAudited(t *testing.T) {
 	if later.Verdict != audit.Qualified || len(later.Dependent) == 0 {
 		t.Fatalf("after the merge the audit gives %+v, %+v", later, later.Recount)
 	}
+	if rows := p.exits(7, "in doubt", "results", id).stdout; !strings.Contains(rows, ",unchecked: ") {
+		t.Errorf("no label is marked as unchecked:\n%s", rows)
+	}
 	thirdParty.exits(1, "history", "audit", "--bundle", bundle, "--against", later.Kept)
 }

@@ -25,7 +25,7 @@ type summaryReport struct {
 // checkLikeLocalRun runs a job on the cluster and with `capline try`, and returns the labels on which they agree.
 func checkLikeLocalRun(p person, documents int, input ...string) [][]string {
 	p.t.Helper()
-	id := p.ok(append([]string{"submit", "--cap", "100%", "--wait"}, input...)...)
+	id := p.ok(append([]string{"submit", "--cap", "100%", "--wait", "--fresh-budget"}, input...)...)
 	got, want := p.ok("results", id[:6]), p.ok(append([]string{"try"}, input...)...)
 	if got != want {
 		p.t.Fatalf("the cluster gave\n%s\nand a local run\n%s", got, want)
@@ -148,7 +148,7 @@ func TestACancelledJobKeepsItsRecordAndADeletedOneIsGone(t *testing.T) {
 		t.Fatalf("the job is %s", status.State)
 	}
 	p.exits(7, "cancelled", "status", id, "--follow")
-	p.exits(1, "new job", "resume", id)
+	p.exits(1, "capline rerun", "resume", id)
 	p.ok("results", id, "--partial")
 
 	p.exits(2, "--yes", "delete", id)

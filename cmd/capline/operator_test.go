@@ -18,7 +18,7 @@ func TestACustomerCannotReachAnothersJob(t *testing.T) {
 	input := folderOf(t, documents(20))
 	operator.addWorkers("owner", 4)
 	finished := alice.ok("submit", input, "--cap", "100%", "--name", "done", "--wait")
-	held := alice.ok("submit", input, "--cap", "25%", "--name", "held")
+	held := alice.ok("submit", input, "--cap", "25%", "--name", "held", "--fresh-budget")
 
 	// Not even with the jobs' secrets.
 	must(t, os.CopyFS(filepath.Join(bob.home, "jobs"), os.DirFS(filepath.Join(alice.home, "jobs"))))
@@ -109,7 +109,10 @@ func TestAnOverrunNamesItsDocumentsAndTheJobGoesOnWithoutThatOwner(t *testing.T)
 		w.ok("worker", "resume")
 	}
 	p.ok("resume", id, "--notice", fmt.Sprint(status.Notice))
-	results := p.exits(0, "more than the cap", "results", id, "--wait")
+	results := p.exits(8, "more than the cap", "results", id, "--wait")
+	p.exits(8, "more than the cap", "results", id, "--partial")
+	p.exits(8, "more than the cap", "status", id, "--follow")
+	p.exits(8, "the cap was exceeded", "audit", id)
 	if strings.TrimSpace(results.stdout) != p.ok("try", input) {
 		t.Errorf("the labels differ from a local run's:\n%s", results.stdout)
 	}

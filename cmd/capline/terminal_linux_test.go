@@ -54,7 +54,7 @@ func TestACapThatCouldBeReadTwoWaysIsRefusedAtATerminalAndInAScript(t *testing.T
 	}
 	input = folderOf(t, documents(400))
 	for written, groups := range map[string]uint32{"50%": 200, "0.5%": 2, "0.005": 2} {
-		if status := ask[client.JobStatus](p, "submit", input, "--docs-per-group", "1", "--cap", written); status.Terms.Cap != groups {
+		if status := ask[client.JobStatus](p, "submit", input, "--docs-per-group", "1", "--fresh-budget", "--cap", written); status.Terms.Cap != groups {
 			t.Errorf("--cap %s gives %d groups, want %d", written, status.Terms.Cap, groups)
 		}
 	}

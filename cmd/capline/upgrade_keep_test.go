@@ -70,7 +70,7 @@ func (k keepsake) keepEndedJob() {
 func (k keepsake) keepRunningJob() {
 	customer, input := k.person("customer"), folderOf(k.t, documents(keptGroups))
 	k.say("all-labels", customer.ok("try", input))
-	id := customer.ok("submit", input, "--name", "halfway", "--docs-per-group", "1", "--cap", "50%", "--merge-margin", "1")
+	id := customer.ok("submit", input, "--name", "halfway", "--fresh-budget", "--docs-per-group", "1", "--cap", "50%", "--merge-margin", "1")
 	customer.awaitJob(id, func(s jobStatus) bool { return s.Reads == earlyOwners*keptCap })
 }
 

@@ -22,8 +22,10 @@ type auditFlags struct {
 type auditResult struct {
 	*audit.Report
 	Opinion audit.Opinion `json:"opinion"`
-	Kept    string        `json:"kept,omitempty"`
-	Saved   string        `json:"saved,omitempty"`
+	// Exposure needs the job's folder, since the record counts only groups.
+	Exposure *exposure `json:"exposure,omitempty"`
+	Kept     string    `json:"kept,omitempty"`
+	Saved    string    `json:"saved,omitempty"`
 }
 
 func (a *app) auditCommand() *cobra.Command {
@@ -38,7 +40,8 @@ Each audit keeps a signed checkpoint in the job's folder, and fails if a later h
 --save writes a bundle that anyone can verify with --bundle, offline. It holds no document, document ID, result or key.
 
 The exit code is 1 if the record is not genuine or shows a rule broken. If the rules were kept, but a merge has shown
-an owner to be over the cap or a check not to be independent, the verdict is "qualified" and the exit code is 0.`,
+an owner to be over the cap or a check not to be independent, the verdict is "qualified". The exit code is then 8
+if the cap was exceeded, and otherwise 0.`,
 		Example: `  capline audit 3fa9
   capline audit 3fa9 --save matter-17.bundle
   capline audit --bundle matter-17.bundle --cluster FINGERPRINT --against last-week.bundle`,
@@ -137,6 +140,14 @@ func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, save 
 	if err != nil {
 		return exitErrorf(exitFailed, "the audit's verdict is %q, but saving its record failed: %w", report.Verdict, err)
 	}
+	// The verdict stands without the folder, and a record of other terms than the job's has failed.
+	if local, err := a.openJob(id); err == nil && report.Verdict != audit.Failed && report.Terms.Groups == local.Terms().Groups {
+		if sizes, err := local.Sizes(); err != nil {
+			a.notef("The exposure cannot be given in documents: %v", err)
+		} else {
+			result.Exposure = actualExposure(local, sizes, report.Recount)
+		}
+	}
 	return a.showAudit(result)
 }
 
@@ -173,6 +184,9 @@ func (a *app) showAudit(result auditResult) error {
 	result.Opinion = result.Report.Opinion()
 	err := a.emit(result, func(p *page) {
 		p.linef("%s", result.Opinion.Conclusion)
+		if result.Exposure != nil {
+			p.linef("No owner could read more than %s.", result.Exposure)
+		}
 		listUnder(p, "Findings", result.Opinion.Findings)
 		listUnder(p, "What was checked", result.Opinion.Checked)
 		listUnder(p, "What this audit cannot show", result.Opinion.Limits)
@@ -191,6 +205,9 @@ func (a *app) showAudit(result auditResult) error {
 	})
 	if err == nil && result.Verdict == audit.Failed {
 		return exitErrorf(exitFailed, "the audit failed its %s check: keep the evidence, and put it to the cluster's operator", result.Violation.Rule)
+	}
+	if err == nil && len(result.Overruns) > 0 {
+		return exitErrorf(exitOverCap, "the cap was exceeded")
 	}
 	return err
 }

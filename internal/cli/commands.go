@@ -14,7 +14,7 @@ func (a *app) sections() []section {
 		{"Try it", []*cobra.Command{a.demoCommand(), a.drillCommand(), a.upCommand()}},
 		{"Customers", []*cobra.Command{
 			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.jobsCommand(), a.statusCommand(),
-			a.resultsCommand(), a.auditCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
+			a.resultsCommand(), a.finishCommand(), a.auditCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
 		}},
 		{"Volunteers", []*cobra.Command{a.workerCommand()}},
 		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand(), a.consoleCommand()}},

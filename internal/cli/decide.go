@@ -72,7 +72,7 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 	case err != nil:
 		return err
 	case status.State == client.Cancelled:
-		return exitErrorf(exitFailed, "a cancelled job cannot go on: submit the documents as a new job")
+		return exitErrorf(exitFailed, "a cancelled job cannot go on: `capline rerun %s --failed` runs what it lacks under the same cap, and `capline finish %[1]s PATH` does so on this machine", words.ShortID(id))
 	case !needsCustomer(status):
 		a.notef("The job is not waiting for your decision.")
 	case notice != 0 && notice != status.Notice:
@@ -120,7 +120,13 @@ If the blob store or a shard is away, the command says what is pending and exits
 
 // delete removes the secret only after the cluster has taken the deletion on, so that a wrong token cannot cost the results.
 func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID) error {
-	err := c.Delete(ctx, id)
+	// Opening the book enters any job whose documents only its folder knows.
+	book, err := a.openBook(ctx)
+	if err != nil {
+		return err
+	}
+	book.Close()
+	err = c.Delete(ctx, id)
 	pending, unfinished := errors.AsType[*client.PendingDeletion](err)
 	if err != nil && !unfinished {
 		return err

@@ -31,6 +31,7 @@ type demoReport struct {
 	Machines int              `json:"machines"`
 	Seconds  float64          `json:"seconds"`
 	Job      client.JobStatus `json:"job"`
+	Exposure *exposure        `json:"exposure"`
 }
 
 func (a *app) demoCommand() *cobra.Command {
@@ -70,6 +71,7 @@ func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err err
 		return err
 	}
 	var documents int
+	var sizes client.Sizes
 	if len(args) == 0 {
 		options.Input, documents = demo.Sample()
 	} else {
@@ -78,6 +80,7 @@ func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err err
 			return err
 		}
 		defer func() { _ = scanned.Close() }() // It was only read.
+		sizes = sizesOf(scanned)
 		options.Input, documents = client.Input{Groups: scanned.Groups, All: scanned.All(ctx)}, scanned.Documents
 	}
 	terms, err := demoTerms(options.Job, options.Input.Groups)
@@ -89,7 +92,7 @@ func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err err
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	options.Failed = abort
-	if err = a.runDemo(ctx, options, flags.results); err != nil && ctx.Err() != nil {
+	if err = a.runDemo(ctx, options, sizes, flags.results); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
@@ -129,7 +132,7 @@ func demoTerms(options client.JobOptions, groups int) (client.Terms, error) {
 	return terms, exitErrorf(exitHeld, "the job cannot run: %s. Add --cap 100%%, and leave out any --merge-margin", problem)
 }
 
-func (a *app) runDemo(ctx context.Context, options demo.Options, results string) (err error) {
+func (a *app) runDemo(ctx context.Context, options demo.Options, sizes client.Sizes, results string) (err error) {
 	progress := a.progressLine()
 	defer progress.clear()
 	options.Enrolling = func(ready, total int64) { progress.showf("Enrolling machines %s", bar(ready, total)) }
@@ -157,7 +160,14 @@ func (a *app) runDemo(ctx context.Context, options demo.Options, results string)
 		return exitErrorf(exitHeld, "the job is %s: %s", report.Job.State, report.Job.Reason)
 	}
 	report.Seconds = time.Since(began).Seconds()
-	return a.showDemo(report, results, clusterLabels(ctx, d.Client, d.Job, report.Job))
+	labels, err := clusterLabels(ctx, d.Client, d.Job)
+	if err != nil {
+		return err
+	}
+	if report.Exposure, err = auditedExposure(ctx, d.Client, d.Job, sizes); err != nil {
+		return err
+	}
+	return a.showDemo(report, results, labels)
 }
 
 func (a *app) showDemo(report demoReport, results string, labels labelSource) (err error) {
@@ -175,7 +185,7 @@ func (a *app) showDemo(report demoReport, results string, labels labelSource) (e
 	err = a.emit(report, func(p *page) {
 		p.linef("Finished in %.1f s. Each result was computed by %d separate owners.", report.Seconds, job.Terms.Quorum())
 		report.print(p)
-		p.linef("The most that any one owner could read: %s (%s of the job).", words.Count(job.LargestExposure, "group"), words.Percent(job.LargestExposure, job.Terms.Groups))
+		p.linef("The most that any one owner could read: %s (%s), %s.", words.Count(job.LargestExposure, "group"), words.Percent(job.LargestExposure, job.Terms.Groups), report.Exposure)
 		p.linef("The cap: %s (%s).", words.Count(job.Terms.Cap, "group"), words.Percent(job.Terms.Cap, job.Terms.Groups))
 	})
 	if err == nil && report.Problems > 0 {

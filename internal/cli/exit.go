@@ -19,6 +19,8 @@ const (
 	exitUnreachable = 5
 	exitHeld        = 6
 	exitIncomplete  = 7
+	exitOverCap     = 8
+	exitTimeLimit   = 9
 	exitInterrupted = 130
 )
 
@@ -31,6 +33,8 @@ const exitCodeHelp = `Exit codes:
   5    the cluster did not answer; it is safe to try again
   6    the job is refused or held, or the fleet is too small for it
   7    some documents have no result, or one that is in doubt
+  8    a merge has shown that an owner read more than the cap
+  9    the time limit on waiting passed; the job goes on
   130  interrupted`
 
 // An exitError is an error that chooses the exit code.

@@ -75,6 +75,18 @@ func (a *app) scan(ctx context.Context, path string, flags inputFlags) (*intake.
 	return in, nil
 }
 
+// An inputReport says with --json what scan says in words.
+type inputReport struct {
+	Documents int            `json:"documents"`
+	Empty     int            `json:"empty_documents,omitempty"`
+	Skipped   int            `json:"skipped_files,omitempty"`
+	Columns   intake.Columns `json:"columns,omitzero"`
+}
+
+func reportOf(in *intake.Input) inputReport {
+	return inputReport{in.Documents, in.Empty, in.Skipped, in.Columns}
+}
+
 // columnsText writes `ID from "DocID", text from "Body", no families`.
 func columnsText(c intake.Columns) string {
 	var parts []string

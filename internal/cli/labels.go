@@ -9,31 +9,49 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/worker/function"
 )
 
-// A labelRow is the outcome for one document. Problem says why it has no label, or why the label is in doubt.
-type labelRow struct {
-	ID      string `json:"id"`
-	Label   string `json:"label"`
-	Problem string `json:"problem,omitempty"`
+// problemOf says why a document has no label, or why its label is in doubt.
+func problemOf(label client.Label) string {
+	switch label.State {
+	case client.Pending:
+		return "no result"
+	case client.Failed:
+		return label.Failure.String()
+	case client.Disputed:
+		return "disputed: independent owners later agreed on a different result"
+	case client.Unchecked:
+		return "unchecked: a merge showed its producer and checker to be one owner"
+	}
+	return ""
 }
 
 // A labelReport sums up the rows that a command wrote.
 type labelReport struct {
-	Documents int              `json:"documents"`
-	Labelled  int              `json:"labelled"`
-	Problems  int              `json:"problems"`
-	Summary   function.Summary `json:"summary"`
-	File      string           `json:"file,omitempty"`
+	Documents int `json:"documents"`
+	Labelled  int `json:"labelled"`
+	// Local counts the labels of a job that this machine computed.
+	Local    int `json:"local,omitempty"`
+	Problems int `json:"problems"`
+	// Failed names each document that the function failed on.
+	Failed         []failedDocument `json:"failed,omitempty"`
+	Summary        function.Summary `json:"summary"`
+	CombinesDiffer bool             `json:"combines_differ,omitempty"`
+	Input          inputReport      `json:"input,omitzero"`
+	File           string           `json:"file,omitempty"`
+}
+
+type failedDocument struct {
+	ID      string `json:"id"`
+	Problem string `json:"problem"`
 }
 
 // labelFlags say where labels go and in what form. The commands results and try share them.
@@ -61,8 +79,13 @@ func (f labelFlags) wantsJSON(jsonFlag bool) (bool, error) {
 	return jsonFlag, nil
 }
 
-// A labelSource passes every row that it has to write, and returns the job's size in documents and its summary.
-type labelSource func(write func(labelRow) error) (documents int, summary function.Summary, err error)
+// A labelSource has a row for each document.
+type labelSource struct {
+	// fields names the values that the function gives a document besides its label.
+	fields []string
+	// each passes every row to write, and puts their summary in the report.
+	each func(report *labelReport, write func(client.Label) error) error
+}
 
 // writeLabels sends a source's rows where the flags say, and then shows the summary.
 func (a *app) writeLabels(flags labelFlags, source labelSource) (labelReport, error) {
@@ -89,34 +112,39 @@ func (a *app) writeLabels(flags labelFlags, source labelSource) (labelReport, er
 	return report, a.emit(report, report.print)
 }
 
-func (r *labelReport) fill(w io.Writer, asJSON bool, source labelSource) (err error) {
+func (r *labelReport) fill(w io.Writer, asJSON bool, source labelSource) error {
 	buffer := bufio.NewWriterSize(w, 64<<10)
-	write := func(row labelRow) error { return writeJSON(buffer, row) }
+	write := func(label client.Label) error { return writeJSON(buffer, jsonRow{label, source.fields}) }
 	if !asJSON {
-		table, cell := csv.NewWriter(buffer), spreadsheetText
-		if isTerminal(w) {
-			cell = func(s string) string { return printable(spreadsheetText(s)) }
-		}
-		write = func(row labelRow) error {
-			return table.Write([]string{cell(row.ID), cell(row.Label), cell(row.Problem)})
-		}
-		if err := write(labelRow{"id", "label", "problem"}); err != nil {
+		table := csvTable{csv.NewWriter(buffer), len(source.fields), isTerminal(w)}
+		if err := table.writeHeader(source.fields); err != nil {
 			return err
 		}
+		write = table.write
 	}
-	r.Documents, r.Summary, err = source(func(row labelRow) error {
-		if row.Label != "" {
-			r.Labelled++
-		}
-		if row.Problem != "" {
-			r.Problems++
-		}
-		return write(row)
+	err := source.each(r, func(label client.Label) error {
+		r.count(label)
+		return write(label)
 	})
 	if err != nil {
 		return err
 	}
 	return buffer.Flush() // The CSV writer adopted this buffer, so it has none of its own.
+}
+
+func (r *labelReport) count(label client.Label) {
+	if r.Documents++; label.Label != "" {
+		r.Labelled++
+	}
+	if problemOf(label) != "" {
+		r.Problems++
+	}
+	switch label.State {
+	case client.Local:
+		r.Local++
+	case client.Failed:
+		r.Failed = append(r.Failed, failedDocument{label.ID, problemOf(label)})
+	}
 }
 
 func (r labelReport) print(p *page) {
@@ -126,6 +154,21 @@ func (r labelReport) print(p *page) {
 	}
 	p.linef("%s of %s labelled%s.", words.Number(r.Labelled), words.Count(r.Documents, "document"), where)
 	printSummary(p, r.Summary)
+	if r.Local > 0 {
+		p.linef("%s of them ran on this machine.", words.Number(r.Local))
+	}
+	if r.CombinesDiffer {
+		p.linef("The volunteers' combines do not add up to these rows, and were not used. Unless the function's summary depends on how groups are divided, owners have colluded: tell the operator.")
+	}
+	if len(r.Failed) > 0 {
+		p.linef("The function failed on %s:", words.Count(len(r.Failed), "document"))
+	}
+	for _, failed := range r.Failed[:min(len(r.Failed), summaryLines)] {
+		p.row("  "+failed.ID, failed.Problem)
+	}
+	if more := len(r.Failed) - summaryLines; more > 0 {
+		p.linef("  and %s more, which --summary --json lists", words.Number(more))
+	}
 }
 
 // summaryLines bounds the text form of a summary, since a function may give every document its own label.
@@ -144,20 +187,6 @@ func printSummary(p *page, summary function.Summary) {
 	if more := len(labels) - summaryLines; more > 0 {
 		p.linef("  and %s, which --summary --json lists", words.Count(more, "rarer label"))
 	}
-}
-
-const formulaStarts = "-=+@\t\r\n＝＋－＠"
-
-var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
-
-// spreadsheetText puts an apostrophe before a cell that a spreadsheet would run as a formula.
-func spreadsheetText(cell string) string {
-	// Apostrophes are skipped, so that adding one never makes two different cells equal.
-	first, _ := utf8.DecodeRuneInString(strings.TrimLeft(cell, "' "))
-	if strings.ContainsRune(formulaStarts, first) && !negativeNumber.MatchString(cell) {
-		return "'" + cell
-	}
-	return cell
 }
 
 // replaceFile writes a file beside path and renames it, so that a run that fails leaves no half a file that

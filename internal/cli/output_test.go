@@ -15,7 +15,6 @@ import (
 	"capline/client"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
-	"capline/internal/worker/function"
 )
 
 const hostile = "a\x1b]0;title\a\x9b2J\u009b\u202e\r\nforged\tline\x7f"
@@ -73,12 +72,12 @@ func TestOnlyFormulasAreChangedForSpreadsheets(t *testing.T) {
 func TestCSVKeepsEveryRowOfALargeJob(t *testing.T) {
 	const rows, awkward = 20_000, `a "b", c`
 	var out bytes.Buffer
-	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(labelFlags{}, func(write func(labelRow) error) (_ int, _ function.Summary, err error) {
+	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(labelFlags{}, labelSource{each: func(_ *labelReport, write func(client.Label) error) (err error) {
 		for range rows {
-			err = errors.Join(err, write(labelRow{ID: awkward, Label: "spam"}))
+			err = errors.Join(err, write(client.Label{ID: awkward, Label: "spam"}))
 		}
-		return rows, function.Summary{}, err
-	})
+		return err
+	}})
 	table, parseErr := csv.NewReader(&out).ReadAll()
 	if err != nil || parseErr != nil || report.Labelled != rows || len(table) != rows+1 || table[rows][0] != awkward {
 		t.Errorf("got %d rows and %+v: %v, %v", len(table), report, err, parseErr)

@@ -18,12 +18,13 @@ type planReport struct {
 	client.Plan
 	// SmallestCap is the least share with which these owners could run the job, if the one asked for is too small.
 	SmallestCap share `json:"smallest_cap,omitempty"`
+	// Exposure is the most that the cap lets one owner read, if there is an input.
+	Exposure *exposure `json:"exposure,omitempty"`
 }
 
 func (a *app) planCommand() *cobra.Command {
 	var (
-		input          inputFlags
-		terms          termsFlags
+		flags          jobFlags
 		groups, owners int
 	)
 	cmd := &cobra.Command{
@@ -37,32 +38,45 @@ func (a *app) planCommand() *cobra.Command {
 			if (len(args) == 1) == cmd.Flags().Changed("groups") {
 				return usageErrorf("give either a PATH or --groups")
 			}
-			options, err := terms.jobOptions(cmd.Context())
+			options, err := flags.terms.jobOptions(cmd.Context())
 			if err != nil {
 				return err
 			}
+			var sizes client.Sizes
 			if len(args) == 1 {
-				in, err := a.scan(cmd.Context(), args[0], input)
-				if err != nil {
+				if sizes, err = a.sizesAt(cmd.Context(), args[0], flags, options); err != nil {
 					return err
 				}
-				groups, _ = in.Groups, in.Close() // It was only read.
+				groups = len(sizes.Documents)
 			}
 			if !cmd.Flags().Changed("owners") {
-				return a.plan(cmd.Context(), options, groups, nil)
+				return a.plan(cmd.Context(), options, groups, sizes, nil)
 			}
-			return a.plan(cmd.Context(), options, groups, &owners)
+			return a.plan(cmd.Context(), options, groups, sizes, &owners)
 		},
 	}
 	cmd.Flags().IntVar(&groups, "groups", 0, "plan for this many groups, in place of a PATH")
 	cmd.Flags().IntVar(&owners, "owners", 0, "plan for this many owners, with no cluster")
-	input.addTo(cmd)
-	terms.addTo(cmd)
+	flags.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, owners *int) error {
+// sizesAt returns the sizes of the groups that submit would make of an input.
+func (a *app) sizesAt(ctx context.Context, path string, flags jobFlags, options client.JobOptions) (client.Sizes, error) {
+	in, err := a.scan(ctx, path, flags.input)
+	if err != nil {
+		return client.Sizes{}, err
+	}
+	defer func() { _ = in.Close() }() // It was only read.
+	arranged, err := a.arrange(in, make([]fate, in.Documents), flags, options)
+	if err != nil {
+		return client.Sizes{}, err
+	}
+	return sizesOf(arranged.sent), nil
+}
+
+func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, sizes client.Sizes, owners *int) error {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return err
@@ -76,6 +90,9 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, o
 		return err
 	}
 	report := newPlanReport(terms, plan)
+	if sizes.Documents != nil {
+		report.Exposure = worstExposure(sizes, terms.Cap)
+	}
 	if err := a.emit(report, report.print); err != nil {
 		return err
 	}
@@ -108,6 +125,9 @@ func newPlanReport(terms client.Terms, plan client.Plan) planReport {
 func (r planReport) print(p *page) {
 	t := r.Terms
 	p.row("Cap", capText(t))
+	if r.Exposure != nil {
+		p.row("Exposure", "at most "+r.Exposure.String())
+	}
 	if r.Refusal == "" {
 		p.row("Reads", words.Number(r.Reads)+", by "+words.Count(t.ReadsPerGroup(), "different owner")+" for each group")
 		p.row("Owners", words.Number(r.Owners)+"; the job takes at least "+words.Number(r.OwnersNeeded))

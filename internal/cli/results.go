@@ -13,8 +13,9 @@ import (
 
 func (a *app) resultsCommand() *cobra.Command {
 	var (
-		labels        labelFlags
-		partial, wait bool
+		labels  labelFlags
+		partial bool
+		wait    waitFlag
 	)
 	cmd := &cobra.Command{
 		Use:   "results JOB",
@@ -22,6 +23,7 @@ func (a *app) resultsCommand() *cobra.Command {
 		Long: "Download a job's results, and open them with the secret that submit saved on this machine.\n" + jobHelp + `
 
 Every document has a row: id, label, and problem, which says why a label is missing or in doubt.
+The fields of a function that returns records follow, each as a column or a key.
 In CSV, a cell that a spreadsheet would run as a formula gets an apostrophe before it. JSON Lines is exact.`,
 		Example: `  capline results 3fa9 -o labels.csv
   capline results 3fa9 --wait --json > labels.jsonl
@@ -39,13 +41,13 @@ In CSV, a cell that a spreadsheet would run as a formula gets an apostrophe befo
 		},
 	}
 	cmd.Flags().BoolVar(&partial, "partial", false, "take what there is, from a job that has not finished")
-	cmd.Flags().BoolVar(&wait, "wait", false, "first follow the job until it ends")
+	wait.addTo(cmd, "wait", "", "first follow the job until it ends")
 	labels.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, flags labelFlags, partial, wait bool) error {
+func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, flags labelFlags, partial bool, wait waitFlag) error {
 	status, err := c.Status(ctx, id)
 	if err != nil {
 		return err
@@ -54,71 +56,65 @@ func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, fl
 	if err != nil {
 		return err
 	}
-	if wait {
-		if status, err = a.follow(ctx, c, id, nil); err != nil {
+	if wait.on {
+		waiting, stop := wait.within(ctx)
+		defer stop()
+		followed, err := a.follow(waiting, c, id, nil)
+		if err != nil && (!partial || exitCode(err) != exitTimeLimit) {
 			return err
+		} else if followed.State != "" {
+			status = followed
 		}
 	}
-	if status.State != client.Finished && !partial {
-		if wait || status.State.Ended() || needsCustomer(status) {
-			return outcome(status)
-		}
-		return exitErrorf(exitIncomplete, "the job is %s, with %s of its groups accepted: add --wait, or --partial for what there is",
-			status.State, words.Percent(status.Accepted, status.Terms.Groups))
+	if status.State == client.Finished || partial {
+		return a.writeResults(ctx, c, local, flags, partial)
 	}
-	report, err := a.writeLabels(flags, clusterLabels(ctx, c, local, status))
+	// Finishing a job on this machine makes it whole, whatever its state at the cluster.
+	if finished, err := local.HasLocalResults(); err != nil {
+		return err
+	} else if finished {
+		if summary, err := c.Summary(ctx, local); err != nil {
+			return err
+		} else if summary.Groups == summary.TotalGroups {
+			return a.writeResults(ctx, c, local, flags, false)
+		}
+	}
+	if wait.on || status.State.Ended() || needsCustomer(status) {
+		return outcome(status)
+	}
+	return exitErrorf(exitIncomplete, "the job is %s, with %s of its groups accepted: add --wait, or --partial for what there is",
+		status.State, words.Percent(status.Accepted, status.Terms.Groups))
+}
+
+// writeResults writes a job's rows, and then fails if the cap was exceeded or, unless partial, if any row has a problem.
+func (a *app) writeResults(ctx context.Context, c *client.Client, local *client.Job, flags labelFlags, partial bool) error {
+	source, err := clusterLabels(ctx, c, local)
 	if err != nil {
 		return err
 	}
-	if len(status.Overruns) > 0 {
-		a.notef("A merge showed that an owner read more than the cap: see `capline status %s`.", words.ShortID(id))
+	report, err := a.writeLabels(flags, source)
+	if err != nil {
+		return err
 	}
-	if partial {
-		return nil
-	}
-	if report.Problems > 0 {
-		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s; the column \"problem\" says why", words.Count(report.Problems, "document"))
-	}
-	return outcome(status)
-}
-
-// clusterLabels reads the labels and the summary of a job that had the given status a moment ago.
-func clusterLabels(ctx context.Context, c *client.Client, local *client.Job, status client.JobStatus) labelSource {
-	dependent := map[client.Task]bool{}
-	for _, task := range status.Dependent {
-		dependent[task] = true
-	}
-	return func(write func(labelRow) error) (documents int, summary function.Summary, err error) {
-		written := map[string]uint64{}
-		for label, err := range c.Labels(ctx, local) {
-			if err == nil {
-				err = write(labelRow{label.ID, label.Label, problemOf(label, dependent[client.GroupTask(label.Group)])})
-			}
-			if err != nil {
-				return documents, summary, err
-			}
-			if documents++; label.Label != "" && !status.State.Ended() {
-				written[label.Label]++
-			}
-		}
-		folded, err := c.Summary(ctx, local)
-		if !status.State.Ended() && len(folded.Counts) > 0 {
-			folded.Counts = written // The job has moved on since, and the counts should match the rows.
-		}
-		return documents, function.Summary{Counts: folded.Counts, Text: folded.Text}, err
-	}
-}
-
-func problemOf(label client.Label, dependent bool) string {
+	status, err := c.Status(ctx, local.ID())
 	switch {
-	case label.State == client.Pending:
-		return "no result"
-	case label.State == client.Failed:
-		return label.Failure.String()
-	case label.State == client.Disputed:
-		return "disputed: independent owners later agreed on a different result"
-	case dependent:
-		return "unchecked: a merge showed its producer and checker to be one owner"
+	case err != nil:
+		return err
+	case len(status.Overruns) > 0:
+		return overCap(local.ID())
+	case report.Problems > 0 && !partial:
+		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. `capline finish %s PATH` runs them on this machine, with --function for a mended one",
+			words.Count(report.Problems, "document"), words.ShortID(local.ID()))
 	}
-	return ""
+	return nil
+}
+
+// clusterLabels reads a job's labels, and the summary of just those.
+func clusterLabels(ctx context.Context, c *client.Client, local *client.Job) (labelSource, error) {
+	fields, err := c.Fields(ctx, local)
+	return labelSource{fields, func(report *labelReport, write func(client.Label) error) error {
+		summary, err := c.Read(ctx, local, write)
+		report.Summary, report.CombinesDiffer = function.Summary{Counts: summary.Counts, Text: summary.Text}, summary.CombinesDiffer
+		return err
+	}}, err
 }

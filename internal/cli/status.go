@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"time"
@@ -15,8 +16,9 @@ import (
 
 func (a *app) statusCommand() *cobra.Command {
 	var (
-		view            viewpoint
-		follow, exposed bool
+		view    viewpoint
+		follow  waitFlag
+		exposed bool
 	)
 	cmd := &cobra.Command{
 		Use:   "status JOB",
@@ -34,8 +36,10 @@ With --follow the exit code tells how the job came out, and --json prints a line
 			if err != nil {
 				return err
 			}
-			if follow {
-				return a.followStatus(ctx, c, id, exposed)
+			if follow.on {
+				waiting, stop := follow.within(ctx)
+				defer stop()
+				return a.followStatus(waiting, c, id, exposed)
 			}
 			status, err := c.Status(ctx, id)
 			if err != nil {
@@ -44,7 +48,7 @@ With --follow the exit code tells how the job came out, and --json prints a line
 			return a.showStatus(status, exposed)
 		},
 	}
-	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "follow the job until it ends or needs your decision")
+	follow.addTo(cmd, "follow", "f", "follow the job until it ends or needs your decision")
 	cmd.Flags().BoolVar(&exposed, "exposed", false, "list every group and document that an owner over the cap has read (--json always does)")
 	view.addTo(cmd)
 	a.addTokenFlag(cmd)
@@ -93,7 +97,9 @@ func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onC
 			a.showProgress(progress, last, status)
 			last = status
 		}
-		if ctx.Err() != nil {
+		if errors.Is(context.Cause(ctx), errWaitedEnough) {
+			return last, exitErrorf(exitTimeLimit, "%w; the job goes on: see `capline status %s`", errWaitedEnough, words.ShortID(id))
+		} else if ctx.Err() != nil {
 			return last, exitErrorf(exitInterrupted, "stopped following; the job goes on: see `capline status %s`", words.ShortID(id))
 		}
 		if client.CodeOf(err) != client.Unavailable || last.State == "" {
@@ -133,6 +139,8 @@ func outcome(status client.JobStatus) error {
 	switch {
 	case status.State == client.Held:
 		return exitErrorf(exitHeld, "the job is held: %s", status.Reason)
+	case len(status.Overruns) > 0:
+		return overCap(status.ID)
 	case status.State == client.Cancelled:
 		return exitErrorf(exitIncomplete, "the job was cancelled; `capline results %s --partial` gives what it had", words.ShortID(status.ID))
 	case status.Failed > 0:
@@ -141,6 +149,10 @@ func outcome(status client.JobStatus) error {
 		return exitErrorf(exitIncomplete, "since a merge, some results lack independent agreement: see `capline status %s`", words.ShortID(status.ID))
 	}
 	return nil
+}
+
+func overCap(id client.JobID) error {
+	return exitErrorf(exitOverCap, "a merge has shown that an owner read more than the cap: `capline status %s --exposed` lists the documents", words.ShortID(id))
 }
 
 func (a *app) jobsCommand() *cobra.Command {

@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -11,34 +14,45 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/intake"
 )
 
 // A submitReport is what submit prints with --json.
 type submitReport struct {
 	client.JobStatus
+	// Documents were sent, Local ones ran on this machine, and Known ones were left out.
 	Documents int `json:"documents"`
+	Local     int `json:"local_documents,omitempty"`
+	Known     int `json:"known_documents,omitempty"`
+	// Exposure is the most that the cap lets one owner read.
+	Exposure *exposure   `json:"exposure,omitempty"`
+	Input    inputReport `json:"input"`
 	// Folder holds the job's secret.
 	Folder  string `json:"folder"`
 	Resumed bool   `json:"resumed,omitempty"`
+	// Existing tells that an earlier submit made the job.
+	Existing bool `json:"existing,omitempty"`
+}
+
+type submitFlags struct {
+	jobFlags
+	onlyNew, freshBudget bool
+	wait                 waitFlag
 }
 
 func (a *app) submitCommand() *cobra.Command {
-	var (
-		input inputFlags
-		terms termsFlags
-		wait  bool
-	)
+	var flags submitFlags
 	cmd := &cobra.Command{
 		Use:   "submit PATH",
 		Short: "Seal documents on this machine, upload them and start a job",
 		Long: "Seal documents on this machine, upload them and start a job. It prints the job's ID.\n\n" + inputHelp + `
 
 The job's secret and the documents' IDs stay in a folder on this machine. Losing that folder loses the results.
-If the upload is interrupted, the same command carries it on. Once it has succeeded, the same command makes
-a second job, whose cap is counted apart from the first.`,
+The command is safe to repeat: it carries on an interrupted upload, or returns the job that exists. Each upload has
+a cap of its own, so this profile sends no document twice, even after its job is deleted.`,
 		Example: `  capline submit ./mail --name discovery-17
-  capline submit export.dat --cap 1% --checks 2 --wait
-  capline submit docs.jsonl --function topics.wasm`,
+  capline submit export.dat --cap 1% --checks 2 --wait=2h
+  capline submit docs.jsonl --function topics.wasm --only-new`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
@@ -46,114 +60,237 @@ a second job, whose cap is counted apart from the first.`,
 			if err != nil {
 				return err
 			}
-			report, err := a.submit(ctx, c, args[0], input, terms)
-			if err != nil {
+			report, err := a.submit(ctx, c, args[0], flags)
+			if err != nil && report.Existing {
+				return errors.Join(err, a.printJobID(report))
+			} else if err != nil {
 				return err
 			}
-			return a.afterSubmit(ctx, c, report, wait)
+			return a.afterSubmit(ctx, c, report, flags.wait)
 		},
 	}
-	cmd.Flags().StringVar(&terms.options.Name, "name", "", "a name for the job, which the operator can see")
-	cmd.Flags().BoolVar(&wait, "wait", false, "follow the job until it ends or needs your decision")
-	input.addTo(cmd)
-	terms.addTo(cmd)
+	cmd.Flags().StringVar(&flags.terms.options.Name, "name", "", "a name for the job, which the operator can see")
+	cmd.Flags().BoolVar(&flags.onlyNew, "only-new", false, "leave out the documents that this profile has sent before")
+	cmd.Flags().BoolVar(&flags.freshBudget, "fresh-budget", false, "send documents again, and let every owner read a further share of them up to the cap")
+	cmd.MarkFlagsMutuallyExclusive("only-new", "fresh-budget")
+	flags.wait.addTo(cmd, "wait", "", "follow the job until it ends or needs your decision")
+	flags.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) submit(ctx context.Context, c *client.Client, path string, input inputFlags, terms termsFlags) (report submitReport, err error) {
-	options, err := terms.jobOptions(ctx)
-	if err != nil {
-		return report, err
-	}
-	scanned, err := a.scan(ctx, path, input)
-	if err != nil {
-		return report, err
-	}
-	defer func() { _ = scanned.Close() }() // It was only read.
-	if err := a.checkPlan(ctx, c, scanned.Groups, options); err != nil {
-		return report, err
-	}
-
-	in := client.Input{Groups: scanned.Groups, All: scanned.All(ctx), Fingerprint: scanned.Fingerprint}
-	local, resumed, err := a.findOrMakeJob(in, options)
-	if err != nil {
-		return report, err
-	}
-	a.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", local.Dir())
-
+func (a *app) submit(ctx context.Context, c *client.Client, path string, flags submitFlags) (submitReport, error) {
 	// The heap is large buffers without pointers, so collecting early costs little and saves a third of the memory.
 	defer debug.SetGCPercent(debug.SetGCPercent(40))
-	progress := a.progressLine()
-	status, err := c.Submit(ctx, local, in, func(p client.Progress) {
-		progress.showf("Sealing and uploading %s  %s", bar(p.Groups, p.TotalGroups), humanize.Bytes(uint64(p.Bytes)))
-	})
-	progress.clear()
+	options, err := flags.terms.jobOptions(ctx)
+	if err != nil {
+		return submitReport{}, err
+	}
+	scanned, err := a.scan(ctx, path, flags.input)
+	if err != nil {
+		return submitReport{}, err
+	}
+	defer func() { _ = scanned.Close() }() // It was only read.
+	s := &submission{app: a, client: c, flags: flags, options: options}
+	err = s.prepare(ctx, scanned)
+	if s.report.Input = reportOf(scanned); err != nil || s.report.Existing {
+		return s.report, err
+	}
+	a.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", s.local.Dir())
+	if err = s.runKept(ctx); err == nil {
+		scanned.Settle()
+		err = s.upload(ctx)
+	}
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = exitErrorf(exitInterrupted, "interrupted: the same command carries on from here")
 	case client.CodeOf(err) == client.Unavailable:
 		err = fmt.Errorf("%w\nThe same command carries on from here", err)
+	case client.CodeOf(err) == client.Refused:
+		err = errors.Join(err, s.forgetIfNeverOpened(ctx))
 	}
-	return submitReport{status, scanned.Documents, local.Dir(), resumed}, err
+	return s.report, err
+}
+
+// A submission is one run of submit.
+type submission struct {
+	*app
+	client  *client.Client
+	flags   submitFlags
+	options client.JobOptions
+
+	in     client.Input
+	kept   *intake.Input
+	local  *client.Job
+	report submitReport
+}
+
+// prepare finds the job that has these documents, or makes one and records them as sent. It holds the profile's
+// book all the while, so that of two submits at once the second sees the first.
+func (s *submission) prepare(ctx context.Context, scanned *intake.Input) error {
+	request, err := requestOf(s.flags.jobFlags, s.options)
+	if err != nil {
+		return err
+	}
+	book, err := s.openBook(ctx)
+	if err != nil {
+		return err
+	}
+	defer book.Close()
+	index := book.Index(scanned)
+	past, err := s.historyOf(book, index, scanned.Documents)
+	if err != nil {
+		return err
+	}
+	fates := make([]fate, scanned.Documents)
+	switch existing, exists := past.jobWithAll(index.Set, request); {
+	case past.known == 0:
+	case s.flags.freshBudget:
+		s.notef("Every owner may now read a further share of the %s that this profile has sent before:\n%s", words.Count(past.known, "document"), past.sources())
+	case exists:
+		s.report, err = s.returnExisting(ctx, s.client, existing, past, index.Set, request)
+		return err
+	case !s.flags.onlyNew || past.known == scanned.Documents:
+		return past.refusal()
+	default:
+		s.notef("Not sending %s that this profile has sent before:\n%s", words.Count(past.known, "document"), past.sources())
+		fates = past.fatesOfNew()
+	}
+	arranged, err := s.arrange(scanned, fates, s.flags.jobFlags, s.options)
+	if err != nil {
+		return err
+	}
+	toSend, sizes := arranged.sent, sizesOf(arranged.sent)
+	if s.report.Exposure, err = s.checkPlan(ctx, s.client, sizes, s.options); err != nil {
+		return err
+	}
+	fingerprint := sha256.Sum256(slices.Concat(toSend.Fingerprint[:], arranged.kept.Fingerprint[:]))
+	s.in, s.kept = client.Input{Groups: toSend.Groups, All: toSend.All(ctx), Fingerprint: fingerprint}, arranged.kept
+	if err := s.findOrMakeJob(func(resumed *client.Job) error { return past.replaceUnsent(book, resumed, s.flags.freshBudget) }); err != nil {
+		return err
+	}
+	s.report.Documents, s.report.Local, s.report.Folder = toSend.Documents, s.kept.Documents, s.local.Dir()
+	s.report.Known = scanned.Documents - toSend.Documents - s.kept.Documents
+	return errors.Join(s.local.SaveSizes(sizes), index.Record(s.local.ID(), request, arranged.isSent))
 }
 
 // checkPlan says what the cap comes to, and stops a job that would be refused before a secret is made for it.
-func (a *app) checkPlan(ctx context.Context, c *client.Client, groups int, options client.JobOptions) error {
-	terms, err := options.Terms(groups)
+func (a *app) checkPlan(ctx context.Context, c *client.Client, sizes client.Sizes, options client.JobOptions) (*exposure, error) {
+	terms, err := options.Terms(len(sizes.Documents))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	plan, err := c.Plan(ctx, groups, options)
+	plan, err := c.Plan(ctx, len(sizes.Documents), options)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	report := newPlanReport(terms, plan)
 	if plan.Refusal != "" && report.SmallestCap > 0 {
-		return exitErrorf(exitHeld, "the job is refused: %s. With today's fleet the smallest cap that works is --cap %s", plan.Refusal, &report.SmallestCap)
+		return nil, exitErrorf(exitHeld, "the job is refused: %s. With today's fleet the smallest cap that works is --cap %s", plan.Refusal, &report.SmallestCap)
 	} else if plan.Refusal != "" {
-		return exitErrorf(exitHeld, "the job is refused: %s", plan.Refusal)
+		return nil, exitErrorf(exitHeld, "the job is refused: %s", plan.Refusal)
 	}
-	a.notef("The cap is %s.", capText(terms))
+	worst := worstExposure(sizes, terms.Cap)
+	a.notef("The cap is %s, which hold at most %s.", capText(terms), worst)
 	a.notePage(report.printVerdict)
-	return nil
+	return worst, nil
 }
 
-func (a *app) findOrMakeJob(in client.Input, options client.JobOptions) (local *client.Job, resumed bool, err error) {
-	root, err := a.jobsRoot()
+// findOrMakeJob first calls clear with the job that it will carry on, or nil.
+func (s *submission) findOrMakeJob(clear func(resumed *client.Job) error) error {
+	root, err := s.jobsRoot()
 	if err != nil {
-		return nil, false, err
+		return err
 	}
-	if local, err = client.FindUnsubmitted(root, in, options); err != nil {
-		return nil, false, err
+	if s.local, err = client.FindUnsubmitted(root, s.in, s.options); err != nil {
+		return err
 	}
-	if local != nil {
-		a.notef("Carrying on the interrupted upload of %s.", local)
-		return local, true, nil
+	if err := clear(s.local); err != nil {
+		return err
 	}
-	local, err = client.NewJob(root, in, options)
-	return local, false, err
+	if s.report.Resumed = s.local != nil; s.report.Resumed {
+		s.notef("Carrying on the interrupted upload of %s.", s.local)
+		return nil
+	}
+	s.local, err = client.NewJob(root, s.in, s.options)
+	return err
 }
 
-// afterSubmit keeps standard output to the job's ID, or to one JSON object, so that a script can capture it.
-func (a *app) afterSubmit(ctx context.Context, c *client.Client, report submitReport, wait bool) error {
-	printID := func() error { return a.emit(report, func(p *page) { p.linef("%s", report.ID) }) }
-	if !wait {
-		a.notef("Submitted. Follow it with `capline status %s --follow`.", words.ShortID(report.ID))
-		return printID()
+// runKept labels the documents that are not sent. It comes first, so that a job that is open has all of their rows.
+func (s *submission) runKept(ctx context.Context) error {
+	if s.kept.Groups == 0 {
+		return nil
+	}
+	var groups [][]string
+	for docs, err := range s.kept.All(ctx) {
+		if err != nil {
+			return err
+		}
+		ids := make([]string, len(docs))
+		for i, doc := range docs {
+			ids[i] = doc.ID
+		}
+		groups = append(groups, ids)
+	}
+	if err := s.local.Keep(groups); err != nil {
+		return err
+	}
+	finder := s.kept.Finder()
+	return s.runHere(ctx, s.client.FinishKept, s.local, client.FinishOptions{Documents: func(_ uint32, ids []string) ([]client.Document, error) {
+		docs, _, err := finder.Find(ctx, ids)
+		return docs, err
+	}})
+}
+
+func (s *submission) upload(ctx context.Context) (err error) {
+	progress := s.progressLine()
+	defer progress.clear()
+	s.report.JobStatus, err = s.client.Submit(ctx, s.local, s.in, func(p client.Progress) {
+		progress.showf("Sealing and uploading %s  %s", bar(p.Groups, p.TotalGroups), humanize.Bytes(uint64(p.Bytes)))
+	})
+	return err
+}
+
+// forgetIfNeverOpened lets the documents of a job that the cluster turned away be sent on other terms.
+func (s *submission) forgetIfNeverOpened(ctx context.Context) error {
+	if _, err := s.client.Status(ctx, s.local.ID()); client.CodeOf(err) != client.NotFound {
+		return nil
+	}
+	book, err := s.openBook(ctx)
+	if err != nil {
+		return err
+	}
+	defer book.Close()
+	return book.Remove(s.local.ID())
+}
+
+// printJobID keeps standard output to the job's ID, or to one JSON object, so that a script can capture it.
+func (a *app) printJobID(report submitReport) error {
+	return a.emit(report, func(p *page) { p.linef("%s", report.ID) })
+}
+
+func (a *app) afterSubmit(ctx context.Context, c *client.Client, report submitReport, wait waitFlag) error {
+	if !wait.on {
+		a.notef("Follow the job with `capline status %s --follow`.", words.ShortID(report.ID))
+		return a.printJobID(report)
 	}
 	if !a.json {
-		if err := printID(); err != nil {
+		if err := a.printJobID(report); err != nil {
 			return err
 		}
 	}
-	status, waitErr := a.follow(ctx, c, report.ID, nil)
+	waiting, stop := wait.within(ctx)
+	defer stop()
+	status, waitErr := a.follow(waiting, c, report.ID, nil)
+	if status.State != "" {
+		report.JobStatus = status
+	}
 	if waitErr == nil {
-		report.JobStatus, waitErr = status, outcome(status)
+		waitErr = outcome(status)
 		a.notePage(a.describe(status, false).print)
 	}
 	if a.json {
-		if err := printID(); err != nil {
+		if err := a.printJobID(report); err != nil {
 			return err
 		}
 	}

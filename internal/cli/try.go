@@ -8,8 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
+	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
 
@@ -39,10 +41,11 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 				return err
 			}
 			defer func() { _ = in.Close() }() // It was only read.
-			report, err := a.writeLabels(labels, func(write func(labelRow) error) (int, function.Summary, error) {
-				summary, err := runLocally(ctx, chosen.program, in, write)
-				return in.Documents, summary, err
-			})
+			report, err := a.writeLabels(labels, labelSource{chosen.program.Fields(), func(report *labelReport, write func(client.Label) error) (err error) {
+				report.Input = reportOf(in)
+				report.Summary, err = runLocally(ctx, chosen.program, in, write)
+				return err
+			}})
 			if err == nil && report.Problems > 0 {
 				return exitErrorf(exitIncomplete, "the function failed on %s; the column \"problem\" says why", words.Count(report.Problems, "document"))
 			}
@@ -57,11 +60,11 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 
 // A localRun is one group on its way through the function.
 type localRun struct {
-	docs   []intake.Document
-	done   chan struct{}
-	result []byte
-	labels []string
-	err    error
+	docs    []intake.Document
+	done    chan struct{}
+	result  []byte
+	records []function.Record
+	err     error
 }
 
 func (r *localRun) run(ctx context.Context, program function.Program) {
@@ -71,22 +74,26 @@ func (r *localRun) run(ctx context.Context, program function.Program) {
 		texts[i] = doc.Bytes
 	}
 	if r.result, r.err = program.Run(ctx, texts); r.err == nil {
-		r.labels, r.err = function.Labels(program, r.result)
+		r.records, r.err = program.Records(r.result)
 	}
 }
 
-func (r *localRun) row(i int) labelRow {
-	if r.err != nil {
-		return labelRow{ID: r.docs[i].ID, Problem: r.err.Error()}
+func (r *localRun) row(i int) client.Label {
+	record := function.Record{Failure: function.FailureOf(r.err)}
+	if r.err == nil {
+		record = r.records[i]
 	}
-	return labelRow{ID: r.docs[i].ID, Label: r.labels[i]}
+	if record.Failure != exchange.NoFailure {
+		return client.Label{ID: r.docs[i].ID, State: client.Failed, Failure: record.Failure}
+	}
+	return client.Label{ID: r.docs[i].ID, State: client.Accepted, Label: record.Label, Fields: record.Fields}
 }
 
 // localRuns bounds the groups in flight, each of which may use all the memory that a module is allowed.
 var localRuns = min(runtime.GOMAXPROCS(0), 16)
 
 // runLocally runs groups side by side, and writes their rows in the input's order.
-func runLocally(ctx context.Context, program function.Program, in *intake.Input, write func(labelRow) error) (function.Summary, error) {
+func runLocally(ctx context.Context, program function.Program, in *intake.Input, write func(client.Label) error) (function.Summary, error) {
 	var results [][]byte
 	queue := make(chan *localRun, localRuns-1)
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -113,6 +120,8 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 			}
 			if r.err == nil {
 				results = append(results, r.result)
+			} else if function.FailureOf(r.err) == exchange.Disowned { // The fault is this machine's.
+				return r.err
 			}
 			for i := range r.docs {
 				if err := write(r.row(i)); err != nil {

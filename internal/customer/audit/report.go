@@ -70,6 +70,18 @@ type Recount struct {
 
 	// ResultsCompared is set if what the cluster shows the customer was found to match the transcript.
 	ResultsCompared bool `json:"results_compared"`
+
+	owners *owners
+}
+
+// GivenTo returns the enrollments that are one owner with e, and the groups that it was given in this run or an earlier one, in order.
+func (c *Recount) GivenTo(e ident.Enrollment) (enrollments []ident.Enrollment, groups []uint32) {
+	who, known := c.owners.readers[e]
+	if !known {
+		return []ident.Enrollment{e}, nil
+	}
+	record := c.owners.list[c.owners.root(who)]
+	return sorted(record.enrollments), sorted(record.groups)
 }
 
 // Counts are numbers of entries in a transcript.
@@ -91,7 +103,8 @@ func (c *Recount) LargestExposure() uint32 {
 }
 
 func (report *Report) sumUp(r *replay) {
-	c := &Recount{State: r.state, Counts: r.counts, Limit: uint32(r.limit), Exposures: []job.Exposure{}}
+	owners := r.owners // a copy, so that the report does not keep the tasks in memory
+	c := &Recount{State: r.state, Counts: r.counts, Limit: uint32(r.limit), Exposures: []job.Exposure{}, owners: &owners}
 	if r.liftedAfter >= 0 {
 		c.LiftedAfter = new(r.liftedAfter)
 	}

@@ -1,7 +1,11 @@
 package intake
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -29,3 +33,41 @@ func (in *Input) Rows() uint32 { return in.places.length }
 
 // Digest returns a document's.
 func (in *Input) Digest(row uint32) Digest { return *in.digests.at(row) }
+
+// A Finder fetches an input's documents by their IDs. It is safe for concurrent use.
+type Finder struct {
+	in   *Input
+	byID []uint32
+}
+
+// Finder sorts the IDs of all documents that Scan read.
+func (in *Input) Finder() Finder {
+	f := Finder{in, make([]uint32, in.Rows())}
+	for row := range in.Rows() {
+		f.byID[row] = row
+	}
+	sortBy(f.byID, func(row uint32) uint64 { return in.Digest(row).ID })
+	return f
+}
+
+// Find returns the documents with some IDs, and their rows.
+func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, rows []uint32, err error) {
+	reader := f.in.source.newReader()
+	for n, id := range ids {
+		wanted := DigestOfID([]byte(id))
+		i, _ := slices.BinarySearchFunc(f.byID, wanted, func(row uint32, id uint64) int { return cmp.Compare(f.in.Digest(row).ID, id) })
+		for ; len(docs) == n && i < len(f.byID) && f.in.Digest(f.byID[i]).ID == wanted; i++ {
+			found, err := f.in.fetch(ctx, reader, f.byID[i:i+1])
+			if err != nil {
+				return nil, nil, err
+			}
+			if found[0].ID == id {
+				docs, rows = append(docs, found[0]), append(rows, f.byID[i])
+			}
+		}
+		if len(docs) == n {
+			return nil, nil, fmt.Errorf("%s has no document %q", f.in.source.path, id)
+		}
+	}
+	return docs, rows, nil
+}

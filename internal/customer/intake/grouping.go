@@ -37,7 +37,7 @@ func (in *Input) Regroup(g Grouping) *Input {
 			looseDocs, looseBytes = looseDocs+1, looseBytes+size
 		}
 	}
-	most := min(g.DocsPerGroup, in.maxGroupDocs)
+	most := g.DocsPerGroup
 	room := min(int64(heaviestGroup*float64(most)*float64(looseBytes)/float64(max(1, looseDocs))), spec.MaxGroupBytes)
 
 	out.layout.rows = make([]uint32, 0, out.Documents)
@@ -92,7 +92,7 @@ func (in *Input) units(g Grouping) iter.Seq2[[]uint32, bool] {
 }
 
 func (in *Input) fitsAGroup(rows []uint32) bool {
-	return len(rows) <= in.maxGroupDocs && in.sizeOf(rows) <= spec.MaxGroupBytes
+	return len(rows) <= spec.MaxGroupDocs && in.sizeOf(rows) <= spec.MaxGroupBytes
 }
 
 func (in *Input) sizeOf(rows []uint32) (size int64) {

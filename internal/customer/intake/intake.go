@@ -56,8 +56,6 @@ type Options struct {
 	Separator, Quote, NewlineMark string
 	// WholeFiles takes every file in a folder as one document, even one that holds many (--whole-files).
 	WholeFiles bool
-	// MaxGroupDocs, if set, lowers spec.MaxGroupDocs, for a function with large results.
-	MaxGroupDocs int
 	// SplitOversized splits a family that no group can hold, which is otherwise an error.
 	SplitOversized bool
 	// Root is a folder, besides the input's own, that paths may start from and
@@ -99,9 +97,10 @@ type Input struct {
 	places  column[place]
 	digests column[Digest]
 	// contents covers every ID and every document's bytes, in order.
-	contents         [32]byte
-	families, layout layout
-	maxGroupDocs     int
+	contents [32]byte
+	layout   layout
+	// families, like digests and places, is shared with every regrouping.
+	families *layout
 }
 
 // Columns names the columns, or JSON keys, that gave any document its ID, text, path or family.
@@ -138,7 +137,7 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Input{source: source, Skipped: source.skipped, Shards: len(source.shards), maxGroupDocs: cmp.Or(options.MaxGroupDocs, spec.MaxGroupDocs)}
+	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, Shards: len(source.shards)}
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
 	}
@@ -179,6 +178,14 @@ func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Do
 		docs[i] = Document{string(record.id), append([]byte{}, content...)}
 	}
 	return docs, nil
+}
+
+// Settle frees half of an input's memory, and of its regroupings'. From then on they can only be read by group.
+func (in *Input) Settle() {
+	clear(in.digests.chunks)
+	if *in.families = (layout{}); in.Rows() >= manyDocuments {
+		runtime.GC() // As after the scan.
+	}
 }
 
 // Close releases the input's files.

@@ -144,7 +144,7 @@ func (s *scanner) gather(rows []uint32) {
 		if !s.options.SplitOversized && !s.in.fitsAGroup(family) {
 			s.complain(s.in.places.at(family[0]).offset, fmt.Errorf(
 				"the family that starts here has %d documents and %d bytes, and a group holds at most %d documents and %d MiB: divide the family, or check that --family-column is right",
-				len(family), s.in.sizeOf(family), s.in.maxGroupDocs, spec.MaxGroupBytes>>20))
+				len(family), s.in.sizeOf(family), spec.MaxGroupDocs, spec.MaxGroupBytes>>20))
 		}
 	}
 }

@@ -40,7 +40,7 @@ type handler struct {
 func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost, serve func(*caller, context.Context, Q) (R, error)) {
 	handlers[m.Name] = handler{m.Roles, m.Dated, cost, func(c *caller, ctx context.Context, call api.Call) (any, error) {
 		if m.Confidential() && call.Inner == nil {
-			return nil, api.Errorf(api.Invalid, "this program sends a job's secret in a way that a recording could reveal: upgrade it, and seal the documents as a new job")
+			return nil, api.Errorf(api.Invalid, "this program sends a job's secret in a way that a recording could reveal: upgrade it")
 		}
 		body, err := call.Request()
 		if err != nil {

@@ -106,9 +106,9 @@ type Bind struct {
 func (j *Job) Reusable(customer uint32) error {
 	switch {
 	case j.Customer != customer:
-		return errorf(ErrConflict, "this job's secret is another customer's: seal the documents as a new job")
+		return errorf(ErrConflict, "this job's secret is another customer's")
 	case j.Place.Gone():
-		return errorf(ErrConflict, "job %s was deleted, or left unsubmitted for too long, and its secret cannot open another: seal the documents as a new job", j.Order.ID)
+		return errorf(ErrConflict, "job %s was deleted, or left unsubmitted for too long, and its secret cannot open another", j.Order.ID)
 	}
 	return nil
 }
@@ -119,7 +119,7 @@ func (j *Job) Repeats(customer uint32, manifest ident.Hash) error {
 		return err
 	}
 	if j.Order.Manifest != manifest {
-		return errorf(ErrConflict, "job %s was submitted with other input or terms, which cannot change: seal the documents as a new job", j.Order.ID)
+		return errorf(ErrConflict, "job %s was submitted with other input or terms, which cannot change", j.Order.ID)
 	}
 	return nil
 }

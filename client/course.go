@@ -1,0 +1,42 @@
+package client
+
+import (
+	"iter"
+	"os"
+
+	"capline/internal/proto/api"
+)
+
+// Offered reports whether a cluster was ever asked to open the job. Until then nobody can have read any of it.
+func (j *Job) Offered() bool { return len(j.Manifests()) > 0 }
+
+// Settled reports whether Submit has nothing left to do.
+func (j *Job) Settled() bool { return j.courseSoFar().Settled }
+
+// Discard removes the folder of a job that was never offered, so that it never will be.
+func (j *Job) Discard() error {
+	unlock, err := j.lock()
+	if err != nil {
+		return err
+	}
+	if j.Offered() {
+		err = api.Errorf(Conflict, "%s has just been submitted", j)
+	} else {
+		err = os.Remove(j.path(recordFile))
+	}
+	if unlock(); err != nil { // Windows removes no file that is locked.
+		return err
+	}
+	return os.RemoveAll(j.dir)
+}
+
+// IDs yields the ID of every document that was sealed, and stops after an error.
+func (j *Job) IDs() iter.Seq2[string, error] {
+	return flatten(func(yield func([]string, error) bool) {
+		for g, err := range j.groups() {
+			if !yield(g.ids, err) {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/worker/function"
+)
+
+// saveLocalEvery bounds the work that an interrupted Finish loses.
+const saveLocalEvery = 10 * time.Second
+
+// FinishOptions say how to finish a job on this machine. Only Documents is required.
+type FinishOptions struct {
+	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently.
+	Documents func(group uint32, ids []string) ([]Document, error)
+	// Function, if set, takes the place of the job's: to give its module other limits, or with Module a mended one.
+	// It must have the same fields and the same kind of summary.
+	Function *Function
+	Module   []byte
+	// Progress, if set, is told how many groups have been run. It is never called concurrently.
+	Progress func(groups int)
+}
+
+// Finish runs, on this machine, every group that has a document whose label is missing or in doubt. Nobody else
+// reads anything. The results are saved in the job's folder, and from then on are part of its labels and summary.
+// It returns how many groups it ran.
+func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int, error) {
+	return c.finish(ctx, j, options, func(visit func(outcome) error) error { return c.eachOutcome(ctx, j, j.groups(), visit) })
+}
+
+// FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
+func (c *Client) FinishKept(ctx context.Context, j *Job, options FinishOptions) (int, error) {
+	return c.finish(ctx, j, options, func(visit func(outcome) error) error {
+		local, err := j.localResults()
+		if err != nil {
+			return err
+		}
+		return j.eachKept(local, visit)
+	})
+}
+
+func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, each func(func(outcome) error) error) (int, error) {
+	unlock, err := j.lock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
+	f := &finisher{job: j, options: options, saved: time.Now()}
+	if f.program, err = c.finishingProgram(ctx, j, options); err != nil {
+		return 0, err
+	}
+	runs, running := errgroup.WithContext(ctx)
+	runs.SetLimit(min(runtime.GOMAXPROCS(0), 16)) // Each may use all the memory that a module is allowed.
+	err = each(func(o outcome) error {
+		if o.unlabelled() > 0 {
+			o.ids = slices.Clone(o.ids)
+			runs.Go(func() error { return f.run(running, o) })
+		}
+		return running.Err()
+	})
+	if runErr := runs.Wait(); runErr != nil {
+		err = runErr
+	}
+	return f.ran, errors.Join(err, f.save())
+}
+
+func (c *Client) finishingProgram(ctx context.Context, j *Job, options FinishOptions) (function.Program, error) {
+	own, err := c.program(ctx, j)
+	if err != nil || options.Function == nil {
+		return own, err
+	}
+	chosen, module := *options.Function, j.module
+	if len(options.Module) > 0 {
+		chosen.Module = function.ModuleSpec(options.Module).Module
+		module = func(context.Context) ([]byte, error) { return options.Module, nil }
+	}
+	other, err := c.loader.Load(ctx, chosen, module)
+	if err != nil {
+		return nil, api.Errorf(Invalid, "%v", err)
+	}
+	if !slices.Equal(other.Fields(), own.Fields()) || other.HasOwnCombine() != own.HasOwnCombine() {
+		return nil, api.Errorf(Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q, and the same kind of summary", own.Fields())
+	}
+	return other, nil
+}
+
+type finisher struct {
+	job     *Job
+	options FinishOptions
+	program function.Program
+
+	mu      sync.Mutex
+	ran     int
+	unsaved []localResult
+	saved   time.Time
+}
+
+func (f *finisher) run(ctx context.Context, before outcome) error {
+	docs, err := f.options.Documents(before.group, before.ids)
+	if err != nil {
+		return err
+	}
+	result, err := f.compute(ctx, docs)
+	if err != nil {
+		return err
+	}
+	result.Group = before.group
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ran++; f.options.Progress != nil {
+		f.options.Progress(f.ran)
+	}
+	if before.records == nil || (outcome{state: Local, records: result.Records}).unlabelled() < before.unlabelled() {
+		f.unsaved = append(f.unsaved, result)
+	}
+	if time.Since(f.saved) < saveLocalEvery {
+		return nil
+	}
+	return f.save()
+}
+
+func (f *finisher) compute(ctx context.Context, docs []Document) (result localResult, err error) {
+	contents := make([][]byte, len(docs))
+	for i, doc := range docs {
+		contents[i] = doc.Bytes
+	}
+	plain, err := f.program.Run(ctx, contents)
+	if failure := function.FailureOf(err); err != nil && failure != exchange.Disowned && !errors.Is(err, function.ErrNoRoom) {
+		return localResult{Records: slices.Repeat([]function.Record{{Failure: failure}}, len(docs))}, nil
+	} else if err != nil {
+		return result, err
+	}
+	if result.Records, err = f.program.Records(plain); err != nil || !f.program.HasOwnCombine() {
+		return result, err
+	}
+	summary, err := f.program.Summarize(ctx, [][]byte{plain})
+	result.Text = summary.Text
+	return result, err
+}
+
+func (f *finisher) save() error {
+	results := f.unsaved
+	if f.unsaved, f.saved = nil, time.Now(); len(results) == 0 {
+		return nil
+	}
+	return f.job.saveLocal(results)
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/customer/intake"
+)
+
+// A treatment is what to do with a family that alone is over the cap's share of the documents.
+type treatment string
+
+const (
+	refuseLarge treatment = ""
+	splitLarge  treatment = "split"
+	keepLarge   treatment = "local"
+	acceptLarge treatment = "accept"
+)
+
+func (t *treatment) String() string { return string(*t) }
+func (*treatment) Type() string     { return "choice" }
+
+func (t *treatment) Set(text string) error {
+	if *t = treatment(text); !slices.Contains([]treatment{splitLarge, keepLarge, acceptLarge}, *t) {
+		return errors.New("it must be split, local or accept")
+	}
+	return nil
+}
+
+// jobFlags say what a job is made of and how it is run. The commands plan and submit share them.
+type jobFlags struct {
+	input inputFlags
+	terms termsFlags
+	large treatment
+	// groupSizeGiven reports whether the user chose the size of groups.
+	groupSizeGiven func() bool
+}
+
+func (f *jobFlags) addTo(cmd *cobra.Command) {
+	f.input.addTo(cmd)
+	f.terms.addTo(cmd)
+	cmd.Flags().Var(&f.large, "large-families", "for a family that alone is over the cap's share of the documents: split, local (run it on this machine) or accept")
+	f.input.options.SplitOversized = true // arrange refuses such a family with the other large ones.
+	f.groupSizeGiven = func() bool { return cmd.Flags().Changed("docs-per-group") }
+}
+
+// A fate is what becomes of one document of an input.
+type fate uint8
+
+const (
+	toSend fate = iota
+	toKeep
+	toLeave
+)
+
+// An arrangement is an input in the groups that the cluster gets, and those that run on this machine.
+type arrangement struct {
+	sent, kept *intake.Input
+	fates      []fate
+}
+
+func (r *arrangement) isSent(row uint32) bool { return r.fates[row] == toSend }
+
+// arrange groups an input so that the cap, which counts groups, also means something in documents.
+// It takes over fates, which has one for each row.
+func (a *app) arrange(in *intake.Input, fates []fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
+	r := &arrangement{fates: fates}
+	grouping := intake.Grouping{DocsPerGroup: flags.input.options.DocsPerGroup, Only: r.isSent}
+	if err := a.treatLargeFamilies(in, r, &grouping, flags.large, options.Cap); err != nil {
+		return nil, err
+	}
+	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == toKeep }})
+	if r.sent = in.Regroup(grouping); r.sent.Documents == 0 {
+		return nil, exitErrorf(exitHeld, "that leaves no document to send: `capline try` runs them all on this machine")
+	}
+	if terms, err := options.Terms(r.sent.Groups); err == nil && terms.Refusal() != "" && !flags.groupSizeGiven() && grouping.DocsPerGroup > 1 {
+		// Groups shrink until the usual limit, half the cap, allows an owner one.
+		for err == nil && terms.FirstLimit() == 0 && grouping.DocsPerGroup > 1 {
+			grouping.DocsPerGroup--
+			r.sent = in.Regroup(grouping)
+			terms, err = options.Terms(r.sent.Groups)
+		}
+		a.notef("That is too few groups for the cap, so each has one family or at most %s.", words.Count(grouping.DocsPerGroup, "document"))
+	}
+	if r.sent.Groups != in.Groups || r.sent.Documents != in.Documents {
+		a.notef("The job has %s in %s.", words.Count(r.sent.Documents, "document"), words.Count(r.sent.Groups, "group"))
+	}
+	return r, nil
+}
+
+func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *intake.Grouping, chosen treatment, limit client.Share) error {
+	for {
+		documents := 0
+		for row := range in.Rows() {
+			if r.isSent(row) {
+				documents++
+			}
+		}
+		// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
+		allowed := max(int(limit.Fraction()*float64(documents)), intake.DefaultDocsPerGroup, grouping.DocsPerGroup)
+		large := in.LargeFamilies(allowed, r.isSent)
+		if chosen == acceptLarge {
+			large = slices.DeleteFunc(large, func(f intake.Family) bool { return f.FitsAGroup })
+		}
+		if len(large) == 0 {
+			return nil
+		}
+		list, err := listFamilies(in, large, documents)
+		switch {
+		case err != nil:
+			return err
+		case chosen == splitLarge:
+			a.notef("Splitting among several groups:\n%s", list)
+			grouping.SplitOver = allowed
+			return nil
+		case chosen != keepLarge:
+			return refusalOf(large, list, limit)
+		}
+		// The cap's share of what is left is smaller, so another family may now be over it.
+		a.notef("Keeping on this machine:\n%s", list)
+		for _, family := range large {
+			for _, row := range family.Rows {
+				r.fates[row] = toKeep
+			}
+		}
+	}
+}
+
+func listFamilies(in *intake.Input, large []intake.Family, documents int) (string, error) {
+	const shown = 10
+	var lines []string
+	for _, f := range large[:min(len(large), shown)] {
+		id, name, err := in.Names(f.Rows[0])
+		if err != nil {
+			return "", err
+		}
+		lines = append(lines, fmt.Sprintf("  family %q, from document %q: %s (%s of the job), %s",
+			name, id, words.Count(len(f.Rows), "document"), words.Percent(len(f.Rows), documents), humanize.Bytes(uint64(f.Bytes))))
+	}
+	if len(large) > shown {
+		lines = append(lines, "  and "+words.Number(len(large)-shown)+" more")
+	}
+	return strings.Join(lines, "\n"), nil
+}
+
+func refusalOf(large []intake.Family, list string, limit client.Share) error {
+	problem := fmt.Sprintf("whoever draws one of these families reads more than the cap of %s of the documents", limit)
+	accept := "\n  --large-families accept  sends each whole, and accepts that exposure"
+	if slices.ContainsFunc(large, func(f intake.Family) bool { return !f.FitsAGroup }) {
+		problem, accept = "these families are too large to send whole", ""
+	}
+	return exitErrorf(exitHeld, `the job is refused: %s:
+%s
+Check that the family column is the right one, or choose:
+  --large-families split   spreads their documents over ordinary groups
+  --large-families local   runs them on this machine, and adds their rows to the results%s`, problem, list, accept)
+}
