@@ -70,7 +70,7 @@ func (k keepsake) checkRestart() {
 	k.up(k.root)
 	k.checkAccountsAndEndedJob()
 	k.checkHalfway()
-	customer.refusesAgain("going by their IDs", folderOf(t, documents(keptGroups)), "--cap", "50%")
+	customer.refusesAgain("already has all of these documents", folderOf(t, documents(keptGroups)), "--cap", "50%")
 
 	// The owners who read their share before the upgrade come back first, and must get nothing more.
 	var early []worker
