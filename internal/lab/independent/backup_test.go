@@ -4,12 +4,14 @@ package independent
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"capline/client"
+	"capline/internal/ledger/setup"
 )
 
 // A backup is the one snapshot that a client can ask for, so this is the quick way to see one taken under load and then loaded.
@@ -19,14 +21,34 @@ func TestEveryPromiseHoldsInEachBackupOfALargeBusyJob(t *testing.T) {
 		must(d.t, err)
 		backups := d.backUpUnderLoad(o)
 		whole := *d.history.Jobs[o.ID()]
+		s := &saboteur{recorder: d.recorder}
+		s.kill(d.cluster.Ledgers)
+		putBack := d.copyStored("register", "archives")
 		for _, i := range d.dice(2).Perm(len(backups)) {
-			(&saboteur{recorder: d.recorder}).kill(d.cluster.Ledgers)
+			s.kill(d.cluster.Ledgers)
+			putBack() // or this restore would find the archive that the last one made of a later backup
 			d.restore(backups[i].folder)
 			d.history.Jobs[o.ID()], d.history.Listed, o.checkpoints = whole.asOf(backups[i].Span), nil, o.checkpoints[:0]
 			d.closeBooks(d.customer)
 			d.judge()
 		}
 	})
+}
+
+// copyStored copies folders of the blob store, and returns the function that makes them so again.
+func (d *disaster) copyStored(folders ...string) (putBack func()) {
+	config, err := setup.LoadLedger(d.cluster.Ledgers[0].Config)
+	must(d.t, err)
+	kept := d.t.TempDir()
+	replace := func(to, from string) {
+		for _, folder := range folders {
+			must(d.t, os.MkdirAll(filepath.Join(from, folder), 0o700))
+			must(d.t, os.RemoveAll(filepath.Join(to, folder)))
+			must(d.t, os.CopyFS(filepath.Join(to, folder), os.DirFS(filepath.Join(from, folder))))
+		}
+	}
+	replace(kept, config.Blobs)
+	return func() { replace(config.Blobs, kept) }
 }
 
 type backup struct {

@@ -166,8 +166,8 @@ func (d *disaster) judgeCutShort(running, forgotten *order) {
 		d.t.Errorf("the job that was running at the backup is %+v, %v", status, err)
 	}
 	must(d.t, d.read(d.ctx, d.customer, running))
-	if code := client.CodeOf(d.submit(d.customer, forgotten)); code == "" || code == client.Unavailable {
-		d.t.Errorf("the job from after the backup was submitted again, with the code %q", code)
+	if status, err := d.customer.Submit(d.ctx, forgotten.Job, forgotten.input, nil); err != nil || status.State != client.Cancelled || !slices.Contains(d.history.Listed, forgotten.ID()) {
+		d.t.Errorf("the job from after the backup must be listed and stay cancelled, and submitting it again gave %+v, %v", status, err)
 	}
 	cut := d.history
 	cut.Jobs = map[ident.Job]*Job{}
@@ -178,7 +178,7 @@ func (d *disaster) judgeCutShort(running, forgotten *order) {
 			d.t.Errorf("job %v dealt keys after the restore", id)
 		}
 	}
-	d.history.Listed = slices.DeleteFunc(d.history.Listed, func(id ident.Job) bool { return id == running.ID() })
+	d.history.Listed = slices.DeleteFunc(d.history.Listed, func(id ident.Job) bool { return id == running.ID() || id == forgotten.ID() })
 	for _, promise := range []string{"cap", "cap after a merge", "a key a group", "barred", "one result", "results stay", "agreement first"} {
 		for _, breach := range cut.Check(promise) {
 			d.t.Errorf("seed %d breaks %q in job %v: %s", d.seed, promise, breach.Job, breach.Evidence)
