@@ -14,7 +14,8 @@ const blockBytes = 8 << 20
 // is quick and parsing them is not, so it parses a block of lines at a time, on all cores.
 type blockParser struct {
 	options Options
-	parsed  []record
+	// parsed is what is left of block.
+	block, parsed []record
 	// last and err are what follows parsed, once err is set.
 	last record
 	err  error
@@ -33,6 +34,7 @@ func (p *blockParser) next(lines *lineReader) (record, error) {
 }
 
 func (p *blockParser) readBlock(lines *lineReader) {
+	p.parsed = p.block[:0]
 	for size := 0; size < blockBytes; {
 		line, offset, err := lines.nextRecord()
 		if err != nil {
@@ -43,6 +45,7 @@ func (p *blockParser) readBlock(lines *lineReader) {
 		p.parsed = append(p.parsed, record{offset: offset, text: bytes.Clone(line)})
 		size += documentBytes + len(line)
 	}
+	p.block = p.parsed
 	var workers sync.WaitGroup
 	for share := range slices.Chunk(p.parsed, 1+len(p.parsed)/runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
