@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"iter"
 	"os"
 
@@ -32,7 +33,7 @@ func (j *Job) Discard() error {
 
 // IDs yields the ID of every document that was sealed, and stops after an error.
 func (j *Job) IDs() iter.Seq2[string, error] {
-	return flatten(func(yield func([]string, error) bool) {
+	return flatten(context.Background(), func(yield func([]string, error) bool) {
 		for g, err := range j.groups() {
 			if !yield(g.ids, err) {
 				return
