@@ -36,6 +36,18 @@ job reserves 80 MiB. With nothing left to outgrow, admission rose from 55% of a 
 get 15%, and a ledger checks one new archive at a time. A ledger also gives Go its limit. [The gate's journal](gate.md#the-garbage-collector) rejected a fixed one as a guess,
 but this one is the machine's own, and the alternative to collecting often there is being killed.
 
+Against the heap, with the kernel and the policy on the policy's model of a fleet, 4,000 owners and results of the reference size, once each.
+The figures are the growth from a job of 200,000 groups to one of 600,000, which leaves the fleet's own memory out.
+
+| bytes a group | honest | 5% liars |
+|---|---|---|
+| the leader, at its peak | 147 | 151 |
+| once the job has ended | 100 | 106 |
+| reserved on every replica | 137 | 137 |
+
+So a ledger that leads all its shards passes its reservations by up to a tenth. A fleet of 40 owners made one combine for every two groups,
+which the first formula did not allow for. It now goes by the smallest fleet that could run the job too.
+
 ## Not done
-Retries beyond that allowance come out of the 15% that is never reserved. Jobs from before result sizes were fixed reserve 40 bytes a result,
+That excess, and retries beyond the allowance, come out of the 15% that is never reserved. Jobs from before result sizes were fixed reserve 40 bytes a result,
 and nothing bounds them but that format's 4 KiB.

@@ -17,12 +17,18 @@ const (
 	firstFormatResult = 40
 )
 
-const (
-	// retryEvery allows one task in so many a further reader. More than that comes out of the memory that is never reserved.
-	retryEvery = 4
-	// combinesPerCap is how many combines fit in an owner's cap at least, which makes their inputs few in a small job.
-	combinesPerCap = 8
-)
+// retryEvery allows one task in so many a further reader. More than that comes out of the memory that is never reserved.
+const retryEvery = 4
+
+// MaxCombines is how many combines a job's reservation has room for. That covers every group in combines as small
+// as the cap calls for, or the smallest fleet that could run the job, and leaves a quarter more for smaller ones.
+func (t Terms) MaxCombines() uint32 {
+	if !t.Combine {
+		return 0
+	}
+	fanIn := max(1, min(exchange.MaxFanIn, t.Cap/8, t.Groups/max(1, 4*t.Cap)))
+	return t.Groups/fanIn + t.Groups/fanIn/4 + exchange.MaxFanIn
+}
 
 // Reservation is the memory that a ledger sets aside for a job on these terms, with all its results.
 func (t Terms) Reservation() int64 {
@@ -32,9 +38,5 @@ func (t Terms) Reservation() int64 {
 	if t.Function.Format == 0 {
 		total += groups * firstFormatResult
 	}
-	if t.Combine {
-		fanIn := int64(min(max(t.Cap/combinesPerCap, 1), exchange.MaxFanIn))
-		total += (groups/fanIn + 1) * (perTask + bytesForCombine)
-	}
-	return total
+	return total + int64(t.MaxCombines())*(perTask+bytesForCombine)
 }
