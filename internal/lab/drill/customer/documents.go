@@ -17,13 +17,25 @@ type documents struct {
 	groups []uint32
 }
 
+// Input returns a job's documents in the plan's order, for a caller that does not check the results.
+func Input(corpus *scenario.Corpus, plan *scenario.Job) client.Input {
+	return newDocuments(corpus, plan).input()
+}
+
+func newDocuments(corpus *scenario.Corpus, plan *scenario.Job) *documents {
+	d := &documents{corpus, plan, make([]uint32, plan.Terms.Groups)}
+	for group := range plan.Terms.Groups {
+		d.groups[group] = group
+	}
+	return d
+}
+
 func (d *documents) input() client.Input {
 	return client.Input{Groups: int(d.plan.Terms.Groups), Index: d, Fingerprint: sha256.Sum256([]byte(d.plan.Name))}
 }
 
 // arrangeFor must come before the input is read.
 func (d *documents) arrangeFor(job *client.Job) {
-	d.groups = make([]uint32, d.plan.Terms.Groups)
 	for group := range d.plan.Terms.Groups {
 		d.groups[job.InputGroup(group)] = group
 	}

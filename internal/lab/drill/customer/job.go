@@ -72,7 +72,7 @@ type Options struct {
 
 // Seal makes the job's documents, seals them, and computes the results that they should give.
 func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, plan *scenario.Job, options Options) (*Job, error) {
-	docs, class := &documents{corpus: corpus, plan: plan}, cast.Jobs[plan.Class]
+	docs, class := newDocuments(corpus, plan), cast.Jobs[plan.Class]
 	in := docs.input()
 	sealed, err := client.NewJob(options.Dir, in, client.JobOptions{
 		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight,
@@ -174,7 +174,7 @@ func (j *Job) Refresh(ctx context.Context) error {
 }
 
 // unserved reports whether err is the cluster's word that it was rolled back, at a time when that is true.
-func (j *Job) unserved(err error) bool { return client.CodeOf(err) == "rolled_back" && j.rolledBack() }
+func (j *Job) unserved(err error) bool { return client.CodeOf(err) == api.RolledBack && j.rolledBack() }
 
 // saw takes in a status, or the refusal that came in its place.
 func (j *Job) saw(status client.JobStatus, refusal error, asked int64) {

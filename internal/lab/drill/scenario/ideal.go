@@ -28,10 +28,18 @@ func (c *Cast) LeastSeconds(jobs []*Job) (ideal, floor float64) {
 		if once := job.secondsOfWork(); once > 0 {
 			total, perGroup := float64(job.Terms.Quorum())*once, once/float64(job.Terms.Groups)
 			underCaps = append(underCaps, load{total, perGroup * float64(job.Terms.Cap)})
-			underLimits = append(underLimits, load{total, perGroup * float64(job.Terms.Plan(len(speeds)).Limit)})
+			underLimits = append(underLimits, load{total, perGroup * float64(job.firstLimit(len(speeds)))})
 		}
 	}
 	return secondsFor(underCaps, speeds), secondsFor(underLimits, speeds)
+}
+
+// firstLimit is the format's own rule, so that the floor does not move when the ledger chooses a limit between the two.
+func (j *Job) firstLimit(owners int) uint32 {
+	if first := j.Terms.FirstLimit(); first > 0 && owners >= j.Terms.EnoughOwners(first) {
+		return first
+	}
+	return j.Terms.HighestLimit()
 }
 
 func secondsFor(loads []load, ascendingSpeeds []float64) (seconds float64) {
