@@ -116,9 +116,6 @@ func FuzzSignedTranscript(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, which uint8, record []byte) {
-		report, err := audit.Verify(t.Context(), trials[int(which)%len(trials)].sign([][]byte{record}), audit.Known{})
-		if err == nil && (report.Opinion().Conclusion == "" || report.Verdict == audit.Verified && report.LargestExposure() > report.Terms.Cap) {
-			t.Fatalf("an exposure over the cap is verified: %+v", report.Recount)
-		}
+		checkFuzzed(t, trials[int(which)%len(trials)].sign([][]byte{record}))
 	})
 }

@@ -1,9 +1,9 @@
 package audit_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"iter"
 	"slices"
 	"testing"
@@ -11,17 +11,21 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
-	"capline/internal/migrate/job"
+	"capline/internal/kernel"
+	"capline/internal/lab/hostile"
+	"capline/internal/migrate"
+	"capline/internal/migrate/exchange"
+	released "capline/internal/migrate/job"
 	"capline/internal/migrate/shard"
 	"capline/internal/migrate/shard/shardtest"
-	"capline/internal/proto/attest"
-	"capline/internal/proto/exchange"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/transcript"
 )
 
-var signer = attest.NewSigner([32]byte{1})
+var signer = hostile.Signer
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -30,10 +34,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A trial is a job on a simulated fleet. It answers as a cluster does.
+// A trial is a job of release 84cb0bb on a simulated fleet. It answers as a cluster does.
 type trial struct {
 	*shardtest.Fleet
-	job             *job.Job
+	job             *released.Job
 	manifest, proof []byte
 }
 
@@ -93,7 +97,7 @@ func rough(seed uint64) *trial {
 		if tr.Rand.IntN(3) == 0 {
 			tr.mergeAtRandom()
 		}
-		if status := tr.job.Status(); status.Hold == job.HoldOwners {
+		if status := tr.job.Status(); status.Hold == released.HoldOwners {
 			tr.Enroll(status.OwnersMissing, 1)
 		} else {
 			tr.Apply(shard.AppendResume(nil, tr.id(), status.Notice))
@@ -145,12 +149,26 @@ func (tr *trial) finish(t testing.TB) *trial {
 func (tr *trial) id() ident.Job { return tr.job.Order().ID }
 
 // sign makes a bundle of any records, as an operator can.
-func (tr *trial) sign(records [][]byte) *audit.Bundle {
-	return &audit.Bundle{
-		Keys: must(json.Marshal(signer.Public())), Manifest: tr.manifest, Proof: tr.proof,
-		Checkpoint: must(signer.Checkpoint(tr.id(), records)), Records: records,
-	}
+func sign(id ident.Job, manifest, proof []byte, records [][]byte) *audit.Bundle {
+	return &audit.Bundle{Keys: hostile.Keys, Manifest: manifest, Proof: proof, Checkpoint: must(signer.Checkpoint(id, records)), Records: records}
 }
+
+func (tr *trial) sign(records [][]byte) *audit.Bundle {
+	return sign(tr.id(), tr.manifest, tr.proof, records)
+}
+
+// upgraded returns what the trial's shard would become now. The trial goes on as it was.
+func (tr *trial) upgraded() *kernel.Kernel {
+	var stored bytes.Buffer
+	k := new(kernel.Kernel)
+	m := migrate.Shard(k)
+	must(0, tr.Shard.Snapshot()(&stored))
+	must(0, m.Restore(&stored))
+	m.Convert()
+	return k
+}
+
+func (tr *trial) status() job.Status { return policy.Status(tr.upgraded().Job(tr.id())) }
 
 func (tr *trial) bundle() *audit.Bundle {
 	tr.Apply(shard.AppendCheckpoint(nil, tr.id()))
@@ -158,23 +176,30 @@ func (tr *trial) bundle() *audit.Bundle {
 }
 
 func (tr *trial) Transcript(context.Context, ident.Job) (client.Transcript, error) {
-	b := tr.bundle()
+	return transcriptOf(tr.bundle()), nil
+}
+
+func transcriptOf(b *audit.Bundle) client.Transcript {
 	head := client.TranscriptHead{Checkpoint: b.Checkpoint, Records: len(b.Records), Proof: b.Proof, Manifest: b.Manifest, Attest: b.Keys}
-	return client.Transcript{Head: head, Records: b.Records}, nil
+	return client.Transcript{Head: head, Records: b.Records}
 }
 
 func (tr *trial) Status(context.Context, ident.Job) (client.JobStatus, error) {
-	return client.JobStatus{Status: tr.job.Status()}, nil
+	return client.JobStatus{Status: tr.status()}, nil
 }
 
 func (tr *trial) SealedResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
 	return yieldAll(tr.results(from))
 }
 
-func (tr *trial) results(from ident.Task) (all []job.Result) {
+func (tr *trial) results(from ident.Task) []job.Result {
+	return resultsOf(tr.upgraded().Job(tr.id()), from)
+}
+
+func resultsOf(j *kernel.Job, from ident.Task) (all []job.Result) {
 	for more := true; more; {
 		var page []byte
-		page, from, more = tr.job.Results(from, 1<<20)
+		page, from, more = j.Results(from, 1<<20)
 		must(0, job.ReadResults(page, func(r job.Result) error { all = append(all, r); return nil }))
 	}
 	return all
@@ -190,8 +215,10 @@ func yieldAll(results []job.Result) iter.Seq2[job.Result, error] {
 	}
 }
 
-func (tr *trial) events() (all []transcript.Event) {
-	for _, record := range tr.bundle().Records {
+func (tr *trial) events() []transcript.Event { return eventsOf(tr.bundle()) }
+
+func eventsOf(b *audit.Bundle) (all []transcript.Event) {
+	for _, record := range b.Records {
 		must(0, transcript.Read(record, func(e transcript.Event) error {
 			e.List = slices.Clone(e.List)
 			all = append(all, e)

@@ -1,157 +1,183 @@
 package audit_test
 
 import (
-	"cmp"
+	"context"
 	"fmt"
-	"reflect"
+	"iter"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"capline/client"
 	"capline/internal/customer/audit"
-	"capline/internal/migrate/shard"
-	"capline/internal/migrate/shard/shardtest"
+	"capline/internal/kernel"
+	"capline/internal/lab/hostile"
+	"capline/internal/policy"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/transcript"
 )
 
-// pass audits a trial, and demands that the recount agrees with the ledger's own books and with what machines were sent.
-func pass(t *testing.T, tr *trial) *audit.Report {
+// A cluster answers for the runs of a rig, but for those that were deleted.
+type cluster struct {
+	*hostile.Rig
+	deleted []ident.Job
+}
+
+func played(seed uint64) *cluster {
+	c := &cluster{Rig: hostile.New(seed)}
+	hostile.Play(c.Rig)
+	return c
+}
+
+// finished returns a cluster with so many sound runs of one input.
+func finished(terms job.Terms, runs int) *cluster {
+	c := &cluster{Rig: hostile.New(1)}
+	c.Finish(c.Open(terms))
+	for n := range runs - 1 {
+		c.Finish(c.Rerun(c.Runs[n], terms, func(group uint32) bool { return group%10 == uint32(n) }))
+	}
+	return c
+}
+
+func (c *cluster) bundle(run *hostile.Run) *audit.Bundle {
+	c.Apply(kernel.Entry(nil).Checkpoint(run.ID))
+	return sign(run.ID, run.Manifest, run.Proof, run.Job.Transcript())
+}
+
+func (c *cluster) Transcript(_ context.Context, id ident.Job) (client.Transcript, error) {
+	if slices.Contains(c.deleted, id) {
+		return client.Transcript{}, api.Errorf(api.NotFound, "deleted")
+	}
+	at := slices.IndexFunc(c.Runs, func(run *hostile.Run) bool { return run.ID == id })
+	return transcriptOf(c.bundle(c.Runs[at])), nil
+}
+
+func (c *cluster) Status(_ context.Context, id ident.Job) (client.JobStatus, error) {
+	return client.JobStatus{Status: policy.Status(c.Kernel.Job(id))}, nil
+}
+
+func (c *cluster) SealedResults(_ context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+	return yieldAll(resultsOf(c.Kernel.Job(id), from))
+}
+
+// pass audits a run, and demands that the recount names exactly the groups that each owner's machines were sent.
+func (c *cluster) pass(t *testing.T, run *hostile.Run, earlier ...audit.Checkpoint) *audit.Report {
 	t.Helper()
-	report, _, err := audit.Job(t.Context(), tr, audit.Known{Job: tr.id()})
+	report, _, err := audit.Job(t.Context(), c, audit.Known{Job: run.ID, Earlier: earlier})
 	if err != nil || report.Verdict == audit.Failed || !report.ResultsCompared {
-		t.Fatalf("an honest history does not pass: %v, %v", report.Violation, err)
+		t.Fatalf("an honest history does not pass: %+v, %v", report, err)
 	}
-	s := tr.job.Status()
-	byOwner := func(a, b job.Overrun) int { return cmp.Compare(a.Owner, b.Owner) }
-	slices.SortFunc(s.Overruns, byOwner)
-	slices.SortFunc(report.Overruns, byOwner)
-	ledger := []any{s.Grants, s.Reads, s.Owners, s.LargestExposure, s.Limit, s.Lifted, s.Accepted, s.CombinesAccepted, s.Overruns, s.Dependent, s.Disputed}
-	recount := []any{
-		report.Draws, report.Reads, uint32(len(report.Exposures)), report.LargestExposure(), report.Limit, report.LiftedAfter != nil,
-		report.Accepted, report.CombinesAccepted, report.Overruns, inOrder(report.Dependent), inOrder(report.Disputed),
-	}
-	if !reflect.DeepEqual(fmt.Sprint(ledger), fmt.Sprint(recount)) {
-		t.Fatalf("the ledger has %v, and the audit %v", ledger, recount)
-	}
-	for _, exposure := range report.Exposures {
-		if sent := tr.Exposure(tr.id(), exposure.Owner); sent != int(exposure.Groups) {
-			t.Fatalf("owner %d was sent %d groups, and the audit counts %d", exposure.Owner, sent, exposure.Groups)
+	for _, e := range run.Readers() {
+		if _, groups := report.GivenTo(e); run.Job.Inherited() && !slices.Equal(groups, run.Read(e)) {
+			t.Fatalf("the owner of enrollment %d was sent %v, and the audit lists %v", e, run.Read(e), groups)
 		}
 	}
 	return report
 }
 
-func inOrder(tasks []ident.Task) []ident.Task { return slices.Sorted(slices.Values(tasks)) }
-
-func (tr *trial) mergeAtRandom() {
-	pick := func() ident.Enrollment { return tr.Machines[tr.Rand.IntN(len(tr.Machines))].Enrollment }
-	tr.Merge(pick(), pick(), pick())
-}
-
-func TestEveryStormPassesAndTheRecountMatchesTheLedger(t *testing.T) {
-	for seed := range uint64(500) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			tr := stormy(seed)
-			tr.RunFor(time.Second)
-			pass(t, tr)
-			early := tr.bundle()
-			tr.Storm(20 * time.Second)
-			pass(t, tr)
-			for range 3 {
-				tr.mergeAtRandom()
-			}
-			pass(t, tr)
-			if report := verify(t, tr.bundle(), after(early)); report.EarlierCheckpoints != 1 {
-				t.Fatalf("the history does not carry on from its own start: %v", report.Violation)
-			}
-		})
-	}
-}
-
-func TestHistoriesWithEveryKindOfEntryPassWhereverTheyAreCut(t *testing.T) {
+func TestHistoriesOfTheKernelPassWhereverTheyAreCut(t *testing.T) {
 	t.Parallel()
 	seen := map[transcript.Kind]int{}
-	trials := []*trial{doomed(1), doomed(2)}
-	for seed := range uint64(60) {
-		trials = append(trials, [...]func(uint64) *trial{rough, cramped}[seed%2](seed))
-	}
-	for n, tr := range trials {
-		pass(t, tr)
-		events := tr.events()
-		for range 5 {
-			cut := 2 + tr.Rand.IntN(len(events)-1)
-			ended := slices.ContainsFunc(events[:cut], func(e transcript.Event) bool { return e.Kind == transcript.Finish })
-			if report := verify(t, tr.sign(encode(events[:cut])), audit.Known{}); !ended && report.Verdict == audit.Failed {
-				t.Fatalf("history %d, cut after %d entries: %v", n, cut, report.Violation)
+	for seed := range uint64(30) {
+		c := played(seed)
+		for _, run := range c.Runs {
+			c.pass(t, run)
+			all := eventsOf(c.bundle(run))
+			end := slices.IndexFunc(all, func(e transcript.Event) bool { return e.Kind == transcript.Finish || e.Kind == transcript.Cancel })
+			for range 5 {
+				cut := 1 + c.Rand.IntN(end)
+				if report := verify(t, sign(run.ID, run.Manifest, run.Proof, encode(all[:cut])), audit.Known{}); report.Verdict == audit.Failed {
+					t.Fatalf("history %d, cut after %d entries: %v", seed, cut, report.Violation)
+				}
+			}
+			for _, e := range all {
+				seen[e.Kind]++
 			}
 		}
-		tr.Apply(shard.AppendCancel(nil, tr.id(), "enough"))
-		tr.mergeAtRandom()
-		pass(t, tr)
-		for _, e := range tr.events() {
-			seen[e.Kind]++
-		}
 	}
-	for kind := transcript.Open; kind <= transcript.Cancel; kind++ {
-		if seen[kind] == 0 {
+	for kind := range transcript.Kinds {
+		if seen[kind] == 0 && kind != transcript.Lapse {
 			t.Errorf("no history has an entry of the kind %q", kind)
 		}
 	}
 }
 
-func wantWords(t *testing.T, report *audit.Report, verdict audit.Verdict, phrases ...string) {
-	t.Helper()
-	opinion := report.Opinion()
-	text := strings.Join(slices.Concat([]string{opinion.Conclusion}, opinion.Findings, opinion.Limits), "\n")
-	for _, phrase := range phrases {
-		if report.Verdict != verdict || !strings.Contains(text, phrase) {
-			t.Fatalf("want the verdict %q and the words %q, have:\n%s", verdict, phrase, text)
+func TestAJobThatWasUpgradedMidwayPassesAndCarriesOnFromItsCheckpoints(t *testing.T) {
+	for seed := range uint64(120) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			tr := [...]func(uint64) *trial{rough, stormy, cramped}[seed%3](seed)
+			tr.RunFor(time.Duration(tr.Rand.IntN(3000)) * time.Millisecond)
+			signed := after(tr.bundle()).Earlier
+			tr.RunFor(200 * time.Millisecond)
+
+			c := &cluster{Rig: hostile.Adopt(seed, tr.upgraded())}
+			run := c.Runs[0]
+			run.Manifest, run.Proof = tr.manifest, tr.proof
+			for _, e := range run.Readers() {
+				if sent := tr.Exposure(tr.id(), e); len(run.Read(e)) != sent {
+					t.Fatalf("the release sent %d groups to the owner of enrollment %d, and the kernel knows of %d", sent, e, len(run.Read(e)))
+				}
+			}
+			c.pass(t, run, signed...)
+			c.Storm(80)
+			c.Finish(run)
+			if report := c.pass(t, run, signed...); report.UpgradedAt == 0 || !report.State.Ended() {
+				t.Fatalf("%+v", report.Recount)
+			}
+			terms := run.Job.Order().Terms
+			terms.Documents = uint64(terms.Groups)
+			rerun := c.Rerun(run, terms, func(group uint32) bool { return group > 20 })
+			c.Storm(40)
+			if c.Finish(rerun); !c.pass(t, rerun).Rerun.Whole {
+				t.Fatal("a rerun's charges were not compared with those of the release's job")
+			}
+		})
+	}
+}
+
+func TestARerunIsAuditedWithAsManyEarlierRunsAsThereStillAre(t *testing.T) {
+	c := finished(hostile.Terms(5000, 500), 3) // more groups than one part of the charges has
+	first, second, last := c.Runs[0], c.Runs[1], c.Runs[2]
+	report := c.pass(t, last)
+	if want := []ident.Job{first.ID, second.ID}; !report.Rerun.Whole || !slices.Equal(report.Rerun.Audited, want) || report.Rerun.Skipped != 500 ||
+		!strings.Contains(strings.Join(report.Opinion().Checked, "\n"), "2 earlier runs") {
+		t.Fatalf("%+v", report.Rerun)
+	}
+	for _, gone := range []*hostile.Run{first, second} {
+		c.deleted = append(c.deleted, gone.ID)
+		wantWords(t, c.pass(t, last), audit.Verified, "Not every earlier run")
+	}
+}
+
+func TestRunsThatAreMissingOutOfOrderOrOfAnotherInputAreTheUsersMistake(t *testing.T) {
+	c := finished(hostile.Terms(40, 10), 3)
+	c.Finish(c.Open(hostile.Terms(40, 10)))
+	for _, order := range [][]int{{0, 2}, {1, 0}, {2, 1}, {3, 1}} {
+		_, err := audit.Verify(t.Context(), c.bundle(c.Runs[order[1]]), audit.Known{Runs: []*audit.Bundle{c.bundle(c.Runs[order[0]])}})
+		if api.CodeOf(err) != api.Invalid {
+			t.Errorf("the runs %v give %v", order, err)
 		}
 	}
 }
 
-func TestACleanRunIsVerifiedWithNoFindings(t *testing.T) {
-	report := pass(t, calm(1, 100, shardtest.Terms(200, 20)).finish(t))
-	wantWords(t, report, audit.Verified, "VERIFIED", "The cap is 20 groups (10%)", "Who signed was not checked")
-	if findings := report.Opinion().Findings; len(findings) > 0 || report.Reads != 4*200 {
-		t.Fatalf("%d reads, and the findings %q", report.Reads, findings)
+func TestFailedDocumentsAndTheWindowAreInTheOpinion(t *testing.T) {
+	c := finished(hostile.Terms(200, 20), 1)
+	report := c.pass(t, c.Runs[0])
+	wantWords(t, report, audit.Verified, "Failed documents: in 18 groups, 3 owners agreed", "The cluster decides when a group is given a further card (18 were drawn)")
+	if report.NarrowestWindow != 51 {
+		t.Fatalf("the window was kept at 51 cards, and the audit finds %d", report.NarrowestWindow)
 	}
 }
 
-func TestALiftIsAFinding(t *testing.T) {
-	wantWords(t, pass(t, calm(1, 50, shardtest.Terms(200, 20)).finish(t)), audit.Verified, "Margin lifted")
-}
-
-func TestAnOverrunAndLostIndependenceQualifyAFinishedJob(t *testing.T) {
-	tr := calm(1, 100, shardtest.Terms(200, 20)).finish(t)
-	tr.Merge(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
-	wantWords(t, pass(t, tr), audit.Qualified, "THE CAP WAS EXCEEDED", "Over the cap: enrollments 1, 2, 3", "Not independently checked")
-}
-
-func TestAResultThatWasCheckedAgainIsAFinding(t *testing.T) {
-	tr := calm(1, 100, shardtest.Terms(2000, 2000))
-	tr.RunUntil(time.Minute, func() bool { return tr.job.Status().Accepted > 1000 })
-	tr.Merge(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
-	wantWords(t, pass(t, tr), audit.Qualified, "lack an independent check", "Not ended")
-	wantWords(t, pass(t, tr.finish(t)), audit.Verified, "Checked again")
-}
-
-// BenchmarkVerify decodes and audits a clean run by 22,000 owners at a cap of 0.5%.
-func BenchmarkVerify(b *testing.B) {
-	for _, groups := range []uint32{600_000, 6_000_000} {
-		b.Run(fmt.Sprint(groups), func(b *testing.B) {
-			file := calm(1, 22_000, shardtest.Terms(groups, groups/200)).finish(b).bundle().Encode()
-			b.ReportAllocs()
-			for b.Loop() {
-				if report := verify(b, must(audit.DecodeBundle(file)), audit.Known{}); report.Accepted != groups {
-					b.Fatal(report.Violation)
-				}
-			}
-			b.ReportMetric(float64(len(file))/1e6, "bundle-MB")
-		})
+func TestTheAuditSharesOnlyTheDeckWithTheKernel(t *testing.T) {
+	for dependency := range strings.FieldsSeq(string(must(exec.Command("go", "list", "-deps", ".").Output()))) {
+		if slices.Contains([]string{"capline/internal/kernel", "capline/internal/policy", "capline/internal/migrate/job"}, dependency) {
+			t.Errorf("the audit depends on %s, whose mistakes it would then repeat", dependency)
+		}
 	}
 }
