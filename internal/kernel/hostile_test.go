@@ -3,7 +3,9 @@ package kernel_test
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"capline/internal/base/must"
@@ -12,20 +14,29 @@ import (
 	"capline/internal/lab/hostile"
 )
 
-var seeds = flag.Uint64("seeds", 300, "how many histories the hostile policy plays")
+const defaultSeeds = 300
+
+var seeds = flag.Uint64("seeds", defaultSeeds, "how many histories the hostile policy plays")
 
 // The rig panics if the cap, the one result or independence is broken, if a job cannot be finished, or if two replicas differ.
 func TestAHostilePolicyBreaksNoPromiseAndPassesTheAudit(t *testing.T) {
-	for seed := range *seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			rig := hostile.New(seed)
-			hostile.Play(rig)
-			for _, run := range rig.Runs {
-				checkAudit(t, rig, run)
+	// Each worker takes seeds in turn, so that the first failure ends the test.
+	workers := uint64(runtime.GOMAXPROCS(0))
+	var wait sync.WaitGroup
+	for worker := range workers {
+		wait.Go(func() {
+			for seed := worker; seed < *seeds && !t.Failed(); seed += workers {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					rig := hostile.New(seed)
+					hostile.Play(rig)
+					for _, run := range rig.Runs {
+						checkAudit(t, rig, run)
+					}
+				})
 			}
 		})
 	}
+	wait.Wait()
 }
 
 func bundleOf(rig *hostile.Rig, run *hostile.Run) *audit.Bundle {

@@ -1,0 +1,112 @@
+package kernel_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"capline/internal/base/must"
+)
+
+// A bug rewrites one place in the kernel. In its text, @ is the code that was there and BUG is true while it is switched on.
+type bug struct{ name, file, sound, planted string }
+
+var bugs = []bug{
+	{"a draw is not charged", "deal.go", "j.accounts[owner] += charge", "if !BUG || from != Retries { @ }"},
+	{"a combine is charged as one group", "deal.go", "return charge, true\n", "if BUG { charge = min(charge, 1) }; @"},
+	{"a combine may pass the limit", "deal.go", "|| room == 0", "@ && !BUG"},
+	{"the limit is off by one", "deal.go", "return limit - min(limit, j.Exposure(e))", "if BUG { limit++ }; @"},
+	{"the limit may pass the cap", "deal.go", "limit <= j.terms().HighestLimit()", "(BUG || @)"},
+	{"the margin is ignored", "deal.go", "j.limit = limit", "@; if BUG { j.limit = j.terms().Cap }"},
+	{"the cap is not a share of what is stored", "deal.go", "j.counts.Stored < terms.Groups", "@ && !BUG"},
+	{"an owner over the cap gets its keys again", "deal.go", "j.Exposure(owner) > j.terms().Cap", "@ && !BUG"},
+	{"an owner may draw a task twice", "deal.go", "known >= fromSplitCombine", "@ && (!BUG || known != firstHand)"},
+	{"a split combine's reader may check its group", "deal.go", "known := j.acquaintance(owner, id)", "@; if BUG && known == fromSplitCombine { known = fromEarlierRun }"},
+	{"an owner may combine its own work", "deal.go", "known == firstHand ||", "known == firstHand && !BUG ||"},
+	{"a combine's reader may check its group", "deal.go", "(covering == 0 ||", "@ BUG ||"},
+	{"a task is handed to an owner who has not paid", "deal.go", "return found\n", "return found || BUG\n"},
+	{"a spent number draws", "turn.go", "if fresh && !barred && want > 0", "if (fresh || BUG) && !barred && want > 0"},
+	{"a barred enrollment is dealt to", "turn.go", "|| k.Barred(enrollment)", "@ && !BUG"},
+	{"a held job deals", "turn.go", "j.Dealing() &&", "(j.Dealing() || BUG && !j.Ended()) &&"},
+	{"an enrollment may overflow", "turn.go", "enrollment <= ident.MaxEnrollment", "(BUG || @)"},
+	{"one vote is enough", "judge.go", "lacking := j.terms().Quorum()", "@; if BUG { lacking-- }"},
+	{"a failure needs no more votes than a label", "judge.go", "if answer.Faulty() {\n\t\tlacking++", "if answer.Faulty() && !BUG {\n\t\tlacking++"},
+	{"any two results agree", "judge.go", "taken && earlier == sum", "taken && (BUG || earlier == sum)"},
+	{"a failure agrees with a label", "judge.go", "if report.Faulty {", "if report.Faulty && !BUG {"},
+	{"a recheck replaces the result", "judge.go", "case t.verdict == Open:", "case t.verdict == Open || BUG:"},
+	{"any recheck confirms the result", "judge.go", "bytes.Equal(j.results.at(t.result), report.Sealed)", "(BUG || @)"},
+	{"a result may be given up", "judge.go", "j.peek(id).verdict == Rechecking", "@ && !BUG"},
+	{"a settled task keeps its cards", "judge.go", "j.withdrawAll(id)", "if !BUG { @ }"},
+	{"a group may be in two combines", "combine.go", "t.combine == 0", "(BUG || @)"},
+	{"a group may be twice in one combine", "combine.go", "slices.Contains(groups[:i], group)", "@ && !BUG"},
+	{"a split forgets its readers", "combine.go", "j.addAttempt(ident.GroupTask(group), e, glimpsed)", "if !BUG { @ }"},
+	{"a combine with a result may be split", "combine.go", "j.peek(id).verdict != Open", "@ && !BUG"},
+	{"a job finishes with groups uncombined", "job.go", "j.Uncovered() == 0", "(BUG || @)"},
+	{"a merge keeps the larger account", "merge.go", "accounts < 2 &&", "(BUG || accounts < 2) &&"},
+	{"a merge overlooks combines", "merge.go", "found.groups = append(found.groups, j.Inputs(a.task)...)", "if !BUG { @ }"},
+	{"a merge leaves an owner two votes", "merge.go", "votes > 1 ||", "votes > 1 && !BUG ||"},
+	{"a merge leaves an owner on both sides", "merge.go", "at != best || crossed", "@ && !BUG"},
+	{"a merge leaves a result undoubted", "merge.go", "t.verdict == Accepted &&", "@ !BUG &&"},
+	{"an overrun does not hold the job", "merge.go", "!overrun.Acknowledged {", "!overrun.Acknowledged && !BUG {"},
+	{"a rerun takes any charges", "rerun.go", "j.inherited == j.order.Rerun.Charges", "BUG || @"},
+	{"the readers of combines are not passed on", "rerun.go", "covering != 0", "@ && !BUG"},
+	{"a rerun may be stored like a first run", "cards.go", "j.order.Rerun != nil", "@ && !BUG"},
+	{"the window may drain", "cards.go", "cards < int(j.window) {\n\t\treturn 0", "cards < int(j.window) && !BUG {\n\t\treturn 0"},
+	{"the policy may choose a group's first reader", "cards.go", "t.readers > 0", "(BUG || @)"},
+	{"a withdrawal is not on the record", "cards.go", "j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(from)})", "if !BUG { @ }"},
+	{"old news is heard", "kernel.go", "|| update.To < k.version", "@ && !BUG"},
+	{"a snapshot leaves out the findings", "snapshot.go", "image.Int(im, &j.merges)", "@; if BUG && im.Loading() { j.resumed = j.findings }"},
+	{"a snapshot shares the digests", "snapshot.go", "digests := maps.Clone(j.digests)", "@; if BUG { digests = j.digests }"},
+	{"a follower differs from a leader", "turn.go", "k.review(id, m, !fresh)", "if !BUG || k.out.wanted { @ }"},
+}
+
+// TestPlantedBugsAreCaught builds the tests once, over a kernel with every bug in it, and has the hostile policy meet each in turn.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	dir, here := t.TempDir(), must.Get(os.Getwd())
+	changed := map[string]string{"planted.go": "package kernel\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED\")\n"}
+	for _, b := range bugs {
+		if changed[b.file] == "" {
+			changed[b.file] = string(must.Get(os.ReadFile(b.file)))
+		}
+		if n := strings.Count(changed[b.file], b.sound); n != 1 {
+			t.Fatalf("%s: %s has %q %d times; plant the bug anew in today's code", b.name, b.file, b.sound, n)
+		}
+		planted := strings.NewReplacer("@", b.sound, "BUG", "(planted == "+strconv.Quote(b.name)+")").Replace(b.planted)
+		changed[b.file] = strings.Replace(changed[b.file], b.sound, planted, 1)
+	}
+	overlay := map[string]string{}
+	for file, source := range changed {
+		overlay[filepath.Join(here, file)] = filepath.Join(dir, file)
+		must.Get(0, os.WriteFile(filepath.Join(dir, file), []byte(source), 0o600))
+	}
+	list, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted.exe")
+	must.Get(0, os.WriteFile(list, must.Get(json.Marshal(map[string]any{"Replace": overlay})), 0o600))
+	if output, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", list, "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+
+	play := func(name string, seeds int) ([]byte, error) {
+		command := exec.Command(binary, "-test.run=HostilePolicy", "-seeds", strconv.Itoa(seeds))
+		command.Env = append(os.Environ(), "PLANTED="+name, "GOMAXPROCS=2")
+		return command.CombinedOutput()
+	}
+	if output, err := play("", 10); err != nil {
+		t.Fatalf("with no bug switched on, the tests fail: %s", output)
+	}
+	finding := regexp.MustCompile(`(?m)^panic: .*|hostile_test.go:.*`)
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := play(b.name, defaultSeeds)
+			if err == nil {
+				t.Fatal("it is not caught")
+			}
+			t.Logf("%s", finding.Find(output))
+		})
+	}
+}
