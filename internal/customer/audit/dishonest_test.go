@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -51,7 +52,7 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 		"an early finish":               {audit.Independence, insert(draw, event{Kind: transcript.Finish})},
 		"a merge with no consequences": {audit.Independence, insert(checker+1, event{
 			Kind: transcript.Merge, List: []uint32{uint32(clean[producer].Enrollment), uint32(clean[checker].Enrollment)},
-		}, event{Kind: transcript.Overrun, Enrollment: clean[producer].Enrollment, Number: unionOfDraws(clean[:checker+1], clean[producer], clean[checker])})},
+		})},
 		"a second result":               {audit.Results, insert(accept, clean[accept])},
 		"a limit over the cap":          {audit.Cap, edit(func(all events) { all[limit].Number++ })},
 		"a draw past the limit":         {audit.Cap, edit(func(all events) { all[limit].Number-- })},
@@ -77,27 +78,23 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 	}
 }
 
-func unionOfDraws(all events, a, b transcript.Event) uint32 {
-	groups := map[ident.Task]bool{}
-	for _, e := range all {
-		if e.Kind == transcript.Draw && (e.Enrollment == a.Enrollment || e.Enrollment == b.Enrollment) {
-			groups[e.Task] = true
+func TestDrawsAheadOfTheUploadAreCaught(t *testing.T) {
+	c := &cluster{Rig: hostile.New(2)}
+	run := c.Open(hostile.Terms(200, 20))
+	c.Finish(run)
+	clean := eventsOf(c.bundle(run))
+	pack := clean[nth(clean, transcript.Pack, 0)]
+	// A window of one card deals the groups in order.
+	history := events{clean[0], pack, {Kind: transcript.Limit, Number: 20}, {Kind: transcript.Window, Number: 1}}
+	for group := range pack.Number/10 + 1 {
+		wantWords(t, verify(t, forge(run, history), audit.Known{}), audit.Verified, "Not ended")
+		for _, e := range []ident.Enrollment{1, 2} {
+			history = append(history, transcript.Event{Kind: transcript.Draw, Enrollment: e, Task: ident.GroupTask(group)})
 		}
 	}
-	return uint32(len(groups))
-}
-
-func TestDrawsAheadOfTheUploadAreCaught(t *testing.T) {
-	c := finished(hostile.Terms(200, 20), 1)
-	run := c.Runs[0]
-	clean := eventsOf(c.bundle(run))
-	// With only the first pack stored, the cap's share of it is less than an owner was dealt.
-	early := slices.Delete(slices.Clone(clean), nth(clean, transcript.Pack, 1), nth(clean, transcript.Limit, 0))
-	wantWords(t, verify(t, forge(run, early), audit.Known{}), audit.Failed, "The limit on what one owner may read")
-
-	wide := slices.Clone(early)
-	wide[nth(wide, transcript.Window, 0)].Number = 400
-	wantWords(t, verify(t, forge(run, wide), audit.Known{}), audit.Failed, "a window that had run down")
+	wantWords(t, verify(t, forge(run, history), audit.Known{}), audit.Failed, fmt.Sprint("past the limit of ", pack.Number/10))
+	history[3].Number = 2*pack.Number + 1
+	wantWords(t, verify(t, forge(run, history), audit.Known{}), audit.Failed, "a window that had run down")
 }
 
 func TestARerunThatForgivesChargesForgetsAMergeOrRaisesTheCapIsCaught(t *testing.T) {

@@ -42,6 +42,7 @@ type Rig struct {
 	pending func(io.Writer) error
 	behind  [][]byte
 
+	version     uint64
 	machines    []*machine
 	enrollments ident.Enrollment
 	record      record
@@ -60,7 +61,7 @@ func New(seed uint64) *Rig { return Adopt(seed, new(kernel.Kernel)) }
 
 // Adopt returns a rig that goes on from whatever k holds. It takes k's word for what was given out until now.
 func Adopt(seed uint64, k *kernel.Kernel) *Rig {
-	r := &Rig{Rand: rand.New(rand.NewPCG(seed, 1)), Kernel: k, follower: new(kernel.Kernel), record: newRecord()}
+	r := &Rig{Rand: rand.New(rand.NewPCG(seed, 1)), Kernel: k, follower: new(kernel.Kernel), version: k.Version(), record: newRecord()}
 	r.captureSnapshot()
 	r.restartFollower()
 	for id := 1; id < k.Machines(); id++ {
@@ -148,7 +149,8 @@ func (r *Rig) Merge(enrollments ...ident.Enrollment) {
 }
 
 func (r *Rig) follow(update *feed.Update) {
-	update.From, update.To = r.Kernel.Version(), r.Kernel.Version()+1
+	update.From, update.To = r.version, r.version+1
+	r.version++
 	r.Apply(kernel.Entry(nil).Follow(update))
 }
 

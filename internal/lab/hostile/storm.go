@@ -56,6 +56,8 @@ func (r *Rig) Storm(entries int) {
 		switch run := r.someRun(); {
 		case r.oneIn(mergeOneIn):
 			r.Merge(pick(r, r.machines).enrollment, pick(r, r.machines).enrollment, pick(r, r.machines).enrollment)
+		case r.oneIn(mergeOneIn):
+			r.reopen(run)
 		case r.oneIn(60):
 			r.bar()
 		case r.oneIn(30) && len(r.sent) > 0:
@@ -80,6 +82,32 @@ func (r *Rig) someRun() *Run {
 		run = pick(r, r.Runs)
 	}
 	return run
+}
+
+// reopen puts a combined group in doubt, by merging two who agreed on it, and offers it to everyone who has seen it in any way.
+// Chance alone seldom lines all that up.
+func (r *Rig) reopen(run *Run) {
+	combines := run.Job.Counts().Combines
+	if combines == 0 {
+		return
+	}
+	combine := ident.CombineTask(r.Rand.Uint32N(combines))
+	group := ident.GroupTask(pick(r, run.Job.Inputs(combine)))
+	r.Merge(pick(r, run.claims[group]).enrollment, pick(r, run.claims[group]).enrollment)
+	commands := kernel.Entry(nil).Resume(run.ID, run.Job.Findings()).SetLimit(run.ID, run.terms.HighestLimit())
+	if r.oneIn(2) {
+		commands = commands.Split(run.ID, combine)
+	}
+	commands = commands.SetReaders(run.ID, group, 12, kernel.Large)
+	var turns []*kernel.Turn
+	for _, m := range r.machines {
+		if run.read[m.enrollment][group.Index()] {
+			turn := m.turn()
+			turn.Want, turn.Offers = 2, []kernel.Offer{{Job: run.Job.Number(), Deck: kernel.Large, N: 2}}
+			commands, turns = commands.Turn(turn), append(turns, turn)
+		}
+	}
+	r.Apply(commands, turns...)
 }
 
 func (r *Rig) bar() {
