@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ type trial struct {
 	*shardtest.Fleet
 	job             *released.Job
 	manifest, proof []byte
+	// capturing is needed because an audit makes two calls at once.
+	capturing sync.Mutex
 }
 
 // open starts a job whose manifest has the promised terms. An honest ledger runs it on the same ones.
@@ -53,7 +56,7 @@ func open(f *shardtest.Fleet, promised, run job.Terms) *trial {
 		panic(err)
 	}
 	seed, proof := signer.Seed(hash)
-	return &trial{f, f.Open(job.Order{ID: manifest.Job, Terms: run, Manifest: hash, Seed: seed}), data, proof}
+	return &trial{Fleet: f, job: f.Open(job.Order{ID: manifest.Job, Terms: run, Manifest: hash, Seed: seed}), manifest: data, proof: proof}
 }
 
 // calm starts a job on honest owners with a machine each.
@@ -159,6 +162,8 @@ func (tr *trial) sign(records [][]byte) *audit.Bundle {
 
 // upgraded returns what the trial's shard would become now. The trial goes on as it was.
 func (tr *trial) upgraded() *kernel.Kernel {
+	tr.capturing.Lock()
+	defer tr.capturing.Unlock()
 	var stored bytes.Buffer
 	k := new(kernel.Kernel)
 	m := migrate.Shard(k)
