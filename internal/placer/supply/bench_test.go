@@ -13,6 +13,8 @@ func BenchmarkResident(b *testing.B) {
 	for _, recordBytes := range []int{256, 1200, 75_000} {
 		f := newFixture(b, true, 0)
 		j := f.storeJob(1, uint32(512<<20/recordBytes), recordBytes, pack.TargetBytes)
+		f.deliver(j, 0)
+		f.known(j.name).readers = 0 // so that no record is ever spent
 		for f.Stats().PackLoads < uint64(len(j.manifest.Packs)) {
 			f.deliver(j, rand.Uint32N(j.Groups))
 		}
@@ -36,9 +38,10 @@ func BenchmarkResident(b *testing.B) {
 
 // BenchmarkBorrowed is both sides of a loan of one record, without the network.
 func BenchmarkBorrowed(b *testing.B) {
-	f, _ := newBorrower(b, 0)
-	f.packBytes.limit = 0 // or it would soon stop borrowing
+	f, keepers := newBorrower(b, 0)
 	j := f.storeJob(1, 1000, 1200, pack.TargetBytes)
+	f.deliverShared(j, 0)
+	keepers[0].known(j.name).readers = 0
 	var dst []byte
 	b.ReportAllocs()
 	for b.Loop() {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,8 @@ type remote struct {
 	down, hung atomic.Bool
 	getTakes   time.Duration
 	drips      bool
+	// requests and bytes count what it has served of packs.
+	requests, bytes atomic.Int64
 }
 
 func (r *remote) trouble(ctx context.Context) error {
@@ -48,6 +51,11 @@ func (r *remote) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	}
 	time.Sleep(r.getTakes)
 	body, err := r.Store.Get(ctx, key)
+	if strings.Contains(key, string(pack.Packs)) {
+		info, _ := r.Stat(ctx, key)
+		r.requests.Add(1)
+		r.bytes.Add(info.Size)
+	}
 	if err == nil && r.drips {
 		body = dripping{body, ctx}
 	}
@@ -58,6 +66,8 @@ func (r *remote) ReadAt(ctx context.Context, key string, p []byte, off int64) er
 	if err := r.trouble(ctx); err != nil {
 		return err
 	}
+	r.requests.Add(1)
+	r.bytes.Add(int64(len(p)))
 	return r.Store.ReadAt(ctx, key, p, off)
 }
 
@@ -66,6 +76,13 @@ func (r *remote) Put(ctx context.Context, key string, body io.Reader, size int64
 		return err
 	}
 	return r.Store.Put(ctx, key, body, size)
+}
+
+func (r *remote) Create(ctx context.Context, key string, data []byte) error {
+	if err := r.trouble(ctx); err != nil {
+		return err
+	}
+	return r.Store.Create(ctx, key, data)
 }
 
 type fixture struct {
@@ -111,7 +128,10 @@ func (f *fixture) storeJob(number byte, groups uint32, recordBytes, packBytes in
 }
 
 func (f *fixture) storeSized(number byte, groups uint32, packBytes int, size func(group uint32) int) storedJob {
-	j := packtest.Job{ID: ident.Job{number}, Groups: groups, PackBytes: packBytes, Size: size}
+	return f.storeAs(packtest.Job{ID: ident.Job{number}, Groups: groups, PackBytes: packBytes, Size: size})
+}
+
+func (f *fixture) storeAs(j packtest.Job) storedJob {
 	manifest, hash, err := j.Store(f.Context(), f.files)
 	if err != nil {
 		f.Fatal(err)
@@ -143,41 +163,40 @@ func (f *fixture) deliver(j storedJob, groups ...uint32) {
 	}
 }
 
-// sweep delivers each group of a job, and lets every load that this starts finish.
+// sweep delivers each group of a job.
 func (f *fixture) sweep(j storedJob) {
 	f.Helper()
 	for group := range j.Groups {
 		f.deliver(j, group)
-		for f.isLoading() {
-			time.Sleep(time.Millisecond)
-		}
 	}
 }
 
-func (f *fixture) isLoading() bool {
-	for _, k := range *f.stocks.Load() {
-		for i := range k.shelves {
-			k.mu.RLock()
-			loading := k.shelves[i].claimed.Load() && k.shelves[i].data == nil
-			k.mu.RUnlock()
-			if loading {
-				return true
-			}
+// sweepUntilResident sweeps a job until its ranged reads have paid for a group's pack.
+func (f *fixture) sweepUntilResident(j storedJob, group uint32) {
+	f.Helper()
+	for range 1000 {
+		if f.sweep(j); f.isResident(j, group) {
+			return
 		}
+		time.Sleep(time.Millisecond)
 	}
-	return f.loads.used.Load() > 0
+	f.Errorf("the pack is not loaded again: %+v", f.Stats())
 }
 
 func (f *fixture) isResident(j storedJob, group uint32) bool {
-	got, ok := f.TryAppend([]byte("before"), j.name, []uint32{group})
-	if ok && !bytes.Equal(got, j.want(group)) || !ok && string(got) != "before" {
-		f.Errorf("group %d: TryAppend gave wrong bytes, and %v", group, ok)
+	in := f.known(j.name)
+	if in == nil {
+		return false
 	}
-	return ok
+	got, err := in.shelfOf(group).appendHeld([]byte("before"), group, pack.MaxRecord)
+	if err == nil && !bytes.Equal(got, j.want(group)) {
+		f.Errorf("group %d: the cache holds wrong bytes", group)
+	}
+	return err == nil
 }
 
 func (f *fixture) packFile(j storedJob, number int) (path string, data []byte) {
-	path, err := f.files.Path(pack.Packs.Key(j.ID, j.manifest.Packs[number].Hash))
+	path, err := f.files.Path(j.manifest.PackKey(number, j.manifest.Layouts()[number]))
 	if err == nil {
 		data, err = os.ReadFile(path)
 	}

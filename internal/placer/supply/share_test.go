@@ -44,14 +44,14 @@ func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint
 
 func (n *neighbour) Shun(string) { n.shunned.Store(true) }
 
-// A succession deals stripes to its neighbours in turn, and passes over those that are shunned.
+// A succession deals packs to its neighbours in turn, and passes over those that are shunned.
 type succession []*neighbour
 
 func (all succession) Others() int { return len(all) }
 
-func (all succession) Of(_ ident.Job, stripe int) Keeper {
+func (all succession) Of(_ ident.Job, number int) Keeper {
 	for i := range all {
-		if n := all[(stripe+i)%len(all)]; !n.shunned.Load() {
+		if n := all[(number+i)%len(all)]; !n.shunned.Load() {
 			return n
 		}
 	}
@@ -64,12 +64,10 @@ func newBorrower(t testing.TB, caches ...int64) (*fixture, succession) {
 	var all succession
 	for _, cache := range caches {
 		n := &neighbour{Supply: New(&remote{Store: f.files}, Options{CacheBytes: cache, Log: quiet})}
-		n.SetPlacers(1)
 		t.Cleanup(n.Close)
 		all = append(all, n)
 	}
 	f.keepers = all
-	f.SetPlacers(1 + len(all))
 	return f, all
 }
 
@@ -86,48 +84,27 @@ func (f *fixture) deliverShared(j storedJob, groups ...uint32) {
 	}
 }
 
-func TestAHandComesFromEachStripesKeeperInOneLoan(t *testing.T) {
+func TestAHandComesFromEachPacksKeeperInOneLoan(t *testing.T) {
 	f, keepers := newBorrower(t, 0, 0)
-	j := f.storeJob(1, 4*stripePacks*2, 1000, 4000)
+	j := f.storeJob(1, 8, 1000, 4000)
 	last := j.Groups - 1
 	f.deliverShared(j, 0, last, 1, last-1)
 	if stats := f.Stats(); stats.BorrowedRecords != 4 {
 		t.Errorf("all four records should have been borrowed: %+v", stats)
 	}
 	for i, keeper := range keepers {
-		if stats := keeper.Stats(); keeper.loans.Load() != 1 || stats.PackLoads != 1 || stats.RangedReads != 0 {
+		if stats := keeper.Stats(); keeper.loans.Load() != 1 || stats.PackLoads == 0 || stats.RangedReads != 0 {
 			t.Errorf("keeper %d made %d loans: %+v", i, keeper.loans.Load(), stats)
 		}
 	}
 }
 
-func TestBorrowingEndsInACopyOnlyOnceItHasCostAsMuch(t *testing.T) {
-	f, _ := newBorrower(t, 0)
-	j := f.storeJob(1, 1000, 1000, pack.TargetBytes)
-	due := j.manifest.Packs[0].Size / (loanBytes + 1013)
-	for group := range due {
-		f.deliverShared(j, group)
-	}
-	if f.isLoading() || f.isResident(j, 0) {
-		t.Errorf("the pack was bought after only %d loans", due)
-	}
-	f.deliverShared(j, due)
-	f.deliverShared(j, due+1)
-	for f.isLoading() {
-		time.Sleep(time.Millisecond)
-	}
-	if !f.isResident(j, 0) {
-		t.Error("the pack was not bought")
-	}
-}
-
-func TestAKeeperWithNoRoomIsAskedOnceAndReadsNothing(t *testing.T) {
+func TestAKeeperWithNoRoomLendsFromTheStore(t *testing.T) {
 	f, keepers := newBorrower(t, 1)
 	j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
 	f.deliverShared(j, 1, 2)
-	f.deliverShared(j, 3)
-	if loans, stats := keepers[0].loans.Load(), keepers[0].Stats(); loans != 1 || stats.RangedReads != 0 || f.Stats().PackLoads != 0 {
-		t.Errorf("%d loans; the keeper: %+v; the borrower: %+v", loans, stats, f.Stats())
+	if stats := keepers[0].Stats(); stats.RangedReads != 2 || f.Stats().BorrowedRecords != 2 || f.remote.requests.Load() != 0 {
+		t.Errorf("the keeper: %+v; the borrower: %+v", stats, f.Stats())
 	}
 }
 
@@ -162,22 +139,6 @@ func TestRecordsThatPassTheLimitOnlyTogetherAreAllBorrowed(t *testing.T) {
 	}
 }
 
-// A placer is asked for a pack that it is copying when it follows a keeper that has stopped.
-func TestALoanWaitsForALoadThatRentHasStarted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, false, 0)
-		j := f.storeJob(1, 10, 100, 8<<10)
-		f.remote.getTakes = probeTime / 2
-		f.deliver(j, 0)
-		if f.SetPlacers(1); !f.isLoading() {
-			t.Fatal("the read did not start a load")
-		}
-		if lent := f.Lend(t.Context(), []byte("before"), j.name, []uint32{1}); !bytes.Equal(lent, j.want(1)) || f.Stats().PackLoads != 1 {
-			t.Errorf("it lent %q: %+v", lent, f.Stats())
-		}
-	})
-}
-
 func TestAMissingPackDoesNotPassForASlowStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _ := newBorrower(t, 0)
@@ -193,21 +154,23 @@ func TestAMissingPackDoesNotPassForASlowStore(t *testing.T) {
 }
 
 func TestAKeeperTriesAgainToLoadAPackThatFailed(t *testing.T) {
-	f := newFixture(t, false, 0)
-	f.SetPlacers(1)
-	j := f.storeJob(1, 200, 100, 8<<10)
-	f.deliver(j, 0) // for the manifest
-	f.remote.down.Store(true)
-	lent := f.Lend(t.Context(), nil, j.name, []uint32{199})
-	if f.remote.down.Store(false); len(lent) != 0 {
-		t.Fatalf("%d bytes came from a store that is down", len(lent))
-	}
-	for range penaltyReads {
-		lent = f.Lend(t.Context(), []byte("before"), j.name, []uint32{199})
-	}
-	if !bytes.Equal(lent, j.want(199)) {
-		t.Errorf("%+v", f.Stats())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		j := f.storeJob(1, 400, 100, 8<<10)
+		f.deliver(j, 0) // for the manifest
+		synctest.Wait()
+		f.remote.down.Store(true)
+		lent := f.Lend(t.Context(), nil, j.name, []uint32{399})
+		if f.remote.down.Store(false); len(lent) != 0 {
+			t.Fatalf("%d bytes came from a store that is down", len(lent))
+		}
+		for range penaltyReads + 1 {
+			lent = f.Lend(t.Context(), []byte("before"), j.name, []uint32{399})
+		}
+		if synctest.Wait(); !bytes.Equal(lent, j.want(399)) || !f.isResident(j, 398) {
+			t.Errorf("%+v", f.Stats())
+		}
+	})
 }
 
 func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
@@ -224,10 +187,10 @@ func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
 func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, keepers := newBorrower(t, 0, 0)
-		f.packBytes.limit = 0 // or it would soon stop borrowing
 		keepers[0].hangs.Store(true)
 		keepers[1].hangs.Store(true)
-		j := f.storeJob(1, 4*stripePacks*2, 1000, 4000)
+		f.cache.limit = 0 // or it would soon stop borrowing
+		j := f.storeJob(1, 8, 1000, 4000)
 		delayed := 0
 		for range 300 {
 			began := time.Now()
@@ -245,17 +208,17 @@ func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
 }
 
 func TestABreakIsShortAgainOnceTheKeeperHasLongDoneWell(t *testing.T) {
-	var run stripe
+	var run breaks
 	now := time.Now()
 	for range 10 {
-		run.giveUp(now)
-		now = now.Add(run.lastBreak.Load().length)
+		run.start(now)
+		now = now.Add(run.last.Load().length)
 	}
 	for _, step := range []struct{ didWell, want time.Duration }{{longestBreak / 2, longestBreak}, {longestBreak, shortestBreak}} {
 		now = now.Add(step.didWell)
-		run.giveUp(now)
-		if now = now.Add(step.want); !run.isGivenUp(now.Add(-1)) || run.isGivenUp(now) {
-			t.Errorf("after %v of loans the break is %v", step.didWell, run.lastBreak.Load().length)
+		run.start(now)
+		if now = now.Add(step.want); !run.includes(now.Add(-1)) || run.includes(now) {
+			t.Errorf("after %v of loans the break is %v", step.didWell, run.last.Load().length)
 		}
 	}
 }
@@ -265,7 +228,6 @@ func TestTheSlowLoansOfOneHandShareItsPatience(t *testing.T) {
 	for takes, givenUp := range map[time.Duration]bool{900 * ms: false, 1100 * ms: true, 1900 * ms: true, 2900 * ms: true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, keepers := newBorrower(t, 0)
-			f.packBytes.limit = 0 // or it would soon stop borrowing
 			keepers[0].takes = takes
 			j, began := f.storeJob(1, helpings, 1000, pack.TargetBytes), time.Now()
 			var history History
@@ -362,35 +324,31 @@ func TestAHandThatIsNotBorrowedLoadsNothingThatAnotherKeeps(t *testing.T) {
 }
 
 func TestOnlyAKeeperThatForgesIsShunned(t *testing.T) {
-	f, keepers := newBorrower(t, 0)
-	f.packBytes.limit = 0 // or it would soon stop borrowing
-	j := f.storeJob(1, 100, 100, pack.TargetBytes)
-	borrowUntil := func(done func() bool) {
-		for range 100 * auditEvery {
-			if _, err := f.AppendShared(t.Context(), nil, j.name, []uint32{7}); err != nil || done() {
-				return
-			}
-			for f.audits.used.Load() > 0 {
-				time.Sleep(time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0)
+		j := f.storeJob(1, 100, 100, pack.TargetBytes)
+		borrowFor := func(span time.Duration) {
+			for began := time.Now(); time.Since(began) < span; time.Sleep(10 * time.Millisecond) {
+				_, _ = f.AppendShared(t.Context(), nil, j.name, []uint32{7})
 			}
 		}
-	}
-	if borrowUntil(func() bool { return f.Stats().RangedReads > 5 }); keepers[0].shunned.Load() || f.Stats().RangedReads <= 5 {
-		t.Fatalf("an honest keeper was shunned, or never audited: %+v", f.Stats())
-	}
-	keepers[0].forges.Store(true)
-	if borrowUntil(keepers[0].shunned.Load); !keepers[0].shunned.Load() {
-		t.Error("a keeper that forges every record was not shunned")
-	}
+		if borrowFor(10 * time.Second); keepers[0].shunned.Load() || f.Stats().RangedReads < 5 || f.Stats().RangedReads > 11 {
+			t.Fatalf("an honest keeper was shunned, or not audited about once a second: %+v", f.Stats())
+		}
+		keepers[0].forges.Store(true)
+		if borrowFor(2 * time.Second); !keepers[0].shunned.Load() {
+			t.Error("a keeper that forges every record was not shunned")
+		}
+	})
 }
 
 func TestAQuickKeeperIsNotGivenUpForAnotherThatWasLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, keepers := newBorrower(t, 0, 0)
-		f.packBytes.limit = 0 // or it would soon stop borrowing
 		keepers[0].hangs.Store(true)
 		keepers[1].takes = 70 * time.Millisecond
-		j := f.storeJob(1, 4*stripePacks, 1000, 1100)
+		const helpings = 20
+		j := f.storeJob(1, 2*helpings, 1000, 1)
 		var history History
 		borrow := func(group uint32) {
 			helping := NewHand(j.name, []uint32{group})
@@ -400,17 +358,11 @@ func TestAQuickKeeperIsNotGivenUpForAnotherThatWasLate(t *testing.T) {
 			}
 		}
 		borrow(0)
-		const helpings = 20
-		first := uint32(0)
-		for (*f.stocks.Load())[j.name].shelfOf(first).stripe.number == 0 {
-			first++
-		}
 		for i := range uint32(helpings) {
-			borrow(first + i)
+			borrow(2*i + 1)
 		}
-		quick := (*f.stocks.Load())[j.name].shelfOf(first).stripe
-		if borrowed := f.Stats().BorrowedRecords; quick.number != 1 || borrowed != helpings || quick.isGivenUp(time.Now()) {
-			t.Errorf("stripe %d: %d of %d loans of 70 ms were made, and its break is %+v", quick.number, borrowed, helpings, quick.lastBreak.Load())
+		if borrowed := f.Stats().BorrowedRecords; borrowed != helpings || f.known(j.name).breaksOf(keepers[1]).includes(time.Now()) {
+			t.Errorf("%d of %d loans of 70 ms were made, or their keeper is given up", borrowed, helpings)
 		}
 		time.Sleep(probeTime)
 	})

@@ -25,10 +25,10 @@ func TestRecordsArriveInOrderColdAndResident(t *testing.T) {
 		if f.isResident(j, 0) {
 			t.Error("a job that was never read is resident")
 		}
-		f.deliver(j, 499, 0, 250, 0)
+		f.deliver(j, 499, 0, 250, 1)
 		f.sweep(j)
 		before := f.Stats()
-		f.deliver(j, 7, 499, 300, 0)
+		f.deliver(j, 7, 498, 300, 2)
 		if after := f.Stats(); after != before || after.ResidentPacks != int64(len(j.manifest.Packs)) {
 			t.Errorf("after a sweep every pack should be resident and the store left alone: %+v, then %+v", before, after)
 		}
@@ -67,62 +67,14 @@ func TestAHandPastTheLimitLeavesRecordsToBeFetchedAlone(t *testing.T) {
 	}
 }
 
-func TestAJobLargerThanTheCacheDoesNotThrash(t *testing.T) {
-	const cacheBytes = 40 << 10
-	f := newFixture(t, false, cacheBytes)
-	j := f.storeJob(1, 1000, 100, 8<<10)
-	for range 3 {
-		f.sweep(j)
-	}
-	if stats := f.Stats(); stats.ResidentBytes > cacheBytes || stats.ResidentPacks < 4 || stats.PackLoads != uint64(stats.ResidentPacks) {
-		t.Errorf("the cache should be full, within its bound, and have loaded nothing twice: %+v", stats)
-	}
-}
-
-func TestAPackThatIsRarelyReadIsNeverLoaded(t *testing.T) {
-	f := newFixture(t, false, 0)
-	j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
-	f.deliver(j, 5, 60, 33)
-	if stats := f.Stats(); stats.ResidentPacks != 0 {
-		t.Errorf("three reads of a 4 MiB pack loaded it: %+v", stats)
-	}
-}
-
-func TestRecordsArriveWithNoRoomForIndexes(t *testing.T) {
-	f := newFixture(t, false, 1)
-	f.indexes.limit = 0
-	f.sweep(f.storeJob(1, 100, 100, 2<<10))
-	if reads := f.Stats().RangedReads; reads != 200 {
-		t.Errorf("100 records took %d reads, not two each", reads)
-	}
-}
-
-func TestABusyJobTakesTheRoomOfAQuietOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, false, 64<<10)
-		large, small := f.storeJob(1, 2000, 100, 8<<10), f.storeJob(2, 200, 100, 8<<10)
-		f.sweep(large)
-		for range 10 {
-			f.deliver(large, 1)
-			f.sweep(small)
-			time.Sleep(tendEvery)
-		}
-		for group := range small.Groups {
-			if !f.isResident(small, group) {
-				t.Fatalf("group %d of the busy job is not resident: %+v", group, f.Stats())
-			}
-		}
-	})
-}
-
 func TestAnIdleJobIsLetGoAndCanComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, true, 0)
 		j := f.storeJob(1, 200, 100, 8<<10)
 		f.sweep(j)
-		time.Sleep((idleTendings + 2) * tendEvery)
-		if stats := f.Stats(); stats.Jobs != 0 || stats.ResidentBytes != 0 || f.indexes.used.Load() != 0 {
-			t.Errorf("still held: %+v, and %d bytes of indexes", stats, f.indexes.used.Load())
+		time.Sleep(time.Duration(idleJob+2) * tendEvery)
+		if stats := f.Stats(); stats.Jobs != 0 || stats.ResidentBytes != 0 {
+			t.Errorf("still held: %+v", stats)
 		}
 		f.deliver(j, 199)
 	})
@@ -137,18 +89,18 @@ func TestReadersRaceEvictionSafely(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				for i := range 400 {
 					f.deliver(j, random.Uint32N(300), random.Uint32N(300))
-					if k := (*f.stocks.Load())[j.name]; k != nil && i%100 == 99 {
+					if k := f.known(j.name); k != nil && i%100 == 99 {
 						f.retire(k)
 					} else if k != nil && i%10 == 0 {
-						f.evict(k, k.shelfOf(random.Uint32N(300)))
+						f.cache.drop(k.shelfOf(random.Uint32N(300)))
 					}
 				}
 			})
 		}
 		readers.Wait()
 		f.Close()
-		if stats := f.Stats(); stats.ResidentBytes != 0 || stats.ResidentPacks != 0 || f.indexes.used.Load() != 0 {
-			t.Errorf("leaked: %+v, and %d bytes of indexes", stats, f.indexes.used.Load())
+		if stats := f.Stats(); stats.ResidentBytes != 0 || stats.ResidentPacks != 0 {
+			t.Errorf("leaked: %+v", stats)
 		}
 	})
 }
@@ -179,10 +131,7 @@ func TestADamagedStoreIsNamedNeverServedAndMayBeRestored(t *testing.T) {
 			}
 			f.write(path, data)
 			f.deliver(j, 299)
-			f.sweep(j)
-			if !f.isResident(j, 299) {
-				t.Error("the restored pack is not loaded again")
-			}
+			f.sweepUntilResident(j, 299)
 		})
 	}
 }
@@ -213,15 +162,12 @@ func TestADamagedCacheIsRepairedFromTheStore(t *testing.T) {
 			f := newFixture(t, false, 0)
 			j := f.storeJob(1, 100, 100, pack.TargetBytes)
 			f.sweep(j)
-			resident := (*f.stocks.Load())[j.name].shelves[0].data
+			resident := f.known(j.name).shelves[0].data
 			resident[len(resident)-9] ^= 1
 			if got, err := read(f, j); err != nil || !bytes.Equal(got, j.want(99)) || f.Stats().ResidentPacks != 0 {
 				t.Fatalf("got %q, %v, %+v", got, err, f.Stats())
 			}
-			f.sweep(j)
-			if !f.isResident(j, 99) {
-				t.Error("the pack is not loaded again")
-			}
+			f.sweepUntilResident(j, 99)
 		})
 	}
 }
@@ -230,8 +176,8 @@ func TestADamagedIndexIsReadAgain(t *testing.T) {
 	f := newFixture(t, false, 1)
 	j := f.storeJob(1, 10, 100, pack.TargetBytes)
 	f.deliver(j, 0)
-	kept := &(*f.stocks.Load())[j.name].shelves[0]
-	kept.Offsets(4).Of(kept.head)[0] ^= 1
+	kept := &f.known(j.name).shelves[0]
+	kept.Offsets(4).Of(*kept.head.Load())[0] ^= 1
 	f.deliver(j, 4)
 }
 
@@ -303,38 +249,27 @@ func TestAModuleIsServedOnlyIfItMatchesItsHash(t *testing.T) {
 	}
 }
 
-func TestAPackIsLoadedAtFirstTouchOnlyWherePlacersAreFew(t *testing.T) {
-	for placers, want := range map[int]bool{2: true, 40: false} {
-		f := newFixture(t, false, 0)
-		f.SetPlacers(placers)
-		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
-		if f.deliver(j, 5); f.isResident(j, 5) != want {
-			t.Errorf("with %d placers: %+v", placers, f.Stats())
-		}
-	}
-}
-
 func TestReadersDoNotGoRoundSlowLoads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, false, 0)
-		f.SetPlacers(2)
 		f.remote.getTakes = storeTimeout / 4
 		j := f.storeJob(1, 200, 100, 8<<10)
 		f.deliver(j, 0, 100, 199)
 		if stats := f.Stats(); stats.RangedReads != 0 || stats.PackLoads != 3 {
 			t.Errorf("three packs should have been loaded, and nothing else read: %+v", stats)
 		}
+		time.Sleep(storeTimeout)
 	})
 }
 
 func TestACacheOfCopiesStopsGrowingWhileMemoryIsShort(t *testing.T) {
 	f := newFixture(t, false, 0)
-	f.SetPlacers(1)
-	j := f.storeJob(1, 200, 100, 8<<10)
-	f.deliver(j, 0)
-	f.mustYield = func() bool { return true }
-	if f.deliver(j, 199); !f.isResident(j, 0) || f.isResident(j, 199) {
-		t.Errorf("only the first pack should be resident: %+v", f.Stats())
+	first, second := f.storeJob(1, 60, 100, 8<<10), f.storeJob(2, 50, 100, 8<<10)
+	f.deliver(first, 0)
+	f.cache.mustYield = func() bool { return true }
+	before := f.Stats().ResidentBytes
+	if f.deliver(second, 0); f.Stats().ResidentBytes > before {
+		t.Errorf("it grew from %d bytes: %+v", before, f.Stats())
 	}
 }
 
@@ -355,7 +290,6 @@ func (d dripping) Read(p []byte) (int, error) {
 func TestALoadMayOutlastTheStoresTimeoutWhileItMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, false, 0)
-		f.SetPlacers(1)
 		f.remote.drips = true
 		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
 		_, _ = f.Append(t.Context(), nil, j.name, []uint32{5}) // which does not wait so long

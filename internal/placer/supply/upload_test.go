@@ -9,14 +9,18 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
 )
 
 var uploadJob = ident.Job{7}
 
-func somePack(job ident.Job) []byte {
-	return pack.Build(nil, job, 0, 3, func(dst []byte, _ uint32) []byte { return append(dst, "ciphertext"...) })
+func somePack(id ident.Job) []byte { return packOf(id, 0, 3, "ciphertext") }
+
+func packOf(id ident.Job, first, groups uint32, record string) []byte {
+	return pack.Build(nil, id, first, groups, func(dst []byte, _ uint32) []byte { return append(dst, record...) })
 }
 
 type uploadDesk struct {
@@ -24,15 +28,25 @@ type uploadDesk struct {
 	store *remote
 }
 
-// newDesk takes a job's ID as its ticket.
+// newDesk takes a job's ID as the ticket of a job that is open, with packs of 3 and of 2 groups.
 func newDesk(t testing.TB) uploadDesk {
-	store := &remote{Store: newFolder(t)}
-	return uploadDesk{NewUploads(store, func(ticket string, job ident.Job) error {
-		if ticket != job.String() {
-			return errors.New("wrong ticket")
+	f := newFixture(t, false, 0)
+	header := pack.Manifest{
+		Job: uploadJob, Terms: job.Terms{Groups: 5, Documents: 5, Cap: 1, Checks: 1, Weight: 1},
+		Packs: []pack.Ref{{Groups: 3, Size: pack.MaxBytes}, {Groups: 2, Size: 100}},
+	}
+	data, hash, err := header.Encode()
+	if err = errors.Join(err, f.files.Create(t.Context(), pack.Manifests.Key(uploadJob, hash), data)); err != nil {
+		t.Fatal(err)
+	}
+	return uploadDesk{f.Uploads(func(text string) (claim ticket.Claim, err error) {
+		if id, early := strings.CutSuffix(text, " not open"); claim.Job.UnmarshalText([]byte(id)) != nil {
+			return claim, ticket.ErrInvalid
+		} else if !early {
+			claim.Manifest = hash
 		}
-		return nil
-	}, quiet), store}
+		return claim, nil
+	}), f.remote}
 }
 
 func uploadRequest(method string, kind pack.Kind, data []byte) *http.Request {
@@ -47,19 +61,14 @@ func (d uploadDesk) send(r *http.Request) *httptest.ResponseRecorder {
 	return w
 }
 
-func TestAnUploadIsStoredOnceConfirmedAndMayBeRepeated(t *testing.T) {
+func TestAPackIsStoredOnceConfirmedAndNeverChanges(t *testing.T) {
 	desk, data := newDesk(t), somePack(uploadJob)
-	if w := desk.send(uploadRequest("HEAD", pack.Packs, data)); w.Code != http.StatusNotFound {
-		t.Errorf("HEAD before the upload: %d", w.Code)
-	}
-	for range 2 {
-		w := desk.send(uploadRequest("PUT", pack.Packs, data))
-		if stored, err := pack.Packs.Read(t.Context(), desk.store, uploadJob, sha256.Sum256(data)); w.Code != http.StatusOK || !bytes.Equal(stored, data) {
+	for _, sent := range [][]byte{data, data, packOf(uploadJob, 0, 3, "other text")} {
+		w, stored := desk.send(uploadRequest("PUT", pack.Packs, sent)), make([]byte, len(data))
+		err := desk.store.ReadAt(t.Context(), pack.Layout{Job: uploadJob}.Key(), stored, 0)
+		if w.Code != http.StatusOK || w.Body.String() != ident.Hash(sha256.Sum256(data)).String() || !bytes.Equal(stored, data) {
 			t.Fatalf("PUT gave %d %s, and the store %v", w.Code, w.Body, err)
 		}
-	}
-	if w := desk.send(uploadRequest("HEAD", pack.Packs, data)); w.Code != http.StatusOK || w.Result().ContentLength != int64(len(data)) {
-		t.Errorf("HEAD after the upload: %d %v", w.Code, w.Header())
 	}
 }
 
@@ -87,6 +96,11 @@ func TestABadUploadIsRefusedAndStoresNothing(t *testing.T) {
 		{put(pack.Packs, good, func(r *http.Request) { r.URL.Path += "0" }), 400, "hex digits"},
 		{put(pack.Packs, corrupt, nil), 422, "group 2 fails its checksum"},
 		{put(pack.Packs, somePack(ident.Job{8}), nil), 422, "sealed for job"},
+		{put(pack.Packs, good, func(r *http.Request) { r.Header.Set("Authorization", "Bearer "+uploadJob.String()+" not open") }), 401, "before the job was opened"},
+		{put(pack.Packs, packOf(uploadJob, 1, 3, "x"), nil), 422, "no pack of these groups"},
+		{put(pack.Packs, packOf(uploadJob, 0, 2, "x"), nil), 422, "no pack of these groups"},
+		{put(pack.Packs, packOf(uploadJob, 5, 2, "x"), nil), 422, "no pack of these groups"},
+		{put(pack.Packs, packOf(uploadJob, 3, 2, strings.Repeat("x", 50)), nil), 422, "this size"},
 		{put(pack.Manifests, []byte("{}"), nil), 422, "not a Capline manifest"},
 		{put("archives", good, nil), 400, "one of"},
 		{uploadRequest("GET", pack.Packs, good), 405, ""},
@@ -96,7 +110,9 @@ func TestABadUploadIsRefusedAndStoresNothing(t *testing.T) {
 			t.Errorf("got %d %q; want %d %q", w.Code, w.Body, c.status, c.words)
 		}
 		for info, err := range desk.store.List(t.Context(), "") {
-			t.Errorf("refused with %q, yet stored %s (%v)", c.words, info.Key, err)
+			if !strings.Contains(info.Key, "/manifests/") || info.Size < 100 {
+				t.Errorf("refused with %q, yet stored %s (%v)", c.words, info.Key, err)
+			}
 		}
 	}
 }
