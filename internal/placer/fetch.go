@@ -33,7 +33,8 @@ func (s *session) takeListing(shard ident.Shard) (parts []wire.VerdictPart) {
 	s.listingsMu.Lock()
 	defer s.listingsMu.Unlock()
 	if i := slices.IndexFunc(s.listings, func(l listing) bool { return l.shard == shard }); i >= 0 {
-		parts, s.listings = s.listings[i].parts, slices.Delete(s.listings, i, i+1)
+		parts = s.listings[i].parts
+		s.listings = slices.Delete(s.listings, i, i+1)
 	}
 	return parts
 }
