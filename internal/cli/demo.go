@@ -81,7 +81,7 @@ func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err err
 		}
 		defer func() { _ = scanned.Close() }() // It was only read.
 		sizes = sizesOf(scanned)
-		options.Input, documents = client.Input{Groups: scanned.Groups, Index: scanned, All: scanned.All(ctx)}, scanned.Documents
+		options.Input, documents = client.Input{Groups: scanned.Groups, Index: scanned, All: scanned.All(ctx), Fingerprint: scanned.Fingerprint}, scanned.Documents
 	}
 	terms, err := demoTerms(options.Job, options.Input.Groups)
 	if err != nil {
