@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"capline/internal/base/blob"
 )
 
 // patience only ends a test that hangs.
@@ -56,6 +58,7 @@ type cluster struct {
 	secure  func(conn net.Conn, server bool) net.Conn
 	nodes   []*node // node n is at n-1
 	seeds   []Member
+	marks   Marks
 
 	mu sync.Mutex
 	// confirmed maps each confirmed command's count to its sum, for group 0.
@@ -81,6 +84,9 @@ func smallLog(h *Host) {
 // newCluster creates groups on the first voters of its nodes, and starts none.
 func newCluster(t testing.TB, nodes, voters, groups int) *cluster {
 	c := &cluster{t: t, groups: groups, tune: smallLog, confirmed: map[uint64]uint64{}}
+	store, err := blob.Open(t.TempDir())
+	c.must(err)
+	c.marks = Marks{Store: store, Name: "test"}
 	c.secure = func(conn net.Conn, _ bool) net.Conn { return conn }
 	for i := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -132,7 +138,7 @@ func (c *cluster) dial(ctx context.Context, addr string) (net.Conn, error) {
 
 func (c *cluster) start(nodes ...*node) {
 	for _, n := range nodes {
-		host, err := NewHost(Config{Node: n.Node, Dir: n.dir, Dial: c.dial})
+		host, err := NewHost(Config{Node: n.Node, Dir: n.dir, Dial: c.dial, Marks: c.marks})
 		c.must(err)
 		c.tune(host)
 		b := &boot{host: host}

@@ -69,7 +69,7 @@ func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 	_, _ = crand.Read(seed[:]) // never fails
 	g.leadership.Store(&leadership{changed: make(chan struct{})})
 	g.replica, err = core.New(core.Config{
-		Group: g.id, Node: config.Node, Seeds: slices.Clone(seeds), FS: g.folder, Rand: rand.New(rand.NewChaCha8(seed)),
+		Group: g.id, Node: config.Node, Seeds: slices.Clone(seeds), FS: g.folder, Marks: g.host.markCell(g.id), Rand: rand.New(rand.NewChaCha8(seed)),
 		Logger: config.Logger.With("group", g.id), Limits: g.host.limits, SnapshotTurn: &g.host.snapshotTurn,
 	}, machine, driver[T]{g})
 	return err
@@ -77,6 +77,7 @@ func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 
 // Propose appends a copy of command to the log, and calls done exactly once.
 //
+// An entry is committed once a quorum holds it and the mark covers it.
 // On success done runs right after the command's Apply and before the next, so it
 // may read the machine; a linearizable read is simply a proposal. It should be
 // quick, and may propose again. A refusal may call done before Propose returns.

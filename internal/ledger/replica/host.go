@@ -32,7 +32,8 @@ type Config struct {
 	Dir string
 	// Dial connects to a peer's ServeConn. Peers are trusted entirely, so both ends
 	// must have authenticated each other.
-	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	Dial  func(ctx context.Context, addr string) (net.Conn, error)
+	Marks Marks
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -52,6 +53,10 @@ type Host struct {
 	failFor context.CancelCauseFunc
 
 	snapshotTurn atomic.Bool
+
+	// trial guards conditionsHold, which is set once the store has refused a write whose condition was false.
+	trial          sync.Mutex
+	conditionsHold bool
 
 	mu      sync.RWMutex
 	closing bool
@@ -73,8 +78,8 @@ type hosted interface {
 
 // NewHost starts a host with no groups.
 func NewHost(config Config) (*Host, error) {
-	if config.Node == 0 || config.Dir == "" || config.Dial == nil {
-		return nil, errors.New("a replica host needs a node number from 1 up, a folder and a way to dial")
+	if config.Node == 0 || config.Dir == "" || config.Dial == nil || config.Marks.Store == nil {
+		return nil, errors.New("a replica host needs a node number from 1 up, a folder, a way to dial and a store for marks")
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)

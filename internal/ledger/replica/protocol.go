@@ -16,7 +16,7 @@ import (
 // to show that it is there, or one byte to confirm a snapshot.
 const (
 	protocolMagic   = "CAPLRAFT"
-	protocolVersion = 1
+	protocolVersion = 2
 	greetingSize    = len(protocolMagic) + 2 + 2*4
 	maxMessageSize  = 2 * MaxCommand
 
@@ -59,7 +59,7 @@ func readGreeting(r io.Reader, self NodeID) (greeting, error) {
 	case magic != protocolMagic:
 		return g, errors.New("the peer does not speak the replication protocol")
 	case rest[0] != protocolVersion:
-		return g, fmt.Errorf("the peer speaks replication version %d and this node %d: run the same release on both", rest[0], protocolVersion)
+		return g, fmt.Errorf("the peer speaks replication version %d and this node %d: stop every ledger, and start them all on one release", rest[0], protocolVersion)
 	case g.channel > snapshotChannel || g.from == 0:
 		return g, wire.ErrMalformed
 	case g.to != self:

@@ -4,8 +4,12 @@
 // A process has one [Host], which carries any number of groups. [Create] makes a
 // group, once. [Open] starts this node's replica of it, on every boot.
 //
+// Each group keeps a mark in the blob store, which covers every committed entry
+// and names the latest leader. Replicas that have all been rolled back fall short
+// of it, and elect nobody.
+//
 // A replica cannot tell that its disk is old, so it distrusts every boot. It
-// stays silent until its peers have told it a term and a log position that cover
+// stays silent until its peers, or the mark, have told it a term and a log position that cover
 // whatever it may have promised before. model/recovery.pml states the rule.
 //
 // This package is only the goroutines and sockets. The logic is in internal/core
@@ -38,6 +42,8 @@ type (
 	MemberStatus = core.MemberStatus
 	// Role is what a replica does in its group at present.
 	Role = core.Role
+	// Halt is why the mark keeps a replica from leading.
+	Halt = core.Halt
 )
 
 // The roles of a replica.

@@ -77,6 +77,18 @@ const (
 	Stopped    Role = "stopped"
 )
 
+// Halt is why the mark keeps a replica from leading. It is empty if it does not.
+type Halt string
+
+// The halts.
+const (
+	StoreDown Halt = "store down"
+	MarkLost  Halt = "mark lost"
+	// BehindMark means that a majority falls short of the mark, and RolledBack that every voter does.
+	BehindMark Halt = "behind the mark"
+	RolledBack Halt = "rolled back"
+)
+
 // Status describes one replica.
 type Status struct {
 	Group wire.GroupID
@@ -87,6 +99,7 @@ type Status struct {
 	Cleared bool
 	// Waiting says in words what keeps the replica from serving, if anything.
 	Waiting string
+	Halt    Halt
 	Leader  wire.NodeID
 	Term    uint64
 

@@ -105,7 +105,7 @@ func (r *Replica[T]) rank() (rank ticks) {
 }
 
 func (r *Replica[T]) campaign() {
-	if r.mayCampaign() {
+	if r.mayCampaign() && !r.fencing() {
 		_ = r.raft.Campaign() // never fails
 		r.election.due = r.now + r.jittered(pollAgainAfter)
 	}
@@ -118,7 +118,7 @@ func (r *Replica[T]) jittered(wait ticks) ticks {
 // considerCandidate passes a request for a vote to Raft, and steers clear of a
 // split election: the better candidate hurries, and the other holds back.
 func (r *Replica[T]) considerCandidate(request *pb.Message) {
-	theirs, ours := candidateLog(request), r.log.Last()
+	theirs, ours := namedEntry(request), r.log.Last()
 	if request.GetType() == pb.MsgVote {
 		if request.GetTerm() > r.hard.Term && !theirs.Before(ours) {
 			r.yield(campaignAfter)
@@ -160,6 +160,7 @@ func (r *Replica[T]) changeRole(next raft.SoftState) {
 		// Backing off lets an election finish on a disk with slow fsyncs.
 		e.due = r.now + r.jittered(electAgainAfter<<min(e.candidacies, 3))
 		e.candidacies++
+		r.marks.stale = true
 	case next.RaftState == raft.StateLeader:
 		e.changedAt, e.candidacies, e.cutOff = r.now, 0, false
 		r.abandonProposals() // of an earlier term, whose indexes may be used again

@@ -30,6 +30,17 @@ const (
 	electAgainAfter = 4 * second / 10
 	// orphanAfter is how long a former leader waits to see its proposals commit.
 	orphanAfter = second / 2
+	// hearAllFor is how long a restarted replica waits for every voter before it makes do with a majority and the mark.
+	hearAllFor = second
+	// reportLasts is how long a peer's report counts.
+	reportLasts = second
+	// The mark is read now and then, so that a replica knows what it could do if it had to lead.
+	readMarkEvery, readMarkWithoutLeader = second, second / 4
+	retryMarkAfter                       = second / 10
+	// A leader makes way for one that may have a better line to the store after failures or a silence this long.
+	markFailsAfter, markHangsAfter = second, 3 * second
+	// After a failed write a replica lets the others campaign first, and for much longer is not handed the lead.
+	unwritableYields, unwritableUnfit = 2 * second, 300 * second
 	// settleFor is how long a preferred leader must be fit before it takes over.
 	settleFor = second
 	// keepLogFor lets a follower that was briefly away catch up from the log that a

@@ -32,11 +32,10 @@ func (r *Replica[T]) learnCommittedChanges() {
 
 // commitKnownMembership tells a leaderless Raft what a peer's report has shown to
 // be committed. Otherwise the best log could belong to a voter that still takes
-// itself for a learner, and nobody could lead. Only a heartbeat can carry the news.
+// itself for a learner, and nobody could lead. The mark shows that this log has the very entries.
 func (r *Replica[T]) commitKnownMembership() {
-	if r.known.Index > r.hard.Commit && r.soft.Lead == raft.None && r.log.Has(r.known.Position) {
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), Term: new(r.hard.Term), Commit: new(r.known.Index)})
-		_ = r.raft.ForgetLeader() // never fails
+	if r.known.Index > r.hard.Commit && r.soft.Lead == raft.None && r.log.Has(r.known.Position) && r.holdsMark() && r.known.Index <= r.marks.seen.Index {
+		r.tellRaft(r.hard.Term, r.known.Index)
 	}
 }
 

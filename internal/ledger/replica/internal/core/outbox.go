@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -78,8 +76,7 @@ func (r *Replica[T]) tickSpares() {
 	// Ties go to the voters that follow this one in the list, to share out the work.
 	self := slices.IndexFunc(r.active.Voters, func(m wire.Member) bool { return m.Node == r.config.Node })
 	followers := slices.Concat(r.active.Voters[self+1:], r.active.Voters[:self])
-	match := r.matches()
-	slices.SortStableFunc(followers, func(a, b wire.Member) int { return cmp.Compare(match[b.Node], match[a.Node]) })
+	slices.SortStableFunc(followers, func(a, b wire.Member) int { return cmp.Compare(r.match(b.Node), r.match(a.Node)) })
 	for _, m := range followers[len(r.active.Voters)/2:] {
 		r.peer(m.Node).spare.is = true
 	}
@@ -92,13 +89,4 @@ func (r *Replica[T]) feedSpares() {
 		p.spare.is = false
 		r.sendGathered(p)
 	}
-}
-
-// matches returns the last index that a leader knows each member to hold.
-func (r *Replica[T]) matches() map[wire.NodeID]uint64 {
-	match := map[wire.NodeID]uint64{}
-	if r.leads() {
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { match[wire.NodeID(id)] = p.Match })
-	}
-	return match
 }

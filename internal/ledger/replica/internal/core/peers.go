@@ -25,7 +25,10 @@ type peer struct {
 	// foreign is set if the peer belongs to another creation of the group.
 	foreign bool
 	// report is the latest that the peer made after this replica's boot.
-	report *wire.Report
+	report     *wire.Report
+	reportedAt ticks
+	// acked is the latest of its acknowledgements, and the term in which it gave it.
+	acked wire.Position
 	// round is the latest round of the peer's questions that has arrived.
 	round uint64
 	// barrier is the entry that will admit the peer, once committed.
@@ -135,6 +138,9 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 			return
 		}
 		if message.GetTerm() >= r.hard.Term {
+			if !r.agreesWithLeader(m) {
+				return
+			}
 			r.heardLeader(m.From)
 		}
 		r.step(message)
@@ -148,7 +154,8 @@ func (r *Replica[T]) envelope(toBoot uint64) *wire.Message {
 	return &wire.Message{
 		Group: r.config.Group, From: r.config.Node, FromBoot: r.boot, ToBoot: toBoot,
 		Lineage: r.known.Lineage, MembershipIndex: r.known.Index,
-		Fit: r.recovery.cleared && !r.retiring && r.applied >= r.snapshots.current.Index && r.log.WeightAfter(r.applied) < 2*nearBytes,
+		Fit: r.recovery.cleared && !r.retiring && r.storeWorks(unwritableUnfit) &&
+			r.applied >= r.snapshots.current.Index && r.log.WeightAfter(r.applied) < 2*nearBytes,
 	}
 }
 
@@ -161,8 +168,9 @@ func (r *Replica[T]) sendRaft(message *pb.Message, toBoot uint64) {
 	}
 	if to := r.member(wire.NodeID(message.GetTo())); to.Node != 0 {
 		m := r.envelope(toBoot)
-		m.Raft = message
-		r.driver.Send(to, m)
+		if m.Raft = message; r.addDigest(m) {
+			r.driver.Send(to, m)
+		}
 	}
 }
 

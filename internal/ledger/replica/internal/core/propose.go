@@ -138,10 +138,13 @@ func (r *Replica[T]) handToMachine(m *pb.Message) {
 	waiters := slices.Clone(r.proposals.waiting[:count])
 	clear(r.proposals.waiting[:count])
 	r.proposals.waiting = r.proposals.waiting[count:]
+	boot := r.boot
 	r.driver.Run(MachineLane, func() func() {
 		r.applier.apply(entries, waiters)
 		return func() {
-			r.applied = last.Index
+			if r.applied = last.Index; boot != r.boot {
+				return
+			}
 			for _, response := range m.GetResponses() {
 				r.step(response)
 			}

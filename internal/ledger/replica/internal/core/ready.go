@@ -36,8 +36,13 @@ type response struct {
 	boot    uint64
 }
 
-// flush acts on everything that Raft has made ready.
+// flush acts on everything that has become ready.
 func (r *Replica[T]) flush() {
+	r.flushRaft()
+	r.workOnMark()
+}
+
+func (r *Replica[T]) flushRaft() {
 	if r.raft == nil {
 		return
 	}
@@ -116,11 +121,13 @@ func (r *Replica[T]) startWrite() {
 	}
 	batch := r.writes.queue[:taken]
 	r.writes.queue, r.writes.running = slices.Clone(r.writes.queue[taken:]), true
-	writer := r.writes.writer
+	writer, boot := r.writes.writer, r.boot
 	r.driver.Run(LogLane, func() func() {
 		written, err := writer.Write(appends)
 		return func() {
-			check(err)
+			if check(err); boot != r.boot {
+				batch = nil // nobody awaits its responses
+			}
 			r.finishWrite(batch, appends, written)
 		}
 	})
@@ -170,9 +177,6 @@ func supersedes(later, earlier response) bool {
 }
 
 func isAcknowledgement(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
-
-// step gives Raft a message. It refuses only answers from nodes that have left.
-func (r *Replica[T]) step(m *pb.Message) { _ = r.raft.Step(m) }
 
 func (r *Replica[T]) leads() bool { return r.soft.RaftState == raft.StateLeader }
 

@@ -19,8 +19,12 @@ import (
 //
 // The bounds come from a leader that has committed a barrier entry without this
 // replica, or else from the reports of all the voters. model/recovery.pml checks
-// the rule, and journal/recovery-rule.md argues it.
+// the rule, and journal/recovery-rule.md argues it. If some voters stay silent,
+// the mark gives the bounds. It comes last because the other two ways hold even if
+// the store has been rolled back.
 type recovery struct {
+	// since is when this boot began.
+	since ticks
 	term  uint64
 	floor wire.Position
 	// round advances whenever a new boot of a peer is heard, and only answers to the
@@ -60,7 +64,7 @@ func (r *Replica[T]) probe() {
 func (r *Replica[T]) contacts() []wire.Member {
 	contacts := r.known.All()
 	if !r.recovery.cleared {
-		contacts = union(union(contacts, r.witnesses()), r.config.Seeds)
+		contacts = union(union(contacts, r.possibleVoters()), r.config.Seeds)
 	}
 	return slices.DeleteFunc(contacts, func(m wire.Member) bool { return m.Node == r.config.Node })
 }
@@ -92,7 +96,7 @@ func (r *Replica[T]) sendReport(node wire.NodeID, ask bool) {
 	}
 	m := r.envelope(p.boot)
 	m.Report = &wire.Report{
-		Ask: ask, Leads: r.leads(), Lost: r.recovery.lost != "",
+		Ask: ask, Leads: r.leads(), Fencing: r.fencing(), Lost: r.recovery.lost != "",
 		Round: r.recovery.round, Answers: p.round,
 		Term: r.hard.Term, Last: r.log.Last(), Known: r.known, Pending: r.pendingVoters(),
 	}
@@ -110,7 +114,7 @@ func (r *Replica[T]) receiveReport(m *wire.Message) {
 	p.round = max(p.round, report.Round)
 	if m.ToBoot == r.boot {
 		first := p.report == nil
-		if p.report = report; first && !r.recovery.cleared {
+		if p.report, p.reportedAt = report, r.now; first && !r.recovery.cleared {
 			r.recovery.round++
 			r.probe()
 		}
@@ -118,6 +122,9 @@ func (r *Replica[T]) receiveReport(m *wire.Message) {
 			r.admit(report.Barrier.Term, report.Barrier, false)
 		}
 		r.recoverFromReports()
+	}
+	if report.Fencing && report.Term >= r.hard.Term {
+		r.yield(campaignAfter)
 	}
 	if report.Ask {
 		if !m.Fit {
@@ -161,25 +168,33 @@ func (r *Replica[T]) grantBarriers() {
 	}
 }
 
-// witnesses lists every node that may hold a vote or acknowledgement of this
+// possibleVoters lists every node that may hold a vote or acknowledgement of this
 // replica's: the known voters, and any that their logs are about to add.
-func (r *Replica[T]) witnesses() []wire.Member {
-	witnesses := union(slices.Clone(r.known.Voters), r.pendingVoters())
-	for i := 0; i < len(witnesses); i++ {
-		if report := r.freshReport(witnesses[i].Node); report != nil {
-			witnesses = union(witnesses, report.Pending)
+func (r *Replica[T]) possibleVoters() []wire.Member {
+	voters := union(slices.Clone(r.known.Voters), r.pendingVoters())
+	for i := 0; i < len(voters); i++ {
+		if report := r.freshReport(voters[i].Node); report != nil {
+			voters = union(voters, report.Pending)
 		}
 	}
-	return slices.DeleteFunc(witnesses, func(m wire.Member) bool { return m.Node == r.config.Node })
+	return slices.DeleteFunc(voters, func(m wire.Member) bool { return m.Node == r.config.Node })
 }
 
-// freshReport returns an answer to the present round from a peer that knew the
+// freshReport returns a recent answer to the present round from a peer that knew the
 // newest membership, and so had stopped following anyone outside it.
 func (r *Replica[T]) freshReport(node wire.NodeID) *wire.Report {
-	if report := r.peer(node).report; report != nil && report.Answers == r.recovery.round && report.Known.Index == r.known.Index {
+	p := r.peer(node)
+	if report := p.report; report != nil && r.now-p.reportedAt < reportLasts && report.Answers == r.recovery.round && report.Known.Index == r.known.Index {
 		return report
 	}
 	return nil
+}
+
+// markSuffices reports whether the mark may stand in for voters that are silent or have lost their data.
+// Until it has an entry it cannot: the logs may hold commands that were confirmed before there were marks.
+func (r *Replica[T]) markSuffices() bool {
+	heard := func(node wire.NodeID) bool { return node == r.config.Node || r.freshReport(node) != nil }
+	return r.marks.seen.Index != 0 && r.now-r.recovery.since >= hearAllFor && quorum(r.known.Voters, heard)
 }
 
 // obstacle says why the reports so far cannot admit this replica, if they cannot.
@@ -194,7 +209,7 @@ func (r *Replica[T]) obstacle() string {
 	if r.recovery.lost != "" && r.known.IsVoter(r.config.Node) {
 		lost = append(lost, r.member(r.config.Node))
 	}
-	for _, m := range r.witnesses() {
+	for _, m := range r.possibleVoters() {
 		switch report := r.freshReport(m.Node); {
 		case r.peer(m.Node).foreign:
 			foreign = append(foreign, m)
@@ -207,6 +222,7 @@ func (r *Replica[T]) obstacle() string {
 	switch {
 	case len(foreign) > 0:
 		return fmt.Sprintf("was created or restored differently from %s: empty the data folder that is out of date", describe(foreign))
+	case r.markSuffices():
 	case len(silent) > 0:
 		return fmt.Sprintf("has restarted and waits for a leader with a quorum, or else to hear from %s", describe(silent))
 	case len(lost) > len(r.known.Voters)/2:
@@ -215,15 +231,18 @@ func (r *Replica[T]) obstacle() string {
 	return ""
 }
 
-// recoverFromReports admits the replica once all witnesses have reported. Later
+// recoverFromReports admits the replica once enough voters have reported. Later
 // rounds may lower the floor, whose uncommitted end can vanish with a disk.
 func (r *Replica[T]) recoverFromReports() {
 	if r.recovery.cleared || r.obstacle() != "" {
 		return
 	}
-	term, floor, leaderless := r.hard.Term, wire.Position{}, true
-	for _, m := range r.witnesses() {
+	term, floor, leaderless := max(r.hard.Term, r.marks.seen.Fence), r.marks.seen.Position, true
+	for _, m := range r.possibleVoters() {
 		report := r.freshReport(m.Node)
+		if report == nil {
+			continue
+		}
 		term, leaderless = max(term, report.Term), leaderless && !report.Leads
 		if r.known.IsVoter(m.Node) && floor.Before(report.Last) {
 			floor = report.Last
@@ -274,13 +293,14 @@ func (r *Replica[T]) mayVoteFor(request *pb.Message) bool {
 	if request.GetType() == pb.MsgVote && request.GetTerm() <= r.recovery.term {
 		return false
 	}
-	return r.recovery.cleared || r.recovery.leaderless && !candidateLog(request).Before(r.recovery.floor)
+	return r.recovery.cleared || r.recovery.leaderless && !namedEntry(request).Before(r.recovery.floor)
 }
 
 func (r *Replica[T]) mayCampaign() bool {
-	return r.recovery.cleared && r.known.IsVoter(r.config.Node)
+	return r.recovery.cleared && r.known.IsVoter(r.config.Node) && r.storeWorks(unwritableYields) && r.holdsMark()
 }
 
-func candidateLog(request *pb.Message) wire.Position {
+// namedEntry is the last entry of a candidate, or the one before those of an append.
+func namedEntry(request *pb.Message) wire.Position {
 	return wire.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }

@@ -1,5 +1,5 @@
-// Package core is one replica of one group: Raft, recovery, elections, snapshots
-// and membership. It has no goroutines, clock, sockets or unseeded randomness.
+// Package core is one replica of one group: Raft, the mark, recovery, elections,
+// snapshots and membership. It has no goroutines, clock, sockets or unseeded randomness.
 // A driver calls a Replica's methods one at a time and carries out its requests.
 package core
 
@@ -25,6 +25,7 @@ const (
 	LogLane      Lane = iota // writes the log
 	MachineLane              // calls the machine and the proposers
 	SnapshotLane             // writes snapshots and removes files
+	MarkLane                 // reads and writes the mark
 	Lanes                    // the number of lanes
 )
 
@@ -53,6 +54,7 @@ type Config struct {
 	// Seeds are whom to ask while the disk names no members.
 	Seeds []wire.Member
 	FS    store.FS
+	Marks MarkStore
 	// Rand must be seeded afresh for every boot.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -90,6 +92,7 @@ type Replica[T any] struct {
 	tickedAt uint64
 
 	recovery  recovery
+	marks     marks
 	election  election
 	writes    writes
 	proposals proposals[T]
@@ -108,6 +111,7 @@ func New[T any](config Config, machine Machine[T], driver Driver) (*Replica[T], 
 		hard: disk.Hard, log: disk.Log, active: disk.Snapshot.Membership, known: disk.Snapshot.Membership,
 		peers: map[wire.NodeID]*peer{}, handed: disk.Snapshot.Position, applied: disk.Snapshot.Index,
 		recovery:  recovery{lost: disk.Lost},
+		marks:     marks{noted: disk.Marked, stale: true},
 		writes:    writes{writer: disk.Writer, durable: disk.Log.Last()},
 		snapshots: snapshots{current: disk.Snapshot, compactTo: disk.Snapshot.Index, compactAt: keepLogFor, sending: map[wire.NodeID]bool{}},
 	}
@@ -158,6 +162,7 @@ func (r *Replica[T]) Tick(count int64) {
 	r.Do(func() {
 		r.tickRecovery()
 		r.now++
+		r.tickMark()
 		if r.raft != nil {
 			r.tickElection(ticks(count)%heartbeatEvery == 0)
 			r.tickProposals()

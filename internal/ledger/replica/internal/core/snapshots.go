@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -41,7 +42,7 @@ func (r *Replica[T]) tickSnapshots() {
 	stale := r.now-s.takenAt > max(refreshAfter, ticks(s.current.Size/refreshRate)*second)
 	if (s.wanted || outgrown || stale) && r.config.SnapshotTurn.CompareAndSwap(false, true) {
 		s.wanted, s.taking = false, true
-		r.takeSnapshot(store.Snapshot{Position: r.handed, Membership: r.active})
+		r.takeSnapshot(store.Snapshot{Position: r.handed, Digest: r.log.Digest(r.handed.Index), Membership: r.active})
 	}
 }
 
@@ -107,11 +108,8 @@ func (r *Replica[T]) compact() {
 }
 
 // feedingFrom reports whether a live follower still needs entries up to index.
-func (r *Replica[T]) feedingFrom(index uint64) (feeding bool) {
-	for node, match := range r.matches() {
-		feeding = feeding || match < index && r.heardLately(node)
-	}
-	return feeding
+func (r *Replica[T]) feedingFrom(index uint64) bool {
+	return r.leads() && slices.ContainsFunc(r.active.All(), func(m wire.Member) bool { return r.match(m.Node) < index && r.heardLately(m.Node) })
 }
 
 func (r *Replica[T]) prune(keepSegment uint64) {
@@ -151,7 +149,9 @@ func (r *Replica[T]) SnapshotSent(node wire.NodeID, err error) {
 			status = raft.SnapshotFailure
 			r.config.Logger.Warn("could not send a snapshot", "to", node, "error", err)
 		}
-		r.raft.ReportSnapshot(uint64(node), status)
+		if r.raft != nil {
+			r.raft.ReportSnapshot(uint64(node), status)
+		}
 	})
 }
 
@@ -171,7 +171,7 @@ func (r *Replica[T]) installSnapshot() {
 	next := r.snapshots.incoming
 	file, err := store.OpenSnapshot(r.config.FS, next.Index)
 	check(err)
-	r.log.Reset(next.Position)
+	r.log.Install(next)
 	r.handed, r.active = next.Position, next.Membership
 	r.learnMembership(next.Membership)
 	r.adoptSnapshot(next)

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,10 +23,12 @@ func (r *Replica[T]) Status() Status {
 	if s.Waiting != "" && r.recovery.lost != "" {
 		s.Waiting += " (" + r.recovery.lost + ")"
 	}
-	match := r.matches()
+	if halt, why := r.halt(); halt != "" && s.Role != Stopped && s.Role != Outside {
+		s.Halt, s.Waiting = halt, why
+	}
 	for _, m := range r.known.All() {
 		s.Members = append(s.Members, MemberStatus{
-			Member: m, Learner: !r.known.IsVoter(m.Node), Match: match[m.Node],
+			Member: m, Learner: !r.known.IsVoter(m.Node), Match: r.match(m.Node),
 			Active: r.leads() && r.heardLately(m.Node) && (m.Node == r.config.Node || r.peer(m.Node).fit),
 		})
 	}
@@ -57,6 +61,42 @@ func (r *Replica[T]) role() (role Role, waiting string) {
 		return Follower, waiting
 	}
 	return Candidate, waiting
+}
+
+func (r *Replica[T]) halt() (halt Halt, why string) {
+	m := &r.marks
+	if err := cmp.Or(m.readErr, m.writeErr); errors.Is(err, ErrMarkLost) {
+		return MarkLost, fmt.Sprintf("cannot tell whether it has been rolled back, because %v: put back the present mark, or restore the cluster", err)
+	} else if err != nil {
+		return StoreDown, fmt.Sprintf("waits for the blob store: %v", err)
+	}
+	// Only reports that are newer than the mark can show that a peer falls short of it.
+	if r.leader != 0 || !m.known || r.holdsMark() || r.now-m.seenAt < reportLasts {
+		return "", ""
+	}
+	voters := r.known.Voters
+	if len(voters) == 0 {
+		voters = r.config.Seeds
+	}
+	var silent []wire.Member
+	best := r.log.Last()
+	for _, voter := range voters {
+		switch p := r.peer(voter.Node); {
+		case voter.Node == r.config.Node:
+		case p.report == nil || r.now-p.reportedAt >= reportLasts:
+			silent = append(silent, voter)
+		case best.Before(p.report.Last):
+			best = p.report.Last
+		}
+	}
+	const short = "was rolled back: the mark in the blob store shows confirmed entries that "
+	switch {
+	case !best.Before(m.seen.Position) || 2*len(silent) >= len(voters):
+		return "", ""
+	case len(silent) > 0:
+		return BehindMark, short + "only " + describe(silent) + " may still have. Start that, or restore the cluster"
+	}
+	return RolledBack, short + "no ledger has. Bring back a newer disk, or restore the cluster"
 }
 
 func describe(members []wire.Member) string {

@@ -1,7 +1,7 @@
 // Package store keeps one replica's log and snapshots in a folder.
 //
-// The folder holds log segments (log-N), snapshots (snapshot-INDEX) and, while
-// the replica is known to lack data that it may once have held, a marker file.
+// The folder holds log segments (log-N), snapshots (snapshot-INDEX), and empty files
+// that say that the group has a mark, or that the replica is known to lack data.
 // Files are made of checksummed frames and are never changed after a restart, so
 // any mixture of their past states loads as a past state, or as known damage.
 package store

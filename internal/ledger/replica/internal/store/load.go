@@ -28,6 +28,8 @@ type State struct {
 	// Lost says why the folder is known to lack data that it may once have held.
 	// It is empty if nothing is known to be missing; the folder may still be old.
 	Lost string
+	// Marked says that the group is known to have a mark.
+	Marked bool
 
 	unusable []string
 }
@@ -40,7 +42,7 @@ func Load(fs FS, sizes Sizes) (*State, error) {
 		return nil, err
 	}
 	if s.Lost != "" {
-		if err := markLost(fs); err != nil {
+		if err := createMarker(fs, lostMarker); err != nil {
 			return nil, err
 		}
 	}
@@ -66,6 +68,7 @@ func Read(fs FS, sizes Sizes) (*State, error) {
 		Writer: &Writer{fs: fs, segmentSize: sizes.Segment},
 	}
 	s.Log.Reset(wire.Position{})
+	s.Marked = slices.Contains(names, markedMarker)
 	if slices.Contains(names, lostMarker) {
 		s.Lost = "an earlier repair did not finish"
 	}
@@ -73,6 +76,7 @@ func Read(fs FS, sizes Sizes) (*State, error) {
 	if err := s.findSnapshot(fs, snapshots); err != nil {
 		return nil, err
 	}
+	s.Log.snapshot = s.Snapshot
 	var broken string
 	for _, number := range segments {
 		s.Writer.number = number
@@ -192,6 +196,12 @@ func (s *State) joinLogToSnapshot(segments []uint64, broken string) {
 	if broken != "" || !s.Log.Has(s.Snapshot.Position) {
 		s.Log.Reset(s.Snapshot.Position)
 	}
+	// A follower could not check entries that have no digest. The snapshot replaces them.
+	through := s.Log.First() - 1
+	for through < s.Snapshot.Index && s.Log.Digest(through) == (wire.Digest{}) {
+		through++
+	}
+	s.Log.forget(through)
 	s.Hard.Commit = max(s.Snapshot.Index, min(s.Hard.Commit, s.Log.Last().Index))
 	if s.Hard.Term < s.Snapshot.Term {
 		s.Hard.Term, s.Hard.Vote = s.Snapshot.Term, 0

@@ -22,6 +22,8 @@ type Log struct {
 	base  slot // the entry before the first
 	first uint64
 	slots []slot
+	// snapshot supplies the digest at its position, for a log whose earlier entries are gone.
+	snapshot Snapshot
 	// changes are the memberships that entries of the log introduce.
 	changes  []wire.Membership
 	segments []segment
@@ -35,6 +37,7 @@ type Log struct {
 
 type slot struct {
 	term   uint64
+	digest wire.Digest
 	weight int64 // of the log up to and including this entry
 	at     Location
 	entry  *pb.Entry
@@ -75,6 +78,14 @@ func (l *Log) Has(p wire.Position) bool {
 	return ok && term == p.Term
 }
 
+// Digest returns the digest at index, or zero if it is unknown or outside the log.
+func (l *Log) Digest(index uint64) wire.Digest {
+	if _, held := l.Term(index); !held {
+		return wire.Digest{}
+	}
+	return l.slot(index).digest
+}
+
 // WeightAfter measures the entries after index, roughly in bytes.
 func (l *Log) WeightAfter(index uint64) int64 {
 	last := l.Last().Index
@@ -96,6 +107,19 @@ func (l *Log) DiskSize() (size int64) {
 func (l *Log) Reset(p wire.Position) {
 	l.base, l.first, l.cachedFrom = slot{term: p.Term}, p.Index+1, p.Index+1
 	l.slots, l.changes = nil, nil
+	l.adoptDigest()
+}
+
+// Install empties the log, to go on after a snapshot.
+func (l *Log) Install(s Snapshot) {
+	l.snapshot = s
+	l.Reset(s.Position)
+}
+
+func (l *Log) adoptDigest() {
+	if last := l.Last(); last == l.snapshot.Position {
+		l.slot(last.Index).digest = l.snapshot.Digest
+	}
 }
 
 // Append replaces what follows a.Prev, which the log must have, with a.Entries.
@@ -108,7 +132,9 @@ func (l *Log) Append(a Append) {
 	weight := l.slot(a.Prev.Index).weight
 	for _, e := range a.Entries {
 		weight += int64(len(e.GetData())) + entryWeight
-		l.slots = append(l.slots, slot{term: e.GetTerm(), weight: weight, entry: e})
+		before := l.slot(e.GetIndex() - 1)
+		l.slots = append(l.slots, slot{term: e.GetTerm(), digest: before.digest.Next(before.term, e), weight: weight, entry: e})
+		l.adoptDigest()
 		if e.GetType() != pb.EntryNormal {
 			_, next, _ := wire.DecodeChange(e) // checked when it was decoded or proposed
 			l.changes = append(l.changes, next)
@@ -196,16 +222,21 @@ func (l *Log) Compact(index uint64) (keep uint64) {
 		through = max(through, l.segments[0].maxIndex)
 		l.segments = l.segments[1:]
 	}
-	if through >= l.first {
-		base := l.slot(through)
-		l.base = slot{term: base.term, weight: base.weight}
-		l.slots = slices.Clone(l.slots[through+1-l.first:])
-		l.first, l.cachedFrom = through+1, max(l.cachedFrom, through+1)
-		l.changes = slices.DeleteFunc(l.changes, func(m wire.Membership) bool { return m.Index <= through })
-		l.lastRead, l.lastReadData = Location{}, nil
-	}
+	l.forget(through)
 	if len(l.segments) == 0 {
 		return 0
 	}
 	return l.segments[0].number
+}
+
+func (l *Log) forget(through uint64) {
+	if through < l.first {
+		return
+	}
+	base := l.slot(through)
+	l.base = slot{term: base.term, digest: base.digest, weight: base.weight}
+	l.slots = slices.Clone(l.slots[through+1-l.first:])
+	l.first, l.cachedFrom = through+1, max(l.cachedFrom, through+1)
+	l.changes = slices.DeleteFunc(l.changes, func(m wire.Membership) bool { return m.Index <= through })
+	l.lastRead, l.lastReadData = Location{}, nil
 }

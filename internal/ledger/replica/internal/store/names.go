@@ -14,6 +14,7 @@ const (
 	// Unusable files are set aside, not deleted, until peers have made them good.
 	damagedPrefix = "damaged-"
 	lostMarker    = "awaiting-repair"
+	markedMarker  = "marked"
 )
 
 func segmentName(number uint64) string { return fmt.Sprintf("%s%020d", segmentPrefix, number) }
@@ -47,8 +48,11 @@ func Prune(fs FS, snapshot, segment uint64) {
 	}
 }
 
-func markLost(fs FS) error {
-	file, err := fs.Create(lostMarker)
+// NoteMarked records that the group has a mark, so that its absence is a loss from now on.
+func NoteMarked(fs FS) error { return createMarker(fs, markedMarker) }
+
+func createMarker(fs FS, name string) error {
+	file, err := fs.Create(name)
 	if err != nil {
 		return err
 	}

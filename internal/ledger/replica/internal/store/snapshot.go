@@ -22,6 +22,7 @@ const (
 // Snapshot describes a snapshot file. The zero value means that there is none.
 type Snapshot struct {
 	wire.Position
+	Digest     wire.Digest
 	Membership wire.Membership
 	Size       int64
 }
@@ -55,7 +56,7 @@ type snapshotWriter struct {
 
 func (w *snapshotWriter) writeAll(s Snapshot, write func(io.Writer) error) error {
 	w.frame = wire.AppendUints(appendFormat(startFrame(nil), snapshotMagic), s.Term, s.Index)
-	w.frame = wire.AppendMembership(w.frame, s.Membership)
+	w.frame = append(wire.AppendMembership(w.frame, s.Membership), s.Digest[:]...)
 	w.flush()
 	if err := write(w); err != nil {
 		return err
@@ -108,6 +109,9 @@ func ReadSnapshot(file io.Reader) (*SnapshotReader, error) {
 	}
 	d := wire.NewDecoder(header)
 	r.Position, r.Membership = d.Position(), d.Membership()
+	if d.More() { // older snapshots have none
+		r.Digest = d.Digest()
+	}
 	return r, d.Finish()
 }
 

@@ -20,7 +20,9 @@ type Message struct {
 	// Fit says that the sender is cleared and has applied nearly all it holds.
 	Fit bool
 
-	Raft   *pb.Message
+	Raft *pb.Message
+	// Digest is that of the entry before an append's first, or of the one that a heartbeat commits.
+	Digest Digest
 	Report *Report
 }
 
@@ -29,6 +31,8 @@ type Report struct {
 	// Ask requests a report in return.
 	Ask   bool
 	Leads bool
+	// Fencing says that the sender has won the votes of its term, and waits for the mark.
+	Fencing bool
 	// Lost says that the sender's disk was empty or damaged and has not caught up.
 	Lost bool
 	// Round is the sender's round of questions, and Answers the latest of the
@@ -52,6 +56,7 @@ const (
 	flagLeads
 	flagLost
 	flagReject
+	flagFencing
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -69,14 +74,14 @@ func (m *Message) Append(b []byte) []byte {
 	b = AppendUints(b, uint64(m.Group), m.FromBoot, m.ToBoot, m.Lineage, m.MembershipIndex)
 	flags := flagIf(m.Fit, flagFit)
 	if r := m.Report; r != nil {
-		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost)
+		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost) | flagIf(r.Fencing, flagFencing)
 		b = AppendUints(b, flags, r.Round, r.Answers, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
 		return appendMembers(AppendMembership(b, r.Known), r.Pending)
 	}
 	r := m.Raft
 	b = AppendUints(b, flags|flagIf(r.GetReject(), flagReject), uint64(r.GetType()),
 		r.GetTerm(), r.GetLogTerm(), r.GetIndex(), r.GetCommit(), r.GetRejectHint())
-	return AppendEntries(appendBytes(b, r.GetContext()), r.GetEntries())
+	return append(AppendEntries(appendBytes(b, r.GetContext()), r.GetEntries()), m.Digest[:]...)
 }
 
 // DecodeMessage decodes what node from sent to node to. The result points into b.
@@ -90,12 +95,13 @@ func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
 	m.Fit = flags&flagFit != 0
 	if flags&flagReport != 0 {
 		m.Report = &Report{
-			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0,
+			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0, Fencing: flags&flagFencing != 0,
 			Round: d.Uint(), Answers: d.Uint(),
 			Term: d.Uint(), Last: d.Position(), Barrier: d.Position(), Known: d.Membership(), Pending: d.members(),
 		}
 	} else {
 		m.Raft = d.raftMessage(from, to, flags&flagReject != 0)
+		m.Digest = d.Digest()
 	}
 	return m, d.Finish()
 }

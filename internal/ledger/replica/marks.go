@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/wire"
+)
+
+const (
+	markFormat  = 1
+	markTimeout = 3 * time.Second
+)
+
+var errStoreHangs = errors.New("it is too slow to answer")
+
+// Marks says where a host's groups keep their marks. All hosts of a group must agree on it.
+type Marks struct {
+	Store blob.Store
+	// Name is a key that no other cluster uses, nor this one after a restore.
+	Name string
+	// Key authenticates the marks.
+	Key [32]byte
+}
+
+// markCell is one group's core.MarkStore.
+type markCell struct {
+	Marks
+	host *Host
+	// key holds the mark. receipt is a blob that is written once the mark exists. It lies in another folder, so that
+	// a lost mark cannot pass for one that was never made, even with disks that are too old to know.
+	key, receipt string
+	receipted    bool
+	// calling is set while a call to the store has not returned.
+	calling atomic.Bool
+}
+
+func (h *Host) markCell(group GroupID) *markCell {
+	marks := h.config.Marks
+	return &markCell{Marks: marks, host: h, key: fmt.Sprintf("marks/%s/%d", marks.Name, group), receipt: fmt.Sprintf("clusters/%s/marked-%d", marks.Name, group)}
+}
+
+type storedMark struct {
+	mark    wire.Mark
+	version blob.Version
+	err     error
+}
+
+// call bounds the wait for the store. A hung mount ignores contexts, so the work is left behind, and none is added to it.
+func (c *markCell) call(work func(context.Context) storedMark) storedMark {
+	if c.calling.Swap(true) {
+		return storedMark{err: errStoreHangs}
+	}
+	ctx, cancel := context.WithTimeout(c.host.ctx, markTimeout)
+	defer cancel()
+	done := make(chan storedMark, 1)
+	go func() {
+		stored := work(ctx)
+		c.calling.Store(false)
+		done <- stored
+	}()
+	select {
+	case stored := <-done:
+		return stored
+	case <-ctx.Done():
+		return storedMark{err: errStoreHangs}
+	}
+}
+
+func (c *markCell) Load() (wire.Mark, string, error) {
+	stored := c.call(func(ctx context.Context) (s storedMark) {
+		if s.mark, s.version, s.err = c.load(ctx); s.err == nil {
+			s.err = c.host.tryConditionalWrites(ctx)
+		}
+		return s
+	})
+	return stored.mark, string(stored.version), stored.err
+}
+
+func (c *markCell) load(ctx context.Context) (mark wire.Mark, version blob.Version, err error) {
+	value, version, err := c.Store.Load(ctx, c.key)
+	if errors.Is(err, blob.ErrNotFound) {
+		if _, err := c.Store.Stat(ctx, c.receipt); errors.Is(err, blob.ErrNotFound) {
+			return mark, "", nil
+		} else if err != nil {
+			return mark, "", err
+		}
+		// Both may have been written since the first look.
+		if value, version, err = c.Store.Load(ctx, c.key); errors.Is(err, blob.ErrNotFound) {
+			return mark, "", core.ErrMarkLost
+		}
+	}
+	if err != nil {
+		return mark, "", err
+	}
+	if len(value) > 0 {
+		_, err = binary.Decode(value[1:], binary.BigEndian, &mark)
+	}
+	if err != nil || !hmac.Equal(value, c.encode(mark)) {
+		return wire.Mark{}, "", core.ErrMarkLost
+	}
+	return mark, version, c.writeReceipt(ctx)
+}
+
+func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
+	stored := c.call(func(ctx context.Context) (s storedMark) {
+		if s.version, s.err = c.Store.Swap(ctx, c.key, blob.Version(version), c.encode(next)); s.err == nil {
+			s.err = c.writeReceipt(ctx)
+		} else if errors.Is(s.err, blob.ErrChanged) {
+			s.err = core.ErrMarkMoved
+		}
+		return s
+	})
+	return string(stored.version), stored.err
+}
+
+// encode makes later marks sort after earlier ones.
+func (c *markCell) encode(mark wire.Mark) []byte {
+	value := must.Get(binary.Append([]byte{markFormat}, binary.BigEndian, mark))
+	mac := hmac.New(sha256.New, c.Key[:])
+	mac.Write(value)
+	mac.Write([]byte(c.key))
+	return mac.Sum(value)
+}
+
+func (c *markCell) writeReceipt(ctx context.Context) error {
+	if c.receipted {
+		return nil
+	}
+	_, err := c.Store.Stat(ctx, c.receipt)
+	if errors.Is(err, blob.ErrNotFound) {
+		text := "There is a mark at " + c.key + ".\n"
+		err = c.Store.Put(ctx, c.receipt, strings.NewReader(text), int64(len(text)))
+	}
+	c.receipted = err == nil
+	return err
+}
+
+// tryConditionalWrites refuses a store that takes a write whatever its condition, and so would fence nobody.
+// It tries twice, because some stores ignore the condition only for an object that is absent.
+func (h *Host) tryConditionalWrites(ctx context.Context) error {
+	h.trial.Lock()
+	defer h.trial.Unlock()
+	marks := h.config.Marks
+	for try := 0; try < 2 && !h.conditionsHold; try++ {
+		_, err := marks.Store.Swap(ctx, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node), "0", []byte("trial"))
+		if h.conditionsHold = errors.Is(err, blob.ErrChanged); err != nil && !h.conditionsHold {
+			return err
+		}
+	}
+	if !h.conditionsHold {
+		return errors.New("it ignores If-Match on a write, so it cannot keep marks: use a store that has conditional writes")
+	}
+	return nil
+}
