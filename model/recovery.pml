@@ -1,12 +1,17 @@
 /*
- * Raft in which a replica may restart on an old or empty disk, with the recovery
- * rule of internal/ledger/replica/internal/core/recovery.go. Run it with model/run.
+ * Raft in which a replica may restart on an old or empty disk, with the rules of
+ * recovery.go and mark.go in internal/ledger/replica/internal/core. Run it with model/run.
  *
  * Checked: a term has at most one leader, and every leader's log holds all that
  * was committed in earlier terms.
  *
- * Assumed: the replicas that have lost data and are not yet cleared are always a
- * minority. Restarts that keep the disk are unlimited, of all replicas at once too.
+ * With the mark, this holds however many replicas lose data (HARMED=N), although a
+ * majority may restart without the rest, and although a replica may be resumed from a
+ * snapshot of its machine with no boot (RESUME). marks.pml checks resumed leaders.
+ *
+ * With NO_MARK, as before a group's first mark, it holds while the replicas that have
+ * lost data and are not yet cleared are a minority. Restarts that keep the disk are
+ * unlimited, of all replicas at once too.
  *
  * The network is implicit. A vote or acknowledgement is noted at its receiver when
  * it is given, and acted on at any later time, even after its giver has forgotten
@@ -38,7 +43,11 @@ byte restarts;
 #endif
 
 /*
- * Each of these removes one part of the rule, and must make the check fail.
+ * Each of these removes one part of the mark's rule, and must make the check fail.
+ *   NO_FENCE     a candidate reads the mark, and leads without writing it
+ *   ANY_LOG      a candidate fences the mark whether or not its log holds it
+ *
+ * With NO_MARK, so does each of these, for the rule of recovery.
  *   TRUST_DISK   a restarted replica goes straight on, as in stock Raft
  *   HEAR_QUORUM  it hears from a majority that includes itself, not from all
  *   ONE_ROUND    it takes reports from boots that were not alive together
@@ -71,6 +80,9 @@ byte committed[TERMS + 1];           /* the last entry that its leader committed
 byte acks[POS(TERMS + 1, 0)];        /* who has acknowledged an entry, while it leads */
 byte harmed;
 bool anyElected;                     /* by symmetry, replica 0 is the first to lead */
+
+/* In the blob store. */
+byte fence, marked;
 
 /* On a replica's disk. */
 byte term[N];
@@ -159,7 +171,27 @@ inline restart(i) {
 #ifdef HEAR_QUORUM
 #define HEARD_ENOUGH(i) QUORUM(heard[i])
 #else
-#define HEARD_ENOUGH(i) (heard[i] == EVERYONE)
+#define HEARD_ENOUGH(i) (heard[i] == EVERYONE || marked != 0 && QUORUM(heard[i]))
+#endif
+
+#if defined(NO_MARK)
+#define MAY_LEAD(i)  true
+#define MAY_COMMIT(t) true
+#define FENCE(t)     skip
+#define MARK(p)      skip
+#else
+#ifdef ANY_LOG
+#define MAY_LEAD(i)  (term[i] > fence)
+#else
+#define MAY_LEAD(i)  (term[i] > fence && HOLDS(log[i], marked))
+#endif
+#define MAY_COMMIT(t) (fence <= (t))
+#ifdef NO_FENCE
+#define FENCE(t)     skip
+#else
+#define FENCE(t)     fence = t
+#endif
+#define MARK(p)      marked = p
 #endif
 
 #ifdef NO_FLOOR
@@ -178,8 +210,8 @@ proctype alone(byte i) {
        term[i]++; voted[i] = true; votes[i] = BIT(i); role[i] = Candidate }
 
   :: d_step {   /* win */
-       role[i] == Candidate && QUORUM(votes[i]) && (i == 0 || anyElected) ->
-       anyElected = true;
+       role[i] == Candidate && QUORUM(votes[i]) && (i == 0 || anyElected) && MAY_LEAD(i) ->
+       anyElected = true; FENCE(term[i]);
        assert(!elected[term[i]]);
        for (k : 1 .. term[i]) { assert(HOLDS(log[i], committed[k])) }
        for (k : 1 .. LEN(log[i])) { entryTerm[POS(term[i], k)] = entryTerm[POS(TERM(log[i]), k)] }
@@ -229,7 +261,7 @@ proctype pair(byte i; byte j) {
        heardTerm[i] = (term[j] > term[i] -> MAX(heardTerm[i], term[j]) : heardTerm[i]);
        heardLog[i] = (LAST(j) > log[i] -> MAX(heardLog[i], LAST(j)) : heardLog[i]);
        if
-       :: HEARD_ENOUGH(i) -> admit(i, heardTerm[i], heardLog[i])
+       :: HEARD_ENOUGH(i) -> k = MAX(heardTerm[i], fence); m = MAX(heardLog[i], marked); admit(i, k, m)
        :: else
        fi }
 
@@ -261,16 +293,23 @@ proctype entries(byte i; byte t; byte n) {
        }; skip }
 
   :: d_step {   /* commit them */
-       role[i] == Leader && term[i] == t && QUORUM(acks[POS(t, n)]) && POS(t, n) > committed[t] ->
-       committed[t] = POS(t, n);
+       role[i] == Leader && term[i] == t && QUORUM(acks[POS(t, n)]) && POS(t, n) > committed[t] && MAY_COMMIT(t) ->
+       committed[t] = POS(t, n); MARK(POS(t, n));
        for (k : 1 .. n) { acks[POS(t, k)] = 0 }
        for (k : t .. TERMS) { assert(!elected[k] || n <= length[k] && PREFIX(k, n) == POS(t, n)) }; skip }
 
   :: d_step {   /* restart on a disk that holds only them; with n = 0, an empty one */
        MAY_RESTART && n <= length[t] && COUNT(harmed | BIT(i)) <= HARMED ->
        restart(i);
-       harmed = harmed | BIT(i);
+       harmed = (HARMED < N -> harmed | BIT(i) : 0);
        log[i] = PREFIX(t, n); term[i] = TERM(log[i]); voted[i] = false }
+
+#ifdef RESUME
+  :: d_step {   /* go back to being a follower that holds only them, with no boot */
+       n <= length[t] ->
+       resign(i); floor[i] = 0; barrier[i] = 0; forgetRound(i);
+       role[i] = Follower; log[i] = PREFIX(t, n); term[i] = TERM(log[i]); voted[i] = false }
+#endif
   od
 }
 

@@ -23,7 +23,7 @@ func (n *node) health() layout.NodeHealth {
 		status := h.Status()
 		r := layout.Replica{
 			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared,
-			Waiting: status.Waiting, Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
+			Waiting: status.Waiting, Halt: layout.Halt(status.Halt), Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
 		}
 		for _, member := range status.Members {
 			if member.Learner {

@@ -80,7 +80,10 @@ func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Re
 		BlobsUp: func() bool { return n.blobs.problem() == "" },
 	})
 	registry.MustRegister(healthCollector{n})
-	n.host, err = replica.NewHost(replica.Config{Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, Logger: log})
+	n.host, err = replica.NewHost(replica.Config{
+		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, Logger: log,
+		Marks: replica.Marks{Store: store.Store, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
+	})
 	return n, err
 }
 

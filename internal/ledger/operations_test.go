@@ -93,8 +93,9 @@ func TestFiveReplicasWorkWithTwoDeadAndTakeThemBackEmpty(t *testing.T) {
 
 func TestStatusSaysWhomARestartedLedgerWaitsForWithoutAQuorum(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
-	r.Ledgers[2].Kill()
-	r.Ledgers[1].Kill()
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
 	check(t, r.Ledgers[1].Start())
 	var out string
 	var code int
@@ -107,6 +108,7 @@ func TestStatusSaysWhomARestartedLedgerWaitsForWithoutAQuorum(t *testing.T) {
 	if code != 1 || !strings.Contains(out, "ledger 3 does not answer") {
 		t.Errorf("the exit code is %d, after:\n%s", code, out)
 	}
+	check(t, r.Ledgers[0].Start())
 	check(t, r.Ledgers[2].Start())
 	r.capline("cluster", "status", "--config", r.Ledgers[0].Config, "--wait", patience.String())
 }

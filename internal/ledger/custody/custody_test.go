@@ -53,7 +53,8 @@ func commit(t *testing.T, outcome shard.Outcome) replica.Applied[[]shard.Outcome
 	dir, members := t.TempDir(), []replica.Member{{Node: 1, Addr: "alone:1"}}
 	check(t, replica.Create(dir, 1, members, nil))
 	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
+		Marks: replica.Marks{Store: must.Get(blob.Open(t.TempDir())), Name: "test"},
+		Dial:  func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 	check(t, err)
 	defer func() { check(t, host.Close()) }()
 	group, err := replica.Open(host, 1, fixed{outcome}, members)

@@ -57,7 +57,8 @@ func newRig(t testing.TB) *rig {
 	})
 	r.gate.config.Vault.UseStore(must.Get(blob.Open(t.TempDir())))
 	check(t, replica.Create(dir, 1, members, nil))
-	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: quiet, Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
+	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: quiet, Marks: replica.Marks{Store: must.Get(blob.Open(t.TempDir())), Name: "test"},
+		Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 	check(t, err)
 	state := new(kernel.Kernel)
 	group, err := replica.Open(host, 1, state, members)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -43,6 +44,11 @@ type Mesh struct {
 	mu     sync.Mutex
 	layout layout.Layout
 	routes map[ident.Shard]*route
+	// surveyed is the last survey.
+	surveyed   layout.Health
+	surveyedAt time.Time
+
+	surveying atomic.Bool
 }
 
 // A route is the node last known to lead a group. Its context ends when another is known to,
@@ -51,8 +57,8 @@ type route struct {
 	addr   string
 	ctx    context.Context
 	cancel context.CancelFunc
-	// suspect is the last node that left a call unanswered.
-	suspect string
+	// silent is the last node that left a call unanswered.
+	silent string
 }
 
 // New returns a mesh that starts from a layout, which may be out of date.
@@ -85,7 +91,7 @@ func (m *Mesh) NoteLeader(group ident.Shard, addr string) {
 	defer m.mu.Unlock()
 	old := m.routes[group]
 	if old != nil && old.addr == addr {
-		old.suspect = ""
+		old.silent = ""
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -113,8 +119,8 @@ func (m *Mesh) candidates(group ident.Shard) ([]string, context.Context) {
 			addrs = append(addrs, node.Addr)
 		}
 	}
-	if i := slices.Index(addrs, best.suspect); i >= 0 {
-		addrs = append(slices.Delete(addrs, i, i+1), best.suspect)
+	if i := slices.Index(addrs, best.silent); i >= 0 {
+		addrs = append(slices.Delete(addrs, i, i+1), best.silent)
 	}
 	return addrs, best.ctx
 }
@@ -130,11 +136,17 @@ func (m *Mesh) Post(ctx context.Context, group ident.Shard, path string, body []
 }
 
 // AtLeader calls try on the likeliest leaders of a group, until it gives nil or a RemoteError, or ctx ends.
+// If the group's mark is why nobody leads, it soon returns an api.Error that says so.
 func (m *Mesh) AtLeader(ctx context.Context, group ident.Shard, try func(ctx context.Context, addr string) error) error {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	for pause, start := firstPause, time.Now(); ; pause = min(2*pause, longestPause) {
 		err := m.round(ctx, group, try)
 		if _, final := errors.AsType[RemoteError](err); err == nil || final {
 			return err
+		}
+		if time.Since(start) >= explainAfter {
+			if cause := m.whyLeaderless(group); cause != nil {
+				return cause
+			}
 		}
 		if !sleep.For(ctx, pause) {
 			return fmt.Errorf("%s has no leader that answers (%s): %w", layout.GroupName(group), err.Error(), ctx.Err())
@@ -156,7 +168,7 @@ func (m *Mesh) round(ctx context.Context, group ident.Shard, try func(context.Co
 			break
 		}
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			m.suspect(group, addrs[i])
+			m.noteSilent(group, addrs[i])
 		}
 		if ctx.Err() != nil {
 			break
@@ -170,11 +182,11 @@ func (m *Mesh) round(ctx context.Context, group ident.Shard, try func(context.Co
 	return err
 }
 
-// suspect makes the next round end with a node that ran out the clock, since it may be frozen.
-func (m *Mesh) suspect(group ident.Shard, addr string) {
+// noteSilent makes the next round end with a node that ran out the clock, since it may be frozen.
+func (m *Mesh) noteSilent(group ident.Shard, addr string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.routes[group].suspect = addr
+	m.routes[group].silent = addr
 }
 
 // PostTo sends body to one node, once.

@@ -36,6 +36,9 @@ func (m *Mesh) Survey(ctx context.Context) layout.Health {
 			}
 		}
 		if m.Layout().Version == health.Layout.Version || ctx.Err() != nil {
+			m.mu.Lock()
+			m.surveyed, m.surveyedAt = health, time.Now()
+			m.mu.Unlock()
 			return health
 		}
 	}

@@ -149,6 +149,7 @@ func TestSalvagedStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
 		t.Fatalf("Create over a group's data returned %v", err)
 	}
 
+	c.marks.Name = "restored"
 	var backup bytes.Buffer
 	c.must(salvaged.Snapshot()(&backup))
 	for _, n := range c.nodes[:2] {
@@ -196,7 +197,7 @@ func TestBadInputIsRefused(t *testing.T) {
 			t.Errorf("a command of %d bytes got %v", size, err)
 		}
 	}
-	_, sameFolder := NewHost(Config{Node: 2, Dir: n.dir, Dial: c.dial})
+	_, sameFolder := NewHost(Config{Node: 2, Dir: n.dir, Dial: c.dial, Marks: c.marks})
 	_, sameGroup := Open(n.boot.Load().host, 0, &tally{}, nil)
 	for what, err := range map[string]error{
 		"a second host in a folder": sameFolder,

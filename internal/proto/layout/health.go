@@ -35,12 +35,43 @@ type Replica struct {
 	Cleared bool `json:"cleared"`
 	// Waiting says what keeps it from serving.
 	Waiting   string `json:"waiting,omitempty"`
+	Halt      Halt   `json:"halt,omitempty"`
 	Term      uint64 `json:"term"`
 	Applied   uint64 `json:"applied"`
 	DiskBytes int64  `json:"disk_bytes"`
 	// Voters and Learners are the group's membership, as this replica sees it.
 	Voters   []NodeID `json:"voters"`
 	Learners []NodeID `json:"learners,omitempty"`
+}
+
+// A Halt is why a group's mark in the blob store keeps a replica from leading. Waiting gives it in words.
+type Halt string
+
+// The halts.
+const (
+	// RolledBack means that no ledger has all that the mark covers.
+	RolledBack Halt = "rolled back"
+	// MarkLost means that the mark is missing or damaged.
+	MarkLost Halt = "mark lost"
+	// BehindMark means that only a ledger that does not answer may have all that the mark covers.
+	BehindMark Halt = "behind the mark"
+	// StoreDown means that the mark cannot be read or written.
+	StoreDown Halt = "store down"
+)
+
+// Halted returns the replica with the gravest halt, if every voter of the group that answered has one.
+func (h Health) Halted(group ident.Shard) (gravest Replica, halted bool) {
+	gravity := []Halt{StoreDown, BehindMark, MarkLost, RolledBack}
+	for _, node := range h.Nodes {
+		switch r, held := h.Replica(node.ID, group); {
+		case !held:
+		case r.Halt == "" && slices.Contains(r.Voters, node.ID):
+			return Replica{}, false
+		case slices.Index(gravity, r.Halt) > slices.Index(gravity, gravest.Halt):
+			gravest = r
+		}
+	}
+	return gravest, gravest.Halt != ""
 }
 
 // Replica returns a node's copy of a group.

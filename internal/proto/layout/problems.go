@@ -43,9 +43,11 @@ func (h Health) Problems() []string {
 
 func (h Health) findings(group Group) []finding {
 	var found []finding
-	switch {
+	switch r, halted := h.Halted(group.ID); {
 	case group.Abandoned():
 		return nil
+	case halted:
+		return []finding{{"there is no leader for ", ": the log " + r.Waiting}}
 	case group.Creating:
 		return []finding{{"creating ", " needs every member to be up"}}
 	case h.Leader(group.ID) == 0:

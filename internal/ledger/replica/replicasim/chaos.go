@@ -14,7 +14,8 @@ const settleLimit = 60 * time.Second
 
 // Chaos runs for d while random faults overlap: kills, power cuts (of the whole
 // cluster too), pauses, partitions, bad networks, slow and failing disks, and
-// wiped, rolled back and damaged ones. If some nodes are not members of a group,
+// wiped, rolled back and damaged ones; machines resumed from old images; and a blob
+// store that is slow, failing or cut off. If some nodes are not members of a group,
 // its membership changes as well.
 //
 // It keeps to what replication assumes: those that have lost data, and are not yet
@@ -45,6 +46,7 @@ func (s *Sim) Chaos(d time.Duration) {
 type chaos struct {
 	*Sim
 	backups []Backup
+	images  []Image
 }
 
 func (c *chaos) anyNode() replica.NodeID { return c.nodes[c.Rand.IntN(len(c.nodes))].id }
@@ -61,7 +63,11 @@ func (c *chaos) faults() []func(replica.NodeID) {
 	}
 	return []func(replica.NodeID){
 		c.Kill, c.LosePower, c.blackOut, c.partition, c.partition, c.cutOneWay, c.degrade, c.backUp,
-		harm(c.Wipe), harm(c.FlipBit), harm(c.rollBack), harm(c.rollBack),
+		harm(c.Wipe), harm(c.FlipBit), harm(c.rollBack), harm(c.rollBack), harm(c.resume), c.takeImage,
+		func(id replica.NodeID) {
+			c.CutFromStore(id)
+			c.shortly(c.Heal)
+		},
 		func(id replica.NodeID) { c.FailDisk(id, c.chance(0.5)) },
 		func(id replica.NodeID) {
 			c.Pause(id)
@@ -93,6 +99,7 @@ func (c *chaos) degrade(replica.NodeID) {
 		Latency: slow(40 * time.Millisecond), Jitter: slow(80 * time.Millisecond),
 		Loss: c.Rand.Float64() / 8, Duplicates: c.Rand.Float64() / 8, Stragglers: c.Rand.Float64() / 16,
 		Fsync: slow(200 * time.Millisecond), Apply: slow(200 * time.Millisecond), Snapshot: slow(2 * time.Second),
+		Store: slow(200 * time.Millisecond), StoreFailures: c.Rand.Float64() / 8,
 	}
 	c.note("degrade", "conditions", c.Conditions)
 	c.shortly(func() { c.Conditions = Calm })
@@ -110,6 +117,26 @@ func (c *chaos) rollBack(id replica.NodeID) {
 	} else {
 		c.backUp(id)
 	}
+}
+
+func (c *chaos) takeImage(id replica.NodeID) {
+	c.TakeImage(id, func(image Image) { c.images = append(c.images, image) })
+}
+
+// resume puts a node back to an image: an old one, or one of a moment ago, whose term is likely to be the present one.
+func (c *chaos) resume(id replica.NodeID) {
+	own := slices.DeleteFunc(slices.Clone(c.images), func(i Image) bool { return i.node != id })
+	if len(own) > 0 && c.chance(0.3) {
+		c.ResumeImage(own[c.Rand.IntN(len(own))])
+		return
+	}
+	c.TakeImage(id, func(image Image) {
+		c.After(c.upTo(c.upTo(300*time.Millisecond)), func() {
+			if c.mayHarm(id) {
+				c.ResumeImage(image)
+			}
+		})
+	})
 }
 
 // mayHarm reports whether a node can lose data and leave the harmed a minority.
@@ -131,7 +158,8 @@ func (g *Group[T]) size() int { return g.voters }
 
 // recovered reports whether a node is cleared, or has no part in the group.
 func (g *Group[T]) recovered(id replica.NodeID) bool {
-	return g.Status(id).Cleared || !g.everMember[id]
+	status := g.Status(id)
+	return status.Cleared && status.CommitIndex >= g.forgotten[id] || !g.everMember[id]
 }
 
 // reshuffle takes a step towards a random change. The number of voters stays at

@@ -156,7 +156,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestRandomFaultsExposePlantedBugs(t *testing.T) {
-	for name, bug := range map[string]Bug{"a skipped fsync": SkippedFsync, "an old disk that votes": OldDiskVotes} {
+	for name, bug := range map[string]Bug{"a skipped fsync": SkippedFsync, "an old disk that votes": OldDiskVotes, "a store that ignores versions": UnconditionalSwap} {
 		caught := false
 		for seed := uint64(1); seed <= defaultSeeds && !caught; seed++ {
 			_, err := runChaos(Options{Seed: seed, Nodes: 3, Bug: bug}, 3)

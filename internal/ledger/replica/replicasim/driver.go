@@ -20,6 +20,8 @@ type instance[T any] struct {
 	machine *checked[T]
 	leader  replica.NodeID
 	lanes   [core.Lanes][]core.Job
+	// transfers counts the snapshots that are being sent.
+	transfers int
 }
 
 func (in *instance[T]) Send(to replica.Member, m *wire.Message) {
@@ -60,6 +62,7 @@ func (in *instance[T]) SendSnapshot(to replica.Member, m *wire.Message, file *st
 	s := in.group.sim
 	var stream bytes.Buffer
 	_, err := file.Stream(&stream, nil)
+	in.transfers++
 	took := s.upTo(s.Conditions.Snapshot)
 	s.OnNode(in.node.id, took, func() {
 		deliver := func() {
@@ -70,7 +73,10 @@ func (in *instance[T]) SendSnapshot(to replica.Member, m *wire.Message, file *st
 		if err == nil && !s.transmit(in.node.id, to.Node, deliver) {
 			err = errors.New("the connection was lost")
 		}
-		s.OnNode(in.node.id, 2*s.Conditions.Latency+s.Conditions.Jitter, func() { in.replica.SnapshotSent(to.Node, err) })
+		s.OnNode(in.node.id, 2*s.Conditions.Latency+s.Conditions.Jitter, func() {
+			in.transfers--
+			in.replica.SnapshotSent(to.Node, err)
+		})
 	})
 }
 
@@ -100,7 +106,7 @@ func (in *instance[T]) Run(lane core.Lane, job core.Job) {
 // that a crash can fall on either side.
 func (in *instance[T]) runNext(lane core.Lane) {
 	s, c := in.group.sim, in.group.sim.Conditions
-	half := [core.Lanes]time.Duration{core.LogLane: c.Fsync, core.MachineLane: c.Apply, core.SnapshotLane: c.Snapshot}[lane] / 2
+	half := [core.Lanes]time.Duration{core.LogLane: c.Fsync, core.MachineLane: c.Apply, core.SnapshotLane: c.Snapshot, core.MarkLane: c.Store}[lane] / 2
 	s.OnNode(in.node.id, s.upTo(half), func() {
 		then := in.lanes[lane][0]()
 		s.OnNode(in.node.id, s.upTo(half), func() {

@@ -23,8 +23,11 @@ type Group[T any] struct {
 	// the commands up to it.
 	history []uint64
 	// voters is how many the group began with.
-	voters     int
+	voters int
+	// forgotten is, for a resumed node, an index beyond all that it may have acknowledged before.
+	forgotten  map[replica.NodeID]uint64
 	everMember map[replica.NodeID]bool
+	mark       markCell
 }
 
 // simulated is a Group of any outcome type.
@@ -39,6 +42,7 @@ type simulated interface {
 	reshuffle()
 	size() int
 	recovered(replica.NodeID) bool
+	capture(replica.NodeID, *memory) (resume func(), ok bool)
 }
 
 // Member returns a node's made-up address.
@@ -49,6 +53,7 @@ func Member(id replica.NodeID) replica.Member {
 // AddGroup creates a group on members. newMachine is called at each boot of each node.
 func AddGroup[T any](s *Sim, id replica.GroupID, members []replica.NodeID, newMachine func(replica.NodeID) replica.Machine[T]) *Group[T] {
 	g := &Group[T]{sim: s, id: id, newMachine: newMachine, replicas: map[replica.NodeID]*instance[T]{}}
+	g.forgotten = map[replica.NodeID]uint64{}
 	g.voters, g.everMember = len(members), map[replica.NodeID]bool{}
 	var first []replica.Member
 	for _, member := range members {
@@ -81,8 +86,8 @@ func (g *Group[T]) open(n *node) {
 	in := &instance[T]{group: g, node: n, machine: &checked[T]{Machine: g.newMachine(n.id), group: g, node: n.id}}
 	var err error
 	in.replica, err = core.New(core.Config{
-		Group: g.id, Node: n.id, Seeds: seeds, FS: n.disk.folder(g.id), Rand: rand.New(rand.NewPCG(s.Rand.Uint64(), 0)),
-		Logger: s.options.Logger.With("node", n.id, "group", g.id), Limits: limits, SnapshotTurn: &n.process.snapshotTurn,
+		Group: g.id, Node: n.id, Seeds: seeds, FS: n.disk.folder(g.id), Marks: markLine{s, n, &g.mark}, Rand: rand.New(rand.NewPCG(s.Rand.Uint64(), 0)),
+		Logger: s.options.Logger.With("node", n.id, "group", g.id), Limits: limits, SnapshotTurn: n.process.snapshotTurn,
 	}, in.machine, in)
 	if err != nil {
 		s.stopOnError(n, err)
@@ -102,7 +107,12 @@ func (g *Group[T]) peerClosed(at, peer replica.NodeID) { g.replicas[at].replica.
 func (g *Group[T]) Propose(on replica.NodeID, command []byte, done func(replica.Applied[T], error)) {
 	err := ErrDown
 	if g.sim.Up(on) {
-		err = g.replicas[on].replica.Propose(command, done)
+		p := g.sim.node(on).process
+		err = g.replicas[on].replica.Propose(command, func(a replica.Applied[T], err error) {
+			if p == g.sim.node(on).process { // a resumed machine's callers are long gone
+				done(a, err)
+			}
+		})
 	}
 	if err != nil {
 		done(replica.Applied[T]{}, err)

@@ -17,6 +17,8 @@ type node struct {
 	process *process
 	// harmed is set from a loss of data until the node has recovered.
 	harmed bool
+	// storeless is set while the node cannot reach the blob store.
+	storeless bool
 }
 
 // process is one boot of a node.
@@ -24,7 +26,7 @@ type process struct {
 	paused       bool
 	ticks        int64
 	backlog      []func()
-	snapshotTurn atomic.Bool
+	snapshotTurn *atomic.Bool
 }
 
 func (s *Sim) node(id replica.NodeID) *node { return s.nodes[id-1] }
@@ -64,7 +66,15 @@ func (s *Sim) Start(id replica.NodeID) {
 		return
 	}
 	s.note("start", "node", id)
-	n.process = &process{}
+	s.startProcess(n, &process{snapshotTurn: new(atomic.Bool)})
+	for _, g := range s.groups {
+		g.open(n)
+	}
+}
+
+func (s *Sim) startProcess(n *node, p *process) {
+	id := n.id
+	n.process = p
 	var tick func()
 	tick = func() {
 		s.OnNode(id, core.TickInterval, tick)
@@ -74,9 +84,6 @@ func (s *Sim) Start(id replica.NodeID) {
 		}
 	}
 	s.OnNode(id, s.upTo(core.TickInterval), tick)
-	for _, g := range s.groups {
-		g.open(n)
-	}
 }
 
 // Kill ends a node's process. Its unsynced writes survive and its connections close.
@@ -232,6 +239,9 @@ func (s *Sim) Isolate(side ...replica.NodeID) {
 func (s *Sim) Heal() {
 	s.note("heal")
 	clear(s.cut)
+	for _, n := range s.nodes {
+		n.storeless = false
+	}
 }
 
 // transmit runs deliver on whichever boot of a node is there when a message arrives.

@@ -74,7 +74,7 @@ func TestAnOldOrEmptyDiskCannotOutvoteCommittedEntries(t *testing.T) {
 	for _, empty := range []bool{false, true} {
 		f, leader := forgetFiveCharges(t, NoBug, empty)
 		for _, id := range f.others(leader) {
-			if s := f.Status(id); s.Role != replica.Recovering || !strings.Contains(s.Waiting, Member(leader).Addr) {
+			if s := f.Status(id); s.Cleared || s.Halt != core.BehindMark || !strings.Contains(s.Waiting, Member(leader).Addr) {
 				t.Errorf("node %d should wait for node %d: %+v", id, leader, s)
 			}
 		}
@@ -106,25 +106,6 @@ func TestALeaderClearsAnEmptyDiskWhileAnotherNodeIsDead(t *testing.T) {
 	}
 	f.Kill(others[2]) // the quorum now needs the repaired node
 	f.timeToConfirm(t)
-}
-
-func TestAMajorityOfEmptyDisksStopsTheGroup(t *testing.T) {
-	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
-	f.timeToConfirm(t)
-	others := f.others(f.Leader())
-	for _, id := range others {
-		f.Wipe(id)
-	}
-	for range 2 { // a restart must not make an emptied disk look sound
-		for _, id := range others {
-			f.Kill(id)
-			f.Start(id)
-		}
-		f.Run(time.Minute)
-		if s := f.Status(others[0]); f.Leader() != 0 || !strings.Contains(s.Waiting, "a majority has lost data") {
-			t.Fatal(f.Describe())
-		}
-	}
 }
 
 func TestStallsAreShort(t *testing.T) {

@@ -40,8 +40,10 @@ const (
 	NoBug Bug = iota
 	// SkippedFsync makes the log's fsync do nothing.
 	SkippedFsync
-	// OldDiskVotes forges reports that make every boot trust its own disk.
+	// OldDiskVotes forges reports that make every boot trust its own disk, and hides the mark, which would catch it.
 	OldDiskVotes
+	// UnconditionalSwap makes the store take every write of a mark.
+	UnconditionalSwap
 )
 
 // Conditions are the delays and losses at present. They may be changed at any time.
@@ -53,12 +55,15 @@ type Conditions struct {
 	Loss, Duplicates, Stragglers float64
 	// A write, a batch of applies and a snapshot each take up to this long.
 	Fsync, Apply, Snapshot time.Duration
+	// A read or write of a mark takes up to Store, and StoreFailures is the share that fail.
+	Store         time.Duration
+	StoreFailures float64
 }
 
 // Calm is a healthy local network.
 var Calm = Conditions{
 	Latency: 200 * time.Microsecond, Jitter: 300 * time.Microsecond,
-	Fsync: time.Millisecond, Apply: 200 * time.Microsecond, Snapshot: 20 * time.Millisecond,
+	Fsync: time.Millisecond, Apply: 200 * time.Microsecond, Snapshot: 20 * time.Millisecond, Store: time.Millisecond,
 }
 
 // maxEventsASecond ends a run in which messages breed, and in which the clock would otherwise all but stand still.

@@ -40,7 +40,7 @@ const (
 	// A leader makes way for one that may have a better line to the store after failures or a silence this long.
 	markFailsAfter, markHangsAfter = second, 3 * second
 	// After a failed write a replica lets the others campaign first, and for much longer is not handed the lead.
-	unwritableYields, unwritableUnfit = 2 * second, 300 * second
+	unwritableYields, unwritableUnfit = 2 * second, 60 * second
 	// settleFor is how long a preferred leader must be fit before it takes over.
 	settleFor = second
 	// keepLogFor lets a follower that was briefly away catch up from the log that a

@@ -51,7 +51,9 @@ type marks struct {
 	stale           bool
 	readAt, retryAt ticks
 	// deadline is when to give up a lead or a candidacy for which the store has done nothing. It may be zero.
-	deadline          ticks
+	deadline ticks
+	// rebuffed is set while the last write has failed and is still wanted. Reads then do not put off the deadline.
+	rebuffed          bool
 	readErr, writeErr error
 	// unwritableAt is when a write last failed in a store that can be read. It may be zero.
 	unwritableAt ticks
@@ -129,15 +131,15 @@ func (r *Replica[T]) finishMarkRead(mark wire.Mark, version string, err error) {
 		r.enterTerm(r.hard.Term + 1)
 	}
 	r.flushRaft()
-	if _, wanted := r.nextMark(); !wanted {
-		m.deadline = 0
+	if _, wanted := r.nextMark(); !wanted || !m.rebuffed {
+		m.deadline, m.rebuffed = 0, false
 	}
 }
 
 // finishMarkWrite is the only way to lead or to commit. A mark that is merely read back may not be durable yet.
 func (r *Replica[T]) finishMarkWrite(mark wire.Mark, version string, err error) {
 	m := &r.marks
-	m.busy = false
+	m.busy, m.rebuffed = false, err != nil
 	if errors.Is(err, ErrMarkMoved) {
 		m.stale = true
 		return

@@ -34,7 +34,8 @@ func (r *Replica[T]) learnCommittedChanges() {
 // be committed. Otherwise the best log could belong to a voter that still takes
 // itself for a learner, and nobody could lead. The mark shows that this log has the very entries.
 func (r *Replica[T]) commitKnownMembership() {
-	if r.known.Index > r.hard.Commit && r.soft.Lead == raft.None && r.log.Has(r.known.Position) && r.holdsMark() && r.known.Index <= r.marks.seen.Index {
+	marked := r.holdsMark() && (r.known.Index <= r.marks.seen.Index || r.marks.seen.Index == 0)
+	if r.known.Index > r.hard.Commit && r.soft.Lead == raft.None && r.log.Has(r.known.Position) && marked {
 		r.tellRaft(r.hard.Term, r.known.Index)
 	}
 }

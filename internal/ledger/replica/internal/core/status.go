@@ -89,7 +89,10 @@ func (r *Replica[T]) halt() (halt Halt, why string) {
 			best = p.report.Last
 		}
 	}
-	const short = "was rolled back: the mark in the blob store shows confirmed entries that "
+	short := "was rolled back: the mark in the blob store shows confirmed entries that "
+	if best.Index == 0 {
+		short = "has no data, and so " + short
+	}
 	switch {
 	case !best.Before(m.seen.Position) || 2*len(silent) >= len(voters):
 		return "", ""

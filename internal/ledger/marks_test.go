@@ -1,0 +1,288 @@
+//go:build unix
+
+package ledger_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/cli/localcluster"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
+)
+
+func newRigWithFolder(t *testing.T) (r *rig, blobs string) {
+	blobs = filepath.Join(t.TempDir(), "blobs")
+	return newRig(t, localcluster.Options{Blobs: blobs}), blobs
+}
+
+// whileDown kills every ledger, runs change, and starts them again.
+func (r *rig) whileDown(change func()) {
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	change()
+	for _, p := range r.Ledgers {
+		check(r.t, p.Start())
+	}
+}
+
+// keep copies folders, and returns a way to put them back as they are now.
+func (r *rig) keep(folders ...string) (putBack func()) {
+	copies := make([]string, len(folders))
+	for i, folder := range folders {
+		copies[i] = r.t.TempDir()
+		check(r.t, os.CopyFS(copies[i], os.DirFS(folder)))
+	}
+	return func() {
+		for i, folder := range folders {
+			check(r.t, errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(copies[i]))))
+		}
+	}
+}
+
+func (r *rig) disks() (folders []string) {
+	for _, p := range r.Ledgers {
+		folders = append(folders, p.DataDir)
+	}
+	return folders
+}
+
+// waitingJob submits a job of which no key leaves until the agents resume.
+func (r *rig) waitingJob() *client.Job {
+	r.startFleet()
+	r.pauseFleet()
+	job, err := r.submit(r.t.Context())
+	check(r.t, err)
+	return job
+}
+
+func (r *rig) pauseFleet() {
+	for _, a := range r.agents {
+		a.Pause()
+	}
+}
+
+func (r *rig) finish(job *client.Job) {
+	for _, a := range r.agents {
+		a.Resume()
+	}
+	if status, err := r.customer.Wait(r.t.Context(), job.ID()); status.State != client.Finished {
+		r.t.Fatalf("the job is %s: %v", status.State, err)
+	}
+}
+
+// checkHalted demands that the customer's call, `cluster status` and readiness all give the cause, and that no key has left.
+func (r *rig) checkHalted(job *client.Job, since time.Time, words string) {
+	r.t.Helper()
+	if status, err := r.customer.Status(r.t.Context(), job.ID()); api.CodeOf(err) != api.RolledBack || !strings.Contains(err.Error(), words) {
+		r.t.Fatalf("the customer is told %q, %v", status.State, err)
+	}
+	if out, code := r.try("cluster", "status", "--config", r.Ledgers[0].Config, "--wait", "1s"); code != 1 || !strings.Contains(out, words) {
+		r.t.Errorf("the exit code is %d, after:\n%s", code, out)
+	}
+	r.await("readiness to give the cause", func() bool {
+		status, body := get(r.Ledgers[0].MetricsAddr, "/readyz")
+		return status == http.StatusServiceUnavailable && strings.Contains(body, words)
+	})
+	if r.grantedSince(job.ID(), since) {
+		r.t.Error("a key left")
+	}
+}
+
+func TestLedgersThatAreAllRolledBackServeNothingUntilARestore(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	job := r.waitingJob()
+	var rollBack func()
+	r.whileDown(func() { rollBack = r.keep(r.disks()...) })
+	r.finish(job)
+	seen, err := r.results(t.Context(), job)
+	check(t, err)
+	r.await("the job to move to the store", func() bool {
+		status, err := r.customer.Status(t.Context(), job.ID())
+		return err == nil && status.Archived
+	})
+	_, err = r.operator.Merge(t.Context(), "owner-0", "owner-1")
+	check(t, err)
+
+	r.whileDown(rollBack)
+	since := time.Now()
+	r.checkHalted(job, since, "was rolled back")
+
+	backup, configs := filepath.Join(t.TempDir(), "backup"), []string{}
+	for _, p := range r.Ledgers {
+		p.Kill()
+		configs = append(configs, p.Config)
+	}
+	r.capline("backup", backup, "--salvage", strings.Join(configs, ","))
+	r.restore(backup)
+	r.checkEndedWith(job, seen, client.Finished)
+	if merges, err := r.operator.Merges(t.Context()); len(merges) != 1 {
+		t.Errorf("the merges are %v, %v", merges, err)
+	}
+	if _, err = r.runJob(); err != nil || r.grantedSince(job.ID(), since) {
+		t.Errorf("the next job failed, or the old one dealt again: %v", err)
+	}
+}
+
+// Ledgers that are resumed from snapshots run on, with no boot, and meet marks from a future that they never had.
+// Here that future is run first, and its marks are laid under ledgers that are frozen in the past.
+func TestRunningLedgersThatAreBehindTheMarksReleaseNoKey(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	job := r.waitingJob()
+	var toPast, toFutureMarks func()
+	r.whileDown(func() { toPast = r.keep(append(r.disks(), blobs)...) })
+	r.finish(job)
+	for range 300 { // so that the future's directory is well ahead
+		_, err := r.customer.Status(t.Context(), job.ID())
+		check(t, err)
+	}
+	r.pauseFleet()
+	r.whileDown(func() {
+		toFutureMarks = r.keep(filepath.Join(blobs, "marks"))
+		toPast()
+	})
+	r.whole()
+
+	r.signalLedgers(syscall.SIGSTOP)
+	time.Sleep(200 * time.Millisecond) // for their last system calls
+	toFutureMarks()
+	since := time.Now()
+	for _, a := range r.agents {
+		a.Resume()
+	}
+	r.signalLedgers(syscall.SIGCONT)
+	r.checkHalted(job, since, "was rolled back")
+}
+
+func (r *rig) signalLedgers(signal syscall.Signal) {
+	for _, p := range r.Ledgers {
+		check(r.t, p.Signal(signal))
+	}
+}
+
+func TestOneRolledBackShardStopsOnlyItsOwnJobs(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	job := r.waitingJob()
+	status, err := r.customer.Status(t.Context(), job.ID())
+	check(t, err)
+	var folders []string
+	for _, disk := range r.disks() {
+		folders = append(folders, filepath.Join(disk, "groups", "group-"+strconv.Itoa(int(status.Shard))))
+	}
+	var rollBack func()
+	r.whileDown(func() { rollBack = r.keep(folders...) })
+	_, err = r.customer.Status(t.Context(), job.ID())
+	check(t, err)
+	r.whileDown(rollBack)
+	r.checkHalted(job, time.Now(), "was rolled back")
+	_, err = r.operator.Accounts(t.Context(), client.Owner)
+	check(t, err)
+}
+
+func TestLostMarksDoNotPassForANewClusterEvenOnDisksThatNeverSawThem(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	job := r.waitingJob()
+	var putBack func()
+	r.whileDown(func() {
+		putBack = r.keep(filepath.Join(blobs, "marks"))
+		check(t, os.RemoveAll(filepath.Join(blobs, "marks")))
+		for _, disk := range r.disks() {
+			notes, _ := filepath.Glob(filepath.Join(disk, "groups", "*", "marked"))
+			for _, note := range notes {
+				check(t, os.Remove(note))
+			}
+		}
+	})
+	r.checkHalted(job, time.Time{}, "missing or damaged")
+	r.whileDown(putBack)
+	r.whole()
+	r.finish(job)
+}
+
+func TestAMajorityRestartsUnderLoadWithoutTheLedgerThatIsGone(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.underLoad(func() {
+		gone := r.Health(t.Context()).Leader(layout.Directory)
+		for _, p := range r.Ledgers {
+			p.Kill()
+		}
+		for _, p := range r.Ledgers {
+			if p.Node != gone {
+				check(t, p.Start())
+			}
+		}
+	})
+}
+
+func TestCallsNameTheStoreWhileItIsAway(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	job := r.waitingJob()
+	check(t, os.Rename(blobs, blobs+"-away"))
+	impatient := connect(t, r.CustomerToken)
+	impatient.Caller().Patience = 5 * time.Second
+	if _, err := impatient.Status(t.Context(), job.ID()); api.CodeOf(err) != api.Unavailable || !strings.Contains(err.Error(), "waits for the blob store") {
+		t.Errorf("the customer is told %v", err)
+	}
+	r.whileDown(func() {})
+	r.await("the operator's token to learn the cause after a restart", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		health, _ := api.ClusterStatus.Call(ctx, r.operator.Caller(), api.None{})
+		replica, _ := health.Halted(layout.Directory)
+		return replica.Halt == layout.StoreDown
+	})
+	check(t, os.Rename(blobs+"-away", blobs)) // which fails if a server has made the folder anew
+	r.finish(job)
+}
+
+func TestAServerWhoseShareIsNotMountedSaysSoAndLosesNothing(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	unmounted := filepath.Join(t.TempDir(), "unmounted")
+	strays := []*localcluster.Process{r.Ledgers[0], r.Placers[0]}
+	mount := func(from, to string) {
+		for _, p := range strays {
+			p.Stop()
+			text, err := os.ReadFile(p.Config)
+			check(t, errors.Join(err, os.WriteFile(p.Config, bytes.Replace(text, []byte(from), []byte(to), 1), 0o600), p.Start()))
+		}
+	}
+	mount(blobs, unmounted)
+	for _, p := range strays {
+		r.await(p.Name+" to say why it is not ready", func() bool {
+			status, body := get(p.MetricsAddr, "/readyz")
+			return status == http.StatusServiceUnavailable && strings.Contains(body, "is not this cluster's")
+		})
+	}
+	if problems := r.Health(t.Context()).Problems(); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, unmounted) }) {
+		t.Errorf("the problems are %q", problems)
+	}
+	r.startFleet()
+	var jobs []*client.Job
+	for range 4 {
+		job, err := r.runJob()
+		check(t, err)
+		jobs = append(jobs, job)
+	}
+	mount(unmounted, blobs)
+	r.whole()
+	for _, job := range jobs {
+		if results, err := r.results(t.Context(), job); len(results) != rigGroups {
+			t.Errorf("a finished job has %d results: %v", len(results), err)
+		}
+	}
+	if _, err := os.Stat(unmounted); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a server made the folder: %v", err)
+	}
+}

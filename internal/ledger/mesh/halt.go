@@ -1,0 +1,39 @@
+package mesh
+
+import (
+	"context"
+	"time"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+const (
+	// explainAfter is how long a call looks for a leader before it asks why there is none. An election is over by then.
+	explainAfter = time.Second
+	// A survey explains for surveyLasts, and is renewed after half of that.
+	surveyLasts = time.Second
+)
+
+// whyLeaderless returns the cause if the mark keeps every member of a group from leading. It goes by the last survey,
+// and starts the next in the background, because a survey waits for frozen nodes and a call must not.
+func (m *Mesh) whyLeaderless(group ident.Shard) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	age := time.Since(m.surveyedAt)
+	if age > surveyLasts/2 && m.surveying.CompareAndSwap(false, true) {
+		go func() {
+			defer m.surveying.Store(false)
+			m.Survey(context.Background())
+		}()
+	}
+	r, halted := m.surveyed.Halted(group)
+	if !halted || age > surveyLasts {
+		return nil
+	}
+	if r.Halt == layout.RolledBack || r.Halt == layout.MarkLost {
+		return api.Errorf(api.RolledBack, "the cluster has stopped, to be safe, until its operator acts: %s %s", layout.GroupName(group), r.Waiting)
+	}
+	return api.Errorf(api.Unavailable, "%s %s", layout.GroupName(group), r.Waiting)
+}
