@@ -34,8 +34,11 @@ type Options struct {
 // A Client makes calls under one customer's or operator's token. It is safe for concurrent use.
 type Client struct {
 	caller *api.Caller
-	loader function.Loader
+	loader *function.Loader
 }
+
+// modules is shared, so that a module is compiled once for its job's terms and its results.
+var modules = &function.Loader{MayInterpret: true}
 
 // New returns a Client for the cluster that issued the token. It does not connect yet.
 func New(token string, options Options) (*Client, error) {
@@ -48,7 +51,7 @@ func New(token string, options Options) (*Client, error) {
 	}
 	caller := api.NewCaller(parsed)
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
-	return &Client{caller: caller}, nil
+	return &Client{caller: caller, loader: modules}, nil
 }
 
 // Close closes idle connections.

@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"iter"
 
 	"capline/internal/ledger/directory"
@@ -52,13 +54,14 @@ type JobOptions struct {
 	Weight float64
 	// Module is a WASI module to run in place of the built-in classifier.
 	Module []byte
-	// Function sets the classifier's cost, or the module's limits. Its Module field is filled in.
+	// Function sets the classifier's cost, or the module's limits and sizes. Its Module and Format are filled in.
 	Function Function
 	// DiscardIDs keeps no document IDs, for a caller that reads results by group.
 	DiscardIDs bool
 }
 
-// Terms returns what the options ask of the cluster for a job of so many groups.
+// Terms returns what the options ask of the cluster for a job of so many groups. It loads the module, if there
+// is one, to learn the size of its results.
 func (o JobOptions) Terms(groups int) (Terms, error) {
 	switch {
 	case groups < 0 || groups > job.MaxGroups:
@@ -80,9 +83,12 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 	} else if !o.Function.IsBuiltIn() {
 		return Terms{}, api.Errorf(Invalid, "the function names a module, but the options do not hold it")
 	}
-	terms.Function = terms.Function.WithDefaults()
-	terms.Function.Format = spec.Current
 	var err error
+	if terms.Function, _, err = modules.LoadNew(context.Background(), terms.Function, o.Module); errors.Is(err, function.ErrSandbox) {
+		return Terms{}, err
+	} else if err != nil {
+		return Terms{}, api.Errorf(Invalid, "%v", err)
+	}
 	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
 		err = terms.Validate()
 	}

@@ -18,9 +18,45 @@ var topics = [...]struct{ name, words string }{
 	{"marketing", "bargain click deal discount free guaranteed newsletter offer promotion sale unsubscribe"},
 }
 
-// classify returns a document's topic and its number of words. It reads bytes,
+// description is the module's, but for its interface. A record is at most result_bytes long, and the summary
+// summary_bytes. Every result is padded to that size, so declare no more than is needed.
+const description = `"combine": true, "fields": ["score", "words", "subject"], "result_bytes": 112, "summary_bytes": 320`
+
+// longestSubject leaves 40 of the 112 bytes for the rest of a record, even if JSON escapes every character.
+const longestSubject = 36
+
+// review returns a document's record, which is its label and then a value for each field, and adds it to the totals.
+func review(document []byte, totals tally) []any {
+	topic, score, words := classify(document)
+	totals.add(topic, 1, words)
+	return []any{topic, score, words, subject(document)}
+}
+
+// subject returns the start of an email's subject in printable ASCII, or nil if it has none.
+func subject(document []byte) any {
+	for line := range bytes.Lines(document) {
+		if text, found := bytes.CutPrefix(line, []byte("Subject:")); found {
+			text = bytes.Map(printable, bytes.TrimSpace(text))
+			return string(text[:min(len(text), longestSubject)])
+		}
+		if len(bytes.TrimSpace(line)) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+func printable(r rune) rune {
+	if r < ' ' || r > '~' {
+		return '?'
+	}
+	return r
+}
+
+// classify returns a document's topic, that topic's share of the votes, and its number of words. It reads bytes,
 // not characters, so it takes ASCII words in any encoding that extends ASCII.
-func classify(document []byte) (topic string, words uint64) {
+func classify(document []byte) (topic string, score float64, words uint64) {
+	var cast int
 	var votes [len(topics)]int
 	word := make([]byte, 0, longestWord+1)
 	for i := 0; i <= len(document); i++ {
@@ -31,14 +67,15 @@ func classify(document []byte) (topic string, words uint64) {
 		} else if len(word) > 0 {
 			if topic, known := topicOf[string(word)]; known {
 				votes[topic]++
+				cast++
 			}
 			words, word = words+1, word[:0]
 		}
 	}
 	if most := slices.Max(votes[:]); most > 0 {
-		return topics[slices.Index(votes[:], most)].name, words
+		return topics[slices.Index(votes[:], most)].name, float64(100*most/cast) / 100, words
 	}
-	return "other", words
+	return "other", 0, words
 }
 
 const (

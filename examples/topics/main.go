@@ -1,50 +1,54 @@
-// Topics is an example Capline function. It labels each document with its topic,
-// and its combine counts the documents and words under each topic.
+// Topics is an example Capline function. Its record of a document is a topic, a score, the number of words and
+// the subject, and its combine counts the documents and words under each topic.
 //
-//	GOOS=wasip1 GOARCH=wasm go build -o topics.wasm ./examples/topics
+//	GOOS=wasip1 GOARCH=wasm go build -buildmode=c-shared -o topics.wasm ./examples/topics
 //
-// This file is the plumbing that any function needs; classify.go is the part to
+// This file and exports.go are the plumbing that any function needs; classify.go is the part to
 // replace. docs/functions.md describes the interface.
 package main
 
 import (
 	"bufio"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 )
 
+// main runs if the module is built without -buildmode, which makes one that starts afresh for every call.
 func main() {
+	if len(os.Args) != 2 {
+		fmt.Fprintln(os.Stderr, "usage: topics describe|run|combine")
+		os.Exit(2)
+	}
+	call(1, os.Args[1])
+}
+
+func call(abi int, operation string) {
 	out := bufio.NewWriter(os.Stdout)
-	if err := errors.Join(serve(os.Args[1:], os.Stdin, out), out.Flush()); err != nil {
+	if err := errors.Join(serve(abi, operation, os.Stdin, out), out.Flush()); err != nil {
 		fmt.Fprintln(os.Stderr, "topics:", err)
 		os.Exit(1)
 	}
 }
 
-func serve(args []string, in io.Reader, out io.Writer) error {
-	if len(args) != 1 {
-		return errors.New("usage: topics describe|run|combine")
-	}
+func serve(abi int, operation string, in io.Reader, out io.Writer) error {
 	totals := tally{}
 	var err error
-	switch args[0] {
+	switch operation {
 	case "describe":
-		_, err = fmt.Fprintln(out, `{"abi": 1, "combine": true}`)
+		_, err = fmt.Fprintf(out, `{"abi": %d, %s}`, abi, description)
 		return err
 	case "run":
-		err = eachItem(in, func(document []byte) error {
-			topic, words := classify(document)
-			totals.add(topic, 1, words)
-			_, err := fmt.Fprintln(out, topic)
-			return err
-		})
+		records := json.NewEncoder(out)
+		records.SetEscapeHTML(false)
+		err = eachItem(in, func(document []byte) error { return records.Encode(review(document, totals)) })
 	case "combine":
 		err = eachItem(in, totals.merge)
 	default:
-		err = fmt.Errorf("unknown operation %q", args[0])
+		err = fmt.Errorf("unknown operation %q", operation)
 	}
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -109,6 +110,8 @@ type functionFlags struct {
 	path            string
 	cost, memoryMiB uint32
 	timeLimit       time.Duration
+	// resultBytes and summaryBytes are zero unless given.
+	resultBytes, summaryBytes uint32
 }
 
 func (f *functionFlags) addTo(cmd *cobra.Command) {
@@ -118,6 +121,8 @@ func (f *functionFlags) addTo(cmd *cobra.Command) {
 	flags.Var((*positive)(&f.cost), "cost", "multiplies the built-in classifier's work")
 	flags.Var((*positive)(&f.memoryMiB), "function-memory", "`MiB` of memory that the module may use on one group")
 	flags.DurationVar(&f.timeLimit, "function-time", spec.DefaultSeconds*time.Second, "time that the module may take on one group")
+	flags.Var((*positive)(&f.resultBytes), "result-bytes", "`bytes` in the longest line that the module prints for a document (default: as it declares, or 255)")
+	flags.Var((*positive)(&f.summaryBytes), "summary-bytes", "`bytes` in the module's longest summary of a group (default: as it declares, or 4096)")
 	cmd.MarkFlagsMutuallyExclusive("function", "cost")
 }
 
@@ -133,6 +138,9 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 	if f.timeLimit < time.Second || f.timeLimit > spec.MaxSeconds*time.Second {
 		return chosen, usageErrorf("--function-time must be 1s to %ds", spec.MaxSeconds)
 	}
+	if f.path == "" && (f.resultBytes > 0 || f.summaryBytes > 0) {
+		return chosen, usageErrorf("--result-bytes and --summary-bytes need --function: the built-in classifier's results have a fixed size")
+	}
 	chosen.spec = spec.Spec{Cost: f.cost}
 	if f.path != "" {
 		if chosen.module, err = readModule(f.path); err != nil {
@@ -140,13 +148,13 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 		}
 		chosen.spec = function.ModuleSpec(chosen.module)
 		chosen.spec.MemoryMiB, chosen.spec.Seconds = f.memoryMiB, uint32(f.timeLimit.Seconds())
+		chosen.spec.ResultBytes, chosen.spec.SummaryBytes = f.resultBytes, f.summaryBytes
 	}
-	loader := &function.Loader{Stderr: stderr}
-	chosen.program, err = loader.Load(ctx, chosen.spec, func(context.Context) ([]byte, error) { return chosen.module, nil })
-	if err != nil {
-		return chosen, exitError{exitUsage, err}
+	loader := &function.Loader{Stderr: stderr, MayInterpret: true}
+	if chosen.spec, chosen.program, err = loader.LoadNew(ctx, chosen.spec, chosen.module); err != nil && !errors.Is(err, function.ErrSandbox) {
+		err = exitError{exitUsage, err}
 	}
-	return chosen, nil
+	return chosen, err
 }
 
 func readModule(path string) ([]byte, error) {

@@ -55,11 +55,6 @@ Ctrl-C finishes the work in hand and stops.`,
 			if options.Dir, err = a.workerDir(options.Dir); err != nil {
 				return err
 			}
-			binary, err := os.Executable()
-			if err != nil {
-				return err
-			}
-			options.Trial = trialsIn(binary)
 			return a.work(cmd.Context(), options)
 		},
 	}
@@ -72,7 +67,6 @@ Ctrl-C finishes the work in hand and stops.`,
 		a.orderCommand(&options.Dir, volunteer.Resume, "Take work again after a pause"),
 		a.orderCommand(&options.Dir, volunteer.Drain, "Finish the work in hand, and stop"),
 		a.orderCommand(&options.Dir, volunteer.Leave, "Give back the work in hand, stop, and erase this machine's identity"),
-		a.trialCommand(),
 	)
 	return cmd
 }

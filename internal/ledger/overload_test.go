@@ -129,7 +129,8 @@ func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
 func TestAJobWhoseResultsWouldFillTheLedgersIsRefusedAndAnAdmittedOneFinishes(t *testing.T) {
 	r := newRig(t, smallLedgers)
 	modest := r.open(20_000, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
-	hog, err := client.NewJob(t.TempDir(), documents(200_000), client.JobOptions{Cap: client.Percent(100), NoCombine: true, Module: functiontest.Example(t)})
+	undeclared := functiontest.Tiny{Text: `{"abi": 1, "combine": true}`}.Assemble()
+	hog, err := client.NewJob(t.TempDir(), documents(200_000), client.JobOptions{Cap: client.Percent(100), NoCombine: true, Module: undeclared})
 	check(t, err)
 	if _, err := r.customer.Submit(t.Context(), hog, documents(200_000), nil); client.CodeOf(err) != client.Refused || !strings.Contains(err.Error(), "--result-bytes") {
 		t.Errorf("a job with results too large gave %v", err)

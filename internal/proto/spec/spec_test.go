@@ -2,6 +2,7 @@ package spec
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -23,7 +24,7 @@ func TestJSONHasAModuleInHexAndOnlyWhenSet(t *testing.T) {
 }
 
 func TestSettingsPastTheirBoundsAreRefused(t *testing.T) {
-	for _, s := range []Spec{{Cost: MaxCost + 1}, {MemoryMiB: MaxMemoryMiB + 1}, {Seconds: MaxSeconds + 1}} {
+	for _, s := range []Spec{{Cost: MaxCost + 1}, {MemoryMiB: MaxMemoryMiB + 1}, {Seconds: MaxSeconds + 1}, {Format: Current + 1}, {ResultBytes: MaxResultBytes + 1}} {
 		if s.Validate() == nil {
 			t.Errorf("%+v was accepted", s)
 		}
@@ -31,6 +32,34 @@ func TestSettingsPastTheirBoundsAreRefused(t *testing.T) {
 	for _, s := range []Spec{{}, {Cost: MaxCost, MemoryMiB: MaxMemoryMiB, Seconds: MaxSeconds}} {
 		if err := s.Validate(); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestResultRoomBoundsEveryGroupingAndIsExactForEvenOnes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, s := range []Spec{{}, {Module: Hash{1}}, {Module: Hash{1}, ResultBytes: 255}, {Module: Hash{1}, ResultBytes: MaxResultBytes, SummaryBytes: 20}} {
+		if s.ResultSize(5) != 0 || s.PartialSize(5) != 0 || s.ResultRoom(5, 25, true) != 0 {
+			t.Errorf("%+v has a size in format 0", s)
+		}
+		s.Format = Current
+		if got, want := s.ResultRoom(1000, 5000, false), int64(1000*s.ResultSize(5)); got != want {
+			t.Errorf("%+v reserves %d for %d", s, got, want)
+		}
+		for range 100 {
+			var groups, documents uint64
+			var taken int64
+			for range 10 {
+				inputs := 1 + random.IntN(1<<random.IntN(7))
+				for range inputs {
+					docs := 1 + random.IntN(1<<random.IntN(12))
+					groups, documents, taken = groups+1, documents+uint64(docs), taken+int64(s.ResultSize(docs))
+				}
+				taken += int64(s.PartialSize(inputs))
+			}
+			if room := s.ResultRoom(groups, documents, true); taken > room {
+				t.Fatalf("%+v takes %d of %d", s, taken, room)
+			}
 		}
 	}
 }

@@ -68,8 +68,6 @@ func (builtIn) Records(result []byte) ([]Record, error) {
 
 func (builtIn) Fields() []string { return nil }
 
-func (b builtIn) Sized() spec.Spec { return spec.Spec{Cost: b.spec.Cost, Format: spec.Current} }
-
 func (b builtIn) CheckPartial(partial []byte) error {
 	_, err := b.Fold(context.Background(), [][]byte{partial})
 	return err

@@ -50,7 +50,7 @@ func parseDescription(output []byte, abi int) (description, error) {
 // size fills in the sizes that s leaves open. A module that declares none gets room for all that it could print in
 // format 0, and no more: a label for each document, or UndeclaredRoom if it has a summary too.
 func (d description) size(s spec.Spec) spec.Spec {
-	s.Format, s.ResultBytes = spec.Current, cmp.Or(s.ResultBytes, d.ResultBytes)
+	s.ResultBytes = cmp.Or(s.ResultBytes, d.ResultBytes)
 	if s.SummaryBytes = cmp.Or(s.SummaryBytes, d.SummaryBytes); !d.Combine {
 		s.SummaryBytes = 0
 	} else if s.ResultBytes == 0 && s.SummaryBytes == 0 {

@@ -13,7 +13,7 @@ import (
 	"errors"
 
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
 )
 
 // Function is the part of a job that volunteers run. It is deterministic and
@@ -37,8 +37,6 @@ type Program interface {
 	// CheckPartial reports whether Fold can use a partial, without running a module. It fails with ErrNoPartial
 	// if the combine left its groups to the customer.
 	CheckPartial(partial []byte) error
-	// Sized returns the program's spec for a new job. Sizes that are not set become what the module declares.
-	Sized() spec.Spec
 	// Fold sums up any number of partials from Combine.
 	Fold(ctx context.Context, partials [][]byte) (Summary, error)
 	// Summarize sums up any number of results of Run, for a job that has no
@@ -71,13 +69,13 @@ func addCounts(parts []Summary) map[string]uint64 {
 // The ways in which a function fails. Test for them with errors.Is. When the
 // caller's context ends first, the error is the context's and none of these.
 var (
-	ErrTrap           = errors.New("the function crashed")
-	ErrTimeLimit      = errors.New("the function ran past its time limit")
-	ErrMemoryLimit    = errors.New("the function ran past its memory limit")
-	ErrOutputTooLarge = errors.New("the function's output is too large")
+	ErrTrap           = sandbox.ErrTrap
+	ErrTimeLimit      = sandbox.ErrTimeLimit
+	ErrMemoryLimit    = sandbox.ErrMemoryLimit
+	ErrOutputTooLarge = sandbox.ErrOutputTooLarge
 	ErrBadOutput      = errors.New("the function's output is malformed")
 	ErrBadInput       = errors.New("the function's input is malformed")
-	ErrBadModule      = errors.New("the module is not a Capline function")
+	ErrBadModule      = sandbox.ErrBadModule
 	// ErrWrongModule is the source's fault, not the task's: fetch again.
 	ErrWrongModule = errors.New("the module does not match the job's hash")
 	// ErrNoPartial marks a combine whose output did not fit, or whose module failed. Summarize its groups instead.
@@ -87,9 +85,9 @@ var (
 // Failures of the machine, which say nothing about the function or the task.
 var (
 	// ErrSandbox means that the sandbox cannot start, or was ended from outside.
-	ErrSandbox = errors.New("this machine's sandbox failed")
+	ErrSandbox = sandbox.ErrBroken
 	// ErrNoRoom means that the machine lacks memory that the function is allowed.
-	ErrNoRoom = errors.New("this machine lacks the memory for the function")
+	ErrNoRoom = sandbox.ErrNoRoom
 )
 
 // FailureOf returns the code that stands for a function's error.

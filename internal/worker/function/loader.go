@@ -1,6 +1,7 @@
 package function
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -9,13 +10,14 @@ import (
 	"sync"
 
 	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
 )
 
-// cachedModules bounds a Loader's memory. A compiled Go module takes about
+// cachedModules bounds a Loader's memory. A Go module and its machine code take about
 // 10 MiB, and a volunteer may serve dozens of jobs in turn.
 const cachedModules = 32
 
-// Fetch returns the bytes of a job's WASI module. It need not verify them.
+// Fetch returns the bytes of a job's WASI module, which must not change afterwards. It need not verify them.
 type Fetch func(ctx context.Context) ([]byte, error)
 
 // Loader turns specs into programs, and keeps the modules that it used last
@@ -25,20 +27,33 @@ type Loader struct {
 	// Stderr, if set, receives what modules print there. That may quote
 	// documents, so set it only on the customer's own machine.
 	Stderr io.Writer
-	// Vet, if set, may refuse a module before it is compiled. Set it wherever
-	// modules are someone else's: see Trial.
-	Vet func(ctx context.Context, wasm []byte) error
+	// Memory, if set, is the most bytes that compiling a module may take. Set it wherever modules are someone else's.
+	Memory int64
+	// MayInterpret runs modules even on a processor where they can fail unlike on others. It suits a customer, who
+	// must be able to read results anywhere, and never a volunteer.
+	MayInterpret bool
 
+	pool   sandbox.Pool
 	mu     sync.Mutex
 	recent []*cacheSlot // most recently used last
 }
 
-type cacheSlot struct {
-	hash spec.Hash
-	// turn is a lock that a waiter can give up on. It guards module.
-	turn   chan struct{}
-	module *compiledModule
+// A cacheKey has the memory limit, since a module's start may depend on it.
+type cacheKey struct {
+	hash      spec.Hash
+	memoryMiB uint32
 }
+
+type cacheSlot struct {
+	key cacheKey
+	// turn is a lock that a waiter can give up on. It guards the rest.
+	turn        chan struct{}
+	module      *sandbox.Module
+	description description
+}
+
+// SandboxReady reports, with ErrSandbox, why this machine cannot run modules for others.
+func SandboxReady(ctx context.Context) error { return sandbox.Check(ctx) }
 
 // ModuleSpec returns the spec that pins the given WASI module, at the default
 // limits.
@@ -52,11 +67,10 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	if s.IsBuiltIn() {
-		return builtIn{s.WithDefaults()}, nil
+	if s = s.WithDefaults(); s.IsBuiltIn() {
+		return builtIn{s}, nil
 	}
-	s = s.WithDefaults()
-	slot := l.slot(s.Module)
+	slot := l.slot(cacheKey{s.Module, s.MemoryMiB})
 	select {
 	case slot.turn <- struct{}{}:
 		defer func() { <-slot.turn }()
@@ -68,33 +82,59 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 		if err != nil {
 			return nil, fmt.Errorf("fetching the function's module: %w", err)
 		}
-		if sha256.Sum256(wasm) != s.Module {
-			return nil, ErrWrongModule
-		}
-		if l.Vet != nil {
-			if err := l.Vet(ctx, wasm); err != nil {
-				return nil, err
-			}
-		}
-		if slot.module, err = compile(ctx, wasm, s, l.Stderr); err != nil {
+		if slot.module, slot.description, err = l.open(ctx, s, wasm); err != nil {
 			return nil, err
 		}
 	}
-	return newModuleProgram(s, slot.module.description, sandbox{slot.module, s, l.Stderr}), nil
+	return moduleProgram{s, slot.description, slot.module}, nil
 }
 
-// slot finds or makes hash's place in the cache. An evicted module is only
-// dropped, since tasks may still be using it: wazero unmaps its code once the
-// collector finds it unreachable.
-func (l *Loader) slot(hash spec.Hash) *cacheSlot {
+// LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the
+// current format, with the sizes that it leaves open as the module declares them.
+func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte) (spec.Spec, Program, error) {
+	s = s.WithDefaults()
+	s.Format = spec.Current
+	program, err := l.Load(ctx, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil })
+	if module, ok := program.(moduleProgram); ok {
+		module.spec = module.description.size(s)
+		return module.spec, module, nil
+	}
+	return s, program, err
+}
+
+func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte) (_ *sandbox.Module, d description, _ error) {
+	if sha256.Sum256(wasm) != s.Module {
+		return nil, d, ErrWrongModule
+	}
+	if len(wasm) > spec.MaxModuleBytes {
+		return nil, d, fmt.Errorf("%w: it is larger than %d MiB", ErrBadModule, spec.MaxModuleBytes>>20)
+	}
+	options := sandbox.Options{MemoryLimit: uint64(s.MemoryMiB) << 20, CompileMemory: uint64(l.Memory), MayInterpret: l.MayInterpret, Stderr: l.Stderr}
+	module, err := l.pool.Open(ctx, wasm, options, timeLimit(s))
+	if err != nil {
+		return nil, d, err
+	}
+	output, err := module.Call(ctx, timeLimit(s), sandbox.Describe, nil)
+	if err != nil {
+		return nil, d, fmt.Errorf("asking the module to describe itself: %w", err)
+	}
+	if d, err = parseDescription(output, module.Interface()); err != nil {
+		return nil, d, err
+	}
+	return module, d, nil
+}
+
+// slot finds or makes a module's place in the cache. An evicted module is only
+// dropped, since tasks may still be using it.
+func (l *Loader) slot(key cacheKey) *cacheSlot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var slot *cacheSlot
-	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.hash == hash }); i >= 0 {
+	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.key == key }); i >= 0 {
 		slot = l.recent[i]
 		l.recent = slices.Delete(l.recent, i, i+1)
 	} else {
-		slot = &cacheSlot{hash: hash, turn: make(chan struct{}, 1)}
+		slot = &cacheSlot{key: key, turn: make(chan struct{}, 1)}
 	}
 	if len(l.recent) == cachedModules {
 		l.recent = slices.Delete(l.recent, 0, 1)

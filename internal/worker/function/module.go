@@ -9,27 +9,19 @@ import (
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
 )
-
-// A caller runs one operation of a module from a fresh start, and returns what it printed.
-type caller interface {
-	call(ctx context.Context, operation string, items [][]byte) ([]byte, error)
-}
 
 // moduleProgram is a customer's module, under one job's spec.
 type moduleProgram struct {
 	spec        spec.Spec
 	description description
-	caller
+	module      *sandbox.Module
 }
 
-func newModuleProgram(s spec.Spec, d description, c caller) moduleProgram {
-	return moduleProgram{s, d, c}
-}
+func timeLimit(s spec.Spec) time.Duration { return time.Duration(s.Seconds) * time.Second }
 
 func (p moduleProgram) HasOwnCombine() bool { return p.description.Combine }
-
-func (p moduleProgram) Sized() spec.Spec { return p.description.size(p.spec) }
 
 func (p moduleProgram) Fields() []string {
 	if p.spec.Format == 0 {
@@ -74,7 +66,7 @@ func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(er
 // runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
 func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
 	var result moduleResult
-	output, err := p.call(ctx, "run", docs)
+	output, err := p.module.Call(ctx, timeLimit(p.spec), sandbox.Run, docs)
 	if err != nil {
 		return result, err
 	}
@@ -105,7 +97,7 @@ func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleRe
 // runOneByOne finds the documents that made a group fail, and returns a result that fits in size. All of its calls
 // share one time limit, so that a module cannot hold a core for that long for each document.
 func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, size int) (moduleResult, error) {
-	ctx, stop := context.WithTimeoutCause(ctx, time.Duration(p.spec.Seconds)*time.Second, timeError(p.spec))
+	ctx, stop := context.WithTimeoutCause(ctx, timeLimit(p.spec), sandbox.TimeError(timeLimit(p.spec)))
 	defer stop()
 	result := moduleResult{entries: make([]entry, len(docs))}
 	// Every document has room to be marked as failed, and each record takes what more it needs.
@@ -145,8 +137,6 @@ func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, size int)
 func failAll(docs int, failure exchange.Failure) moduleResult {
 	return moduleResult{entries: slices.Repeat([]entry{{failure: failure}}, docs)}
 }
-
-func timeError(s spec.Spec) error { return fmt.Errorf("%w of %d s", ErrTimeLimit, s.Seconds) }
 
 func (p moduleProgram) decode(result []byte) (decoded moduleResult, records []Record, err error) {
 	if p.spec.Format == 0 {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/worker/sandbox"
 )
 
 // A module's partial holds its own summary if it has a combine, and otherwise each label with its count, sorted by label.
@@ -120,7 +121,7 @@ func (p moduleProgram) merge(ctx context.Context, summaries [][]byte) ([]byte, e
 	for len(summaries) > 0 {
 		var merged [][]byte
 		for batch := range slices.Chunk(slices.SortedFunc(slices.Values(summaries), bytes.Compare), foldFanIn) {
-			summary, err := p.call(ctx, "combine", batch)
+			summary, err := p.module.Call(ctx, timeLimit(p.spec), sandbox.Combine, batch)
 			if err != nil {
 				return nil, err
 			}

@@ -31,8 +31,6 @@ type Options struct {
 	Cores      int
 	Memory     int64
 	Logger     *slog.Logger
-	// Trial gives the trial that a customer's module must pass, on a worker with that much memory.
-	Trial func(memory int64) function.Trial
 }
 
 // defaultCores leaves half of the machine to its owner.
@@ -98,7 +96,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
 		Cores: f.Settings.Cores, Memory: f.Settings.Memory, Logger: w.log, Fresh: fresh, Save: w.saveIdentity,
-		Loader: &function.Loader{Vet: w.vetter(options.Trial(f.Settings.Memory))},
+		Loader: &function.Loader{Memory: f.Settings.Memory},
 	})
 	if err != nil {
 		return err
@@ -108,17 +106,6 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	}
 	w.control, err = listen(f.dir)
 	return err
-}
-
-// vetter logs a refusal, of which the cluster hears only the kind.
-func (w *Worker) vetter(trial function.Trial) func(context.Context, []byte) error {
-	return func(ctx context.Context, wasm []byte) error {
-		err := trial.Vet(ctx, wasm)
-		if err != nil && ctx.Err() == nil {
-			w.log.Warn("refusing a job's module", "error", err)
-		}
-		return err
-	}
 }
 
 // Run works until the worker is drained, leaves or is revoked, or ctx ends, which drains it too.

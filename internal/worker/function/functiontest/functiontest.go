@@ -9,6 +9,9 @@ import (
 	"testing"
 )
 
+// Probe is the package of a module that does what each document says, such as "panic" or "spin".
+const Probe = "capline/internal/worker/function/functiontest/testdata/probe"
+
 var built struct {
 	sync.Mutex
 	modules map[string][]byte
@@ -17,20 +20,31 @@ var built struct {
 // Example returns the module in examples/topics.
 func Example(t testing.TB) []byte {
 	t.Helper()
-	return Build(t, "capline/examples/topics")
+	return Reactor(t, "capline/examples/topics")
 }
 
 // Build compiles a main package for WASI, once in each test binary. The caller
 // must not change the bytes.
 func Build(t testing.TB, pkg string) []byte {
 	t.Helper()
+	return build(t, pkg, "exe")
+}
+
+// Reactor is Build for a module that starts once.
+func Reactor(t testing.TB, pkg string) []byte {
+	t.Helper()
+	return build(t, pkg, "c-shared")
+}
+
+func build(t testing.TB, pkg, mode string) []byte {
+	t.Helper()
 	built.Lock()
 	defer built.Unlock()
-	if wasm, ok := built.modules[pkg]; ok {
+	if wasm, ok := built.modules[mode+" "+pkg]; ok {
 		return wasm
 	}
 	path := filepath.Join(t.TempDir(), "module.wasm")
-	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", path, pkg)
+	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-buildmode="+mode, "-o", path, pkg)
 	build.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOFLAGS=")
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s for WASI: %v\n%s", pkg, err, output)
@@ -42,6 +56,6 @@ func Build(t testing.TB, pkg string) []byte {
 	if built.modules == nil {
 		built.modules = map[string][]byte{}
 	}
-	built.modules[pkg] = wasm
+	built.modules[mode+" "+pkg] = wasm
 	return wasm
 }

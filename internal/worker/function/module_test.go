@@ -1,6 +1,7 @@
 package function
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,24 +24,52 @@ func serving(wasm []byte) Fetch {
 	return func(context.Context) ([]byte, error) { return wasm, nil }
 }
 
-func load(t testing.TB, wasm []byte, adjust ...func(*spec.Spec)) Program {
+// load returns the program of a new job.
+func load(t testing.TB, wasm []byte, adjust ...func(*spec.Spec)) moduleProgram {
 	t.Helper()
 	s := ModuleSpec(wasm)
-	must(sharedLoader.Load(t.Context(), s, serving(wasm)))
 	for _, change := range adjust {
 		change(&s)
 	}
-	return must(sharedLoader.Load(t.Context(), s, nil))
+	_, program, err := sharedLoader.LoadNew(t.Context(), s, wasm)
+	return must(program, err).(moduleProgram)
 }
 
-func probe(t *testing.T, adjust ...func(*spec.Spec)) Program {
+// inFormat0 returns the same module's program in a job of the first release.
+func inFormat0(p moduleProgram) moduleProgram {
+	p.spec.Format, p.spec.ResultBytes, p.spec.SummaryBytes = 0, 0, 0
+	return p
+}
+
+func smallMemory(s *spec.Spec) { s.MemoryMiB = 32 }
+
+func probe(t *testing.T, adjust ...func(*spec.Spec)) moduleProgram {
 	t.Helper()
-	return load(t, functiontest.Build(t, "./testdata/probe"), adjust...)
+	return load(t, functiontest.Build(t, functiontest.Probe), adjust...)
 }
 
 func TestExampleLabelsAndCombines(t *testing.T) {
 	t.Parallel()
-	example := load(t, functiontest.Example(t))
+	t.Run("reactor", func(t *testing.T) { checkExample(t, load(t, functiontest.Example(t))) })
+	t.Run("command", func(t *testing.T) { checkExample(t, load(t, functiontest.Build(t, "capline/examples/topics"))) })
+}
+
+func checkExample(t *testing.T, example Program) {
+	t.Parallel()
+	mail := group("From: a\nSubject: Tax \"court\" caf\xe9 tax\n\nbody", "Subject: "+strings.Repeat(`\`, 500), "\nSubject: in the body")
+	var rows []string
+	for _, record := range must(example.Records(must(example.Run(t.Context(), mail)))) {
+		row := record.Label
+		for _, field := range record.Fields {
+			row += "|" + field.Name + "=" + field.Text()
+		}
+		rows = append(rows, row)
+	}
+	if want := []string{
+		`finance|score=0.66|words=8|subject=Tax "court" caf? tax`, "other|score=0|words=1|subject=" + strings.Repeat(`\`, 36), "other|score=0|words=4|subject=",
+	}; !slices.Equal(rows, want) {
+		t.Errorf("got %q, want %q", rows, want)
+	}
 	docs := group("The CONTRACT went to court", "", "caf\xe9 invoice", "Tax")
 	if got, want := labelsOf(t, example, docs), []string{"legal", "other", "finance", "finance"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
@@ -69,7 +98,7 @@ func TestModuleWithoutCombineIsSummedByLabel(t *testing.T) {
 func TestModuleSeesNothingButItsInput(t *testing.T) {
 	t.Parallel()
 	p := probe(t)
-	for _, path := range []string{"wasi_test.go", must(os.Getwd())} {
+	for _, path := range []string{"module_test.go", must(os.Getwd())} {
 		if got := labelsOf(t, p, group("look "+path))[0]; got != "file=false env=0" {
 			t.Errorf("looking for %s: %s", path, got)
 		}
@@ -88,7 +117,7 @@ func TestModuleSeesNothingButItsInput(t *testing.T) {
 	}
 }
 
-func TestFailuresAreToldApartAndQuoteNoDocument(t *testing.T) {
+func TestFailuresInFormat0AreErrorsAndQuoteNoDocument(t *testing.T) {
 	t.Parallel()
 	const secret = "SECRET"
 	numbered := func(n int, format string) (docs [][]byte) {
@@ -108,18 +137,21 @@ func TestFailuresAreToldApartAndQuoteNoDocument(t *testing.T) {
 		{group("flood " + secret), 0, ErrOutputTooLarge},
 		{numbered(40, secret+"%200d"), 0, ErrOutputTooLarge},
 		{numbered(257, "%d"), 0, ErrOutputTooLarge},
-		{group("print "+secret+"\n", "second"), 0, ErrBadOutput},
+		{group("print "+secret+"\n", "print "), 0, ErrBadOutput},
 		{group("print a\n" + secret), 0, ErrBadOutput},
 		{group("print \x1b[2J" + secret), 0, ErrBadOutput},
 		{group("print \xff" + secret), 0, ErrBadOutput},
 		{group(""), 0, ErrBadOutput},
 	} {
-		_, err := probe(t, func(s *spec.Spec) { s.MemoryMiB, s.Seconds = 32, test.seconds }).Run(t.Context(), test.docs)
+		p := inFormat0(probe(t, smallMemory))
+		p.spec.Seconds = cmp.Or(test.seconds, p.spec.Seconds)
+		_, err := p.Run(t.Context(), test.docs)
 		if !errors.Is(err, test.want) || strings.Contains(err.Error(), secret) {
 			t.Errorf("%.20q: got %v, want %v", test.docs[0], err, test.want)
 		}
 	}
-	if _, err := probe(t, func(s *spec.Spec) { s.MemoryMiB = 1 }).Run(t.Context(), group("a")); !errors.Is(err, ErrMemoryLimit) {
+	wasm := functiontest.Build(t, functiontest.Probe)
+	if _, err := sharedLoader.Load(t.Context(), spec.Spec{Module: ModuleSpec(wasm).Module, MemoryMiB: 1}, serving(wasm)); !errors.Is(err, ErrMemoryLimit) {
 		t.Errorf("a module that starts over its limit: %v", err)
 	}
 }
@@ -134,60 +166,27 @@ func TestCancellationIsNotTheFunctionsFault(t *testing.T) {
 	}
 }
 
-// tinyModule assembles a module whose _start is function 1 and runs start.
-// Function 2 calls itself twice, with no loop, as deep as its argument says.
-// Memory holds the I/O vector of description at 0.
-func tinyModule(description, table, start string) []byte {
-	const recurse = "\x00\x20\x00\x04\x40" + "\x20\x00\x41\x01\x6b\x10\x02" + "\x20\x00\x41\x01\x6b\x10\x02" + "\x0b\x0b"
-	const describe = "\x41\x01\x41\x00\x41\x01\x41\x00\x10\x00\x1a\x0b"
-	field := func(s string) string { return string(appendField(nil, s)) }
-	return []byte(wasmHeader +
-		"\x01" + field("\x03\x60\x04\x7f\x7f\x7f\x7f\x01\x7f\x60\x00\x00\x60\x01\x7f\x00") +
-		"\x02" + field("\x01"+field("wasi_snapshot_preview1")+field("fd_write")+"\x00\x00") +
-		"\x03" + field("\x02\x01\x02") +
-		"\x04" + field("\x01\x70"+table) +
-		"\x05" + field("\x01\x00\x01") +
-		"\x07" + field("\x02"+field("memory")+"\x02\x00"+field("_start")+"\x00\x01") +
-		"\x0a" + field("\x02"+field("\x00"+start+describe)+field(recurse)) +
-		"\x0b" + field("\x01\x00\x41\x00\x0b"+field("\x08\x00\x00\x00"+string([]byte{byte(len(description)), 0, 0, 0})+description)))
-}
+// tinyModule prints the given text, whatever it is asked.
+func tinyModule(text string) []byte { return functiontest.Tiny{Text: text}.Assemble() }
 
-const (
-	validDescription = `{"abi":1}`
-	smallTable       = "\x00\x01"
-)
+const validDescription = `{"abi":1}`
 
-func TestLimitsHoldOutsideLoopsAndLinearMemory(t *testing.T) {
+func TestDescriptionsAreChecked(t *testing.T) {
 	t.Parallel()
-	// Grows the table by 2^21 entries, and traps if that is allowed.
-	const growTable = "\xd0\x70\x41\x80\x80\x80\x01\xfc\x0f\x00\x41\x7f\x47\x04\x40\x00\x0b"
-	for name, test := range map[string]struct {
-		wasm []byte
-		want error
-	}{
-		"shallow recursion": {tinyModule(validDescription, smallTable, "\x41\x05\x10\x02"), nil},
-		"endless recursion": {tinyModule(validDescription, smallTable, "\x41\x3f\x10\x02"), ErrTimeLimit},
-		"growing table":     {tinyModule(validDescription, smallTable, growTable), nil},
-		"huge table":        {tinyModule(validDescription, "\x00\x80\x80\x80\x01", ""), ErrBadModule},
-		"unknown ABI":       {tinyModule(`{"abi":2}`, smallTable, ""), ErrBadModule},
-		"no exports":        {[]byte(wasmHeader), ErrBadModule},
-		"cut short":         {tinyModule(validDescription, smallTable, "")[:50], ErrBadModule},
-		"not a module":      {[]byte("#!/bin/sh"), ErrBadModule},
+	for _, text := range []string{
+		"", `{"abi":2}`, `{"abi":1,"fields":["id"]}`, `{"abi":1,"fields":["a","a"]}`, `{"abi":1,"fields":["=1+1"]}`, `{"abi":1,"result_bytes":9000}`,
 	} {
-		s := ModuleSpec(test.wasm)
-		if errors.Is(test.want, ErrTimeLimit) {
-			s.Seconds = 1
-		}
-		if _, err := new(Loader).Load(t.Context(), s, serving(test.wasm)); !errors.Is(err, test.want) {
-			t.Errorf("%s: got %v, want %v", name, err, test.want)
+		wasm := tinyModule(text)
+		if _, err := sharedLoader.Load(t.Context(), ModuleSpec(wasm), serving(wasm)); !errors.Is(err, ErrBadModule) {
+			t.Errorf("%s: %v", text, err)
 		}
 	}
 }
 
 func TestLoaderVerifiesThenCompilesOnce(t *testing.T) {
 	var loader Loader
-	wasm := tinyModule(validDescription, smallTable, "")
-	other := tinyModule(validDescription+" ", smallTable, "")
+	wasm := tinyModule(validDescription)
+	other := tinyModule(validDescription + " ")
 	if _, err := loader.Load(t.Context(), ModuleSpec(wasm), serving(other)); !errors.Is(err, ErrWrongModule) {
 		t.Fatal(err)
 	}
@@ -210,7 +209,7 @@ func TestCacheIsBoundedAndEvictionBreaksNoProgram(t *testing.T) {
 	var loader Loader
 	var programs []Program
 	for i := range cachedModules + 5 {
-		wasm := tinyModule(validDescription+strings.Repeat(" ", i), smallTable, "")
+		wasm := tinyModule(validDescription + strings.Repeat(" ", i))
 		programs = append(programs, must(loader.Load(t.Context(), ModuleSpec(wasm), serving(wasm))))
 	}
 	if len(loader.recent) != cachedModules {
@@ -219,15 +218,6 @@ func TestCacheIsBoundedAndEvictionBreaksNoProgram(t *testing.T) {
 	if got := labelsOf(t, programs[0], group("a"))[0]; got != validDescription {
 		t.Errorf("the evicted module printed %q", got)
 	}
-}
-
-func FuzzConfineKeepsWhatItAcceptsWellFormed(f *testing.F) {
-	f.Add(tinyModule(validDescription, smallTable, ""))
-	f.Fuzz(func(t *testing.T, wasm []byte) {
-		if confined, err := confine(wasm); err == nil {
-			must(confine(confined))
-		}
-	})
 }
 
 func BenchmarkExample(b *testing.B) { benchmarkRun(b, load(b, functiontest.Example(b))) }

@@ -1,0 +1,208 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+	wasi "github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+	"github.com/tetratelabs/wazero/sys"
+	"golang.org/x/sys/cpu"
+)
+
+// A machine is the one module of a process, with all that it can reach.
+type machine struct {
+	settings settings
+	world    *world
+	runtime  wazero.Runtime
+	code     wazero.CompiledModule
+	memory   *linearMemory
+	module   rewritten
+	// instance is a reactor's, and globals are what its mutable globals held once it had started.
+	instance api.Module
+	globals  []savedGlobal
+}
+
+type savedGlobal struct {
+	api.MutableGlobal
+	value uint64
+}
+
+// background stands in for a context. Nothing in the process is ever cancelled: its parent ends it.
+var background = context.Background()
+
+func newMachine(s settings, stderr io.Writer) (m *machine, err error) {
+	if !s.MayInterpret {
+		if runtime.GOARCH == "amd64" && !cpu.X86.HasSSE41 {
+			return nil, fmt.Errorf("%w: this processor has no SSE4.1, without which modules fail that pass on other machines", ErrBroken)
+		} else if runtime.GOARCH != "amd64" && runtime.GOARCH != "arm64" {
+			return nil, fmt.Errorf("%w: modules run only on amd64 and arm64 processors, and this is %s", ErrBroken, runtime.GOARCH)
+		}
+	}
+	defer func() {
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("%w: the system lets it make no machine code: %s", ErrBroken, firstLine(reason))
+		}
+	}()
+	m = &machine{settings: s, world: &world{stderr: stderr}}
+	// Setting up WASI makes machine code, so a system that forbids that is found out before a module can be blamed.
+	if err := m.newRuntime(""); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	return m, nil
+}
+
+func (m *machine) newRuntime(codeDir string) error {
+	config := wazero.NewRuntimeConfigCompiler()
+	if m.settings.MayInterpret {
+		config = wazero.NewRuntimeConfig()
+	}
+	if codeDir != "" {
+		cache, err := wazero.NewCompilationCacheWithDir(codeDir)
+		if err != nil {
+			return err
+		}
+		config = config.WithCompilationCache(cache)
+	}
+	m.runtime = wazero.NewRuntimeWithConfig(background, config.WithDebugInfoEnabled(false))
+	host := m.runtime.NewHostModuleBuilder(wasi.ModuleName)
+	wasi.NewFunctionExporter().ExportFunctions(host)
+	if m.module.reactor {
+		keepInstanceOpen(host)
+	}
+	_, err := host.Instantiate(background)
+	return err
+}
+
+// keepInstanceOpen replaces the functions of WASI whose effects would outlast a call.
+func keepInstanceOpen(host wazero.HostModuleBuilder) {
+	const notSupported = 58
+	host.NewFunctionBuilder().WithFunc(func(uint32) uint32 { return notSupported }).Export("fd_close")
+	host.NewFunctionBuilder().WithFunc(func(uint32, uint32) uint32 { return notSupported }).Export("fd_renumber")
+	host.NewFunctionBuilder().WithFunc(func(status uint32) { panic(sys.NewExitError(status)) }).Export("proc_exit")
+}
+
+// compile makes machine code of a module and fills its memory, and runs none of it.
+func (m *machine) compile(wasm []byte) (err error) {
+	defer func() {
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("%w: it crashed the compiler: %s", ErrBadModule, firstLine(reason))
+		}
+	}()
+	if m.module, err = rewrite(wasm); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadModule, err)
+	}
+	// wazero's error does not tell a bad module from a folder that cannot be used.
+	if err = m.translate(m.settings.CodeDir); err != nil && m.settings.CodeDir != "" {
+		err = m.translate("")
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s; build it for WASI preview 1", ErrBadModule, firstLine(err))
+	}
+	memory, exports := m.code.ExportedMemories()["memory"], m.code.ExportedFunctions()
+	if memory == nil || !m.module.reactor && exports["_start"] == nil {
+		return fmt.Errorf("%w: it must export memory, and either _start or describe and run", ErrBadModule)
+	}
+	m.memory, err = newLinearMemory(uint64(memory.Min())*wasmPage, m.settings.MemoryLimit, m.module.data)
+	m.module.wasm, m.module.data = nil, nil
+	return err
+}
+
+func (m *machine) translate(codeDir string) (err error) {
+	if err = m.newRuntime(codeDir); err == nil {
+		m.code, err = m.runtime.CompileModule(background, m.module.wasm)
+	}
+	return err
+}
+
+func (m *machine) interfaceVersion() int {
+	if m.module.reactor {
+		return Reactor
+	}
+	return Command
+}
+
+// start brings the module to the state from which every call begins.
+func (m *machine) start() (err error) {
+	if m.module.reactor {
+		m.instance, err = m.instantiate(m.world.config().WithArgs("function").WithStartFunctions())
+		if err == nil && m.instance.ExportedFunction("_initialize") != nil {
+			err = m.invoke("_initialize")
+		}
+		if err != nil {
+			return fmt.Errorf("%w, as it started", m.explain(err))
+		}
+		for _, name := range m.module.globals {
+			global := m.instance.ExportedGlobal(name).(api.MutableGlobal)
+			m.globals = append(m.globals, savedGlobal{global, global.Get()})
+		}
+	}
+	m.world.keep()
+	m.memory.keep()
+	return nil
+}
+
+func (m *machine) instantiate(config wazero.ModuleConfig) (api.Module, error) {
+	return m.runtime.InstantiateModule(experimental.WithMemoryAllocator(background, m.memory), m.code, config)
+}
+
+// invoke calls a reactor's export. Each lookup has a new stack, whose depth so owes nothing to earlier calls.
+func (m *machine) invoke(name string) error {
+	export := m.instance.ExportedFunction(name)
+	if export == nil || len(export.Definition().ParamTypes())+len(export.Definition().ResultTypes()) > 0 {
+		return fmt.Errorf("%w: it must export %s, as a function with no parameters or results", ErrBadModule, name)
+	}
+	_, err := export.Call(background)
+	if exit, ok := errors.AsType[*sys.ExitError](err); ok && exit.ExitCode() == 0 {
+		return nil
+	}
+	return err
+}
+
+// call runs one operation. Its output is good until the next, before which the machine must be rewound.
+func (m *machine) call(operation Operation, input io.Reader) (output []byte, err error) {
+	m.world.begin(input)
+	if m.module.reactor {
+		err = m.invoke(operationNames[operation])
+	} else {
+		var instance api.Module
+		if instance, err = m.instantiate(m.world.config().WithArgs("function", operationNames[operation])); err == nil {
+			err = instance.Close(background)
+		}
+	}
+	if err != nil {
+		return nil, m.explain(err)
+	}
+	return m.world.output, nil
+}
+
+func (m *machine) explain(err error) error {
+	exit, exited := errors.AsType[*sys.ExitError](err)
+	switch {
+	case errors.Is(err, ErrBadModule):
+		return err
+	case errors.Is(err, ErrOutputTooLarge):
+		return fmt.Errorf("%w: it printed more than %d bytes", ErrOutputTooLarge, maxOutput)
+	case m.memory.refused:
+		return memoryError(m.settings.MemoryLimit)
+	case exited:
+		return fmt.Errorf("%w: exit status %d", ErrTrap, exit.ExitCode())
+	}
+	return fmt.Errorf("%w: %s", ErrTrap, firstLine(err))
+}
+
+// rewind undoes a call, and reports whether it could. A command gets a new instance, so only its memory needs it.
+func (m *machine) rewind() bool {
+	if m.memory.rewind() != nil {
+		return false
+	}
+	for _, global := range m.globals {
+		global.Set(global.value)
+	}
+	return !m.module.reactor || m.memory.shrink(m.instance.Memory())
+}

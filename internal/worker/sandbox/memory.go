@@ -1,0 +1,97 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+)
+
+const wasmPage = 64 << 10
+
+// linearMemory is a module's memory, which can go back to an image of itself. It enforces the memory limit:
+// wazero's own limit would do so too, but does not tell that it was hit.
+type linearMemory struct {
+	// space is as large as the limit. The module has the first size bytes, and the rest are zero.
+	space           []byte
+	size, imageSize int
+	image           image
+	refused         bool
+	shrinking       bool
+}
+
+// An image is what a memory held at some moment.
+type image interface {
+	// restore undoes every write to the memory, none of which was beyond its first used bytes.
+	restore(used int) error
+}
+
+func newLinearMemory(size, limit uint64, data []segment) (*linearMemory, error) {
+	if size > limit {
+		return nil, memoryError(limit)
+	}
+	space, err := reserve(int(limit))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	for _, s := range data {
+		if s.offset+uint64(len(s.bytes)) > size {
+			return nil, fmt.Errorf("%w: its data lies outside its memory", ErrBadModule)
+		}
+		copy(space[s.offset:], s.bytes)
+	}
+	return &linearMemory{space: space, size: int(size)}, nil
+}
+
+func memoryError(limit uint64) error { return fmt.Errorf("%w of %d MiB", ErrMemoryLimit, limit>>20) }
+
+func (m *linearMemory) Allocate(_, _ uint64) experimental.LinearMemory { return m }
+
+func (m *linearMemory) Reallocate(size uint64) []byte {
+	switch {
+	case m.shrinking:
+	case size > uint64(len(m.space)):
+		m.refused = true
+		return nil
+	default:
+		m.size = int(size)
+	}
+	return m.space[:m.size:m.size]
+}
+
+func (m *linearMemory) Free() {}
+
+// keep makes the present content the image.
+func (m *linearMemory) keep() {
+	m.image, m.imageSize, m.refused = newImage(m.space, m.size), m.size, false
+}
+
+func (m *linearMemory) rewind() error {
+	used := m.size
+	m.size, m.refused = m.imageSize, false
+	return m.image.restore(used)
+}
+
+// shrink tells an instance that outlives a rewind its size. wazero has no call for that, but takes whatever buffer
+// it is given when it grows. That fails for a memory that has reached the maximum which its module declares.
+func (m *linearMemory) shrink(instance api.Memory) bool {
+	if int(instance.Size()) != m.size {
+		m.shrinking = true
+		instance.Grow(1)
+		m.shrinking = false
+	}
+	return int(instance.Size()) == m.size
+}
+
+// A copiedImage works on any system, and copies all of itself after each call.
+type copiedImage struct{ space, content []byte }
+
+func newCopiedImage(space []byte, size int) image {
+	return copiedImage{space, bytes.Clone(space[:size])}
+}
+
+func (c copiedImage) restore(used int) error {
+	clear(c.space[copy(c.space, c.content):used])
+	return nil
+}

@@ -1,0 +1,113 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Options are a machine's terms for a module.
+type Options struct {
+	// MemoryLimit is the most bytes of linear memory that the module may have.
+	MemoryLimit uint64
+	// CompileMemory, if set, is the most that compiling may take. A few crafted bytes can ask for any amount.
+	CompileMemory uint64
+	// MayInterpret lets the module run where wazero has no compiler. The interpreter's stack is smaller, so it fails
+	// calls that other machines pass.
+	MayInterpret bool
+	// Stderr, if set, receives what the module prints there.
+	Stderr io.Writer
+}
+
+// A Module is compiled and ready for calls, any number at once. It needs no closing.
+type Module struct {
+	pool    *Pool
+	wasm    []byte
+	options Options
+	// code spares further processes the compiling. It and started are fixed once Open returns.
+	code    machineCode
+	started started
+}
+
+// Check reports why this machine cannot run modules as other machines do, if it cannot.
+func Check(ctx context.Context) error {
+	p, err := startProcess(ctx, settings{}, nil)
+	if err == nil {
+		p.end()
+	}
+	return err
+}
+
+// Open compiles a module and runs its start-up code, which may take as long as limit. It keeps wasm.
+func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit time.Duration) (*Module, error) {
+	m := &Module{pool: pool, wasm: wasm, options: options}
+	pool.take(m)
+	p, err := m.start(ctx, limit, func(s started, codeDir string) { m.started, m.code = s, readMachineCode(codeDir) })
+	pool.put(m, p)
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// Interface is Command or Reactor.
+func (m *Module) Interface() int { return m.started.Interface }
+
+// Call runs one operation on the items, and returns what the module printed. Nothing of one call reaches another.
+func (m *Module) Call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) (output []byte, err error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	p := m.pool.take(m)
+	defer func() { m.pool.put(m, p) }()
+	if p == nil {
+		if p, err = m.start(ctx, limit, func(started, string) {}); err != nil {
+			return nil, m.blameMachine(ctx, err)
+		}
+	}
+	return p.call(ctx, limit, operation, items)
+}
+
+// blameMachine explains a failed start. Starting is deterministic and has worked before, so the module is not at fault.
+func (m *Module) blameMachine(ctx context.Context, err error) error {
+	if ctx.Err() != nil || errors.Is(err, ErrTimeLimit) || errors.Is(err, ErrNoRoom) || errors.Is(err, ErrBroken) {
+		return err
+	}
+	return fmt.Errorf("%w: a module that started before did not start again (%s)", ErrBroken, err.Error())
+}
+
+// start returns a new process that is ready for calls, after telling ready what it learned.
+func (m *Module) start(ctx context.Context, limit time.Duration, ready func(s started, codeDir string)) (*process, error) {
+	dir, remove := m.code.layOut()
+	defer remove()
+	o := m.options
+	p, err := startProcess(ctx, settings{MemoryLimit: o.MemoryLimit, CompileMemory: o.CompileMemory, CodeDir: dir, MayInterpret: o.MayInterpret}, o.Stderr)
+	if err != nil {
+		return nil, err
+	}
+	var answer []byte
+	var s started
+	switch _, err = p.ask(ctx, compileTime, func() error { return writeFrame(p.in, kindSetup, m.wasm) }); {
+	case errors.Is(err, ErrTimeLimit):
+		err = fmt.Errorf("%w: compiling it takes more than %s", ErrTimeLimit, compileTime)
+	case errors.Is(err, ErrBroken) && p.diedOfItself():
+		err = fmt.Errorf("%w: the compiler ran out of it", ErrNoRoom)
+	case err == nil:
+		answer, err = p.ask(ctx, limit, func() error { return writeFrame(p.in, kindStart, nil) })
+	}
+	if err == nil && json.Unmarshal(answer, &s) != nil {
+		err = ErrBroken
+	}
+	if err != nil {
+		p.end()
+		return nil, err
+	}
+	ready(s, dir)
+	return p, nil
+}
+
+// idleBytes estimates the memory of a process between calls. Go's runtime and the program take about 16 MiB.
+func (m *Module) idleBytes() int64 { return m.started.ImageBytes + 2*m.code.size() + 16<<20 }

@@ -1,0 +1,87 @@
+package sandbox
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// idleTime is how long a process waits for another call. Starting it again takes about a tenth of a second.
+	idleTime = 30 * time.Second
+	// maxIdleBytes bounds the memory of the processes that are left waiting when another starts.
+	maxIdleBytes = 256 << 20
+)
+
+// A Pool keeps its modules' processes between calls. The zero value is ready, and it needs no closing.
+type Pool struct {
+	mu   sync.Mutex
+	idle []idleProcess // The longest idle first.
+	// sweeping is set while a timer is due to end processes that have been idle too long.
+	sweeping bool
+}
+
+type idleProcess struct {
+	*process
+	module *Module
+	since  time.Time
+}
+
+// take returns an idle process of the module. If there is none, it makes room for a new one.
+func (pool *Pool) take(m *Module) *process {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.endIf(func(p idleProcess) bool { return !p.isUsable() })
+	var held int64
+	for i, p := range slices.Backward(pool.idle) {
+		if p.module == m {
+			pool.idle = slices.Delete(pool.idle, i, i+1)
+			return p.process
+		}
+		held += p.module.idleBytes()
+	}
+	pool.endIf(func(p idleProcess) bool {
+		over := held > maxIdleBytes
+		held -= p.module.idleBytes()
+		return over
+	})
+	return nil
+}
+
+// put takes back a process, which may be nil.
+func (pool *Pool) put(m *Module, p *process) {
+	if p == nil {
+		return
+	}
+	if !p.isUsable() {
+		p.end()
+		return
+	}
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pool.idle = append(pool.idle, idleProcess{p, m, time.Now()}); !pool.sweeping {
+		pool.sweeping = true
+		time.AfterFunc(idleTime, pool.sweep)
+	}
+}
+
+func (pool *Pool) sweep() {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.endIf(func(p idleProcess) bool { return time.Since(p.since) >= idleTime })
+	if pool.sweeping = len(pool.idle) > 0; pool.sweeping {
+		time.AfterFunc(idleTime-time.Since(pool.idle[0].since), pool.sweep)
+	}
+}
+
+// endIf asks about each idle process once, in order.
+func (pool *Pool) endIf(unwanted func(idleProcess) bool) {
+	pool.idle = slices.DeleteFunc(pool.idle, func(p idleProcess) bool {
+		if !unwanted(p) {
+			return false
+		}
+		p.kill()
+		go p.end()
+		return true
+	})
+}

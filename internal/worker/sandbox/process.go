@@ -1,0 +1,174 @@
+package sandbox
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// A process is the parent's hold on one sandbox. One goroutine uses it at a time.
+type process struct {
+	command *exec.Cmd
+	in      *bufio.Writer
+	out     *bufio.Reader
+	pipes   []io.Closer
+	stderr  io.Writer
+	// exited is closed once the process has been waited for.
+	exited chan struct{}
+	// spent is set once it can take no more calls.
+	spent bool
+}
+
+// startProcess returns a process that has accepted its settings.
+func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, error) {
+	p, err := spawn(stderr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: it cannot start: %w", ErrBroken, err)
+	}
+	s.WantStderr = stderr != nil
+	_, err = p.ask(ctx, compileTime, func() error {
+		for line := ""; line != greeting[1:]; {
+			if line, err = p.out.ReadString('\n'); err != nil {
+				return err
+			}
+		}
+		body, _ := json.Marshal(s) // It has only strings, numbers and booleans.
+		return writeFrame(p.in, kindSetup, body)
+	})
+	if errors.Is(err, ErrTimeLimit) {
+		err = fmt.Errorf("%w: it did not start within %s", ErrBroken, compileTime)
+	}
+	if err != nil {
+		p.end()
+		return nil, err
+	}
+	return p, nil
+}
+
+func spawn(stderr io.Writer) (*process, error) {
+	path, err := ownExecutable()
+	if err != nil {
+		return nil, err
+	}
+	// Unlike a Cmd's own pipes, these stay open until the last answer of a process that has exited is read.
+	theirIn, in, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer closeAll(theirIn)
+	out, theirOut, err := os.Pipe()
+	if err != nil {
+		closeAll(in)
+		return nil, err
+	}
+	defer closeAll(theirOut)
+	// Standard error must be a pipe to this process: see endWithParent.
+	command := &exec.Cmd{Path: path, Args: []string{processName}, Stdin: theirIn, Stdout: theirOut, Stderr: io.Discard, SysProcAttr: processAttributes()}
+	if err := command.Start(); err != nil {
+		closeAll(in, out)
+		return nil, err
+	}
+	p := &process{
+		command: command, in: bufio.NewWriterSize(in, pipeBytes), out: bufio.NewReader(out), pipes: []io.Closer{in, out},
+		stderr: stderr, exited: make(chan struct{}),
+	}
+	go func() {
+		_ = command.Wait() // ProcessState has the outcome.
+		close(p.exited)
+	}()
+	return p, nil
+}
+
+func closeAll(pipes ...io.Closer) {
+	for _, pipe := range pipes {
+		_ = pipe.Close() // Nothing is lost with a pipe.
+	}
+}
+
+func (p *process) kill() { _ = p.command.Process.Kill() } // It fails only if the process is gone.
+
+// end returns once the process's memory is free.
+func (p *process) end() {
+	p.kill()
+	<-p.exited
+	closeAll(p.pipes...)
+}
+
+func (p *process) isUsable() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return !p.spent
+	}
+}
+
+func (p *process) call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
+	send := func() error { return writeCall(p.in, operation, items) }
+	if p.stderr == nil {
+		return p.ask(ctx, limit, send)
+	}
+	// The module may fill the other pipe with messages before it reads its input.
+	sent := make(chan error, 1)
+	defer func() { <-sent }()
+	return p.ask(ctx, limit, func() error {
+		go func() { sent <- send() }()
+		return nil
+	})
+}
+
+// ask sends a request and returns the answer. It ends the process if ctx ends or the limit passes first.
+func (p *process) ask(ctx context.Context, limit time.Duration, send func() error) ([]byte, error) {
+	timer, unwatch := time.AfterFunc(limit, p.kill), context.AfterFunc(ctx, p.kill)
+	sendErr := send()
+	// A process that stopped reading may have said why.
+	kind, body, err := p.readAnswer()
+	late, abandoned := !timer.Stop(), !unwatch()
+	p.spent = p.spent || late || abandoned || err != nil || sendErr != nil
+	switch {
+	case err == nil && kind == kindDone:
+		return body, nil
+	case err == nil:
+		return nil, readFailure(body)
+	}
+	p.kill()
+	<-p.exited
+	switch {
+	case abandoned:
+		return nil, context.Cause(ctx)
+	case late:
+		return nil, TimeError(limit)
+	}
+	return nil, fmt.Errorf("%w: its process ended (%s)", ErrBroken, strings.TrimPrefix(p.command.ProcessState.String(), "signal: "))
+}
+
+func (p *process) readAnswer() (kind byte, body []byte, err error) {
+	for {
+		switch kind, body, err = readFrame(p.out, maxOutput); {
+		case err == nil && kind == kindStderr && p.stderr != nil:
+			_, _ = p.stderr.Write(body) // The result must not depend on who listens.
+		case err == nil && kind == kindSpent:
+			p.spent = true
+		default:
+			return kind, body, err
+		}
+	}
+}
+
+// diedOfItself reports whether Go's runtime gave the process up, as it does when the system refuses it memory.
+func (p *process) diedOfItself() bool {
+	const fatalError = 2
+	select {
+	case <-p.exited:
+		return p.command.ProcessState.ExitCode() == fatalError
+	default:
+		return false
+	}
+}
