@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 func (r *rig) ledgerConfig() setup.LedgerConfig {
@@ -247,5 +249,28 @@ func TestAJobStaysInItsShardWhileOnlyItsWriterCanReadItsArchive(t *testing.T) {
 		if results, err := r.results(t.Context(), j); len(results) != rigGroups {
 			t.Errorf("a finished job has %d results: %v", len(results), err)
 		}
+	}
+}
+
+func TestATicketStoresOneModuleAndNoMoreThroughAnyPlacer(t *testing.T) {
+	r := newRig(t, localcluster.Options{Placers: 2})
+	prepared, err := api.Prepare.Call(t.Context(), r.customer.Caller(), api.PrepareRequest{Secret: api.NewSecret()})
+	check(t, err)
+	for i, upload := range []struct {
+		module string
+		status int
+	}{{"first", http.StatusOK}, {"second", http.StatusUnprocessableEntity}, {"third", http.StatusUnprocessableEntity}, {"first", http.StatusOK}} {
+		url := "https://" + r.Placers[i%2].Addr + pack.UploadRoot + pack.Modules.Key(prepared.Job, sha256.Sum256([]byte(upload.module)))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(upload.module))
+		check(t, err)
+		request.Header.Set("Authorization", "Bearer "+prepared.Ticket)
+		response, err := r.customer.Caller().HTTP().Do(request)
+		check(t, err)
+		if check(t, response.Body.Close()); response.StatusCode != upload.status {
+			t.Errorf("upload %d got %s", i, response.Status)
+		}
+	}
+	if modules := r.stored("jobs", prepared.Job.String(), "modules"); len(modules) != 1 {
+		t.Errorf("the store has %q", modules)
 	}
 }

@@ -50,9 +50,9 @@ func TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie(t *testing.T) {
 	invitations, err := r.operator.Invite(t.Context(), client.Owner, "faulty")
 	check(t, err)
 	identity, machine := r.enroll(invitations[0], agent.Hooks{})
-	junk := exchange.Request{Job: held.ID(), Reports: make([]exchange.Report, exchange.MaxHand)}
+	junk := exchange.Request{Reports: make([]exchange.Report, exchange.MaxGrants)}
 	for i := range junk.Reports {
-		junk.Reports[i] = exchange.Report{Task: ident.CombineTask(uint32(i)), Sealed: make([]byte, exchange.MaxSealedResult)}
+		junk.Reports[i] = exchange.Report{Job: held.ID(), Task: ident.CombineTask(uint32(i)), Sealed: make([]byte, exchange.MaxSealedResult)}
 	}
 	const each = 40
 	shard := r.status(held).Shard

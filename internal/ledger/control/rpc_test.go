@@ -2,12 +2,14 @@ package control
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/replica"
-	"capline/internal/migrate/shard"
+	"capline/internal/policy"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -37,19 +39,28 @@ func TestAnUpdateForTheLargestFleetReachesAShardInEntriesThatFit(t *testing.T) {
 	}
 	order := job.Order{Terms: job.Terms{Groups: 1000, Cap: 1, Checks: 1, Weight: 1}}
 	update.Open = []job.Order{order}
-	state := shard.New()
+	update.Whole = true
+	k := new(kernel.Kernel)
+	p := policy.New(k, rand.New(rand.NewPCG(1, 2)))
+	apply := func() {
+		entry := p.Plan(kernel.NewEntry(nil), policy.Conditions{Elapsed: time.Second, Serving: true}, nil)
+		if len(entry) > replica.MaxCommand {
+			t.Fatalf("an entry has %d bytes", len(entry))
+		}
+		p.Observe(k.Apply(entry, true), nil)
+	}
 	for _, part := range splitUpdate(update) {
-		if state.Version() != 0 {
+		if k.Version() != 0 {
 			t.Fatal("the shard took the version before it had all of the update")
 		}
-		command := shard.AppendSync(shard.NewCommand(nil, time.UnixMilli(1), 0, true), &part)
-		if len(command) > replica.MaxCommand {
-			t.Fatalf("an entry has %d bytes", len(command))
-		}
-		state.Apply(command, false)
+		p.Follow(part)
+		apply()
 	}
+	p.Admit(order.ID)
+	apply()
+	apply()
 	// The only owners that are not barred came in the first part, and two of them are merged.
-	if got, want := state.Job(order.ID).Status().OwnersMissing, order.Terms.Plan(999).OwnersMissing; got != want || state.Version() != update.To {
-		t.Errorf("at version %d the job lacks %d owners, and not %d", state.Version(), got, want)
+	if got, want := p.Status(k.Job(order.ID)).OwnersMissing, order.Terms.Plan(999).OwnersMissing; got != want || k.Version() != update.To {
+		t.Errorf("at version %d the job lacks %d owners, and not %d", k.Version(), got, want)
 	}
 }

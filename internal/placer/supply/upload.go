@@ -105,10 +105,10 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	stored := t.hash
 	if t.kind == pack.Packs {
 		stored, err = u.putPack(ctx, t, layout, data)
-	} else { // One that is there already is written again: it may be damaged, or another placer may not have synced it yet.
+	} else if err = u.takeSlot(ctx, t); err == nil { // One that is there already is written again: it may be damaged, or another placer may not have synced it yet.
 		err = u.store.Put(ctx, t.key(), bytes.NewReader(data), size)
 	}
-	if errors.Is(err, errNotInManifest) {
+	if errors.Is(err, errNotInManifest) || errors.Is(err, errNoSlot) {
 		return http.StatusUnprocessableEntity, err
 	} else if err != nil {
 		return u.storeFailed(t, err)
