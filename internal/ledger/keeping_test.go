@@ -90,7 +90,7 @@ func TestWhatALedgersDiskKeepsOfAJobsSecretStopsOpeningWhenTheJobEnds(t *testing
 
 	// The key waits neither for the archive nor for the ledger that led.
 	defer r.block("archives")()
-	r.Ledger(r.Health(t.Context()).Leader(r.status(running).Shard)).Kill()
+	r.Ledger(r.whole().Leader(r.status(running).Shard)).Kill()
 	r.holdCombines.Store(false)
 	r.await("the job to finish", func() bool { return r.status(running).State == client.Finished })
 	r.await("the secret to be gone", func() bool { return !opens() })
@@ -133,7 +133,7 @@ func TestADeletionSaysWhatIsPendingAndFinishesByItselfUnderAnotherLeader(t *test
 	if out, code := r.try("delete", id, "--yes", "--token", r.CustomerToken); code != 5 || !strings.Contains(out, "has yet to remove its sealed documents") {
 		t.Errorf("exit code %d:\n%s", code, out)
 	}
-	r.Ledger(r.Health(t.Context()).Leader(0)).Kill()
+	r.Ledger(r.whole().Leader(0)).Kill()
 	mendJobs()
 	r.await("the blobs to go", func() bool { return len(r.stored("jobs", id))+len(r.stored("archives", id)) == 0 })
 	r.capline("delete", id, "--yes", "--token", r.CustomerToken)

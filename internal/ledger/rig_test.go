@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -275,8 +276,13 @@ func (r *rig) join(args ...string) *localcluster.Process {
 	return p
 }
 
-func (r *rig) whole() layout.Health {
+// whole returns a survey that itself found a leader for every group. One that is made after WaitReady may time out.
+func (r *rig) whole() (health layout.Health) {
 	r.t.Helper()
-	check(r.t, r.WaitReady(r.t.Context()))
-	return r.Health(r.t.Context())
+	r.await("a leader for every group", func() bool {
+		check(r.t, r.WaitReady(r.t.Context()))
+		health = r.Health(r.t.Context())
+		return !slices.ContainsFunc(health.Layout.Groups, func(g layout.Group) bool { return !g.Abandoned() && health.Leader(g.ID) == 0 })
+	})
+	return health
 }

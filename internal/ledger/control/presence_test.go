@@ -17,6 +17,8 @@ import (
 
 // A watch is a directory leader with a clock of its own, and two owners with a machine each.
 type watch struct {
+	// others keeps a second owner reachable, so that the first one's silence is no outage.
+	others bool
 	*presence
 	state *directory.State
 	now   time.Time
@@ -35,6 +37,9 @@ func newWatch() *watch {
 // pass lets time pass, and returns the first owner's presence after it.
 func (w *watch) pass(d time.Duration) roster.Presence {
 	w.now = w.now.Add(d)
+	if w.others {
+		w.hello(2, 8, "")
+	}
 	w.copyBars(w.state)
 	changes, _ := w.changes(w.state, w.now)
 	w.state.Do(directory.Command{Presence: &changes})
@@ -54,6 +59,7 @@ func TestAnOwnerFadesWithSilenceAndReturnsWithOneBeat(t *testing.T) {
 	w := newWatch()
 	w.pass(time.Hour)
 	w.hello(1, 7, "")
+	w.others = true
 	for _, step := range []struct {
 		after time.Duration
 		want  roster.Presence

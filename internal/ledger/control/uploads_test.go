@@ -1,7 +1,6 @@
 package control_test
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,20 +11,16 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// uploadOnly interrupts a submit once its pack is stored.
+// uploadOnly has a submit refused once its header is stored.
 func (s *site) uploadOnly(root string, fingerprint byte) (*client.Job, client.Input) {
 	_, input := s.seal(20, 1)
 	input.Fingerprint[0] = fingerprint
 	job := must(client.NewJob(root, input, client.JobOptions{Cap: client.Percent(100)}))
-	ctx, interrupt := context.WithCancel(s.ctx)
-	defer interrupt()
-	_, err := s.customer.Submit(ctx, job, input, func(p client.Progress) {
-		if p.Groups == p.TotalGroups {
-			interrupt()
-		}
-	})
+	s.check(s.operator.SetQuota(s.ctx, client.QuotaRequest{Stored: new(int64(1))}))
+	_, err := s.customer.Submit(s.ctx, job, input, nil)
+	s.check(s.operator.SetQuota(s.ctx, client.QuotaRequest{Stored: new(int64)}))
 	if uploads, _ := s.blobsOf(job); err == nil || len(uploads) == 0 {
-		s.t.Fatalf("the interrupted submit gave %v and stored %q", err, uploads)
+		s.t.Fatalf("the refused submit gave %v and stored %q", err, uploads)
 	}
 	return job, input
 }
