@@ -44,6 +44,8 @@ type mockCluster struct {
 	token api.Token
 	// packPuts counts uploads of packs that reached the handler.
 	packPuts atomic.Int32
+	// storing keeps an upload that its sender gave up from outliving the store's folder.
+	storing sync.RWMutex
 	// intercept, if set, may answer an upload in a placer's stead.
 	intercept atomic.Pointer[func(placer int, w http.ResponseWriter, r *http.Request) bool]
 
@@ -68,6 +70,7 @@ func newCluster(t testing.TB, placers int) *mockCluster {
 		opened: map[ident.Job]ident.Hash{}, stored: map[ident.Job]uint32{}, results: map[ident.Task]job.Result{},
 		token: api.Token{Role: Customer, Cluster: api.Identity{CA: authority.Root(), Envelope: api.EnvelopePublic(envelopeKey)}},
 	}
+	t.Cleanup(m.storing.Lock)
 	for placer := range placers {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		m.token.Addrs = append(m.token.Addrs, listener.Addr().String())
@@ -108,7 +111,10 @@ func (m *mockCluster) placer(number int) http.Handler {
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/packs/") {
 			m.packPuts.Add(1)
 		}
-		uploads.ServeHTTP(w, r)
+		if m.storing.TryRLock() {
+			defer m.storing.RUnlock()
+			uploads.ServeHTTP(w, r)
+		}
 	})
 	mux.HandleFunc(api.CallPath, func(w http.ResponseWriter, r *http.Request) {
 		sealed, _ := io.ReadAll(r.Body)

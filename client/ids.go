@@ -12,6 +12,8 @@ import (
 type groupIDs struct {
 	group uint32
 	ids   []string
+	// unsealed tells that the upload has not come to the group, so that its IDs are not known.
+	unsealed bool
 }
 
 func appendIDs(dst []byte, docs []Document) []byte {
@@ -30,7 +32,7 @@ func readIDs(dst []string, encoded []byte) []string {
 	return dst
 }
 
-// eachIDs shows visit what appendIDs wrote for each group, under the cluster's numbers and in their order.
+// eachIDs shows visit what appendIDs wrote for each group that has been sealed, under the cluster's numbers and in their order.
 func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
 	if j.record.DiscardIDs {
 		return api.Errorf(Invalid, "the job was sealed without its documents' IDs: read its results by group")
@@ -57,8 +59,22 @@ func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
 	return nil
 }
 
-// groups yields the IDs of every group, in the order of the input. It reuses their slice.
+// groups is groupsSoFar for a caller that needs every ID.
 func (j *Job) groups() iter.Seq2[groupIDs, error] {
+	return func(yield func(groupIDs, error) bool) {
+		for g, err := range j.groupsSoFar() {
+			if err == nil && g.unsealed {
+				err = j.errUnsealed()
+			}
+			if !yield(g, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// groupsSoFar yields the IDs of every group, in the order of the input. It reuses their slice.
+func (j *Job) groupsSoFar() iter.Seq2[groupIDs, error] {
 	return func(yield func(groupIDs, error) bool) {
 		ordered, err := j.inInputOrder(j.eachIDs)
 		if err != nil {
@@ -70,7 +86,7 @@ func (j *Job) groups() iter.Seq2[groupIDs, error] {
 		var encoded []byte
 		for ; g.group < j.record.Terms.Groups; g.group++ {
 			encoded, err = ordered.get(encoded, g.group)
-			if g.ids = readIDs(g.ids[:0], encoded); !yield(g, err) || err != nil {
+			if g.ids, g.unsealed = readIDs(g.ids[:0], encoded), len(encoded) == 0; !yield(g, err) || err != nil {
 				return
 			}
 		}
@@ -94,8 +110,8 @@ func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
 		}
 		return nil
 	})
-	if missing > 0 { // An upload that broke off has the IDs of every group that was dealt.
-		return nil, err
+	if err == nil && missing > 0 {
+		err = j.errUnsealed()
 	}
-	return found, nil
+	return found, err
 }

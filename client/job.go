@@ -23,7 +23,7 @@ import (
 // What a job's folder holds.
 const (
 	recordFile  = "job.json"
-	outlineFile = "outline.json"
+	outlineFile = "outline"
 	moduleFile  = "module.wasm"
 	lockFile    = "lock"
 	partsDir    = "parts"

@@ -56,10 +56,10 @@ func (c *Client) program(ctx context.Context, j *Job) (function.Program, error) 
 var errEnough = errors.New("the caller wants no more labels")
 
 // Labels yields a Label for every document of the job, in the order of its input, and stops after an error.
-// It may be used while the job runs.
+// It may be used while the job runs, but leaves out the documents that an unfinished upload has not come to.
 func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
 	return func(yield func(Label, error) bool) {
-		err := c.eachOutcome(ctx, j, j.groups(), func(o outcome) error {
+		err := c.eachOutcome(ctx, j, j.groupsSoFar(), func(o outcome) error {
 			return o.eachLabel(func(label Label) error {
 				if !yield(label, nil) {
 					return errEnough
@@ -146,6 +146,9 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 		}
 		o := outcome{groupIDs: g, state: Pending}
 		if more && result.Task.Index() == g.group {
+			if g.unsealed {
+				return j.errUnsealed()
+			}
 			o.judge(program, result, unchecked[g.group])
 			result, resultErr, more = next()
 		}

@@ -57,7 +57,7 @@ func (j *Job) eachKept(local localResults, visit func(outcome) error) error {
 		return err
 	}
 	for i, ids := range kept {
-		if err := visit(local.improve(outcome{groupIDs: groupIDs{j.record.Terms.Groups + uint32(i), ids}, state: Pending})); err != nil {
+		if err := visit(local.improve(outcome{groupIDs: groupIDs{group: j.record.Terms.Groups + uint32(i), ids: ids}, state: Pending})); err != nil {
 			return err
 		}
 	}

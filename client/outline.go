@@ -2,13 +2,8 @@ package client
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 
-	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -26,7 +21,7 @@ type outline struct {
 }
 
 // ErrInputChanged reports an attempt to carry on a job with other documents than it began with.
-var ErrInputChanged error = &Error{Code: Conflict, Message: "the input is not the one that this job began with: restore it as it was, or submit it as a new job"}
+var ErrInputChanged error = &Error{Code: Conflict, Message: "the input is not the one that this job began with: restore it as it was"}
 
 // A packing is a job's outline and, unless the caller gave no input, the source of its groups.
 type packing struct {
@@ -39,12 +34,10 @@ type packing struct {
 // startPacking reads the input as far as its outline needs, and holds it to the outline of any earlier run.
 func (j *Job) startPacking(ctx context.Context, in Input) (*packing, error) {
 	k := &packing{job: j, spares: make(spares, workingPacks)}
-	data, err := os.ReadFile(j.path(outlineFile))
-	saved := err == nil
+	err := j.loadValue(&k.outline, outlineFile)
+	saved := len(k.Packs) > 0
 	switch {
-	case saved && json.Unmarshal(data, &k.outline) != nil:
-		return nil, damagedFile(j.path(outlineFile))
-	case !saved && !errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		return nil, err
 	case in.All == nil && in.Index == nil && saved:
 		return k, nil
@@ -58,7 +51,7 @@ func (j *Job) startPacking(ctx context.Context, in Input) (*packing, error) {
 	switch {
 	case err != nil:
 	case !saved:
-		k.outline, err = fresh, j.saveOutline(fresh)
+		k.outline, err = fresh, j.saveValue(fresh, outlineFile)
 	case fresh.Digest != k.Digest || fresh.Documents != k.Documents || !slices.Equal(fresh.Packs, k.Packs):
 		err = ErrInputChanged
 	}
@@ -93,14 +86,6 @@ func (j *Job) outlineOf(s *source) (outline, error) {
 		packed, o.Documents = packed+documents, o.Documents+uint64(documents)
 	}
 	return o, nil
-}
-
-func (j *Job) saveOutline(o outline) error {
-	data, err := json.Marshal(o)
-	if err != nil {
-		return err
-	}
-	return safefile.Write(j.path(outlineFile), data)
 }
 
 func (k *packing) manifest(incarnation ident.Hash) *pack.Manifest {

@@ -95,15 +95,23 @@ func (j *Job) loadPart(number int) (*part, error) {
 	return p, nil
 }
 
-// parts yields the parts of a job that has been sealed in full.
+// parts yields the parts that have been sealed. Only a job whose upload is unfinished may lack some.
 func (j *Job) parts() iter.Seq2[*part, error] {
 	return func(yield func(*part, error) bool) {
+		var o outline
+		if err := j.loadValue(&o, outlineFile); err != nil {
+			yield(nil, err)
+			return
+		}
 		for number, first := 0, uint32(0); first < j.record.Terms.Groups; number++ {
 			p, err := j.loadPart(number)
 			switch {
 			case err != nil:
+			case p == nil && number < len(o.Packs):
+				first += o.Packs[number].Groups
+				continue
 			case p == nil:
-				err = api.Errorf(Incomplete, "the folder %s lacks part %d: submit the job again with its input, or restore the folder from a backup", j.dir, number)
+				err = j.errUnsealed()
 			case p.first != first || p.Groups > j.record.Terms.Groups-first:
 				err = damagedFile(j.path(partsDir, partName(number)))
 			}
@@ -113,4 +121,8 @@ func (j *Job) parts() iter.Seq2[*part, error] {
 			first += p.Groups
 		}
 	}
+}
+
+func (j *Job) errUnsealed() error {
+	return api.Errorf(Incomplete, "the folder %s lacks some of the documents' IDs: submit the job again with its input, or restore the folder from a backup", j.dir)
 }

@@ -74,7 +74,7 @@ func (k *packing) eachPack(ctx context.Context, from uint32, use func(ctx contex
 	return inParallel(ctx, numbers, func(number int) int { return int(layouts[number].Size) }, func(ctx context.Context, number int) error {
 		l := layouts[number]
 		p, err := k.job.loadPart(number)
-		// A pack that the cluster has is sealed again only for its IDs, in a folder that was copied before it had them.
+		// A pack that the cluster has no need of is sealed only for its IDs, if the folder lacks those.
 		if err != nil || p != nil && l.First < from {
 			return err
 		}

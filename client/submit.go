@@ -43,22 +43,36 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 	} else if err := j.checkOfferable(prepared.Incarnation); err != nil {
 		return JobStatus{}, errors.Join(err, j.settle())
 	}
-	if !isOpen || j.awaitsUpload(status) {
-		if status, err = c.upload(ctx, j, in, prepared, status, progress); err != nil {
-			return status, err
-		}
+	switch {
+	case isOpen && status.Stored == j.record.Terms.Groups, isOpen && j.record.Version == unshuffledVersion:
+	case status.State.Ended():
+		err = j.saveRemainingIDs(ctx, in)
+	default:
+		status, err = c.upload(ctx, j, in, prepared, status, progress)
+	}
+	if err != nil {
+		return status, err
 	}
 	return status, j.settle()
 }
 
-func (j *Job) awaitsUpload(status JobStatus) bool {
-	return !status.State.Ended() && status.Stored < j.record.Terms.Groups
+// saveRemainingIDs completes the folder of a job that ended during its upload, so that it can be finished here.
+func (j *Job) saveRemainingIDs(ctx context.Context, in Input) error {
+	if in.All == nil && in.Index == nil {
+		return nil
+	}
+	k, err := j.startPacking(ctx, in)
+	if err != nil {
+		return err
+	}
+	defer k.close()
+	return k.eachPack(ctx, j.record.Terms.Groups, nil)
 }
 
 func (j *Job) checkOfferable(incarnation ident.Hash) error {
 	if offered := j.courseSoFar().Incarnation; offered != (ident.Hash{}) && offered != incarnation {
 		return api.Errorf(Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
-			"and running it here could let an owner read past its cap: submit the documents as a new job")
+			"and running it here could let an owner read past its cap")
 	}
 	return j.checkSealable()
 }
@@ -94,10 +108,7 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	switch prepared.Submitted {
 	case hash:
 	case ident.Hash{}:
-		err = c.uploadHeader(ctx, j, u, hash, data)
-		if err == nil {
-			err = j.noteOffer(prepared.Incarnation, hash)
-		}
+		err = c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data)
 		if err == nil {
 			status, err = c.open(ctx, j, hash)
 		}
@@ -113,11 +124,14 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	return c.uploadPacks(ctx, k, u, status, progress)
 }
 
-func (c *Client) uploadHeader(ctx context.Context, j *Job, u *uploader, hash ident.Hash, manifest []byte) error {
+func (c *Client) uploadHeader(ctx context.Context, j *Job, u *uploader, incarnation, hash ident.Hash, manifest []byte) error {
 	if !j.record.Terms.Function.IsBuiltIn() {
 		if err := c.uploadModule(ctx, j, u); err != nil {
 			return err
 		}
+	}
+	if err := j.noteOffer(incarnation, hash); err != nil {
+		return err
 	}
 	return u.put(ctx, pack.Manifests, hash, manifest)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -62,7 +61,7 @@ func (m *mockCluster) breakOff(j *Job, in Input) {
 	m.t.Helper()
 	firstPack := func() uint32 {
 		var o outline
-		_ = json.Unmarshal(must(os.ReadFile(j.path(outlineFile))), &o)
+		_ = j.loadValue(&o, outlineFile)
 		return o.Packs[0].Groups
 	}
 	m.onUpload(func(_ int, w http.ResponseWriter, r *http.Request) bool {
@@ -153,6 +152,39 @@ func TestAnUploadStopsWhenItsJobIsCancelled(t *testing.T) {
 	}
 	if status, err := c.Submit(t.Context(), j, Input{}, nil); err != nil || status.State != Cancelled {
 		t.Errorf("a repeat gave %v, %v", status.State, err)
+	}
+}
+
+func TestAJobThatEndedDuringItsUploadGivesItsLabelsAndThenAllItsIDs(t *testing.T) {
+	m, groups := newCluster(t, 1), fourPacks()
+	c, j := m.client(Options{}), must(NewJob(t.TempDir(), indexed(groups), halfCap))
+	m.breakOff(j, indexed(groups))
+	_ = os.Remove(j.path(partsDir, partName(3))) // if the upload came so far
+	place := j.InputGroup(0)
+	m.accept(j, GroupTask(place), make([]byte, len(groups[place])))
+	count := func() (states map[LabelState]int) {
+		states = map[LabelState]int{}
+		for label, err := range c.Labels(t.Context(), j) {
+			states[must(label, err).State]++
+		}
+		return states
+	}
+	if states := count(); states[Accepted] != len(groups[place]) || states[Accepted]+states[Pending] >= 420 {
+		t.Errorf("while it uploads: %v", states)
+	}
+	if _, err := c.Finish(t.Context(), j, FinishOptions{Documents: func(g uint32, _ []string) ([]Document, error) { return groups[g], nil }}); CodeOf(err) != Incomplete {
+		t.Errorf("finishing it without all its IDs gave %v", err)
+	}
+	m.cancelled = true
+	must(c.Submit(t.Context(), j, indexed(groups), nil))
+	if states := count(); states[Accepted]+states[Local]+states[Pending] != 420 || m.packPuts.Load() != 2 {
+		t.Errorf("after a repeat: %v, and %d packs", states, m.packPuts.Load())
+	}
+	if err := os.Remove(j.path(partsDir, partName(0))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Summary(t.Context(), j); CodeOf(err) != Incomplete {
+		t.Errorf("with the IDs of an accepted group lost: %v", err)
 	}
 }
 

@@ -47,7 +47,7 @@ func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Sum
 	if err != nil {
 		return Summary{}, err
 	}
-	groups := j.groups()
+	groups := j.groupsSoFar()
 	if visit == nil && j.record.DiscardIDs {
 		groups = j.bareGroups
 	}

@@ -21,6 +21,7 @@ const UnknownSize int64 = -1
 // Errors that every Store reports alike. Test for them with errors.Is.
 var (
 	ErrNotFound = errors.New("blob not found")
+	ErrExists   = errors.New("blob exists already")
 	ErrRange    = errors.New("range lies outside the blob")
 	ErrSize     = errors.New("upload differs from its stated size")
 	ErrKey      = errors.New("invalid blob key")

@@ -83,7 +83,7 @@ func (f folder) createCell(cell, name string) error {
 	if err := errors.Join(os.WriteFile(filepath.Join(staged, name), nil, 0o600), syncFolder(staged)); err != nil {
 		return err
 	}
-	if err = f.publish(staged, cell); errors.Is(err, fs.ErrExist) {
+	if err = f.publish(staged, cell, os.Rename); errors.Is(err, fs.ErrExist) {
 		return ErrChanged
 	}
 	return err

@@ -1,6 +1,8 @@
 package blob
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +54,25 @@ func (f folder) staging() (string, error) {
 }
 
 func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) error {
+	return f.write(ctx, key, r, size, os.Rename)
+}
+
+// Create links the blob to its name, which unlike a rename never replaces a file. One that is there is synced
+// all the same, since its own writer may not have done that yet.
+func (f folder) Create(ctx context.Context, key string, data []byte) error {
+	var exists error
+	err := f.write(ctx, key, bytes.NewReader(data), int64(len(data)), func(staged, path string) error {
+		if err := os.Link(staged, path); errors.Is(err, fs.ErrExist) {
+			exists = ErrExists
+		} else if err != nil {
+			return err
+		}
+		return os.Remove(staged)
+	})
+	return cmp.Or(err, blobError(key, exists))
+}
+
+func (f folder) write(ctx context.Context, key string, r io.Reader, size int64, move func(staged, path string) error) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
@@ -71,7 +92,7 @@ func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) er
 		err = staged.Sync()
 	}
 	if err = errors.Join(err, staged.Close()); err == nil {
-		err = f.publish(staged.Name(), f.file(key))
+		err = f.publish(staged.Name(), f.file(key), move)
 	}
 	if err != nil {
 		_ = os.Remove(staged.Name()) // Otherwise sweepStaging will.
@@ -81,11 +102,11 @@ func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) er
 
 // publish syncs every folder above the blob, not just those it creates: a
 // concurrent Put may have made one and not yet synced it.
-func (f folder) publish(staged, path string) error {
+func (f folder) publish(staged, path string, move func(staged, path string) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	if err := os.Rename(staged, path); err != nil {
+	if err := move(staged, path); err != nil {
 		return err
 	}
 	for path != f.root {

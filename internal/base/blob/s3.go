@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -102,6 +103,19 @@ func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) er
 	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), minio.PutObjectOptions{PartSize: partBytes})
 	// The library blames the store for some failures of the source.
 	return b.explain(key, cmp.Or(source.err(), err))
+}
+
+func (b bucket) Create(ctx context.Context, key string, data []byte) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	options := minio.PutObjectOptions{DisableMultipart: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.core.Client.PutObject(ctx, b.name, b.root+key, bytes.NewReader(data), int64(len(data)), options)
+	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
+		return blobError(key, ErrExists)
+	}
+	return b.explain(key, err)
 }
 
 func (b bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {

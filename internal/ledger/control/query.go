@@ -98,7 +98,7 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 	}
 }
 
-const lostReason = "the cluster was restored from a backup that did not have this job's results: submit the documents as a new job"
+const lostReason = "the cluster was restored from a backup that did not have this job's results"
 
 // answerFromDirectory answers the queries that need no shard.
 func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answered bool, err error) {

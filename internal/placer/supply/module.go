@@ -56,7 +56,7 @@ func (s *Supply) readModule(job ident.Job, hash ident.Hash) ([]byte, error) {
 		return nil, err
 	}
 	if sha256.Sum256(wasm) != hash {
-		return nil, fmt.Errorf("blob %s is damaged: restore it from a backup, or cancel the job and submit it anew", key)
+		return nil, fmt.Errorf("blob %s is damaged: restore it from a backup", key)
 	}
 	s.modules.keep(key, wasm)
 	return wasm, nil

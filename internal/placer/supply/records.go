@@ -184,7 +184,7 @@ func (s *Supply) readRanged(ctx context.Context, f *shelf, group uint32, room *q
 	switch {
 	case isDamage(err):
 		s.damaged.Add(1)
-		return nil, fmt.Errorf("group %d in blob %s: %w; restore that blob from a backup, or cancel the job and submit it anew", group, f.key, pack.ErrDamaged)
+		return nil, fmt.Errorf("group %d in blob %s: %w; restore that blob from a backup", group, f.key, pack.ErrDamaged)
 	case err != nil:
 		return nil, fmt.Errorf("reading group %d: %w", group, err)
 	}
