@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
@@ -43,4 +44,27 @@ func (l lanes) run(ctx context.Context, upload func() error) error {
 		l.open()
 	}
 	return err
+}
+
+// turns lets packs start in their order, whichever is sealed first. None is dealt before those ahead of it have arrived.
+type turns struct {
+	// opened has a channel for each pack's first group, which is closed when the pack before has started.
+	opened sync.Map
+}
+
+func (t *turns) of(first uint32) chan struct{} {
+	turn, _ := t.opened.LoadOrStore(first, make(chan struct{}))
+	return turn.(chan struct{})
+}
+
+func (t *turns) give(first uint32) { close(t.of(first)) }
+
+func (t *turns) await(ctx context.Context, first uint32) error {
+	select {
+	case <-t.of(first):
+		t.opened.Delete(first)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -39,11 +39,12 @@ func (c *Client) uploadPacks(ctx context.Context, k *packing, u *uploader, statu
 		news: make(chan struct{}, 1), arrived: map[uint32]arrival{},
 	}
 	r.show()
+	u.turns.give(status.Stored)
 	both, uploading := errgroup.WithContext(ctx)
 	both.Go(func() error { return r.run(uploading) })
 	both.Go(func() error {
 		return k.eachPack(uploading, status.Stored, func(ctx context.Context, p *part, data []byte) error {
-			stored, err := u.putPack(ctx, p.Hash, data)
+			stored, err := u.putPack(ctx, p, data)
 			if err == nil {
 				r.add(arrival{api.StoredPack{First: p.first, Groups: p.Groups, Hash: stored}, p.Size})
 			}

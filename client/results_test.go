@@ -190,7 +190,7 @@ func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing
 		t.Fatal(err)
 	}
 	s.accept(s.j, GroupTask(0), s.right[0])
-	s.settle(job.Result{Task: GroupTask(1), Failure: exchange.TimeLimit})
+	s.settle(s.j, job.Result{Task: GroupTask(1), Failure: exchange.TimeLimit})
 	options := FinishOptions{Documents: func(group uint32, _ []string) ([]Document, error) { return all[group], nil }}
 	if first, second := must(s.c.Finish(t.Context(), s.j, options)), must(s.c.Finish(t.Context(), s.j, options)); first != 4 || second != 0 {
 		t.Errorf("ran %d groups and then %d, want 4 and 0", first, second)

@@ -35,6 +35,7 @@ type uploader struct {
 	job    *Job
 	addrs  []string
 	lanes  lanes
+	turns  turns
 
 	mu       sync.Mutex
 	ticket   string
@@ -59,9 +60,13 @@ func (u *uploader) put(ctx context.Context, kind pack.Kind, hash ident.Hash, dat
 
 // putPack returns the hash of the pack that the store holds for these groups. That is an earlier sealing
 // of them, if one arrived before an upload broke off.
-func (u *uploader) putPack(ctx context.Context, hash ident.Hash, data []byte) (stored ident.Hash, err error) {
+func (u *uploader) putPack(ctx context.Context, p *part, data []byte) (stored ident.Hash, err error) {
+	if err := u.turns.await(ctx, p.first); err != nil {
+		return stored, err
+	}
 	err = u.lanes.run(ctx, func() error {
-		stored, err = u.send(ctx, pack.Packs.Key(u.job.id, hash), data)
+		u.turns.give(p.first + p.Groups)
+		stored, err = u.send(ctx, pack.Packs.Key(u.job.id, p.Hash), data)
 		return err
 	})
 	return stored, err

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"encoding/base64"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -64,13 +66,15 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	must(t, err)
 	link := newMeteredLink(t, token.Addrs[0])
 
-	// At most 12 packs of 5 MiB are in flight, so at least 60 MiB is stored when the link is cut.
+	// At most 16 packs of 3 MiB are in flight, so at least 72 MiB is stored when the link is cut.
 	const size = 160 << 20
 	link.allowance.Store(size * 3 / 4)
 	customer := operator.newCustomer("firm", "--addr", link.addr)
 	texts := documents(160)
 	for i := range texts {
-		texts[i] = strings.Repeat(texts[i]+"\n", (1<<20)/(len(texts[i])+1))
+		noise := make([]byte, size/len(texts)) // which is what is left after compression
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(noise)
+		texts[i] += "\n" + base64.StdEncoding.EncodeToString(noise)
 	}
 	submit := []string{"submit", folderOf(t, texts), "--cap", "100%", "--group-size", "1", "--no-combine"}
 
@@ -82,6 +86,9 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	must(t, err)
 
 	link.allowance.Store(1 << 40)
+	if said := customer.ok("status", begun[0].Name()); !strings.Contains(said, "upload") {
+		t.Errorf("the job does not say that its upload broke off:\n%s", said)
+	}
 	link.sent.Store(0)
 	second := ask[struct {
 		ID      string
