@@ -25,8 +25,8 @@ const (
 	// maxPlaintext is the largest group with its framing. It bounds what a forged record can expand to.
 	maxPlaintext = spec.MaxGroupBytes + 12<<10
 
-	// stepBits gives 16 lengths to each doubling, and leastPadded is the shortest. journal/compression.md weighs them.
-	stepBits    = 4
+	// stepBits gives 8 lengths to each doubling, and leastPadded is the shortest. journal/compression.md weighs them.
+	stepBits    = 3
 	leastPadded = 128
 	// zstdWindow is as far back as a match may lie, which bounds each encoder's memory.
 	zstdWindow  = 1 << 20
