@@ -27,7 +27,12 @@ func (r *run) pool(group uint32) {
 // chooseFanIn keeps combines small beside the room that the owners with any have, so that most can afford one,
 // and beside their number, so that most have read none of its inputs.
 func (r *run) chooseFanIn(owners, room int64) {
-	r.fanIn = int(max(1, min(exchange.MaxFanIn, room/max(1, owners)/3, owners/int64(8*r.terms().Quorum()))))
+	fanIn := min(room/max(1, owners)/3, owners/int64(8*r.terms().Quorum()))
+	// Smaller ones would outgrow the memory that the job has reserved.
+	if counts, most := r.job.Counts(), r.terms().MaxCombines(); counts.Combines < most {
+		fanIn = max(fanIn, int64((r.terms().Groups-counts.Skipped-counts.Covered)/(most-counts.Combines)))
+	}
+	r.fanIn = int(max(1, min(exchange.MaxFanIn, fanIn)))
 }
 
 func (p *Policy) formCombines(r *run) {

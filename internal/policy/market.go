@@ -23,7 +23,7 @@ const (
 
 const (
 	// mostOffers is how many jobs one turn draws fresh cards from.
-	mostOffers = 4
+	mostOffers = 8
 	// aheadTime is about the most work that a core holds ahead, beyond one task.
 	aheadTime = 2 * time.Second
 	// blindAhead is the most tasks that a core holds ahead while a job's times are those of its quickest tasks.
