@@ -19,7 +19,8 @@ import (
 	"capline/internal/proto/wire"
 )
 
-const resultSize = 100
+// sealOverhead is what sealing adds to a result.
+const sealOverhead = 16
 
 type machine struct {
 	id         ident.Machine
@@ -142,9 +143,10 @@ func (l *lane) run(ctx context.Context) {
 func (l *lane) ask(n uint64, now time.Time) {
 	m := l.machines[n]
 	m.request.Seq++
-	if m.request.Want, m.request.Cores = uint8(*tasks), 1; now.After(l.until) {
+	if m.request.Want = uint8(*tasks); now.After(l.until) {
 		m.request.Want = 0
 	}
+	m.request.Idle, m.request.Cores, m.request.MemoryMiB = m.request.Want, uint16(*tasks), 64<<10
 	l.plain = m.request.Append(l.plain[:0])
 	l.sealed = m.channel.SealRequest(l.sealed[:0], m.shard, l.plain)
 	m.receipt, m.askedAt = keys.ReceiptOf(l.sealed), now
@@ -165,9 +167,12 @@ func (l *lane) receive(ctx context.Context, verdict *wire.Verdict, now time.Time
 			l.waits = append(l.waits, now.Sub(m.askedAt))
 		}
 	}
-	m.request.Job, m.request.Reports, m.results = l.reply.Job, m.request.Reports[:0], m.results[:0]
-	if len(l.reply.Grants) > 0 {
-		l.attempt(ctx, m, verdict)
+	m.request.Reports, m.results = m.request.Reports[:0], m.results[:0]
+	for i := range l.reply.Parts {
+		l.attempt(ctx, m, &l.reply.Parts[i], &verdict.Parts[i])
+	}
+	if len(l.reply.Parts) > 0 {
+		l.hands++
 	}
 	if len(m.request.Reports) > 0 || now.Before(l.until) {
 		l.waiting = append(l.waiting, verdict.ID)
@@ -175,22 +180,22 @@ func (l *lane) receive(ctx context.Context, verdict *wire.Verdict, now time.Time
 }
 
 // attempt opens each group with its key, which proves the key and gives the witness, and makes up a result.
-func (l *lane) attempt(ctx context.Context, m *machine, verdict *wire.Verdict) {
-	l.hands++
+func (l *lane) attempt(ctx context.Context, m *machine, part *exchange.Part, verdict *wire.VerdictPart) {
 	job, atHand := supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, false
 	if l.record, atHand = l.work.records.TryAppend(l.record[:0], job, verdict.Groups); !atHand {
 		l.record = must(l.work.records.Complete(ctx, l.record, supply.NewHand(job, verdict.Groups)))
 	}
 	records, rank := codec.NewReader(l.record), l.work.rank[verdict.Job]
-	m.results = slices.Grow(m.results, *tasks*resultSize)
-	for _, grant := range l.reply.Grants {
+	size := part.Function.ResultSize(1) + sealOverhead
+	for _, grant := range part.Grants {
 		_, witness, err := keys.GroupKey(grant.Key).Open(l.sealed[:0], records.Bytes(len(l.record)))
 		check(err)
 		var number [4]byte
 		encoding.BigEndian.PutUint32(number[:], uint32(grant.Task))
 		digest, start := sha256.Sum256(number[:]), len(m.results)
-		m.results = append(append(append(append(m.results, digest[:]...), digest[:]...), digest[:]...), digest[:4]...)
-		m.request.Reports = append(m.request.Reports, exchange.Report{Task: grant.Task, Sealed: m.results[start:], Witness: witness})
+		m.results = append(m.results, make([]byte, size)...)
+		copy(m.results[start:], digest[:])
+		m.request.Reports = append(m.request.Reports, exchange.Report{Job: part.Job, WorkedMicros: 1, Task: grant.Task, Sealed: m.results[start:], Witness: witness})
 		l.charges = append(l.charges, charge{rank, grant.Task.Index(), m.enrollment})
 	}
 }

@@ -11,12 +11,14 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/drill/s3front"
 )
 
 var (
@@ -25,6 +27,7 @@ var (
 	inFlight = flag.Int("clients", 8192, "machines with a request in flight")
 	lanes    = flag.Int("lanes", 4, "links to each ledger")
 	groups   = flag.Int("groups", 3_000_000, "groups in the most popular job; the job of rank r has groups/r")
+	delay    = flag.Duration("store-delay", 0, "use an S3 store with this delay, and not a folder")
 	warmup   = flag.Duration("warmup", time.Second, "untimed start of the run")
 	duration = flag.Duration("duration", 10*time.Second, "timed part of the run")
 )
@@ -33,7 +36,13 @@ func main() {
 	flag.Parse()
 	ctx := context.Background()
 	dir := must(os.MkdirTemp("", "ledger-alone"))
-	cluster := must(localcluster.Start(ctx, localcluster.Options{Binary: *binary, Dir: dir, Placers: 1}))
+	options := localcluster.Options{Binary: *binary, Dir: dir, Placers: 1}
+	if *delay > 0 {
+		store := must(s3front.Start(s3front.Options{Dir: filepath.Join(dir, "objects"), Delay: *delay, Counted: func(string) bool { return false }}))
+		defer store.Close()
+		options.Blobs = store.URL()
+	}
+	cluster := must(localcluster.Start(ctx, options))
 	defer os.RemoveAll(dir)
 	defer cluster.Stop()
 	work := prepare(ctx, cluster, dir)

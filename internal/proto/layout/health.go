@@ -19,11 +19,9 @@ type NodeHealth struct {
 	// Error says why the node did not answer.
 	Error string `json:"error,omitempty"`
 	// BlobError says why it cannot reach the blob store.
-	BlobError string `json:"blob_error,omitempty"`
-	// Rules is the newest edition of the logs' rules that it can apply.
-	Rules    uint8     `json:"rules,omitempty"`
-	Placers  int       `json:"placers"`
-	Replicas []Replica `json:"replicas"`
+	BlobError string    `json:"blob_error,omitempty"`
+	Placers   int       `json:"placers"`
+	Replicas  []Replica `json:"replicas"`
 }
 
 // A Replica is one node's copy of one group.
@@ -111,14 +109,4 @@ func (h Health) Settled(group Group) bool {
 	lead, led := h.Replica(h.Leader(group.ID), group.ID)
 	return led && len(lead.Learners) == 0 &&
 		slices.Equal(slices.Sorted(slices.Values(lead.Voters)), slices.Sorted(slices.Values(group.Members)))
-}
-
-// Rules is the newest edition that every node can apply. One that does not say is taken to know only the first.
-func (h Health) Rules() (common uint8) {
-	for i, node := range h.Nodes {
-		if known := max(1, node.Rules); i == 0 || known < common {
-			common = known
-		}
-	}
-	return common
 }
