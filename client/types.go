@@ -65,6 +65,7 @@ const (
 	Refused      = api.Refused
 	Incomplete   = api.Incomplete
 	Damaged      = api.Damaged
+	RolledBack   = api.RolledBack
 	Unavailable  = api.Unavailable
 )
 

@@ -33,6 +33,10 @@ func (a *app) backupCommand() *cobra.Command {
 			}
 			return a.emit(label, func(p *page) {
 				p.linef("Backed up the directory and %s into %s.", words.Count(len(label.Groups)-1, "shard"), args[0])
+				if len(label.LeftOut) > 0 {
+					p.linef("Shards %v are newer than the directory on these disks, and are saved as empty. Their jobs that had not ended have no results here.", label.LeftOut)
+					p.linef("To keep those, salvage again with a disk that has a newer directory.")
+				}
 			})
 		},
 	}

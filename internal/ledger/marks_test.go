@@ -19,6 +19,7 @@ import (
 	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
@@ -57,6 +58,28 @@ func (r *rig) disks() (folders []string) {
 		folders = append(folders, p.DataDir)
 	}
 	return folders
+}
+
+func (r *rig) groupFolders(group ident.Shard) (folders []string) {
+	for _, disk := range r.disks() {
+		folders = append(folders, filepath.Join(disk, "groups", "group-"+strconv.Itoa(int(group))))
+	}
+	return folders
+}
+
+// salvageAndRestore returns what the salvage printed.
+func (r *rig) salvageAndRestore() string {
+	backup, configs := filepath.Join(r.t.TempDir(), "backup"), []string{}
+	for _, p := range r.Ledgers {
+		p.Kill()
+		configs = append(configs, p.Config)
+	}
+	out, code := r.try("backup", backup, "--salvage", strings.Join(configs, ","))
+	if code != 0 {
+		r.t.Fatalf("the salvage exits with %d:\n%s", code, out)
+	}
+	r.restore(backup)
+	return out
 }
 
 // waitingJob submits a job of which no key leaves until the agents resume.
@@ -120,13 +143,7 @@ func TestLedgersThatAreAllRolledBackServeNothingUntilARestore(t *testing.T) {
 	since := time.Now()
 	r.checkHalted(job, since, "was rolled back")
 
-	backup, configs := filepath.Join(t.TempDir(), "backup"), []string{}
-	for _, p := range r.Ledgers {
-		p.Kill()
-		configs = append(configs, p.Config)
-	}
-	r.capline("backup", backup, "--salvage", strings.Join(configs, ","))
-	r.restore(backup)
+	r.salvageAndRestore()
 	r.checkEndedWith(job, seen, client.Finished)
 	if merges, err := r.operator.Merges(t.Context()); len(merges) != 1 {
 		t.Errorf("the merges are %v, %v", merges, err)
@@ -177,18 +194,38 @@ func TestOneRolledBackShardStopsOnlyItsOwnJobs(t *testing.T) {
 	job := r.waitingJob()
 	status, err := r.customer.Status(t.Context(), job.ID())
 	check(t, err)
-	var folders []string
-	for _, disk := range r.disks() {
-		folders = append(folders, filepath.Join(disk, "groups", "group-"+strconv.Itoa(int(status.Shard))))
-	}
 	var rollBack func()
-	r.whileDown(func() { rollBack = r.keep(folders...) })
+	r.whileDown(func() { rollBack = r.keep(r.groupFolders(status.Shard)...) })
 	_, err = r.customer.Status(t.Context(), job.ID())
 	check(t, err)
 	r.whileDown(rollBack)
 	r.checkHalted(job, time.Now(), "was rolled back")
 	_, err = r.operator.Accounts(t.Context(), client.Owner)
 	check(t, err)
+}
+
+func TestADirectoryThatIsOlderThanItsShardsCanBeRestored(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	var rollBack func()
+	r.whileDown(func() { rollBack = r.keep(r.groupFolders(layout.Directory)...) })
+	r.startFleet()
+	job, _ := r.halfRun()
+	_, err := r.operator.Merge(t.Context(), "owner-0", "owner-1")
+	check(t, err)
+	r.whileDown(rollBack)
+	if _, err := r.customer.Status(t.Context(), job.ID()); api.CodeOf(err) != api.RolledBack {
+		t.Fatalf("the customer is told %v", err)
+	}
+	if out := r.salvageAndRestore(); !strings.Contains(out, "saved as empty") {
+		t.Errorf("the salvage said:\n%s", out)
+	}
+	since := time.Now()
+	if status, err := r.customer.Status(t.Context(), job.ID()); status.State != client.Cancelled {
+		t.Errorf("the job is %s: %v", status.State, err)
+	}
+	if _, err = r.runJob(); err != nil || r.grantedSince(job.ID(), since) {
+		t.Errorf("the next job failed, or the old one dealt again: %v", err)
+	}
 }
 
 func TestLostMarksDoNotPassForANewClusterEvenOnDisksThatNeverSawThem(t *testing.T) {

@@ -41,6 +41,8 @@ type Label struct {
 	Taken   time.Time     `json:"taken"`
 	Cluster pki.Root      `json:"cluster"`
 	Groups  []ident.Shard `json:"groups"`
+	// LeftOut lists the shards that a salvage has just saved as empty. It is for its caller, and is not stored.
+	LeftOut []ident.Shard `json:"left_out,omitempty"`
 }
 
 // A folder is a backup that is being written or read.

@@ -107,15 +107,12 @@ func (r *restorer) endShard(group ident.Shard) error {
 	r.upgraded = r.upgraded || !loaded.OfFirstRelease()
 	loaded.Convert()
 	state := loaded.kernel
-	if state.MergeCount() > len(r.directory.Merges()) {
-		return errAhead(group)
+	if loaded.aheadOf(r.directory) {
+		return fmt.Errorf("the backup's %s knows more than its directory does: salvage again, or use another backup", layout.GroupName(group))
 	}
 	copied := directory.Copy{Version: state.Version(), Jobs: map[ident.Job]uint64{}}
 	for _, j := range state.Jobs() {
 		id := j.Order().ID
-		if !r.directory.Knows(id) {
-			return errAhead(group)
-		}
 		status := policy.Status(j)
 		if copied.Jobs[id] = directory.Work(&status); !status.State.Ended() {
 			r.ended = append(r.ended, id)
@@ -133,8 +130,4 @@ func (r *restorer) keep(group ident.Shard, snapshot func(io.Writer) error) error
 	err := snapshot(&state)
 	r.states[group] = state.Bytes()
 	return err
-}
-
-func errAhead(group ident.Shard) error {
-	return fmt.Errorf("the backup's %s knows more than its directory does: salvage again with more ledgers' disks, or use another backup", layout.GroupName(group))
 }

@@ -17,6 +17,7 @@ import (
 
 // Salvage makes a backup in dir from the disks of stopped ledgers, for a cluster that can no longer form a quorum.
 // It takes each group from the disk that has got furthest. That may lack the last results that were acknowledged.
+// A shard that is ahead of a rolled-back directory on every disk cannot be restored with it, and is left out.
 func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	for _, config := range survivors {
 		if config.Incarnation != survivors[0].Incarnation {
@@ -30,16 +31,28 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	if err != nil {
 		return Label{}, err
 	}
-	return write(dir, survivors[0].Vault(), found.Layout().ReadyShards(), func(f folder, group ident.Shard) error {
+	var leftOut []ident.Shard
+	label, err := write(dir, survivors[0].Vault(), found.Layout().ReadyShards(), func(f folder, group ident.Shard) error {
 		if group == layout.Directory {
 			return f.save(group, found.Snapshot())
 		}
-		state, err := furthest(survivors, group, newShardCopy, shardCopy.progress)
+		state, err := furthest(survivors, group, newShardCopy, func(s shardCopy) []uint64 {
+			if s.Convert(); s.aheadOf(found) {
+				return []uint64{0} // behind any other
+			}
+			return s.progress()
+		})
 		if err != nil {
 			return err
 		}
+		if state.aheadOf(found) {
+			state, leftOut = newShardCopy(), append(leftOut, group)
+			state.Convert()
+		}
 		return f.save(group, state.Snapshot())
 	})
+	label.LeftOut = leftOut
+	return label, err
 }
 
 // A shardCopy is a shard's state that no replica keeps.
@@ -53,9 +66,14 @@ func newShardCopy() shardCopy {
 	return shardCopy{migrate.Shard(k), k}
 }
 
+// aheadOf reports whether the shard has heard of a merge or a job that the directory lacks.
+func (s shardCopy) aheadOf(d *directory.State) bool {
+	unknown := func(j *kernel.Job) bool { return !d.Knows(j.Order().ID) }
+	return s.kernel.MergeCount() > len(d.Merges()) || slices.ContainsFunc(s.kernel.Jobs(), unknown)
+}
+
 // progress only ever rises along a shard's log, when compared in order: jobs come and go only with the version.
 func (s shardCopy) progress() []uint64 {
-	s.Convert()
 	var work uint64
 	for _, j := range s.kernel.Jobs() {
 		work += directory.Work(new(policy.Status(j)))

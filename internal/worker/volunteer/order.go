@@ -82,7 +82,7 @@ func (f *folder) obey(ctx context.Context, order Order) (Status, error) {
 func (f *folder) retire(ctx context.Context) error {
 	path := filepath.Join(f.dir, recordFile)
 	// A cluster that refuses this machine has no use for it either.
-	if err := agent.Retire(ctx, f.Identity); api.CodeOf(err) == api.Unavailable || ctx.Err() != nil {
+	if err := agent.Retire(ctx, f.Identity); api.CodeOf(err) == api.Unavailable || api.CodeOf(err) == api.RolledBack || ctx.Err() != nil {
 		return fmt.Errorf("the worker has stopped, but the cluster has not heard that it left: %w\nTry again later, or just delete %s", err, path)
 	}
 	return os.Remove(path)
