@@ -132,10 +132,11 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 		return cleared
 	}
 	s.gate.metrics.commit.Observe(time.Since(f.began).Seconds())
+	s.observe(f.began)
 	for _, c := range f.calls {
 		c.finish(s.kernel, t.dealer.policy, nil)
 	}
-	s.observe(f.began)
+	s.pressing.Store(t.dealer.policy.Pressing())
 	return cleared
 }
 
@@ -163,7 +164,6 @@ func (s *Shard) observe(now time.Time) {
 		s.taskTime.Store(int64(p.TaskTime()))
 	}
 	s.busy.Store(busy)
-	s.pressing.Store(p.Pressing())
 
 	offer, since := p.Offer(), now.Sub(t.announced)
 	switch {
