@@ -42,11 +42,21 @@ func (c *Client) uploadPacks(ctx context.Context, k *packing, u *uploader, statu
 	u.turns.give(status.Stored)
 	both, uploading := errgroup.WithContext(ctx)
 	both.Go(func() error { return r.run(uploading) })
+	isMissing := func(ctx context.Context, p *part) (bool, error) {
+		if p.first < status.Stored {
+			return false, nil
+		}
+		stored, err := u.findPack(ctx, p)
+		if stored != (Hash{}) {
+			r.add(p, stored)
+		}
+		return stored == Hash{}, err
+	}
 	both.Go(func() error {
-		return k.eachPack(uploading, status.Stored, func(ctx context.Context, p *part, data []byte) error {
+		return k.eachPack(uploading, isMissing, func(ctx context.Context, p *part, data []byte) error {
 			stored, err := u.putPack(ctx, p, data)
 			if err == nil {
-				r.add(arrival{api.StoredPack{First: p.first, Groups: p.Groups, Hash: stored}, p.Size})
+				r.add(p, stored)
 			}
 			return err
 		})
@@ -61,10 +71,10 @@ func (r *recorder) show() {
 	}
 }
 
-func (r *recorder) add(a arrival) {
+func (r *recorder) add(p *part, stored Hash) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.arrived[a.First] = a
+	r.arrived[p.first] = arrival{api.StoredPack{First: p.first, Groups: p.Groups, Hash: stored}, p.Size}
 	select {
 	case r.news <- struct{}{}:
 	default:

@@ -43,7 +43,7 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 	defer k.close()
 	var mu sync.Mutex
 	done := Progress{TotalGroups: in.Groups}
-	return k.eachPack(ctx, 0, func(_ context.Context, p *part, data []byte) error {
+	return k.eachPack(ctx, wants(true), func(_ context.Context, p *part, data []byte) error {
 		// The spool is not synced: its hash is checked, and it can be sealed again.
 		if err := os.WriteFile(j.path(spoolDir, partName(p.number)), data, 0o600); err != nil || progress == nil {
 			return err
@@ -63,9 +63,14 @@ func (j *Job) checkSealable() error {
 	return nil
 }
 
-// eachPack calls use, in parallel and in about their order, with the packs from the one that starts at a group.
-// Each pack's part is saved by then.
-func (k *packing) eachPack(ctx context.Context, from uint32, use func(ctx context.Context, p *part, data []byte) error) error {
+// A wanting tells whether there is any use for a part's pack.
+type wanting func(context.Context, *part) (bool, error)
+
+func wants(all bool) wanting { return func(context.Context, *part) (bool, error) { return all, nil } }
+
+// eachPack calls use, in parallel and in about their order, with the packs that are wanted. The others are sealed
+// only if the folder lacks their parts. Each pack's part is saved before anyone sees it.
+func (k *packing) eachPack(ctx context.Context, isWanted wanting, use func(ctx context.Context, p *part, data []byte) error) error {
 	layouts := k.manifest(ident.Hash{}).Layouts()
 	numbers := func(yield func(int, error) bool) {
 		for number := 0; number < len(layouts) && yield(number, nil); number++ {
@@ -74,17 +79,26 @@ func (k *packing) eachPack(ctx context.Context, from uint32, use func(ctx contex
 	return inParallel(ctx, numbers, func(number int) int { return int(layouts[number].Size) }, func(ctx context.Context, number int) error {
 		l := layouts[number]
 		p, err := k.job.loadPart(number)
-		// A pack that the cluster has no need of is sealed only for its IDs, if the folder lacks those.
-		if err != nil || p != nil && l.First < from {
+		if err != nil {
 			return err
 		}
 		return k.spares.lend(l.Size, func(buffer []byte) error {
-			data := k.job.readSpool(buffer, p)
-			if data == nil {
-				p, data, err = k.seal(ctx, buffer, number, l, p)
+			var data []byte
+			if p == nil {
+				if p, data, err = k.seal(ctx, buffer, number, l, nil); err != nil {
+					return err
+				}
 			}
-			if err != nil || l.First < from {
+			if wanted, err := isWanted(ctx, p); err != nil || !wanted {
 				return err
+			}
+			if data == nil {
+				data = k.job.readSpool(buffer, p)
+			}
+			if data == nil {
+				if p, data, err = k.seal(ctx, buffer, number, l, p); err != nil {
+					return err
+				}
 			}
 			return use(ctx, p, data)
 		})
@@ -113,9 +127,9 @@ func (k *packing) seal(ctx context.Context, buffer []byte, number int, l pack.La
 	return p, data, k.job.savePart(p)
 }
 
-// readSpool reads a part's pack over buffer, or returns nil if there is no part or the spool has no sound copy.
+// readSpool reads a part's pack over buffer, or returns nil if the spool has no sound copy.
 func (j *Job) readSpool(buffer []byte, p *part) []byte {
-	if p == nil || int(p.Size) > cap(buffer) {
+	if int(p.Size) > cap(buffer) {
 		return nil
 	}
 	file, err := os.Open(j.path(spoolDir, partName(p.number)))

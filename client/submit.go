@@ -66,7 +66,7 @@ func (j *Job) saveRemainingIDs(ctx context.Context, in Input) error {
 		return err
 	}
 	defer k.close()
-	return k.eachPack(ctx, j.record.Terms.Groups, nil)
+	return k.eachPack(ctx, wants(false), nil)
 }
 
 func (j *Job) checkOfferable(incarnation ident.Hash) error {
@@ -107,6 +107,7 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	u := c.newUploader(j, prepared.Ticket)
 	switch prepared.Submitted {
 	case hash:
+		u.resuming = true
 	case ident.Hash{}:
 		err = c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data)
 		if err == nil {

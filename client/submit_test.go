@@ -242,11 +242,11 @@ func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 		t.Error("a job with another cap was offered for resuming")
 	}
 	j := must(FindUnsubmitted(root, in, halfCap))
-	// A pack that arrived and was never recorded stays as it is, though it is sealed anew.
+	// A pack that arrived and was never recorded is not sent again.
 	m.stored[j.id] = must(j.loadPart(0)).Groups
 	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
-	if puts := m.packPuts.Load(); puts != 5 || len(j.Manifests()) != 1 {
-		t.Errorf("%d uploads in all, where four packs and the one that was not recorded make 5, under %d manifests", puts, len(j.Manifests()))
+	if puts := m.packPuts.Load(); puts != 4 || len(j.Manifests()) != 1 {
+		t.Errorf("%d uploads for four packs, under %d manifests", puts, len(j.Manifests()))
 	}
 	if again := must(FindUnsubmitted(root, in, halfCap)); again != nil {
 		t.Error("a job that is open was offered for resuming")

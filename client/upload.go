@@ -36,6 +36,8 @@ type uploader struct {
 	addrs  []string
 	lanes  lanes
 	turns  turns
+	// resuming tells that the store may have packs that the ledger has not heard of.
+	resuming bool
 
 	mu       sync.Mutex
 	ticket   string
@@ -72,7 +74,18 @@ func (u *uploader) putPack(ctx context.Context, p *part, data []byte) (stored id
 	return stored, err
 }
 
-// send repeats a request until it is answered, and returns the hash of what is stored.
+// findPack returns the hash of the pack that an earlier run stored for these groups, or zero.
+func (u *uploader) findPack(ctx context.Context, p *part) (stored ident.Hash, err error) {
+	if u.resuming {
+		stored, err = u.send(ctx, pack.Layout{Job: u.job.id, First: p.first}.Key(), nil)
+	}
+	if stored != (ident.Hash{}) {
+		u.turns.give(p.first + p.Groups)
+	}
+	return stored, err
+}
+
+// send repeats a request until it is answered, and returns the hash of what is stored. With no data it only asks.
 func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
 	for backoff, rejections := 20*time.Millisecond, 0; ; backoff = min(2*backoff, time.Second) {
@@ -149,11 +162,13 @@ func (u *uploader) try(ctx context.Context, url, ticket string, data []byte, sta
 	defer cancel(nil)
 	body := &watchedBody{rest: data, stall: stall, watchdog: time.AfterFunc(stall, func() { cancel(errStalled) })}
 	defer body.detach()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, stored, err
 	}
-	request.Body, request.ContentLength = io.NopCloser(body), int64(len(data))
+	if data != nil {
+		request.Method, request.Body, request.ContentLength = http.MethodPut, io.NopCloser(body), int64(len(data))
+	}
 	request.Header.Set("Authorization", "Bearer "+ticket)
 	response, err := u.client.caller.HTTP().Do(request)
 	if err != nil {
@@ -164,7 +179,7 @@ func (u *uploader) try(ctx context.Context, url, ticket string, data []byte, sta
 	}
 	defer func() { _ = response.Body.Close() }()
 	words, _ := io.ReadAll(io.LimitReader(response.Body, 300))
-	if status = response.StatusCode; status == http.StatusOK && stored.UnmarshalText(words) == nil {
+	if status = response.StatusCode; status == http.StatusOK && stored.UnmarshalText(words) == nil || status == http.StatusNotFound && data == nil {
 		return status, stored, nil
 	}
 	return status, stored, fmt.Errorf("%s answered %d %q", request.Host, status, bytes.TrimSpace(words))

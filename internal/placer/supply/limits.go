@@ -55,3 +55,13 @@ func (l *line) run(ctx context.Context, work func(context.Context) error) error 
 		return ctx.Err()
 	}
 }
+
+// drain waits for those at work.
+func (l *line) drain() {
+	for range cap(l.working) {
+		l.working <- struct{}{}
+	}
+	for range cap(l.working) {
+		<-l.working
+	}
+}

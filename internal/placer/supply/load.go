@@ -58,7 +58,7 @@ func (s *Supply) delivered(f *shelf, group uint32) {
 func (s *Supply) startLoad(f *shelf, early bool) <-chan singleflight.Result {
 	return s.opening.DoChan(f.key+f.input.job.ID.String(), func() (any, error) {
 		return nil, s.loads.run(s.ctx, func(context.Context) error {
-			if f.loaded.Load() {
+			if f.loaded.Load() || s.ctx.Err() != nil {
 				return nil
 			}
 			err := s.load(f)

@@ -96,6 +96,7 @@ func New(store blob.Store, options Options) *Supply {
 func (s *Supply) Close() {
 	s.stop()
 	s.background.Wait()
+	s.loads.drain()
 	for _, in := range *s.inputs.Load() {
 		s.retire(in)
 	}

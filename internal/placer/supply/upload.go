@@ -2,7 +2,6 @@ package supply
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -31,11 +30,12 @@ type uploads struct {
 //
 // PUT answers 200 only once the blob has been checked and is durable, and may be repeated. Its answer is the SHA-256
 // of what the store holds: a pack is never replaced, so that may be an earlier one of the same groups.
-// A 4xx answer is final, and a 5xx answer is worth another try.
+// GET of a pack's key gives that hash alone. A 4xx answer is final, and a 5xx answer is worth another try.
 func (s *Supply) Uploads(authorize Authorizer) http.Handler {
 	u := &uploads{Supply: s, authorize: authorize, present: quota{limit: 1024}, receiver: newReceiver()}
 	mux := http.NewServeMux()
-	mux.Handle("PUT "+pack.UploadRoot+"jobs/{job}/{kind}/{hash}", u)
+	mux.Handle("PUT "+pack.UploadRoot+"jobs/{job}/{kind}/{name}", u.handle(u.put))
+	mux.Handle("GET "+pack.UploadRoot+"jobs/{job}/{kind}/{name}", u.handle(u.find))
 	return mux
 }
 
@@ -50,20 +50,22 @@ type target struct {
 
 func (t target) key() string { return t.kind.Key(t.job, t.hash) }
 
-func (u *uploads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	t, status, err := u.admit(r)
-	if err == nil {
-		defer u.present.give(1)
-		status, err = u.put(w, r, t)
-	}
-	if err != nil {
-		http.Error(w, err.Error(), status)
+func (u *uploads) handle(serve func(http.ResponseWriter, *http.Request, target) (int, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		t, status, err := u.admit(r)
+		if err == nil {
+			defer u.present.give(1)
+			status, err = serve(w, r, t)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), status)
+		}
 	}
 }
 
 func (u *uploads) admit(r *http.Request) (target, int, error) {
 	t := target{kind: pack.Kind(r.PathValue("kind"))}
-	if err := cmp.Or(t.job.UnmarshalText([]byte(r.PathValue("job"))), t.hash.UnmarshalText([]byte(r.PathValue("hash")))); err != nil {
+	if err := t.job.UnmarshalText([]byte(r.PathValue("job"))); err != nil {
 		return t, http.StatusBadRequest, err
 	}
 	if t.kind.MaxSize() == 0 {
@@ -83,7 +85,27 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 	return t, http.StatusOK, nil
 }
 
+func (u *uploads) find(w http.ResponseWriter, r *http.Request, t target) (int, error) {
+	l := pack.Layout{Job: t.job}
+	if _, err := fmt.Sscanf(r.PathValue("name"), "from-%d", &l.First); err != nil || t.kind != pack.Packs {
+		return http.StatusBadRequest, errors.New("only a pack can be asked for, by its first group")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), storeTimeout)
+	defer cancel()
+	stored, err := u.hashOf(ctx, l)
+	if errors.Is(err, blob.ErrNotFound) {
+		return http.StatusNotFound, blob.ErrNotFound
+	} else if err != nil {
+		return u.storeFailed(t, err)
+	}
+	_, _ = io.WriteString(w, stored.String()) // A customer who has left will ask again.
+	return http.StatusOK, nil
+}
+
 func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, error) {
+	if err := t.hash.UnmarshalText([]byte(r.PathValue("name"))); err != nil {
+		return http.StatusBadRequest, err
+	}
 	size := r.ContentLength
 	if size <= 0 {
 		return http.StatusLengthRequired, errors.New("an upload needs a Content-Length above 0")
@@ -130,9 +152,13 @@ func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []b
 	if err := u.store.Create(ctx, l.Key(), data); !errors.Is(err, blob.ErrExists) {
 		return t.hash, err
 	}
+	return u.hashOf(ctx, l)
+}
+
+func (u *uploads) hashOf(ctx context.Context, l pack.Layout) (ident.Hash, error) {
 	earlier, err := u.store.Get(ctx, l.Key())
 	if err != nil {
-		return stored, err
+		return ident.Hash{}, err
 	}
 	defer func() { _ = earlier.Close() }()
 	digest := sha256.New()

@@ -63,10 +63,15 @@ func (d uploadDesk) send(r *http.Request) *httptest.ResponseRecorder {
 
 func TestAPackIsStoredOnceConfirmedAndNeverChanges(t *testing.T) {
 	desk, data := newDesk(t), somePack(uploadJob)
+	find := uploadRequest("GET", pack.Packs, nil)
+	find.URL.Path = pack.UploadRoot + pack.Layout{Job: uploadJob}.Key()
+	if w := desk.send(find); w.Code != http.StatusNotFound {
+		t.Errorf("before the upload it is found with %d", w.Code)
+	}
 	for _, sent := range [][]byte{data, data, packOf(uploadJob, 0, 3, "other text")} {
 		w, stored := desk.send(uploadRequest("PUT", pack.Packs, sent)), make([]byte, len(data))
 		err := desk.store.ReadAt(t.Context(), pack.Layout{Job: uploadJob}.Key(), stored, 0)
-		if w.Code != http.StatusOK || w.Body.String() != ident.Hash(sha256.Sum256(data)).String() || !bytes.Equal(stored, data) {
+		if w.Code != http.StatusOK || w.Body.String() != ident.Hash(sha256.Sum256(data)).String() || !bytes.Equal(stored, data) || desk.send(find).Body.String() != w.Body.String() {
 			t.Fatalf("PUT gave %d %s, and the store %v", w.Code, w.Body, err)
 		}
 	}
@@ -103,7 +108,8 @@ func TestABadUploadIsRefusedAndStoresNothing(t *testing.T) {
 		{put(pack.Packs, packOf(uploadJob, 3, 2, strings.Repeat("x", 50)), nil), 422, "this size"},
 		{put(pack.Manifests, []byte("{}"), nil), 422, "not a Capline manifest"},
 		{put("archives", good, nil), 400, "one of"},
-		{uploadRequest("GET", pack.Packs, good), 405, ""},
+		{uploadRequest("GET", pack.Packs, good), 400, "by its first group"},
+		{uploadRequest("DELETE", pack.Packs, good), 405, ""},
 	} {
 		desk := newDesk(t)
 		if w := desk.send(c.request); w.Code != c.status || !strings.Contains(w.Body.String(), c.words) {
