@@ -16,7 +16,7 @@ const (
 	// usualBytes is the size of the buffers that are reused: a full pack, and one more group of a usual size.
 	usualBytes = pack.TargetBytes + 1<<20
 	// workingPacks bounds the usual packs being worked on at once.
-	workingPacks = 16
+	workingPacks = 12
 	workingBytes = workingPacks * usualBytes
 )
 

@@ -66,7 +66,7 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	must(t, err)
 	link := newMeteredLink(t, token.Addrs[0])
 
-	// At most 16 packs of 3 MiB are in flight, so at least 72 MiB is stored when the link is cut.
+	// At most 12 packs of 4 MiB are in flight, so at least 72 MiB is stored when the link is cut.
 	const size = 160 << 20
 	link.allowance.Store(size * 3 / 4)
 	customer := operator.newCustomer("firm", "--addr", link.addr)
@@ -86,7 +86,7 @@ func TestAnInterruptedUploadCarriesOnAsTheSameJob(t *testing.T) {
 	must(t, err)
 
 	link.allowance.Store(1 << 40)
-	if said := customer.ok("status", begun[0].Name()); !strings.Contains(said, "upload") {
+	if said := customer.ok("status", begun[0].Name()); !strings.Contains(said, "the same submit carries it on") {
 		t.Errorf("the job does not say that its upload broke off:\n%s", said)
 	}
 	link.sent.Store(0)

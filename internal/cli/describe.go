@@ -56,6 +56,9 @@ func (r statusReport) print(p *page) {
 	if r.Reason != "" {
 		p.row("Reason", r.Reason)
 	}
+	if r.Stored < t.Groups && !r.State.Ended() {
+		p.row("Upload", fmt.Sprintf("%s of %s so far; if it has stopped, the same submit carries it on", words.Number(r.Stored), words.Count(t.Groups, "group")))
+	}
 	p.row("Progress", r.progressText())
 	p.row("Cap", capText(t))
 	if r.Lifted {

@@ -162,6 +162,8 @@ func TestCluster(t *testing.T) {
 		"ADamagedArchiveIsAClearError":                aDamagedArchiveIsAClearError,
 		"DeletingRemovesEveryBlobAndKeepsTheID":       deletingRemovesEveryBlob,
 		"OnlyUploadsLongGivenUpAreRemoved":            onlyUploadsLongGivenUpAreRemoved,
+		"AJobIsDealtAsFarAsItIsUploaded":              aJobIsDealtAsFarAsItIsUploaded,
+		"AnUploadThatStaysBrokenOffEndsItsJob":        anUploadThatStaysBrokenOffEndsItsJob,
 		"ARevocationStopsKeysOnceAcknowledged":        aRevocationStopsKeys,
 		"EveryLedgerAnswersACall":                     everyLedgerAnswersACall,
 		"HealthIsAnsweredWithoutAQuorum":              healthIsAnsweredWithoutAQuorum,

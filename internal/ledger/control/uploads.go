@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
 )
 
 const (
-	// abandonAfter is how long an upload is kept after its last ticket was issued, if it is never submitted.
+	// abandonAfter is how long an upload is kept after its last ticket was issued, if it is never submitted or never completed.
 	abandonAfter      = 7 * 24 * time.Hour
 	sweepUploadsEvery = time.Hour
 )
@@ -76,6 +77,8 @@ func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory, now ti
 		d.inspect(func(state *directory.State) { j, bound = state.Job(id) })
 		_ = s.room.allowTicket(d, note.customer, id) // A new leader learns here of the tickets that others gave.
 		switch age := now.Sub(time.Unix(note.hour, 0)) - time.Hour; {
+		case bound && age > ticket.Lifetime && j.Place == directory.Live:
+			failures = errors.Join(failures, s.sweepLive(ctx, &j, age))
 		case bound && age > ticket.Lifetime:
 			failures = errors.Join(failures, s.closeUpload(ctx, id, j.Place.Gone()))
 		case !bound && age > abandonAfter:
@@ -83,6 +86,23 @@ func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory, now ti
 		}
 	}
 	return failures
+}
+
+// sweepLive cancels a job whose upload was given up, which would otherwise keep its secret and its memory for ever.
+func (s *Server) sweepLive(ctx context.Context, j *directory.Job, age time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	q := query{Job: j.Order.ID, Shard: j.Shard}
+	found, err := queryRPC.call(ctx, s.Mesh, j.Shard, q)
+	switch {
+	case err != nil || found.Missing:
+	case found.Status.Stored == j.Order.Terms.Groups:
+		err = s.closeUpload(ctx, q.Job, false)
+	case age > abandonAfter:
+		q.Steps = kernel.Entry(nil).Cancel(q.Job, "the upload broke off, and was not carried on for a week")
+		_, err = queryRPC.call(ctx, s.Mesh, j.Shard, q)
+	}
+	return err
 }
 
 // closeUpload forgets a job's tickets, which have expired. They may have been used after the job was deleted.
