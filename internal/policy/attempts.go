@@ -35,6 +35,8 @@ type holding struct {
 	// workedMicros is what the report says that is on its way, if reported.
 	workedMicros uint32
 	reported     bool
+	// neglected is set once the machine has said that none of its cores has anything to do.
+	neglected bool
 	// rounds is how many tasks its core had to run to finish it, itself included.
 	rounds uint8
 	// copies is its task's count when it was dealt.
@@ -62,6 +64,8 @@ type taskState struct {
 	awaited, retakes, copies uint8
 	// pooled groups wait for a combine, and deferred ones for their fresh cards to be drawn before they are retried.
 	pooled, deferred bool
+	// splitting is set for a combine once the command to split it has been given.
+	splitting bool
 }
 
 func (r *run) state(id ident.Task) *taskState {
@@ -188,7 +192,7 @@ func (p *Policy) check(id ident.Machine, m *machine, h *holding, dead bool) {
 	switch age := p.now - h.dealtAt; {
 	case dead:
 		p.writeOff(h)
-	case age < lateSlack && !m.gone:
+	case age < lateSlack && !m.gone && !h.neglected:
 	case age > LostAfter && age > r.lostAfter(m, h) && !p.silent(m):
 		p.fault(m)
 		p.writeOff(h)
@@ -215,7 +219,7 @@ func (r *run) lostAfter(m *machine, h *holding) time.Duration {
 // isLate judges by the job's times only once most attempts have come back, since the quickest come back first.
 func (p *Policy) isLate(m *machine, h *holding) bool {
 	r := h.run
-	if p.silent(m) {
+	if p.silent(m) || h.neglected {
 		return true
 	}
 	allowed := lateSlack + lateFactor*max(r.longTask(m), r.long)*time.Duration(h.rounds)

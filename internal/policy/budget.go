@@ -28,12 +28,16 @@ type budget struct {
 	shortSince Moment
 }
 
+func (r *run) groupsUnder(id ident.Task) int {
+	if id.IsCombine() {
+		return len(r.job.Inputs(id))
+	}
+	return 1
+}
+
 // spend takes another reader of a task out of the spare budget, if it is there.
 func (r *run) spend(id ident.Task) bool {
-	reads := int64(1)
-	if id.IsCombine() {
-		reads = int64(len(r.job.Inputs(id)))
-	}
+	reads := int64(r.groupsUnder(id))
 	if reads > r.spare {
 		return false
 	}
@@ -52,7 +56,7 @@ func (r *run) needs() (reads, certain int64) {
 		certain += int64(terms.Quorum()) * int64(terms.Groups-counts.Skipped-counts.GivenUp-counts.Accepted)
 		reads += int64(terms.Quorum()) * int64(j.Uncovered())
 		for at := range j.Cards(kernel.Combines) {
-			reads += int64(len(j.Inputs(j.Card(kernel.Combines, uint32(at)))))
+			reads += int64(r.groupsUnder(j.Card(kernel.Combines, uint32(at))))
 		}
 	}
 	return reads + certain, certain
@@ -183,7 +187,7 @@ func (p *Policy) isStalled(r *run) (stalled bool) {
 				}
 			}
 			// A combine that nobody can take is split, and a job that is being uploaded gains room.
-			stalled = stalled || r.job.Counts().Stored == r.terms().Groups && (!card.IsCombine() || len(r.job.Inputs(card)) == 1)
+			stalled = stalled || r.job.Counts().Stored == r.terms().Groups && r.groupsUnder(card) == 1
 		}
 	}
 	return stalled

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -11,8 +13,8 @@ type combining struct {
 	// pooled has the accepted groups that are in no combine, nor in a command to form one.
 	pooled []uint32
 	fanIn  int
-	// halves has the parts of split combines, to be formed as they are.
-	halves [][]uint32
+	// parts has those of split combines, to be formed as they are.
+	parts [][]uint32
 }
 
 func (r *run) pool(group uint32) {
@@ -36,10 +38,10 @@ func (r *run) chooseFanIn(owners, room int64) {
 }
 
 func (p *Policy) formCombines(r *run) {
-	for _, groups := range r.halves {
+	for _, groups := range r.parts {
 		p.commands = p.commands.FormCombine(r.id(), groups)
 	}
-	r.halves = nil
+	r.parts = nil
 	counts := r.job.Counts()
 	// A task that is late or parked may take long yet, and the others need not wait for it.
 	coming := int(r.terms().Groups-counts.Skipped-counts.Accepted-counts.GivenUp) - len(r.parked) - len(r.late)
@@ -49,20 +51,22 @@ func (p *Policy) formCombines(r *run) {
 	}
 }
 
-// split has a combine cut in two, if it can be.
+// split has a combine cut up, if it can be.
 func (p *Policy) split(r *run, id ident.Task) bool {
 	if len(r.job.Inputs(id)) == 1 || r.job.Verdict(id) != kernel.Open {
 		return false
 	}
-	p.commands = p.commands.Split(r.id(), id)
+	if s := r.state(id); !s.splitting {
+		s.splitting, p.commands = true, p.commands.Split(r.id(), id)
+	}
 	return true
 }
 
-// regroup forms the halves of a combine that was split.
+// regroup forms the parts of a combine that was split: halves, or less if owners now have room only for less.
 func (r *run) regroup(id ident.Task) {
 	if s := r.state(id); !s.pooled {
 		groups := r.job.Inputs(id)
-		s.pooled, r.halves = true, append(r.halves, groups[:len(groups)/2], groups[len(groups)/2:])
+		s.pooled, r.parts = true, slices.AppendSeq(r.parts, slices.Chunk(groups, max(1, min(r.fanIn, (len(groups)+1)/2))))
 		for _, group := range groups {
 			r.state(ident.GroupTask(group)).pooled = true
 		}

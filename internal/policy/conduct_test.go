@@ -49,7 +49,7 @@ func TestAFleetInWhichEveryMachineSlipsKeepsWorking(t *testing.T) {
 	f.misbehave(all, 0.1, fail)
 	f.misbehave(all, 0.05, hoard)
 	j := f.submit(withLimit(terms(20_000, 100), 60))
-	f.finish(j, 150*time.Second)
+	f.finish(j, 20*time.Second)
 }
 
 func withLimit(t job.Terms, seconds uint32) job.Terms {

@@ -317,7 +317,7 @@ func (f *fleet) runTasks(m *machine) {
 		if m.taskTime += (t.work - m.taskTime) / 4; m.behave == nil || m.behave(&report) {
 			m.reports = append(m.reports, report)
 		} else {
-			m.hoarded = append(m.hoarded, t)
+			m.hoarded, m.askedAt = append(m.hoarded, t), -time.Hour // a core that comes free asks
 		}
 		if m.running, i = slices.Delete(m.running, i, i+1), i-1; len(m.queue) > 0 {
 			m.start(t.ends)

@@ -22,8 +22,8 @@ const (
 	lotRivals = 16
 	// mostLots bounds a deck's lots for one entry, and mostInvited the owners that are waited for.
 	mostLots, mostInvited = 1024, 4 * wire.MaxCalled
-	// lotPause is how long a deck is left after a lot for which there was nobody.
-	lotPause = 200 * time.Millisecond
+	// mostMisses is how many lots for which there was nobody end a deck's for a while.
+	mostMisses = 16
 )
 
 // lots is how the readers of retries and combines are chosen. Their decks are small, so whoever could ask
@@ -60,14 +60,18 @@ func (p *Policy) invite(e ident.Enrollment, inv invitation, hurry bool) {
 // drawLots invites one owner for each card that has none.
 func (p *Policy) drawLots(r *run) {
 	for deck := kernel.Retries; deck < kernel.Decks; deck++ {
-		missed := 0
+		misses := 0
 		for n := min(mostLots, r.job.Cards(deck)-r.invited[deck]); n > 0 && p.now >= r.lotAt[deck] && len(p.invitees) < mostInvited; n-- {
 			card := r.job.Card(deck, p.random.Uint32())
+			if !r.job.Verdict(card).NeedsWork() || r.state(card).splitting {
+				continue
+			}
 			if e, pace := p.drawOwner(r, deck, card); e != 0 {
 				r.invited[deck]++
 				p.invite(e, invitation{run: r, deck: deck, pace: pace}, r.hurried())
-			} else if missed++; missed == min(4, r.job.Cards(deck)) || n == 1 {
-				r.lotAt[deck] = p.now + lotPause
+			} else if misses++; misses == mostMisses || n == 1 {
+				// Each miss has cost a look at every owner.
+				r.lotAt[deck] = p.now + callEvery + time.Duration(misses*len(p.reachable))*time.Microsecond
 			}
 		}
 	}
@@ -77,11 +81,11 @@ func (r *run) hurried() bool { return r.ending || len(r.waiting) > 0 }
 
 // drawOwner draws one of the reachable owners who could take a card, or returns zero.
 func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.Enrollment, pace float32) {
-	if len(p.reachable) == 0 || !r.job.Verdict(card).NeedsWork() {
+	if len(p.reachable) == 0 {
 		return 0, 0
 	}
 	drawn, pace := p.bestOfLots(r, p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
-		return p.available(m) && r.largeEnough(deck, m) && r.job.Room(e) > 0
+		return p.available(m) && r.largeEnough(deck, m) && p.affords(r, e, card)
 	}, card)
 	if drawn != 0 {
 		return drawn, pace
@@ -91,8 +95,27 @@ func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.E
 		p.unblock(r, card)
 		return 0, 0
 	}
+	if takers = slices.DeleteFunc(takers, func(e ident.Enrollment) bool {
+		return !p.affords(r, e, card) && slices.ContainsFunc(p.owners[e].invitations, func(inv invitation) bool { return inv.run == r })
+	}); len(takers) == 0 {
+		if card.IsCombine() {
+			p.split(r, card)
+		}
+		return 0, 0
+	}
 	drawn, _ = p.bestOfLots(r, takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }, card)
 	return drawn, 0
+}
+
+// affords reports whether an owner has room for a card, beside those that it has been invited to.
+func (p *Policy) affords(r *run, e ident.Enrollment, card ident.Task) bool {
+	cards := 1
+	for _, inv := range p.owners[e].invitations {
+		if inv.run == r && inv.deck != kernel.Again {
+			cards++
+		}
+	}
+	return int(r.job.Room(e)) >= cards*r.groupsUnder(card)
 }
 
 // bestOfLots draws owners, and a machine of each, until one is as good as any or lotRivals have been compared.

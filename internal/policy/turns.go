@@ -90,6 +90,11 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 	for i := range q.Reports {
 		p.planReport(m, &q.Reports[i])
 	}
+	if q.Seq > spent && int(q.Idle) >= m.cores && len(q.Reports) < exchange.MaxGrants {
+		for i := range m.held {
+			m.held[i].neglected = !m.held[i].reported
+		}
+	}
 	switch {
 	case barred || p.k.Barred(a.Enrollment):
 		a.Dry, a.Rest = wire.Resting, barredRest
