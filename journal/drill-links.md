@@ -48,7 +48,7 @@ the thing under test. So a drill's connection now hangs up only its own directio
 
 ## The store
 An outside S3 server would have to be installed, and needs a proxy in front for the delay and the counts. The front is some
-350 lines, and passes the same contract tests as SeaweedFS and the folder. It does not sync its files, so its delay is the stated one and not the disk's.
+380 lines, and passes the same contract tests as SeaweedFS and the folder. It does not sync its files, so its delay is the stated one and not the disk's.
 
 Before ledgers kept a mark in the store, `all-ledgers-rolled-back` found 1,044 results that vanished and 6,982 keys with no charge.
 With the mark the job is held and says why.
