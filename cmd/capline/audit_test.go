@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +12,11 @@ import (
 
 type auditReport struct {
 	audit.Report
-	Kept string
+	Kept  string
+	Given struct {
+		Groups    []uint32
+		Documents map[uint32][]string
+	}
 }
 
 func TestAThirdPartyVerifiesOfflineWhatTheCustomerAudited(t *testing.T) {
@@ -39,6 +44,16 @@ func TestAThirdPartyVerifiesOfflineWhatTheCustomerAudited(t *testing.T) {
 		t.Fatal("the third party is not assured")
 	}
 	thirdParty.exits(1, "signature", "audit", "--bundle", bundle, "--cluster", own.Manifest.String())
+
+	largest := own.Exposures[0]
+	named := ask[auditReport](p, "audit", id, "--owner", fmt.Sprint(largest.Owner)).Given
+	if len(named.Groups) != int(largest.Groups) || !strings.Contains(named.Documents[named.Groups[0]][0], "exhibit-") {
+		t.Fatalf("owner %d read %d groups, and the audit lists %+v", largest.Owner, largest.Groups, named)
+	}
+	if text := thirdParty.ok("audit", "--bundle", bundle, "--owner", fmt.Sprint(largest.Owner)); strings.Count(text, "\n  group ") != len(named.Groups) {
+		t.Fatalf("offline, the groups are not listed:\n%s", text)
+	}
+	thirdParty.exits(2, "not a later run", "audit", "--bundle", bundle, "--earlier-run", bundle)
 
 	// A merge reaches a finished job, and then the first bundle no longer tells the whole story.
 	p.ok("owners", "merge", workers[0].name, workers[1].name, workers[2].name, workers[3].name)

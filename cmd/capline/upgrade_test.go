@@ -3,12 +3,15 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/client"
 	"capline/internal/customer/audit"
@@ -62,6 +65,30 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path)+"/restart", func(t *testing.T) { unpack(t, path).checkRestart() })
 		t.Run(filepath.Base(path)+"/restore", func(t *testing.T) { unpack(t, path).checkRestore(filepath.Base(path) == "990861d.zip") })
+	}
+	t.Run("84cb0bb.zip/killed", func(t *testing.T) {
+		k := unpack(t, "testdata/84cb0bb.zip")
+		k.killWhileUpgrading()
+		k.checkRestart()
+	})
+}
+
+// killWhileUpgrading starts the ledgers again and again, and kills them one by one, a little later each time.
+// The first rounds end before any log is replayed, and the last ones after the shards have been converted.
+func (k keepsake) killWhileUpgrading() {
+	for lifetime := 10 * time.Millisecond; lifetime < 2*time.Second; lifetime += lifetime / 2 {
+		var ledgers []*process
+		for n := range strings.Count(keptLedgers, ",") + 1 {
+			ledgers = append(ledgers, newPerson(k.t).start("ledger", "--config", k.path("servers", fmt.Sprint("ledger-", n+1))))
+		}
+		time.Sleep(lifetime)
+		for _, ledger := range ledgers {
+			ledger.kill()
+			if code := ledger.wait(); code != -1 && runtime.GOOS != "windows" {
+				k.t.Fatalf("a ledger ended by itself, with code %d: %s", code, &ledger.stderr)
+			}
+			time.Sleep(lifetime / 8)
+		}
 	}
 }
 

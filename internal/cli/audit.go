@@ -8,6 +8,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/safefile"
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/audit"
 	"capline/internal/proto/ident"
@@ -15,7 +16,8 @@ import (
 
 type auditFlags struct {
 	save, bundle, cluster, manifest string
-	against                         []string
+	against, runs                   []string
+	owner                           uint32
 }
 
 // An auditResult is a report, its wording, and the files that the audit wrote.
@@ -24,8 +26,38 @@ type auditResult struct {
 	Opinion audit.Opinion `json:"opinion"`
 	// Exposure needs the job's folder, since the record counts only groups.
 	Exposure *exposure `json:"exposure,omitempty"`
+	Given    *given    `json:"given,omitempty"`
 	Kept     string    `json:"kept,omitempty"`
 	Saved    string    `json:"saved,omitempty"`
+}
+
+// given is all that one owner could read.
+type given struct {
+	Enrollments []ident.Enrollment `json:"enrollments"`
+	Groups      []uint32           `json:"groups"`
+	// Documents has each group's IDs. It needs the job's folder.
+	Documents map[uint32][]string `json:"documents,omitempty"`
+}
+
+// givenTo is nil if no owner was asked about, or the record could not be replayed.
+func givenTo(report *audit.Report, enrollment uint32) *given {
+	if enrollment == 0 || report.Recount == nil {
+		return nil
+	}
+	enrollments, groups := report.GivenTo(ident.Enrollment(enrollment))
+	return &given{Enrollments: enrollments, Groups: append([]uint32{}, groups...)}
+}
+
+func (g *given) show(p *page) {
+	p.linef("")
+	p.linef("The owner of enrollments %v could read %s:", g.Enrollments, words.Count(len(g.Groups), "group"))
+	for _, group := range g.Groups {
+		if ids := g.Documents[group]; ids != nil {
+			p.linef("  group %d: %q", group, ids)
+		} else {
+			p.linef("  group %d", group)
+		}
+	}
 }
 
 func (a *app) auditCommand() *cobra.Command {
@@ -39,10 +71,14 @@ func (a *app) auditCommand() *cobra.Command {
 Each audit keeps a signed checkpoint in the job's folder, and fails if a later history contradicts it.
 --save writes a bundle that anyone can verify with --bundle, offline. It holds no document, document ID, result or key.
 
+The counts of a rerun include the earlier runs of its documents, which are audited too as far as the cluster still has
+them. Offline, or for a run that was deleted, pass their bundles with --earlier-run.
+
 The exit code is 1 if the record is not genuine or shows a rule broken. If the rules were kept, but a merge has shown
 an owner to be over the cap or a check not to be independent, the verdict is "qualified". The exit code is then 8
 if the cap was exceeded, and otherwise 0.`,
 		Example: `  capline audit 3fa9
+  capline audit 3fa9 --owner 17
   capline audit 3fa9 --save matter-17.bundle
   capline audit --bundle matter-17.bundle --cluster FINGERPRINT --against last-week.bundle`,
 		Args: cobra.MaximumNArgs(1),
@@ -54,9 +90,9 @@ if the cap was exceeded, and otherwise 0.`,
 			case (len(args) == 1) == (flags.bundle != ""):
 				return usageErrorf("name either a job, or a saved bundle with --bundle; see `capline audit --help`")
 			case len(args) == 1:
-				return a.auditJob(cmd.Context(), args[0], known, flags.save)
+				return a.auditJob(cmd.Context(), args[0], known, flags)
 			}
-			return a.auditBundle(cmd.Context(), flags.bundle, known)
+			return a.auditBundle(cmd.Context(), known, flags)
 		},
 	}
 	cmd.Flags().StringVar(&flags.save, "save", "", "write an ended job's bundle to this `file`, for someone else to verify")
@@ -64,6 +100,8 @@ if the cap was exceeded, and otherwise 0.`,
 	cmd.Flags().StringVar(&flags.cluster, "cluster", "", "fail unless the cluster's keys have this `fingerprint`")
 	cmd.Flags().StringVar(&flags.manifest, "manifest", "", "fail unless the job's manifest has this `fingerprint`")
 	cmd.Flags().StringArrayVar(&flags.against, "against", nil, "fail unless the history carries on from the earlier checkpoint or bundle in this `file`")
+	cmd.Flags().StringArrayVar(&flags.runs, "earlier-run", nil, "audit with a rerun the earlier run whose bundle is in this `file`; repeat it, oldest first")
+	cmd.Flags().Uint32Var(&flags.owner, "owner", 0, "list the groups and documents that the owner of the enrollment with this `number` could read")
 	cmd.MarkFlagsMutuallyExclusive("save", "bundle")
 	a.addTokenFlag(cmd)
 	return cmd
@@ -89,6 +127,13 @@ func (f auditFlags) known() (known audit.Known, err error) {
 		}
 		known.Earlier = append(known.Earlier, checkpoint)
 	}
+	for _, path := range f.runs {
+		run, err := audit.ReadBundle(path)
+		if err != nil {
+			return known, err
+		}
+		known.Runs = append(known.Runs, run)
+	}
 	return known, nil
 }
 
@@ -99,8 +144,8 @@ func parseFingerprint(flag, text string) (hash ident.Hash, err error) {
 	return hash, nil
 }
 
-func (a *app) auditBundle(ctx context.Context, path string, known audit.Known) error {
-	bundle, err := audit.ReadBundle(path)
+func (a *app) auditBundle(ctx context.Context, known audit.Known, flags auditFlags) error {
+	bundle, err := audit.ReadBundle(flags.bundle)
 	if err != nil {
 		return err
 	}
@@ -108,16 +153,16 @@ func (a *app) auditBundle(ctx context.Context, path string, known audit.Known) e
 	if err != nil {
 		return err
 	}
-	return a.showAudit(auditResult{Report: report})
+	return a.showAudit(auditResult{Report: report, Given: givenTo(report, flags.owner)})
 }
 
-func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, save string) error {
+func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, flags auditFlags) error {
 	c, id, err := a.connectToJob(ctx, arg, profile.Customer)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if save != "" {
+	if flags.save != "" {
 		if err := refuseToShareSeed(ctx, c, id); err != nil {
 			return err
 		}
@@ -133,9 +178,9 @@ func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, save 
 	if err != nil {
 		return err
 	}
-	result := auditResult{Report: report, Saved: save}
-	if result.Kept, err = folder.Keep(report, bundle, kept); err == nil && save != "" {
-		err = safefile.Write(save, bundle.Encode())
+	result := auditResult{Report: report, Given: givenTo(report, flags.owner), Saved: flags.save}
+	if result.Kept, err = folder.Keep(report, bundle, kept); err == nil && flags.save != "" {
+		err = safefile.Write(flags.save, bundle.Encode())
 	}
 	if err != nil {
 		return exitErrorf(exitFailed, "the audit's verdict is %q, but saving its record failed: %w", report.Verdict, err)
@@ -146,6 +191,11 @@ func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, save 
 			a.notef("The exposure cannot be given in documents: %v", err)
 		} else {
 			result.Exposure = actualExposure(local, sizes, report.Recount)
+		}
+		if result.Given != nil {
+			if result.Given.Documents, err = local.DocumentIDs(result.Given.Groups); err != nil {
+				a.notef("The owner's documents cannot be named: %v", err)
+			}
 		}
 	}
 	return a.showAudit(result)
@@ -190,6 +240,9 @@ func (a *app) showAudit(result auditResult) error {
 		listUnder(p, "Findings", result.Opinion.Findings)
 		listUnder(p, "What was checked", result.Opinion.Checked)
 		listUnder(p, "What this audit cannot show", result.Opinion.Limits)
+		if result.Given != nil {
+			result.Given.show(p)
+		}
 		p.linef("")
 		p.row("Job", result.Job)
 		p.row("Cluster fingerprint", result.Cluster)

@@ -74,6 +74,7 @@ func (k *Kernel) Assemble(draft *Draft) {
 	for i := range draft.Jobs {
 		k.opened++
 		k.add(k.assembleJob(&draft.Jobs[i]))
+		draft.Jobs[i] = DraftJob{} // so that only one job at a time is in memory twice
 	}
 }
 

@@ -64,10 +64,10 @@ func (m *Machine) storeUploadedJobs() {
 
 // Convert makes the kernel current without an entry. It is for a copy of the state that no replica keeps, as in a restore.
 func (m *Machine) Convert() {
-	if m.earlier != nil {
-		m.kernel.Assemble(m.earlier.HandOn())
+	earlier := m.earlier
+	if m.earlier, m.current = nil, true; earlier != nil {
+		m.kernel.Assemble(earlier.HandOn())
 	}
-	m.earlier, m.current = nil, true
 }
 
 // OfFirstRelease reports whether the state has yet to be converted, and has known only the first release's rules.

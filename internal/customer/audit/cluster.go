@@ -2,12 +2,14 @@ package audit
 
 import (
 	"context"
+	"crypto/sha256"
 	"iter"
 	"slices"
 
 	"capline/client"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 // A Cluster answers a customer's calls. A *client.Client is one, and checks that the keys are those that its token pins.
@@ -28,29 +30,42 @@ func Fetch(ctx context.Context, cluster Cluster, id ident.Job) (*Bundle, error) 
 	return &Bundle{Keys: head.Attest, Manifest: head.Manifest, Proof: head.Proof, Checkpoint: head.Checkpoint, Records: fetched.Records}, nil
 }
 
-// fetchRuns returns the runs before a job, oldest first, as far back as the cluster still has them.
-func fetchRuns(ctx context.Context, cluster Cluster, id ident.Job, bundle *Bundle) (runs []*Bundle, _ error) {
-	for seen := map[ident.Job]bool{id: true}; ; {
+// fetchRuns returns the runs before a job, oldest first, as far back as they were saved or the cluster still has them.
+func fetchRuns(ctx context.Context, cluster Cluster, known Known, bundle *Bundle) (runs []*Bundle, err error) {
+	saved := map[ident.Job]*Bundle{}
+	for _, run := range known.Runs {
+		if manifest, err := pack.DecodeManifest(run.Manifest, sha256.Sum256(run.Manifest)); err == nil {
+			saved[manifest.Job] = run
+		}
+	}
+	used := 0
+	for seen := map[ident.Job]bool{known.Job: true}; ; {
 		id, found := bundle.Predecessor()
 		if !found || seen[id] {
-			return runs, nil
+			break
 		}
-		earlier, err := Fetch(ctx, cluster, id)
-		if client.CodeOf(err) == client.NotFound {
-			return runs, nil
+		if bundle = saved[id]; bundle != nil {
+			used++
+		} else if bundle, err = Fetch(ctx, cluster, id); client.CodeOf(err) == client.NotFound {
+			break
 		} else if err != nil {
 			return nil, err
 		}
-		seen[id], bundle, runs = true, earlier, slices.Insert(runs, 0, earlier)
+		seen[id], runs = true, slices.Insert(runs, 0, bundle)
 	}
+	if used < len(known.Runs) {
+		// The job does not say that it follows them all. Verifying them as they were given tells whose mistake that is.
+		return known.Runs, nil
+	}
+	return runs, nil
 }
 
 // Job fetches and verifies the bundle of known.Job, and compares it with the status and results that the cluster shows.
-// Unless known.Runs has them, it fetches the earlier runs of a rerun too.
+// It fetches too the earlier runs of a rerun that known.Runs lacks.
 func Job(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundle, error) {
 	bundle, err := Fetch(ctx, cluster, known.Job)
-	if err == nil && known.Runs == nil {
-		known.Runs, err = fetchRuns(ctx, cluster, known.Job, bundle)
+	if err == nil {
+		known.Runs, err = fetchRuns(ctx, cluster, known, bundle)
 	}
 	if err != nil {
 		return nil, nil, err

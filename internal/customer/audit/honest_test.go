@@ -152,6 +152,10 @@ func TestARerunIsAuditedWithAsManyEarlierRunsAsThereStillAre(t *testing.T) {
 		c.deleted = append(c.deleted, gone.ID)
 		wantWords(t, c.pass(t, last), audit.Verified, "Not every earlier run")
 	}
+	c.deleted = c.deleted[:1]
+	if report, _, err := audit.Job(t.Context(), c, audit.Known{Job: last.ID, Runs: []*audit.Bundle{c.bundle(first)}}); err != nil || !report.Rerun.Whole {
+		t.Fatalf("a saved bundle does not stand in for a deleted run: %+v, %v", report, err)
+	}
 }
 
 func TestRunsThatAreMissingOutOfOrderOrOfAnotherInputAreTheUsersMistake(t *testing.T) {

@@ -140,19 +140,3 @@ func TestAResultThatWasCheckedAgainIsAFinding(t *testing.T) {
 	wantWords(t, pass(t, tr), audit.Qualified, "lack an independent check", "Not ended")
 	wantWords(t, pass(t, tr.finish(t)), audit.Verified, "Checked again")
 }
-
-// BenchmarkVerifyRelease decodes and audits a clean run by 22,000 owners at a cap of 0.5%.
-func BenchmarkVerifyRelease(b *testing.B) {
-	for _, groups := range []uint32{600_000, 6_000_000} {
-		b.Run(fmt.Sprint(groups), func(b *testing.B) {
-			file := calm(1, 22_000, shardtest.Terms(groups, groups/200)).finish(b).bundle().Encode()
-			b.ReportAllocs()
-			for b.Loop() {
-				if report := verify(b, must(audit.DecodeBundle(file)), audit.Known{}); report.Accepted != groups {
-					b.Fatal(report.Violation)
-				}
-			}
-			b.ReportMetric(float64(len(file))/1e6, "bundle-MB")
-		})
-	}
-}

@@ -11,9 +11,7 @@ import (
 // Finish plays a sound policy, with as many new and honest owners as it takes, until the job ends.
 // Whatever came before, it must: a hostile policy may waste budget, but cannot leave a job that no policy could finish.
 func (r *Rig) Finish(run *Run) {
-	for !run.Job.Ended() && run.stored < run.terms.Groups {
-		r.supply(run, false)
-	}
+	r.Supply(run)
 	for round := 0; !run.Job.Ended(); round++ {
 		demand(round < 50, "progress: the job does not finish: %+v", *run.Job.Counts())
 		r.Apply(kernel.Entry(nil).Resume(run.ID, run.Job.Findings()).SetLimit(run.ID, run.terms.HighestLimit()).SetWindow(run.ID, 1+run.terms.Groups/4))
@@ -22,6 +20,13 @@ func (r *Rig) Finish(run *Run) {
 		}
 	}
 	r.Check()
+}
+
+// Supply stores the rest of a job's packs, or gives a rerun its charges.
+func (r *Rig) Supply(run *Run) {
+	for !run.Job.Ended() && run.stored < run.terms.Groups {
+		r.supply(run, false)
+	}
 }
 
 // mend returns the commands that give every task the cards that it lacks, and every result a combine that an owner can afford.

@@ -18,6 +18,7 @@ import (
 	"capline/internal/migrate/job"
 	earlier "capline/internal/migrate/roster"
 	"capline/internal/migrate/shard"
+	"capline/internal/migrate/shard/shardtest"
 	"capline/internal/policy"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -72,10 +73,9 @@ func eachShardLog(t *testing.T, pattern string, test func(*testing.T, recording)
 }
 
 func restored(t *testing.T, stored []byte) (*migrate.Machine, *kernel.Kernel) {
-	k := new(kernel.Kernel)
-	m := migrate.Shard(k)
+	m := newKernel()
 	must(t, m.Restore(bytes.NewReader(stored)))
-	return m, k
+	return m.Machine, m.kernel
 }
 
 func TestAShardConvertsWholeWhereverItsLogIsCut(t *testing.T) {
@@ -256,4 +256,25 @@ func TestAnEntryOfTheReleaseAfterTheUpgradeStopsTheReplicaAndSaysWhy(t *testing.
 		}
 	}()
 	m.Apply(shard.NewCommand(nil, time.Time{}, 0, true), false)
+}
+
+// BenchmarkConvert times the pause at the first new entry, for a job of 600,000 groups that 22,000 owners have half done.
+func BenchmarkConvert(b *testing.B) {
+	f := shardtest.New(1)
+	f.Enroll(22_000, 1)
+	j := f.Submit(shardtest.Terms(600_000, 3000))
+	f.RunUntil(time.Hour, func() bool { return j.Status().Accepted >= 300_000 })
+	var stored bytes.Buffer
+	if err := f.Shard.Snapshot()(&stored); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		m := newKernel()
+		if err := m.Restore(bytes.NewReader(stored.Bytes())); err != nil {
+			b.Fatal(err)
+		}
+		b.StartTimer()
+		m.Convert()
+	}
 }

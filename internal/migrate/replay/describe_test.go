@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"strings"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/migrate"
 	"capline/internal/migrate/job"
 	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
@@ -79,6 +81,41 @@ func resultsDigest(j *job.Job) []byte {
 		digest.Write(fmt.Appendf(nil, "%s %x %d %t %d\n", taskName(r.Task), r.Sealed, r.Failure, r.Disputed, r.Inputs))
 	}
 	return digest.Sum(nil)
+}
+
+// A kernelMachine is a shard as a ledger runs it today.
+type kernelMachine struct {
+	*migrate.Machine
+	kernel *kernel.Kernel
+}
+
+func newKernel() kernelMachine {
+	k := new(kernel.Kernel)
+	return kernelMachine{migrate.Shard(k), k}
+}
+
+func (m kernelMachine) apply(entry []byte) (text string) {
+	for _, reply := range m.Apply(entry, true).Replies {
+		for _, grant := range reply.Grants {
+			text += fmt.Sprintf("machine %d gets %s of job %d\n", reply.Machine, taskName(grant.Held().Task), grant.Held().Job)
+		}
+	}
+	return text
+}
+
+func (m kernelMachine) summary() (text string) {
+	for _, j := range m.kernel.Jobs() {
+		m.Apply(kernel.NewEntry(nil).Checkpoint(j.Order().ID), false)
+		charges := sha256.New()
+		for e := range j.Exposures() {
+			charges.Write(fmt.Appendln(nil, uint32(e.Owner), e.Groups))
+		}
+		groups, _, _ := j.Results(ident.GroupTask(0), 1<<30)
+		combines, _, _ := j.Results(ident.CombineTask(0), 1<<30)
+		text += fmt.Sprintf("job %d\ncharges %.8x\nresults %.8x\ntranscript %.8x\n",
+			j.Number(), charges.Sum(nil), sha256.Sum256(append(groups, combines...)), sha256.Sum256(fmt.Appendf(nil, "%x", j.Transcript())))
+	}
+	return text
 }
 
 type directoryMachine struct{ *directory.State }

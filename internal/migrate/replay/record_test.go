@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"capline/internal/lab/hostile"
 )
 
 var release = flag.String("release", "", "record this code's logs in testdata, under this name")
@@ -16,6 +18,9 @@ var release = flag.String("release", "", "record this code's logs in testdata, u
 // TestTodaysLogsReplayToo is also the generator. It never replaces a release's file.
 func TestTodaysLogsReplayToo(t *testing.T) {
 	var recordings []recording
+	for seed := range uint64(kernelLogs) {
+		recordings = append(recordings, record(t, fmt.Sprint("kernel: ", seed), newKernel(), kernelLog(seed)))
+	}
 	for seed := range uint64(3) {
 		recordings = append(recordings, record(t, fmt.Sprint("directory: ", seed), founded(t), directoryLog(t, seed)))
 	}
@@ -32,6 +37,15 @@ func save(t *testing.T, path string, recordings []recording) {
 	must(t, gob.NewEncoder(zipped).Encode(recordings))
 	must(t, zipped.Close())
 	must(t, file.Close())
+}
+
+const kernelLogs = 24
+
+func kernelLog(seed uint64) (entries [][]byte) {
+	rig := hostile.New(seed)
+	rig.Observe = func(entry []byte) { entries = append(entries, slices.Clone(entry)) }
+	hostile.Play(rig)
+	return entries
 }
 
 // record takes a snapshot after each third of the log's bytes, which puts them where there is work in hand.

@@ -16,15 +16,14 @@ import (
 
 const whyAndWhatToDo = `
 THIS IS A CAP BREACH. Ledgers replay their logs when they are upgraded, and the release has already sent out the keys
-of the draws that it computed. Once a replay differs, owners hold keys that they are not charged for, and replicas
-on different releases disagree.
+of the draws that it computed. Once a replay differs, owners hold keys that they are not charged for.
 Do not record the logs again. Leave existing commands as they are, constants included. Make the change before the
-log, in the gate or in control, or put it under a new edition of job.Rules, or in a new kind of command.
+log, in the policy, the gate or control, or in a new kind of command.
 A new snapshot format must load the old one into the state that replaying the log gives.`
 
 // A recording is one group's log, and what a release made of it.
 type recording struct {
-	// Name starts with "shard" or "directory".
+	// Name starts with "shard", "kernel" or "directory".
 	Name     string
 	Commands [][]byte
 	// Effects has an account of each command, and Summary one of the state after the last.
@@ -89,6 +88,8 @@ func (r *recording) restore(t *testing.T, at int) machine {
 	var m machine = newShard()
 	if strings.HasPrefix(r.Name, "directory") {
 		m = newDirectory()
+	} else if strings.HasPrefix(r.Name, "kernel") {
+		m = newKernel()
 	}
 	if err := m.Restore(bytes.NewReader(r.Snapshots[at])); err != nil {
 		t.Fatalf("%s: a released snapshot must load in every later release, if need be through a migration: %v", r.Name, err)
