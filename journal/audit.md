@@ -91,6 +91,29 @@ and growing slices (0.4 to 0.8 s) rose by much, so nothing was changed.
 
 The deck is now [kept in pages](pauses.md) for the ledger's sake. That costs the larger audit 1% to 6% offline.
 
+## A second set of rules
+The kernel's rules replaced the release's, and one transcript can hold both. The replay keeps one set of owners and tasks, and has a table
+of handlers for each version. At the upgrade it keeps every charge and vote, and rebuilds the decks from a rule that needs nothing off the
+record: a group gets a fresh card for each first reader that it has yet to have. Copying the old decks was not possible, since cards that
+waited to go in were never in the transcript.
+
+The audit now says less about why a card was added, because that is policy. It says so, and reports the narrowest window and the
+number of further cards drawn, which are the two ways to aim a group at an owner.
+
+Writing the rules twice paid at once. The kernel had gained a rule, that an owner whose limit is the whole job is never full, and the first
+run of the hostile policy showed the two copies to differ.
+
+## Reruns carry their charges
+A rerun's draws depend on what each owner read before, and its transcript first had only a digest of that.
+
+| option | a rerun can be audited | cost |
+|---|---|---|
+| the digest alone | only with every earlier transcript, and with the list of groups left out, which was nowhere on the record | none |
+| the charges in the transcript | alone, also after the earlier runs are deleted | an entry for each group that was read |
+
+Charges must outlive a deleted run, so the second was chosen. With the earlier runs at hand the audit also works out their digest itself,
+and compares. The entry names the run before it, which tells a bundle that the user forgot from a charge that the ledger dropped.
+
 ## Left out
 The transcript does not commit to the bytes of results. A hash in each acceptance would let the customer prove which bytes were
 accepted. At 16 bytes each it would add 10 MB to this job's 12.8 MB transcript, in the ledger's memory, and the operator holds the result keys anyway.

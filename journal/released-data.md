@@ -29,6 +29,20 @@ condition forced, or a statement dropped.
 Many of the rest change no state: hints to placers, allocation, and guards that repeat another. Some do, in cases that no log reaches:
 a job with 8 GiB of results, a troubled task in a large deck, a replayed failure. The test is a net, and does not replace reading a change to `Apply`.
 
+## Handing over to the kernel
+The old state machine is frozen under `internal/migrate`, with its own deck, roster and encodings, and only replays.
+
+**The conversion is a place in the log.** A replica converts when the first entry of the new release applies, and writes nothing for it.
+A pass over the disks at start-up would have needed its own recovery from a kill, and replicas with different tails would have converted
+different states. The tests cut each recorded log at 12 points and compare the two sides, and kill real ledgers 14 times on their way up.
+A half-done job of 600,000 groups converts in 0.68 s, on a 32-core host at a load of 190.
+
+**Old archives keep the old rules.** An archive is never rewritten, and each load applies the merges that came later. Customers hold
+signed checkpoints over the entries that those merges added. The kernel orders voids differently and disputes nothing at a merge, so
+converting first would have forked the history. The frozen code applies every merge, and the result is then converted.
+
+**A job that was bound and not yet opened** would have waited for ever for packs that were uploaded before the upgrade. It is marked as stored when it opens.
+
 ## By hand, once
 Three ledgers and two placers of the release were killed one by one during a job of 600,000 groups on 22 of its workers, and each came back as the new code.
 The job read each group twice, gave the labels of a local run, and passed both versions' audits. The largest count in the workers' own records was the ledger's, 56,961.
