@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
 )
@@ -159,5 +161,40 @@ func TestCallsAreRelayedWithTheCallersAddress(t *testing.T) {
 	defer func() { _ = nobody.Close() }()
 	if status, _ := post(c.AddPlacer(nobody.Addr().String()).Address, nil); status != http.StatusServiceUnavailable {
 		t.Errorf("a placer with no ledger gave %d", status)
+	}
+}
+
+func TestAShardHearsOfAClosedConnectionUnlessTheMachineHasAnother(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") == 2 })
+	forged := (&wire.Request{Shard: edgetest.Shard, Sealed: make([]byte, 80)}).Append(nil)
+	for _, frames := range [][]byte{
+		slices.Concat(hello(1), wire.KindElsewhere.Append(nil), ask(1, 1)),
+		slices.Concat(hello(2), forged),
+		slices.Concat(hello(3), ask(3, 1)),
+	} {
+		conn := c.Dial(p.Address)
+		write(t, conn, frames)
+		firstAnswer(t, conn)
+		_ = conn.NetConn().Close()
+		c.Await("the placer has noticed", func() bool { return p.Metric("machines") == 0 })
+	}
+	c.Await("the shard has heard", func() bool { return slices.Contains(c.Ledger.Gone(), 3) })
+	if gone := c.Ledger.Gone(); len(gone) != 1 {
+		t.Errorf("it heard of %v", gone)
+	}
+}
+
+func TestAWorkerOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
+	c := edgetest.Start(t)
+	conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), c.AddPlacer().Address, pki.Placer, wire.OutdatedProtocol)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = conn.Close() }()
+	write(t, conn, hello(1))
+	if got, _ := io.ReadAll(conn); !bytes.Equal(got, wire.KindUpgrade.Append(nil)) {
+		t.Errorf("it was sent %x", got)
 	}
 }

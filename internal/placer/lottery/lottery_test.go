@@ -93,6 +93,14 @@ func TestEveryParkedMachineHasTheSameChanceHoweverMachineZeroBehaves(t *testing.
 			}
 			return drew
 		},
+		"it tops up the work that it holds": func(r *room) (drew bool) {
+			for i := 0; i < 3 && !drew; i++ {
+				drew = r.ask(0, 1, Outcome{Busy: true, Grants: 1})
+			}
+			r.Park(&r.tickets[0], r.now)
+			return drew
+		},
+		"it claims to have been called": func(r *room) bool { return r.AnswerCall(&r.tickets[0], 1, r.now) },
 		"it parks again and again": func(r *room) bool {
 			for i := 0; i < 5 && r.woken[0].machine != 0; i++ {
 				r.Park(&r.tickets[0], r.now)
@@ -254,6 +262,62 @@ func TestACalledEnrollmentIsWokenThoughSpentButNotPestered(t *testing.T) {
 	}
 }
 
+func TestACallGoesToAnIdleMachineFirstAndThenToEveryOther(t *testing.T) {
+	r := newRoom(4, 1)
+	for m := range r.tickets {
+		r.connect(m, ident.Machine(m), 7)
+	}
+	r.offer(2, 3)
+	idle := 0 + 1 + 2 + 3
+	for _, w := range r.takeWoken() {
+		r.ask(w.machine, 2, Outcome{Grants: 1})
+		idle -= w.machine
+	}
+	r.offer(2, 0)
+	r.takeWoken()
+	r.Park(&r.tickets[idle], r.now)
+	r.Offer(1, wire.Offer{Called: []ident.Enrollment{7}}, r.now)
+	r.pass(callLasts)
+	told := map[int]bool{}
+	for _, w := range r.woken {
+		if told[w.machine] = true; w.machine != idle && r.AnswerCall(&r.tickets[w.machine], 1, r.now) {
+			r.Settle(&r.tickets[w.machine], 1, Outcome{Busy: true, Drew: true, Called: true, Grants: 1}, r.now)
+		}
+	}
+	if r.woken[0].machine != idle || len(told) != 4 || r.tables[2].seated != 3 {
+		t.Fatalf("the calls were %v with machine %d idle, and %d machines kept their shard", r.woken, idle, r.tables[2].seated)
+	}
+}
+
+func TestAMachineThatAShardDeclinesIsNotSentStraightBack(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		r := newRoom(1, 1)
+		r.offer(1, 1000)
+		r.ask(r.takeWoken()[0].machine, 1, Outcome{Busy: busy})
+		if r.pass(declinedRest / 2); len(r.woken) > 0 {
+			t.Errorf("with busy=%v it was woken at once", busy)
+		}
+		if r.pass(declinedRest); (len(r.woken) == 0) != busy {
+			t.Errorf("with busy=%v it was woken %d times", busy, len(r.woken))
+		}
+	}
+}
+
+func TestANewShardGetsTheFirstTopUpsOfABusyFleet(t *testing.T) {
+	r := newRoom(100, 1)
+	r.offer(1, 1<<20)
+	for _, w := range r.takeWoken() {
+		r.ask(w.machine, 1, Outcome{Grants: 8})
+	}
+	r.offer(2, 20)
+	for m := range 20 {
+		r.ask(m, 1, Outcome{Busy: true, Grants: 4})
+	}
+	if moved := r.takeWoken(); len(moved) != 20 || moved[0].at != 2 {
+		t.Fatalf("the first 20 to ask were sent on as %v", moved)
+	}
+}
+
 func TestAnOfferThatDealsNothingDoesNotKeepTheFleetAsking(t *testing.T) {
 	r, asks := newRoom(100, 1), 0
 	r.offer(1, 1000)
@@ -271,14 +335,14 @@ func TestAnOfferThatDealsNothingDoesNotKeepTheFleetAsking(t *testing.T) {
 
 func TestShardsShareMachinesByWeightWithFewMoves(t *testing.T) {
 	for _, machines := range []int{1, 600} {
-		r, hands, moves := newRoom(machines, 1), [4]float64{}, 0
+		r, asks, moves := newRoom(machines, 1), [4]float64{}, 0
 		for at := ident.Shard(1); at <= 3; at++ {
 			r.Offer(at, wire.Offer{Cards: 1 << 40, Weight: 1000 * float64(at)}, r.now)
 		}
 		const total = 60_000
-		for queue := r.takeWoken(); hands[1]+hands[2]+hands[3] < total; queue = queue[1:] {
-			if w := queue[0]; r.ask(w.machine, w.at, Outcome{Grants: 1}) {
-				hands[w.at]++
+		for queue := r.takeWoken(); asks[1]+asks[2]+asks[3] < total; queue = queue[1:] {
+			if w := queue[0]; r.ask(w.machine, w.at, Outcome{Busy: w.machine%2 == 1, Grants: 1}) {
+				asks[w.at]++
 				queue = append(queue, w)
 			} else {
 				moves++
@@ -286,12 +350,12 @@ func TestShardsShareMachinesByWeightWithFewMoves(t *testing.T) {
 			}
 		}
 		for at := 1; at <= 3; at++ {
-			if got, want := hands[at]/total, float64(at)/6; math.Abs(got-want) > 0.01+0.1/float64(machines) {
-				t.Errorf("%d machines: shard %d dealt %.3f of the hands, want %.3f", machines, at, got, want)
+			if got, want := asks[at]/total, float64(at)/6; math.Abs(got-want) > 0.01+0.1/float64(machines) {
+				t.Errorf("%d machines: shard %d dealt %.3f of the asks, want %.3f", machines, at, got, want)
 			}
 		}
 		if machines > 1 && moves > total/50 {
-			t.Errorf("%d hands took %d moves", total, moves)
+			t.Errorf("%d asks took %d moves", total, moves)
 		}
 	}
 }
@@ -331,7 +395,7 @@ func (r *room) stir(dice *rand.Rand) {
 	case 1:
 		r.Ask(&r.tickets[m], at, r.now)
 	case 2:
-		r.Settle(&r.tickets[m], at, Outcome{Grants: dice.IntN(2), Dry: wire.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
+		r.Settle(&r.tickets[m], at, Outcome{Busy: dice.IntN(2) == 0, Drew: true, Called: dice.IntN(4) == 0, Again: dice.IntN(4) == 0, Grants: dice.IntN(2), Dry: wire.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
 	case 3:
 		r.Park(&r.tickets[m], r.now)
 	case 4:
