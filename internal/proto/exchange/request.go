@@ -41,6 +41,8 @@ type Request struct {
 	// Cores and MemoryMiB are what the machine lends, by its own word.
 	Cores     uint16
 	MemoryMiB uint32
+	// NoModules tells that the machine's sandbox does not work, so that it can run only the built-in function.
+	NoModules bool
 	Reports   []Report
 }
 
@@ -66,7 +68,7 @@ func (r *Report) Witnessed() bool { return !r.Task.IsCombine() && !r.Failure.Unt
 func (q *Request) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Seq), q.Want), q.Idle)
 	dst = codec.AppendUint(codec.AppendUint(dst, q.Cores), q.MemoryMiB)
-	dst = codec.AppendLen(dst, len(q.Reports))
+	dst = codec.AppendLen(codec.AppendBool(dst, q.NoModules), len(q.Reports))
 	var job ident.Job
 	for i := range q.Reports {
 		report := &q.Reports[i]
@@ -95,7 +97,7 @@ func (q *Request) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*q = Request{
 		Seq: codec.Uint[uint64](&r), Want: codec.Uint[uint8](&r), Idle: codec.Uint[uint8](&r),
-		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), Reports: q.Reports[:0],
+		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Reports: q.Reports[:0],
 	}
 	var job ident.Job
 	for range r.Len(MaxGrants) {
