@@ -120,6 +120,8 @@ type Outcome struct {
 	Rest   time.Duration
 }
 
+func (o Outcome) rest() time.Duration { return min(max(o.Rest, shortestRest), longestRest) }
+
 // declined reports that the shard may have cards, and thinks that the machine holds enough.
 func (o Outcome) declined() bool { return o.Drew && o.Grants == 0 && o.Dry == wire.NotDry }
 
@@ -162,7 +164,9 @@ func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Mome
 	switch {
 	case outcome.Grants > 0:
 		at.dealt(outcome.Grants, now)
-		t.place(at.id).restsUntil = 0
+		if t.place(at.id).restsUntil = 0; outcome.Dry == wire.Resting { // it got less than its idle cores could start
+			l.rest(t, at, now+outcome.rest())
+		}
 		return
 	case outcome.Dry == wire.Empty:
 		at.foundEmpty(now)
@@ -172,7 +176,7 @@ func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Mome
 		*grow(&t.home.spentIn, at.id) = t.place(at.id).generation
 		at.anySpent = true
 	case outcome.Dry == wire.Resting:
-		l.rest(t, at, now+min(max(outcome.Rest, shortestRest), longestRest))
+		l.rest(t, at, now+outcome.rest())
 	case outcome.declined() && !outcome.Busy:
 		l.rest(t, at, now+declinedRest)
 	default:

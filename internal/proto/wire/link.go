@@ -96,6 +96,7 @@ const (
 	// Spent means that the owner may read no more of any job that is dealing. That lasts until the offer's Epoch changes.
 	Spent
 	// Resting means that the machine is barred, or may take none of the present cards. It may ask after Rest.
+	// Beside grants, it means that the machine may take no more than those.
 	Resting
 )
 

@@ -165,8 +165,8 @@ type Agent struct {
 	pace pace
 	// seat is the shard that dealt to the machine last, unless it has since dealt nothing.
 	seat *lane
-	// lowAtMost bounds the length at which the queue is topped up, while shards deal less than is wanted.
-	lowAtMost int
+	// dealt is how the last ask was met.
+	dealt deal
 	// recordSize is a running mean, and downloadAt when Config.DownloadRate next allows input.
 	recordSize int64
 	downloadAt moment

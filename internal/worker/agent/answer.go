@@ -33,7 +33,7 @@ func (a *Agent) handleAnswer(body []byte, now moment) error {
 		granted = a.takeReply(l, &reply, again, now)
 	}
 	if l.request.Asks && !again {
-		a.noteDealt(l, granted)
+		a.noteDealt(l, granted, answer.Status == wire.Bounced)
 	}
 	if answer.Next != 0 {
 		a.link.next = answer.Next

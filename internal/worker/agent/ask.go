@@ -36,7 +36,7 @@ func (a *Agent) need(now moment) need {
 	cores := a.usableCores(held)
 	most, low := a.pace.ahead(cores)
 	want := max(0, min(cores+most-held, a.pace.downloadable()-a.tally[awaited], exchange.MaxGrants))
-	return need{want: want, idle: max(0, min(want, cores-held)), low: want > 0 && held-cores <= min(low, a.lowAtMost)}
+	return need{want: want, idle: max(0, min(want, cores-held)), low: want > 0 && held-cores <= low}
 }
 
 // usableCores is how many tasks like the last fit in memory at once.
@@ -71,7 +71,9 @@ func (a *Agent) seekWork(n need, now moment) {
 	unparked := n.idle > 0 && !link.parked
 	switch {
 	case l != nil && !l.open && a.roomAt(l) > 0:
-		if invited || unparked || n.low && n.idle == 0 || a.reportDue(l, now) {
+		// A shard that dealt less than was wanted is asked for more only with a result, so the machine never polls.
+		topUp := n.low && n.idle == 0 && (a.dealt == inFull || l.tally[finished] > 0)
+		if invited || unparked || topUp || a.reportDue(l, now) {
 			link.next, link.parked = 0, false
 			a.send(l, n, now)
 		}
@@ -125,24 +127,32 @@ func (a *Agent) answerCall(l *lane, n need, now moment) {
 	l.called = false
 }
 
-// noteDealt learns from the answer to an ask where to ask next, and how soon. Each time that a shard deals less
-// than was wanted, the queue must halve before the machine asks again unprompted, so it never polls.
-func (a *Agent) noteDealt(l *lane, granted int) {
+// A deal is how a shard met an ask.
+type deal uint8
+
+const (
+	inFull deal = iota
+	// short deals left no core idle, and rationed ones did.
+	short
+	rationed
+)
+
+// noteDealt learns from the answer to an ask where to ask next, and how soon.
+func (a *Agent) noteDealt(l *lane, granted int, bounced bool) {
 	if l.request.Called && !l.request.Idle {
 		return
 	}
 	if a.seat = l; granted == 0 {
 		a.seat = nil
 	}
-	held := a.busy + a.tally.queued()
-	switch queued := held - a.usableCores(held); {
-	case granted >= int(l.asked.Want):
-		a.lowAtMost = exchange.MaxHeld
-	case queued <= 0:
-		a.lowAtMost = -1
-	case granted == 0:
-		a.lowAtMost = 0
+	switch {
+	case bounced: // Only a shard can say whether a job is near its end, so this makes no machine gather its results.
+		a.dealt = max(a.dealt, short)
+	case granted < int(l.asked.Idle):
+		a.dealt = rationed
+	case granted < int(l.asked.Want):
+		a.dealt = short
 	default:
-		a.lowAtMost = queued / 2
+		a.dealt = inFull
 	}
 }

@@ -117,10 +117,15 @@ func (a *Agent) tend(l *lane, now moment) (due moment) {
 	return due
 }
 
-// reportDue reports whether a lane's results should leave now. With a core idle, others may be waiting for them too.
+// reportDue reports whether a lane's results should leave now. With a core idle, the job may have no other work left,
+// and be waiting for them. But a machine that a shard is rationing gathers its results as if it were busy.
 func (a *Agent) reportDue(l *lane, now moment) bool {
+	if l.tally[finished] == 0 {
+		return false
+	}
 	held := a.busy + a.tally.queued()
-	return l.tally[finished] > 0 && (now >= l.reportAt || l.tally[finished] >= exchange.MaxGrants || held < a.usableCores(held))
+	idle := held < a.usableCores(held) && !(a.dealt == rationed && a.link.parked && held > 0)
+	return idle || now >= l.reportAt || l.tally[finished] >= exchange.MaxGrants
 }
 
 // send seals a request with the lane's finished tasks. One that neither asks nor reports takes a spent number,

@@ -5,10 +5,10 @@ import "time"
 // journal/holding-ahead.md has the measurements behind these.
 const (
 	// reportWithin is the longest that a result waits for others to share its request.
-	reportWithin = 4 * time.Second
+	reportWithin = 5 * time.Second
 	// A request is worth leastBatch tasks, or one for every second core, or batchTime of work if that is more.
 	// But no task is taken that would wait for a core for longer than longestQueue.
-	leastBatch              = 4
+	leastBatch              = 8
 	batchTime, longestQueue = 500 * time.Millisecond, 2 * reportWithin
 	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.
 	worthHiding = 50
