@@ -167,8 +167,7 @@ type Agent struct {
 	seat *lane
 	// dealt is how the last ask was met.
 	dealt deal
-	// recordSize is a running mean, and downloadAt when Config.DownloadRate next allows input.
-	recordSize int64
+	// downloadAt is when Config.DownloadRate next allows input.
 	downloadAt moment
 	// inputMoves counts the connections that have ended since a record last came whole.
 	inputMoves int

@@ -30,8 +30,8 @@ func (a *Agent) need(now moment) need {
 		return need{}
 	}
 	held := a.busy + a.tally.queued()
-	if held == 0 && now-a.workedAt > forgetPaceAfter+2*a.pace.roundTrip {
-		a.pace.task = 0
+	if held == 0 && a.tally[missing] == 0 && now-a.workedAt > forgetPaceAfter+2*a.pace.roundTrip {
+		a.pace.task, a.pace.record = 0, 0
 	}
 	cores := a.usableCores(held)
 	most, low := a.pace.ahead(cores)

@@ -47,7 +47,7 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 		return
 	}
 	if t.record == nil {
-		learn(&a.recordSize, int64(piece.Size))
+		learn(&a.pace.record, int64(piece.Size))
 		if t.size = int64(piece.Size); !a.checkFit(t, now) {
 			return
 		}

@@ -1,6 +1,11 @@
 package agent
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"capline/internal/proto/wire"
+)
 
 // journal/holding-ahead.md has the measurements behind these.
 const (
@@ -12,12 +17,17 @@ const (
 	batchTime, longestQueue = 500 * time.Millisecond, 2 * reportWithin
 	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.
 	worthHiding = 50
+	// firstRecords is how many tasks a machine takes before it has seen how large their records are.
+	firstRecords = 2
 )
 
 // A pace is what a machine has learned of its own speed. Each figure is a running mean, or zero while unknown.
 type pace struct {
-	// task is the time that one core takes over a task, and download the time that the link takes over its record.
-	task, download time.Duration
+	// task is the time that one core takes over a task.
+	task time.Duration
+	// record is the size of a task's record, and rate the bytes a second that the link last brought.
+	record int64
+	rate float64
 	// roundTrip is the time from a request to its answer.
 	roundTrip time.Duration
 }
@@ -38,13 +48,19 @@ func (p *pace) noteRoundTrip(took time.Duration) {
 	learn(&p.roundTrip, took)
 }
 
+// download is the time that the link takes over a record. One that is not yet measured is taken to bring its first credit each round trip.
+func (p *pace) download() time.Duration {
+	rate := cmp.Or(p.rate, wire.FirstCredit/max(p.roundTrip, time.Millisecond).Seconds())
+	return time.Duration(float64(p.record) / rate * float64(time.Second))
+}
+
 // ahead returns how many tasks to queue behind those that run, and the length at which the queue is topped up.
 func (p *pace) ahead(cores int) (most, low int) {
 	if p.task == 0 {
 		return 0, -1
 	}
 	// A task starts about every gap, and one that is asked for now could start after delay.
-	gap, delay := max(p.task/time.Duration(cores), p.download, time.Microsecond), p.roundTrip+p.download
+	gap, delay := max(p.task/time.Duration(cores), p.download(), time.Microsecond), p.roundTrip+p.download()
 	batch := min(int(longestQueue/gap), max(leastBatch, cores/2, int(batchTime/gap)))
 	if batch < 2 && p.task > worthHiding*delay {
 		return 0, -1
@@ -55,5 +71,8 @@ func (p *pace) ahead(cores int) (most, low int) {
 
 // downloadable is how many records may be on their way, so that a slow link holds no tasks that it cannot start for long.
 func (p *pace) downloadable() int {
-	return 1 + int((reportWithin+2*p.roundTrip)/max(p.download, time.Millisecond))
+	if p.record == 0 {
+		return firstRecords
+	}
+	return 1 + int((reportWithin+2*p.roundTrip)/max(p.download(), time.Millisecond))
 }

@@ -46,9 +46,8 @@ func (a *Agent) pull(now moment) (due moment) {
 	if now < a.downloadAt {
 		return a.downloadAt
 	}
-	rate := float64(used) / max(w.waited, time.Microsecond).Seconds()
-	a.pace.download = time.Duration(float64(a.recordSize) / rate * float64(time.Second))
-	next := max(leastWindow, int64(min(rate*(windowTime+2*a.pace.roundTrip).Seconds(), float64(min(windowGrowth*size, mostWindow)))))
+	a.pace.rate = float64(used) / max(w.waited, time.Microsecond).Seconds()
+	next := max(leastWindow, int64(min(a.pace.rate*(windowTime+2*a.pace.roundTrip).Seconds(), float64(min(windowGrowth*size, mostWindow)))))
 	if limit := a.config.DownloadRate; limit > 0 {
 		next = min(next, limit)
 		a.downloadAt = now + time.Duration(max(0, w.received+next-w.allowed))*time.Second/time.Duration(limit)
