@@ -147,15 +147,14 @@ func (b *switchboard) submit(s *session, asked *wire.Request, forward *wire.Forw
 		b.unlock()
 		return errors.New("the machine has more than one request open at a shard")
 	}
-	outcome, promising := lottery.Outcome{Busy: !asked.Idle}, false
-	if asked.Asks && asked.Called && b.lottery.AnswerCall(&s.ticket, asked.Shard, now) {
-		outcome.Called, outcome.Drew, promising = true, true, true
-	} else if asked.Asks {
+	outcome, promising := lottery.Outcome{Busy: !asked.Idle, Aside: asked.Called && !asked.Idle}, false
+	if asked.Asks && !outcome.Aside {
 		outcome.Drew, promising = b.lottery.Ask(&s.ticket, asked.Shard, now)
 	}
-	if asked.Asks && asked.Bounceable && !promising {
+	called := asked.Asks && b.lottery.Called(&s.ticket, asked.Shard)
+	if asked.Asks && asked.Bounceable && !promising && !called {
 		answer := wire.Answer{Shard: asked.Shard, Status: wire.Bounced}
-		answer.Next = b.lottery.Settle(&s.ticket, asked.Shard, lottery.Outcome{Busy: outcome.Busy}, now)
+		answer.Next = b.lottery.Settle(&s.ticket, asked.Shard, lottery.Outcome{Busy: outcome.Busy, Aside: outcome.Aside}, now)
 		b.unlock()
 		b.placer.counters.bounced.Add(1)
 		s.answer(&answer)
@@ -166,7 +165,7 @@ func (b *switchboard) submit(s *session, asked *wire.Request, forward *wire.Forw
 		b.route(asked.Shard)
 		s.asked = append(s.asked, asked.Shard)
 	}
-	forward.NoDraw = !outcome.Drew
+	forward.NoDraw, forward.NoFresh = !outcome.Drew && !called, !outcome.Drew
 	return b.open(s, forward, asked.Asks, outcome, now)
 }
 

@@ -56,6 +56,7 @@ type machine struct {
 	enrollment ident.Enrollment
 	cores      int
 	memoryMiB  uint32
+	noModules  bool
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt     Moment
 	gone, inFlight, watched bool
@@ -205,9 +206,9 @@ func (p *Policy) fault(m *machine) {
 // mayHold is how many tasks a machine may have at once. Its cores are only a claim.
 func (m *machine) mayHold() int { return firstHold + holdGrowth*min(m.finished, exchange.MaxHeld) }
 
-// fits reports whether a machine has the memory for a job's function and a group of the usual size.
+// fits reports whether a machine can run a job's function, with the memory for it and a group of the usual size.
 func (r *run) fits(m *machine) bool {
 	order := r.job.Order()
 	needMiB := uint64(order.Terms.Function.WithDefaults().MemoryMiB) + order.InputBytes/uint64(order.Terms.Groups)>>20
-	return m.memoryMiB == 0 || uint64(m.memoryMiB) >= needMiB
+	return (!m.noModules || order.Terms.Function.IsBuiltIn()) && (m.memoryMiB == 0 || uint64(m.memoryMiB) >= needMiB)
 }

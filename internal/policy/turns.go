@@ -85,6 +85,7 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 	// Only a new number shows that the machine is there. Anyone can replay an old one.
 	if fresh := q.Seq > spent; fresh || q.Seq == 0 {
 		m.heardAt, m.gone, m.cores, m.memoryMiB = p.now, false, max(1, int(q.Cores)), q.MemoryMiB
+		m.noModules = q.NoModules
 	}
 	m.held = slices.DeleteFunc(m.held, func(h holding) bool { return h.run.ended })
 	for i := range q.Reports {

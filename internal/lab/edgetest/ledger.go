@@ -258,7 +258,7 @@ func (l *Ledger) apply(m *account, request *exchange.Request, verdict *wire.Verd
 	before := len(m.held)
 	m.spent = request.Seq
 	for range request.Want {
-		l.deal(m)
+		l.deal(m, request)
 	}
 	if l.cards() == 0 && len(m.held) > before {
 		l.announce()
@@ -269,8 +269,11 @@ func (l *Ledger) apply(m *account, request *exchange.Request, verdict *wire.Verd
 }
 
 // deal gives the machine a group of the first job that has one for it, which then goes last.
-func (l *Ledger) deal(m *account) {
-	if i := slices.IndexFunc(l.jobs, func(j *Job) bool { return j.dealt < j.groups && len(m.held) < j.Held }); i >= 0 {
+func (l *Ledger) deal(m *account, request *exchange.Request) {
+	may := func(j *Job) bool {
+		return j.dealt < j.groups && len(m.held) < j.Held && (j.Function.IsBuiltIn() || !request.NoModules)
+	}
+	if i := slices.IndexFunc(l.jobs, may); i >= 0 {
 		j := l.jobs[i]
 		m.held, l.jobs = append(m.held, holding{j, j.dealt}), append(slices.Delete(l.jobs, i, i+1), j)
 		j.dealt++

@@ -6,11 +6,11 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// An enrollment that is called in vain is called again after a gap that doubles between these. Before that, up to
+// quickCalls of its machines are told in quick succession, since the shard may want one that is large or fast.
 const (
-	// An enrollment that is called in vain is called again after a gap that doubles between these.
 	shortestCallGap, longestCallGap = 200 * time.Millisecond, 2 * time.Second
-	// callLasts is how long a called machine has to ask. It may first have to wait for the answer to another request.
-	callLasts = 5 * time.Second
+	quickCalls, quickestCallGap     = 32, 3 * TickEvery
 )
 
 // A call paces the waking of one enrollment that a shard has chosen for a task.
@@ -45,8 +45,12 @@ func (l *Lottery[H]) call(at *table[H], now Moment) {
 			c.first = l.random.IntN(1 << 30)
 		}
 		t := home.toCall(c)
-		c.made, c.gap = c.made+1, min(max(2*c.gap, shortestCallGap), longestCallGap)
-		c.due, t.place(at.id).calledUntil = now+c.gap, now+callLasts
+		if c.made++; c.made < min(2*len(home.members)-1, quickCalls) {
+			c.due = now + max(shortestCallGap/time.Duration(len(home.members)), quickestCallGap)
+		} else {
+			c.gap = min(max(2*c.gap, shortestCallGap), longestCallGap)
+			c.due = now + c.gap
+		}
 		l.unpark(t)
 		l.wake(t.Holder, at.id, true)
 	}
@@ -61,14 +65,16 @@ func (h *household[H]) toCall(c *call) *Ticket[H] {
 	return h.members[(c.first+c.among)%len(h.members)]
 }
 
-// AnswerCall reports whether a machine was called to a shard, and so may draw there once, whoever else is waiting.
-// It stands in for Ask.
-func (l *Lottery[H]) AnswerCall(t *Ticket[H], id ident.Shard, now Moment) (called bool) {
+// Called reports whether a shard has chosen a machine's enrollment for a task. Any of its machines may ask for that task
+// at any time, since the shard's lot has decided who gets it.
+func (l *Lottery[H]) Called(t *Ticket[H], id ident.Shard) bool {
 	at := l.table(id)
-	if at == nil || now >= t.place(id).calledUntil {
-		return false
+	return at != nil && t.home != nil && at.calls[t.home.enrollment] != nil
+}
+
+// answered starts an enrollment's calls afresh, for any further task. It leaves time for the offer to drop the enrollment.
+func (l *Lottery[H]) answered(at *table[H], enrollment ident.Enrollment, now Moment) {
+	if c := at.calls[enrollment]; c != nil {
+		*c = call{due: now + max(l.reaction, quickestCallGap)}
 	}
-	l.unpark(t)
-	t.place(id).calledUntil, t.place(id).generation = 0, at.generation
-	return true
 }

@@ -111,8 +111,8 @@ func (l *Lottery[H]) Ask(t *Ticket[H], id ident.Shard, now Moment) (mayDraw, pro
 type Outcome struct {
 	// Busy machines asked only for work to hold ahead.
 	Busy bool
-	// Drew is set if the shard was free to deal, and Called if that was for AnswerCall.
-	Drew, Called bool
+	// Drew is what Ask said. Aside is set in place of Ask for a busy machine that only answers a call.
+	Drew, Aside bool
 	// Again is set if the shard answered a repeat, which says nothing of its cards.
 	Again  bool
 	Grants int
@@ -132,7 +132,7 @@ func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now M
 	if at != nil && t.home != nil && !outcome.Again {
 		l.learn(t, at, outcome, now)
 	}
-	if outcome.Called && outcome.Busy {
+	if outcome.Aside {
 		return 0 // it goes on working where it was
 	}
 	l.endTurn(t)
@@ -164,6 +164,7 @@ func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Mome
 	switch {
 	case outcome.Grants > 0:
 		at.dealt(outcome.Grants, now)
+		l.answered(at, t.home.enrollment, now)
 		if t.place(at.id).restsUntil = 0; outcome.Dry == wire.Resting { // it got less than its idle cores could start
 			l.rest(t, at, now+outcome.rest())
 		}

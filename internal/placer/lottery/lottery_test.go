@@ -100,7 +100,6 @@ func TestEveryParkedMachineHasTheSameChanceHoweverMachineZeroBehaves(t *testing.
 			r.Park(&r.tickets[0], r.now)
 			return drew
 		},
-		"it claims to have been called": func(r *room) bool { return r.AnswerCall(&r.tickets[0], 1, r.now) },
 		"it parks again and again": func(r *room) bool {
 			for i := 0; i < 5 && r.woken[0].machine != 0; i++ {
 				r.Park(&r.tickets[0], r.now)
@@ -250,10 +249,10 @@ func TestACalledEnrollmentIsWokenThoughSpentButNotPestered(t *testing.T) {
 	calls := 0
 	for range 10 * time.Second / TickEvery {
 		for _, w := range r.takeWoken() {
-			if calls++; w.machine != 3 || !r.AnswerCall(&r.tickets[3], 1, r.now) {
+			if calls++; w.machine != 3 || !r.Called(&r.tickets[3], 1) || r.Called(&r.tickets[2], 1) {
 				t.Fatalf("machine %d was woken, or might not draw", w.machine)
 			}
-			r.Settle(&r.tickets[3], 1, Outcome{Drew: true, Called: true, Dry: wire.Empty}, r.now)
+			r.Settle(&r.tickets[3], 1, Outcome{}, r.now)
 		}
 		r.pass(TickEvery)
 	}
@@ -277,15 +276,30 @@ func TestACallGoesToAnIdleMachineFirstAndThenToEveryOther(t *testing.T) {
 	r.takeWoken()
 	r.Park(&r.tickets[idle], r.now)
 	r.Offer(1, wire.Offer{Called: []ident.Enrollment{7}}, r.now)
-	r.pass(callLasts)
+	r.pass(time.Second)
 	told := map[int]bool{}
 	for _, w := range r.woken {
-		if told[w.machine] = true; w.machine != idle && r.AnswerCall(&r.tickets[w.machine], 1, r.now) {
-			r.Settle(&r.tickets[w.machine], 1, Outcome{Busy: true, Drew: true, Called: true, Grants: 1}, r.now)
+		if told[w.machine] = true; w.machine != idle && r.Called(&r.tickets[w.machine], 1) {
+			r.Settle(&r.tickets[w.machine], 1, Outcome{Busy: true, Aside: true}, r.now)
 		}
 	}
 	if r.woken[0].machine != idle || len(told) != 4 || r.tables[2].seated != 3 {
 		t.Fatalf("the calls were %v with machine %d idle, and %d machines kept their shard", r.woken, idle, r.tables[2].seated)
+	}
+}
+
+func TestAnEnrollmentThatTakesWhatItIsCalledForIsCalledAgainSoon(t *testing.T) {
+	r, deals := newRoom(1, 1), 0
+	r.Offer(1, wire.Offer{Called: []ident.Enrollment{0}}, r.now)
+	for range time.Second / TickEvery {
+		for range r.takeWoken() {
+			deals++
+			r.Settle(&r.tickets[0], 1, Outcome{Grants: 1}, r.now)
+		}
+		r.pass(TickEvery)
+	}
+	if deals < 20 {
+		t.Fatalf("it was dealt to %d times in a second", deals)
 	}
 }
 
@@ -395,7 +409,7 @@ func (r *room) stir(dice *rand.Rand) {
 	case 1:
 		r.Ask(&r.tickets[m], at, r.now)
 	case 2:
-		r.Settle(&r.tickets[m], at, Outcome{Busy: dice.IntN(2) == 0, Drew: true, Called: dice.IntN(4) == 0, Again: dice.IntN(4) == 0, Grants: dice.IntN(2), Dry: wire.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
+		r.Settle(&r.tickets[m], at, Outcome{Busy: dice.IntN(2) == 0, Drew: true, Aside: dice.IntN(4) == 0, Again: dice.IntN(4) == 0, Grants: dice.IntN(2), Dry: wire.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(1e9))}, r.now)
 	case 3:
 		r.Park(&r.tickets[m], r.now)
 	case 4:

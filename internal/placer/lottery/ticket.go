@@ -36,8 +36,8 @@ type place struct {
 	// position is 1 more than the ticket's index in the shard's pool, or 0.
 	position int32
 	// generation is the shard's at the time of the ticket's last ask.
-	generation              uint32
-	restsUntil, calledUntil Moment
+	generation uint32
+	restsUntil Moment
 }
 
 func (t *Ticket[H]) place(id ident.Shard) *place { return grow(&t.places, id) }

@@ -44,6 +44,8 @@ type Forward struct {
 	Enrollment ident.Enrollment
 	// NoDraw means that it is not this machine's turn: its Want counts as zero.
 	NoDraw bool
+	// NoFresh is set without NoDraw when its enrollment is called: it may take what it was chosen for, and no fresh card.
+	NoFresh bool
 	// Address is the machine's IP address as text, sent with heartbeats only.
 	Address []byte
 	Sealed  []byte
@@ -54,7 +56,7 @@ func (f *Forward) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindForward)
 	dst = codec.AppendUint(codec.AppendUint(dst, f.ID), f.Shard)
 	dst = codec.AppendUint(codec.AppendUint(dst, f.Machine), f.Enrollment)
-	dst = codec.AppendBytes(codec.AppendBool(dst, f.NoDraw), f.Address)
+	dst = codec.AppendBytes(codec.AppendBool(codec.AppendBool(dst, f.NoDraw), f.NoFresh), f.Address)
 	return finish(append(dst, f.Sealed...), start)
 }
 
@@ -63,7 +65,7 @@ func (f *Forward) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	f.ID, f.Shard = codec.Uint[uint64](&r), readShard(&r)
 	f.Machine, f.Enrollment = readMachine(&r)
-	f.NoDraw, f.Address, f.Sealed = r.Bool(), r.Bytes(maxAddress), r.Rest()
+	f.NoDraw, f.NoFresh, f.Address, f.Sealed = r.Bool(), r.Bool(), r.Bytes(maxAddress), r.Rest()
 	return r.Done()
 }
 

@@ -31,7 +31,7 @@ var samples = []message{
 	&Fetch{Shard: 1, Records: []Rest{{Job: ident.Job{1}, Group: 2, Offset: 3}}},
 	&Credit{Bytes: 1 << 40},
 	&WantModule{Offset: 7, Job: ident.Job{1}, Module: ident.Hash{2}},
-	&Forward{ID: 1 << 40, Shard: 1, Machine: 2, Enrollment: 3, NoDraw: true, Address: []byte("::1"), Sealed: []byte("sealed")},
+	&Forward{ID: 1 << 40, Shard: 1, Machine: 2, Enrollment: 3, NoDraw: true, NoFresh: true, Address: []byte("::1"), Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Grants: 3, Parts: []VerdictPart{{Job: ident.Job{1}, Input: ident.Job{3}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}}, {Groups: []uint32{6}}}, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Grants: 1, Again: true, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Dry: Resting, Rest: time.Second, Sealed: []byte("sealed")},

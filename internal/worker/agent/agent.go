@@ -53,7 +53,9 @@ type Config struct {
 	Placers []string
 	// Fresh says that the identity has never run, so that it holds no tasks to look for.
 	Fresh bool
-	Hooks Hooks
+	// CheckSandbox has Run try the sandbox first, so that no customer's task is spent on finding it broken.
+	CheckSandbox bool
+	Hooks        Hooks
 
 	// For tests: haste halves the long waits so many times, and the others stand in for pki.Client.Siblings and function.SandboxReady.
 	haste        uint
@@ -108,7 +110,7 @@ type Stats struct {
 	State State `json:"state"`
 	// Placer is the address that it is connected to, if any.
 	Placer string `json:"placer,omitempty"`
-	// Trouble says why the machine takes no work, while that is a fault of its own.
+	// Trouble says why the machine takes no modules, or no work at all, while that is a fault of its own.
 	Trouble string `json:"trouble,omitempty"`
 	// Tasks and Combines count acknowledged results, and Failures acknowledged attempts that gave none.
 	Tasks    uint64 `json:"tasks"`
@@ -159,6 +161,8 @@ type Agent struct {
 	busy, shownBusy int
 	workedAt        moment
 	faults          int
+	// unfit is set, beside Stats.Trouble, if not even the built-in function works.
+	unfit bool
 	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.
 	recordBytes, workspaceBytes, taskBytes int64
 
@@ -200,7 +204,7 @@ func New(identity Identity, config Config) (*Agent, error) {
 		config.siblings = token.Cluster.CA.Client().Siblings
 	}
 	if config.sandboxReady == nil {
-		config.sandboxReady = func(context.Context) error { return nil }
+		config.sandboxReady = function.SandboxReady
 	}
 	if config.Loader == nil {
 		config.Loader = new(function.Loader)
@@ -244,6 +248,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	ctx, finish := context.WithCancelCause(ctx)
 	a.change(func() { a.ctx, a.finish = ctx, finish })
+	if a.config.CheckSandbox {
+		a.checkSandbox(ctx)
+	}
 	finish(a.stayConnected(ctx))
 	a.workers.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, errDone) {
@@ -304,14 +311,14 @@ func (a *Agent) state() State {
 		return Stopped
 	case a.wish != "":
 		return a.wish
-	case a.stats.Trouble != "":
-		return Unable
 	case a.busy+a.tally.queued() > 0:
 		return Working
 	case a.link == nil || !a.link.online || !a.link.serving:
 		return Connecting
 	case a.suspended:
 		return Suspended
+	case a.stats.Trouble != "":
+		return Unable
 	}
 	return Idle
 }

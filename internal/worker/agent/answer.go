@@ -95,7 +95,7 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, again bool, now moment
 // hold takes on a new task. Its record follows the reply, unless the reply is a list.
 func (a *Agent) hold(t *task, listed bool, now moment) {
 	switch t.lane.tasks = append(t.lane.tasks, t); {
-	case a.stats.Trouble != "" && !t.function.IsBuiltIn():
+	case a.cannotRun(t):
 		a.giveBack(t, exchange.Disowned, now)
 	case !a.checkFit(t, now):
 	case t.hasInput():

@@ -23,7 +23,7 @@ type need struct {
 	low bool
 }
 
-func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && a.stats.Trouble == "" }
+func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && !a.unfit }
 
 func (a *Agent) need(now moment) need {
 	if !a.willing() || a.tally[deferred] > 0 {

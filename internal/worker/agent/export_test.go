@@ -16,3 +16,9 @@ func SharingAName(config Config, other string) Config {
 	config.siblings = func(context.Context, string, net.Addr) []string { return []string{other} }
 	return config
 }
+
+// CheckingWith replaces the check of the machine's sandbox.
+func CheckingWith(config Config, check func(context.Context) error) Config {
+	config.sandboxReady = check
+	return config
+}

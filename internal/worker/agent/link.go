@@ -206,8 +206,8 @@ func (a *Agent) keepAlive(n need, now moment) (due moment) {
 	if now-l.alarmAt > overslept {
 		a.restartWaits(now)
 	}
-	// A machine that is paused or unable sends no heartbeats, so that jobs do not count on it.
-	if due = never; l.beat == nil && (a.wish != Paused && a.stats.Trouble == "" || !l.online) {
+	// A machine that is paused or unfit sends no heartbeats, so that jobs do not count on it.
+	if due = never; l.beat == nil && (a.wish != Paused && !a.unfit || !l.online) {
 		if now >= l.beatAt {
 			a.sendBeat(now)
 		} else {

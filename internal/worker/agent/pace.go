@@ -27,7 +27,7 @@ type pace struct {
 	task time.Duration
 	// record is the size of a task's record, and rate the bytes a second that the link last brought.
 	record int64
-	rate float64
+	rate   float64
 	// roundTrip is the time from a request to its answer.
 	roundTrip time.Duration
 }

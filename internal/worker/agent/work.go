@@ -101,7 +101,7 @@ func (a *Agent) conclude(r *run, err error, now moment) {
 	case err != nil:
 		a.miss(t, now)
 	case r.fault != nil:
-		a.giveBack(t, exchange.Disowned, now)
+		a.unfit = a.unfit || t.function.IsBuiltIn()
 		a.noteFault(r.fault, now)
 	case r.withheld:
 		a.move(t, withheld)

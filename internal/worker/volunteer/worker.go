@@ -96,7 +96,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
 		Cores: f.Settings.Cores, Memory: f.Settings.Memory, Logger: w.log, Fresh: fresh, Save: w.saveIdentity,
-		Loader: &function.Loader{Memory: f.Settings.Memory},
+		Loader: &function.Loader{Memory: f.Settings.Memory}, CheckSandbox: true,
 	})
 	if err != nil {
 		return err
