@@ -40,43 +40,62 @@ func check(err error) {
 func main() {
 	size := flag.Int("group", 5, "documents in a group")
 	rounds := flag.Int("rounds", 5, "passes over the documents, each after a native one")
-	modes := flag.String("modes", "exe,c-shared", "the modules' build modes")
+	mode := flag.String("mode", "exe", "the module's build mode: exe, or c-shared for one that starts once")
 	flag.Parse()
 	docs := readDocuments(flag.Arg(0))
-	groups := slices.Collect(slices.Chunk(docs, *size))
+	// Each lap is timed by itself, so that its best time is one that other programs on the host disturbed least.
+	laps, groups := slices.Collect(slices.Chunk(docs, 20**size)), math.Ceil(float64(len(docs))/float64(*size))
 	dir := must(os.MkdirTemp("", "model"))
 	defer func() { check(os.RemoveAll(dir)) }()
 	writeWeights()
 	native := build(dir, "native", "exe", "", "")
 	ctx := context.Background()
-	for mode := range strings.SplitSeq(*modes, ",") {
-		wasm := must(os.ReadFile(build(dir, mode, mode, "wasip1", "wasm")))
-		began := time.Now()
-		program := must(new(function.Loader).Load(ctx, function.ModuleSpec(wasm), func(context.Context) ([]byte, error) { return wasm, nil }))
-		loaded := time.Since(began)
-		var own, parent, theirs, ratios []float64
-		for range *rounds {
-			nativeTime, want := runNatively(native, docs)
-			var labels []string
-			before := cpuTimes()
-			for _, group := range groups {
-				labels = append(labels, must(function.Labels(program, must(program.Run(ctx, group))))...)
-			}
-			var spent float64
-			after := cpuTimes()
-			for pid, total := range after {
-				spent += total - before[pid]
-			}
-			parent = append(parent, after[os.Getpid()]-before[os.Getpid()])
-			if !slices.Equal(labels, want) {
-				log.Fatal("the labels differ")
-			}
-			own, theirs, ratios = append(own, spent), append(theirs, nativeTime), append(ratios, spent/nativeTime)
+	wasm := must(os.ReadFile(build(dir, "module", *mode, "wasip1", "wasm")))
+	began := time.Now()
+	program := must(new(function.Loader).Load(ctx, function.ModuleSpec(wasm), func(context.Context) ([]byte, error) { return wasm, nil }))
+	loaded := time.Since(began)
+	var own, theirs [][]float64
+	for range *rounds {
+		nativeTimes, want := runNatively(native, laps)
+		times, labels := runInSandbox(ctx, program, laps, *size)
+		if !slices.Equal(labels, want) {
+			log.Fatal("the labels differ")
 		}
-		perGroup := 1e3 * float64(len(groups))
-		fmt.Printf("%-8s loaded in %.2f s; %.0f µs a group (%.0f in this process), natively %.0f; ratio %.2f (%.2f to %.2f)\n", mode, loaded.Seconds(),
-			median(own)/perGroup, median(parent)/perGroup, median(theirs)/perGroup, median(ratios), slices.Min(ratios), slices.Max(ratios))
+		own, theirs = append(own, times), append(theirs, nativeTimes)
 	}
+	fmt.Printf("%-8s loaded in %.1f s", *mode, loaded.Seconds())
+	for _, way := range []struct {
+		name string
+		pick func([]float64) float64
+	}{{"best", slices.Min[[]float64]}, {"median", median}} {
+		a, b := total(own, way.pick)/1e3/groups, total(theirs, way.pick)/1e3/groups
+		fmt.Printf("; %s %.0f µs a group over %.0f = %.2f", way.name, a, b, a/b)
+	}
+	fmt.Println()
+}
+
+// total adds up, over the laps, one of the times that the rounds took.
+func total(rounds [][]float64, pick func([]float64) float64) (sum float64) {
+	for lap := range rounds[0] {
+		var times []float64
+		for _, round := range rounds {
+			times = append(times, round[lap])
+		}
+		sum += pick(times)
+	}
+	return sum
+}
+
+func runInSandbox(ctx context.Context, program function.Program, laps [][][]byte, size int) (times []float64, labels []string) {
+	pids := family()
+	for _, lap := range laps {
+		before := cpuTime(pids)
+		for group := range slices.Chunk(lap, size) {
+			labels = append(labels, must(function.Labels(program, must(program.Run(ctx, group))))...)
+		}
+		times = append(times, cpuTime(pids)-before)
+	}
+	return times, labels
 }
 
 func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
@@ -108,28 +127,33 @@ func build(dir, name, mode, system, arch string) string {
 	return path
 }
 
-func runNatively(path string, docs [][]byte) (nanoseconds float64, labels []string) {
+func runNatively(path string, laps [][][]byte) (times []float64, labels []string) {
 	var input bytes.Buffer
-	check(gob.NewEncoder(&input).Encode(docs))
+	check(gob.NewEncoder(&input).Encode(laps))
 	command := exec.Command(path)
 	command.Stdin = &input
-	lines := strings.Fields(string(must(command.Output())))
-	return must(strconv.ParseFloat(lines[0], 64)), lines[1:]
+	output := gob.NewDecoder(bytes.NewReader(must(command.Output())))
+	check(output.Decode(&times))
+	check(output.Decode(&labels))
+	return times, labels
 }
 
-// cpuTimes returns the nanoseconds of this process and of its living children.
-func cpuTimes() map[int]float64 {
-	pids, times := []int{os.Getpid()}, map[int]float64{}
+// family lists this process and its children.
+func family() []int {
+	pids := []int{os.Getpid()}
 	for _, list := range must(filepath.Glob("/proc/self/task/*/children")) {
 		for pid := range strings.FieldsSeq(string(must(os.ReadFile(list)))) {
 			pids = append(pids, must(strconv.Atoi(pid)))
 		}
 	}
+	return pids
+}
+
+func cpuTime(pids []int) (nanoseconds float64) {
 	for _, pid := range pids {
 		var t unix.Timespec
-		if unix.ClockGettime(int32(^pid<<3|2), &t) == nil { // The process's CPU clock.
-			times[pid] = float64(t.Nano())
-		}
+		check(unix.ClockGettime(int32(^pid<<3|2), &t)) // The process's CPU clock.
+		nanoseconds += float64(t.Nano())
 	}
-	return times
+	return nanoseconds
 }

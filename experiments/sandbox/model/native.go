@@ -4,30 +4,33 @@ package main
 
 import (
 	"encoding/gob"
-	"fmt"
+	"errors"
 	"os"
 	"syscall"
 )
 
-// Natively the program prints the CPU time of classify alone over the documents on its input, in nanoseconds,
-// and then their labels. No process is started and nothing is read in that time.
+// Natively the program times classify alone, over each lap of documents on its input. No process is started and
+// nothing is read in that time.
 func init() {
-	var docs [][]byte
-	if err := gob.NewDecoder(os.Stdin).Decode(&docs); err != nil {
+	var laps [][][]byte
+	if err := gob.NewDecoder(os.Stdin).Decode(&laps); err != nil {
 		panic(err)
 	}
-	labels := make([]string, len(docs))
-	var spent int64
+	var times []float64
+	var labels []string
 	for range 2 { // The first pass brings the weights in.
-		began := cpuTime()
-		for i, doc := range docs {
-			labels[i] = classify(doc)
+		times, labels = times[:0], labels[:0]
+		for _, lap := range laps {
+			began := cpuTime()
+			for _, doc := range lap {
+				labels = append(labels, classify(doc))
+			}
+			times = append(times, float64(cpuTime()-began))
 		}
-		spent = cpuTime() - began
 	}
-	fmt.Println(spent)
-	for _, label := range labels {
-		fmt.Println(label)
+	output := gob.NewEncoder(os.Stdout)
+	if err := errors.Join(output.Encode(times), output.Encode(labels)); err != nil {
+		panic(err)
 	}
 	os.Exit(0)
 }

@@ -86,7 +86,7 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 			return nil, err
 		}
 	}
-	return moduleProgram{s, slot.description, slot.module}, nil
+	return moduleProgram{s, slot.description, slot.module, l.Stderr}, nil
 }
 
 // LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -17,7 +18,11 @@ type moduleProgram struct {
 	spec        spec.Spec
 	description description
 	module      *sandbox.Module
+	// stderr, if set, is told why a document failed, of which its result has only the kind.
+	stderr io.Writer
 }
+
+var errOverfull = fmt.Errorf("%w: the group's records and summary do not fit in its result", ErrOutputTooLarge)
 
 func timeLimit(s spec.Spec) time.Duration { return time.Duration(s.Seconds) * time.Second }
 
@@ -46,13 +51,13 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 		if encoded := result.encode(); len(encoded) <= size {
 			return pad(encoded, size), nil
 		}
-		err = ErrOutputTooLarge
+		err = errOverfull
 	}
 	switch {
 	case !isOwnFault(err):
 		return nil, err
 	case len(docs) == 1:
-		result = moduleResult{entries: []entry{{failure: FailureOf(err)}}}
+		result = moduleResult{entries: []entry{p.failed(err)}}
 	default:
 		if result, err = p.runOneByOne(ctx, docs, size); err != nil {
 			return nil, err
@@ -112,26 +117,33 @@ func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, size int)
 				result.entries[i], summaries, spare = alone.entries[0], append(summaries, alone.summary), spare-more
 				continue
 			}
-			if err = ErrOutputTooLarge; !repeated {
+			if err = errOverfull; !repeated {
 				delete(numbers, alone.entries[0].line)
 			}
 		}
 		if !isOwnFault(err) {
 			return result, err
 		}
-		result.entries[i].failure = FailureOf(err)
+		result.entries[i] = p.failed(err)
 	}
 	var err error
 	if p.HasOwnCombine() {
 		result.summary, err = p.merge(ctx, summaries)
 	}
 	if err == nil && len(result.encode()) > size {
-		err = ErrOutputTooLarge
+		err = errOverfull
 	}
 	if isOwnFault(err) { // A summary must cover every record, so without one there are none.
-		return failAll(len(docs), FailureOf(err)), nil
+		return failAll(len(docs), p.failed(err).failure), nil
 	}
 	return result, err
+}
+
+func (p moduleProgram) failed(reason error) entry {
+	if p.stderr != nil {
+		_, _ = fmt.Fprintln(p.stderr, "capline:", reason) // The result must not depend on who listens.
+	}
+	return entry{failure: FailureOf(reason)}
 }
 
 func failAll(docs int, failure exchange.Failure) moduleResult {

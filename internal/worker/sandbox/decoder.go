@@ -81,6 +81,7 @@ const (
 	funcref   = 0x70
 	// Types from f64 up are the four kinds of number.
 	f64 = 0x7c
+	i32 = 0x7f
 
 	opEnd      = 0x0b
 	opI32Const = 0x41

@@ -105,7 +105,7 @@ func (m *mappedImage) restore(used int) error {
 	for _, at := range m.written {
 		if page := m.space[at : at+pageBytes]; at < len(m.content) {
 			copy(page, m.content[at:])
-		} else {
+		} else if at < used {
 			clear(page)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	wasmHeader = "\x00asm\x01\x00\x00\x00"
 
 	customSection    = 0
+	typeSection      = 1
+	functionSection  = 3
 	tableSection     = 4
 	globalSection    = 6
 	exportSection    = 7
@@ -20,6 +22,7 @@ const (
 	dataSection      = 11
 	dataCountSection = 12
 
+	functionType = 0x60
 	hasMaximum   = 1
 	globalExport = 3
 )
@@ -46,6 +49,8 @@ type rewritten struct {
 	reactor bool
 	globals []string
 
+	// parameters counts those of each type, and types has the type of each of the module's own functions.
+	parameters, types []uint64
 	// mutable lists the mutable globals by index.
 	mutable []int
 	// lasting is set if the module may change what a machine cannot rewind.
@@ -59,8 +64,8 @@ type segment struct {
 	bytes  []byte
 }
 
-// rewrite takes a module's data out, exports a reactor's globals, and gives each table a maximum size, since tables
-// live outside the memory limit. wazero validates the result, so this need only find its way through.
+// rewrite takes a module's data out, exports a reactor's globals, shortens jumps, and gives each table a maximum size,
+// since tables live outside the memory limit. wazero validates the result, so this need only find its way through.
 func rewrite(wasm []byte) (rewritten, error) {
 	rest, ok := bytes.CutPrefix(wasm, []byte(wasmHeader))
 	if !ok {
@@ -74,6 +79,10 @@ func rewrite(wasm []byte) (rewritten, error) {
 		switch id {
 		case customSection:
 			continue
+		case typeSection:
+			r.readTypes(d)
+		case functionSection:
+			d.each(func() { r.types = append(r.types, d.number()) })
 		case tableSection:
 			section, err = boundTables(d)
 		case globalSection:
@@ -81,7 +90,7 @@ func rewrite(wasm []byte) (rewritten, error) {
 		case exportSection:
 			section = r.exportGlobals(d)
 		case codeSection:
-			err = r.readCode(d)
+			section, err = r.rewriteCode(d)
 		case dataSection:
 			section = r.takeData(d)
 		default:
@@ -163,27 +172,51 @@ func (r *rewritten) exportGlobals(d *decoder) []byte {
 	return section
 }
 
-// readCode relies on the order of sections, in which exports come first. wazero refuses any other.
-func (r *rewritten) readCode(d *decoder) error {
-	var locals uint64
+func (r *rewritten) readTypes(d *decoder) {
 	d.each(func() {
-		body := decoder{rest: d.field()}
-		body.each(func() {
+		if d.byte() != functionType {
+			d.fail()
+		}
+		var count uint64
+		d.each(func() { d.valueType(); count++ })
+		d.each(func() { d.valueType() })
+		r.parameters = append(r.parameters, count)
+	})
+}
+
+// rewriteCode relies on the order of sections, in which types and exports come first. wazero refuses any other.
+func (r *rewritten) rewriteCode(d *decoder) ([]byte, error) {
+	count := d.number()
+	if count != uint64(len(r.types)) || slices.ContainsFunc(r.types, func(t uint64) bool { return t >= uint64(len(r.parameters)) }) {
+		return nil, errMalformedModule
+	}
+	section := binary.AppendUvarint(nil, count)
+	var allLocals uint64
+	for _, kind := range r.types {
+		whole := d.field()
+		body := decoder{rest: whole}
+		runs, locals := body.number(), uint64(0)
+		declared := body.rest
+		for i := uint64(0); i < runs && !body.failed; i++ {
 			locals += min(body.number(), maxLocals+1)
 			body.valueType()
-		})
+		}
+		declared, code := declared[:len(declared)-len(body.rest)], body.rest
 		for r.reactor && body.more() {
 			_, lasting := body.instruction()
 			r.lasting = r.lasting || lasting
 		}
-		if body.failed {
-			d.fail()
+		if allLocals += locals; allLocals > maxLocals {
+			return nil, fmt.Errorf("it has more than %d local variables", maxLocals)
+		} else if body.failed {
+			return nil, errMalformedModule
 		}
-	})
-	if locals > maxLocals {
-		return fmt.Errorf("it has more than %d local variables", maxLocals)
+		if code, ok := addShortcut(code, r.parameters[kind]+locals); ok {
+			whole = slices.Concat(binary.AppendUvarint(nil, runs+1), declared, []byte{1, i32}, code)
+		}
+		section = appendField(section, whole)
 	}
-	return nil
+	return section, nil
 }
 
 // takeData returns the section without its active segments. If instructions may name segments, each leaves an empty one.

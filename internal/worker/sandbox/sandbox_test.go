@@ -156,8 +156,8 @@ func TestLimitsHoldOutsideLoopsAndLinearMemory(t *testing.T) {
 		"no exports":            {[]byte(wasmHeader), ErrBadModule},
 		"cut short":             {tiny{}.Assemble()[:50], ErrBadModule},
 		"not a module":          {[]byte("#!/bin/sh"), ErrBadModule},
-		// The function section claims 2^28 entries, for which wazero makes room before it reads one.
-		"greedy": {[]byte(wasmHeader + "\x03\x05\x80\x80\x80\x80\x01"), ErrNoRoom},
+		// The element section claims 2^24 segments, for which wazero makes room before it reads one.
+		"greedy": {[]byte(wasmHeader + "\x09\x04\x80\x80\x80\x08"), ErrNoRoom},
 	} {
 		limit := patience
 		if errors.Is(test.want, ErrTimeLimit) {
@@ -278,6 +278,7 @@ func TestAHeldExecutableOutlivesItsPath(t *testing.T) {
 
 func FuzzRewriteKeepsWhatItAcceptsWellFormed(f *testing.F) {
 	f.Add(functiontest.Tiny{Text: "a"}.Assemble())
+	f.Add(functiontest.Tiny{Locals: "\x01\x02\x7f", Code: randomSwitch(rand.New(rand.NewPCG(1, 2)))}.Assemble())
 	f.Add(functiontest.Tiny{Export: "run", Code: "\xfd\x0c" + strings.Repeat("\x26", 16) + "\x1a"}.Assemble())
 	f.Fuzz(func(t *testing.T, wasm []byte) {
 		if r, err := rewrite(wasm); err == nil {

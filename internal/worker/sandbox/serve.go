@@ -21,7 +21,8 @@ const processName = "capline-sandbox"
 // This works in any program that can run a module, such as a customer's own or a test, with no line in its main.
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == processName {
-		s := server{in: bufio.NewReaderSize(os.Stdin, pipeBytes), out: bufio.NewWriter(os.Stdout)}
+		in, out := standardStreams()
+		s := server{in: bufio.NewReaderSize(in, pipeBytes), out: bufio.NewWriter(out)}
 		_ = s.serve() // It ends when the parent has gone, or has been told why.
 		os.Exit(1)
 	}
