@@ -2,17 +2,22 @@ package intake
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
+
+// lenient takes what encoding/json does, which is several times slower: a repeated key, and half of a surrogate pair.
+var lenient = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
 // jsonParser reads JSON Lines, taking each object's keys as its header.
 type jsonParser struct {
 	options Options
-	object  map[string]json.RawMessage
+	object  map[string]jsontext.Value
 	// keys and header are the previous line's, and usually this line's too.
 	keys      []string
 	header    header
@@ -38,11 +43,11 @@ func (p *jsonParser) recordOf(line []byte, offset int64) record {
 }
 
 func (p *jsonParser) parse(line []byte) (record, error) {
-	if !utf8.Valid(line) { // encoding/json would silently replace the bytes.
+	if !utf8.Valid(line) { // The decoder would silently replace the bytes.
 		return record{}, fmt.Errorf("the line %w", errNotUTF8)
 	}
 	clear(p.object)
-	if err := json.Unmarshal(line, &p.object); err != nil && json.Unmarshal(withNulls(line), &p.object) != nil {
+	if err := json.Unmarshal(line, &p.object, lenient); err != nil && json.Unmarshal(withNulls(line), &p.object, lenient) != nil {
 		return record{}, fmt.Errorf("the line is not one whole JSON object: %w", err)
 	}
 	if !p.hasSameKeys() {
@@ -97,15 +102,14 @@ func (p *jsonParser) hasSameKeys() bool {
 
 // scalar returns a string's contents, or a number as it is written, so that a
 // long ID keeps every digit. Null is empty.
-func scalar(value json.RawMessage) (text []byte, ok bool) {
+func scalar(value jsontext.Value) (text []byte, ok bool) {
 	switch value[0] {
 	case '"':
 		if !slices.Contains(value, '\\') {
 			return value[1 : len(value)-1], true
 		}
-		var unescaped string
-		err := json.Unmarshal(value, &unescaped)
-		return []byte(unescaped), err == nil
+		text, _ = jsontext.AppendUnquote(make([]byte, 0, len(value)), value) // It replaces half a pair, and only then complains.
+		return text, true
 	case 'n':
 		return nil, true
 	case '{', '[', 't', 'f':
