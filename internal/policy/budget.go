@@ -142,7 +142,8 @@ func (p *Policy) surveyBudget(r *run) {
 	}
 	p.setLimit(r, limit)
 	room, owners := reachable.under(limit)
-	r.spare = r.beyond(room, reads, limit)
+	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
+	r.spare = r.beyond(room, 2*reads-certain, limit)
 	r.chooseFanIn(owners, room)
 }
 
@@ -175,19 +176,19 @@ func (r *run) isHopeless(known headroom, certain int64) bool {
 	return r.beyond(room, certain, highest) < 0
 }
 
-// isStalled reports whether the job has cards, and a sample of them finds no reachable owner who may take one.
+// isStalled reports whether the job has cards, and a sample of them finds no reachable owner who may take one, or a part of one.
 func (p *Policy) isStalled(r *run) (stalled bool) {
 	for deck := range kernel.Decks {
 		for range min(4, r.job.Cards(deck)) {
 			card := r.job.Card(deck, p.random.Uint32())
 			large := func(m *machine) bool { return r.largeEnough(deck, m) }
 			for _, e := range p.reachable {
-				if r.job.MayDraw(e, card) && p.hasMachine(e, large) {
+				if (r.job.MayDraw(e, card) || r.groupsUnder(card) > 1 && r.job.Room(e) > 0) && p.hasMachine(e, large) {
 					return false
 				}
 			}
-			// A combine that nobody can take is split, and a job that is being uploaded gains room.
-			stalled = stalled || r.job.Counts().Stored == r.terms().Groups && r.groupsUnder(card) == 1
+			// A job that is being uploaded gains room.
+			stalled = r.job.Counts().Stored == r.terms().Groups
 		}
 	}
 	return stalled

@@ -98,7 +98,7 @@ func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.E
 	if takers = slices.DeleteFunc(takers, func(e ident.Enrollment) bool {
 		return !p.affords(r, e, card) && slices.ContainsFunc(p.owners[e].invitations, func(inv invitation) bool { return inv.run == r })
 	}); len(takers) == 0 {
-		if card.IsCombine() {
+		if card.IsCombine() && r.job.Standing(card).Readers == 0 {
 			p.split(r, card)
 		}
 		return 0, 0
