@@ -155,8 +155,9 @@ func quantile(values []float32, oneIn int, ifNone float32) float32 {
 
 func (p *Policy) countOwners() {
 	p.known, p.reachable, p.recount, p.merges = p.known[:0], p.reachable[:0], false, p.k.MergeCount()
-	// The most present enrollment stands for an owner that has several.
-	stands := map[ident.Enrollment]ident.Enrollment{}
+	// The most present enrollment stands for an owner that has several. Equals take turns by lot,
+	// since one may count as reachable for minutes after its last machine has gone.
+	stands, equals := map[ident.Enrollment]ident.Enrollment{}, map[ident.Enrollment]int{}
 	count := func(e ident.Enrollment) {
 		if p.known = append(p.known, e); p.owners[e].presence == roster.Reachable {
 			p.reachable = append(p.reachable, e)
@@ -170,9 +171,13 @@ func (p *Policy) countOwners() {
 		case !p.k.Merged(e):
 			count(e)
 		case stands[lowest] == 0:
-			stands[lowest], merged = e, append(merged, lowest)
+			stands[lowest], equals[lowest], merged = e, 1, append(merged, lowest)
 		case p.owners[e].presence > p.owners[stands[lowest]].presence:
-			stands[lowest] = e
+			stands[lowest], equals[lowest] = e, 1
+		case p.owners[e].presence == p.owners[stands[lowest]].presence:
+			if equals[lowest]++; p.random.IntN(equals[lowest]) == 0 {
+				stands[lowest] = e
+			}
 		}
 	}
 	for _, lowest := range merged {

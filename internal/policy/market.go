@@ -18,14 +18,14 @@ const (
 	slowRest, unfitRest = 2 * time.Second, 5 * time.Second
 	barredRest          = 5 * time.Second
 	// longestAllowanceRest is for the machines of an owner that has far more of them than its allowance can keep busy.
-	longestAllowanceRest = 20 * time.Second
+	longestAllowanceRest = time.Minute
 )
 
 const (
 	// mostOffers is how many jobs one turn draws fresh cards from.
 	mostOffers = 8
 	// aheadTime is about the most work that a core holds ahead, beyond one task.
-	aheadTime = 2 * time.Second
+	aheadTime = 4 * time.Second
 	// blindAhead is the most tasks that a core holds ahead while a job's times are those of its quickest tasks.
 	blindAhead = 8
 	// undealtAfter is how long cards lie before any machine will do.
@@ -147,8 +147,8 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, held int) {
 		want, idle, held = want-cards, idle-cards, held+cards
 	}
 	switch {
-	case len(a.promises) > 0 || a.Request.Idle == 0:
-	case spent && !p.mayYetDeal(owner):
+	case idle <= 0 || len(a.promises) > 0 && rest == never:
+	case spent && len(a.promises) == 0 && !p.mayYetDeal(owner):
 		a.Dry = wire.Spent
 	case spent:
 		a.Dry, a.Rest = wire.Resting, slowRest/2
@@ -191,14 +191,15 @@ func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle
 	if n = min(n, want, r.left, int(r.job.Room(owner))); n <= 0 {
 		return 0, passedRest
 	}
-	if n = r.allowed(owner, n); n > 0 {
-		return n, 0
+	// An owner that waits for its allowance gets it in lumps, or each card would cost a request.
+	if allowed := r.allowed(owner, n); allowed >= min(n, leastBurst) || allowed > 0 && undealt {
+		return allowed, 0
 	}
 	if r.refusedAt = p.now; undealt || r.rate == 0 {
 		return 0, 4 * passedRest
 	}
 	// Between them, the owner's machines should ask about as often as it earns a card for each core of one.
-	cards := float64(len(p.owners[m.enrollment].machines)*m.cores) / float64(len(p.open))
+	cards := float64(len(p.owners[m.enrollment].machines)*max(m.cores, leastBurst)) / float64(len(p.open))
 	wait := min(cards*float64(r.cost)/r.rate, longestAllowanceRest.Seconds(), r.freshLeft.Seconds()/4)
 	return 0, max(passedRest, time.Duration(wait*float64(time.Second)))
 }

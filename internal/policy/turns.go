@@ -28,6 +28,8 @@ type Ask struct {
 	Machine    ident.Machine
 	Enrollment ident.Enrollment
 	Request    exchange.Request
+	// NoFresh tells that it is not the machine's turn for fresh cards. It may only take up its owner's invitations.
+	NoFresh bool
 
 	// Planned is set by Plan if the ask has a turn in the entry. Otherwise the machine has another on its way, and must ask again.
 	Planned bool
@@ -107,7 +109,9 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 		want := min(int(q.Want), exchange.MaxGrants, m.mayHold()-held)
 		t.Want = uint8(max(0, want))
 		taken := p.offerInvited(a, m, want)
-		p.offerFresh(a, m, want-taken, int(q.Idle)-taken, held+taken)
+		if !a.NoFresh {
+			p.offerFresh(a, m, want-taken, int(q.Idle)-taken, held+taken)
+		}
 	}
 	return t
 }
@@ -184,10 +188,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 		m.held[i].reported = false
 		a.Prompt = a.Prompt || m.held[i].run.ending
 	}
-	switch {
-	case len(reply.Grants) > 0:
-		a.Dry, a.Rest = wire.NotDry, 0
-	case len(a.promises) > 0:
+	if len(reply.Grants) == 0 && len(a.promises) > 0 {
 		a.Dry, a.Rest = wire.Resting, passedRest
 	}
 }

@@ -33,8 +33,8 @@ type batch struct {
 	turns []turn
 	// plaintext holds the requests, which their reports point into.
 	plaintext []byte
-	// idle tells that a core waits for one of the replies.
-	idle bool
+	// idle counts the turns whose replies a core waits for.
+	idle int
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -88,9 +88,8 @@ type load struct {
 type queue struct {
 	mu sync.Mutex
 	load
-	turns, bytes int
-	// urgent tells that a core or a caller waits for something in the queue.
-	urgent, closed bool
+	turns, idle, bytes int
+	closed             bool
 }
 
 // change runs add on an open queue. It reports whether that found room, and whether the proposer should look again.
@@ -99,14 +98,14 @@ func (q *queue) change(add func() bool) (added, news bool) {
 	defer q.mu.Unlock()
 	before := q.pressure()
 	added = !q.closed && add()
-	return added, q.pressure() != before
+	return added, q.pressure() > before
 }
 
 func (q *queue) addBatch(b *batch) bool {
 	if q.turns >= queueEntries*fullTurns || q.bytes >= queueEntries*fullBytes {
 		return false
 	}
-	q.batches, q.turns, q.bytes, q.urgent = append(q.batches, b), q.turns+len(b.turns), q.bytes+len(b.plaintext), q.urgent || b.idle
+	q.batches, q.turns, q.idle, q.bytes = append(q.batches, b), q.turns+len(b.turns), q.idle+b.idle, q.bytes+len(b.plaintext)
 	return true
 }
 
@@ -114,7 +113,7 @@ func (q *queue) addCall(c *call) bool {
 	if len(q.calls) >= maxCalls {
 		return false
 	}
-	q.calls, q.urgent = append(q.calls, c), true
+	q.calls = append(q.calls, c)
 	return true
 }
 
@@ -124,6 +123,7 @@ type pressure uint8
 const (
 	empty pressure = iota
 	relaxed
+	// urgent queues have a caller waiting, or mostly machines with an idle core.
 	urgent
 	full
 )
@@ -132,7 +132,7 @@ func (q *queue) pressure() pressure {
 	switch {
 	case q.turns >= fullTurns || q.bytes >= fullBytes:
 		return full
-	case q.urgent:
+	case len(q.calls)+len(q.admitted) > 0 || 2*q.idle > q.turns:
 		return urgent
 	case len(q.batches) > 0:
 		return relaxed
@@ -152,13 +152,13 @@ func (q *queue) take() (l load) {
 	defer q.mu.Unlock()
 	var batches, calls, turns, bytes int
 	for ; batches < len(q.batches) && turns < fullTurns && bytes < fullBytes; batches++ {
-		turns, bytes = turns+len(q.batches[batches].turns), bytes+len(q.batches[batches].plaintext)
+		b := q.batches[batches]
+		turns, bytes, q.idle = turns+len(b.turns), bytes+len(b.plaintext), q.idle-b.idle
 	}
 	for steps := 0; calls < len(q.calls) && steps < fullBytes; calls++ {
 		steps += len(q.calls[calls].steps)
 	}
 	l = load{q.batches[:batches:batches], q.calls[:calls:calls], q.gone, q.admitted}
 	q.load, q.turns, q.bytes = load{batches: q.batches[batches:], calls: q.calls[calls:]}, q.turns-turns, q.bytes-bytes
-	q.urgent = q.urgent && len(q.batches)+len(q.calls) > 0
 	return l
 }

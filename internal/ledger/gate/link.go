@@ -122,7 +122,9 @@ func (l *link) stage() {
 		t.Request.Want, t.Request.Idle = 0, 0
 	}
 	t.Machine, t.Enrollment, t.id, t.receipt = f.Machine, f.Enrollment, f.ID, keys.ReceiptOf(f.Sealed)
-	b.plaintext, b.idle = plaintext, b.idle || t.Request.Idle > 0
+	if t.NoFresh, b.plaintext = f.NoFresh, plaintext; t.Request.Idle > 0 {
+		b.idle++
+	}
 }
 
 // noteGone passes a placer's word to the policy. It can cost the job no more than a copy out of spare budget.

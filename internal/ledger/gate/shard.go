@@ -15,7 +15,7 @@ import (
 const (
 	// Entries are spaced. One costs an fsync on every replica and a write to the blob store, however small it is, so requests
 	// that come close together share one. A lone request waits for nothing. The spacing is a small part of a task's time
-	// while a core waits for a reply, and a larger one while every machine that asks has work in hand.
+	// while most machines that ask have an idle core, and a larger one while they have work in hand.
 	leastSpacing                  = 2 * time.Millisecond
 	urgentSpacing, urgentPerTask  = 10 * time.Millisecond, 200
 	relaxedSpacing, relaxedToTask = 50 * time.Millisecond, 40
@@ -138,7 +138,7 @@ func (s *Shard) untilDue() time.Duration {
 		return idleTick
 	case pressure == full:
 		return 0
-	case pressure == urgent || s.pressing.Load():
+	case pressure == urgent || pressure == empty && s.pressing.Load():
 		spacing = min(max(taskTime/urgentPerTask, leastSpacing), urgentSpacing)
 	case pressure == relaxed:
 		spacing = min(max(taskTime/relaxedToTask, leastSpacing), relaxedSpacing)

@@ -224,7 +224,7 @@ func (s *Shard) admit(ctx context.Context, order *job.Order) {
 	} else {
 		a.done = true
 		s.enqueue(func() bool {
-			s.queue.admitted, s.queue.urgent = append(s.queue.admitted, order.ID), true
+			s.queue.admitted = append(s.queue.admitted, order.ID)
 			return true
 		})
 	}
