@@ -45,6 +45,7 @@ func prepare(ctx context.Context, cluster *localcluster.Cluster, dir string) *wo
 		records:    supply.New(must(blob.Open(config.Blobs)), supply.Options{}),
 	}
 	w.enroll(ctx, must(client.New(cluster.OperatorToken, client.Options{})))
+	var submits errgroup.Group
 	for rank := range jobCount {
 		size, group := *groups/(rank+1), []client.Document{{}}
 		in := client.Input{Groups: size, All: func(yield func([]client.Document, error) bool) {
@@ -53,9 +54,13 @@ func prepare(ctx context.Context, cluster *localcluster.Cluster, dir string) *wo
 		}}
 		options := client.JobOptions{Cap: client.Percent(0.5), MergeMargin: 1, NoCombine: true, Weight: jobCount / float64(rank+1), DiscardIDs: true}
 		job := must(client.NewJob(filepath.Join(dir, "jobs"), in, options))
-		must(w.customer.Submit(ctx, job, in, nil))
+		submits.Go(func() error {
+			_, err := w.customer.Submit(ctx, job, in, nil)
+			return err
+		})
 		w.jobs, w.rank[job.ID()] = append(w.jobs, job), uint8(rank)
 	}
+	check(submits.Wait())
 	return w
 }
 
@@ -76,7 +81,7 @@ func (w *workload) enroll(ctx context.Context, operator *client.Client) {
 	connections := invitations[0].Token.Cluster.CA.Client().HTTP(pki.Placer)
 	w.machines = make([]*machine, machineCount)
 	var all errgroup.Group
-	all.SetLimit(128)
+	all.SetLimit(2048)
 	for i, owner := range ownerOf {
 		all.Go(func() error {
 			enrolled, err := api.NewCallerWith(invitations[owner].Token, connections).Enroll(ctx, api.NewSecret())
