@@ -27,6 +27,7 @@ type instance[T any] struct {
 func (in *instance[T]) Send(to replica.Member, m *wire.Message) {
 	s, encoded := in.group.sim, m.Append(nil)
 	_, _ = s.trace.Write(binary.LittleEndian.AppendUint64(encoded, uint64(s.now))) // never fails
+	in.group.sent = max(in.group.sent, m.Raft.GetIndex()+uint64(len(m.Raft.GetEntries())))
 	deliver := func() {
 		if m := in.decode(encoded, to); m != nil {
 			in.group.replicas[to.Node].replica.Receive(m)

@@ -24,6 +24,8 @@ type Group[T any] struct {
 	history []uint64
 	// voters is how many the group began with.
 	voters int
+	// sent is the highest index that any leader has sent.
+	sent uint64
 	// forgotten is, for a resumed node, an index beyond all that it may have acknowledged before.
 	forgotten  map[replica.NodeID]uint64
 	everMember map[replica.NodeID]bool

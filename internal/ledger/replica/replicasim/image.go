@@ -70,9 +70,7 @@ func (g *Group[T]) capture(id replica.NodeID, saved *memory) (resume func(), idl
 	saved.keep(reflect.ValueOf(in.replica))
 	leader := in.leader
 	return func() {
-		for _, n := range g.sim.nodes {
-			g.forgotten[id] = max(g.forgotten[id], g.Status(n.id).LastIndex+1)
-		}
+		g.forgotten[id] = g.sent + 1
 		in.leader, in.lanes, in.transfers, in.machine.Machine = leader, [core.Lanes][]core.Job{}, 0, g.newMachine(id)
 		if err := in.machine.Restore(bytes.NewReader(state.Bytes())); err != nil {
 			g.sim.Failf("node %d could not restore its machine: %v", id, err)

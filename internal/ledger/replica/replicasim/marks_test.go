@@ -229,3 +229,21 @@ func TestOneWriteOfTheMarkCoversManyCommands(t *testing.T) {
 		t.Errorf("%d commands took %d writes", f.confirmed, f.mark.writes)
 	}
 }
+
+// Random faults found this: the resumed leader took acknowledgements of what it had forgotten for those of what it
+// wrote instead, and marked entries that no other disk had.
+func TestAResumedLeaderMarksOnlyWhatAQuorumHolds(t *testing.T) {
+	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
+	f.timeToConfirm(t)
+	f.mustSettle(t)
+	leader := f.Leader()
+	image := f.image(t, leader)
+	f.Conditions.Latency = 20 * time.Millisecond
+	f.send(leader)
+	f.Run(30 * time.Millisecond) // the acknowledgements are on their way
+	f.ResumeImage(image)
+	f.send(leader)
+	f.Run(15 * time.Millisecond)
+	f.Wipe(leader)
+	f.mustSettle(t)
+}

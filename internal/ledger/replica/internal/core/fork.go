@@ -10,9 +10,9 @@ import (
 
 // A machine that is resumed from a snapshot has forgotten things without a boot. As a follower it lacks entries that
 // it acknowledged, and as a leader it writes other entries in the places of those that it sent. Raft expects neither,
-// so a leader's messages carry a digest, and are checked here first.
+// so appends, heartbeats and acknowledgements carry a digest, and are checked here first.
 
-// addDigest completes a leader's message, and reports whether it is still worth sending.
+// addDigest completes a message, and reports whether it is still worth sending.
 func (r *Replica[T]) addDigest(m *wire.Message) bool {
 	switch message := m.Raft; message.GetType() {
 	case pb.MsgApp:
@@ -24,16 +24,24 @@ func (r *Replica[T]) addDigest(m *wire.Message) bool {
 		} else {
 			message.Commit = nil
 		}
+	case pb.MsgAppResp:
+		if term, held := r.log.Term(message.GetIndex()); held && !message.GetReject() {
+			message.LogTerm, m.Digest = &term, r.log.Digest(message.GetIndex())
+		}
 	}
 	return true
+}
+
+// shares reports whether this log has the very entry that a peer names, or is committed past it.
+func (r *Replica[T]) shares(at wire.Position, digest wire.Digest) bool {
+	return at.Index <= r.hard.Commit || r.log.Has(at) && !r.log.Digest(at.Index).Differs(digest)
 }
 
 // agreesWithLeader reports whether Raft may see a message from the leader. If not, it has begun the repair.
 func (r *Replica[T]) agreesWithLeader(m *wire.Message) bool {
 	message := m.Raft
 	if message.GetType() == pb.MsgHeartbeat {
-		at := wire.Position{Term: message.GetLogTerm(), Index: message.GetCommit()}
-		agrees := at.Index <= r.hard.Commit || r.log.Has(at) && !r.log.Digest(at.Index).Differs(m.Digest)
+		agrees := r.shares(wire.Position{Term: message.GetLogTerm(), Index: message.GetCommit()}, m.Digest)
 		if !agrees {
 			r.startOver("it lacks entries that it had acknowledged")
 		}

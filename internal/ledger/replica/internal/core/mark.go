@@ -122,7 +122,7 @@ func (r *Replica[T]) finishMarkRead(mark wire.Mark, version string, err error) {
 	r.noteMark(mark, version)
 	switch {
 	case r.raft == nil:
-	case !r.holdsMark() && !r.log.Last().Before(mark.Position):
+	case r.leftMark():
 		r.startOver("its log has left the history that the mark records")
 	case mark.Fence > r.hard.Term:
 		r.enterTerm(mark.Fence)
@@ -239,6 +239,11 @@ func (r *Replica[T]) fencing() bool {
 func (r *Replica[T]) holdsMark() bool {
 	m := &r.marks
 	return m.known && (m.seen.Index <= r.hard.Commit || r.log.Has(m.seen.Position) && r.log.Digest(m.seen.Index) == m.seen.Digest)
+}
+
+// leftMark reports whether the log goes as far as the mark, and by another way.
+func (r *Replica[T]) leftMark() bool {
+	return r.marks.known && !r.holdsMark() && !r.log.Last().Before(r.marks.seen.Position)
 }
 
 func (r *Replica[T]) ownsMark() bool {

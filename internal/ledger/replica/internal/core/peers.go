@@ -145,8 +145,10 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 		}
 		r.step(message)
 	default:
-		r.writes.acknowledged = isAcknowledgement(message)
-		r.step(message)
+		// A resumed leader may still get acknowledgements of the entries that it has forgotten.
+		if r.writes.acknowledged = isAcknowledgement(message); !r.writes.acknowledged || r.shares(namedEntry(message), m.Digest) {
+			r.step(message)
+		}
 	}
 }
 

@@ -273,7 +273,7 @@ func (r *Replica[T]) admit(term uint64, floor wire.Position, leaderless bool) {
 
 func (r *Replica[T]) checkCleared() {
 	// Both positions count: a write that shortens the log may be on its way.
-	if r.recovery.cleared || r.writes.durable.Before(r.recovery.floor) || r.log.Last().Before(r.recovery.floor) {
+	if r.recovery.cleared || r.writes.durable.Before(r.recovery.floor) || r.log.Last().Before(r.recovery.floor) || r.leftMark() {
 		return
 	}
 	r.recovery.cleared = true
@@ -300,7 +300,7 @@ func (r *Replica[T]) mayCampaign() bool {
 	return r.recovery.cleared && r.known.IsVoter(r.config.Node) && r.storeWorks(unwritableYields) && r.holdsMark()
 }
 
-// namedEntry is the last entry of a candidate, or the one before those of an append.
+// namedEntry is a candidate's last entry, the one before those of an append, or the one that is acknowledged.
 func namedEntry(request *pb.Message) wire.Position {
 	return wire.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }

@@ -21,7 +21,7 @@ type Message struct {
 	Fit bool
 
 	Raft *pb.Message
-	// Digest is that of the entry before an append's first, or of the one that a heartbeat commits.
+	// Digest is that of the entry before an append's first, of the one that a heartbeat commits, or of the one acknowledged.
 	Digest Digest
 	Report *Report
 }
