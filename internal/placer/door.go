@@ -38,7 +38,7 @@ type door struct {
 	net.Listener
 	placer *placer
 	// machines are counted among the connections too.
-	connections, machines budget
+	connections, machines capacity
 	handshakes            chan struct{}
 	warnAt                atomic.Int64 // a lottery.Moment
 }

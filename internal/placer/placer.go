@@ -85,7 +85,7 @@ type placer struct {
 
 	fitness fitness
 
-	inbound, pending, outbound budget
+	inbound, pending, outbound capacity
 }
 
 // Run serves until ctx ends, and then closes the listener and every connection.

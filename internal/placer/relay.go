@@ -31,7 +31,7 @@ var errUnlinked = errors.New("no ledger is linked")
 type relay struct {
 	placer *placer
 	client *http.Client
-	memory budget
+	memory capacity
 }
 
 func newRelay(p *placer) *relay {

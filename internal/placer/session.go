@@ -20,7 +20,7 @@ const (
 	// framesPerTurn keeps one connection's burst from holding up a round.
 	framesPerTurn = 16
 	tlsRecordSize = 16 << 10
-	// freeBytes of a request count against no budget, so that small requests pass however many large ones wait.
+	// freeBytes of a request count against no capacity, so that small requests pass however many large ones wait.
 	freeBytes = 8 << 10
 	// strangerLimit is how long a connection lasts unless the ledger answers its machine, and silenceLimit how long it may then say nothing.
 	// A machine that is frozen for longer reconnects when it thaws, and loses nothing.
@@ -121,7 +121,7 @@ func (s *session) End(reason error) {
 	p.log.Debug("a machine's connection ended", "machine", s.hello.Machine, "reason", reason)
 }
 
-// Read charges the placer's budget for a large frame as it arrives.
+// Read charges the placer's capacity for a large frame as it arrives.
 func (s *session) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
 	if s.unframed += n; s.unframed > freeBytes {

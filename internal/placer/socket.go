@@ -31,7 +31,7 @@ type socket struct {
 	standing atomic.Int32
 	// handshaking is set while it has one of the door's turns.
 	handshaking atomic.Bool
-	backlogs    *budget
+	backlogs    *capacity
 
 	mu sync.Mutex
 	// polled is nil until unblock, and then the same as Conn.

@@ -98,7 +98,8 @@ func (a *Agent) hold(t *task, listed bool, now moment) {
 	case a.cannotRun(t):
 		a.giveBack(t, exchange.Disowned, now)
 	case !a.checkFit(t, now):
-	case t.hasInput():
+	case t.Task.IsCombine():
+		learn(&a.pace.record, 0) // Its input came in the reply.
 		a.move(t, ready)
 	case listed:
 		a.move(t, missing)

@@ -124,7 +124,8 @@ func (a *Agent) reportDue(l *lane, now moment) bool {
 		return false
 	}
 	held := a.busy + a.tally.queued()
-	idle := held < a.usableCores(held) && !(a.dealt == rationed && a.link.parked && held > 0)
+	gathers := a.dealt == rationed && a.link.parked && held > 0
+	idle := held < a.usableCores(held) && !gathers
 	return idle || now >= l.reportAt || l.tally[finished] >= exchange.MaxGrants
 }
 

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -58,8 +57,9 @@ type task struct {
 	opened int64
 	// missingSince is when its input first failed, or zero.
 	missingSince moment
-	stop         context.CancelFunc
-	report       exchange.Report
+	// run is set while it is running.
+	run    *run
+	report exchange.Report
 }
 
 func (t *task) hasInput() bool {
@@ -94,7 +94,8 @@ func (a *Agent) move(t *task, to stage) {
 		i := slices.Index(a.queue, t)
 		a.queue = slices.Delete(a.queue, i, i+1)
 	case running:
-		t.stop()
+		t.run.stop()
+		t.run = nil
 	}
 	a.tally[t.stage]--
 	t.lane.tally[t.stage]--

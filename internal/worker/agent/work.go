@@ -19,10 +19,11 @@ var errNeedsRoom = errors.New("the plaintext is larger than its workspace")
 type run struct {
 	agent  *Agent
 	ctx    context.Context
+	stop   context.CancelFunc
 	task   *task
 	record *scratch
-	// workspace is the memory that is set aside for it, and opened the length of its plaintext.
-	workspace, opened int64
+	// size and workspace are the memory that is set aside for it, and opened the length of its plaintext.
+	size, workspace, opened int64
 
 	program  function.Function
 	report   exchange.Report
@@ -56,9 +57,9 @@ func (a *Agent) nextRun() *run {
 		}
 		a.makeRoom(t)
 	}
-	r := &run{agent: a, task: t, record: t.record, workspace: workspace}
-	r.ctx, t.stop = context.WithCancel(a.ctx)
-	t.record, a.busy, a.workspaceBytes = nil, a.busy+1, a.workspaceBytes+workspace
+	r := &run{agent: a, task: t, record: t.record, size: t.size, workspace: workspace}
+	r.ctx, r.stop = context.WithCancel(a.ctx)
+	t.run, t.record, a.busy, a.workspaceBytes = r, nil, a.busy+1, a.workspaceBytes+workspace
 	a.move(t, running)
 	return r
 }
@@ -82,18 +83,20 @@ func (a *Agent) work(r *run) {
 // conclude takes back what a run had, and moves its task on.
 func (a *Agent) conclude(r *run, err error, now moment) {
 	t := r.task
-	t.record, t.opened = r.record, max(t.opened, r.opened)
 	a.busy, a.workspaceBytes, a.workedAt = a.busy-1, a.workspaceBytes-r.workspace, now
 	a.stats.Busy += r.took
 	damaged := errors.Is(err, keys.ErrDamaged)
 	if a.link != nil && (damaged || errors.Is(err, function.ErrWrongModule)) {
 		a.link.fail(errBadInput)
 	}
-	if damaged || t.stage != running {
-		a.freeRecord(t)
+	if damaged || t.run != r {
+		r.record.release()
+		a.recordBytes -= r.size
+	} else {
+		t.record = r.record
 	}
 	switch {
-	case t.stage != running || a.ctx.Err() != nil:
+	case t.run != r || a.ctx.Err() != nil:
 	case errors.Is(err, errNeedsRoom):
 		if a.checkFit(t, now) {
 			a.move(t, ready)
@@ -106,7 +109,7 @@ func (a *Agent) conclude(r *run, err error, now moment) {
 	case r.withheld:
 		a.move(t, withheld)
 	default:
-		if a.stats.Bytes += uint64(r.opened); !t.Task.IsCombine() && !r.report.Failure.Untried() {
+		if a.stats.Bytes += uint64(r.opened); !r.report.Failure.Untried() {
 			learn(&a.pace.task, r.took)
 		}
 		if t.missingSince != 0 {

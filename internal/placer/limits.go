@@ -8,14 +8,14 @@ import (
 	"capline/internal/placer/lottery"
 )
 
-// A budget counts the bytes that all connections together hold for one purpose.
-type budget struct {
+// A capacity counts the bytes that all connections together hold for one purpose.
+type capacity struct {
 	limit int64
 	used  atomic.Int64
 }
 
 // take reserves n bytes if they fit.
-func (b *budget) take(n int) bool {
+func (b *capacity) take(n int) bool {
 	if b.used.Add(int64(n)) > b.limit {
 		b.give(n)
 		return false
@@ -23,10 +23,10 @@ func (b *budget) take(n int) bool {
 	return true
 }
 
-func (b *budget) give(n int) { b.used.Add(-int64(n)) }
+func (b *capacity) give(n int) { b.used.Add(-int64(n)) }
 
-// tight reports that it is time to stop being patient with those who hold the budget.
-func (b *budget) tight() bool { return b.used.Load() > b.limit/2 }
+// tight reports that it is time to stop being patient with those who hold the capacity.
+func (b *capacity) tight() bool { return b.used.Load() > b.limit/2 }
 
 // What a connection's frames cost it in time. An honest machine waits for a commit between requests,
 // and never notices.
