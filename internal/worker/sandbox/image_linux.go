@@ -27,8 +27,23 @@ const (
 
 var pageBytes = os.Getpagesize()
 
+const hugePage = 2 << 20
+
+// reserve returns addresses that start on a huge page's boundary. They take no memory until they are touched.
 func reserve(size int) ([]byte, error) {
-	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	space, err := unix.Mmap(-1, 0, size+hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, err
+	}
+	return space[-address(space)%hugePage:][:size:size], nil
+}
+
+func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
+
+// mapOver puts a file in the place of space.
+func mapOver(space []byte, file, sharing int) error {
+	_, err := unix.MmapPtr(file, 0, unsafe.Pointer(&space[0]), uintptr(len(space)), unix.PROT_READ|unix.PROT_WRITE, sharing|unix.MAP_FIXED)
+	return err
 }
 
 // A mappedImage is a file in memory, of which the module has a copy-on-write mapping. The pages that it has written
@@ -67,22 +82,37 @@ func (m *mappedImage) open(size int) (err error) {
 	if err = unix.Ftruncate(file, int64(size)); err != nil {
 		return err
 	}
-	if m.content, err = unix.Mmap(file, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	if m.content, err = reserve(size); err != nil {
 		return err
 	}
+	if err = mapOver(m.content, file, unix.MAP_SHARED); err != nil {
+		return err
+	}
+	m.fill()
+	if err = mapOver(m.space[:size], file, unix.MAP_PRIVATE); err != nil {
+		return err
+	}
+	// Past the file, the kernel would merge pages into huge ones by itself, which makes their neighbours writable with
+	// no fault. One that refuses the advice has no huge pages.
+	_ = unix.Madvise(m.space[size:], unix.MADV_NOHUGEPAGE)
+	return nil
+}
+
+// fill copies the space into the file. Zeros take no room, and what is mostly full asks for a huge page: a model's
+// weights are read at random, and would otherwise miss the processor's cache of addresses nearly every time.
+func (m *mappedImage) fill() {
 	zeros := make([]byte, pageBytes)
-	for at := 0; at < size; at += pageBytes {
-		if page := m.space[at : at+pageBytes]; !bytes.Equal(page, zeros) {
-			copy(m.content[at:], page)
+	for start := 0; start < len(m.content); start += hugePage {
+		end, filled := min(start+hugePage, len(m.content)), 0
+		for at := start; at < end; at += pageBytes {
+			if page := m.space[at : at+pageBytes]; !bytes.Equal(page, zeros) {
+				filled += copy(m.content[at:], page)
+			}
+		}
+		if filled > hugePage/2 {
+			_ = unix.Madvise(m.content[start:end], unix.MADV_COLLAPSE) // Linux before 6.1 refuses, and is only slower.
 		}
 	}
-	if _, err = unix.MmapPtr(file, 0, unsafe.Pointer(&m.space[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_FIXED); err != nil {
-		return err
-	}
-	// The kernel would otherwise merge pages into huge ones by itself, which makes their neighbours writable with no
-	// fault. One that refuses the advice has no huge pages.
-	_ = unix.Madvise(m.space, unix.MADV_NOHUGEPAGE)
-	return nil
 }
 
 func (m *mappedImage) restore(used int) error {
@@ -118,7 +148,7 @@ func (m *mappedImage) findWritten() error {
 	} else {
 		m.entries = m.entries[:size]
 	}
-	first := int64(uintptr(unsafe.Pointer(&m.space[0]))) / int64(pageBytes)
+	first := int64(address(m.space)) / int64(pageBytes)
 	if _, err := m.pagemap.ReadAt(m.entries, first*entryBytes); err != nil {
 		return errors.Join(ErrBroken, err)
 	}
