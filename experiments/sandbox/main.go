@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/gob"
@@ -19,7 +18,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,65 +35,78 @@ func check(err error) {
 	}
 }
 
+// A runner labels one lap of documents, and returns the nanoseconds of CPU time that it took.
+type runner func(lap int) (labels []string, spent float64)
+
 func main() {
 	size := flag.Int("group", 5, "documents in a group")
-	rounds := flag.Int("rounds", 5, "passes over the documents, each after a native one")
+	rounds := flag.Int("rounds", 5, "passes over the documents")
 	mode := flag.String("mode", "exe", "the module's build mode: exe, or c-shared for one that starts once")
+	variants := flag.String("variants", "product", "values of SANDBOX_VARIANT to compare, with variants.patch applied")
 	flag.Parse()
 	docs := readDocuments(flag.Arg(0))
-	// Each lap is timed by itself, so that its best time is one that other programs on the host disturbed least.
-	laps, groups := slices.Collect(slices.Chunk(docs, 20**size)), math.Ceil(float64(len(docs))/float64(*size))
+	// The runners take turns, lap by lap, so that whatever else runs on the host disturbs them alike.
+	laps := slices.Collect(slices.Chunk(docs, 100**size))
 	dir := must(os.MkdirTemp("", "model"))
 	defer func() { check(os.RemoveAll(dir)) }()
 	writeWeights()
-	native := build(dir, "native", "exe", "", "")
-	ctx := context.Background()
 	wasm := must(os.ReadFile(build(dir, "module", *mode, "wasip1", "wasm")))
-	began := time.Now()
+	names, runners := []string{"native"}, []runner{natively(build(dir, "native", "exe", "", ""), laps)}
+	for name := range strings.SplitSeq(*variants, ",") {
+		check(os.Setenv("SANDBOX_VARIANT", name))
+		names, runners = append(names, name), append(runners, inSandbox(wasm, laps, *size))
+	}
+	best, usual := make([]float64, len(runners)), make([]float64, len(runners))
+	times := make([][]float64, len(runners)*len(laps))
+	for turn := range *rounds * len(laps) {
+		var want []string
+		for i, run := range runners {
+			lap := turn % len(laps)
+			labels, spent := run(lap)
+			if i == 0 {
+				want = labels
+			} else if !slices.Equal(labels, want) {
+				log.Fatal("the labels differ")
+			}
+			times[i*len(laps)+lap] = append(times[i*len(laps)+lap], spent)
+		}
+	}
+	for i, lap := range times {
+		best[i/len(laps)] += slices.Min(lap)
+		usual[i/len(laps)] += median(lap)
+	}
+	perGroup := 1e3 * math.Ceil(float64(len(docs))/float64(*size))
+	for i, name := range names {
+		fmt.Printf("%-8s %-14s laps at their best: %5.0f µs a group, %5.2f times native; at their median: %5.0f µs, %5.2f times\n",
+			*mode, name, best[i]/perGroup, best[i]/best[0], usual[i]/perGroup, usual[i]/usual[0])
+	}
+}
+
+func inSandbox(wasm []byte, laps [][][]byte, size int) runner {
+	ctx, others := context.Background(), children()
 	program := must(new(function.Loader).Load(ctx, function.ModuleSpec(wasm), func(context.Context) ([]byte, error) { return wasm, nil }))
-	loaded := time.Since(began)
-	var own, theirs [][]float64
-	for range *rounds {
-		nativeTimes, want := runNatively(native, laps)
-		times, labels := runInSandbox(ctx, program, laps, *size)
-		if !slices.Equal(labels, want) {
-			log.Fatal("the labels differ")
-		}
-		own, theirs = append(own, times), append(theirs, nativeTimes)
-	}
-	fmt.Printf("%-8s loaded in %.1f s", *mode, loaded.Seconds())
-	for _, way := range []struct {
-		name string
-		pick func([]float64) float64
-	}{{"best", slices.Min[[]float64]}, {"median", median}} {
-		a, b := total(own, way.pick)/1e3/groups, total(theirs, way.pick)/1e3/groups
-		fmt.Printf("; %s %.0f µs a group over %.0f = %.2f", way.name, a, b, a/b)
-	}
-	fmt.Println()
-}
-
-// total adds up, over the laps, one of the times that the rounds took.
-func total(rounds [][]float64, pick func([]float64) float64) (sum float64) {
-	for lap := range rounds[0] {
-		var times []float64
-		for _, round := range rounds {
-			times = append(times, round[lap])
-		}
-		sum += pick(times)
-	}
-	return sum
-}
-
-func runInSandbox(ctx context.Context, program function.Program, laps [][][]byte, size int) (times []float64, labels []string) {
-	pids := family()
-	for _, lap := range laps {
-		before := cpuTime(pids)
-		for group := range slices.Chunk(lap, size) {
+	pids := append(slices.DeleteFunc(children(), func(pid int) bool { return slices.Contains(others, pid) }), os.Getpid())
+	must(program.Run(ctx, laps[0][:1]))
+	return func(lap int) (labels []string, spent float64) {
+		before := cpuTime(pids...)
+		for group := range slices.Chunk(laps[lap], size) {
 			labels = append(labels, must(function.Labels(program, must(program.Run(ctx, group))))...)
 		}
-		times = append(times, cpuTime(pids)-before)
+		return labels, cpuTime(pids...) - before
 	}
-	return times, labels
+}
+
+func natively(path string, laps [][][]byte) runner {
+	command := exec.Command(path)
+	in, out := gob.NewEncoder(must(command.StdinPipe())), gob.NewDecoder(must(command.StdoutPipe()))
+	check(command.Start())
+	check(in.Encode(laps))
+	return func(lap int) (labels []string, spent float64) {
+		check(in.Encode(lap))
+		check(out.Decode(&labels))
+		check(out.Decode(&spent))
+		return labels, spent
+	}
 }
 
 func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
@@ -127,20 +138,7 @@ func build(dir, name, mode, system, arch string) string {
 	return path
 }
 
-func runNatively(path string, laps [][][]byte) (times []float64, labels []string) {
-	var input bytes.Buffer
-	check(gob.NewEncoder(&input).Encode(laps))
-	command := exec.Command(path)
-	command.Stdin = &input
-	output := gob.NewDecoder(bytes.NewReader(must(command.Output())))
-	check(output.Decode(&times))
-	check(output.Decode(&labels))
-	return times, labels
-}
-
-// family lists this process and its children.
-func family() []int {
-	pids := []int{os.Getpid()}
+func children() (pids []int) {
 	for _, list := range must(filepath.Glob("/proc/self/task/*/children")) {
 		for pid := range strings.FieldsSeq(string(must(os.ReadFile(list)))) {
 			pids = append(pids, must(strconv.Atoi(pid)))
@@ -149,7 +147,7 @@ func family() []int {
 	return pids
 }
 
-func cpuTime(pids []int) (nanoseconds float64) {
+func cpuTime(pids ...int) (nanoseconds float64) {
 	for _, pid := range pids {
 		var t unix.Timespec
 		check(unix.ClockGettime(int32(^pid<<3|2), &t)) // The process's CPU clock.

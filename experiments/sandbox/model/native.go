@@ -9,28 +9,20 @@ import (
 	"syscall"
 )
 
-// Natively the program times classify alone, over each lap of documents on its input. No process is started and
-// nothing is read in that time.
+// Natively the program is given laps of documents, and then times classify alone over each lap that it is asked
+// for. No process is started and nothing is read in that time.
 func init() {
+	in, out := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
 	var laps [][][]byte
-	if err := gob.NewDecoder(os.Stdin).Decode(&laps); err != nil {
-		panic(err)
-	}
-	var times []float64
-	var labels []string
-	for range 2 { // The first pass brings the weights in.
-		times, labels = times[:0], labels[:0]
-		for _, lap := range laps {
-			began := cpuTime()
-			for _, doc := range lap {
-				labels = append(labels, classify(doc))
-			}
-			times = append(times, float64(cpuTime()-began))
+	var lap int
+	for err := in.Decode(&laps); err == nil && in.Decode(&lap) == nil; {
+		var labels []string
+		began := cpuTime()
+		for _, doc := range laps[lap] {
+			labels = append(labels, classify(doc))
 		}
-	}
-	output := gob.NewEncoder(os.Stdout)
-	if err := errors.Join(output.Encode(times), output.Encode(labels)); err != nil {
-		panic(err)
+		spent := float64(cpuTime() - began)
+		err = errors.Join(out.Encode(labels), out.Encode(spent))
 	}
 	os.Exit(0)
 }
