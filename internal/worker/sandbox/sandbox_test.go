@@ -116,6 +116,7 @@ func TestImagesUndoEveryWrite(t *testing.T) {
 		for range 1000 {
 			space[random.IntN(size)] = 7
 		}
+		copy(space[1<<20:], bytes.Repeat([]byte{9}, 6<<20)) // Full enough for huge pages.
 		want := bytes.Clone(space)
 		kept := makeImage(space, size)
 		for round := range 40 {
