@@ -1,5 +1,5 @@
 // Command ledger-alone gives three real ledger processes the work that ../peers gives PostgreSQL and Valkey:
-// fifty Zipf jobs, 40,000 machines of 22,000 owners, and attempts that are a charged grant and a stored 100-byte result.
+// fifty Zipf jobs, 40,000 machines of 22,000 owners, and attempts that are a charged grant and a stored result.
 //
 // It stands in for the placers and the machines. The ledgers still do all that they do in service, which the
 // other stores are spared: TLS, opening requests, checking stamps, deriving keys, sealing replies and keeping a transcript.
