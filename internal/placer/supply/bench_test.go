@@ -8,23 +8,25 @@ import (
 	"capline/internal/proto/pack"
 )
 
-// BenchmarkResident draws uniformly from 512 MiB of mapped packs, which is far more than the CPU's caches hold.
+// BenchmarkResident draws from the moving windows of 50 jobs, in 512 MiB of mapped packs.
 func BenchmarkResident(b *testing.B) {
+	const window = 1024
 	for _, recordBytes := range []int{256, 1200, 75_000} {
-		f := newFixture(b, true, 0)
-		j := f.storeJob(1, uint32(512<<20/recordBytes), recordBytes, pack.TargetBytes)
-		f.deliver(j, 0)
-		f.known(j.name).readers = 0 // so that no record is ever spent
-		for f.Stats().PackLoads < uint64(len(j.manifest.Packs)) {
-			f.deliver(j, rand.Uint32N(j.Groups))
+		f, jobs := newFixture(b, true, 0), make([]storedJob, 50)
+		for i := range jobs {
+			jobs[i] = f.storeJob(byte(i), uint32(512<<20/len(jobs)/recordBytes), recordBytes, pack.TargetBytes)
+			f.deliver(jobs[i], 0)
+			f.known(jobs[i].name).readers = 0 // so that no record is ever spent
+			f.sweep(jobs[i])
 		}
 		for _, size := range []int{1, 8} {
 			b.Run(fmt.Sprintf("bytes=%d/hand=%d", recordBytes, size), func(b *testing.B) {
 				b.SetBytes(int64(size * recordBytes))
 				dst, hand, ok := []byte(nil), make([]uint32, size), false
-				for b.Loop() {
+				for turn := 0; b.Loop(); turn++ {
+					j, front := &jobs[turn%len(jobs)], turn/len(jobs)*size/2
 					for i := range hand {
-						hand[i] = rand.Uint32N(j.Groups)
+						hand[i] = uint32(front+16*window-int(window*rand.ExpFloat64())) % j.Groups
 					}
 					if dst, ok = f.TryAppend(dst[:0], j.name, hand); !ok {
 						b.Fatal("not resident")
