@@ -16,6 +16,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type Options struct {
 	Placers []string
 	// Patience is how long a call or an upload keeps trying while the cluster does not answer. The default is a minute.
 	Patience time.Duration
+	// Dial, if set, opens the connections to placers, in place of TCP and any proxy. TLS is added to them.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // A Client makes calls under one customer's or operator's token. It is safe for concurrent use.
@@ -49,7 +52,7 @@ func New(token string, options Options) (*Client, error) {
 	if len(options.Placers) > 0 {
 		parsed.Addrs = slices.Clone(options.Placers)
 	}
-	caller := api.NewCaller(parsed)
+	caller := api.NewCallerVia(parsed, options.Dial)
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
 	return &Client{caller: caller, loader: modules}, nil
 }

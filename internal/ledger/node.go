@@ -50,26 +50,42 @@ type node struct {
 // Run runs a ledger until ctx ends, the node is removed from the cluster, or its disk fails.
 // It hands the groups that it leads to other nodes before it returns.
 func Run(ctx context.Context, config setup.LedgerConfig, log *slog.Logger) error {
+	store, err := config.OpenStore()
+	if err != nil {
+		return err
+	}
+	return RunIn(ctx, config, Surroundings{Store: store, Listen: net.Listen}, log)
+}
+
+// Surroundings are a ledger's blob store, network and disk.
+type Surroundings struct {
+	Store  *setup.Store
+	Listen func(network, addr string) (net.Listener, error)
+	// These may be nil.
+	Dial       pki.Dialer
+	WrapFolder func(replica.GroupID, replica.FS) replica.FS
+}
+
+// RunIn is Run in the given surroundings.
+func RunIn(ctx context.Context, config setup.LedgerConfig, around Surroundings, log *slog.Logger) error {
 	if err := config.CheckData(); err != nil {
 		return err
 	}
 	registry := monitor.NewRegistry()
-	n, err := newNode(config, log.With("ledger", config.Node), registry)
+	n, err := newNode(config, around, log.With("ledger", config.Node), registry)
 	if err != nil {
 		return err
 	}
-	return errors.Join(n.run(ctx, registry), n.host.Close())
+	return errors.Join(n.run(ctx, around, registry), n.host.Close())
 }
 
-func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
+func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
 	n = &node{config: config, log: log, vault: config.Vault(), hosted: map[ident.Shard]*hosted{}}
-	store, err := config.OpenStore()
-	if err != nil {
-		return nil, err
-	}
+	store := around.Store
 	if n.credential, err = n.vault.Authority().Credential(pki.Ledger); err != nil {
 		return nil, err
 	}
+	n.credential.DialVia(around.Dial)
 	n.vault.UseStore(store.Store)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
@@ -81,14 +97,14 @@ func newNode(config setup.LedgerConfig, log *slog.Logger, registry prometheus.Re
 	})
 	registry.MustRegister(healthCollector{n})
 	n.host, err = replica.NewHost(replica.Config{
-		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, Logger: log,
+		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
 		Marks: replica.Marks{Store: store.Store, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
 	})
 	return n, err
 }
 
-func (n *node) run(ctx context.Context, registry *prometheus.Registry) error {
-	listener, err := net.Listen("tcp", n.config.Listen)
+func (n *node) run(ctx context.Context, around Surroundings, registry *prometheus.Registry) error {
+	listener, err := around.Listen("tcp", n.config.Listen)
 	if err != nil {
 		return fmt.Errorf("cannot serve: %w", err)
 	}

@@ -13,7 +13,6 @@ import (
 
 	"capline/client"
 	"capline/internal/lab/drill/check"
-	"capline/internal/lab/drill/customer"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 )
@@ -24,7 +23,7 @@ func (r *run) judge(ctx context.Context) error {
 		return err
 	}
 	verdicts, unread := make([]check.Verdict, len(r.jobs)), make([]error, len(r.jobs))
-	fleet := whoIsWho(r.cast)
+	fleet := check.FleetOf(r.cast)
 	var judging errgroup.Group
 	judging.SetLimit(jobsAtOnce())
 	var judged atomic.Int64
@@ -54,21 +53,6 @@ func (r *run) judge(ctx context.Context) error {
 	return nil
 }
 
-func whoIsWho(cast *scenario.Cast) *check.Fleet {
-	fleet := &check.Fleet{}
-	for _, enrollment := range cast.Enrollments {
-		known := check.Enrollment{Name: enrollment.Name}
-		if cast.Fleet[enrollment.Class].Collude {
-			known.Ring = 1 + enrollment.Class
-		}
-		fleet.Enrollments = append(fleet.Enrollments, known)
-	}
-	for _, machine := range cast.Machines {
-		fleet.Machines = append(fleet.Machines, machine.Enrollment)
-	}
-	return fleet
-}
-
 func expectationOf(class scenario.JobClass) check.Expectation {
 	expect := check.Expectation{Seconds: (*float64)(class.FinishWithin), ReadsPerGroup: class.MaxReadsPerGroup}
 	for _, state := range class.Expect {
@@ -83,11 +67,7 @@ func (r *run) judgeJob(ctx context.Context, n int, fleet *check.Fleet) (check.Ve
 		Fleet: fleet, Terms: job.Terms, Expect: expectationOf(r.cast.Jobs[job.Class]),
 		Merges: r.merges, Transcript: &check.Transcript{}, Skew: r.stage.Fleet.Skew(),
 	}
-	if seen := job.View().EndSeen; seen != 0 {
-		evidence.Closures = []check.Closure{{Since: seen, Cause: "the job was shown to have ended"}}
-	}
-	unread := r.lastPass(ctx, job, &evidence)
-	evidence.Ending = r.endingOf(job.View())
+	unread := job.Testify(ctx, r.stage.Places, &evidence)
 	var err error
 	if evidence.Log, err = r.store.Load(n); err == nil && r.options.CSV {
 		err = history.WriteCSV(r.options.Out, r.cast, n, evidence.Log)
@@ -98,49 +78,12 @@ func (r *run) judgeJob(ctx context.Context, n int, fleet *check.Fleet) (check.Ve
 	return check.Judge(evidence)
 }
 
-func (r *run) lastPass(ctx context.Context, job *customer.Job, evidence *check.Case) (err error) {
-	if state := job.View().State; state == scenario.Unsubmitted || state == scenario.Refused {
-		return nil
-	}
-	if err := job.Refresh(ctx); err != nil {
-		return err
-	}
-	if job.View().Unserved {
-		evidence.Transcript = nil
-		return nil
-	}
-	var reading errgroup.Group
-	reading.Go(func() error { return job.ReadAll(ctx) })
-	evidence.Transcript, err = job.Transcript(ctx, r.stage.Places)
-	return errors.Join(err, reading.Wait())
-}
-
-func (r *run) endingOf(view customer.View) check.Ending {
-	ending := check.Ending{State: client.State(view.State), Reason: view.Status.Reason, Opened: view.Opened, Uploaded: view.Uploaded, HeldUntil: view.HeldUntil}
-	if view.State != scenario.Running && view.State != scenario.Unsubmitted {
-		ending.Seconds = time.Duration(view.Since - view.Submitted).Seconds()
-	}
-	if !view.Open() {
-		ending.Ended = view.Since
-	}
-	for _, overrun := range view.Status.Overruns {
-		var members []uint32
-		for _, enrollment := range overrun.Enrollments {
-			if place, ours := r.stage.Places[enrollment]; ours {
-				members = append(members, place)
-			}
-		}
-		ending.Overruns = append(ending.Overruns, members)
-	}
-	return ending
-}
-
 func (r *run) sumUp(verdicts []check.Verdict) {
 	s := &r.summary
 	var finished []*scenario.Job
 	var waits []uint32
 	for i, job := range r.jobs {
-		verdict, ending := verdicts[i], r.endingOf(job.View())
+		verdict, ending := verdicts[i], job.View().Ending(r.stage.Places)
 		s.Jobs = append(s.Jobs, JobSummary{
 			Name: job.Name, State: string(ending.State), Reason: ending.Reason, Overrun: len(ending.Overruns) > 0,
 			Groups: job.Terms.Groups, CapGroups: job.Terms.Cap, Combine: job.Terms.Combine,

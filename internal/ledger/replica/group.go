@@ -65,6 +65,9 @@ func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 	if g.folder, err = store.MakeDir(groupPath(config.Dir, g.id)); err != nil {
 		return err
 	}
+	if config.WrapFolder != nil {
+		g.folder = config.WrapFolder(g.id, g.folder)
+	}
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	g.leadership.Store(&leadership{changed: make(chan struct{})})

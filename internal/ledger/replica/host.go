@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
 	"capline/internal/ledger/replica/internal/wire"
@@ -34,6 +36,8 @@ type Config struct {
 	// must have authenticated each other.
 	Dial  func(ctx context.Context, addr string) (net.Conn, error)
 	Marks Marks
+	// WrapFolder, if set, stands between each replica and its folder.
+	WrapFolder func(GroupID, FS) FS
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -55,7 +59,7 @@ type Host struct {
 	snapshotTurn atomic.Bool
 
 	// trial guards conditionsHold, which is set once the store has refused a write whose condition was false.
-	trial          sync.Mutex
+	trial          *semaphore.Weighted
 	conditionsHold bool
 
 	mu      sync.RWMutex
@@ -92,7 +96,7 @@ func NewHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		config: config, limits: core.DefaultLimits, lock: lock,
+		config: config, limits: core.DefaultLimits, lock: lock, trial: semaphore.NewWeighted(1),
 		groups: map[GroupID]hosted{}, busy: map[GroupID]bool{}, links: map[linkKey]*link{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

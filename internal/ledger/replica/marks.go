@@ -149,8 +149,10 @@ func (c *markCell) writeReceipt(ctx context.Context) error {
 // tryConditionalWrites refuses a store that takes a write whatever its condition, and so would fence nobody.
 // It tries twice, because some stores ignore the condition only for an object that is absent.
 func (h *Host) tryConditionalWrites(ctx context.Context) error {
-	h.trial.Lock()
-	defer h.trial.Unlock()
+	if err := h.trial.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.trial.Release(1)
 	marks := h.config.Marks
 	for try := 0; try < 2 && !h.conditionsHold; try++ {
 		_, err := marks.Store.Swap(ctx, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node), "0", []byte("trial"))

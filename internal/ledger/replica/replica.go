@@ -18,6 +18,7 @@ package replica
 
 import (
 	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/store"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
@@ -44,6 +45,8 @@ type (
 	Role = core.Role
 	// Halt is why the mark keeps a replica from leading.
 	Halt = core.Halt
+	// FS is a replica's folder.
+	FS = store.FS
 )
 
 // The roles of a replica.

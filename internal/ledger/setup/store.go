@@ -45,9 +45,14 @@ func openStore(location string, root pki.Root) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	return GuardStore(bare, location, root), nil
+}
+
+// GuardStore returns a store that is open already as that of root's cluster. The location is for messages.
+func GuardStore(bare blob.Store, location string, root pki.Root) *Store {
 	s := &Store{bare: bare, location: location, cluster: ident.Hash(root).String()}
 	s.Store = blob.Guard(bare, s.Check)
-	return s, nil
+	return s
 }
 
 func (s *Store) key(name string) string { return "clusters/" + s.cluster + "/" + name }

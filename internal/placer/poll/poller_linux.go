@@ -27,6 +27,9 @@ type Poller struct {
 	// and only when a round has found nothing. Otherwise every packet would wake a thread.
 	bell   *os.File
 	bellFD int
+	// adopted is closed with the first connection. Until then Run waits in Go, not in the kernel, as it does for good
+	// on a network that has no sockets.
+	adopted chan struct{}
 
 	mu sync.Mutex
 	// conns is indexed by file descriptor. An event that outlives its connection only costs the next a read.
@@ -43,12 +46,16 @@ func New() (*Poller, error) {
 		_, _ = unix.Close(epoll), unix.Close(bell)
 		return nil, fmt.Errorf("cannot watch connections: %w", err)
 	}
-	return &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), "epoll"), bellFD: bell}, nil
+	return &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), "epoll"), bellFD: bell, adopted: make(chan struct{})}, nil
 }
 
 // Run serves until ctx ends, and then closes every connection. It passes each round to around, which must run it.
 func (p *Poller) Run(ctx context.Context, around func(round func())) {
 	defer p.stop()
+	select {
+	case <-p.adopted:
+	case <-ctx.Done():
+	}
 	defer context.AfterFunc(ctx, func() { _ = p.bell.SetReadDeadline(time.Now()) })()
 	events := make([]unix.EpollEvent, mostEvents)
 	var ready []event
@@ -138,6 +145,9 @@ func (p *Poller) add(c *conn) error {
 	watch := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(c.fd)}
 	if err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, c.fd, &watch); err != nil {
 		return err
+	}
+	if p.conns == nil {
+		close(p.adopted)
 	}
 	p.conns = append(p.conns, make([]*conn, max(0, c.fd+1-len(p.conns)))...)
 	p.conns[c.fd] = c

@@ -75,8 +75,11 @@ type Caller struct {
 }
 
 // NewCaller returns a Caller that reaches the placers in the token.
-func NewCaller(token Token) *Caller {
-	return NewCallerWith(token, token.Cluster.CA.Client().HTTP(pki.Placer))
+func NewCaller(token Token) *Caller { return NewCallerVia(token, nil) }
+
+// NewCallerVia is NewCaller on dial's network.
+func NewCallerVia(token Token, dial pki.Dialer) *Caller {
+	return NewCallerWith(token, token.Cluster.CA.Client().Via(dial).HTTP(pki.Placer))
 }
 
 // NewCallerWith returns a Caller that uses the given client, which many Callers may share.

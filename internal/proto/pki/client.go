@@ -23,6 +23,18 @@ type Client struct {
 	credential *Credential
 	// names is nil in a client that tries only the address that it is given.
 	names resolver
+	dial  Dialer
+}
+
+// A Dialer opens connections on some other network than the host's. Nil stands for the host's.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// Via returns the client on dial's network, where there are no names to look up and no proxy.
+func (c Client) Via(dial Dialer) Client {
+	if dial != nil {
+		c.dial, c.names = dial, nil
+	}
+	return c
 }
 
 type resolver interface {
@@ -35,7 +47,7 @@ func (r Root) Client() Client { return Client{root: r, names: net.DefaultResolve
 
 // Client returns a client that shows this credential, and refuses expired peers.
 func (c *Credential) Client() Client {
-	client := c.root.Client()
+	client := c.root.Client().Via(c.dial)
 	client.credential = c
 	return client
 }

@@ -40,6 +40,7 @@ type issuer func(ctx context.Context, key ed25519.PublicKey) (der []byte, err er
 type Credential struct {
 	root    Root
 	issue   issuer
+	dial    Dialer
 	current atomic.Pointer[tls.Certificate]
 }
 
@@ -53,6 +54,9 @@ func newCredential(ctx context.Context, root Root, issue issuer) (*Credential, e
 
 // Root returns the authority that the credential's holder trusts.
 func (c *Credential) Root() Root { return c.root }
+
+// DialVia sets the network of the clients that the credential will make.
+func (c *Credential) DialVia(dial Dialer) { c.dial = dial }
 
 // KeepFresh replaces the key and the certificate every hour, until ctx ends.
 func (c *Credential) KeepFresh(ctx context.Context, log *slog.Logger) {

@@ -23,6 +23,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/function"
 )
@@ -51,6 +52,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Placers replaces the addresses in the invitation.
 	Placers []string
+	// Dial, if set, replaces the host's network.
+	Dial pki.Dialer
 	// Fresh says that the identity has never run, so that it holds no tasks to look for.
 	Fresh bool
 	// CheckSandbox has Run try the sandbox first, so that no customer's task is spent on finding it broken.
@@ -201,7 +204,7 @@ func New(identity Identity, config Config) (*Agent, error) {
 	config.Cores = min(max(config.Cores, 1), MaxCores)
 	config.Memory = cmp.Or(max(config.Memory, 0), DefaultMemory)
 	if config.siblings == nil {
-		config.siblings = token.Cluster.CA.Client().Siblings
+		config.siblings = token.Cluster.CA.Client().Via(config.Dial).Siblings
 	}
 	if config.sandboxReady == nil {
 		config.sandboxReady = function.SandboxReady

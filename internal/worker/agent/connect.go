@@ -149,7 +149,7 @@ func (a *Agent) dial(ctx context.Context, address string, patience time.Duration
 func (a *Agent) handshake(ctx context.Context, address string, patience time.Duration, terms []string) (_ *tls.Conn, reached net.Addr, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	client := a.token.Cluster.CA.Client()
+	client := a.token.Cluster.CA.Client().Via(a.config.Dial)
 	raw, err := client.DialTCP(ctx, address)
 	if err != nil {
 		return nil, nil, err

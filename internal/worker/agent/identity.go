@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"capline/internal/proto/api"
+	"capline/internal/proto/pki"
 )
 
 // identityVersion is the version of an Identity's JSON form.
@@ -44,7 +45,12 @@ func (id Identity) token() (api.Token, error) {
 // Enroll returns the identity with its numbers and its secret. It is safe to repeat.
 // Placers, if any are given, replace the addresses in the invitation.
 func Enroll(ctx context.Context, identity Identity, placers ...string) (Identity, error) {
-	err := identity.call(placers, func(caller *api.Caller) error {
+	return EnrollVia(ctx, nil, identity, placers...)
+}
+
+// EnrollVia is Enroll on dial's network.
+func EnrollVia(ctx context.Context, dial pki.Dialer, identity Identity, placers ...string) (Identity, error) {
+	err := identity.call(dial, placers, func(caller *api.Caller) error {
 		enrolled, err := caller.Enroll(ctx, identity.Seed)
 		if err == nil {
 			identity.Enrolled = enrolled
@@ -56,13 +62,13 @@ func Enroll(ctx context.Context, identity Identity, placers ...string) (Identity
 
 // Retire ends the identity for good, after Agent.Leave has given its work back.
 func Retire(ctx context.Context, identity Identity, placers ...string) error {
-	return identity.call(placers, func(caller *api.Caller) error {
+	return identity.call(nil, placers, func(caller *api.Caller) error {
 		_, err := api.Leave.Call(ctx, caller, api.MachineOf(identity.Seed))
 		return err
 	})
 }
 
-func (id Identity) call(placers []string, use func(*api.Caller) error) error {
+func (id Identity) call(dial pki.Dialer, placers []string, use func(*api.Caller) error) error {
 	token, err := id.token()
 	if err != nil {
 		return err
@@ -73,7 +79,7 @@ func (id Identity) call(placers []string, use func(*api.Caller) error) error {
 	if err := token.Cluster.CA.Client().CheckProxy(); err != nil {
 		return err
 	}
-	caller := api.NewCaller(token)
+	caller := api.NewCallerVia(token, dial)
 	defer caller.Close()
 	return use(caller)
 }
@@ -84,7 +90,7 @@ func (a *Agent) enrollAgain(ctx context.Context) error {
 	a.mu.Lock()
 	before := a.identity
 	a.mu.Unlock()
-	after, err := Enroll(ctx, before, a.token.Addrs...)
+	after, err := EnrollVia(ctx, a.config.Dial, before, a.token.Addrs...)
 	switch {
 	case api.CodeOf(err) == api.Unauthorized:
 		return fmt.Errorf("%w (%w)", ErrRevoked, err)

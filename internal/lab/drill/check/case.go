@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/job"
 )
 
@@ -29,6 +30,22 @@ type Fleet struct {
 	Enrollments []Enrollment
 	// Machines gives each machine's enrollment.
 	Machines []uint32
+}
+
+// FleetOf says who is who in a cast.
+func FleetOf(cast *scenario.Cast) *Fleet {
+	fleet := &Fleet{}
+	for _, enrollment := range cast.Enrollments {
+		known := Enrollment{Name: enrollment.Name}
+		if cast.Fleet[enrollment.Class].Collude {
+			known.Ring = 1 + enrollment.Class
+		}
+		fleet.Enrollments = append(fleet.Enrollments, known)
+	}
+	for _, machine := range cast.Machines {
+		fleet.Machines = append(fleet.Machines, machine.Enrollment)
+	}
+	return fleet
 }
 
 // An Enrollment is one invited owner.

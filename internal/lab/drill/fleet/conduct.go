@@ -72,9 +72,9 @@ func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, r
 		return result, failure, true
 	}
 	if m.conduct.Collude {
-		return sharedLie(result, pace.Dice.Stream(uint64(m.Class)).Stream(uint64(task))), failure, true
+		return SharedLie(result, pace.Dice.Stream(uint64(m.Class)).Stream(uint64(task))), failure, true
 	}
-	return ownLie(len(result), m.slice.nextLie(job, task)), failure, true
+	return OwnLie(len(result), m.slice.nextLie(job, task)), failure, true
 }
 
 // sent counts a request, and may send it a second time through another placer.

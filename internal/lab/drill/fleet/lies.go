@@ -7,8 +7,8 @@ import (
 
 // A lie has the length of the truth, since the ledger takes no other.
 
-// sharedLie changes every label to one of the classifier's first few, so that a combine over an accepted lie still works.
-func sharedLie(truth []byte, story scenario.Dice) []byte {
+// SharedLie changes every label to one of the classifier's first few, so that a combine over an accepted lie still works.
+func SharedLie(truth []byte, story scenario.Dice) []byte {
 	const labels = 4
 	lie := make([]byte, len(truth))
 	for i := range lie {
@@ -19,8 +19,8 @@ func sharedLie(truth []byte, story scenario.Dice) []byte {
 	return lie
 }
 
-// ownLie spells out its number in bytes that no label has, and that end no count in a combine's output.
-func ownLie(length int, number uint64) []byte {
+// OwnLie spells out its number in bytes that no label has, and that end no count in a combine's output.
+func OwnLie(length int, number uint64) []byte {
 	lie := make([]byte, length)
 	for i := range lie {
 		lie[i], number = 0x80|byte(number), number>>7

@@ -14,7 +14,7 @@ func TestLiesOnOneDocumentDifferAcrossSlices(t *testing.T) {
 	for number := range 8 {
 		s := newSlice(setup{Slices: 8, Number: number})
 		for range 16 {
-			told[string(ownLie(1, s.nextLie(ident.Job{}, 0)))] = true
+			told[string(OwnLie(1, s.nextLie(ident.Job{}, 0)))] = true
 		}
 	}
 	if len(told) != 8*16 {
@@ -25,7 +25,7 @@ func TestLiesOnOneDocumentDifferAcrossSlices(t *testing.T) {
 func TestASharedLieIsWrongButCanBeCombined(t *testing.T) {
 	for story := range scenario.Dice(100) {
 		truth := []byte{byte(story % 5)}
-		lie := sharedLie(truth, story)
+		lie := SharedLie(truth, story)
 		if _, err := function.BuiltIn(0).Combine(t.Context(), [][]byte{lie}); err != nil || bytes.Equal(lie, truth) {
 			t.Errorf("%v became %v: %v", truth, lie, err)
 		}

@@ -36,24 +36,12 @@ func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Gr
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	got := m.slice.now()
-	m.hand = history.Hand{Machine: m.Index, Idle: got - int64(waited), Asked: m.slice.stamp(asked), Got: got, Unread: unread, Keys: m.hand.Keys[:0]}
-	for _, grant := range grants {
-		key := history.Key{Task: grant.Task, Inputs: make([]uint32, len(grant.Inputs))}
-		for i, input := range grant.Inputs {
-			key.Inputs[i] = input.Group
-		}
-		m.hand.Keys = append(m.hand.Keys, key)
-	}
+	m.hand = history.Hand{Machine: m.Index, Idle: got - int64(waited), Asked: m.slice.stamp(asked), Got: got, Unread: unread, Keys: history.AppendKeys(m.hand.Keys[:0], grants)}
 	job.add(&m.hand)
 }
 
 func (m *machine) noteReports(id ident.Job, reports []exchange.Report) {
-	sent := sentReport{m.slice.job(id), history.Report{Machine: m.Index, Sent: m.slice.now(), Results: make([]history.Result, 0, len(reports))}}
-	for _, report := range reports {
-		if report.Failure == exchange.NoFailure {
-			sent.Results = append(sent.Results, history.Result{Task: report.Task, Digest: history.DigestOf(report.Sealed)})
-		}
-	}
+	sent := sentReport{m.slice.job(id), history.Report{Machine: m.Index, Sent: m.slice.now(), Results: history.ResultsOf(reports)}}
 	if sent.job != nil && len(sent.Results) > 0 {
 		m.mu.Lock()
 		defer m.mu.Unlock()

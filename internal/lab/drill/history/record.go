@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -36,6 +37,18 @@ type Key struct {
 	Task ident.Task
 	// Inputs are the groups under a combine.
 	Inputs []uint32
+}
+
+// AppendKeys appends the keys of a reply's grants to dst.
+func AppendKeys(dst []Key, grants []exchange.Grant) []Key {
+	for _, grant := range grants {
+		key := Key{Task: grant.Task, Inputs: make([]uint32, len(grant.Inputs))}
+		for i, input := range grant.Inputs {
+			key.Inputs[i] = input.Group
+		}
+		dst = append(dst, key)
+	}
+	return dst
 }
 
 // Groups calls visit with each group that the key exposes.
@@ -75,6 +88,17 @@ type Result struct {
 	Digest Digest
 	// Wrong is set by a customer, on a result that differs from the function computed locally.
 	Wrong bool
+}
+
+// ResultsOf returns the results among a request's reports.
+func ResultsOf(reports []exchange.Report) []Result {
+	results := make([]Result, 0, len(reports))
+	for _, report := range reports {
+		if report.Failure == exchange.NoFailure {
+			results = append(results, Result{Task: report.Task, Digest: DigestOf(report.Sealed)})
+		}
+	}
+	return results
 }
 
 // A Merge is the operator's declaration that some enrollments of the cast are one owner.

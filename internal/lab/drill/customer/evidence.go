@@ -1,0 +1,70 @@
+package customer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/client"
+	"capline/internal/customer/audit"
+	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
+)
+
+// Testify makes the last pass over the job, and adds what its customer knows to the evidence.
+// places gives each enrollment's place in the cast.
+func (j *Job) Testify(ctx context.Context, places map[ident.Enrollment]uint32, evidence *check.Case) error {
+	if seen := j.View().EndSeen; seen != 0 {
+		evidence.Closures = append(evidence.Closures, check.Closure{Since: seen, Cause: "the job was shown to have ended"})
+	}
+	err := j.lastPass(ctx, places, evidence)
+	evidence.Ending = j.View().Ending(places)
+	return err
+}
+
+func (j *Job) lastPass(ctx context.Context, places map[ident.Enrollment]uint32, evidence *check.Case) (err error) {
+	if state := j.View().State; state == scenario.Unsubmitted || state == scenario.Refused {
+		return nil
+	}
+	if err := j.Refresh(ctx); err != nil {
+		return err
+	}
+	if j.View().Unserved {
+		evidence.Transcript = nil
+		return nil
+	}
+	var reading errgroup.Group
+	reading.Go(func() error { return j.ReadAll(ctx) })
+	evidence.Transcript, err = j.Transcript(ctx, places)
+	return errors.Join(err, reading.Wait())
+}
+
+// Ending is what the customer was told.
+func (v View) Ending(places map[ident.Enrollment]uint32) check.Ending {
+	ending := check.Ending{State: client.State(v.State), Reason: v.Status.Reason, Opened: v.Opened, Uploaded: v.Uploaded, HeldUntil: v.HeldUntil}
+	if v.State != scenario.Running && v.State != scenario.Unsubmitted {
+		ending.Seconds = time.Duration(v.Since - v.Submitted).Seconds()
+	}
+	if !v.Open() {
+		ending.Ended = v.Since
+	}
+	for _, overrun := range v.Status.Overruns {
+		var members []uint32
+		for _, enrollment := range overrun.Enrollments {
+			if place, ours := places[enrollment]; ours {
+				members = append(members, place)
+			}
+		}
+		ending.Overruns = append(ending.Overruns, members)
+	}
+	return ending
+}
+
+// Audit runs the customer's own audit of the job.
+func (j *Job) Audit(ctx context.Context) (*audit.Report, error) {
+	report, _, err := audit.Job(ctx, j.client, audit.Known{Job: j.ID(), Manifests: j.reader.job.Manifests()})
+	return report, err
+}

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/base/sleep"
+	"capline/internal/lab/drill/customer"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
+	jobs "capline/internal/proto/job"
+)
+
+const (
+	lookEvery = 400 * time.Millisecond
+	// answerAfter is how long a hold stands before it is answered, and again between answers.
+	answerAfter = 2 * time.Second
+)
+
+// A job is in the hands of the drills' customer.
+type job struct {
+	*customer.Job
+	// cancelAfter is zero for a job that is left to finish.
+	submitAt, cancelAfter time.Duration
+	cancelled             atomic.Bool
+	// dealtSinceCopy says that its shard's log is longer than on the copies of the disks.
+	dealtSinceCopy atomic.Bool
+
+	mu  sync.Mutex
+	log history.Log
+}
+
+func (j *job) record(records history.Log) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.log = append(j.log, records...)
+}
+
+func (j *job) recorded() history.Log {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.Clone(j.log)
+}
+
+func (w *world) sealJobs() {
+	corpus, dice := w.cast.Corpus(), w.plan.dice(streamCustomers)
+	for i := range w.cast.Work {
+		j := &job{submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
+		if w.cast.Jobs[i].Name == afterClass {
+			j.submitAt = w.plan.storm
+		} else if dice.IntN(10) == 0 {
+			j.cancelAfter = between(dice, time.Second, w.plan.storm/2)
+		}
+		j.Job = must.Get(customer.Seal(w.ctx, w.cast, corpus, &w.cast.Work[i], customer.Options{
+			Client: w.customer, Dir: w.dir, Record: j.record, RolledBack: w.rolledBack.Load,
+		}))
+		w.say("job %s is %v, with %+v", j.Name, j.ID(), j.Terms)
+		w.jobs = append(w.jobs, j)
+	}
+}
+
+func (w *world) job(id ident.Job) *job {
+	return w.jobs[slices.IndexFunc(w.jobs, func(j *job) bool { return j.ID() == id })]
+}
+
+// follow submits a job, and then reads it and answers its holds until ctx ends, or it has ended and the storm too.
+func (w *world) follow(ctx context.Context, j *job) {
+	time.Sleep(j.submitAt)
+	w.say("%s is submitted", j.Name)
+	w.demand(j.Submit(w.ctx, func() {}), j.Name)
+	var told string
+	for opened, answered := time.Now(), time.Now(); sleep.For(ctx, lookEvery); {
+		w.demand(j.Glance(w.ctx), j.Name)
+		w.demand(j.Sample(w.ctx), j.Name)
+		view := j.View()
+		if state := fmt.Sprintf("%s %s %q", view.State, view.Status.Hold, view.Status.Reason); state != told {
+			told = state
+			w.say("%s is %s, with %d groups and %d combines accepted", j.Name, state, view.Status.Accepted, view.Status.CombinesAccepted)
+		}
+		switch {
+		case !view.Open() && w.calm.Load():
+			return
+		case view.Open() && j.cancelAfter > 0 && time.Since(opened) > j.cancelAfter:
+			j.cancelled.Store(true)
+			_, err := w.customer.Cancel(w.ctx, j.ID())
+			w.demand(err, "cancelling "+j.Name)
+		case view.State != scenario.Held:
+			answered = time.Now()
+		case time.Since(answered) >= answerAfter:
+			w.answer(j, view.Status)
+			answered = time.Now()
+		}
+	}
+}
+
+// answer does what a hold asks for. A job that waits for owners gets just as many as it names.
+func (w *world) answer(j *job, status client.JobStatus) {
+	w.note("holds answered: "+string(status.Hold), j.Name)
+	if status.Hold == jobs.HoldOwners {
+		w.recruit(status.OwnersMissing)
+	}
+	if _, err := w.customer.Resume(w.ctx, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
+		w.demand(err, "resuming "+j.Name)
+	}
+}

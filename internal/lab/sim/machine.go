@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/base/sleep"
+	"capline/internal/lab/drill/fleet"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/link"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
+)
+
+// A machine runs the real agent, misbehaves as its class says, and records the keys that it gets and the results that it sends.
+type machine struct {
+	*program
+	scenario.Machine
+	class     scenario.OwnerClass
+	reserve   bool
+	recruited atomic.Bool
+
+	mu       sync.Mutex
+	identity agent.Identity
+	// barred is set before the operator first asks to suspend or revoke the machine's owner.
+	barred atomic.Bool
+}
+
+func (w *world) addMachines(invitations []client.Invitation) {
+	for _, drawn := range w.cast.Machines {
+		m := &machine{Machine: drawn, class: w.cast.Fleet[drawn.Class]}
+		m.reserve = m.class.Name == reserveClass
+		m.identity = must.Get(agent.NewIdentity(invitations[drawn.Enrollment].Token.Encode()))
+		name := fmt.Sprintf("%s/%d", w.cast.Enrollments[drawn.Enrollment].Name, drawn.Index)
+		m.program = &program{world: w, host: w.network.addHost(name, drawn.Link.RTT/2), boot: func(p *process) func(context.Context) error {
+			return func(ctx context.Context) error { return m.run(ctx, p.host) }
+		}}
+		w.machines = append(w.machines, m)
+	}
+}
+
+// run ends as a crash would. Its connections outlive it, so that keys on their way are still recorded.
+func (m *machine) run(ctx context.Context, h *host) error {
+	w, line := m.world, &process{network: m.world.network, host: h}
+	identity, err := m.enroll(ctx, line)
+	if err == nil {
+		var running *agent.Agent
+		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Hooks: agent.Hooks{
+			WrapConn: link.New(link.Shape{}).Carry, Granted: m.recordKeys, Unread: m.recordKeys, Reporting: m.recordReports, Attempt: m.attempt,
+			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },
+		}}))
+		err = running.Run(ctx)
+	}
+	if m.barred.Load() && (errors.Is(err, agent.ErrRevoked) || client.CodeOf(err) == client.Unauthorized || client.CodeOf(err) == client.Barred) {
+		return nil
+	}
+	return err
+}
+
+func (m *machine) enroll(ctx context.Context, line *process) (identity agent.Identity, err error) {
+	m.mu.Lock()
+	identity = m.identity
+	m.mu.Unlock()
+	for identity.Machine == 0 && ctx.Err() == nil && (err == nil || client.CodeOf(err) == client.Unavailable) {
+		if identity, err = agent.EnrollVia(ctx, line.dial, identity); err == nil {
+			m.mu.Lock()
+			m.identity = identity
+			m.mu.Unlock()
+		}
+	}
+	return identity, errors.Join(err, ctx.Err())
+}
+
+// repeat may send a request again, at once or seconds later, through any placer.
+func (m *machine) repeat(ctx context.Context, running *agent.Agent, request wire.Request) {
+	n := m.world.network
+	if !m.misbehaves(m.class.Replay) {
+		return
+	}
+	request.Sealed = slices.Clone(request.Sealed)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
+		defer cancel()
+		if placers := running.Placers(); n.chance(0.5) || sleep.For(ctx, n.upTo(3*time.Second)) {
+			m.world.count("requests repeated", 1)
+			_ = running.SendVia(ctx, placers[m.Index%uint32(len(placers))], request) // one that goes unanswered is one more lost message
+		}
+	}()
+}
+
+func (m *machine) misbehaves(p float64) bool {
+	w := m.world
+	return p > 0 && !(w.plan.reforms && w.calm.Load()) && w.network.chance(p)
+}
+
+func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+	j := m.world.job(id)
+	if m.misbehaves(m.class.Abandon) || !sleep.For(ctx, time.Duration(float64(j.Pace.Of(task))/m.Speed)) {
+		return nil, exchange.NoFailure, false
+	}
+	if m.misbehaves(m.class.Fail) {
+		m.world.note("attempts failed", fmt.Sprint(m.name, " ", j.Name, " ", task))
+		return nil, exchange.Crashed, true
+	}
+	result, failure := run()
+	if failure != exchange.NoFailure || !m.misbehaves(m.class.Lie) {
+		return result, failure, true
+	}
+	m.world.note("lies", fmt.Sprint(m.name, " ", j.Name, " ", task))
+	if m.class.Collude {
+		return fleet.SharedLie(result, j.Pace.Dice.Stream(uint64(task))), failure, true
+	}
+	return fleet.OwnLie(len(result), uint64(m.Index)), failure, true
+}
+
+func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {
+	j, now := m.world.job(id), time.Now().UnixNano()
+	hand := history.Hand{Machine: m.Index, Idle: now, Asked: asked.UnixNano(), Got: now, Keys: history.AppendKeys(nil, grants)}
+	j.record(hand.Append(nil))
+	if hand.Asked > m.world.disksCopied.Load() {
+		j.dealtSinceCopy.Store(true)
+	}
+	var keys strings.Builder
+	for _, key := range hand.Keys {
+		fmt.Fprint(&keys, " ", key.Task)
+		if key.Task.IsCombine() {
+			fmt.Fprint(&keys, key.Inputs)
+		}
+	}
+	m.world.count("keys", len(grants))
+	m.world.say("keys: %s %s%s, asked %v before", m.name, j.Name, &keys, time.Since(asked).Round(time.Millisecond))
+}
+
+func (m *machine) recordReports(id ident.Job, reports []exchange.Report) {
+	j, sent := m.world.job(id), history.Report{Machine: m.Index, Sent: time.Now().UnixNano(), Results: history.ResultsOf(reports)}
+	j.record(sent.Append(nil))
+	var tasks strings.Builder
+	for _, report := range reports {
+		if fmt.Fprint(&tasks, " ", report.Task); report.Failure != exchange.NoFailure {
+			fmt.Fprintf(&tasks, "(%v)", report.Failure)
+		}
+	}
+	m.world.say("reports: %s %s%s", m.name, j.Name, &tasks)
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"os"
+	"strings"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/history"
+)
+
+// connect returns a client that outlasts every fault, so that any error from it is the cluster's.
+func (w *world) connect(name, tokenFile string) *client.Client {
+	line := &process{network: w.network, host: w.network.addHost(name, 5*time.Millisecond)}
+	return must.Get(client.New(strings.TrimSpace(string(must.Get(os.ReadFile(tokenFile)))), client.Options{Dial: line.dial, Patience: 2 * calmLimit}))
+}
+
+func (w *world) invite(names ...string) []client.Invitation {
+	invitations, err := w.operator.Invite(w.ctx, client.Owner, names...)
+	w.demand(err, "inviting owners")
+	return invitations
+}
+
+// operate merges, suspends and revokes owners during the storm, one act after another, and keeps the evidence of each.
+func (w *world) operate() {
+	dice := w.plan.dice(streamOperator)
+	var owners []uint32
+	for place, enrollment := range w.cast.Enrollments {
+		if w.cast.Fleet[enrollment.Class].Name != reserveClass {
+			owners = append(owners, uint32(place))
+		}
+	}
+	dice.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
+	// A standing binds all who are merged, so the two kinds of act take different owners.
+	merged, owners := owners[:1], owners[1:]
+	began, acts := time.Now(), dice.IntN(5)
+	for i, owner := range owners[:acts] {
+		share := w.plan.storm / time.Duration(acts)
+		time.Sleep(time.Until(began.Add(time.Duration(i)*share + between(dice, 0, share))))
+		switch dice.IntN(5) {
+		case 0:
+			w.closures = append(w.closures, w.bar(owner, client.StandingRequest{Standing: client.Revoked}))
+		case 1:
+			closure := w.bar(owner, client.StandingRequest{Standing: client.Suspended})
+			time.Sleep(between(dice, 0, 3*time.Second))
+			closure.Until = time.Now().UnixNano()
+			w.setStanding(owner, client.StandingRequest{Standing: client.Active})
+			w.closures = append(w.closures, closure)
+		default:
+			w.merge(pick(dice, merged...), owner)
+			merged = append(merged[:len(merged):len(merged)], owner)
+		}
+	}
+}
+
+func (w *world) merge(a, b uint32) {
+	names := []string{w.cast.Enrollments[a].Name, w.cast.Enrollments[b].Name}
+	sent := time.Now().UnixNano()
+	w.say("the operator merges %v", names)
+	_, err := w.operator.Merge(w.ctx, names...)
+	w.demand(err, "merging")
+	w.note("merges acknowledged", strings.Join(names, " "))
+	w.merges = append(w.merges, history.Merge{Sent: sent, Acked: time.Now().UnixNano(), Enrollments: []uint32{a, b}})
+}
+
+func (w *world) bar(owner uint32, request client.StandingRequest) check.Closure {
+	for _, m := range w.machines {
+		if m.Enrollment == owner {
+			m.barred.Store(true)
+		}
+	}
+	w.setStanding(owner, request)
+	return check.Closure{Since: time.Now().UnixNano(), Enrollments: []uint32{owner}, Cause: "it was " + string(request.Standing)}
+}
+
+func (w *world) setStanding(owner uint32, request client.StandingRequest) {
+	request.Role, request.Names = client.Owner, []string{w.cast.Enrollments[owner].Name}
+	w.say("the operator makes %s %s", request.Names[0], request.Standing)
+	w.demand(w.operator.SetStanding(w.ctx, request), "setting a standing")
+	w.note("owners made "+string(request.Standing), request.Names[0])
+}
+
+// recruit starts so many machines of the reserve, while it lasts. The storm never touches those.
+func (w *world) recruit(count int) {
+	for _, m := range w.machines {
+		if count > 0 && m.reserve && !m.recruited.Swap(true) {
+			w.note("owners recruited", m.name)
+			m.start()
+			count--
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"capline/internal/base/must"
+	"capline/internal/lab/drill/scenario"
+)
+
+// An ending is what follows a run's storm.
+type ending string
+
+const (
+	allReturn ending = "all return"
+	// A minority of the ledgers goes for good, at a moment when all lose power.
+	someGone ending = "some ledgers are gone"
+	// Every ledger is put back on a disk of one moment of the storm.
+	allRolledBack ending = "all are rolled back"
+)
+
+// reserveClass are the owners who come only when a job is held for more.
+const reserveClass = "reserve"
+
+// afterClass is the job that is submitted once the storm is over.
+const afterClass = "after"
+
+// A plan is the part of a run that its seed fixes, beside the faults and the operator's acts.
+type plan struct {
+	seed   uint64
+	file   *scenario.File
+	storm  time.Duration
+	ending ending
+	// frail is how many ledgers, the first, may lose their data. They are a minority of every group.
+	frail int
+	// reforms says that machines stop lying, failing and hoarding when the storm ends.
+	reforms                        bool
+	serverDelay, fsync, storeDelay time.Duration
+}
+
+// The seed's streams, so that one part's draws do not move another's.
+const (
+	streamPlan = iota
+	streamFaults
+	streamOperator
+	streamCustomers
+	streamNetwork
+)
+
+func (p plan) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(p.seed, stream)) }
+
+func pick[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }
+
+func between(dice *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(dice.Int64N(int64(most-least)+1))
+}
+
+func newPlan(seed uint64) plan {
+	const ms = time.Millisecond
+	p := plan{seed: seed}
+	dice := p.dice(streamPlan)
+	p.storm, p.reforms = between(dice, 6*time.Second, 16*time.Second), dice.IntN(4) > 0
+	p.ending = pick(dice, allReturn, allReturn, allReturn, someGone, allRolledBack)
+	p.serverDelay, p.fsync, p.storeDelay = pick(dice, ms/10, ms, 5*ms), pick(dice, ms, 10*ms, 40*ms), pick(dice, ms/2, 5*ms, 30*ms)
+	size := pick(dice, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{4, 3}, [2]int{5, 5})
+	p.frail = size[1] / 2
+	p.file = &scenario.File{Seed: int64(seed), Cluster: scenario.Cluster{Ledgers: size[0], Replicas: size[1], Placers: 2}, Fleet: drawFleet(dice)}
+	for _, name := range []string{"first", "second", "third"}[:1+dice.IntN(3)] {
+		class := scenario.NewJobClass(name, scenario.Range{Low: 16, High: 90})
+		class.Cap, class.Combine, class.Checks = pick(dice, 0.25, 0.4, 0.6, 1), dice.IntN(4) > 0, pick[uint32](dice, 1, 1, 1, 2)
+		class.WorkMs = scenario.Range{Low: 50, High: pick[float64](dice, 100, 600, 1500)}
+		p.file.Jobs = append(p.file.Jobs, class)
+	}
+	if p.ending != allRolledBack {
+		last := scenario.NewJobClass(afterClass, scenario.Exactly(4))
+		last.Cap = 1
+		p.file.Jobs = append(p.file.Jobs, last)
+	}
+	return p
+}
+
+func drawFleet(dice *rand.Rand) (fleet []scenario.OwnerClass) {
+	add := func(name string, owners int, alter func(*scenario.OwnerClass)) {
+		class := scenario.NewOwnerClass(name, owners)
+		class.Cores, class.Speed, class.RTTMs = scenario.Range{Low: 1, High: 3}, scenario.Range{Low: 0.5, High: 2}, scenario.Range{Low: 5, High: 200}
+		if alter(&class); owners > 0 {
+			fleet = append(fleet, class)
+		}
+	}
+	some := func(most int) int { return dice.IntN(2) * (1 + dice.IntN(most)) }
+	add("sound", 6+dice.IntN(10), func(c *scenario.OwnerClass) { c.Replay = pick(dice, 0, 0, 0.05) })
+	add("household", some(2), func(c *scenario.OwnerClass) { c.Machines = scenario.Range{Low: 2, High: 3} })
+	add("liar", some(2), func(c *scenario.OwnerClass) { c.Lie = pick(dice, 0.2, 1) })
+	add("ring", 2*dice.IntN(2)*dice.IntN(2), func(c *scenario.OwnerClass) { c.Lie, c.Collude = 1, true })
+	add("failing", some(2), func(c *scenario.OwnerClass) { c.Fail = pick(dice, 0.3, 1) })
+	add("hoarder", some(1), func(c *scenario.OwnerClass) { c.Abandon = 0.2 })
+	add(reserveClass, 80, func(*scenario.OwnerClass) {})
+	return fleet
+}
+
+func (p plan) cast() *scenario.Cast { return must.Get(p.file.Draw()) }

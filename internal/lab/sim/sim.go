@@ -1,0 +1,149 @@
+// Package sim runs Capline's real ledgers, placers, agents and client in one process, on a simulated network, clock,
+// disk and blob store, through a storm of faults. It then heals all, demands that every job ends, and judges what
+// machines and customers saw with the drills' checker. journal/simulator.md explains it.
+//
+// A seed fixes the cluster, the fleet, the jobs, the faults with their times, and the operator's acts. It does not fix
+// the order of goroutines, keys or lots, so two runs of a seed differ in detail.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"capline/client"
+	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/function"
+)
+
+// calmLimit is how long after the storm every job must have ended. A lost attempt takes two minutes to tell,
+// a machine rests for up to four, and one may follow the other.
+const calmLimit = 10 * time.Minute
+
+// An Outcome is how a run went.
+type Outcome struct {
+	// Failure is empty if every promise held.
+	Failure string
+	History string
+	Counts  map[string]int
+}
+
+type world struct {
+	*story
+	ctx  context.Context
+	dir  string
+	plan plan
+	cast *scenario.Cast
+
+	network *network
+	bucket  *bucket
+
+	ledgers, placers   []*program
+	machines           []*machine
+	loader             function.Loader
+	operator, customer *client.Client
+	jobs               []*job
+	places             map[ident.Enrollment]uint32
+
+	// These belong to the operator, until it is done.
+	merges   []history.Merge
+	closures []check.Closure
+
+	calm, rolledBack atomic.Bool
+	copies           []*volume
+	disksCopied      atomic.Int64
+	rolledBackAt     time.Time
+}
+
+// Run simulates a seed, with a few small files in dir. The process must exit when it returns, since the simulated
+// world is left running, and package-level state of the product now belongs to that world's clock.
+func Run(t *testing.T, seed uint64, dir string) Outcome {
+	ended := make(chan Outcome)
+	go synctest.Test(t, func(t *testing.T) {
+		p := newPlan(seed)
+		w := &world{
+			story: &story{began: time.Now(), ended: ended, counts: map[string]int{}}, ctx: context.Background(), dir: dir, plan: p, cast: p.cast(),
+			network: newNetwork(p.dice(streamNetwork)), bucket: &bucket{delay: p.storeDelay, blobs: map[string][]byte{}},
+		}
+		go w.run()
+		select {}
+	})
+	return <-ended
+}
+
+func (w *world) run() {
+	w.say("%+v; a storm of %v, after which %s; machines reform: %v", w.cast.Cluster, w.plan.storm, w.plan.ending, w.plan.reforms)
+	time.AfterFunc(w.plan.storm+calmLimit, w.failProgress)
+	w.found()
+	w.sealJobs()
+	w.gatherFleet()
+
+	storm := w.newStorm()
+	following, stopFollowing := context.WithCancel(w.ctx)
+	defer stopFollowing()
+	var operator, customers sync.WaitGroup
+	operator.Go(w.operate)
+	for _, j := range w.jobs {
+		customers.Go(func() { w.follow(following, j) })
+	}
+	storm.run()
+	w.say("the storm is over")
+	w.calm.Store(true)
+	w.reform()
+	if operator.Wait(); w.plan.ending == allRolledBack {
+		stopFollowing()
+		customers.Wait()
+		w.rollBackAll()
+	}
+	customers.Wait()
+	time.Sleep(time.Second) // for keys that are on their way
+	for _, j := range w.jobs {
+		w.judge(j)
+	}
+	w.end("")
+}
+
+func (w *world) gatherFleet() {
+	names := make([]string, len(w.cast.Enrollments))
+	for i, enrollment := range w.cast.Enrollments {
+		names[i] = enrollment.Name
+	}
+	invitations := w.invite(names...)
+	w.places = map[ident.Enrollment]uint32{}
+	for place, invitation := range invitations {
+		w.places[invitation.Enrollment] = uint32(place)
+	}
+	w.addMachines(invitations)
+	for _, m := range w.machines {
+		if !m.reserve {
+			m.start()
+		}
+	}
+	time.Sleep(time.Second) // in which most enroll
+}
+
+// reform restarts the hoarders, who are then given their tasks again and do them.
+func (w *world) reform() {
+	for _, m := range w.machines {
+		if w.plan.reforms && m.class.Abandon > 0 {
+			stop(m.program)()
+		}
+	}
+}
+
+func (w *world) failProgress() {
+	var states []string
+	for _, j := range w.jobs {
+		view := j.View()
+		states = append(states, fmt.Sprintf("%s is %s %q", j.Name, view.State, view.Status.Reason))
+	}
+	w.failf("progress: %v after the storm, %s", calmLimit, strings.Join(states, "; "))
+}

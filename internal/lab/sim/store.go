@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/sleep"
+)
+
+// A bucket is the blob store's contents.
+type bucket struct {
+	// delay is the most that a request, or its answer, takes.
+	delay time.Duration
+	mu    sync.Mutex
+	blobs map[string][]byte
+}
+
+// A storeLine is one process's way to the bucket, and implements blob.Store.
+type storeLine struct {
+	*process
+	bucket *bucket
+}
+
+var errStore = errors.New("the simulated store failed")
+
+// request runs act at the store, unless a fault loses the request. One may lose the answer instead,
+// or hold the request until after its caller has given up.
+func (s storeLine) request(ctx context.Context, act func(blobs map[string][]byte) error) error {
+	n, h := s.network, s.host
+	var fails, flaky bool
+	arrived := func() bool {
+		fails, flaky = s.dead || h.storeFails > 0, h.storeFlaky > 0
+		return s.dead || h.storeHangs == 0
+	}
+	run := func() error {
+		s.bucket.mu.Lock()
+		defer s.bucket.mu.Unlock()
+		return act(s.bucket.blobs)
+	}
+	if !sleep.For(ctx, time.Microsecond+n.upTo(s.bucket.delay)) {
+		return ctx.Err()
+	}
+	if err := n.await(ctx, arrived); err != nil {
+		go func() {
+			if n.await(context.WithoutCancel(ctx), arrived) == nil && !fails && n.chance(0.5) {
+				_ = run() // nobody is left to hear
+			}
+		}()
+		return err
+	}
+	if fails || flaky && n.chance(0.15) {
+		return errStore
+	}
+	err := run()
+	if !sleep.For(ctx, n.upTo(s.bucket.delay)) {
+		return ctx.Err()
+	}
+	if flaky && n.chance(0.15) {
+		return errStore
+	}
+	return err
+}
+
+// read passes its answer through a channel, since act may run after request has returned.
+func read[T any](ctx context.Context, s storeLine, act func(blobs map[string][]byte) (T, error)) (none T, err error) {
+	answer := make(chan T, 1)
+	err = s.request(ctx, func(blobs map[string][]byte) error {
+		value, err := act(blobs)
+		answer <- value
+		return err
+	})
+	if err != nil {
+		return none, err
+	}
+	return <-answer, nil
+}
+
+func (s storeLine) fetch(ctx context.Context, key string) ([]byte, error) {
+	return read(ctx, s, func(blobs map[string][]byte) ([]byte, error) {
+		if data, found := blobs[key]; found {
+			return data, nil
+		}
+		return nil, blob.ErrNotFound
+	})
+}
+
+func (s storeLine) Put(ctx context.Context, key string, r io.Reader, size int64) error {
+	data, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	if size != blob.UnknownSize && size != int64(len(data)) {
+		return blob.ErrSize
+	}
+	return s.request(ctx, func(blobs map[string][]byte) error {
+		blobs[key] = data
+		return nil
+	})
+}
+
+func (s storeLine) Create(ctx context.Context, key string, data []byte) error {
+	data = slices.Clone(data)
+	return s.request(ctx, func(blobs map[string][]byte) error {
+		if _, found := blobs[key]; found {
+			return blob.ErrExists
+		}
+		blobs[key] = data
+		return nil
+	})
+}
+
+func (s storeLine) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	data, err := s.fetch(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+func (s storeLine) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	data, err := s.fetch(ctx, key)
+	if err != nil {
+		return err
+	}
+	if off < 0 || off+int64(len(p)) > int64(len(data)) {
+		return blob.ErrRange
+	}
+	copy(p, data[off:])
+	return nil
+}
+
+func (s storeLine) Stat(ctx context.Context, key string) (blob.Info, error) {
+	data, err := s.fetch(ctx, key)
+	return blob.Info{Key: key, Size: int64(len(data))}, err
+}
+
+func (s storeLine) Delete(ctx context.Context, key string) error {
+	return s.request(ctx, func(blobs map[string][]byte) error {
+		delete(blobs, key)
+		return nil
+	})
+}
+
+func isUnder(key, prefix string) bool {
+	return prefix == "" || strings.HasPrefix(key, strings.TrimSuffix(prefix, "/")+"/")
+}
+
+func (s storeLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, error] {
+	return func(yield func(blob.Info, error) bool) {
+		listed, err := read(ctx, s, func(blobs map[string][]byte) (listed []blob.Info, _ error) {
+			for key, data := range blobs {
+				if isUnder(key, prefix) {
+					listed = append(listed, blob.Info{Key: key, Size: int64(len(data))})
+				}
+			}
+			return listed, nil
+		})
+		if err != nil {
+			yield(blob.Info{}, err)
+		}
+		for _, info := range listed {
+			if !yield(info, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s storeLine) DeletePrefix(ctx context.Context, prefix string) error {
+	return s.request(ctx, func(blobs map[string][]byte) error {
+		maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return isUnder(key, prefix) })
+		return nil
+	})
+}
+
+// Load gives a cell's value as its version, as S3's ETags in effect do.
+func (s storeLine) Load(ctx context.Context, key string) ([]byte, blob.Version, error) {
+	value, err := s.fetch(ctx, key)
+	return slices.Clone(value), blob.Version(value), err
+}
+
+func (s storeLine) Swap(ctx context.Context, key string, old blob.Version, value []byte) (blob.Version, error) {
+	next := blob.Version(value)
+	return next, s.request(ctx, func(blobs map[string][]byte) error {
+		if blob.Version(blobs[key]) != old {
+			return blob.ErrChanged
+		}
+		blobs[key] = []byte(next)
+		return nil
+	})
+}
