@@ -1,19 +1,16 @@
 package kernel_test
 
 import (
-	"encoding/json"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
-	"capline/internal/base/must"
+	"capline/internal/lab/planted"
 )
 
-// A bug rewrites one place in the kernel. In its text, @ is the code that was there and BUG is true while it is switched on.
+// A bug rewrites one place in the kernel. See planted.Change.
 type bug struct{ name, file, sound, planted string }
 
 var bugs = []bug{
@@ -67,32 +64,14 @@ var bugs = []bug{
 
 // TestPlantedBugsAreCaught builds the tests once, over a kernel with every bug in it, and has the hostile policy meet each in turn.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	dir, here := t.TempDir(), must.Get(os.Getwd())
-	changed := map[string]string{"planted.go": "package kernel\nimport \"os\"\nvar planted = os.Getenv(\"PLANTED\")\n"}
+	var changes []planted.Change
 	for _, b := range bugs {
-		if changed[b.file] == "" {
-			changed[b.file] = string(must.Get(os.ReadFile(b.file)))
-		}
-		if n := strings.Count(changed[b.file], b.sound); n != 1 {
-			t.Fatalf("%s: %s has %q %d times; plant the bug anew in today's code", b.name, b.file, b.sound, n)
-		}
-		planted := strings.NewReplacer("@", b.sound, "BUG", "(planted == "+strconv.Quote(b.name)+")").Replace(b.planted)
-		changed[b.file] = strings.Replace(changed[b.file], b.sound, planted, 1)
+		changes = append(changes, planted.Change{Bug: b.name, File: b.file, Sound: b.sound, Planted: b.planted})
 	}
-	overlay := map[string]string{}
-	for file, source := range changed {
-		overlay[filepath.Join(here, file)] = filepath.Join(dir, file)
-		must.Get(0, os.WriteFile(filepath.Join(dir, file), []byte(source), 0o600))
-	}
-	list, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "planted.exe")
-	must.Get(0, os.WriteFile(list, must.Get(json.Marshal(map[string]any{"Replace": overlay})), 0o600))
-	if output, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", list, "-o", binary).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-
+	binary := planted.Build(t, changes)
 	play := func(name string, seeds int) ([]byte, error) {
 		command := exec.Command(binary, "-test.run=HostilePolicy", "-seeds", strconv.Itoa(seeds))
-		command.Env = append(os.Environ(), "PLANTED="+name, "GOMAXPROCS=2")
+		command.Env = append(os.Environ(), planted.Variable+"="+name, "GOMAXPROCS=2")
 		return command.CombinedOutput()
 	}
 	if output, err := play("", 10); err != nil {

@@ -23,7 +23,7 @@ type Client struct {
 	credential *Credential
 	// names is nil in a client that tries only the address that it is given.
 	names resolver
-	dial  Dialer
+	dial  *Dialer
 }
 
 // A Dialer opens connections on some other network than the host's. Nil stands for the host's.
@@ -32,7 +32,7 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 // Via returns the client on dial's network, where there are no names to look up and no proxy.
 func (c Client) Via(dial Dialer) Client {
 	if dial != nil {
-		c.dial, c.names = dial, nil
+		c.dial, c.names = &dial, nil
 	}
 	return c
 }

@@ -56,7 +56,7 @@ func (c Client) CheckProxy() error {
 // DialTCP makes every outbound connection. It goes through the environment's proxy, if any, and never round one that fails.
 func (c Client) DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	if c.dial != nil {
-		return c.dial(ctx, addr)
+		return (*c.dial)(ctx, addr)
 	}
 	via, err := c.proxy()
 	if err != nil {
