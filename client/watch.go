@@ -94,6 +94,11 @@ func (c *Client) Resume(ctx context.Context, id JobID, notice uint32) (JobStatus
 	return api.Resume.Call(ctx, c.caller, api.ResumeRequest{Job: id, Notice: notice})
 }
 
+// GiveUp is Resume for a job that is held for its parked tasks. They end with no result, and [Client.Finish] can run them.
+func (c *Client) GiveUp(ctx context.Context, id JobID, notice uint32) (JobStatus, error) {
+	return api.Resume.Call(ctx, c.caller, api.ResumeRequest{Job: id, Notice: notice, GiveUp: true})
+}
+
 // recordStreams is how many pages of a transcript travel at once, since each is copied and sealed at several servers in turn.
 const recordStreams = 4
 

@@ -17,6 +17,7 @@ func TestAFailedDocumentIsNamedAndFinishedHere(t *testing.T) {
 	input, module := folderOf(t, texts), fileOf(t, "hungry.wasm", string(functiontest.Build(t, "capline/cmd/capline/testdata/hungry")))
 	id := p.ok("submit", input, "--cap", "100%", "--function", module, "--function-memory", "64")
 
+	p.exits(7, "failed on documents in 1 group", "status", id, "--follow")
 	table := p.exits(7, "\n  exhibit-0007.txt  ", "results", id, "--wait").stdout
 	if want := fmt.Sprintf("id,label,problem,length,note\nexhibit-0000.txt,read,,%d,'=1+1\n", len(texts[0])); !strings.HasPrefix(table, want) || strings.Count(table, ",read,") != 99 {
 		t.Errorf("the results are\n%s", table)
@@ -54,4 +55,19 @@ func TestWaitingEndsAtItsLimitAndAJobThatNeverRanIsFinishedHere(t *testing.T) {
 	if got, want := p.ok("finish", id, input), p.ok("try", input); got != want || p.ok("results", id) != want {
 		t.Errorf("finishing gave\n%s\nand a local run\n%s", got, want)
 	}
+}
+
+func TestAParkedGroupIsGivenUpAndNamed(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	p.addWorkers("owner", 10)
+	texts := numbered(0, 30)
+	texts[7] = "spin"
+	module := fileOf(t, "probe.wasm", string(functiontest.Build(t, functiontest.Probe)))
+	id := p.ok("submit", folderOf(t, texts), "--cap", "100%", "--group-size", "1", "--no-combine", "--function", module, "--function-time", "1s")
+	if held := p.exits(6, "parked", "status", id, "--follow").stdout; !strings.Contains(held, "capline finish") {
+		t.Errorf("the status does not say how to finish:\n%s", held)
+	}
+	p.ok("resume", id, "--give-up")
+	p.exits(7, "failed on 1 document:\n  exhibit-0007.txt  ", "results", id, "--wait")
 }

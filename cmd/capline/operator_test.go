@@ -98,8 +98,10 @@ func TestAnOverrunNamesItsDocumentsAndTheJobGoesOnWithoutThatOwner(t *testing.T)
 		t.Fatalf("the dry run said %+v, and the job is %+v", preview, status)
 	}
 	text := p.exits(6, "held", "status", id, "--follow", "--exposed").stdout
+	local, err := client.OpenJob(filepath.Join(p.home, "jobs", id))
+	must(t, err)
 	for _, group := range status.Overruns[0].Groups {
-		if want := documentID(int(group)); fmt.Sprint(status.Exposed[group]) != "["+want+"]" || !strings.Contains(text, want) {
+		if want := documentID(int(local.InputGroup(group))); fmt.Sprint(status.Exposed[group]) != "["+want+"]" || !strings.Contains(text, want) {
 			t.Fatalf("group %d should be %s, but is %v in\n%s", group, want, status.Exposed[group], text)
 		}
 	}

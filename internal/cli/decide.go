@@ -13,6 +13,7 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
+	"capline/internal/proto/job"
 )
 
 func (a *app) cancelCommand() *cobra.Command {
@@ -45,10 +46,12 @@ func (a *app) cancelCommand() *cobra.Command {
 
 func (a *app) resumeCommand() *cobra.Command {
 	var notice uint32
+	var giveUp bool
 	cmd := &cobra.Command{
 		Use:   "resume JOB",
 		Short: "Acknowledge what holds a job, and go on",
 		Long: `Acknowledge what holds a job, and go on. After an overrun, the job goes on without that owner.
+Parked tasks are tried again, which lets further owners read them, unless --give-up ends them.
 The cap stays as it was, and the overrun stays on the record. To carry on an upload, repeat "capline submit".
 ` + jobHelp,
 		Example: "  capline resume 3fa9\n  capline resume 3fa9 --notice 2",
@@ -58,15 +61,16 @@ The cap stays as it was, and the overrun stays on the record. To carry on an upl
 			if err != nil {
 				return err
 			}
-			return a.resume(cmd.Context(), c, id, notice)
+			return a.resume(cmd.Context(), c, id, notice, giveUp)
 		},
 	}
+	cmd.Flags().BoolVar(&giveUp, "give-up", false, "end the job's parked tasks with no result, in place of trying them again")
 	cmd.Flags().Uint32Var(&notice, "notice", 0, "answer only the hold with this `number`, which status shows, and no later one")
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, notice uint32) error {
+func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, notice uint32, giveUp bool) error {
 	status, err := c.Status(ctx, id)
 	switch {
 	case err != nil:
@@ -77,9 +81,15 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 		a.notef("The job is not waiting for your decision.")
 	case notice != 0 && notice != status.Notice:
 		return exitErrorf(exitHeld, "the hold is now notice %d, not %d: read it with `capline status %s`", status.Notice, notice, words.ShortID(id))
+	case giveUp && status.Hold != job.HoldParked:
+		return usageErrorf("--give-up is for a job that is held for parked tasks, and this one is held because %s", status.Reason)
 	default:
 		a.notef("Acknowledging: %s.", status.Reason)
-		if status, err = c.Resume(ctx, id, status.Notice); err != nil {
+		answer := c.Resume
+		if giveUp {
+			answer = c.GiveUp
+		}
+		if status, err = answer(ctx, id, status.Notice); err != nil {
 			return err
 		}
 	}

@@ -142,6 +142,8 @@ func (r statusReport) printTasks(p *page, heading string, tasks []client.Task) {
 func (r statusReport) nextStep() string {
 	id := words.ShortID(r.ID)
 	switch {
+	case r.Hold == job.HoldParked:
+		return fmt.Sprintf("Run them on this machine with `capline finish %s PATH`, try them again with `capline resume %[1]s`, or end them with `capline resume %[1]s --give-up`.", id)
 	case needsCustomer(r.JobStatus):
 		return fmt.Sprintf("Go on with `capline resume %s --notice %d`, or stop with `capline cancel %[1]s`.", id, r.Notice)
 	case r.State == client.Held:

@@ -145,6 +145,8 @@ func outcome(status client.JobStatus) error {
 		return exitErrorf(exitIncomplete, "the job was cancelled; `capline results %s --partial` gives what it had", words.ShortID(status.ID))
 	case status.Failed > 0:
 		return exitErrorf(exitIncomplete, "the job finished with no result for %s", words.Count(status.Failed, "group"))
+	case status.Faulty > 0:
+		return exitErrorf(exitIncomplete, "the function failed on documents in %s: `capline results %s` names them", words.Count(status.Faulty, "group"), words.ShortID(status.ID))
 	case len(status.Dependent)+len(status.Disputed) > 0:
 		return exitErrorf(exitIncomplete, "since a merge, some results lack independent agreement: see `capline status %s`", words.ShortID(status.ID))
 	}
