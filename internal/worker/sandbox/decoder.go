@@ -89,14 +89,14 @@ const (
 
 // instruction reads one instruction of WebAssembly 2. It reports whether that changes a table or drops a segment.
 func (d *decoder) instruction() (opcode byte, lasting bool) {
-	switch op := d.byte(); {
-	case op == 0x02 || op == 0x03 || op == 0x04 || op == opI32Const || op == 0x42: // Blocks and whole numbers.
+	switch op := d.byte(); op {
+	case opBlock, opLoop, opIf, opI32Const, 0x42: // Blocks and whole numbers.
 		d.signed()
 		return op, false
-	case op == 0x26: // table.set
+	case 0x26: // table.set
 		d.number()
 		return op, true
-	case op == 0xfc:
+	case 0xfc:
 		return op, d.bulkInstruction()
 	default:
 		d.operands(op)

@@ -116,10 +116,13 @@ func (p *process) call(ctx context.Context, limit time.Duration, operation Opera
 		return p.ask(ctx, limit, send)
 	}
 	// The module may fill the other pipe with messages before it reads its input.
-	sent := make(chan error, 1)
+	sent := make(chan struct{})
 	defer func() { <-sent }()
 	return p.ask(ctx, limit, func() error {
-		go func() { sent <- send() }()
+		go func() {
+			defer close(sent)
+			_ = send() // It fails only if the process has gone, and then there is no answer.
+		}()
 		return nil
 	})
 }
