@@ -155,6 +155,9 @@ func printWorker(p *page, status volunteer.Status) {
 		state += ", connected to " + status.Placer
 	}
 	p.row("State", state)
+	if status.Trouble != "" {
+		p.row("Reason", status.Trouble)
+	}
 	p.row("Machine", fmt.Sprintf("%d of %s", status.Machine, status.Owner))
 	p.row("Giving", givingText(status))
 	p.row("Contributed", contributionText(status))

@@ -43,12 +43,14 @@ type Status struct {
 	Machine ident.Machine `json:"machine"`
 	Placer  string        `json:"placer,omitempty"`
 	Dir     string        `json:"dir"`
+	// Trouble says why the machine cannot run customers' functions, if it cannot.
+	Trouble string `json:"trouble,omitempty"`
 	Settings
 	Contributed Totals `json:"contributed"`
 }
 
 func (f *folder) status(stats agent.Stats) Status {
-	return Status{stats.State, f.Identity.Owner, f.Identity.Machine, stats.Placer, f.dir, f.Settings, f.Totals.plus(stats)}
+	return Status{stats.State, f.Identity.Owner, f.Identity.Machine, stats.Placer, f.dir, stats.Trouble, f.Settings, f.Totals.plus(stats)}
 }
 
 // A Worker is an enrolled machine that holds its folder.
