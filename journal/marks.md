@@ -40,9 +40,10 @@ three rows are of runs made at the same moment. "No marks" is the same code with
 |---|---|---|---|
 | `ledger-alone`, thousand attempts a second | 161, 184 | 222, 183 | |
 | its CPU an attempt, µs | 27.8, 25.9 | 26.1, 27.4 | |
-| a drill of 500 machines: p99 wait for a key, ms | 97.5 | 100.3 | 131.9 |
+| a drill of 500 machines: p99 wait for a key, ms | 97.5, 31.2 | 100.3, 27.5 | 131.9, 131.0 |
 | a drill of 1,500 machines: stall when the leader is killed, s | 0.05 | 0.05 | 0.21 |
 
+Alone, at a load of about 60, `ledger-alone` gave 460,000 and 631,000 attempts a second on a folder, for 19.5 and 17.5 µs each.
 With 30 ms, `ledger-alone` gave 122,000 attempts a second at a median wait of 65 ms: its 8,192 requests in flight are then the limit.
 A lone entry costs more, as it has a mark to itself: 1,520 and 1,710 µs of CPU on three replicas for 16 KiB, against 700 and 1,380 (`BenchmarkCommit`).
 

@@ -231,6 +231,9 @@ func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
 	// With the register, the restore would keep the invitation and its revocation.
 	config, err := setup.LoadLedger(r.Ledgers[0].Config)
 	check(t, err)
+	for _, p := range r.Ledgers {
+		p.Kill() // a new leader would write the register again
+	}
 	check(t, os.RemoveAll(filepath.Join(config.Blobs, "register")))
 	r.restore(backup, "--register-lost")
 	for _, call := range recorded.calls {
