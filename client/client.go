@@ -7,8 +7,8 @@
 // The folder holds the only lasting copy of the secret, and of the documents' IDs, which never leave this machine.
 // Losing the folder loses the results.
 //
-// The cap is counted for each job. The capline command also remembers which documents it has sent, and sends none
-// twice; a program that makes two jobs of the same documents lets an owner read a share of each.
+// The cap is counted for each upload, over all its runs: use [Client.Rerun] to run documents again. The capline command
+// remembers which documents it has sent, and sends none twice; a program that does lets an owner read a share of each upload.
 //
 // Every call is safe to repeat, and rides out dead placers and elections by itself. [CodeOf] tells errors apart.
 package client

@@ -43,7 +43,7 @@ func (j *Job) SaveSizes(sizes Sizes) error { return j.saveValue(sizes, sizesFile
 
 // Sizes returns what SaveSizes kept, or else the documents of each group without their bytes.
 func (j *Job) Sizes() (sizes Sizes, err error) {
-	if err := j.loadValue(&sizes, sizesFile); err != nil || len(sizes.Documents) == int(j.record.Terms.Groups) {
+	if err := j.Input().loadValue(&sizes, sizesFile); err != nil || len(sizes.Documents) == int(j.record.Terms.Groups) {
 		return sizes, err
 	}
 	sizes = Sizes{}

@@ -37,7 +37,7 @@ func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
 	if j.record.DiscardIDs {
 		return api.Errorf(Invalid, "the job was sealed without its documents' IDs: read its results by group")
 	}
-	for p, err := range j.parts() {
+	for p, err := range j.Input().parts() {
 		if err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
 			}
 			length := len(rest) - len(r.Rest())
 			if r.Err() != nil {
-				return damagedFile(j.path(partsDir, partName(p.number)))
+				return damagedFile(j.Input().path(partsDir, partName(p.number)))
 			}
 			if err := visit(number, rest[:length]); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,6 +42,8 @@ type Job struct {
 	dir    string
 	id     JobID
 	record jobRecord
+	// input and completes are the jobs that a rerun's record names.
+	input, completes *Job
 
 	shuffleOnce sync.Once
 	places      []uint32
@@ -61,6 +64,9 @@ type jobRecord struct {
 	Terms       Terms      `json:"terms"`
 	Fingerprint ident.Hash `json:"input_fingerprint,omitzero"`
 	DiscardIDs  bool       `json:"discard_ids,omitempty"`
+	// A rerun has its documents from Input, and the results that it leaves out from the job that it Completes.
+	Input     JobID `json:"input,omitzero"`
+	Completes JobID `json:"completes,omitzero"`
 }
 
 // A jobCourse is how far a job's submission has come.
@@ -86,23 +92,27 @@ func NewJob(root string, in Input, options JobOptions) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newJob(root, jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs}, options.Module)
+}
+
+// newJob gives a record its secrets, and saves it.
+func newJob(root string, record jobRecord, module []byte) (*Job, error) {
 	secret := keys.NewJobSecret()
-	j := &Job{dir: filepath.Join(root, secret.ID().String()), id: secret.ID(), record: jobRecord{
-		Format: recordFormat, Version: recordVersion, ID: secret.ID(), Secret: api.Secret(secret), Nonce: ident.Hash(api.NewSecret()),
-		Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs,
-	}}
-	if len(options.Module) > 0 {
-		if err := safefile.Write(j.path(moduleFile), options.Module); err != nil {
+	record.Format, record.Version = recordFormat, recordVersion
+	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
+	j := &Job{dir: filepath.Join(root, record.ID.String()), id: record.ID, record: record}
+	if len(module) > 0 {
+		if err := safefile.Write(j.path(moduleFile), module); err != nil {
 			return nil, fmt.Errorf("saving the job's module: %w", err)
 		}
 	}
 	if err := j.save(jobCourse{}); err != nil {
 		return nil, err
 	}
-	return j, nil
+	return j, j.openEarlierRuns()
 }
 
-// OpenJob reads a folder that NewJob made, wherever it has been moved to.
+// OpenJob reads a folder that NewJob or [Client.Rerun] made, wherever it has been moved to.
 func OpenJob(dir string) (*Job, error) {
 	path := filepath.Join(dir, recordFile)
 	data, err := os.ReadFile(path)
@@ -119,7 +129,11 @@ func OpenJob(dir string) (*Job, error) {
 	if err != nil || stored.Format != recordFormat || keys.JobSecret(stored.Secret).ID() != stored.ID || stored.Terms.Validate() != nil {
 		return nil, damagedFile(path)
 	}
-	return &Job{dir: dir, id: stored.ID, record: stored.jobRecord, course: stored.jobCourse}, nil
+	j := &Job{dir: dir, id: stored.ID, record: stored.jobRecord, course: stored.jobCourse}
+	if err := j.openEarlierRuns(); err != nil {
+		return nil, err
+	}
+	return j, nil
 }
 
 func damagedFile(path string) error {
@@ -133,19 +147,29 @@ func FindUnsubmitted(root string, in Input, options JobOptions) (*Job, error) {
 	if err != nil || in.Fingerprint == [32]byte{} {
 		return nil, err
 	}
-	entries, err := os.ReadDir(root)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	for _, entry := range entries {
-		// A folder that cannot be read is some other job's trouble.
-		j, err := OpenJob(filepath.Join(root, entry.Name()))
-		if err == nil && !j.course.Settled && j.record.Fingerprint == in.Fingerprint && j.record.Terms == terms &&
+	for j, err := range jobsUnder(root) {
+		if err != nil || !j.course.Settled && j.record.Fingerprint == in.Fingerprint && j.record.Terms == terms &&
 			j.record.Name == options.Name && j.record.DiscardIDs == options.DiscardIDs {
-			return j, nil
+			return j, err
 		}
 	}
 	return nil, nil
+}
+
+func jobsUnder(root string) iter.Seq2[*Job, error] {
+	return func(yield func(*Job, error) bool) {
+		entries, err := os.ReadDir(root)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			yield(nil, err)
+			return
+		}
+		for _, entry := range entries {
+			// A folder that cannot be read is some other job's trouble.
+			if j, err := OpenJob(filepath.Join(root, entry.Name())); err == nil && !yield(j, nil) {
+				return
+			}
+		}
+	}
 }
 
 // ID names the job at the cluster.
@@ -200,7 +224,9 @@ func (j *Job) path(names ...string) string {
 	return filepath.Join(append([]string{j.dir}, names...)...)
 }
 
-func (j *Job) keys() *keys.Job { return keys.JobSecret(j.record.Secret).Keys() }
+func (j *Job) keys() *keys.Job {
+	return keys.JobSecret(j.record.Secret).RerunKeys(keys.JobSecret(j.Input().record.Secret))
+}
 
 func (j *Job) save(course jobCourse) error {
 	data, err := json.MarshalIndent(storedJob{j.record, course}, "", "  ")

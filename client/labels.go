@@ -80,9 +80,13 @@ type outcome struct {
 	failure Failure
 	// records are nil if the group has no result.
 	records []function.Record
-	// plain is the cluster's result, if it has a sound one. text is the function's own summary of a Local one.
-	plain []byte
-	text  string
+	// plain is the cluster's result that they come from, in this run, whose function is program. text is the function's own summary of Local ones.
+	plain   []byte
+	run     JobID
+	program function.Program
+	text    string
+	// combined is the job's own sound result, which is what its combines were given.
+	combined []byte
 }
 
 // unlabelled counts the documents whose label is missing or in doubt.
@@ -128,6 +132,8 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 	if err != nil {
 		return err
 	}
+	visit, stopCompleting := c.completing(ctx, j, groups, visit)
+	defer stopCompleting()
 	unchecked := map[uint32]bool{}
 	for _, task := range status.Dependent {
 		if !task.IsCombine() {
@@ -144,12 +150,12 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 		if resultErr != nil {
 			return resultErr
 		}
-		o := outcome{groupIDs: g, state: Pending}
+		o := outcome{groupIDs: g, state: Pending, run: j.id, program: program}
 		if more && result.Task.Index() == g.group {
 			if g.unsealed {
 				return j.errUnsealed()
 			}
-			o.judge(program, result, unchecked[g.group])
+			o.judge(result, unchecked[g.group])
 			result, resultErr, more = next()
 		}
 		if err := visit(local.improve(o)); err != nil {
@@ -159,12 +165,12 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 	return j.eachKept(local, visit)
 }
 
-func (o *outcome) judge(program function.Program, result Result, unchecked bool) {
+func (o *outcome) judge(result Result, unchecked bool) {
 	if result.Failure != exchange.NoFailure {
 		o.state, o.failure = Failed, result.Failure
 		return
 	}
-	records, err := program.Records(result.Plain)
+	records, err := o.program.Records(result.Plain)
 	switch {
 	case err != nil || o.ids != nil && len(records) != len(o.ids):
 		o.state, o.failure = Failed, exchange.BadOutput
@@ -176,5 +182,5 @@ func (o *outcome) judge(program function.Program, result Result, unchecked bool)
 	default:
 		o.state = Accepted
 	}
-	o.records, o.plain = records, result.Plain
+	o.records, o.plain, o.combined = records, result.Plain, result.Plain
 }

@@ -53,7 +53,7 @@ func (j *Job) Keep(groups [][]string) error { return j.saveValue(groups, keptFil
 
 func (j *Job) eachKept(local localResults, visit func(outcome) error) error {
 	var kept [][]string
-	if err := j.loadValue(&kept, keptFile); err != nil {
+	if err := j.Input().loadValue(&kept, keptFile); err != nil {
 		return err
 	}
 	for i, ids := range kept {
@@ -80,7 +80,7 @@ func (l localResults) improve(o outcome) outcome {
 	if !found || len(result.Records) != len(o.ids) {
 		return o
 	}
-	local := outcome{groupIDs: o.groupIDs, state: Local, records: result.Records, plain: o.plain, text: result.Text}
+	local := outcome{groupIDs: o.groupIDs, state: Local, records: result.Records, combined: o.combined, text: result.Text}
 	if o.records == nil || local.unlabelled() < o.unlabelled() {
 		return local
 	}

@@ -79,7 +79,11 @@ func (j *Job) checkOfferable(incarnation ident.Hash) error {
 
 // open is safe to repeat.
 func (c *Client) open(ctx context.Context, j *Job, manifest ident.Hash) (JobStatus, error) {
-	return api.Submit.Call(ctx, c.caller, api.SubmitRequest{Secret: j.record.Secret, Manifest: manifest, Name: j.record.Name})
+	request := api.SubmitRequest{Secret: j.record.Secret, Manifest: manifest, Name: j.record.Name}
+	if j.input != nil {
+		request.Input = j.input.record.Secret
+	}
+	return api.Submit.Call(ctx, c.caller, request)
 }
 
 func (c *Client) prepare(ctx context.Context, j *Job) (api.Prepared, error) {

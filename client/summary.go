@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"maps"
 
 	"capline/internal/proto/exchange"
@@ -42,26 +43,24 @@ func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Sum
 	if err != nil {
 		return Summary{}, err
 	}
-	claimed, covered, rest := &fold{sum: program.Fold}, &fold{sum: program.Summarize}, &fold{sum: program.Summarize}
+	claimed, covered, rest := &fold{sum: program.Fold}, &fold{sum: program.Summarize}, mixedFold{}
 	isCovered, err := c.foldCombines(ctx, j, program, claimed)
 	if err != nil {
 		return Summary{}, err
 	}
 	groups := j.groupsSoFar()
-	if visit == nil && j.record.DiscardIDs {
-		groups = j.bareGroups
+	if visit == nil {
+		groups = j.bareOrNamedGroups()
 	}
 	var summary Summary
 	err = c.eachOutcome(ctx, j, groups, func(o outcome) error {
 		summary.count(o, program)
 		if int(o.group) < len(isCovered) && isCovered[o.group] {
 			summary.Combined++
-			err = covered.add(ctx, o.plain)
+			err = covered.add(ctx, o.combined)
 		}
-		if err == nil && program.HasOwnCombine() && o.state == Local {
-			rest.parts = append(rest.parts, function.Summary{Text: o.text})
-		} else if err == nil && program.HasOwnCombine() {
-			err = rest.add(ctx, o.plain)
+		if err == nil && program.HasOwnCombine() {
+			err = rest.addOutcome(ctx, o)
 		}
 		if err != nil || visit == nil {
 			return err
@@ -107,11 +106,16 @@ func (s *Summary) count(o outcome, program function.Program) {
 	}
 }
 
-// bareGroups stands in for groups where the IDs were not kept.
-func (j *Job) bareGroups(yield func(groupIDs, error) bool) {
-	for group := range j.record.Terms.Groups {
-		if !yield(groupIDs{group: group}, nil) {
-			return
+// bareOrNamedGroups is groupsSoFar for a caller that can do without the IDs, if they were not kept.
+func (j *Job) bareOrNamedGroups() iter.Seq2[groupIDs, error] {
+	if !j.record.DiscardIDs {
+		return j.groupsSoFar()
+	}
+	return func(yield func(groupIDs, error) bool) {
+		for group := range j.record.Terms.Groups {
+			if !yield(groupIDs{group: group}, nil) {
+				return
+			}
 		}
 	}
 }
@@ -145,6 +149,37 @@ func claim(isCovered []bool, groups []uint32) bool {
 		isCovered[group] = true
 	}
 	return len(groups) > 0
+}
+
+// A mixedFold sums up results with the functions that made them, which differ once a job has been completed by a rerun
+// or on this machine. Summaries that were made on this machine are under the zero ID.
+type mixedFold map[JobID]*fold
+
+func (m mixedFold) addOutcome(ctx context.Context, o outcome) error {
+	if o.records == nil {
+		return nil
+	}
+	if m[o.run] == nil {
+		m[o.run] = new(fold)
+	}
+	f := m[o.run]
+	if o.state == Local {
+		f.parts = append(f.parts, function.Summary{Text: o.text})
+		return nil
+	}
+	f.sum = o.program.Summarize
+	return f.add(ctx, o.plain)
+}
+
+func (m mixedFold) total(ctx context.Context, program function.Program) (function.Summary, error) {
+	var parts []function.Summary
+	for _, f := range m {
+		if err := f.flush(ctx); err != nil {
+			return function.Summary{}, err
+		}
+		parts = append(parts, f.parts...)
+	}
+	return program.Join(ctx, parts)
 }
 
 // A fold sums up results or partials, a batch at a time.

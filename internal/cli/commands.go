@@ -13,8 +13,8 @@ func (a *app) sections() []section {
 	return []section{
 		{"Try it", []*cobra.Command{a.demoCommand(), a.drillCommand(), a.upCommand()}},
 		{"Customers", []*cobra.Command{
-			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.jobsCommand(), a.statusCommand(),
-			a.resultsCommand(), a.finishCommand(), a.auditCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
+			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.rerunCommand(), a.jobsCommand(), a.statusCommand(),
+			a.resultsCommand(), a.finishCommand(), a.auditCommand(), a.givenCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
 		}},
 		{"Volunteers", []*cobra.Command{a.workerCommand()}},
 		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand(), a.consoleCommand()}},

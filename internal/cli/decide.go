@@ -50,11 +50,16 @@ func (a *app) resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume JOB",
 		Short: "Acknowledge what holds a job, and go on",
-		Long: `Acknowledge what holds a job, and go on. After an overrun, the job goes on without that owner.
-Parked tasks are tried again, which lets further owners read them, unless --give-up ends them.
-The cap stays as it was, and the overrun stays on the record. To carry on an upload, repeat "capline submit".
+		Long: `Acknowledge what holds a job, and go on. The cap stays as it was. To carry on an upload, repeat "capline submit".
+
+  overrun   the job goes on without that owner, and the overrun stays on the record
+  disputed  the job goes on, with those rows marked
+  failing   the job goes on, although most tasks have failed so far
+  parked    the parked tasks get further readers; with --give-up the job ends without them
+  owners    the limit rises, up to the cap, to what the owners who are reachable need
+
 ` + jobHelp,
-		Example: "  capline resume 3fa9\n  capline resume 3fa9 --notice 2",
+		Example: "  capline resume 3fa9\n  capline resume 3fa9 --notice 2 --give-up",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
@@ -77,7 +82,7 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 		return err
 	case status.State == client.Cancelled:
 		return exitErrorf(exitFailed, "a cancelled job cannot go on: `capline rerun %s --failed` runs what it lacks under the same cap, and `capline finish %[1]s PATH` does so on this machine", words.ShortID(id))
-	case !needsCustomer(status):
+	case status.State != client.Held:
 		a.notef("The job is not waiting for your decision.")
 	case notice != 0 && notice != status.Notice:
 		return exitErrorf(exitHeld, "the hold is now notice %d, not %d: read it with `capline status %s`", status.Notice, notice, words.ShortID(id))
@@ -100,12 +105,14 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 }
 
 func (a *app) deleteCommand() *cobra.Command {
-	var yes bool
+	var yes, withReruns bool
 	cmd := &cobra.Command{
 		Use:   "delete JOB",
 		Short: "Remove a job's documents, results, transcript and secret",
 		Long: `End a job if need be, remove its sealed documents, results and transcript from the cluster, and remove its
 secret from this machine. This cannot be undone. Volunteers may have kept what they were allowed to read.
+A rerun needs the job that uploaded its documents, and any that it completes, so those are deleted only --with-reruns.
+What owners read in a deleted rerun still counts in later ones.
 If the blob store or a shard is away, the command says what is pending and exits with 5. The cluster finishes by itself.
 ` + jobHelp,
 		Example: "  capline delete 3fa9\n  capline delete 3fa9 --yes",
@@ -115,14 +122,28 @@ If the blob store or a shard is away, the command says what is pending and exits
 			if err != nil {
 				return err
 			}
+			var reruns []client.JobID
+			what := "job " + id.String()
+			if withReruns {
+				if reruns, err = c.Reruns(cmd.Context(), id); err != nil {
+					return err
+				}
+				what += " and " + words.Count(len(reruns), "rerun")
+			}
 			if !yes {
-				if err := a.confirm(cmd.Context(), fmt.Sprintf("Delete job %s with its results and transcript, for good?", id)); err != nil {
+				if err := a.confirm(cmd.Context(), fmt.Sprintf("Delete %s, with the results and transcript, for good?", what)); err != nil {
+					return err
+				}
+			}
+			for _, rerun := range reruns {
+				if err := a.delete(cmd.Context(), c, rerun); err != nil {
 					return err
 				}
 			}
 			return a.delete(cmd.Context(), c, id)
 		},
 	}
+	cmd.Flags().BoolVar(&withReruns, "with-reruns", false, "first delete the reruns that need the job")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask first")
 	a.addTokenFlag(cmd)
 	return cmd

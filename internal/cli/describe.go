@@ -53,21 +53,30 @@ func (r statusReport) print(p *page) {
 	t := r.Terms
 	p.row("Job", strings.TrimSpace(r.ID.String()+"  "+r.Name))
 	p.row("State", stateText(r.JobStatus))
+	if r.Rerun != nil {
+		p.row("Run", r.runText())
+	}
 	if r.Reason != "" {
 		p.row("Reason", r.Reason)
 	}
-	if r.Stored < t.Groups && !r.State.Ended() {
+	if r.Stored < t.Groups && !r.State.Ended() && r.Rerun == nil {
 		p.row("Upload", fmt.Sprintf("%s of %s so far; if it has stopped, the same submit carries it on", words.Number(r.Stored), words.Count(t.Groups, "group")))
 	}
 	p.row("Progress", r.progressText())
+	if pace := paceText(r.JobStatus); pace != "" {
+		p.row("Pace", pace)
+	}
 	p.row("Cap", capText(t))
 	if r.Lifted {
-		p.row("Limit", words.Count(r.Limit, "group")+", LIFTED from half the cap because the job could not finish otherwise")
+		p.row("Limit", words.Count(r.Limit, "group")+", LIFTED above half the cap because the job could not finish otherwise")
 	} else {
 		p.row("Limit", words.Count(r.Limit, "group")+" dealt to an owner at most")
 	}
 	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all",
 		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read")))
+	if r.LatestRun != (client.JobID{}) {
+		p.row("Run again", fmt.Sprintf("last as job %s; owners have read more of these documents than is counted here", words.ShortID(r.LatestRun)))
+	}
 	p.row("Function", fmt.Sprintf("%s; %s must agree", t.Function, words.Count(t.Quorum(), "owner")))
 	if r.EndedMs != 0 {
 		p.row("Submitted", fmt.Sprintf("%s; it ran for %s", words.Ago(r.OpenedMs), words.Span(time.Duration(r.EndedMs-r.OpenedMs)*time.Millisecond)))
@@ -85,10 +94,24 @@ func (r statusReport) print(p *page) {
 	}
 }
 
+func (r statusReport) runText() string {
+	text := fmt.Sprintf("number %d of the documents of job %s; the limit and the exposure count all of them", r.Rerun.Earlier+1, words.ShortID(r.Rerun.Input))
+	if r.Skipped > 0 {
+		text += fmt.Sprintf("; job %s has the results of %s", words.ShortID(r.Rerun.Completes), words.Count(r.Skipped, "group"))
+	}
+	return text
+}
+
 func (r statusReport) progressText() string {
-	text := fmt.Sprintf("%s of %s accepted (%s)", words.Number(r.Accepted), words.Count(r.Terms.Groups, "group"), words.Percent(r.Accepted, r.Terms.Groups))
+	text := fmt.Sprintf("%s of %s accepted (%s)", words.Number(r.Accepted), words.Count(groupsToRun(r.JobStatus), "group"), words.Percent(r.Accepted, groupsToRun(r.JobStatus)))
 	if r.Failed > 0 {
 		text += ", " + words.Number(r.Failed) + " failed"
+	}
+	if r.Faulty > 0 {
+		text += ", " + words.Number(r.Faulty) + " with a failed document"
+	}
+	if r.Parked > 0 {
+		text += ", " + words.Count(r.Parked, "task") + " parked"
 	}
 	if r.Terms.Combine {
 		text += ", and " + words.Count(r.CombinesAccepted, "combine")
@@ -147,7 +170,7 @@ func (r statusReport) nextStep() string {
 	case needsCustomer(r.JobStatus):
 		return fmt.Sprintf("Go on with `capline resume %s --notice %d`, or stop with `capline cancel %[1]s`.", id, r.Notice)
 	case r.State == client.Held:
-		return "The job goes on by itself when the owners appear."
+		return fmt.Sprintf("The job goes on by itself when the owners appear. `capline finish %s PATH` runs what it lacks on this machine.", id)
 	case r.State == client.Finished:
 		return fmt.Sprintf("Get the labels with `capline results %s -o labels.csv`.", id)
 	}

@@ -68,7 +68,7 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		return err
 	}
 	defer func() { _ = in.Close() }() // It was only read.
-	likeness, err := a.likenessTo(ctx, id, in)
+	likeness, err := a.likenessTo(ctx, local.Input().ID(), in)
 	if err != nil {
 		return err
 	}
@@ -101,19 +101,10 @@ func (a *app) finishOptions(ctx context.Context, local *client.Job, flags finish
 	if err != nil {
 		return options, err
 	}
-	own := local.Terms().Function
-	switch {
-	case flags.given("cost"):
+	if flags.given("cost") {
 		return options, usageErrorf("--cost would change the labels: finish uses the job's")
-	case chosen.module != nil:
-		own.Module, own.ResultBytes, own.SummaryBytes, own.Format = chosen.spec.Module, chosen.spec.ResultBytes, chosen.spec.SummaryBytes, chosen.spec.Format
 	}
-	if flags.given("function-memory") {
-		own.MemoryMiB = flags.run.memoryMiB
-	}
-	if flags.given("function-time") {
-		own.Seconds = uint32(flags.run.timeLimit.Seconds())
-	}
+	own := flags.run.revise(local.Terms().Function, chosen, flags.given)
 	return client.FinishOptions{Function: &own, Module: chosen.module}, nil
 }
 

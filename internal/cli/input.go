@@ -157,6 +157,20 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 	return chosen, err
 }
 
+// revise gives a job's own function the module and the limits that the flags name, and keeps the rest.
+func (f functionFlags) revise(own spec.Spec, chosen chosenFunction, given func(flag string) bool) spec.Spec {
+	if chosen.module != nil {
+		own.Module, own.ResultBytes, own.SummaryBytes, own.Format = chosen.spec.Module, chosen.spec.ResultBytes, chosen.spec.SummaryBytes, chosen.spec.Format
+	}
+	if given("function-memory") {
+		own.MemoryMiB = f.memoryMiB
+	}
+	if given("function-time") {
+		own.Seconds = uint32(f.timeLimit.Seconds())
+	}
+	return own
+}
+
 func readModule(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	switch {

@@ -142,12 +142,12 @@ func (r planReport) printVerdict(p *page) {
 	case r.OwnersMissing > 0:
 		p.linef("The fleet is %s short. The job is held, with nothing dealt, until they join.", words.Count(r.OwnersMissing, "owner"))
 	case r.Limit > r.Terms.FirstLimit():
-		p.linef("The fleet is enough, but owners may be dealt the whole cap, so a later merge could show one to be over it.")
+		p.linef("The fleet is enough if an owner is dealt up to %s. That is more than half the cap, so a later merge could show one to be over it.", words.Count(r.Limit, "group"))
 		if r.OwnersForMargin > 0 {
 			p.linef("Keeping to half the cap takes %s. With --merge-margin 2 the job waits for them.", words.Count(r.OwnersForMargin, "owner"))
 		}
 	default:
-		p.linef("The fleet is enough. No owner is dealt more than %s.", words.Count(r.Limit, "group"))
+		p.linef("The fleet is enough. An owner is dealt at most %s%s.", words.Count(r.Limit, "group"), r.riseText())
 	}
 	if r.SmallestCap > 0 {
 		p.linef("The smallest cap that works with %s is --cap %s.", words.Count(r.Owners, "owner"), &r.SmallestCap)
@@ -157,6 +157,13 @@ func (r planReport) printVerdict(p *page) {
 	if r.OwnersMissing > 0 && r.Terms.Combine {
 		p.linef("--no-combine halves the reads, and about halves the owners needed.")
 	}
+}
+
+func (r planReport) riseText() string {
+	if r.Limit < r.Terms.HighestLimit() {
+		return ", which rises toward the cap only as far as finishing needs"
+	}
+	return ""
 }
 
 // capText writes "3,000 of 600,000 groups (0.5%) for any one owner".

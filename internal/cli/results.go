@@ -83,7 +83,7 @@ func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, fl
 		return outcome(status)
 	}
 	return exitErrorf(exitIncomplete, "the job is %s, with %s of its groups accepted: add --wait, or --partial for what there is",
-		status.State, words.Percent(status.Accepted, status.Terms.Groups))
+		status.State, words.Percent(status.Accepted, groupsToRun(status)))
 }
 
 // writeResults writes a job's rows, and then fails if the cap was exceeded or, unless partial, if any row has a problem.
@@ -103,7 +103,7 @@ func (a *app) writeResults(ctx context.Context, c *client.Client, local *client.
 	case len(status.Overruns) > 0:
 		return overCap(local.ID())
 	case report.Problems > 0 && !partial:
-		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. `capline finish %s PATH` runs them on this machine, with --function for a mended one",
+		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. `capline rerun %s --failed` runs them again under the same cap, and `capline finish %[2]s PATH` on this machine. Both take --function for a mended one",
 			words.Count(report.Problems, "document"), words.ShortID(local.ID()))
 	}
 	return nil

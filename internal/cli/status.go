@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,7 +89,7 @@ func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onC
 			if err != nil {
 				break
 			}
-			if onChange != nil && !reflect.DeepEqual(status, last) {
+			if onChange != nil && !reflect.DeepEqual(withoutPace(status), withoutPace(last)) {
 				if err := onChange(status); err != nil {
 					return status, err
 				}
@@ -110,6 +113,12 @@ func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onC
 	}
 }
 
+// withoutPace leaves out what changes with time alone.
+func withoutPace(s client.JobStatus) client.JobStatus {
+	s.Rate, s.SecondsLeft = 0, 0
+	return s
+}
+
 func (a *app) showProgress(progress *progressLine, last, now client.JobStatus) {
 	if now.Hold != last.Hold && now.Hold != "" {
 		progress.clear()
@@ -117,18 +126,46 @@ func (a *app) showProgress(progress *progressLine, last, now client.JobStatus) {
 	}
 	if now.Lifted && !last.Lifted {
 		progress.clear()
-		a.notef("The working limit is lifted from half the cap to the cap, because the job cannot finish otherwise.")
+		a.notef("The limit is lifted above half the cap, to %s, because the job cannot finish otherwise.", words.Count(now.Limit, "group"))
 	}
 	switch {
 	case now.State == client.Held:
 		progress.showf("Waiting for %s", words.Count(now.OwnersMissing, "more owner"))
-	case now.Accepted+now.Failed == now.Terms.Groups:
-		progress.showf("Combining: %s accepted", words.Count(now.CombinesAccepted, "combine"))
+	case now.Accepted+now.Failed == groupsToRun(now):
+		progress.showf("Combining: %s accepted  %s", words.Count(now.CombinesAccepted, "combine"), now.Reason)
 	default:
-		progress.showf("%s  %s of %s  largest exposure %s of %s", bar(now.Accepted, now.Terms.Groups),
-			words.Number(now.Accepted), words.Count(now.Terms.Groups, "group"), words.Number(now.LargestExposure), words.Number(now.Terms.Cap))
+		progress.showf("%s  %s of %s  %s", bar(now.Accepted, groupsToRun(now)), words.Number(now.Accepted), words.Count(groupsToRun(now), "group"), outlook(now))
 	}
 }
+
+// outlook puts first what matters most, since a narrow terminal cuts the line short.
+func outlook(s client.JobStatus) string {
+	parts := []string{cmp.Or(s.Reason, paceText(s))}
+	if s.Parked > 0 {
+		parts = append(parts, words.Number(s.Parked)+" parked")
+	}
+	if s.Stored < s.Terms.Groups && s.Rerun == nil {
+		parts = append(parts, words.Percent(s.Stored, s.Terms.Groups)+" uploaded")
+	}
+	parts = append(parts, fmt.Sprintf("largest exposure %s of %s", words.Number(s.LargestExposure), words.Number(s.Terms.Cap)))
+	return strings.TrimSpace(strings.Join(parts, "  "))
+}
+
+// paceText writes "about 3m left, at 1,200 groups a second", or nothing while that is not known.
+func paceText(s client.JobStatus) string {
+	if s.Rate == 0 {
+		return ""
+	}
+	left := time.Duration(math.Ceil(min(s.SecondsLeft, math.MaxInt32))) * time.Second
+	rate := words.Count(int(math.Round(s.Rate)), "group") + " a second"
+	if s.Rate < 10 {
+		rate = words.Count(int(math.Ceil(60*s.Rate)), "group") + " a minute"
+	}
+	return fmt.Sprintf("about %s left, at %s", words.Span(left), rate)
+}
+
+// groupsToRun leaves out those that a rerun has from an earlier job.
+func groupsToRun(s client.JobStatus) uint32 { return s.Terms.Groups - s.Skipped }
 
 func needsCustomer(status client.JobStatus) bool {
 	return status.State == client.Held && status.Hold != job.HoldOwners
@@ -196,6 +233,6 @@ func printJobs(p *page, jobs []client.JobStatus) {
 		if len(j.Overruns) > 0 {
 			exposure += " OVER"
 		}
-		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(j.Terms.Groups), words.Percent(j.Accepted, j.Terms.Groups), exposure, words.Ago(j.OpenedMs), j.Name)
+		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(groupsToRun(j)), words.Percent(j.Accepted, groupsToRun(j)), exposure, words.Ago(j.OpenedMs), j.Name)
 	}
 }

@@ -67,7 +67,7 @@ func (f *termsFlags) addTo(cmd *cobra.Command) {
 	f.cap, o.Checks = share(client.DefaultCap.Fraction()), 1
 	flags.Var(&f.cap, "cap", "most of the job that one owner may ever read, as a percentage with its sign")
 	flags.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
-	flags.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly (default: half, lifted if the job cannot finish otherwise)")
+	flags.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly (default: half, lifted only as far as finishing needs)")
 	flags.BoolVar(&o.NoCombine, "no-combine", false, "sum the results up on this machine, which halves what volunteers read")
 	flags.Float64Var(&o.Weight, "weight", 1, "the job's share of the fleet, relative to other jobs")
 	f.run.addTo(cmd)

@@ -82,7 +82,9 @@ var (
 	verdicts = []string{"open", "accepted", "rechecking", "disputed", "given up", "retired"}
 )
 
-func number(word string) uint32 { return uint32(must.Get(strconv.ParseUint(strings.TrimLeft(word, "gcem"), 10, 32))) }
+func number(word string) uint32 {
+	return uint32(must.Get(strconv.ParseUint(strings.TrimLeft(word, "gcem"), 10, 32)))
+}
 
 func numbers[T ~uint32](words []string) (list []T) {
 	for _, word := range words {

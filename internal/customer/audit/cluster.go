@@ -84,6 +84,7 @@ func (report *Report) compareShown(ctx context.Context, cluster Cluster, replaye
 	if err != nil {
 		return err
 	}
+	report.LatestRun = status.LatestRun
 	if err := report.compareStatus(status.Status); err != nil {
 		return err
 	}

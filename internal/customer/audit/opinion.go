@@ -44,8 +44,14 @@ func (report *Report) share(groups uint32) string {
 }
 
 func (report *Report) conclusion() string {
-	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read is %s. The cap is %s.",
-		words.Count(report.Terms.Groups, "group"), report.share(report.LargestExposure()), report.share(report.Terms.Cap))
+	var over string
+	if rerun := report.Rerun; rerun != nil && rerun.Whole {
+		over = fmt.Sprintf(" in all %d runs together", len(rerun.Audited)+1)
+	} else if rerun != nil {
+		over = " in this run and all earlier ones together"
+	}
+	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read%s is %s. The cap is %s.",
+		words.Count(report.Terms.Groups, "group"), over, report.share(report.LargestExposure()), report.share(report.Terms.Cap))
 	if report.Verdict == Verified {
 		return "VERIFIED. The cluster followed every rule. " + exposure
 	}
@@ -59,6 +65,9 @@ func (report *Report) conclusion() string {
 
 func (report *Report) findings() (findings []string) {
 	add := func(format string, args ...any) { findings = append(findings, fmt.Sprintf(format, args...)) }
+	if report.LatestRun != (ident.Job{}) {
+		add("Run again: these documents have had later runs, which this audit does not count. The audit of the last, job %v, covers them all.", report.LatestRun)
+	}
 	for _, overrun := range report.Overruns {
 		decision := "No decision by the customer to go on is recorded."
 		if overrun.Acknowledged {

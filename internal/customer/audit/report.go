@@ -79,6 +79,8 @@ type Recount struct {
 
 	// ResultsCompared is set if what the cluster shows the customer was found to match the transcript.
 	ResultsCompared bool `json:"results_compared"`
+	// LatestRun is set if the cluster says that the documents have been run again since.
+	LatestRun ident.Job `json:"latest_run,omitzero"`
 
 	owners *owners
 }

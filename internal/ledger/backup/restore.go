@@ -13,6 +13,7 @@ import (
 	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 )
 
@@ -119,7 +120,7 @@ func (r *restorer) endShard(group ident.Shard) error {
 		}
 	}
 	r.copies[group] = copied
-	reason := fmt.Sprintf("the cluster was restored from a backup of %s. The results accepted by then are kept. "+
+	reason := fmt.Sprintf(job.RestoredFrom+" of %s. The results accepted by then are kept. "+
 		"What owners read after then was within the cap, but is not on this record", r.folder.Taken.Format(time.RFC3339))
 	state.Apply(kernel.NewEntry(nil).CancelAll(reason), false)
 	return r.keep(group, state.Snapshot())

@@ -77,7 +77,7 @@ func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct
 			return
 		case <-ended:
 		}
-		ids, err := endedJobs(ctx, sh)
+		ids, err := jobsThat(ctx, sh, (*kernel.Job).Ended)
 		if err != nil {
 			continue
 		}
@@ -90,11 +90,11 @@ func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct
 	}
 }
 
-func endedJobs(ctx context.Context, sh Shard) ([]ident.Job, error) {
+func jobsThat(ctx context.Context, sh Shard, match func(*kernel.Job) bool) ([]ident.Job, error) {
 	var ids []ident.Job
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		for _, j := range state.Jobs() {
-			if j.Ended() {
+			if match(j) {
 				ids = append(ids, j.Order().ID)
 			}
 		}

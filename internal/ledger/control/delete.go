@@ -30,7 +30,11 @@ var everyRemnant = []api.Remnant{api.Dealing, api.JobKey, api.Documents, api.Arc
 
 // delete records the deletion, which purgeDeleted carries out, and waits a little for that.
 func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, error) {
-	if _, _, err := c.find(ref.Job); err != nil {
+	bound, _, err := c.find(ref.Job)
+	if err == nil {
+		err = c.outliveDeletion(ctx, &bound)
+	}
+	if err != nil {
 		return api.Deletion{}, err
 	}
 	if _, err := c.directory.commit(ctx, directory.Command{Delete: &directory.Delete{Job: ref.Job, Registered: true}}, nil); err != nil {
@@ -139,6 +143,6 @@ func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remn
 	}
 	note(api.JobKey, s.destroyKey(ctx, id))
 	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
-	note(api.Archive, s.Blobs.DeletePrefix(ctx, archivePrefix(id)))
+	note(api.Archive, cmp.Or(s.Blobs.DeletePrefix(ctx, archivePrefix(id)), s.Blobs.DeletePrefix(ctx, chargesPrefix(id))))
 	return left, failure
 }

@@ -64,17 +64,14 @@ func (s *Server) servePoll(ctx context.Context, poll poll) (update feed.Update, 
 	return update, err
 }
 
-// follow keeps a shard that this node leads up to date with the directory, and signals when it holds an ended job.
-func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
+// follow keeps a shard that this node leads up to date with the directory, and signals when it holds an ended job,
+// or a rerun that waits for its charges.
+func (s *Server) follow(ctx context.Context, sh Shard, ended, waiting chan<- struct{}) {
 	progress := poll{Progress: directory.Progress{Shard: sh.ID()}}
 	read := func(state *kernel.Kernel, p *policy.Policy) {
 		progress.Version, progress.Whole = state.Version(), !p.Informed()
-		if slices.ContainsFunc(state.Jobs(), func(j *kernel.Job) bool { return j.Ended() }) {
-			select {
-			case ended <- struct{}{}:
-			default:
-			}
-		}
+		signalIf(slices.ContainsFunc(state.Jobs(), (*kernel.Job).Ended), ended)
+		signalIf(slices.ContainsFunc(state.Jobs(), awaitsCharges), waiting)
 	}
 	for sh.Do(ctx, nil, read) != nil {
 		if !sleep.For(ctx, retryPause) {
@@ -90,6 +87,15 @@ func (s *Server) follow(ctx context.Context, sh Shard, ended chan<- struct{}) {
 		}
 		if failing = err != nil; failing {
 			sleep.For(ctx, retryPause)
+		}
+	}
+}
+
+func signalIf(due bool, to chan<- struct{}) {
+	if due {
+		select {
+		case to <- struct{}{}:
+		default:
 		}
 	}
 }

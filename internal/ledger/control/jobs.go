@@ -43,7 +43,7 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 	}
 	status := api.JobStatus{
 		ID: id, Name: bound.Name, Shard: bound.Shard, Manifest: bound.Order.Manifest,
-		Archived: bound.Place == directory.Archived, Status: found.Status,
+		Archived: bound.Place == directory.Archived, Status: found.Status, Rerun: bound.Order.Rerun,
 	}
 	var overrun []ident.Enrollment
 	for _, o := range status.Overruns {
@@ -51,6 +51,9 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 	}
 	c.directory.inspect(func(state *directory.State) {
 		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, overrun)
+		if runs := state.Runs(bound.Order.Input()); runs[len(runs)-1].Order.ID != id {
+			status.LatestRun = runs[len(runs)-1].Order.ID
+		}
 	})
 	return status, err
 }

@@ -30,6 +30,7 @@ type query struct {
 	Results    *api.ResultsRequest
 	Records    *api.RecordsRequest
 	Preview    roster.Merge
+	GivenTo    []ident.Enrollment
 }
 
 type finding struct {
@@ -41,6 +42,7 @@ type finding struct {
 	Checkpoint []byte
 	Covered    int
 	Effect     job.MergeEffect
+	Groups     []uint32
 	// The attachment is a page of records, or one of results, which Next and More go with.
 	attachment
 	Next ident.Task
@@ -98,7 +100,7 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 	}
 }
 
-const lostReason = "the cluster was restored from a backup that did not have this job's results"
+const lostReason = job.RestoredFrom + " that did not have this job's results"
 
 // answerFromDirectory answers the queries that need no shard.
 func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answered bool, err error) {
@@ -116,7 +118,7 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 }
 
 func (q *query) statusOnly() bool {
-	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Records == nil && q.Preview == nil
+	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Records == nil && q.Preview == nil && q.GivenTo == nil
 }
 
 func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err error) {
@@ -167,6 +169,8 @@ func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found 
 		return found, j.Transcript()
 	case q.Exposures:
 		found.Exposures = slices.Collect(j.Exposures())
+	case q.GivenTo != nil:
+		found.Groups = j.GivenTo(q.GivenTo)
 	case q.Preview != nil:
 		found.Effect = j.PreviewMerge(q.Preview)
 	}

@@ -31,7 +31,7 @@ func (u use) plus(other use, times int64) use {
 
 // useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
 func useOf(order *job.Order) use {
-	memory := order.Terms.Reservation()
+	memory := order.Reservation()
 	return use{1, memory, uploaded(order) + memory}
 }
 

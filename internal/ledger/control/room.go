@@ -126,7 +126,7 @@ func (r *room) refusal(state *directory.State, order *job.Order, now time.Time) 
 		switch {
 		case binding == 0 && !slices.Contains(members, node.ID):
 		case 2*needed.memory > limit:
-			return tooLarge(order.Terms, limit)
+			return tooLarge(order, limit)
 		case taken.plusJob(needed.memory).peak() > limit:
 			shortage = noRoom(needed.memory, taken, limit)
 		}
@@ -145,7 +145,7 @@ func promised(state *directory.State) map[layout.NodeID]load {
 	shards := map[ident.Shard]load{}
 	for j := range state.AllJobs() {
 		if j.Place == directory.Live {
-			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Terms.Reservation())
+			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation())
 		}
 	}
 	nodes := map[layout.NodeID]load{}
@@ -157,13 +157,13 @@ func promised(state *directory.State) map[layout.NodeID]load {
 	return nodes
 }
 
-func tooLarge(terms job.Terms, limit int64) error {
+func tooLarge(order *job.Order, limit int64) error {
 	remedy := "put more documents in a group"
-	if !terms.Function.IsBuiltIn() {
+	if !order.Terms.Function.IsBuiltIn() {
 		remedy = "declare smaller results with --result-bytes and --summary-bytes"
 	}
 	return api.Errorf(api.Refused, "the job needs %s of a ledger's memory, and a ledger has %s for all jobs: "+
-		"%s, split the job, or ask the operator for larger ledgers", size(2*terms.Reservation()), size(limit), remedy)
+		"%s, split the job, or ask the operator for larger ledgers", size(2*order.Reservation()), size(limit), remedy)
 }
 
 func noRoom(needed int64, taken load, limit int64) error {

@@ -68,10 +68,11 @@ func routes() map[string]handler {
 	handle(h, api.Jobs, slowPaged, (*caller).jobs)
 	handle(h, api.Status, quick, (*caller).status)
 	handle(h, api.Exposures, paged, (*caller).exposures)
+	handle(h, api.GivenTo, slowPaged, (*caller).given)
 	handle(h, api.Results, paged, (*caller).results)
 	handle(h, api.Cancel, quick, (*caller).cancel)
 	handle(h, api.Resume, quick, (*caller).resume)
-	handle(h, api.Delete, quick, (*caller).delete)
+	handle(h, api.Delete, slow, (*caller).delete)
 	handle(h, api.Transcript, slowPaged, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
 

@@ -121,6 +121,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)
 	memoryRPC.mount(mux, s.serveMemory)
+	saveChargesRPC.mount(mux, s.serveSaveCharges)
 	readBackRPC.mount(mux, s.serveReadBack)
 	reissueRPC.mount(mux, s.serveReissue)
 }
@@ -143,10 +144,11 @@ func (s *Server) RunShard(ctx context.Context, sh Shard) {
 	s.shards.Store(sh.ID(), sh)
 	defer s.shards.CompareAndDelete(sh.ID(), sh)
 	whileLeading(ctx, sh, func(ctx context.Context) {
-		ended := make(chan struct{}, 1)
+		ended, waiting := make(chan struct{}, 1), make(chan struct{}, 1)
 		var wg sync.WaitGroup
 		wg.Go(func() { s.archiveEnded(ctx, sh, ended) })
-		s.follow(ctx, sh, ended)
+		wg.Go(func() { s.feedCharges(ctx, sh, waiting) })
+		s.follow(ctx, sh, ended, waiting)
 		wg.Wait()
 	})
 }

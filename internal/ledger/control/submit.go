@@ -93,6 +93,9 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	}
 	seed, _ := c.signer.Seed(request.Manifest)
 	order := job.Order{ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes()}
+	if manifest.Rerun != nil {
+		return c.bindRerun(ctx, request, manifest, order)
+	}
 	return c.admit(ctx, request.Name, order, keys.JobSecret(request.Secret))
 }
 
@@ -110,9 +113,6 @@ func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash)
 	}
 	if manifest.ListsHashes() || manifest.Terms.Function.Format != spec.Current {
 		return nil, api.Errorf(api.Invalid, "the job was sealed by an earlier version of capline: upgrade it, and submit the documents again")
-	}
-	if manifest.Rerun != nil {
-		return nil, api.Errorf(api.Invalid, "the manifest is a rerun's, and has no packs of its own")
 	}
 	if reason := manifest.Terms.Refusal(); reason != "" {
 		return nil, api.Errorf(api.Refused, "%s", reason)

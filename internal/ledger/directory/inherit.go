@@ -55,6 +55,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 		}
 	}
 	if c.Last {
+		if s.Waived {
+			s.LastWaived = s.Latest
+		}
 		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
 		s.Barring, s.Superseded = s.Inherited, c.Superseded
 		for i := range s.Bindings {

@@ -140,6 +140,9 @@ func (s *State) bind(c *Bind) Outcome {
 	if reason := c.Order.Terms.Refusal(); reason != "" {
 		return refuse(ErrInvalid, "%s", reason)
 	}
+	if err := s.checkRerun(c.Customer, &c.Order); err != nil {
+		return Outcome{Err: err}
+	}
 	shard := s.NextShard()
 	if shard == 0 || s.liveJobs >= MaxLiveJobs {
 		return refuse(ErrConflict, "the cluster is running %d jobs and has room for no more: submit again when one has ended", s.liveJobs)
@@ -180,8 +183,8 @@ func (s *State) NextShard() (best ident.Shard) {
 }
 
 func (s *State) addJob(j Job) *Job {
-	s.byJob[j.Order.ID] = len(s.Bindings)
 	s.Bindings = append(s.Bindings, j)
+	s.indexJob(len(s.Bindings) - 1)
 	return s.job(j.Order.ID)
 }
 
@@ -230,7 +233,7 @@ func (s *State) archive(c *Archive) Outcome {
 	return Outcome{Version: j.Dropped}
 }
 
-// Delete forgets all of a job but its ID. It is given again with Purged once the job's blobs are gone.
+// Delete forgets all of a job but its ID, and its place among its input's runs. It is given again with Purged once the job's blobs are gone.
 type Delete struct {
 	Job    ident.Job `json:"job"`
 	Purged bool      `json:"purged,omitempty"`
@@ -244,6 +247,9 @@ func (s *State) delete(c *Delete) Outcome {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	}
 	if !j.Place.Gone() {
+		if err := s.CheckUnneeded(j); err != nil {
+			return Outcome{Err: err}
+		}
 		if s.forget(j); c.Registered {
 			s.note(j, s.nextVersion())
 		}
@@ -255,7 +261,7 @@ func (s *State) delete(c *Delete) Outcome {
 
 func (s *State) forget(j *Job) {
 	s.move(j, Deleting)
-	j.Order, j.Name, j.Archive = job.Order{ID: j.Order.ID}, "", nil
+	j.Order, j.Name, j.Archive = job.Order{ID: j.Order.ID, Rerun: j.Order.Rerun}, "", nil
 }
 
 // Abandon deletes a job that was uploaded and never submitted. Taking its ID for good means that no

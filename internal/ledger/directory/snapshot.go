@@ -155,9 +155,9 @@ func (s *State) index() {
 	for _, record := range s.MergeLog {
 		s.owners.Merge(record.Enrollments)
 	}
-	s.byJob, s.shardLoad = map[ident.Job]int{}, map[ident.Shard]uint64{}
+	s.byJob, s.reruns, s.shardLoad = map[ident.Job]int{}, map[ident.Job][]int{}, map[ident.Shard]uint64{}
 	for i := range s.Bindings {
-		s.byJob[s.Bindings[i].Order.ID] = i
+		s.indexJob(i)
 	}
 	for j := range s.AllJobs() {
 		s.countJob(j)

@@ -23,6 +23,7 @@ type State struct {
 	byName      [roleCount]map[string]uint32
 	byKey       map[machineKey]ident.Machine
 	byJob       map[ident.Job]int
+	reruns      map[ident.Job][]int
 	owners      roster.Roster
 	attendances []attendance
 	liveJobs    int
@@ -47,6 +48,8 @@ type header struct {
 	Inherited  uint64 `json:"inherited,omitempty"`
 	// Waived tells, while Inheriting, that the operator has given up whatever the register has lost.
 	Waived bool `json:"waived,omitempty"`
+	// LastWaived is the version at which the last such restore opened. A job from before it may have had runs that are forgotten.
+	LastWaived uint64 `json:"last_waived,omitempty"`
 	// Superseded lists the earlier incarnations that had job keys when this one opened.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
 	// Restated is the version at which a restore found a shard that knew more than this directory.

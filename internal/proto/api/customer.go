@@ -28,7 +28,9 @@ var (
 	Jobs      = Method[JobsRequest, JobList]{Name: "jobs", Roles: watchers}
 	Status    = Method[JobRef, JobStatus]{Name: "status", Roles: watchers}
 	Exposures = Method[ExposuresRequest, ExposureList]{Name: "exposures", Roles: watchers}
-	Results   = Method[ResultsRequest, ResultsPage]{Name: "results", Roles: customers}
+	// GivenTo lists the groups that one owner was given, over all runs of the job's documents.
+	GivenTo = Method[GivenRequest, Given]{Name: "given", Roles: customers}
+	Results = Method[ResultsRequest, ResultsPage]{Name: "results", Roles: customers}
 	// Cancel leaves a job that has already ended as it is.
 	Cancel = Method[JobRef, JobStatus]{Name: "cancel", Roles: watchers, Dated: true}
 	Resume = Method[ResumeRequest, JobStatus]{Name: "resume", Roles: customers}
@@ -68,6 +70,8 @@ type Prepared struct {
 type SubmitRequest struct {
 	Secret   Secret     `json:"secret"`
 	Manifest ident.Hash `json:"manifest"`
+	// Input is, for a rerun, the secret of the job that uploaded the documents.
+	Input Secret `json:"input,omitzero"`
 	// Name is an optional label, which the operator can see.
 	Name string `json:"name,omitempty"`
 }
@@ -102,6 +106,10 @@ type JobStatus struct {
 	Manifest ident.Hash  `json:"manifest"`
 	Archived bool        `json:"archived,omitempty"`
 	job.Status
+	// Rerun is set if the job runs an earlier one's documents. Its exposures then count those runs too.
+	Rerun *job.Rerun `json:"rerun,omitempty"`
+	// LatestRun is set if the documents have been run again since, even by a job that is deleted.
+	LatestRun ident.Job `json:"latest_run,omitzero"`
 	// Names has the name of every enrollment in Overruns.
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
 	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.
@@ -137,6 +145,22 @@ type ExposureList struct {
 	Exposures []job.Exposure `json:"exposures"`
 	// Names is given to operators, for the first MaxPage owners.
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
+}
+
+// A GivenRequest names an owner by the name or the number of any of its enrollments.
+type GivenRequest struct {
+	Job   ident.Job `json:"job"`
+	Owner string    `json:"owner"`
+}
+
+// A Given is the groups that an owner got keys to, in all Runs of some documents.
+type Given struct {
+	Enrollments []ident.Enrollment `json:"enrollments"`
+	Names       []string           `json:"names"`
+	Runs        int                `json:"runs"`
+	Groups      []uint32           `json:"groups"`
+	// Partial tells that the cluster has lost part of its record, so that the owner may have been given more.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // A ResumeRequest answers the hold whose job.Status.Notice it quotes.

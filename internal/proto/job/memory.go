@@ -40,3 +40,11 @@ func (t Terms) Reservation() int64 {
 	}
 	return total + int64(t.MaxCombines())*(perTask+bytesForCombine)
 }
+
+// Reservation is that of the job's terms, and of the charges that a rerun inherits.
+func (o *Order) Reservation() int64 {
+	if o.Rerun == nil {
+		return o.Terms.Reservation()
+	}
+	return o.Terms.Reservation() + int64(o.Rerun.Readers)*bytesForReader
+}

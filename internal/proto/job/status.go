@@ -1,6 +1,10 @@
 package job
 
-import "capline/internal/proto/ident"
+import (
+	"strings"
+
+	"capline/internal/proto/ident"
+)
 
 // A State is where a job stands.
 type State string
@@ -15,6 +19,12 @@ const (
 
 // Ended reports whether the job will never deal again.
 func (s State) Ended() bool { return s == Finished || s == Cancelled }
+
+// RestoredFrom begins the reason of every job that a restore cancels. It never changes, since archives hold it.
+const RestoredFrom = "the cluster was restored from a backup"
+
+// EndedByRestore reports, from a job's reason, whether it may have given out keys that its record lacks.
+func EndedByRestore(reason string) bool { return strings.HasPrefix(reason, RestoredFrom) }
 
 // A Hold is the kind of thing that a held job waits for.
 type Hold string

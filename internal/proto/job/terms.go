@@ -113,11 +113,24 @@ type Order struct {
 
 // A Rerun ties a job to the runs before it, whose budget it shares.
 type Rerun struct {
-	// Input is the job that uploaded the groups, and After the run that came last before this one.
+	// Input is the job that uploaded the groups, and After the last run before this one that could deal.
 	Input ident.Job `json:"input"`
 	After ident.Job `json:"after"`
 	// Charges is the digest of all that earlier runs gave out, and of which groups this run leaves out.
 	Charges ident.Hash `json:"charges"`
+	// Readers counts the pairs of enrollment and group in those charges, and Earlier the runs before this one.
+	Readers uint64 `json:"readers,omitempty"`
+	Earlier uint32 `json:"earlier_runs,omitempty"`
+	// Completes is the run whose results stand for the groups that this one leaves out.
+	Completes ident.Job `json:"completes,omitzero"`
+}
+
+// EarlierRuns counts the runs of the job's input before it.
+func (o *Order) EarlierRuns() uint32 {
+	if o.Rerun == nil {
+		return 0
+	}
+	return o.Rerun.Earlier
 }
 
 // Input is the job whose packs and group keys this one uses.

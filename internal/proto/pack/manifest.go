@@ -41,6 +41,9 @@ type Manifest struct {
 	// Packs hold the groups in order, from group 0. A rerun has none, and names the job that has them.
 	Packs []Ref   `json:"packs"`
 	Rerun *Source `json:"rerun,omitempty"`
+	// A rerun that Completes an earlier one leaves out the groups for which that has sound results.
+	Completes ident.Job `json:"completes,omitzero"`
+	Skipped   GroupSet  `json:"skipped,omitempty"`
 }
 
 // A Source names a job and its manifest.

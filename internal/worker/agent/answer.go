@@ -29,6 +29,7 @@ func (a *Agent) handleAnswer(body []byte, now moment) error {
 			return err
 		}
 		showGrants(a.config.Hooks.Granted, l.askedAt, &reply)
+		a.logGrants(&reply)
 		again = answer.Again || l.asked.Seq == 0 || reply.Seq != l.asked.Seq
 		granted = a.takeReply(l, &reply, again, now)
 	}

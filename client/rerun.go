@@ -1,0 +1,270 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+)
+
+const (
+	// rerunLockFile is in the folder of the job that uploaded the documents.
+	rerunLockFile = "rerun-lock"
+	lockLook      = 50 * time.Millisecond
+)
+
+// RerunOptions say how to run a job's documents again. What is left zero stays as in that job, and so does the cap.
+type RerunOptions struct {
+	// Name is a label, which the operator can see.
+	Name string
+	// Function takes the place of the job's. With Module it is that module's limits and sizes.
+	Function *Function
+	Module   []byte
+	// Failed runs only the groups that have a document whose label is missing or in doubt. The rerun's labels and summary
+	// then include the job's for the rest, so its function must have the same fields and the same kind of summary.
+	Failed bool
+	// These are as in JobOptions.
+	MergeMargin, Checks uint32
+	NoCombine           *bool
+	Weight              float64
+}
+
+// A Rerun is a job that runs another's documents again.
+type Rerun struct {
+	Job    *Job
+	Status JobStatus
+	// Existing tells that an earlier call made it.
+	Existing bool
+}
+
+// ErrNothingFailed answers a rerun of what failed in a job whose documents all have sound labels.
+var ErrNothingFailed = errors.New("every document that was sent has a sound label")
+
+// Rerun runs the documents of a job again, with no upload. All their runs share one cap: what an owner read in any counts in all.
+// Documents have one run at a time, so it is Refused until the last has ended.
+//
+// The rerun's folder goes beside the job's, and needs it. Repeating the call returns the same run, unless that was cancelled.
+func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun Rerun, err error) {
+	if j.record.Terms.Function.Format != spec.Current {
+		return rerun, api.Errorf(Refused, "%s was sealed by an earlier capline, in a form that cannot be run again: `capline finish` runs what it lacks on this machine, and `capline try` all of it", j)
+	}
+	record, module, err := j.rerunRecord(ctx, options)
+	if err != nil {
+		return rerun, err
+	}
+	// Of two calls at once, the second finds the run that the first made.
+	lock := flock.New(j.Input().path(rerunLockFile))
+	if _, err := lock.TryLockContext(ctx, lockLook); err != nil {
+		return rerun, fmt.Errorf("locking the job's folder: %w", err)
+	}
+	defer func() { _ = lock.Close() }()
+	if rerun, err = c.findRerun(ctx, j, record); err != nil || rerun.Existing {
+		return rerun, err
+	}
+	manifest, err := c.rerunManifest(ctx, j, record, module)
+	if err != nil {
+		return Rerun{}, err
+	}
+	if rerun.Job == nil {
+		if rerun.Job, err = newJob(filepath.Dir(j.dir), record, module); err != nil {
+			return Rerun{}, err
+		}
+	}
+	rerun.Status, err = c.openRerun(ctx, rerun.Job, manifest)
+	return rerun, err
+}
+
+// rerunRecord returns all of a rerun's record but its secrets, and its module.
+func (j *Job) rerunRecord(ctx context.Context, options RerunOptions) (record jobRecord, module []byte, err error) {
+	before := j.record.Terms
+	chosen := *cmp.Or(options.Function, &before.Function)
+	if module = options.Module; len(module) == 0 && !chosen.IsBuiltIn() {
+		if module, err = j.module(ctx); err != nil {
+			return record, nil, err
+		}
+	} else if options.Function == nil && len(module) > 0 {
+		chosen = Function{}
+	}
+	terms, err := JobOptions{
+		Name: options.Name, Cap: Percent(100), Function: chosen, Module: module, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
+		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
+	}.Terms(int(before.Groups))
+	terms.Cap = before.Cap
+	record = jobRecord{Name: options.Name, Terms: terms, DiscardIDs: j.record.DiscardIDs, Input: j.Input().id}
+	if options.Failed {
+		record.Completes = j.id
+	}
+	return record, module, err
+}
+
+// findRerun returns the run that was made for this record, or just its folder if it has yet to open, or nothing.
+func (c *Client) findRerun(ctx context.Context, of *Job, record jobRecord) (found Rerun, _ error) {
+	for j, err := range jobsUnder(filepath.Dir(of.dir)) {
+		if err != nil {
+			return Rerun{}, err
+		}
+		if r := &j.record; r.Input != record.Input || r.Completes != record.Completes || r.Terms != record.Terms || r.Name != record.Name {
+			continue
+		}
+		switch status, err := c.Status(ctx, j.id); {
+		case err == nil && status.State != Cancelled:
+			return Rerun{j, status, true}, nil
+		case err != nil && CodeOf(err) != NotFound:
+			return Rerun{}, err
+		case err != nil && !j.Settled():
+			found.Job = j
+		}
+	}
+	return found, nil
+}
+
+// rerunManifest returns all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation.
+func (c *Client) rerunManifest(ctx context.Context, j *Job, record jobRecord, module []byte) (*pack.Manifest, error) {
+	input := j.Input()
+	uploaded, err := c.Status(ctx, input.id)
+	if err != nil {
+		return nil, err
+	}
+	var o outline
+	if err := input.loadValue(&o, outlineFile); err != nil {
+		return nil, err
+	} else if o.Documents == 0 {
+		return nil, input.errUnsealed()
+	}
+	m := &pack.Manifest{Terms: record.Terms, Digest: o.Digest, Rerun: &pack.Source{Job: input.id, Manifest: uploaded.Manifest}, Completes: record.Completes}
+	if m.Terms.Documents = o.Documents; record.Completes == (JobID{}) {
+		return m, nil
+	}
+	if status, err := c.Status(ctx, j.id); err != nil {
+		return nil, err
+	} else if !status.State.Ended() {
+		return nil, api.Errorf(Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
+	}
+	if _, err := c.finishingProgram(ctx, j, FinishOptions{Function: &record.Terms.Function, Module: module}); err != nil {
+		return nil, err
+	}
+	m.Skipped, err = c.soundGroups(ctx, j)
+	return m, err
+}
+
+// soundGroups returns, by the cluster's numbers, the groups in which every document has a sound label.
+func (c *Client) soundGroups(ctx context.Context, j *Job) (pack.GroupSet, error) {
+	numbers, sound, lacking := j.clusterGroups(), pack.NewGroupSet(j.record.Terms.Groups), false
+	err := c.eachOutcome(ctx, j, j.bareOrNamedGroups(), func(o outcome) error {
+		if isSent := int(o.group) < len(numbers); isSent && o.unlabelled() == 0 {
+			sound.Add(numbers[o.group])
+		} else if isSent {
+			lacking = true
+		}
+		return nil
+	})
+	if err == nil && !lacking {
+		err = ErrNothingFailed
+	}
+	return sound, err
+}
+
+func (c *Client) openRerun(ctx context.Context, j *Job, m *pack.Manifest) (JobStatus, error) {
+	prepared, err := c.prepare(ctx, j)
+	if CodeOf(err) == Conflict { // This secret will never open a job, so the next call must make another.
+		return JobStatus{}, errors.Join(err, j.settle())
+	} else if err != nil {
+		return JobStatus{}, err
+	}
+	hash := prepared.Submitted
+	if hash == (ident.Hash{}) {
+		m.Job, m.Nonce, m.Incarnation = j.id, j.record.Nonce, prepared.Incarnation
+		var data []byte
+		if data, hash, err = m.Encode(); err != nil {
+			return JobStatus{}, api.Errorf(Invalid, "%v", err)
+		}
+		if err := c.uploadHeader(ctx, j, c.newUploader(j, prepared.Ticket), prepared.Incarnation, hash, data); err != nil {
+			return JobStatus{}, err
+		}
+	}
+	status, err := c.open(ctx, j, hash)
+	if err != nil {
+		return status, err
+	}
+	return status, j.settle()
+}
+
+// Input returns the job that uploaded this one's documents, which is itself unless it is a rerun.
+func (j *Job) Input() *Job { return cmp.Or(j.input, j) }
+
+// openEarlierRuns opens the folders that a rerun needs.
+func (j *Job) openEarlierRuns() (err error) {
+	beside := func(id JobID) (*Job, error) {
+		if id == (JobID{}) {
+			return nil, nil
+		}
+		dir := filepath.Join(filepath.Dir(j.dir), id.String())
+		if _, err := os.Stat(dir); err != nil {
+			return nil, api.Errorf(NotFound, "%s is a rerun, and needs the folder %s beside its own: copy that from the machine that submitted it", j, dir)
+		}
+		return OpenJob(dir)
+	}
+	if j.input, err = beside(j.record.Input); err == nil {
+		j.completes, err = beside(j.record.Completes)
+	}
+	return err
+}
+
+// completing wraps a visit of a job's outcomes, so that it sees those of the job that it completes wherever they are better.
+func (c *Client) completing(ctx context.Context, j *Job, groups iter.Seq2[groupIDs, error], visit func(outcome) error) (_ func(outcome) error, stop func()) {
+	if j.completes == nil {
+		return visit, func() {}
+	}
+	var failure error
+	next, stop := iter.Pull(func(yield func(outcome) bool) {
+		failure = c.eachOutcome(ctx, j.completes, groups, func(o outcome) error {
+			if !yield(o) {
+				return errEnough
+			}
+			return nil
+		})
+	})
+	return func(own outcome) error {
+		earlier, more := next()
+		switch {
+		case !more:
+			return cmp.Or(failure, j.errUnsealed())
+		case own.records != nil && own.unlabelled() <= earlier.unlabelled(), own.state == Failed && earlier.records == nil:
+			return visit(own)
+		}
+		earlier.combined = own.combined
+		return visit(earlier)
+	}, stop
+}
+
+// A Given is what one owner was given of a job's documents.
+type Given = api.Given
+
+// GivenTo returns the groups that an owner, by its name or number, was given in any run of a job's documents.
+// [Job.DocumentIDs] names their documents.
+func (c *Client) GivenTo(ctx context.Context, id JobID, owner string) (Given, error) {
+	return api.GivenTo.Call(ctx, c.caller, api.GivenRequest{Job: id, Owner: owner})
+}
+
+// Reruns returns the jobs that need one, since they run its documents again or complete its results, latest first.
+func (c *Client) Reruns(ctx context.Context, id JobID) (needing []JobID, _ error) {
+	jobs, err := c.Jobs(ctx)
+	for _, j := range jobs {
+		if j.Rerun != nil && (j.Rerun.Input == id || j.Rerun.Completes == id || slices.Contains(needing, j.Rerun.Completes)) {
+			needing = slices.Insert(needing, 0, j.ID)
+		}
+	}
+	return needing, err
+}

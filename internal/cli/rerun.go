@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/cli/profile"
+)
+
+type rerunFlags struct {
+	options            client.RerunOptions
+	run                functionFlags
+	builtIn, noCombine bool
+	wait               waitFlag
+	given              func(flag string) bool
+}
+
+func (a *app) rerunCommand() *cobra.Command {
+	var flags rerunFlags
+	cmd := &cobra.Command{
+		Use:   "rerun JOB",
+		Short: "Run a job's documents again under the same cap, with no upload",
+		Long: `Run a job's sealed documents again, as a job that shares their cap: what an owner read in any run counts in all.
+It prints the rerun's ID. Documents have one run at a time. The same command again returns the run that exists.
+
+The function and the terms are JOB's, but for those that you give. With --failed, only the groups that lack a sound
+label are run, and the rerun's results include JOB's for the rest.
+` + jobHelp,
+		Example: `  capline rerun mail --function second.wasm --name mail-2 --wait
+  capline rerun mail-2 --failed --function mended.wasm
+  capline rerun mail-2 --failed --function-memory 1024`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
+			if err != nil {
+				return err
+			}
+			flags.given = cmd.Flags().Changed
+			report, err := a.rerun(cmd.Context(), c, id, flags)
+			if err != nil {
+				return err
+			}
+			return a.afterSubmit(cmd.Context(), c, report, flags.wait)
+		},
+	}
+	set, o := cmd.Flags(), &flags.options
+	set.StringVar(&o.Name, "name", "", "a name for the rerun, which the operator can see")
+	set.BoolVar(&o.Failed, "failed", false, "run only the groups with a document whose label is missing or in doubt")
+	set.BoolVar(&flags.builtIn, "built-in", false, "run the built-in classifier")
+	set.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
+	set.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly")
+	set.BoolVar(&flags.noCombine, "no-combine", false, "sum the results up on this machine, which halves what volunteers read")
+	set.Float64Var(&o.Weight, "weight", 0, "the job's share of the fleet, relative to your other jobs")
+	flags.wait.addTo(cmd, "wait", "", "follow the job until it ends or needs your decision")
+	flags.run.addTo(cmd)
+	cmd.MarkFlagsMutuallyExclusive("function", "built-in")
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flags rerunFlags) (report submitReport, err error) {
+	if report.JobStatus, err = c.Status(ctx, id); err != nil {
+		return report, err
+	}
+	local, err := a.openJob(id)
+	if err != nil {
+		return report, err
+	}
+	options, err := flags.optionsFor(ctx, local.Terms().Function)
+	if err != nil {
+		return report, err
+	}
+	rerun, err := c.Rerun(ctx, local, options)
+	switch {
+	case errors.Is(err, client.ErrNothingFailed):
+		a.notef("Nothing was run: in job %s, %v.", words.ShortID(id), err)
+		report.Folder, report.Existing = local.Dir(), true
+		return report, nil
+	case err != nil:
+		return report, err
+	case rerun.Existing:
+		a.notef("This is job %s already, so nothing more is run.", words.ShortID(rerun.Job.ID()))
+	default:
+		a.notef("This is run %d of these documents. Over all of them the cap is %s.", rerun.Status.Rerun.Earlier+1, capText(rerun.Status.Terms))
+		a.notef("The rerun's secret is in %s\nBack that folder up, with those of the earlier runs.", rerun.Job.Dir())
+	}
+	return submitReport{JobStatus: rerun.Status, Folder: rerun.Job.Dir(), Existing: rerun.Existing}, nil
+}
+
+// optionsFor keeps of the job's own function whatever the flags do not change.
+func (f rerunFlags) optionsFor(ctx context.Context, own client.Function) (client.RerunOptions, error) {
+	options := f.options
+	if f.given("no-combine") {
+		options.NoCombine = &f.noCombine
+	}
+	chosen, err := f.run.load(ctx, io.Discard)
+	if err != nil {
+		return options, err
+	}
+	switch {
+	case chosen.module == nil && (f.builtIn || f.given("cost") || own.IsBuiltIn()) && slices.ContainsFunc([]string{"function-memory", "function-time"}, f.given):
+		return options, usageErrorf("--function-memory and --function-time are for a module, and this would run the built-in classifier")
+	case f.builtIn || f.given("cost") || chosen.module != nil && own.IsBuiltIn():
+		own = chosen.spec
+	default:
+		own = f.run.revise(own, chosen, f.given)
+	}
+	options.Function, options.Module = &own, chosen.module
+	return options, nil
+}

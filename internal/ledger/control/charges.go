@@ -1,0 +1,145 @@
+package control
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+
+	"capline/internal/base/blob"
+	"capline/internal/kernel"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// A run's charges are a blob of their own, so that they outlast its archive. They go when the documents do.
+// The blob is sealed as an archive is. It has a chargesHead, and then the parts of kernel.Job.Charges.
+//
+// Only a run that ended with all its charges on record ever gets one, so any that is found is the whole truth.
+type chargesHead struct {
+	// Run is the run whose blob has the parts. It is an earlier one if this run ended before it could deal.
+	Run ident.Job
+}
+
+func chargesPrefix(input ident.Job) string { return "archives/charges/" + input.String() }
+
+func chargesOf(input, run ident.Job) *directory.Archive {
+	return &directory.Archive{Job: run, Key: chargesPrefix(input) + "/" + run.String()}
+}
+
+var errUnknownCharges = errors.New("there is no whole record of who read what")
+
+// keepCharges makes sure that the blob store has all that was given out by the end of a run, and returns the run that it is under.
+func (c *caller) keepCharges(ctx context.Context, input, id ident.Job) (under ident.Job, err error) {
+	stored := chargesOf(input, id)
+	if _, err = c.Blobs.Stat(ctx, stored.Key); errors.Is(err, blob.ErrNotFound) {
+		err = c.askToSaveCharges(ctx, id)
+	}
+	if err == nil {
+		under, err = c.readCharges(ctx, stored, nil)
+	}
+	if err != nil || under == id {
+		return under, err
+	}
+	return c.keepCharges(ctx, input, under)
+}
+
+// askToSaveCharges waits for an ended run's archive, since going through a live job's attempts would hold up its shard.
+func (c *caller) askToSaveCharges(ctx context.Context, id ident.Job) error {
+	var run directory.Job
+	err := c.directory.await(ctx, func(*view) bool {
+		c.directory.inspect(func(state *directory.State) { run, _ = state.Job(id) })
+		return run.Place != directory.Live
+	})
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("job %s has ended, but is not in the blob store yet", id)
+	case err != nil:
+		return err
+	case run.Archive == nil:
+		return errUnknownCharges
+	}
+	known, err := saveChargesRPC.call(ctx, c.Mesh, run.Shard, *run.Archive)
+	if err == nil && !known {
+		return errUnknownCharges
+	}
+	return err
+}
+
+// saveChargesRPC has the ledger that reads an archive save its job's charges, and tells whether they are known.
+var saveChargesRPC = rpc[directory.Archive, bool]("/v1/control/save-charges")
+
+func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive) (known bool, err error) {
+	// It goes on if the caller hangs up, so that a retry finds it done.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveTimeout)
+	defer cancel()
+	var order *job.Order
+	var parts [][]byte
+	err = s.readArchive(ctx, &archive, archive.Merges, func(j *kernel.Job) {
+		_, reason := j.Cancelled()
+		if order, known = j.Order(), !job.EndedByRestore(reason); known && j.Inherited() {
+			parts, _ = j.Charges(func(uint32) bool { return false })
+		}
+	})
+	if err != nil || !known {
+		return false, err
+	}
+	head := chargesHead{order.ID}
+	if parts == nil {
+		head.Run = order.Rerun.After
+	}
+	err = s.writeArchive(ctx, chargesOf(order.Input(), order.ID), func(w io.Writer) error {
+		out := gob.NewEncoder(w)
+		err := out.Encode(head)
+		for i := 0; i < len(parts) && err == nil; i++ {
+			err = out.Encode(parts[i])
+		}
+		return err
+	})
+	if err == nil && parts != nil && order.Rerun != nil {
+		s.discard(ctx, chargesOf(order.Input(), order.Rerun.After)) // These include them.
+	}
+	return true, err
+}
+
+// readCharges returns the run that a blob of charges names, and shows each of its parts to visit, if that is not nil.
+func (s *Server) readCharges(ctx context.Context, stored *directory.Archive, visit func(part []byte) error) (ident.Job, error) {
+	var head chargesHead
+	var stopped error
+	err := s.streamArchive(ctx, stored, func(r io.Reader) error {
+		in := gob.NewDecoder(r)
+		err := in.Decode(&head)
+		for err == nil && visit != nil && stopped == nil {
+			var part []byte
+			if err = in.Decode(&part); err == io.EOF {
+				return nil
+			} else if err == nil {
+				stopped = visit(part)
+			}
+		}
+		return err
+	})
+	if stopped != nil {
+		err = stopped
+	}
+	return head.Run, err
+}
+
+// outliveDeletion ends an input's latest rerun, and saves its charges, so that deleting it gives no owner a new budget.
+func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (err error) {
+	var runs []directory.Job
+	c.directory.inspect(func(state *directory.State) { runs, err = state.Runs(j.Order.Input()), state.CheckUnneeded(j) })
+	if err != nil || j.Order.Rerun == nil || j.Place.Gone() || runs[len(runs)-1].Order.ID != j.Order.ID {
+		return err
+	}
+	if _, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID}); err == nil {
+		_, err = c.keepCharges(ctx, j.Order.Input(), j.Order.ID)
+	}
+	if errors.Is(err, errUnknownCharges) || api.CodeOf(err) == api.Damaged {
+		return nil // Nothing can follow the run, whether it is deleted or not.
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// Runs returns the job that uploaded an input and then its reruns, in order. Deleted ones are among them,
+// and so is one that waits for the register.
+func (s *State) Runs(input ident.Job) (runs []Job) {
+	if j := s.job(input); j != nil {
+		runs = append(runs, *j)
+	}
+	for _, at := range s.reruns[input] {
+		runs = append(runs, s.Bindings[at])
+	}
+	for _, j := range s.Unsaved {
+		if j.Order.Rerun != nil && j.Order.Rerun.Input == input {
+			runs = append(runs, j)
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b Job) int { return cmp.Compare(a.Order.EarlierRuns(), b.Order.EarlierRuns()) })
+	return runs
+}
+
+// KnowsEveryRun reports whether Runs is the whole of an input's history. It is not after a restore that gave up on the
+// register, nor if two incarnations of the cluster ran side by side and each followed the same run.
+func (s *State) KnowsEveryRun(input ident.Job) bool {
+	runs := s.Runs(input)
+	for i := range runs {
+		if runs[i].Order.EarlierRuns() != uint32(i) {
+			return false
+		}
+	}
+	return len(runs) > 0 && runs[0].Bound > s.LastWaived
+}
+
+func (s *State) indexJob(at int) {
+	order := &s.Bindings[at].Order
+	if s.byJob[order.ID] = at; order.Rerun != nil {
+		s.reruns[order.Rerun.Input] = append(s.reruns[order.Rerun.Input], at)
+	}
+}
+
+// checkRerun keeps an input's runs in one line, so that each inherits all that was given out before it.
+func (s *State) checkRerun(customer uint32, order *job.Order) error {
+	rerun := order.Rerun
+	if rerun == nil {
+		return nil
+	}
+	runs := s.Runs(rerun.Input)
+	isAtHand := func(id ident.Job) bool {
+		return slices.ContainsFunc(runs, func(j Job) bool { return j.Order.ID == id && j.Customer == customer && j.Place == Archived })
+	}
+	switch {
+	case !isAtHand(rerun.Input) || !isAtHand(cmp.Or(rerun.Completes, rerun.Input)):
+		return errorf(ErrConflict, "the job to run again has been deleted, or its results were lost in a restore")
+	case !s.KnowsEveryRun(rerun.Input) || rerun.Earlier != uint32(len(runs)) || runs[len(runs)-1].Place == Live:
+		return errorf(ErrConflict, "another run of these documents has just begun: try again when it has ended")
+	case order.Terms.Cap != runs[0].Order.Terms.Cap:
+		return errorf(ErrInvalid, "every run of these documents has their cap of %d groups", runs[0].Order.Terms.Cap)
+	}
+	return nil
+}
+
+// CheckUnneeded reports why a job cannot be deleted yet: a rerun has its documents, or some of its results, from it.
+func (s *State) CheckUnneeded(j *Job) error {
+	for _, run := range s.Runs(j.Order.Input()) {
+		if rerun := run.Order.Rerun; rerun != nil && !run.Place.Gone() && (rerun.Input == j.Order.ID || rerun.Completes == j.Order.ID) {
+			return errorf(ErrConflict, "the rerun %s needs job %s: delete the reruns first, or add --with-reruns", run.Order.ID, j.Order.ID)
+		}
+	}
+	return nil
+}
