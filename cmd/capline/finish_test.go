@@ -57,10 +57,15 @@ func TestWaitingEndsAtItsLimitAndAJobThatNeverRanIsFinishedHere(t *testing.T) {
 	}
 }
 
-func TestAParkedGroupIsGivenUpAndNamed(t *testing.T) {
+func TestAParkedGroupIsGivenUpAndNamed(t *testing.T) { checkGivingUp(t, 20) }
+
+// A fleet may have fewer owners than a task may have readers.
+func TestAGroupThatEveryOwnerFailedIsParked(t *testing.T) { checkGivingUp(t, 10) }
+
+func checkGivingUp(t *testing.T, owners int) {
 	t.Parallel()
 	p := newCluster(t)
-	p.addWorkers("owner", 10)
+	p.addWorkers("owner", owners)
 	texts := numbered(0, 30)
 	texts[7] = "spin"
 	module := fileOf(t, "probe.wasm", string(functiontest.Build(t, functiontest.Probe)))
