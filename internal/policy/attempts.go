@@ -19,9 +19,9 @@ const (
 	silentAfter = 5 * exchange.StillEvery / 2
 	// An attempt is late after lateFactor times what a long task of its job would take its machine, plus lateSlack.
 	lateFactor = 2
-	lateSlack  = 2 * time.Second
+	lateSlack  = time.Second
 	// Each round of copies that a task has had multiplies that by copyBackoff, since the cause is then likely the task.
-	copyBackoff = 12
+	copyBackoff = 4
 	// siblingGrace is how long the owner's other machines have a late attempt to themselves.
 	siblingGrace = time.Second
 	watchEvery   = 500 * time.Millisecond

@@ -24,8 +24,6 @@ const (
 	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has finished.
 	firstHold, holdGrowth = 16, 4
 
-	// paceWindow is how many tasks a machine's pace is averaged over, and leastPaced how many it takes to believe it.
-	paceWindow, leastPaced = 64, 4
 	// The fleet's quartiles are taken from a sample of machines, each counted once, since bad machines ask most.
 	sampleSize  = 256
 	sampleEvery = time.Second
@@ -137,7 +135,7 @@ func (p *Policy) surveyFleet() {
 		if m.finished > 0 || m.score > 0 {
 			scores = append(scores, p.scoreOf(m))
 		}
-		if m.finished >= leastPaced {
+		if m.finished > 0 {
 			paces = append(paces, m.pace)
 		}
 	}

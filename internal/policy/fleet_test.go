@@ -75,6 +75,7 @@ type machine struct {
 	spentIn            uint64
 	taskTime           time.Duration
 	dealt              int
+	pace               exchange.Pace
 }
 
 type task struct {
@@ -343,7 +344,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 	n := min(len(m.reports), exchange.MaxGrants)
 	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, Request: exchange.Request{
 		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(1, idle+ahead-len(m.queue)))), Idle: uint8(idle),
-		Cores: uint16(m.cores), MemoryMiB: m.memoryMiB, Reports: m.reports[:n:n],
+		Cores: uint16(m.cores), MemoryMiB: m.memoryMiB, Pace: m.pace, Reports: m.reports[:n:n],
 	}}
 	if m.restarted {
 		a.Request.Seq = 0
@@ -355,7 +356,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	m := f.machines[a.Machine-1]
 	m.asking, m.prompt, m.seq, m.restarted = false, a.Prompt, reply.Seq, m.restarted && !reply.Again
-	switch a.Dry {
+	switch m.pace = a.Pace; a.Dry {
 	case wire.Spent:
 		m.spentIn = f.p.Offer().Epoch
 	case wire.Resting:

@@ -222,8 +222,15 @@ func (p *Policy) offerInvited(a *Ask, m *machine, want int) (offered int) {
 	o := &p.owners[a.Enrollment]
 	o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
 		r := inv.run
-		if offered >= want || !p.mayDeal(r) || !inv.answers(m) {
+		if offered >= want || !p.mayDeal(r) {
 			return false
+		}
+		if !inv.answers(m) {
+			alone := len(o.machines) == 1 && inv.deck != kernel.Again
+			if alone {
+				r.invited[inv.deck]-- // there is no other machine to wait for
+			}
+			return alone
 		}
 		if inv.deck == kernel.Again {
 			if h := m.find(r, inv.task); h != nil && !h.reported {

@@ -28,7 +28,7 @@ const (
 	aheadTime = 4 * time.Second
 	// blindAhead is the most tasks that a core holds ahead while a job's times are those of its quickest tasks.
 	blindAhead = 8
-	// undealtAfter is how long cards lie before any machine will do.
+	// undealtAfter is how long cards lie, on top of an eighth of a long task, before any machine will do.
 	undealtAfter = 400 * time.Millisecond
 	// guessedTask stands for the time of a task before any has come back.
 	guessedTask = 50 * time.Millisecond
@@ -175,13 +175,13 @@ func (r *run) taskSeconds(now Moment) float64 {
 
 // cardsFor is how many of a job's fresh cards a machine should get or, if none, how long before that may change.
 func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle, held int) (int, time.Duration) {
-	undealt := p.now-r.drawnAt > undealtAfter
+	undealt := p.now-r.drawnAt > undealtAfter+r.long/8
 	switch {
 	case r.left <= 0:
 		return 0, never
 	case !r.fits(m):
 		return 0, unfitRest
-	case !undealt && m.finished >= leastPaced && !r.inTime(m, p.quickPace, 1):
+	case !undealt && !r.inTime(m, p.quickPace, 1):
 		return 0, slowRest
 	}
 	n := idle

@@ -3,11 +3,17 @@ package policy
 import (
 	"math"
 	"time"
+
+	"capline/internal/proto/exchange"
 )
 
 const (
 	// timeWindow is how many tasks a job's times are averaged over.
 	timeWindow = 512
+	// A long task takes so many standard deviations more than the mean.
+	longDeviations = 2.5
+	// paceWindow is how many tasks a machine's pace is averaged over.
+	paceWindow = 96
 	// rateWindow is the least time over which its rate is.
 	rateWindow = 2 * time.Second
 	// hairBreadth is a delay to a job's end that is not worth turning a machine away for.
@@ -43,11 +49,28 @@ func (r *run) time(m *machine, worked time.Duration) {
 	r.mean += (seconds - r.mean) * weight
 	off := seconds/float64(m.pace) - r.mean
 	r.variance += (off*off - r.variance) * weight
-	if r.mean > 0 {
-		m.pace += (float32(min(max(seconds/r.mean, 1.0/64), 64)) - m.pace) / float32(min(m.finished+1, paceWindow))
-	}
 	if r.confirmed < timeWindow/8 || r.confirmed%16 == 0 {
-		r.long = time.Duration((r.mean + 2*math.Sqrt(r.variance)) * float64(time.Second))
+		r.long = time.Duration((r.mean + longDeviations*math.Sqrt(r.variance)) * float64(time.Second))
+	}
+}
+
+// updatePace adds a task to a machine's pace.
+func (r *run) updatePace(pace *exchange.Pace, workedMicros uint32) {
+	if r.confirmed < timeWindow/8 || r.mean == 0 {
+		return
+	}
+	sample := min(float64(workedMicros)/1e6/r.mean*exchange.EvenPace, math.MaxUint16)
+	pace.Tasks = min(pace.Tasks, paceWindow-1) + 1
+	pace.Time = uint16(math.Round(float64(pace.Time) + (sample-float64(pace.Time))/float64(pace.Tasks)))
+}
+
+// believe takes a machine's word on its pace. That it is quick counts only once a result of its has been confirmed here,
+// since a lie takes no time. A pace from few tasks is drawn toward the mean, or the quickest would be the luckiest.
+func (m *machine) believe(pace exchange.Pace) {
+	const doubt = 3
+	tasks := float32(pace.Tasks)
+	if m.pace = (float32(pace.Time)/exchange.EvenPace*tasks + doubt) / (tasks + doubt); m.finished == 0 {
+		m.pace = max(m.pace, 1)
 	}
 }
 

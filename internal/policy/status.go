@@ -75,7 +75,8 @@ func (p *Policy) Status(j *kernel.Job) job.Status {
 	}
 	if s.State == job.Running {
 		if s.Hold = r.hold(); s.Hold == "" {
-			s.Reason = cmp.Or(p.whyStill(r), s.Reason)
+			why := p.whyStill(r)
+			s.Reason, s.Stalled = cmp.Or(why, s.Reason), why != ""
 			s.Rate, s.SecondsLeft = r.forecast()
 			return s
 		}

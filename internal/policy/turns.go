@@ -10,6 +10,9 @@ import (
 	"capline/internal/proto/wire"
 )
 
+// promptAbove is the time of a task below which results leave soon enough anyway.
+const promptAbove = 100 * time.Millisecond
+
 // sealOverhead is how much longer a sealed result is than its plaintext.
 const sealOverhead = 16
 
@@ -33,10 +36,10 @@ type Ask struct {
 
 	// Planned is set by Plan if the ask has a turn in the entry. Otherwise the machine has another on its way, and must ask again.
 	Planned bool
-	// Dry and Rest tell the placer when a machine that got nothing is worth waking, and Prompt is for the reply. Observe completes them.
-	Dry    wire.Dry
-	Rest   time.Duration
-	Prompt bool
+	// Dry and Rest tell the placer when a machine that got nothing is worth waking. Observe completes them.
+	Dry  wire.Dry
+	Rest time.Duration
+	exchange.Advice
 
 	promises []promise
 }
@@ -90,9 +93,11 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 		m.noModules = q.NoModules
 	}
 	m.held = slices.DeleteFunc(m.held, func(h holding) bool { return h.run.ended })
+	a.Pace = q.Pace
 	for i := range q.Reports {
-		p.planReport(m, &q.Reports[i])
+		p.planReport(a, m, &q.Reports[i])
 	}
+	m.believe(a.Pace)
 	if q.Seq > spent && int(q.Idle) >= m.cores && len(q.Reports) < exchange.MaxGrants {
 		for i := range m.held {
 			m.held[i].neglected = !m.held[i].reported
@@ -117,7 +122,7 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 }
 
 // planReport passes on the first report on a task that the machine holds.
-func (p *Policy) planReport(m *machine, report *exchange.Report) {
+func (p *Policy) planReport(a *Ask, m *machine, report *exchange.Report) {
 	at := slices.IndexFunc(m.held, func(h holding) bool { return h.task == report.Task && !h.reported && h.run.id() == report.Job })
 	if at < 0 {
 		return
@@ -125,6 +130,9 @@ func (p *Policy) planReport(m *machine, report *exchange.Report) {
 	h := &m.held[at]
 	h.reported, h.workedMicros, m.reportedAt = true, report.WorkedMicros, p.now
 	failure := report.Failure
+	if failure == exchange.NoFailure {
+		h.run.updatePace(&a.Pace, report.WorkedMicros)
+	}
 	if h.task.IsCombine() && failure == exchange.NoFailure {
 		if size := h.run.terms().Function.PartialSize(len(h.run.job.Inputs(h.task))); size != 0 && len(report.Sealed) != size+sealOverhead {
 			failure = exchange.BadOutput
@@ -186,7 +194,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	}
 	for i := range m.held {
 		m.held[i].reported = false
-		a.Prompt = a.Prompt || m.held[i].run.ending
+		a.Prompt = a.Prompt || m.held[i].run.ending && m.held[i].run.long > promptAbove
 	}
 	if len(reply.Grants) == 0 && len(a.promises) > 0 {
 		a.Dry, a.Rest = wire.Resting, passedRest

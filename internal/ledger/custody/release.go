@@ -31,7 +31,7 @@ func (v *Vault) Releaser() *Releaser { return &Releaser{vault: v} }
 
 // Release appends to dst the reply to one turn of a committed entry, with the keys of its grants.
 // The reply is sealed to the machine and enrollment that the entry charged, whoever sent the request.
-func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.Receipt, prompt bool) ([]byte, error) {
+func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.Receipt, advice exchange.Advice) ([]byte, error) {
 	if turn >= len(cleared.replies) {
 		return nil, ErrNotCommitted
 	}
@@ -48,7 +48,7 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 			return nil, err
 		}
 	}
-	r.plain = (&exchange.Reply{Seq: outcome.Seq, Prompt: prompt, Parts: r.parts}).Append(r.plain[:0])
+	r.plain = (&exchange.Reply{Seq: outcome.Seq, Advice: advice, Parts: r.parts}).Append(r.plain[:0])
 	return r.vault.Channel(outcome.Machine, outcome.Enrollment).SealReply(dst, request, r.plain), nil
 }
 

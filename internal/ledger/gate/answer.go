@@ -83,7 +83,7 @@ func (box *outbox) send() {
 
 // release fills in a verdict, whose slices are valid until the next call.
 func (a *answerer) release(verdict *wire.Verdict, cleared *custody.Cleared, i int, t *turn) (err error) {
-	if a.sealed, err = a.releaser.Release(a.sealed[:0], cleared, i, t.receipt, t.Prompt); err != nil {
+	if a.sealed, err = a.releaser.Release(a.sealed[:0], cleared, i, t.receipt, t.Advice); err != nil {
 		return err
 	}
 	reply := &cleared.Replies()[i]

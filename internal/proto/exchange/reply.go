@@ -13,9 +13,15 @@ import (
 type Reply struct {
 	// Seq is the highest number that the machine has spent at this shard.
 	Seq uint64
+	Advice
+	Parts []Part
+}
+
+// Advice is the policy's part of a reply.
+type Advice struct {
 	// Prompt tells that a job of these is near its end: report each task as it finishes, and expect nothing ahead.
 	Prompt bool
-	Parts  []Part
+	Pace   Pace
 }
 
 // A Part is a reply's grants of one job.
@@ -45,7 +51,7 @@ type Input struct {
 
 // Append appends the reply's encoding to dst.
 func (p *Reply) Append(dst []byte) []byte {
-	dst = codec.AppendLen(codec.AppendBool(codec.AppendUint(dst, p.Seq), p.Prompt), len(p.Parts))
+	dst = codec.AppendLen(p.Pace.append(codec.AppendBool(codec.AppendUint(dst, p.Seq), p.Prompt)), len(p.Parts))
 	for i := range p.Parts {
 		part := &p.Parts[i]
 		dst = appendFunction(AppendJobs(dst, part.Job, part.Input), part.Function)
@@ -71,7 +77,7 @@ func (g *Grant) append(dst []byte) []byte {
 // Decode reads what Append wrote. It reuses p's lists of parts and grants, whose inputs alias data.
 func (p *Reply) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	*p = Reply{Seq: codec.Uint[uint64](&r), Prompt: r.Bool(), Parts: p.Parts[:0]}
+	*p = Reply{Seq: codec.Uint[uint64](&r), Advice: Advice{r.Bool(), readPace(&r)}, Parts: p.Parts[:0]}
 	count, room := r.Len(MaxHeld), MaxHeld
 	p.Parts = slices.Grow(p.Parts, count)[:count]
 	for i := range p.Parts {

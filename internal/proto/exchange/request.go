@@ -43,7 +43,9 @@ type Request struct {
 	MemoryMiB uint32
 	// NoModules tells that the machine's sandbox does not work, so that it can run only the built-in function.
 	NoModules bool
-	Reports   []Report
+	// Pace is that of the machine's last reply.
+	Pace    Pace
+	Reports []Report
 }
 
 // A Report is the outcome of one attempt.
@@ -68,7 +70,7 @@ func (r *Report) Witnessed() bool { return !r.Task.IsCombine() && !r.Failure.Unt
 func (q *Request) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Seq), q.Want), q.Idle)
 	dst = codec.AppendUint(codec.AppendUint(dst, q.Cores), q.MemoryMiB)
-	dst = codec.AppendLen(codec.AppendBool(dst, q.NoModules), len(q.Reports))
+	dst = codec.AppendLen(q.Pace.append(codec.AppendBool(dst, q.NoModules)), len(q.Reports))
 	var job ident.Job
 	for i := range q.Reports {
 		report := &q.Reports[i]
@@ -97,7 +99,7 @@ func (q *Request) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*q = Request{
 		Seq: codec.Uint[uint64](&r), Want: codec.Uint[uint8](&r), Idle: codec.Uint[uint8](&r),
-		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Reports: q.Reports[:0],
+		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Pace: readPace(&r), Reports: q.Reports[:0],
 	}
 	var job ident.Job
 	for range r.Len(MaxGrants) {

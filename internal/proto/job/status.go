@@ -44,8 +44,10 @@ type Status struct {
 	State State `json:"state"`
 	Hold  Hold  `json:"hold,omitempty"`
 	// Reason explains a hold, a cancellation, failed tasks, or why a running job is not moving, in words and numbers.
-	Reason        string `json:"reason,omitempty"`
-	OwnersMissing int    `json:"owners_missing,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// Stalled tells that a running job is not moving.
+	Stalled       bool `json:"stalled,omitempty"`
+	OwnersMissing int  `json:"owners_missing,omitempty"`
 	// Notice counts the holds that have needed the customer. A resume quotes it, so it cannot answer a later one.
 	Notice uint32 `json:"notice,omitempty"`
 

@@ -66,6 +66,9 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, again bool, now moment
 	if l.spent, l.heardAt, a.link.trusted = reply.Seq, l.sentAt, true; l.timed {
 		a.pace.noteRoundTrip(now - l.sentAt)
 	}
+	if len(l.asked.Reports) > 0 {
+		a.pace.carried = reply.Pace
+	}
 	if again {
 		a.reconcile(l, reply, now)
 	} else {

@@ -136,7 +136,7 @@ func (a *Agent) send(l *lane, n need, now moment) {
 	l.asked = exchange.Request{
 		Seq: l.spent + 1, Want: uint8(want), Idle: uint8(min(n.idle, want)),
 		Cores: uint16(a.config.Cores), MemoryMiB: uint32(a.config.Memory >> 20),
-		NoModules: a.stats.Trouble != "", Reports: l.asked.Reports[:0],
+		NoModules: a.stats.Trouble != "", Pace: a.pace.carried, Reports: l.asked.Reports[:0],
 	}
 	if l.tally[missing] > 0 { // A shard takes a machine whose cores are all idle to have abandoned what it holds.
 		l.asked.Idle = min(l.asked.Idle, uint8(a.config.Cores-1))

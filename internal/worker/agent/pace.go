@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/wire"
 )
 
@@ -30,6 +31,8 @@ type pace struct {
 	rate   float64
 	// roundTrip is the time from a request to its answer.
 	roundTrip time.Duration
+	// carried is what the shards make of it.
+	carried exchange.Pace
 }
 
 func learn[T ~int64](mean *T, sample T) {

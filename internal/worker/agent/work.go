@@ -125,7 +125,7 @@ func (r *run) attempt(space *scratch) error {
 	if err := r.load(); err != nil {
 		return err
 	}
-	began, key := time.Now(), keys.ResultKey(t.Key)
+	key := keys.ResultKey(t.Key)
 	if !t.Task.IsCombine() {
 		plaintext, witness, err := keys.GroupKey(t.Key).Open(space.bytes[:0], r.record.bytes)
 		if err != nil {
@@ -138,7 +138,7 @@ func (r *run) attempt(space *scratch) error {
 		}
 	}
 	var result []byte
-	reported := true
+	began, reported := time.Now(), true
 	if hook := a.config.Hooks.Attempt; hook != nil {
 		result, r.report.Failure, reported = hook(r.ctx, t.job, t.Task, func() ([]byte, exchange.Failure) { return r.compute(space) })
 	} else {
