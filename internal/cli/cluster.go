@@ -22,11 +22,11 @@ import (
 func (a *app) clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cluster",
-		Short: "See the ledgers' health, and add, remove or replace one",
+		Short: "See the servers' health, and add, remove or replace a ledger",
 		Example: `  capline cluster status --config /var/lib/capline-ledger
   capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
-	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand())
+	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterForgetCommand())
 	return cmd
 }
 
@@ -57,8 +57,8 @@ func (a *app) clusterStatusCommand() *cobra.Command {
 	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show every ledger and replica, and what any of them waits for",
-		Long: "Show every ledger and replica. The exit code is 0 only if nothing is wrong or under way.\n\n" +
+		Short: "Show every ledger, placer and replica, and what any of them waits for",
+		Long: "Show every ledger, placer and replica. The exit code is 0 only if nothing is wrong or under way.\n\n" +
 			"With --config it asks each ledger directly, which needs no placer and no quorum.\n" +
 			"Without, it asks through a placer with the operator's token.",
 		Example: `  capline cluster status
@@ -115,9 +115,12 @@ func (a *app) showHealth(health layout.Health) error {
 	problems := append([]string{}, health.Problems()...)
 	err := a.emit(struct {
 		layout.Health
-		Problems []string `json:"problems"`
-	}{health, problems}, func(p *page) {
+		Placers  []layout.Placer `json:"placers"`
+		Problems []string        `json:"problems"`
+	}{health, health.Placers(), problems}, func(p *page) {
 		showNodes(p, health)
+		p.linef("")
+		showPlacers(p, health)
 		p.linef("")
 		showGroups(p, health)
 		p.linef("")
@@ -141,22 +144,32 @@ func showNodes(p *page, health layout.Health) {
 	p.row("LEDGER", "ADDRESS", "STATE", "REPLICAS", "LEADS", "PLACERS", "DISK")
 	for _, node := range health.Nodes {
 		if node.Error != "" {
-			p.row(node.ID, node.Addr, "no answer", "-", "-", "-", "-")
+			p.row(node.ID, node.Addr, node.State(), "-", "-", "-", "-")
 			continue
 		}
-		state, leads, disk := "up", 0, int64(0)
+		leads, disk := 0, int64(0)
 		for _, r := range node.Replicas {
 			if disk += r.DiskBytes; r.Leading {
 				leads++
 			}
-			if !r.Cleared {
-				state = "recovering"
-			}
 		}
-		if node.Leaving {
-			state = "leaving"
+		p.row(node.ID, node.Addr, node.State(), len(node.Replicas), leads, node.Placers, words.Number(disk>>20)+" MiB")
+	}
+}
+
+func showPlacers(p *page, health layout.Health) {
+	placers := health.Placers()
+	if len(placers) == 0 {
+		p.linef("No ledger that answers knows of a placer.")
+		return
+	}
+	p.row("PLACER", "STATE", "LINKED TO LEDGERS")
+	for _, placer := range placers {
+		if len(placer.Ledgers) == 0 {
+			p.row(placer.Addr, "down", "-")
+		} else {
+			p.row(placer.Addr, "up", words.List(placer.Ledgers))
 		}
-		p.row(node.ID, node.Addr, state, len(node.Replicas), leads, node.Placers, words.Number(disk>>20)+" MiB")
 	}
 }
 

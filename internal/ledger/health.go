@@ -17,7 +17,7 @@ import (
 func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem()),
-		Placers: n.gate.Placers(),
+		Placers: n.gate.Placers(), Attendance: n.attendance.Present(),
 	}
 	for _, h := range n.replicas() {
 		status := h.Status()

@@ -42,6 +42,7 @@ type node struct {
 	host       *replica.Host
 	gate       *gate.Gate
 	control    *control.Server
+	attendance *rollcall.Attendance
 
 	mu     sync.Mutex
 	hosted map[ident.Shard]*hosted
@@ -94,6 +95,11 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
 		BlobsUp: func() bool { return n.blobs.problem() == "" },
+	})
+	n.attendance = rollcall.NewAttendance(config.KnownPlacers(), func(placers []netip.AddrPort) {
+		if err := config.RememberPlacers(placers); err != nil {
+			log.Warn("cannot save the list of placers", "error", err)
+		}
 	})
 	registry.MustRegister(healthCollector{n})
 	n.host, err = replica.NewHost(replica.Config{
@@ -148,6 +154,7 @@ func (n *node) server() *pki.Server {
 	n.mountPeerCalls(mux)
 	mux.Handle("POST "+pki.CertificatePath, n.vault.Authority().PlacerHandler(n.config.PlacerTokens))
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
+	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
 	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{
 		replicaProtocol:   {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
 		wire.LinkProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/netip"
 	"strconv"
 
 	"capline/internal/kernel"
@@ -20,6 +21,13 @@ import (
 func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+mesh.ReportPath, mesh.Handle(func(context.Context, []byte) ([]byte, error) {
 		return json.Marshal(mesh.Report{Layout: n.mesh.Layout(), Health: n.health()})
+	}))
+	mux.Handle("POST "+mesh.ForgetPath, mesh.Handle(func(_ context.Context, body []byte) ([]byte, error) {
+		placer, err := netip.ParseAddrPort(string(body))
+		if err == nil {
+			n.attendance.Forget(placer)
+		}
+		return nil, err
 	}))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))

@@ -188,6 +188,7 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 		}
 		if !linked {
 			ls.setOpen(address, l)
+			p.tasks.Go(func() { p.relay.attend(l) })
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 // ReportPath is where a ledger serves its Report.
 const ReportPath = "/v1/node/report"
 
+// ForgetPath is where a ledger takes the address of a placer that it should stop expecting.
+const ForgetPath = "/v1/node/forget-placer"
+
 const surveyTimeout = 1500 * time.Millisecond
 
 // A Report is what one ledger knows without asking any other.

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"net/netip"
 	"slices"
 
 	"capline/internal/proto/ident"
@@ -22,6 +23,25 @@ type NodeHealth struct {
 	BlobError string    `json:"blob_error,omitempty"`
 	Placers   int       `json:"placers"`
 	Replicas  []Replica `json:"replicas"`
+	// Attendance has every placer that has linked to the node and not been forgotten, and whether it is linked now.
+	Attendance map[netip.AddrPort]bool `json:"attendance,omitempty"`
+}
+
+// State sums a node up in a word or two.
+func (n NodeHealth) State() string {
+	switch {
+	case n.Error != "":
+		return "no answer"
+	case n.Leaving:
+		return "leaving"
+	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt == RolledBack || r.Halt == MarkLost }):
+		return "halted"
+	case n.BlobError != "":
+		return "no blob store"
+	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return !r.Cleared }):
+		return "recovering"
+	}
+	return "up"
 }
 
 // A Replica is one node's copy of one group.

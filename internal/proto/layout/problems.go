@@ -25,6 +25,11 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
 		}
 	}
+	for _, placer := range h.Placers() {
+		if len(placer.Ledgers) == 0 {
+			problems = append(problems, fmt.Sprintf("placer %s is down, or reaches no ledger; if it is gone for good, run `capline cluster forget %[1]s`", placer.Addr))
+		}
+	}
 	var order []finding
 	groups := map[finding][]ident.Shard{}
 	for _, group := range h.Layout.Groups {

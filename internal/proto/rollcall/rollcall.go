@@ -1,5 +1,6 @@
 // Package rollcall lets placers find each other. Each tells a ledger its port, and is told who else has called lately.
-// Nothing is stored or replicated: a roll that is lost fills again within one round of calls.
+// Nothing is replicated: a roll that is lost fills again within one round of calls.
+// An Attendance is the longer memory by which a ledger tells the operator of a placer that has gone.
 package rollcall
 
 import (
@@ -31,18 +32,26 @@ type Roll struct {
 	Placers []netip.AddrPort `json:"placers"`
 }
 
-// Handler keeps a roll. A caller names only its port, so that it cannot send others to a host that is not its own.
+// callerOf names a placer, or refuses its call. A caller gives only its port, so that it cannot pass for another host.
+func callerOf(w http.ResponseWriter, r *http.Request) (_ netip.AddrPort, ok bool) {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http has just printed it
+	port, err := strconv.ParseUint(r.URL.Query().Get("port"), 10, 16)
+	if err != nil {
+		http.Error(w, "the call needs the placer's port", http.StatusBadRequest)
+	}
+	return netip.AddrPortFrom(from.Addr(), uint16(port)), err == nil
+}
+
+// Handler keeps a roll.
 func Handler() http.Handler {
 	var mu sync.Mutex
 	heard := map[netip.AddrPort]time.Time{}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		from, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http has just printed it
-		port, err := strconv.ParseUint(r.URL.Query().Get("port"), 10, 16)
-		if err != nil {
-			http.Error(w, "the call needs the placer's port", http.StatusBadRequest)
+		caller, ok := callerOf(w, r)
+		if !ok {
 			return
 		}
-		roll := Roll{Caller: netip.AddrPortFrom(from.Addr(), uint16(port))}
+		roll := Roll{Caller: caller}
 		mu.Lock()
 		maps.DeleteFunc(heard, func(address netip.AddrPort, at time.Time) bool {
 			return address == roll.Caller || time.Since(at) > listedFor
@@ -58,11 +67,7 @@ func Handler() http.Handler {
 
 // Call enters the placer that listens on port in a ledger's roll, and returns the roll.
 func Call(ctx context.Context, client *http.Client, ledger string, port uint16) (roll Roll, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("https://%s%s?port=%d", ledger, Path, port), nil)
-	if err != nil {
-		return roll, err
-	}
-	reply, err := client.Do(request)
+	reply, err := post(ctx, client, ledger, Path, port)
 	if err != nil {
 		return roll, err
 	}
@@ -72,4 +77,12 @@ func Call(ctx context.Context, client *http.Client, ledger string, port uint16) 
 	}
 	err = json.NewDecoder(io.LimitReader(reply.Body, 1<<20)).Decode(&roll)
 	return roll, err
+}
+
+func post(ctx context.Context, client *http.Client, ledger, path string, port uint16) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("https://%s%s?port=%d", ledger, path, port), nil)
+	if err != nil {
+		return nil, err
+	}
+	return client.Do(request)
 }

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"capline/internal/ledger/mesh"
+	"capline/internal/proto/layout"
+)
+
+func (a *app) clusterForgetCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:     "forget PLACER",
+		Short:   "Stop expecting a placer that is gone for good",
+		Long:    "Stop reporting a placer as down. PLACER is its address, as `capline cluster status` gives it. If it ever returns, it is listed again.",
+		Example: "  capline cluster forget 10.0.1.7:443 --config /var/lib/capline-ledger",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, ledgers, err := a.dialLedgers(path)
+			if err != nil {
+				return err
+			}
+			health := ledgers.Survey(cmd.Context())
+			if slices.ContainsFunc(health.Placers(), func(p layout.Placer) bool { return p.Addr.String() == args[0] && len(p.Ledgers) > 0 }) {
+				return usageErrorf("placer %s is running: stop it first", args[0])
+			}
+			var failures []error
+			known := false
+			for _, node := range health.Nodes {
+				for placer := range node.Attendance {
+					if placer.String() == args[0] {
+						_, err := ledgers.PostTo(cmd.Context(), node.Addr, mesh.ForgetPath, []byte(args[0]))
+						known, failures = true, append(failures, err)
+					}
+				}
+				if node.Error != "" {
+					failures = append(failures, fmt.Errorf("ledger %d does not answer, and may still expect the placer: run this again when it is back", node.ID))
+				}
+			}
+			if err := errors.Join(failures...); err != nil {
+				return exitErrorf(exitUnreachable, "%w", err)
+			} else if !known {
+				return exitErrorf(exitNotFound, "no ledger expects a placer at %q: `capline cluster status` lists them", args[0])
+			}
+			return a.emit(map[string]string{"forgotten": args[0]}, func(p *page) { p.linef("The ledgers no longer expect placer %s.", args[0]) })
+		},
+	}
+	addConfigFlag(cmd, &path)
+	return cmd
+}

@@ -1,0 +1,53 @@
+//go:build unix
+
+package ledger_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"capline/internal/cli/localcluster"
+)
+
+func TestAPlacerThatIsDownIsNamedUntilItReturnsOrIsForgotten(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	placer, config := r.Placers[1], "--config="+r.Ledgers[0].Config
+	whole := func() { r.capline("cluster", "status", config, "--wait", patience.String()) }
+	named := func(when string) {
+		t.Helper()
+		r.await("the placer to be the one problem "+when, func() bool {
+			out, code := r.try("cluster", "status", config)
+			return code == 1 && strings.Contains(out, "- placer "+placer.Addr+" is down") && strings.Contains(out, "has 1 problem")
+		})
+	}
+	r.await("both placers to be listed", func() bool { return len(r.Health(t.Context()).Placers()) == 2 })
+	if out, code := r.try("cluster", "forget", placer.Addr, config); code != 2 {
+		t.Errorf("forgetting a running placer gave %d: %s", code, out)
+	}
+
+	check(t, placer.Signal(syscall.SIGSTOP))
+	named("while it is frozen")
+	check(t, placer.Signal(syscall.SIGCONT))
+	whole()
+
+	placer.Kill()
+	named("once it is killed")
+	restart := func() {
+		for _, p := range r.Ledgers {
+			p.Kill()
+		}
+		for _, p := range r.Ledgers {
+			check(t, p.Start())
+		}
+	}
+	restart()
+	named("after every ledger has restarted")
+
+	r.capline("cluster", "forget", placer.Addr, config)
+	restart()
+	whole()
+	if out, code := r.try("cluster", "forget", placer.Addr, config); code == 0 || !strings.Contains(out, "no ledger expects") {
+		t.Errorf("forgetting an unknown placer gave %d: %s", code, out)
+	}
+}

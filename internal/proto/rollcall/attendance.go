@@ -1,0 +1,102 @@
+package rollcall
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"capline/internal/base/sleep"
+)
+
+// AttendPath is where a ledger mounts its Attendance.
+const AttendPath = "/v1/placer-attend"
+
+// A ledger holds each call for heldFor, so that it sees at once when a placer dies. One that freezes
+// is missed when it has not called again within returnWithin.
+const heldFor, returnWithin = 2 * time.Second, 3 * time.Second
+
+// Attendance is one ledger's list of the placers that have ever linked to it, and of which still do.
+// It serves only to tell the operator.
+type Attendance struct {
+	save   func([]netip.AddrPort)
+	saving sync.Mutex
+
+	mu sync.Mutex
+	// due is when each placer counts as missing.
+	due map[netip.AddrPort]time.Time
+}
+
+// NewAttendance expects the known placers, and calls save whenever there are more or fewer.
+func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
+	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}}
+	for _, placer := range known {
+		a.due[placer] = time.Time{}
+	}
+	return a
+}
+
+func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	placer, ok := callerOf(w, r)
+	if !ok {
+		return
+	}
+	due := time.Now().Add(heldFor + returnWithin)
+	a.mu.Lock()
+	_, known := a.due[placer]
+	listed := known || len(a.due) < mostPlacers
+	if listed {
+		a.due[placer] = due
+	}
+	a.mu.Unlock()
+	if listed && !known {
+		a.saveList()
+	}
+	if sleep.For(r.Context(), heldFor) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.due[placer].Equal(due) { // or else it has called again since
+		a.due[placer] = time.Time{}
+	}
+}
+
+// Present tells, for each placer on the list, whether it is here.
+func (a *Attendance) Present() map[netip.AddrPort]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	present := make(map[netip.AddrPort]bool, len(a.due))
+	for placer, due := range a.due {
+		present[placer] = time.Now().Before(due)
+	}
+	return present
+}
+
+// Forget takes a placer off the list, until it next calls.
+func (a *Attendance) Forget(placer netip.AddrPort) {
+	a.mu.Lock()
+	delete(a.due, placer)
+	a.mu.Unlock()
+	a.saveList()
+}
+
+func (a *Attendance) saveList() {
+	a.saving.Lock()
+	defer a.saving.Unlock()
+	a.save(slices.SortedFunc(maps.Keys(a.Present()), netip.AddrPort.Compare))
+}
+
+// Attend keeps the placer that listens on port present at a ledger, until ctx ends.
+func Attend(ctx context.Context, client *http.Client, ledger string, port uint16) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		if reply, err := post(ctx, client, ledger, AttendPath, port); err == nil {
+			_ = reply.Body.Close()
+		}
+		sleep.For(ctx, heldFor/2-time.Since(began)) // only a call that failed is this short
+	}
+}
