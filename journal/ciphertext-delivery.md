@@ -1,5 +1,7 @@
 # How ciphertext reaches machines
 
+This was the design for draws over a whole job. [window-caches.md](window-caches.md) says what a moving window changed.
+
 Every grant of a group carries that group's record. The deck is drawn uniformly, so nothing is local: a placer sees each job's groups
 in random order, and with P placers it needs only about 2/P of any pack. A request to SeaweedFS costs about 300 µs of CPU, against
 a budget of 22 µs for a whole grant.

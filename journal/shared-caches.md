@@ -1,5 +1,7 @@
 # Placers share their caches
 
+This was the design for draws over a whole job. [window-caches.md](window-caches.md) says what a moving window changed.
+
 ## The problem
 Draws are uniform, so each of P placers needs 2/P of every pack, and a request to the store costs more than ten grants. Where groups are small each placer
 therefore loaded every job. On 31 hosts that was 69 GB for 2.3 GB of input, and the store [set the pace](many-machines.md). It also meant that a job had to fit in *each*

@@ -102,7 +102,7 @@ func TestABadKeeperCostsOnlyTime(t *testing.T) {
 	}
 }
 
-func TestTheStripesOfAPlacerThatStopsGoToTheOthersUntilItIsBack(t *testing.T) {
+func TestThePacksOfAPlacerThatStopsGoToTheOthersUntilItIsBack(t *testing.T) {
 	t.Parallel()
 	c := edgetest.Start(t)
 	far := &farStore{Store: c.Blobs}
