@@ -1,32 +1,28 @@
-# Uploads over slow links
+# A machine allows its input a second at a time
 
-A client sent twelve packs at once, and a placer held each in one of eight buffers from its first byte until it was stored. Every
-test had used a fast link. On a slow one a buffer was taken for minutes, an upload that waited for one looked to its sender like a
-dead placer, and `submit` exited with 5 and dropped the uploads that were moving too.
+At 128 kbit/s with groups of 1 MB, a worker of release `84cb0bb` changed placer every 25 s, started its records afresh, and finished nothing.
+The placer wrote all the records at once. Buffers took them, and the answer to the next heartbeat waited behind them until the machine gave up.
+The new policy makes that worse, since a machine must tell its shard every 10 s that it is there, and may have only one request open.
 
-Each customer below uploads 60 MB, in 15 packs, from a network namespace of its own, over a veth link shaped by
-`tc qdisc add dev c0 root tbf rate RATE burst 16k latency 100ms`. The link alone takes about 50, 100 and 250 s. One run each.
+| option | outcome |
+|---|---|
+| Count any arriving byte as progress, and resume at an offset | Needed, and built. Alone, answers still wait behind all the records that were granted |
+| The machine pulls each range of a record | Not built: the placer would read a large record again for each range |
+| A second connection for input | Not built: it doubles a placer's connections and handshakes, and a relay's one queue serves both |
+| **A credit, which the machine renews for about a second of its own link** | Chosen. It also gives the limit on the download rate, and the rate by which a machine sizes its asks |
 
-| customers, link, placers | second release | placers spool | clients ramp up | both |
-|---|---|---|---|---|
-| 3, 10 Mbit/s, 2 | one fails at 46 s | 55 s | | 56 s |
-| 1, 5 Mbit/s, 1 | fails at 44 s, with 1 pack stored | 103 s | | 105 s |
-| 2, 5 Mbit/s, 2 | both fail at 49 s | 103 s | | 116 s |
-| 8, 5 Mbit/s, 1 | | | 144 s | 124 s |
-| 1, 2 Mbit/s, 2 | 3 packs stored after 280 s | 2 packs | | 267 s |
-| 8, 2 Mbit/s, 1 | | | two fail at 43 s | 277 s |
+`slow_test.go` in `internal/worker/agent` gives these. "No credit" sets `wire.FirstCredit` to 2^40.
 
-Neither change is enough alone, so both are in.
+| | no credit | credit |
+|---|---|---|
+| one record of 480 KiB at 128 kbit/s: new connections | 0 | 0 |
+| bytes read, over the record's size before padding | 1.07 | 1.07 |
+| requests that said the machine was there, of 3 due | 2 | 3 |
+| a record and a module of 5.5 MB in all, over a link that breaks after each MiB: bytes read | 7.3 MB | 7.0 MB |
 
-- **Placers spool.** An upload that has not arrived after a second moves to a nameless temporary file, and takes a buffer again only
-  to be checked and stored. This also serves released clients. The file gets its full size at once, and a placer with no room for it
-  keeps the upload in memory, so it still needs no disk.
-- **Clients ramp up.** A job starts with two uploads at once, and each one that ends within 10 s allows one more. Twelve flows on
-  2 Mbit/s had stored hardly anything even with buffers to spare, most likely because they starved each other past the client's 5 s watchdog.
+A break loses the piece that was under way. That is 256 KiB at most, and on a slow link no more than the credit.
+A request for a record's rest must name a group that the shard has just listed for that machine, so it reads nothing new.
 
-On loopback, 600 MB took 5.2 to 6.6 s before and 5.4 to 5.7 s after, in three alternating runs on four cores.
-
-More patience in the client was not built. It would hide a dead placer for longer, and a few slow customers would still make a fast one wait for minutes.
-
-**A wrong start.** The first trial used a throttling proxy on loopback. It failed even where a shaped link does not, since the
-sender's socket buffers grew to 1 MB each and took longer than the watchdog to drain. With the ramp, that upload finishes too, in 109 s.
+A machine that has not yet seen a job's records takes two tasks, and then only what its link brings in 5 s. This keeps a slow link
+from holding a task for every core. It did not move `megabyte-groups` (91.3 s before, 90.5 s after, on a loaded host), where 88% of the groups
+were accepted by 54 s and the last few took the rest.

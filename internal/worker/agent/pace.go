@@ -51,9 +51,9 @@ func (p *pace) noteRoundTrip(took time.Duration) {
 	learn(&p.roundTrip, took)
 }
 
-// download is the time that the link takes over a record. One that is not yet measured is taken to bring its first credit each round trip.
+// download is the time that the link takes over a record. Until its first credit has measured it, it is taken to be slow.
 func (p *pace) download() time.Duration {
-	rate := cmp.Or(p.rate, wire.FirstCredit/max(p.roundTrip, time.Millisecond).Seconds())
+	rate := cmp.Or(p.rate, wire.FirstCredit/windowTime.Seconds())
 	return time.Duration(float64(p.record) / rate * float64(time.Second))
 }
 

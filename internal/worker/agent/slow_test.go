@@ -67,6 +67,19 @@ func TestAMachineOnASlowLinkStaysAndIsHeardWhileItFetchesEachRecordOnce(t *testi
 	}
 }
 
+func TestASlowLinkTakesOnlyWhatItCanSoonStart(t *testing.T) {
+	c, job := uploadJob(t, 8, 480<<10) // over 7 s each
+	job.Held = exchange.MaxHeld
+	c.Ledger.Open(job)
+	config, _, _ := over(thinLink{rate: 64 << 10})
+	config.Cores = 8
+	c.AddMachine(1, config)
+	c.Await("there is a result", func() bool { return job.Reported(exchange.NoFailure) > 0 })
+	if job.Dealt() > 4 {
+		t.Errorf("it has taken %d tasks", job.Dealt())
+	}
+}
+
 func TestARecordAndAModuleResumeWhereTheConnectionBroke(t *testing.T) {
 	t.Parallel()
 	const size = 2 << 20
