@@ -1,6 +1,7 @@
 # The function: tiny results, one combine, and a sandbox with two holes
 
-Figures are from one core of a lightly loaded AMD EPYC VM, one run each.
+Figures are from one core of a lightly loaded AMD EPYC VM, one run each. This is the first design: [result-sizes.md](result-sizes.md) has
+replaced its encoding, and [sandbox.md](sandbox.md) its time limit and its trial.
 
 ## Results take a byte a document
 The ledger holds 30 million results in memory, and a family can have two thousand documents in a 4,096-byte result. A line of text
