@@ -52,6 +52,13 @@ func (f *loggedFleet) grow(owners int) {
 	}
 }
 
+// tell gives an order to the workers from one number on.
+func (f *loggedFleet) tell(from int, order string) {
+	for i := from; i < len(f.homes); i++ {
+		f.homes[fmt.Sprint("o", i)].ok("worker", order)
+	}
+}
+
 // read returns the groups of an upload that some owners got keys to between them, in any run, in order.
 func (f *loggedFleet) read(input string, owners ...string) []uint32 {
 	groups := map[uint32]bool{}

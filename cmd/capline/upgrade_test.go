@@ -154,6 +154,9 @@ func (k keepsake) checkAccountsAndEndedJob() {
 		k.t.Errorf("the summary was %+v, and is now %+v", was, is)
 	}
 	k.checkAudit("ended")
+	if ask[jobStatus](customer, "status", "ended").Terms.Documents == 0 {
+		customer.exits(6, "earlier capline", "rerun", "ended")
+	}
 	if report := ask[auditReport](newPerson(k.t), "audit", "--bundle", k.path("said", "bundle")); report.Verdict != audit.Verified {
 		k.t.Errorf("the saved bundle gives %+v", report)
 	}

@@ -135,12 +135,7 @@ If the blob store or a shard is away, the command says what is pending and exits
 					return err
 				}
 			}
-			for _, rerun := range reruns {
-				if err := a.delete(cmd.Context(), c, rerun); err != nil {
-					return err
-				}
-			}
-			return a.delete(cmd.Context(), c, id)
+			return a.delete(cmd.Context(), c, id, reruns)
 		},
 	}
 	cmd.Flags().BoolVar(&withReruns, "with-reruns", false, "first delete the reruns that need the job")
@@ -149,17 +144,39 @@ If the blob store or a shard is away, the command says what is pending and exits
 	return cmd
 }
 
-// delete removes the secret only after the cluster has taken the deletion on, so that a wrong token cannot cost the results.
-func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID) error {
+// delete deletes the reruns and then the job. A deletion that is pending keeps none of the others back.
+func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID, reruns []client.JobID) error {
 	// Opening the book enters any job whose documents only its folder knows.
 	book, err := a.openBook(ctx)
 	if err != nil {
 		return err
 	}
 	book.Close()
-	err = c.Delete(ctx, id)
-	pending, unfinished := errors.AsType[*client.PendingDeletion](err)
-	if err != nil && !unfinished {
+	report := map[string]any{"id": id, "deleted": true, "reruns": append([]client.JobID{}, reruns...)}
+	var deleted []client.JobID
+	var unfinished error
+	for _, id := range append(reruns, id) {
+		err := a.deleteOne(ctx, c, id)
+		if pending, isPending := errors.AsType[*client.PendingDeletion](err); isPending {
+			report["deleted"], report["pending"], report["problem"] = false, pending.Pending, pending.Problem
+			unfinished = errors.Join(unfinished, fmt.Errorf("%w. To see how far it has got, run `capline delete %s --yes`", pending, id))
+		} else if err != nil {
+			return err
+		} else {
+			deleted = append(deleted, id)
+		}
+	}
+	return errors.Join(unfinished, a.emit(report, func(p *page) {
+		for _, id := range deleted {
+			p.linef("Deleted job %s.", id)
+		}
+	}))
+}
+
+// deleteOne removes the secret only after the cluster has taken the deletion on, so that a wrong token cannot cost the results.
+func (a *app) deleteOne(ctx context.Context, c *client.Client, id client.JobID) error {
+	err := c.Delete(ctx, id)
+	if _, isPending := errors.AsType[*client.PendingDeletion](err); err != nil && !isPending {
 		return err
 	}
 	if local, err := a.openJob(id); err == nil {
@@ -167,13 +184,7 @@ func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID) err
 			return fmt.Errorf("the cluster has taken the deletion on, but the job's folder remains: %w", err)
 		}
 	}
-	if !unfinished {
-		return a.emit(map[string]any{"id": id, "deleted": true}, func(p *page) { p.linef("Deleted job %s.", id) })
-	}
-	if err := a.emit(map[string]any{"id": id, "deleted": false, "pending": pending.Pending, "problem": pending.Problem}, func(*page) {}); err != nil {
-		return err
-	}
-	return fmt.Errorf("%w. To see how far it has got, run `capline delete %s --yes`", pending, id)
+	return err
 }
 
 // confirm asks the person at the terminal. A script must pass --yes.

@@ -67,11 +67,7 @@ func (r statusReport) print(p *page) {
 		p.row("Pace", pace)
 	}
 	p.row("Cap", capText(t))
-	if r.Lifted {
-		p.row("Limit", words.Count(r.Limit, "group")+", LIFTED above half the cap because the job could not finish otherwise")
-	} else {
-		p.row("Limit", words.Count(r.Limit, "group")+" dealt to an owner at most")
-	}
+	p.row("Limit", r.limitText())
 	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all",
 		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read")))
 	if r.LatestRun != (client.JobID{}) {
@@ -92,6 +88,17 @@ func (r statusReport) print(p *page) {
 		p.linef("")
 		p.linef("%s", next)
 	}
+}
+
+func (r statusReport) limitText() string {
+	text := words.Count(r.Limit, "group") + " dealt to an owner at most"
+	if r.Lifted {
+		text = words.Count(r.Limit, "group") + ", LIFTED above half the cap because the job could not finish otherwise"
+	}
+	if r.LargestExposure > r.Limit {
+		text += "; an owner who has read more, under an earlier limit or before a merge, gets nothing"
+	}
+	return text
 }
 
 func (r statusReport) runText() string {

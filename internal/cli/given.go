@@ -3,10 +3,8 @@ package cli
 import (
 	"context"
 	"encoding/csv"
-	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -64,7 +62,7 @@ func (a *app) given(ctx context.Context, c *client.Client, id client.JobID, owne
 		err = writeJSON(a.stdout, report)
 	} else {
 		err = writeIDs(a.stdout, report.Documents)
-		a.notef("%s was given %s, in %s of the %s, over %s. The cap is %s.", ownerText(given), words.Count(len(report.Documents), "document"), words.Number(len(given.Groups)),
+		a.notef("Owner %s was given %s, in %s of the %s, over %s. The cap is %s.", owner, words.Count(len(report.Documents), "document"), words.Number(len(given.Groups)),
 			words.Count(local.Terms().Groups, "group"), words.Count(given.Runs, "run"), words.Count(local.Terms().Cap, "group"))
 	}
 	switch {
@@ -76,14 +74,6 @@ func (a *app) given(ctx context.Context, c *client.Client, id client.JobID, owne
 		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap")
 	}
 	return nil
-}
-
-func ownerText(given client.Given) string {
-	names := make([]string, len(given.Names))
-	for i, name := range given.Names {
-		names[i] = fmt.Sprintf("%s (%d)", name, given.Enrollments[i])
-	}
-	return "The owner of " + strings.Join(names, ", ")
 }
 
 func writeIDs(w io.Writer, ids []string) error {

@@ -108,7 +108,7 @@ func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onC
 		if client.CodeOf(err) != client.Unavailable || last.State == "" {
 			return last, err
 		}
-		progress.showf("The cluster does not answer. Still trying.")
+		progress.showf("Still trying: %v", err)
 		time.Sleep(time.Second) // With no patience, the next call would fail at once.
 	}
 }

@@ -28,12 +28,13 @@ func (c *ChargeReader) Next(part []byte, skip func(group uint32, readers []ident
 	return next
 }
 
-// GivenTo lists, in order, the groups that any of the enrollments was given keys to, in this run or an earlier one.
+// GivenTo lists, in order, the groups that any of the enrollments, which are in order, was given keys to, in this run or an earlier one.
 func (j *Job) GivenTo(enrollments []ident.Enrollment) (groups []uint32) {
 	for _, page := range j.attempts.Pages() {
 		for i := range page {
-			switch a := &page[i]; {
-			case !slices.Contains(enrollments, a.enrollment()):
+			a := &page[i]
+			switch _, theirs := slices.BinarySearch(enrollments, a.enrollment()); {
+			case !theirs:
 			case a.task.IsCombine():
 				groups = append(groups, j.Inputs(a.task)...)
 			default:

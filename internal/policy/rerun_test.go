@@ -2,6 +2,7 @@ package policy_test
 
 import (
 	"encoding/binary"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -32,8 +33,7 @@ func (f *fleet) rerun(before *kernel.Job, skip func(group uint32) bool) *kernel.
 func skipNone(uint32) bool { return false }
 
 // The reference fleet has 22,000 owners, and this one a fifth as many of each kind, which leaves it a fifth of the room.
-func TestFiveRunsFinishUnderOneCapOnAFifthOfTheReferenceFleet(t *testing.T) {
-	t.Parallel()
+func newReferenceFleet(t *testing.T) *fleet {
 	f := newFleet(t, 41)
 	f.step = 100 * time.Millisecond
 	f.takes(time.Second, 15*time.Second)
@@ -41,6 +41,12 @@ func TestFiveRunsFinishUnderOneCapOnAFifthOfTheReferenceFleet(t *testing.T) {
 	f.vary(f.enroll(460, 4), [2]int{2, 8}, [2]float64{0.5, 2})
 	f.vary(f.enroll(37, 40), [2]int{2, 8}, [2]float64{0.7, 2})
 	f.vary(f.enroll(3, 400), [2]int{8, 32}, [2]float64{1, 3})
+	return f
+}
+
+func TestFiveRunsFinishUnderOneCapOnAFifthOfTheReferenceFleet(t *testing.T) {
+	t.Parallel()
+	f := newReferenceFleet(t)
 	j := f.submit(terms(20_000, 100))
 	for run := 1; ; run++ {
 		f.finish(j, 10*time.Minute)
@@ -80,5 +86,21 @@ func TestOneGroupIsRunAgainOnTheLeastFleetThatHasRoomForIt(t *testing.T) {
 		first := f.submit(asked)
 		f.finish(first, time.Minute)
 		f.finish(f.rerun(first, func(group uint32) bool { return group != 3 }), time.Minute)
+	}
+}
+
+func TestTheTimeLeftIsWithinAQuarterOnceAThirdIsDone(t *testing.T) {
+	t.Parallel()
+	f := newReferenceFleet(t)
+	var jobs []*kernel.Job
+	for range 10 {
+		jobs = append(jobs, f.submit(terms(60_000, 300)))
+	}
+	f.runUntil(time.Hour, func() bool { return jobs[0].Counts().Accepted >= 20_000 })
+	asked, told := f.now, f.status(jobs[0]).SecondsLeft
+	f.runUntil(time.Hour, jobs[0].Ended)
+	took := (f.now - asked).Seconds()
+	if t.Logf("told %.0f s, and took %.0f s", told, took); math.Abs(told-took) > took/4 {
+		t.Fail()
 	}
 }

@@ -91,7 +91,15 @@ func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive
 	if parts == nil {
 		head.Run = order.Rerun.After
 	}
-	err = s.writeArchive(ctx, chargesOf(order.Input(), order.ID), func(w io.Writer) error {
+	err = s.writeCharges(ctx, chargesOf(order.Input(), order.ID), head, parts)
+	if err == nil && parts != nil && order.Rerun != nil {
+		s.discard(ctx, chargesOf(order.Input(), order.Rerun.After)) // These include them.
+	}
+	return true, err
+}
+
+func (s *Server) writeCharges(ctx context.Context, stored *directory.Archive, head chargesHead, parts [][]byte) error {
+	return s.writeArchive(ctx, stored, func(w io.Writer) error {
 		out := gob.NewEncoder(w)
 		err := out.Encode(head)
 		for i := 0; i < len(parts) && err == nil; i++ {
@@ -99,10 +107,6 @@ func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive
 		}
 		return err
 	})
-	if err == nil && parts != nil && order.Rerun != nil {
-		s.discard(ctx, chargesOf(order.Input(), order.Rerun.After)) // These include them.
-	}
-	return true, err
 }
 
 // readCharges returns the run that a blob of charges names, and shows each of its parts to visit, if that is not nil.

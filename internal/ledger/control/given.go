@@ -25,7 +25,6 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 		runs, given.Partial = state.Runs(bound.Order.Input()), !state.KnowsEveryRun(bound.Order.Input())
 		if e := ownerNamed(state, request.Owner, c.seen); e != 0 {
 			given.Enrollments = state.Union(roster.Merge{e})
-			given.Names = state.Names(given.Enrollments)
 		}
 	})
 	if given.Enrollments == nil {
@@ -68,10 +67,14 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Giv
 	} else if err != nil {
 		return false, err
 	}
+	isTheirs := func(e ident.Enrollment) bool {
+		_, found := slices.BinarySearch(given.Enrollments, e)
+		return found
+	}
 	var read kernel.ChargeReader
 	_, err = c.readCharges(ctx, chargesOf(run.Order.Input(), under), func(part []byte) error {
 		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
-			if slices.ContainsFunc(readers, func(e ident.Enrollment) bool { return slices.Contains(given.Enrollments, e) }) {
+			if slices.ContainsFunc(readers, isTheirs) {
 				given.Groups = append(given.Groups, group)
 			}
 			return false

@@ -153,10 +153,9 @@ type GivenRequest struct {
 	Owner string    `json:"owner"`
 }
 
-// A Given is the groups that an owner got keys to, in all Runs of some documents.
+// A Given is the groups that an owner got keys to, in all Runs of some documents. It has no names, which are the operator's to give.
 type Given struct {
 	Enrollments []ident.Enrollment `json:"enrollments"`
-	Names       []string           `json:"names"`
 	Runs        int                `json:"runs"`
 	Groups      []uint32           `json:"groups"`
 	// Partial tells that the cluster has lost part of its record, so that the owner may have been given more.

@@ -1,0 +1,165 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/client"
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
+	"capline/internal/worker/function/functiontest"
+)
+
+func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	fleet, input := p.newLoggedFleet(16), folderOf(t, numbered(0, 200))
+	first := p.ok("submit", input, "--group-size", "1", "--cap", "50%", "--no-combine", "--wait")
+	want, pair := p.ok("try", input), []string{"o0", "o1"}
+	// Each was dealt at most half the cap.
+	p.ok(append([]string{"owners", "merge"}, pair...)...)
+
+	// 15 owners have room for 1,500 reads, and a run takes 400 less those that are free.
+	var last jobStatus
+	var readsBefore uint64
+	for run := 2; last.State != client.Held; run++ {
+		if run > 2 {
+			p.ok("delete", last.ID.String(), "--yes")
+		}
+		id := p.ok("rerun", first, "--name", fmt.Sprint("run-", run))
+		last = p.awaitJob(id, func(s jobStatus) bool { return s.State != client.Running && s.Stored > 0 })
+		if last.Reads < readsBefore || run > 12 {
+			t.Fatalf("after %d reads, run %d is %+v", readsBefore, run, last)
+		}
+		if readsBefore = last.Reads; last.State == client.Finished && p.ok("results", id) != want {
+			t.Errorf("the labels of run %d differ from a local run's", run)
+		}
+	}
+	if last.Rerun.Earlier < 3 || last.Hold != job.HoldOwners || !strings.Contains(last.Reason, "more reads") || !strings.Contains(last.Reason, "earlier runs") {
+		t.Errorf("the last run is %+v", last)
+	}
+	fleet.checkExposure(p, first, pair)
+	p.exits(6, "one run at a time", "rerun", first, "--cost", "2")
+
+	fleet.grow(last.OwnersMissing)
+	if p.ok("results", last.ID.String(), "--wait") != want {
+		t.Error("the labels of the run that was held differ from a local run's")
+	}
+	largest := fleet.checkExposure(p, first, pair)
+	if text := p.ok("audit", last.ID.String()); !strings.Contains(text, fmt.Sprintf("all earlier ones together is %d groups", largest)) {
+		t.Errorf("the workers' logs give %d groups, and the audit says\n%s", largest, text)
+	}
+
+	p.exits(1, "--with-reruns", "delete", first, "--yes")
+	p.ok("delete", first, "--yes", "--with-reruns")
+	p.exits(6, "already sent", "submit", input, "--group-size", "1", "--cap", "50%")
+	must(t, filepath.WalkDir(filepath.Join(p.home, "cluster"), func(path string, entry os.DirEntry, _ error) error {
+		if entry != nil && !entry.IsDir() && strings.Contains(filepath.ToSlash(path), "/archives/") {
+			t.Errorf("%s outlived the documents", path)
+		}
+		return nil
+	}))
+}
+
+func TestARunThatIsDeletedMidwayAndLeadersThatDieLoseNoCharge(t *testing.T) {
+	t.Parallel()
+	p := newPerson(t)
+	type server struct {
+		Name string
+		PID  int
+	}
+	servers := decode[struct{ Servers []server }](t, p.start("up", "--json").awaitOutput()).Servers
+	fleet := p.newLoggedFleet(16)
+	// The charges of so many groups come in more than one part.
+	input := []string{fileOf(t, "mail.jsonl", strings.Join(linesOf(numbered(0, 4500)), "\n")), "--group-size", "1"}
+	first := p.ok(append([]string{"submit", "--cap", "80%", "--no-combine", "--wait"}, input...)...)
+
+	dropped := p.ok("rerun", first, "--cost", "20000")
+	before := ask[jobStatus](p, "status", first).Reads
+	p.awaitJob(dropped, func(s jobStatus) bool { return s.Reads > before+100 })
+	p.ok("delete", dropped, "--yes")
+	fleet.checkExposure(p, first)
+
+	p.ok("cancel", p.ok("rerun", first, "--name", "cancelled"))
+
+	// A group now takes five owners, and four are at work, so the run is midway when its leader dies.
+	fleet.tell(4, "pause")
+	waiting := p.start("rerun", first, "--checks", "4", "--wait")
+	id := strings.TrimSpace(waiting.awaitOutput())
+	shard := p.awaitJob(id, func(s jobStatus) bool { return s.Grants > 0 }).Shard
+	leader := fmt.Sprint("ledger-", ask[layout.Health](p, "cluster", "status").Leader(shard))
+	process, err := os.FindProcess(servers[slices.IndexFunc(servers, func(s server) bool { return s.Name == leader })].PID)
+	must(t, err)
+	must(t, process.Kill())
+	fleet.tell(4, "resume")
+	if code := waiting.wait(); code != 0 {
+		t.Fatalf("rerun --wait ended with code %d", code)
+	}
+	if p.ok("results", id) != p.ok(append([]string{"try"}, input...)...) {
+		t.Error("the labels differ from a local run's")
+	}
+	fleet.checkExposure(p, first)
+	p.ok("audit", id)
+}
+
+func TestAfterARestoreOnlyDocumentsWhoseReadersAreKnownRunAgain(t *testing.T) {
+	t.Parallel()
+	e := newEstate(t)
+	fleet := e.newLoggedFleet(12)
+	submit := func(first int) string {
+		return e.ok("submit", folderOf(t, numbered(first, 100)), "--group-size", "1", "--cap", "80%", "--no-combine", "--wait")
+	}
+	// A job that asks for more owners than it can have stays live.
+	stuck := []string{"--checks", "4", "--merge-margin", "4"}
+	known, cut, unseen := submit(0), submit(100), submit(200)
+	e.ok(append([]string{"rerun", cut}, stuck...)...)
+	backup := e.backup()
+
+	e.ok("delete", e.ok("rerun", known, "--wait"), "--yes")
+	e.ok(append([]string{"rerun", unseen}, stuck...)...)
+	e.restoreAndWait(backup)
+
+	for _, input := range []string{cut, unseen} {
+		e.exits(6, "who read what", "rerun", input)
+		e.exits(7, "may have been given more", "given", input, "o0")
+	}
+	e.ok("audit", e.ok("rerun", known, "--wait"))
+	fleet.checkExposure(e.person, known)
+
+	e.restoreAndWait(backup, "--register-lost")
+	e.exits(6, "without a whole record", "rerun", known, "--cost", "2")
+}
+
+func TestACancelledJobIsCompletedByARerunAndThenHere(t *testing.T) {
+	t.Parallel()
+	p, input := newCluster(t), folderOf(t, numbered(0, 60))
+	module := fileOf(t, "topics.wasm", string(functiontest.Example(t)))
+	want := p.exits(0, "", "try", input, "--function", module)
+	summaryOf := func(args ...string) summaryReport { return ask[summaryReport](p, append(args, "--summary")...) }
+
+	// With no owner, the first run and its rerun do nothing.
+	first := p.ok("submit", input, "--cap", "100%", "--function", module)
+	p.exits(6, "has not ended", "rerun", first, "--failed")
+	p.ok("cancel", first)
+	idle := p.ok("rerun", first, "--failed")
+	p.ok("cancel", idle)
+	p.addWorkers("owner", 4)
+	whole := p.ok("rerun", idle, "--failed", "--wait")
+	if p.ok("results", whole) != strings.TrimSpace(want.stdout) || !reflect.DeepEqual(summaryOf("results", whole), summaryOf("try", input, "--function", module)) {
+		t.Error("the completed results differ from a local run's")
+	}
+	p.exits(1, whole, "delete", idle, "--yes")
+	if p.ok("finish", idle, input) != strings.TrimSpace(want.stdout) {
+		t.Error("a rerun that was finished here differs from a local run")
+	}
+	if text := p.ok("audit", whole); !strings.Contains(text, "in all 3 runs together") {
+		t.Errorf("the audit says\n%s", text)
+	}
+	must(t, os.RemoveAll(filepath.Join(p.home, "jobs", first)))
+	p.exits(4, "needs the folder", "results", whole)
+}
