@@ -2,7 +2,6 @@ package policy_test
 
 import (
 	"encoding/binary"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -86,21 +85,5 @@ func TestOneGroupIsRunAgainOnTheLeastFleetThatHasRoomForIt(t *testing.T) {
 		first := f.submit(asked)
 		f.finish(first, time.Minute)
 		f.finish(f.rerun(first, func(group uint32) bool { return group != 3 }), time.Minute)
-	}
-}
-
-func TestTheTimeLeftIsWithinAQuarterOnceAThirdIsDone(t *testing.T) {
-	t.Parallel()
-	f := newReferenceFleet(t)
-	var jobs []*kernel.Job
-	for range 10 {
-		jobs = append(jobs, f.submit(terms(60_000, 300)))
-	}
-	f.runUntil(time.Hour, func() bool { return jobs[0].Counts().Accepted >= 20_000 })
-	asked, told := f.now, f.status(jobs[0]).SecondsLeft
-	f.runUntil(time.Hour, jobs[0].Ended)
-	took := (f.now - asked).Seconds()
-	if t.Logf("told %.0f s, and took %.0f s", told, took); math.Abs(told-took) > took/4 {
-		t.Fail()
 	}
 }

@@ -118,12 +118,15 @@ func (r *Rig) Open(terms job.Terms) *Run {
 // Rerun starts a job on the input of one that has ended, and leaves out some groups. It has yet to be given its charges.
 func (r *Rig) Rerun(before *Run, terms job.Terms, skip func(group uint32) bool) *Run {
 	input, skipped := before.Job.Order().Input(), map[uint32]bool{}
+	manifest := pack.Manifest{Terms: terms, Rerun: &pack.Source{Job: input}, Skipped: pack.NewGroupSet(terms.Groups)}
 	parts, digest := before.Job.Charges(func(group uint32) bool {
-		skipped[group] = skip(group)
+		if skipped[group] = skip(group); skipped[group] {
+			manifest.Skipped.Add(group)
+		}
 		return skipped[group]
 	})
 	rerun := &job.Rerun{Input: input, After: before.ID, Charges: digest}
-	run := r.open(pack.Manifest{Terms: terms, Rerun: &pack.Source{Job: input}}, rerun, before)
+	run := r.open(manifest, rerun, before)
 	run.parts, run.skipped = parts, skipped
 	return run
 }
