@@ -111,6 +111,9 @@ func TestARerunThatForgivesChargesForgetsAMergeOrRaisesTheCapIsCaught(t *testing
 	clean := eventsOf(c.bundle(second))
 	prior := nth(clean, transcript.Prior, 3)
 	wantWords(t, check(second, slices.Delete(slices.Clone(clean), prior, prior+1)), audit.Failed, "not those that their digest stands for")
+	lazy := slices.Clone(clean)
+	lazy[prior].Number = 1
+	wantWords(t, check(second, lazy), audit.Failed, "is left out")
 
 	// A ledger that follows the first run again is true to that run, and forgives all that the second gave out.
 	fork := c.Rerun(first, terms, all)

@@ -89,14 +89,14 @@ func (r *replay) prior(event transcript.Event) error {
 }
 
 func (r *replay) inherit(event transcript.Event) error {
-	after, named := transcript.Predecessor(event)
-	if r.hasCharges() || !named || !sameHash(event.List[:hashWords], r.digestOfCharges(r)) {
-		return violation(Cap, "the charges that the run inherits are not those that their digest stands for")
-	}
 	for group := range r.terms.Groups {
 		if (r.groups[group].outcome == retired) != r.manifest.Skipped.Has(group) {
 			return violation(Manifest, "the run and its manifest differ on whether group %d is left out", group)
 		}
+	}
+	after, named := transcript.Predecessor(event)
+	if r.hasCharges() || !named || !sameHash(event.List[:hashWords], r.digestOfCharges(r)) {
+		return violation(Cap, "the charges that the run inherits are not those that their digest stands for")
 	}
 	if before := r.before; before != nil {
 		switch {
