@@ -33,5 +33,4 @@ For 3 million documents `submit` peaked at 349 MiB, and reading their labels too
 
 ## What failed
 - Packs took their turn on the link as they came out of sealing, so the first could leave last of a dozen, and nothing was recorded meanwhile. They now start in order.
-- A resumed upload first sent every pack that the ledger had not recorded. On a quick link the records trail far behind: after 120 of 168 MB, it sent 162 MB again. It now asks for each pack first.
-- Sixteen packs at a time in place of twelve lost more at a break: 114 MB were sent again in that test, against its limit of 112.
+- A resumed upload first sent every pack that the ledger had not recorded. On a quick link the records trail far behind: after 126 of 231 MB, it sent another 162. It now asks for each pack first.

@@ -48,7 +48,7 @@ func main() {
 
 // compress returns each group's length, and the least time that one core took for all of them.
 func compress(groups [][]byte, level zstd.EncoderLevel) (lengths []int, took time.Duration) {
-	encoder := must.Get(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1)))
+	encoder := must.Get(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1)))
 	var packed []byte
 	for _, group := range groups {
 		least := time.Hour

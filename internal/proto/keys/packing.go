@@ -36,6 +36,7 @@ const (
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
 		return must.Get(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+			zstd.WithAllLitEntropyCompression(true), // or base64 attachments, which have no repeats, would stay as they are
 			zstd.WithWindowSize(zstdWindow), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), maxEncoders))))
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -38,6 +39,9 @@ func TestTextShrinksAndLengthsComeInSteps(t *testing.T) {
 	job, lengths := JobSecret{1}.Keys(), map[int]bool{}
 	if record := job.SealGroup(nil, 0, 1, bytes.Repeat([]byte("privileged and confidential "), 1000)); len(record) > 300 {
 		t.Errorf("28 KB of one phrase take %d bytes", len(record))
+	}
+	if attachment := base64.StdEncoding.AppendEncode(nil, noise(90_000)); len(job.SealGroup(nil, 0, 1, attachment)) > 100_000 {
+		t.Errorf("%d bytes of base64 do not shrink", len(attachment))
 	}
 	for length := 4096; length < 8192; length++ {
 		lengths[len(job.SealGroup(nil, 0, 1, noise(length-packedHeader+1)))] = true
