@@ -24,6 +24,7 @@ const (
 	copyBackoff = 4
 	// siblingGrace is how long the owner's other machines have a late attempt to themselves.
 	siblingGrace = time.Second
+	delayWindow  = 1024
 	watchEvery   = 500 * time.Millisecond
 )
 
@@ -64,6 +65,8 @@ type taskState struct {
 	awaited, retakes, copies uint8
 	// pooled groups wait for a combine, and deferred ones for their fresh cards to be drawn before they are retried.
 	pooled, deferred bool
+	// troubled is set once an attempt has failed, or two have disagreed.
+	troubled bool
 	// splitting is set for a combine once the command to split it has been given.
 	splitting bool
 }
@@ -134,7 +137,10 @@ func (p *Policy) close(id ident.Machine, m *machine, closed *kernel.Closed) {
 		return
 	case closed.Withdrawn:
 	case closed.Failure == exchange.NoFailure:
-		r.done++
+		r.done, m.delivered, r.claimed = r.done+1, m.delivered+1, time.Duration(h.workedMicros)*time.Microsecond
+		if h.stage == onTime {
+			p.noteDelay(p.now - h.dealtAt - max(r.longTask(m), r.claimed)*time.Duration(h.rounds))
+		}
 		p.takeVote(r, closed, vote{id, h.workedMicros, closed.Answer})
 	default:
 		if p.takeFailure(r, closed, m, h.stage != writtenOff) {
@@ -216,13 +222,19 @@ func (r *run) lostAfter(m *machine, h *holding) time.Duration {
 	return 2*limit + r.longTask(m)*time.Duration(h.rounds)
 }
 
+// noteDelay follows about the worst of late, of the time that results spend on anything but work: links, queues and this shard.
+// When those are slow every attempt is, and copies would only add to it.
+func (p *Policy) noteDelay(delay time.Duration) {
+	p.delay = max(min(delay, 2*p.delay+lateSlack/8), p.delay-p.delay/delayWindow)
+}
+
 // isLate judges by the job's times only once most attempts have come back, since the quickest come back first.
 func (p *Policy) isLate(m *machine, h *holding) bool {
 	r := h.run
 	if p.silent(m) || h.neglected {
 		return true
 	}
-	allowed := lateSlack + lateFactor*max(r.longTask(m), r.long)*time.Duration(h.rounds)
+	allowed := lateSlack + lateFactor*(max(r.longTask(m), r.long)*time.Duration(h.rounds)+p.delay)
 	if !r.timed() || !r.job.Verdict(h.task).NeedsWork() {
 		return false
 	}

@@ -31,6 +31,8 @@ func BenchmarkRealFleet(b *testing.B) {
 			all = append(all, f.submit(terms(groups, 2*limit)))
 		}
 		clear(f.read)
+		f.runUntil(time.Hour, func() bool { return !slices.ContainsFunc(all, func(j *kernel.Job) bool { return j.FreshLeft() > 0 }) })
+		dealt := f.now
 		f.runUntil(time.Hour, func() bool { return !slices.ContainsFunc(all, func(j *kernel.Job) bool { return !j.Ended() }) })
 
 		meanTask, floor := 14/math.Log(15), 0.0
@@ -49,6 +51,7 @@ func BenchmarkRealFleet(b *testing.B) {
 			grants, reads = grants+j.Counts().Grants, reads+j.Counts().Reads
 		}
 		b.ReportMetric(f.now.Seconds()/floor, "floors")
+		b.ReportMetric((f.now - dealt).Seconds(), "tail-s")
 		b.ReportMetric(float64(reads)/jobs/groups, "reads/group")
 		b.ReportMetric(float64(grants)/float64(f.requests), "grants/request")
 	}

@@ -53,8 +53,7 @@ func (p *Policy) formCombines(r *run) {
 
 // split has a combine cut up, if it can be, and anyone has room for a part.
 func (p *Policy) split(r *run, id ident.Task) bool {
-	hasRoom := func(e ident.Enrollment) bool { return r.job.Room(e) > 0 }
-	if len(r.job.Inputs(id)) == 1 || r.job.Verdict(id) != kernel.Open || !slices.ContainsFunc(p.reachable, hasRoom) {
+	if len(r.job.Inputs(id)) == 1 || r.job.Verdict(id) != kernel.Open || !p.anyoneHasRoom(r) {
 		return false
 	}
 	if s := r.state(id); !s.splitting {

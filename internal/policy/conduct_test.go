@@ -161,6 +161,24 @@ func TestATaskWithNoVerdictIsParkedUntilTheCustomerDecides(t *testing.T) {
 	}
 }
 
+func TestOnAFewOwnersAGroupThatFailsForAllIsParkedAndABrokenFunctionHeld(t *testing.T) {
+	t.Parallel()
+	for hold, broken := range map[job.Hold]uint32{job.HoldParked: 1, job.HoldFailing: 1000} {
+		f := newFleet(t, 6)
+		f.misbehave(f.enroll(5, 1), 1, onGroups(func(group uint32) bool { return group < broken }, failWith(exchange.TimeLimit)))
+		f.held(f.submit(terms(1000, 1000)), hold, 20*time.Minute)
+	}
+}
+
+func TestAMergedOwnerWinsLotsThroughWhicheverEnrollmentIsThere(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 6)
+	f.takes(5*time.Millisecond, 5*time.Millisecond)
+	f.enroll(5, 1)[0].awayUntil = time.Hour
+	f.merge(1, 5)
+	f.finish(f.submit(terms(200, 200)), 30*time.Second)
+}
+
 func TestGroupsThatSmallMachinesGiveBackWaitForOneThatFits(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 7)

@@ -21,7 +21,7 @@ const (
 	shortestRest, longestRest = 250 * time.Millisecond, 4 * time.Minute
 	restStep                  = 1.0 / 16
 
-	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has finished.
+	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has delivered.
 	firstHold, holdGrowth = 16, 4
 
 	// The fleet's quartiles are taken from a sample of machines, each counted once, since bad machines ask most.
@@ -60,7 +60,8 @@ type machine struct {
 	gone, inFlight, watched bool
 	held                    []holding
 
-	finished int
+	// delivered counts its results, and finished those that were accepted.
+	delivered, finished int
 	// pace is its time for a task over the mean of the task's job.
 	pace  float32
 	score float32
@@ -207,7 +208,7 @@ func (p *Policy) fault(m *machine) {
 }
 
 // mayHold is how many tasks a machine may have at once. Its cores are only a claim.
-func (m *machine) mayHold() int { return firstHold + holdGrowth*min(m.finished, exchange.MaxHeld) }
+func (m *machine) mayHold() int { return firstHold + holdGrowth*min(m.delivered, exchange.MaxHeld) }
 
 // fits reports whether a machine can run a job's function, with the memory for it and a group of the usual size.
 func (r *run) fits(m *machine) bool {

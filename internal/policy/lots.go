@@ -140,10 +140,13 @@ func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test fu
 // One recent fault counts as much as a delay of one long task.
 func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
 	drawback := max(0, p.scoreOf(m)*scoreWindow-0.25) + float32(m.overdue())
+	if m.finished == 0 && r.active > 0 {
+		drawback += 0.5 // where tasks go wrong, a machine that has no record may be why
+	}
 	// The task would go before those that the machine holds ahead, but after its other invitations.
 	before := min(len(m.held), m.cores) + len(p.owners[e].invitations)/max(1, len(p.owners[e].machines))
 	wait := float64(max(0, before+1-m.cores)) / float64(m.cores) / 2
-	if delay := time.Duration(float64(r.longTask(m))*(1+wait)) - r.freshLeft - hairBreadth; delay > 0 {
+	if delay := time.Duration(float64(r.longTask(m))*(1+wait)) - r.surelyLeft() - hairBreadth; delay > 0 {
 		drawback += float32(delay) / float32(r.long)
 	}
 	return drawback
@@ -161,18 +164,30 @@ func (p *Policy) takers(r *run, deck kernel.Deck, card ident.Task) []ident.Enrol
 }
 
 // unblock helps a card that no reachable owner could take: a combine is split, and otherwise those who left the task are asked again.
+// When they have had their tries, it is parked.
 func (p *Policy) unblock(r *run, card ident.Task) {
 	if card.IsCombine() && p.split(r, card) {
 		return
 	}
 	s := r.state(card)
+	if _, large := r.gaveBack[card]; large || s.awaited > 0 {
+		return
+	}
 	for e := range r.job.Pending(card) {
-		if _, large := r.gaveBack[card]; !large && s.awaited == 0 && s.retakes < mostRetakes*uint8(2+min(r.note.Retries, 32)) {
+		if s.retakes < mostRetakes*uint8(2+min(r.note.Retries, 32)) {
 			s.retakes, s.awaited = s.retakes+1, s.awaited+1
 			r.awaited++
 			p.invite(e, invitation{run: r, deck: kernel.Again, task: card}, true)
 		}
 	}
+	// Its cards stay, for an owner who may yet come.
+	if s.awaited == 0 && s.troubled && p.anyoneHasRoom(r) {
+		r.park(card)
+	}
+}
+
+func (p *Policy) anyoneHasRoom(r *run) bool {
+	return slices.ContainsFunc(p.reachable, func(e ident.Enrollment) bool { return r.job.Room(e) > 0 })
 }
 
 // stranger stands for the machine of an owner that has not come to this shard.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,10 +25,12 @@ const (
 const (
 	// mostOffers is how many jobs one turn draws fresh cards from.
 	mostOffers = 8
-	// aheadTime is about the most work that a core holds ahead, beyond one task.
-	aheadTime = 4 * time.Second
-	// blindAhead is the most tasks that a core holds ahead while a job's times are those of its quickest tasks.
-	blindAhead = 8
+	// aheadTime is about the most work that a core holds ahead, unless one task is more.
+	aheadTime = 8 * time.Second
+	// While a job's times are those of its quickest tasks, a core holds at most blindAheadTime of them. That is at most
+	// blindAhead, and blindGrowth more for each that the average machine has done.
+	blindAheadTime          = 100 * time.Millisecond
+	blindAhead, blindGrowth = 4, 16
 	// undealtAfter is how long cards lie, on top of an eighth of a long task, before any machine will do.
 	undealtAfter = 400 * time.Millisecond
 	// guessedTask stands for the time of a task before any has come back.
@@ -54,7 +57,7 @@ type dealing struct {
 	// promised counts the fresh cards that are offered in entries on their way, and left those that this entry can still offer.
 	promised, left int
 	// drawnAt is when a fresh card was last drawn, and refusedAt when an owner last lacked the allowance for one.
-	drawnAt, refusedAt Moment
+	drawnAt, refusedAt, firstOffered Moment
 	// offeredLimit is the limit under which owners may have been told that they are spent.
 	offeredLimit uint32
 }
@@ -111,11 +114,11 @@ func (p *Policy) Offer() wire.Offer {
 	return offer
 }
 
-// offerFresh offers up to want fresh cards to a machine that has so many idle cores, and holds so many tasks here.
+// offerFresh offers up to want fresh cards to a machine that has so many idle cores.
 // A machine asks for work, never for a job or a task. If it is offered none, the ask says why.
-func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, held int) {
+func (p *Policy) offerFresh(a *Ask, m *machine, want, idle int) {
 	owner, first := p.k.Owner(a.Enrollment), len(a.promises)
-	rest, spent := never, len(p.open) > 0
+	rest, spent, queued := never, len(p.open) > 0, m.queued()
 	if want <= 0 {
 		rest, spent = slowRest, false
 	}
@@ -130,7 +133,7 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, held int) {
 				continue
 			}
 			spent = false
-			if n, wait := p.cardsFor(r, m, owner, want, idle, held); n > 0 {
+			if n, wait := p.cardsFor(r, m, owner, want, idle, queued); n > 0 {
 				best, cards = r, n
 			} else {
 				rest = min(rest, wait)
@@ -144,7 +147,7 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, held int) {
 		best.left, best.promised = best.left-cards, best.promised+cards
 		best.take(owner, cards)
 		p.offer(a, promise{run: best, deck: kernel.Fresh, n: cards})
-		want, idle, held = want-cards, idle-cards, held+cards
+		want, idle, queued = want-cards, idle-cards, queued+time.Duration(cards)*best.likelyTask(m)
 	}
 	switch {
 	case idle <= 0 || len(a.promises) > 0 && rest == never:
@@ -166,15 +169,19 @@ func (p *Policy) mayYetDeal(owner ident.Enrollment) bool {
 	})
 }
 
+// taskSeconds is what a card costs the job of its share.
 func (r *run) taskSeconds(now Moment) float64 {
-	if r.confirmed == 0 {
-		return max(guessedTask, now-r.drawnAt).Seconds()
+	if r.done == 0 {
+		if r.firstOffered == 0 {
+			r.firstOffered = now
+		}
+		return max(guessedTask, now-r.firstOffered).Seconds()
 	}
-	return max(r.mean, time.Millisecond.Seconds())
+	return max(cmp.Or(r.mean, r.claimed.Seconds()), time.Millisecond.Seconds())
 }
 
 // cardsFor is how many of a job's fresh cards a machine should get or, if none, how long before that may change.
-func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle, held int) (int, time.Duration) {
+func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle int, queued time.Duration) (int, time.Duration) {
 	undealt := p.now-r.drawnAt > undealtAfter+r.long/8
 	switch {
 	case r.left <= 0:
@@ -184,10 +191,7 @@ func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle
 	case !undealt && !r.inTime(m, p.quickPace, 1):
 		return 0, slowRest
 	}
-	n := idle
-	if rounds := p.roundsAhead(r, m); rounds > 0 {
-		n = max(idle, m.cores*(1+rounds)-held)
-	}
+	n := max(idle, p.toFill(r, m, queued))
 	if n = min(n, want, r.left, int(r.job.Room(owner))); n <= 0 {
 		return 0, passedRest
 	}
@@ -204,19 +208,49 @@ func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle
 	return 0, max(passedRest, time.Duration(wait*float64(time.Second)))
 }
 
-// roundsAhead is how many tasks each of a machine's cores may hold beyond the one that it runs.
-// They are charged, and are lost with the machine, so it holds none on a tight budget or with a poor record, nor any that would hold up the job's end.
-func (p *Policy) roundsAhead(r *run, m *machine) int {
-	long := max(r.longTask(m), time.Microsecond)
-	if r.confirmed == 0 || r.spare < int64(r.awaited/4) && long > passedRest || m.overdue() > 0 || p.trust(m) < 0.5 {
+// likelyTask is how long to allow for one of a job's tasks in a machine's queue.
+func (r *run) likelyTask(m *machine) time.Duration {
+	if r.confirmed == 0 {
+		return guessedTask
+	}
+	return max(time.Duration(r.mean*float64(m.pace)*float64(time.Second)), time.Microsecond)
+}
+
+// queued is the core time of the tasks that a machine holds and has not reported on.
+func (m *machine) queued() (work time.Duration) {
+	for i := range m.held {
+		if h := &m.held[i]; !h.reported && h.stage == onTime {
+			work += h.run.likelyTask(m)
+		}
+	}
+	return work
+}
+
+// toFill is how many of a job's tasks would give each of a machine's cores one to run, and what it may hold ahead.
+// Those are charged, and are lost with the machine, so it holds none on a tight budget or with a poor record,
+// nor any that would hold up the job's end.
+func (p *Policy) toFill(r *run, m *machine, queued time.Duration) int {
+	task := r.likelyTask(m)
+	ahead := aheadTime
+	if !r.timed() {
+		ahead = blindAheadTime
+	}
+	ahead = min(max(ahead, task), r.surelyLeft()+hairBreadth-r.longTask(m))
+	if r.confirmed == 0 || ahead < task || r.spare < int64(r.awaited/4) && task > passedRest || m.overdue() > 0 || p.trust(m) < 0.5 {
 		return 0
 	}
-	rounds := int(min(max(aheadTime/long, 1), exchange.MaxGrants))
+	n := int(min((time.Duration(m.cores)*(task+ahead)-queued+task/2)/task, exchange.MaxGrants))
 	if !r.timed() {
-		rounds = min(rounds, blindAhead)
+		n = min(n, m.cores*(1+blindAhead+blindGrowth*r.done/max(1, len(p.watched)))-m.holds(r))
 	}
-	for rounds > 0 && !r.inTime(m, 0, 1+rounds) {
-		rounds /= 2
+	return n
+}
+
+func (m *machine) holds(r *run) (n int) {
+	for i := range m.held {
+		if h := &m.held[i]; !h.reported && h.run == r {
+			n++
+		}
 	}
-	return rounds
+	return n
 }

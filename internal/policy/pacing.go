@@ -27,6 +27,8 @@ type pacing struct {
 	// mean is over the last of them, and variance is of their times at the fleet's mean pace.
 	done, confirmed int
 	mean, variance  float64
+	// claimed is the time of the last result, confirmed or not.
+	claimed time.Duration
 	// long is the time of a long task at that pace.
 	long time.Duration
 
@@ -99,9 +101,12 @@ func (r *run) measure(now Moment) {
 	r.ending = r.freshLeft <= r.long+time.Second
 }
 
+// surelyLeft is less than freshLeft, since a job speeds up as those beside it end.
+func (r *run) surelyLeft() time.Duration { return r.freshLeft / 4 * 3 }
+
 // inTime reports whether a machine could run so many long tasks, one after another,
 // by when one of the given pace would have finished the job's last fresh card.
 func (r *run) inTime(m *machine, quickPace float32, rounds int) bool {
 	quick := time.Duration(float64(r.long) * float64(quickPace))
-	return r.longTask(m)*time.Duration(rounds) <= r.freshLeft+quick+hairBreadth
+	return r.longTask(m)*time.Duration(rounds) <= r.surelyLeft()+quick+hairBreadth
 }

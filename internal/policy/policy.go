@@ -51,6 +51,7 @@ type Policy struct {
 	lots
 	// watched has each machine that holds work, once, in the order in which they are next looked at.
 	watched []watch
+	delay   time.Duration
 
 	// Scratch space for Plan and Observe.
 	turn    kernel.Turn

@@ -26,7 +26,7 @@ type retries struct {
 	retrying map[ident.Task]bool
 	waiting  []ident.Task
 	active   int
-	// parked has the tasks that have used their readers.
+	// parked has the tasks that have used their readers, or have gone wrong for every owner who could try them.
 	parked map[ident.Task]bool
 	// votes has those after the first, on tasks that have no verdict yet.
 	votes map[ident.Task][]vote
@@ -78,6 +78,7 @@ func (p *Policy) takeVote(r *run, closed *kernel.Closed, v vote) {
 	default:
 		r.votes[closed.Task] = append(r.votes[closed.Task], v)
 		if closed.Answer != s.first.answer {
+			s.troubled = true
 			r.causes[exchange.Disagreed]++
 		}
 	}
@@ -98,6 +99,7 @@ func (p *Policy) judge(r *run, v vote, accepted kernel.Answer) {
 // That is free, so it comes first when the job has no budget to spare, as when owners are few.
 func (p *Policy) takeFailure(r *run, closed *kernel.Closed, m *machine, awaited bool) bool {
 	id, s := closed.Task, r.state(closed.Task)
+	s.troubled = true
 	r.causes[closed.Failure]++
 	p.fault(m)
 	if closed.Failure == exchange.NoRoom && !id.IsCombine() {
@@ -134,10 +136,10 @@ func (p *Policy) review(r *run, id ident.Task) {
 	} else if id.IsCombine() {
 		deck = kernel.Combines
 	}
+	delete(r.parked, id)
 	if allowed := max(0, r.mostReaders()-s.Readers-s.Fresh); cards > allowed {
 		cards = 0
-		r.leaveRetrying(id)
-		r.parked[id] = true
+		r.park(id)
 	}
 	if cards > s.Extra && !r.mayRetry(id) {
 		return
@@ -174,6 +176,11 @@ func (p *Policy) admitRetries(r *run) {
 			p.review(r, id)
 		}
 	}
+}
+
+func (r *run) park(id ident.Task) {
+	r.leaveRetrying(id)
+	r.parked[id] = true
 }
 
 func (r *run) leaveRetrying(id ident.Task) {

@@ -115,7 +115,7 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 		t.Want = uint8(max(0, want))
 		taken := p.offerInvited(a, m, want)
 		if !a.NoFresh {
-			p.offerFresh(a, m, want-taken, int(q.Idle)-taken, held+taken)
+			p.offerFresh(a, m, want-taken, int(q.Idle)-taken)
 		}
 	}
 	return t

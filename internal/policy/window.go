@@ -1,16 +1,19 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
 const (
-	// A window lets an owner draw usualBurst cards at once, and has at least leastWindow.
+	// A window lets an owner draw usualBurst cards at once, or a whole reply of tiny tasks, and has at least leastWindow.
 	usualBurst, leastWindow = 16, 2048
+	tinyTask                = 50 * time.Millisecond
 	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to these.
 	leastBurst, narrowestWindow = 4, 256
 	windowBytes                 = 128 << 20
@@ -21,22 +24,30 @@ const (
 // surveyWindow keeps a job's window as narrow as lets its owners draw.
 func (p *Policy) surveyWindow(r *run) {
 	if r.job.Limit() == 0 {
+		r.drawnAt = p.now
 		return
 	}
 	terms, cards := r.terms(), uint64(r.window())
 	whole := uint64(terms.Groups) * uint64(terms.Quorum())
-	switch {
-	case cards == 0:
-		fitting := windowBytes * whole / max(1, r.job.Order().InputBytes)
-		cards = max(min(max(usualBurst*r.cardCost(), leastWindow), fitting), leastBurst*r.cardCost(), narrowestWindow)
-		r.drawnAt = p.now
+	switch wanted := r.wantedWindow(whole); {
+	case cards < wanted:
+		cards = wanted
 	case r.refusedAt > r.drawnAt && r.job.Cards(kernel.Fresh) > 0 && p.now-r.drawnAt > starvedAfter+2*r.long:
-		cards, r.drawnAt = 2*cards, p.now
+		cards, r.saved, r.drawnAt = 2*cards, uint32(min(2*cards, whole)), p.now
 		p.epoch++
 	default:
 		return
 	}
 	p.commands = p.commands.SetWindow(r.id(), uint32(min(cards, whole)))
+}
+
+func (r *run) wantedWindow(whole uint64) uint64 {
+	burst := uint64(usualBurst)
+	if r.confirmed > 0 && r.long < tinyTask {
+		burst = exchange.MaxGrants
+	}
+	fitting := windowBytes * whole / max(1, r.job.Order().InputBytes)
+	return min(whole, max(min(max(burst*r.cardCost(), leastWindow), fitting), leastBurst*r.cardCost(), narrowestWindow))
 }
 
 func (r *run) window() uint32 {
@@ -61,7 +72,9 @@ type allowance struct {
 
 func (r *run) openAllowance() {
 	whole := r.terms().Groups * uint32(r.terms().Quorum())
-	r.drawn, r.saved, r.cost = whole-uint32(r.job.FreshLeft())+uint32(r.promised), r.window(), uint32(r.cardCost())
+	drawn := max(r.drawn, whole-uint32(r.job.FreshLeft())+uint32(r.promised))
+	// A wider window lets owners save more, but gives them nothing.
+	r.drawn, r.saved, r.cost = drawn, max(r.saved, min(r.window(), cmp.Or(r.saved, whole)+drawn-r.drawn)), uint32(r.cardCost())
 	if r.saved >= whole {
 		r.cost = 0
 	}
