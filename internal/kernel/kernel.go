@@ -2,24 +2,28 @@
 //
 // It draws cards, checks the cap, charges, judges reports, applies merges and writes the transcript. What to deal, when,
 // and to which machine is decided by a policy outside the log. The kernel trusts none of that: a command that is stale
-// or illegal does nothing, so a policy that is wrong, or hostile, can cost time and budget and nothing else.
+// or illegal does nothing, so a policy that is wrong, or hostile, cannot pass the cap, change a result or let an owner
+// check itself. It can waste time and budget, give tasks up, and steer placement, all of it in the transcript.
 //
 // The argument, with the place where each step is kept:
 //
 // Cap. Keys are made only from a [Grant], and only [Kernel.grant] makes one. It does so only for a task in which the
-// machine's owner has an attempt. Attempts are never removed, and only [Job.draw] adds one, after charging the owner for
-// every group under the task that it has not read. So an owner's account is the number of distinct groups that it can
-// read. A charge that would pass the limit is refused, and the limit never passes the cap. The only other change to an
-// account is a merge, which recounts it from the attempts; an owner who is then over the cap gets no Grant again.
+// machine's owner has an attempt. Only [Job.draw] adds one that can be granted, after charging the owner for every group
+// under the task that it has not read. A split, a rerun and [Kernel.Assemble] copy attempts that were charged before, and
+// a charged attempt is never removed. So an owner's account is the number of distinct groups that it can read.
+// A charge that would pass the limit is refused, and the limit never passes the cap. The only other change to an
+// account is a recount from the attempts, as after a merge; an owner who is then over the cap gets no Grant again.
 // A Grant exists only in the outcome of a committed entry, so its charge is durable.
 //
 // One result. Only [Job.accept] stores a result, and only for a task that is open. No verdict leads back to open.
 //
-// Independence. An owner has at most one live attempt at a task, and so one vote: [Job.price] refuses it a second, and
-// a merge voids all but one. The same two keep an owner from being on both sides of a combine.
+// Independence. An owner has at most one live attempt at a task, and so one vote, however many of its machines are handed
+// the task: [Job.price] refuses it a second, and a merge voids all but one. The same two keep an owner from being on
+// both sides of a combine.
 //
 // Placement. A command names a deck, never a card. The card follows from the job's seed and the draws before it, and
-// every draw and every change to a deck is in the transcript, for the audit to replay.
+// every draw and every change to a deck is in the transcript, for the audit to replay. A deck may hold one card, though,
+// so it is the policy's window and its choice of who draws that keep an owner from knowing what it will get.
 //
 // The package has no I/O, clock, goroutine or dependence on map order, so replicas that apply the same entries agree.
 package kernel
