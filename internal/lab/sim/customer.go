@@ -100,7 +100,7 @@ func (w *world) follow(ctx context.Context, j *job) {
 	}
 }
 
-// answer does what a hold asks for. A job that waits for owners gets just as many as it names.
+// answer does what a hold asks for. A job that waits for owners gets as many as it names, each time that it asks.
 func (w *world) answer(j *job, status client.JobStatus) {
 	w.note("holds answered: "+string(status.Hold), j.Name)
 	if status.Hold == jobs.HoldOwners {

@@ -64,6 +64,20 @@ func (n *network) change(alter func()) {
 	n.changed = make(chan struct{})
 }
 
+// impose calls add with 1, and its undoing with -1, so that faults may overlap.
+func (n *network) impose(add func(int)) (undo func()) {
+	n.change(func() { add(1) })
+	return func() { n.change(func() { add(-1) }) }
+}
+
+func (n *network) cut(ways [][2]*host) (undo func()) {
+	return n.impose(func(count int) {
+		for _, way := range ways {
+			n.cuts[way] += count
+		}
+	})
+}
+
 // await returns once ready, which runs under the lock, holds.
 func (n *network) await(ctx context.Context, ready func() bool) error {
 	for {

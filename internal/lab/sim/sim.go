@@ -9,6 +9,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,9 +32,9 @@ const calmLimit = 10 * time.Minute
 // An Outcome is how a run went.
 type Outcome struct {
 	// Failure is empty if every promise held.
-	Failure string
-	History string
-	Counts  map[string]int
+	Failure   string
+	Simulated time.Duration
+	Counts    map[string]int
 }
 
 type world struct {
@@ -63,14 +64,14 @@ type world struct {
 	rolledBackAt     time.Time
 }
 
-// Run simulates a seed, with a few small files in dir. The process must exit when it returns, since the simulated
-// world is left running, and package-level state of the product now belongs to that world's clock.
-func Run(t *testing.T, seed uint64, dir string) Outcome {
+// Run simulates a seed, with a few small files in dir, and tells its history. The process must exit when it returns,
+// since the simulated world is left running, and package-level state of the product now belongs to that world's clock.
+func Run(t *testing.T, seed uint64, dir string, history io.Writer) Outcome {
 	ended := make(chan Outcome)
 	go synctest.Test(t, func(t *testing.T) {
 		p := newPlan(seed)
 		w := &world{
-			story: &story{began: time.Now(), ended: ended, counts: map[string]int{}}, ctx: context.Background(), dir: dir, plan: p, cast: p.cast(),
+			story: &story{began: time.Now(), ended: ended, out: history, counts: map[string]int{}}, ctx: context.Background(), dir: dir, plan: p, cast: p.cast(),
 			network: newNetwork(p.dice(streamNetwork)), bucket: &bucket{delay: p.storeDelay, blobs: map[string][]byte{}},
 		}
 		go w.run()

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -41,13 +42,23 @@ func TestOneSeed(t *testing.T) {
 	if !given {
 		t.Skip("TestSeeds runs this, in a process for each seed")
 	}
-	outcome := Run(t, must.Get(strconv.ParseUint(seed, 10, 64)), ".")
+	outcome := Run(t, must.Get(strconv.ParseUint(seed, 10, 64)), ".", os.Stderr)
 	_, _ = os.Stdout.Write(must.Get(json.Marshal(outcome)))
 	os.Exit(0)
 }
 
+// A run is an outcome, with what the process that gave it printed and spent.
+type run struct {
+	Outcome
+	seed    uint64
+	history string
+	cpu     time.Duration
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE).*`)
+
 // simulate runs a seed in a process of its own, so that a panic is one more failure.
-func simulate(ctx context.Context, binary string, seed uint64, environment ...string) (outcome Outcome, cpu time.Duration) {
+func simulate(ctx context.Context, binary string, seed uint64, environment ...string) run {
 	dir := must.Get(os.MkdirTemp("", "capline-sim"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	var stderr bytes.Buffer
@@ -55,14 +66,14 @@ func simulate(ctx context.Context, binary string, seed uint64, environment ...st
 	command.Dir, command.Stderr = dir, &stderr
 	command.Env = slices.Concat(os.Environ(), environment, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=400"})
 	stdout, err := command.Output()
+	r := run{seed: seed, history: stderr.String()}
 	if err == nil {
-		err = json.Unmarshal(stdout, &outcome)
+		r.cpu, err = command.ProcessState.UserTime()+command.ProcessState.SystemTime(), json.Unmarshal(stdout, &r.Outcome)
 	}
 	if err != nil {
-		first, _, _ := strings.Cut(stderr.String(), "\n")
-		return Outcome{Failure: fmt.Sprintf("%v: %s", err, first), History: string(stdout) + stderr.String()}, 0
+		r.Failure, r.history = fmt.Sprintf("%v: %s", err, crash.FindString(r.history)), r.history+string(stdout)
 	}
-	return outcome, command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	return r
 }
 
 func TestSeeds(t *testing.T) {
@@ -76,29 +87,31 @@ func TestSeeds(t *testing.T) {
 		t.Fatal("-seeds takes a number or FIRST-LAST, and -runs and -workers are at least 1")
 	}
 	var (
-		workers sync.WaitGroup
-		next    atomic.Uint64
-		mu      sync.Mutex
-		failed  int
-		cpu     time.Duration
+		workers        sync.WaitGroup
+		next           atomic.Uint64
+		mu             sync.Mutex
+		failed         int
+		total, longest run
 	)
 	runs, counts := (last-first+1)**runsFlag, map[string]int{}
 	for range *workersFlag {
 		workers.Go(func() {
-			for run := next.Add(1); run <= runs; run = next.Add(1) {
-				seed := first + (run-1) / *runsFlag
-				outcome, used := simulate(t.Context(), must.Get(os.Executable()), seed)
+			for n := next.Add(1); n <= runs; n = next.Add(1) {
+				r := simulate(t.Context(), must.Get(os.Executable()), first + (n-1) / *runsFlag)
 				mu.Lock()
-				cpu += used
-				for what, n := range outcome.Counts {
+				total.cpu, total.Simulated = total.cpu+r.cpu, total.Simulated+r.Simulated
+				if r.Simulated > longest.Simulated {
+					longest = r
+				}
+				for what, n := range r.Counts {
 					counts[what] += n
 				}
-				if *narrateFlag || outcome.Failure != "" && failed < *historyFlag {
-					fmt.Printf("the history of seed %d:\n%s", seed, outcome.History)
+				if *narrateFlag || r.Failure != "" && failed < *historyFlag {
+					fmt.Printf("the history of seed %d:\n%s", r.seed, r.history)
 				}
-				if outcome.Failure != "" {
+				if r.Failure != "" {
 					failed++
-					t.Errorf("seed %d: %s", seed, outcome.Failure)
+					t.Errorf("seed %d: %s", r.seed, r.Failure)
 				}
 				mu.Unlock()
 			}
@@ -108,5 +121,6 @@ func TestSeeds(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[what], what)
 	}
-	t.Logf("%d of %d runs failed, and each took %.2f s of CPU", failed, runs, cpu.Seconds()/float64(runs))
+	t.Logf("%v were simulated, and the longest run was of seed %d: %v", total.Simulated.Round(time.Second), longest.seed, longest.Simulated.Round(time.Second))
+	t.Logf("%d of %d runs failed, and each took %.2f s of CPU", failed, runs, total.cpu.Seconds()/float64(runs))
 }

@@ -85,7 +85,7 @@ func (s *storm) kinds() []func(at time.Duration) {
 	return []func(time.Duration){
 		kind("killed", one, servers, kill), kind("killed", some, servers, kill), kind("stopped", one, servers, stop),
 		kind("power lost", one, s.ledgers, s.cutPower), kind("power lost", some, servers, s.cutPower),
-		kind("isolated", one, servers, isolate), s.partition,
+		kind("isolated", one, servers, isolate), kind("cut from the other ledgers", one, s.ledgers, s.cutFromLedgers), s.partition,
 		kind("paused", one, servers, s.raise(func(h *host) []*int { return []*int{&h.isolated, &h.storeHangs, &h.stalledDisk} })),
 		kind("disk stalled", some, s.ledgers, s.raise(func(h *host) []*int { return []*int{&h.stalledDisk} })),
 		kind("congested", some, servers, s.raise(func(h *host) []*int { return []*int{&h.congested} })),
@@ -149,20 +149,17 @@ func stop(p *program) func() {
 // raise returns the fault of adding one to some of a host's counts.
 func (w *world) raise(counts func(*host) []*int) fault {
 	return func(p *program) func() {
-		add := func(n int) {
-			w.network.change(func() {
-				for _, count := range counts(p.host) {
-					*count += n
-				}
-			})
-		}
-		add(1)
-		return func() { add(-1) }
+		return w.network.impose(func(n int) {
+			for _, count := range counts(p.host) {
+				*count += n
+			}
+		})
 	}
 }
 
-// cutPower leaves peers to hear nothing until the host is back.
+// cutPower loses what is on its way, and leaves peers to hear nothing until the host is back.
 func (w *world) cutPower(p *program) func() {
+	w.network.reset(p.host, 1)
 	undo := inTurn(w.raise(func(h *host) []*int { return []*int{&h.isolated} })(p), kill(p))
 	if p.volume != nil {
 		p.volume.disk.LosePower()
@@ -204,15 +201,16 @@ func (s *storm) partition(at time.Duration) {
 			}
 		}
 	}
-	add := func(n int) {
-		s.network.change(func() {
-			for _, cut := range cuts {
-				s.network.cuts[cut] += n
-			}
-		})
+	s.during(at, "partition", strings.Join(names, " "), func() func() { return s.network.cut(cuts) })
+}
+
+// cutFromLedgers leaves a leader with its placers and the store, so that it is still asked for keys.
+func (w *world) cutFromLedgers(p *program) func() {
+	var cuts [][2]*host
+	for _, other := range w.ledgers {
+		if other != p {
+			cuts = append(cuts, [2]*host{p.host, other.host}, [2]*host{other.host, p.host})
+		}
 	}
-	s.during(at, "partition", strings.Join(names, " "), func() func() {
-		add(1)
-		return func() { add(-1) }
-	})
+	return w.network.cut(cuts)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -10,14 +11,14 @@ import (
 	"time"
 )
 
-// A story is all that happened in a run, in order, with the servers' logs.
+// A story is all that happened in a run, told as it happens so that a panic loses nothing, with the servers' logs.
 type story struct {
 	began time.Time
 	// ended gets the outcome. It is a channel from outside the bubble.
 	ended chan<- Outcome
 
 	mu     sync.Mutex
-	text   bytes.Buffer
+	out    io.Writer
 	counts map[string]int
 }
 
@@ -25,7 +26,7 @@ func (s *story) say(format string, args ...any) {
 	line := fmt.Sprintf(format, args...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fmt.Fprintf(&s.text, "%8.3f %s\n", time.Since(s.began).Seconds(), line)
+	_, _ = fmt.Fprintf(s.out, "%8.3f %s\n", time.Since(s.began).Seconds(), line)
 }
 
 func (s *story) count(what string, n int) {
@@ -41,9 +42,8 @@ func (s *story) note(what, detail string) {
 
 // end gives the run's outcome, and does not return.
 func (s *story) end(failure string) {
-	s.count("simulated seconds", int(time.Since(s.began).Seconds()))
 	s.mu.Lock()
-	outcome := Outcome{Failure: failure, History: s.text.String(), Counts: maps.Clone(s.counts)}
+	outcome := Outcome{Failure: failure, Simulated: time.Since(s.began), Counts: maps.Clone(s.counts)}
 	s.mu.Unlock()
 	s.ended <- outcome
 	runtime.Goexit()

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"regexp"
+	"testing"
+
+	"capline/internal/lab/planted"
+)
+
+// mostSeeds is far more than any of these bugs has needed, since runs differ.
+const mostSeeds = 20
+
+// A bug is some changes to the real source, as in planted.Change, and the failure that it must cause.
+type bug struct {
+	name, caught string
+	changes      []change
+}
+
+type change struct{ file, sound, planted string }
+
+const core = "ledger/replica/internal/core/"
+
+var bugs = []bug{
+	// The early answer is just what the entry will give if it commits, so only a fault can show it up.
+	{"keys leave before their entry commits", "charged first:|cap:", []change{
+		{"ledger/gate/shard.go", "s.inFlight.Add(1)", `if BUG && (f.dealer == nil || s.twin == nil) {
+			var state bytes.Buffer
+			if s.twin = nil; f.dealer != nil && s.inFlight.Load() == 0 {
+				s.group.Inspect(func() { s.kernel.Snapshot()(&state) })
+				s.twin = new(kernel.Kernel)
+				s.twin.Restore(&state)
+			}
+		}
+		if s.twin != nil {
+			if replies := s.twin.Apply(s.entry, true).Replies; slices.ContainsFunc(replies, func(r kernel.Reply) bool { return len(r.Grants) > 0 }) {
+				s.land(f, custody.Forge(replies))
+				f.batches = nil
+			}
+		}; @`},
+		{"ledger/gate/shard.go", `"context"`, `@; "bytes"; "slices"`},
+		{"ledger/gate/shard.go", "type Shard struct {", "@ twin *kernel.Kernel"},
+		{"ledger/gate/batch.go", "func (b *batch) release() {", "@ if BUG { return }"},
+		{"ledger/custody/books.go", "type readers struct", "func Forge(replies []kernel.Reply) Cleared { return Cleared{replies: replies} }; @"},
+	}},
+	{"a skipped fsync", "until its operator acts|progress:", []change{
+		{"ledger/replica/internal/store/writer.go", "err = w.file.Sync()", "if !BUG || w.offset == 0 { @ }"},
+	}},
+	{"logs that are behind the mark elect a leader", "rollback:|closed:|one result:|cap:", []change{
+		{core + "mark.go", "if m.readErr = err; err != nil {",
+			"if last := r.log.Last(); BUG && r.leader == 0 && last.Before(mark.Position) { mark.Position, mark.Digest = last, r.log.Digest(last.Index) }; @"},
+	}},
+	{"a majority waits for a ledger that is gone", "progress:", []change{
+		{core + "recovery.go", "case r.markSuffices():", "case r.markSuffices() && !BUG:"},
+	}},
+	{"a merge is acknowledged while it is on its way", "cap:|independence:", []change{
+		{"ledger/control/merge.go", "outcome, err := c.directory.commit(", `if BUG {
+			time.AfterFunc(3*time.Second, func() { c.directory.commit(context.Background(), directory.Command{Merge: &command}, nil) })
+			return api.MergeReply{Acknowledged: true}, nil
+		}; @`},
+		{"ledger/control/merge.go", `"context"`, `@; "time"`},
+	}},
+	{"a revocation is acknowledged while it is on its way", "closed:", []change{
+		{"ledger/control/accounts.go", "outcome, err := c.directory.commit(ctx, directory.Command{Standing: command}", `if BUG {
+			afterFunc(3e9, func() { c.directory.commit(context.Background(), directory.Command{Standing: command}, nil) })
+			return api.None{}, nil
+		}; @`},
+		{"ledger/control/merge.go", "func (c *caller) merges(", "var afterFunc = time.AfterFunc; @"},
+	}},
+	{"retries are not charged", "cap:|audit:", []change{
+		{"kernel/deal.go", "j.accounts[owner] += charge", "if !BUG || from != Retries { @ }"},
+	}},
+	{"a result is accepted unchecked", "independence:", []change{
+		{"kernel/judge.go", "lacking := j.terms().Quorum()", "@; if BUG { lacking-- }"},
+	}},
+	{"a task that went wrong is never dealt again", "progress:", []change{
+		{"policy/retries.go", "if cards == 0 && s.Extra == 0 {", "if BUG || cards == 0 && s.Extra == 0 {"},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	var changes []planted.Change
+	for _, b := range bugs {
+		for _, c := range b.changes {
+			changes = append(changes, planted.Change{Bug: b.name, File: "../../" + c.file, Sound: c.sound, Planted: c.planted})
+		}
+	}
+	binary := planted.Build(t, changes)
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(1); seed <= mostSeeds; seed++ {
+				outcome := simulate(t.Context(), binary, seed, planted.Variable+"="+b.name)
+				if outcome.Failure != "" {
+					t.Logf("seed %d: %.300s", seed, outcome.Failure)
+				}
+				if regexp.MustCompile(b.caught).MatchString(outcome.Failure) {
+					return
+				}
+			}
+			t.Errorf("%d seeds did not catch it as %q", mostSeeds, b.caught)
+		})
+	}
+}
