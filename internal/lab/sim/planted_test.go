@@ -8,7 +8,7 @@ import (
 )
 
 // mostSeeds is far more than any of these bugs has needed, since runs differ.
-const mostSeeds = 20
+const mostSeeds = 300
 
 // A bug is some changes to the real source, as in planted.Change, and the failure that it must cause.
 type bug struct {
@@ -32,8 +32,8 @@ var bugs = []bug{
 			}
 		}
 		if s.twin != nil {
-			if replies := s.twin.Apply(s.entry, true).Replies; slices.ContainsFunc(replies, func(r kernel.Reply) bool { return len(r.Grants) > 0 }) {
-				s.land(f, custody.Forge(replies))
+			if replies := s.twin.Apply(bytes.Clone(s.entry), true).Replies; slices.ContainsFunc(replies, func(r kernel.Reply) bool { return len(r.Grants) > 0 }) {
+				s.land(&flight{load: f.load}, custody.Forge(replies))
 				f.batches = nil
 			}
 		}; @`},

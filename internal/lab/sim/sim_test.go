@@ -33,7 +33,7 @@ var (
 const (
 	seedVariable = "CAPLINE_SIM_SEED"
 	// hangAfter is real time. The fake clock stops if a goroutine waits for a mutex whose holder waits for the clock.
-	hangAfter = 10 * time.Minute
+	hangAfter = 5 * time.Minute
 )
 
 // TestOneSeed is the process that simulate starts.
