@@ -207,7 +207,7 @@ func (p person) addWorkers(prefix string, n int) []worker {
 		Invitations []struct{ Name, Token string }
 	}](p, args...).Invitations {
 		owner := newPerson(p.t)
-		workers = append(workers, worker{owner, owner.start("worker", in.Token, "--cores", "1"), in.Name})
+		workers = append(workers, worker{owner, owner.start("worker", in.Token, "--cores", "1", "--normal-priority"), in.Name})
 	}
 	for _, w := range workers {
 		w.awaitOutput()

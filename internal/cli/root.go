@@ -40,6 +40,9 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	if len(os.Args) > 1 { // Windows' Explorer starts login items too. Only a bare double click needs to be told of terminals.
+		cobra.MousetrapHelpText = ""
+	}
 	return Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 

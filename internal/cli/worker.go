@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -16,37 +15,30 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/words"
-	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/volunteer"
 )
 
-// minWorkerMemory fits the largest group beside a module at its default limit. A worker with less would be
-// charged for tasks that it must give back.
-const minWorkerMemory = 2*spec.MaxGroupBytes + spec.DefaultMemoryMiB<<20
-
 func (a *app) workerCommand() *cobra.Command {
 	var (
 		options volunteer.Options
-		memory  string
+		chosen  chosenSettings
 	)
 	cmd := &cobra.Command{
 		Use:   "worker [INVITATION]",
 		Short: "Give this machine's spare time to a cluster",
 		Long: `Join a cluster and work for it, through one outbound TLS connection. Documents are opened only in memory.
 
-The invitation is needed the first time only, and --cores and --memory are remembered too. To keep the invitation
+The invitation is needed the first time only, and the other flags are remembered too. To keep the invitation
 out of the shell's history, give "-" and paste it, or set CAPLINE_INVITATION. Use one invitation on all your machines.
 Ctrl-C finishes the work in hand and stops.`,
 		Example: `  capline worker capline-owner-AQx...
   capline worker --cores 4 --memory 8GiB
+  capline worker --hours 18:00-08:00 --download-rate 500KB
   capline worker status`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if cmd.Flags().Changed("cores") && (options.Cores < 1 || options.Cores > agent.MaxCores) {
-				return usageErrorf("--cores must be 1 to %d", agent.MaxCores)
-			}
-			if options.Memory, err = parseMemory(memory); err != nil {
+			if options.Choose, err = chosen.parse(cmd.Flags()); err != nil {
 				return err
 			}
 			if options.Invitation, err = a.invitation(cmd, args); err != nil {
@@ -59,8 +51,7 @@ Ctrl-C finishes the work in hand and stops.`,
 		},
 	}
 	cmd.PersistentFlags().StringVar(&options.Dir, "dir", "", "`folder` for this machine's identity (default: worker, in --home)")
-	cmd.Flags().IntVar(&options.Cores, "cores", 0, "tasks to run at once (default: as last time, or half of the cores)")
-	cmd.Flags().StringVar(&memory, "memory", "", "`size` of memory for tasks (default: as last time, or "+humanize.IBytes(agent.DefaultMemory)+")")
+	chosen.declare(cmd.Flags())
 	cmd.AddCommand(
 		a.orderCommand(&options.Dir, volunteer.Report, "Show what the worker is doing, and what it has contributed"),
 		a.orderCommand(&options.Dir, volunteer.Pause, "Finish the work in hand, and take no more until resumed"),
@@ -69,17 +60,6 @@ Ctrl-C finishes the work in hand and stops.`,
 		a.orderCommand(&options.Dir, volunteer.Leave, "Give back the work in hand, stop, and erase this machine's identity"),
 	)
 	return cmd
-}
-
-func parseMemory(text string) (int64, error) {
-	if text == "" {
-		return 0, nil
-	}
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size < minWorkerMemory || size > math.MaxInt64 {
-		return 0, usageErrorf("--memory must be a size of at least %s, such as 2GiB", humanize.IBytes(minWorkerMemory))
-	}
-	return int64(size), nil
 }
 
 func (a *app) invitation(cmd *cobra.Command, args []string) (string, error) {
@@ -116,6 +96,9 @@ func (a *app) work(ctx context.Context, options volunteer.Options) error {
 		p.linef("Working as machine %d of %s, with %s.", status.Machine, status.Owner, givingText(status))
 		if status.Paused {
 			p.linef("It is paused until you run `capline worker resume`.")
+		}
+		if status.Resting != "" {
+			p.linef("It rests for now: %s.", status.Resting)
 		}
 		p.linef("Ctrl-C stops it. To start it again, `capline worker` needs no invitation.")
 	})
@@ -155,17 +138,27 @@ func printWorker(p *page, status volunteer.Status) {
 		state += ", connected to " + status.Placer
 	}
 	p.row("State", state)
-	if status.Trouble != "" {
-		p.row("Reason", status.Trouble)
+	if reason := cmp.Or(status.Resting, status.Trouble); reason != "" {
+		p.row("Reason", reason)
 	}
 	p.row("Machine", fmt.Sprintf("%d of %s", status.Machine, status.Owner))
 	p.row("Giving", givingText(status))
 	p.row("Contributed", contributionText(status))
 	p.row("Folder", status.Dir)
+	if status.Unsaved != "" {
+		p.row("Not saved", "the settings and totals, so a restart would forget changes to them: "+status.Unsaved)
+	}
 }
 
 func givingText(status volunteer.Status) string {
-	return words.Count(status.Cores, "core") + " and " + humanize.IBytes(uint64(status.Memory))
+	text := words.Count(status.Cores, "core") + " and " + humanize.IBytes(uint64(status.Memory))
+	if status.DownloadRate > 0 {
+		text += ", downloading at most " + humanize.Bytes(uint64(status.DownloadRate)) + "/s"
+	}
+	if status.Hours != "" {
+		text += ", in the hours " + string(status.Hours)
+	}
+	return text
 }
 
 func contributionText(status volunteer.Status) string {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -31,55 +32,65 @@ type control struct {
 	Addr     string `json:"addr"`
 	Password string `json:"password"`
 
-	path     string
 	listener net.Listener
 }
 
+// listen takes a new port and password. If the folder cannot be told of them, it takes those of the last start again.
 func listen(dir string) (*control, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
-	c := &control{listener.Addr().String(), rand.Text(), filepath.Join(dir, controlFile), listener}
-	data, err := json.Marshal(c)
-	if err == nil {
-		err = safefile.Write(c.path, data)
+	c := &control{listener.Addr().String(), rand.Text(), listener}
+	data, _ := json.Marshal(c) // It has only strings.
+	unsaved := safefile.Write(filepath.Join(dir, controlFile), data)
+	if unsaved == nil {
+		return c, nil
+	}
+	_ = listener.Close() // Nobody knew of it.
+	if c, err = readControl(dir); err == nil {
+		c.listener, err = net.Listen("tcp", c.Addr)
 	}
 	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return nil, errors.Join(unsaved, err)
+	}
+	return c, nil
+}
+
+func readControl(dir string) (*control, error) {
+	data, err := os.ReadFile(filepath.Join(dir, controlFile))
+	if err != nil {
+		return nil, err
+	}
+	c := new(control)
+	if json.Unmarshal(data, c) != nil || !strings.HasPrefix(c.Addr, "127.0.0.1:") || c.Password == "" {
+		return nil, errors.New(controlFile + " is damaged")
 	}
 	return c, nil
 }
 
 // serve takes orders until ctx ends. It lets the last be answered, since that may be what ended the worker.
-func (c *control) serve(ctx context.Context, obey func(Order) (Status, error)) {
+func (c *control) serve(ctx context.Context, obey func(Order) Status) {
 	mux := http.NewServeMux()
 	for _, order := range []Order{Report, Pause, Resume, Drain, Leave} {
 		mux.HandleFunc("POST /"+string(order), func(w http.ResponseWriter, r *http.Request) {
 			if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.Password)) != 1 {
 				http.Error(w, "wrong password", http.StatusForbidden)
-			} else if status, err := obey(order); err != nil {
-				http.Error(w, err.Error(), http.StatusInternalServerError)
 			} else {
-				_ = json.NewEncoder(w).Encode(status) // The asker has gone.
+				_ = json.NewEncoder(w).Encode(obey(order)) // The asker has gone.
 			}
 		})
 	}
 	server := &http.Server{Handler: mux, ReadTimeout: controlTimeout, WriteTimeout: controlTimeout}
-	// The worker is about to stop when any of these fails, and a stale file is never used without the lock.
+	// The worker is about to stop when any of these fails.
 	go func() { _ = server.Serve(netutil.LimitListener(c.listener, controlConnections)) }()
 	<-ctx.Done()
-	_ = os.Remove(c.path)
 	_ = server.Shutdown(context.WithoutCancel(ctx))
 }
 
 // send gives an order to the worker that holds the folder's lock.
 func send(ctx context.Context, dir string, order Order) (status Status, err error) {
-	var c control
-	data, err := os.ReadFile(filepath.Join(dir, controlFile))
-	if err == nil {
-		err = json.Unmarshal(data, &c)
-	}
+	c, err := readControl(dir)
 	if err != nil {
 		return status, err
 	}

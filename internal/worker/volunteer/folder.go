@@ -37,13 +37,6 @@ var (
 	ErrInUse     = errors.New("a worker is already running from this folder")
 )
 
-// Settings are what the volunteer gives. They last from one start to the next.
-type Settings struct {
-	Cores  int   `json:"cores"`
-	Memory int64 `json:"memory_bytes"`
-	Paused bool  `json:"paused"`
-}
-
 // Totals are what a machine has contributed since it joined.
 type Totals struct {
 	Tasks    uint64        `json:"tasks"`
@@ -148,14 +141,15 @@ func (f *folder) join(ctx context.Context, invitation string) (err error) {
 	if f.Identity.Invitation == "" {
 		return ErrNotJoined
 	}
+	if f.joined() {
+		return nil
+	}
 	// The key is saved before it is enrolled, so that a retry is the same machine.
-	if err := f.write(f.record); err != nil || f.joined() {
-		return err
+	if err := f.write(f.record); err != nil {
+		return fmt.Errorf("cannot save a new machine's key: make room in %s, or choose another folder with --dir: %w", f.dir, err)
 	}
-	if f.Identity, err = agent.Enroll(ctx, f.Identity); err != nil {
-		return err
-	}
-	return f.write(f.record)
+	f.Identity, err = agent.Enroll(ctx, f.Identity)
+	return err
 }
 
 func sameAccount(a, b string) bool {

@@ -57,7 +57,7 @@ func reach(ctx context.Context, dir string, order Order) (*folder, Status, error
 			return nil, status, nil
 		}
 		if time.Now().After(deadline) {
-			return nil, status, fmt.Errorf("the worker has not taken the order; it may still be joining, so look at its log: %w", err)
+			return nil, status, fmt.Errorf("the worker has not taken the order; it may still be joining, or be unable to write to its folder, so look at its log: %w", err)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func TestOrdersNeedThePasswordInTheFolder(t *testing.T) {
 	defer stop()
 	obeyed := make(chan Order, 2)
 	serving.Go(func() {
-		c.serve(ctx, func(order Order) (Status, error) { obeyed <- order; return Status{Owner: "alice"}, nil })
+		c.serve(ctx, func(order Order) Status { obeyed <- order; return Status{Owner: "alice"} })
 	})
 
 	response, err := http.Post("http://"+c.Addr+"/leave", "", nil)

@@ -1,11 +1,9 @@
 package volunteer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
@@ -24,17 +22,14 @@ const (
 	saveEvery = time.Minute
 )
 
-// Options start a worker. A zero Cores or Memory means what was given last time, or else the default.
+// Options start a worker.
 type Options struct {
 	Dir        string
 	Invitation string
-	Cores      int
-	Memory     int64
-	Logger     *slog.Logger
+	// Choose, if set, changes the settings of the last start.
+	Choose func(*Settings)
+	Logger *slog.Logger
 }
-
-// defaultCores leaves half of the machine to its owner.
-func defaultCores() int { return min(max(1, runtime.NumCPU()/2), agent.MaxCores) }
 
 // A Status describes a worker, running or not.
 type Status struct {
@@ -45,12 +40,19 @@ type Status struct {
 	Dir     string        `json:"dir"`
 	// Trouble says why the machine cannot run customers' functions, if it cannot.
 	Trouble string `json:"trouble,omitempty"`
+	// Resting says why the machine's hours or battery keep it from work, if they do.
+	Resting string `json:"resting,omitempty"`
+	// Unsaved says why the settings and totals will not outlast this run, if they will not.
+	Unsaved string `json:"unsaved,omitempty"`
 	Settings
 	Contributed Totals `json:"contributed"`
 }
 
 func (f *folder) status(stats agent.Stats) Status {
-	return Status{stats.State, f.Identity.Owner, f.Identity.Machine, stats.Placer, f.dir, stats.Trouble, f.Settings, f.Totals.plus(stats)}
+	return Status{
+		State: stats.State, Owner: f.Identity.Owner, Machine: f.Identity.Machine, Placer: stats.Placer, Dir: f.dir,
+		Trouble: stats.Trouble, Settings: f.Settings.here(), Contributed: f.Totals.plus(stats),
+	}
 }
 
 // A Worker is an enrolled machine that holds its folder.
@@ -58,16 +60,19 @@ type Worker struct {
 	agent   *agent.Agent
 	log     *slog.Logger
 	control *control
+	// giving is the settings as they were fitted to the machine at the start.
+	giving Settings
 	// abandon ends the agent at once.
 	abandon context.CancelFunc
 
-	// mu guards the folder's record, whose Totals stay those of earlier runs.
-	mu     sync.Mutex
-	folder *folder
-	saved  Totals
+	// mu guards the rest. The folder's Totals stay those of earlier runs.
+	mu               sync.Mutex
+	folder           *folder
+	saved            Totals
+	resting, unsaved string
 }
 
-// Start takes the folder, and enrolls the machine if need be. The caller must then call Run.
+// Start takes the folder, enrolls the machine if need be, and lowers the priority of this process. The caller must then call Run.
 func Start(ctx context.Context, options Options) (*Worker, error) {
 	if options.Invitation != "" {
 		if err := safefile.MkdirAll(options.Dir); err != nil {
@@ -87,8 +92,12 @@ func Start(ctx context.Context, options Options) (*Worker, error) {
 
 func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	f := w.folder
-	f.Settings.Cores = cmp.Or(options.Cores, f.Settings.Cores, defaultCores())
-	f.Settings.Memory = cmp.Or(options.Memory, f.Settings.Memory, agent.DefaultMemory)
+	if options.Choose != nil {
+		options.Choose(&f.Settings)
+	}
+	if w.giving = f.Settings.here(); w.giving.Memory < f.Settings.Memory {
+		w.log.Warn("giving less memory than was chosen, since the machine or its cgroup has no more", "bytes", w.giving.Memory)
+	}
 	fresh := !f.joined()
 	if fresh && options.Invitation != "" {
 		w.log.Info("joining the cluster; this waits up to a minute for an answer")
@@ -97,17 +106,23 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
-		Cores: f.Settings.Cores, Memory: f.Settings.Memory, Logger: w.log, Fresh: fresh, Save: w.saveIdentity,
-		Loader: &function.Loader{Memory: f.Settings.Memory}, CheckSandbox: true,
+		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate,
+		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: &function.Loader{Memory: w.giving.Memory}, CheckSandbox: true,
 	})
 	if err != nil {
 		return err
 	}
-	if f.Settings.Paused {
-		w.agent.Pause()
+	if !w.giving.NormalPriority {
+		if err := lowerPriority(); err != nil {
+			w.log.Warn("cannot lower the worker's priority", "error", err)
+		}
 	}
-	w.control, err = listen(f.dir)
-	return err
+	w.checkRest()
+	w.save(true)
+	if w.control, err = listen(f.dir); err != nil {
+		w.log.Warn("the worker cannot take orders from another terminal; Ctrl-C still stops it", "error", err)
+	}
+	return nil
 }
 
 // Run works until the worker is drained, leaves or is revoked, or ctx ends, which drains it too.
@@ -121,7 +136,10 @@ func (w *Worker) Run(ctx context.Context) error {
 	})()
 
 	var helpers sync.WaitGroup
-	helpers.Go(func() { w.control.serve(running, w.obey) })
+	if w.control != nil {
+		helpers.Go(func() { w.control.serve(running, w.obey) })
+	}
+	helpers.Go(func() { w.keepRests(running) })
 	helpers.Go(func() { w.keepTotals(running) })
 	err := w.agent.Run(running)
 	if running.Err() != nil {
@@ -129,7 +147,8 @@ func (w *Worker) Run(ctx context.Context) error {
 	}
 	abandon()
 	helpers.Wait()
-	return errors.Join(err, w.update(func(*record) {}), w.folder.close())
+	w.save(false)
+	return errors.Join(err, w.folder.close())
 }
 
 // Status describes the worker now.
@@ -137,18 +156,19 @@ func (w *Worker) Status() Status {
 	stats := w.agent.Stats()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.folder.status(stats)
+	status := w.folder.status(stats)
+	status.Cores, status.Memory, status.Resting, status.Unsaved = w.giving.Cores, w.giving.Memory, w.resting, w.unsaved
+	if status.State == agent.Paused && !status.Paused {
+		status.State = Resting
+	}
+	return status
 }
 
-func (w *Worker) obey(order Order) (Status, error) {
-	var err error
+func (w *Worker) obey(order Order) Status {
 	switch order {
-	case Pause:
-		w.agent.Pause()
-		err = w.update(func(r *record) { r.Settings.Paused = true })
-	case Resume:
-		w.agent.Resume()
-		err = w.update(func(r *record) { r.Settings.Paused = false })
+	case Pause, Resume:
+		w.steer(func() { w.folder.Settings.Paused = order == Pause })
+		w.save(true)
 	case Drain:
 		w.agent.Drain()
 	case Leave:
@@ -158,42 +178,39 @@ func (w *Worker) obey(order Order) (Status, error) {
 	if order != Report {
 		w.log.Info("told to " + string(order))
 	}
-	return w.Status(), err
+	return w.Status()
 }
 
 func (w *Worker) keepTotals(ctx context.Context) {
 	for sleep.For(ctx, saveEvery) {
-		if err := w.update(nil); err != nil {
-			w.log.Warn("cannot save the totals", "error", err)
-		}
+		w.save(false)
 	}
 }
 
-// update saves a change to the record, with the totals so far. With no change, it saves only totals that are new.
-func (w *Worker) update(change func(*record)) error {
+// save writes the record, if it has changed, the totals have, or the last write failed. A failure stops no work.
+func (w *Worker) save(changed bool) {
 	stats := w.agent.Stats()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	totals := w.folder.Totals.plus(stats)
-	if change != nil {
-		change(&w.folder.record)
-	} else if totals == w.saved {
-		return nil
+	if !changed && totals == w.saved && w.unsaved == "" {
+		return
 	}
-	w.saved = totals
-	return w.write()
+	r := w.folder.record
+	r.Totals, w.saved = totals, totals
+	if err := w.folder.write(r); err == nil {
+		w.unsaved = ""
+	} else if w.unsaved == "" {
+		w.unsaved = err.Error()
+		w.log.Warn("cannot save the settings and totals; working on, and trying again each minute", "error", err)
+	}
 }
 
-// saveIdentity is called by the agent, so it must not call the agent.
+// saveIdentity leaves a failure to save, which tries again.
 func (w *Worker) saveIdentity(identity agent.Identity) error {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.folder.Identity = identity
-	return w.write()
-}
-
-func (w *Worker) write() error {
-	r := w.folder.record
-	r.Totals = w.saved
-	return w.folder.write(r)
+	w.mu.Unlock()
+	w.save(true)
+	return nil
 }

@@ -1,0 +1,27 @@
+package volunteer
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/windows"
+)
+
+// lowerPriority picks a class that the processes which this one starts inherit.
+func lowerPriority() error {
+	if class, err := windows.GetPriorityClass(windows.CurrentProcess()); err != nil || class == windows.IDLE_PRIORITY_CLASS {
+		return err
+	}
+	return windows.SetPriorityClass(windows.CurrentProcess(), windows.BELOW_NORMAL_PRIORITY_CLASS)
+}
+
+var getSystemPowerStatus = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetSystemPowerStatus")
+
+func onBattery() bool {
+	const offline = 0
+	var status struct {
+		acLine, _, _, _ byte
+		_, _            uint32
+	}
+	answered, _, _ := getSystemPowerStatus.Call(uintptr(unsafe.Pointer(&status)))
+	return answered != 0 && status.acLine == offline
+}
