@@ -130,7 +130,9 @@ Ask the owners, and then use "capline owners merge".`,
 			}
 			for _, hint := range list.Hints {
 				p.linef("%s: %s", strings.ReplaceAll(hint.Kind, "_", " "), hint.Detail)
-				p.linef("  %s", strings.Join(hint.Names, ", "))
+				if len(hint.Names) > 0 {
+					p.linef("  %s", strings.Join(hint.Names, ", "))
+				}
 			}
 		}),
 	}

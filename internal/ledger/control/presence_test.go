@@ -111,7 +111,7 @@ func TestHintsNameSharedAddressesAndClonesButNotRestarts(t *testing.T) {
 	expect := func(merges []roster.Merge, want ...string) {
 		t.Helper()
 		var kinds []string
-		for _, s := range suspect(w.state.Machines(), w.machines, merges, w.tickAt(w.now)) {
+		for _, s := range findSigns(w.state.Machines(), w.machines, merges, w.tickAt(w.now)) {
 			kinds = append(kinds, s.kind)
 		}
 		if !slices.Equal(kinds, want) {

@@ -248,6 +248,8 @@ type HintList struct {
 const (
 	SharedAddress  = "shared_address"
 	ClonedIdentity = "cloned_identity"
+	// HiddenAddresses names nobody. It stands for the hints that a load balancer's addresses would give.
+	HiddenAddresses = "hidden_addresses"
 )
 
 // A Hint is a reason to look into whether enrollments are one owner. It never merges them.

@@ -45,14 +45,14 @@ func (e *errand) putOff(now moment, shortest, longest time.Duration) {
 
 // considerMoving starts to look for another placer, if it is time. Probes wake the agent often enough for it.
 func (a *Agent) considerMoving(now, owedSince moment) {
-	l, others := a.link, len(a.placers)-1
+	l, others := a.link, max(1, len(a.placers)-1) // a lone address may be a load balancer's
 	switch {
 	case l.scouting || l.failure != nil:
 	case l.doubt != nil && now >= l.escape.notBefore:
 		rank := (l.rank + 1 + l.escape.tries) % len(a.placers) // its own comes last, since the fault may be the connection's
 		l.escape.putOff(now, shortestEscapeGap, longestEscapeGap)
 		a.scout(l, rank, func() bool { return l.doubt != nil })
-	case l.doubt != nil || others == 0:
+	case l.doubt != nil:
 	case a.starving(now) && now >= l.input.notBefore:
 		rank := (l.rank + 1 + l.input.tries%others) % len(a.placers)
 		l.input.putOff(now, shortestInputWait, longestInputWait)
