@@ -134,6 +134,7 @@ func (t *transfer) sendRecords(groups []uint32) {
 			t.taken, t.records.bytes = min(helping, len(groups)), t.records.bytes[:0]
 			if failure == nil { // otherwise the rest are reported missing, without waiting for the store again
 				t.records.bytes, failure = p.supply.Append(t.session.ctx, t.records.bytes, t.job, groups[:t.taken], history)
+				t.noteFailure(failure, groups[:t.taken])
 			}
 		}
 		if !t.sendHelping(groups[:t.taken], failure == nil) {
@@ -166,8 +167,8 @@ func (t *transfer) sendHelping(groups []uint32, storeAnswered bool) (sent bool) 
 // sendAlone reads and sends a record that was too large to come with the others.
 func (t *transfer) sendAlone(group uint32) bool {
 	p := t.session.placer
-	record, _ := p.supply.Refetch(t.session.ctx, nil, t.job, group) // a failure leaves it empty, which the machine is told
-	if !t.hold(record) {
+	record, err := p.supply.Refetch(t.session.ctx, nil, t.job, group) // a failure leaves it empty, which the machine is told
+	if t.noteFailure(err, []uint32{group}); !t.hold(record) {
 		return false
 	}
 	defer p.outbound.give(len(record))

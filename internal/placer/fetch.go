@@ -79,6 +79,10 @@ func (s *session) wantModule(body []byte) error {
 		module, err := p.supply.Module(s.ctx, want.Job, want.Module)
 		if err != nil {
 			p.log.Debug("cannot read a module", "job", want.Job, "error", err)
+			p.noteFailure(s.ctx, want.Job, err, func() error {
+				_, err := p.supply.Module(p.ctx, want.Job, want.Module)
+				return err
+			})
 		}
 		s.sendItem(wire.Piece{Job: want.Job, Item: wire.ModuleItem, Offset: want.Offset}, module)
 	})

@@ -26,8 +26,6 @@ const (
 	shortestRedial, longestRedial = 20 * time.Millisecond, 200 * time.Millisecond
 )
 
-var ping = wire.KindPing.Append(nil)
-
 // A link is one connection to a ledger node.
 type link struct {
 	address string
@@ -198,7 +196,7 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 func (ls *linkSet) watch(l *link) {
 	ticker := time.NewTicker(wire.PulseEvery)
 	defer ticker.Stop()
-	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ping); silence += wire.PulseEvery {
+	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.unserved.ping()); silence += wire.PulseEvery {
 		select {
 		case <-l.ctx.Done():
 			return

@@ -29,6 +29,7 @@ import (
 	"capline/internal/placer/supply"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
@@ -83,7 +84,8 @@ type placer struct {
 	counters counters
 	verdicts chan verdictBatch
 
-	fitness fitness
+	fitness  fitness
+	unserved unserved
 
 	inbound, pending, outbound capacity
 }
@@ -139,7 +141,7 @@ func Run(ctx context.Context, config Config) error {
 func newPlacer(ctx context.Context, config Config) *placer {
 	p := &placer{config: config, log: cmp.Or(config.Logger, slog.Default()), ctx: ctx, started: time.Now()}
 	p.inbound.limit, p.pending.limit, p.outbound.limit = inboundBytes, pendingBytes, outboundBytes
-	p.relay = newRelay(p)
+	p.relay, p.unserved.jobs = newRelay(p), map[ident.Job]bool{}
 	p.peers = peers.New(peers.Config{Client: config.Credential.Client(), Roll: p.relay.callRoll, Log: p.log})
 	p.supply.Supply = supply.New(config.Blobs, supply.Options{CacheBytes: config.CacheBytes, Keepers: p.peers, Log: p.log})
 	p.door = newDoor(p, cmp.Or(config.OpenFiles, openFileLimit()))

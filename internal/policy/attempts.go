@@ -138,7 +138,7 @@ func (p *Policy) close(id ident.Machine, m *machine, closed *kernel.Closed) {
 	case closed.Withdrawn:
 	case closed.Failure == exchange.NoFailure:
 		r.done, m.delivered, r.claimed = r.done+1, m.delivered+1, time.Duration(h.workedMicros)*time.Microsecond
-		if h.stage == onTime {
+		if r.flowingUntil = p.now + flowingFor; h.stage == onTime {
 			p.noteDelay(p.now - h.dealtAt - max(r.longTask(m), r.claimed)*time.Duration(h.rounds))
 		}
 		p.takeVote(r, closed, vote{id, h.workedMicros, closed.Answer})

@@ -110,7 +110,7 @@ func (r *run) limitFor(h headroom, reads int64) uint32 {
 func (p *Policy) surveyBudget(r *run) {
 	j, terms := r.job, r.terms()
 	reads, certain := r.needs()
-	r.stalled = p.now-r.grantedAt >= stallAfter && p.mayDeal(r) && p.isStalled(r)
+	r.stalled = p.now-r.grantedAt >= stallAfter && p.mayDeal(r) && !p.isUnserved(r) && p.isStalled(r)
 	p.countShortage(r)
 	limit := j.Limit()
 	// In a large fleet a bound will do, which spares each job a pass over the owners.

@@ -78,6 +78,7 @@ type run struct {
 	retries
 	combining
 	budget
+	supply
 	// late lists the attempts that are overdue and still waited for.
 	late []claim
 	// invited counts, by deck, the cards that have been promised by lot. No lot is drawn for a deck before lotAt.

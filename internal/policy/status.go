@@ -176,6 +176,8 @@ func (p *Policy) whyStill(r *run) string {
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
 	case p.now-r.grantedAt < stillAfter:
 		return ""
+	case p.isUnserved(r):
+		return unservedReason
 	case !r.admitted:
 		return "the ledger cannot read the job's key from the blob store"
 	case !r.job.Inherited():

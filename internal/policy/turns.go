@@ -33,6 +33,8 @@ type Ask struct {
 	Request    exchange.Request
 	// NoFresh tells that it is not the machine's turn for fresh cards. It may only take up its owner's invitations.
 	NoFresh bool
+	// Unserved lists the jobs whose input its placer cannot read.
+	Unserved []ident.Job
 
 	// Planned is set by Plan if the ask has a turn in the entry. Otherwise the machine has another on its way, and must ask again.
 	Planned bool
@@ -93,6 +95,7 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 		m.noModules = q.NoModules
 	}
 	m.held = slices.DeleteFunc(m.held, func(h holding) bool { return h.run.ended })
+	p.noteUnserved(a)
 	a.Pace = q.Pace
 	for i := range q.Reports {
 		p.planReport(a, m, &q.Reports[i])

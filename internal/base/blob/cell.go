@@ -95,7 +95,7 @@ func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	}
 	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
 	if err != nil {
-		return nil, "", b.explain(key, err)
+		return nil, "", b.explainRead(ctx, key, err)
 	}
 	defer func() { _ = body.Close() }()
 	value, err := io.ReadAll(io.LimitReader(body, MaxCell+1))

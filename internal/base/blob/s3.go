@@ -34,6 +34,8 @@ type bucket struct {
 	core *minio.Core
 	name string
 	root string
+	// region and source, which names the credentials, are for advice.
+	region, source string
 }
 
 func openS3(u *url.URL) (Store, error) {
@@ -48,6 +50,11 @@ func openS3(u *url.URL) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	source, err := chooseSource(u.Query().Get("credentials"))
+	if err != nil {
+		return nil, err
+	}
+	b.region, b.source = cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")), source.name
 	secure := endpoint.Scheme == "https"
 	transport, err := minio.DefaultTransport(secure)
 	if err != nil {
@@ -55,10 +62,10 @@ func openS3(u *url.URL) (Store, error) {
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
 	b.core, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewEnvAWS(),
+		Creds:      credentials.New(source),
 		Secure:     secure,
 		Transport:  transport,
-		Region:     cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
+		Region:     b.region,
 		MaxRetries: attempts,
 	})
 	if err != nil {
@@ -75,8 +82,8 @@ func s3Endpoint(u *url.URL) (*url.URL, error) {
 		return nil, fmt.Errorf("blob store options: %w", err)
 	}
 	for option := range query {
-		if option != "endpoint" && option != "region" {
-			return nil, fmt.Errorf("unknown blob store option %q: the options are endpoint and region", option)
+		if option != "endpoint" && option != "region" && option != "credentials" {
+			return nil, fmt.Errorf("unknown blob store option %q: the options are endpoint, region and credentials", option)
 		}
 	}
 	endpoint := &url.URL{Scheme: "https", Host: "s3.amazonaws.com"}
@@ -100,7 +107,8 @@ func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) er
 	if err != nil {
 		return blobError(key, err)
 	}
-	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), minio.PutObjectOptions{PartSize: partBytes})
+	options := minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true} // Object Lock refuses an upload with no checksum.
+	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), options)
 	// The library blames the store for some failures of the source.
 	return b.explain(key, cmp.Or(source.err(), err))
 }
@@ -109,7 +117,7 @@ func (b bucket) Create(ctx context.Context, key string, data []byte) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	options := minio.PutObjectOptions{DisableMultipart: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
 	_, err := b.core.Client.PutObject(ctx, b.name, b.root+key, bytes.NewReader(data), int64(len(data)), options)
 	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
@@ -123,7 +131,7 @@ func (b bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 		return nil, err
 	}
 	body, _, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
-	return body, b.explain(key, err)
+	return body, b.explainRead(ctx, key, err)
 }
 
 func (b bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
@@ -143,7 +151,7 @@ func (b bucket) ReadAt(ctx context.Context, key string, p []byte, off int64) err
 	}
 	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, options)
 	if err != nil {
-		return b.explain(key, err)
+		return b.explainRead(ctx, key, err)
 	}
 	defer func() { _ = body.Close() }()
 	if info.Size != int64(len(p)) {
@@ -159,7 +167,7 @@ func (b bucket) Stat(ctx context.Context, key string) (Info, error) {
 	}
 	info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
 	if err != nil {
-		return Info{}, b.explain(key, err)
+		return Info{}, b.explainRead(ctx, key, err)
 	}
 	return Info{key, info.Size}, nil
 }
@@ -220,28 +228,13 @@ func (b bucket) DeletePrefix(ctx context.Context, prefix string) error {
 func (b bucket) erase(ctx context.Context, key string) error {
 	for {
 		info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
-		if err == nil {
-			err = b.core.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: info.VersionID})
+		if err = b.explainRead(ctx, key, err); err == nil {
+			err = b.explain(key, b.core.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: info.VersionID}))
 		}
-		if err = b.explain(key, err); errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrNotFound) {
 			return nil
 		} else if err != nil || info.VersionID == "" {
 			return err
 		}
 	}
-}
-
-// explain turns the store's error codes into this package's errors, or advice.
-func (b bucket) explain(key string, err error) error {
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		err = ErrNotFound
-	case "InvalidRange":
-		err = ErrRange
-	case minio.NoSuchBucket:
-		err = fmt.Errorf("bucket %q does not exist: create it in the store first", b.name)
-	case minio.AccessDenied, "InvalidAccessKeyId", "SignatureDoesNotMatch":
-		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)", err)
-	}
-	return blobError(key, err)
 }

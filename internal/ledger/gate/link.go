@@ -27,6 +27,7 @@ type link struct {
 	silentPulses atomic.Int32
 
 	forward   wire.Forward
+	ping      wire.Ping
 	plaintext []byte
 	// verdicts answers the forwards that never reach a shard.
 	verdicts []byte
@@ -62,7 +63,7 @@ func (l *link) serve(frames wire.Batch) error {
 	var gone wire.Gone
 	for kind, body := range frames.All() {
 		switch {
-		case kind == wire.KindPing:
+		case kind == wire.KindPing && l.ping.Decode(body) == nil:
 		case kind == wire.KindGone && gone.Decode(body) == nil:
 			l.noteGone(gone)
 		case kind != wire.KindForward || l.forward.Decode(body) != nil:
@@ -118,7 +119,7 @@ func (l *link) stage() {
 	if dropped := l.gate.config.Vault.Sift(&t.Request); dropped > 0 {
 		l.gate.metrics.sifted.Add(float64(dropped))
 	}
-	if f.NoDraw {
+	if t.Unserved = l.ping.Unserved; f.NoDraw {
 		t.Request.Want, t.Request.Idle = 0, 0
 	}
 	t.Machine, t.Enrollment, t.id, t.receipt = f.Machine, f.Enrollment, f.ID, keys.ReceiptOf(f.Sealed)

@@ -191,6 +191,11 @@ func (s *Supply) readRanged(ctx context.Context, f *shelf, group uint32, room *q
 	return record, nil
 }
 
+// IsRefusal reports whether a read failed for a cause that may pass. Waiting does not mend a pack that is missing or damaged.
+func IsRefusal(err error) bool {
+	return err != nil && !isDamage(err) && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, errNoSuchGroup)
+}
+
 func isDamage(err error) bool {
 	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, blob.ErrRange)
 }

@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// The frames of a link. A placer sends Forwards, Gones and KindPing, and a ledger node sends the rest.
+// The frames of a link. A placer sends Forwards, Gones and Pings, and a ledger node sends the rest.
 const (
 	KindForward Kind = iota + 32
 	KindVerdict
@@ -22,10 +22,12 @@ const (
 const (
 	// LinkBuffer is a good size for a link's Reader.
 	LinkBuffer = 64 << 10
-	// PulseEvery is how often a ledger node sends a Pulse, and a placer a KindPing that needs no answer.
+	// PulseEvery is how often a ledger node sends a Pulse, and a placer a Ping that needs no answer.
 	PulseEvery = 250 * time.Millisecond
 	// MaxCalled is the most enrollments that one bulletin carries. Append drops the rest.
 	MaxCalled = 4096
+	// MaxUnserved is the most jobs that a Ping names.
+	MaxUnserved = 256
 	// MaxShard is the highest shard number.
 	MaxShard = 1023
 
@@ -179,6 +181,31 @@ func (g *Gone) Append(dst []byte) []byte {
 func (g *Gone) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	g.Shard, g.Machine = readShard(&r), readAtMost(&r, ident.MaxMachine)
+	return r.Done()
+}
+
+// A Ping is a placer's KindPing, which has no body while all is well.
+type Ping struct {
+	// Unserved lists the jobs whose input the blob store refuses this placer.
+	Unserved []ident.Job
+}
+
+// Append implements Message.
+func (p *Ping) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindPing)
+	for _, job := range p.Unserved {
+		dst = append(dst, job[:]...)
+	}
+	return finish(dst, start)
+}
+
+// Decode reads a frame's body into a new list.
+func (p *Ping) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	p.Unserved = make([]ident.Job, min(len(body)/len(ident.Job{}), MaxUnserved))
+	for i := range p.Unserved {
+		r.Fill(p.Unserved[i][:])
+	}
 	return r.Done()
 }
 

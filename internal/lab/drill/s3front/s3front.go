@@ -1,5 +1,5 @@
 // Package s3front is a blob store on loopback that speaks as much of S3 as Capline uses, answers as late as a real
-// store does, and counts what it serves. It checks no signature, and nothing in it outlives its process.
+// store does, and counts what it serves. It can refuse as Amazon does, but checks no signature, and nothing in it outlives its process.
 package s3front
 
 import (
@@ -17,7 +17,7 @@ import (
 	"capline/internal/base/sleep"
 )
 
-const bucket = "drill"
+const bucket, region = "drill", "local"
 
 // Env gives a server the credentials with which it signs its requests, in place of any that the user has.
 var Env = []string{"AWS_ACCESS_KEY_ID=drill", "AWS_SECRET_ACCESS_KEY=drill", "AWS_SESSION_TOKEN="}
@@ -39,6 +39,7 @@ type Store struct {
 	server  http.Server
 
 	reads, readBytes, serial atomic.Int64
+	rules                    atomic.Pointer[Rules]
 
 	mu      sync.Mutex
 	objects map[string]object
@@ -56,6 +57,7 @@ func Start(options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{options: options, addr: listener.Addr(), objects: map[string]object{}, uploads: map[string]map[int]object{}}
+	s.Enforce(Rules{})
 	s.server.Handler = http.HandlerFunc(s.serve)
 	go func() { _ = s.server.Serve(listener) }() // it ends with Close
 	return s, nil
@@ -63,7 +65,7 @@ func Start(options Options) (*Store, error) {
 
 // URL is the store's location, for blob.Open.
 func (s *Store) URL() string {
-	return fmt.Sprintf("s3://%s?endpoint=http://%s&region=local", bucket, s.addr)
+	return fmt.Sprintf("s3://%s?endpoint=http://%s&region=%s", bucket, s.addr, region)
 }
 
 // Served returns the requests that read counted keys, and the bytes that they got.
@@ -77,8 +79,9 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	name, key, _ := strings.Cut(r.URL.Path[1:], "/")
-	var err error
+	err := s.screen(w, r, key)
 	switch query := r.URL.Query(); {
+	case err != nil:
 	case name != bucket:
 		err = errNoBucket
 	case key == "" && r.Method == http.MethodGet:

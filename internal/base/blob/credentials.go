@@ -1,0 +1,52 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	instanceRole = "instance-role"
+	rereadEvery  = time.Second
+	roleTimeout  = 5 * time.Second
+)
+
+// A source is where a bucket's credentials come from. It never falls through to another, so a mistake cannot
+// give a server the rights of its host.
+type source struct {
+	credentials.Provider
+	name string
+	// readAt spares each request the parsing of a file. The library's lock guards it.
+	readAt time.Time
+}
+
+func chooseSource(asked string) (*source, error) {
+	switch file := os.Getenv("AWS_SHARED_CREDENTIALS_FILE"); {
+	case asked == instanceRole:
+		role := &credentials.IAM{Endpoint: os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), Client: &http.Client{Timeout: roleTimeout}}
+		return &source{Provider: role, name: "the instance role"}, nil
+	case asked != "":
+		return nil, errors.New("the blob store's option credentials can only be " + instanceRole)
+	case file != "" && os.Getenv("AWS_ACCESS_KEY_ID") == "":
+		return &source{Provider: &credentials.FileAWSCredentials{Filename: file}, name: file}, nil
+	}
+	return &source{Provider: new(credentials.EnvAWS), name: "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"}, nil
+}
+
+func (s *source) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
+	value, err := s.Provider.RetrieveWithCredContext(cc)
+	if err != nil {
+		return value, fmt.Errorf("cannot get credentials from %s: %w", s.name, err)
+	}
+	s.readAt = time.Now()
+	return value, nil
+}
+
+func (s *source) IsExpired() bool {
+	return time.Since(s.readAt) >= rereadEvery && s.Provider.IsExpired()
+}
