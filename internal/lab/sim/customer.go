@@ -15,7 +15,6 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
-	jobs "capline/internal/proto/job"
 )
 
 const (
@@ -100,12 +99,10 @@ func (w *world) follow(ctx context.Context, j *job) {
 	}
 }
 
-// answer does what a hold asks for. A job that waits for owners gets as many as it names, each time that it asks.
+// answer does what a hold asks for. Owners come only when, and as many as, its status says are missing.
 func (w *world) answer(j *job, status client.JobStatus) {
 	w.note("holds answered: "+string(status.Hold), j.Name)
-	if status.Hold == jobs.HoldOwners {
-		w.recruit(status.OwnersMissing)
-	}
+	w.recruit(status.OwnersMissing)
 	if _, err := w.customer.Resume(w.ctx, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
 		w.demand(err, "resuming "+j.Name)
 	}

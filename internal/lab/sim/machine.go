@@ -65,6 +65,9 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	if m.barred.Load() && (errors.Is(err, agent.ErrRevoked) || client.CodeOf(err) == client.Unauthorized || client.CodeOf(err) == client.Barred) {
 		return nil
 	}
+	if w.rolledBack.Load() && client.CodeOf(err) == client.RolledBack { // it came too late to enroll
+		return nil
+	}
 	return err
 }
 
@@ -101,7 +104,8 @@ func (m *machine) repeat(ctx context.Context, running *agent.Agent, request wire
 
 func (m *machine) misbehaves(p float64) bool {
 	w := m.world
-	return p > 0 && !(w.plan.reforms && w.calm.Load()) && w.network.chance(p)
+	reformed := w.plan.reforms && w.calm.Load()
+	return p > 0 && !reformed && w.network.chance(p)
 }
 
 func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {

@@ -11,10 +11,14 @@ import (
 	"capline/internal/lab/drill/history"
 )
 
+// visitor returns a process on a new host, which no fault touches.
+func (w *world) visitor(name string) *process {
+	return &process{network: w.network, host: w.network.addHost(name, 5*time.Millisecond)}
+}
+
 // connect returns a client that outlasts every fault, so that any error from it is the cluster's.
 func (w *world) connect(name, tokenFile string) *client.Client {
-	line := &process{network: w.network, host: w.network.addHost(name, 5*time.Millisecond)}
-	return must.Get(client.New(strings.TrimSpace(string(must.Get(os.ReadFile(tokenFile)))), client.Options{Dial: line.dial, Patience: 2 * calmLimit}))
+	return must.Get(client.New(strings.TrimSpace(string(must.Get(os.ReadFile(tokenFile)))), client.Options{Dial: w.visitor(name).dial, Patience: 2 * calmLimit}))
 }
 
 func (w *world) invite(names ...string) []client.Invitation {

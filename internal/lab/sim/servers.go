@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/ledger"
+	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/replica/replicasim"
 	"capline/internal/ledger/setup"
 	"capline/internal/placer"
@@ -91,16 +92,15 @@ func (w *world) found() {
 		w.placers = append(w.placers, add(setup.PlacerName(i+1), &plan.Placers))
 	}
 	w.demand(setup.Init(dir, plan), "founding the cluster")
-	var authority *pki.Authority
 	for _, p := range w.ledgers {
 		config := must.Get(setup.LoadLedger(filepath.Join(dir, p.name)))
-		authority = config.Vault().Authority()
+		w.authority, w.layout = config.Vault().Authority(), config.Layout
 		p.volume = &volume{replicasim.NewDisk(w.plan.seed), config.Data}
 		p.boot = func(running *process) func(context.Context) error { return w.bootLedger(running, p.volume, config) }
 	}
 	for _, p := range w.placers {
 		config := must.Get(setup.LoadPlacer(filepath.Join(dir, p.name)))
-		p.boot = func(running *process) func(context.Context) error { return w.bootPlacer(running, authority, config) }
+		p.boot = func(running *process) func(context.Context) error { return w.bootPlacer(running, config) }
 	}
 	for _, p := range w.servers() {
 		p.start()
@@ -124,15 +124,28 @@ func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) fun
 	return func(ctx context.Context) error { return ledger.RunIn(ctx, config, around, w.logger(p)) }
 }
 
-func (w *world) bootPlacer(p *process, authority *pki.Authority, config setup.PlacerConfig) func(context.Context) error {
-	credential := must.Get(authority.Credential(pki.Placer))
-	credential.DialVia(p.dial)
-	listener := must.Get(p.listen("tcp", config.Listen))
+func (w *world) bootPlacer(p *process, config setup.PlacerConfig) func(context.Context) error {
+	credential, listener := w.credential(p, pki.Placer), must.Get(p.listen("tcp", config.Listen))
 	return func(ctx context.Context) error {
 		return placer.Run(ctx, placer.Config{
 			Listener: listener, Credential: credential, Ledgers: config.Ledgers, TicketKey: config.TicketKey, CacheBytes: 16 << 20,
 			Blobs: setup.GuardStore(storeLine{p, w.bucket}, config.Blobs, config.Root).Store, Logger: w.logger(p), OpenFiles: 4096,
 		})
+	}
+}
+
+func (w *world) credential(p *process, role pki.Role) *pki.Credential {
+	credential := must.Get(w.authority.Credential(role))
+	credential.DialVia(p.dial)
+	return credential
+}
+
+// awaitWhole returns once `capline cluster status` would name no problem, so every lost disk has been made good.
+func (w *world) awaitWhole() {
+	ledgers := mesh.New(w.credential(w.visitor("surveyor"), pki.Ledger).Client(), w.layout)
+	for problems := ledgers.Survey(w.ctx).Problems(); len(problems) > 0; problems = ledgers.Survey(w.ctx).Problems() {
+		w.say("the cluster is not whole yet: %q", problems)
+		time.Sleep(answerAfter)
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
 	"capline/internal/worker/function"
 )
 
@@ -47,6 +49,8 @@ type world struct {
 	network *network
 	bucket  *bucket
 
+	authority          *pki.Authority
+	layout             layout.Layout
 	ledgers, placers   []*program
 	machines           []*machine
 	loader             function.Loader
@@ -105,6 +109,9 @@ func (w *world) run() {
 		w.rollBackAll()
 	}
 	customers.Wait()
+	if w.plan.ending == allReturn {
+		w.awaitWhole()
+	}
 	time.Sleep(time.Second) // for keys that are on their way
 	for _, j := range w.jobs {
 		w.judge(j)

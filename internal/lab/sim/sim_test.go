@@ -76,6 +76,17 @@ func simulate(ctx context.Context, binary string, seed uint64, environment ...st
 	return r
 }
 
+func TestASeedFixesTheFaults(t *testing.T) {
+	faults := func(seed uint64) []string {
+		history := simulate(t.Context(), must.Get(os.Executable()), seed).history
+		return regexp.MustCompile(`(?m)[a-z][a-z ]+: .*, for [\d.]+m?s$`).FindAllString(history, -1)
+	}
+	first, again, other := faults(1), faults(1), faults(2)
+	if len(first) == 0 || !slices.Equal(first, again) || slices.Equal(first, other) {
+		t.Errorf("seed 1 gave %q and then %q, and seed 2 gave %q", first, again, other)
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	from, to, isRange := strings.Cut(*seedsFlag, "-")
 	if !isRange {
