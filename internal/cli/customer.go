@@ -3,11 +3,11 @@ package cli
 import (
 	"context"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 )
 
@@ -51,22 +51,18 @@ func (a *app) connectToJob(ctx context.Context, arg string, roles ...profile.Rol
 	return c, id, err
 }
 
-const (
-	jobHelp = "JOB is a job's ID, the first 4 or more digits of it, or its name."
-	// minPrefix keeps a slip of the finger from naming some job.
-	minPrefix = 4
-)
+const jobHelp = "JOB is a job's ID, the first 4 or more digits of it, or its name."
 
 func matchJob(jobs []client.JobStatus, arg string) (id client.JobID, err error) {
 	var matches []string
 	for _, j := range jobs {
-		if arg != "" && j.Name == arg || len(arg) >= minPrefix && strings.HasPrefix(j.ID.String(), strings.ToLower(arg)) {
+		if jobtext.Names(arg, j) {
 			id, matches = j.ID, append(matches, j.ID.String())
 		}
 	}
 	switch len(matches) {
 	case 0:
-		return id, exitErrorf(exitNotFound, "you have no job %q: `capline jobs` lists them, and it takes a name or at least %d digits of an ID", arg, minPrefix)
+		return id, exitErrorf(exitNotFound, "you have no job %q: `capline jobs` lists them, and it takes a name or at least %d digits of an ID", arg, jobtext.MinPrefix)
 	case 1:
 		return id, nil
 	}

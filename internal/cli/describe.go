@@ -8,6 +8,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/proto/job"
 )
 
@@ -43,10 +44,11 @@ func (a *app) describe(status client.JobStatus, everything bool) statusReport {
 }
 
 func stateText(status client.JobStatus) string {
+	state := string(status.State)
 	if status.Hold != "" {
-		return fmt.Sprintf("%s (%s)", status.State, status.Hold)
+		state = fmt.Sprintf("%s (%s)", status.State, status.Hold)
 	}
-	return string(status.State)
+	return strings.Join(append([]string{state}, jobtext.Warnings(status.Status)...), ", ")
 }
 
 func (r statusReport) print(p *page) {
@@ -63,7 +65,7 @@ func (r statusReport) print(p *page) {
 		p.row("Upload", fmt.Sprintf("%s of %s so far; if it has stopped, the same submit carries it on", words.Number(r.Stored), words.Count(t.Groups, "group")))
 	}
 	p.row("Progress", r.progressText())
-	if pace := paceText(r.JobStatus); pace != "" {
+	if pace := jobtext.Pace(r.Status); pace != "" {
 		p.row("Pace", pace)
 	}
 	p.row("Cap", capText(t))

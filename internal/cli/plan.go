@@ -2,13 +2,12 @@ package cli
 
 import (
 	"context"
-	"math"
-	"sort"
 
 	"github.com/spf13/cobra"
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 )
 
@@ -106,20 +105,7 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, s
 }
 
 func newPlanReport(terms client.Terms, plan client.Plan) planReport {
-	report := planReport{Terms: terms, Plan: plan}
-	runs := func(p client.Plan) bool { return p.Refusal == "" && p.OwnersMissing == 0 }
-	if runs(plan) {
-		return report
-	}
-	least := sort.Search(int(terms.Groups)+1, func(cap int) bool {
-		terms.Cap = uint32(cap)
-		return runs(terms.Plan(plan.Owners))
-	})
-	if least <= int(terms.Groups) {
-		// Rounded up to a hundredth of a percent, so that it can be typed and still gives as many groups.
-		report.SmallestCap = share(math.Ceil(float64(least)*1e4/float64(terms.Groups)) / 1e4)
-	}
-	return report
+	return planReport{Terms: terms, Plan: plan, SmallestCap: share(jobtext.SmallestCap(terms, plan))}
 }
 
 func (r planReport) print(p *page) {
@@ -149,13 +135,8 @@ func (r planReport) printVerdict(p *page) {
 	default:
 		p.linef("The fleet is enough. An owner is dealt at most %s%s.", words.Count(r.Limit, "group"), r.riseText())
 	}
-	if r.SmallestCap > 0 {
-		p.linef("The smallest cap that works with %s is --cap %s.", words.Count(r.Owners, "owner"), &r.SmallestCap)
-	} else if r.OwnersMissing > 0 {
-		p.linef("On these terms no cap works with fewer than %s.", words.Count(r.Terms.ReadsPerGroup(), "owner"))
-	}
-	if r.OwnersMissing > 0 && r.Terms.Combine {
-		p.linef("--no-combine halves the reads, and about halves the owners needed.")
+	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan) {
+		p.linef("%s", advice)
 	}
 }
 

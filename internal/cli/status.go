@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"reflect"
 	"strings"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/proto/job"
 )
 
@@ -140,7 +140,7 @@ func (a *app) showProgress(progress *progressLine, last, now client.JobStatus) {
 
 // outlook puts first what matters most, since a narrow terminal cuts the line short.
 func outlook(s client.JobStatus) string {
-	parts := []string{cmp.Or(s.Reason, paceText(s))}
+	parts := []string{cmp.Or(s.Reason, jobtext.Pace(s.Status))}
 	if s.Parked > 0 {
 		parts = append(parts, words.Number(s.Parked)+" parked")
 	}
@@ -151,21 +151,7 @@ func outlook(s client.JobStatus) string {
 	return strings.TrimSpace(strings.Join(parts, "  "))
 }
 
-// paceText writes "about 3m left, at 1,200 groups a second", or nothing while that is not known.
-func paceText(s client.JobStatus) string {
-	if s.Rate == 0 {
-		return ""
-	}
-	left := time.Duration(math.Ceil(min(s.SecondsLeft, math.MaxInt32))) * time.Second
-	rate := words.Count(int(math.Round(s.Rate)), "group") + " a second"
-	if s.Rate < 10 {
-		rate = words.Count(int(math.Ceil(60*s.Rate)), "group") + " a minute"
-	}
-	return fmt.Sprintf("about %s left, at %s", words.Span(left), rate)
-}
-
-// groupsToRun leaves out those that a rerun has from an earlier job.
-func groupsToRun(s client.JobStatus) uint32 { return s.Terms.Groups - s.Skipped }
+func groupsToRun(s client.JobStatus) uint32 { return jobtext.GroupsToRun(s.Status) }
 
 func needsCustomer(status client.JobStatus) bool {
 	return status.State == client.Held && status.Hold != job.HoldOwners
@@ -184,7 +170,7 @@ func outcome(status client.JobStatus) error {
 		return exitErrorf(exitIncomplete, "the job finished with no result for %s", words.Count(status.Failed, "group"))
 	case status.Faulty > 0:
 		return exitErrorf(exitIncomplete, "the function failed on documents in %s: `capline results %s` names them", words.Count(status.Faulty, "group"), words.ShortID(status.ID))
-	case len(status.Dependent)+len(status.Disputed) > 0:
+	case jobtext.InDoubt(status.Status):
 		return exitErrorf(exitIncomplete, "since a merge, some results lack independent agreement: see `capline status %s`", words.ShortID(status.ID))
 	}
 	return nil

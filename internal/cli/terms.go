@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/words"
 )
 
 // A share is a flag that reads "0.5%", or "0.005".
@@ -20,7 +21,7 @@ type share float64
 // anything lower would take more than 40,000 owners.
 const leastDoubtful = 0.01
 
-func (s *share) String() string { return strconv.FormatFloat(float64(*s)*100, 'g', 10, 64) + "%" }
+func (s *share) String() string { return words.Share(float64(*s)) }
 func (*share) Type() string     { return "share" }
 
 // Set refuses to guess at "0.5", since a wrong guess exposes a hundred times as much and cannot be taken back.

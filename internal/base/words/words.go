@@ -2,6 +2,7 @@
 package words
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -33,6 +34,15 @@ func Percent[N Integer](part, whole N) string {
 		return "0%"
 	}
 	return strconv.FormatFloat(float64(uint64(part)*10_000/uint64(whole))/100, 'f', -1, 64) + "%"
+}
+
+// Share writes 0.005 as "0.5%".
+func Share(share float64) string { return strconv.FormatFloat(share*100, 'g', 10, 64) + "%" }
+
+// Mentions reports whether any of the names holds part, in upper or lower case.
+func Mentions(part string, names ...string) bool {
+	part = strings.ToLower(part)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(name), part) })
 }
 
 // Ago writes a time in Unix milliseconds as "3 minutes ago".

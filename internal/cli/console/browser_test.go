@@ -11,16 +11,19 @@ import (
 
 	"github.com/chromedp/cdproto/log"
 	"github.com/chromedp/chromedp"
+
+	"capline/client"
+	"capline/internal/base/words"
 )
 
 // A browser is one tab of headless Chromium. Anything that Chromium complains of, such as a breach
-// of the content policy or an asset that does not load, fails the test.
+// of the content policy or an asset that does not load, fails the test. An outage that a page reports does not.
 type browser struct {
 	t   *testing.T
 	ctx context.Context
 }
 
-func newBrowser(t *testing.T) browser {
+func newBrowser(t *testing.T, width int64) browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("CAPLINE_REQUIRE_TOOLS") == "1" {
 		t.Fatal(err)
@@ -30,17 +33,18 @@ func newBrowser(t *testing.T) browser {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1200, 900), chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WSURLReadTimeout(time.Minute),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("allow-insecure-localhost", true), // the certificate in these tests is self-signed
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
 
 	b := browser{t, ctx}
-	b.do(chromedp.Navigate("about:blank"))
+	b.do(chromedp.Navigate("about:blank"), chromedp.EmulateViewport(width, 844))
 	ok(0, chromedp.Listen(ctx, func(event any) {
-		if added, is := event.(*log.EventEntryAdded); is && added.Entry.Level == log.EntryLevelError {
+		if added, is := event.(*log.EventEntryAdded); is && added.Entry.Level == log.EntryLevelError && !strings.Contains(added.Entry.Text, "status of 503") {
 			t.Errorf("Chromium complains: %s %s", added.Entry.Text, added.Entry.URL)
 		}
 	}))(t)
@@ -58,17 +62,37 @@ func (b browser) follow(selector string) {
 	ok(chromedp.RunResponse(b.ctx, chromedp.Click(chromedp.CSS(selector))))(b.t)
 }
 
-func (b browser) count(selector string) int {
-	return ok(chromedp.Run(b.ctx, chromedp.Evaluate[int](`document.querySelectorAll("`+selector+`").length`)))(b.t)
+func evaluate[T any](b browser, script string) T {
+	b.t.Helper()
+	return ok(chromedp.Run(b.ctx, chromedp.Evaluate[T](script)))(b.t)
 }
 
-// shows checks the page's visible text. With CAPLINE_SCREENSHOTS set to a folder, it saves a picture there too.
+func (b browser) count(selector string) int {
+	return evaluate[int](b, `document.querySelectorAll("`+selector+`").length`)
+}
+
+// await waits for the page to change by itself.
+func (b browser) await(condition string) {
+	b.t.Helper()
+	until(b.t, condition, func() bool { return evaluate[bool](b, condition) })
+}
+
+func (b browser) logIn(token string) {
+	b.t.Helper()
+	b.do(chromedp.SendKeys(chromedp.CSS("input[name=token]"), token))
+	b.follow(".login button")
+}
+
+const tooWide = `[document.documentElement, ...document.querySelectorAll(".card, .notice")].find(e => e.scrollWidth > e.clientWidth)?.outerHTML.slice(0, 200) ?? ""`
+
+// shows checks the page's visible text, and that none of it needs scrolling sideways.
+// With CAPLINE_SCREENSHOTS set to a folder, it saves a picture there too.
 func (b browser) shows(name string, phrases ...string) {
 	b.t.Helper()
-	if b.count("meta[http-equiv]") > 0 {
-		b.follow(`a[href="?still"]`)
+	text := evaluate[string](b, "document.body.innerText")
+	if wide := evaluate[string](b, tooWide); wide != "" {
+		b.t.Errorf("the %s page is too wide for its window, at %s", name, wide)
 	}
-	text := ok(chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText")))(b.t)
 	for _, phrase := range phrases {
 		if !strings.Contains(text, phrase) {
 			b.t.Errorf("the %s page lacks %q:\n%s", name, phrase, text)
@@ -79,42 +103,103 @@ func (b browser) shows(name string, phrases ...string) {
 	}
 }
 
+const phone, desktop = 390, 1200
+
+func aPhoneShowsEverythingOverTLS(t *testing.T, s *scene) {
+	token := ok(s.operator.Invite(t.Context(), client.Customer, longName))(t)[0].Token.Encode()
+	ok(s.operator.Invite(t.Context(), client.Owner, longName))(t)
+	id := submit(t, ok(client.New(token, client.Options{}))(t), client.JobOptions{Name: longName, Cap: client.Percent(5)})
+	url, _ := serveTLS(t, s.config)
+	for name, width := range map[string]int64{"phone": phone, "desktop": desktop} {
+		b := newBrowser(t, width)
+		b.do(chromedp.Navigate(url + "/jobs/" + words.ShortID(id)))
+		b.shows(name+"-login", "Log in")
+		b.logIn(token)
+		b.shows(name+"-long-job", longName, "This job is held")
+
+		// A link on another site needs no second login.
+		b.do(chromedp.Navigate(`data:text/html,<a href="` + url + `/">jobs</a>`))
+		b.follow("a")
+		b.shows(name+"-long-jobs", longName, "Running")
+
+		b.follow("header button")
+		b.logIn(s.cluster.OperatorToken)
+		b.shows(name+"-all-jobs", longName, "alice")
+		b.follow(`a[href="/fleet"]`)
+		b.do(chromedp.SendKeys(chromedp.CSS("input[name=q]"), "www"))
+		b.follow(".search button")
+		b.shows(name+"-search", longName)
+	}
+}
+
+func anUpdateDisturbsNothing(t *testing.T, s *scene) {
+	b := newBrowser(t, phone)
+	b.do(chromedp.Navigate(s.url))
+	b.logIn(s.cluster.OperatorToken)
+	b.do(chromedp.SendKeys(chromedp.CSS("input[name=q]"), "half typed"))
+	link := `document.querySelector('a[href="/jobs/` + s.finished.String() + `"]')`
+	evaluate[bool](b, link+`.focus(), scrollTo(0, 1e6), getSelection().selectAllChildren(`+link+`), true`)
+	place := `[document.activeElement.href, Math.round(` + link + `.getBoundingClientRect().top), scrollY > 0, getSelection(), document.querySelector("input[name=q]").value].join()`
+	before := evaluate[string](b, place)
+
+	alice := ok(client.New(s.alice.Encode(), client.Options{}))(t)
+	submit(t, alice, client.JobOptions{Name: "newcomer", Cap: client.Percent(5)})
+	b.await(`document.body.innerText.includes("newcomer")`)
+	if after := evaluate[string](b, place); after != before || !strings.Contains(after, "true") || !strings.Contains(after, "half typed") {
+		t.Errorf("an update changed %q to %q", before, after)
+	}
+}
+
 func pagesWorkInChromium(t *testing.T, s *scene) {
-	b := newBrowser(t)
+	b := newBrowser(t, desktop)
 	b.do(chromedp.Navigate(s.url))
 	b.shows("login", "Log in")
-	b.do(chromedp.SendKeys(chromedp.CSS("input[name=token]"), s.cluster.OperatorToken))
-	b.follow(".login button")
+	b.logIn(s.cluster.OperatorToken)
 	b.shows("jobs", "alice", hostileName, "too-tight", "more must enroll")
 	if cookie := ok(chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.cookie")))(t); cookie != "" || b.count("main img") > 0 {
 		t.Errorf("a name became markup, or a script could read the cookie %q", cookie)
 	}
 
 	b.follow(`a[href="/jobs/` + s.held.String() + `"]`)
-	b.shows("held", "This job is held", "Nobody has read anything")
+	b.shows("held", "This job is held", "Nobody has read anything", "The smallest cap that works with 4 owners is --cap 100%.", "--no-combine")
 	b.do(chromedp.Navigate(s.url + "/jobs/" + s.finished.String()))
 	b.shows("finished", "200 of 200 groups", "cap 180", "Most exposed owners")
 	if within, over := b.count(".chart rect.within"), b.count(".chart rect.over"); within < 3 || over != 0 {
 		t.Errorf("the chart has %d owners within the limit and %d over the cap", within, over)
 	}
 
+	// Any two of the four owners have checked some of each other's work.
+	ok(s.operator.Merge(t.Context(), "north", "east"))(t)
+	b.follow(`nav a[href="/"]`)
+	b.shows("doubt", "In doubt\n1")
+	if b.count("#job-"+s.finished.String()+" .state:not(.finished)") != 1 {
+		t.Error("a job whose results are in doubt is green")
+	}
+
 	// Between them, all four owners have read all 200 groups.
 	ok(s.operator.Merge(t.Context(), "north", "east", "south", "west"))(t)
-	b.do(chromedp.Navigate(s.url + "/jobs/" + s.finished.String()))
-	b.shows("overrun", "north has read 200 groups, and the cap is 180", "independent agreement is missing for 200 tasks")
-	if b.count(".chart rect") != 1 || b.count(".chart rect.over") != 1 {
-		t.Error("the chart should have one owner, over the cap")
+	small := newBrowser(t, phone)
+	small.do(chromedp.Navigate(s.url))
+	small.logIn(s.alice.Encode())
+	small.shows("phone-overrun-jobs", "over the cap\nin doubt")
+	for name, b := range map[string]browser{"overrun": b, "phone-overrun": small} {
+		b.do(chromedp.Navigate(s.url + "/jobs/" + s.finished.String()))
+		b.shows(name, "north has read 200 groups, and the cap is 180", "north, east, south, west are one owner", "independent agreement is missing for 200 tasks")
+		if b.count(".chart rect") != 1 || b.count(".chart rect.over") != 1 || evaluate[string](b, `document.querySelector("#largest bdi").innerText`) != "north" {
+			t.Errorf("the %s page should have one owner, north, over the cap", name)
+		}
 	}
 
 	b.follow(`a[href="/fleet"]`)
 	b.shows("fleet", "north, east, south, west", "acknowledged", "reachable")
 	b.follow(`a[href="/cluster"]`)
-	b.shows("cluster", "Directory", "Shard 1", "leader", "Node 3")
+	b.shows("cluster", "healthy", "Directory", "Shard 1", "leader", "Ledger 3", "Placer\n"+s.cluster.Placers[1].Addr)
+	s.cluster.Placers[1].Kill()
+	b.await(`document.body.innerText.includes("placer ` + s.cluster.Placers[1].Addr + ` is down")`)
 	s.cluster.Ledgers[2].Kill()
-	for b.count("#problems") == 0 {
-		b.do(chromedp.Navigate(s.url + "/cluster?still"))
-	}
-	b.shows("degraded", "needs attention", "No answer")
+	b.await(`document.body.innerText.includes("ledger 3 does not answer")`)
+	b.shows("degraded", "no answer", "linked to no ledger")
+	s.startAll(t)
 
 	b.follow("header button")
 	b.shows("login", "Log in")

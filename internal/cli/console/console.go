@@ -2,7 +2,7 @@
 //
 // It is a client of the cluster like any other. Each page is made from calls under the token that its reader
 // logged in with, so the ledger alone decides who sees what, and no token passes a placer in the clear.
-// Pages only read, and have no scripts.
+// Pages only read. Their one script keeps them current, and they work without it.
 package console
 
 import (
@@ -26,7 +26,7 @@ const (
 	concurrentPages  = 16
 	concurrentLogins = 4
 
-	contentPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+	contentPolicy = "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; img-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 )
 
 // Config names the one cluster that a console shows. It holds no secret.

@@ -10,11 +10,13 @@ import (
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
 	"capline/client"
+	"capline/internal/base/words"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
@@ -24,9 +26,13 @@ import (
 // hostileName would run if a page ever took a name for markup.
 const hostileName = `<img src=x onerror="alert(1)">`
 
+var longName = strings.Repeat("W", 200)
+
 // A scene is a console on a real cluster, with four owners. Alice has a finished job and a held one, and Bob none.
 type scene struct {
 	url            string
+	config         Config
+	blobs          string
 	cluster        *localcluster.Cluster
 	operator       *client.Client
 	alice, bob     api.Token
@@ -46,7 +52,8 @@ func ok[T any](value T, err error) func(testing.TB) T {
 
 func newScene(t *testing.T) *scene {
 	ctx := t.Context()
-	s := &scene{cluster: clustertest.Start(t, localcluster.Options{})}
+	s := &scene{blobs: filepath.Join(t.TempDir(), "blobs")}
+	s.cluster = clustertest.Start(t, localcluster.Options{Blobs: s.blobs})
 	s.operator = ok(client.New(s.cluster.OperatorToken, client.Options{}))(t)
 	customers := ok(s.operator.Invite(ctx, client.Customer, "alice", "bob"))(t)
 	s.alice, s.bob = customers[0].Token, customers[1].Token
@@ -65,7 +72,8 @@ func newScene(t *testing.T) *scene {
 	ok(alice.Wait(ctx, s.finished))(t)
 	s.held = submit(t, alice, client.JobOptions{Name: "too-tight", Cap: client.Percent(5)})
 
-	server := httptest.NewServer(New(Config{Cluster: s.alice.Cluster, Placers: s.alice.Addrs, Logger: slog.New(slog.DiscardHandler)}))
+	s.config = Config{Cluster: s.alice.Cluster, Placers: s.alice.Addrs, Logger: slog.New(slog.DiscardHandler)}
+	server := httptest.NewServer(New(s.config))
 	t.Cleanup(server.Close)
 	s.url = server.URL
 	return s
@@ -111,6 +119,7 @@ func (v *visitor) logIn(token string) answer {
 
 func TestConsoleOnARealCluster(t *testing.T) {
 	s := newScene(t)
+	// The later claims change the scene for good, so the order matters.
 	for _, claim := range []struct {
 		name string
 		test func(*testing.T, *scene)
@@ -120,7 +129,13 @@ func TestConsoleOnARealCluster(t *testing.T) {
 		{"AVisitorCannotChooseWhatTheConsoleDials", aVisitorCannotChooseWhatTheConsoleDials},
 		{"ACustomerSeesOnlyItsOwnJobs", aCustomerSeesOnlyItsOwnJobs},
 		{"LoggingOutAndSuspensionEndASession", loggingOutAndSuspensionEndASession},
+		{"ALinkLeadsToItsJob", aLinkLeadsToItsJob},
+		{"ASearchFindsOneOfThousands", aSearchFindsOneOfThousands},
+		{"APhoneShowsEverythingOverTLS", aPhoneShowsEverythingOverTLS},
+		{"AnUpdateDisturbsNothing", anUpdateDisturbsNothing},
 		{"PagesWorkInChromium", pagesWorkInChromium},
+		{"WhatCannotBeReadIsUnknown", whatCannotBeReadIsUnknown},
+		{"AnOutageIsExplained", anOutageIsExplained},
 	} {
 		t.Run(claim.name, func(t *testing.T) { claim.test(t, s) })
 	}
@@ -202,5 +217,44 @@ func loggingOutAndSuspensionEndASession(t *testing.T, s *scene) {
 	ok(0, s.operator.SetStanding(t.Context(), client.StandingRequest{Standing: client.Suspended, Role: client.Customer, Names: []string{"bob"}}))(t)
 	if v.get("/").path != "/login" {
 		t.Error("a suspended customer is still logged in")
+	}
+}
+
+func aLinkLeadsToItsJob(t *testing.T, s *scene) {
+	v, page := s.visit(t), "/jobs/"+s.held.String()
+	short := "/jobs/" + words.ShortID(s.held)
+	if form := v.get(short); !strings.Contains(form.body, `name="next" value="`+short+`"`) {
+		t.Errorf("the login form forgets the link:\n%s", form.body)
+	}
+	if got := v.read(v.PostForm(s.url+"/login", url.Values{"token": {s.alice.Encode()}, "next": {short}})); got.path != page {
+		t.Errorf("logging in led to %s", got.path)
+	}
+	if got := v.get("/jobs/too-tight"); got.path != page {
+		t.Errorf("the job's name led to %s", got.path)
+	}
+}
+
+func aSearchFindsOneOfThousands(t *testing.T, s *scene) {
+	names := make([]string, 3000)
+	for i := range names {
+		names[i] = fmt.Sprintf("Household-%04d", i)
+	}
+	ok(s.operator.Invite(t.Context(), client.Owner, names...))(t)
+	v := s.visit(t)
+	v.logIn(s.cluster.OperatorToken)
+	for path, want := range map[string]struct{ has, lacks string }{
+		"/fleet?q=HOLD-2987":              {"Household-2987", "Household-2986"},
+		"/fleet?q=hold-2":                 {"after=2104&amp;q=hold-2", "Household-1999"},
+		"/fleet?q=hold-2&after=2104":      {"Household-2100", "Household-2099"},
+		"/fleet?q=nobody":                 {"No enrollment's name matches", "Household"},
+		"/fleet?q=" + longName + "x":      {"no name has more than 200", "Household"},
+		"/?q=TIGHT":                       {s.held.String(), s.finished.String()},
+		"/?q=alice":                       {s.held.String(), "No job"},
+		"/?q=" + s.finished.String()[:6]:  {s.finished.String(), s.held.String()},
+		"/?q=" + url.QueryEscape(`"><b>`): {"No job's name", "<b>"},
+	} {
+		if got := v.get(path).body; !strings.Contains(got, want.has) || strings.Contains(got, want.lacks) {
+			t.Errorf("%s should have %q and not %q:\n%s", path, want.has, want.lacks, got)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"capline/internal/base/words"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 )
@@ -33,6 +34,7 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 		return view{}, api.Errorf(api.Invalid, "\"after\" must be an enrollment's number")
 	}
 	var page fleetPage
+	search := searchOf(r)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.Go(func() (err error) {
 		page.Summary, err = api.Fleet.Call(ctx, caller, api.None{})
@@ -40,17 +42,19 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 	})
 	calls.Go(func() error {
 		list, err := api.Hints.Call(ctx, caller, api.None{})
+		list.Hints = slices.DeleteFunc(list.Hints, func(h api.Hint) bool { return !words.Mentions(search, h.Names...) })
 		page.Hints = headOf(list.Hints, shownHints)
 		return err
 	})
 	calls.Go(func() error {
 		list, err := api.Merges.Call(ctx, caller, api.None{})
+		list.Merges = slices.DeleteFunc(list.Merges, func(m api.MergeRecord) bool { return !words.Mentions(search, m.Names...) })
 		slices.Reverse(list.Merges)
 		page.Merges = headOf(list.Merges, shownHints)
 		return err
 	})
 	calls.Go(func() error {
-		list, err := api.Accounts.Call(ctx, caller, api.AccountsRequest{Role: api.Owner, After: uint32(after)})
+		list, err := api.Accounts.Call(ctx, caller, api.AccountsRequest{Role: api.Owner, After: uint32(after), Search: search})
 		owners := headOf(list.Accounts, ownersPerPage)
 		if page.Owners = owners.Items; owners.More > 0 {
 			page.Next = owners.Items[ownersPerPage-1].ID
@@ -64,6 +68,8 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 type clusterPage struct {
 	layout.Health
 	Groups []groupRow
+	// Stopped tells that some group cannot elect a leader because of its mark, or that the directory has none.
+	Stopped bool
 }
 
 // A groupRow has a cell for each node, which is nil where the node holds no replica of the group.
@@ -74,8 +80,11 @@ type groupRow struct {
 
 func loadCluster(ctx context.Context, caller *api.Caller, _ *http.Request) (view, error) {
 	health, err := api.ClusterStatus.Call(ctx, caller, api.None{})
-	page := clusterPage{Health: health}
+	page := clusterPage{Health: health, Stopped: health.Leader(layout.Directory) == 0}
 	for _, group := range health.Layout.Groups {
+		if _, halted := health.Halted(group.ID); halted {
+			page.Stopped = true
+		}
 		row := groupRow{group, make([]*layout.Replica, len(health.Nodes))}
 		for i, node := range health.Nodes {
 			if replica, ok := health.Replica(node.ID, group.ID); ok {

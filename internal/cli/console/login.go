@@ -3,16 +3,19 @@ package console
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"path"
 	"time"
 
 	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 const (
 	cookieName = "capline_session"
 	// maxFormBytes is more than a token with the most addresses takes.
 	maxFormBytes = 128 << 10
-	// callPatience rides out an election. A longer outage shows as an error on a page that reloads.
+	// callPatience rides out an election. A longer outage shows as an error on a page that keeps trying.
 	callPatience = 3 * time.Second
 )
 
@@ -26,44 +29,79 @@ type user struct {
 // IsOperator chooses which links to show. The ledger, not this, decides what a token may read.
 func (u *user) IsOperator() bool { return u.Role == api.Operator }
 
-func (s *server) showLogin(w http.ResponseWriter, _ *http.Request) {
-	s.render(w, http.StatusOK, view{Template: "login", Title: "Log in"})
+type loginPage struct {
+	// Next is the page that the visitor asked for.
+	Next    string
+	Problem *problem
+}
+
+func askToLogIn(w http.ResponseWriter, r *http.Request) {
+	http.Redirect(w, r, "/login?"+url.Values{"next": {r.URL.RequestURI()}}.Encode(), http.StatusSeeOther)
+}
+
+// pageHere turns any text into the address of a page of this console, so that a link cannot send a visitor on to another site.
+func pageHere(text string) string {
+	given, err := url.Parse(text)
+	if err != nil {
+		return "/"
+	}
+	return (&url.URL{Path: path.Clean("/" + given.Path), RawQuery: given.Query().Encode()}).String()
+}
+
+func (s *server) showLogin(w http.ResponseWriter, r *http.Request) {
+	s.render(w, http.StatusOK, view{Template: "login", Title: "Log in", Body: loginPage{Next: pageHere(r.FormValue("next"))}})
 }
 
 func (s *server) logIn(w http.ResponseWriter, r *http.Request, logins places) {
 	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
-	u, err := s.identify(r.Context(), r.PostFormValue("token"), logins)
+	next := pageHere(r.PostFormValue("next"))
+	u, err := s.userOf(r.PostFormValue("token"))
+	if err == nil {
+		err = logins.do(r.Context(), u.identify)
+	}
 	if err != nil {
 		s.Logger.Info("login refused", "from", r.RemoteAddr, "code", api.CodeOf(err))
-		s.render(w, httpStatus(err), view{Template: "login", Title: "Log in", Body: err.Error()})
+		s.render(w, httpStatus(err), view{Template: "login", Title: "Log in", Body: loginPage{next, new(problemOf(err, u.Role))}})
 		return
 	}
+	if u.Name == "" {
+		next = "/cluster"
+	}
 	s.Logger.Info("login", "from", r.RemoteAddr, "role", u.Role, "name", u.Name)
-	setCookie(w, r, s.sessions.open(u.caller.Token().Secret.Hash(), u, time.Now()), int(sessionLife.Seconds()))
-	http.Redirect(w, r, "/", http.StatusSeeOther)
+	setCookie(w, r, s.sessions.open(u.caller.Token().Secret.Hash(), &u, time.Now()), int(sessionLife.Seconds()))
+	http.Redirect(w, r, next, http.StatusSeeOther)
 }
 
-// identify asks the cluster whose token this is.
-func (s *server) identify(ctx context.Context, text string, logins places) (*user, error) {
+// userOf takes a token at its word, if it is of a kind that may log in.
+func (s *server) userOf(text string) (user, error) {
 	token, err := api.ParseToken(text)
 	switch {
 	case err != nil:
-		return nil, api.Errorf(api.Unauthorized, "%v", err)
+		return user{}, api.Errorf(api.Unauthorized, "%v", err)
 	case token.Cluster != s.Cluster:
-		return nil, api.Errorf(api.Unauthorized, "this token is for another cluster")
+		return user{}, api.Errorf(api.Unauthorized, "this token is for another cluster")
 	case token.Role != api.Customer && token.Role != api.Operator:
-		return nil, api.Errorf(api.Forbidden, "the console takes a customer's or an operator's token, not an invitation")
+		return user{}, api.Errorf(api.Forbidden, "the console takes a customer's or an operator's token, not an invitation")
 	}
 	token.Addrs = s.Placers
-	u := &user{caller: api.NewCallerWith(token, s.client)}
+	u := user{Role: token.Role, caller: api.NewCallerWith(token, s.client)}
 	u.caller.Patience = callPatience
-	return u, logins.do(ctx, func(ctx context.Context) error {
-		who, err := api.WhoAmI.Call(ctx, u.caller, api.None{})
-		if u.Name, u.Role = who.Name, who.Role; err == nil && who.Role != token.Role {
-			return api.Errorf(api.Forbidden, "this is not the token of a customer or an operator")
+	return u, nil
+}
+
+// identify asks the cluster whose token this is. With no quorum nobody can say, but a ledger that knows
+// the token for an operator's still tells its health. That lets the operator in, with no name.
+func (u *user) identify(ctx context.Context) error {
+	if u.IsOperator() {
+		if health, err := api.ClusterStatus.Call(ctx, u.caller, api.None{}); err == nil && health.Leader(layout.Directory) == 0 {
+			return nil
 		}
-		return err
-	})
+	}
+	who, err := api.WhoAmI.Call(ctx, u.caller, api.None{})
+	if u.Name = who.Name; err == nil && who.Role != u.Role {
+		return api.Errorf(api.Forbidden, "this is not the token of a customer or an operator")
+	}
+	return err
 }
 
 func (s *server) logOut(w http.ResponseWriter, r *http.Request) {
@@ -79,9 +117,10 @@ func cookieValue(r *http.Request) string {
 	return ""
 }
 
+// setCookie makes it Lax, so that a link from a mail or a chat opens its page. No GET changes anything.
 func setCookie(w http.ResponseWriter, r *http.Request, value string, maxAge int) {
 	http.SetCookie(w, &http.Cookie{
 		Name: cookieName, Value: value, Path: "/", MaxAge: maxAge,
-		HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode,
+		HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteLaxMode,
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,7 +57,7 @@ func BenchmarkJobPageOf220000Owners(b *testing.B) {
 		ok(0, json.Unmarshal(reply, &list))(b)
 		b.ReportMetric(float64(len(reply)), "reply-bytes")
 		html.Reset()
-		ok(0, templates.ExecuteTemplate(&html, "job.html", jobView(api.JobStatus{}, list)))(b)
+		ok(0, templates.ExecuteTemplate(&html, "job.html", jobView(api.JobStatus{}, list, job.Plan{})))(b)
 	}
 	b.ReportMetric(float64(html.Len()), "page-bytes")
 }
@@ -84,9 +85,10 @@ func TestOnlyLoopbackIsServedWithoutTLS(t *testing.T) {
 	}
 }
 
-func TestTheConsoleServesTLS(t *testing.T) {
+// serveTLS runs a console over TLS, and returns its URL and a client that trusts it.
+func serveTLS(t *testing.T, config Config) (string, *http.Client) {
 	donor := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
-	defer donor.Close()
+	t.Cleanup(donor.Close)
 	pair, dir := donor.TLS.Certificates[0], t.TempDir()
 	save := func(kind string, der []byte) string {
 		path := filepath.Join(dir, kind)
@@ -94,13 +96,53 @@ func TestTheConsoleServesTLS(t *testing.T) {
 	}
 	listener, url, err := Listen("127.0.0.1:0", save("CERTIFICATE", pair.Certificate[0]), save("PRIVATE KEY", ok(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))(t)))
 	ok(0, err)(t)
-	go func() { _ = Serve(t.Context(), listener, Config{Logger: slog.New(slog.DiscardHandler)}) }()
+	go func() { _ = Serve(t.Context(), listener, config) }()
+	return url, donor.Client()
+}
 
-	visitor := donor.Client()
+func TestTheConsoleServesTLS(t *testing.T) {
+	url, visitor := serveTLS(t, Config{Logger: slog.New(slog.DiscardHandler)})
 	visitor.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	response := ok(visitor.PostForm(url+"/logout", nil))(t)
 	defer func() { _ = response.Body.Close() }()
 	if response.TLS.Version != tls.VersionTLS13 || !response.Cookies()[0].Secure {
 		t.Errorf("TLS version %x, cookie %v", response.TLS.Version, response.Cookies())
+	}
+}
+
+func TestALoginLeadsOnlyToThisConsole(t *testing.T) {
+	for given, want := range map[string]string{
+		"/fleet?q=a+b": "/fleet?q=a+b", "": "/", "https://site.invalid/x": "/x", "//site.invalid": "/", "///site.invalid": "/site.invalid",
+		`/\site.invalid`: "/%5Csite.invalid", "/\t/site.invalid": "/", "/%09/site.invalid": "/%09/site.invalid", "javascript:alert(1)": "/",
+	} {
+		if got := pageHere(given); got != want {
+			t.Errorf("%q leads to %q, want %q", given, got, want)
+		}
+	}
+}
+
+func TestBothPagesSayHowAJobIsGoing(t *testing.T) {
+	terms := job.Terms{Groups: 1000, Cap: 100}
+	for _, c := range []struct {
+		status           job.Status
+		both, own, never string
+	}{
+		{job.Status{State: job.Running, Rate: 1200, SecondsLeft: 90, Stored: 400}, "about 1m30s left, at 1,200 groups a second", "40% uploaded", "not moving"},
+		{job.Status{State: job.Running, Rate: 1200, Stalled: true, Reason: "the store is slow"}, "not moving", "the store is slow", " left, at"},
+		{job.Status{State: job.Running, Rate: 20, Reason: "2 tasks were given up", Parked: 3}, "20 groups a second", "3 parked", "not moving"},
+		{job.Status{State: job.Finished, Faulty: 2}, "incomplete", "2 with a failed document", "state finished"},
+		{job.Status{State: job.Finished, Disputed: []ident.Task{1}}, "in doubt", "a different result", "state finished"},
+		{job.Status{State: job.Finished, Skipped: 990, Accepted: 10, Lifted: true, Limit: 70}, "of 10", "to 70 groups", "state warn"},
+	} {
+		c.status.Terms = terms
+		status := api.JobStatus{Status: c.status}
+		for _, v := range []view{jobsView([]api.JobStatus{status}, ""), jobView(status, api.ExposureList{Limit: c.status.Limit}, job.Plan{})} {
+			var html strings.Builder
+			v.User = &user{}
+			ok(0, templates.ExecuteTemplate(&html, v.Template+".html", v))(t)
+			if page := html.String(); !strings.Contains(page, c.both) || strings.Contains(page, c.never) || v.Template == "job" && !strings.Contains(page, c.own) {
+				t.Errorf("the %s page for %+v is:\n%s", v.Template, c, page)
+			}
+		}
 	}
 }

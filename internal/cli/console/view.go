@@ -13,7 +13,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 // A view is one page, ready to render.
@@ -21,10 +23,14 @@ type view struct {
 	Template, Title string
 	// Section marks the link in the header.
 	Section string
-	// Live pages reload themselves, unless the reader has asked for a Still one.
-	Live, Still bool
-	User        *user
-	Body        any
+	// Live pages keep themselves current.
+	Live bool
+	// Search is what the reader has typed in the page's search box.
+	Search string
+	// Redirect sends the reader elsewhere, in place of a page.
+	Redirect string
+	User     *user
+	Body     any
 }
 
 // A loader gathers a page from the cluster.
@@ -33,7 +39,7 @@ type loader func(ctx context.Context, caller *api.Caller, r *http.Request) (view
 func (s *server) showPage(w http.ResponseWriter, r *http.Request, load loader, pages places) {
 	u := s.sessions.find(cookieValue(r), time.Now())
 	if u == nil {
-		http.Redirect(w, r, "/login", http.StatusSeeOther)
+		askToLogIn(w, r)
 		return
 	}
 	var v view
@@ -42,33 +48,25 @@ func (s *server) showPage(w http.ResponseWriter, r *http.Request, load loader, p
 		return err
 	})
 	if code := api.CodeOf(err); code == api.Unauthorized || code == api.Barred {
-		s.logOut(w, r)
+		s.sessions.close(cookieValue(r))
+		askToLogIn(w, r)
 		return
 	}
-	status := httpStatus(err)
 	if err != nil {
-		v = view{Template: "problem", Title: http.StatusText(status), Live: status >= 500, Body: err.Error()}
+		p := problemOf(err, u.Role)
+		v = view{Template: "problem", Title: p.Title, Live: p.Outage, Body: p}
+	} else if v.Redirect != "" {
+		http.Redirect(w, r, v.Redirect, http.StatusSeeOther)
+		return
 	}
-	v.User, v.Still = u, r.URL.Query().Has("still")
-	s.render(w, status, v)
+	v.User, v.Search = u, searchOf(r)
+	s.render(w, httpStatus(err), v)
 }
+
+func searchOf(r *http.Request) string { return strings.TrimSpace(r.URL.Query().Get("q")) }
 
 func loadMissing(context.Context, *api.Caller, *http.Request) (view, error) {
 	return view{}, api.Errorf(api.NotFound, "there is no such page")
-}
-
-func httpStatus(err error) int {
-	switch code := api.CodeOf(err); {
-	case err == nil:
-		return http.StatusOK
-	case code == api.NotFound:
-		return http.StatusNotFound
-	case code == api.Invalid:
-		return http.StatusBadRequest
-	case code == api.Unauthorized || code == api.Forbidden || code == api.Barred:
-		return http.StatusForbidden
-	}
-	return http.StatusServiceUnavailable
 }
 
 func (s *server) render(w http.ResponseWriter, status int, v view) {
@@ -84,15 +82,20 @@ func (s *server) render(w http.ResponseWriter, status int, v view) {
 }
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"number":  func(n any) string { return words.Number(whole(n)) },
-	"count":   func(n any, noun string) string { return words.Count(whole(n), noun) },
-	"percent": func(part, of any) string { return words.Percent(whole(part), whole(of)) },
-	"bytes":   func(n int64) string { return humanize.Bytes(uint64(n)) },
-	"ago":     words.Ago,
-	"shortID": words.ShortID,
-	"names":   someNames,
-	"spaced":  func(s string) string { return strings.ReplaceAll(s, "_", " ") },
-	"at":      func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
+	"number":   func(n any) string { return words.Number(whole(n)) },
+	"count":    func(n any, noun string) string { return words.Count(whole(n), noun) },
+	"percent":  func(part, of any) string { return words.Percent(whole(part), whole(of)) },
+	"bytes":    func(n int64) string { return humanize.Bytes(uint64(n)) },
+	"ago":      words.Ago,
+	"shortID":  words.ShortID,
+	"names":    someNames,
+	"list":     words.List[layout.NodeID],
+	"tone":     toneOf,
+	"warnings": jobtext.Warnings,
+	"pace":     jobtext.Pace,
+	"toRun":    jobtext.GroupsToRun,
+	"spaced":   func(s string) string { return strings.ReplaceAll(s, "_", " ") },
+	"at":       func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) },
 }).ParseFS(files, "templates/*.html"))
 
 // whole lets templates, which know no generics, pass any kind of integer.

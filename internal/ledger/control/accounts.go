@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"capline/internal/base/words"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
@@ -66,9 +67,15 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 	if err != nil {
 		return list, err
 	}
+	if len(request.Search) > directory.MaxName {
+		return list, api.Errorf(api.Invalid, "the search has %d bytes, and no name has more than %d", len(request.Search), directory.MaxName)
+	}
 	c.directory.inspect(func(state *directory.State) {
 		all := state.Accounts(role)
 		for i := int(request.After); i < len(all); i++ {
+			if request.Search != "" && !words.Mentions(request.Search, all[i].Name) {
+				continue
+			}
 			if len(list.Accounts) == api.MaxPage {
 				list.Next = uint32(i)
 				return

@@ -131,6 +131,8 @@ func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, er
 type AccountsRequest struct {
 	Role  Role   `json:"role"`
 	After uint32 `json:"after,omitempty"`
+	// Search keeps only the accounts with this in their names, in upper or lower case.
+	Search string `json:"search,omitempty"`
 }
 
 // An AccountList is a page of accounts. Next is zero on the last.

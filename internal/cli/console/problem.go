@@ -1,0 +1,40 @@
+package console
+
+import (
+	"net/http"
+
+	"capline/internal/proto/api"
+)
+
+// A problem is why a page or a login failed.
+type problem struct {
+	Title, Detail string
+	// An Outage is the cluster's fault, and then an Operator is told where to look.
+	Outage, Operator bool
+}
+
+func problemOf(err error, role api.Role) problem {
+	p := problem{Title: http.StatusText(httpStatus(err)), Detail: err.Error(), Outage: isOutage(err), Operator: role == api.Operator}
+	if api.CodeOf(err) == api.RolledBack {
+		p.Title = "The cluster is halted"
+	} else if p.Outage {
+		p.Title = "The cluster cannot answer"
+	}
+	return p
+}
+
+func isOutage(err error) bool { return httpStatus(err) == http.StatusServiceUnavailable }
+
+func httpStatus(err error) int {
+	switch code := api.CodeOf(err); {
+	case err == nil:
+		return http.StatusOK
+	case code == api.NotFound:
+		return http.StatusNotFound
+	case code == api.Invalid:
+		return http.StatusBadRequest
+	case code == api.Unauthorized || code == api.Forbidden || code == api.Barred:
+		return http.StatusForbidden
+	}
+	return http.StatusServiceUnavailable
+}
