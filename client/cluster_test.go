@@ -245,7 +245,7 @@ func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Documen
 	}
 	for group := range status.Stored {
 		want := groups[j.InputGroup(group)]
-		r := codec.NewReader(must(s.Complete(m.t.Context(), nil, supply.NewHand(supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group}))))
+		r := codec.NewReader(must(s.Complete(m.t.Context(), nil, supply.NewBatch(supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group}))))
 		plaintext, witness, err := j.keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
 		if err != nil || !j.keys().Genuine(group, witness) || witness.Documents() != len(want) {
 			m.t.Fatalf("group %d is not genuine: %v", group, err)

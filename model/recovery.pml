@@ -48,7 +48,7 @@ byte restarts;
  *   ANY_LOG      a candidate fences the mark whether or not its log holds it
  *
  * With NO_MARK, so does each of these, for the rule of recovery.
- *   TRUST_DISK   a restarted replica goes straight on, as in stock Raft
+ *   TRUST_DISK   a restarted replica goes straight on, as in plain Raft
  *   HEAR_QUORUM  it hears from a majority that includes itself, not from all
  *   ONE_ROUND    it takes reports from boots that were not alive together
  *   NO_TERM      it may vote again in the highest term that it heard of

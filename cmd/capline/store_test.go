@@ -146,7 +146,7 @@ func TestAJobThatTheStoreWillNotServeSaysSoAndSpendsNothingMeanwhile(t *testing.
 			namesTheStore := func(s jobStatus) bool { return s.Stalled && strings.Contains(s.Reason, "from the blob store") }
 			before := a.awaitJob(id, namesTheStore)
 
-			// New owners would each be dealt a hand, and so would the old ones by a new leader.
+			// New owners would each be dealt tasks, and so would the old ones by a new leader.
 			a.addWorkers("second", 4)
 			for _, ledger := range a.cluster.Ledgers {
 				ledger.Kill()

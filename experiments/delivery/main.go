@@ -39,7 +39,7 @@ func (p product) appendRecord(ctx context.Context, dst []byte, j *storedJob, gro
 	if full, atHand := p.TryAppend(dst, j.name, []uint32{group}); atHand {
 		return full, nil
 	}
-	return p.Complete(ctx, dst, supply.NewHand(j.name, []uint32{group}))
+	return p.Complete(ctx, dst, supply.NewBatch(j.name, []uint32{group}))
 }
 
 func (p product) close() { p.Close() }

@@ -183,7 +183,7 @@ func (l *lane) receive(ctx context.Context, verdict *wire.Verdict, now time.Time
 func (l *lane) attempt(ctx context.Context, m *machine, part *exchange.Part, verdict *wire.VerdictPart) {
 	job, atHand := supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, false
 	if l.record, atHand = l.work.records.TryAppend(l.record[:0], job, verdict.Groups); !atHand {
-		l.record = must(l.work.records.Complete(ctx, l.record, supply.NewHand(job, verdict.Groups)))
+		l.record = must(l.work.records.Complete(ctx, l.record, supply.NewBatch(job, verdict.Groups)))
 	}
 	records, rank := codec.NewReader(l.record), l.work.rank[verdict.Job]
 	size := part.Function.ResultSize(1) + sealOverhead

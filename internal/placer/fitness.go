@@ -67,9 +67,9 @@ func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, 
 	if full, ok := w.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
-	hand := supply.NewHand(job, groups)
-	w.Borrow(ctx, hand, history)
-	return w.watch(ctx, func() ([]byte, error) { return w.Complete(ctx, dst, hand) })
+	batch := supply.NewBatch(job, groups)
+	w.Borrow(ctx, batch, history)
+	return w.watch(ctx, func() ([]byte, error) { return w.Complete(ctx, dst, batch) })
 }
 
 func (w *watchedSupply) Refetch(ctx context.Context, dst []byte, job supply.Job, group uint32) ([]byte, error) {

@@ -51,9 +51,9 @@ func (w *overrunWatch) count(merge *pendingMerge, job int, records history.Log) 
 	}
 	read := merge.read[job]
 	// Records that cannot be read fail the drill when it checks them.
-	_ = records.Visit(history.Visitor{Hand: func(hand *history.Hand) {
-		if merge.members[w.cast.Machines[hand.Machine].Enrollment] {
-			for _, key := range hand.Keys {
+	_ = records.Visit(history.Visitor{Reply: func(reply *history.Reply) {
+		if merge.members[w.cast.Machines[reply.Machine].Enrollment] {
+			for _, key := range reply.Keys {
 				key.Groups(func(group uint32) { read[group] = true })
 			}
 		}

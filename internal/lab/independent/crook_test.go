@@ -231,7 +231,7 @@ func (c *crook) input(verdict wire.Verdict, group uint32, toAccomplice bool) []b
 }
 
 func (c *crook) record(verdict wire.Verdict, group uint32) []byte {
-	framed, err := c.supply.Complete(c.ctx, nil, supply.NewHand(supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, []uint32{group}))
+	framed, err := c.supply.Complete(c.ctx, nil, supply.NewBatch(supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, []uint32{group}))
 	if err != nil {
 		return nil
 	}

@@ -90,7 +90,7 @@ func (k *keeper) lend(ctx context.Context, conn net.Conn, cache *supply.Supply, 
 			}
 			k.mu.Unlock()
 			go func() {
-				records, _ := cache.Complete(ctx, nil, supply.NewHand(supply.Job{ID: asked.Job, Manifest: asked.Manifest}, asked.Groups))
+				records, _ := cache.Complete(ctx, nil, supply.NewBatch(supply.Job{ID: asked.Job, Manifest: asked.Manifest}, asked.Groups))
 				out.Send(answer(ctx, asked.Groups, wire.Loan{ID: asked.ID, Records: records}))
 			}()
 		}

@@ -130,13 +130,13 @@ func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, ru
 
 func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {
 	j, now := m.world.job(id), time.Now().UnixNano()
-	hand := history.Hand{Machine: m.Index, Idle: now, Asked: asked.UnixNano(), Got: now, Keys: history.AppendKeys(nil, grants)}
-	j.record(hand.Append(nil))
-	if hand.Asked > m.world.disksCopied.Load() {
+	reply := history.Reply{Machine: m.Index, Idle: now, Asked: asked.UnixNano(), Got: now, Keys: history.AppendKeys(nil, grants)}
+	j.record(reply.Append(nil))
+	if reply.Asked > m.world.disksCopied.Load() {
 		j.dealtSinceCopy.Store(true)
 	}
 	var keys strings.Builder
-	for _, key := range hand.Keys {
+	for _, key := range reply.Keys {
 		fmt.Fprint(&keys, " ", key.Task)
 		if key.Task.IsCombine() {
 			fmt.Fprint(&keys, key.Inputs)

@@ -20,15 +20,15 @@ func BenchmarkResident(b *testing.B) {
 			f.sweep(jobs[i])
 		}
 		for _, size := range []int{1, 8} {
-			b.Run(fmt.Sprintf("bytes=%d/hand=%d", recordBytes, size), func(b *testing.B) {
+			b.Run(fmt.Sprintf("bytes=%d/batch=%d", recordBytes, size), func(b *testing.B) {
 				b.SetBytes(int64(size * recordBytes))
-				dst, hand, ok := []byte(nil), make([]uint32, size), false
+				dst, batch, ok := []byte(nil), make([]uint32, size), false
 				for turn := 0; b.Loop(); turn++ {
 					j, front := &jobs[turn%len(jobs)], turn/len(jobs)*size/2
-					for i := range hand {
-						hand[i] = uint32(front+16*window-int(window*rand.ExpFloat64())) % j.Groups
+					for i := range batch {
+						batch[i] = uint32(front+16*window-int(window*rand.ExpFloat64())) % j.Groups
 					}
-					if dst, ok = f.TryAppend(dst[:0], j.name, hand); !ok {
+					if dst, ok = f.TryAppend(dst[:0], j.name, batch); !ok {
 						b.Fatal("not resident")
 					}
 				}

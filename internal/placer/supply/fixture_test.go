@@ -147,12 +147,12 @@ func (j storedJob) want(groups ...uint32) []byte {
 	return want
 }
 
-// Append does as a placer does for a hand that it does not borrow.
+// Append does as a placer does for a batch that it does not borrow.
 func (f *fixture) Append(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
 	if full, ok := f.TryAppend(dst, job, groups); ok {
 		return full, nil
 	}
-	return f.Complete(ctx, dst, NewHand(job, groups))
+	return f.Complete(ctx, dst, NewBatch(job, groups))
 }
 
 // deliver checks that Append gives the right records.

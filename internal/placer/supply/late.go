@@ -17,14 +17,14 @@ const (
 	// so a placer knows that the store is slow before its machines look for another.
 	probeTime = time.Second
 	// loanPatience is how long a keeper has, while the store is quick. An honest one may first have to load its packs.
-	// A hand's loans share it. Those within probeTime are free, since the store need be no quicker.
+	// A batch's loans share it. Those within probeTime are free, since the store need be no quicker.
 	loanPatience = 3 * time.Second
 )
 
 var errLateKeeper = errors.New("the keeper is late, and the store is not")
 
 // whileWorthWaiting returns a context that ends with errLateKeeper if a loan from the shelf's keeper should be given up.
-// waited is how long the hand has spent on slow loans before.
+// waited is how long the batch has spent on slow loans before.
 func (s *Supply) whileWorthWaiting(ctx context.Context, f *shelf, waited time.Duration) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	began, patience := time.Now(), loanPatience-waited
@@ -61,5 +61,5 @@ func (s *Supply) deliversQuickly(f *shelf) bool {
 	return err == nil && size.(uint32) >= f.Size/2
 }
 
-// WasSlow reports whether, since the last call, the store has been slow while a hand waited to be borrowed.
+// WasSlow reports whether, since the last call, the store has been slow while a batch waited to be borrowed.
 func (s *Supply) WasSlow() bool { return s.probeFailed.Swap(false) }

@@ -17,12 +17,12 @@ import (
 	"capline/internal/proto/pack"
 )
 
-// readsPerHand is how many of one hand's records are read from the store at once.
-const readsPerHand = 8
+// readsPerBatch is how many of one batch's records are read from the store at once.
+const readsPerBatch = 8
 
 // TryAppend appends the record of each group to dst as codec.AppendBytes does, without waiting for the store.
-// A record that would take the hand past MaxAttached is left empty. If any record is not at hand,
-// TryAppend returns dst as it was and false: make a Hand then.
+// A record that would take the batch past MaxAttached is left empty. If any record is not at hand,
+// TryAppend returns dst as it was and false: make a Batch then.
 func (s *Supply) TryAppend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 	return s.tryAppend(dst, job, groups, MaxAttached)
 }
@@ -60,8 +60,8 @@ func (s *Supply) Fitting(job Job, bytes int) int {
 	return 0
 }
 
-// A Hand is some records on their way, for when TryAppend does not have them all.
-type Hand struct {
+// A Batch is some records on their way, for when TryAppend does not have them all.
+type Batch struct {
 	job    Job
 	groups []uint32
 	// Those that are still missing are nil.
@@ -73,13 +73,13 @@ type Hand struct {
 	isLoan bool
 }
 
-// NewHand returns a hand with no records yet. Complete must be called on it.
-func NewHand(job Job, groups []uint32) *Hand {
-	return &Hand{job: job, groups: groups, records: make([]*buffer, len(groups)), room: quota{limit: MaxAttached}}
+// NewBatch returns a batch with no records yet. Complete must be called on it.
+func NewBatch(job Job, groups []uint32) *Batch {
+	return &Batch{job: job, groups: groups, records: make([]*buffer, len(groups)), room: quota{limit: MaxAttached}}
 }
 
 // appendTo releases the records as it appends them.
-func (h *Hand) appendTo(dst []byte) []byte {
+func (h *Batch) appendTo(dst []byte) []byte {
 	total := 0
 	for _, record := range h.records {
 		if record != nil {
@@ -100,9 +100,9 @@ func (h *Hand) appendTo(dst []byte) []byte {
 
 // Complete is TryAppend that waits for the store, for a bounded time. It appends something for every group even
 // when it fails: a record that could not be read is left empty, and the error tells why.
-func (s *Supply) Complete(ctx context.Context, dst []byte, h *Hand) (_ []byte, err error) {
+func (s *Supply) Complete(ctx context.Context, dst []byte, h *Batch) (_ []byte, err error) {
 	if slices.Contains(h.records, nil) {
-		line := s.hands
+		line := s.batches
 		if s.isDetour(h) {
 			line = s.detours
 		}
@@ -114,14 +114,14 @@ func (s *Supply) Complete(ctx context.Context, dst []byte, h *Hand) (_ []byte, e
 	return h.appendTo(dst), err
 }
 
-// gather fills in the records that it can read and that fit in a hand.
-func (s *Supply) gather(ctx context.Context, h *Hand) error {
+// gather fills in the records that it can read and that fit in a batch.
+func (s *Supply) gather(ctx context.Context, h *Batch) error {
 	in, err := s.open(ctx, h.job)
 	if err != nil {
 		return err
 	}
 	var reads errgroup.Group
-	reads.SetLimit(readsPerHand)
+	reads.SetLimit(readsPerBatch)
 	for i, group := range h.groups {
 		if h.records[i] != nil {
 			continue
@@ -138,8 +138,8 @@ func (s *Supply) gather(ctx context.Context, h *Hand) error {
 	return reads.Wait()
 }
 
-// read takes a record from the cache or else by range, and returns nil if the hand has no room for it.
-func (s *Supply) read(ctx context.Context, f *shelf, group uint32, h *Hand) (*buffer, error) {
+// read takes a record from the cache or else by range, and returns nil if the batch has no room for it.
+func (s *Supply) read(ctx context.Context, f *shelf, group uint32, h *Batch) (*buffer, error) {
 	kept := h.isLoan && f.isLendable() || s.keeps(f)
 	if kept {
 		s.awaitLoad(ctx, f)

@@ -21,7 +21,7 @@ const (
 	// usualLent is the most that a loan asks for, in average records. The rest of MaxLent is for those above the average.
 	usualLent = MaxLent * 3 / 4
 
-	// A detour is a hand that goes round its keeper. They are few unless the store is slow, and then it is better spent on the keepers' loads.
+	// A detour is a batch that goes round its keeper. They are few unless the store is slow, and then it is better spent on the keepers' loads.
 	detoursAtOnce, detoursWaiting = 2, 32
 	// auditEvery is how many tendings pass between two comparisons of a lent record with the store's.
 	auditEvery = int64(time.Second / tendEvery)
@@ -56,16 +56,16 @@ func (s *Supply) TryLend(dst []byte, job Job, groups []uint32) ([]byte, bool) {
 
 // Lend is TryLend that waits for the store. If that fails it, it appends nothing.
 func (s *Supply) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) []byte {
-	h := NewHand(job, groups)
+	h := NewBatch(job, groups)
 	h.room.limit, h.isLoan = MaxLent, true
-	err := s.hands.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h) })
+	err := s.batches.run(ctx, func(ctx context.Context) error { return s.gather(ctx, h) })
 	if full := h.appendTo(dst); err == nil {
 		return full
 	}
 	return dst
 }
 
-// A History is what has befallen a machine's hand, which may be read as several Hands in turn.
+// A History is what has befallen a machine's batch, which may be read as several Batches in turn.
 type History struct {
 	// Again tells that it was sent before.
 	Again bool
@@ -91,9 +91,9 @@ func (h *History) noteWait(keeper Keeper, total time.Duration) {
 
 // Borrow fills in the records that keepers will lend. A keeper that fails has a successor, which is asked in turn.
 //
-// A placer cannot tell a forged record from a true one, but its machine can, and then asks again. So a hand that is
+// A placer cannot tell a forged record from a true one, but its machine can, and then asks again. So a batch that is
 // sent again is left to the store, unless others are going that way: after a stall the whole fleet asks again.
-func (s *Supply) Borrow(ctx context.Context, h *Hand, history *History) {
+func (s *Supply) Borrow(ctx context.Context, h *Batch, history *History) {
 	if s.keepers.Others() == 0 || history.Again && s.detours.present.used.Load() < detoursAtOnce {
 		return
 	}
@@ -113,7 +113,7 @@ func (s *Supply) Borrow(ctx context.Context, h *Hand, history *History) {
 	}
 }
 
-func (s *Supply) askKeepers(ctx context.Context, in *input, h *Hand, history *History) (allAnswered bool) {
+func (s *Supply) askKeepers(ctx context.Context, in *input, h *Batch, history *History) (allAnswered bool) {
 	var loans errgroup.Group
 	var err error
 	lenders, most := s.lenders(in, h), max(1, in.fitting(usualLent))
@@ -122,7 +122,7 @@ func (s *Supply) askKeepers(ctx context.Context, in *input, h *Hand, history *Hi
 			places := rest[:min(len(rest), most)]
 			if rest = rest[len(places):]; len(rest) > 0 || len(lenders) > 0 {
 				loans.Go(func() error { return s.borrowFrom(ctx, keeper, in, h, places, history) })
-			} else { // Most hands make one loan, and need no goroutine.
+			} else { // Most batches make one loan, and need no goroutine.
 				err = s.borrowFrom(ctx, keeper, in, h, places, history)
 			}
 		}
@@ -130,8 +130,8 @@ func (s *Supply) askKeepers(ctx context.Context, in *input, h *Hand, history *Hi
 	return loans.Wait() == nil && err == nil
 }
 
-// isDetour reports whether completing a hand would go round a keeper that has not declined it.
-func (s *Supply) isDetour(h *Hand) bool {
+// isDetour reports whether completing a batch would go round a keeper that has not declined it.
+func (s *Supply) isDetour(h *Batch) bool {
 	if s.keepers.Others() == 0 || h.declined.Load() {
 		return false
 	}
@@ -148,8 +148,8 @@ func (s *Supply) lenderOf(f *shelf) Keeper {
 	return keeper
 }
 
-// lenders returns the places in the hand that each keeper should be asked for.
-func (s *Supply) lenders(in *input, h *Hand) map[Keeper][]int {
+// lenders returns the places in the batch that each keeper should be asked for.
+func (s *Supply) lenders(in *input, h *Batch) map[Keeper][]int {
 	lenders := map[Keeper][]int{}
 	for place, group := range h.groups {
 		if f := in.shelfOf(group); h.records[place] == nil && f != nil && !f.isHeld() {
@@ -161,7 +161,7 @@ func (s *Supply) lenders(in *input, h *Hand) map[Keeper][]int {
 	return lenders
 }
 
-func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, in *input, h *Hand, places []int, history *History) (err error) {
+func (s *Supply) borrowFrom(ctx context.Context, keeper Keeper, in *input, h *Batch, places []int, history *History) (err error) {
 	groups := make([]uint32, len(places))
 	for i, place := range places {
 		groups[i] = h.groups[place]

@@ -72,9 +72,9 @@ func newBorrower(t testing.TB, caches ...int64) (*fixture, succession) {
 }
 
 func (f *fixture) AppendShared(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
-	hand := NewHand(job, groups)
-	f.Borrow(ctx, hand, new(History))
-	return f.Complete(ctx, dst, hand)
+	batch := NewBatch(job, groups)
+	f.Borrow(ctx, batch, new(History))
+	return f.Complete(ctx, dst, batch)
 }
 
 func (f *fixture) deliverShared(j storedJob, groups ...uint32) {
@@ -84,7 +84,7 @@ func (f *fixture) deliverShared(j storedJob, groups ...uint32) {
 	}
 }
 
-func TestAHandComesFromEachPacksKeeperInOneLoan(t *testing.T) {
+func TestABatchComesFromEachPacksKeeperInOneLoan(t *testing.T) {
 	f, keepers := newBorrower(t, 0, 0)
 	j := f.storeJob(1, 8, 1000, 4000)
 	last := j.Groups - 1
@@ -184,7 +184,7 @@ func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
 	f.deliverShared(j, 3, 4)
 }
 
-func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
+func TestKeepersThatNeverLendDelayEverFewerBatchesAndNoneForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, keepers := newBorrower(t, 0, 0)
 		keepers[0].hangs.Store(true)
@@ -195,14 +195,14 @@ func TestKeepersThatNeverLendDelayEverFewerHandsAndNoneForLong(t *testing.T) {
 		for range 300 {
 			began := time.Now()
 			if f.deliverShared(j, 0, j.Groups-1); time.Since(began) > 3*time.Second { // as the manual says
-				t.Fatalf("a hand took %v", time.Since(began))
+				t.Fatalf("a batch took %v", time.Since(began))
 			} else if time.Since(began) > 0 {
 				delayed++
 			}
 			time.Sleep(time.Second)
 		}
 		if delayed != 6 { // at first, and after breaks of 5, 10, 20, 40 and 80 s
-			t.Errorf("%d hands were delayed", delayed)
+			t.Errorf("%d batches were delayed", delayed)
 		}
 	})
 }
@@ -223,7 +223,7 @@ func TestABreakIsShortAgainOnceTheKeeperHasLongDoneWell(t *testing.T) {
 	}
 }
 
-func TestTheSlowLoansOfOneHandShareItsPatience(t *testing.T) {
+func TestTheSlowLoansOfOneBatchShareItsPatience(t *testing.T) {
 	const helpings, ms = 20, time.Millisecond
 	for takes, givenUp := range map[time.Duration]bool{900 * ms: false, 1100 * ms: true, 1900 * ms: true, 2900 * ms: true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -232,14 +232,14 @@ func TestTheSlowLoansOfOneHandShareItsPatience(t *testing.T) {
 			j, began := f.storeJob(1, helpings, 1000, pack.TargetBytes), time.Now()
 			var history History
 			for group := range j.Groups {
-				helping := NewHand(j.name, []uint32{group})
+				helping := NewBatch(j.name, []uint32{group})
 				f.Borrow(t.Context(), helping, &history)
 				if got, err := f.Complete(t.Context(), []byte("before"), helping); !bytes.Equal(got, j.want(group)) {
 					t.Fatal(err)
 				}
 			}
 			if took, borrowed := time.Since(began), f.Stats().BorrowedRecords; givenUp && took > 4*time.Second || !givenUp && borrowed != helpings {
-				t.Errorf("at %v a loan, the hand took %v and borrowed %d records", takes, took, borrowed)
+				t.Errorf("at %v a loan, the batch took %v and borrowed %d records", takes, took, borrowed)
 			}
 			time.Sleep(probeTime)
 		})
@@ -262,7 +262,7 @@ func TestWhileTheStoreIsSlowBorrowersWaitForTheKeeperAndSaySo(t *testing.T) {
 	})
 }
 
-func TestOnlyAFewHandsAtOnceGoRoundAKeeperThatTheStoreHasFailed(t *testing.T) {
+func TestOnlyAFewBatchesAtOnceGoRoundAKeeperThatTheStoreHasFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, keepers := newBorrower(t, 0)
 		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
@@ -270,15 +270,15 @@ func TestOnlyAFewHandsAtOnceGoRoundAKeeperThatTheStoreHasFailed(t *testing.T) {
 		f.remote.hung.Store(true)
 		keepers[0].store.(*remote).down.Store(true)
 		before := f.Stats().RangedReads
-		var hands sync.WaitGroup
+		var batches sync.WaitGroup
 		for group := range uint32(50) {
-			hands.Go(func() { _, _ = f.AppendShared(t.Context(), nil, j.name, []uint32{group}) })
+			batches.Go(func() { _, _ = f.AppendShared(t.Context(), nil, j.name, []uint32{group}) })
 		}
 		time.Sleep(storeTimeout / 2)
 		if reads := f.Stats().RangedReads - before; reads != 2 {
 			t.Errorf("%d reads are at the store", reads)
 		}
-		hands.Wait()
+		batches.Wait()
 	})
 }
 
@@ -294,7 +294,7 @@ func TestAKeeperThatOnlyItsOwnStoreFailsIsGivenUp(t *testing.T) {
 	})
 }
 
-func TestHandsThatAreSentAgainAreBorrowedOnlyWhileOthersWaitForTheStore(t *testing.T) {
+func TestBatchesThatAreSentAgainAreBorrowedOnlyWhileOthersWaitForTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, keepers := newBorrower(t, 0)
 		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
@@ -302,19 +302,19 @@ func TestHandsThatAreSentAgainAreBorrowedOnlyWhileOthersWaitForTheStore(t *testi
 		f.remote.hung.Store(true)
 		for group := range uint32(10) {
 			go func() {
-				hand := NewHand(j.name, []uint32{group})
-				f.Borrow(t.Context(), hand, &History{Again: true})
-				_, _ = f.Complete(t.Context(), nil, hand)
+				batch := NewBatch(j.name, []uint32{group})
+				f.Borrow(t.Context(), batch, &History{Again: true})
+				_, _ = f.Complete(t.Context(), nil, batch)
 			}()
 			synctest.Wait()
 			if loans := keepers[0].loans.Load(); loans != max(0, int64(group)+1-detoursAtOnce) {
-				t.Fatalf("%d hands made %d loans", group+1, loans)
+				t.Fatalf("%d batches made %d loans", group+1, loans)
 			}
 		}
 	})
 }
 
-func TestAHandThatIsNotBorrowedLoadsNothingThatAnotherKeeps(t *testing.T) {
+func TestABatchThatIsNotBorrowedLoadsNothingThatAnotherKeeps(t *testing.T) {
 	f, keepers := newBorrower(t, 0)
 	keepers[0].forges.Store(true)
 	f.deliver(f.storeJob(1, 80, 50<<10, pack.TargetBytes), 1, 2)
@@ -351,7 +351,7 @@ func TestAQuickKeeperIsNotGivenUpForAnotherThatWasLate(t *testing.T) {
 		j := f.storeJob(1, 2*helpings, 1000, 1)
 		var history History
 		borrow := func(group uint32) {
-			helping := NewHand(j.name, []uint32{group})
+			helping := NewBatch(j.name, []uint32{group})
 			f.Borrow(t.Context(), helping, &history)
 			if _, err := f.Complete(t.Context(), nil, helping); err != nil {
 				t.Fatal(err)

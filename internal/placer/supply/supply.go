@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// MaxAttached is the most bytes of records in one hand. A machine fetches the rest one at a time.
+	// MaxAttached is the most bytes of records in one batch. A machine fetches the rest one at a time.
 	MaxAttached = 16 << 20
 
 	storeTimeout = 30 * time.Second
@@ -59,10 +59,10 @@ type Supply struct {
 
 	cache cache
 	// tendings is the cache's clock.
-	tendings                       atomic.Int64
-	hands, detours, singles, loads *line
-	modules                        moduleCache
-	auditedAt                      atomic.Int64
+	tendings                         atomic.Int64
+	batches, detours, singles, loads *line
+	modules                          moduleCache
+	auditedAt                        atomic.Int64
 
 	probing     singleflight.Group
 	probeFailed atomic.Bool
@@ -84,7 +84,7 @@ func New(store blob.Store, options Options) *Supply {
 	}
 	// The kernel can take back a mapped file's pages, but not a copy's.
 	s.cache.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
-	s.hands, s.singles, s.loads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
+	s.batches, s.singles, s.loads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
 	s.detours = newLine(detoursAtOnce, detoursWaiting)
 	s.inputs.Store(&map[Job]*input{})
 	s.ctx, s.stop = context.WithCancel(context.Background())

@@ -44,7 +44,7 @@ func TestAGroupOutsideTheJobIsLeftEmpty(t *testing.T) {
 	}
 }
 
-func TestAHandPastTheLimitLeavesRecordsToBeFetchedAlone(t *testing.T) {
+func TestABatchPastTheLimitLeavesRecordsToBeFetchedAlone(t *testing.T) {
 	f := newFixture(t, true, 0)
 	j := f.storeJob(1, 3, MaxAttached*2/5, pack.TargetBytes)
 	for range 2 { // cold, then resident
@@ -206,7 +206,7 @@ func TestAStoreThatIsDownDelaysOnlyWhatIsNotResident(t *testing.T) {
 func TestAHungStoreHoldsABoundedLineForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, false, 1)
-		f.hands = newLine(2, 3)
+		f.batches = newLine(2, 3)
 		j := f.storeJob(1, 50, 100, 8<<10)
 		f.remote.hung.Store(true)
 		errs := make(chan error)

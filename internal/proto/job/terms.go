@@ -105,7 +105,7 @@ type Order struct {
 	// Manifest is the hash of the job's manifest, and Seed the first half of the VRF's output over it.
 	Manifest ident.Hash `json:"manifest"`
 	Seed     ident.Hash `json:"seed"`
-	// InputBytes is the size of all the job's records, which bounds hands of large groups.
+	// InputBytes bounds the size of all the job's records. The larger its groups, the narrower its window.
 	InputBytes uint64 `json:"input_bytes"`
 	// WrappedSecret is the job secret under a key in the blob store, which is destroyed when the job ends.
 	WrappedSecret []byte `json:"wrapped_secret,omitempty"`

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// stopGrace is how long a stopping worker may take to finish and report a hand, which is a few seconds' work.
-	// Past it the worker just goes, and its next start takes the hand up again at no new charge.
+	// stopGrace is how long a stopping worker may take to finish and report what it holds, which is a few seconds' work.
+	// Past it the worker just goes, and its next start takes those tasks up again at no new charge.
 	stopGrace = 10 * time.Second
 	// saveEvery bounds the totals that a crash can lose.
 	saveEvery = time.Minute

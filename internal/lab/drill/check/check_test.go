@@ -150,12 +150,12 @@ func TestStallsAndWaitsCountOnlyTimeWhenBothWorkAndAMachineWereThere(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := cleanStory(t)
-			s.hands, s.Ending.Opened = nil, ms(test.opened)
+			s.replies, s.Ending.Opened = nil, ms(test.opened)
 			if test.heldUntil > 0 {
 				s.Ending.HeldUntil = []int64{ms(test.heldUntil)}
 			}
-			hand := s.grant(0, test.asked, g(0))
-			hand.Idle, hand.Got = ms(test.idle), ms(500)
+			reply := s.grant(0, test.asked, g(0))
+			reply.Idle, reply.Got = ms(test.idle), ms(500)
 			if v := s.judge(t); v.LongestStall != test.stall || time.Duration(v.Waits[0])*time.Microsecond != test.wait {
 				t.Errorf("got a stall of %v and a wait of %d µs, want %v and %v", v.LongestStall, v.Waits[0], test.stall, test.wait)
 			}
@@ -165,7 +165,7 @@ func TestStallsAndWaitsCountOnlyTimeWhenBothWorkAndAMachineWereThere(t *testing.
 
 func TestNobodyWaitsForAGroupUntilItIsUploaded(t *testing.T) {
 	s := cleanStory(t)
-	s.hands, s.Ending.Uploaded = nil, []check.Upload{{Groups: 1, At: ms(10)}, {Groups: 2, At: ms(450)}, {Groups: 4, At: ms(490)}}
+	s.replies, s.Ending.Uploaded = nil, []check.Upload{{Groups: 1, At: ms(10)}, {Groups: 2, At: ms(450)}, {Groups: 4, At: ms(490)}}
 	s.grant(0, 100, g(1)).Got = ms(500)
 	if got := s.judge(t).LongestStall; got != 50*time.Millisecond {
 		t.Errorf("got %v", got)
@@ -174,7 +174,7 @@ func TestNobodyWaitsForAGroupUntilItIsUploaded(t *testing.T) {
 
 func TestAnotherMachinesGrantEndsAStall(t *testing.T) {
 	s := cleanStory(t)
-	s.hands = nil
+	s.replies = nil
 	s.grant(0, 100, g(0)).Got = ms(500)
 	s.grant(1, 348, g(0))
 	if got := s.judge(t).LongestStall; got != 250*time.Millisecond {

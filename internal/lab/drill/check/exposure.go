@@ -12,7 +12,7 @@ func (t *trial) checkCap() {
 	var one [1]uint32
 	for task, k := range t.allKeys() {
 		for _, group := range k.groups(task, &one) {
-			readers.add(group, t.hands[k.hand].enrollment)
+			readers.add(group, t.replies[k.reply].enrollment)
 		}
 	}
 	for enrollment, groups := range t.exposures(&readers, func(e uint32) uint32 { return e }) {
@@ -59,7 +59,7 @@ func (t *trial) checkMerged(owner formation, readers *multimap[uint32]) {
 	if groups <= int(t.Terms.Cap) {
 		return
 	}
-	for _, h := range t.hands {
+	for _, h := range t.replies {
 		if member[h.enrollment] && h.asked > owner.acked+int64(t.Skew) {
 			t.breach(Cap, "%s asked after its merge and got a key, though its owner ends with %d groups and the cap is %d", t.name(h.enrollment), groups, t.Terms.Cap)
 		}
@@ -72,7 +72,7 @@ func (t *trial) checkMerged(owner formation, readers *multimap[uint32]) {
 // checkClosures looks for keys that were asked for when they could no longer be had.
 func (t *trial) checkClosures() {
 	for _, c := range t.Closures {
-		for _, h := range t.hands {
+		for _, h := range t.replies {
 			bound := c.Enrollments == nil && c.Machines == nil || slices.Contains(c.Enrollments, h.enrollment) || slices.Contains(c.Machines, h.machine)
 			if bound && h.asked > c.Since+int64(t.Skew) && (c.Until == 0 || h.got < c.Until-int64(t.Skew)) {
 				t.breach(Closed, "%s got a key that it asked for after %s", t.name(h.enrollment), c.Cause)
@@ -88,7 +88,7 @@ func (t *trial) checkCharges() {
 		charged.add(uint32(charge.Task), charge.Enrollment)
 	}
 	for task, k := range t.allKeys() {
-		enrollment, found := t.hands[k.hand].enrollment, false
+		enrollment, found := t.replies[k.reply].enrollment, false
 		for payer := range charged.at(uint32(task)) {
 			found = found || payer == enrollment
 		}

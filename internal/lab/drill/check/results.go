@@ -150,7 +150,7 @@ func (t *trial) checkCombiners() {
 		if k.inputs == nil {
 			continue
 		}
-		h := t.hands[k.hand]
+		h := t.replies[k.reply]
 		when := h.asked - int64(t.Skew)
 		combiner := t.owners.at(h.enrollment, when)
 		for _, group := range *k.inputs {

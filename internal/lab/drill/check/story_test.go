@@ -22,7 +22,7 @@ func ms(n int) int64 { return int64(time.Duration(n) * time.Millisecond) }
 // A story is a job's history in a form that is easy to doctor.
 type story struct {
 	check.Case
-	hands   []*history.Hand
+	replies []*history.Reply
 	reports []*history.Report
 	pages   []*history.Page
 }
@@ -55,11 +55,11 @@ func cleanStory(t *testing.T) *story {
 func rightDigest(task ident.Task) history.Digest { return history.Digest(task) + 100 }
 
 // grant gives a charged key, 2 ms after a request at the given time.
-func (s *story) grant(owner uint32, asked int, task ident.Task) *history.Hand {
+func (s *story) grant(owner uint32, asked int, task ident.Task) *history.Reply {
 	s.Transcript.Charges = append(s.Transcript.Charges, check.Charge{Enrollment: owner, Task: task})
 	key := history.Key{Task: task, Inputs: slices.Clone(s.Transcript.Inputs[task])}
-	s.hands = append(s.hands, &history.Hand{Machine: owner, Idle: ms(asked), Asked: ms(asked), Got: ms(asked + 2), Keys: []history.Key{key}})
-	return s.hands[len(s.hands)-1]
+	s.replies = append(s.replies, &history.Reply{Machine: owner, Idle: ms(asked), Asked: ms(asked), Got: ms(asked + 2), Keys: []history.Key{key}})
+	return s.replies[len(s.replies)-1]
 }
 
 // work is a grant and its right result.
@@ -92,8 +92,8 @@ func (s *story) spoil(group uint32) {
 
 func (s *story) judge(t *testing.T) check.Verdict {
 	t.Helper()
-	for _, hand := range s.hands {
-		s.Log = hand.Append(s.Log)
+	for _, reply := range s.replies {
+		s.Log = reply.Append(s.Log)
 	}
 	for _, report := range s.reports {
 		s.Log = report.Append(s.Log)

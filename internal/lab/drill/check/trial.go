@@ -13,7 +13,7 @@ type trial struct {
 	owners  owners
 	verdict Verdict
 
-	hands []hand
+	replies []reply
 	// keys and reports are indexed by task.
 	keys    multimap[key]
 	reports multimap[report]
@@ -21,14 +21,14 @@ type trial struct {
 	shown [2][]shown
 }
 
-type hand struct {
+type reply struct {
 	machine, enrollment uint32
 	idle, asked, got    int64
 	unread              bool
 }
 
 type key struct {
-	hand uint32
+	reply uint32
 	// inputs are a combine's groups. It is a pointer to keep the far more numerous group keys small.
 	inputs *[]uint32
 }
@@ -48,10 +48,10 @@ type shown struct {
 }
 
 func (t *trial) load() error {
-	return t.Log.Visit(history.Visitor{Hand: t.addHand, Report: t.addReport, Page: t.addPage})
+	return t.Log.Visit(history.Visitor{Reply: t.addReply, Report: t.addReport, Page: t.addPage})
 }
 
-func (t *trial) addHand(h *history.Hand) {
+func (t *trial) addReply(h *history.Reply) {
 	enrollment := t.Fleet.Machines[h.Machine]
 	for _, given := range h.Keys {
 		known := true
@@ -60,7 +60,7 @@ func (t *trial) addHand(h *history.Hand) {
 			t.breach(ChargedFirst, "%s got a key to %s, which is not in the job", t.name(enrollment), given.Task)
 			continue
 		}
-		k := key{hand: uint32(len(t.hands))}
+		k := key{reply: uint32(len(t.replies))}
 		if given.Task.IsCombine() {
 			k.inputs = new(given.Inputs)
 		}
@@ -69,7 +69,7 @@ func (t *trial) addHand(h *history.Hand) {
 	if h.Unread {
 		t.verdict.UnreadKeys += int64(len(h.Keys))
 	}
-	t.hands = append(t.hands, hand{h.Machine, enrollment, h.Idle, h.Asked, h.Got, h.Unread})
+	t.replies = append(t.replies, reply{h.Machine, enrollment, h.Idle, h.Asked, h.Got, h.Unread})
 }
 
 func (t *trial) addReport(r *history.Report) {

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// resent marks a hand with nothing that its machine did not have before.
+	// resent marks a reply with nothing that its machine did not have before.
 	resent = math.MaxInt64
-	// retried marks a hand of further cards, of which machines cannot tell since when they could be dealt.
+	// retried marks a reply of further cards, of which machines cannot tell since when they could be dealt.
 	retried = resent - 1
 )
 
@@ -28,7 +28,7 @@ func (t *trial) measureWaiting() {
 		if dealable == resent {
 			continue
 		}
-		h := t.hands[i]
+		h := t.replies[i]
 		if lifted, _ := slices.BinarySearch(t.Ending.HeldUntil, h.got); lifted > 0 {
 			dealable = max(dealable, t.Ending.HeldUntil[lifted-1])
 		}
@@ -64,19 +64,19 @@ func (t *trial) measureWaiting() {
 	}
 }
 
-// dealableSince returns, for each hand, the earliest time at which one of its new cards existed.
+// dealableSince returns, for each reply, the earliest time at which one of its new cards existed.
 func (t *trial) dealableSince() []int64 {
-	since := slices.Repeat([]int64{resent}, len(t.hands))
+	since := slices.Repeat([]int64{resent}, len(t.replies))
 	var order []uint32
 	for n := range t.keys.limit() {
 		order = order[:0]
 		for k := range t.keys.at(n) {
-			order = append(order, k.hand)
+			order = append(order, k.reply)
 		}
-		slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(t.hands[a].got, t.hands[b].got) })
+		slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(t.replies[a].got, t.replies[b].got) })
 		cards, formed := 0, t.formedAt(ident.Task(n))
 		for i, h := range order {
-			if slices.ContainsFunc(order[:i], func(before uint32) bool { return t.hands[before].machine == t.hands[h].machine }) {
+			if slices.ContainsFunc(order[:i], func(before uint32) bool { return t.replies[before].machine == t.replies[h].machine }) {
 				continue
 			}
 			t.verdict.Grants++

@@ -38,7 +38,7 @@ type machine struct {
 	// mu guards the dice and all below.
 	mu     sync.Mutex
 	vanish context.CancelFunc
-	hand   history.Hand
+	reply  history.Reply
 	// unanswered holds reports until they are acknowledged.
 	unanswered []sentReport
 }

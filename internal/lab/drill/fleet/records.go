@@ -20,14 +20,14 @@ func (s *spell) recordRead(asked time.Time, id ident.Job, grants []exchange.Gran
 		s.recordUnread(asked, id, grants)
 		return
 	}
-	s.recordHand(asked, id, grants, s.cores.waited(asked), false)
+	s.recordReply(asked, id, grants, s.cores.waited(asked), false)
 }
 
 func (m *machine) recordUnread(asked time.Time, id ident.Job, grants []exchange.Grant) {
-	m.recordHand(asked, id, grants, 0, true)
+	m.recordReply(asked, id, grants, 0, true)
 }
 
-func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Grant, waited time.Duration, unread bool) {
+func (m *machine) recordReply(asked time.Time, id ident.Job, grants []exchange.Grant, waited time.Duration, unread bool) {
 	m.slice.tasks.Add(int64(len(grants)))
 	job := m.slice.job(id)
 	if job == nil {
@@ -36,8 +36,8 @@ func (m *machine) recordHand(asked time.Time, id ident.Job, grants []exchange.Gr
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	got := m.slice.now()
-	m.hand = history.Hand{Machine: m.Index, Idle: got - int64(waited), Asked: m.slice.stamp(asked), Got: got, Unread: unread, Keys: history.AppendKeys(m.hand.Keys[:0], grants)}
-	job.add(&m.hand)
+	m.reply = history.Reply{Machine: m.Index, Idle: got - int64(waited), Asked: m.slice.stamp(asked), Got: got, Unread: unread, Keys: history.AppendKeys(m.reply.Keys[:0], grants)}
+	job.add(&m.reply)
 }
 
 func (m *machine) noteReports(id ident.Job, reports []exchange.Report) {

@@ -27,7 +27,7 @@ func WriteCSV(dir string, cast *scenario.Cast, n int, log Log) error {
 	owner := func(machine uint32) string { return cast.Enrollments[cast.Machines[machine].Enrollment].Name }
 
 	err := log.Visit(Visitor{
-		Hand: func(h *Hand) {
+		Reply: func(h *Reply) {
 			asked, got := decimal(h.Asked), decimal(h.Got)
 			for _, key := range h.Keys {
 				task := key.Task.String()

@@ -11,7 +11,7 @@ import (
 )
 
 func sampleLog() Log {
-	log := (&Hand{Machine: 3, Idle: 1, Asked: 2, Got: 3, Keys: []Key{{Task: ident.GroupTask(17)}, {Task: ident.CombineTask(3), Inputs: []uint32{4, 9}}}}).Append(nil)
+	log := (&Reply{Machine: 3, Idle: 1, Asked: 2, Got: 3, Keys: []Key{{Task: ident.GroupTask(17)}, {Task: ident.CombineTask(3), Inputs: []uint32{4, 9}}}}).Append(nil)
 	log = (&Report{Machine: 0, Sent: 4, Results: []Result{{Task: ident.GroupTask(17), Digest: DigestOf([]byte("abc"))}}}).Append(log)
 	return (&Page{At: 5, Until: ToTheEnd, Final: true, Results: []Result{{Task: ident.GroupTask(17), Digest: 0xab, Wrong: true}}}).Append(log)
 }
@@ -48,7 +48,7 @@ func TestAStoreKeepsEachJobsRecordsInOrderAcrossSpills(t *testing.T) {
 	}
 	var want Log
 	for n := uint32(0); len(want) < 3*spillAt; n++ {
-		record := (&Hand{Machine: n}).Append(nil)
+		record := (&Reply{Machine: n}).Append(nil)
 		want = append(want, record...)
 		store.Add(1, record)
 	}
@@ -69,7 +69,7 @@ func FuzzVisit(f *testing.F) {
 	f.Add([]byte(sampleLog()))
 	rewrite := func(log Log) (out Log, err error) {
 		err = log.Visit(Visitor{
-			Hand:   func(h *Hand) { out = h.Append(out) },
+			Reply:  func(h *Reply) { out = h.Append(out) },
 			Report: func(r *Report) { out = r.Append(out) },
 			Page:   func(p *Page) { out = p.Append(out) },
 		})

@@ -21,8 +21,8 @@ func DigestOf(sealed []byte) Digest {
 	return Digest(binary.BigEndian.Uint64(sum[:]))
 }
 
-// A Hand is the keys in one reply to a machine.
-type Hand struct {
+// A Reply is the keys in one reply to a machine.
+type Reply struct {
 	Machine uint32
 	// Asked is when the machine first sent the request that this reply answers, and Got when it had unwrapped the keys.
 	// Idle lies before Got by the time that it had spent awake, asking for work, with a core free.
@@ -109,20 +109,20 @@ type Merge struct {
 }
 
 const (
-	kindHand uint8 = iota + 1
+	kindReply uint8 = iota + 1
 	kindReport
 	kindPage
 )
 
-// A Record is a Hand, a Report or a Page.
+// A Record is a Reply, a Report or a Page.
 type Record interface {
 	// Append appends the record's encoding to dst.
 	Append(dst []byte) []byte
 }
 
 // Append appends the record's encoding to dst.
-func (h *Hand) Append(dst []byte) []byte {
-	dst = appendTimes(codec.AppendUint(append(dst, kindHand), h.Machine), h.Idle, h.Asked, h.Got)
+func (h *Reply) Append(dst []byte) []byte {
+	dst = appendTimes(codec.AppendUint(append(dst, kindReply), h.Machine), h.Idle, h.Asked, h.Got)
 	dst = codec.AppendLen(codec.AppendBool(dst, h.Unread), len(h.Keys))
 	for _, key := range h.Keys {
 		if dst = codec.AppendUint(dst, key.Task); key.Task.IsCombine() {
@@ -132,8 +132,8 @@ func (h *Hand) Append(dst []byte) []byte {
 	return dst
 }
 
-func (h *Hand) read(r *codec.Reader) {
-	*h = Hand{Machine: codec.Uint[uint32](r), Idle: readTime(r), Asked: readTime(r), Got: readTime(r), Unread: r.Bool(), Keys: h.Keys[:0]}
+func (h *Reply) read(r *codec.Reader) {
+	*h = Reply{Machine: codec.Uint[uint32](r), Idle: readTime(r), Asked: readTime(r), Got: readTime(r), Unread: r.Bool(), Keys: h.Keys[:0]}
 	for range r.Len(math.MaxInt) {
 		key := Key{Task: codec.Uint[ident.Task](r)}
 		if key.Task.IsCombine() {
@@ -199,22 +199,22 @@ type Log []byte
 // A Visitor receives a log's records, and skips the kinds for which it has no function.
 // A record is valid only during the call, though a key's Inputs may be kept.
 type Visitor struct {
-	Hand   func(*Hand)
+	Reply  func(*Reply)
 	Report func(*Report)
 	Page   func(*Page)
 }
 
 // Visit passes the log's records to v, in order.
 func (l Log) Visit(v Visitor) error {
-	var hand Hand
+	var reply Reply
 	var report Report
 	var page Page
 	r := codec.NewReader(l)
 	for r.More() {
 		switch codec.Uint[uint8](&r) {
-		case kindHand:
-			hand.read(&r)
-			deliver(&r, v.Hand, &hand)
+		case kindReply:
+			reply.read(&r)
+			deliver(&r, v.Reply, &reply)
 		case kindReport:
 			report.read(&r)
 			deliver(&r, v.Report, &report)

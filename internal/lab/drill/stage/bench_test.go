@@ -117,7 +117,7 @@ func (s *scene) report(name string, took time.Duration) {
 func (s *scene) noteKeys(_ int, records history.Log) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := records.Visit(history.Visitor{Hand: func(hand *history.Hand) { s.keysAt[hand.Got/1e6] = true }}); err != nil {
+	if err := records.Visit(history.Visitor{Reply: func(reply *history.Reply) { s.keysAt[reply.Got/1e6] = true }}); err != nil {
 		s.b.Error(err)
 	}
 }

@@ -43,7 +43,7 @@ func (f *fixture) timeToConfirm(t *testing.T) time.Duration {
 	return f.Now() - start
 }
 
-// forgetFiveCharges is the sequence with which stock Raft loses committed entries:
+// forgetFiveCharges is the sequence with which plain Raft loses committed entries:
 // two replicas commit five, the leader goes down, and the other comes back on a
 // disk from before, beside the third that never had them.
 func forgetFiveCharges(t *testing.T, bug Bug, empty bool) (f *fixture, leader replica.NodeID) {
