@@ -8,11 +8,11 @@ import (
 	"slices"
 	"testing"
 
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/job"
 	"capline/internal/worker/function"
-	"capline/internal/worker/function/functiontest"
 )
 
 // A submitted job has every group's right result at hand, for the test to accept or not.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 func TestAFailedDocumentIsNamedAndFinishedHere(t *testing.T) {

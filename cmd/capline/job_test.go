@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/base/blob/blobtest"
+	"capline/internal/lab/blobtest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/worker/function"
-	"capline/internal/worker/function/functiontest"
 )
 
 type summaryReport struct {

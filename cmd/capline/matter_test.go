@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"capline/internal/customer/audit"
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 func TestAMatterIsRunRevisedMendedExtendedAndAuditedUnderOneCap(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"capline/client"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
-	"capline/internal/worker/function/functiontest"
 )
 
 func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 // It is not parallel, since it changes how workers are started.

@@ -15,7 +15,7 @@ import (
 	"capline/internal/base/safefile"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/drill/s3front"
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 // An amazon is a cluster on a bucket with Object Lock, whose servers have the policies in the docs and nothing more.

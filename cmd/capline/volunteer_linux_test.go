@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/worker/volunteer"
 )
 

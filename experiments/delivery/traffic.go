@@ -7,10 +7,10 @@ import (
 	"sort"
 
 	"capline/internal/base/blob"
+	"capline/internal/lab/packtest"
 	"capline/internal/placer/supply"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/pack/packtest"
 )
 
 // A scene is some jobs, the placers that serve them, and how often each job is drawn from.

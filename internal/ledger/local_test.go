@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"capline/client"
-	"capline/internal/base/blob/blobtest"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/blobtest"
 )
 
 func get(addr, path string) (status int, body string) {

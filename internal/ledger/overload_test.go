@@ -10,12 +10,12 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
-	"capline/internal/worker/function/functiontest"
 )
 
 var smallLedgers = localcluster.Options{Env: func(string) []string { return []string{"GOMEMLIMIT=256MiB"} }}

@@ -14,7 +14,7 @@ import (
 	"testing/iotest"
 
 	"capline/internal/base/blob"
-	"capline/internal/base/blob/blobtest"
+	"capline/internal/lab/blobtest"
 )
 
 var contract = []struct {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"capline/internal/base/blob/blobtest"
+	"capline/internal/lab/blobtest"
 )
 
 var withS3 = flag.Bool("s3", false, "also run the tests that need SeaweedFS, in which placers share their caches")

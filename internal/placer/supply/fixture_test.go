@@ -14,9 +14,9 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/codec"
+	"capline/internal/lab/packtest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/pack/packtest"
 )
 
 var (

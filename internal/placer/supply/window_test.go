@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"capline/internal/lab/packtest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/pack/packtest"
 )
 
 // dealWindow delivers each group twice, drawn as the kernel does from a window of so many cards, at 1,000 a second.

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"capline/internal/lab/edgetest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
-	"capline/internal/worker/function/functiontest"
 )
 
 var builtIn = function.BuiltIn(1)

@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"capline/internal/lab/edgetest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
-	"capline/internal/worker/function/functiontest"
 )
 
 func TestAMachineWhoseSandboxIsBrokenRunsOnlyTheBuiltInUntilItIsMended(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"capline/internal/lab/edgetest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/agent"
-	"capline/internal/worker/function/functiontest"
 )
 
 // A thinLink is a machine's connection, which reads at a rate and breaks after so many bytes, if they are set.

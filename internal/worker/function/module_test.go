@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/spec"
-	"capline/internal/worker/function/functiontest"
 )
 
 // sharedLoader spares each test a compilation.

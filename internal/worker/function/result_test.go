@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
-	"capline/internal/worker/function/functiontest"
 )
 
 func outcomes(t *testing.T, p moduleProgram, docs [][]byte) (result []byte, labels []string, failures []exchange.Failure) {

@@ -9,7 +9,7 @@ import (
 	"github.com/tetratelabs/wazero"
 	wasi "github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 // randomSwitch returns a function in the shape that Go's compiler makes, whose pieces jump anywhere. Local 0 is pc.

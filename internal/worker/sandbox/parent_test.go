@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 const asParent = "as-parent"

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/worker/function/functiontest"
+	"capline/internal/lab/functiontest"
 )
 
 const patience = 2 * time.Minute

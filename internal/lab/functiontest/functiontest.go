@@ -10,7 +10,7 @@ import (
 )
 
 // Probe is the package of a module that does what each document says, such as "panic" or "spin".
-const Probe = "capline/internal/worker/function/functiontest/testdata/probe"
+const Probe = "capline/internal/lab/functiontest/testdata/probe"
 
 var built struct {
 	sync.Mutex
