@@ -1,67 +1,82 @@
 # The seeded simulator
 
 ## The problem
-The pieces each had seeded tests: replication with a counter as its machine, a shard with no replication, the directory
-alone. The promises that are easiest to break lie between them. A merge crosses two Raft groups and a feed before it is
-acknowledged, and a key crosses a commit. Drills cover those on real processes, but take seconds for one schedule and
-cannot replay it.
+The promises that are easiest to break lie between the parts. A merge crosses two Raft groups and a feed before it is
+acknowledged, and a key crosses a commit and a mark. Drills cover those on real processes, but take seconds of many cores for one schedule.
 
-## What it is
-`internal/lab/sim` runs a directory and 2 or 3 shards on 3 or 5 replicas (a quarter of the time with a spare node, so members
-change), with 1 to 5 jobs, their customers, a fleet and an operator, in one goroutine. A storm of 8 to 24 simulated
-seconds is followed by a calm, in which every job must end.
+The first simulator ran in one goroutine, so a seed replayed exactly. The price was about 600 lines that stood in for the gate, control
+and the agent, and no placer, heartbeat or blob store. A mistake in any of those was invisible to it, and it stopped building when they changed.
 
-```
-go test ./internal/lab/sim                        # 32 seeds, exact replay, nine planted bugs
-go run ./cmd/capline-sim -seeds 10000
-go run ./cmd/capline-sim -seed 4711 -narrate
-```
+## Conclusion
+`internal/lab/sim` now runs the real ledger (gate, control, custody, policy, kernel, replicas and marks), placer, agent and client,
+with their TLS and HTTP, on the fake clock of `testing/synctest`. Nothing stands in for product code.
+[The drills' manual](../docs/drills.md#the-simulator) has the commands and the faults.
 
-The test took 8.8 s on two cores with a warm build cache. A seed costs 0.15 to 0.2 s of CPU. The host was busy throughout.
+| | one goroutine, with stand-ins | real goroutines, fake clock |
+|---|---|---|
+| CPU a seed | 0.15 to 0.2 s | 0.8 to 1.5 s, by the host's load, for about 25 simulated seconds |
+| a seed repeats | exactly | its plan, but not its details |
+| sees the gate, control, placer and agent | no | yes |
+| checks | its own | the drills' checker and customer, and the audit |
+
+The exact replay is kept where it matters most: `replicasim` runs the log's logic in one goroutine. It stays beside the replica,
+because it drives `replica/internal/core`, which nothing under `internal/lab` may import.
+
+## How far a seed repeats
+It fixes the cluster, the fleet, the jobs, each fault with its victims and time, and the operator's acts. It does not fix the order of
+goroutines, of maps or of a `select`, nor keys, lots and who leads. So the history that is printed is that of the run that failed, and `-runs` tries a seed many times.
+The one product failure so far came back in 6 of 12 runs of its seed.
 
 ## Decisions
-**Stand-ins, not goroutines.** The gate, control and the agent are goroutines, timers and sockets, whose order a seed
-cannot fix. About 600 lines stand in for them and call the same pure code in the same order. The price is that a mistake
-made only in those packages is invisible here. Heartbeats, the blob store, backups, deletion and changes of layout are left out.
+**A process for each seed.** A panic in any goroutine is then one more failure, package-level state cannot pass from one fake clock to the next,
+and nothing has to be shut down. Each has one processor.
 
-**The checks use only what crossed the network.** Each copy of a request is stamped when it is sent, and each reply when it
-leaves a ledger, even if it is then lost. A reply is judged by the merges, bans and reads that were confirmed before
-its request was sent. That makes "nothing after an acknowledgement" exact, with no allowance for timing.
+**A kill cuts a process off.** Goroutines cannot be killed. A dead process loses its connections, its disk and the store at one instant, and winds down unheard.
 
-**The shards' clock runs up to 8 times fast.** `lost_after` is 120 s and a bench up to 256 s, while nearly all of a run's
-cost is replication, which follows the network's clock. No promise may depend on a clock, so the rate is just one more fault.
+**Four seams, and no test logic.** They are a dialer (`pki.Client.Via`), a listener, an open blob store (`setup.GuardStore`) and a wrapper of the replica's folder.
+`ledger.RunIn` takes all four. The disk is `replicasim`'s, which tears what was not synced.
 
-**Machines ask only when the bulletin gives cause.** Polling would have been simpler, and would have hidden finding 3.
+**No mutex is held while waiting for the world.** The fake clock moves only when every goroutine waits on a channel or a timer. A wait for a mutex, or in epoll, stops it.
+So the trial of the store's conditional writes takes a semaphore, the placer's poller starts with its first socket, and simulated writes never block.
+A new mutex of that kind shows as a run that times out, with every stack.
 
-**Bugs are planted with `go build -overlay`.** The test patches copies of the real source into one binary, so the product
-has no switch for them. If the patched line moves, the test says so.
+**Owners come only when a status asks for them.** The customer resumes each hold, and gets as many new owners as the status says are missing.
+So a hold that gives the wrong reason is a failure of progress.
 
-**One thing had to be made deterministic.** The wrapped job secret has a random nonce and goes into the log, so the
-simulator wraps it with a nonce from the seed.
+**Only a minority of ledgers, fixed for the run, may lose data**, since no progress is promised otherwise. The exception is the rollback of all, which must stop the cluster.
+
+## What it cannot see
+- A paused server loses its network, store and fsyncs, but its timers run on. All hosts share one clock. Drills freeze real processes, and `replicasim` resumes images.
+- Connections have no back-pressure, and the placer reads them as it does off Linux, without epoll.
+- The function is the built-in one. There are no modules, reruns, deletions, restores or changes of layout.
+- Jobs have at most 90 groups, so nothing here speaks of scale, or of a window that moves.
 
 ## Planted bugs
-The test demands that each is caught, that the seed alone gives the same words again, and that it passes without the bug.
+`go build -overlay` puts them in a test binary, so the product has no switch for them. The first seed is that of one run.
 
 | bug | first seed | caught as |
 |---|---|---|
-| release before commit (the right answer, early) | 1 | keys that the exposures do not show |
-| a skipped fsync | 1 | a committed command was lost |
-| an old disk that votes | 6 | a committed command was lost |
-| a refund on time-out | 1 | keys that the exposures do not show |
-| a merge acknowledged early | 1 | an owner's union is more than the largest exposure shown |
-| a revocation acknowledged early | 7 | keys after the acknowledgement |
-| a read from any replica | 1 | a job went backwards |
-| a result accepted unchecked | 1 | only one owner sent those bytes |
-| a lost attempt never dealt again | 1 | no progress |
+| keys leave before their entry commits | 4 | a key that the transcript does not charge |
+| a skipped fsync | 1 | no progress |
+| logs that are behind the mark elect a leader | 6 | a result shown and later gone; keys after the rollback |
+| a majority waits for a ledger that is gone | 1 | no progress |
+| a merge is acknowledged while it is on its way | 1 | a result without two owners |
+| a revocation is acknowledged while it is on its way | 1 | keys after the acknowledgement |
+| retries are not charged | 1 | the audit: past the limit |
+| a result is accepted unchecked | 1 | a result without two owners |
+| a task that went wrong is never dealt again | 1 | no progress |
 
-Of 200 seeds, 23 caught the early release and 166 the skipped fsync. Of the first 151, 16 caught the old disk.
-The replicas' own comparison sees a lost command before any user can, so those two never reach the checks of promises.
-
-The first plant for the fsync was wrong: it also skipped a later line, and was "caught" in 0.7 s with no fault at all.
-With the old disk planted, one seed never ended, because a leader and a forgetful follower traded messages without
-end. A run now fails at 200,000 events in a simulated second.
+A tenth, a kernel that deals to a barred owner, was not caught in 20 seeds, because the policy offers such an owner nothing. The [hostile policy](hostile-policy.md) catches it.
 
 ## What it found
+Of the first 354 seeds, two failed, and none broke the cap, one result, independence or the audit.
+
+- **Seed 439: a shortage of owners, told as a fault of the function.** Two combines had gone to liars and broken machines, and no other owner could take them.
+  They were parked, the status blamed the function and named no missing owners, and resuming did nothing. With a status that names the owners missing, 0 of 12 runs failed, against 6 of 12.
+- **Seed 307 was the simulator's own mistake.** A machine enrolled after every ledger had been rolled back, and was rightly refused.
+
+## What the first simulator found
+This is of the state machine that is now frozen in `internal/migrate`.
 No seed broke the cap, one result, independence or the audit. Every finding was about progress, and all four were in
 the shard. The first 3,200 seeds found nothing. The findings came after jobs whose function fails on some groups, and fleets
 that mostly leave for good, were added.
@@ -102,7 +117,7 @@ Two of those repairs went too far. Stalls now run their course, and the customer
 on whom the estimate counted is away, not when any is. One seed in 3,000 then failed, and the fault was the estimate's: it left out the attempts
 that departed owners still held.
 
-## The long runs
+### Its long runs
 Seeds 1 to 10,000, three times:
 
 | code | failed | of which |
@@ -127,7 +142,7 @@ The last took 6.5 minutes on 5 cores, and covered 79 simulated hours:
 
 Splitting a combine is the thinnest path, reached in 131 seeds. Jobs have at most 119 groups, so nothing here speaks of scale.
 
-## Twenty thousand seeds of edition 3
+### Twenty thousand seeds of edition 3
 Three failed, all on progress, and each was the system's fault.
 
 - **A job held for good (seed 1870), a defect of the second release too.** Owners whom an earlier job had made suspect did not count towards a lift. Only work clears a name,
