@@ -118,7 +118,7 @@ func (s *Server) readCharges(ctx context.Context, stored *directory.Archive, vis
 		err := in.Decode(&head)
 		for err == nil && visit != nil && stopped == nil {
 			var part []byte
-			if err = in.Decode(&part); err == io.EOF {
+			if err = in.Decode(&part); errors.Is(err, io.EOF) {
 				return nil
 			} else if err == nil {
 				stopped = visit(part)
