@@ -39,7 +39,7 @@ func (f *loggedFleet) grow(owners int) {
 		log, err := os.Create(filepath.Join(f.logs, in.Name))
 		must(t, err)
 		f.homes[in.Name], names = newPerson(t), append(names, in.Name)
-		cmd := f.homes[in.Name].command(t.Context(), "worker", in.Token, "--cores", "1", "--json", "--log-level", "debug")
+		cmd := f.homes[in.Name].command(t.Context(), "worker", in.Token, "--cores", "1", "--normal-priority", "--json", "--log-level", "debug")
 		cmd.Stderr = log
 		must(t, cmd.Start())
 		t.Cleanup(func() { _, _ = cmd.Wait(), log.Close() }) // The test's context has killed it.

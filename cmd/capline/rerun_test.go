@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"capline/client"
@@ -138,28 +139,64 @@ func TestAfterARestoreOnlyDocumentsWhoseReadersAreKnownRunAgain(t *testing.T) {
 func TestACancelledJobIsCompletedByARerunAndThenHere(t *testing.T) {
 	t.Parallel()
 	p, input := newCluster(t), folderOf(t, numbered(0, 60))
-	module := fileOf(t, "topics.wasm", string(functiontest.Example(t)))
-	want := p.exits(0, "", "try", input, "--function", module)
-	summaryOf := func(args ...string) summaryReport { return ask[summaryReport](p, append(args, "--summary")...) }
+	want := p.ok("try", input)
 
 	// With no owner, the first run and its rerun do nothing.
-	first := p.ok("submit", input, "--cap", "100%", "--function", module)
+	first := p.ok("submit", input, "--cap", "100%")
 	p.exits(6, "has not ended", "rerun", first, "--failed")
 	p.ok("cancel", first)
 	idle := p.ok("rerun", first, "--failed")
 	p.ok("cancel", idle)
 	p.addWorkers("owner", 4)
 	whole := p.ok("rerun", idle, "--failed", "--wait")
-	if p.ok("results", whole) != strings.TrimSpace(want.stdout) || !reflect.DeepEqual(summaryOf("results", whole), summaryOf("try", input, "--function", module)) {
+	if p.ok("results", whole) != want || p.ok("finish", idle, input) != want {
 		t.Error("the completed results differ from a local run's")
 	}
 	p.exits(1, whole, "delete", idle, "--yes")
-	if p.ok("finish", idle, input) != strings.TrimSpace(want.stdout) {
-		t.Error("a rerun that was finished here differs from a local run")
-	}
 	if text := p.ok("audit", whole); !strings.Contains(text, "in all 3 runs together") {
 		t.Errorf("the audit says\n%s", text)
 	}
 	must(t, os.RemoveAll(filepath.Join(p.home, "jobs", first)))
 	p.exits(4, "needs the folder", "results", whole)
+}
+
+func TestTheSummaryOfACompletedJobAddsUpBothRuns(t *testing.T) {
+	t.Parallel()
+	p, texts := newCluster(t), numbered(0, 60)
+	p.addWorkers("owner", 4)
+	texts[7] = "Subject: a line that is too long for a small record\n\nan invoice"
+	input := []string{folderOf(t, texts), "--function", fileOf(t, "topics.wasm", string(functiontest.Example(t)))}
+	p.exits(7, "in 1 group", append([]string{"submit", "--cap", "100%", "--name", "tight", "--result-bytes", "40", "--wait"}, input...)...)
+	id := p.ok(append([]string{"rerun", "tight", "--failed", "--wait"}, input[1:]...)...)
+	got, want := ask[summaryReport](p, "results", id, "--summary"), ask[summaryReport](p, append([]string{"try", "--summary"}, input...)...)
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the summary is %+v, and a local run's %+v", got, want)
+	}
+}
+
+func TestOfRerunsFromManyMachinesAtOnceOneIsLive(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	first := p.ok("submit", folderOf(t, numbered(0, 60)), "--cap", "100%")
+	p.ok("cancel", first)
+	token, err := os.ReadFile(filepath.Join(p.home, "cluster", "servers", "customer.token"))
+	must(t, err)
+	var machines []person
+	for range 4 {
+		machine := newPerson(t)
+		machine.ok("login", strings.TrimSpace(string(token)))
+		must(t, os.CopyFS(filepath.Join(machine.home, "jobs"), os.DirFS(filepath.Join(p.home, "jobs"))))
+		machines = append(machines, machine, machine)
+	}
+	exits := make([]exit, len(machines))
+	var running sync.WaitGroup
+	for i, machine := range machines {
+		running.Go(func() { exits[i] = machine.run("rerun", first) })
+	}
+	running.Wait()
+	// With no owner, the run that wins stays live. Both commands of its machine return it.
+	won := slices.DeleteFunc(slices.Clone(exits), func(e exit) bool { return e.code == 6 && strings.Contains(e.stderr, "one run at a time") })
+	if jobs := ask[struct{ Jobs []jobStatus }](p, "jobs").Jobs; len(jobs) != 2 || len(won) != 2 || won[0].code != 0 || won[0].stdout != won[1].stdout {
+		t.Errorf("there are %d jobs after %+v", len(jobs), exits)
+	}
 }

@@ -98,6 +98,8 @@ func coded(err error) error {
 		code = api.NotFound
 	case errors.Is(err, directory.ErrConflict):
 		code = api.Conflict
+	case errors.Is(err, directory.ErrRefused):
+		code = api.Refused
 	case errors.Is(err, directory.ErrBarred):
 		code = api.Barred
 	default:

@@ -50,6 +50,7 @@ var (
 	ErrInvalid  = errors.New("invalid")
 	ErrNotFound = errors.New("not found")
 	ErrConflict = errors.New("conflict")
+	ErrRefused  = errors.New("refused")
 	ErrBarred   = errors.New("barred")
 )
 

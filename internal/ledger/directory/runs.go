@@ -59,7 +59,7 @@ func (s *State) checkRerun(customer uint32, order *job.Order) error {
 	case !isAtHand(rerun.Input) || !isAtHand(cmp.Or(rerun.Completes, rerun.Input)):
 		return errorf(ErrConflict, "the job to run again has been deleted, or its results were lost in a restore")
 	case !s.KnowsEveryRun(rerun.Input) || rerun.Earlier != uint32(len(runs)) || runs[len(runs)-1].Place == Live:
-		return errorf(ErrConflict, "another run of these documents has just begun: try again when it has ended")
+		return errorf(ErrRefused, "documents have one run at a time, and another has just begun: try again when it has ended")
 	case order.Terms.Cap != runs[0].Order.Terms.Cap:
 		return errorf(ErrInvalid, "every run of these documents has their cap of %d groups", runs[0].Order.Terms.Cap)
 	}

@@ -34,8 +34,8 @@ func TestAnInputsRunsStandInOneLine(t *testing.T) {
 
 	// The second waits for the register, and already keeps a third out.
 	do(t, s, rerunning(2, 1, ident.Job{}))
-	refused(t, s, ErrConflict, rerunning(3, 1, ident.Job{}))
-	refused(t, s, ErrConflict, rerunning(3, 2, ident.Job{}))
+	refused(t, s, ErrRefused, rerunning(3, 1, ident.Job{}))
+	refused(t, s, ErrRefused, rerunning(3, 2, ident.Job{}))
 	refused(t, s, ErrConflict, deleting(1))
 	ending(t, s, 2)
 	do(t, s, rerunning(3, 2, ident.Job{2}))
@@ -48,7 +48,7 @@ func TestAnInputsRunsStandInOneLine(t *testing.T) {
 	if err := reloaded.Restore(bytes.NewReader(snapshotOf(t, s))); err != nil {
 		t.Fatal(err)
 	}
-	refused(t, reloaded, ErrConflict, rerunning(4, 1, ident.Job{}))
+	refused(t, reloaded, ErrRefused, rerunning(4, 1, ident.Job{}))
 	refused(t, reloaded, ErrConflict, rerunning(4, 3, ident.Job{2}))
 	do(t, reloaded, rerunning(4, 3, ident.Job{}))
 
@@ -67,6 +67,6 @@ func TestNothingFollowsTwoRunsThatFollowedTheSameOne(t *testing.T) {
 		fact.Order.WrappedSecret, facts = nil, append(facts, Fact{Job: fact})
 	}
 	do(t, s, Command{Inherit: &Inherit{Facts: facts, Last: true}})
-	refused(t, s, ErrConflict, rerunning(4, 2, ident.Job{}))
-	refused(t, s, ErrConflict, rerunning(4, 3, ident.Job{}))
+	refused(t, s, ErrRefused, rerunning(4, 2, ident.Job{}))
+	refused(t, s, ErrRefused, rerunning(4, 3, ident.Job{}))
 }
