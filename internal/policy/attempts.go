@@ -17,14 +17,13 @@ const (
 	LostAfter = 120 * time.Second
 	// silentAfter is two of the requests that a machine sends while it holds work, and some slack.
 	silentAfter = 5 * exchange.StillEvery / 2
-	// An attempt is late after lateFactor times what a long task of its job would take its machine, plus lateSlack.
-	lateFactor = 2
-	lateSlack  = time.Second
+	// An attempt is late once its machine has reported nothing for a long task of its job, and lateSlack.
+	lateSlack = time.Second
 	// Each round of copies that a task has had multiplies that by copyBackoff, since the cause is then likely the task.
 	copyBackoff = 4
 	// siblingGrace is how long the owner's other machines have a late attempt to themselves.
 	siblingGrace = time.Second
-	delayWindow  = 1024
+	delayWindow  = 128
 	watchEvery   = 500 * time.Millisecond
 )
 
@@ -139,8 +138,7 @@ func (p *Policy) close(id ident.Machine, m *machine, closed *kernel.Closed) {
 	case closed.Failure == exchange.NoFailure:
 		r.done, m.delivered, r.claimed = r.done+1, m.delivered+1, time.Duration(h.workedMicros)*time.Microsecond
 		if r.flowingUntil = p.now + flowingFor; h.stage == onTime {
-			p.noteDelay(p.now - h.dealtAt - max(r.longTask(m), r.claimed)*time.Duration(h.rounds))
-		}
+			}
 		p.takeVote(r, closed, vote{id, h.workedMicros, closed.Answer})
 	default:
 		if p.takeFailure(r, closed, m, h.stage != writtenOff) {
@@ -234,14 +232,14 @@ func (p *Policy) isLate(m *machine, h *holding) bool {
 	if p.silent(m) || h.neglected {
 		return true
 	}
-	allowed := lateSlack + lateFactor*(max(r.longTask(m), r.long)*time.Duration(h.rounds)+p.delay)
+	allowed := lateSlack + r.long + 2*p.delay
 	if !r.timed() || !r.job.Verdict(h.task).NeedsWork() {
 		return false
 	}
 	for range int(h.copies) / r.terms().Quorum() {
 		allowed = min(allowed*copyBackoff, 24*time.Hour)
 	}
-	return p.now-h.dealtAt >= allowed
+	return p.now-max(h.dealtAt, m.reportedAt) >= allowed
 }
 
 // hasReadersForCopy keeps copies from using up a task's readers, which would park it while machines still work on it.
@@ -261,7 +259,7 @@ func (p *Policy) chaseLate(r *run) {
 		case !p.isLate(m, h):
 			h.stage = onTime
 			return true
-		case !r.ending || p.now < c.copyAt || !r.hasReadersForCopy(c.task) || !r.spend(c.task):
+		case !r.ending || r.freshLeft > lateSlack && !p.silent(m) || p.now < c.copyAt || !r.hasReadersForCopy(c.task) || !r.spend(c.task):
 			return false
 		}
 		r.state(c.task).copies++

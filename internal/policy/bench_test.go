@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"flag"
 	"math"
 	"slices"
 	"testing"
@@ -9,10 +10,12 @@ import (
 	"capline/internal/kernel"
 )
 
+var benchSeed = flag.Uint64("seed", 1, "the seed of BenchmarkRealFleet")
+
 // BenchmarkRealFleet is one shard's third of drills/real-fleet.json, with free servers and no links. Its figures are simulated time.
 func BenchmarkRealFleet(b *testing.B) {
 	for b.Loop() {
-		f := newFleet(b, 1)
+		f := newFleet(b, *benchSeed)
 		f.step = 50 * time.Millisecond
 		f.takes(time.Second, 15*time.Second)
 		const jobs, groups, limit = 17, 60_000, 150

@@ -32,10 +32,10 @@ type pacing struct {
 	// long is the time of a long task at that pace.
 	long time.Duration
 
-	// rate is results a second of late. It is the quotient of two sums that decay alike, so it needs no first guess.
-	rate, recentDone, recentSeconds float64
-	measuredAt                      Moment
-	measuredDone                    int
+	// rate is results a second of late.
+	rate           float64
+	results, draws meter
+	measuredAt     Moment
 	// freshLeft is how long the fresh cards will last, and ending tells that this is no longer than a long task.
 	freshLeft time.Duration
 	ending    bool
@@ -83,18 +83,30 @@ func (r *run) longTask(m *machine) time.Duration {
 	return time.Duration(float64(r.long) * float64(m.pace))
 }
 
-func (r *run) measure(now Moment) {
-	if elapsed := (now - r.measuredAt).Seconds(); r.done > 0 {
-		kept := math.Exp(-elapsed / max(rateWindow.Seconds(), r.mean/2))
-		r.recentDone, r.recentSeconds = r.recentDone*kept+float64(r.done-r.measuredDone), r.recentSeconds*kept+elapsed
-		r.rate = r.recentDone / max(r.recentSeconds, surveyEvery.Seconds())
+// A meter gives a count's recent rate as the quotient of two sums that decay alike, so it needs no first guess.
+type meter struct{ last, counted, seconds float64 }
+
+func (m *meter) read(count, elapsed, window float64) float64 {
+	kept := math.Exp(-elapsed / window)
+	if m.seconds > 0 {
+		m.counted = m.counted*kept + count - m.last
 	}
-	r.measuredAt, r.measuredDone = now, r.done
+	m.last, m.seconds = count, m.seconds*kept+max(elapsed, time.Millisecond.Seconds())
+	return m.counted / m.seconds
+}
+
+func (r *run) measure(now Moment) {
+	elapsed := (now - r.measuredAt).Seconds()
+	if r.measuredAt = now; r.done > 0 {
+		r.rate = r.results.read(float64(r.done), elapsed, max(rateWindow.Seconds(), r.mean/2))
+	}
+	// Results lag by a task's time, so only the draws show at once that the machines that are quick enough are too few.
+	rate := min(r.rate, 1.5*r.draws.read(float64(r.job.Counts().Grants), elapsed, rateWindow.Seconds()))
 	switch cards := float64(r.job.FreshLeft()); {
 	case cards == 0:
 		r.freshLeft = 0
-	case cards < r.rate*never.Seconds():
-		r.freshLeft = time.Duration(cards / r.rate * float64(time.Second))
+	case cards < rate*never.Seconds():
+		r.freshLeft = time.Duration(cards / rate * float64(time.Second))
 	default:
 		r.freshLeft = never
 	}

@@ -131,6 +131,10 @@ func (p *Policy) planReport(a *Ask, m *machine, report *exchange.Report) {
 		return
 	}
 	h := &m.held[at]
+	// Other results wait on purpose, to share a request.
+	if len(p.turn.Reports) == 0 && h.stage == onTime && h.rounds == 1 && (h.run.ending || h.run.long <= promptAbove) {
+		p.noteDelay(p.now - max(h.dealtAt, m.reportedAt) - time.Duration(report.WorkedMicros)*time.Microsecond)
+	}
 	h.reported, h.workedMicros, m.reportedAt = true, report.WorkedMicros, p.now
 	failure := report.Failure
 	if failure == exchange.NoFailure {

@@ -95,13 +95,13 @@ func (s *Shard) plan(f *flight, conditions policy.Conditions) {
 	if f.dealer = t.dealer; f.dealer == nil {
 		return
 	}
-	for _, machine := range f.gone {
-		f.dealer.policy.Gone(machine)
-	}
 	for _, id := range f.admitted {
 		f.dealer.policy.Admit(id)
 	}
 	s.entry = f.dealer.policy.Plan(s.entry, conditions, f.asks)
+	for _, machine := range f.gone { // after their last requests
+		f.dealer.policy.Gone(machine)
+	}
 	s.pressing.Store(false)
 }
 
