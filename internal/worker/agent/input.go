@@ -23,7 +23,7 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 		return err
 	}
 	a.link.inputAt = now
-	a.link.window.received += int64(len(piece.Data))
+	a.link.credit.received += int64(len(piece.Data))
 	if piece.Item == wire.ModuleItem {
 		return a.takeModule(&piece)
 	}

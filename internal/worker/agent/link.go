@@ -61,7 +61,7 @@ type link struct {
 	next   ident.Shard
 	// beat is the open heartbeat, sealed.
 	beat   []byte
-	window window
+	credit credit
 
 	quietSince, pingedAt, beatAt, leaveAt, alarmAt, wroteAt moment
 	// inputAt is when part of a record, a module or a long reply last came, or when the wait for input began.
@@ -103,7 +103,7 @@ func (a *Agent) hello() *wire.Hello {
 func (a *Agent) attach(l *link) {
 	now := a.now()
 	l.out, l.quietSince, l.leaveAt, l.alarmAt = a.hello().Append(nil), now, never, never
-	l.wroteAt, l.window.allowed = now, wire.FirstCredit
+	l.wroteAt, l.credit.allowed = now, wire.FirstCredit
 	a.link = l
 	for _, lane := range a.lanes {
 		// The request for the list also tells the shard, which has heard that the last connection closed, that the machine is back.

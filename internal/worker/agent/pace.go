@@ -53,7 +53,7 @@ func (p *pace) noteRoundTrip(took time.Duration) {
 
 // download is the time that the link takes over a record. Until its first credit has measured it, it is taken to be slow.
 func (p *pace) download() time.Duration {
-	rate := cmp.Or(p.rate, wire.FirstCredit/windowTime.Seconds())
+	rate := cmp.Or(p.rate, wire.FirstCredit/creditTime.Seconds())
 	return time.Duration(float64(p.record) / rate * float64(time.Second))
 }
 

@@ -6,20 +6,20 @@ import (
 	"capline/internal/proto/wire"
 )
 
-// A placer sends only as much input as the machine has allowed, which is about what its link carries in windowTime.
+// A placer sends only as much input as the machine has allowed, which is about what its link carries in creditTime.
 // So however slow the link, and however much a relay would buffer, an answer never waits long behind records.
-// The same allowance keeps to Config.DownloadRate.
+// The same credit keeps to Config.DownloadRate.
 const (
-	windowTime              = time.Second
-	leastWindow, mostWindow = 8 << 10, 16 << 20
-	// windowGrowth bounds each step, since a short sample can look far quicker than the link is.
-	windowGrowth = 8
+	creditTime              = time.Second
+	leastCredit, mostCredit = 8 << 10, 16 << 20
+	// creditGrowth bounds each step, since a short sample can look far quicker than the link is.
+	creditGrowth = 8
 	// LeastDownloadRate is the lowest limit that a volunteer may set, in bytes a second.
-	LeastDownloadRate = leastWindow
+	LeastDownloadRate = leastCredit
 )
 
-// A window is one connection's allowance of input, in bytes from its start.
-type window struct {
+// A credit is how much input one connection may be sent, in bytes from its start.
+type credit struct {
 	received, allowed int64
 	// sampled is what had been received at the last renewal, and waited the time since in which input was expected.
 	sampled int64
@@ -28,10 +28,10 @@ type window struct {
 	expectingSince moment
 }
 
-// pull asks for modules, and renews the allowance when half of it is used. It returns when it is next due.
+// pull asks for modules, and renews the credit when half of it is used. It returns when it is next due.
 func (a *Agent) pull(now moment) (due moment) {
 	a.wantModules(now)
-	w := &a.link.window
+	w := &a.link.credit
 	if w.expectingSince != 0 {
 		w.waited += now - w.expectingSince
 	}
@@ -47,7 +47,7 @@ func (a *Agent) pull(now moment) (due moment) {
 		return a.downloadAt
 	}
 	a.pace.rate = float64(used) / max(w.waited, time.Microsecond).Seconds()
-	next := max(leastWindow, int64(min(a.pace.rate*(windowTime+2*a.pace.roundTrip).Seconds(), float64(min(windowGrowth*size, mostWindow)))))
+	next := max(leastCredit, int64(min(a.pace.rate*(creditTime+2*a.pace.roundTrip).Seconds(), float64(min(creditGrowth*size, mostCredit)))))
 	if limit := a.config.DownloadRate; limit > 0 {
 		next = min(next, limit)
 		a.downloadAt = now + time.Duration(max(0, w.received+next-w.allowed))*time.Second/time.Duration(limit)
