@@ -1,4 +1,4 @@
-// Command escrow compares one writer for each job, which is the product's shard, with placers that lease
+// Command escrow compares one writer for each job, as in release 84cb0bb, with placers that lease
 // slices of owners' budgets and of the deck and deal from them. Both get the same fleet and faults in simulated time.
 //
 //	go run .           # the reference fleet

@@ -4,18 +4,19 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/migrate/exchange"
 	"capline/internal/migrate/job"
 	"capline/internal/migrate/shard"
 	"capline/internal/migrate/shard/shardtest"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	protojob "capline/internal/proto/job"
 )
 
 // busyTick is the longest that the gate leaves a busy shard without an entry.
 const busyTick = 20 * time.Millisecond
 
-// A writer is the product's shard, behind placers that only forward requests and wake idle machines.
+// A writer is the shard of release 84cb0bb, behind placers that only forward requests and wake idle machines.
 type writer struct {
 	*world
 	// fleet is the directory and the shard's clock. Its own machines stay unused.
@@ -35,7 +36,7 @@ func newWriter(w *world) design {
 	d := &writer{world: w, fleet: shardtest.New(w.seed), open: make([]bool, len(w.machines)+1)}
 	d.seq = slices.Repeat([]uint64{1}, len(w.machines)+1)
 	d.fleet.Enroll(w.owners(), 0)
-	d.job = d.fleet.Submit(job.Terms{Groups: uint32(w.groups), Cap: uint32(w.capGroups), MergeMargin: uint32(w.margin), Checks: 1, Weight: 1})
+	d.job = d.fleet.Submit(protojob.Terms{Groups: uint32(w.groups), Cap: uint32(w.capGroups), MergeMargin: uint32(w.margin), Checks: 1, Weight: 1})
 	w.every(10*time.Millisecond, d.wake)
 	w.every(busyTick, func() {
 		if w.now-w.lastEntry >= busyTick {

@@ -1,4 +1,4 @@
-// Command placement runs one reference job on the real shard and the reference fleet, in simulated time.
+// Command placement runs one reference job on the shard of release 84cb0bb and the reference fleet, in simulated time.
 // With no network or CPU in the way, it shows what a placement policy alone does to the finish time.
 package main
 
