@@ -1,38 +1,43 @@
 # Journal
 
-One file for each decision: the problem, the options, their measurements, and what went wrong. Figures are as they were when the decision
-was made. [docs/performance.md](../docs/performance.md) has today's, and [experiments](../experiments) has the designs that lost.
+One file for each decision: the problem, the options, their measurements, and what went wrong. Figures, names and paths are as they were when the decision
+was made. [docs/performance.md](../docs/performance.md) has today's figures, and [experiments](../experiments) has the designs that lost.
 "The starting design" and its figures are the plan and the small trials that came before any of this code.
+Files whose mechanism is gone are [listed last](#replaced), and those that are partly out of date say so here.
 
-## Budgets and placement
+## The cap and placement
 
 | file | decision |
 |---|---|
+| [kernel.md](kernel.md) | A small replicated kernel keeps the promises, whatever the scheduler does. |
+| [policy.md](policy.md) | Five rules on the leader, outside the log, in place of benching. |
+| [window.md](window.md) | Cards are drawn from a moving window, and an owner's limit accrues as it moves. |
+| [job-endings.md](job-endings.md) | Who gets a job's last cards, and when late work is copied. |
 | [one-writer.md](one-writer.md) | Every grant goes through one log. Escrow at placers waits less, but would put keys there. |
-| [placement.md](placement.md) | Which owners get combines and a job's last cards, and when slow work is dealt again. |
-| [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. |
-| [shard-time-and-hands.md](shard-time-and-hands.md) | Time counts only while a shard serves, deadlines belong to hands, and benching starts at once. |
-| [hand-size.md](hand-size.md) | Hands and deadlines go only by timings that can be trusted, and a step in the log turns on new rules. |
-| [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function, or against a task. |
-| [idle-machines.md](idle-machines.md) | Bad machines are the idle ones, so a job waits for the fleet before it believes them. |
-| [given-back.md](given-back.md) | A job is held for lack of memory only if it fits nowhere, and small machines still rest. Only a time limit that others also pass is excused. |
-| [lottery.md](lottery.md) | Idle machines are parked and woken by lot, with one chance for each enrollment. |
-| [steering.md](steering.md) | A card that is put back goes by invitation, since polling beat the lottery. |
+| [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. Its holds are now [the policy's](policy.md). |
+| [lottery.md](lottery.md) | Idle machines wait at placers and are woken at random, with one chance for each enrollment. |
+| [reruns.md](reruns.md) | An upload's charges outlive its runs, so that all of them share one cap. |
+| [sent-documents.md](sent-documents.md) | A profile knows each document that it has sent by a keyed digest of its text. |
+| [exposure-in-documents.md](exposure-in-documents.md) | The cap counts groups, so groups are kept even in bytes and exposure is also given in documents. |
 | [audit.md](audit.md) | The audit has its own copy of the rules, and a third verdict for merges. |
 
 ## The ledger
 
 | file | decision |
 |---|---|
-| [recovery-rule.md](recovery-rule.md) | Every boot is distrusted. The model checker broke the first rule, so reports take two rounds. |
+| [recovery-rule.md](recovery-rule.md) | Every boot is distrusted, and reports take two rounds. With [marks](marks.md), a restart no longer needs every ledger. |
+| [marks.md](marks.md) | Each log keeps a mark in the blob store, which catches ledgers that are all rolled back. |
 | [failover.md](failover.md) | Elections run on our own timer, in a fixed order. |
 | [log-storage.md](log-storage.md) | Our own log segments, with direct writes into zeroed space and a spare follower fed in batches. |
-| [gate.md](gate.md) | Entries are at least 2 ms apart, and all cryptography stays off the apply goroutine. |
+| [gate.md](gate.md) | Entries are spaced apart, and all cryptography stays off the apply goroutine. [The policy](policy.md) has replaced its screening of junk reports. |
 | [pauses.md](pauses.md) | A snapshot shares a job's tables and sets aside what changes, since copying them stopped the dealing. |
 | [directory-feed.md](directory-feed.md) | Shards follow versioned rows, not a list of changes, and heartbeats stay out of the log. |
-| [archives.md](archives.md) | Ended jobs move to the blob store, and are read through the code that runs live ones. |
+| [memory.md](memory.md) | Jobs reserve their memory exactly at submit, where they were once cancelled for outgrowing it. |
+| [quotas.md](quotas.md) | Customers' quotas have defaults that need no setting. |
+| [job-secrets.md](job-secrets.md) | A job's secret is wrapped under a key in the blob store, which is destroyed when the job ends. |
+| [archives.md](archives.md) | Ended jobs move to the blob store once a second ledger has read them there. |
 | [cluster-operations.md](cluster-operations.md) | A change of membership is a stored goal, and a restore starts a new incarnation. |
-| [register.md](register.md) | Merges and revocations are also saved in the blob store, and a restored cluster reads them when it starts. |
+| [register.md](register.md) | Decisions and jobs are also saved in the blob store, and a restored cluster reads them when it starts. |
 
 ## Through untrusted placers
 
@@ -41,8 +46,10 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | [machine-connections.md](machine-connections.md) | Bare frames, not gRPC streams. |
 | [even-placers.md](even-placers.md) | Why machines gathered on some placers, and how they move now. |
 | [overload.md](overload.md) | A machine keeps its connection until a fit placer gives it another, since leaving kept an overload going. |
-| [ciphertext-delivery.md](ciphertext-delivery.md) | Placers read ranges until a pack has earned its place in the cache, unless it is sure to. |
-| [shared-caches.md](shared-caches.md) | Each stripe of a job is loaded by one placer, and others go round it only if the store is quick. |
+| [missing-placers.md](missing-placers.md) | How ledgers know that a placer is down. |
+| [upload-while-dealing.md](upload-while-dealing.md) | A job opens from a header, and packs are named by their first group. |
+| [window-caches.md](window-caches.md) | Placers share the packs in the window, and drop records that are spent. |
+| [compression.md](compression.md) | Each group is compressed at zstd's fastest level, and padded to one of eight lengths a doubling. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |
 | [calls.md](calls.md) | Calls are sealed to the cluster and safe to replay, and share log entries. |
 | [certificates.md](certificates.md) | Certificates derive from the cluster's secret, name a role and renew themselves. |
@@ -53,22 +60,45 @@ was made. [docs/performance.md](../docs/performance.md) has today's, and [experi
 | file | decision |
 |---|---|
 | [intake.md](intake.md) | Rows are indexed, not buffered, and encodings are never guessed. |
-| [client.md](client.md) | A pack is noted before it is uploaded, which makes resuming safe. |
-| [slow-links.md](slow-links.md) | A slow upload leaves the placer's memory, and a client sends more at once only on a quick link. |
-| [functions.md](functions.md) | A byte for each document's result, one combine operation, and closing the sandbox's gaps. |
-| [memory.md](memory.md) | Jobs reserve memory at submit, and one whose results outgrow the ledgers is cancelled before they are killed. |
+| [client.md](client.md) | A pack is noted before it is uploaded. [upload-while-dealing.md](upload-while-dealing.md) has since changed how it resumes, and [summary-from-rows.md](summary-from-rows.md) its final fold. |
+| [summary-from-rows.md](summary-from-rows.md) | The summary is made from the rows, and combines are only compared with it. |
+| [result-sizes.md](result-sizes.md) | Results have a known size, and a function's failure is a result for one document. |
+| [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
+| [holding-ahead.md](holding-ahead.md) | How much work a machine holds beyond one task a core. |
+| [slow-links.md](slow-links.md) | A machine allows its placer a second of input at a time. |
 | [command-line.md](command-line.md) | Partial results cannot pass for whole, `--cap 0.5` is refused, and a worker is steered over loopback. |
-| [console.md](console.md) | The console is only a client, and has no scripts. |
+| [console.md](console.md) | The console is only a client. |
+| [console-updates.md](console-updates.md) | Its pages update in place, where they had no scripts and reloaded. |
 
 ## Testing and measuring
 
 | file | decision |
 |---|---|
+| [hostile-policy.md](hostile-policy.md) | The kernel is tested under a random, hostile policy, and with planted bugs. |
+| [kernel-review.md](kernel-review.md) | A model that wrote none of the kernel explains from it why each promise holds. |
 | [drills.md](drills.md) | A cluster is judged from what machines and customers saw. |
-| [simulator.md](simulator.md) | The real ledger under a seeded network, clock and disk, and the stalls that it found. |
+| [drill-links.md](drill-links.md) | Drills have cores, links and a slow store, and their machines were compared with real workers. |
+| [simulator.md](simulator.md) | The real servers, agent and client on a simulated network, clock, disk and store. |
 | [released-data.md](released-data.md) | Each release keeps logs and a stopped cluster, and planted changes show how much replaying them notices. |
 | [independent-check.md](independent-check.md) | A second check of clients' histories, written from the manuals alone, and what it found. |
 | [baseline.md](baseline.md) | The first complete version and its figures. |
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
 | [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |
 | [many-machines.md](many-machines.md) | What runs on separate machines showed, and what limits the next tenfold. |
+
+## Replaced
+
+These describe release `84cb0bb` and before. Their problems and measurements still stand. In them a *hand* is the tasks that a machine took at once, and to *bench* a machine is to give it no work for a time.
+
+| file | it decided | replaced by |
+|---|---|---|
+| [shard-time-and-hands.md](shard-time-and-hands.md) | Time is in the log, deadlines belong to hands, and benching starts at once. | [kernel.md](kernel.md), [policy.md](policy.md) |
+| [hand-size.md](hand-size.md) | Hands and deadlines go by trusted timings, and a step in the log turns on new rules. | [holding-ahead.md](holding-ahead.md), [kernel.md](kernel.md) |
+| [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function or a task. | [policy.md](policy.md): retries go by lot |
+| [idle-machines.md](idle-machines.md) | A job waits for the fleet before it believes the idle machines. | [policy.md](policy.md), likewise |
+| [given-back.md](given-back.md) | Machines that give tasks back are benched for that job. | [policy.md](policy.md): machines declare their memory, and tasks are parked |
+| [placement.md](placement.md) | Which owners get combines and last cards, and when slow work is dealt again. | [job-endings.md](job-endings.md) |
+| [steering.md](steering.md) | A card that is put back into a small deck goes by invitation. | [policy.md](policy.md): every retry and combine does |
+| [ciphertext-delivery.md](ciphertext-delivery.md) | Placers read ranges until a pack has earned its place in the cache. | [window-caches.md](window-caches.md) |
+| [shared-caches.md](shared-caches.md) | Each stripe of a job is loaded by one placer. | [window-caches.md](window-caches.md): each pack is |
+| [functions.md](functions.md) | A byte for each document's result, a time check in every loop, and a trial compile. | [result-sizes.md](result-sizes.md), [sandbox.md](sandbox.md) |
