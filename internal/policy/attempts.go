@@ -137,8 +137,7 @@ func (p *Policy) close(id ident.Machine, m *machine, closed *kernel.Closed) {
 	case closed.Withdrawn:
 	case closed.Failure == exchange.NoFailure:
 		r.done, m.delivered, r.claimed = r.done+1, m.delivered+1, time.Duration(h.workedMicros)*time.Microsecond
-		if r.flowingUntil = p.now + flowingFor; h.stage == onTime {
-			}
+		r.flowingUntil = p.now + flowingFor
 		p.takeVote(r, closed, vote{id, h.workedMicros, closed.Answer})
 	default:
 		if p.takeFailure(r, closed, m, h.stage != writtenOff) {

@@ -31,7 +31,7 @@ const (
 	// blindAhead, and blindGrowth more for each that the average machine has done.
 	blindAheadTime          = 100 * time.Millisecond
 	blindAhead, blindGrowth = 4, 16
-	// undealtAfter is how long cards lie, on top of an eighth of a long task, before any machine will do.
+	// undealtAfter is how long cards lie, on top of a sixteenth of a long task, before any machine will do.
 	undealtAfter = 400 * time.Millisecond
 	// guessedTask stands for the time of a task before any has come back.
 	guessedTask = 50 * time.Millisecond
@@ -183,7 +183,7 @@ func (r *run) taskSeconds(now Moment) float64 {
 
 // cardsFor is how many of a job's fresh cards a machine should get or, if none, how long before that may change.
 func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle int, queued time.Duration) (int, time.Duration) {
-	undealt := p.now-r.drawnAt > undealtAfter+r.long/8
+	undealt := p.now-r.drawnAt > undealtAfter+r.long/16
 	switch {
 	case r.left <= 0:
 		return 0, never
@@ -197,7 +197,7 @@ func (p *Policy) cardsFor(r *run, m *machine, owner ident.Enrollment, want, idle
 		return 0, passedRest
 	}
 	// An owner that waits for its allowance gets it in lumps, or each card would cost a request.
-	if allowed := r.allowed(owner, n); allowed >= min(n, leastBurst) || allowed > 0 && undealt {
+	if allowed := r.allowed(owner, n); allowed >= min(n, leastBurst) || allowed > 0 && (undealt || r.advance > 0) {
 		return allowed, 0
 	}
 	if r.refusedAt = p.now; undealt || r.rate == 0 {

@@ -67,12 +67,17 @@ type allowance struct {
 	// paidUntil is indexed by owner. It is the count of cards drawn by which the owner will have earned all that it has taken.
 	paidUntil []uint32
 	// These are as of the start of the entry. cost is zero if the window is the whole job.
-	drawn, cost, saved uint32
+	drawn, cost, saved, advance uint32
 }
 
 func (r *run) openAllowance() {
 	whole := r.terms().Groups * uint32(r.terms().Quorum())
-	drawn := max(r.drawn, whole-uint32(r.job.FreshLeft())+uint32(r.promised))
+	drawn, last := whole-uint32(r.job.FreshLeft())+uint32(r.promised), whole-min(whole, r.window())
+	// The last window does not move, so what would accrue over it is given at its start. The bound is the same.
+	if r.advance = 0; drawn >= last {
+		drawn, r.advance = last, r.window()
+	}
+	drawn = max(drawn, r.drawn)
 	// A wider window lets owners save more, but gives them nothing.
 	r.drawn, r.saved, r.cost = drawn, max(r.saved, min(r.window(), cmp.Or(r.saved, whole)+drawn-r.drawn)), uint32(r.cardCost())
 	if r.saved >= whole {
@@ -89,7 +94,7 @@ func (a *allowance) allowed(owner ident.Enrollment, n int) int {
 	if int(owner) < len(a.paidUntil) {
 		from = max(from, a.paidUntil[owner])
 	}
-	if until := a.drawn + a.saved; from < until {
+	if until := a.drawn + a.saved + a.advance; from < until {
 		return min(n, int((until-from)/a.cost))
 	}
 	return 0
