@@ -8,7 +8,6 @@ import (
 	"capline/internal/migrate/job"
 	"capline/internal/migrate/shard"
 	"capline/internal/migrate/shard/shardtest"
-	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	protojob "capline/internal/proto/job"
 )
@@ -47,8 +46,8 @@ func newWriter(w *world) design {
 	return d
 }
 
-func (d *writer) noNews() *feed.Update {
-	return &feed.Update{From: d.fleet.Shard.Version(), To: d.fleet.Shard.Version()}
+func (d *writer) noNews() *shard.Update {
+	return &shard.Update{From: d.fleet.Shard.Version(), To: d.fleet.Shard.Version()}
 }
 
 func (d *writer) ask(m *machine) {
