@@ -32,11 +32,11 @@ const (
 	lockFile = "lock"
 	keyBytes = 32
 	version  = 1
-	// markBytes is the size of a mark on disk.
-	markBytes = 12
+	// fingerprintBytes is the size of a fingerprint on disk.
+	fingerprintBytes = 12
 )
 
-// A Book is a folder with a file for each job: an Entry as a line of JSON, its sorted marks, and their checksum.
+// A Book is a folder with a file for each job: an Entry as a line of JSON, its sorted fingerprints, and their checksum.
 type Book struct {
 	dir  string
 	key  []byte
@@ -129,19 +129,19 @@ func (b *Book) read(job ident.Job, use func(Entry, io.Reader) error) error {
 	return use(entry, rest)
 }
 
-// eachMark visits a job's marks in order.
-func (b *Book) eachMark(job ident.Job, visit func(mark)) error {
+// eachFingerprint visits a job's fingerprints in order.
+func (b *Book) eachFingerprint(job ident.Job, visit func(fingerprint)) error {
 	return b.read(job, func(entry Entry, rest io.Reader) error {
 		var sum uint32
-		chunk := make([]byte, 4096*markBytes)
-		for left := entry.Documents * markBytes; left > 0; left -= len(chunk) {
+		chunk := make([]byte, 4096*fingerprintBytes)
+		for left := entry.Documents * fingerprintBytes; left > 0; left -= len(chunk) {
 			chunk = chunk[:min(left, len(chunk))]
 			if _, err := io.ReadFull(rest, chunk); err != nil {
 				return damaged(b.path(job))
 			}
 			sum = crc32.Update(sum, crc32.IEEETable, chunk)
-			for encoded := range slices.Chunk(chunk, markBytes) {
-				visit(mark{text: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint32(encoded[8:])})
+			for encoded := range slices.Chunk(chunk, fingerprintBytes) {
+				visit(fingerprint{text: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint32(encoded[8:])})
 			}
 		}
 		var stored uint32
@@ -160,9 +160,9 @@ func (b *Book) Find(job ident.Job) (Entry, bool) {
 	return Entry{}, false
 }
 
-// add writes an entry with the sorted marks that isSent takes, in place of any that its job had.
-func (b *Book) add(entry Entry, marks []mark, isSent func(row uint32) bool) error {
-	for _, m := range marks {
+// add writes an entry with the sorted fingerprints that isSent takes, in place of any that its job had.
+func (b *Book) add(entry Entry, fingerprints []fingerprint, isSent func(row uint32) bool) error {
+	for _, m := range fingerprints {
 		if isSent(m.row) {
 			entry.Documents++
 		}
@@ -174,9 +174,9 @@ func (b *Book) add(entry Entry, marks []mark, isSent func(row uint32) bool) erro
 	if err != nil {
 		return err
 	}
-	data = slices.Grow(append(data, '\n'), entry.Documents*markBytes+crc32.Size)
+	data = slices.Grow(append(data, '\n'), entry.Documents*fingerprintBytes+crc32.Size)
 	start := len(data)
-	for _, m := range marks {
+	for _, m := range fingerprints {
 		if isSent(m.row) {
 			data = m.appendTo(data)
 		}

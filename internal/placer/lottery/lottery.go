@@ -155,7 +155,7 @@ func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now M
 	return 0
 }
 
-// learn marks who is dry, and adjusts how many machines the shard's cards are offered to.
+// learn notes who is dry, and adjusts how many machines the shard's cards are offered to.
 func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Moment) {
 	woken := t.turn.at == at && t.turn.awaited
 	if woken {
@@ -173,7 +173,7 @@ func (l *Lottery[H]) learn(t *Ticket[H], at *table[H], outcome Outcome, now Mome
 		at.foundEmpty(now)
 		return
 	case outcome.Dry == wire.Spent:
-		// The mark names the offer that was known when the ask left. If a newer one has come since, it is void already.
+		// The flag names the offer that was known when the ask left. If a newer one has come since, it is void already.
 		*grow(&t.home.spentIn, at.id) = t.place(at.id).generation
 		at.anySpent = true
 	case outcome.Dry == wire.Resting:
@@ -232,7 +232,7 @@ func (l *Lottery[H]) Tick(now Moment) {
 		if at != nil {
 			at.taken = 0
 			l.giveUpOnSleepers(at, now)
-			l.doubtMarks(at, now)
+			l.doubtFlags(at, now)
 			l.call(at, now)
 		}
 	}

@@ -228,7 +228,7 @@ func TestOneSpentMachineSpeaksForItsEnrollmentUntilTheEpochChanges(t *testing.T)
 	}
 }
 
-func TestSpentFromBeforeAnEpochLeavesNoMark(t *testing.T) {
+func TestSpentFromBeforeAnEpochLeavesNoFlag(t *testing.T) {
 	r := newRoom(1, 1)
 	r.offer(1, 1)
 	r.takeWoken()
@@ -387,7 +387,7 @@ func TestNoHistoryStrandsACard(t *testing.T) {
 		}
 		r.Withdraw(2, r.now)
 		r.Offer(1, wire.Offer{Cards: 1, Epoch: r.tables[1].offer.Epoch}, r.now)
-		r.pass(2 * marksLast)
+		r.pass(2 * flagsLast)
 		if r.Parked() != 0 {
 			t.Fatalf("seed %d: %d machines were never woken", seed, r.Parked())
 		}

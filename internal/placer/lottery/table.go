@@ -17,8 +17,8 @@ const (
 	leastPatience, mostPatience = 2 * TickEvery, 250 * time.Millisecond
 	// longestLull is the longest pause in waking for a shard that offers cards and deals none.
 	longestLull = 500 * time.Millisecond
-	// marksLast is how long Spent marks may keep cards undealt before they are all tested again.
-	marksLast = 10 * time.Second
+	// flagsLast is how long Spent flags may keep cards undealt before they are all tested again.
+	flagsLast = 10 * time.Second
 )
 
 // A table is the lottery of one shard.
@@ -31,7 +31,7 @@ type table[H any] struct {
 	// seated counts the machines that work for this shard.
 	seated int
 
-	// generation changes whenever Spent marks may be out of date. It is never zero.
+	// generation changes whenever Spent flags may be out of date. It is never zero.
 	generation uint32
 	anySpent   bool
 	// dealing is the last time at which cards were dealt, or there were none.
@@ -62,7 +62,7 @@ func (l *Lottery[H]) Offer(id ident.Shard, offer wire.Offer, now Moment) {
 	}
 	at := *slot
 	if fresh || offer.Epoch != at.offer.Epoch {
-		l.clearMarks(at, fresh, now)
+		l.clearFlags(at, fresh, now)
 	}
 	if offer.Cards == 0 {
 		at.extra = 0
@@ -80,8 +80,8 @@ func (l *Lottery[H]) Withdraw(id ident.Shard, now Moment) {
 	}
 }
 
-// clearMarks voids the shard's Spent marks, and returns the machines that they kept out to its pool.
-func (l *Lottery[H]) clearMarks(at *table[H], fresh bool, now Moment) {
+// clearFlags voids the shard's Spent flags, and returns the machines that they kept out to its pool.
+func (l *Lottery[H]) clearFlags(at *table[H], fresh bool, now Moment) {
 	at.generation++
 	if fresh || at.anySpent {
 		for _, t := range l.parked {
@@ -93,12 +93,12 @@ func (l *Lottery[H]) clearMarks(at *table[H], fresh bool, now Moment) {
 	at.anySpent, at.dealing = false, now
 }
 
-// doubtMarks makes sure that a wrong mark, whatever its cause, can delay a card but never strand it.
-func (l *Lottery[H]) doubtMarks(at *table[H], now Moment) {
+// doubtFlags makes sure that a wrong flag, whatever its cause, can delay a card but never strand it.
+func (l *Lottery[H]) doubtFlags(at *table[H], now Moment) {
 	if at.offer.Cards == 0 {
 		at.dealing = now
-	} else if now-at.dealing > marksLast {
-		l.clearMarks(at, false, now)
+	} else if now-at.dealing > flagsLast {
+		l.clearFlags(at, false, now)
 	}
 }
 
