@@ -17,7 +17,7 @@ const (
 	LostAfter = 120 * time.Second
 	// silentAfter is two of the requests that a machine sends while it holds work, and some slack.
 	silentAfter = 5 * exchange.StillEvery / 2
-	// An attempt is late once its machine has reported nothing for a long task of its job, and lateSlack.
+	// An attempt is late once it has had the time of a long task of its job, and lateSlack.
 	lateSlack = time.Second
 	// Each round of copies that a task has had multiplies that by copyBackoff, since the cause is then likely the task.
 	copyBackoff = 4
@@ -199,13 +199,17 @@ func (p *Policy) check(id ident.Machine, m *machine, h *holding, dead bool) {
 	case age > LostAfter && age > r.lostAfter(m, h) && !p.silent(m):
 		p.fault(m)
 		p.writeOff(h)
-	case h.stage == onTime && p.isLate(m, h):
+	case h.stage == onTime && (r.ending || p.silent(m) || h.neglected || age > 4*r.long) && p.isLate(m, h):
 		h.stage = late
 		c := claim{machine: id, task: h.task, copyAt: p.now}
 		if len(p.owners[m.enrollment].machines) > 1 && r.state(h.task).retakes < mostRetakes {
 			r.state(h.task).retakes++
 			c.copyAt += siblingGrace
-			p.invite(m.enrollment, invitation{run: r, deck: kernel.Again, task: h.task, relieves: id}, true)
+			inv := invitation{run: r, deck: kernel.Again, task: h.task, relieves: id}
+			if !p.silent(m) && !h.neglected {
+				inv.pace = p.quickPace // it has to overtake a machine that is at work
+			}
+			p.invite(m.enrollment, inv, true)
 		}
 		r.late = append(r.late, c)
 	}
@@ -238,7 +242,12 @@ func (p *Policy) isLate(m *machine, h *holding) bool {
 	for range int(h.copies) / r.terms().Quorum() {
 		allowed = min(allowed*copyBackoff, 24*time.Hour)
 	}
-	return p.now-max(h.dealtAt, m.reportedAt) >= allowed
+	// A task that was held ahead is excused while its machine gets through the others, but not once the job has only such tasks left.
+	since := h.dealtAt
+	if h.rounds > 1 {
+		since = max(since, min(m.reportedAt, r.freshAt))
+	}
+	return p.now-since >= allowed
 }
 
 // hasReadersForCopy keeps copies from using up a task's readers, which would park it while machines still work on it.

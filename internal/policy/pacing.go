@@ -39,6 +39,8 @@ type pacing struct {
 	// freshLeft is how long the fresh cards will last, and ending tells that this is no longer than a long task.
 	freshLeft time.Duration
 	ending    bool
+	// freshAt is when it last had any.
+	freshAt Moment
 }
 
 func (r *run) time(m *machine, worked time.Duration) {
@@ -110,11 +112,14 @@ func (r *run) measure(now Moment) {
 	default:
 		r.freshLeft = never
 	}
+	if r.freshLeft > 0 {
+		r.freshAt = now
+	}
 	r.ending = r.freshLeft <= r.long+time.Second
 }
 
 // surelyLeft is less than freshLeft, since a job speeds up as those beside it end.
-func (r *run) surelyLeft() time.Duration { return r.freshLeft / 4 * 3 }
+func (r *run) surelyLeft() time.Duration { return r.freshLeft / 2 }
 
 // inTime reports whether a machine could run so many long tasks, one after another,
 // by when one of the given pace would have finished the job's last fresh card.

@@ -131,8 +131,15 @@ func (p *Policy) holdReason(r *run, hold job.Hold) (reason string, ownersMissing
 		if len(r.gaveBack) > len(r.parked) {
 			cause = fmt.Sprintf("they wait for a machine that offers more than %d MiB of memory", r.tooSmallMiB)
 		}
+		// A parked task that still has cards ran out of owners, not of readers, so the fault may be the machines'.
+		for id := range r.parked {
+			ownersMissing = max(ownersMissing, r.job.Standing(id).Extra)
+		}
+		if ownersMissing > 0 {
+			cause += fmt.Sprintf("; no other reachable owner may take them, and %d more owners would give them another try", ownersMissing)
+		}
 		return fmt.Sprintf("only %d parked tasks are left: %s; resume the job to try them again, or resume it with --give-up to finish without them",
-			r.job.Counts().Unsettled, cause), 0
+			r.job.Counts().Unsettled, cause), ownersMissing
 	}
 	return p.shortage(r)
 }
