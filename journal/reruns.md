@@ -45,6 +45,12 @@ In the policy's model, on a fifth of the reference fleet (4,400 owners), with 20
 | largest exposure | 50 | 50 | 57 | 75 | 93 |
 | seconds | 60 | 78 | 143 | 63 | 50 |
 
+## Under faults
+
+Twenty-five runs of 100,000 groups on 40 worker processes, with two owners merged and every second run deleted midway, while ledgers
+and a placer were killed 70 times. Every run that was left finished with the first's labels, and the last one's audit was verified.
+The workers logged 2,122,206 distinct reads. None was uncharged, and 278 charges were for keys that never arrived.
+
 ## A matter, by hand
 
 From a release archive, on the 6,046 emails of the SpamAssassin corpus, with 70 worker processes on one busy host, a cap of 10% and

@@ -86,20 +86,25 @@ func (f *loggedFleet) checkExposure(customer person, input string, merged ...[]s
 	t := f.operator.t
 	t.Helper()
 	limit := int(ask[jobStatus](customer, "status", input).Terms.Cap)
+	var reads, charges int
 	for name := range f.homes {
 		owner := []string{name}
 		if i := slices.IndexFunc(merged, func(names []string) bool { return slices.Contains(names, name) }); i >= 0 {
 			owner = merged[i]
 		}
-		// A worker that was charged just before its job ended may not have heard yet.
-		eventually(t, func() (bool, any) {
-			read, given := f.read(input, owner...), ask[client.Given](customer, "given", input, name).Groups
-			if len(read) > limit {
-				t.Fatalf("%v read %d groups, and the cap is %d", owner, len(read), limit)
-			}
-			largest = max(largest, len(read))
-			return slices.Equal(read, given), fmt.Sprintf("%v read %v, and is said to have been given %v", owner, read, given)
+		read, given := f.read(input, owner...), ask[client.Given](customer, "given", input, name).Groups
+		uncharged := slices.DeleteFunc(slices.Clone(read), func(group uint32) bool {
+			_, found := slices.BinarySearch(given, group)
+			return found
 		})
+		if len(uncharged) > 0 || len(given) > limit {
+			t.Fatalf("%v is charged for %d groups, of a cap of %d, and also read %v", owner, len(given), limit, uncharged)
+		}
+		largest, reads, charges = max(largest, len(given)), reads+len(read), charges+len(given)
+	}
+	// A key is charged before it leaves, so one that is on its way when a run ends may never arrive.
+	if reads == 0 || charges > reads+reads/10 {
+		t.Fatalf("the workers logged %d reads, and are charged for %d", reads, charges)
 	}
 	return largest
 }

@@ -56,7 +56,7 @@ func TestAMatterIsRunRevisedMendedExtendedAndAuditedUnderOneCap(t *testing.T) {
 	largest := fleet.checkExposure(firm, first)
 	report := ask[audit.Report](firm, "audit", "mended")
 	if report.Verdict != audit.Verified || !report.Rerun.Whole || int(report.LargestExposure()) != largest {
-		t.Errorf("the workers' logs give %d groups, and the audit %+v", largest, report.Recount)
+		t.Errorf("the largest owner was given %d groups, and the audit says %+v", largest, report.Recount)
 	}
 	if text := firm.ok("audit", "first"); !strings.Contains(text, "later runs") {
 		t.Errorf("the first run's audit passes for the whole:\n%s", text)
@@ -72,10 +72,10 @@ func TestAMatterIsRunRevisedMendedExtendedAndAuditedUnderOneCap(t *testing.T) {
 	}
 
 	leaked := ask[struct {
-		Enrollments []int
-		Documents   []string
+		Enrollments, Groups []int
+		Documents           []string
 	}](firm, "given", "first", "o3")
-	if byNumber := strings.Fields(firm.ok("given", "mended", fmt.Sprint(leaked.Enrollments[0]))); len(leaked.Documents) != 5*len(fleet.read(first, "o3")) || !slices.Equal(byNumber[1:], leaked.Documents) {
+	if byNumber := strings.Fields(firm.ok("given", "mended", fmt.Sprint(leaked.Enrollments[0]))); len(leaked.Documents) != 5*len(leaked.Groups) || !slices.Equal(byNumber[1:], leaked.Documents) {
 		t.Errorf("o3 was given %v, or by its number %v", leaked.Documents, byNumber)
 	}
 	firm.exits(4, "no owner", "given", "first", "nobody")

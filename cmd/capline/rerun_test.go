@@ -53,7 +53,7 @@ func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) 
 	}
 	largest := fleet.checkExposure(p, first, pair)
 	if text := p.ok("audit", last.ID.String()); !strings.Contains(text, fmt.Sprintf("all earlier ones together is %d groups", largest)) {
-		t.Errorf("the workers' logs give %d groups, and the audit says\n%s", largest, text)
+		t.Errorf("the largest owner was given %d groups, and the audit says\n%s", largest, text)
 	}
 
 	p.exits(1, "--with-reruns", "delete", first, "--yes")
