@@ -60,7 +60,7 @@ are handed the machine code, and is won back after about 10,000 groups of this m
   the sandbox grows by a page and returns the image's size. It checks the size afterwards, and ends the process if that failed.
 - A garbage collection waits for ever on a module that never returns, and stops every goroutine meanwhile. So the process collects only between
   calls, and a goroutine is free to notice that the parent has died. A module that first makes 256 MiB of garbage through WASI and then spins can still
-  stop that goroutine. It outlives its time limit only if the worker is also killed during that call.
+  stop that goroutine. So Linux is also asked to kill the process with its parent. Elsewhere such a module outlives its time limit if the worker is killed during that call.
 - The process is the running program itself, taken over in an `init` function, so that a customer's program or a test needs no helper binary. Linux runs
   `/proc/self/exe`. Elsewhere the file is held open, and copied out if its path comes to lead to another.
 

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,9 @@ type Options struct {
 	MayInterpret bool
 	// Stderr, if set, receives what the module prints there.
 	Stderr io.Writer
+
+	// compileTime stands in for the constant, in tests.
+	compileTime time.Duration
 }
 
 // A Module is compiled and ready for calls, any number at once. It needs no closing.
@@ -90,9 +94,10 @@ func (m *Module) start(ctx context.Context, limit time.Duration, ready func(s st
 	}
 	var answer []byte
 	var s started
-	switch _, err = p.ask(ctx, compileTime, func() error { return writeFrame(p.in, kindSetup, m.wasm) }); {
+	compileLimit := cmp.Or(o.compileTime, compileTime)
+	switch _, err = p.ask(ctx, compileLimit, func() error { return writeFrame(p.in, kindSetup, m.wasm) }); {
 	case errors.Is(err, ErrTimeLimit):
-		err = fmt.Errorf("%w: compiling it takes more than %s", ErrTimeLimit, compileTime)
+		err = fmt.Errorf("%w: compiling it takes more than %s", ErrTimeLimit, compileLimit)
 	case errors.Is(err, ErrBroken) && p.diedOfItself():
 		err = fmt.Errorf("%w: the compiler ran out of it", ErrNoRoom)
 	case err == nil:

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,6 +44,18 @@ func beParent() {
 
 // Nothing else here is parallel, since a file cannot be run while a process that forked holds it open for writing.
 func TestASandboxStartsFromAReplacedBinaryAndEndsWithItsParent(t *testing.T) {
+	killParent(t, func(int) {})
+}
+
+// A module that spins while a garbage collection waits for it stops every goroutine, as this signal does.
+func TestASandboxThatCannotWatchItsParentEndsWithItToo(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux ends a process with its parent")
+	}
+	killParent(t, func(sandbox int) { must(0, syscall.Kill(sandbox, syscall.SIGSTOP)) })
+}
+
+func killParent(t *testing.T, meanwhile func(sandbox int)) {
 	binary := filepath.Join(t.TempDir(), "worker")
 	if err := os.WriteFile(binary, must(os.ReadFile(must(os.Executable()))), 0o700); err != nil {
 		t.Fatal(err)
@@ -59,6 +72,7 @@ func TestASandboxStartsFromAReplacedBinaryAndEndsWithItsParent(t *testing.T) {
 	}
 	must(in.Write([]byte("\n")))
 	pid := must(strconv.Atoi(strings.TrimSpace(must(out.ReadString('\n')))))
+	meanwhile(pid)
 	if err := parent.Process.Kill(); err != nil || parent.Wait() == nil {
 		t.Fatal(err)
 	}

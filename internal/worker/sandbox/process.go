@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"time"
 )
@@ -71,19 +72,25 @@ func spawn(stderr io.Writer) (*process, error) {
 	defer closeAll(theirOut)
 	// Standard error must be a pipe to this process: see endWithParent.
 	command := &exec.Cmd{Path: path, Args: []string{processName}, Stdin: theirIn, Stdout: theirOut, Stderr: io.Discard, SysProcAttr: processAttributes()}
-	if err := command.Start(); err != nil {
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		// To Linux the parent is the thread that started the process, so no other goroutine may take that and end it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err == nil {
+			_ = command.Wait() // ProcessState has the outcome.
+		}
+		close(exited)
+	}()
+	if err := <-started; err != nil {
 		closeAll(in, out)
 		return nil, err
 	}
-	p := &process{
+	return &process{
 		command: command, in: bufio.NewWriterSize(in, pipeBytes), out: bufio.NewReader(out), pipes: []io.Closer{in, out},
-		stderr: stderr, exited: make(chan struct{}),
-	}
-	go func() {
-		_ = command.Wait() // ProcessState has the outcome.
-		close(p.exited)
-	}()
-	return p, nil
+		stderr: stderr, exited: exited,
+	}, nil
 }
 
 func closeAll(pipes ...io.Closer) {

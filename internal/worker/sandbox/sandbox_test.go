@@ -174,6 +174,15 @@ func TestLimitsHoldOutsideLoopsAndLinearMemory(t *testing.T) {
 	}
 }
 
+func TestCompilingHasATimeLimitOfItsOwn(t *testing.T) {
+	t.Parallel()
+	wasm, pool, hurried := functiontest.Build(t, functiontest.Probe), new(Pool), usual
+	hurried.compileTime = 20 * time.Millisecond // It takes seconds.
+	if _, err := pool.Open(t.Context(), wasm, hurried, patience); !errors.Is(err, ErrTimeLimit) || !strings.Contains(err.Error(), "compiling") || len(pool.idle) > 0 {
+		t.Errorf("got %v, and %d processes are kept", err, len(pool.idle))
+	}
+}
+
 func TestAProcessEndedFromOutsideIsNotTheModulesFault(t *testing.T) {
 	t.Parallel()
 	var victim *process
