@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 	"golang.org/x/text/transform"
 )
 
@@ -52,9 +53,18 @@ func asText(file io.Reader, encodingName string) (text io.ReadCloser, changed bo
 	}{transform.NewReader(buffered, charset.NewDecoder()), unpacked}, changed || charset != encoding.Nop, nil
 }
 
+var markedUTF32 = utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM)
+
+// isUTF32 must be asked first, since one of its marks starts with one of UTF-16's.
+func isUTF32(head []byte) bool {
+	return bytes.HasPrefix(head, []byte("\xff\xfe\x00\x00")) || bytes.HasPrefix(head, []byte("\x00\x00\xfe\xff"))
+}
+
 // encodingOf goes only by what the file or the user declares, and never guesses.
 func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 	switch {
+	case isUTF32(head):
+		return markedUTF32, nil
 	case bytes.HasPrefix(head, []byte("\xfe\xff")), bytes.HasPrefix(head, []byte("\xff\xfe")):
 		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM), nil
 	case bytes.HasPrefix(head, byteOrderMark), name == RawEncoding:
@@ -75,9 +85,12 @@ func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 }
 
 // documentDecoder converts a document in a file of its own, so that its label does not depend on how it was saved.
-func (s *source) documentDecoder() transform.Transformer {
-	if s.options.Encoding == RawEncoding {
+func (s *source) documentDecoder(content []byte) transform.Transformer {
+	switch {
+	case s.options.Encoding == RawEncoding:
 		return transform.Nop
+	case isUTF32(content):
+		return markedUTF32.NewDecoder()
 	}
 	return unicode.BOMOverride(s.documentCharset.NewDecoder())
 }

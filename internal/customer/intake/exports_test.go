@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 )
 
 func export(t *testing.T, name string, options Options) *Input {
@@ -71,6 +72,14 @@ func TestAFileIsConvertedByItsMarkUnlessRaw(t *testing.T) {
 	expectGroups(t, scan(t, dir, Options{}), "a=é b=é c=\xe9")
 	expectGroups(t, scan(t, dir, Options{Encoding: "windows-1252"}), "a=é b=é c=é")
 	expectGroups(t, scan(t, dir, Options{Encoding: RawEncoding}), "a="+big+" b=\ufeffé c=\xe9")
+}
+
+func TestUTF32IsNotTakenForUTF16(t *testing.T) {
+	for _, order := range []utf32.Endianness{utf32.LittleEndian, utf32.BigEndian} {
+		charset := utf32.UTF32(order, utf32.UseBOM)
+		expectGroups(t, scan(t, write(t, ".", files{"a": encode(charset, "é")}), Options{}), "a=é")
+		expectGroups(t, scan(t, loadFile(t, encode(charset, "id,text\na,é\n")), Options{}), "a=é")
+	}
 }
 
 func TestFamiliesAreFoundUnderAnyUsualWordsAndBehindBlankColumns(t *testing.T) {

@@ -94,7 +94,7 @@ func (r *reader) content(record record) ([]byte, error) {
 	if err := r.load(found); err != nil {
 		return nil, err
 	}
-	if r.decoded, _, err = transform.Append(r.source.documentDecoder(), r.decoded[:0], r.loaded.Bytes()); err == nil && len(r.decoded) > spec.MaxGroupBytes {
+	if r.decoded, _, err = transform.Append(r.source.documentDecoder(r.loaded.Bytes()), r.decoded[:0], r.loaded.Bytes()); err == nil && len(r.decoded) > spec.MaxGroupBytes {
 		err = fmt.Errorf("%q %w", found.path, errTooLarge)
 	}
 	return r.decoded, err
