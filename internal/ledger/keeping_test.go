@@ -260,14 +260,9 @@ func TestATicketStoresOneModuleAndNoMoreThroughAnyPlacer(t *testing.T) {
 		module string
 		status int
 	}{{"first", http.StatusOK}, {"second", http.StatusUnprocessableEntity}, {"third", http.StatusUnprocessableEntity}, {"first", http.StatusOK}} {
-		url := "https://" + r.Placers[i%2].Addr + pack.UploadRoot + pack.Modules.Key(prepared.Job, sha256.Sum256([]byte(upload.module)))
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, strings.NewReader(upload.module))
-		check(t, err)
-		request.Header.Set("Authorization", "Bearer "+prepared.Ticket)
-		response, err := r.customer.Caller().HTTP().Do(request)
-		check(t, err)
-		if check(t, response.Body.Close()); response.StatusCode != upload.status {
-			t.Errorf("upload %d got %s", i, response.Status)
+		key := pack.Modules.Key(prepared.Job, sha256.Sum256([]byte(upload.module)))
+		if status := r.putBlob(i%2, prepared.Ticket, key, []byte(upload.module)); status != upload.status {
+			t.Errorf("upload %d got %d", i, status)
 		}
 	}
 	if modules := r.stored("jobs", prepared.Job.String(), "modules"); len(modules) != 1 {

@@ -76,6 +76,10 @@ func (d *localDirectory) inspect(read func(*directory.State)) {
 }
 
 func (d *localDirectory) propose(ctx context.Context, p *proposal) (directory.Outcome, error) {
+	// A hung mount ignores contexts, so a submit may come here long after its time, when sweepKeys has destroyed its key.
+	if err := ctx.Err(); err != nil {
+		return directory.Outcome{}, fmt.Errorf("the call ran out of time before the directory had it: %w", err)
+	}
 	p.done = make(chan struct{})
 	select {
 	case d.waiting <- p:

@@ -1,12 +1,15 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
 )
@@ -24,11 +27,13 @@ func (s *Server) destroyKey(ctx context.Context, id ident.Job) error {
 	return s.Vault.DestroyKey(ctx, id)
 }
 
-// sweepKeys destroys the keys that a shard's leader has missed, for as long as this node leads the directory.
-// A repeated submit may write one after its job has ended.
+// sweepKeys destroys the keys that no shard's leader will, for as long as this node leads the directory.
+// A repeated submit may write one after its job has ended. And a submit that the directory refused has left its secrets
+// in the log all the same, among which a rerun has those of documents that were sent.
 func (s *Server) sweepKeys(ctx context.Context, d *localDirectory) {
+	unbound := map[custody.KeyName]time.Time{}
 	for failing := false; sleep.For(ctx, sweepKeysEvery); {
-		err := s.sweepKeysOnce(ctx, d)
+		err := s.sweepKeysOnce(ctx, d, unbound)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Warn("cannot destroy the keys of ended jobs, and will keep trying", "error", err)
 		}
@@ -36,21 +41,41 @@ func (s *Server) sweepKeys(ctx context.Context, d *localDirectory) {
 	}
 }
 
-func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory) error {
+// sweepKeysOnce keeps in unbound when it first saw each key of a job that the directory does not know.
+func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory, unbound map[custody.KeyName]time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, slowAnswerWithin)
 	defer cancel()
 	keyed, err := s.Vault.KeyedJobs(ctx)
 	if len(keyed) > 0 {
 		err = errors.Join(err, s.Vault.Pulse(ctx))
 	}
-	for id := range keyed {
+	earlier := maps.Clone(unbound)
+	clear(unbound)
+	for id, names := range keyed {
 		var j directory.Job
 		var bound bool
-		if d.inspect(func(state *directory.State) { j, bound = state.Job(id) }); bound && j.Place != directory.Live {
-			err = errors.Join(err, s.Vault.DestroyKey(ctx, id))
+		if d.inspect(func(state *directory.State) { j, bound = state.Job(id) }); bound {
+			if j.Place != directory.Live {
+				err = errors.Join(err, s.Vault.DestroyKey(ctx, id))
+			}
+			continue
+		}
+		for _, name := range names {
+			if unbound[name] = cmp.Or(earlier[name], time.Now()); time.Since(unbound[name]) > bindTimeout {
+				err = errors.Join(err, s.destroyUnlessBound(ctx, d, id, name))
+			}
 		}
 	}
 	return err
+}
+
+// destroyUnlessBound is for a key so old that its submit has made its proposal, or never will. The barrier follows that.
+func (s *Server) destroyUnlessBound(ctx context.Context, d *localDirectory, id ident.Job, name custody.KeyName) error {
+	var known bool
+	if err := d.barrier(ctx, func(state *directory.State) { known = state.Knows(id) }); err != nil || known {
+		return err
+	}
+	return s.Vault.DestroyAttempt(ctx, name)
 }
 
 // destroySuperseded destroys the keys of the jobs that a restore ended.

@@ -37,9 +37,9 @@ func useOf(order *job.Order) use {
 
 func uploaded(order *job.Order) int64 {
 	if order.Rerun != nil {
-		return 0
+		return int64(order.HeaderBytes)
 	}
-	return int64(order.InputBytes)
+	return int64(order.HeaderBytes + order.InputBytes)
 }
 
 // An accounting is what every customer uses at one moment. It is valid only while its state does not change.

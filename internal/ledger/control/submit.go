@@ -93,10 +93,24 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	}
 	seed, _ := c.signer.Seed(request.Manifest)
 	order := job.Order{ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes()}
+	if order.HeaderBytes, err = c.headerBytes(ctx, id); err != nil {
+		return err
+	}
 	if manifest.Rerun != nil {
 		return c.bindRerun(ctx, request, manifest, order)
 	}
 	return c.admit(ctx, request.Name, order, keys.JobSecret(request.Secret))
+}
+
+// headerBytes sums all that is stored of a job that is not bound, and so has no pack.
+func (c *caller) headerBytes(ctx context.Context, id ident.Job) (sum uint64, _ error) {
+	for info, err := range c.Blobs.List(ctx, pack.Prefix(id)) {
+		if err != nil {
+			return 0, err
+		}
+		sum += uint64(info.Size)
+	}
+	return sum, nil
 }
 
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {

@@ -36,7 +36,7 @@ func (v *Vault) PulseOf(ctx context.Context, incarnation ident.Hash) (ident.Hash
 // OtherIncarnations lists the cluster's other incarnations that have keys.
 func (v *Vault) OtherIncarnations(ctx context.Context) ([]ident.Hash, error) {
 	others := map[ident.Hash]bool{}
-	err := v.eachFolder(ctx, v.clusterKeys(), func(name []byte) {
+	err := v.eachFolder(ctx, v.clusterKeys(), func(name []byte, _ string) {
 		var incarnation ident.Hash
 		if incarnation.UnmarshalText(name) == nil && incarnation != v.incarnation {
 			others[incarnation] = true
@@ -50,14 +50,14 @@ func (v *Vault) DestroyKeysOf(ctx context.Context, incarnation ident.Hash) error
 	return v.store.DeletePrefix(ctx, v.keysOf(incarnation))
 }
 
-// eachFolder gives visit the segment after prefix of each blob's key.
-func (v *Vault) eachFolder(ctx context.Context, prefix string, visit func(name []byte)) error {
+// eachFolder gives visit the segment after prefix of each blob's key, and the whole key.
+func (v *Vault) eachFolder(ctx context.Context, prefix string, visit func(name []byte, key string)) error {
 	for info, err := range v.store.List(ctx, prefix) {
 		if err != nil {
 			return err
 		}
 		name, _, _ := strings.Cut(strings.TrimPrefix(info.Key, prefix), "/")
-		visit([]byte(name))
+		visit([]byte(name), info.Key)
 	}
 	return nil
 }

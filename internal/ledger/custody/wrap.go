@@ -97,13 +97,21 @@ func (v *Vault) DestroyKey(ctx context.Context, id ident.Job) error {
 	return v.store.DeletePrefix(ctx, v.ownKeys()+id.String())
 }
 
-// KeyedJobs returns the jobs that this incarnation has a key for.
-func (v *Vault) KeyedJobs(ctx context.Context) (map[ident.Job]bool, error) {
-	keyed := map[ident.Job]bool{}
-	return keyed, v.eachFolder(ctx, v.ownKeys(), func(name []byte) {
+// A KeyName tells one attempt's key from the job's others.
+type KeyName string
+
+// DestroyAttempt is DestroyKey for one attempt to submit, which must never be bound.
+func (v *Vault) DestroyAttempt(ctx context.Context, name KeyName) error {
+	return v.store.Delete(ctx, string(name))
+}
+
+// KeyedJobs returns this incarnation's keys, by job.
+func (v *Vault) KeyedJobs(ctx context.Context) (map[ident.Job][]KeyName, error) {
+	keyed := map[ident.Job][]KeyName{}
+	return keyed, v.eachFolder(ctx, v.ownKeys(), func(folder []byte, key string) {
 		var id ident.Job
-		if id.UnmarshalText(name) == nil {
-			keyed[id] = true
+		if id.UnmarshalText(folder) == nil {
+			keyed[id] = append(keyed[id], KeyName(key))
 		}
 	})
 }
