@@ -102,7 +102,7 @@ func TestAMachineThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") == 2 })
 	conn := c.Dial(p.Address)
 	write(t, conn, hello(99), (&wire.Credit{Bytes: 1 << 40}).Append(nil), ask(99, 1))
-	c.Await("its records wait at the placer", func() bool { return p.Metric("outbound_bytes") > 0 })
+	c.Await("its records wait at the placer", func() bool { return large.Dealt() == 4 && p.Metric("outbound_bytes") > 0 })
 
 	startFleet(c, 5)
 	small := c.Upload(1000, 100, nil)

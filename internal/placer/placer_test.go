@@ -70,14 +70,27 @@ func TestRecordsOfAnySizeArriveWhole(t *testing.T) {
 func TestOpenRequestsGoToTheNewLeaderAndDrawOnce(t *testing.T) {
 	c := edgetest.Start(t)
 	p := c.AddPlacer()
-	c.Ledger.SetFate(func(ident.Machine, *exchange.Request) edgetest.Fate { return edgetest.LoseAnswer })
+	lost := map[ident.Machine]uint64{} // under the ledger's lock
+	c.Ledger.SetFate(func(machine ident.Machine, request *exchange.Request) edgetest.Fate {
+		lost[machine] = request.Seq
+		return edgetest.LoseAnswer
+	})
 	job := c.Upload(400, 100, nil)
 	c.Ledger.Open(job)
-	startFleet(c, 20)
-	c.Await("every machine has drawn a task that it never heard of", func() bool { return job.Dealt() == 20 })
-	c.Ledger.SetFate(nil)
+	for m := range 20 {
+		c.AddMachine(ident.Machine(m+1), agent.Config{Fresh: true, Cores: 2})
+	}
+	c.Await("every machine has drawn tasks that it never heard of", func() bool { return job.Dealt() == 20*2 })
+	// A machine that drew again would still find its first tasks, in some later list, so the results alone show nothing.
+	c.Ledger.SetFate(func(machine ident.Machine, request *exchange.Request) edgetest.Fate {
+		if seq, open := lost[machine]; open && request.Seq != seq {
+			t.Errorf("machine %d followed its lost request %d with %d", machine, seq, request.Seq)
+		}
+		delete(lost, machine)
+		return edgetest.Answer
+	})
 	c.Ledger.Elect()
-	job.AwaitResults(builtIn) // a second draw would have lost the first task for good
+	job.AwaitResults(builtIn)
 	if resent := p.Metric("requests_resent_total"); resent < 20 {
 		t.Errorf("the placer sent %v requests again, and left the rest of the 20 to the machines", resent)
 	}

@@ -16,6 +16,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
 )
@@ -93,7 +94,17 @@ func TestARestartResumesWhatWasHeldWithoutDrawing(t *testing.T) {
 	first := c.AddMachine(1, g.config())
 	g.awaitHolding(c, job, 4)
 	first.Stop()
-	c.AddMachine(1, agent.Config{})
+	// An ask would once have lost what was held. Now it would only add to it, so the results alone show nothing.
+	var asked, listed atomic.Bool
+	c.AddMachine(1, agent.Config{Hooks: agent.Hooks{
+		Sent:    func(_ string, request wire.Request) { asked.Store(asked.Load() || request.Asks && !listed.Load()) },
+		Granted: func(time.Time, ident.Job, []exchange.Grant) { listed.Store(true) },
+	}})
+	defer func() {
+		if asked.Load() {
+			t.Error("it asked for work before it knew what it held")
+		}
+	}()
 	job.AwaitResults(builtIn) // there are no cards left to wake it, so it must have asked what it holds
 }
 
@@ -199,6 +210,26 @@ func TestLeaveReportsWhatIsDoneAndGivesBackTheRest(t *testing.T) {
 	err := <-m.Ended
 	if done, back := job.Reported(exchange.NoFailure), job.Reported(exchange.Disowned); err != nil || done != 1 || back != 4 || job.Dealt() != 5 {
 		t.Fatalf("it ended with %v, having done %d and given back %d of %d", err, done, back, job.Dealt())
+	}
+}
+
+// The test above leaves with its one result reported already. Here at least one is in no request yet.
+func TestLeaveReportsResultsThatWereStillWaiting(t *testing.T) {
+	c, job := startJob(t, 5)
+	g := newGate(1)
+	m := c.AddMachine(1, g.config())
+	g.awaitHolding(c, job, 5)
+	c.Ledger.SetFate(func(ident.Machine, *exchange.Request) edgetest.Fate { return edgetest.TurnBack })
+	before := c.Ledger.Requests()
+	g.opened <- struct{}{}
+	c.Await("a request is stuck", func() bool { return c.Ledger.Requests() > before })
+	g.opened <- struct{}{}
+	c.Await("the third task is done", func() bool { return g.held.Load() == 3 })
+	m.Leave()
+	c.Ledger.SetFate(nil)
+	err := <-m.Ended
+	if done, back := job.Reported(exchange.NoFailure), job.Reported(exchange.Disowned); err != nil || done != 3 || back != 2 {
+		t.Fatalf("it ended with %v, having done %d and given back %d of 5", err, done, back)
 	}
 }
 
