@@ -17,6 +17,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -24,7 +25,6 @@ import (
 	"capline/internal/proto/pack"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
-	"capline/internal/worker/function/functiontest"
 )
 
 // startHooked starts one machine for each of the rig's owners.
