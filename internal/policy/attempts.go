@@ -196,7 +196,7 @@ func (p *Policy) check(id ident.Machine, m *machine, h *holding, dead bool) {
 	case dead:
 		p.writeOff(h)
 	case age < lateSlack && !m.gone && !h.neglected:
-	case age > LostAfter && age > r.lostAfter(m, h) && !p.silent(m):
+	case age > LostAfter && (h.neglected || age > r.lostAfter(m, h)) && !p.silent(m):
 		p.fault(m)
 		p.writeOff(h)
 	case h.stage == onTime && (r.ending || p.silent(m) || h.neglected || age > 4*r.long) && p.isLate(m, h):

@@ -90,6 +90,12 @@ type run struct {
 func New(k *kernel.Kernel, random *rand.Rand) *Policy {
 	p := &Policy{k: k, random: random, numbered: map[uint32]*run{}}
 	p.followJobs()
+	// An owner has one vote on a task, so of its machines that have taken that over from each other only one is waited for.
+	type attempt struct {
+		ident.Enrollment
+		kernel.Held
+	}
+	awaited := map[attempt]bool{}
 	for id := range ident.Machine(k.Machines()) {
 		enrollment, held := k.Holdings(id)
 		if enrollment == 0 {
@@ -98,7 +104,10 @@ func New(k *kernel.Kernel, random *rand.Rand) *Policy {
 		m := p.meet(id, enrollment)
 		for _, h := range held {
 			if r := p.numbered[h.Job]; r != nil {
-				p.hold(id, m, r, h.Task)
+				if p.hold(id, m, r, h.Task); awaited[attempt{enrollment, h}] {
+					p.writeOff(&m.held[len(m.held)-1])
+				}
+				awaited[attempt{enrollment, h}] = true
 			}
 		}
 	}

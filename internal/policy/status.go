@@ -159,6 +159,9 @@ func (p *Policy) shortage(r *run) (reason string, missing int) {
 	if room >= reads && !r.hopeless {
 		reason += ", but have already read the groups that are left"
 	}
+	if room >= reads && r.hopeless {
+		reason += fmt.Sprintf(", of which %d are kept so that every group finds different readers", room-r.beyond(room, 0, limit))
+	}
 	if r.job.Order().Rerun != nil {
 		reason += ", counting what they read in earlier runs"
 	}
