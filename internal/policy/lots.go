@@ -146,7 +146,7 @@ func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
 	// The task would go before those that the machine holds ahead, but after its other invitations.
 	before := min(len(m.held), m.cores) + len(p.owners[e].invitations)/max(1, len(p.owners[e].machines))
 	wait := float64(max(0, before+1-m.cores)) / float64(m.cores) / 2
-	if delay := time.Duration(float64(r.longTask(m))*(1+wait)) - r.surelyLeft() - hairBreadth; delay > 0 {
+	if delay := time.Duration(float64(r.longTask(m))*(1+wait)) - r.freshLeft - hairBreadth; delay > 0 {
 		drawback += float32(delay) / float32(r.long)
 	}
 	return drawback

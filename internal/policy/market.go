@@ -236,7 +236,7 @@ func (p *Policy) toFill(r *run, m *machine, queued time.Duration) int {
 	if !r.timed() {
 		ahead = blindAheadTime
 	}
-	ahead = min(max(ahead, task), r.surelyLeft()+hairBreadth-r.longTask(m))
+	ahead = min(max(ahead, task), r.freshLeft+hairBreadth-r.longTask(m))
 	if r.confirmed == 0 || ahead < task || r.spare < int64(r.awaited/4) && task > passedRest || m.overdue() > 0 || p.trust(m) < 0.5 {
 		return 0
 	}

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -32,8 +33,8 @@ type pacing struct {
 	// long is the time of a long task at that pace.
 	long time.Duration
 
-	// rate is results a second of late.
-	rate           float64
+	// rate is results a second of late, and drawRate fresh cards.
+	rate, drawRate float64
 	results, draws meter
 	measuredAt     Moment
 	// freshLeft is how long the fresh cards will last, and ending tells that this is no longer than a long task.
@@ -102,28 +103,46 @@ func (r *run) measure(now Moment) {
 	if r.measuredAt = now; r.done > 0 {
 		r.rate = r.results.read(float64(r.done), elapsed, max(rateWindow.Seconds(), r.mean/2))
 	}
-	// Results lag by a task's time, so only the draws show at once that the machines that are quick enough are too few.
-	rate := min(r.rate, 1.5*r.draws.read(float64(r.job.Counts().Grants), elapsed, rateWindow.Seconds()))
-	switch cards := float64(r.job.FreshLeft()); {
-	case cards == 0:
-		r.freshLeft = 0
-	case cards < rate*never.Seconds():
-		r.freshLeft = time.Duration(cards / rate * float64(time.Second))
-	default:
-		r.freshLeft = never
+	r.drawRate = r.draws.read(-float64(r.job.FreshLeft()), elapsed, rateWindow.Seconds())
+}
+
+// timeLeft is how long a job's fresh cards will last at the rates given. The jobs that are on offer divide the cores that they
+// have between them by their shares, so one speeds up as the others end. One that is far slower than its share has some other limit.
+func (p *Policy) timeLeft(r *run, rate func(*run) float64) time.Duration {
+	cards := float64(r.job.FreshLeft())
+	if cards == 0 {
+		return 0
 	}
+	seconds := cards / rate(r)
+	if slices.Contains(p.open, r) && r.mean > 0 {
+		var cores, work float64
+		for _, other := range p.open {
+			if !other.ended {
+				cores += rate(other) * other.mean
+				work += min(float64(other.job.FreshLeft())*other.mean, cards*r.mean*other.share/r.share)
+			}
+		}
+		seconds = max(work/cores, seconds/4)
+	}
+	if !(seconds < never.Seconds()) {
+		return never
+	}
+	return time.Duration(seconds * float64(time.Second))
+}
+
+// expectEnd goes by the draws, which show at once if the machines that are quick enough are too few,
+// but not by the rush with which an idle fleet fills up.
+func (p *Policy) expectEnd(r *run) {
+	r.freshLeft = p.timeLeft(r, func(r *run) float64 { return min(r.drawRate, 1.25*r.rate) })
 	if r.freshLeft > 0 {
-		r.freshAt = now
+		r.freshAt = p.now
 	}
 	r.ending = r.freshLeft <= r.long+time.Second
 }
-
-// surelyLeft is less than freshLeft, since a job speeds up as those beside it end.
-func (r *run) surelyLeft() time.Duration { return r.freshLeft / 2 }
 
 // inTime reports whether a machine could run so many long tasks, one after another,
 // by when one of the given pace would have finished the job's last fresh card.
 func (r *run) inTime(m *machine, quickPace float32, rounds int) bool {
 	quick := time.Duration(float64(r.long) * float64(quickPace))
-	return r.longTask(m)*time.Duration(rounds) <= r.surelyLeft()+quick+hairBreadth
+	return r.longTask(m)*time.Duration(rounds) <= r.freshLeft+quick+hairBreadth
 }

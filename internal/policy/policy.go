@@ -198,6 +198,9 @@ func (p *Policy) tick() {
 		p.surveyAt = p.now + surveyEvery
 		p.surveyFleet()
 		for _, r := range p.runs {
+			r.measure(p.now)
+		}
+		for _, r := range p.runs {
 			p.survey(r)
 		}
 	}
@@ -216,7 +219,7 @@ func (p *Policy) survey(r *run) {
 		r.note.OpenedMs = p.wallMs
 		p.saveNote(r)
 	}
-	r.measure(p.now)
+	p.expectEnd(r)
 	if !p.informed || !r.job.Inherited() {
 		return
 	}

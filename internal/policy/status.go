@@ -77,7 +77,7 @@ func (p *Policy) Status(j *kernel.Job) job.Status {
 		if s.Hold = r.hold(); s.Hold == "" {
 			why := p.whyStill(r)
 			s.Reason, s.Stalled = cmp.Or(why, s.Reason), why != ""
-			s.Rate, s.SecondsLeft = r.forecast()
+			s.Rate, s.SecondsLeft = p.forecast(r)
 			return s
 		}
 		s.State = job.Held
@@ -203,15 +203,16 @@ func (p *Policy) whyStill(r *run) string {
 }
 
 // forecast returns the groups done a second, and the seconds left. Both are zero until the job's times can be trusted.
-func (r *run) forecast() (rate, secondsLeft float64) {
-	if !r.timed() || r.freshLeft == never {
+func (p *Policy) forecast(r *run) (rate, secondsLeft float64) {
+	left := p.timeLeft(r, func(r *run) float64 { return r.rate })
+	if !r.timed() || left == never {
 		return 0, 0
 	}
 	last := r.long.Seconds() / 2
 	if r.terms().Combine {
 		last *= 2
 	}
-	return r.rate / float64(r.terms().Quorum()), r.freshLeft.Seconds() + r.mean + last
+	return r.rate / float64(r.terms().Quorum()), left.Seconds() + r.mean + last
 }
 
 // Resume is the customer's answer to the hold whose job.Status.Notice it quotes. With giveUp, the tasks that it waits for end with no result.
