@@ -12,6 +12,7 @@ import (
 	"capline/internal/lab/drill/customer"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/history"
+	"capline/internal/lab/drill/s3front"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
 )
@@ -82,6 +83,9 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 	switch event.Do {
 	case scenario.Merge:
 		return strings.Join(event.Owners, " "), nil, r.merge(ctx, event)
+	case scenario.ThrottleStore:
+		r.stage.Store.Enforce(s3front.Rules{SlowDown: func(_, key string) bool { return strings.Contains(key, "/packs/") }})
+		return "every read of a pack", func() error { r.stage.Store.Enforce(s3front.Rules{}); return nil }, nil
 	case scenario.PauseMachines, scenario.DropMachines:
 		fault, machines := fleet.Paused, r.cast.MachinesHit(n)
 		if event.Do == scenario.DropMachines {

@@ -142,6 +142,7 @@ const (
 	Kill          Action = "kill"
 	Pause         Action = "pause"
 	Isolate       Action = "isolate"
+	ThrottleStore Action = "throttle_store"
 	Wipe          Action = "wipe"
 	Rollback      Action = "rollback"
 )

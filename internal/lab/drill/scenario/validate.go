@@ -58,6 +58,7 @@ func (f *File) Validate() error {
 	replicas := f.Cluster.ReplicaCount()
 	c.unless(replicas == 3 || replicas == 5 && f.Cluster.Ledgers >= 5, "cluster.replicas must be 3 or 5, and at most the ledgers")
 	c.between("cluster.cache_mib", Exactly(float64(f.Cluster.CacheMiB)), 0, 1<<30)
+	c.unless(f.Cluster.StoreMs != nil || !slices.ContainsFunc(f.Events, func(e Event) bool { return e.Do == ThrottleStore }), "throttle_store needs cluster.store_ms")
 	if f.Cluster.StoreMs != nil {
 		c.between("cluster.store_ms", Exactly(*f.Cluster.StoreMs), 0, maxDelayMs)
 	}
@@ -135,8 +136,8 @@ func (j JobClass) validate(c *complaints) {
 func (e Event) validate(c *complaints) {
 	onMachines := e.Do == PauseMachines || e.Do == DropMachines
 	onServers := slices.Contains([]Action{Kill, Pause, Isolate, Wipe, Rollback}, e.Do)
-	if !onMachines && !onServers && e.Do != Merge {
-		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, kill, pause, isolate, wipe or rollback", e.Do)
+	if !onMachines && !onServers && e.Do != Merge && e.Do != ThrottleStore {
+		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, kill, pause, isolate, wipe, rollback or throttle_store", e.Do)
 		return
 	}
 	field := func(name string, given, wanted bool) {
