@@ -146,16 +146,18 @@ func TestAJobThatTheStoreWillNotServeSaysSoAndSpendsNothingMeanwhile(t *testing.
 			namesTheStore := func(s jobStatus) bool { return s.Stalled && strings.Contains(s.Reason, "from the blob store") }
 			before := a.awaitJob(id, namesTheStore)
 
+			a.ok("submit", folderOf(t, numbered(550, 50)), "--cap", "100%", "--no-combine", "--wait")
+
 			// New owners would each be dealt tasks, and so would the old ones by a new leader.
 			a.addWorkers("second", 4)
 			for _, ledger := range a.cluster.Ledgers {
 				ledger.Kill()
 				must(t, ledger.Start())
 			}
-			other := a.ok("submit", folderOf(t, numbered(500, 50)), "--cap", "100%", "--no-combine", "--wait", "--json")
+			a.ok("submit", folderOf(t, numbered(500, 50)), "--cap", "100%", "--no-combine", "--wait")
 			time.Sleep(3 * time.Second)
 			if after := a.awaitJob(id, namesTheStore); after.Reads != before.Reads || after.State != "running" {
-				t.Errorf("it was %+v, and is now %+v, beside %s", before, after, other)
+				t.Errorf("it was %+v, and is now %+v", before, after)
 			}
 
 			a.front.Enforce(a.rules)

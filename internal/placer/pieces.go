@@ -78,7 +78,7 @@ func (w pieceWriter) add(piece wire.Piece, data []byte) bool {
 		if w.session.ctx.Err() != nil {
 			return false // the machine's leaving ended the read, and the store is not at fault
 		}
-		piece.Offset, data = 0, nil
+		piece.Offset, piece.Refused, data = 0, w.session.placer.unserved.has(piece.Job), nil
 		counters.missing.Add(1)
 	}
 	for piece.Size = uint32(len(data)); ; {

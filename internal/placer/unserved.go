@@ -15,6 +15,9 @@ import (
 // A read that the store has refused is tried again after a gap that doubles between these.
 const shortestReread, longestReread = 500 * time.Millisecond, 4 * time.Second
 
+// settleTime lets machines fetch the tasks that they kept before those are dealt again to others.
+const settleTime = 10 * time.Second
+
 // noteFailure follows a read for a machine. If the store refuses it a second time, the ledgers are told so with each
 // ping until it succeeds, since every key that went out meanwhile would be charged for a record that cannot come.
 func (p *placer) noteFailure(machine context.Context, job ident.Job, err error, again func() error) {
@@ -38,6 +41,9 @@ func (p *placer) noteFailure(machine context.Context, job ident.Job, err error, 
 				p.log.Error("the blob store will not serve a job, so it waits", "job", job, "error", err)
 			}
 			sleep.For(p.ctx, gap)
+		}
+		if u.has(job) {
+			sleep.For(p.ctx, settleTime)
 		}
 		u.change(func() { delete(u.jobs, job) })
 	}()
@@ -68,6 +74,12 @@ func (u *unserved) change(apply func()) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	apply()
+}
+
+func (u *unserved) has(job ident.Job) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.jobs[job]
 }
 
 func (u *unserved) ping() []byte {

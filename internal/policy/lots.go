@@ -237,7 +237,7 @@ func (p *Policy) offerInvited(a *Ask, m *machine, want int) (offered int) {
 	o := &p.owners[a.Enrollment]
 	o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
 		r := inv.run
-		if offered >= want || !p.mayDeal(r) || p.withholds(r, a) {
+		if offered >= want || !p.mayDeal(r) || a.unserved(r) {
 			return false
 		}
 		if !inv.answers(m) {

@@ -132,7 +132,7 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle int) {
 			if r.job.Exposure(owner) >= r.job.Limit() && r.job.Room(owner) == 0 {
 				continue
 			}
-			if spent = false; p.withholds(r, a) {
+			if spent = false; p.withholds(r, a, m) {
 				rest = min(rest, unservedRest)
 			} else if n, wait := p.cardsFor(r, m, owner, want, idle, queued); n > 0 {
 				best, cards = r, n

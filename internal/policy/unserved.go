@@ -19,25 +19,25 @@ const (
 
 // supply is what a job's placers have said of the blob store.
 type supply struct {
-	// unservedUntil is set whenever an ask is refused, and flowingUntil whenever a result comes.
+	// unservedUntil is set whenever a placer says so, and flowingUntil whenever a result comes.
 	unservedUntil, flowingUntil Moment
 }
 
-// withholds reports whether an ask must get nothing of a job, because its placer cannot read that job's input.
-// While results come in it is dealt as usual: the fault is then that placer's, and its machines fetch their input from another.
-func (p *Policy) withholds(r *run, a *Ask) bool {
-	if len(a.Unserved) == 0 || p.now < r.flowingUntil || !slices.Contains(a.Unserved, r.id()) {
-		return false
-	}
-	r.unservedUntil = p.now + unservedFor
-	return true
+// unserved reports whether an ask's placer cannot read the job's input.
+func (a *Ask) unserved(r *run) bool {
+	return len(a.Unserved) > 0 && slices.Contains(a.Unserved, r.id())
 }
 
-// noteUnserved lets the status name the store even if every machine is full of tasks that await their input.
+// withholds reports whether an ask must get no fresh card of a job. While results come in, the fault may be that placer's
+// alone, so a machine that holds none gets some, and fetches its input from another.
+func (p *Policy) withholds(r *run, a *Ask, m *machine) bool {
+	return a.unserved(r) && (p.now >= r.flowingUntil || slices.ContainsFunc(m.held, func(h holding) bool { return h.run == r && !h.reported }))
+}
+
 func (p *Policy) noteUnserved(a *Ask) {
 	for _, id := range a.Unserved {
 		if r := p.runOf(id); r != nil {
-			p.withholds(r, a)
+			r.unservedUntil = p.now + unservedFor
 		}
 	}
 }

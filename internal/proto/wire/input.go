@@ -19,6 +19,8 @@ type Piece struct {
 	// Size is the length of the whole item, or zero if the placer could not get it. Data lies at Offset in it.
 	Size, Offset uint32
 	Data         []byte
+	// Refused, with no Size, tells that the blob store refuses the job for now, and that the placer is telling the ledgers so.
+	Refused bool
 }
 
 // Append implements Message.
@@ -26,6 +28,9 @@ func (p *Piece) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindPiece)
 	dst = codec.AppendUint(append(codec.AppendUint(dst, p.Shard), p.Job[:]...), p.Item)
 	dst = codec.AppendUint(codec.AppendUint(dst, p.Size), p.Offset)
+	if p.Size == 0 {
+		dst = codec.AppendBool(dst, p.Refused)
+	}
 	return finish(append(dst, p.Data...), start)
 }
 
@@ -35,7 +40,8 @@ func (p *Piece) Decode(body []byte) error {
 	p.Shard = readShard(&r)
 	r.Fill(p.Job[:])
 	p.Item, p.Size = codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput)
-	if p.Offset, p.Data = readAtMost(&r, p.Size), r.Rest(); len(p.Data) > int(p.Size-p.Offset) {
+	p.Offset = readAtMost(&r, p.Size)
+	if p.Refused, p.Data = p.Size == 0 && r.Bool(), r.Rest(); len(p.Data) > int(p.Size-p.Offset) {
 		r.Fail()
 	}
 	return r.Done()

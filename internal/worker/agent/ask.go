@@ -105,9 +105,9 @@ func (a *Agent) asking(now moment) bool {
 }
 
 // roomAt is how many more tasks the next request to a shard may ask for. A shard whose input is failing gets no asks,
-// or the machine would be charged for one task after another.
+// or the machine would be charged for one task after another. The shard itself holds back a job that the store refuses, so its other jobs go on.
 func (a *Agent) roomAt(l *lane) int {
-	if l.tally[missing] >= a.config.Cores {
+	if l.tally[missing] >= a.config.Cores && slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage == missing && !t.refused }) {
 		return 0
 	}
 	return exchange.MaxHeld - len(l.tasks) + min(l.tally[finished], exchange.MaxGrants)

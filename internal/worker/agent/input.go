@@ -13,7 +13,7 @@ const (
 	// Input that did not come is asked for again, after a gap that doubles between these.
 	shortestRefetch, longestRefetch = 100 * time.Millisecond, 5 * time.Second
 	// longestMissing is how long a task is kept while its input fails. Its key is charged already,
-	// and the fault is most often the blob store's, which any other machine would meet too.
+	// and the fault is most often the blob store's, which any other machine would meet too. A refused one is kept for as long as the machine works.
 	longestMissing = 2 * time.Minute
 )
 
@@ -24,6 +24,9 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 	}
 	a.link.inputAt = now
 	a.link.credit.received += int64(len(piece.Data))
+	if piece.Size == 0 {
+		a.noteRefusal(&piece)
+	}
 	if piece.Item == wire.ModuleItem {
 		return a.takeModule(&piece)
 	}
@@ -34,6 +37,17 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 		}
 	}
 	return nil
+}
+
+// noteRefusal marks the tasks that lack a piece, if the placer expects it to come in the end.
+func (a *Agent) noteRefusal(piece *wire.Piece) {
+	for _, l := range a.lanes {
+		for _, t := range l.tasks {
+			if t.job == piece.Job && (piece.Item == wire.ModuleItem || t.Task == ident.GroupTask(piece.Item)) {
+				t.refused = piece.Refused
+			}
+		}
+	}
 }
 
 func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
@@ -72,7 +86,7 @@ func appendPiece(item []byte, piece *wire.Piece) []byte {
 
 // miss notes that a task's input has failed.
 func (a *Agent) miss(t *task, now moment) {
-	if t.missingSince == 0 {
+	if t.missingSince == 0 || t.refused && a.wish == "" {
 		t.missingSince = now
 	} else if now-t.missingSince > longestMissing>>a.config.haste {
 		a.giveBack(t, exchange.Disowned, now)

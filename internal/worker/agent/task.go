@@ -57,6 +57,8 @@ type task struct {
 	opened int64
 	// missingSince is when its input first failed, or zero.
 	missingSince moment
+	// refused is the last wire.Piece.Refused for its input.
+	refused bool
 	// run is set while it is running.
 	run    *run
 	report exchange.Report
