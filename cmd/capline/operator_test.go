@@ -151,8 +151,8 @@ func TestSuspensionCanBeUndoneAndRevocationCannot(t *testing.T) {
 	if len(machines) != 1 || machines[0].Standing != client.Revoked {
 		t.Errorf("the machines are %+v", machines)
 	}
-	if hints := p.ok("owners", "hints"); !strings.Contains(hints, "shared address") || !strings.Contains(hints, workers[5].name) {
-		t.Errorf("the workers share an address, but the hints are:\n%s", hints)
+	if hints := p.ok("owners", "hints"); !strings.Contains(hints, "hidden addresses") || !strings.Contains(hints, "127.0.0.1") || strings.Contains(hints, workers[5].name) {
+		t.Errorf("all workers come from one private address, as through a balancer, but the hints are:\n%s", hints)
 	}
 	workers[1].interrupt()
 	workers[1].exits(3, "no longer take part", "worker")
