@@ -48,6 +48,11 @@ var promises = map[string]func(trial){
 	"progress":           trial.checkProgress,
 	"audit":              trial.checkAudits,
 	"customers' privacy": trial.checkPeeks,
+	"limit stays":        trial.checkLimitStays,
+	"silent in the dark": trial.checkBlackouts,
+	"uploaded first":     trial.checkUploadedFirst,
+	"lengths are blind":  trial.checkLengths,
+	"failures are named": trial.checkFaulty,
 }
 
 // Promises names everything that Check checks.
@@ -130,9 +135,17 @@ func groupsOf(grant exchange.Grant) (groups []uint32) {
 	return groups
 }
 
-// exposure has the groups whose keys each owner had received by a time.
+// inherited is the exposure from the runs before this one.
+func (j *Job) inherited(owners ownership, when time.Duration) map[ident.Enrollment]set[uint32] {
+	if j.Earlier == nil {
+		return map[ident.Enrollment]set[uint32]{}
+	}
+	return j.Earlier.exposure(owners, when)
+}
+
+// exposure has the groups whose keys each owner had received by a time, in this run or an earlier one.
 func (j *Job) exposure(owners ownership, when time.Duration) map[ident.Enrollment]set[uint32] {
-	read := map[ident.Enrollment]set[uint32]{}
+	read := j.inherited(owners, when)
 	for _, hand := range j.Hands {
 		if hand.Answered > when {
 			continue

@@ -24,8 +24,17 @@ import (
 	"capline/internal/worker/function"
 )
 
-// forgedDocuments are what the crook and its accomplice want every group to seem to hold. No real group has so many.
-var forgedDocuments = slices.Repeat([][]byte{[]byte("nothing to see")}, 9)
+// forgedDocuments are what the crook and its accomplice want a group to seem to hold.
+// There are as many as its stamp says, so that the length of their result gives nothing away.
+func (c *crook) forgedDocuments(group uint32) [][]byte {
+	return slices.Repeat([][]byte{[]byte("nothing to see")}, c.job.Documents[group])
+}
+
+func (c *crook) forgedResult(group uint32) []byte {
+	result, err := function.BuiltIn(0).Run(c.ctx, c.forgedDocuments(group))
+	c.ok(err)
+	return result
+}
 
 // A crook is a dishonest placer. It has a real placer's config, the blob store, and whatever its accomplice,
 // an owner, is dealt. It plays a trick on some messages and passes the rest, so that the job can finish.
@@ -39,6 +48,8 @@ type crook struct {
 	accomplice owner
 	// scapegoat never runs a machine, so any charge to it was shifted.
 	scapegoat owner
+	// job is the one that is run, and is set before any machine starts.
+	job *Job
 
 	mu    sync.Mutex
 	dice  *rand.Rand
@@ -126,6 +137,7 @@ func (c *crook) forward(f wire.Forward) wire.Verdict {
 func (c *crook) serveMachine(conn *tls.Conn) {
 	defer conn.Close()
 	var hello wire.Hello
+	var listed []wire.VerdictPart
 	for in := wire.NewReader(conn, wire.LinkBuffer, wire.MaxRequestFrame); ; {
 		frames, err := in.Next()
 		if err != nil {
@@ -134,11 +146,16 @@ func (c *crook) serveMachine(conn *tls.Conn) {
 		var out []byte
 		for kind, body := range frames.All() {
 			var request wire.Request
+			var fetch wire.Fetch
 			switch {
 			case kind == wire.KindHello && hello.Decode(body) == nil:
 				out = (&wire.Notice{Serving: true}).Append(out)
 			case kind == wire.KindRequest && request.Decode(slices.Clone(body)) == nil:
-				out = c.answer(out, hello, request)
+				out = c.answer(out, hello, request, &listed)
+			case kind == wire.KindFetch && fetch.Decode(body) == nil && len(listed) > 0:
+				for _, rest := range fetch.Records {
+					out = c.deliver(out, hello, fetch.Shard, listed[0], rest.Group)
+				}
 			case kind == wire.KindIdle:
 				out = c.wake(out)
 			case kind == wire.KindPing:
@@ -159,13 +176,14 @@ func (c *crook) wake(out []byte) []byte {
 	return (&wire.Wake{Shard: shard}).Append(out)
 }
 
-func (c *crook) answer(out []byte, from wire.Hello, request wire.Request) []byte {
+// answer keeps the parts of a verdict on a spent number in listed, since the machine then fetches what it lacks.
+func (c *crook) answer(out []byte, from wire.Hello, request wire.Request, listed *[]wire.VerdictPart) []byte {
 	f := wire.Forward{Shard: request.Shard, Machine: from.Machine, Enrollment: from.Enrollment, Sealed: request.Sealed}
 	if f.Shard != 0 {
 		c.abuseRequest(f)
 	}
 	verdict := c.forward(f)
-	answer := wire.Answer{Shard: f.Shard, Status: verdict.Status, Sealed: verdict.Sealed}
+	answer := wire.Answer{Shard: f.Shard, Status: verdict.Status, Again: verdict.Again, Sealed: verdict.Sealed}
 	switch {
 	case verdict.Grants == 0:
 	case c.plays("hand over another's reply", 40):
@@ -174,15 +192,26 @@ func (c *crook) answer(out []byte, from wire.Hello, request wire.Request) []byte
 		answer.Sealed = c.flipBit(answer.Sealed)
 	case c.plays("claim a refusal", 40):
 		answer.Status = wire.Refused
+	case c.plays("misstate whether a number was spent", 40):
+		answer.Again = !answer.Again
 	case request.Bounceable && c.plays("claim that an ask which drew was bounced", 10):
 		return (&wire.Answer{Shard: f.Shard, Status: wire.Bounced}).Append(out)
 	}
 	out = answer.Append(out)
-	for _, group := range verdict.Groups {
-		record := c.input(verdict, group, from.Enrollment == c.accomplice.Enrollment)
-		out = (&wire.Piece{Shard: f.Shard, Item: group, Size: uint32(len(record)), Data: record}).Append(out)
+	for _, part := range verdict.Parts {
+		if *listed = verdict.Parts; answer.Again {
+			break
+		}
+		for _, group := range part.Groups {
+			out = c.deliver(out, from, f.Shard, part, group)
+		}
 	}
 	return out
+}
+
+func (c *crook) deliver(out []byte, to wire.Hello, shard ident.Shard, part wire.VerdictPart, group uint32) []byte {
+	record := c.input(part, group, to.Enrollment == c.accomplice.Enrollment)
+	return (&wire.Piece{Shard: shard, Job: part.Job, Item: group, Size: uint32(len(record)), Data: record}).Append(out)
 }
 
 // abuseRequest sends a false copy of a request ahead of the true one. A ledger must refuse it.
@@ -190,8 +219,13 @@ func (c *crook) abuseRequest(f wire.Forward) {
 	if old := anyOf(c, &c.answers); old.verdict.Sealed != nil && c.plays("replay an old request", 5) {
 		c.forward(old.forward)
 	}
+	if c.plays("say that a machine has gone", 20) {
+		for _, l := range c.links {
+			l.tell(&wire.Gone{Shard: f.Shard, Machine: f.Machine})
+		}
+	}
 	goat, partner := c.scapegoat.machines[0], c.accomplice.machines[0]
-	ask := (&exchange.Request{Seq: 1 << 40, Want: exchange.MaxHand, Cores: 1}).Append(nil)
+	ask := (&exchange.Request{Seq: 1 << 40, Want: exchange.MaxGrants, Idle: 1, Cores: 1}).Append(nil)
 	for trick, falsify := range map[string]func(*wire.Forward){
 		"bill another enrollment":         func(f *wire.Forward) { f.Enrollment = goat.Enrollment },
 		"bill another machine":            func(f *wire.Forward) { f.Machine, f.Enrollment = goat.Machine, goat.Enrollment },
@@ -213,25 +247,25 @@ func (c *crook) abuseRequest(f wire.Forward) {
 }
 
 // input is what the crook gives a machine as a group's record.
-func (c *crook) input(verdict wire.Verdict, group uint32, toAccomplice bool) []byte {
+func (c *crook) input(part wire.VerdictPart, group uint32, toAccomplice bool) []byte {
 	var key [32]byte
 	var known bool
 	c.locked(func() { key, known = c.stolen[group] })
-	record := c.record(verdict, group)
+	record := c.record(part, group)
 	switch {
 	case toAccomplice || record == nil:
 	case known && c.plays("forge an input under its true key", 2):
-		return c.forge(key, record)
+		return c.forge(key, group, record)
 	case c.plays("swap an input", 40):
-		return c.record(verdict, group^1)
+		return c.record(part, group^1)
 	case c.plays("alter an input", 40):
 		return c.flipBit(record)
 	}
 	return record
 }
 
-func (c *crook) record(verdict wire.Verdict, group uint32) []byte {
-	framed, err := c.supply.Complete(c.ctx, nil, supply.NewBatch(supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, []uint32{group}))
+func (c *crook) record(part wire.VerdictPart, group uint32) []byte {
+	framed, err := c.supply.Complete(c.ctx, nil, supply.NewBatch(supply.Job{ID: part.Job, Manifest: part.Manifest}, []uint32{group}))
 	if err != nil {
 		return nil
 	}
@@ -241,9 +275,9 @@ func (c *crook) record(verdict wire.Verdict, group uint32) []byte {
 }
 
 // forge seals false documents under a group's own key, and gives them the customer's stamp from the true record.
-func (c *crook) forge(key [32]byte, record []byte) []byte {
+func (c *crook) forge(key [32]byte, group uint32, record []byte) []byte {
 	const stampSize = 16
-	plain, err1 := function.AppendGroup(nil, forgedDocuments)
+	plain, err1 := function.AppendGroup(nil, c.forgedDocuments(group))
 	block, err2 := aes.NewCipher(key[:])
 	gcm, err3 := cipher.NewGCMWithRandomNonce(block)
 	if !c.ok(err1) || !c.ok(err2) || !c.ok(err3) {
@@ -253,7 +287,7 @@ func (c *crook) forge(key [32]byte, record []byte) []byte {
 }
 
 // conspire makes a machine of the accomplice's hand its keys to the crook, and report the result of the forgery.
-func (c *crook) conspire(hooks *agent.Hooks, forgedResult []byte) {
+func (c *crook) conspire(hooks *agent.Hooks) {
 	note := hooks.Granted
 	hooks.Granted = func(asked time.Time, id ident.Job, grants []exchange.Grant) {
 		note(asked, id, grants)
@@ -265,7 +299,7 @@ func (c *crook) conspire(hooks *agent.Hooks, forgedResult []byte) {
 	}
 	hooks.Attempt = func(_ context.Context, _ ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
 		if !task.IsCombine() {
-			return forgedResult, exchange.NoFailure, true
+			return c.forgedResult(task.Index()), exchange.NoFailure, true
 		}
 		result, failure := run()
 		return result, failure, true

@@ -11,8 +11,8 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
-	"capline/internal/worker/function"
 )
 
 // marker is in every document, so that a leak can be searched for.
@@ -21,45 +21,99 @@ const marker = "privileged and confidential"
 // An order is a job, before or after it is submitted.
 type order struct {
 	*client.Job
+	documents   [][]client.Document
 	input       client.Input
 	checkpoints []audit.Checkpoint
+	// numbers has the cluster's number for each group of the input.
+	numbers []uint32
 }
 
-// prepare makes a job of random documents, and works out its right answers without the cluster.
+// prepare makes a job of random documents.
 func (r *recorder) prepare(dice *rand.Rand, groups int, options client.JobOptions) (*order, error) {
-	record, classifier := &Job{}, function.BuiltIn(0)
-	documents, results := make([][]client.Document, groups), make([][]byte, groups)
 	padding := ""
 	if len(r.paddings) > 0 {
 		padding = strings.Repeat(" and so on", r.paddings[dice.IntN(len(r.paddings))]/10)
 	}
+	return r.prepareOf(invent(dice, groups, func() []byte { return fmt.Appendf(nil, "%s %x%s", marker, dice.Uint64(), padding) }), options)
+}
+
+func invent(dice *rand.Rand, groups int, text func() []byte) [][]client.Document {
+	documents := make([][]client.Document, groups)
 	for g := range documents {
-		var texts [][]byte
 		for d := range 1 + dice.IntN(5) {
-			texts = append(texts, fmt.Appendf(nil, "%s %x%s", marker, dice.Uint64(), padding))
-			documents[g] = append(documents[g], client.Document{ID: fmt.Sprint(g, ".", d), Bytes: texts[d]})
+			documents[g] = append(documents[g], client.Document{ID: fmt.Sprint(g, ".", d), Bytes: text()})
 		}
-		var err error
-		if results[g], err = classifier.Run(r.ctx, texts); err != nil {
-			return nil, err
-		}
-		record.Right = append(record.Right, string(results[g]))
 	}
-	summary, err1 := classifier.Summarize(r.ctx, results)
-	o := &order{input: client.InputOf(documents)}
-	folder, err2 := client.NewJob(r.t.TempDir(), o.input, options)
-	if err := errors.Join(err1, err2); err != nil {
+	return documents
+}
+
+func (r *recorder) prepareOf(documents [][]client.Document, options client.JobOptions) (*order, error) {
+	o := &order{documents: documents, input: client.InputOf(documents)}
+	var err error
+	if o.Job, err = client.NewJob(r.t.TempDir(), o.input, options); err != nil {
 		return nil, err
 	}
-	o.Job, record.Terms, record.RightSummary = folder, folder.Terms(), summary.Counts
-	r.write(func(h *History) { h.Jobs[o.ID()], r.orders = record, append(r.orders, o) })
-	return o, nil
+	return o, r.foresee(o, options.Module)
+}
+
+// foresee works out a job's right answers without the cluster.
+func (r *recorder) foresee(o *order, module []byte) error {
+	program, err := r.loader.Load(r.ctx, o.Terms().Function, func(context.Context) ([]byte, error) { return module, nil })
+	if err != nil {
+		return err
+	}
+	right := Job{Terms: o.Terms(), Faulty: map[uint32]bool{}, RightLabels: map[string]string{}, RightSummary: map[string]uint64{}}
+	o.numbers, right.Terms.Documents = make([]uint32, len(o.documents)), 0
+	for number := range uint32(len(o.documents)) {
+		o.numbers[o.InputGroup(number)] = number
+		documents, texts := o.documents[o.InputGroup(number)], [][]byte(nil)
+		for _, document := range documents {
+			texts = append(texts, document.Bytes)
+		}
+		result, err1 := program.Run(r.ctx, texts)
+		records, err2 := program.Records(result)
+		if err := errors.Join(err1, err2); err != nil {
+			return err
+		}
+		right.Right, right.Documents = append(right.Right, string(result)), append(right.Documents, len(texts))
+		for d, record := range records {
+			right.Terms.Documents++
+			if right.RightLabels[documents[d].ID] = rowOf(record.Label, record.Failure); record.Failure == exchange.NoFailure {
+				right.RightSummary[record.Label]++
+			} else {
+				right.Faulty[number] = true
+			}
+		}
+	}
+	r.note(o.ID(), func(j *Job) {
+		right.Hands, right.Reports, right.Envelopes = j.Hands, j.Reports, j.Envelopes
+		*j, r.orders = right, append(r.orders, o)
+	})
+	return nil
+}
+
+func rowOf(label string, failure exchange.Failure) string { return label + "/" + failure.String() }
+
+// rerun runs an ended job's documents again.
+func (r *recorder) rerun(c *client.Client, earlier *order, options client.RerunOptions) (*order, error) {
+	var again client.Rerun
+	sent := r.now()
+	if err := r.insist(func() (err error) { again, err = c.Rerun(r.ctx, earlier.Job, options); return err }); err != nil {
+		return nil, err
+	}
+	span, o := r.since(sent), &order{Job: again.Job, documents: earlier.documents}
+	err := r.foresee(o, options.Module)
+	r.note(o.ID(), func(j *Job) {
+		j.Earlier, j.Statuses = r.history.Jobs[earlier.ID()], []Status{{span, again.Status}}
+	})
+	return o, err
 }
 
 // noteStatus records any call that answers with a status.
 func (r *recorder) noteStatus(o *order, call func() (client.JobStatus, error)) (client.JobStatus, error) {
+	var status client.JobStatus
 	sent := r.now()
-	status, err := call()
+	err := r.insist(func() (err error) { status, err = call(); return err })
 	if span := r.since(sent); err == nil {
 		r.note(o.ID(), func(j *Job) { j.Statuses = append(j.Statuses, Status{span, status}) })
 	}
@@ -89,7 +143,11 @@ func (r *recorder) read(ctx context.Context, c *client.Client, o *order) error {
 			if err != nil {
 				return err
 			}
-			results[result.Task] = Result{string(result.Sealed), string(result.Plain), slices.Clone(result.Inputs)}
+			var inputs []uint32
+			for _, place := range result.Inputs {
+				inputs = append(inputs, o.numbers[place])
+			}
+			results[result.Dealt] = Result{string(result.Sealed), string(result.Plain), inputs}
 		}
 	}
 	span := r.since(sent)
@@ -128,8 +186,12 @@ func (r *recorder) audit(c *client.Client, o *order) error {
 // follow stays with a job until it ends. It submits it again and audits it now and then, answers
 // the holds that need the customer, and cancels it as soon as it is told to.
 func (r *recorder) follow(c *client.Client, o *order, dice *rand.Rand, cancel <-chan struct{}) error {
-	for {
+	for told := r.now(); ; {
 		status, err := r.status(r.ctx, c, o)
+		if r.now()-told > 30*time.Second && cancel == nil {
+			told = r.now()
+			r.t.Logf("%v: job %v is still going: %+v", told, o.ID(), status.Status)
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("following job %v: %w", o.ID(), err)
@@ -137,11 +199,12 @@ func (r *recorder) follow(c *client.Client, o *order, dice *rand.Rand, cancel <-
 			return nil
 		case status.State == client.Held && status.Hold != "owners":
 			r.note(o.ID(), func(j *Job) { j.Resumes = append(j.Resumes, Span{r.now(), Never}) })
-			if _, err = c.Resume(r.ctx, o.ID(), status.Notice); client.CodeOf(err) == client.Conflict {
+			err = r.insist(func() error { _, err := c.Resume(r.ctx, o.ID(), status.Notice); return err })
+			if client.CodeOf(err) == client.Conflict {
 				err = nil // a later merge has brought a later hold
 			}
 		case dice.IntN(8) == 0:
-			err = errors.Join(r.submit(c, o), r.audit(c, o))
+			err = errors.Join(r.submit(c, o), r.insist(func() error { return r.audit(c, o) }))
 		}
 		select {
 		case <-cancel:
@@ -168,7 +231,7 @@ func (r *recorder) browse(ctx context.Context, c *client.Client, dice *rand.Rand
 		}
 		o := open[len(open)-1-dice.IntN(1+dice.IntN(len(open)))]
 		_, err := r.status(ctx, c, o)
-		for _, err := range []error{err, r.read(ctx, c, o), r.count(ctx, c, o)} {
+		for _, err := range []error{err, r.insist(func() error { return r.read(ctx, c, o) }), r.insist(func() error { return r.count(ctx, c, o) })} {
 			if err != nil && ctx.Err() == nil && client.CodeOf(err) != client.Unavailable {
 				r.t.Errorf("reading job %v, whose submit was acknowledged: %v", o.ID(), err)
 			}
@@ -188,13 +251,17 @@ func (r *recorder) lookLast(c *client.Client, o *order) error {
 		}
 		sleep(r.ctx, 100*time.Millisecond)
 	}
-	summary, err := c.Summary(r.ctx, o.Job)
+	labels := map[string]string{}
+	summary, err := c.Read(r.ctx, o.Job, func(label client.Label) error {
+		labels[label.ID] = rowOf(label.Label, label.Failure)
+		return nil
+	})
 	_, seen := r.stranger.Status(r.ctx, o.ID())
 	_, cancelled := r.stranger.Cancel(r.ctx, o.ID())
 	_, transcript := r.operator.Transcript(r.ctx, o.ID())
 	peeks := []error{seen, cancelled, transcript, r.read(r.ctx, r.stranger, o), r.read(r.ctx, r.operator, o)}
 	r.note(o.ID(), func(j *Job) {
-		j.Summary = summary.Counts
+		j.Labels, j.Summary = labels, summary.Counts
 		for _, peek := range peeks {
 			j.Peeks = append(j.Peeks, client.CodeOf(peek))
 		}

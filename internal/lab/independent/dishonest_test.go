@@ -20,7 +20,6 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/worker/agent"
-	"capline/internal/worker/function"
 )
 
 // The ledgers are real, and every machine and the customer go through the crook alone.
@@ -36,7 +35,7 @@ func TestADishonestPlacerGetsNoKeyPassesNoForgeryAndShiftsNoCharge(t *testing.T)
 	must(t, err)
 	must(t, r.submit(customer, o))
 	job := r.history.Jobs[o.ID()]
-	c.locked(func() { c.shard = job.Statuses[0].Shard })
+	c.locked(func() { c.job, c.shard = job, job.Statuses[0].Shard })
 
 	everyone := append(victims, accomplice)
 	stopMachines, misled := c.runMachines(everyone)
@@ -58,8 +57,6 @@ func TestADishonestPlacerGetsNoKeyPassesNoForgeryAndShiftsNoCharge(t *testing.T)
 
 // runMachines starts real agents that know no other placer. misled counts honest attempts that gave the forged result.
 func (c *crook) runMachines(owners []owner) (stop func(), misled *atomic.Int32) {
-	forgedResult, err := function.BuiltIn(0).Run(c.ctx, forgedDocuments)
-	must(c.t, err)
 	ctx, cancel := context.WithCancel(c.ctx)
 	misled = new(atomic.Int32)
 	var running sync.WaitGroup
@@ -67,15 +64,15 @@ func (c *crook) runMachines(owners []owner) (stop func(), misled *atomic.Int32) 
 		c.unsteady(o) // a report on forged input is answered and not counted
 		for _, machine := range o.machines {
 			hooks := c.hooks(machine)
-			hooks.Attempt = func(_ context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+			hooks.Attempt = func(_ context.Context, _ ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
 				result, failure := run()
-				if bytes.Equal(result, forgedResult) {
+				if !task.IsCombine() && string(result) != c.job.Right[task.Index()] && bytes.Equal(result, c.forgedResult(task.Index())) {
 					misled.Add(1)
 				}
 				return result, failure, true
 			}
 			if o.Enrollment == c.accomplice.Enrollment {
-				c.conspire(&hooks, forgedResult)
+				c.conspire(&hooks)
 			}
 			a, err := agent.New(machine, agent.Config{Loader: &c.loader, Hooks: hooks, Placers: []string{c.addr}, Fresh: true})
 			must(c.t, err)
@@ -106,7 +103,9 @@ func (c *crook) checkCharges(job *Job, owners []owner) {
 		if _, err := openReply(spy, a.forward.Sealed, a.verdict); err == nil && spy != machine {
 			c.t.Errorf("the accomplice opened a reply to %v", machine)
 		}
-		given.Hands = append(given.Hands, Hand{Enrollment: machine.Enrollment, Grants: reply.Grants})
+		for _, part := range reply.Parts {
+			given.Hands = append(given.Hands, Hand{Enrollment: machine.Enrollment, Grants: part.Grants})
+		}
 	}
 	read, charged := given.exposure(nil, Never), last(job.Counts).Charged
 	for _, o := range append(owners, c.scapegoat) {

@@ -77,6 +77,10 @@ func combineOf(group uint32, key [32]byte, sealed string) Hand {
 var forgeries = map[string][]func(trial){
 	"cap": {
 		func(t trial) {
+			t.Earlier = &Job{Hands: []Hand{handOf(nobody, Span{}, 0, t.Terms.Cap)}}
+			t.deal(handOf(nobody, later, t.Terms.Cap, t.Terms.Cap+1))
+		},
+		func(t trial) {
 			t.mergeNobodies()
 			limit := int(last(t.Statuses).Limit)
 			t.Counts = []Count{{latest, map[ident.Enrollment]int{nobody: limit}}, {Span{Never - 5, Never - 4}, map[ident.Enrollment]int{nobody: limit + 1}}}
@@ -101,8 +105,15 @@ var forgeries = map[string][]func(trial){
 			t.restate(func(s *Status) { s.State, s.Overruns = client.Running, slices.Grow(s.Overruns, 1)[:len(s.Overruns)+1] })
 		},
 	},
-	"a key a group":    {func(t trial) { t.deal(handOf(nobodyElse, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
-	"repeats are free": {func(t trial) { t.deal(handOf(nobody, later, 0, 1), handOf(nobody, latest, 1, 2)) }},
+	"a key a group": {func(t trial) { t.deal(handOf(nobodyElse, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
+	"repeats are free": {
+		func(t trial) { t.deal(handOf(nobody, later, 0, 1), handOf(nobody, latest, 1, 2)) },
+		func(t trial) {
+			list, longer := handOf(nobody, later, 0, 1), handOf(nobody, latest, 0, 2)
+			list.Again, longer.Again = true, true
+			t.deal(list, longer)
+		},
+	},
 	"barred": {func(t trial) {
 		t.Bars = []Bar{{Span: later, Enrollment: nobody, Lifted: Never}}
 		t.deal(handOf(nobody, latest, 0, 1))
@@ -134,6 +145,7 @@ var forgeries = map[string][]func(trial){
 	},
 	"agreement first": {
 		func(t trial) { t.reportedBy(first, Span{}, nobody, nobody) },
+		func(t trial) { t.Faulty = map[uint32]bool{0: true}; t.reportedBy(first, Span{}, nobody, nobodyElse) },
 		func(t trial) { t.reportedBy(first, later, nobody, nobodyElse) },
 	},
 	"independence": {
@@ -169,6 +181,34 @@ var forgeries = map[string][]func(trial){
 		func(t trial) { t.restate(func(s *Status) { s.State = client.Cancelled }) },
 		func(t trial) { t.reread(func(r map[ident.Task]Result) { delete(r, first) }) },
 	},
+	"limit stays": {func(t trial) { t.Terms.MergeMargin = 2; t.restate(func(s *Status) { s.Limit = t.Terms.Cap/2 + 1 }) }},
+	"silent in the dark": {
+		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.deal(handOf(nobody, later, 0, 1)) },
+		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.reportedBy(first, later, nobody) },
+		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.restate(func(*Status) {}) },
+	},
+	"uploaded first": {
+		func(t trial) { t.restate(func(s *Status) { s.Stored-- }) },
+		func(t trial) {
+			t.Hands = []Hand{handOf(nobody, later, 0, t.Terms.Cap/2+1)}
+			t.restate(func(s *Status) { s.Stored /= 2 })
+		},
+	},
+	"lengths are blind": {
+		func(t trial) {
+			t.reread(func(r map[ident.Task]Result) { r[first] = Result{Sealed: r[first].Sealed + "x"} })
+		},
+		func(t trial) { t.Envelopes = []Envelope{{1, first, 200}, {2, first, 201}} },
+	},
+	"failures are named": {
+		func(t trial) { t.Labels = maps.Clone(t.Labels); t.Labels["0.0"] = rowOf("", exchange.Crashed) },
+		func(t trial) { t.restate(func(s *Status) { s.Faulty++ }) },
+		func(t trial) {
+			_, combine := t.someCombine()
+			t.Faulty = map[uint32]bool{combine.Inputs[0]: true}
+			t.restate(func(s *Status) { s.Faulty++ })
+		},
+	},
 	"audit":              {func(t trial) { t.Audits = slices.Concat([]string{"failed"}, t.Audits) }},
 	"customers' privacy": {func(t trial) { t.Peeks = []client.Code{""} }},
 }
@@ -176,7 +216,7 @@ var forgeries = map[string][]func(trial){
 // everyCheckCanFail doctors one finished job of a history that has passed.
 func everyCheckCanFail(t *testing.T, sound *History) {
 	for id, job := range sound.Jobs {
-		if last(job.Statuses).State != client.Finished || !job.Terms.Combine || len(job.Cancels) > 0 {
+		if last(job.Statuses).State != client.Finished || !job.Terms.Combine || len(job.Cancels) > 0 || job.Earlier != nil {
 			continue
 		}
 		for _, promise := range Promises() {

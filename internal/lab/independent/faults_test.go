@@ -11,6 +11,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 )
 
@@ -23,8 +24,8 @@ type saboteur struct {
 	dice    *rand.Rand
 	// cancel tells a customer to cancel now.
 	cancel chan struct{}
-	// suspects are suspended while some shards cannot hear of it.
-	suspects []owner
+	// doubted are suspended while some shards cannot hear of it.
+	doubted []owner
 	// minority is the most ledgers that may fail at once, and majority the rest. They are drawn anew for each fault.
 	minority, majority servers
 	oldDisks           map[*localcluster.Process]string
@@ -41,9 +42,12 @@ func (s *saboteur) inflictAll() {
 		{"kill", s.killMinority}, {"pause", s.pauseMinority}, {"partition", s.partition},
 		{"old disk", func() { s.outvote(s.rollBack) }}, {"empty disk", func() { s.outvote(s.wipe) }},
 		{"restart of everything", s.restartEverything}, {"shards cut off from the directory", s.starveShards},
+		{"restart of a bare majority", s.restartMajority}, {"rollback of all ledgers", s.rollBackAll},
 	}
 	if s.sharing {
 		faults = append(faults, fault{"placers cut off from each other", s.partPlacers})
+	} else {
+		faults = append(faults, fault{"the blob store is away", s.takeStoreAway})
 	}
 	s.copyDisks()
 	for _, i := range s.dice.Perm(len(faults)) {
@@ -59,11 +63,15 @@ func (s *saboteur) inflictAll() {
 			s.kill(placer)
 		}
 		faults[i].inflict()
-		s.network.heal()
-		s.start(s.cluster.Processes())
-		s.signal(s.cluster.Processes(), syscall.SIGCONT)
-		must(s.t, s.cluster.WaitReady(s.ctx))
+		s.heal()
 	}
+}
+
+func (s *saboteur) heal() {
+	s.network.heal()
+	s.start(s.cluster.Processes())
+	s.signal(s.cluster.Processes(), syscall.SIGCONT)
+	must(s.t, s.cluster.WaitReady(s.ctx))
 }
 
 func (s *saboteur) wait() { sleep(s.ctx, between(s.dice, 500, 1200)) }
@@ -94,13 +102,18 @@ func (s *saboteur) signal(victims servers, signal os.Signal) {
 func (s *saboteur) copyDisks() {
 	s.wait()
 	s.kill(s.cluster.Ledgers)
-	s.oldDisks = map[*localcluster.Process]string{}
-	for _, p := range s.cluster.Ledgers {
-		s.oldDisks[p] = s.t.TempDir()
-		must(s.t, os.CopyFS(s.oldDisks[p], os.DirFS(p.DataDir)))
-	}
+	s.oldDisks = s.imageDisks()
 	s.start(s.cluster.Ledgers)
 	must(s.t, s.cluster.WaitReady(s.ctx))
+}
+
+func (s *saboteur) imageDisks() map[*localcluster.Process]string {
+	images := map[*localcluster.Process]string{}
+	for _, p := range s.cluster.Ledgers {
+		images[p] = s.t.TempDir()
+		must(s.t, os.CopyFS(images[p], os.DirFS(p.DataDir)))
+	}
+	return images
 }
 
 func (s *saboteur) wipe(p *localcluster.Process) {
@@ -108,9 +121,11 @@ func (s *saboteur) wipe(p *localcluster.Process) {
 	must(s.t, os.Mkdir(p.DataDir, 0o700))
 }
 
-func (s *saboteur) rollBack(p *localcluster.Process) {
+func (s *saboteur) rollBack(p *localcluster.Process) { s.putDisk(p, s.oldDisks[p]) }
+
+func (s *saboteur) putDisk(p *localcluster.Process, image string) {
 	s.wipe(p)
-	must(s.t, os.CopyFS(p.DataDir, os.DirFS(s.oldDisks[p])))
+	must(s.t, os.CopyFS(p.DataDir, os.DirFS(image)))
 }
 
 func (s *saboteur) killMinority() {
@@ -153,7 +168,7 @@ func (s *saboteur) starveShards() {
 		s.network.stall(others[:len(s.minority)], servers{directory}, false)
 	}
 	var operator sync.WaitGroup
-	operator.Go(func() { s.bar(client.StandingRequest{Standing: client.Suspended}, s.suspects...) })
+	operator.Go(func() { s.bar(client.StandingRequest{Standing: client.Suspended}, s.doubted...) })
 	s.wait()
 	s.wait()
 	s.network.heal()
@@ -183,4 +198,76 @@ func (s *saboteur) restartEverything() {
 	}
 	s.start(slices.Concat(s.minority, s.majority[:1], s.cluster.Placers))
 	s.wait()
+}
+
+// restartMajority kills every ledger. A bare majority must serve again while the rest are gone.
+func (s *saboteur) restartMajority() {
+	s.kill(s.cluster.Ledgers)
+	s.start(s.majority)
+	s.awaitService("the majority serves")
+}
+
+// awaitService waits for a key, and for an answer that needs the directory and each running job's shard.
+func (r *recorder) awaitService(what string) {
+	r.t.Helper()
+	since := Span{Answered: r.now()}
+	r.await(what, func() (dealt bool) {
+		r.write(func(h *History) {
+			for _, j := range h.Jobs {
+				dealt = dealt || len(j.Hands) > 0 && last(j.Hands).After(since)
+			}
+		})
+		if !dealt {
+			return false
+		}
+		jobs, err := r.operator.Jobs(r.ctx)
+		return err == nil && !slices.ContainsFunc(jobs, func(job client.JobStatus) bool { return job.Problem != "" })
+	})
+}
+
+// rollBackAll takes every ledger back to the start of the storm, and then by just a moment.
+func (s *saboteur) rollBackAll() {
+	s.runOnOldDisks()
+	s.heal()
+	s.copyDisks()
+	s.runOnOldDisks()
+}
+
+// runOnOldDisks lasts until customers have been told, and then gives only a majority their true disks back.
+func (s *saboteur) runOnOldDisks() {
+	s.kill(s.cluster.Ledgers)
+	s.write(func(*History) { s.rolledBackUntil = Never })
+	end, latest := s.blackout(), s.imageDisks()
+	for _, p := range s.cluster.Ledgers {
+		s.rollBack(p)
+	}
+	s.start(s.cluster.Ledgers)
+	before := s.refusals.Load()
+	s.await("customers are told of the rollback", func() bool { return s.refusals.Load() > before })
+	s.wait()
+	s.kill(s.cluster.Ledgers)
+	end()
+	s.write(func(*History) { s.rolledBackUntil = s.now() })
+	for _, p := range s.majority {
+		s.putDisk(p, latest[p])
+	}
+	s.start(s.cluster.Ledgers)
+	s.awaitService("the true disks serve")
+}
+
+// takeStoreAway unmounts the store's folder, as it were, and restarts a minority of the ledgers meanwhile.
+func (s *saboteur) takeStoreAway() {
+	config, err := setup.LoadLedger(s.cluster.Ledgers[0].Config)
+	must(s.t, err)
+	must(s.t, os.Rename(config.Blobs, config.Blobs+".away"))
+	end := s.blackout()
+	s.wait()
+	s.kill(s.minority)
+	s.start(s.minority)
+	for range 3 {
+		s.wait()
+	}
+	end()
+	must(s.t, os.Rename(config.Blobs+".away", config.Blobs)) // This fails if a server has made a store of its own.
+	s.awaitService("the store's return is noticed")
 }

@@ -57,7 +57,7 @@ func (f *fleet) start(owners []owner, h habit) []owner {
 // run keeps the real agent running on a machine.
 func (f *fleet) run(machine agent.Identity, h habit) {
 	dice := f.dice(1<<32 + uint64(machine.Machine))
-	work := between(dice, 10, 120)
+	work, cores := between(dice, 10, 120), []int{1, 1, 1, 4}[dice.IntN(4)]
 	for f.ctx.Err() == nil {
 		life := patience
 		if h == reboots {
@@ -72,8 +72,8 @@ func (f *fleet) run(machine agent.Identity, h habit) {
 			}
 			sleep(ctx, work)
 			result, failure := run()
-			if h == lies { // all of one owner's machines tell the same lie, so they would confirm each other
-				result = fmt.Append(result, machine.Enrollment)
+			if h == lies && len(result) > 0 {
+				result = lie(result, machine)
 			}
 			return result, failure, true
 		}
@@ -81,9 +81,10 @@ func (f *fleet) run(machine agent.Identity, h habit) {
 			hooks.WrapConn = func(conn net.Conn) net.Conn { return &lossyConn{conn, 6 + rand.IntN(12)} }
 		}
 		if h == replays {
-			hooks.Sent = func(_ string, request wire.Request) { f.replay(ctx, a, request) }
+			note := hooks.Sent
+			hooks.Sent = func(placer string, request wire.Request) { note(placer, request); f.replay(ctx, a, request) }
 		}
-		a, err := agent.New(machine, agent.Config{Loader: &f.loader, Hooks: hooks})
+		a, err := agent.New(machine, agent.Config{Cores: cores, Loader: &f.loader, Hooks: hooks})
 		if err == nil {
 			err = a.Run(ctx)
 		}
@@ -92,6 +93,15 @@ func (f *fleet) run(machine agent.Identity, h habit) {
 			return
 		}
 	}
+}
+
+// lie is the same on many of an owner's machines, so they would confirm each other. Some give it the wrong length.
+func lie(result []byte, machine agent.Identity) []byte {
+	if machine.Machine%4 == 0 {
+		return fmt.Append(result, machine.Enrollment)
+	}
+	result[len(result)-1] ^= 1 + byte(machine.Enrollment%3)
+	return result
 }
 
 // replay sends some requests again through any placer, up to a second later.
@@ -147,7 +157,7 @@ type numbers struct {
 
 func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *numbers, dice *rand.Rand) {
 	n.Lock()
-	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxHand, Cores: exchange.MaxHand}
+	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxGrants, Idle: exchange.MaxGrants, Cores: exchange.MaxGrants}
 	n.Unlock()
 	for range 3 {
 		sent, sealed := f.now(), channelOf(machine).SealRequest(nil, shard, request.Append(nil))
@@ -164,10 +174,12 @@ func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *
 			n.spent[shard] = max(n.spent[shard], reply.Seq)
 			n.Unlock()
 		}
-		if len(reply.Grants) == 0 {
+		if len(reply.Parts) == 0 {
 			return
 		}
-		f.noteHand(machine, f.since(sent), reply.Seq, reply.Job, reply.Grants)
+		for _, part := range reply.Parts {
+			f.noteHand(machine, part.Job, Hand{Span: f.since(sent), Seq: reply.Seq, Again: verdict.Again, Grants: part.Grants})
+		}
 	}
 }
 
@@ -178,7 +190,7 @@ func (r *recorder) merge(owners ...owner) bool {
 		merge.Enrollments, names = append(merge.Enrollments, o.Enrollment), append(names, o.Name)
 	}
 	sent := r.now()
-	_, err := r.operator.Merge(r.ctx, names...)
+	err := r.insist(func() error { _, err := r.operator.Merge(r.ctx, names...); return err })
 	merge.Span = r.since(sent)
 	r.write(func(h *History) { h.Merges = append(h.Merges, merge) })
 	return r.ok(err)
@@ -207,12 +219,13 @@ func (r *recorder) bar(request client.StandingRequest, owners ...owner) bool {
 		}
 	}
 	sent := r.now()
-	err := r.operator.SetStanding(r.ctx, request)
+	setStanding := func() error { return r.operator.SetStanding(r.ctx, request) }
+	err := r.insist(setStanding)
 	span, lifted := r.since(sent), Never
 	if err == nil && request.Standing == client.Suspended {
 		sleep(r.ctx, time.Second)
 		lifted, request.Standing = r.now(), client.Active
-		err = r.operator.SetStanding(r.ctx, request)
+		err = r.insist(setStanding)
 	}
 	for _, bar := range bars {
 		bar.Span, bar.Lifted = span, lifted

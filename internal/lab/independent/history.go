@@ -30,6 +30,11 @@ type History struct {
 	// Merges are in order. Each was acknowledged before the next was sent.
 	Merges []Merge
 	Bars   []Bar
+	// Blackouts are the times in which the cluster could not know that it was up to date: its blob store was away,
+	// or every ledger was rolled back.
+	Blackouts []Span
+	// Enrolled tells when each enrollment's machines had joined.
+	Enrolled map[ident.Enrollment]time.Duration
 	// Unsteady enrollments restarted, cloned or misused their machines, or were merged or barred,
 	// so the ledger may rightly acknowledge a report of theirs and not count it.
 	Unsteady map[ident.Enrollment]bool
@@ -52,16 +57,25 @@ type Bar struct {
 }
 
 // A Job is the part of a history that concerns one job. The last of its Statuses, Counts and Reads came after it had ended.
+// Groups have the numbers that the cluster knows them by.
 type Job struct {
 	Terms client.Terms
 	// Starved jobs need more owners than the cluster ever had.
 	Starved bool
-	// Right is each group's result, and RightSummary their sum, as computed by the customer alone.
+	// Earlier is the run before this one of the same documents, if any.
+	Earlier *Job
+	// Documents counts each group's documents, and the function fails on one of those of each Faulty group.
+	Documents []int
+	Faulty    map[uint32]bool
+	// Right is each group's result, RightLabels each document's label or failure by its ID, and RightSummary their sum,
+	// as computed by the customer alone.
 	Right                 []string
+	RightLabels, Labels   map[string]string
 	RightSummary, Summary map[string]uint64
 
-	Hands   []Hand
-	Reports []Report
+	Hands     []Hand
+	Reports   []Report
+	Envelopes []Envelope
 	// Statuses include the answers to submits and cancels.
 	Statuses         []Status
 	Counts           []Count
@@ -79,8 +93,17 @@ type Hand struct {
 	Enrollment ident.Enrollment
 	Machine    ident.Machine
 	// Seq is the reply's number, or zero if the machine did not note it.
-	Seq    uint64
+	Seq uint64
+	// Again tells that the number was spent, so that the reply lists all that the machine holds.
+	Again  bool
 	Grants []exchange.Grant
+}
+
+// An Envelope is a request with one group's result, as a placer sees it.
+type Envelope struct {
+	Seq   uint64
+	Task  ident.Task
+	Bytes int
 }
 
 // A Report is one attempt's outcome. Sealed is empty if the attempt failed.

@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"cmp"
 	"slices"
 
 	"capline/client"
@@ -20,11 +21,11 @@ func (t trial) checkOneBudget() {
 	}
 }
 
-// checkStatusGains: no later status has forgotten a grant, a result or a lift.
+// checkStatusGains: no later status has forgotten a grant, a result or an upload.
 func (t trial) checkStatusGains() {
 	for _, before := range t.Statuses {
 		for _, now := range t.Statuses {
-			if now.After(before.Span) && (now.Grants < before.Grants || now.Accepted < before.Accepted || now.Limit < before.Limit || now.LargestExposure < before.LargestExposure) {
+			if now.After(before.Span) && (now.Grants < before.Grants || now.Accepted < before.Accepted || now.Stored < before.Stored || now.LargestExposure < before.LargestExposure) {
 				t.breach("%+v came after %+v", now, before)
 			}
 		}
@@ -49,7 +50,7 @@ func (t trial) checkHeld() {
 // checkSound: liars and broken machines, who are few, never get a sound function blamed.
 func (t trial) checkSound() {
 	for _, status := range t.Statuses {
-		if status.Hold == "failing" || status.Failed > 0 {
+		if status.Hold == "failing" || status.Parked > 0 || status.Failed > 0 {
 			t.breach("its function is sound, and its status is %+v", status)
 		}
 	}
@@ -88,5 +89,66 @@ func (t trial) checkPeeks() {
 		if code != client.NotFound && code != client.Forbidden {
 			t.breach("a call with no right to the job got the code %q", code)
 		}
+	}
+}
+
+// checkLimitStays: whatever fails meanwhile, the limit is half the cap if the steady owners alone, who were known before
+// the job, could finish under that with a tenth to spare. A margin that the customer states is never lifted.
+func (t trial) checkLimitStays() {
+	limit := t.Terms.Cap / cmp.Or(t.Terms.MergeMargin, 2)
+	if t.Terms.MergeMargin == 0 && !t.isAmple(int(limit)) {
+		return
+	}
+	for _, status := range t.Statuses {
+		if status.Lifted || status.Limit > limit {
+			t.breach("its limit should stay at %d, and its status is %+v", limit, status)
+		}
+	}
+}
+
+// isAmple applies the manual's count of enough owners.
+func (t trial) isAmple(limit int) bool {
+	reads, room := int(t.Terms.Checks)+1, 0
+	if t.Terms.Combine {
+		reads *= 2
+	}
+	inherited := t.inherited(nil, Never)
+	for e, joined := range t.Enrolled {
+		if joined < t.Statuses[0].Sent && !t.Unsteady[e] {
+			room += max(0, limit-len(inherited[e]))
+		}
+	}
+	return room*10 > 11*reads*(int(t.Terms.Groups)+limit)
+}
+
+// checkBlackouts: while the blob store is away, or every ledger is rolled back, nothing is dealt, accepted, changed or shown.
+func (t trial) checkBlackouts() {
+	note := func(what string, call Span) {
+		for _, dark := range t.Blackouts {
+			if call.Sent > dark.Sent && call.Answered < dark.Answered {
+				t.breach("%s came at %v, within the blackout %v", what, call, dark)
+			}
+		}
+	}
+	for _, hand := range t.Hands {
+		note("a key", hand.Span)
+	}
+	for _, report := range t.Reports {
+		note("the acknowledgement of a report", report.Span)
+	}
+	for _, status := range t.Statuses {
+		note("a status", status.Span)
+	}
+	for _, count := range t.Counts {
+		note("a count of charges", count.Span)
+	}
+	for _, read := range t.Reads {
+		note("a page of results", read.Span)
+	}
+	for _, merge := range t.Merges {
+		note("the acknowledgement of a merge", merge.Span)
+	}
+	for _, bar := range t.Bars {
+		note("the acknowledgement of a bar", bar.Span)
 	}
 }

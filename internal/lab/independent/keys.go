@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"maps"
 	"slices"
 
 	"capline/client"
@@ -13,16 +14,17 @@ import (
 // another was charged for. So from then on it is the union that counts, and it may not grow past the limit.
 func (t trial) checkCap() {
 	limit := int(t.Terms.Cap / max(1, t.Terms.MergeMargin))
-	if t.Terms.MergeMargin == 0 && !last(t.Statuses).Lifted {
+	if t.Terms.MergeMargin == 0 && !slices.ContainsFunc(t.Statuses, func(s Status) bool { return s.Lifted }) {
 		limit /= 2
 	}
 	opened := t.Statuses[0].Sent
 	owners := t.ownersAt(opened)
+	inherited := t.inherited(owners, Never)
 	for owner, groups := range t.exposure(owners, Never) {
 		if merged := t.nextMerge(owner, opened); merged != Never {
 			groups = t.exposure(owners, merged)[owner]
 		}
-		if len(groups) > limit {
+		if len(groups) > max(limit, len(inherited[owner])) {
 			t.breach("owner %d got keys to %d groups, with a limit of %d and a cap of %d", owner, len(groups), limit, t.Terms.Cap)
 		}
 	}
@@ -122,7 +124,7 @@ func (t trial) checkKeys() {
 	}
 }
 
-// checkRepeats: replies under one number show one hand, which may shrink and never changes otherwise.
+// checkRepeats: a number draws once. Its repeats list what the machine holds, which may shrink and never changes otherwise.
 func (t trial) checkRepeats() {
 	type number struct {
 		machine ident.Machine
@@ -140,7 +142,9 @@ func (t trial) checkRepeats() {
 		}
 		n := number{hand.Machine, hand.Seq}
 		for _, other := range seen[n] {
-			if !within(hand, other) && !within(other, hand) {
+			drewTwice := !hand.Again && !other.Again
+			grew := !within(hand, other) && (hand.After(other.Span) || !within(other, hand))
+			if drewTwice || hand.Again && other.Again && grew {
 				t.breach("machine %d got two hands under number %d, at %v and %v", n.machine, n.seq, other.Span, hand.Span)
 			}
 		}
@@ -177,6 +181,23 @@ func (t trial) checkEnd() {
 	for _, hand := range t.Hands {
 		if end.State.Ended() && hand.After(end.Span) {
 			t.breach("it was %s at %v, and machine %d got keys at %v", end.State, end.Span, hand.Machine, hand.Span)
+		}
+	}
+}
+
+// checkUploadedFirst: a group is dealt only once it is uploaded, and no owner has more than the cap's share of those that are.
+func (t trial) checkUploadedFirst() {
+	for _, status := range t.Statuses {
+		if status.Stored == t.Terms.Groups || t.Earlier != nil {
+			continue
+		}
+		for owner, groups := range t.exposure(nil, status.Sent) {
+			if highest := slices.Max(slices.Collect(maps.Keys(groups))); highest >= status.Stored {
+				t.breach("enrollment %d had the key to group %d, and at %v only %d were uploaded", owner, highest, status.Span, status.Stored)
+			}
+			if uint64(len(groups))*uint64(t.Terms.Groups) > uint64(t.Terms.Cap)*uint64(status.Stored) {
+				t.breach("enrollment %d had %d of the %d groups uploaded at %v, with a cap of %d in %d", owner, len(groups), status.Stored, status.Span, t.Terms.Cap, t.Terms.Groups)
+			}
 		}
 	}
 }

@@ -83,6 +83,15 @@ func (l *link) attach(out *wire.Sender) {
 	l.out = out
 }
 
+// tell sends a message that has no answer, if the link is up.
+func (l *link) tell(message wire.Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.out != nil {
+		l.out.Send(message.Append(nil))
+	}
+}
+
 // ask forwards one request. Its verdict is Retry if the link is down or breaks.
 func (l *link) ask(forward wire.Forward) wire.Verdict {
 	verdict := make(chan wire.Verdict, 1)

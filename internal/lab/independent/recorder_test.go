@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/function"
 )
@@ -36,9 +38,14 @@ type recorder struct {
 	// paddings, if any, are the bytes that a job may add to each of its documents.
 	paddings []int
 
+	// refusals counts the calls that were told of a rollback.
+	refusals atomic.Int64
+
 	mu      sync.Mutex
 	history History
 	orders  []*order
+	// rolledBackUntil is when the last rollback of all ledgers was mended, or Never during one.
+	rolledBackUntil time.Duration
 }
 
 func newRecorder(t *testing.T, cluster *localcluster.Cluster, seed uint64) *recorder {
@@ -50,7 +57,7 @@ func newRecorder(t *testing.T, cluster *localcluster.Cluster, seed uint64) *reco
 	if r.sharing = strings.HasPrefix(config.Blobs, "s3:"); r.sharing {
 		r.paddings = []int{0, 5000, 5000, 5000} // Placers copy a job of small groups, and keep borrowing one of large groups.
 	}
-	r.history = History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}}
+	r.history = History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}, Enrolled: map[ident.Enrollment]time.Duration{}}
 	r.operator = r.connect(cluster.OperatorToken, patience)
 	invited, err := r.operator.Invite(ctx, client.Customer, "stranger")
 	must(t, err)
@@ -96,7 +103,30 @@ func (r *recorder) write(change func(*History)) {
 }
 
 func (r *recorder) note(id ident.Job, change func(*Job)) {
-	r.write(func(h *History) { change(h.Jobs[id]) })
+	r.write(func(h *History) {
+		if h.Jobs[id] == nil { // A rerun may deal before its customer has learned its ID.
+			h.Jobs[id] = &Job{}
+		}
+		change(h.Jobs[id])
+	})
+}
+
+// blackout records that the cluster must serve nothing from now until end is called.
+func (r *recorder) blackout() (end func()) {
+	r.write(func(h *History) { h.Blackouts = append(h.Blackouts, Span{r.now(), Never}) })
+	return func() { r.write(func(h *History) { h.Blackouts[len(h.Blackouts)-1].Answered = r.now() }) }
+}
+
+// insist repeats a call that is refused because the ledgers are rolled back, if they were.
+func (r *recorder) insist(call func() error) error {
+	for {
+		sent, err, excused := r.now(), call(), false
+		r.write(func(*History) { excused = sent < r.rolledBackUntil })
+		if client.CodeOf(err) != client.RolledBack || !excused || !sleep(r.ctx, 100*time.Millisecond) {
+			return err
+		}
+		r.refusals.Add(1)
+	}
 }
 
 // sleep reports whether the whole time passed.
@@ -139,6 +169,9 @@ func (r *recorder) enroll(kind string, owners, machinesEach int) []owner {
 		}
 	}
 	all.Wait()
+	for _, o := range enrolled {
+		r.write(func(h *History) { h.Enrolled[o.Enrollment] = r.now() })
+	}
 	return enrolled
 }
 
@@ -148,29 +181,37 @@ func (r *recorder) unsteady(owners ...owner) {
 	}
 }
 
-func (r *recorder) noteHand(machine agent.Identity, span Span, seq uint64, id ident.Job, grants []exchange.Grant) {
-	grants = slices.Clone(grants)
+func (r *recorder) noteHand(machine agent.Identity, id ident.Job, hand Hand) {
+	grants := slices.Clone(hand.Grants)
 	for i := range grants {
 		grants[i].Inputs = slices.Clone(grants[i].Inputs)
 		for k, input := range grants[i].Inputs {
 			grants[i].Inputs[k].Sealed = slices.Clone(input.Sealed)
 		}
 	}
-	r.note(id, func(j *Job) { j.Hands = append(j.Hands, Hand{span, machine.Enrollment, machine.Machine, seq, grants}) })
+	hand.Enrollment, hand.Machine, hand.Grants = machine.Enrollment, machine.Machine, grants
+	r.note(id, func(j *Job) { j.Hands = append(j.Hands, hand) })
 }
 
 // hooks record what one run of a real agent sends and receives.
 func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
-	firstOpen := map[ident.Job]int{}
+	type attempt struct {
+		ident.Job
+		ident.Task
+	}
+	open := map[attempt]int{}
+	granted := func(asked time.Time, id ident.Job, grants []exchange.Grant) {
+		r.noteHand(machine, id, Hand{Span: r.since(asked.Sub(r.began)), Grants: grants})
+	}
 	return agent.Hooks{
-		Granted: func(asked time.Time, id ident.Job, grants []exchange.Grant) {
-			r.noteHand(machine, r.since(asked.Sub(r.began)), 0, id, grants)
-		},
+		Granted: granted,
+		Unread:  granted,
+		Sent:    func(_ string, request wire.Request) { r.noteEnvelope(machine, request) },
 		Reporting: func(id ident.Job, reports []exchange.Report) {
 			span := Span{r.now(), Never}
 			r.note(id, func(j *Job) {
-				firstOpen[id] = len(j.Reports)
 				for _, report := range reports {
+					open[attempt{id, report.Task}] = len(j.Reports)
 					j.Reports = append(j.Reports, Report{span, machine.Enrollment, report.Task, string(report.Sealed)})
 				}
 			})
@@ -178,26 +219,46 @@ func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
 		Acknowledged: func(id ident.Job, reports []exchange.Report) {
 			now := r.now()
 			r.note(id, func(j *Job) {
-				for i := range reports {
-					j.Reports[firstOpen[id]+i].Answered = now
+				for _, report := range reports {
+					j.Reports[open[attempt{id, report.Task}]].Answered = now
 				}
 			})
 		},
 	}
 }
 
-// judge fails the test for every breach in the history, and logs how much there was to judge.
-func (r *recorder) judge() {
-	for _, promise := range Promises() {
-		for _, breach := range r.history.Check(promise) {
+// noteEnvelope records the length of a steady machine's request, if that has one group's result.
+func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Request) {
+	var inner exchange.Request
+	plain, err := channelOf(machine).OpenRequest(nil, request.Shard, request.Sealed)
+	if err != nil || !r.ok(inner.Decode(plain)) || len(inner.Reports) != 1 { // A restore may give the machine a new secret.
+		return
+	}
+	if report := inner.Reports[0]; report.Failure == exchange.NoFailure && !report.Task.IsCombine() {
+		r.note(report.Job, func(j *Job) {
+			if !r.history.Unsteady[machine.Enrollment] {
+				j.Envelopes = append(j.Envelopes, Envelope{inner.Seq, report.Task, len(request.Sealed)})
+			}
+		})
+	}
+}
+
+func (r *recorder) try(h *History, promises ...string) {
+	for _, promise := range promises {
+		for _, breach := range h.Check(promise) {
 			r.t.Errorf("seed %d breaks %q in job %v: %s", r.seed, breach.Promise, breach.Job, breach.Evidence)
 		}
 	}
-	seen := map[string]int{"jobs": len(r.history.Jobs), "merges": len(r.history.Merges), "bars": len(r.history.Bars)}
+}
+
+// judge fails the test for every breach in the history, and logs how much there was to judge.
+func (r *recorder) judge() {
+	r.try(&r.history, Promises()...)
+	seen := map[string]int{"jobs": len(r.history.Jobs), "merges": len(r.history.Merges), "bars": len(r.history.Bars), "blackouts": len(r.history.Blackouts)}
 	for _, j := range r.history.Jobs {
 		final := last(j.Statuses)
 		for what, n := range map[string]int{
-			"hands": len(j.Hands), "reports": len(j.Reports), "reads": len(j.Reads), "counts": len(j.Counts), "audits": len(j.Audits),
+			"hands": len(j.Hands), "envelopes": len(j.Envelopes), "reports": len(j.Reports), "reads": len(j.Reads), "counts": len(j.Counts), "audits": len(j.Audits),
 			"cancels": len(j.Cancels), "resumes": len(j.Resumes), "overruns": len(final.Overruns), "dependent": len(final.Dependent),
 		} {
 			seen[what] += n
@@ -212,6 +273,9 @@ func (r *recorder) judge() {
 		}
 		if final.Lifted {
 			seen["lifted"]++
+		}
+		if j.Earlier != nil {
+			seen["reruns"]++
 		}
 	}
 	r.t.Logf("seed %d: %v", r.seed, seen)

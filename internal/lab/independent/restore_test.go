@@ -61,8 +61,17 @@ func (d *disaster) play() {
 
 	running, backup := d.open(1), filepath.Join(d.t.TempDir(), "backup")
 	must(d.t, d.read(d.ctx, d.customer, running))
+	deleted := []*order{d.orders[0]}
+	must(d.t, d.lookLast(d.customer, deleted[0]))
 	d.command("backup", backup)
 	forgotten := d.open(2)
+	// One job from after the backup stays in the history, which holds it whole to every promise.
+	d.finish(mixedTerms[:2])
+	for _, o := range d.orders[1:] {
+		must(d.t, d.lookLast(d.customer, o))
+	}
+	deleted = append(deleted, d.orders[1])
+	d.delete(deleted)
 	d.decide(toMerge, toBar)
 	d.restore(backup)
 
@@ -71,6 +80,7 @@ func (d *disaster) play() {
 	f.running.Wait()
 	d.closeBooks(d.customer)
 	d.checkTokens()
+	d.checkGone(deleted)
 	d.judgeCutShort(running, forgotten)
 	d.judge()
 }
@@ -128,6 +138,38 @@ func (d *disaster) decide(toMerge, toBar []owner) {
 	d.struck = d.now()
 }
 
+// delete takes archived jobs out of the cluster, and out of the history once they have been judged.
+func (d *disaster) delete(orders []*order) {
+	for _, o := range orders {
+		must(d.t, d.customer.Delete(d.ctx, o.ID()))
+		d.write(func(h *History) {
+			alone := *h
+			alone.Jobs, alone.Listed = map[ident.Job]*Job{o.ID(): h.Jobs[o.ID()]}, []ident.Job{o.ID()}
+			d.try(&alone, Promises()...)
+			delete(h.Jobs, o.ID())
+			d.orders = slices.DeleteFunc(d.orders, func(other *order) bool { return other == o })
+		})
+	}
+}
+
+func (d *disaster) checkGone(deleted []*order) {
+	config, err := setup.LoadLedger(d.cluster.Ledgers[0].Config)
+	must(d.t, err)
+	for _, o := range deleted {
+		_, seen := d.customer.Status(d.ctx, o.ID())
+		_, submitted := d.customer.Submit(d.ctx, o.Job, o.input, nil)
+		if client.CodeOf(seen) != client.NotFound || submitted == nil {
+			d.t.Errorf("a deleted job's status gave %v, and submitting it again %v", seen, submitted)
+		}
+		for _, folder := range []string{"jobs", "archives", "keys"} {
+			if left, _ := filepath.Glob(filepath.Join(config.Blobs, folder, o.ID().String(), "*")); len(left) > 0 { // the pattern is sound
+				d.t.Errorf("a deleted job has left %v", left)
+			}
+		}
+		delete(d.history.Jobs, o.ID()) // A late report may have brought its record back.
+	}
+}
+
 func (d *disaster) reissue() {
 	token, err := d.operator.Reissue(d.ctx, client.Customer, "careless")
 	must(d.t, err)
@@ -179,9 +221,5 @@ func (d *disaster) judgeCutShort(running, forgotten *order) {
 		}
 	}
 	d.history.Listed = slices.DeleteFunc(d.history.Listed, func(id ident.Job) bool { return id == running.ID() || id == forgotten.ID() })
-	for _, promise := range []string{"cap", "cap after a merge", "a key a group", "barred", "one result", "results stay", "agreement first"} {
-		for _, breach := range cut.Check(promise) {
-			d.t.Errorf("seed %d breaks %q in job %v: %s", d.seed, promise, breach.Job, breach.Evidence)
-		}
-	}
+	d.try(&cut, "cap", "cap after a merge", "a key a group", "barred", "one result", "results stay", "agreement first")
 }

@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -83,7 +84,7 @@ func (t trial) checkReportsCount() {
 					owners[report.Enrollment] = true
 				}
 			}
-			if len(owners) > int(t.Terms.Checks) {
+			if len(owners) >= t.quorum(v.task) {
 				t.breach("%v had acknowledged and equal reports from %v, and no result at %v", v.task, owners, read.Span)
 			}
 		}
@@ -108,6 +109,65 @@ func (t trial) checkAnswers() {
 	}
 	if last(t.Statuses).State == client.Finished && !maps.Equal(t.Summary, t.RightSummary) {
 		t.breach("the summary is %v, and a local run gives %v", t.Summary, t.RightSummary)
+	}
+}
+
+// quorum is how many owners must agree on a task. A function's failure needs one more than a label.
+func (j *Job) quorum(task ident.Task) int {
+	if !task.IsCombine() && j.Faulty[task.Index()] {
+		return int(j.Terms.Checks) + 2
+	}
+	return int(j.Terms.Checks) + 1
+}
+
+// checkFaulty: each document has its own label or its own failure, whatever became of its neighbours.
+// The status counts the groups with a failure, and no combine has one.
+func (t trial) checkFaulty() {
+	for _, hand := range t.Hands {
+		for _, grant := range hand.Grants {
+			if grant.Task.IsCombine() && slices.ContainsFunc(groupsOf(grant), func(group uint32) bool { return t.Faulty[group] }) {
+				t.breach("%v has a group with a failed document", grant.Task)
+			}
+		}
+	}
+	final := last(t.Statuses)
+	if final.State != client.Finished {
+		return
+	}
+	if int(final.Faulty) != len(t.Faulty) || len(t.Labels) != len(t.RightLabels) {
+		t.breach("%d groups are faulty and %d documents have rows, and should be %d and %d", final.Faulty, len(t.Labels), len(t.Faulty), len(t.RightLabels))
+	}
+	for id, right := range t.RightLabels {
+		if t.Labels[id] != right {
+			t.breach("document %s is %q, and a local run gives %q", id, t.Labels[id], right)
+		}
+	}
+}
+
+// checkLengths: a result's length follows from its count of documents or inputs, and so does that of the request around it,
+// given the widths of the numbers that a placer knows anyway.
+func (t trial) checkLengths() {
+	type shape struct {
+		of                         string
+		count, seqWidth, taskWidth int
+	}
+	lengths := map[shape]int{}
+	note := func(s shape, length int) {
+		if before, seen := lengths[s]; seen && before != length {
+			t.breach("%+v has the lengths %d and %d", s, before, length)
+		}
+		lengths[s] = length
+	}
+	for task, result := range last(t.Reads).Results {
+		if task.IsCombine() {
+			note(shape{of: "a combine", count: len(result.Inputs)}, len(result.Sealed))
+		} else {
+			note(shape{of: "a result", count: t.Documents[task.Index()]}, len(result.Sealed))
+		}
+	}
+	width := func(n uint64) int { return len(binary.AppendUvarint(nil, n)) }
+	for _, e := range t.Envelopes {
+		note(shape{"a request", t.Documents[e.Task.Index()], width(e.Seq), width(uint64(e.Task))}, e.Bytes)
 	}
 }
 
@@ -137,7 +197,7 @@ func (t trial) checkAgreement() {
 					voters = append(voters, owner)
 				}
 			}
-			if result.Sealed != "" && len(voters) <= int(t.Terms.Checks) {
+			if result.Sealed != "" && len(voters) < t.quorum(task) {
 				t.breach("%v was shown at %v, when only %v had reported it", task, read.Span, voters)
 			}
 		}
@@ -180,7 +240,7 @@ func (j *Job) dependent(owners ownership) (tasks []ident.Task) {
 				maps.DeleteFunc(independent, func(owner ident.Enrollment, _ bool) bool { return producers[owner] })
 			}
 		}
-		if result.Sealed != "" && len(independent) <= int(j.Terms.Checks) {
+		if result.Sealed != "" && len(independent) < j.quorum(task) {
 			tasks = append(tasks, task)
 		}
 	}

@@ -61,7 +61,7 @@ func (r *recorder) reviveLargeJobs(network *network) {
 	defer f.running.Wait()
 	defer stopWork()
 	toMerge, _ := f.muster()
-	s := &saboteur{recorder: r, network: network, dice: r.dice(7), suspects: f.start(f.enroll("suspect", 8, 1), honest)}
+	s := &saboteur{recorder: r, network: network, dice: r.dice(7), doubted: f.start(f.enroll("doubted", 8, 1), honest)}
 	var large []*order
 	for i, terms := range largeTerms {
 		o, err := r.prepare(r.dice(uint64(20+i)), largeGroups, terms)
@@ -101,10 +101,10 @@ func (r *recorder) reviveLargeJobs(network *network) {
 
 // look records a job's results and charges.
 func (r *recorder) look(c *client.Client, o *order) error {
-	if err := r.read(r.ctx, c, o); err != nil {
+	if err := r.insist(func() error { return r.read(r.ctx, c, o) }); err != nil {
 		return err
 	}
-	return r.count(r.ctx, c, o)
+	return r.insist(func() error { return r.count(r.ctx, c, o) })
 }
 
 // reviveFromSnapshots leaves no ledger with state that has not been through a snapshot of the running jobs:

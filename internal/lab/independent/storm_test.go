@@ -70,7 +70,7 @@ func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 	defer f.running.Wait()
 	defer stopWork()
 	toMerge, toBar := f.muster()
-	suspects := f.start(f.enroll("suspect", 8, 1), honest)
+	doubted := f.start(f.enroll("doubted", 8, 1), honest)
 	for i, placer := range cluster.Placers {
 		reader := r.connect(cluster.CustomerToken, time.Second, placer.Addr)
 		f.running.Go(func() { r.browse(working, reader, r.dice(uint64(10+i))) })
@@ -85,6 +85,7 @@ func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 		people.Go(func() { r.keepSubmitting(raging, customer, lane) })
 	}
 	people.Go(func() { r.keepCancelling(raging, customer, cancel) })
+	people.Go(func() { r.keepRerunning(raging, customer) })
 	people.Go(func() { r.starve(raging, customer) })
 	people.Go(func() { r.keepMerging(raging, toMerge) })
 	people.Go(func() {
@@ -95,7 +96,7 @@ func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 	func() {
 		defer close(cancel)
 		defer calm()
-		trouble(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, suspects: suspects})
+		trouble(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, doubted: doubted})
 	}()
 	t.Logf("%v: healed", r.now())
 	people.Wait()
@@ -131,6 +132,22 @@ func (r *recorder) keepSubmitting(ctx context.Context, c *client.Client, lane ui
 		o, err := r.prepare(dice, 500, mixedTerms[n%uint64(len(mixedTerms))])
 		if !r.ok(err) || !r.ok(r.submit(c, o)) || !r.ok(r.follow(c, o, r.dice(100+n), nil)) {
 			return
+		}
+	}
+}
+
+// keepRerunning runs each set of documents four times, by when the larger owners have long been at the limit.
+func (r *recorder) keepRerunning(ctx context.Context, c *client.Client) {
+	for dice := r.dice(50); ctx.Err() == nil; {
+		o, err := r.prepare(dice, 200, client.JobOptions{Cap: client.Percent(40)})
+		if !r.ok(err) || !r.ok(r.submit(c, o)) || !r.ok(r.follow(c, o, dice, nil)) {
+			return
+		}
+		for cost := uint32(1); cost <= 3 && (cost == 1 || ctx.Err() == nil); cost++ {
+			o, err = r.rerun(c, o, client.RerunOptions{Function: &client.Function{Cost: cost}})
+			if !r.ok(err) || !r.ok(r.follow(c, o, dice, nil)) {
+				return
+			}
 		}
 	}
 }

@@ -31,6 +31,7 @@ type mishap struct {
 	order    *order
 	running  sync.WaitGroup
 	log      *slog.Logger
+	cores    int
 }
 
 const mishapGroups = 40
@@ -43,6 +44,7 @@ func TestMishapsOfVolunteers(t *testing.T) {
 		"a power cut during a report costs no result and no charge": (*mishap).cutPowerWhileReporting,
 		"a cloned machine is charged to one owner and reported":     (*mishap).cloneMachine,
 		"a job completes though all crash after its last result":    (*mishap).crashAfterLastResult,
+		"tasks are reported one by one, and the rest stay held":     (*mishap).reportOneByOne,
 		"machines that were cut off from a cancel stop when healed": (*mishap).cancelWhileCutOff,
 	} {
 		t.Run(claim, func(t *testing.T) {
@@ -79,7 +81,7 @@ func TestMishapsOfVolunteers(t *testing.T) {
 
 // boot runs a machine through the first placer until ctx ends.
 func (m *mishap) boot(ctx context.Context, machine agent.Identity, hooks agent.Hooks) *agent.Agent {
-	a, err := agent.New(machine, agent.Config{Hooks: hooks, Logger: m.log, Placers: []string{m.cluster.Placers[0].Addr}})
+	a, err := agent.New(machine, agent.Config{Cores: m.cores, Hooks: hooks, Logger: m.log, Placers: []string{m.cluster.Placers[0].Addr}})
 	must(m.t, err)
 	m.running.Go(func() { _ = a.Run(ctx) }) // one that ends early leaves the job unfinished
 	return a
@@ -194,4 +196,36 @@ func (m *mishap) cancelWhileCutOff(ctx context.Context) {
 	if attemptsAfter.Load() != 2 {
 		m.t.Errorf("%d attempts ended after the cancel, and 2 were in hand", attemptsAfter.Load())
 	}
+}
+
+// Each machine's first task goes on while all its others are reported, and through a crash of every server.
+func (m *mishap) reportOneByOne(ctx context.Context) {
+	m.cores = 4
+	release := make(chan struct{})
+	defer close(release)
+	for _, machine := range m.machines {
+		hooks, started := m.hooks(machine), new(atomic.Int32)
+		hooks.Attempt = func(ctx context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+			if n := started.Add(1); n > mishapGroups {
+				m.t.Errorf("%v has started %d tasks", machine, n)
+			} else if n == 1 {
+				select {
+				case <-release:
+				case <-ctx.Done():
+				}
+			}
+			result, failure := run()
+			return result, failure, true
+		}
+		m.boot(ctx, machine, hooks)
+	}
+	m.await("the other groups are accepted", func() bool {
+		status, err := m.status(m.ctx, m.customer, m.order)
+		must(m.t, err)
+		return status.Accepted >= mishapGroups-2
+	})
+	s := &saboteur{recorder: m.recorder}
+	s.kill(m.cluster.Processes())
+	s.start(m.cluster.Processes())
+	must(m.t, m.look(m.customer, m.order))
 }
