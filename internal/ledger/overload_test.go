@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"capline/client"
@@ -14,6 +16,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 )
@@ -137,12 +140,33 @@ func TestAJobWhoseResultsWouldFillTheLedgersIsRefusedAndAnAdmittedOneFinishes(t 
 	}
 	var fleet sync.WaitGroup
 	t.Cleanup(fleet.Wait)
+	var oversized atomic.Int32
 	for _, invitation := range invite(t, r.operator, 16) {
-		_, a := r.enroll(invitation, agent.Hooks{})
+		// Four owners give results of the largest size. These are alike, so they would confirm each other.
+		_, a := r.enroll(invitation, agent.Hooks{
+			Attempt: func(_ context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+				result, failure := run()
+				if invitation.Enrollment%4 == 0 {
+					oversized.Add(1)
+					result = make([]byte, spec.MaxResult)
+				}
+				return result, failure, true
+			},
+		})
 		fleet.Go(func() { _ = a.Run(t.Context()) })
 	}
 	r.await("the job to be archived", func() bool { return r.status(modest).Archived })
 	if status := r.status(modest); status.State != client.Finished {
 		t.Errorf("the other job is %s: %s", status.State, status.Reason)
+	}
+	results, err := r.results(t.Context(), modest)
+	check(t, err)
+	for task, result := range results {
+		if len(result) > 100 {
+			t.Fatalf("%v has a result of %d bytes", task, len(result))
+		}
+	}
+	if len(results) != 20_000 || oversized.Load() == 0 {
+		t.Errorf("there are %d results, and %d oversized ones were sent", len(results), oversized.Load())
 	}
 }

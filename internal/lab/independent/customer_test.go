@@ -2,11 +2,11 @@ package independent
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"capline/client"
@@ -30,11 +30,17 @@ type order struct {
 
 // prepare makes a job of random documents.
 func (r *recorder) prepare(dice *rand.Rand, groups int, options client.JobOptions) (*order, error) {
-	padding := ""
+	padding := 0
 	if len(r.paddings) > 0 {
-		padding = strings.Repeat(" and so on", r.paddings[dice.IntN(len(r.paddings))]/10)
+		padding = r.paddings[dice.IntN(len(r.paddings))]
 	}
-	return r.prepareOf(invent(dice, groups, func() []byte { return fmt.Appendf(nil, "%s %x%s", marker, dice.Uint64(), padding) }), options)
+	return r.prepareOf(invent(dice, groups, func() []byte {
+		text := fmt.Appendf(nil, "%s %x", marker, dice.Uint64())
+		for range padding / 8 { // Noise keeps its size when it is compressed.
+			text = binary.LittleEndian.AppendUint64(text, dice.Uint64())
+		}
+		return text
+	}), options)
 }
 
 func invent(dice *rand.Rand, groups int, text func() []byte) [][]client.Document {

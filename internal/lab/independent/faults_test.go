@@ -24,8 +24,8 @@ type saboteur struct {
 	dice    *rand.Rand
 	// cancel tells a customer to cancel now.
 	cancel chan struct{}
-	// doubted are suspended while some shards cannot hear of it.
-	doubted []owner
+	// suspended are suspended while some shards cannot hear of it.
+	suspended []owner
 	// minority is the most ledgers that may fail at once, and majority the rest. They are drawn anew for each fault.
 	minority, majority servers
 	oldDisks           map[*localcluster.Process]string
@@ -168,7 +168,7 @@ func (s *saboteur) starveShards() {
 		s.network.stall(others[:len(s.minority)], servers{directory}, false)
 	}
 	var operator sync.WaitGroup
-	operator.Go(func() { s.bar(client.StandingRequest{Standing: client.Suspended}, s.doubted...) })
+	operator.Go(func() { s.bar(client.StandingRequest{Standing: client.Suspended}, s.suspended...) })
 	s.wait()
 	s.wait()
 	s.network.heal()

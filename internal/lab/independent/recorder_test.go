@@ -49,20 +49,29 @@ type recorder struct {
 }
 
 func newRecorder(t *testing.T, cluster *localcluster.Cluster, seed uint64) *recorder {
+	r := newBareRecorder(t, seed)
+	r.attach(cluster)
+	return r
+}
+
+// newBareRecorder can record a customer's calls, but has no cluster of its own yet.
+func newBareRecorder(t *testing.T, seed uint64) *recorder {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	r := &recorder{t: t, ctx: ctx, cluster: cluster, began: time.Now(), seed: seed}
+	history := History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}, Enrolled: map[ident.Enrollment]time.Duration{}}
+	return &recorder{t: t, ctx: ctx, began: time.Now(), seed: seed, history: history}
+}
+
+func (r *recorder) attach(cluster *localcluster.Cluster) {
 	config, err := setup.LoadPlacer(cluster.Placers[0].Config)
-	must(t, err)
+	must(r.t, err)
 	if r.sharing = strings.HasPrefix(config.Blobs, "s3:"); r.sharing {
-		r.paddings = []int{0, 5000, 5000, 5000} // Placers copy a job of small groups, and keep borrowing one of large groups.
+		r.paddings = []int{0, 5000, 5000, 5000}
 	}
-	r.history = History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}, Enrolled: map[ident.Enrollment]time.Duration{}}
-	r.operator = r.connect(cluster.OperatorToken, patience)
-	invited, err := r.operator.Invite(ctx, client.Customer, "stranger")
-	must(t, err)
+	r.cluster, r.operator = cluster, r.connect(cluster.OperatorToken, patience)
+	invited, err := r.operator.Invite(r.ctx, client.Customer, "stranger")
+	must(r.t, err)
 	r.stranger = r.connect(invited[0].Token.Encode(), patience)
-	return r
 }
 
 func must(t *testing.T, err error) {

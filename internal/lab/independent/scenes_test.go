@@ -4,9 +4,7 @@ package independent
 
 import (
 	"context"
-	"encoding/base64"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -16,8 +14,8 @@ import (
 	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
-	"capline/internal/proto/ident"
 	"capline/internal/lab/functiontest"
+	"capline/internal/proto/ident"
 )
 
 // A scene is one job on an honest fleet, which is put in a plight that a storm does not reach. Every promise is checked too.
@@ -76,11 +74,8 @@ func TestAnUploadThatBreaksOffIsDealtAsFarAsItCameAndThenResumed(t *testing.T) {
 		s.fleet.start(s.enroll("home", 60, 1), honest)
 		s.fleet.start(s.enroll("giant", 1, 40), honest)
 		s.fleet.grab(s.enroll("grabber", 1, 12), s.dialLedgers(s.fleet.ctx, credential))
-		noise, block := rand.NewChaCha8([32]byte{byte(s.seed)}), make([]byte, 40_000)
-		o, err := s.prepareOf(invent(s.dice, 800, func() []byte {
-			_, _ = noise.Read(block) // it never fails
-			return base64.StdEncoding.AppendEncode([]byte(marker), block)
-		}), client.JobOptions{Cap: client.Percent(20)})
+		s.paddings = []int{8000}
+		o, err := s.prepare(s.dice, 4000, client.JobOptions{Cap: client.Percent(20)})
 		must(s.t, err)
 
 		var allowance atomic.Int64

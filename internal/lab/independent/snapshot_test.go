@@ -61,7 +61,7 @@ func (r *recorder) reviveLargeJobs(network *network) {
 	defer f.running.Wait()
 	defer stopWork()
 	toMerge, _ := f.muster()
-	s := &saboteur{recorder: r, network: network, dice: r.dice(7), doubted: f.start(f.enroll("doubted", 8, 1), honest)}
+	s := &saboteur{recorder: r, network: network, dice: r.dice(7), suspended: f.start(f.enroll("suspended", 8, 1), honest)}
 	var large []*order
 	for i, terms := range largeTerms {
 		o, err := r.prepare(r.dice(uint64(20+i)), largeGroups, terms)

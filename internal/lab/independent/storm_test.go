@@ -70,7 +70,7 @@ func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 	defer f.running.Wait()
 	defer stopWork()
 	toMerge, toBar := f.muster()
-	doubted := f.start(f.enroll("doubted", 8, 1), honest)
+	suspended := f.start(f.enroll("suspended", 8, 1), honest)
 	for i, placer := range cluster.Placers {
 		reader := r.connect(cluster.CustomerToken, time.Second, placer.Addr)
 		f.running.Go(func() { r.browse(working, reader, r.dice(uint64(10+i))) })
@@ -96,7 +96,7 @@ func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 	func() {
 		defer close(cancel)
 		defer calm()
-		trouble(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, doubted: doubted})
+		trouble(&saboteur{recorder: r, network: network, dice: r.dice(7), cancel: cancel, suspended: suspended})
 	}()
 	t.Logf("%v: healed", r.now())
 	people.Wait()

@@ -3,65 +3,153 @@
 package independent
 
 import (
+	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
+	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/ledger/setup"
 )
 
-var (
-	upgradeFrom = flag.String("from", "", "the absolute path of a released binary, to upgrade from")
-	upgradeTo   = flag.String("to", "", "the binary to upgrade to, if not this tree's. In a release's tree this tries that release's machines and customers")
+var upgradeFrom = flag.String("from", "", "the absolute path of a released binary, to upgrade from")
+
+const (
+	upgradeGroups = 2000
+	// upgradeOwners are enough for half the cap, and the first has cores enough to be at that limit when the upgrade comes.
+	upgradeOwners = 14
 )
 
-func TestARollingUpgradeKeepsEveryPromise(t *testing.T) {
+// An upgrade follows the manual, in the middle of a job: stop every server, start them all on the new release, and replace
+// the workers' binaries. The released binary's own commands found the cluster, submit the job and work on it.
+type upgrade struct {
+	*recorder
+	home, dir string
+}
+
+func TestAnUpgradeInTheMiddleOfAJobKeepsItsChargesAndResults(t *testing.T) {
 	if *upgradeFrom == "" {
 		t.Skip("this needs a released binary in -from")
 	}
-	newStore, next := startS3(t), *upgradeTo
-	if next == "" {
-		next = clustertest.Binary(t)
+	t.Parallel()
+	next := clustertest.Binary(t)
+	u := &upgrade{recorder: newBareRecorder(t, *firstSeed), home: t.TempDir(), dir: t.TempDir()}
+	stopServers := u.spawn(*upgradeFrom, syscall.SIGINT, "up", "--dir", u.dir)
+	u.await("the release serves", func() bool { return u.capline(*upgradeFrom, "jobs").Run() == nil })
+	token, err := os.ReadFile(filepath.Join(localcluster.Home(u.dir), setup.CustomerTokenName))
+	must(t, err)
+	customer := u.connect(strings.TrimSpace(string(token)), patience)
+
+	stopWorkers := u.startWorkers(*upgradeFrom, u.invite())
+	o := u.submitToRelease()
+	u.await("an owner is at the limit", func() bool {
+		status, err := u.status(u.ctx, customer, o)
+		must(t, err)
+		return status.LargestExposure == status.Limit && status.Accepted > 0
+	})
+	must(t, u.look(customer, o))
+	must(t, u.audit(customer, o))
+	stopWorkers()
+	must(t, u.count(u.ctx, customer, o))
+	stopServers()
+	job := u.history.Jobs[o.ID()]
+	before := last(job.Counts)
+
+	u.attach(clustertest.Start(t, localcluster.Options{Binary: next, Dir: u.dir}))
+	if status, err := u.status(u.ctx, customer, o); err != nil || status.State.Ended() {
+		t.Fatalf("the job must outlast the upgrade, and is %+v, %v", status, err)
 	}
-	for _, ledgersFirst := range []bool{true, false} {
-		t.Run(fmt.Sprint("ledgers first is ", ledgersFirst), func(t *testing.T) {
-			t.Parallel()
-			installed := filepath.Join(t.TempDir(), "capline")
-			install := func(binary string) {
-				_ = os.Remove(installed) // it may not be there yet
-				must(t, os.Symlink(binary, installed))
-			}
-			install(*upgradeFrom)
-			storm(t, localcluster.Options{Binary: installed, Blobs: newStore()}, *firstSeed, func(s *saboteur) {
-				order := s.cluster.Processes()
-				if !ledgersFirst {
-					slices.Reverse(order)
-				}
-				for _, p := range order {
-					s.wait()
-					install(next)
-					s.restart(p, p.Stop)
-					s.wait()
-					// Any server may crash meanwhile, and comes back as the release that it was.
-					victim := s.dice.IntN(len(order))
-					if victim > slices.Index(order, p) {
-						install(*upgradeFrom)
-					}
-					s.restart(order[victim], order[victim].Kill)
-				}
-				s.awaitSharing(s.cluster.Placers)
-			}).judge()
-		})
+	working, stopWork := context.WithCancel(u.ctx)
+	f, s := &fleet{recorder: u.recorder, ctx: working}, &saboteur{recorder: u.recorder, dice: u.dice(7)}
+	defer f.running.Wait()
+	defer stopWork()
+	f.start(u.enroll("newcomer", 4, 1), honest)
+	u.startWorkers(next, nil)
+	s.wait()
+	s.kill(u.cluster.Ledgers)
+	s.start(u.cluster.Ledgers)
+	must(t, u.follow(customer, o, u.dice(1), nil))
+	stopWork()
+	f.running.Wait()
+	u.closeBooks(customer)
+
+	for owner, charged := range before.Charged {
+		if now := last(job.Counts).Charged[owner]; now < charged {
+			t.Errorf("owner %d was charged for %d groups, and after the upgrade for %d", owner, charged, now)
+		}
+	}
+	// The others need every machine's reports, or what the release's statuses and results lack.
+	u.try(&u.history, "cap", "charged first", "a key a group", "ended", "one result", "results stay", "reports count", "right answers",
+		"failures are named", "combiners are new", "one budget", "status only gains", "sound work goes on", "progress", "audit", "customers' privacy")
+}
+
+func (u *upgrade) capline(binary string, args ...string) *exec.Cmd {
+	return exec.CommandContext(u.ctx, binary, append(args, "--home", u.home)...)
+}
+
+// spawn runs a command until stop is called, or the test ends.
+func (u *upgrade) spawn(binary string, end os.Signal, args ...string) (stop func()) {
+	command := u.capline(binary, args...)
+	command.Cancel = func() error { return command.Process.Signal(end) }
+	must(u.t, command.Start())
+	stop = func() { _, _ = command.Cancel(), command.Wait() } // either fails if it has ended, and its exit code is of no interest
+	u.t.Cleanup(stop)
+	return stop
+}
+
+func (u *upgrade) ask(args ...string) string {
+	out, err := u.capline(*upgradeFrom, args...).Output()
+	must(u.t, err)
+	return strings.TrimSpace(string(out))
+}
+
+func (u *upgrade) invite() (tokens []string) {
+	for i := range upgradeOwners {
+		tokens = append(tokens, u.ask("invite", fmt.Sprint("owner-", i)))
+	}
+	return tokens
+}
+
+// startWorkers needs the invitations only the first time. stop cuts their power, so they leave tasks behind.
+func (u *upgrade) startWorkers(binary string, invitations []string) (stop func()) {
+	var stops []func()
+	for i := range upgradeOwners {
+		args := []string{"worker", "--dir", filepath.Join(u.home, fmt.Sprint("worker-", i)), "--cores", fmt.Sprint(1 + 11*(1-min(i, 1)))}
+		if invitations != nil {
+			args = append(args, invitations[i])
+		} else {
+			args = append(args, "--normal-priority")
+		}
+		stops = append(stops, u.spawn(binary, syscall.SIGKILL, args...))
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
 	}
 }
 
-func (s *saboteur) restart(p *localcluster.Process, end func()) {
-	s.t.Logf("%v: restarting %s", s.now(), p.Name)
-	end()
-	s.start(servers{p})
-	must(s.t, s.cluster.WaitReady(s.ctx))
+func (u *upgrade) submitToRelease() *order {
+	o, dice, rows := &order{}, u.dice(0), new(strings.Builder)
+	for g := range upgradeGroups {
+		id, text := fmt.Sprint(g, ".0"), fmt.Sprintf("%s %x", marker, dice.Uint64())
+		o.documents = append(o.documents, []client.Document{{ID: id, Bytes: []byte(text)}})
+		must(u.t, json.NewEncoder(rows).Encode(map[string]string{"id": id, "text": text}))
+	}
+	input := filepath.Join(u.t.TempDir(), "documents.jsonl")
+	must(u.t, os.WriteFile(input, []byte(rows.String()), 0o600))
+	var err error
+	o.Job, err = client.OpenJob(filepath.Join(u.home, "jobs", u.ask("submit", input, "--cap", "80%", "--docs-per-group", "1", "--cost", "60000")))
+	must(u.t, err)
+	must(u.t, u.foresee(o, nil))
+	u.note(o.ID(), func(j *Job) { j.Terms.Documents = 0 }) // which the release does not count
+	return o
 }

@@ -73,6 +73,25 @@ func TestAnOwnerFadesWithSilenceAndReturnsWithOneBeat(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfTheWholeFleetCountsTowardNobodysDay(t *testing.T) {
+	w := newWatch()
+	w.pass(time.Hour)
+	w.hello(1, 7, "")
+	w.hello(2, 8, "")
+	w.pass(time.Second)
+	w.pass(policy.LostAfter)
+	for hour := range 72 {
+		if got := w.pass(time.Hour); got != roster.Seen {
+			t.Fatalf("after %d hours of outage the owner is %v", hour+1, got)
+		}
+	}
+	w.others = true
+	w.pass(time.Second)
+	if before, after := w.pass(23*time.Hour), w.pass(2*time.Hour); before != roster.Seen || after != roster.Absent {
+		t.Errorf("23 hours after the outage the owner is %v, and after 25 it is %v", before, after)
+	}
+}
+
 func TestANewLeaderBlamesNobodyForSilenceAtFirst(t *testing.T) {
 	w := newWatch()
 	if w.pass(policy.LostAfter) != roster.Reachable || w.pass(time.Second) != roster.Seen {

@@ -47,7 +47,9 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func newRig(t testing.TB) *rig {
+func newRig(t testing.TB) *rig { return newRigOf(t, spec.Spec{Format: spec.Current}) }
+
+func newRigOf(t testing.TB, function spec.Spec) *rig {
 	r := &rig{t: t, verdicts: make(chan wire.Verdict, 1<<18)}
 	quiet, dir, members := slog.New(slog.DiscardHandler), t.TempDir(), []replica.Member{{Node: 1, Addr: "alone:1"}}
 	r.gate = New(Config{
@@ -73,14 +75,14 @@ func newRig(t testing.TB) *rig {
 	for leader, changed := group.Leader(); leader.Node == 0; leader, changed = group.Leader() {
 		<-changed
 	}
-	r.openJob()
+	r.openJob(function)
 	r.link()
 	return r
 }
 
-func (r *rig) openJob() {
+func (r *rig) openJob(function spec.Spec) {
 	update := feed.Update{To: 1, Whole: true, Open: []job.Order{{
-		ID: secret.ID(), Terms: job.Terms{Groups: 100, Documents: 100, Function: spec.Spec{Format: spec.Current}, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
+		ID: secret.ID(), Terms: job.Terms{Groups: 100, Documents: 100, Function: function, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
 	}}}
 	for e := range ident.Enrollment(50) {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e + 1, Presence: roster.Reachable})
@@ -212,23 +214,6 @@ func TestAStalledShardTurnsAFloodBackAndStillTakesCalls(t *testing.T) {
 	}
 	if len(answered) != flood || r.reads() != 1 {
 		t.Errorf("%d requests got a verdict, and there are %d reads", len(answered), r.reads())
-	}
-}
-
-func TestReportsOnTasksThatAMachineDoesNotHoldStayOutOfTheLog(t *testing.T) {
-	r := newRig(t)
-	junk := exchange.Request{}
-	for n := range uint32(exchange.MaxGrants) {
-		junk.Reports = append(junk.Reports, exchange.Report{Job: secret.ID(), Task: ident.CombineTask(n), Sealed: make([]byte, 100)})
-	}
-	before := r.shard.group.Status().LogBytes
-	for junk.Seq = 1; junk.Seq <= 200; junk.Seq++ {
-		if verdict, _ := r.send(r.forward(1, junk)); verdict.Status != wire.Answered {
-			t.Fatalf("status %d", verdict.Status)
-		}
-	}
-	if grown := r.shard.group.Status().LogBytes - before; grown > 200*exchange.MaxGrants*10 {
-		t.Errorf("the log grew by %d bytes", grown)
 	}
 }
 

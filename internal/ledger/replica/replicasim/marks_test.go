@@ -160,10 +160,14 @@ func TestUntilTheMarkHasAnEntryEveryVoterIsNeeded(t *testing.T) {
 	}
 	f.Wipe(2)
 	f.Wipe(3)
-	f.Start(2)
-	f.Start(3)
-	if f.Run(time.Minute); f.Leader() != 0 || !strings.Contains(f.Status(2).Waiting, "a majority has lost data") {
-		t.Fatal(f.Describe())
+	for range 2 { // a restart must not make an emptied disk look sound
+		for _, id := range f.others(1) {
+			f.Kill(id)
+			f.Start(id)
+		}
+		if f.Run(time.Minute); f.Leader() != 0 || !strings.Contains(f.Status(2).Waiting, "a majority has lost data") {
+			t.Fatal(f.Describe())
+		}
 	}
 }
 
