@@ -85,7 +85,7 @@ func (d *disaster) backUpUnderLoad(o *order) (backups []backup) {
 // asOf is the history that a restore of a backup is held to. It must have all that was answered before the backup,
 // and cannot know what was sent after it.
 func (j Job) asOf(backup Span) *Job {
-	j.Hands = slices.DeleteFunc(slices.Clone(j.Hands), func(h Hand) bool { return !backup.After(h.Span) })
+	j.Deals = slices.DeleteFunc(slices.Clone(j.Deals), func(h Deal) bool { return !backup.After(h.Span) })
 	j.Statuses = slices.DeleteFunc(slices.Clone(j.Statuses), func(s Status) bool { return !backup.After(s.Span) })
 	j.Counts = slices.DeleteFunc(slices.Clone(j.Counts), func(c Count) bool { return !backup.After(c.Span) })
 	j.Reads = slices.DeleteFunc(slices.Clone(j.Reads), func(r Read) bool { return !backup.After(r.Span) })

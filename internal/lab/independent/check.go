@@ -146,13 +146,13 @@ func (j *Job) inherited(owners ownership, when time.Duration) map[ident.Enrollme
 // exposure has the groups whose keys each owner had received by a time, in this run or an earlier one.
 func (j *Job) exposure(owners ownership, when time.Duration) map[ident.Enrollment]set[uint32] {
 	read := j.inherited(owners, when)
-	for _, hand := range j.Hands {
-		if hand.Answered > when {
+	for _, deal := range j.Deals {
+		if deal.Answered > when {
 			continue
 		}
-		for _, grant := range hand.Grants {
+		for _, grant := range deal.Grants {
 			for _, group := range groupsOf(grant) {
-				add(read, owners.of(hand.Enrollment), group)
+				add(read, owners.of(deal.Enrollment), group)
 			}
 		}
 	}

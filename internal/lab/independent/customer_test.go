@@ -92,7 +92,7 @@ func (r *recorder) foresee(o *order, module []byte) error {
 		}
 	}
 	r.note(o.ID(), func(j *Job) {
-		right.Hands, right.Reports, right.Envelopes = j.Hands, j.Reports, j.Envelopes
+		right.Deals, right.Reports, right.Envelopes = j.Deals, j.Reports, j.Envelopes
 		*j, r.orders = right, append(r.orders, o)
 	})
 	return nil

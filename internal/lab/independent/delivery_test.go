@@ -120,7 +120,7 @@ func TestASlowStoreStillDeliversAJobAboutOnce(t *testing.T) {
 	finish()
 }
 
-// With two machines no more than one other hand can be going round its keeper, so one that is sent again is never borrowed.
+// With two machines no more than one other batch can be going round its keeper, so one that is sent again is never borrowed.
 func TestAForgedRecordIsLentOnceToEachMachine(t *testing.T) {
 	r := newRecorder(t, clustertest.Start(t, localcluster.Options{Blobs: startS3(t)()}), *firstSeed)
 	var keepers []*keeper

@@ -104,7 +104,7 @@ func (c *crook) checkCharges(job *Job, owners []owner) {
 			c.t.Errorf("the accomplice opened a reply to %v", machine)
 		}
 		for _, part := range reply.Parts {
-			given.Hands = append(given.Hands, Hand{Enrollment: machine.Enrollment, Grants: part.Grants})
+			given.Deals = append(given.Deals, Deal{Enrollment: machine.Enrollment, Grants: part.Grants})
 		}
 	}
 	read, charged := given.exposure(nil, Never), last(job.Counts).Charged

@@ -21,16 +21,16 @@ var (
 	first  = ident.GroupTask(0)
 )
 
-// handOf deals the groups from one up to another, each under a key of its own.
-func handOf(to ident.Enrollment, when Span, from, until uint32) Hand {
-	hand := Hand{Span: when, Enrollment: to, Machine: ident.Machine(to), Seq: 1}
+// dealOf deals the groups from one up to another, each under a key of its own.
+func dealOf(to ident.Enrollment, when Span, from, until uint32) Deal {
+	deal := Deal{Span: when, Enrollment: to, Machine: ident.Machine(to), Seq: 1}
 	for group := from; group < until; group++ {
-		hand.Grants = append(hand.Grants, exchange.Grant{Task: ident.GroupTask(group), Key: [32]byte{byte(group), byte(group >> 8)}})
+		deal.Grants = append(deal.Grants, exchange.Grant{Task: ident.GroupTask(group), Key: [32]byte{byte(group), byte(group >> 8)}})
 	}
-	return hand
+	return deal
 }
 
-func (t trial) deal(hands ...Hand) { t.Hands = slices.Concat(t.Hands, hands) }
+func (t trial) deal(deals ...Deal) { t.Deals = slices.Concat(t.Deals, deals) }
 
 func (t trial) mergeNobodies() {
 	t.Merges = slices.Concat(t.Merges, []Merge{{later, []ident.Enrollment{nobody, nobodyElse}}})
@@ -68,58 +68,58 @@ func (t trial) someCombine() (ident.Task, Result) {
 	panic("the job has no combine")
 }
 
-func combineOf(group uint32, key [32]byte, sealed string) Hand {
+func combineOf(group uint32, key [32]byte, sealed string) Deal {
 	inputs := []exchange.Input{{Group: group, Key: key, Sealed: []byte(sealed)}}
-	return Hand{Enrollment: nobody, Grants: []exchange.Grant{{Task: ident.CombineTask(1 << 20), Key: [32]byte{31: 1}, Inputs: inputs}}}
+	return Deal{Enrollment: nobody, Grants: []exchange.Grant{{Task: ident.CombineTask(1 << 20), Key: [32]byte{31: 1}, Inputs: inputs}}}
 }
 
 // forgeries has, for each promise, the smallest changes to a sound record that break it.
 var forgeries = map[string][]func(trial){
 	"cap": {
 		func(t trial) {
-			t.Earlier = &Job{Hands: []Hand{handOf(nobody, Span{}, 0, t.Terms.Cap)}}
-			t.deal(handOf(nobody, later, t.Terms.Cap, t.Terms.Cap+1))
+			t.Earlier = &Job{Deals: []Deal{dealOf(nobody, Span{}, 0, t.Terms.Cap)}}
+			t.deal(dealOf(nobody, later, t.Terms.Cap, t.Terms.Cap+1))
 		},
 		func(t trial) {
 			t.mergeNobodies()
 			limit := int(last(t.Statuses).Limit)
 			t.Counts = []Count{{latest, map[ident.Enrollment]int{nobody: limit}}, {Span{Never - 5, Never - 4}, map[ident.Enrollment]int{nobody: limit + 1}}}
 		},
-		func(t trial) { t.deal(handOf(nobody, later, 0, last(t.Statuses).Limit+1)) },
+		func(t trial) { t.deal(dealOf(nobody, later, 0, last(t.Statuses).Limit+1)) },
 		func(t trial) {
-			t.deal(handOf(nobody, later, 1, last(t.Statuses).Limit+1), combineOf(0, [32]byte{}, ""))
+			t.deal(dealOf(nobody, later, 1, last(t.Statuses).Limit+1), combineOf(0, [32]byte{}, ""))
 		},
 	},
 	"cap after a merge": {func(t trial) {
 		t.mergeNobodies()
-		t.deal(handOf(nobody, Span{}, 0, t.Terms.Cap), handOf(nobodyElse, latest, t.Terms.Cap, t.Terms.Cap+1))
+		t.deal(dealOf(nobody, Span{}, 0, t.Terms.Cap), dealOf(nobodyElse, latest, t.Terms.Cap, t.Terms.Cap+1))
 	}},
-	"charged first": {func(t trial) { t.deal(handOf(nobody, Span{}, 0, 1)) }},
+	"charged first": {func(t trial) { t.deal(dealOf(nobody, Span{}, 0, 1)) }},
 	"overrun reported": {
 		func(t trial) {
 			t.mergeNobodies()
-			t.deal(handOf(nobody, Span{}, 0, t.Terms.Cap), handOf(nobodyElse, Span{}, t.Terms.Cap, t.Terms.Cap+1))
+			t.deal(dealOf(nobody, Span{}, 0, t.Terms.Cap), dealOf(nobodyElse, Span{}, t.Terms.Cap, t.Terms.Cap+1))
 		},
 		func(t trial) {
 			t.Resumes = nil
 			t.restate(func(s *Status) { s.State, s.Overruns = client.Running, slices.Grow(s.Overruns, 1)[:len(s.Overruns)+1] })
 		},
 	},
-	"a key a group": {func(t trial) { t.deal(handOf(nobodyElse, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
+	"a key a group": {func(t trial) { t.deal(dealOf(nobodyElse, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
 	"repeats are free": {
-		func(t trial) { t.deal(handOf(nobody, later, 0, 1), handOf(nobody, latest, 1, 2)) },
+		func(t trial) { t.deal(dealOf(nobody, later, 0, 1), dealOf(nobody, latest, 1, 2)) },
 		func(t trial) {
-			list, longer := handOf(nobody, later, 0, 1), handOf(nobody, latest, 0, 2)
+			list, longer := dealOf(nobody, later, 0, 1), dealOf(nobody, latest, 0, 2)
 			list.Again, longer.Again = true, true
 			t.deal(list, longer)
 		},
 	},
 	"barred": {func(t trial) {
 		t.Bars = []Bar{{Span: later, Enrollment: nobody, Lifted: Never}}
-		t.deal(handOf(nobody, latest, 0, 1))
+		t.deal(dealOf(nobody, latest, 0, 1))
 	}},
 	"ended": {
-		func(t trial) { t.deal(handOf(nobody, later, 0, 1)) },
+		func(t trial) { t.deal(dealOf(nobody, later, 0, 1)) },
 		func(t trial) { t.restate(func(s *Status) { s.State = client.Running }) },
 	},
 	"one result": {
@@ -162,7 +162,7 @@ var forgeries = map[string][]func(trial){
 			t.reportedBy(task, Span{}, nobody, nobodyElse)
 		},
 	},
-	"combiners are new": {func(t trial) { t.deal(handOf(nobody, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
+	"combiners are new": {func(t trial) { t.deal(dealOf(nobody, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
 	"one budget": {
 		func(t trial) { t.restate(func(s *Status) { s.Terms.Cap++ }) },
 		func(t trial) { t.restate(func(s *Status) { s.OpenedMs++ }) },
@@ -183,14 +183,14 @@ var forgeries = map[string][]func(trial){
 	},
 	"limit stays": {func(t trial) { t.Terms.MergeMargin = 2; t.restate(func(s *Status) { s.Limit = t.Terms.Cap/2 + 1 }) }},
 	"silent in the dark": {
-		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.deal(handOf(nobody, later, 0, 1)) },
+		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.deal(dealOf(nobody, later, 0, 1)) },
 		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.reportedBy(first, later, nobody) },
 		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.restate(func(*Status) {}) },
 	},
 	"uploaded first": {
 		func(t trial) { t.restate(func(s *Status) { s.Stored-- }) },
 		func(t trial) {
-			t.Hands = []Hand{handOf(nobody, later, 0, t.Terms.Cap/2+1)}
+			t.Deals = []Deal{dealOf(nobody, later, 0, t.Terms.Cap/2+1)}
 			t.restate(func(s *Status) { s.Stored /= 2 })
 		},
 	},

@@ -214,7 +214,7 @@ func (r *recorder) awaitService(what string) {
 	r.await(what, func() (dealt bool) {
 		r.write(func(h *History) {
 			for _, j := range h.Jobs {
-				dealt = dealt || len(j.Hands) > 0 && last(j.Hands).After(since)
+				dealt = dealt || len(j.Deals) > 0 && last(j.Deals).After(since)
 			}
 		})
 		if !dealt {

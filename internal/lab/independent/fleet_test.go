@@ -177,8 +177,12 @@ func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *
 		if len(reply.Parts) == 0 {
 			return
 		}
+		grants := map[ident.Job][]exchange.Grant{}
 		for _, part := range reply.Parts {
-			f.noteHand(machine, part.Job, Hand{Span: f.since(sent), Seq: reply.Seq, Again: verdict.Again, Grants: part.Grants})
+			grants[part.Job] = append(grants[part.Job], part.Grants...)
+		}
+		for id := range grants {
+			f.noteDeal(machine, id, Deal{Span: f.since(sent), Seq: reply.Seq, Again: verdict.Again, Grants: grants[id]})
 		}
 	}
 }

@@ -73,7 +73,7 @@ type Job struct {
 	RightLabels, Labels   map[string]string
 	RightSummary, Summary map[string]uint64
 
-	Hands     []Hand
+	Deals     []Deal
 	Reports   []Report
 	Envelopes []Envelope
 	// Statuses include the answers to submits and cancels.
@@ -87,8 +87,8 @@ type Job struct {
 	Peeks []client.Code
 }
 
-// A Hand is one reply that held keys.
-type Hand struct {
+// A Deal is one reply that held keys.
+type Deal struct {
 	Span
 	Enrollment ident.Enrollment
 	Machine    ident.Machine

@@ -42,8 +42,8 @@ func (t trial) checkHeld() {
 			t.breach("it lacks owners, and its status is %+v", status)
 		}
 	}
-	if t.Starved && len(t.Hands) > 0 {
-		t.breach("it lacks owners, and dealt %d hands", len(t.Hands))
+	if t.Starved && len(t.Deals) > 0 {
+		t.breach("it lacks owners, and made %d deals", len(t.Deals))
 	}
 }
 
@@ -130,8 +130,8 @@ func (t trial) checkBlackouts() {
 			}
 		}
 	}
-	for _, hand := range t.Hands {
-		note("a key", hand.Span)
+	for _, deal := range t.Deals {
+		note("a key", deal.Span)
 	}
 	for _, report := range t.Reports {
 		note("the acknowledgement of a report", report.Span)

@@ -49,9 +49,9 @@ func (t trial) checkMergedCap() {
 		}
 		owners := t.ownersAt(merge.Answered)
 		read := t.exposure(owners, until)
-		for _, hand := range t.Hands {
-			if owner := owners.of(hand.Enrollment); hand.After(merge.Span) && len(read[owner]) > int(t.Terms.Cap) {
-				t.breach("owner %d has %d groups with a cap of %d, and was given keys at %v, after the merge %+v", owner, len(read[owner]), t.Terms.Cap, hand.Span, merge)
+		for _, deal := range t.Deals {
+			if owner := owners.of(deal.Enrollment); deal.After(merge.Span) && len(read[owner]) > int(t.Terms.Cap) {
+				t.breach("owner %d has %d groups with a cap of %d, and was given keys at %v, after the merge %+v", owner, len(read[owner]), t.Terms.Cap, deal.Span, merge)
 			}
 		}
 	}
@@ -114,8 +114,8 @@ func (t trial) checkKeys() {
 		}
 		purposes[key] = now
 	}
-	for _, hand := range t.Hands {
-		for _, grant := range hand.Grants {
+	for _, deal := range t.Deals {
+		for _, grant := range deal.Grants {
 			note(grant.Key, purpose{task: grant.Task})
 			for _, input := range grant.Inputs {
 				note(input.Key, purpose{ident.GroupTask(input.Group), true})
@@ -130,25 +130,25 @@ func (t trial) checkRepeats() {
 		machine ident.Machine
 		seq     uint64
 	}
-	within := func(a, b Hand) bool {
+	within := func(a, b Deal) bool {
 		return !slices.ContainsFunc(a.Grants, func(x exchange.Grant) bool {
 			return !slices.ContainsFunc(b.Grants, func(y exchange.Grant) bool { return x.Task == y.Task })
 		})
 	}
-	seen := map[number][]Hand{}
-	for _, hand := range t.Hands {
-		if hand.Seq == 0 {
+	seen := map[number][]Deal{}
+	for _, deal := range t.Deals {
+		if deal.Seq == 0 {
 			continue
 		}
-		n := number{hand.Machine, hand.Seq}
+		n := number{deal.Machine, deal.Seq}
 		for _, other := range seen[n] {
-			drewTwice := !hand.Again && !other.Again
-			grew := !within(hand, other) && (hand.After(other.Span) || !within(other, hand))
-			if drewTwice || hand.Again && other.Again && grew {
-				t.breach("machine %d got two hands under number %d, at %v and %v", n.machine, n.seq, other.Span, hand.Span)
+			drewTwice := !deal.Again && !other.Again
+			grew := !within(deal, other) && (deal.After(other.Span) || !within(other, deal))
+			if drewTwice || deal.Again && other.Again && grew {
+				t.breach("machine %d got two deals under number %d, at %v and %v", n.machine, n.seq, other.Span, deal.Span)
 			}
 		}
-		seen[n] = append(seen[n], hand)
+		seen[n] = append(seen[n], deal)
 	}
 }
 
@@ -156,10 +156,10 @@ func (t trial) checkRepeats() {
 func (t trial) checkBars() {
 	for _, bar := range t.Bars {
 		owners := t.ownersAt(bar.Sent)
-		for _, hand := range t.Hands {
-			barred := hand.Machine == bar.Machine || owners.of(hand.Enrollment) == owners.of(bar.Enrollment)
-			if barred && hand.After(bar.Span) && hand.Answered < bar.Lifted {
-				t.breach("machine %d of enrollment %d got keys at %v, despite %+v", hand.Machine, hand.Enrollment, hand.Span, bar)
+		for _, deal := range t.Deals {
+			barred := deal.Machine == bar.Machine || owners.of(deal.Enrollment) == owners.of(bar.Enrollment)
+			if barred && deal.After(bar.Span) && deal.Answered < bar.Lifted {
+				t.breach("machine %d of enrollment %d got keys at %v, despite %+v", deal.Machine, deal.Enrollment, deal.Span, bar)
 			}
 		}
 	}
@@ -178,9 +178,9 @@ func (t trial) checkEnd() {
 			t.breach("it was %s at %v, and %s at %v", end.State, end.Span, status.State, status.Span)
 		}
 	}
-	for _, hand := range t.Hands {
-		if end.State.Ended() && hand.After(end.Span) {
-			t.breach("it was %s at %v, and machine %d got keys at %v", end.State, end.Span, hand.Machine, hand.Span)
+	for _, deal := range t.Deals {
+		if end.State.Ended() && deal.After(end.Span) {
+			t.breach("it was %s at %v, and machine %d got keys at %v", end.State, end.Span, deal.Machine, deal.Span)
 		}
 	}
 }

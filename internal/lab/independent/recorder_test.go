@@ -190,16 +190,16 @@ func (r *recorder) unsteady(owners ...owner) {
 	}
 }
 
-func (r *recorder) noteHand(machine agent.Identity, id ident.Job, hand Hand) {
-	grants := slices.Clone(hand.Grants)
+func (r *recorder) noteDeal(machine agent.Identity, id ident.Job, deal Deal) {
+	grants := slices.Clone(deal.Grants)
 	for i := range grants {
 		grants[i].Inputs = slices.Clone(grants[i].Inputs)
 		for k, input := range grants[i].Inputs {
 			grants[i].Inputs[k].Sealed = slices.Clone(input.Sealed)
 		}
 	}
-	hand.Enrollment, hand.Machine, hand.Grants = machine.Enrollment, machine.Machine, grants
-	r.note(id, func(j *Job) { j.Hands = append(j.Hands, hand) })
+	deal.Enrollment, deal.Machine, deal.Grants = machine.Enrollment, machine.Machine, grants
+	r.note(id, func(j *Job) { j.Deals = append(j.Deals, deal) })
 }
 
 // hooks record what one run of a real agent sends and receives.
@@ -210,7 +210,7 @@ func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
 	}
 	open := map[attempt]int{}
 	granted := func(asked time.Time, id ident.Job, grants []exchange.Grant) {
-		r.noteHand(machine, id, Hand{Span: r.since(asked.Sub(r.began)), Grants: grants})
+		r.noteDeal(machine, id, Deal{Span: r.since(asked.Sub(r.began)), Grants: grants})
 	}
 	return agent.Hooks{
 		Granted: granted,
@@ -267,7 +267,7 @@ func (r *recorder) judge() {
 	for _, j := range r.history.Jobs {
 		final := last(j.Statuses)
 		for what, n := range map[string]int{
-			"hands": len(j.Hands), "envelopes": len(j.Envelopes), "reports": len(j.Reports), "reads": len(j.Reads), "counts": len(j.Counts), "audits": len(j.Audits),
+			"deals": len(j.Deals), "envelopes": len(j.Envelopes), "reports": len(j.Reports), "reads": len(j.Reads), "counts": len(j.Counts), "audits": len(j.Audits),
 			"cancels": len(j.Cancels), "resumes": len(j.Resumes), "overruns": len(final.Overruns), "dependent": len(final.Dependent),
 		} {
 			seen[what] += n
@@ -277,8 +277,8 @@ func (r *recorder) judge() {
 				seen["owners at the limit"]++
 			}
 		}
-		for _, hand := range j.Hands {
-			seen["numbered hands"] += int(min(1, hand.Seq))
+		for _, deal := range j.Deals {
+			seen["numbered deals"] += int(min(1, deal.Seq))
 		}
 		if final.Lifted {
 			seen["lifted"]++

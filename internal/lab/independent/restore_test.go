@@ -216,7 +216,7 @@ func (d *disaster) judgeCutShort(running, forgotten *order) {
 	for _, id := range []ident.Job{running.ID(), forgotten.ID()} {
 		cut.Jobs[id] = d.history.Jobs[id]
 		delete(d.history.Jobs, id)
-		if slices.ContainsFunc(cut.Jobs[id].Hands, func(hand Hand) bool { return hand.Sent > d.struck }) {
+		if slices.ContainsFunc(cut.Jobs[id].Deals, func(deal Deal) bool { return deal.Sent > d.struck }) {
 			d.t.Errorf("job %v dealt keys after the restore", id)
 		}
 	}

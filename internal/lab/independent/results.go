@@ -23,10 +23,10 @@ func (t trial) checkOneValue() {
 			note(task, result.Sealed, read.Span)
 		}
 	}
-	for _, hand := range t.Hands {
-		for _, grant := range hand.Grants {
+	for _, deal := range t.Deals {
+		for _, grant := range deal.Grants {
 			for _, input := range grant.Inputs {
-				note(ident.GroupTask(input.Group), string(input.Sealed), hand.Span)
+				note(ident.GroupTask(input.Group), string(input.Sealed), deal.Span)
 			}
 		}
 	}
@@ -123,8 +123,8 @@ func (j *Job) quorum(task ident.Task) int {
 // checkFaulty: each document has its own label or its own failure, whatever became of its neighbours.
 // The status counts the groups with a failure, and no combine has one.
 func (t trial) checkFaulty() {
-	for _, hand := range t.Hands {
-		for _, grant := range hand.Grants {
+	for _, deal := range t.Deals {
+		for _, grant := range deal.Grants {
 			if grant.Task.IsCombine() && slices.ContainsFunc(groupsOf(grant), func(group uint32) bool { return t.Faulty[group] }) {
 				t.breach("%v has a group with a failed document", grant.Task)
 			}
@@ -251,14 +251,14 @@ func (j *Job) dependent(owners ownership) (tasks []ident.Task) {
 func (t trial) checkCombiners() {
 	owners := t.ownersAt(t.Statuses[0].Sent)
 	read, combined := map[ident.Enrollment]set[uint32]{}, map[ident.Enrollment]set[uint32]{}
-	for _, hand := range t.Hands {
-		for _, grant := range hand.Grants {
+	for _, deal := range t.Deals {
+		for _, grant := range deal.Grants {
 			into := read
 			if grant.Task.IsCombine() {
 				into = combined
 			}
 			for _, group := range groupsOf(grant) {
-				add(into, owners.of(hand.Enrollment), group)
+				add(into, owners.of(deal.Enrollment), group)
 			}
 		}
 	}

@@ -74,12 +74,12 @@ func TestAnUploadThatBreaksOffIsDealtAsFarAsItCameAndThenResumed(t *testing.T) {
 		s.fleet.start(s.enroll("home", 60, 1), honest)
 		s.fleet.start(s.enroll("giant", 1, 40), honest)
 		s.fleet.grab(s.enroll("grabber", 1, 12), s.dialLedgers(s.fleet.ctx, credential))
-		s.paddings = []int{8000}
+		s.paddings = []int{10_000}
 		o, err := s.prepare(s.dice, 4000, client.JobOptions{Cap: client.Percent(20)})
 		must(s.t, err)
 
 		var allowance atomic.Int64
-		allowance.Store(70 << 20)
+		allowance.Store(100 << 20)
 		thin, err := client.New(s.cluster.CustomerToken, client.Options{Patience: 2 * time.Second, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 			return meteredConn{conn, &allowance}, err

@@ -119,9 +119,9 @@ func (r *recorder) expectNoLongWait() {
 				ident.Task
 			}
 			dealt := map[attempt]time.Duration{}
-			for _, hand := range slices.Backward(j.Hands) {
-				for _, grant := range hand.Grants {
-					dealt[attempt{hand.Enrollment, grant.Task}] = hand.Answered
+			for _, deal := range slices.Backward(j.Deals) {
+				for _, grant := range deal.Grants {
+					dealt[attempt{deal.Enrollment, grant.Task}] = deal.Answered
 				}
 			}
 			for _, report := range j.Reports {

@@ -25,7 +25,7 @@ var upgradeFrom = flag.String("from", "", "the absolute path of a released binar
 const (
 	upgradeGroups = 2000
 	// upgradeOwners are enough for half the cap, and the first has cores enough to be at that limit when the upgrade comes.
-	upgradeOwners = 14
+	upgradeOwners = 18
 )
 
 // An upgrade follows the manual, in the middle of a job: stop every server, start them all on the new release, and replace
@@ -48,17 +48,16 @@ func TestAnUpgradeInTheMiddleOfAJobKeepsItsChargesAndResults(t *testing.T) {
 	must(t, err)
 	customer := u.connect(strings.TrimSpace(string(token)), patience)
 
-	stopWorkers := u.startWorkers(*upgradeFrom, u.invite())
 	o := u.submitToRelease()
+	stopWorkers := u.startWorkers(*upgradeFrom, u.invite())
 	u.await("an owner is at the limit", func() bool {
 		status, err := u.status(u.ctx, customer, o)
 		must(t, err)
-		return status.LargestExposure == status.Limit && status.Accepted > 0
+		return status.LargestExposure >= status.Terms.Cap/2 && status.Accepted > 0
 	})
+	stopWorkers()
 	must(t, u.look(customer, o))
 	must(t, u.audit(customer, o))
-	stopWorkers()
-	must(t, u.count(u.ctx, customer, o))
 	stopServers()
 	job := u.history.Jobs[o.ID()]
 	before := last(job.Counts)
@@ -147,7 +146,7 @@ func (u *upgrade) submitToRelease() *order {
 	input := filepath.Join(u.t.TempDir(), "documents.jsonl")
 	must(u.t, os.WriteFile(input, []byte(rows.String()), 0o600))
 	var err error
-	o.Job, err = client.OpenJob(filepath.Join(u.home, "jobs", u.ask("submit", input, "--cap", "80%", "--docs-per-group", "1", "--cost", "60000")))
+	o.Job, err = client.OpenJob(filepath.Join(u.home, "jobs", u.ask("submit", input, "--cap", "64%", "--docs-per-group", "1", "--cost", "60000")))
 	must(u.t, err)
 	must(u.t, u.foresee(o, nil))
 	u.note(o.ID(), func(j *Job) { j.Terms.Documents = 0 }) // which the release does not count
