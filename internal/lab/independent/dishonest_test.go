@@ -50,6 +50,11 @@ func TestADishonestPlacerGetsNoKeyPassesNoForgeryAndShiftsNoCharge(t *testing.T)
 	if misled.Load() == 0 {
 		t.Error("no machine was misled, so the ledger's check of inputs was not tried")
 	}
+	for _, report := range job.Reports {
+		if report.Sealed == "" {
+			t.Errorf("enrollment %d gave %v back, though the placer often sent its true record", report.Enrollment, report.Task)
+		}
+	}
 	r.judge()
 	c.checkCharges(job, everyone)
 	c.checkSecrets(o, everyone)

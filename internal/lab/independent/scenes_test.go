@@ -55,14 +55,15 @@ func (s *scene) crashLedgers() {
 	s.start(s.cluster.Ledgers)
 }
 
-// A meteredConn fails once its link has used up its allowance.
-type meteredConn struct {
+// A thinConn is slow, so that an upload is still under way when it is cut.
+type thinConn struct {
 	net.Conn
-	allowance *atomic.Int64
+	pace func(bytes int)
+	cut  *atomic.Bool
 }
 
-func (c meteredConn) Write(p []byte) (int, error) {
-	if c.allowance.Add(-int64(len(p))) < 0 {
+func (c thinConn) Write(p []byte) (int, error) {
+	if c.pace(len(p)); c.cut.Load() {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(p)
@@ -78,15 +79,15 @@ func TestAnUploadThatBreaksOffIsDealtAsFarAsItCameAndThenResumed(t *testing.T) {
 		o, err := s.prepare(s.dice, 4000, client.JobOptions{Cap: client.Percent(20)})
 		must(s.t, err)
 
-		var allowance atomic.Int64
-		allowance.Store(100 << 20)
+		cut, pace := new(atomic.Bool), throttle(40_000_000)
 		thin, err := client.New(s.cluster.CustomerToken, client.Options{Patience: 2 * time.Second, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-			return meteredConn{conn, &allowance}, err
+			return thinConn{conn, pace, cut}, err
 		}})
 		must(s.t, err)
 		defer thin.Close()
-		if err := s.submit(thin, o); err == nil {
+		// Nothing is dealt until a window's worth has arrived, which is 1,024 groups.
+		if _, err := thin.Submit(s.ctx, o.Job, o.input, func(p client.Progress) { cut.Store(p.Groups > 1500) }); err == nil {
 			s.t.Fatal("the upload did not break off")
 		}
 		s.awaitStatus(o, "it has results", func(status client.JobStatus) bool { return status.Accepted > 0 })

@@ -57,6 +57,7 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 	}
 	if t.record != nil && t.size != int64(piece.Size) { // This placer or the last is lying.
 		a.freeRecord(t)
+		t.size = 0 // or a false size would shut out the true record for good
 		a.miss(t, now)
 		return
 	}
