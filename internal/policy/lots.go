@@ -95,12 +95,12 @@ func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.E
 		p.unblock(r, card)
 		return 0, 0
 	}
-	if takers = slices.DeleteFunc(takers, func(e ident.Enrollment) bool {
+	takers = slices.DeleteFunc(takers, func(e ident.Enrollment) bool {
 		return !p.affords(r, e, card) && slices.ContainsFunc(p.owners[e].invitations, func(inv invitation) bool { return inv.run == r })
-	}); len(takers) == 0 {
-		if card.IsCombine() && r.job.Standing(card).Readers == 0 {
-			p.split(r, card)
-		}
+	})
+	// A combine that so few can afford is better cut up, unless its first reader's reads cannot be spared.
+	scarce := len(takers) < min(lotRivals, len(p.reachable)/lotRivals) || len(takers) == 0
+	if scarce && r.groupsUnder(card) > 1 && (r.job.Standing(card).Readers == 0 || r.spend(card)) && p.split(r, card) || len(takers) == 0 {
 		return 0, 0
 	}
 	drawn, _ = p.bestOfLots(r, takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }, card)
