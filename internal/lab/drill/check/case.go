@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -63,6 +64,9 @@ type Expectation struct {
 	States []job.State
 	// Unanswered lists the groups that need no result, and Uncombined those that need no combine, in a finished job.
 	Unanswered, Uncombined []uint32
+	// Disputed lists the tasks that the cluster marked so, and with which the customer chose to go on.
+	// Their results need to have been independent only as owners were known when they were reported.
+	Disputed []ident.Task
 	// These are nil for no limit.
 	Seconds, ReadsPerGroup *float64
 }

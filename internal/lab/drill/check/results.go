@@ -105,7 +105,7 @@ func (t *trial) checkAccepted() {
 				}
 			}
 			inTime := t.isQuorum(backers, 0, func(r report) bool { return r.sent <= seen.at+int64(t.Skew) })
-			if !inTime || !t.independent(backers) {
+			if !inTime || !t.independent(task, backers) {
 				t.breach(Independence, "%s was accepted without reports from %d different owners", task, t.Terms.Quorum())
 			}
 			if seen.wrong && !t.colluded(backers) {
@@ -128,8 +128,8 @@ func (t *trial) isQuorum(reports []report, when int64, counts func(report) bool)
 
 // independent counts the merges acknowledged before the job finished. A job that has not finished may still be
 // waiting to check a result again, so there it counts those acknowledged before the report that made the quorum.
-func (t *trial) independent(backers []report) bool {
-	if t.Ending.State == job.Finished {
+func (t *trial) independent(task ident.Task, backers []report) bool {
+	if t.Ending.State == job.Finished && !slices.Contains(t.Expect.Disputed, task) {
 		return t.isQuorum(backers, t.Ending.Ended-int64(t.Skew), func(report) bool { return true })
 	}
 	return slices.ContainsFunc(backers, func(last report) bool {
