@@ -37,6 +37,11 @@ func (rs *results) at(p place) []byte {
 	return stored[lengthSize:end:end]
 }
 
+// LeastResultBytes is no more than the accepted results take. A chunk is closed only for a result that does not fit it.
+func (j *Job) LeastResultBytes() int64 {
+	return int64(max(0, len(j.results.chunks)-1)) * (chunkBytes - lengthSize - exchange.MaxSealedResult)
+}
+
 // Results encodes for job.ReadResults, in order and in about maxBytes, the results of the tasks of from's kind, starting at from.
 // If more is true, the next page starts at next. A page may be empty even then.
 func (j *Job) Results(from ident.Task, maxBytes int) (page []byte, next ident.Task, more bool) {

@@ -219,6 +219,10 @@ func (p *Policy) survey(r *run) {
 		r.note.OpenedMs = p.wallMs
 		p.saveNote(r)
 	}
+	// A result's size follows from its group's stamp, so only a customer's own header can make this true.
+	if r.terms().Function.Format != 0 && r.job.LeastResultBytes() > r.terms().Reservation() {
+		p.commands = p.commands.Cancel(r.id(), "its groups hold more documents than its manifest declares")
+	}
 	p.expectEnd(r)
 	if !p.informed || !r.job.Inherited() {
 		return

@@ -1,0 +1,29 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+)
+
+func TestOnlyAJobThatUnderstatesItsDocumentsIsCancelledForItsResults(t *testing.T) {
+	t.Parallel()
+	const groups = 2000
+	for declared, wantCancelled := range map[uint64]bool{groups: true, groups * spec.MaxGroupDocs: false} {
+		f, job := newFleet(t, 1), terms(groups, groups)
+		job.Documents, job.Combine, job.Function.Format = declared, false, spec.Current
+		for _, m := range f.enroll(50, 1) {
+			m.behave = func(r *exchange.Report) bool {
+				r.Sealed = make([]byte, job.Function.ResultSize(spec.MaxGroupDocs)+16)
+				return true
+			}
+		}
+		j := f.submit(job)
+		f.runUntil(10*time.Minute, j.Ended)
+		if cancelled, _ := j.Cancelled(); !j.Ended() || cancelled != wantCancelled || j.LeastResultBytes() > 2*job.Reservation() {
+			t.Errorf("with %d documents declared, the job is %+v", declared, f.status(j))
+		}
+	}
+}
