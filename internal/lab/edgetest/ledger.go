@@ -246,6 +246,9 @@ func (l *Ledger) judge(f *wire.Forward, node int) []byte {
 // apply fills in the verdict, and returns the reply.
 func (l *Ledger) apply(m *account, request *exchange.Request, verdict *wire.Verdict) []byte {
 	for _, report := range request.Reports {
+		if request.Seq <= m.spent && report.Failure != exchange.NoFailure {
+			continue // as the kernel does, since it may be a replay
+		}
 		if i := slices.IndexFunc(m.held, func(h holding) bool { return h.job.ID == report.Job && h.group == report.Task.Index() }); i >= 0 {
 			report.Sealed = bytes.Clone(report.Sealed)
 			m.held[i].job.reports[report.Task] = report

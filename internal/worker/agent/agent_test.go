@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -106,6 +107,36 @@ func TestARestartResumesWhatWasHeldWithoutDrawing(t *testing.T) {
 		}
 	}()
 	job.AwaitResults(builtIn) // there are no cards left to wake it, so it must have asked what it holds
+}
+
+func TestATaskThatFailsDuringAnOutageIsReportedAndNotRunAgain(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	p, job, g := c.AddPlacer(), c.Upload(1, 100, nil), newGate(0)
+	c.Ledger.Open(job)
+	var busy, dials atomic.Int32
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	c.AddMachine(1, agent.Config{Dial: dial, Hooks: agent.Hooks{
+		Busy: func(cores int) { busy.Store(int32(cores)) },
+		Attempt: func(ctx context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+			g.attempt(ctx, id, task, run)
+			return nil, exchange.TimeLimit, true
+		},
+	}})
+	g.awaitHolding(c, job, 1)
+	before := dials.Load()
+	p.Stop()
+	c.Await("the machine has lost its placer", func() bool { return dials.Load() > before })
+	close(g.opened)
+	c.Await("the task has failed", func() bool { return busy.Load() == 0 })
+	c.Revive(p)
+	c.Await("the ledger has the failure", func() bool { return job.Reported(exchange.TimeLimit) == 1 })
+	if g.ran.Load() != 1 {
+		t.Errorf("the task ran %d times", g.ran.Load())
+	}
 }
 
 func TestOneLongTaskKeepsNoOtherCoreWaiting(t *testing.T) {

@@ -141,8 +141,10 @@ func (a *Agent) send(l *lane, n need, now moment) {
 	if l.tally[missing] > 0 { // A shard takes a machine whose cores are all idle to have abandoned what it holds.
 		l.asked.Idle = min(l.asked.Idle, uint8(a.config.Cores-1))
 	}
+	// A shard hears no failure under a spent number, so those wait for the next request.
+	listing := want == 0 && (l.unlisted || a.refetchDue(l, now))
 	for _, t := range l.tasks {
-		if t.stage == finished && len(l.asked.Reports) < exchange.MaxGrants {
+		if t.stage == finished && len(l.asked.Reports) < exchange.MaxGrants && (!listing || t.report.Failure == exchange.NoFailure) {
 			l.asked.Reports = append(l.asked.Reports, t.report)
 			a.move(t, reported)
 		}
@@ -150,7 +152,7 @@ func (a *Agent) send(l *lane, n need, now moment) {
 	if l.tally[finished] == 0 {
 		l.reportAt = never
 	}
-	if want == 0 && (len(l.asked.Reports) == 0 || l.unlisted || a.refetchDue(l, now)) {
+	if listing || want == 0 && len(l.asked.Reports) == 0 {
 		l.asked.Seq = 0
 	}
 	showReports(a.config.Hooks.Reporting, l.asked.Reports)
