@@ -176,11 +176,7 @@ func (b bucket) Delete(ctx context.Context, key string) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
-	err := b.explain(key, b.core.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{}))
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	return err
+	return b.erase(ctx, key)
 }
 
 func (b bucket) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {

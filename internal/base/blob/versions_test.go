@@ -21,6 +21,8 @@ func deletingAPrefixLeavesNoVersion(t *testing.T, location string) {
 	expect(t, admin.EnableVersioning(t.Context(), u.Host), nil)
 	put(t, s, "versioned/key", "secret")
 	put(t, s, "versioned/key", "secret, by a retry")
+	put(t, s, "versioned/alone", "secret")
+	expect(t, s.Delete(t.Context(), "versioned/alone"), nil) // No later listing would find a version that this only hid.
 	expect(t, s.DeletePrefix(t.Context(), "versioned"), nil)
 	for object := range admin.ListObjectsIter(t.Context(), u.Host, minio.ListObjectsOptions{Prefix: "versioned/", Recursive: true, WithVersions: true}) {
 		if expect(t, object.Err, nil); !object.IsDeleteMarker {
