@@ -44,3 +44,7 @@ A card follows from the seed and the count of draws, a spent number draws nothin
 - "A command names a deck, never a card" passed over the deck of one card.
 - "Attempts are never removed, and only `draw` adds one" passed over `split`, `inherit` and `Assemble`, which copy charges, and `inherit`, which throws away parts that do not match.
 - "`price` refuses it a second" did not say that the owner's other machines may be handed the same attempt.
+
+## Checked afterwards, in the rest of the code
+The four things that the cap needs from outside are there: `custody.Release` takes only an applied outcome, `HighestLimit` divides the cap, enrollments count from one,
+and the directory keeps an input's runs in one line and refuses a rerun after a restore that lost charges.
