@@ -198,7 +198,7 @@ func pagesWorkInChromium(t *testing.T, s *scene) {
 	b.await(`document.body.innerText.includes("placer ` + s.cluster.Placers[1].Addr + ` is down")`)
 	s.cluster.Ledgers[2].Kill()
 	b.await(`document.body.innerText.includes("ledger 3 does not answer")`)
-	b.shows("degraded", "no answer", "linked to no ledger")
+	b.shows("degraded", "needs attention", "no answer", "linked to no ledger")
 	s.startAll(t)
 
 	b.follow("header button")
