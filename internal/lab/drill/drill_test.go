@@ -127,11 +127,12 @@ func realismTakesEffect(u user) {
 	}
 }
 
-// With no work to do, machines always have a request or its reply in their links.
+// With tasks that take no time, machines always have a request or its reply in their links, as long as there is more to deal.
+// So the job must be far larger than all that they may hold ahead.
 func unreadKeysAreRecorded(u user) {
 	summary, _ := u.drill(0, u.file("unread.json", `{
 		"fleet": [{"name": "far", "owners": 40, "rtt_ms": [200, 600]}],
-		"jobs": [{"name": "j", "groups": 200, "cap": 1, "combine": false}],
+		"jobs": [{"name": "j", "groups": 8000, "cap": 1, "combine": false}],
 		"events": [{"at": "20%", "do": "pause_machines", "share": 1, "for_s": 1}, {"at": "20%", "do": "drop_machines", "share": 1, "for_s": 1}]}`))
 	if summary.UnreadKeys == 0 {
 		u.Errorf("got %+v", summary)
