@@ -49,6 +49,7 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [missing-placers.md](missing-placers.md) | How ledgers know that a placer is down. |
 | [upload-while-dealing.md](upload-while-dealing.md) | A job opens from a header, and packs are named by their first group. |
 | [window-caches.md](window-caches.md) | Placers share the packs in the window, and drop records that are spent. |
+| [refused-input.md](refused-input.md) | A job whose input the store refuses is dealt no further, and says so. |
 | [compression.md](compression.md) | Each group is compressed at zstd's fastest level, and padded to one of eight lengths a doubling. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |
 | [calls.md](calls.md) | Calls are sealed to the cluster and safe to replay, and share log entries. |

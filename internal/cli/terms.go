@@ -70,7 +70,7 @@ func (f *termsFlags) addTo(cmd *cobra.Command) {
 	flags.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
 	flags.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly (default: half, lifted only as far as finishing needs)")
 	flags.BoolVar(&o.NoCombine, "no-combine", false, "sum the results up on this machine, which halves what volunteers read")
-	flags.Float64Var(&o.Weight, "weight", 1, "the job's share of the fleet, relative to other jobs")
+	flags.Float64Var(&o.Weight, "weight", 1, "the job's share of the fleet, relative to your other jobs")
 	f.run.addTo(cmd)
 }
 

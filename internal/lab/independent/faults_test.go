@@ -175,7 +175,7 @@ func (s *saboteur) starveShards() {
 	operator.Wait()
 }
 
-// outvote is the sequence that loses committed entries in stock Raft. A bare majority commits while the minority
+// outvote is the sequence that loses committed entries in plain Raft. A bare majority commits while the minority
 // lags. Then one of the majority forgets, and can reach only the laggards, with whom it makes a quorum.
 func (s *saboteur) outvote(forget func(*localcluster.Process)) {
 	s.network.stall(s.minority, s.majority, false)
