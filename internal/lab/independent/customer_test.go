@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"time"
 
 	"capline/client"
+	"capline/internal/base/blob"
 	"capline/internal/customer/audit"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
@@ -196,7 +199,7 @@ func (r *recorder) follow(c *client.Client, o *order, dice *rand.Rand, cancel <-
 		status, err := r.status(r.ctx, c, o)
 		if r.now()-told > 30*time.Second && cancel == nil {
 			told = r.now()
-			r.t.Logf("%v: job %v is still going: %+v", told, o.ID(), status.Status)
+			r.t.Logf("%v: job %v has %d groups and %d combines, and is %s: %s", told, o.ID(), status.Accepted, status.CombinesAccepted, status.State, status.Reason)
 		}
 		switch {
 		case err != nil:
@@ -284,5 +287,27 @@ func (r *recorder) closeBooks(c *client.Client) {
 	must(r.t, err)
 	for _, status := range listed {
 		r.history.Listed = append(r.history.Listed, status.ID)
+	}
+	r.checkSecretsEnd()
+}
+
+// checkSecretsEnd allows the manual's minute for the keys to go under which the ledgers kept the ended jobs' secrets.
+func (r *recorder) checkSecretsEnd() {
+	config, err := setup.LoadLedger(r.cluster.Ledgers[0].Config)
+	must(r.t, err)
+	store, err := blob.Open(config.Blobs)
+	must(r.t, err)
+	for began := r.now(); ; sleep(r.ctx, 100*time.Millisecond) {
+		var left []string
+		for info, err := range store.List(r.ctx, "keys/") {
+			if must(r.t, err); path.Base(info.Key) != "pulse" { // That shows that the cluster runs, and is no key.
+				left = append(left, info.Key)
+			}
+		}
+		if len(left) == 0 {
+			return
+		} else if r.now()-began > time.Minute {
+			r.t.Fatalf("every job has ended, and the store still has %v", left)
+		}
 	}
 }

@@ -171,3 +171,36 @@ func TestAnOutageOfMostOfTheFleetDoesNotMoveTheLimit(t *testing.T) {
 		must(s.t, s.follow(s.customer, o, s.dice, nil))
 	})
 }
+
+// Owners' budgets last for four or five runs. Each run meets a crash, and the second follows a merge.
+func TestRerunsShareOneCapUntilOneIsHeldUnread(t *testing.T) {
+	playScene(t, func(s *scene) {
+		s.fleet.start(s.enroll("home", 40, 1), honest)
+		s.fleet.start(s.enroll("giant", 1, 30), honest)
+		aliases := s.fleet.start(s.enroll("alias", 2, 6), honest)
+		o, err := s.prepare(s.dice, 100, client.JobOptions{Cap: client.Percent(40)})
+		must(s.t, err)
+		must(s.t, s.submit(s.customer, o))
+		for run := uint32(1); ; run++ {
+			status := s.awaitStatus(o, fmt.Sprint("run ", run, " deals or is held"), func(status client.JobStatus) bool {
+				return status.Grants > 0 || status.State == client.Held
+			})
+			if s.crashLedgers(); status.State == client.Held {
+				if s.t.Log(status.Reason); run < 4 || !strings.ContainsAny(status.Reason, "0123456789") {
+					s.t.Errorf("run %d is %+v", run, status)
+				}
+				s.note(o.ID(), func(j *Job) { j.Starved = true })
+				s.awaitStatus(o, "the new leader answers", func(client.JobStatus) bool { return true })
+				s.wait()
+				must(s.t, s.recorder.cancel(s.customer, o))
+				return
+			}
+			must(s.t, s.follow(s.customer, o, s.dice, nil))
+			if run == 1 {
+				s.merge(aliases...)
+			}
+			o, err = s.rerun(s.customer, o, client.RerunOptions{Function: &client.Function{Cost: 1 + run}})
+			must(s.t, err)
+		}
+	})
+}

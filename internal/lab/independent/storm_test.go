@@ -143,7 +143,7 @@ func (r *recorder) keepRerunning(ctx context.Context, c *client.Client) {
 		if !r.ok(err) || !r.ok(r.submit(c, o)) || !r.ok(r.follow(c, o, dice, nil)) {
 			return
 		}
-		for cost := uint32(1); cost <= 3 && (cost == 1 || ctx.Err() == nil); cost++ {
+		for cost := uint32(2); cost <= 4 && (cost == 2 || ctx.Err() == nil); cost++ {
 			o, err = r.rerun(c, o, client.RerunOptions{Function: &client.Function{Cost: cost}})
 			if !r.ok(err) || !r.ok(r.follow(c, o, dice, nil)) {
 				return
