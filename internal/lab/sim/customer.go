@@ -15,6 +15,7 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
+	jobs "capline/internal/proto/job"
 )
 
 const (
@@ -31,6 +32,10 @@ type job struct {
 	cancelled             atomic.Bool
 	// dealtSinceCopy says that its shard's log is longer than on the copies of the disks.
 	dealtSinceCopy atomic.Bool
+	// mistreated says that a machine has lied about one of its tasks, failed it or hoarded it.
+	mistreated atomic.Bool
+	// suppliedAt is when it got the owners that it asked for, with nothing left to change its needs.
+	suppliedAt time.Time
 
 	mu  sync.Mutex
 	log history.Log
@@ -102,8 +107,27 @@ func (w *world) follow(ctx context.Context, j *job) {
 // answer does what a hold asks for. Owners come only when, and as many as, its status says are missing.
 func (w *world) answer(j *job, status client.JobStatus) {
 	w.note("holds answered: "+string(status.Hold), j.Name)
+	w.checkHold(j, status)
 	w.recruit(status.OwnersMissing)
 	if _, err := w.customer.Resume(w.ctx, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
 		w.demand(err, "resuming "+j.Name)
+	}
+}
+
+// checkHold makes sure that new owners cannot hide a wrong hold. A job may ask for them only if it is short of them, or
+// if bad machines have used up a task's readers. And once all is quiet, as many as it asks for must be enough.
+func (w *world) checkHold(j *job, status client.JobStatus) {
+	short, asks := status.Hold == jobs.HoldOwners, status.OwnersMissing > 0
+	switch {
+	case status.Reason == "" || short && !asks:
+		w.failf("%s is held without saying for what: %+v", j.Name, status)
+	case asks && !short && (status.Hold != jobs.HoldParked || !j.mistreated.Load()):
+		w.failf("%s asks for owners without cause: %+v", j.Name, status)
+	case !short || j.mistreated.Load() || !w.quiet.Load():
+	case !j.suppliedAt.IsZero():
+		w.failf("progress: %s got the owners that it asked for %v ago, and asks again: %s", j.Name, time.Since(j.suppliedAt), status.Reason)
+	default:
+		w.count("jobs held to their word on owners", 1)
+		j.suppliedAt = time.Now()
 	}
 }

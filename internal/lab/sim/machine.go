@@ -54,6 +54,9 @@ func (w *world) addMachines(invitations []client.Invitation) {
 func (m *machine) run(ctx context.Context, h *host) error {
 	w, line := m.world, &process{network: m.world.network, host: h}
 	identity, err := m.enroll(ctx, line)
+	if w.rolledBack.Load() && client.CodeOf(err) == client.RolledBack { // it came too late to enroll
+		return nil
+	}
 	if err == nil {
 		var running *agent.Agent
 		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Hooks: agent.Hooks{
@@ -65,9 +68,6 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	if m.barred.Load() && (errors.Is(err, agent.ErrRevoked) || client.CodeOf(err) == client.Unauthorized || client.CodeOf(err) == client.Barred) {
 		return nil
 	}
-	if w.rolledBack.Load() && client.CodeOf(err) == client.RolledBack { // it came too late to enroll
-		return nil
-	}
 	return err
 }
 
@@ -76,7 +76,11 @@ func (m *machine) enroll(ctx context.Context, line *process) (identity agent.Ide
 	identity = m.identity
 	m.mu.Unlock()
 	for identity.Machine == 0 && ctx.Err() == nil && (err == nil || client.CodeOf(err) == client.Unavailable) {
+		tooLate := m.world.rolledBack.Load()
 		if identity, err = agent.EnrollVia(ctx, line.dial, identity); err == nil {
+			if tooLate {
+				m.world.failf("rollback: the cluster still enrolled %s", m.name)
+			}
 			m.mu.Lock()
 			m.identity = identity
 			m.mu.Unlock()
@@ -110,15 +114,20 @@ func (m *machine) misbehaves(p float64) bool {
 
 func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
 	j := m.world.job(id)
-	if m.misbehaves(m.class.Abandon) || !sleep.For(ctx, time.Duration(float64(j.Pace.Of(task))/m.Speed)) {
+	mistreats := func(p float64) bool {
+		does := m.misbehaves(p)
+		j.mistreated.CompareAndSwap(false, does)
+		return does
+	}
+	if mistreats(m.class.Abandon) || !sleep.For(ctx, time.Duration(float64(j.Pace.Of(task))/m.Speed)) {
 		return nil, exchange.NoFailure, false
 	}
-	if m.misbehaves(m.class.Fail) {
+	if mistreats(m.class.Fail) {
 		m.world.note("attempts failed", fmt.Sprint(m.name, " ", j.Name, " ", task))
 		return nil, exchange.Crashed, true
 	}
 	result, failure := run()
-	if failure != exchange.NoFailure || !m.misbehaves(m.class.Lie) {
+	if failure != exchange.NoFailure || !mistreats(m.class.Lie) {
 		return result, failure, true
 	}
 	m.world.note("lies", fmt.Sprint(m.name, " ", j.Name, " ", task))

@@ -66,6 +66,8 @@ type world struct {
 	copies           []*volume
 	disksCopied      atomic.Int64
 	rolledBackAt     time.Time
+	// quiet is set once the last fault and the operator's last act have had time to show.
+	quiet atomic.Bool
 }
 
 // Run simulates a seed, with a few small files in dir, and tells its history. The process must exit when it returns,
@@ -103,7 +105,9 @@ func (w *world) run() {
 	w.say("the storm is over")
 	w.calm.Store(true)
 	w.reform()
-	if operator.Wait(); w.plan.ending == allRolledBack {
+	operator.Wait()
+	time.AfterFunc(answerAfter, func() { w.quiet.Store(true) })
+	if w.plan.ending == allRolledBack {
 		stopFollowing()
 		customers.Wait()
 		w.rollBackAll()
