@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"capline/client"
+	"capline/internal/proto/exchange"
 )
 
 // A loggedFleet is workers whose own logs say which groups they were given keys to.
@@ -18,10 +19,12 @@ type loggedFleet struct {
 	operator person
 	logs     string
 	homes    map[string]person
+	// cutShort counts the runs that were ended while they dealt. Each may have charged a worker for one reply that never left.
+	cutShort int
 }
 
 func (p person) newLoggedFleet(owners int) *loggedFleet {
-	f := &loggedFleet{p, p.t.TempDir(), map[string]person{}}
+	f := &loggedFleet{operator: p, logs: p.t.TempDir(), homes: map[string]person{}}
 	f.grow(owners)
 	return f
 }
@@ -86,25 +89,29 @@ func (f *loggedFleet) checkExposure(customer person, input string, merged ...[]s
 	t := f.operator.t
 	t.Helper()
 	limit := int(ask[jobStatus](customer, "status", input).Terms.Cap)
-	var reads, charges int
+	var reads, unheard int
 	for name := range f.homes {
 		owner := []string{name}
 		if i := slices.IndexFunc(merged, func(names []string) bool { return slices.Contains(names, name) }); i >= 0 {
 			owner = merged[i]
 		}
-		read, given := f.read(input, owner...), ask[client.Given](customer, "given", input, name).Groups
-		uncharged := slices.DeleteFunc(slices.Clone(read), func(group uint32) bool {
-			_, found := slices.BinarySearch(given, group)
-			return found
+		var read, given []uint32
+		// A worker that was charged just before its job ended may not have heard yet.
+		eventually(t, func() (bool, any) {
+			read, given = f.read(input, owner...), ask[client.Given](customer, "given", input, name).Groups
+			uncharged := slices.DeleteFunc(slices.Clone(read), func(group uint32) bool {
+				_, found := slices.BinarySearch(given, group)
+				return found
+			})
+			if len(uncharged) > 0 || len(given) > limit {
+				t.Fatalf("%v is charged for %d groups, of a cap of %d, and also read %v", owner, len(given), limit, uncharged)
+			}
+			return len(given)-len(read) <= f.cutShort*exchange.MaxGrants, fmt.Sprintf("%v read %v, and is said to have been given %v", owner, read, given)
 		})
-		if len(uncharged) > 0 || len(given) > limit {
-			t.Fatalf("%v is charged for %d groups, of a cap of %d, and also read %v", owner, len(given), limit, uncharged)
-		}
-		largest, reads, charges = max(largest, len(given)), reads+len(read), charges+len(given)
+		largest, reads, unheard = max(largest, len(read)), reads+len(read), unheard+len(given)-len(read)
 	}
-	// A key is charged before it leaves, so one that is on its way when a run ends may never arrive.
-	if reads == 0 || charges > reads+reads/10 {
-		t.Fatalf("the workers logged %d reads, and are charged for %d", reads, charges)
+	if reads == 0 || unheard > reads/50 {
+		t.Fatalf("the workers logged %d reads, and are charged for %d more", reads, unheard)
 	}
 	return largest
 }

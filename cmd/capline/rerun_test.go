@@ -84,9 +84,11 @@ func TestARunThatIsDeletedMidwayAndLeadersThatDieLoseNoCharge(t *testing.T) {
 	before := ask[jobStatus](p, "status", first).Reads
 	p.awaitJob(dropped, func(s jobStatus) bool { return s.Reads > before+100 })
 	p.ok("delete", dropped, "--yes")
+	fleet.cutShort++
 	fleet.checkExposure(p, first)
 
 	p.ok("cancel", p.ok("rerun", first, "--name", "cancelled"))
+	fleet.cutShort++
 
 	// A group now takes five owners, and four are at work, so the run is midway when its leader dies.
 	fleet.tell(4, "pause")
