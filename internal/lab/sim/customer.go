@@ -36,6 +36,8 @@ type job struct {
 	mistreated atomic.Bool
 	// suppliedAt is when it got the owners that it asked for, with nothing left to change its needs.
 	suppliedAt time.Time
+	// tolerated has the disputed tasks of the last hold that the customer answered. No other may finish unconfirmed.
+	tolerated []ident.Task
 
 	mu  sync.Mutex
 	log history.Log
@@ -109,6 +111,7 @@ func (w *world) answer(j *job, status client.JobStatus) {
 	w.note("holds answered: "+string(status.Hold), j.Name)
 	w.checkHold(j, status)
 	w.recruit(status.OwnersMissing)
+	j.tolerated = status.Disputed
 	if _, err := w.customer.Resume(w.ctx, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
 		w.demand(err, "resuming "+j.Name)
 	}

@@ -58,7 +58,7 @@ func (w *world) judge(j *job) {
 		}
 	}
 	w.demand(j.Testify(w.ctx, w.places, &evidence), j.Name)
-	evidence.Log, evidence.Expect.Disputed = j.recorded(), j.View().Status.Disputed
+	evidence.Log, evidence.Expect.Disputed = j.recorded(), j.tolerated
 	verdict, err := check.Judge(evidence)
 	w.demand(err, j.Name)
 	if len(verdict.Breaches) > 0 {
