@@ -22,7 +22,7 @@ const (
 	// bulletinEvery spaces the bulletins that change whom to call, and countEvery those that only count many cards down.
 	// Other news goes at once.
 	bulletinEvery, countEvery = 10 * time.Millisecond, 100 * time.Millisecond
-	// reviewEvery is how soon an ended job's secret leaves memory.
+	// reviewEvery is how soon an ended job's secret leaves memory. It is gone before any call hears of the end.
 	reviewEvery              = 100 * time.Millisecond
 	admitTimeout, admitRetry = 10 * time.Second, 250 * time.Millisecond
 )
@@ -132,7 +132,7 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 		return cleared
 	}
 	s.gate.metrics.commit.Observe(time.Since(f.began).Seconds())
-	s.observe(f.began)
+	s.observe(f.began, len(f.calls) > 0)
 	for _, c := range f.calls {
 		c.finish(s.kernel, t.dealer.policy, nil)
 	}
@@ -154,11 +154,11 @@ func (s *Shard) appoint() {
 }
 
 // observe tells Run and the placers what the policy now wants.
-func (s *Shard) observe(now time.Time) {
+func (s *Shard) observe(now time.Time, called bool) {
 	t := &s.tenure
 	p := t.dealer.policy
 	first, busy := !s.open.Swap(true), p.Busy()
-	if first || !busy || s.kernel.Version() != t.version || now.Sub(t.reviewed) >= reviewEvery {
+	if first || called || !busy || s.kernel.Version() != t.version || now.Sub(t.reviewed) >= reviewEvery {
 		s.reviewJobs()
 		t.version, t.reviewed = s.kernel.Version(), now
 		s.taskTime.Store(int64(p.TaskTime()))
