@@ -23,7 +23,9 @@ type budget struct {
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	// stalled jobs have cards that no reachable owner may take.
 	hopeless, stalled bool
-	countAt           Moment
+	// surveyed is set once this leader has held the job against the whole fleet.
+	surveyed bool
+	countAt  Moment
 	// shortSince is when the minute began that the job has been stalled for.
 	shortSince Moment
 }

@@ -224,7 +224,7 @@ func (p *Policy) survey(r *run) {
 		p.commands = p.commands.Cancel(r.id(), "its groups hold more documents than its manifest declares")
 	}
 	p.expectEnd(r)
-	if !p.informed || !r.job.Inherited() {
+	if r.surveyed = p.informed; !p.informed || !r.job.Inherited() {
 		return
 	}
 	p.surveyBudget(r)

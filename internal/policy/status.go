@@ -63,6 +63,12 @@ func finding(s *job.Status) (job.Hold, string) {
 	return job.HoldDisputed, fmt.Sprintf("after a merge, independent owners did not confirm %d accepted results; cancel the job, or resume it with those marked as disputed", len(s.Disputed))
 }
 
+// Knows reports whether the policy can tell yet if a job is held. A new leader must first hear from the directory.
+func (p *Policy) Knows(j *kernel.Job) bool {
+	r := p.numbered[j.Number()]
+	return j.Ended() || r != nil && r.surveyed
+}
+
 // Status adds to the kernel's account of a job what the policy knows: why it waits, and how soon it will end.
 func (p *Policy) Status(j *kernel.Job) job.Status {
 	s, r := Status(j), p.numbered[j.Number()]
@@ -192,7 +198,7 @@ func (p *Policy) whyStill(r *run) string {
 		return "the ledger cannot read the job's key from the blob store"
 	case !r.job.Inherited():
 		return "the ledger is reading what earlier runs gave to each owner"
-	case counts.Stored < r.terms().Groups && r.awaited == 0:
+	case counts.Stored < r.terms().Groups && r.awaited <= len(r.late):
 		return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", counts.Stored, r.terms().Groups)
 	case r.awaited == 0:
 		return "no machine that may take the job's tasks has asked for work"

@@ -133,13 +133,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		}
 		err = s.readArchive(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, policy.Status) })
 	} else if err = resume(ctx, sh, q.Resume); err == nil {
-		err = sh.Do(ctx, q.Steps, func(k *kernel.Kernel, p *policy.Policy) {
-			if j := k.Job(q.Job); j != nil {
-				found, transcript = q.read(j, p.Status)
-			} else {
-				found.Missing = true
-			}
-		})
+		found, transcript, err = q.readLive(ctx, sh)
 	}
 	switch {
 	case err != nil || found.Missing:
@@ -150,6 +144,19 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		found.Attached, err = pageOfRecords(transcript, q.Records)
 	}
 	return found, err
+}
+
+// readLive waits until the leader knows whether the job is held, or a new one would show a held job as running.
+func (q *query) readLive(ctx context.Context, sh Shard) (found finding, transcript [][]byte, err error) {
+	for steps, known := q.Steps, false; !known && err == nil; steps = nil {
+		err = sh.Do(ctx, steps, func(k *kernel.Kernel, p *policy.Policy) {
+			j := k.Job(q.Job)
+			if found.Missing, known = j == nil, j == nil || p.Knows(j); known && j != nil {
+				found, transcript = q.read(j, p.Status)
+			}
+		})
+	}
+	return found, transcript, err
 }
 
 func resume(ctx context.Context, sh Shard, r *api.ResumeRequest) error {
