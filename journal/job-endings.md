@@ -1,0 +1,41 @@
+# Who gets a job's last cards
+
+## The problem
+With machines that differ sixfold in speed, and cores that hold work ahead, a job that is 99% dealt can still be a long task on the slowest machine from its end,
+and then two rounds of combines. The target for `real-fleet` leaves 28 s over the floor for that, for the start, and for all else. The first version took 47 s on real processes.
+
+## Method
+`BenchmarkRealFleet` in `internal/policy` runs the real kernel and policy against a model of a fifth of that fleet, on a simulated clock, in seconds. Each row changes one thing.
+Seeds differ by about 0.01, so only the larger differences mean anything.
+
+| variant | time over the floor |
+|---|---|
+| as it then was | 1.151, 1.156 |
+| any machine may take the last cards | 1.190 |
+| "quick" is the quickest twelfth, or third, and not the fifth | 1.159, 1.155 |
+| a long task is 2 or 3.2 deviations over the mean, and not 2.5 | 1.159, 1.152 |
+| a lot has 1 or 48 rivals, and not 16 | 1.207, 1.173 |
+
+So it matters that slow machines are kept from the last cards, and little where the line is.
+
+## Knowing that the end is near
+Everything above depends on how long a job's fresh cards will last.
+
+| estimate | time over the floor, by seed |
+|---|---|
+| cards left over the job's own rate | 1.156 to 1.188 |
+| three quarters of that | 1.144 to 1.169 |
+| half | 1.138 to 1.162 |
+| a third | 1.162 to 1.164 |
+| **the cores of all open jobs, divided by their shares until each ends** | 1.143, 1.145, 1.146, 1.151 |
+| 0.7 of that | 1.143 to 1.159 |
+| half | 1.152 to 1.172 |
+
+That halving the first estimate helped was the clue. Fifty jobs end close together, and each that ends gives its cores to the rest, so the last ones end far sooner than their own rates say.
+The estimate that knows this is best with no factor at all. Reads a group are 4.003.
+
+## What failed
+- **A pace for each machine on each shard.** With six shards, each saw too few of a machine's tasks, and the "quickest" were the luckiest. The machine now carries its pace from shard to shard, and a pace from few tasks is drawn toward the mean.
+- **A deadline for each job, fixed when its end came into sight**, with everything after it overdue. It was usually fixed too early, and the tail grew to 44 s.
+- **Offering a late task to any other machine of its owner.** That is free, but the sibling was often as slow, and the copy to another owner waited for it. A sibling must now be quick, unless the first machine is silent.
+- **Copying whatever is late, at any time.** It spends budget for good, and gains nothing until the job has no fresh cards. Copies wait for the end, and each round of them makes the next wait four times as long.
