@@ -113,8 +113,22 @@ func TestStatusSaysWhomARestartedLedgerWaitsForWithoutAQuorum(t *testing.T) {
 	r.capline("cluster", "status", "--config", r.Ledgers[0].Config, "--wait", patience.String())
 }
 
+// A new group may be killed before its first commit. It has then lost nothing, and is not said to be rolled back like the others.
 func TestEmptyDataFoldersNeverFoundACluster(t *testing.T) {
+	newRig(t, localcluster.Options{}).wipeEveryLedger("no leader for the directory")
+}
+
+func TestEmptyDataFoldersAreARollbackOnceEveryGroupHasCommitted(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
+	invite(t, r.operator, 2)
+	if merged, err := r.operator.Merge(t.Context(), "owner-0", "owner-1"); !merged.Acknowledged {
+		t.Fatal("not every shard has the merge: ", err)
+	}
+	r.wipeEveryLedger("no leader for the directory and shards 1, 2, 3, 4, 5, 6: the log has no data, and so was rolled back")
+}
+
+func (r *rig) wipeEveryLedger(wantStatus string) {
+	t := r.t
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
@@ -127,7 +141,11 @@ func TestEmptyDataFoldersNeverFoundACluster(t *testing.T) {
 	})
 	// A cluster that could found itself would have leaders within a tenth of this.
 	out, code := r.try("cluster", "status", "--config", r.Ledgers[0].Config, "--wait", "2s")
-	if code != 1 || !strings.Contains(out, "no leader for the directory and shards 1, 2, 3, 4, 5, 6") || !strings.Contains(out, "has no data") {
+	if code != 1 || !strings.Contains(out, wantStatus) || !strings.Contains(out, "has no data") {
 		t.Errorf("the exit code is %d, after:\n%s", code, out)
+	}
+	health := r.Health(t.Context())
+	if groups := health.Layout.Groups; len(groups) != 7 || slices.ContainsFunc(groups, func(g layout.Group) bool { return health.Leader(g.ID) != 0 }) {
+		t.Errorf("a group has a leader, or is not listed: %+v", health)
 	}
 }
