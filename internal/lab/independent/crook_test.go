@@ -151,7 +151,9 @@ func (c *crook) serveMachine(conn *tls.Conn) {
 			case kind == wire.KindHello && hello.Decode(body) == nil:
 				out = (&wire.Notice{Serving: true}).Append(out)
 			case kind == wire.KindRequest && request.Decode(slices.Clone(body)) == nil:
-				out = c.answer(out, hello, request, &listed)
+				if out = c.answer(out, hello, request, &listed); request.Idle { // With no task it is parked.
+					out = c.wake(out)
+				}
 			case kind == wire.KindFetch && fetch.Decode(body) == nil && len(listed) > 0:
 				for _, rest := range fetch.Records {
 					out = c.deliver(out, hello, fetch.Shard, listed[0], rest.Group)

@@ -62,11 +62,11 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 	for name, c := range map[string]struct {
 		groups, padding int
 		cacheMiB        string
-		shared          bool
+		cached, lent    bool
 	}{
-		"the store delivers a job once": {1000, 10_000, "0", true},
-		"no keeper has room":            {200, 10_000, "1", false},
-		"records are over 1 MiB":        {12, 1_100_000, "0", false},
+		"the store delivers a job once": {1000, 10_000, "0", true, true},
+		"no keeper has room":            {200, 10_000, "1", false, true},
+		"records are over 1 MiB":        {12, 1_100_000, "0", false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -82,10 +82,13 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 			packs, _ := r.packsOf(o, location)
 			loads, ranged, borrowed := all.total("pack_loads_total"), all.total("ranged_reads_total"), all.total("borrowed_records_total")
 			t.Logf("%d packs took %d loads and %d ranged reads, and %d records were borrowed", packs, loads, ranged, borrowed)
-			if c.shared && (loads != packs || borrowed == 0 || ranged > borrowed/10) {
+			switch readers := 2; {
+			case c.lent != (borrowed > 0):
+				t.Error("keepers should lend all records but those over 1 MiB")
+			case c.cached && (loads != packs || ranged > borrowed/10):
 				t.Error("the store should have delivered each pack once, and a few records to compare")
-			} else if !c.shared && (borrowed > 0 || ranged == 0) {
-				t.Error("the placers should have read the store")
+			case !c.cached && (loads > 0 || ranged < readers*c.groups):
+				t.Error("the store should have delivered each record for each reader, and no pack")
 			}
 			finish()
 		})

@@ -34,11 +34,12 @@ func (t trial) checkStatusGains() {
 
 // checkHeld: a job with too few owners deals nothing, and says how many it lacks. Every hold has a reason.
 func (t trial) checkHeld() {
+	known := t.Earlier == nil // A rerun is judged only once the charges of the earlier runs have been read.
 	for _, status := range t.Statuses {
-		if status.State == client.Held && status.Reason == "" {
+		if known = known || status.State == client.Held; status.State == client.Held && status.Reason == "" {
 			t.breach("it is held with no reason: %+v", status)
 		}
-		if t.Starved && status.State != client.Cancelled && (status.State != client.Held || status.OwnersMissing == 0) {
+		if t.Starved && known && status.State != client.Cancelled && (status.State != client.Held || status.OwnersMissing == 0) {
 			t.breach("it lacks owners, and its status is %+v", status)
 		}
 	}
