@@ -159,6 +159,10 @@ func (j *Job) exposure(owners ownership, when time.Duration) map[ident.Enrollmen
 	return read
 }
 
+func (j *Job) wasLifted() bool {
+	return slices.ContainsFunc(j.Statuses, func(s Status) bool { return s.Lifted })
+}
+
 // lastAlive is the latest time at which the job is known not to have ended.
 func (j *Job) lastAlive() (when time.Duration) {
 	for _, status := range j.Statuses {

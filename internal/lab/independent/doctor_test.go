@@ -216,7 +216,7 @@ var forgeries = map[string][]func(trial){
 // everyCheckCanFail doctors one finished job of a history that has passed.
 func everyCheckCanFail(t *testing.T, sound *History) {
 	for id, job := range sound.Jobs {
-		if last(job.Statuses).State != client.Finished || !job.Terms.Combine || len(job.Cancels) > 0 || job.Earlier != nil {
+		if last(job.Statuses).State != client.Finished || !job.Terms.Combine || len(job.Cancels) > 0 || job.Earlier != nil || job.wasLifted() {
 			continue
 		}
 		for _, promise := range Promises() {

@@ -66,7 +66,10 @@ func (f *fleet) run(machine agent.Identity, h habit) {
 		ctx, powerOff := context.WithTimeout(f.ctx, life)
 		var a *agent.Agent
 		hooks := f.hooks(machine)
-		hooks.Attempt = func(ctx context.Context, _ ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+		hooks.Attempt = func(ctx context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+			if _, endless := f.endless.Load(id); endless && task == ident.GroupTask(0) {
+				return nil, exchange.NoFailure, false
+			}
 			if h == crashes {
 				return nil, exchange.Crashed, true
 			}

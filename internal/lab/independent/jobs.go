@@ -12,7 +12,8 @@ import (
 func (t trial) checkOneBudget() {
 	first := t.Statuses[0]
 	for _, s := range t.Statuses {
-		if s.ID != t.id || s.Terms != t.Terms || s.Shard != first.Shard || s.Manifest != first.Manifest || s.OpenedMs != first.OpenedMs || s.Limit > t.Terms.Cap {
+		moved := s.Shard != first.Shard && (!t.Restored || !s.Archived)
+		if s.ID != t.id || s.Terms != t.Terms || moved || s.Manifest != first.Manifest || s.OpenedMs != first.OpenedMs || s.Limit > t.Terms.Cap {
 			t.breach("it was submitted as %+v, first shown as %+v, and then as %+v", t.Terms, first, s)
 		}
 	}

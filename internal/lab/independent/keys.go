@@ -14,7 +14,7 @@ import (
 // another was charged for. So from then on it is the union that counts, and it may not grow past the limit.
 func (t trial) checkCap() {
 	limit := int(t.Terms.Cap / max(1, t.Terms.MergeMargin))
-	if t.Terms.MergeMargin == 0 && !slices.ContainsFunc(t.Statuses, func(s Status) bool { return s.Lifted }) {
+	if t.Terms.MergeMargin == 0 && !t.wasLifted() {
 		limit /= 2
 	}
 	opened := t.Statuses[0].Sent

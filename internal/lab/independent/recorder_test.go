@@ -38,6 +38,8 @@ type recorder struct {
 	// paddings, if any, are the bytes that a job may add to each of its documents.
 	paddings []int
 
+	// endless has the IDs of jobs that must not finish, so no machine reports on their first group.
+	endless sync.Map
 	// refusals counts the calls that were told of a rollback.
 	refusals atomic.Int64
 

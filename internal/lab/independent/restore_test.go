@@ -64,7 +64,6 @@ func (d *disaster) play() {
 	deleted := []*order{d.orders[0]}
 	must(d.t, d.lookLast(d.customer, deleted[0]))
 	d.command("backup", backup)
-	forgotten := d.open(2)
 	// One job from after the backup stays in the history, which holds it whole to every promise.
 	d.finish(mixedTerms[:2])
 	for _, o := range d.orders[1:] {
@@ -72,6 +71,7 @@ func (d *disaster) play() {
 	}
 	deleted = append(deleted, d.orders[1])
 	d.delete(deleted)
+	forgotten := d.open(2)
 	d.decide(toMerge, toBar)
 	d.restore(backup)
 
@@ -108,6 +108,7 @@ func (d *disaster) open(actor uint64) *order {
 	o, err := d.prepare(d.dice(actor), 20_000, client.JobOptions{Cap: client.Percent(10), MergeMargin: 2})
 	must(d.t, err)
 	d.orders = d.orders[:len(d.orders)-1]
+	d.endless.Store(o.ID(), true)
 	must(d.t, d.submit(d.customer, o))
 	for status := (client.JobStatus{}); status.Accepted == 0; sleep(d.ctx, 20*time.Millisecond) {
 		status, err = d.status(d.ctx, d.customer, o)
@@ -190,6 +191,7 @@ func (d *disaster) checkTokens() {
 func (d *disaster) restore(backup string) {
 	restored := filepath.Join(d.t.TempDir(), "restored")
 	d.command("restore", backup, restored)
+	d.write(func(h *History) { h.Restored = true })
 	for _, p := range d.cluster.Ledgers {
 		must(d.t, os.RemoveAll(filepath.Dir(p.Config)))
 		must(d.t, os.Rename(filepath.Join(restored, p.Name), filepath.Dir(p.Config)))
