@@ -5,7 +5,7 @@ With machines that differ sixfold in speed, and cores that hold work ahead, a jo
 and then two rounds of combines. The target for `real-fleet` leaves 28 s over the floor for that, for the start, and for all else. The first version took 47 s on real processes.
 
 ## Method
-`BenchmarkRealFleet` in `internal/policy` runs the real kernel and policy against a model of a fifth of that fleet, on a simulated clock, in seconds. Each row changes one thing.
+`BenchmarkRealFleet` in `internal/policy` runs the real kernel and policy against a model of one shard and a third of that fleet, with no links, on a simulated clock. Each row changes one thing.
 Seeds differ by about 0.01, so only the larger differences mean anything.
 
 | variant | time over the floor |
@@ -36,6 +36,6 @@ The estimate that knows this is best with no factor at all. Reads a group are 4.
 
 ## What failed
 - **A pace for each machine on each shard.** With six shards, each saw too few of a machine's tasks, and the "quickest" were the luckiest. The machine now carries its pace from shard to shard, and a pace from few tasks is drawn toward the mean.
-- **A deadline for each job, fixed when its end came into sight**, with everything after it overdue. It was usually fixed too early, and the tail grew to 44 s.
+- **A deadline for each job, fixed when its end came into sight**, with everything after it overdue. The tail grew to 44 s.
 - **Offering a late task to any other machine of its owner.** That is free, but the sibling was often as slow, and the copy to another owner waited for it. A sibling must now be quick, unless the first machine is silent.
 - **Copying whatever is late, at any time.** It spends budget for good, and gains nothing until the job has no fresh cards. Copies wait for the end, and each round of them makes the next wait four times as long.
