@@ -105,15 +105,38 @@ func (p *jsonParser) hasSameKeys() bool {
 func scalar(value jsontext.Value) (text []byte, ok bool) {
 	switch value[0] {
 	case '"':
-		if !slices.Contains(value, '\\') {
-			return value[1 : len(value)-1], true
-		}
-		text, _ = jsontext.AppendUnquote(make([]byte, 0, len(value)), value) // It replaces half a pair, and only then complains.
-		return text, true
+		return unquote(value), true
 	case 'n':
 		return nil, true
 	case '{', '[', 't', 'f':
 		return nil, false
 	}
 	return value, true
+}
+
+var shortEscapes = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
+
+// unquote returns the contents of a string that the decoder has checked. The library would check each byte again,
+// which takes as long as decoding the line, so it gets only the runs of \u escapes.
+func unquote(quoted []byte) []byte {
+	rest := quoted[1 : len(quoted)-1]
+	at := bytes.IndexByte(rest, '\\')
+	if at < 0 {
+		return rest
+	}
+	text := make([]byte, 0, len(rest))
+	var run []byte
+	for ; at >= 0; at = bytes.IndexByte(rest, '\\') {
+		if text, rest = append(text, rest[:at]...), rest[at:]; rest[1] != 'u' {
+			text, rest = append(text, shortEscapes[rest[1]]), rest[2:]
+			continue
+		}
+		const escapeBytes = len(`\u0000`)
+		for run = append(run[:0], '"'); bytes.HasPrefix(rest, []byte(`\u`)); rest = rest[escapeBytes:] {
+			run = append(run, rest[:escapeBytes]...)
+		}
+		run = append(run, '"')
+		text, _ = jsontext.AppendUnquote(text, run) // It replaces half a pair, and only then complains.
+	}
+	return append(text, rest...)
 }

@@ -8,7 +8,7 @@ import (
 
 // Documents are known by their text, so a line must give the same bytes as it did with encoding/json.
 func FuzzALineReadsAsWithTheStandardDecoder(f *testing.F) {
-	for _, text := range []string{`"a\nb\u00e9\ud83d\ude00\/"`, `"half \ud83d of \ude00 a \ud83d\u0041 pair\ud83d"`, `"first","text":"second"`, `"\x"`, `12.50`, "\"\t\""} {
+	for _, text := range []string{`"a\nb\u00e9\ud83d\ude00\/"`, `"half \ud83d of \ude00 a \ud83d\u0041 pair\ud83d"`, `"\\u0041\\\u0042\b\f\r\t\"\ud83d\n\ude00"`, `"first","text":"second"`, `"\x"`, `12.50`, "\"\t\""} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
