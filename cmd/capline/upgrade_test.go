@@ -3,6 +3,7 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"reflect"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,11 +48,12 @@ const (
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 	t.Parallel()
 	// Other runs of this test on the same machine wait their turn for the ports.
-	var lock net.Listener
-	eventually(t, func() (ok bool, err any) {
-		lock, err = net.Listen("tcp", keptLock)
-		return err == nil, err
-	})
+	// One run may take longer than giveUpAfter.
+	lock, err := net.Listen("tcp", keptLock)
+	for ; errors.Is(err, syscall.EADDRINUSE); lock, err = net.Listen("tcp", keptLock) {
+		time.Sleep(time.Second)
+	}
+	must(t, err)
 	t.Cleanup(func() { _ = lock.Close() })
 
 	today := filepath.Join(t.TempDir(), "today.zip")
