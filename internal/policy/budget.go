@@ -20,6 +20,8 @@ const (
 type budget struct {
 	// spare is the reachable owners' room beyond what guarantees the finish.
 	spare int64
+	// owners is how many of those there are.
+	owners int
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	// stalled jobs have cards that no reachable owner may take.
 	hopeless, stalled bool
@@ -40,11 +42,21 @@ func (r *run) groupsUnder(id ident.Task) int {
 // spend takes another reader of a task out of the spare budget, if it is there.
 func (r *run) spend(id ident.Task) bool {
 	reads := int64(r.groupsUnder(id))
-	if reads > r.spare {
+	if reads > r.spare || !r.leavesCombiners(id) {
 		return false
 	}
 	r.spare -= reads
 	return true
+}
+
+// leavesCombiners reports whether, after one more reader, enough owners would be left who have not read a group to combine it.
+// Room cannot tell: among a handful of owners, what one group spares is of no use to another.
+func (r *run) leavesCombiners(id ident.Task) bool {
+	if id.IsCombine() || !r.terms().Combine {
+		return true
+	}
+	s, quorum := r.job.Standing(id), r.terms().Quorum()
+	return max(s.Readers+s.Fresh+s.Extra, quorum+int(r.state(id).copies))+1+quorum <= r.owners
 }
 
 // needs returns the reads that the rest of a job takes if every card goes to a new reader who answers,
@@ -118,7 +130,7 @@ func (p *Policy) surveyBudget(r *run) {
 	// In a large fleet a bound will do, which spares each job a pass over the owners.
 	atLeast := int64(len(p.reachable))*int64(limit)/2 - int64(j.Counts().Reads)
 	if spare := r.beyond(atLeast, reads, limit); limit != 0 && limit == terms.FirstLimit() && spare > reads && !r.stalled {
-		r.spare, r.hopeless = spare, false
+		r.spare, r.owners, r.hopeless = spare, len(p.reachable), false
 		r.chooseFanIn(int64(len(p.reachable)), 2*atLeast+int64(j.Counts().Reads))
 		return
 	}
@@ -145,7 +157,7 @@ func (p *Policy) surveyBudget(r *run) {
 	p.setLimit(r, limit)
 	room, owners := reachable.under(limit)
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
-	r.spare = r.beyond(room, 2*reads-certain, limit)
+	r.spare, r.owners = r.beyond(room, 2*reads-certain, limit), len(reachable)
 	r.chooseFanIn(owners, room)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -140,4 +141,28 @@ func TestAJobDealsWhileItIsUploadedAndSaysWhenThatStops(t *testing.T) {
 	}
 	f.steps = f.steps.Store(j.Order().ID, 10_000, 20_000, ident.Hash{})
 	f.finish(j, time.Minute)
+}
+
+func TestCopiesLeaveAGroupEnoughOwnersForItsCombine(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		f := newFleet(t, seed)
+		f.takes(10*time.Millisecond, 20*time.Millisecond)
+		machines := f.enroll(4+int(seed%2), 1)
+		// A faulty group takes a third reader and no combine, which leaves four owners one read to spare.
+		f.misbehave(machines, 1, onGroups(func(group uint32) bool { return group == 0 }, func(_ *machine, r *exchange.Report) bool {
+			r.Faulty = true
+			return true
+		}))
+		quick := f.work
+		f.work = func(id ident.Job, task ident.Task) time.Duration {
+			if task == ident.GroupTask(7) {
+				return 30 * time.Second
+			}
+			return quick(id, task)
+		}
+		if j := f.submit(terms(12, 12)); !f.runUntil(5*time.Minute, j.Ended) {
+			t.Errorf("seed %d, with %d owners: %s", seed, len(machines), f.status(j).Reason)
+		}
+	}
 }
