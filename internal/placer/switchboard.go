@@ -206,6 +206,7 @@ func (b *switchboard) conclude(r *request, verdict *wire.Verdict, now lottery.Mo
 	b.placer.counters.countAsk(verdict)
 	outcome := r.outcome
 	outcome.Again, outcome.Grants, outcome.Dry, outcome.Rest = verdict.Again, int(verdict.Grants), verdict.Dry, verdict.Rest
+	outcome.Cores = int(verdict.Cores)
 	return b.lottery.Settle(&s.ticket, r.shard, outcome, now)
 }
 

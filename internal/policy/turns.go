@@ -41,6 +41,8 @@ type Ask struct {
 	// Dry and Rest tell the placer when a machine that got nothing is worth waking. Observe completes them.
 	Dry  wire.Dry
 	Rest time.Duration
+	// Cores is how many of the machine's cores have work after the turn. Observe sets it.
+	Cores uint16
 	exchange.Advice
 
 	promises []promise
@@ -203,6 +205,8 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 		m.held[i].reported = false
 		a.Prompt = a.Prompt || m.held[i].run.ending && m.held[i].run.long > promptAbove
 	}
+	stillIdle := max(0, int(a.Request.Idle)-len(reply.Grants))
+	a.Cores = uint16(max(0, min(m.cores-stillIdle, exchange.MaxHeld, firstHold+holdGrowth*m.delivered)))
 	if len(reply.Grants) == 0 && len(a.promises) > 0 {
 		a.Dry, a.Rest = wire.Resting, passedRest
 	}

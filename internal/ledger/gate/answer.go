@@ -98,7 +98,7 @@ func (a *answerer) release(verdict *wire.Verdict, cleared *custody.Cleared, i in
 		a.parts = append(a.parts, wire.VerdictPart{Job: order.ID, Input: order.Input(), Manifest: order.Manifest, Groups: a.groups[first:]})
 	}
 	*verdict = wire.Verdict{
-		ID: t.id, Status: wire.Answered, Dry: t.Dry, Rest: t.Rest,
+		ID: t.id, Status: wire.Answered, Dry: t.Dry, Rest: t.Rest, Cores: t.Cores,
 		Again: reply.Again, Grants: uint8(len(reply.Grants)), Parts: a.parts, Sealed: a.sealed,
 	}
 	return nil

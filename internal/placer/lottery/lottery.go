@@ -114,10 +114,11 @@ type Outcome struct {
 	// Drew is what Ask said. Aside is set in place of Ask for a busy machine that only answers a call.
 	Drew, Aside bool
 	// Again is set if the shard answered a repeat, which says nothing of its cards.
-	Again  bool
-	Grants int
-	Dry    wire.Dry
-	Rest   time.Duration
+	Again bool
+	// Cores is how many of the machine's cores have work, with its Grants.
+	Grants, Cores int
+	Dry           wire.Dry
+	Rest          time.Duration
 }
 
 func (o Outcome) rest() time.Duration { return min(max(o.Rest, shortestRest), longestRest) }
@@ -138,6 +139,8 @@ func (l *Lottery[H]) Settle(t *Ticket[H], id ident.Shard, outcome Outcome, now M
 	l.endTurn(t)
 	if outcome.Again || outcome.Grants > 0 || outcome.Busy && outcome.declined() && at != nil && at.admits(t, now) {
 		l.unpark(t)
+		l.seat(t, nil)
+		t.cores = outcome.Cores
 		l.seat(t, at)
 		l.draw(at, now)
 		return 0

@@ -374,6 +374,37 @@ func TestShardsShareMachinesByWeightWithFewMoves(t *testing.T) {
 	}
 }
 
+func TestTheShardThatOpenedFirstKeepsItsShareOfTheCores(t *testing.T) {
+	const machines = 600
+	r := newRoom(machines, 1)
+	cores := func(m int) int { return 1 + m%8 }
+	at := make([]ident.Shard, machines)
+	follow := func() {
+		for _, w := range r.takeWoken() {
+			at[w.machine] = w.at
+		}
+	}
+	for shard := ident.Shard(1); shard <= 3; shard++ {
+		r.offer(shard, 1<<40)
+		follow()
+		for round := range 40 {
+			for m := range machines {
+				if (round+m/8)%8 < cores(m) { // a machine asks as often as its cores finish tasks
+					r.ask(m, at[m], Outcome{Busy: true, Grants: 1, Cores: cores(m)})
+					follow()
+				}
+			}
+		}
+	}
+	var working [4]float64
+	for m := range machines {
+		working[at[m]] += float64(cores(m)) / (4.5 * machines)
+	}
+	if math.Abs(working[1]-1.0/3) > 0.01 {
+		t.Errorf("three equal shards have %.3f of the cores", working[1:])
+	}
+}
+
 // After any history, with no further bulletin, every parked machine is in time offered a card that stays undealt.
 func TestNoHistoryStrandsACard(t *testing.T) {
 	for seed := range uint64(200) {

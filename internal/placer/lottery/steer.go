@@ -3,6 +3,9 @@ package lottery
 // Shards share the fleet by weight. Choosing a shard afresh for every ask would do that, but a machine that
 // changes shards needs two requests: one to report and one to ask. So a machine stays where it is, and is moved
 // only while its shard has more than its share of the seats and another has less.
+//
+// A machine takes a seat for each core. Large ones ask most often and so move first, and a count of machines
+// would leave the shard that opened first with all the small ones.
 
 const (
 	// A shard with less than starvedBelow of its seats gets the next machines that ask anywhere,
@@ -12,16 +15,18 @@ const (
 	asksToSettle = 2
 )
 
+func (t *Ticket[H]) size() int { return max(1, t.cores) }
+
 func (l *Lottery[H]) seat(t *Ticket[H], at *table[H]) {
 	if t.seat != nil {
-		t.seat.seated--
+		t.seat.seated -= t.size()
 	}
 	if t.seat = at; at != nil {
-		at.seated++
+		at.seated += t.size()
 	}
 }
 
-// seatsPerWeight is the fair number of seats for a unit of weight, once the extra machines have sat down.
+// seatsPerWeight is the fair number of seats for a unit of weight, once the extra ones are taken.
 func (l *Lottery[H]) seatsPerWeight(extra int) float64 {
 	seats, weight := extra, 0.0
 	for _, at := range l.tables {
@@ -38,7 +43,7 @@ const leastWeight = 1e-6
 
 func (at *table[H]) weight() float64 { return max(at.offer.Weight, leastWeight) }
 
-// shortfall is how many more machines the shard should have, and could use.
+// shortfall is how many more cores the shard should have, and could use.
 func (l *Lottery[H]) shortfall(at *table[H], seatsPerWeight float64) float64 {
 	return max(0, min(at.weight()*seatsPerWeight-float64(at.seated), float64(l.share(at))))
 }
@@ -59,7 +64,7 @@ func (l *Lottery[H]) shouldMove(t *Ticket[H], from *table[H], now Moment) bool {
 			continue
 		}
 		shortfall := l.shortfall(to, fair)
-		if min(surplus, shortfall) >= 1 && (crowded || float64(to.seated) < starvedBelow*to.weight()*fair) {
+		if surplus >= float64(t.size()) && shortfall >= 1 && (crowded || float64(to.seated) < starvedBelow*to.weight()*fair) {
 			return true
 		}
 		needed += shortfall
@@ -73,7 +78,7 @@ func (l *Lottery[H]) destination(t *Ticket[H], now Moment) (chosen *table[H]) {
 	if t.home == nil {
 		return nil
 	}
-	fair, total := l.seatsPerWeight(1), 0.0
+	fair, total := l.seatsPerWeight(t.size()), 0.0
 	for _, to := range l.tables {
 		if to == nil || !to.admits(t, now) || l.share(to)+to.extra <= 0 {
 			continue

@@ -28,7 +28,7 @@ type table[H any] struct {
 	// pool holds the parked tickets that are not known to be dry here. Those whose household
 	// has been found Spent since are dropped when drawn.
 	pool []*Ticket[H]
-	// seated counts the machines that work for this shard.
+	// seated counts the cores of the machines that work for this shard.
 	seated int
 
 	// generation changes whenever Spent flags may be out of date. It is never zero.

@@ -18,7 +18,9 @@ type Ticket[H any] struct {
 	// idle machines want to be parked, and are once they have joined.
 	idle, parked bool
 	// seat is the shard that the machine works for, or is on its way to.
-	seat   *table[H]
+	seat *table[H]
+	// cores is the size of its seat: how many had work at its last answer.
+	cores  int
 	turn   turn[H]
 	places []place // by shard
 }

@@ -115,6 +115,8 @@ type Verdict struct {
 	Again bool
 	// Grants counts the tasks in the reply, combines too.
 	Grants uint8
+	// Cores is how many of the machine's cores have work, with those. The shards' shares of the fleet are counted in it.
+	Cores  uint16
 	Parts  []VerdictPart
 	Sealed []byte
 }
@@ -135,7 +137,8 @@ func (v *Verdict) Append(dst []byte) []byte {
 		return finish(dst, start)
 	}
 	dst = codec.AppendUint(codec.AppendUint(dst, v.Dry), uint32(min(max(v.Rest, 0), 24*time.Hour).Milliseconds()))
-	dst = codec.AppendLen(codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants), len(v.Parts))
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants), v.Cores)
+	dst = codec.AppendLen(dst, len(v.Parts))
 	for i := range v.Parts {
 		part := &v.Parts[i]
 		dst = codec.AppendList(append(exchange.AppendJobs(dst, part.Job, part.Input), part.Manifest[:]...), part.Groups)
@@ -151,7 +154,7 @@ func (v *Verdict) Decode(body []byte) error {
 		return r.Done()
 	}
 	v.Dry, v.Rest = readAtMost(&r, Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
-	v.Again, v.Grants = r.Bool(), codec.Uint[uint8](&r)
+	v.Again, v.Grants, v.Cores = r.Bool(), codec.Uint[uint8](&r), codec.Uint[uint16](&r)
 	count := r.Len(exchange.MaxHeld)
 	v.Parts = slices.Grow(v.Parts, count)[:count]
 	for i := range v.Parts {
