@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// timeWindow is how many tasks a job's times are averaged over.
+	// A job's times are averaged over timeWindow tasks, or the last quarter if that is more. The latest alone would mislead:
+	// they are the quickest when machines have just joined it, and the slowest at its end.
 	timeWindow = 512
 	// A long task takes so many standard deviations more than the mean.
 	longDeviations = 2.5
@@ -47,7 +48,7 @@ type pacing struct {
 func (r *run) time(m *machine, worked time.Duration) {
 	r.confirmed++
 	m.finished++
-	seconds, weight := worked.Seconds(), 1/float64(min(r.confirmed, timeWindow))
+	seconds, weight := worked.Seconds(), 1/float64(min(r.confirmed, max(timeWindow, r.confirmed/4)))
 	if r.confirmed > timeWindow/8 {
 		seconds = min(seconds, 4*r.long.Seconds()+lateSlack.Seconds()) // a machine that was paused says little of the job
 	}
