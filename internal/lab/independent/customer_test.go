@@ -103,18 +103,16 @@ func (r *recorder) foresee(o *order, module []byte) error {
 
 func rowOf(label string, failure exchange.Failure) string { return label + "/" + failure.String() }
 
-// rerun runs an ended job's documents again.
-func (r *recorder) rerun(c *client.Client, earlier *order, options client.RerunOptions) (*order, error) {
+// rerun runs a job's documents again. earlier is their last run, which may have been deleted.
+func (r *recorder) rerun(c *client.Client, input, earlier *order, options client.RerunOptions) (*order, error) {
 	var again client.Rerun
 	sent := r.now()
-	if err := r.insist(func() (err error) { again, err = c.Rerun(r.ctx, earlier.Job, options); return err }); err != nil {
+	if err := r.insist(func() (err error) { again, err = c.Rerun(r.ctx, input.Job, options); return err }); err != nil {
 		return nil, err
 	}
 	span, o := r.since(sent), &order{Job: again.Job, documents: earlier.documents}
 	err := r.foresee(o, options.Module)
-	r.note(o.ID(), func(j *Job) {
-		j.Earlier, j.Statuses = r.history.Jobs[earlier.ID()], []Status{{span, again.Status}}
-	})
+	r.note(o.ID(), func(j *Job) { j.Earlier, j.Statuses = r.recordOf(earlier.ID()), []Status{{span, again.Status}} })
 	return o, err
 }
 
@@ -276,6 +274,21 @@ func (r *recorder) lookLast(c *client.Client, o *order) error {
 		}
 	})
 	return errors.Join(err, r.submit(c, o), r.read(r.ctx, c, o), r.count(r.ctx, c, o), r.audit(c, o))
+}
+
+// delete takes jobs that have had their last look out of the cluster, and out of the history once they have been judged.
+func (r *recorder) delete(c *client.Client, orders ...*order) {
+	for _, o := range orders {
+		must(r.t, c.Delete(r.ctx, o.ID()))
+		r.write(func(h *History) {
+			alone := *h
+			alone.Jobs, alone.Listed = map[ident.Job]*Job{o.ID(): h.Jobs[o.ID()]}, []ident.Job{o.ID()}
+			r.try(&alone, Promises()...)
+			r.deleted[o.ID()] = h.Jobs[o.ID()]
+			delete(h.Jobs, o.ID())
+			r.orders = slices.DeleteFunc(r.orders, func(other *order) bool { return other == o })
+		})
+	}
 }
 
 // closeBooks takes the last look at every job. Nothing else may be running.

@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -46,6 +47,7 @@ type recorder struct {
 	mu      sync.Mutex
 	history History
 	orders  []*order
+	deleted map[ident.Job]*Job
 	// rolledBackUntil is when the last rollback of all ledgers was mended, or Never during one.
 	rolledBackUntil time.Duration
 }
@@ -61,7 +63,7 @@ func newBareRecorder(t *testing.T, seed uint64) *recorder {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	history := History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}, Enrolled: map[ident.Enrollment]time.Duration{}}
-	return &recorder{t: t, ctx: ctx, began: time.Now(), seed: seed, history: history}
+	return &recorder{t: t, ctx: ctx, began: time.Now(), seed: seed, history: history, deleted: map[ident.Job]*Job{}}
 }
 
 func (r *recorder) attach(cluster *localcluster.Cluster) {
@@ -114,12 +116,15 @@ func (r *recorder) write(change func(*History)) {
 }
 
 func (r *recorder) note(id ident.Job, change func(*Job)) {
-	r.write(func(h *History) {
-		if h.Jobs[id] == nil { // A rerun may deal before its customer has learned its ID.
-			h.Jobs[id] = &Job{}
-		}
-		change(h.Jobs[id])
-	})
+	r.write(func(*History) { change(r.recordOf(id)) })
+}
+
+// recordOf needs the lock.
+func (r *recorder) recordOf(id ident.Job) *Job {
+	if r.history.Jobs[id] == nil && r.deleted[id] == nil { // A rerun may deal before its customer has learned its ID.
+		r.history.Jobs[id] = &Job{}
+	}
+	return cmp.Or(r.history.Jobs[id], r.deleted[id])
 }
 
 // blackout records that the cluster must serve nothing from now until end is called.

@@ -70,7 +70,7 @@ func (d *disaster) play() {
 		must(d.t, d.lookLast(d.customer, o))
 	}
 	deleted = append(deleted, d.orders[1])
-	d.delete(deleted)
+	d.delete(d.customer, deleted...)
 	forgotten := d.open(2)
 	d.decide(toMerge, toBar)
 	d.restore(backup)
@@ -139,20 +139,6 @@ func (d *disaster) decide(toMerge, toBar []owner) {
 	d.struck = d.now()
 }
 
-// delete takes archived jobs out of the cluster, and out of the history once they have been judged.
-func (d *disaster) delete(orders []*order) {
-	for _, o := range orders {
-		must(d.t, d.customer.Delete(d.ctx, o.ID()))
-		d.write(func(h *History) {
-			alone := *h
-			alone.Jobs, alone.Listed = map[ident.Job]*Job{o.ID(): h.Jobs[o.ID()]}, []ident.Job{o.ID()}
-			d.try(&alone, Promises()...)
-			delete(h.Jobs, o.ID())
-			d.orders = slices.DeleteFunc(d.orders, func(other *order) bool { return other == o })
-		})
-	}
-}
-
 func (d *disaster) checkGone(deleted []*order) {
 	config, err := setup.LoadLedger(d.cluster.Ledgers[0].Config)
 	must(d.t, err)
@@ -167,7 +153,6 @@ func (d *disaster) checkGone(deleted []*order) {
 				d.t.Errorf("a deleted job has left %v", left)
 			}
 		}
-		delete(d.history.Jobs, o.ID()) // A late report may have brought its record back.
 	}
 }
 
@@ -212,6 +197,11 @@ func (d *disaster) judgeCutShort(running, forgotten *order) {
 	must(d.t, d.read(d.ctx, d.customer, running))
 	if status, err := d.customer.Submit(d.ctx, forgotten.Job, forgotten.input, nil); err != nil || status.State != client.Cancelled || !slices.Contains(d.history.Listed, forgotten.ID()) {
 		d.t.Errorf("the job from after the backup must be listed and stay cancelled, and submitting it again gave %+v, %v", status, err)
+	}
+	for _, o := range []*order{running, forgotten} {
+		if _, err := d.customer.Rerun(d.ctx, o.Job, client.RerunOptions{Function: &client.Function{Cost: 2}}); client.CodeOf(err) != client.Refused {
+			d.t.Errorf("a rerun of a job whose charges were lost gave %v", err)
+		}
 	}
 	cut := d.history
 	cut.Jobs = map[ident.Job]*Job{}

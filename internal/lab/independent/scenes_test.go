@@ -172,7 +172,7 @@ func TestAnOutageOfMostOfTheFleetDoesNotMoveTheLimit(t *testing.T) {
 	})
 }
 
-// Owners' budgets last for four or five runs. Each run meets a crash, and the second follows a merge.
+// Owners' budgets last for four or five runs. Each run meets a crash. The second follows a merge, and is deleted.
 func TestRerunsShareOneCapUntilOneIsHeldUnread(t *testing.T) {
 	playScene(t, func(s *scene) {
 		s.fleet.start(s.enroll("home", 40, 1), honest)
@@ -181,7 +181,7 @@ func TestRerunsShareOneCapUntilOneIsHeldUnread(t *testing.T) {
 		o, err := s.prepare(s.dice, 100, client.JobOptions{Cap: client.Percent(40)})
 		must(s.t, err)
 		must(s.t, s.submit(s.customer, o))
-		for run := uint32(1); ; run++ {
+		for input, run := o, uint32(1); ; run++ {
 			status := s.awaitStatus(o, fmt.Sprint("run ", run, " deals or is held"), func(status client.JobStatus) bool {
 				return status.Grants > 0 || status.State == client.Held
 			})
@@ -196,10 +196,14 @@ func TestRerunsShareOneCapUntilOneIsHeldUnread(t *testing.T) {
 				return
 			}
 			must(s.t, s.follow(s.customer, o, s.dice, nil))
-			if run == 1 {
+			switch run {
+			case 1:
 				s.merge(aliases...)
+			case 2:
+				must(s.t, s.lookLast(s.customer, o))
+				s.delete(s.customer, o)
 			}
-			o, err = s.rerun(s.customer, o, client.RerunOptions{Function: &client.Function{Cost: 1 + run}})
+			o, err = s.rerun(s.customer, input, o, client.RerunOptions{Function: &client.Function{Cost: 1 + run}})
 			must(s.t, err)
 		}
 	})

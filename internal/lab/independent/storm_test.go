@@ -143,8 +143,8 @@ func (r *recorder) keepRerunning(ctx context.Context, c *client.Client) {
 		if !r.ok(err) || !r.ok(r.submit(c, o)) || !r.ok(r.follow(c, o, dice, nil)) {
 			return
 		}
-		for cost := uint32(2); cost <= 4 && (cost == 2 || ctx.Err() == nil); cost++ {
-			o, err = r.rerun(c, o, client.RerunOptions{Function: &client.Function{Cost: cost}})
+		for input, cost := o, uint32(2); cost <= 4 && (cost == 2 || ctx.Err() == nil); cost++ {
+			o, err = r.rerun(c, input, o, client.RerunOptions{Function: &client.Function{Cost: cost}})
 			if !r.ok(err) || !r.ok(r.follow(c, o, dice, nil)) {
 				return
 			}
