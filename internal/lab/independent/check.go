@@ -32,6 +32,7 @@ var promises = map[string]func(trial){
 	"overrun reported":   trial.checkOverruns,
 	"a key a group":      trial.checkKeys,
 	"repeats are free":   trial.checkRepeats,
+	"hoarders get few":   trial.checkHoards,
 	"barred":             trial.checkBars,
 	"ended":              trial.checkEnd,
 	"one result":         trial.checkOneValue,

@@ -114,6 +114,7 @@ var forgeries = map[string][]func(trial){
 			t.deal(list, longer)
 		},
 	},
+	"hoarders get few": {func(t trial) { t.deal(dealOf(nobody, later, 0, 17)) }},
 	"barred": {func(t trial) {
 		t.Bars = []Bar{{Span: later, Enrollment: nobody, Lifted: Never}}
 		t.deal(dealOf(nobody, latest, 0, 1))

@@ -152,6 +152,16 @@ func (t trial) checkRepeats() {
 	}
 }
 
+// checkHoards: however often it asks, a machine that has had no result confirmed holds at most 16 tasks.
+// Only such machines note their numbers.
+func (t trial) checkHoards() {
+	for _, deal := range t.Deals {
+		if deal.Seq != 0 && len(deal.Grants) > 16 {
+			t.breach("machine %d, which never reports, held %d tasks at %v", deal.Machine, len(deal.Grants), deal.Span)
+		}
+	}
+}
+
 // checkBars: no key answers a request made after a suspension or revocation was acknowledged.
 func (t trial) checkBars() {
 	for _, bar := range t.Bars {
