@@ -45,7 +45,7 @@ type market struct {
 	// virtualTime is the highest pass that has been served. No job's falls behind what that was a second or two ago.
 	virtualTime, recentTime, floorTime float64
 	floorAt                            Moment
-	// epoch changes when an owner who was spent may no longer be.
+	// epoch changes when an owner who was spent may no longer be, or a resting machine may have a new job to draw from.
 	epoch uint64
 }
 

@@ -449,3 +449,24 @@ func (r *room) stir(dice *rand.Rand) {
 		r.pass(time.Duration(dice.IntN(1e8)))
 	}
 }
+
+func TestANewJobEndsTheRestsAtItsShardAlone(t *testing.T) {
+	r := newRoom(1, 1)
+	for _, at := range []ident.Shard{1, 2} {
+		r.offer(at, 100)
+		r.ask(0, at, Outcome{Dry: wire.Resting, Rest: time.Minute})
+	}
+	r.takeWoken()
+	r.offer(1, 200)
+	if r.pass(10 * time.Second); len(r.woken) != 0 {
+		t.Fatalf("a resting machine was woken for the same jobs: %v", r.woken)
+	}
+	r.Offer(1, wire.Offer{Cards: 200, Weight: 1, Epoch: 1}, r.now)
+	if woken := r.takeWoken(); len(woken) != 1 || woken[0] != (wakeUp{0, 1}) {
+		t.Fatalf("a new job at shard 1 woke %v", woken)
+	}
+	r.ask(0, 1, Outcome{Dry: wire.Resting, Rest: time.Minute})
+	if r.pass(45 * time.Second); len(r.woken) != 0 {
+		t.Fatalf("the rest at shard 2, or the new one at shard 1, ended early: %v", r.woken)
+	}
+}

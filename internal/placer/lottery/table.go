@@ -63,6 +63,7 @@ func (l *Lottery[H]) Offer(id ident.Shard, offer wire.Offer, now Moment) {
 	at := *slot
 	if fresh || offer.Epoch != at.offer.Epoch {
 		l.clearFlags(at, fresh, now)
+		l.cutRests(at, now)
 	}
 	if offer.Cards == 0 {
 		at.extra = 0

@@ -110,6 +110,18 @@ func (l *Lottery[H]) rest(t *Ticket[H], at *table[H], until Moment) {
 	}
 }
 
+// cutRests ends every rest at a shard. Rests are reckoned from the jobs that were on offer,
+// and a new job can be over in less than the longest.
+func (l *Lottery[H]) cutRests(at *table[H], now Moment) {
+	for i := range l.resting {
+		if r := &l.resting[i]; r.at == at {
+			r.until, r.ticket.place(at.id).restsUntil = now, 0
+		}
+	}
+	heap.Init(&l.resting)
+	l.endRests(now)
+}
+
 func (l *Lottery[H]) endRests(now Moment) {
 	for len(l.resting) > 0 && l.resting[0].until <= now {
 		ended := heap.Pop(&l.resting).(rest[H])

@@ -218,7 +218,7 @@ type Offer struct {
 	Cards uint64
 	// Weight is the share of the fleet that this shard should get, relative to other shards.
 	Weight float64
-	// Epoch changes when a Spent owner may have something to take again.
+	// Epoch changes when a Spent owner or a Resting machine may have something to take again.
 	Epoch uint64
 	// Called lists enrollments that the shard has chosen for a retry or a combine, even if Spent or with no Cards.
 	// Placers tell one machine of each to ask, busy or not.
