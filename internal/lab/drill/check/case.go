@@ -65,7 +65,7 @@ type Expectation struct {
 	// Unanswered lists the groups that need no result, and Uncombined those that need no combine, in a finished job.
 	Unanswered, Uncombined []uint32
 	// Disputed lists the tasks that the cluster marked so, and with which the customer chose to go on.
-	// Their results need to have been independent only as owners were known when they were reported.
+	// If enough owners did agree on other bytes, a result need only have been independent as owners were known when it was reported.
 	Disputed []ident.Task
 	// These are nil for no limit.
 	Seconds, ReadsPerGroup *float64

@@ -62,6 +62,9 @@ var plantedFaults = []struct {
 	{"a result checked by its producer", func(s *story) { s.reportOf(1, g(0)).Machine = 0 }, check.Independence, "g0 was accepted"},
 	{"a result shown before its check", func(s *story) { s.reportOf(1, g(0)).Sent = ms(801) }, check.Independence, "g0 was accepted"},
 	{"a checker merged with its producer", func(s *story) { s.merge(899, 0, 1) }, check.Independence, "g0 was accepted"},
+	{"a dispute that the customer was not asked about", func(s *story) { s.dispute(gang0, gang1); s.Expect.Disputed = nil }, check.Independence, "g0 was accepted"},
+	{"a dispute with no further check", func(s *story) { s.dispute() }, check.Independence, "g0 was accepted"},
+	{"a dispute on one owner's word", func(s *story) { s.dispute(gang0) }, check.Independence, "g0 was accepted"},
 	{"a combine over the owner's own result", func(s *story) { s.grant(0, 60, c(0)) }, check.Independence, "home-0 got c0"},
 	{"a combine over a merged owner's result", func(s *story) { s.merge(49, 0, 4) }, check.Independence, "home-4 got c0"},
 
@@ -108,6 +111,7 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"a merge that was never acknowledged":   func(s *story) { s.merge(0, 0, 1) },
 		"a merge after the combine was asked":   func(s *story) { s.merge(51, 0, 4) },
 		"a merged checker, and a further check": func(s *story) { s.merge(100, 0, 1); s.work(gang0, 810, g(0)); s.work(gang0, 830, g(1)) },
+		"a merged checker, and a dispute":       func(s *story) { s.dispute(gang0, gang1) },
 		"a key after a suspension was lifted":   func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(33), Enrollments: []uint32{2}}} },
 		"a group that was rightly given up, and one left out of combines": func(s *story) {
 			s.pages[0].Results, s.pages[1].Results, s.pages[2].Results = s.pages[0].Results[:3], s.pages[1].Results[:3], s.pages[2].Results[:1]

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"capline/internal/lab/drill/history"
@@ -129,9 +130,28 @@ func (t *trial) isQuorum(reports []report, when int64, counts func(report) bool)
 // independent counts the merges acknowledged before the job finished. A job that has not finished may still be
 // waiting to check a result again, so there it counts those acknowledged before the report that made the quorum.
 func (t *trial) independent(task ident.Task, backers []report) bool {
-	if t.Ending.State == job.Finished && !slices.Contains(t.Expect.Disputed, task) {
+	if t.Ending.State == job.Finished && !t.isDisputed(task) {
 		return t.isQuorum(backers, t.Ending.Ended-int64(t.Skew), func(report) bool { return true })
 	}
+	return t.wasQuorum(backers)
+}
+
+// isDisputed does not take the cluster's word alone: enough owners must have agreed on other bytes than were shown.
+func (t *trial) isDisputed(task ident.Task) bool {
+	if !slices.Contains(t.Expect.Disputed, task) {
+		return false
+	}
+	rivals := map[history.Digest][]report{}
+	for r := range t.reports.at(uint32(task)) {
+		if r.digest != t.shown[kindOf(task)][task.Index()].digest {
+			rivals[r.digest] = append(rivals[r.digest], r)
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(rivals)), t.wasQuorum)
+}
+
+// wasQuorum reports whether some report made a quorum, as owners were known when it was sent.
+func (t *trial) wasQuorum(backers []report) bool {
 	return slices.ContainsFunc(backers, func(last report) bool {
 		return t.isQuorum(backers, last.sent-int64(t.Skew), func(r report) bool { return r.sent <= last.sent })
 	})

@@ -81,6 +81,17 @@ func (s *story) merge(acked int, enrollments ...uint32) {
 	s.Merges = append(s.Merges, history.Merge{Sent: ms(acked - 1), Acked: ms(acked), Enrollments: enrollments})
 }
 
+// dispute merges the owners of g0 and g1, and has g1 confirmed. The rivals agree on other bytes for g0, which the customer accepts as disputed.
+func (s *story) dispute(rivals ...uint32) {
+	s.merge(100, 0, 1)
+	s.work(gang0, 810, g(1))
+	for _, owner := range rivals {
+		s.work(owner, 830, g(0))
+		s.reportOf(owner, g(0)).Results[0].Digest++
+	}
+	s.Expect.Disputed = []ident.Task{g(0)}
+}
+
 func (s *story) reportOf(owner uint32, task ident.Task) *history.Report {
 	return s.reports[slices.IndexFunc(s.reports, func(r *history.Report) bool { return r.Machine == owner && r.Results[0].Task == task })]
 }
