@@ -46,7 +46,7 @@ record that has just passed (`doctor_test.go`), on every run.
 | cap | No owner gets keys to more groups than the limit: half the cap, the cap after a lift, or cap/k. Every key of every run counts. |
 | cap after a merge | Exposure is the union. An owner over the cap gets no key, not even a resend. |
 | charged first | A key leaves only after its charge is durable, and nothing is refunded. |
-| limit stays | No fault moves the limit of a job that has enough owners, nor a margin that the customer states. |
+| limit stays | No fault moves the limit of a job that has enough owners, nor a margin that the customer states. No limit falls below its start. |
 | uploaded first | Only uploaded groups are dealt, and at most the cap's share of those. |
 | overrun reported | The job waits for the customer and names the groups. Ended jobs report it too. |
 | a key a group | No key opens another group, and a combiner gets result keys only. |
@@ -88,7 +88,7 @@ Each is held to all the checks too.
 | one long task on a machine of four cores | The others are reported one by one, and it is neither lost nor run again when every server crashes |
 | most of the fleet away for 160 s (`-large`) | The limit stays, though the owners who are left could finish at the cap |
 | snapshots of three large jobs (`-large`) | Every ledger comes back from its own snapshot, and then from another's, before a round's faults |
-| the upgrade (`-from`) | The released binary founds the cluster, submits and works. All stop in the middle of the job, and start on this release. Only the ledgers' word shows what the released workers were given |
+| the upgrade (`-from`) | The released binary founds the cluster, submits, works, and merges, suspends and revokes owners. All stop in the middle of the job, and start on this release. Only the ledgers' word shows what the released workers were given |
 | shared caches (`-s3`) | A storm; keepers that stop, freeze, lag, babble or forge; each pack read once; a slow store; uploads over thin links |
 
 `crook_test.go` is a dishonest placer on real ledgers, and the only one that the machines and the customer know. An owner with 40

@@ -113,6 +113,21 @@ var forgeries = map[string][]func(trial){
 			list.Again, longer.Again = true, true
 			t.deal(list, longer)
 		},
+		func(t trial) {
+			list := dealOf(nobody, latest, 0, 2)
+			list.Again = true
+			t.deal(dealOf(nobody, later, 0, 1), list)
+		},
+		func(t trial) {
+			held, drawn, list := dealOf(nobody, Span{}, 0, 1), dealOf(nobody, later, 1, 2), dealOf(nobody, latest, 0, 3)
+			held.Again, drawn.Seq, list.Seq, list.Again = true, 2, 2, true
+			t.deal(held, drawn, list)
+		},
+		func(t trial) {
+			list := dealOf(nobody, later, 0, 1)
+			list.Again = true
+			t.deal(list, dealOf(nobody, latest, 0, 2))
+		},
 	},
 	"hoarders get few": {func(t trial) { t.deal(dealOf(nobody, later, 0, 17)) }},
 	"barred": {func(t trial) {
@@ -167,6 +182,8 @@ var forgeries = map[string][]func(trial){
 	"one budget": {
 		func(t trial) { t.restate(func(s *Status) { s.Terms.Cap++ }) },
 		func(t trial) { t.restate(func(s *Status) { s.OpenedMs++ }) },
+		func(t trial) { t.restate(func(s *Status) { s.Shard++ }) },
+		func(t trial) { t.Restored = 1; t.restate(func(s *Status) { s.Shard, s.Archived = s.Shard+1, true }) },
 		func(t trial) { t.Listed = append(t.Listed, ident.Job{1}) },
 	},
 	"status only gains": {func(t trial) { t.restate(func(s *Status) { s.Grants-- }) }},
@@ -182,7 +199,10 @@ var forgeries = map[string][]func(trial){
 		func(t trial) { t.restate(func(s *Status) { s.State = client.Cancelled }) },
 		func(t trial) { t.reread(func(r map[ident.Task]Result) { delete(r, first) }) },
 	},
-	"limit stays": {func(t trial) { t.Terms.MergeMargin = 2; t.restate(func(s *Status) { s.Limit = t.Terms.Cap/2 + 1 }) }},
+	"limit stays": {
+		func(t trial) { t.Terms.MergeMargin = 2; t.restate(func(s *Status) { s.Limit = t.Terms.Cap/2 + 1 }) },
+		func(t trial) { t.restate(func(s *Status) { s.Limit-- }) },
+	},
 	"silent in the dark": {
 		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.deal(dealOf(nobody, later, 0, 1)) },
 		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.reportedBy(first, later, nobody) },

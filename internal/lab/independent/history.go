@@ -38,8 +38,8 @@ type History struct {
 	// Unsteady enrollments restarted, cloned or misused their machines, or were merged or barred,
 	// so the ledger may rightly acknowledge a report of theirs and not count it.
 	Unsteady map[ident.Enrollment]bool
-	// Restored tells that the cluster was restored from a backup, after which any shard may serve an archive.
-	Restored bool
+	// Restored is when the cluster was restored from a backup, or zero. That may give an earlier job's archive to another shard.
+	Restored time.Duration
 	// Listed are the customer's jobs as the cluster listed them at the end.
 	Listed []ident.Job
 }

@@ -11,8 +11,12 @@ import (
 // checkOneBudget: however often a job is submitted, it is one job, opened once, on the terms that were asked for.
 func (t trial) checkOneBudget() {
 	first := t.Statuses[0]
+	shard, mayMove := first.Shard, first.Answered < t.Restored
 	for _, s := range t.Statuses {
-		moved := s.Shard != first.Shard && (!t.Restored || !s.Archived)
+		if mayMove && s.Answered > t.Restored && s.Archived {
+			shard, mayMove = s.Shard, false
+		}
+		moved := s.Shard != shard
 		if s.ID != t.id || s.Terms != t.Terms || moved || s.Manifest != first.Manifest || s.OpenedMs != first.OpenedMs || s.Limit > t.Terms.Cap {
 			t.breach("it was submitted as %+v, first shown as %+v, and then as %+v", t.Terms, first, s)
 		}
@@ -96,13 +100,12 @@ func (t trial) checkPeeks() {
 
 // checkLimitStays: whatever fails meanwhile, the limit is half the cap if the steady owners alone, who were known before
 // the job, could finish under that with a tenth to spare. A margin that the customer states is never lifted.
+// A limit that has risen may come down, but never below where it started.
 func (t trial) checkLimitStays() {
 	limit := t.Terms.Cap / cmp.Or(t.Terms.MergeMargin, 2)
-	if t.Terms.MergeMargin == 0 && !t.isAmple(int(limit)) {
-		return
-	}
+	mayRise := t.Terms.MergeMargin == 0 && !t.isAmple(int(limit))
 	for _, status := range t.Statuses {
-		if status.Lifted || status.Limit > limit {
+		if status.Limit < limit || !mayRise && (status.Lifted || status.Limit > limit) {
 			t.breach("its limit should stay at %d, and its status is %+v", limit, status)
 		}
 	}

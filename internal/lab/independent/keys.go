@@ -142,13 +142,30 @@ func (t trial) checkRepeats() {
 		}
 		n := number{deal.Machine, deal.Seq}
 		for _, other := range seen[n] {
-			drewTwice := !deal.Again && !other.Again
+			drewTwice := !deal.Again && (!other.Again || deal.After(other.Span))
 			grew := !within(deal, other) && (deal.After(other.Span) || !within(other, deal))
 			if drewTwice || deal.Again && other.Again && grew {
 				t.breach("machine %d got two deals under number %d, at %v and %v", n.machine, n.seq, other.Span, deal.Span)
 			}
 		}
 		seen[n] = append(seen[n], deal)
+	}
+	// Where both are known, a list has only what the machine held before its number, and what that number drew.
+	for n, deals := range seen {
+		drawn := slices.IndexFunc(deals, func(deal Deal) bool { return !deal.Again })
+		before := seen[number{n.machine, n.seq - 1}]
+		if drawn < 0 || n.seq > 1 && !slices.ContainsFunc(before, func(deal Deal) bool { return deal.Again }) {
+			continue
+		}
+		known := Deal{Grants: slices.Clone(deals[drawn].Grants)}
+		for _, deal := range before {
+			known.Grants = append(known.Grants, deal.Grants...)
+		}
+		for _, deal := range deals {
+			if !within(deal, known) {
+				t.breach("machine %d got a new task at %v, by repeating number %d", n.machine, deal.Span, n.seq)
+			}
+		}
 	}
 }
 

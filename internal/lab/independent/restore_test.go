@@ -176,7 +176,7 @@ func (d *disaster) checkTokens() {
 func (d *disaster) restore(backup string) {
 	restored := filepath.Join(d.t.TempDir(), "restored")
 	d.command("restore", backup, restored)
-	d.write(func(h *History) { h.Restored = true })
+	d.write(func(h *History) { h.Restored = d.now() })
 	for _, p := range d.cluster.Ledgers {
 		must(d.t, os.RemoveAll(filepath.Dir(p.Config)))
 		must(d.t, os.Rename(filepath.Join(restored, p.Name), filepath.Dir(p.Config)))

@@ -18,6 +18,8 @@ import (
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 var upgradeFrom = flag.String("from", "", "the absolute path of a released binary, to upgrade from")
@@ -27,6 +29,14 @@ const (
 	// upgradeOwners are enough for half the cap, and the first has cores enough to be at that limit when the upgrade comes.
 	upgradeOwners = 18
 )
+
+// upgradeNames are those owners, and three more whom the release merges, suspends and revokes.
+func upgradeNames() (names []string) {
+	for i := range upgradeOwners {
+		names = append(names, fmt.Sprint("owner-", i))
+	}
+	return append(names, "alias", "suspended", "revoked")
+}
 
 // An upgrade follows the manual, in the middle of a job: stop every server, start them all on the new release, and replace
 // the workers' binaries. The released binary's own commands found the cluster, submit the job and work on it.
@@ -56,11 +66,15 @@ func TestAnUpgradeInTheMiddleOfAJobKeepsItsChargesAndResults(t *testing.T) {
 		return status.LargestExposure >= status.Terms.Cap/2 && status.Accepted > 0
 	})
 	stopWorkers()
+	u.ask("owners", "merge", "owner-1", "alias")
+	u.ask("owners", "suspend", "suspended")
+	u.ask("owners", "revoke", "revoked")
 	must(t, u.look(customer, o))
 	must(t, u.audit(customer, o))
 	stopServers()
 	job := u.history.Jobs[o.ID()]
-	before := last(job.Counts)
+	before, limit, stopped := last(job.Counts), last(job.Statuses).Limit, len(job.Statuses)
+	t.Logf("the release left a limit of %d, and the charges %v", limit, before.Charged)
 
 	u.attach(clustertest.Start(t, localcluster.Options{Binary: next, Dir: u.dir}))
 	if status, err := u.status(u.ctx, customer, o); err != nil || status.State.Ended() {
@@ -85,9 +99,35 @@ func TestAnUpgradeInTheMiddleOfAJobKeepsItsChargesAndResults(t *testing.T) {
 			t.Errorf("owner %d was charged for %d groups, and after the upgrade for %d", owner, charged, now)
 		}
 	}
+	u.checkDecisions(before, last(job.Counts))
+	for _, status := range job.Statuses[stopped:] {
+		if status.Limit > limit {
+			t.Errorf("the limit rose from %d to %d, though there were enough owners", limit, status.Limit)
+			break
+		}
+	}
 	// The others need every machine's reports, or what the release's statuses and results lack.
 	u.try(&u.history, "cap", "charged first", "a key a group", "ended", "one result", "results stay", "reports count", "right answers",
 		"failures are named", "combiners are new", "one budget", "status only gains", "sound work goes on", "progress", "audit", "customers' privacy")
+}
+
+// checkDecisions holds this release to what the last one acknowledged. The workers of all three owners came back.
+func (u *upgrade) checkDecisions(before, after Count) {
+	accounts, err := u.operator.Accounts(u.ctx, client.Owner)
+	must(u.t, err)
+	named := map[string]client.Account{}
+	for _, account := range accounts {
+		named[account.Name] = account
+	}
+	if alias := named["alias"]; alias.MergedInto != "owner-1" || after.Charged[ident.Enrollment(alias.ID)] > 0 {
+		u.t.Errorf("the merged enrollment is %+v, and the charges are %v", alias, after.Charged)
+	}
+	for name, standing := range map[string]api.Standing{"suspended": client.Suspended, "revoked": client.Revoked} {
+		e := ident.Enrollment(named[name].ID)
+		if named[name].Standing != standing || after.Charged[e] != before.Charged[e] {
+			u.t.Errorf("%+v was charged for %d groups when it was barred, and after the upgrade for %d", named[name], before.Charged[e], after.Charged[e])
+		}
+	}
 }
 
 func (u *upgrade) capline(binary string, args ...string) *exec.Cmd {
@@ -111,8 +151,8 @@ func (u *upgrade) ask(args ...string) string {
 }
 
 func (u *upgrade) invite() (tokens []string) {
-	for i := range upgradeOwners {
-		tokens = append(tokens, u.ask("invite", fmt.Sprint("owner-", i)))
+	for _, name := range upgradeNames() {
+		tokens = append(tokens, u.ask("invite", name))
 	}
 	return tokens
 }
@@ -120,7 +160,7 @@ func (u *upgrade) invite() (tokens []string) {
 // startWorkers needs the invitations only the first time. stop cuts their power, so they leave tasks behind.
 func (u *upgrade) startWorkers(binary string, invitations []string) (stop func()) {
 	var stops []func()
-	for i := range upgradeOwners {
+	for i := range upgradeNames() {
 		args := []string{"worker", "--dir", filepath.Join(u.home, fmt.Sprint("worker-", i)), "--cores", fmt.Sprint(1 + 11*(1-min(i, 1)))}
 		if invitations != nil {
 			args = append(args, invitations[i])
