@@ -32,10 +32,21 @@ Everything above depends on how long a job's fresh cards will last.
 | half | 1.152 to 1.172 |
 
 That halving the first estimate helped was the clue. Fifty jobs end close together, and each that ends gives its cores to the rest, so the last ones end far sooner than their own rates say.
-The estimate that knows this is best with no factor at all. Reads a group are 4.003.
+In the model, the estimate that knows this is best with no factor at all.
+
+## What the model could not show
+It has one shard. On real processes, with six shards and a fifth of the fleet on a busy host, the same policy took 1.245 times the floor.
+
+- **The shard that opened first got two thirds of its share.** Placers shared out machines, not cores. The whole fleet sat down at the first shard, and the large machines,
+  which ask most often, were the first to move on. Its jobs ended last and in a rush. With a seat for each core: 1.206.
+- **A job's times were those of its last 512 tasks.** When machines had just joined it those were the quickest, so a long task seemed 10 s and not 13, and slow machines got last cards.
+  At its end they were the slowest, so it seemed 22 s, and nothing was late. They are now those of its last quarter, which gains 0.004 in the model too.
+- **A shard cannot see that others are about to end.** With the time left taken as 1, 0.7 and 0.5 of the estimate, twelve jobs took 1.186, 1.178 and 1.190 times the floor, at 4.010, 4.004 and 4.002 reads.
+  One run each, side by side. It is 0.7.
 
 ## What failed
 - **A pace for each machine on each shard.** With six shards, each saw too few of a machine's tasks, and the "quickest" were the luckiest. The machine now carries its pace from shard to shard, and a pace from few tasks is drawn toward the mean.
 - **A deadline for each job, fixed when its end came into sight**, with everything after it overdue. The tail grew to 44 s.
 - **Offering a late task to any other machine of its owner.** That is free, but the sibling was often as slow, and the copy to another owner waited for it. A sibling must now be quick, unless the first machine is silent.
+- **Using more of the 4.02 reads that are allowed.** Calling a task late after three quarters or half of a long task's time gave 1.158 and 1.166 in the model, against 1.144, and up to 4.020 reads.
 - **Copying whatever is late, at any time.** It spends budget for good, and gains nothing until the job has no fresh cards. Copies wait for the end, and each round of them makes the next wait four times as long.

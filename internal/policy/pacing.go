@@ -18,6 +18,8 @@ const (
 	paceWindow = 96
 	// rateWindow is the least time over which its rate is.
 	rateWindow = 2 * time.Second
+	// lastSpurt is how much faster a job's last cards go than its own shard foretells, as other shards' jobs end and their machines come over.
+	lastSpurt = 1.4
 	// hairBreadth is a delay to a job's end that is not worth turning a machine away for.
 	hairBreadth = 500 * time.Millisecond
 	never       = time.Duration(math.MaxInt64 / 4)
@@ -134,7 +136,7 @@ func (p *Policy) timeLeft(r *run, rate func(*run) float64) time.Duration {
 // expectEnd goes by the draws, which show at once if the machines that are quick enough are too few,
 // but not by the rush with which an idle fleet fills up.
 func (p *Policy) expectEnd(r *run) {
-	r.freshLeft = p.timeLeft(r, func(r *run) float64 { return min(r.drawRate, 1.25*r.rate) })
+	r.freshLeft = p.timeLeft(r, func(r *run) float64 { return lastSpurt * min(r.drawRate, 1.25*r.rate) })
 	if r.freshLeft > 0 {
 		r.freshAt = p.now
 	}
