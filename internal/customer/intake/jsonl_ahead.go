@@ -8,22 +8,37 @@ import (
 )
 
 // blockBytes is about how much of a file a blockParser takes at a time. Each line counts for documentBytes more.
-const blockBytes = 8 << 20
+const blockBytes = 4 << 20
 
 // blockParser reads JSON Lines for the first pass, which takes every record in turn. Finding the ends of lines
-// is quick and parsing them is not, so it parses a block of lines at a time, on all cores.
+// is quick and parsing them is not, so all cores parse the next block of lines while the caller takes the last.
 type blockParser struct {
 	options Options
-	// parsed is what is left of block.
-	block, parsed []record
-	// last and err are what follows parsed, once err is set.
+	// parsed is what is left of one block, and ahead is the next, if that has been read.
+	parsed []record
+	ahead  *block
+	// last and err are what follows ahead, once err is set.
 	last record
 	err  error
 }
 
+type block struct {
+	records []record
+	bytes   int
+	parsing sync.WaitGroup
+}
+
 func (p *blockParser) next(lines *lineReader) (record, error) {
-	if len(p.parsed) == 0 && p.err == nil {
-		p.readBlock(lines)
+	if len(p.parsed) == 0 {
+		current := p.ahead
+		if p.ahead, p.parsed = nil, nil; current == nil {
+			current = p.readBlock(lines)
+		}
+		if current.bytes < 2*blockBytes { // There is no room for two of the longest lines.
+			p.ahead = p.readBlock(lines)
+		}
+		current.parsing.Wait()
+		p.parsed = current.records
 	}
 	if len(p.parsed) == 0 {
 		return p.last, p.err
@@ -33,27 +48,26 @@ func (p *blockParser) next(lines *lineReader) (record, error) {
 	return r, nil
 }
 
-func (p *blockParser) readBlock(lines *lineReader) {
-	p.parsed = p.block[:0]
-	for size := 0; size < blockBytes; {
+// readBlock returns while the block is still being parsed.
+func (p *blockParser) readBlock(lines *lineReader) *block {
+	b := new(block)
+	for b.bytes < blockBytes && p.err == nil {
 		line, offset, err := lines.nextRecord()
 		if err != nil {
 			p.last, p.err = record{offset: offset}, err
 			break
 		}
 		// Until it is parsed, a record holds its whole line as its text.
-		p.parsed = append(p.parsed, record{offset: offset, text: bytes.Clone(line)})
-		size += documentBytes + len(line)
+		b.records = append(b.records, record{offset: offset, text: bytes.Clone(line)})
+		b.bytes += documentBytes + len(line)
 	}
-	p.block = p.parsed
-	var workers sync.WaitGroup
-	for share := range slices.Chunk(p.parsed, 1+len(p.parsed)/runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
+	for share := range slices.Chunk(b.records, 1+len(b.records)/runtime.GOMAXPROCS(0)) {
+		b.parsing.Go(func() {
 			parser := jsonParser{options: p.options}
 			for i, raw := range share {
 				share[i] = parser.recordOf(raw.text, raw.offset)
 			}
 		})
 	}
-	workers.Wait()
+	return b
 }
