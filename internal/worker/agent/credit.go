@@ -14,6 +14,9 @@ const (
 	leastCredit, mostCredit = 8 << 10, 16 << 20
 	// creditGrowth bounds each step, since a short sample can look far quicker than the link is.
 	creditGrowth = 8
+	// The wait for an answer's first byte is mostly the ledger's, and says little of the link. One part in ledgersPart
+	// still counts, since a relay may pass on in one burst what took it long to receive.
+	ledgersPart = 16
 	// LeastDownloadRate is the lowest limit that a volunteer may set, in bytes a second.
 	LeastDownloadRate = leastCredit
 )
@@ -24,18 +27,25 @@ type credit struct {
 	// sampled is what had been received at the last renewal, and waited the time since in which input was expected.
 	sampled int64
 	waited  time.Duration
-	// expectingSince is zero unless input is expected.
+	// expectingSince is zero unless input is expected. unanswered tells that none of it has been granted yet.
 	expectingSince moment
+	unanswered     bool
+	// arriving is the time since the first byte of the frames that have just come.
+	arriving time.Duration
 }
 
 // pull asks for modules, and renews the credit when half of it is used. It returns when it is next due.
 func (a *Agent) pull(now moment) (due moment) {
 	a.wantModules(now)
 	w := &a.link.credit
-	if w.expectingSince != 0 {
-		w.waited += now - w.expectingSince
+	if waited := now - w.expectingSince; w.expectingSince != 0 {
+		if w.unanswered {
+			waited = max(waited/ledgersPart, min(waited, w.arriving))
+		}
+		w.waited += waited
 	}
-	if w.expectingSince = 0; a.awaitsInput() || a.asking(now) {
+	w.expectingSince, w.arriving, w.unanswered = 0, 0, !a.awaitsInput()
+	if a.awaitsInput() || a.asking(now) {
 		w.expectingSince = now
 	}
 	used, size := w.received-w.sampled, w.allowed-w.sampled

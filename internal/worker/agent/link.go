@@ -76,15 +76,18 @@ type link struct {
 	giveUpAt moment
 }
 
-// A heardConn lies under TLS, since on a slow link even one of its records takes seconds. Only the reader uses heard.
+// A heardConn lies under TLS, since on a slow link even one of its records takes seconds. Only the reader uses its fields.
 type heardConn struct {
 	net.Conn
-	heard bool
+	// heardAt is when bytes first came since the reader last looked, or zero.
+	heardAt time.Time
 }
 
 func (c *heardConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.heard = c.heard || n > 0
+	if n > 0 && c.heardAt.IsZero() {
+		c.heardAt = time.Now()
+	}
 	return n, err
 }
 
@@ -134,8 +137,10 @@ func (a *Agent) receive(batch wire.Batch, err error) (online bool, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l, now := a.link, a.now()
-	if raw := l.conn.NetConn().(*heardConn); raw.heard {
-		if raw.heard, l.quietSince, l.pingedAt = false, now, 0; len(batch) == 0 {
+	if raw := l.conn.NetConn().(*heardConn); !raw.heardAt.IsZero() {
+		l.credit.arriving = now - raw.heardAt.Sub(a.born)
+		raw.heardAt, l.quietSince, l.pingedAt = time.Time{}, now, 0
+		if len(batch) == 0 {
 			l.inputAt = now // part of a long frame
 		}
 	}
