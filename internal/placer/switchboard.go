@@ -165,7 +165,7 @@ func (b *switchboard) submit(s *session, asked *wire.Request, forward *wire.Forw
 		b.route(asked.Shard)
 		s.asked = append(s.asked, asked.Shard)
 	}
-	forward.NoDraw, forward.NoFresh = !outcome.Drew && !called, !outcome.Drew
+	forward.NoDraw, forward.NoFresh = !asked.Asks, !outcome.Drew
 	return b.open(s, forward, asked.Asks, outcome, now)
 }
 

@@ -43,12 +43,13 @@ type invitation struct {
 	task     ident.Task
 	relieves ident.Machine
 	// pace is that of the machine that won the lot. One that is much slower may not stand in for it. Zero takes any.
-	pace   float32
-	callAt Moment
+	pace float32
+	// dueAt is when that machine will have come by anyway, if that is about as soon as a call would bring it.
+	dueAt, callAt Moment
 }
 
 func (p *Policy) invite(e ident.Enrollment, inv invitation, hurry bool) {
-	if inv.callAt = p.now; !hurry {
+	if inv.callAt = max(p.now, inv.dueAt); !hurry {
 		inv.callAt += unhurried
 	}
 	o := p.owner(e)
@@ -66,9 +67,9 @@ func (p *Policy) drawLots(r *run) {
 			if !r.job.Verdict(card).NeedsWork() || r.state(card).splitting {
 				continue
 			}
-			if e, pace := p.drawOwner(r, deck, card); e != 0 {
+			if e, m := p.drawOwner(r, deck, card); e != 0 {
 				r.invited[deck]++
-				p.invite(e, invitation{run: r, deck: deck, pace: pace}, r.hurried())
+				p.invite(e, p.invitationFor(r, deck, m), r.hurried())
 			} else if misses++; misses == mostMisses || n == 1 {
 				// Each miss has cost a look at every owner.
 				r.lotAt[deck] = p.now + callEvery + time.Duration(misses*len(p.reachable))*time.Microsecond
@@ -77,23 +78,34 @@ func (p *Policy) drawLots(r *run) {
 	}
 }
 
+// invitationFor takes the machine that won a lot, or nil if any of its owner's will do.
+func (p *Policy) invitationFor(r *run, deck kernel.Deck, m *machine) invitation {
+	inv := invitation{run: r, deck: deck}
+	if m != nil {
+		if inv.pace = m.pace; len(m.held) > 0 && m.queued() < time.Duration(m.cores)*hairBreadth {
+			inv.dueAt = p.now + p.delay
+		}
+	}
+	return inv
+}
+
 func (r *run) hurried() bool { return r.ending || len(r.waiting) > 0 }
 
 // drawOwner draws one of the reachable owners who could take a card, or returns zero.
-func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.Enrollment, pace float32) {
+func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (ident.Enrollment, *machine) {
 	if len(p.reachable) == 0 {
-		return 0, 0
+		return 0, nil
 	}
-	drawn, pace := p.bestOfLots(r, p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
+	drawn, winner := p.bestOfLots(r, p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
 		return p.available(m) && r.largeEnough(deck, m) && p.affords(r, e, card)
 	}, card)
 	if drawn != 0 {
-		return drawn, pace
+		return drawn, winner
 	}
 	takers := p.takers(r, deck, card)
 	if len(takers) == 0 {
 		p.unblock(r, card)
-		return 0, 0
+		return 0, nil
 	}
 	takers = slices.DeleteFunc(takers, func(e ident.Enrollment) bool {
 		return !p.affords(r, e, card) && slices.ContainsFunc(p.owners[e].invitations, func(inv invitation) bool { return inv.run == r })
@@ -101,10 +113,10 @@ func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.E
 	// A combine that so few can afford is better cut up, unless its first reader's reads cannot be spared.
 	scarce := len(takers) < min(lotRivals, len(p.reachable)/lotRivals) || len(takers) == 0
 	if scarce && r.groupsUnder(card) > 1 && (r.job.Standing(card).Readers == 0 || r.spend(card)) && p.split(r, card) || len(takers) == 0 {
-		return 0, 0
+		return 0, nil
 	}
 	drawn, _ = p.bestOfLots(r, takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }, card)
-	return drawn, 0
+	return drawn, nil
 }
 
 // affords reports whether an owner has room for a card, beside those that it has been invited to.
@@ -119,7 +131,7 @@ func (p *Policy) affords(r *run, e ident.Enrollment, card ident.Task) bool {
 }
 
 // bestOfLots draws owners, and a machine of each, until one is as good as any or lotRivals have been compared.
-func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool, card ident.Task) (best ident.Enrollment, pace float32) {
+func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool, card ident.Task) (best ident.Enrollment, winner *machine) {
 	var least float32
 	for rivals := 0; tries > 0 && rivals < lotRivals && (best == 0 || least > 0); tries-- {
 		e := among[p.random.IntN(len(among))]
@@ -130,10 +142,10 @@ func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test fu
 		if drawback := p.drawback(r, e, m); best != 0 && drawback >= least {
 			rivals++
 		} else if r.job.MayDraw(e, card) {
-			best, pace, least, rivals = e, m.pace, drawback, rivals+1
+			best, winner, least, rivals = e, m, drawback, rivals+1
 		}
 	}
-	return best, pace
+	return best, winner
 }
 
 // drawback is zero for a machine with a clean record that would not hold up the job's end.
@@ -142,6 +154,9 @@ func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
 	drawback := max(0, p.scoreOf(m)*scoreWindow-0.25) + float32(m.overdue())
 	if m.finished == 0 && r.active > 0 {
 		drawback += 0.5 // where tasks go wrong, a machine that has no record may be why
+	}
+	if len(m.held) == 0 {
+		drawback += 0.01 // it would have to be called, which costs the servers two more requests
 	}
 	// The task would go before those that the machine holds ahead, but after its other invitations.
 	before := min(len(m.held), m.cores) + len(p.owners[e].invitations)/max(1, len(p.owners[e].machines))
@@ -285,11 +300,11 @@ func (p *Policy) reviewInvitations() {
 		o, call := &p.owners[e], false
 		for i := range o.invitations {
 			if inv := &o.invitations[i]; inv.run.hurried() {
-				inv.callAt = min(inv.callAt, p.now)
+				inv.callAt = min(inv.callAt, max(p.now, inv.dueAt))
 			}
 		}
 		o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
-			if !inv.run.ended && p.now < inv.callAt+answerWithin {
+			if !inv.run.ended && p.now < inv.callAt+answerWithin+p.delay {
 				call = call || p.now >= inv.callAt
 				return false
 			}
