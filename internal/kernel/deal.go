@@ -55,6 +55,7 @@ func (j *Job) price(owner ident.Enrollment, id ident.Task) (charge uint32, may b
 		covering := j.peek(id).combine
 		return charge, j.Room(owner) > 0 && (covering == 0 || j.acquaintance(owner, ident.CombineTask(covering-1)) == stranger)
 	}
+	j.warmInputs(id)
 	room := j.Room(owner)
 	for _, group := range j.Inputs(id) {
 		known := j.acquaintance(owner, ident.GroupTask(group))

@@ -121,9 +121,14 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 	}
 	k.out.reset(wanted)
 	for r.More() {
-		switch op := codec.Uint[uint8](&r); op {
+		op := codec.Uint[uint8](&r)
+		if op != opTurn || k.waiting == len(k.turns) {
+			k.takeTurns()
+		}
+		switch op {
 		case opTurn:
-			k.turn(&r)
+			k.turns[k.waiting].read(&r)
+			k.waiting++
 		case opFollow:
 			var update feed.Update
 			if json.Unmarshal(r.Bytes(anyLength), &update) != nil {
@@ -143,7 +148,19 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 	if err := r.Err(); err != nil {
 		panic(err)
 	}
+	k.takeTurns()
 	return k.out.Outcome
+}
+
+// takeTurns serves, in order, the turns that have been read.
+func (k *Kernel) takeTurns() {
+	turns := k.turns[:k.waiting]
+	k.warmTurns(turns)
+	for i := range turns {
+		k.turn(&turns[i])
+		clear(turns[i].Reports) // they point into the entry
+	}
+	k.waiting = 0
 }
 
 // command runs one that names a job. For a job that the shard lacks, it runs on an ended one that nobody sees.

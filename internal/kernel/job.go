@@ -48,6 +48,9 @@ type Job struct {
 	ended        ending
 	reason, note []byte
 	transcript   transcript.Writer
+
+	// warmed is how many of the next fresh cards are in the cache. It is no part of the state.
+	warmed int
 }
 
 // Counts sum a job up.

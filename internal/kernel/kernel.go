@@ -50,7 +50,11 @@ type Kernel struct {
 	opened uint32
 	byID   map[ident.Job]*Job
 
-	out outcomes
+	// The rest is Apply's own. The first so many turns are waiting.
+	out     outcomes
+	turns   [turnsAhead]Turn
+	waiting int
+	trails  trails
 }
 
 // follow applies news from the directory. Versions only rise, so an update that is repeated or late cannot open

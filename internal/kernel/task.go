@@ -158,9 +158,12 @@ func (j *Job) task(id ident.Task) *task { return j.listOf(id).At(int(id.Index())
 
 // needsWork is safe for any task that a command may name.
 func (j *Job) needsWork(id ident.Task) bool {
-	reached := j.frontier
+	return j.ended == 0 && j.reached(id) && j.peek(id).verdict.NeedsWork()
+}
+
+func (j *Job) reached(id ident.Task) bool {
 	if id.IsCombine() {
-		reached = uint32(j.combines.Len())
+		return int(id.Index()) < j.combines.Len()
 	}
-	return j.ended == 0 && id.Index() < reached && j.peek(id).verdict.NeedsWork()
+	return id.Index() < j.frontier
 }

@@ -62,6 +62,23 @@ func (e Entry) Turn(t *Turn) Entry {
 	return b
 }
 
+// read is the reverse of Entry.Turn. It reuses the turn's lists.
+func (t *Turn) read(r *codec.Reader) {
+	t.Machine, t.Enrollment, t.Seq = codec.Uint[ident.Machine](r), codec.Uint[ident.Enrollment](r), codec.Uint[uint64](r)
+	t.Reports, t.Offers = t.Reports[:0], t.Offers[:0]
+	for range r.Len(exchange.MaxHeld) {
+		report := Report{Held: Held{codec.Uint[uint32](r), codec.Uint[ident.Task](r)}, Failure: codec.Uint[exchange.Failure](r)}
+		if report.Failure == exchange.NoFailure {
+			report.Faulty, report.Sealed = r.Bool(), r.Bytes(exchange.MaxSealedResult)
+		}
+		t.Reports = append(t.Reports, report)
+	}
+	t.Want = codec.Uint[uint8](r)
+	for range r.Len(anyLength) {
+		t.Offers = append(t.Offers, Offer{codec.Uint[uint32](r), codec.Uint[Deck](r), codec.Uint[uint8](r), codec.Uint[ident.Task](r)})
+	}
+}
+
 // A machine is what the shard knows of one.
 type machine struct {
 	seq        uint64
@@ -94,8 +111,8 @@ func (k *Kernel) Seq(id ident.Machine) (seq uint64, barred bool) {
 
 // turn serves one request. Only a new number draws. So a request that is lost, repeated or replayed, through any placer
 // and under any leader, costs nothing: it gets again what the machine holds, and nobody can ask twice to pick the better card.
-func (k *Kernel) turn(r *codec.Reader) {
-	id, enrollment, seq := codec.Uint[ident.Machine](r), codec.Uint[ident.Enrollment](r), codec.Uint[uint64](r)
+func (k *Kernel) turn(t *Turn) {
+	id, enrollment, seq := t.Machine, t.Enrollment, t.Seq
 	// The directory gives out no higher numbers. An attempt has no room for one, and would stand for an owner who was not charged.
 	m := &machine{barred: true}
 	if id <= ident.MaxMachine && enrollment <= ident.MaxEnrollment {
@@ -108,23 +125,19 @@ func (k *Kernel) turn(r *codec.Reader) {
 	m.seq = max(m.seq, seq)
 	k.out.begin(Reply{Machine: id, Enrollment: enrollment, Seq: m.seq, Again: !fresh, Barred: barred})
 
-	for range r.Len(exchange.MaxHeld) {
-		report := Report{Held: Held{codec.Uint[uint32](r), codec.Uint[ident.Task](r)}, Failure: codec.Uint[exchange.Failure](r)}
-		if report.Failure == exchange.NoFailure {
-			report.Faulty, report.Sealed = r.Bool(), r.Bytes(exchange.MaxSealedResult)
-		}
+	for i := range t.Reports {
+		report := &t.Reports[i]
 		// A replayed failure must not close a task that the machine has since taken up again.
 		if !barred && (fresh || report.Failure == exchange.NoFailure) {
-			k.takeReport(m, &report)
+			k.takeReport(m, report)
 		}
 	}
 	if !barred && (!fresh || len(m.held) > exchange.MaxHeld-exchange.MaxGrants) {
 		k.review(id, m, !fresh)
 	}
 
-	want := min(int(codec.Uint[uint8](r)), exchange.MaxGrants, exchange.MaxHeld-len(m.held))
-	for range r.Len(anyLength) {
-		offer := Offer{codec.Uint[uint32](r), codec.Uint[Deck](r), codec.Uint[uint8](r), codec.Uint[ident.Task](r)}
+	want := min(int(t.Want), exchange.MaxGrants, exchange.MaxHeld-len(m.held))
+	for _, offer := range t.Offers {
 		if fresh && !barred && want > 0 {
 			want -= k.deal(id, m, offer, min(want, int(offer.N)))
 		}
@@ -168,6 +181,7 @@ func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt i
 		if offer.Deck == Again {
 			ok = !slices.Contains(m.held, Held{j.number, task}) && j.handOver(m.enrollment, task)
 		} else if offer.Deck < Decks {
+			j.warmDraws(offer.Deck)
 			task, ok = j.draw(m.enrollment, offer.Deck)
 		}
 		if !ok {

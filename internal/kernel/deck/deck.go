@@ -110,6 +110,12 @@ func (d *Deck) random(draw uint64, probe, n int) int {
 	return int(at)
 }
 
+// Forecast returns the card that a later draw will likely give, after so many others, if the deck has then grown by so much.
+func (d *Deck) Forecast(after, growth int) ident.Task {
+	at := d.random(d.draws+uint64(after), 0, d.cards.Len()+growth)
+	return *d.cards.Peek(min(at, d.cards.Len()-1))
+}
+
 // Peek returns the card at a position, which wraps around. The deck must not be empty, and the card may have been withdrawn.
 func (d *Deck) Peek(at uint32) ident.Task { return *d.cards.Peek(int(at) % d.cards.Len()) }
 

@@ -1,0 +1,99 @@
+package kernel
+
+import (
+	"capline/internal/kernel/deck"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// Uniform draws make every machine, card, task and attempt a miss in the processor's cache, and one at a time those misses
+// are most of what a grant costs. Reading many in a tight loop lets them overlap. Nothing here affects the state.
+
+const turnsAhead, drawsAhead = 16, 16
+
+// A trail leads from a task through its attempts. next is as task.latest.
+type trail struct {
+	job  *Job
+	next uint32
+}
+
+type trails []trail
+
+func (ts trails) add(j *Job, id ident.Task) trails { return append(ts, trail{j, j.peek(id).latest}) }
+
+// follow reads the two newest attempts of each task, which is all that most have.
+func (ts trails) follow() {
+	for range 2 {
+		for i := range ts {
+			if t := &ts[i]; t.next > 0 {
+				t.next = t.job.attempts.Peek(int(t.next) - 1).earlier
+			}
+		}
+	}
+}
+
+func (k *Kernel) warmTurns(turns []Turn) {
+	var sum uint32
+	for i := range turns {
+		if id := turns[i].Machine; int(id) < len(k.machines) {
+			sum += uint32(len(k.machines[id].held))
+		}
+	}
+	ts := k.trails[:0]
+	for i := range turns {
+		t := &turns[i]
+		if int(t.Machine) < len(k.machines) && len(k.machines[t.Machine].held) > 0 {
+			sum += k.machines[t.Machine].held[0].Job
+		}
+		for _, offer := range t.Offers {
+			if j := k.numbered(offer.Job); j != nil {
+				sum += j.Exposure(t.Enrollment)
+			}
+		}
+		var j *Job
+		for n := range t.Reports {
+			held := t.Reports[n].Held
+			if j == nil || j.number != held.Job {
+				j = k.numbered(held.Job)
+			}
+			if j != nil && j.reached(held.Task) {
+				ts = ts.add(j, held.Task)
+			}
+		}
+	}
+	ts.follow()
+	clear(ts)
+	k.trails = append(ts[:0], trail{next: sum}) // a sum that went nowhere would not be read
+}
+
+// warmDraws comes before each draw.
+func (j *Job) warmDraws(from Deck) {
+	fresh := j.decks[Fresh]
+	if from != Fresh || fresh.Len() <= deck.SearchLimit {
+		return
+	}
+	if j.warmed--; j.warmed > 0 {
+		return
+	}
+	var cards [drawsAhead]ident.Task
+	for n, growth := 0, 0; n < len(cards); n++ {
+		cards[n] = fresh.Forecast(n, growth)
+		if growth--; fresh.Len()+growth < int(j.window) && j.frontier < j.counts.Stored {
+			growth += j.terms().Quorum()
+		}
+	}
+	ts := make(trails, 0, drawsAhead)
+	for _, id := range cards {
+		ts = ts.add(j, id)
+	}
+	ts.follow()
+	j.warmed = drawsAhead
+}
+
+func (j *Job) warmInputs(combine ident.Task) {
+	ts := make(trails, 0, exchange.MaxFanIn)
+	for _, group := range j.Inputs(combine) {
+		ts = ts.add(j, ident.GroupTask(group))
+	}
+	ts.follow()
+}
