@@ -14,12 +14,13 @@ const turnsAhead, drawsAhead = 16, 16
 // A trail leads from a task through its attempts. next is as task.latest.
 type trail struct {
 	job  *Job
+	task ident.Task
 	next uint32
 }
 
 type trails []trail
 
-func (ts trails) add(j *Job, id ident.Task) trails { return append(ts, trail{j, j.peek(id).latest}) }
+func (ts trails) add(j *Job, id ident.Task) trails { return append(ts, trail{j, id, j.peek(id).latest}) }
 
 // follow reads the two newest attempts of each task, which is all that most have.
 func (ts trails) follow() {
@@ -62,6 +63,9 @@ func (k *Kernel) warmTurns(turns []Turn) {
 		}
 	}
 	ts.follow()
+	for _, t := range ts {
+		sum += uint32(t.job.digests[keyOf(t.task, 1)][0])
+	}
 	clear(ts)
 	k.trails = append(ts[:0], trail{next: sum}) // a sum that went nowhere would not be read
 }

@@ -39,6 +39,7 @@ const (
 
 // A market is the jobs that have fresh cards, and how the fleet's time is divided between them.
 type market struct {
+	// open is in the order of their passes.
 	open []*run
 	// shares is the directory's word on each job's part of its customer's share.
 	shares map[ident.Job]float64
@@ -91,6 +92,16 @@ func (p *Policy) openMarket() {
 		r.openAllowance()
 		p.open = append(p.open, r)
 	}
+	slices.SortStableFunc(p.open, func(a, b *run) int { return cmp.Compare(a.pass, b.pass) })
+}
+
+// sortOpen is by insertion, since a turn moves only a job or two.
+func (p *Policy) sortOpen() {
+	for i := 1; i < len(p.open); i++ {
+		for at := i; at > 0 && p.open[at].pass < p.open[at-1].pass; at-- {
+			p.open[at], p.open[at-1] = p.open[at-1], p.open[at]
+		}
+	}
 }
 
 // Offer returns what placers should know of the shard. Its list of calls never changes.
@@ -122,34 +133,29 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle int) {
 	if want <= 0 {
 		rest, spent = slowRest, false
 	}
-	for offers := 0; offers < mostOffers && want > 0; offers++ {
-		var best *run
-		var cards int
-		for _, r := range p.open {
-			if best != nil && r.pass >= best.pass || slices.ContainsFunc(a.promises[first:], func(made promise) bool { return made.run == r }) {
-				continue
-			}
-			if r.job.Exposure(owner) >= r.job.Limit() && r.job.Room(owner) == 0 {
-				continue
-			}
-			if spent = false; p.withholds(r, a, m) {
-				rest = min(rest, unservedRest)
-			} else if n, wait := p.cardsFor(r, m, owner, want, idle, queued); n > 0 {
-				best, cards = r, n
-			} else {
-				rest = min(rest, wait)
-			}
-		}
-		if best == nil {
+	for _, r := range p.open {
+		if want <= 0 || len(a.promises)-first == mostOffers {
 			break
 		}
-		p.virtualTime = max(p.virtualTime, best.pass)
-		best.pass += float64(cards) * best.taskSeconds(p.now) / best.share
-		best.left, best.promised = best.left-cards, best.promised+cards
-		best.take(owner, cards)
-		p.offer(a, promise{run: best, deck: kernel.Fresh, n: cards})
-		want, idle, queued = want-cards, idle-cards, queued+time.Duration(cards)*best.likelyTask(m)
+		if r.job.Exposure(owner) >= r.job.Limit() && r.job.Room(owner) == 0 {
+			continue
+		}
+		cards, wait := 0, unservedRest
+		if spent = false; !p.withholds(r, a, m) {
+			cards, wait = p.cardsFor(r, m, owner, want, idle, queued)
+		}
+		if cards == 0 {
+			rest = min(rest, wait)
+			continue
+		}
+		p.virtualTime = max(p.virtualTime, r.pass)
+		r.pass += float64(cards) * r.taskSeconds(p.now) / r.share
+		r.left, r.promised = r.left-cards, r.promised+cards
+		r.take(owner, cards)
+		p.offer(a, promise{run: r, deck: kernel.Fresh, n: cards})
+		want, idle, queued = want-cards, idle-cards, queued+time.Duration(cards)*r.likelyTask(m)
 	}
+	p.sortOpen()
 	switch {
 	case idle <= 0 || len(a.promises) > 0 && rest == never:
 	case spent && len(a.promises) == 0 && !p.mayYetDeal(owner):

@@ -56,6 +56,8 @@ type Policy struct {
 	// Scratch space for Plan and Observe.
 	turn    kernel.Turn
 	touched []touch
+	// warmth takes what is read only to have it in the cache.
+	warmth int
 }
 
 // A run is a job that has not ended, and what the policy knows of it.

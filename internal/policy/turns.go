@@ -77,6 +77,7 @@ func (p *Policy) Plan(entry kernel.Entry, c Conditions, asks []*Ask) kernel.Entr
 	p.tick()
 	entry, p.commands = append(entry, p.commands...), p.commands[:0]
 	p.openMarket()
+	p.warmMachines(asks)
 	for _, a := range asks {
 		// One turn at a time keeps the view of what a machine holds exact, so it can put nothing in the log but reports on that.
 		if m := p.meet(a.Machine, a.Enrollment); !m.inFlight {
@@ -158,6 +159,7 @@ func (p *Policy) offer(a *Ask, made promise) {
 // Observe follows an entry that has just applied. asks are those that it was planned with.
 func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 	replies := outcome.Replies
+	p.warmTasks(replies)
 	for _, a := range asks {
 		if a.Planned {
 			p.observeTurn(a, &replies[0])
