@@ -207,8 +207,21 @@ func (p *Policy) fault(m *machine) {
 	}
 }
 
-// mayHold is how many tasks a machine may have at once. Its cores are only a claim.
-func (m *machine) mayHold() int { return firstHold + holdGrowth*min(m.delivered, exchange.MaxHeld) }
+// room is how many more tasks a machine may have, since its cores are only a claim. Tiny ones do not count: one core needs that many.
+func (m *machine) room() int {
+	room := firstHold + holdGrowth*min(m.delivered, exchange.MaxHeld)
+	for i := range m.held {
+		if h := &m.held[i]; !h.reported && !h.run.tiny() {
+			room--
+		}
+	}
+	return room
+}
+
+// atWork reports whether a machine will come by with a report.
+func (m *machine) atWork() bool {
+	return slices.ContainsFunc(m.held, func(h holding) bool { return h.stage == onTime && !h.run.ended })
+}
 
 // fits reports whether a machine can run a job's function, with the memory for it and a group of the usual size.
 func (r *run) fits(m *machine) bool {

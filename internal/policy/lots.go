@@ -16,6 +16,8 @@ const (
 	unhurried    = 3 * time.Second
 	answerWithin = 1500 * time.Millisecond
 	callEvery    = 10 * time.Millisecond
+	// reviewPerOwner keeps the review of many invitations to about a hundredth of a core.
+	reviewPerOwner = 20 * time.Microsecond
 	// lotTries is how many owners a lot tries at random before it looks at all of them.
 	lotTries = 96
 	// lotRivals is how many of those who could take a card are compared, unless one is as good as any.
@@ -82,8 +84,8 @@ func (p *Policy) drawLots(r *run) {
 func (p *Policy) invitationFor(r *run, deck kernel.Deck, m *machine) invitation {
 	inv := invitation{run: r, deck: deck}
 	if m != nil {
-		if inv.pace = m.pace; len(m.held) > 0 && m.queued() < time.Duration(m.cores)*hairBreadth {
-			inv.dueAt = p.now + p.delay
+		if inv.pace = m.pace; m.atWork() && m.queued() < time.Duration(m.cores)*hairBreadth {
+			inv.dueAt = m.heardAt + p.delay
 		}
 	}
 	return inv
@@ -155,7 +157,7 @@ func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
 	if m.finished == 0 && r.active > 0 {
 		drawback += 0.5 // where tasks go wrong, a machine that has no record may be why
 	}
-	if len(m.held) == 0 {
+	if !m.atWork() {
 		drawback += 0.01 // it would have to be called, which costs the servers two more requests
 	}
 	// The task would go before those that the machine holds ahead, but after its other invitations.
@@ -238,7 +240,7 @@ func (p *Policy) stuck(m *machine) bool {
 
 // available reports whether a machine is there, at work, in good standing, and may hold another task.
 func (p *Policy) available(m *machine) bool {
-	return !m.gone && m.restUntil <= p.now && len(m.held) < m.mayHold() && !p.stuck(m)
+	return !m.gone && m.restUntil <= p.now && m.room() > 0 && !p.stuck(m)
 }
 
 // answers reports whether a machine may take up its owner's invitation.
@@ -292,7 +294,7 @@ func (p *Policy) relieve(inv invitation) bool {
 
 // reviewInvitations drops those that went unanswered, whose cards then get another lot, and lists whom to call.
 func (p *Policy) reviewInvitations() {
-	if p.now < p.calledAt+callEvery {
+	if p.now < p.calledAt+max(callEvery, time.Duration(len(p.invitees))*reviewPerOwner) {
 		return
 	}
 	p.calledAt, p.called = p.now, nil

@@ -127,11 +127,11 @@ func (p *Policy) Offer() wire.Offer {
 
 // offerFresh offers up to want fresh cards to a machine that has so many idle cores.
 // A machine asks for work, never for a job or a task. If it is offered none, the ask says why.
-func (p *Policy) offerFresh(a *Ask, m *machine, want, idle int) {
+func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, room int) {
 	owner, first := p.k.Owner(a.Enrollment), len(a.promises)
 	rest, spent, queued := never, len(p.open) > 0, m.queued()
-	if want <= 0 {
-		rest, spent = slowRest, false
+	if want <= 0 || room <= 0 {
+		want, rest, spent = 0, slowRest, false
 	}
 	for _, r := range p.open {
 		if want <= 0 || len(a.promises)-first == mostOffers {
@@ -142,7 +142,11 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle int) {
 		}
 		cards, wait := 0, unservedRest
 		if spent = false; !p.withholds(r, a, m) {
-			cards, wait = p.cardsFor(r, m, owner, want, idle, queued)
+			most := want
+			if !r.tiny() {
+				most = min(want, room)
+			}
+			cards, wait = p.cardsFor(r, m, owner, most, idle, queued)
 		}
 		if cards == 0 {
 			rest = min(rest, wait)
@@ -154,6 +158,9 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle int) {
 		r.take(owner, cards)
 		p.offer(a, promise{run: r, deck: kernel.Fresh, n: cards})
 		want, idle, queued = want-cards, idle-cards, queued+time.Duration(cards)*r.likelyTask(m)
+		if !r.tiny() {
+			room -= cards
+		}
 	}
 	p.sortOpen()
 	switch {
@@ -240,7 +247,7 @@ func (p *Policy) toFill(r *run, m *machine, queued time.Duration) int {
 	task := r.likelyTask(m)
 	ahead := aheadTime
 	if !r.timed() {
-		ahead = blindAheadTime
+		ahead = max(blindAheadTime, p.delay)
 	}
 	ahead = min(max(ahead, task), r.freshLeft+hairBreadth-r.longTask(m))
 	if r.confirmed == 0 || ahead < task || r.spare < int64(r.awaited/4) && task > passedRest || m.overdue() > 0 || p.trust(m) < 0.5 {

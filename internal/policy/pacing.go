@@ -20,6 +20,7 @@ const (
 	rateWindow = 2 * time.Second
 	// lastSpurt is how much faster a job's last cards go than its own shard foretells, as other shards' jobs end and their machines come over.
 	lastSpurt = 1.4
+	tinyTask  = 20 * time.Millisecond
 	// hairBreadth is a delay to a job's end that is not worth turning a machine away for.
 	hairBreadth = 500 * time.Millisecond
 	never       = time.Duration(math.MaxInt64 / 4)
@@ -81,6 +82,9 @@ func (m *machine) believe(pace exchange.Pace) {
 		m.pace = max(m.pace, 1)
 	}
 }
+
+// tiny reports whether a job's tasks, as far as they have come back, take less time than asking for them.
+func (r *run) tiny() bool { return r.confirmed > 0 && r.mean < tinyTask.Seconds() }
 
 // timed reports whether most of the attempts so far have come back, so that the job's times are not just those of the quickest.
 func (r *run) timed() bool { return r.confirmed > r.awaited }

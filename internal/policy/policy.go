@@ -166,14 +166,14 @@ func (p *Policy) Busy() bool {
 	return len(p.commands) > 0 || slices.ContainsFunc(p.runs, func(r *run) bool { return r.job.Dealing() && !r.hopeless })
 }
 
-// TaskTime is the mean time of a task in the quickest job, or zero if one has not been timed.
-func (p *Policy) TaskTime() (quickest time.Duration) {
+// Turnaround is how long a task of the quickest job takes to come back: its mean time, if it has been timed, and the links' delay.
+func (p *Policy) Turnaround() (quickest time.Duration) {
 	for i, r := range p.runs {
 		if mean := time.Duration(r.mean * float64(time.Second)); i == 0 || mean < quickest {
 			quickest = mean
 		}
 	}
-	return quickest
+	return quickest + p.delay
 }
 
 // Pressing reports whether commands wait for the next entry.

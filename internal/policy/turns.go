@@ -109,6 +109,10 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 			m.held[i].neglected = !m.held[i].reported
 		}
 	}
+	invitations := p.owners[a.Enrollment].invitations
+	for i := range invitations {
+		invitations[i].dueAt = 0 // what it does not take now, it must be called for
+	}
 	switch {
 	case barred || p.k.Barred(a.Enrollment):
 		a.Dry, a.Rest = wire.Resting, barredRest
@@ -116,12 +120,11 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 	case m.restUntil > p.now:
 		a.Dry, a.Rest = wire.Resting, m.restUntil-p.now
 	default:
-		held := len(m.held) - len(t.Reports)
-		want := min(int(q.Want), exchange.MaxGrants, m.mayHold()-held)
+		want, room := min(int(q.Want), exchange.MaxGrants, exchange.MaxHeld-len(m.held)+len(t.Reports)), m.room()
 		t.Want = uint8(max(0, want))
-		taken := p.offerInvited(a, m, want)
+		taken := p.offerInvited(a, m, min(want, room))
 		if !a.NoFresh {
-			p.offerFresh(a, m, want-taken, int(q.Idle)-taken)
+			p.offerFresh(a, m, want-taken, int(q.Idle)-taken, room-taken)
 		}
 	}
 	return t

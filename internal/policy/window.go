@@ -13,7 +13,6 @@ import (
 const (
 	// A window lets an owner draw usualBurst cards at once, or a whole reply of tiny tasks, and has at least leastWindow.
 	usualBurst, leastWindow = 16, 2048
-	tinyTask                = 50 * time.Millisecond
 	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to these.
 	leastBurst, narrowestWindow = 4, 256
 	windowBytes                 = 128 << 20
@@ -43,7 +42,7 @@ func (p *Policy) surveyWindow(r *run) {
 
 func (r *run) wantedWindow(whole uint64) uint64 {
 	burst := uint64(usualBurst)
-	if r.confirmed > 0 && r.long < tinyTask {
+	if r.tiny() {
 		burst = exchange.MaxGrants
 	}
 	fitting := windowBytes * whole / max(1, r.job.Order().InputBytes)

@@ -14,7 +14,7 @@ import (
 
 const (
 	// Entries are spaced. One costs an fsync on every replica and a write to the blob store, however small it is, so requests
-	// that come close together share one. A lone request waits for nothing. The spacing is a small part of a task's time
+	// that come close together share one. A lone request waits for nothing. The spacing is a small part of a task's turnaround
 	// while most machines that ask have an idle core, and a larger one while they have work in hand.
 	leastSpacing                  = 2 * time.Millisecond
 	urgentSpacing, urgentPerTask  = 10 * time.Millisecond, 200
@@ -45,9 +45,9 @@ type Shard struct {
 	inFlight atomic.Int32
 	// open is true while this node leads the shard and has a policy.
 	open atomic.Bool
-	// busy, pressing and taskTime are the policy's, as of the last entry.
+	// busy, pressing and turnaround are the policy's, as of the last entry.
 	busy, pressing atomic.Bool
-	taskTime       atomic.Int64
+	turnaround     atomic.Int64
 	tenure         tenure
 
 	// These belong to Run.
@@ -131,7 +131,7 @@ func (s *Shard) Run(ctx context.Context) {
 
 // untilDue is how long the next entry can wait, unless something wakes Run first.
 func (s *Shard) untilDue() time.Duration {
-	pressure, taskTime, inFlight := s.queue.peek(), time.Duration(s.taskTime.Load()), s.inFlight.Load()
+	pressure, turnaround, inFlight := s.queue.peek(), time.Duration(s.turnaround.Load()), s.inFlight.Load()
 	spacing := idleTick
 	switch {
 	case inFlight >= maxInFlight || pressure == full && inFlight >= maxFullInFlight || pressure == empty && !s.IsLeader():
@@ -139,11 +139,11 @@ func (s *Shard) untilDue() time.Duration {
 	case pressure == full:
 		return 0
 	case pressure == urgent || pressure == empty && s.pressing.Load():
-		spacing = min(max(taskTime/urgentPerTask, leastSpacing), urgentSpacing)
+		spacing = min(max(turnaround/urgentPerTask, leastSpacing), urgentSpacing)
 	case pressure == relaxed:
-		spacing = min(max(taskTime/relaxedToTask, leastSpacing), relaxedSpacing)
+		spacing = min(max(turnaround/relaxedToTask, leastSpacing), relaxedSpacing)
 	case inFlight == 0 && (s.busy.Load() || !s.open.Load()):
-		spacing = min(max(taskTime/relaxedToTask, busyTick), relaxedSpacing)
+		spacing = min(max(turnaround/relaxedToTask, busyTick), relaxedSpacing)
 	}
 	return spacing - time.Since(s.proposed)
 }

@@ -161,7 +161,7 @@ func (s *Shard) observe(now time.Time, called bool) {
 	if first || called || !busy || s.kernel.Version() != t.version || now.Sub(t.reviewed) >= reviewEvery {
 		s.reviewJobs()
 		t.version, t.reviewed = s.kernel.Version(), now
-		s.taskTime.Store(int64(p.TaskTime()))
+		s.turnaround.Store(int64(p.Turnaround()))
 	}
 	s.busy.Store(busy)
 

@@ -71,8 +71,8 @@ func (a *Agent) seekWork(n need, now moment) {
 	unparked := n.idle > 0 && !link.parked
 	switch {
 	case l != nil && !l.open && a.roomAt(l) > 0:
-		// A shard that dealt less than was wanted is asked for more only with a result, so the machine never polls.
-		topUp := n.low && n.idle == 0 && (a.dealt == inFull || l.tally[finished] > 0)
+		// A shard that dealt less than was wanted is asked for more only with results, so the machine never polls.
+		topUp := n.low && n.idle == 0 && (a.dealt == inFull || l.tally[finished] >= max(1, a.tally.queued()))
 		if invited || unparked || topUp || a.reportDue(l, now) {
 			link.next, link.parked = 0, false
 			a.send(l, n, now)

@@ -74,7 +74,7 @@ func (p *pace) ahead(cores int) (most, low int) {
 
 // soonDone reports whether so many tasks take too little of a round trip to hide it. Their results then go in one request.
 func (p *pace) soonDone(tasks, cores int) bool {
-	return p.task*time.Duration(tasks)/time.Duration(cores) < p.roundTrip/4
+	return p.task*time.Duration(tasks)/time.Duration(cores) < p.roundTrip/2
 }
 
 // downloadable is how many records may be on their way, so that a slow link holds no tasks that it cannot start for long.
