@@ -79,6 +79,13 @@ func (t *Turn) read(r *codec.Reader) {
 	}
 }
 
+func (t *Turn) offered() (n int) {
+	for _, offer := range t.Offers {
+		n += int(offer.N)
+	}
+	return n
+}
+
 // A machine is what the shard knows of one.
 type machine struct {
 	seq        uint64
@@ -137,6 +144,9 @@ func (k *Kernel) turn(t *Turn) {
 	}
 
 	want := min(int(t.Want), exchange.MaxGrants, exchange.MaxHeld-len(m.held))
+	if fresh && !barred && len(t.Offers) > 0 {
+		m.held = slices.Grow(m.held, max(0, min(want, t.offered())))
+	}
 	for _, offer := range t.Offers {
 		if fresh && !barred && want > 0 {
 			want -= k.deal(id, m, offer, min(want, int(offer.N)))
@@ -160,6 +170,7 @@ func (k *Kernel) takeReport(m *machine, report *Report) {
 
 // review takes from a machine the tasks that its owner's report could no longer count for. With resend it grants the rest again.
 func (k *Kernel) review(id ident.Machine, m *machine, resend bool) {
+	k.warmHeld(m.held)
 	m.held = slices.DeleteFunc(m.held, func(held Held) bool {
 		j := k.numbered(held.Job)
 		if j == nil || !j.Awaits(m.enrollment, held.Task) {

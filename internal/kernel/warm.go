@@ -94,6 +94,16 @@ func (j *Job) warmDraws(from Deck) {
 	j.warmed = drawsAhead
 }
 
+func (k *Kernel) warmHeld(held []Held) {
+	ts := make(trails, 0, exchange.MaxHeld)
+	for _, h := range held {
+		if j := k.numbered(h.Job); j != nil && j.reached(h.Task) {
+			ts = ts.add(j, h.Task)
+		}
+	}
+	ts.follow()
+}
+
 func (j *Job) warmInputs(combine ident.Task) {
 	ts := make(trails, 0, exchange.MaxFanIn)
 	for _, group := range j.Inputs(combine) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/paged"
 	"capline/internal/kernel"
-	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
@@ -71,8 +71,18 @@ type taskState struct {
 }
 
 func (r *run) state(id ident.Task) *taskState {
-	r.tasks = roster.Grow(r.tasks, id)
-	return &r.tasks[id]
+	states := r.statesOf(id)
+	for states.Len() <= int(id.Index()) {
+		states.Append(taskState{})
+	}
+	return states.At(int(id.Index()))
+}
+
+func (r *run) statesOf(id ident.Task) *paged.List[taskState] {
+	if id.IsCombine() {
+		return &r.combineStates
+	}
+	return &r.groupStates
 }
 
 type watch struct {

@@ -220,7 +220,7 @@ func (m *machine) room() int {
 
 // atWork reports whether a machine will come by with a report.
 func (m *machine) atWork() bool {
-	return slices.ContainsFunc(m.held, func(h holding) bool { return h.stage == onTime && !h.run.ended })
+	return slices.ContainsFunc(m.held, func(h holding) bool { return h.stage == onTime && !h.reported && !h.run.ended })
 }
 
 // fits reports whether a machine can run a job's function, with the memory for it and a group of the usual size.

@@ -24,6 +24,8 @@ const (
 	lotRivals = 16
 	// mostLots bounds a deck's lots for one entry, and mostInvited the owners that are waited for.
 	mostLots, mostInvited = 1024, 4 * wire.MaxCalled
+	// Among at least sharingOwners, the winner of a lot for a tiny combine may get up to mostShared.
+	sharingOwners, mostShared = 1000, 12
 	// mostMisses is how many lots for which there was nobody end a deck's for a while.
 	mostMisses = 16
 )
@@ -35,6 +37,9 @@ type lots struct {
 	invitees, called []ident.Enrollment
 	calledAt         Moment
 	candidates       []ident.Enrollment
+	// winners has the last of those who won lots that may be shared, and won counts them.
+	winners [32]ident.Enrollment
+	won     int
 }
 
 // An invitation lets one machine of an enrollment draw one card, or take up one task again.
@@ -45,13 +50,12 @@ type invitation struct {
 	task     ident.Task
 	relieves ident.Machine
 	// pace is that of the machine that won the lot. One that is much slower may not stand in for it. Zero takes any.
-	pace float32
-	// dueAt is when that machine will have come by anyway, if that is about as soon as a call would bring it.
-	dueAt, callAt Moment
+	pace   float32
+	callAt Moment
 }
 
 func (p *Policy) invite(e ident.Enrollment, inv invitation, hurry bool) {
-	if inv.callAt = max(p.now, inv.dueAt); !hurry {
+	if inv.callAt = p.now; !hurry {
 		inv.callAt += unhurried
 	}
 	o := p.owner(e)
@@ -69,9 +73,9 @@ func (p *Policy) drawLots(r *run) {
 			if !r.job.Verdict(card).NeedsWork() || r.state(card).splitting {
 				continue
 			}
-			if e, m := p.drawOwner(r, deck, card); e != 0 {
+			if e, pace := p.drawOwner(r, deck, card); e != 0 {
 				r.invited[deck]++
-				p.invite(e, p.invitationFor(r, deck, m), r.hurried())
+				p.invite(e, invitation{run: r, deck: deck, pace: pace}, r.hurried())
 			} else if misses++; misses == mostMisses || n == 1 {
 				// Each miss has cost a look at every owner.
 				r.lotAt[deck] = p.now + callEvery + time.Duration(misses*len(p.reachable))*time.Microsecond
@@ -80,34 +84,27 @@ func (p *Policy) drawLots(r *run) {
 	}
 }
 
-// invitationFor takes the machine that won a lot, or nil if any of its owner's will do.
-func (p *Policy) invitationFor(r *run, deck kernel.Deck, m *machine) invitation {
-	inv := invitation{run: r, deck: deck}
-	if m != nil {
-		if inv.pace = m.pace; m.atWork() && m.queued() < time.Duration(m.cores)*hairBreadth {
-			inv.dueAt = m.heardAt + p.delay
-		}
-	}
-	return inv
-}
-
 func (r *run) hurried() bool { return r.ending || len(r.waiting) > 0 }
 
 // drawOwner draws one of the reachable owners who could take a card, or returns zero.
-func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (ident.Enrollment, *machine) {
+func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (_ ident.Enrollment, pace float32) {
 	if len(p.reachable) == 0 {
-		return 0, nil
+		return 0, 0
 	}
-	drawn, winner := p.bestOfLots(r, p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
+	if e := p.recentWinner(r, deck, card); e != 0 {
+		return e, 0
+	}
+	drawn, pace := p.bestOfLots(r, p.reachable, min(lotTries, 8*len(p.reachable)), func(e ident.Enrollment, m *machine) bool {
 		return p.available(m) && r.largeEnough(deck, m) && p.affords(r, e, card)
 	}, card)
 	if drawn != 0 {
-		return drawn, winner
+		p.noteWinner(r, deck, drawn)
+		return drawn, pace
 	}
 	takers := p.takers(r, deck, card)
 	if len(takers) == 0 {
 		p.unblock(r, card)
-		return 0, nil
+		return 0, 0
 	}
 	takers = slices.DeleteFunc(takers, func(e ident.Enrollment) bool {
 		return !p.affords(r, e, card) && slices.ContainsFunc(p.owners[e].invitations, func(inv invitation) bool { return inv.run == r })
@@ -115,10 +112,36 @@ func (p *Policy) drawOwner(r *run, deck kernel.Deck, card ident.Task) (ident.Enr
 	// A combine that so few can afford is better cut up, unless its first reader's reads cannot be spared.
 	scarce := len(takers) < min(lotRivals, len(p.reachable)/lotRivals) || len(takers) == 0
 	if scarce && r.groupsUnder(card) > 1 && (r.job.Standing(card).Readers == 0 || r.spend(card)) && p.split(r, card) || len(takers) == 0 {
-		return 0, nil
+		return 0, 0
 	}
 	drawn, _ = p.bestOfLots(r, takers, lotRivals, func(ident.Enrollment, *machine) bool { return true }, card)
-	return drawn, nil
+	return drawn, 0
+}
+
+// sharesLots reports whether one lot may win several cards. A call costs the servers far more than a tiny combine costs its machine.
+func (p *Policy) sharesLots(r *run, deck kernel.Deck) bool {
+	return deck == kernel.Combines && r.tiny() && len(p.reachable) >= sharingOwners
+}
+
+func (p *Policy) noteWinner(r *run, deck kernel.Deck, e ident.Enrollment) {
+	if p.sharesLots(r, deck) {
+		p.winners[p.won%len(p.winners)] = e
+		p.won++
+	}
+}
+
+// recentWinner returns an owner that has won a lot, has yet to come, and could take this card too. Or else zero.
+func (p *Policy) recentWinner(r *run, deck kernel.Deck, card ident.Task) ident.Enrollment {
+	if !p.sharesLots(r, deck) {
+		return 0
+	}
+	for _, e := range p.winners {
+		if n := len(p.owners[e].invitations); n > 0 && n < mostShared && p.affords(r, e, card) &&
+			p.hasMachine(e, r.fits) && r.job.MayDraw(e, card) {
+			return e
+		}
+	}
+	return 0
 }
 
 // affords reports whether an owner has room for a card, beside those that it has been invited to.
@@ -133,7 +156,7 @@ func (p *Policy) affords(r *run, e ident.Enrollment, card ident.Task) bool {
 }
 
 // bestOfLots draws owners, and a machine of each, until one is as good as any or lotRivals have been compared.
-func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool, card ident.Task) (best ident.Enrollment, winner *machine) {
+func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test func(ident.Enrollment, *machine) bool, card ident.Task) (best ident.Enrollment, pace float32) {
 	var least float32
 	for rivals := 0; tries > 0 && rivals < lotRivals && (best == 0 || least > 0); tries-- {
 		e := among[p.random.IntN(len(among))]
@@ -144,10 +167,10 @@ func (p *Policy) bestOfLots(r *run, among []ident.Enrollment, tries int, test fu
 		if drawback := p.drawback(r, e, m); best != 0 && drawback >= least {
 			rivals++
 		} else if r.job.MayDraw(e, card) {
-			best, winner, least, rivals = e, m, drawback, rivals+1
+			best, pace, least, rivals = e, m.pace, drawback, rivals+1
 		}
 	}
-	return best, winner
+	return best, pace
 }
 
 // drawback is zero for a machine with a clean record that would not hold up the job's end.
@@ -302,7 +325,7 @@ func (p *Policy) reviewInvitations() {
 		o, call := &p.owners[e], false
 		for i := range o.invitations {
 			if inv := &o.invitations[i]; inv.run.hurried() {
-				inv.callAt = min(inv.callAt, max(p.now, inv.dueAt))
+				inv.callAt = min(inv.callAt, p.now)
 			}
 		}
 		o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {

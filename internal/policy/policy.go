@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/paged"
 	"capline/internal/kernel"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -66,8 +67,8 @@ type run struct {
 	note job.Note
 	// admitted is set once the ledger can make the job's keys, and ended once the policy has seen it end.
 	admitted, ended bool
-	// tasks is indexed by ident.Task, and holds what is known of those that need work.
-	tasks []taskState
+	// These hold what is known of the tasks that need work.
+	groupStates, combineStates paged.List[taskState]
 	// awaited counts the attempts that are waited for.
 	awaited int
 	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.

@@ -109,10 +109,6 @@ func (p *Policy) planTurn(a *Ask, m *machine) *kernel.Turn {
 			m.held[i].neglected = !m.held[i].reported
 		}
 	}
-	invitations := p.owners[a.Enrollment].invitations
-	for i := range invitations {
-		invitations[i].dueAt = 0 // what it does not take now, it must be called for
-	}
 	switch {
 	case barred || p.k.Barred(a.Enrollment):
 		a.Dry, a.Rest = wire.Resting, barredRest
@@ -191,6 +187,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 		p.close(a.Machine, m, &reply.Closed[i])
 	}
 	var r *run
+	m.held = slices.Grow(m.held, len(reply.Grants))
 	for i := range reply.Grants {
 		held := reply.Grants[i].Held()
 		if r == nil || r.job.Number() != held.Job {

@@ -25,8 +25,8 @@ func (p *Policy) warmTasks(replies []kernel.Reply) {
 		if r == nil || r.job.Number() != held.Job {
 			r = p.numbered[held.Job]
 		}
-		if r != nil && int(held.Task) < len(r.tasks) {
-			p.warmth += int(r.tasks[held.Task].awaited)
+		if r != nil && int(held.Task.Index()) < r.statesOf(held.Task).Len() {
+			p.warmth += int(r.statesOf(held.Task).Peek(int(held.Task.Index())).awaited)
 		}
 	}
 	for i := range replies {

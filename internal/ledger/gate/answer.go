@@ -12,7 +12,7 @@ import (
 const (
 	// maxAnswering bounds the entries whose replies are being sealed.
 	maxAnswering = 64
-	sendAt       = 256 << 10
+	sendAt       = 64 << 10
 )
 
 // An answerer is the scratch space for one entry's verdicts.
