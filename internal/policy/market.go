@@ -31,6 +31,8 @@ const (
 	// blindAhead, and blindGrowth more for each that the average machine has done.
 	blindAheadTime          = 100 * time.Millisecond
 	blindAhead, blindGrowth = 4, 16
+	// tinyHold is the most tiny tasks that a core holds. More saved no requests, and left the servers' caches cold.
+	tinyHold = 20
 	// undealtAfter is how long cards lie, on top of a sixteenth of a long task, before any machine will do.
 	undealtAfter = 400 * time.Millisecond
 	// guessedTask stands for the time of a task before any has come back.
@@ -130,6 +132,7 @@ func (p *Policy) Offer() wire.Offer {
 func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, room int) {
 	owner, first := p.k.Owner(a.Enrollment), len(a.promises)
 	rest, spent, queued := never, len(p.open) > 0, m.queued()
+	held := len(m.held) - len(p.turn.Reports) + first
 	if want <= 0 || room <= 0 {
 		want, rest, spent = 0, slowRest, false
 	}
@@ -142,11 +145,11 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, room int) {
 		}
 		cards, wait := 0, unservedRest
 		if spent = false; !p.withholds(r, a, m) {
-			most := want
-			if !r.tiny() {
-				most = min(want, room)
+			most := room
+			if r.tiny() {
+				most = tinyHold*m.cores - held
 			}
-			cards, wait = p.cardsFor(r, m, owner, most, idle, queued)
+			cards, wait = p.cardsFor(r, m, owner, min(want, most), idle, queued)
 		}
 		if cards == 0 {
 			rest = min(rest, wait)
@@ -158,7 +161,7 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, room int) {
 		r.take(owner, cards)
 		p.offer(a, promise{run: r, deck: kernel.Fresh, n: cards})
 		want, idle, queued = want-cards, idle-cards, queued+time.Duration(cards)*r.likelyTask(m)
-		if !r.tiny() {
+		if held += cards; !r.tiny() {
 			room -= cards
 		}
 	}

@@ -205,7 +205,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	}
 	for i := range m.held {
 		m.held[i].reported = false
-		a.Prompt = a.Prompt || m.held[i].run.ending && m.held[i].run.long > promptAbove
+		a.Prompt = a.Prompt || m.held[i].run.ending && m.held[i].run.long > promptAbove && !m.held[i].run.tiny()
 	}
 	stillIdle := max(0, int(a.Request.Idle)-len(reply.Grants))
 	a.Cores = uint16(max(0, min(m.cores-stillIdle, exchange.MaxHeld, firstHold+holdGrowth*m.delivered)))
