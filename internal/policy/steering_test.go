@@ -2,6 +2,7 @@ package policy_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,5 +130,45 @@ func TestTwoOwnersWhoTimeTheirArrivalGetACombineOnlyByChance(t *testing.T) {
 	t.Logf("they got %.0f of %.0f cards, and both of %.0f combines", theirs, cards, both)
 	if chance := cards * 2 / owners; theirs > chance+3*math.Sqrt(chance) || both > 1 {
 		t.Errorf("they got %.0f of %.0f cards, and both of %.0f combines", theirs, cards, both)
+	}
+}
+
+func TestTinyCombinesShareLotsAndTimingStillWinsNone(t *testing.T) {
+	t.Parallel()
+	const owners = 2000
+	var cards, theirs, requests float64
+	for seed := range uint64(4) {
+		f := newFleet(t, seed)
+		f.takes(time.Millisecond, time.Millisecond)
+		f.enroll(owners-2, 1)
+		pair := haste(f.enroll(2, 50))
+		grantedAt := map[*machine]time.Duration{}
+		f.granted = func(m *machine, g *kernel.Grant) {
+			if !g.Held().Task.IsCombine() {
+				return
+			}
+			if cards++; m.hasty {
+				theirs++
+			}
+			if grantedAt[m] != f.now {
+				grantedAt[m], requests = f.now, requests+1
+			}
+		}
+		var jobs []*kernel.Job
+		for range 8 {
+			jobs = append(jobs, f.submit(terms(4000, 60)))
+		}
+		f.runUntil(time.Hour, func() bool {
+			away(f, pair, jobs[0].FreshLeft() > 0)
+			for _, m := range pair {
+				m.insistent = true
+			}
+			return !slices.ContainsFunc(jobs, func(j *kernel.Job) bool { return !j.Ended() })
+		})
+	}
+	t.Logf("%.0f cards went out in %.0f replies, and the pair got %.0f", cards, requests, theirs)
+	// Cards come in lumps of up to 12, which widens the spread by its root.
+	if chance := cards * 2 / owners; theirs > chance+3*math.Sqrt(12*chance) || cards < 3*requests {
+		t.Errorf("%.0f cards went out in %.0f replies, and the pair got %.0f", cards, requests, theirs)
 	}
 }
