@@ -40,8 +40,26 @@ At first it was not compression. Sealing 977 MB of those emails from JSON Lines,
 | `encoding/json`, which passes over a string four times | 25.6 | 7.6 | 13.8 | 21.2 |
 | `go-json-experiment/json` | 17.3 | 8.4 | 4.4 | 5.9 |
 
-A real `submit` of that file with four threads then sent its 340 MB in 3.6 to 6.8 s, over six runs at load averages of 20 to 50. That is 0.40 to 0.76 Gbit/s on the link,
-or 1.1 to 2.2 Gbit/s of documents, so **the target of 1 Gbit/s on the link is missed** for mail in JSON Lines.
+## Filling 1 Gbit/s from four cores
+**The figure is bytes on the link**, which is the harder reading: a link that carries mail at 35% needs 360 MB of documents a second.
+**It is missed for mail in JSON Lines, and met for text that compresses little.** These are real submits, pinned to four cores of a host at a load average of 54 to 93, three runs each:
 
-The roofline: four cores have 11 ms for each MB of the 360 a second. zstd takes 8, which leaves 3, and reading and parsing take 6. Parsing a line in one pass, or keeping the scan's
-unescaped text, would save about 2 and 4. Neither has been built. Compressing less would fill the link, and end no sooner.
+| input | the upload, s | on the link, Gbit/s | of the input, Gbit/s | peak MiB |
+|---|---|---|---|---|
+| the emails 30 times over: 975 MB of text, stored in 339 | 4.8 to 5.2 | 0.52 to 0.57 | 1.5 to 1.6 | 106 to 119 |
+| base64 in lines of 76: a file of 616 MB, stored in 492 | 2.2 to 2.4 | 1.61 to 1.83 | 2.0 to 2.3 | 118 to 150 |
+
+At load averages of 20 to 50 the mail had reached 0.40 to 0.76 on the link, before the changes below. The scan comes first, and is in none of these rates. For the mail it took as long as the upload.
+
+**The roofline.** The mail's 339 MB take 2.7 s on the link, in which four cores have 10.8 s. In a profile of the upload's 18.9 s, zstd took 9.1, encryption and the stamp 0.7,
+reading and parsing 6.8, and all else 2.3. So on this host even free parsing would leave 12.1 s, or 0.9 Gbit/s. Only compressing less would fill the link, and the job would start no sooner for it.
+
+| change | before | after | |
+|---|---|---|---|
+| Unquote a string without checking it again: CPU seconds of the scan | 10.9 to 12.1 | 9.4 to 10.6 | kept |
+| the same, of the upload | 17.7 to 18.5 | 16.3 to 18.0 | |
+| That, and parse the next block while the scan takes the last: its seconds, at a load average of 110 to 135 | 7.4, 7.2, 8.6 | 5.7, 5.4, 12.0 | kept |
+| Do not check a line's JSON again in the upload, where a checksum covers the text | about 2.4 CPU seconds | | not built: it takes a second parser |
+
+**Memory.** Three million short documents peak at 335 MiB. Documents of 64 MB in JSON Lines peak at 556 to 628 MiB, which is over the 512: the line, its value, its text and the group are each a copy.
+Documents of 30 MB peak under 400.
