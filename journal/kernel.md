@@ -7,7 +7,7 @@ heuristics, with 55 constants. Since replicas must agree, each repair to one was
 ## The choice
 The log now carries decisions, not the rules that made them. The leader's policy writes commands such as "offer this machine three
 cards of that deck" or "this task wants five readers". The kernel checks each, and one that is stale or illegal does nothing.
-It has about 1,900 lines of code, with its deck and snapshots, and no clock.
+It has about 2,100 lines of code, with its deck and snapshots, and no clock.
 
 | option | why not |
 |---|---|

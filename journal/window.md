@@ -27,7 +27,7 @@ So the bound does not depend on the window's width, which leaves the policy free
 | one burst | 0.85 |
 | two owners that burst together, groups in common | 1.03 |
 
-Two owners who timed their arrival got 44 of 8,000 combine cards, and both cards of none.
+Two owners who timed their arrival got 44 of 8,000 combine cards, and both cards of none. With the finished policy the three are 1.57, 0.77 and 1.06, and the pair got one card.
 
 ## What failed
 - **The last window does not move**, so nothing accrued over it, and large owners stood idle at the end of every job. They now get that window's worth at its start.
