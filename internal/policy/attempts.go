@@ -116,7 +116,7 @@ func (p *Policy) watch(id ident.Machine, m *machine) {
 // overdue counts the tasks that a machine should have reported on by now.
 func (m *machine) overdue() (n int) {
 	for i := range m.held {
-		if h := &m.held[i]; h.stage != onTime && !h.run.ended {
+		if h := &m.held[i]; h.stage != onTime && !h.reported && !h.run.ended {
 			n++
 		}
 	}
@@ -246,8 +246,11 @@ func (p *Policy) isLate(m *machine, h *holding) bool {
 		return true
 	}
 	allowed := lateSlack + r.long + 2*p.delay
-	if !r.timed() || !r.job.Verdict(h.task).NeedsWork() {
+	if !r.timed() {
 		return false
+	}
+	if !r.ending {
+		allowed += exchange.StillEvery // its result may be waiting to share a request
 	}
 	for range int(h.copies) / r.terms().Quorum() {
 		allowed = min(allowed*copyBackoff, 24*time.Hour)
@@ -257,7 +260,7 @@ func (p *Policy) isLate(m *machine, h *holding) bool {
 	if h.rounds > 1 {
 		since = max(since, min(m.reportedAt, r.freshAt))
 	}
-	return p.now-since >= allowed
+	return p.now-since >= allowed && r.job.Verdict(h.task).NeedsWork() // last, since it is a miss in the cache
 }
 
 // hasReadersForCopy keeps copies from using up a task's readers, which would park it while machines still work on it.

@@ -28,6 +28,8 @@ type fleet struct {
 	p      *policy.Policy
 	now    time.Duration
 	step   time.Duration
+	// gatherFor is how long a busy machine lets its results wait for each other, and holdFor the work that it asks to hold ahead.
+	gatherFor, holdFor time.Duration
 	// down stands for an outage of the placers.
 	down bool
 
@@ -87,6 +89,7 @@ type task struct {
 func newFleet(t testing.TB, seed uint64) *fleet {
 	f := &fleet{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), k: new(kernel.Kernel), step: 20 * time.Millisecond,
+		gatherFor: 2 * time.Second, holdFor: time.Second,
 		owners: make([][]*machine, 1), presence: make([]roster.Presence, 1), read: map[ident.Job]map[[2]uint32]bool{},
 	}
 	f.takes(200*time.Millisecond, 200*time.Millisecond)
@@ -282,7 +285,7 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 		}
 		switch f.runTasks(m); {
 		case m.asking:
-		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || len(m.queue) < m.cores/2+1 || f.now-m.askedAt > 2*time.Second),
+		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || len(m.queue) < m.cores/2+1 || f.now-m.askedAt > f.gatherFor),
 			len(m.running)+len(m.hoarded) > 0 && f.now-m.askedAt >= exchange.StillEvery:
 			asks = append(asks, f.ask(m))
 		case len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:
@@ -337,7 +340,7 @@ func (m *machine) start(at time.Duration) {
 
 func (f *fleet) ask(m *machine) *policy.Ask {
 	idle := max(0, m.cores-len(m.running)-len(m.queue))
-	ahead := m.cores * int(min(32, 1+time.Second/max(m.taskTime, time.Millisecond)))
+	ahead := m.cores * int(min(32, 1+f.holdFor/max(m.taskTime, time.Millisecond)))
 	if m.taskTime == 0 {
 		ahead = 0
 	}

@@ -183,3 +183,20 @@ func TestAJobOutlivesItsPoliciesAndReplicasAgree(t *testing.T) {
 		t.Error("the snapshots differ")
 	}
 }
+
+func TestAResultThatWaitsToShareARequestIsNotHandedToASibling(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.gatherFor, f.holdFor = 5*time.Second, 8*time.Second
+	f.takes(500*time.Millisecond, 500*time.Millisecond)
+	f.enroll(50, 2)
+	j, again := f.submit(terms(20_000, 4000)), 0
+	f.granted = func(_ *machine, g *kernel.Grant) {
+		if g.From() == kernel.Again {
+			again++
+		}
+	}
+	if f.runFor(time.Minute); again > 0 || j.Counts().Accepted == 0 {
+		t.Errorf("%d tasks were handed over while %d groups were accepted", again, j.Counts().Accepted)
+	}
+}
