@@ -20,7 +20,9 @@ type trail struct {
 
 type trails []trail
 
-func (ts trails) add(j *Job, id ident.Task) trails { return append(ts, trail{j, id, j.peek(id).latest}) }
+func (ts trails) add(j *Job, id ident.Task) trails {
+	return append(ts, trail{j, id, j.peek(id).latest})
+}
 
 // follow reads the two newest attempts of each task, which is all that most have.
 func (ts trails) follow() {
