@@ -84,6 +84,7 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [independent-check.md](independent-check.md) | A second check of clients' histories, written from the manuals alone, and what it found. |
 | [baseline.md](baseline.md) | The first complete version and its figures. |
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
+| [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
 | [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |
 | [many-machines.md](many-machines.md) | What runs on separate machines showed, and what limits the next tenfold. |
 
