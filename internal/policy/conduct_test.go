@@ -240,3 +240,17 @@ func TestFourOwnersFinishThroughPassingFailures(t *testing.T) {
 		f.finish(f.submit(terms(1000, 1000)), time.Minute)
 	}
 }
+
+func TestAMachineThatHasDeliveredNothingHoldsFewTasksHoweverTinyTheyAre(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(time.Millisecond, time.Millisecond)
+	f.enroll(40, 1)
+	hoarder := f.enroll(1, 1)[0]
+	hoarder.cores, hoarder.insistent = 64, true
+	f.misbehave([]*machine{hoarder}, 1, hoard)
+	f.submit(terms(20_000, 20_000))
+	if f.runFor(5 * time.Second); hoarder.dealt == 0 || hoarder.dealt > 16 {
+		t.Errorf("it was dealt %d tasks", hoarder.dealt)
+	}
+}

@@ -207,16 +207,19 @@ func (p *Policy) fault(m *machine) {
 	}
 }
 
-// room is how many more tasks a machine may have, since its cores are only a claim. Tiny ones do not count: one core needs that many.
+// room is how many more tasks a machine may have, since its cores are only a claim.
 func (m *machine) room() int {
 	room := firstHold + holdGrowth*min(m.delivered, exchange.MaxHeld)
 	for i := range m.held {
-		if h := &m.held[i]; !h.reported && !h.run.tiny() {
+		if h := &m.held[i]; !h.reported && m.counts(h.run) {
 			room--
 		}
 	}
 	return room
 }
+
+// counts reports whether a job's tasks take up a machine's room. One core needs many tiny ones, so those do not once it has delivered.
+func (m *machine) counts(r *run) bool { return !r.tiny() || m.delivered == 0 }
 
 // atWork reports whether a machine will come by with a report.
 func (m *machine) atWork() bool {

@@ -146,7 +146,7 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, room int) {
 		cards, wait := 0, unservedRest
 		if spent = false; !p.withholds(r, a, m) {
 			most := room
-			if r.tiny() {
+			if !m.counts(r) {
 				most = tinyHold*m.cores - held
 			}
 			cards, wait = p.cardsFor(r, m, owner, min(want, most), idle, queued)
@@ -161,7 +161,7 @@ func (p *Policy) offerFresh(a *Ask, m *machine, want, idle, room int) {
 		r.take(owner, cards)
 		p.offer(a, promise{run: r, deck: kernel.Fresh, n: cards})
 		want, idle, queued = want-cards, idle-cards, queued+time.Duration(cards)*r.likelyTask(m)
-		if held += cards; !r.tiny() {
+		if held += cards; m.counts(r) {
 			room -= cards
 		}
 	}
