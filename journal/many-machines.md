@@ -1,5 +1,119 @@
 # Many machines: faults, scaling out and 400,000 volunteers
 
+Nothing was measured on a thousand machines. The largest runs had about a hundred: first [today's scheduler](#three-sites-and-real-cores), and below it [that of release 84cb0bb](#the-first-release).
+
+## Three sites and real cores
+98 rented virtual machines (AMD EPYC, 4 GiB a core, 20,000 open files a process), for 35 minutes. Traffic went through tunnels on their own cores, and an fsync took under a millisecond.
+
+| hosts | cores each | ran |
+|---|---|---|
+| 12 | 4 | a ledger |
+| 20 | 4 | a placer, or two for the tenfold fleet |
+| 60 | 2 | a slice. Twenty each were 30, 80 and 150 ms from all the rest |
+| 1 | 8 | SeaweedFS 4.18's master and filer, and the ledgers' gateway, so that marks do not queue behind packs |
+| 3 | 4 | a volume server, and a gateway for a third of the placers |
+| 2 | 8 | the drill, so that one run could seal while another was checked |
+
+```sh
+capline init cluster --replicas 5 --ledgers ... --placers ... --blobs 's3://capline/RUN?endpoint=http://GATEWAY:PORT'
+capline ledger --config cluster/ledger-N        # under `taskset -c 3` for scaling out, with --replicas 3
+capline placer --config cluster/placer-N        # with its own gateway in `blobs`; cache_mib 128 for real bytes
+capline drill slice --join HOST:7700
+capline drill drills/NAME.json --out out --attach --listen HOST:7700 --slices 60
+```
+
+CPU is from `/proc`, and rates over time are from ledgers' counters, which include resends. The checks allowed 151 ms of doubt about the slices' clocks.
+The builds of a2f5fd8 let 256 machines of a slice enroll at once in place of 68, to shorten the start. That [backfired](#enrolling), and was not kept.
+
+### The storm
+`many-hosts-real-storm`, unchanged. Its tasks are a quarter as long as `real-fleet`'s, and its documents have 16 to 64 bytes against 40 to 200.
+A ledger lost power at 65 s and restarted at 85 s. The far site was cut off from all servers from 135 to 155 s.
+
+**The first run, at be779c3, never reached its overrun**, and was stopped after five minutes. Two farms must together read over 3,000 groups of a job that opens at 25 s, and they read 632 and 1,374.
+A farm has far more machines than its allowance keeps busy, so a shard rests each for up to a minute. The new job was over in about 50 s, and nothing told the resting machines of it.
+Since 5e3e068 a change in a shard's epoch, as for a new job, ends its rests. On the same drill the overrun then came at 46 s, when the farms that were listed had each read 1,439 to 1,703.
+
+The second run, at 3cbbc0a with that change, held every promise: 519.7 s against a floor of 470.2, 61.8 million grants, at most 4.004 reads a group, and a longest stall of 2.6 s.
+The further job was held, and named the owner's 3,092 groups. The rate was 126,000 grants a second when undisturbed, at least 106,000 over any of its 10 s steps through the pause and the power cut,
+and 86,000 with the site cut off. Jobs ended between 418 and 520 s.
+
+| role, from 200 to 480 s | cores that its processes used | µs a grant | hosts busy, mean and most | largest process |
+|---|---|---|---|---|
+| ledgers | 11.7 of 48 | 93 | 51%, 70% | 2.1 GiB |
+| placers | 12.2 of 80 | 97 | 55%, 61% | 160 MiB |
+| slices | 22.7 of 120 | 181 | 43%, 76% | 217 MiB |
+| the filer, mostly for marks | 3.5 of 8 | 28 | 57% | 1.7 GiB |
+| volumes and their gateways | 1.3 of 12 | 10 | 19%, 27% | 2.0 GiB |
+
+So the simulated cores set the pace. The rest of a host's time, about 70% of it at placers, went to tunnels, the kernel and the hypervisor.
+A request carried 3.2 grants. A commit took 22 ms with its mark, but in the first run 131 ms while the fifty jobs uploaded through the same store.
+
+**Seen and not mended.** In the first run two of the fifty jobs ended by 140 s, when the rest were a quarter done. They shared a shard with the further job, whose customer has half the fleet.
+The shard got that half, and they got what that job did not take, probably for want of uploaded groups.
+
+### Scaling out
+`many-hosts-N-ledgers`, with 5 placers and 15 slices for every three ledgers. The two runs of three ran side by side on different hosts. Every promise held in all six.
+
+| commit | ledgers | thousand grants a second | of linear | best 10 s | ledger CPU a grant, µs | grants a request | jobs ended, s |
+|---|---|---|---|---|---|---|---|
+| be779c3 | 3 | 152, 208 | | 230, 275 | 14.9, 11.8 | 11.5, 14.0 | 34 to 40, 26 to 29 |
+| | 12 | 466 | 65% | 761 | 17.4 | 8.8 | 25 to 52 |
+| a2f5fd8 | 3 | 174, 175 | | 276, 228 | 12.6, 12.4 | 16.3, 16.5 | 27 to 35, 33 to 35 |
+| | 12 | 390 | 56% | 671 | about 17 | 14.5 | 45 to 62 |
+
+At be779c3 the 65% is the product of two things, and neither has a small cure.
+- **A grant costs more: 77%.** Every shard knows four times the machines and owners, and talks to four times the placers. Calls for combines make requests smaller. Half of a ledger's time is the kernel's `Apply`.
+  Shared lots, in a2f5fd8, cut the wakes from 1,037,000 to 159,000 and did not lower that cost.
+- **Ledgers are idle for longer: 86%.** One customer uploads 2.2 GB to one store, so the full rate comes at 8 s and not at 4. Then each ledger has the same 2 million grants to deal, on hosts of unequal speed,
+  and they finish between 36 and 52 s. A job never moves.
+
+The last row is no fair measure. The store's gateways were logging failed uploads after the tenfold run, one volume's disk was 92% full, and another drill began to upload halfway through.
+It dealt about 190,000 a second until 28 s, and about 600,000 from then on. No time was left to repeat it.
+
+### Real bytes
+`many-hosts-real-bytes` at a2f5fd8, on 5 ledgers, 12 placers with caches of 128 MiB, and 12 slices: 19.1 GB of mail, 6.5 GB stored and 13.2 GB delivered.
+Every promise held. It took 128.4 s against a floor of 109.7, at 4.004 reads a group at most, though its first 40 s shared the store and its hosts with the run above.
+From 60 to 110 s ledgers' hosts were 41% busy, placers' 35% and slices' 41%. The store's own reads were not counted.
+
+### The tenfold fleet collapsed
+`many-hosts-real-tenfold` at a2f5fd8: 403,764 machines, and groups of one document of 16 to 32 bytes. It was stopped at 150 s with 5.6% accepted, so no promise was checked. **This is not mended.**
+
+| seconds | thousand keys sent a second | MB/s of input delivered | thousand wakes and calls a second |
+|---|---|---|---|
+| 10 to 20 | 250 | 20 | 36 |
+| 30 to 40 | 545 | 14 | 53 |
+| 60 to 70 | 563 | 13 | 251 |
+| 100 to 110 | 51 | 7 | 560 |
+| 140 to 150 | 63 | 1 | 403 |
+
+No sample after the first 10 s found a placer fit. From 40 to 84 s placers' hosts were 94% busy, of which the placers had 31 cores in 80, and slices' hosts were 87% busy. Ledgers' were 43% busy.
+Over the first 40 s the volumes' hosts were 82% busy, with the upload and with 133,000 reads of single groups, and placers logged that too many reads were waiting for the store.
+At 84 s the jobs had charged 13.9 million grants and accepted 1.5 million groups, and 33.7 million keys had been sent, so most were resends.
+
+The hosts were too small for the load: at the storm's cost for a grant, the placers' would carry about 230,000 a second. But the rate should have settled there, and it fell. The likely chain, which is inference:
+1. Ledgers deal at their own pace, whether or not a placer can attach the input. A fleet that wakes all at once asks for millions of tasks.
+2. Loans between busy placers run late, and go round to the store, which is still taking the upload.
+3. Machines whose input does not come ask again, and are sent all their keys again.
+4. Wakes and calls that go unanswered lead to more of them.
+
+A placer that stopped asking for fresh cards while its deliveries are late would cut the chain at its first link. That was not tried.
+
+### Enrolling
+The directory's leader opens and answers every enrollment, and X25519 was a quarter of its profile. With 15,360 machines calling at once its host was over 90% busy, and 403,764 took about 200 s.
+Meanwhile shards logged about 300 times that they could not follow the directory, so **a flood of enrollments would pause running jobs**.
+On a leader of one core, 24,000 machines took about 10 s when 4,080 called at once, and over 90 s when 15,360 did, though the store was failing by then. The leader seems to spend its time on calls that have timed out.
+
+### What would limit the next tenfold
+This is inference, in the order in which each would bind.
+
+1. **Nothing holds dealing to the pace at which input is delivered**, as above. That binds already.
+2. **The directory's leader.** Enrollments and heartbeats compete with the shards' polls, which should come first.
+3. **The store.** 25 logs' marks kept 3.5 cores of one filer busy, and commits were six times as slow during an upload.
+4. **Placers' packets.** With 40 placers nearly every group is a loan, so a request of three grants makes several round trips between placers.
+
+## The first release
+These runs had machines of one core, and no delay between volunteers and servers.
+
 All runs used `capline drill --attach` on rented virtual machines (AMD EPYC, 4 GiB a core, 20,000 open files a process), with
 SeaweedFS 4.18 as the blob store. Traffic went through tunnels that use the machines' own cores: about a third of a busy one-core
 ledger. Processors can differ twofold between machines, and an fsync took under a millisecond. CPU is from `/proc`, and rates over
@@ -8,7 +122,7 @@ time are from placers' counters, which include resends. Each row is one run.
 The first runs had at most 31 machines. Of 932 more that were asked for, 781 came, after 24 minutes, and no time or budget was left to use them.
 So **the largest runs had [a hundred machines](#a-hundred-machines), and nothing was measured on a thousand.**
 
-## Faults
+### Faults
 `outside-faults.json` at 70fac13: 5,915 volunteers' machines, 3 million grants, an ideal of 147.6 s, and 19,000 grants a second when
 undisturbed. Ledgers, three placers and three slices had two cores each. A power cut drops writes that were not synced.
 
@@ -26,7 +140,7 @@ With three replicas the drill took 189.9 s, its longest stall was 4.0 s, and eve
 of all ledgers and of a placer, a partition, a one-way partition, and a ledger that came back under load with an empty disk.
 An earlier try never began: the start script launched new ledgers before the old ones had freed their port.
 
-## Scaling out
+### Scaling out
 `many-hosts-N-ledgers.json`, three replicas. **Ledgers had one core**, to make them the limit. For every three there were two placers
 and two slices of eight cores. At the peak most ledgers were over 90% busy, and placers about 20%. Hands averaged 25 to 29 tasks.
 Every promise held in every run.
@@ -44,7 +158,7 @@ A grant cost 4.8 to 6.0 µs of ledger CPU over all three replicas at 6b7a22f. Th
 over a whole run of twelve. That run lasts 30 s, and the first 8 go on one customer's upload and on filling eight caches from one store.
 At 70fac13 placers paid rent before loading a pack, and that start took about 28 s.
 
-## The reference load and ten times its fleet
+### The reference load and ten times its fleet
 31 machines of eight cores: five ledgers with five replicas, 30 placers on ten, 36 slices on twelve, three for the store,
 and the coordinator. Groups were one document of 16 to 32 bytes.
 
@@ -74,7 +188,7 @@ starved, and the total did not move. One run each cannot settle whether it is a 
 - Two placers reached 19,926 connections, against a mean of 13,400, and ran out of open files. That was the end of a [storm of reconnections](even-placers.md),
   which [could also go on for good](overload.md).
 
-## The same loads on one host
+### The same loads on one host
 One 32-core host ran the servers and the fleet, with a folder as the blob store. So these runs say nothing about networks, or about a store that many placers fill from.
 
 | | `reference-with-faults`, cda0149 | `many-hosts-tenfold`, f9c25e9 |
@@ -88,7 +202,7 @@ One 32-core host ran the servers and the fleet, with a folder as the blob store.
 
 The second was bound by the host: it held 160,000 grants a second, and the fleet took three fifths of the processor time. It was 96.8% done at 199 s.
 
-## A quicker start, tried and taken out
+### A quicker start, tried and taken out
 Twelve ledgers miss 80% of linear over a whole run because nothing can be dealt for its first 8 s. All of a customer's jobs share its link, so none opens until nearly
 all can. The client was changed to upload first the job with least left (`experiments/placement/variants/least-left-uploads-first.patch`).
 
@@ -99,7 +213,7 @@ The gain that it was meant for could not be measured, so it came out. On a hundr
 Waking the fleet at a measured pace would take that wave out of the percentile too. It was not built: while any machine is parked, others may not walk in, so
 a limit on wakes would become a limit on all hands.
 
-## A hundred machines
+### A hundred machines
 162 cores: five ledgers of four, 32 placers of two, 54 slices of one, eight for the store of two, and the coordinator. Each server had its own gateway to the store.
 Ten of them came first, and ran `outside-faults` in 192.9 s with every promise held. Its faults were a frozen placer, placers cut off from each other, a ledger cut off, a one-way partition,
 and a power cut of all ledgers and two of the three placers. The longest stall was 4.6 s.
@@ -121,7 +235,7 @@ its machines were 100% busy, of which the slice itself had 23% and the rest went
 **Two runs failed on the way.** The first of the 7 GB ones [collapsed](shared-caches.md#a-late-keeper-four-tries). The first tenfold one finished its jobs in 294.5 s, but could not be checked, since some slices took over two minutes
 to stop. A stopped agent read its connection in a loop until another goroutine closed it, and 7,500 of them on one core kept that goroutine from running. On many cores it had never shown.
 
-## Scaling out again
+### Scaling out again
 One-core ledgers as before, on the same hundred machines. Every promise held in every run. Figures are thousands of grants a second.
 
 | drill, placers for three ledgers, commit | 3 ledgers | 6 | 12 | of linear at 12 |
@@ -143,7 +257,7 @@ The best 10 s flatter all sizes alike, since they fall in the first wave, when t
 
 Not built: handing a saturated ledger's leadership to an idle follower. Followers apply everything too, so it would speed only the tail, by about 2 s in 30. Giving the directory's leader fewer jobs needs more jobs than shards to work.
 
-## What would limit the next tenfold
+### What would limit the next tenfold
 This is inference.
 
 1. **Placers.** Four million machines need about 300 at a limit of 20,000 open files, and a token holds 256 addresses. They would have to share DNS names. Each would also check 300 peers a second.
