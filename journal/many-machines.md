@@ -48,7 +48,7 @@ and 86,000 with the site cut off. Jobs ended between 418 and 520 s.
 So the simulated cores set the pace. The rest of a host's time, about 70% of it at placers, went to tunnels, the kernel and the hypervisor.
 A request carried 3.2 grants. A commit took 22 ms with its mark, but in the first run 131 ms while the fifty jobs uploaded through the same store.
 
-**Seen and not mended.** In the first run two of the fifty jobs ended by 140 s, when the rest were a quarter done. They shared a shard with the further job, whose customer has half the fleet.
+**Seen and not mended.** In the first run two of the fifty jobs ended by 144 s, when the rest were a quarter done. They shared a shard with the further job, whose customer has half the fleet.
 The shard got that half, and they got what that job did not take, probably for want of uploaded groups.
 
 ### Scaling out
@@ -63,7 +63,7 @@ The shard got that half, and they got what that job did not take, probably for w
 
 At be779c3 the 65% is the product of two things, and neither has a small cure.
 - **A grant costs more: 77%.** Every shard knows four times the machines and owners, and talks to four times the placers. Calls for combines make requests smaller. Half of a ledger's time is the kernel's `Apply`.
-  Shared lots, in a2f5fd8, cut the wakes from 1,037,000 to 159,000 and did not lower that cost.
+  Shared lots, in a2f5fd8, cut the wakes from 1,037,000 to 159,000. That cost did not fall, in a run that was disturbed.
 - **Ledgers are idle for longer: 86%.** One customer uploads 2.2 GB to one store, so the full rate comes at 8 s and not at 4. Then each ledger has the same 2 million grants to deal, on hosts of unequal speed,
   and they finish between 36 and 52 s. A job never moves.
 
@@ -72,7 +72,7 @@ It dealt about 190,000 a second until 28 s, and about 600,000 from then on. No t
 
 ### Real bytes
 `many-hosts-real-bytes` at a2f5fd8, on 5 ledgers, 12 placers with caches of 128 MiB, and 12 slices: 19.1 GB of mail, 6.5 GB stored and 13.2 GB delivered.
-Every promise held. It took 128.4 s against a floor of 109.7, at 4.004 reads a group at most, though its first 40 s shared the store and its hosts with the run above.
+Every promise held. It took 128.4 s against a floor of 109.7, at 4.004 reads a group at most, though its first 33 s shared the store and its hosts with the run above.
 From 60 to 110 s ledgers' hosts were 41% busy, placers' 35% and slices' 41%. The store's own reads were not counted.
 
 ### The tenfold fleet collapsed
