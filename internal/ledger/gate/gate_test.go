@@ -254,3 +254,15 @@ func FuzzSealedRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestANewLeaderDropsNoReportWhileItFetchesTheJobsSecret(t *testing.T) {
+	r := newRig(t)
+	r.gate.config.Vault.UseStore(must.Get(blob.Open(t.TempDir()))) // which lacks the job's key
+	r.shard.setTerm(0)
+	r.shard.followLeadership()
+	check(t, r.shard.Do(t.Context(), nil, nil))
+	report := exchange.Request{Seq: 1, Reports: []exchange.Report{{Job: secret.ID(), Task: ident.CombineTask(0), Sealed: make([]byte, 100)}}}
+	if verdict, _ := r.send(r.forward(1, report)); verdict.Status != wire.Retry {
+		t.Errorf("the verdict has status %d", verdict.Status)
+	}
+}

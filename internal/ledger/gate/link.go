@@ -116,6 +116,11 @@ func (l *link) stage() {
 		l.turnBack(f.ID, wire.Refused)
 		return
 	}
+	if s.awaitsSecret(&t.Request) {
+		b.turns = b.turns[:len(b.turns)-1]
+		l.turnBack(f.ID, wire.Retry)
+		return
+	}
 	if dropped := l.gate.config.Vault.Sift(&t.Request); dropped > 0 {
 		l.gate.metrics.sifted.Add(float64(dropped))
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -13,6 +14,7 @@ import (
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
 	"capline/internal/policy"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/wire"
@@ -37,6 +39,8 @@ type tenure struct {
 	admissions map[ident.Job]*admission
 	version    uint64
 	reviewed   time.Time
+	// admitting says, without the lock, that some secret may still be on its way.
+	admitting atomic.Bool
 
 	offer     wire.Offer
 	announced time.Time
@@ -157,12 +161,13 @@ func (s *Shard) appoint() {
 func (s *Shard) observe(now time.Time, called bool) {
 	t := &s.tenure
 	p := t.dealer.policy
-	first, busy := !s.open.Swap(true), p.Busy()
+	first, busy := !s.open.Load(), p.Busy()
 	if first || called || !busy || s.kernel.Version() != t.version || now.Sub(t.reviewed) >= reviewEvery {
 		s.reviewJobs()
 		t.version, t.reviewed = s.kernel.Version(), now
 		s.turnaround.Store(int64(p.Turnaround()))
 	}
+	s.open.Store(true) // only now, so that no request finds admitting unset
 	s.busy.Store(busy)
 
 	offer, since := p.Offer(), now.Sub(t.announced)
@@ -193,6 +198,26 @@ func (s *Shard) reviewJobs() {
 			go s.admit(ctx, order)
 		}
 	}
+	admitting := false
+	for _, a := range t.admissions {
+		admitting = admitting || !a.done
+	}
+	t.admitting.Store(admitting)
+}
+
+// awaitsSecret reports whether a request has a report on a job whose secret is still being fetched. The vault would drop that
+// report as it does a forged one, and the machine would blame its placer and run the task again.
+func (s *Shard) awaitsSecret(request *exchange.Request) bool {
+	t := &s.tenure
+	if !t.admitting.Load() {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(request.Reports, func(report exchange.Report) bool {
+		a := t.admissions[report.Job]
+		return a != nil && !a.done
+	})
 }
 
 func (s *Shard) forget(id ident.Job) {
