@@ -44,6 +44,13 @@ It has one shard. On real processes, with six shards and a fifth of the fleet on
 - **A shard cannot see that others are about to end.** With the time left taken as 1, 0.7 and 0.5 of the estimate, twelve jobs took 1.186, 1.178 and 1.190 times the floor, at 4.010, 4.004 and 4.002 reads.
   One run each, side by side. It is 0.7.
 
+## Holding ahead has its own tail
+- **`rare-long-tasks` took 6.03 to 6.04 reads a group, where 6.02 are allowed.** Counting each copy by its cause showed two. Of about 750 extra reads, most were of tasks on one-core machines that held eight ahead.
+  Some stood behind a five-minute copy, which the lot had put there: it now prefers several cores. The others were called late after 1.5 s in a queue of 2 s: they now get up to 3 s for the tasks before them.
+  With the slow tasks cut to 20 s, six runs gave 6.008 to 6.014.
+- **Small jobs took 7 to 9 s and up to 4.46 reads in `small-beside-large`.** Their first results, and their last before the end was in sight, waited up to 5 s to share a request.
+  A job now asks for prompt results from 5 s before its end, and from its start if it has few cards.
+
 ## What failed
 - **A pace for each machine on each shard.** With six shards, each saw too few of a machine's tasks, and the "quickest" were the luckiest. The machine now carries its pace from shard to shard, and a pace from few tasks is drawn toward the mean.
 - **A deadline for each job, fixed when its end came into sight**, with everything after it overdue. The tail grew to 44 s.

@@ -19,6 +19,8 @@ const (
 	silentAfter = 5 * exchange.StillEvery / 2
 	// An attempt is late once it has had the time of a long task of its job, and lateSlack.
 	lateSlack = time.Second
+	// briefQueue is the most that it gets on top for the tasks before it.
+	briefQueue = 3 * time.Second
 	// Each round of copies that a task has had multiplies that by copyBackoff, since the cause is then likely the task.
 	copyBackoff = 4
 	// siblingGrace is how long the owner's other machines have a late attempt to themselves.
@@ -255,10 +257,10 @@ func (p *Policy) isLate(m *machine, h *holding) bool {
 	for range int(h.copies) / r.terms().Quorum() {
 		allowed = min(allowed*copyBackoff, 24*time.Hour)
 	}
-	// A task that was held ahead is excused while its machine gets through the others, but not once the job has only such tasks left.
+	// A task that was held ahead is excused while its machine gets through the others, but only briefly once the job has only such tasks left.
 	since := h.dealtAt
 	if h.rounds > 1 {
-		since = max(since, min(m.reportedAt, r.freshAt))
+		since = max(since+min(time.Duration(h.rounds-1)*r.likelyTask(m), briefQueue), min(m.reportedAt, r.freshAt))
 	}
 	return p.now-since >= allowed && r.job.Verdict(h.task).NeedsWork() // last, since it is a miss in the cache
 }

@@ -180,6 +180,9 @@ func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
 	if m.finished == 0 && r.active > 0 {
 		drawback += 0.5 // where tasks go wrong, a machine that has no record may be why
 	}
+	if m.cores == 1 && !r.tiny() {
+		drawback += 0.02 // one very long task holds up all that it has
+	}
 	if !m.atWork() {
 		drawback += 0.01 // it would have to be called, which costs the servers two more requests
 	}

@@ -13,6 +13,12 @@ import (
 // promptAbove is the time of a task below which results leave soon enough anyway.
 const promptAbove = 100 * time.Millisecond
 
+// resultsWait is how long a machine may otherwise keep a result, to share a request.
+const resultsWait = exchange.StillEvery / 2
+
+// fewCards for each owner are dealt in about one round.
+const fewCards = 4
+
 // sealOverhead is how much longer a sealed result is than its plaintext.
 const sealOverhead = 16
 
@@ -205,13 +211,22 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	}
 	for i := range m.held {
 		m.held[i].reported = false
-		a.Prompt = a.Prompt || m.held[i].run.ending && m.held[i].run.long > promptAbove && !m.held[i].run.tiny()
+		a.Prompt = a.Prompt || p.wantsPrompt(m.held[i].run)
 	}
 	stillIdle := max(0, int(a.Request.Idle)-len(reply.Grants))
 	a.Cores = uint16(max(0, min(m.cores-stillIdle, exchange.MaxHeld, firstHold+holdGrowth*m.delivered)))
 	if len(reply.Grants) == 0 && len(a.promises) > 0 {
 		a.Dry, a.Rest = wire.Resting, passedRest
 	}
+}
+
+// wantsPrompt reports whether a job is so near its end that its tasks should go first, and their results leave at once.
+// Until its times are known, that is when it has only a few cards for each owner.
+func (p *Policy) wantsPrompt(r *run) bool {
+	if r.ended || r.tiny() {
+		return false
+	}
+	return r.freshLeft <= r.long+resultsWait && r.long > promptAbove || !r.timed() && r.job.FreshLeft() <= fewCards*len(p.reachable)
 }
 
 // redeem ends a promise, whether or not the kernel could keep it.
