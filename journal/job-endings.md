@@ -50,6 +50,8 @@ It has one shard. On real processes, with six shards and a fifth of the fleet on
   With the slow tasks cut to 20 s, six runs gave 6.008 to 6.014.
 - **Small jobs took 7 to 9 s and up to 4.46 reads in `small-beside-large`.** Their first results, and their last before the end was in sight, waited up to 5 s to share a request.
   A job now asks for prompt results from 5 s before its end, and from its start if it has few cards.
+- **Two savings of server CPU slowed `churn` from 34 s to between 39 and 49.** A call was waited for as long as the links' delay, which stayed at its worst once a queue had drained: it now fades.
+  That gave 38 s. And the lot preferred machines that held work, which cost 0.2 reads a group there: it now does so only for tiny tasks. That gave 33.3, 33.5 and 33.7 s.
 
 ## What failed
 - **A pace for each machine on each shard.** With six shards, each saw too few of a machine's tasks, and the "quickest" were the luckiest. The machine now carries its pace from shard to shard, and a pace from few tasks is drawn toward the mean.

@@ -241,6 +241,13 @@ func (p *Policy) noteDelay(delay time.Duration) {
 	p.delay = max(min(delay, 2*p.delay+lateSlack/8), p.delay-p.delay/delayWindow)
 }
 
+// fadeDelay forgets a delay that no link explains. It was a queue, and when that has drained few results come to say so.
+func (p *Policy) fadeDelay(elapsed time.Duration) {
+	if p.delay > answerWithin {
+		p.delay -= min(2*elapsed, p.delay-answerWithin)
+	}
+}
+
 // isLate judges by the job's times only once most attempts have come back, since the quickest come back first.
 func (p *Policy) isLate(m *machine, h *holding) bool {
 	r := h.run

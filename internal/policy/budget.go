@@ -124,7 +124,8 @@ func (r *run) limitFor(h headroom, reads int64) uint32 {
 func (p *Policy) surveyBudget(r *run) {
 	j, terms := r.job, r.terms()
 	reads, certain := r.needs()
-	r.stalled = p.now-r.grantedAt >= stallAfter && p.mayDeal(r) && !p.isUnserved(r) && p.isStalled(r)
+	// Only a grant ends a stall. A sample may hit on a card that somebody could take, but that no draw from a large deck finds.
+	r.stalled = p.now-r.grantedAt >= stallAfter && p.mayDeal(r) && !p.isUnserved(r) && (r.stalled || p.isStalled(r))
 	p.countShortage(r)
 	limit := j.Limit()
 	// In a large fleet a bound will do, which spares each job a pass over the owners.

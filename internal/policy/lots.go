@@ -183,7 +183,7 @@ func (p *Policy) drawback(r *run, e ident.Enrollment, m *machine) float32 {
 	if m.cores == 1 && !r.tiny() {
 		drawback += 0.02 // one very long task holds up all that it has
 	}
-	if !m.atWork() {
+	if !m.atWork() && r.tiny() {
 		drawback += 0.01 // it would have to be called, which costs the servers two more requests
 	}
 	// The task would go before those that the machine holds ahead, but after its other invitations.
@@ -323,6 +323,7 @@ func (p *Policy) reviewInvitations() {
 	if p.now < p.calledAt+max(callEvery, time.Duration(len(p.invitees))*reviewPerOwner) {
 		return
 	}
+	p.fadeDelay(p.now - p.calledAt)
 	p.calledAt, p.called = p.now, nil
 	p.invitees = slices.DeleteFunc(p.invitees, func(e ident.Enrollment) bool {
 		o, call := &p.owners[e], false
@@ -332,7 +333,7 @@ func (p *Policy) reviewInvitations() {
 			}
 		}
 		o.invitations = slices.DeleteFunc(o.invitations, func(inv invitation) bool {
-			if !inv.run.ended && p.now < inv.callAt+answerWithin+p.delay {
+			if !inv.run.ended && p.now < inv.callAt+max(answerWithin, p.delay) {
 				call = call || p.now >= inv.callAt
 				return false
 			}
