@@ -69,3 +69,10 @@ the middle cannot do much better without longer waits or cheaper requests.
   slow machines every 2 s, and large owners who wait for their allowance. Another 0.4 million carried one result and got one task. Longer rests on a large fleet are untried.
 - **A result that waited to share a request was judged late.** On `brackwater-tenth` that offered it to the owner's other machines, and left its own with nothing ahead.
   With 10 s of grace before a job's end, calls fell from 109,000 to 25,000 in 30 s, and requests from 429,000 to 329,000.
+
+## Memory on `brackwater-fifty`
+
+At `cd55877` a ledger peaked at 4,461 MiB, against the release's 3,222 and an aim of 4,096. No heap profile was taken. Letting a large heap grow by 8% between collections,
+and not 25%, gave 4,014 MiB, 126 s and 24.1 µs a grant at `2216759`, against 121 s and 22.2. That is one run each, on different hosts, and leaves only 2% to spare.
+It is not in the product: [experiments/server-cpu](../experiments/server-cpu) has the patch, and the one for longer waits.
+A placer peaked at 48 KiB a machine against 29, which is unexplained.
