@@ -100,16 +100,27 @@ func (w *world) follow(ctx context.Context, j *job) {
 		case view.State != scenario.Held:
 			answered = time.Now()
 		case time.Since(answered) >= answerAfter:
-			w.answer(j, view.Status)
+			w.answer(j)
 			answered = time.Now()
 		}
 	}
 }
 
 // answer does what a hold asks for. Owners come only when, and as many as, its status says are missing.
-func (w *world) answer(j *job, status client.JobStatus) {
+func (w *world) answer(j *job) {
+	// A glance that times out leaves the view as it was, perhaps from before a merge or a revocation took an owner away.
+	// So the word that a job is held to must be asked for after all became quiet.
+	quiet := w.quiet.Load()
+	if quiet {
+		w.demand(j.Refresh(w.ctx), j.Name)
+	}
+	view := j.View()
+	if view.State != scenario.Held {
+		return
+	}
+	status := view.Status
 	w.note("holds answered: "+string(status.Hold), j.Name)
-	w.checkHold(j, status)
+	w.checkHold(j, status, quiet)
 	w.recruit(status.OwnersMissing)
 	j.tolerated = status.Disputed
 	if _, err := w.customer.Resume(w.ctx, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
@@ -119,14 +130,14 @@ func (w *world) answer(j *job, status client.JobStatus) {
 
 // checkHold makes sure that new owners cannot hide a wrong hold. A job may ask for them only if it is short of them, or
 // if bad machines have used up a task's readers. And once all is quiet, as many as it asks for must be enough.
-func (w *world) checkHold(j *job, status client.JobStatus) {
+func (w *world) checkHold(j *job, status client.JobStatus, quiet bool) {
 	short, asks := status.Hold == jobs.HoldOwners, status.OwnersMissing > 0
 	switch {
 	case status.Reason == "" || short && !asks:
 		w.failf("%s is held without saying for what: %+v", j.Name, status)
 	case asks && !short && (status.Hold != jobs.HoldParked || !j.mistreated.Load()):
 		w.failf("%s asks for owners without cause: %+v", j.Name, status)
-	case !short || j.mistreated.Load() || !w.quiet.Load():
+	case !short || j.mistreated.Load() || !quiet:
 	case !j.suppliedAt.IsZero():
 		w.failf("progress: %s got the owners that it asked for %v ago, and asks again: %s", j.Name, time.Since(j.suppliedAt), status.Reason)
 	default:
