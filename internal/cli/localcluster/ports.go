@@ -11,14 +11,12 @@ import (
 	"capline/internal/ledger/setup"
 )
 
-// Ports lie below every system's ephemeral range, so that no outgoing connection takes a dead server's port.
-// They come in bands of three thousands: servers, then their metrics, then guards. A cluster listens on a server's
+// Ports lie below 16384, where some hosts start their ephemeral range, so that no outgoing connection takes a dead server's port.
+// They come in three thousands: servers, then their metrics, then guards. A cluster listens on a server's
 // guard for as long as it runs, which keeps other local clusters off that server's ports even while it is down.
 const (
 	firstPort   = 11000
-	bands       = 7
 	guardOffset = 2 * setup.MetricsOffset
-	bandWidth   = 3 * setup.MetricsOffset
 
 	maxServers = 256
 )
@@ -31,8 +29,8 @@ type reservations struct {
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 func (r *reservations) reserveAny() (string, error) {
-	for _, n := range rand.Perm(bands * setup.MetricsOffset) {
-		port := firstPort + n/setup.MetricsOffset*bandWidth + n%setup.MetricsOffset
+	for _, n := range rand.Perm(setup.MetricsOffset) {
+		port := firstPort + n
 		if r.take(port) == nil {
 			return loopback(port), nil
 		}
