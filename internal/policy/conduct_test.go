@@ -241,6 +241,22 @@ func TestFourOwnersFinishThroughPassingFailures(t *testing.T) {
 	}
 }
 
+func TestFourOwnersFinishThoughThoseWhoFailMustRest(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newFleet(t, seed)
+		f.takes(5*time.Millisecond, 5*time.Millisecond)
+		clumsy, failures := f.enroll(4, 1)[0], 0
+		clumsy.behave = func(r *exchange.Report) bool {
+			if failures++; failures <= 6 {
+				return fail(clumsy, r)
+			}
+			return true
+		}
+		f.finish(f.submit(terms(1000, 1000)), 5*time.Minute)
+	}
+}
+
 func TestAMachineThatHasDeliveredNothingHoldsFewTasksHoweverTinyTheyAre(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)

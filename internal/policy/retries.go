@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/kernel"
@@ -123,6 +124,9 @@ func (p *Policy) review(r *run, id ident.Task) {
 		return
 	}
 	cards := max(0, s.Lacking-int(r.state(id).awaited)-s.Fresh)
+	if cards > s.Extra && !r.leavesCombiners(id) {
+		cards -= p.askAgain(r, id, cards)
+	}
 	if cards == 0 && s.Extra == 0 {
 		return
 	}
@@ -147,6 +151,25 @@ func (p *Policy) review(r *run, id ident.Task) {
 	if cards != s.Extra || cards > 0 && deck != s.ExtraIn {
 		p.commands = p.commands.SetReaders(r.id(), id, uint8(s.Readers+s.Fresh+cards), deck)
 	}
+}
+
+// askAgain invites up to most of the owners who left a task undone, and are still about, to try again. It returns how many.
+// Among a handful of owners they cannot be replaced: another reader of the group would leave too few to combine it.
+func (p *Policy) askAgain(r *run, id ident.Task, most int) (asked int) {
+	s := r.state(id)
+	if s.retakes >= mostRetakes {
+		return 0
+	}
+	about := func(m *machine) bool { return !m.gone && p.now < max(m.heardAt, m.restUntil)+silentAfter }
+	for e := range r.job.Pending(id) {
+		holds := func(m *machine) bool { return m.find(r, id) != nil }
+		invited := slices.ContainsFunc(p.owner(e).invitations, func(inv invitation) bool { return inv.run == r && inv.deck == kernel.Again && inv.task == id })
+		if asked < most && !invited && p.hasMachine(e, about) && !p.hasMachine(e, holds) {
+			asked, s.awaited, r.awaited = asked+1, s.awaited+1, r.awaited+1
+			p.invite(e, invitation{run: r, deck: kernel.Again, task: id}, true)
+		}
+	}
+	return asked
 }
 
 func (r *run) mostReaders() int {
