@@ -42,7 +42,7 @@ A retry waits for its winner to be called, where it went to whoever was asking. 
 - **Charging a new job for the time since it last drew.** Before its first result that was its only guess at a task's length, so a job that was passed over looked dearer and was passed over again.
 - **One enrollment standing for a merged owner.** If its machines had gone, the owner's others got no lot for two minutes.
 - **Parking a task that every owner with room had failed.** The job blamed the function, when the other 26 of 30 owners were full and had never tried it. The simulator found it. The hold now says how many owners are missing.
-- **Giving a group to another reader when its owner did not answer a call.** Among four owners a third reader leaves one to combine it, and `four-owners` was held for good in about one run of six. The owner is now asked again for as long as it is about.
+- **Giving a group to another reader when its owner did not answer a call.** Among four owners a third reader leaves one to combine it, and `four-owners` was held for good in about one run of six. The owner is now asked again for as long as it is about. That left 2 runs held in 560, eight at a time on eight cores, **whose cause is not known**. One more owner ends such a hold.
 - **Deciding at each survey whether a job is stalled**, from a sample of its cards. One card that an owner could take, but that no draw from a large deck found, made the answer flicker, and the hour after which the limit rises never passed. Only a grant now ends a stall.
 
 The policy is about 2,600 lines, which is not much less than what it replaced. But it can be changed without a migration, and no promise but progress rests on it.
