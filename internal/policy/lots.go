@@ -218,9 +218,8 @@ func (p *Policy) unblock(r *run, card ident.Task) {
 	}
 	for e := range r.job.Pending(card) {
 		if s.retakes < mostRetakes*uint8(2+min(r.note.Retries, 32)) {
-			s.retakes, s.awaited = s.retakes+1, s.awaited+1
-			r.awaited++
-			p.invite(e, invitation{run: r, deck: kernel.Again, task: card}, true)
+			s.retakes++
+			p.awaitAgain(r, card, e)
 		}
 	}
 	// Its cards stay, for an owner who may yet come.

@@ -156,8 +156,7 @@ func (p *Policy) review(r *run, id ident.Task) {
 // askAgain invites up to most of the owners who left a task undone, and are still about, to try again. It returns how many.
 // Among a handful of owners they cannot be replaced: another reader of the group would leave too few to combine it.
 func (p *Policy) askAgain(r *run, id ident.Task, most int) (asked int) {
-	s := r.state(id)
-	if s.retakes >= mostRetakes {
+	if r.state(id).retakes >= mostRetakes {
 		return 0
 	}
 	about := func(m *machine) bool { return !m.gone && p.now < max(m.heardAt, m.restUntil)+silentAfter }
@@ -165,11 +164,18 @@ func (p *Policy) askAgain(r *run, id ident.Task, most int) (asked int) {
 		holds := func(m *machine) bool { return m.find(r, id) != nil }
 		invited := slices.ContainsFunc(p.owner(e).invitations, func(inv invitation) bool { return inv.run == r && inv.deck == kernel.Again && inv.task == id })
 		if asked < most && !invited && p.hasMachine(e, about) && !p.hasMachine(e, holds) {
-			asked, s.awaited, r.awaited = asked+1, s.awaited+1, r.awaited+1
-			p.invite(e, invitation{run: r, deck: kernel.Again, task: id}, true)
+			asked++
+			p.awaitAgain(r, id, e)
 		}
 	}
 	return asked
+}
+
+// awaitAgain asks an owner who is no longer waited for to take a task up again.
+func (p *Policy) awaitAgain(r *run, id ident.Task, e ident.Enrollment) {
+	r.state(id).awaited++
+	r.awaited++
+	p.invite(e, invitation{run: r, deck: kernel.Again, task: id}, true)
 }
 
 func (r *run) mostReaders() int {
