@@ -81,6 +81,8 @@ type Hooks struct {
 	Busy func(cores int)
 	// Sent is called each time that a request for a shard leaves.
 	Sent func(placer string, request wire.Request)
+	// Messages is called with the number of frames in each write to a placer, and in each read from one.
+	Messages func(count int)
 	// Granted is called for each job's keys in a reply, with the time at which the request was first sent.
 	Granted func(asked time.Time, job ident.Job, grants []exchange.Grant)
 	// Unread is called likewise for replies that a connection still yields after the agent has closed it.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/wire"
 )
 
 // logGrants gives a volunteer its own record of which groups it could read, to hold against the cluster's.
@@ -23,5 +24,15 @@ func (a *Agent) logGrants(reply *exchange.Reply) {
 			}
 		}
 		a.log.Debug("given keys", "job", part.Job, "input", part.Input, "groups", groups)
+	}
+}
+
+func (a *Agent) countMessages(frames wire.Batch) {
+	if hook := a.config.Hooks.Messages; hook != nil && len(frames) > 0 {
+		count := 0
+		for range frames.All() {
+			count++
+		}
+		hook(count)
 	}
 }
