@@ -66,6 +66,7 @@ func (r *run) play(ctx context.Context) error {
 		}
 		pacer.set(standing.open, slices.ContainsFunc(cues, func(c *cue) bool { return c.byPercent && !c.begun }))
 		meter.sample()
+		r.noteAccepted(elapsed)
 		r.progressf("%5.1f%% accepted, %d jobs open, %d held, %d tasks out", standing.percent(), standing.open, standing.held, r.stage.Fleet.Tally().Tasks)
 
 		end, waiting := r.ending(cues)
@@ -77,6 +78,17 @@ func (r *run) play(ctx context.Context) error {
 		return nil
 	}
 	return ctx.Err()
+}
+
+// noteAccepted gives each second that has ended the groups that customers last saw accepted.
+func (r *run) noteAccepted(elapsed time.Duration) {
+	for series := &r.summary.AcceptedBySecond; len(*series) < int(elapsed/time.Second); {
+		var accepted int64
+		for _, job := range r.jobs {
+			accepted += int64(job.View().Status.Accepted)
+		}
+		*series = append(*series, accepted)
+	}
 }
 
 func (r *run) stopClock(end time.Time, waiting []string) {

@@ -75,7 +75,7 @@ func Run(ctx context.Context, cast *scenario.Cast, options Options) (*Summary, e
 		return nil, err
 	}
 	r := &run{cast: cast, options: options, folder: folder(options.Out), overruns: newOverrunWatch(cast)}
-	r.summary = Summary{Broken: []string{}, Jobs: []JobSummary{}, Events: []EventSummary{}}
+	r.summary = Summary{Broken: []string{}, Jobs: []JobSummary{}, Events: []EventSummary{}, AcceptedBySecond: []int64{}}
 	if err := r.folder.prepare(); err != nil {
 		return nil, err
 	}

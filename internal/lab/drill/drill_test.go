@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -90,6 +91,7 @@ func TestOnRealProcesses(t *testing.T) {
 		"slices join an attached cluster":        slicesJoin,
 		"links, cores and the store take effect": realismTakesEffect,
 		"keys that were never read are recorded": unreadKeysAreRecorded,
+		"starved servers are slowed":             starvingSlows,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +118,10 @@ func realismTakesEffect(u user) {
 	if work := summary.BusyShare * 120 * summary.Seconds; summary.Cores != 120 || work < 90 || math.Abs(summary.IdealSeconds-0.75) > 1e-6 || summary.Jobs[0].ReadsPerGroup < 6 {
 		u.Errorf("the work is off in %+v", summary)
 	}
+	if accepted := summary.AcceptedBySecond; summary.KeysSent < summary.Grants || summary.Messages < 2*summary.Requests || *summary.StoreWrites == 0 ||
+		len(accepted) < int(summary.Seconds) || !slices.IsSorted(accepted) || slices.Max(accepted) > 300 {
+		u.Errorf("the counts are off in %+v", summary)
+	}
 	for _, key := range u.rows(filepath.Join(out, "keys*.csv")) {
 		asked, _ := strconv.ParseInt(key[0], 10, 64)
 		if got, _ := strconv.ParseInt(key[1], 10, 64); got-asked < 99e6 && summary.UnreadKeys == 0 {
@@ -124,6 +130,20 @@ func realismTakesEffect(u user) {
 	}
 	if config, err := setup.LoadPlacer(filepath.Join(localcluster.Home(filepath.Join(out, "drill-work")), setup.PlacerName(1))); config.CacheMiB != 64 {
 		u.Errorf("got a cache of %d MiB: %v", config.CacheMiB, err)
+	}
+}
+
+// The ledgers are stopped for the first three seconds, and a placer is restarted while it is starved.
+func starvingSlows(u user) {
+	if runtime.GOOS != "linux" {
+		u.Skip("only Linux can keep a process to one core")
+	}
+	summary, _ := u.drill(0, u.file("starved.json", `{
+		"fleet": [{"name": "home", "owners": 16}], "jobs": [{"name": "j", "groups": 20, "cap": 1, "submit_at": "0.5s"}],
+		"events": [{"at": "0s", "do": "starve", "target": "ledgers", "share": 0.25, "period_s": 4, "for_s": 3.5},
+			{"at": "0s", "do": "starve", "target": "placers", "share": 0.8}, {"at": "1s", "do": "kill", "target": "placer", "for_s": 0.2}]}`))
+	if len(summary.Events) != 3 || summary.AcceptedBySecond[1] != 0 || summary.Groups != 20 {
+		u.Errorf("got %+v", summary)
 	}
 }
 
@@ -196,11 +216,11 @@ func slicesJoin(u user) {
 	if err != nil {
 		u.Fatal(err)
 	}
-	var slices []*exec.Cmd
+	var joined []*exec.Cmd
 	for _, secret := range []string{"wrong", "right", "right"} {
 		u.env = []string{fleet.SecretVariable + "=" + secret, "CAPLINE_TOKEN=" + cluster.OperatorToken}
-		slices = append(slices, u.command("drill", "slice", "--join", addr))
-		if err := slices[len(slices)-1].Start(); err != nil {
+		joined = append(joined, u.command("drill", "slice", "--join", addr))
+		if err := joined[len(joined)-1].Start(); err != nil {
 			u.Fatal(err)
 		}
 	}
@@ -209,8 +229,8 @@ func slicesJoin(u user) {
 	if summary, _ := u.drill(0, file, "--attach", "--listen", addr, "--slices", "2"); summary.Groups != 500 {
 		u.Errorf("got %+v", summary)
 	}
-	_ = slices[0].Process.Kill() // if it came too late to be turned away, it is still trying
-	for i, slice := range slices {
+	_ = joined[0].Process.Kill() // if it came too late to be turned away, it is still trying
+	for i, slice := range joined {
 		if err := slice.Wait(); (err == nil) != (i > 0) {
 			u.Errorf("slice %d ended with %v", i, err)
 		}

@@ -114,6 +114,7 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 	if offered := float64(s.Cores) * s.Seconds; offered > 0 {
 		s.BusyShare = r.stage.Fleet.Tally().Busy.Seconds() / offered
 	}
+	s.KeysSent = r.stage.Fleet.Tally().Tasks
 	s.Machines, s.Owners = len(r.cast.Machines), len(r.cast.Enrollments)
 	s.ClockSkewMs = r.stage.Fleet.Skew().Seconds() * 1000
 }

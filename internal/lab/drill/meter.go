@@ -15,11 +15,16 @@ type meter struct {
 	stage         *stage.Stage
 	first, latest stage.Usage
 	firstTally    fleet.Tally
+	firstWrites   int64
 	sampled       time.Time
 }
 
 func startMeter(s *stage.Stage) *meter {
-	return &meter{stage: s, first: s.Usage(), firstTally: s.Fleet.Tally()}
+	m := &meter{stage: s, first: s.Usage(), firstTally: s.Fleet.Tally()}
+	if s.Store != nil {
+		m.firstWrites = s.Store.Writes()
+	}
+	return m
 }
 
 func (m *meter) sample() {
@@ -47,8 +52,9 @@ func (m *meter) finish(summary *Summary) {
 	summary.ServerCPUSeconds = summary.Ledgers.CPUSeconds + summary.Placers.CPUSeconds
 	if m.stage.Store != nil {
 		reads, bytes := m.stage.Store.Served()
-		summary.StoreReads, summary.StoreReadBytes = &reads, &bytes
+		summary.StoreReads, summary.StoreReadBytes, summary.StoreWrites = &reads, &bytes, new(m.stage.Store.Writes()-m.firstWrites)
 	}
 	tally := m.stage.Fleet.Tally()
 	summary.Requests, summary.BytesDelivered = tally.Requests-m.firstTally.Requests, tally.Bytes-m.firstTally.Bytes
+	summary.Messages = tally.Messages - m.firstTally.Messages
 }

@@ -21,6 +21,7 @@ type Summary struct {
 	// These are nil without store_ms.
 	StoreReadBytes *int64 `json:"store_read_bytes,omitempty"`
 	StoreReads     *int64 `json:"store_reads,omitempty"`
+	StoreWrites    *int64 `json:"store_writes,omitempty"`
 
 	GrantWaitP50Ms float64 `json:"grant_wait_p50_ms"`
 	StartedNs      int64   `json:"started_ns"`
@@ -29,6 +30,8 @@ type Summary struct {
 	UnreadKeys     int64   `json:"unread_keys"`
 	Owners         int     `json:"owners"`
 	Requests       int64   `json:"requests"`
+	Messages       int64   `json:"messages"`
+	KeysSent       int64   `json:"keys_sent"`
 	BytesDelivered int64   `json:"bytes_delivered"`
 	ClockSkewMs    float64 `json:"clock_skew_ms,omitempty"`
 	Ledgers        Role    `json:"ledgers"`
@@ -37,6 +40,8 @@ type Summary struct {
 
 	Events []EventSummary `json:"events"`
 	Jobs   []JobSummary   `json:"jobs"`
+
+	AcceptedBySecond []int64 `json:"accepted_by_second"`
 }
 
 // A Role is what one kind of process used while the clock ran.

@@ -99,7 +99,7 @@ func (in *Injector) serversOf(processes ...*localcluster.Process) []*server {
 
 // oneOf prefers a server with no fault in force, since hitting a dead one would test nothing.
 func oneOf(servers []*server, dice *scenario.Dice) []*server {
-	if sound := slices.DeleteFunc(slices.Clone(servers), func(s *server) bool { return s.kills+s.pauses+s.cuts > 0 }); len(sound) > 0 {
+	if sound := slices.DeleteFunc(slices.Clone(servers), func(s *server) bool { return s.kills+s.pauses+s.cuts+s.starvations > 0 }); len(sound) > 0 {
 		servers = sound
 	}
 	return []*server{servers[dice.Uint64()%uint64(len(servers))]}

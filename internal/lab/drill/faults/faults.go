@@ -1,4 +1,4 @@
-// Package faults kills, pauses, isolates, wipes and rolls back the servers of a local cluster, from outside them.
+// Package faults kills, pauses, starves, isolates, wipes and rolls back the servers of a local cluster, from outside them.
 package faults
 
 import (
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ type Injector struct {
 
 type server struct {
 	*localcluster.Process
-	kills, pauses, cuts int
+	kills, pauses, cuts, starvations int
 
 	diskMu sync.Mutex
 	album  album
@@ -57,6 +58,9 @@ func New(cluster *localcluster.Cluster, network *Network, events []scenario.Even
 func Supported(event scenario.Event) error {
 	if event.Do == scenario.Pause && stopSignal == nil {
 		return fmt.Errorf("%s: this system cannot pause a process", event)
+	}
+	if event.Do == scenario.Starve && !canConfine {
+		return fmt.Errorf("%s: only Linux can keep a process to one core", event)
 	}
 	return nil
 }
@@ -111,7 +115,15 @@ func (in *Injector) Inflict(ctx context.Context, event scenario.Event, shard ide
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	var fault Fault
-	for _, s := range in.aim(event.Target, shard, &dice) {
+	targets := in.aim(event.Target, shard, &dice)
+	if event.Do == scenario.Starve {
+		names := make([]string, len(targets))
+		for i, s := range targets {
+			names[i] = s.Name
+		}
+		return Fault{strings.Join(names, " "), []func() error{in.starve(ctx, targets, event)}}, nil
+	}
+	for _, s := range targets {
 		note, undo, err := in.hit(s, event)
 		if err != nil {
 			return fault, fmt.Errorf("%s: %w", s.Name, err)
@@ -130,8 +142,7 @@ func (in *Injector) Inflict(ctx context.Context, event scenario.Event, shard ide
 func (in *Injector) hit(s *server, event scenario.Event) (note string, undo func() error, err error) {
 	switch event.Do {
 	case scenario.Pause:
-		s.pauses++
-		return "", s.resume, s.signal(stopSignal)
+		return "", s.resume, s.pause()
 	case scenario.Isolate:
 		return "", in.isolate(s), nil
 	}
@@ -182,6 +193,11 @@ func (s *server) signal(signal os.Signal) error {
 		return nil
 	}
 	return s.Signal(signal)
+}
+
+func (s *server) pause() error {
+	s.pauses++
+	return s.signal(stopSignal)
 }
 
 func (s *server) resume() error {

@@ -141,6 +141,7 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 		},
 		Granted: s.recordRead, Unread: m.recordUnread, Reporting: m.noteReports, Acknowledged: m.recordReports,
 		Busy: m.cores.occupy, Attempt: m.attempt, Sent: s.sent,
+		Messages: func(count int) { m.slice.messages.Add(int64(count)) },
 	}})
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 const SecretVariable = "CAPLINE_DRILL_SECRET"
 
 // greeting opens a slice's connection, followed by the SHA-256 of the secret. Messages in gob follow.
-const greeting = "capline drill slice 2\n"
+const greeting = "capline drill slice 3\n"
 
 // clockSamples is how many round trips go into finding a slice's clock.
 const clockSamples = 8
@@ -103,6 +103,8 @@ type Tally struct {
 	Ready int64
 	// Requests counts requests sent, with repeats, and Tasks the keys received, with resends.
 	Requests, Tasks int64
+	// Messages counts the frames that machines sent and received.
+	Messages int64
 	// Bytes counts all that machines read from their connections.
 	Bytes int64
 	// Busy is the time that cores have spent on tasks, once those are over.
@@ -110,5 +112,5 @@ type Tally struct {
 }
 
 func (t *Tally) add(more Tally) {
-	*t = Tally{t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Bytes + more.Bytes, t.Busy + more.Busy}
+	*t = Tally{t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Messages + more.Messages, t.Bytes + more.Bytes, t.Busy + more.Busy}
 }

@@ -36,8 +36,8 @@ type slice struct {
 	liesMu sync.Mutex
 	lies   map[liedOn]uint64
 
-	ready, requests, tasks, bytes, busy atomic.Int64
-	problem                             atomic.Pointer[string]
+	ready, requests, tasks, messages, bytes, busy atomic.Int64
+	problem                                       atomic.Pointer[string]
 }
 
 // A jobLog gathers one job's records until the next news.
@@ -156,7 +156,7 @@ func (s *slice) complain(err error) {
 }
 
 func (s *slice) gather(last bool) news {
-	report := news{Last: last, Tally: Tally{s.ready.Load(), s.requests.Load(), s.tasks.Load(), s.bytes.Load(), time.Duration(s.busy.Load())}}
+	report := news{Last: last, Tally: Tally{s.ready.Load(), s.requests.Load(), s.tasks.Load(), s.messages.Load(), s.bytes.Load(), time.Duration(s.busy.Load())}}
 	if problem := s.problem.Load(); problem != nil {
 		report.Problem = *problem
 	}

@@ -64,6 +64,9 @@ func (s *Store) put(w http.ResponseWriter, r *http.Request, key string) error {
 
 // commit names an object, if the request's conditions hold.
 func (s *Store) commit(r *http.Request, key string, o object) error {
+	if !s.options.Counted(key) {
+		s.writes.Add(1)
+	}
 	unwanted := o
 	defer func() { s.discard(unwanted) }()
 	s.mu.Lock()

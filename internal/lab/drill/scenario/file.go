@@ -122,6 +122,15 @@ type Event struct {
 	Owners []string `json:"owners,omitempty"`
 	Target Target   `json:"target,omitempty"`
 	Age    *Seconds `json:"age_s,omitempty"`
+	Period *Seconds `json:"period_s,omitempty"`
+}
+
+// PeriodOrDefault is the time in which starved servers are stopped once and run once.
+func (e Event) PeriodOrDefault() time.Duration {
+	if e.Period == nil {
+		return 100 * time.Millisecond
+	}
+	return e.Period.Duration()
 }
 
 func (e Event) String() string {
@@ -141,6 +150,7 @@ const (
 	Merge         Action = "merge"
 	Kill          Action = "kill"
 	Pause         Action = "pause"
+	Starve        Action = "starve"
 	Isolate       Action = "isolate"
 	ThrottleStore Action = "throttle_store"
 	Wipe          Action = "wipe"

@@ -20,6 +20,7 @@ const (
 	MaxJobs             = 5000
 	maxPlacers          = 192
 	maxSeconds          = 7 * 24 * 3600
+	leastPeriod         = 0.01
 	maxName             = 48
 	maxDelayMs          = 60_000
 	leastMbit, mostMbit = 0.001, 1e6
@@ -135,9 +136,9 @@ func (j JobClass) validate(c *complaints) {
 
 func (e Event) validate(c *complaints) {
 	onMachines := e.Do == PauseMachines || e.Do == DropMachines
-	onServers := slices.Contains([]Action{Kill, Pause, Isolate, Wipe, Rollback}, e.Do)
+	onServers := slices.Contains([]Action{Kill, Pause, Starve, Isolate, Wipe, Rollback}, e.Do)
 	if !onMachines && !onServers && e.Do != Merge && e.Do != ThrottleStore {
-		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, kill, pause, isolate, wipe, rollback or throttle_store", e.Do)
+		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, kill, pause, starve, isolate, wipe, rollback or throttle_store", e.Do)
 		return
 	}
 	field := func(name string, given, wanted bool) {
@@ -145,15 +146,18 @@ func (e Event) validate(c *complaints) {
 		c.unless(wanted || !given, "%s takes no %s", e.Do, name)
 	}
 	field("at", e.At != nil, true)
-	field("share", e.Share != nil, onMachines)
+	field("share", e.Share != nil, onMachines || e.Do == Starve)
 	field("class", e.Class != "", onMachines && e.Class != "")
 	field("owners", len(e.Owners) > 0, e.Do == Merge)
 	field("target", e.Target != "", onServers)
 	field("age_s", e.Age != nil, e.Do == Rollback)
+	field("period_s", e.Period != nil, e.Period != nil && e.Do == Starve)
 	field("for_s", e.For != nil, e.For != nil && e.Do != Merge)
 
 	c.unless(e.At == nil || e.At.Kind != AtOverrun || e.Do == Merge, `only a merge can be at "overrun"`)
 	c.unless(e.Share == nil || *e.Share >= 0 && *e.Share <= 1, "share must be from 0 to 1")
+	c.unless(e.Share == nil || *e.Share > 0 || e.Do != Starve, "starve needs a share above 0: use pause for none")
+	c.unless(e.Period == nil || *e.Period >= leastPeriod && *e.Period <= maxSeconds, "period_s must be from %v to %d", leastPeriod, maxSeconds)
 	c.unless(e.For == nil || *e.For >= 0 && *e.For <= maxSeconds, "for_s must be from 0 to %d", maxSeconds)
 	c.unless(e.Age == nil || *e.Age >= 0 && *e.Age <= maxSeconds, "age_s must be from 0 to %d", maxSeconds)
 	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers}, e.Target),
