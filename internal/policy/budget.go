@@ -196,7 +196,7 @@ func (p *Policy) isStalled(r *run) (stalled bool) {
 	for deck := range kernel.Decks {
 		for range min(4, r.job.Cards(deck)) {
 			card := r.job.Card(deck, p.random.Uint32())
-			large := func(m *machine) bool { return r.largeEnough(deck, m) && p.trust(m) > -1 }
+			large := func(m *machine) bool { return r.fits(m) && p.trust(m) > -1 }
 			for _, e := range p.reachable {
 				if (r.job.MayDraw(e, card) || r.groupsUnder(card) > 1 && r.job.Room(e) > 0) && p.hasMachine(e, large) {
 					return false

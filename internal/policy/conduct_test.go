@@ -179,24 +179,6 @@ func TestAMergedOwnerWinsLotsThroughWhicheverEnrollmentIsThere(t *testing.T) {
 	f.finish(f.submit(terms(200, 200)), 30*time.Second)
 }
 
-func TestGroupsThatSmallMachinesGiveBackWaitForOneThatFits(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 7)
-	small := f.enroll(1000, 1)
-	f.misbehave(small, 1, onGroups(func(group uint32) bool { return group%500 == 0 }, failWith(exchange.NoRoom)))
-	j := f.submit(terms(10_000, 200))
-	if s := f.held(j, job.HoldParked, time.Minute); !strings.Contains(s.Reason, "4096 MiB") || f.readersOf(j, 500) > 2 {
-		t.Errorf("after %d readers: %s", f.readersOf(j, 500), s.Reason)
-	}
-	for _, m := range f.enroll(4, 1) {
-		m.memoryMiB = 16384
-	}
-	f.runFor(5 * time.Second)
-	if s := f.finish(j, time.Minute); s.Failed > 0 {
-		t.Errorf("%d groups failed", s.Failed)
-	}
-}
-
 func TestAMachineThatIsTooSmallForOneJobWorksOnOthers(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 8)
@@ -268,5 +250,20 @@ func TestAMachineThatHasDeliveredNothingHoldsFewTasksHoweverTinyTheyAre(t *testi
 	f.submit(terms(20_000, 20_000))
 	if f.runFor(5 * time.Second); hoarder.dealt == 0 || hoarder.dealt > 16 {
 		t.Errorf("it was dealt %d tasks", hoarder.dealt)
+	}
+}
+
+func TestGroupsThatEveryMachineGivesBackAreParkedAndNameTheMemory(t *testing.T) {
+	t.Parallel()
+	f, tight := newFleet(t, 7), true
+	f.misbehave(f.enroll(1000, 1), 1, onGroups(func(group uint32) bool { return tight && group%500 == 0 }, failWith(exchange.NoRoom)))
+	j := f.submit(terms(10_000, 200))
+	if s := f.held(j, job.HoldParked, time.Minute); !strings.Contains(s.Reason, "lacked the memory") || s.Parked != 20 || f.readersOf(j, 500) > 16 {
+		t.Errorf("%d tasks are parked after %d readers: %s", s.Parked, f.readersOf(j, 500), s.Reason)
+	}
+	tight = false
+	f.resume(j, false)
+	if s := f.finish(j, time.Minute); s.Failed > 0 {
+		t.Errorf("%d groups failed", s.Failed)
 	}
 }

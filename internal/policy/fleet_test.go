@@ -64,6 +64,8 @@ type machine struct {
 	hasty  bool
 	// insistent machines ask at every step, whatever the placers say.
 	insistent bool
+	// onlyLots machines keep their budget: they take no fresh cards.
+	onlyLots bool
 	// away machines do nothing. Their tasks wait.
 	awayUntil time.Duration
 
@@ -288,7 +290,7 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || len(m.queue) < m.cores/2+1 || f.now-m.askedAt > f.gatherFor),
 			len(m.running)+len(m.hoarded) > 0 && f.now-m.askedAt >= exchange.StillEvery:
 			asks = append(asks, f.ask(m))
-		case len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:
+		case !m.onlyLots && len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:
 			idle = append(idle, m)
 		}
 	}
@@ -345,7 +347,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 		ahead = 0
 	}
 	n := min(len(m.reports), exchange.MaxGrants)
-	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, Request: exchange.Request{
+	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, NoFresh: m.onlyLots, Request: exchange.Request{
 		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(1, idle+ahead-len(m.queue)))), Idle: uint8(idle),
 		Cores: uint16(m.cores), MemoryMiB: m.memoryMiB, Pace: m.pace, Reports: m.reports[:n:n],
 	}}

@@ -142,7 +142,6 @@ func (p *Policy) start(j *kernel.Job) {
 	r := &run{job: j, note: job.ReadNote(j.Note()), grantedAt: p.now}
 	r.share, r.pass = j.Order().Terms.Weight, p.virtualTime
 	r.retrying, r.parked, r.votes = map[ident.Task]bool{}, map[ident.Task]bool{}, map[ident.Task][]vote{}
-	r.gaveBack = map[ident.Task]uint32{}
 	_, frontier := j.Window()
 	r.scanEnd = ident.GroupTask(max(frontier, j.Counts().Combines))
 	p.runs, p.numbered[j.Number()], p.surveyAt = append(p.runs, r), r, p.now

@@ -31,9 +31,6 @@ type retries struct {
 	parked map[ident.Task]bool
 	// votes has those after the first, on tasks that have no verdict yet.
 	votes map[ident.Task][]vote
-	// gaveBack has, for a task that did not fit, the largest memory that was too small. tooSmallMiB is the largest of those.
-	gaveBack    map[ident.Task]uint32
-	tooSmallMiB uint32
 	// causes counts the attempts that went wrong.
 	causes [exchange.FailureKinds]uint64
 }
@@ -45,7 +42,7 @@ type vote struct {
 }
 
 // calm reports whether nothing is on record that a task's acceptance would have to clear.
-func (r *run) calm() bool { return len(r.retrying)+len(r.parked)+len(r.gaveBack) == 0 }
+func (r *run) calm() bool { return len(r.retrying)+len(r.parked) == 0 }
 
 // sound counts the groups that have a result for every document.
 func (r *run) sound() int { return int(r.job.Counts().Accepted - r.job.Counts().Faulty) }
@@ -103,11 +100,6 @@ func (p *Policy) takeFailure(r *run, closed *kernel.Closed, m *machine, awaited 
 	s.troubled = true
 	r.causes[closed.Failure]++
 	p.fault(m)
-	if closed.Failure == exchange.NoRoom && !id.IsCombine() {
-		r.gaveBack[id] = max(r.gaveBack[id], m.memoryMiB)
-		r.tooSmallMiB = max(r.tooSmallMiB, m.memoryMiB)
-		return false
-	}
 	if !awaited || s.retakes >= mostRetakes || !r.job.Awaits(m.enrollment, id) || r.spend(id) {
 		return false
 	}
@@ -135,9 +127,7 @@ func (p *Policy) review(r *run, id ident.Task) {
 		return
 	}
 	deck := kernel.Retries
-	if _, large := r.gaveBack[id]; large {
-		deck = kernel.Large
-	} else if id.IsCombine() {
+	if id.IsCombine() {
 		deck = kernel.Combines
 	}
 	delete(r.parked, id)
@@ -224,9 +214,6 @@ func (r *run) settle(id ident.Task, verdict kernel.Verdict) {
 	r.leaveRetrying(id)
 	delete(r.parked, id)
 	delete(r.votes, id)
-	if delete(r.gaveBack, id); len(r.gaveBack) == 0 {
-		r.tooSmallMiB = 0
-	}
 	if verdict == kernel.Retired && id.IsCombine() {
 		r.regroup(id)
 	}

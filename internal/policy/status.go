@@ -76,9 +76,6 @@ func (p *Policy) Status(j *kernel.Job) job.Status {
 		return s
 	}
 	s.Notice, s.OpenedMs, s.Parked = j.Findings()+r.note.Answers, cmp.Or(r.note.OpenedMs, p.wallMs), uint32(len(r.parked))
-	if r.stalled {
-		s.Parked += uint32(len(r.gaveBack))
-	}
 	if s.State == job.Running {
 		if s.Hold = r.hold(); s.Hold == "" {
 			why := p.whyStill(r)
@@ -102,7 +99,7 @@ func (r *run) hold() job.Hold {
 	case r.hopeless:
 		return job.HoldOwners
 	case r.awaited > 0 && !r.stalled || r.job.Uncovered() > 0 && !r.stalled:
-	case len(r.parked)+len(r.gaveBack) >= int(r.job.Counts().Unsettled) && (r.stalled || len(r.gaveBack) == 0) && len(r.parked)+len(r.gaveBack) > 0:
+	case len(r.parked) >= int(r.job.Counts().Unsettled) && len(r.parked) > 0:
 		if r.awaited == 0 {
 			return job.HoldParked
 		}
@@ -134,9 +131,6 @@ func (p *Policy) holdReason(r *run, hold job.Hold) (reason string, ownersMissing
 		return fmt.Sprintf("%d of the first %d groups failed: %s", failed, failed+r.sound(), cause) + advice, 0
 	case job.HoldParked:
 		cause := r.cause()
-		if len(r.gaveBack) > len(r.parked) {
-			cause = fmt.Sprintf("they wait for a machine that offers more than %d MiB of memory", r.tooSmallMiB)
-		}
 		// A parked task that still has cards ran out of owners, not of readers, so the fault may be the machines'.
 		for id := range r.parked {
 			ownersMissing = max(ownersMissing, r.job.Standing(id).Extra)
@@ -245,15 +239,12 @@ func (p *Policy) Resume(id ident.Job, notice uint32, giveUp bool) {
 	case giveUp:
 		for _, task := range stuck {
 			why := cmp.Or(commonest(r.causes[:]), exchange.Disowned)
-			if _, large := r.gaveBack[task]; large {
-				why = exchange.NoRoom
-			}
 			p.commands = p.commands.GiveUp(id, task, why)
 		}
 	case status.Hold == job.HoldOwners:
 		p.stopWaiting(r)
 	case status.Hold == job.HoldParked:
-		r.note.Retries, r.tooSmallMiB = r.note.Retries+1, 0
+		r.note.Retries++
 		clear(r.parked)
 		for _, task := range stuck {
 			p.review(r, task)
