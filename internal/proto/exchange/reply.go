@@ -130,7 +130,7 @@ func appendFunction(dst []byte, f spec.Spec) []byte {
 	if f.Module == [32]byte{} {
 		return codec.AppendBool(dst, false)
 	}
-	return append(codec.AppendBool(dst, true), f.Module[:]...)
+	return AppendData(append(codec.AppendBool(dst, true), f.Module[:]...), f.Data)
 }
 
 func readFunction(r *codec.Reader) spec.Spec {
@@ -138,6 +138,7 @@ func readFunction(r *codec.Reader) spec.Spec {
 	f.Format, f.ResultBytes, f.SummaryBytes = codec.Uint[spec.Format](r), codec.Uint[uint32](r), codec.Uint[uint32](r)
 	if r.Bool() {
 		r.Fill(f.Module[:])
+		f.Data = ReadData(r)
 	}
 	return f
 }

@@ -48,6 +48,8 @@ type Spec struct {
 	// for a group's summary. While ResultBytes is zero, any group has UndeclaredRoom for both.
 	ResultBytes  uint32 `json:"result_bytes,omitzero"`
 	SummaryBytes uint32 `json:"summary_bytes,omitzero"`
+	// Data is the file that the module reads, if it has one.
+	Data Data `json:"data,omitzero"`
 }
 
 // IsBuiltIn reports whether s names the built-in classifier.
@@ -80,7 +82,7 @@ func (s Spec) Validate() error {
 	case s.SummaryBytes > MaxSummaryBytes:
 		return fmt.Errorf("a group's summary is at most %d bytes, not %d", MaxSummaryBytes, s.SummaryBytes)
 	}
-	return nil
+	return s.validateData()
 }
 
 // String describes the function for people.
@@ -89,7 +91,11 @@ func (s Spec) String() string {
 	if s.IsBuiltIn() {
 		return fmt.Sprintf("built-in classifier (cost %d)", s.Cost)
 	}
-	return fmt.Sprintf("WASI module %.12s (%d MiB, %d s)", s.Module, s.MemoryMiB, s.Seconds)
+	data := ""
+	if !s.Data.IsZero() {
+		data = fmt.Sprintf(" with data %.12s", s.Data.SHA256)
+	}
+	return fmt.Sprintf("WASI module %.12s%s (%d MiB, %d s)", s.Module, data, s.MemoryMiB, s.Seconds)
 }
 
 // Hash is a SHA-256 digest. Its text form is hexadecimal.

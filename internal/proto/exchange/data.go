@@ -1,0 +1,25 @@
+package exchange
+
+import (
+	"capline/internal/base/codec"
+	"capline/internal/proto/spec"
+)
+
+// AppendData appends the name of a function's data, which may be zero.
+func AppendData(dst []byte, d spec.Data) []byte {
+	if dst = codec.AppendUint(dst, d.Bytes); d.Bytes == 0 {
+		return dst
+	}
+	return append(append(dst, d.SHA256[:]...), d.Index[:]...)
+}
+
+// ReadData reads what AppendData wrote.
+func ReadData(r *codec.Reader) (d spec.Data) {
+	if d.Bytes = codec.Uint[uint32](r); d.Bytes > spec.MaxDataBytes {
+		r.Fail()
+	} else if d.Bytes > 0 {
+		r.Fill(d.SHA256[:])
+		r.Fill(d.Index[:])
+	}
+	return d
+}
