@@ -28,6 +28,8 @@ type Command struct {
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
 	Quota    *SetQuota      `json:"quota,omitempty"`
+	List     *AddList       `json:"list,omitempty"`
+	Release  *Release       `json:"release,omitempty"`
 }
 
 // An Outcome is the answer to one Command.
@@ -105,12 +107,16 @@ func (s *State) Do(c Command) Outcome {
 		return s.reissue(c.Reissue)
 	case c.Quota != nil:
 		return s.setQuota(c.Quota)
+	case c.List != nil:
+		return s.addList(c.List)
+	case c.Release != nil:
+		return s.release(c.Release)
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }
 
 // newestVersion is the version of the log entries and snapshots that this program writes.
-const newestVersion = 3
+const newestVersion = 4
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {

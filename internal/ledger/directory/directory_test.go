@@ -256,8 +256,8 @@ func TestAShardSalvagedAheadOfItsDirectoryFollowsAgain(t *testing.T) {
 
 func TestASnapshotOfAnotherVersionIsRefusedByName(t *testing.T) {
 	data := snapshotOf(t, founded(t, 1))
-	data[len(snapshotMagic)] = 4
-	if err := New().Restore(bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), "version 4") {
+	data[len(snapshotMagic)] = 99
+	if err := New().Restore(bytes.NewReader(data)); err == nil || !strings.Contains(err.Error(), "version 99") {
 		t.Errorf("Restore = %v", err)
 	}
 }

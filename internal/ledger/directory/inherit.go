@@ -50,6 +50,8 @@ func (s *State) inherit(c *Inherit) Outcome {
 			s.inheritQuota(fact.Quota)
 		case fact.Job != nil:
 			s.inheritJob(fact.Job)
+		case fact.List != nil:
+			s.inheritList(fact.List)
 		default:
 			s.inheritMerge(fact.Merge)
 		}

@@ -100,6 +100,9 @@ type Bind struct {
 	Order    job.Order `json:"order"`
 	// Registered keeps the job from its shard, and from calls, until the register has it. Earlier releases' commands lack it.
 	Registered bool `json:"registered,omitempty"`
+	// Listed tells that the blob store has the list of the job's documents. Compared is nil if they may have been sent before.
+	Listed   bool      `json:"listed,omitempty"`
+	Compared *Compared `json:"compared,omitempty"`
 }
 
 // Reusable reports why a customer who shows this job's secret may not carry on with it.
@@ -143,6 +146,9 @@ func (s *State) bind(c *Bind) Outcome {
 	if err := s.checkRerun(c.Customer, &c.Order); err != nil {
 		return Outcome{Err: err}
 	}
+	if err := s.CheckCompared(c.Customer, c.Compared); err != nil {
+		return Outcome{Err: err}
+	}
 	shard := s.NextShard()
 	if shard == 0 || s.liveJobs >= MaxLiveJobs {
 		return refuse(ErrConflict, "the cluster is running %d jobs and has room for no more: submit again when one has ended", s.liveJobs)
@@ -153,6 +159,9 @@ func (s *State) bind(c *Bind) Outcome {
 	}
 	j := Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard}
 	s.countJob(&j)
+	if c.Listed {
+		s.ensureList(c.Customer, c.Order.ID)
+	}
 	if !c.Registered {
 		s.open(j)
 		return Outcome{Version: s.Latest, New: true}

@@ -15,6 +15,7 @@ type Fact struct {
 	Merge   []ident.Hash `json:"merge,omitempty"`
 	Quota   *QuotaFact   `json:"quota,omitempty"`
 	Job     *JobFact     `json:"job,omitempty"`
+	List    *ListFact    `json:"list,omitempty"`
 }
 
 // A QuotaFact is a customer's quota, or the default if Customer is zero.
@@ -102,7 +103,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, Fact{Job: fact})
 		}
 	}
-	return facts
+	return append(facts, s.listFacts(since)...)
 }
 
 // LastFact returns the last version that gave the register something to keep.

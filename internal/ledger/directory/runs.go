@@ -58,6 +58,8 @@ func (s *State) checkRerun(customer uint32, order *job.Order) error {
 	switch {
 	case !isAtHand(rerun.Input) || !isAtHand(cmp.Or(rerun.Completes, rerun.Input)):
 		return errorf(ErrConflict, "the job to run again has been deleted, or its results were lost in a restore")
+	case s.Released(rerun.Input):
+		return errorf(ErrRefused, "nobody read job %s, and its documents have since been given to another submit, so it cannot be run again: submit them instead", rerun.Input)
 	case !s.KnowsEveryRun(rerun.Input) || rerun.Earlier != uint32(len(runs)) || runs[len(runs)-1].Place == Live:
 		return errorf(ErrRefused, "documents have one run at a time, and another has just begun: try again when it has ended")
 	case order.Terms.Cap != runs[0].Order.Terms.Cap:

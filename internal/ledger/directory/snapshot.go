@@ -22,6 +22,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	frozen := State{header: s.header, machines: slices.Clone(s.machines)}
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
 	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
+	frozen.Lists = slices.Clone(s.Lists)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])
 	}
@@ -131,6 +132,7 @@ func (s *State) consistent() bool {
 		!slices.ContainsFunc(s.MergeLog, func(m MergeRecord) bool {
 			return len(m.Enrollments) < 2 || slices.ContainsFunc(m.Enrollments, unknown)
 		}) &&
+		!slices.ContainsFunc(s.Lists, func(l List) bool { return s.account(Customer, l.Customer) == nil }) &&
 		len(s.Quotas) <= 1+len(s.accounts[Customer]) &&
 		!slices.ContainsFunc(slices.Concat(s.Bindings, s.Unsaved), func(j Job) bool {
 			return s.account(Customer, j.Customer) == nil || j.Place > Deleted || (j.Place == Archived) != (j.Archive != nil)

@@ -63,6 +63,8 @@ type header struct {
 	Unsaved []Job `json:"unsaved,omitempty"`
 	// Quotas is by customer, with the default at zero.
 	Quotas []QuotaRuling `json:"quotas,omitempty"`
+	// Lists are in the order in which they were added.
+	Lists []List `json:"lists,omitempty"`
 }
 
 // New returns an empty directory, for a replica that is about to restore a snapshot.

@@ -26,9 +26,10 @@ import (
 )
 
 const (
-	format = "capline-register/2"
-	// firstFormat has no facts about jobs or quotas.
-	firstFormat = "capline-register/1"
+	format = "capline-register/3"
+	// secondFormat has no facts about lists, and firstFormat none about jobs or quotas either.
+	secondFormat = "capline-register/2"
+	firstFormat  = "capline-register/1"
 
 	// A piece may take writeTimeout to store, and a second more for each slowestRate bytes.
 	writeTimeout = 10 * time.Second
@@ -174,7 +175,7 @@ func (r *Register) load(ctx context.Context, key string) ([]directory.Fact, erro
 	switch err := r.open(sealed, key, &p); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged (%w): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, err)
-	case p.Format != format && p.Format != firstFormat:
+	case p.Format != format && p.Format != secondFormat && p.Format != firstFormat:
 		return nil, fmt.Errorf("%s has the format %.40q, and this release reads %q: upgrade the ledgers", key, p.Format, format)
 	}
 	return p.Facts, nil

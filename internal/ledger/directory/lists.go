@@ -1,0 +1,144 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+
+	"capline/internal/proto/ident"
+)
+
+// A List records that the blob store has the sealed list of an upload's documents. It outlasts the job.
+type List struct {
+	Customer uint32    `json:"customer"`
+	Job      ident.Job `json:"job"`
+	// Added and Noted are the versions that made the record and that last changed it.
+	Added uint64 `json:"added"`
+	Noted uint64 `json:"noted"`
+	// Released tells that nobody read the upload and nobody ever will, so that its documents may be sent again.
+	Released bool `json:"released,omitempty"`
+}
+
+// A ListFact is a List as it stood.
+type ListFact struct {
+	Customer ident.Hash `json:"customer"`
+	Job      ident.Job  `json:"job"`
+	Released bool       `json:"released,omitempty"`
+}
+
+// Compared says which of a customer's lists a new upload was found to share no document with:
+// those added up to Version, and those of the jobs in Besides.
+type Compared struct {
+	Version uint64      `json:"version"`
+	Besides []ident.Job `json:"besides,omitempty"`
+}
+
+// ErrOvertaken refuses an upload that has not been compared with every list.
+var ErrOvertaken = errors.New("overtaken")
+
+// ListsOf returns a customer's lists, oldest first.
+func (s *State) ListsOf(customer uint32) (lists []List) {
+	for _, l := range s.Lists {
+		if l.Customer == customer {
+			lists = append(lists, l)
+		}
+	}
+	return lists
+}
+
+// CustomerHash names a customer in every incarnation of the cluster, whatever its number or its present token.
+func (s *State) CustomerHash(customer uint32) ident.Hash {
+	return s.account(Customer, customer).first()
+}
+
+func (s *State) list(job ident.Job) *List {
+	if i := slices.IndexFunc(s.Lists, func(l List) bool { return l.Job == job }); i >= 0 {
+		return &s.Lists[i]
+	}
+	return nil
+}
+
+// CheckCompared is the comparison in the compare-and-swap by which an upload opens.
+func (s *State) CheckCompared(customer uint32, compared *Compared) error {
+	if compared == nil {
+		return nil
+	}
+	for _, l := range slices.Backward(s.Lists) {
+		if l.Added <= compared.Version {
+			break
+		}
+		if l.Customer == customer && !slices.Contains(compared.Besides, l.Job) {
+			return errorf(ErrOvertaken, "job %s has opened since these documents were compared with those sent before", l.Job)
+		}
+	}
+	return nil
+}
+
+// ensureList returns a job's list, which is valid until the next one is added.
+func (s *State) ensureList(customer uint32, job ident.Job) *List {
+	if l := s.list(job); l != nil {
+		return l
+	}
+	s.Noting = s.nextVersion()
+	s.Lists = append(s.Lists, List{Customer: customer, Job: job, Added: s.Noting, Noted: s.Noting})
+	return &s.Lists[len(s.Lists)-1]
+}
+
+// AddList records the list of an upload that opened before there were lists.
+type AddList struct {
+	Job ident.Job `json:"job"`
+}
+
+func (s *State) addList(c *AddList) Outcome {
+	j := s.job(c.Job)
+	if j == nil {
+		return refuse(ErrNotFound, "there is no job %s", c.Job)
+	}
+	return Outcome{Version: s.ensureList(j.Customer, c.Job).Noted}
+}
+
+// Release lets an upload's documents be sent again, and bars any further run of it.
+// Its proposer has seen all the upload's Runs end without a grant.
+type Release struct {
+	Job  ident.Job `json:"job"`
+	Runs int       `json:"runs"`
+}
+
+func (s *State) release(c *Release) Outcome {
+	if runs := s.Runs(c.Job); len(runs) != c.Runs || !s.KnowsEveryRun(c.Job) {
+		return refuse(ErrConflict, "the documents of job %s may have had another run", c.Job)
+	}
+	s.markReleased(s.ensureList(s.job(c.Job).Customer, c.Job))
+	return Outcome{Version: s.Latest}
+}
+
+func (s *State) markReleased(l *List) {
+	if !l.Released {
+		s.Noting = s.nextVersion()
+		l.Released, l.Noted = true, s.Noting
+	}
+}
+
+// Released reports whether an upload's documents may be sent again.
+func (s *State) Released(job ident.Job) bool {
+	l := s.list(job)
+	return l != nil && l.Released
+}
+
+func (s *State) listFacts(since uint64) (facts []Fact) {
+	for _, l := range s.Lists {
+		if l.Noted > since {
+			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released}})
+		}
+	}
+	return facts
+}
+
+func (s *State) inheritList(fact *ListFact) {
+	customer := s.byHash[fact.Customer]
+	if customer.role != Customer || customer.id == 0 {
+		return // as in enrollmentOf
+	}
+	if l := s.ensureList(customer.id, fact.Job); fact.Released {
+		s.markReleased(l)
+	}
+}
