@@ -52,12 +52,17 @@ type hostedDirectory struct {
 // do commits the commands, which may be none, and then runs read on the apply goroutine.
 func (d *hostedDirectory) do(ctx context.Context, read func(*directory.State), commands ...directory.Command) error {
 	done := make(chan error, 1)
-	d.group.Propose(directory.Encode(commands...), func(_ replica.Applied[[]directory.Outcome], err error) {
+	finish := func(err error) {
 		if err == nil {
 			read(d.state)
 		}
 		done <- err
-	})
+	}
+	if len(commands) == 0 {
+		d.group.Read(finish)
+	} else {
+		d.group.Propose(directory.Encode(commands...), func(_ replica.Applied[[]directory.Outcome], err error) { finish(err) })
+	}
 	select {
 	case err := <-done:
 		return err

@@ -6,20 +6,25 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 )
 
 const (
-	// maxWaiting bounds the commands and barriers that wait for the directory's next entry.
+	// maxWaiting bounds the commands that wait for the directory's next entry.
 	maxWaiting = 2 * maxCalls
 	// entryBytes closes an entry. With the largest command after it, it is still under replica.MaxCommand.
 	entryBytes = 1 << 20
+	// Each entry costs a write to the blob store. So the next begins later by spacingPerCommand for each command that
+	// shared the last: a lone call waits for nothing, and a flood makes five entries a second.
+	spacingPerCommand, mostSpacing = 2 * time.Millisecond, 200 * time.Millisecond
 )
 
 // A localDirectory is this node's replica of the directory. It keeps one entry in flight, and whatever
-// arrives meanwhile shares the next, so a thousand enrollments or status calls cost one fsync.
+// arrives meanwhile shares the next, so a thousand enrollments cost one fsync.
 type localDirectory struct {
 	group    *replica.Group[[]directory.Outcome]
 	state    *directory.State
@@ -42,7 +47,7 @@ type view struct {
 }
 
 type proposal struct {
-	// entry holds the one command, and is nil for a barrier.
+	// entry holds the one command, if there is one.
 	entry   []byte
 	done    chan struct{}
 	outcome directory.Outcome
@@ -64,8 +69,16 @@ func (d *localDirectory) commit(ctx context.Context, c directory.Command, then f
 	return d.propose(ctx, &proposal{entry: directory.Encode(c), read: then})
 }
 
-// barrier proves that this node leads, and runs read on a state that is therefore current.
+// barrier proves that this node leads, and runs read on a state that is therefore current. It writes nothing.
 func (d *localDirectory) barrier(ctx context.Context, read func(*directory.State)) error {
+	p := &proposal{done: make(chan struct{}), read: func(s *directory.State, _ directory.Outcome) { read(s) }}
+	d.group.Read(func(err error) { d.settle([]*proposal{p}, nil, err) })
+	_, err := p.wait(ctx)
+	return err
+}
+
+// drain is a barrier that also waits for every command that was given to this node before it. It takes an entry.
+func (d *localDirectory) drain(ctx context.Context, read func(*directory.State)) error {
 	_, err := d.propose(ctx, &proposal{read: func(s *directory.State, _ directory.Outcome) { read(s) }})
 	return err
 }
@@ -86,6 +99,10 @@ func (d *localDirectory) propose(ctx context.Context, p *proposal) (directory.Ou
 	default:
 		return directory.Outcome{}, replica.ErrOverloaded
 	}
+	return p.wait(ctx)
+}
+
+func (p *proposal) wait(ctx context.Context) (directory.Outcome, error) {
 	select {
 	case <-p.done:
 		return p.outcome, p.err
@@ -135,7 +152,7 @@ func (d *localDirectory) run(ctx context.Context) {
 		for len(d.waiting) > 0 && len(entry) < entryBytes && len(batch) < maxWaiting {
 			add(<-d.waiting)
 		}
-		settled := make(chan struct{})
+		settled, next := make(chan struct{}), time.Now().Add(min(time.Duration(len(batch)-1)*spacingPerCommand, mostSpacing))
 		d.group.Propose(entry, func(applied replica.Applied[[]directory.Outcome], err error) {
 			d.settle(batch, applied.Outcome(), err)
 			close(settled)
@@ -144,6 +161,9 @@ func (d *localDirectory) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-settled:
+		}
+		if len(entry) < entryBytes {
+			sleep.For(ctx, time.Until(next))
 		}
 	}
 }

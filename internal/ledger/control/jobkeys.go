@@ -17,7 +17,7 @@ import (
 const (
 	destroyTimeout = 10 * time.Second
 	sweepKeysEvery = 5 * time.Second
-	// stoppedAfter is how long an incarnation gives no pulse before it is taken to have stopped.
+	// stoppedAfter is how long an incarnation leaves a challenge unanswered before it is taken to have stopped.
 	stoppedAfter = 4 * sweepKeysEvery
 )
 
@@ -47,7 +47,7 @@ func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory, unbound m
 	defer cancel()
 	keyed, err := s.Vault.KeyedJobs(ctx)
 	if len(keyed) > 0 {
-		err = errors.Join(err, s.Vault.Pulse(ctx))
+		err = errors.Join(err, s.Vault.AnswerChallenge(ctx))
 	}
 	earlier := maps.Clone(unbound)
 	clear(unbound)
@@ -69,10 +69,10 @@ func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory, unbound m
 	return err
 }
 
-// destroyUnlessBound is for a key so old that its submit has made its proposal, or never will. The barrier follows that.
+// destroyUnlessBound is for a key so old that its submit has made its proposal, or never will. drain follows that.
 func (s *Server) destroyUnlessBound(ctx context.Context, d *localDirectory, id ident.Job, name custody.KeyName) error {
 	var known bool
-	if err := d.barrier(ctx, func(state *directory.State) { known = state.Knows(id) }); err != nil || known {
+	if err := d.drain(ctx, func(state *directory.State) { known = state.Knows(id) }); err != nil || known {
 		return err
 	}
 	return s.Vault.DestroyAttempt(ctx, name)
@@ -90,17 +90,14 @@ func (s *Server) destroySuperseded(ctx context.Context, d *localDirectory) {
 }
 
 func (s *Server) destroyOnceStopped(ctx context.Context, incarnation ident.Hash) {
-	var last ident.Hash
-	for heard := time.Now(); sleep.For(ctx, sweepKeysEvery); {
-		pulse, err := s.Vault.PulseOf(ctx, incarnation)
-		if err != nil || pulse != last {
-			last, heard = pulse, time.Now()
-		} else if time.Since(heard) >= stoppedAfter {
-			if err = s.Vault.DestroyKeysOf(ctx, incarnation); err == nil || ctx.Err() != nil {
-				return
-			}
-			s.Logger.Warn("cannot destroy the keys of the jobs that a restore ended, and will keep trying", "error", err)
-			heard = time.Now()
+	for ctx.Err() == nil {
+		challenge, err := s.Vault.Challenge(ctx, incarnation)
+		if !sleep.For(ctx, stoppedAfter) || err != nil || !s.Vault.Unanswered(ctx, incarnation, challenge) {
+			continue
 		}
+		if err = s.Vault.DestroyKeysOf(ctx, incarnation); err == nil || ctx.Err() != nil {
+			return
+		}
+		s.Logger.Warn("cannot destroy the keys of the jobs that a restore ended, and will keep trying", "error", err)
 	}
 }

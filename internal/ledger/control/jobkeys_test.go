@@ -29,7 +29,7 @@ func TestARestoreDestroysAnEarlierIncarnationsKeysOnlyOnceThatHasStopped(t *test
 
 		for range 20 {
 			time.Sleep(stoppedAfter - 2*sweepKeysEvery)
-			if earlier.Pulse(ctx) != nil || earlier.Admit(ctx, order) != nil {
+			if earlier.AnswerChallenge(ctx) != nil || earlier.Admit(ctx, order) != nil {
 				t.Fatal("a rehearsal destroyed a running cluster's key")
 			}
 		}

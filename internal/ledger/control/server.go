@@ -4,7 +4,7 @@
 //	placer ──► any ledger ──► the directory's leader ──► a shard's leader
 //	           (entry.go)     authorises and decides     reads a job, live or archived
 //
-// A call begins with an entry in the directory's log, shared with the calls beside it. That proves the leader
+// A call begins with a barrier, shared with the calls beside it. That proves the directory's leader
 // current, so the call sees every change that was acknowledged before it was made.
 package control
 

@@ -14,23 +14,29 @@ import (
 )
 
 // A restore ends the jobs of the incarnations before it, so their keys must go. But a restore may be only a rehearsal,
-// beside a cluster that runs on. So an incarnation that has keys keeps rewriting a pulse among them.
-const pulseName = "pulse"
+// beside a cluster that runs on. So the restored one first leaves a challenge among those keys, which an incarnation
+// that still needs them removes. One of an earlier release keeps overwriting this name, which answers just as well.
+const challengeName = "pulse"
 
-// Pulse shows that this incarnation still needs its keys.
-func (v *Vault) Pulse(ctx context.Context) error {
-	var pulse ident.Hash
-	rand.Read(pulse[:])
-	return v.store.Put(ctx, v.ownKeys()+pulseName, bytes.NewReader(pulse[:]), int64(len(pulse)))
+// Challenge asks whether an incarnation still needs its keys.
+func (v *Vault) Challenge(ctx context.Context, incarnation ident.Hash) (challenge ident.Hash, err error) {
+	rand.Read(challenge[:])
+	return challenge, v.store.Put(ctx, v.keysOf(incarnation)+challengeName, bytes.NewReader(challenge[:]), int64(len(challenge)))
 }
 
-// PulseOf returns an incarnation's last pulse, which is zero if there is none.
-func (v *Vault) PulseOf(ctx context.Context, incarnation ident.Hash) (ident.Hash, error) {
-	pulse, err := v.read32(ctx, v.keysOf(incarnation)+pulseName)
-	if errors.Is(err, blob.ErrNotFound) {
-		err = nil
+// Unanswered reports whether a challenge is known to be still in its place.
+func (v *Vault) Unanswered(ctx context.Context, incarnation, challenge ident.Hash) bool {
+	found, err := v.read32(ctx, v.keysOf(incarnation)+challengeName)
+	return err == nil && found == challenge
+}
+
+// AnswerChallenge shows that this incarnation still needs its keys. It writes nothing unless it is asked.
+func (v *Vault) AnswerChallenge(ctx context.Context) error {
+	key := v.ownKeys() + challengeName
+	if _, err := v.store.Stat(ctx, key); errors.Is(err, blob.ErrNotFound) {
+		return nil
 	}
-	return pulse, err
+	return v.store.Delete(ctx, key)
 }
 
 // OtherIncarnations lists the cluster's other incarnations that have keys.

@@ -70,7 +70,7 @@ func (s *Shard) Leader() (replica.Member, <-chan struct{}) { return s.group.Lead
 func (s *Shard) IsLeader() bool { return s.group.IsLeader() }
 
 // Do adds steps, which must hold no turn, to the shard's next entry, and runs read right after that entry applies.
-// Either may be nil. read runs on the apply goroutine, so it is linearizable and must be quick. What it tells the policy
+// Either may be nil, and an entry that would be empty is not written. read runs on the apply goroutine, so it is linearizable and must be quick. What it tells the policy
 // is in the log by the end of the next Do. It never runs after Do has returned. The errors are those of replica.Group.Propose, and ctx's.
 func (s *Shard) Do(ctx context.Context, steps []byte, read func(*kernel.Kernel, *policy.Policy)) error {
 	if !s.IsLeader() {
@@ -172,14 +172,30 @@ func (s *Shard) propose() {
 	for _, c := range f.calls {
 		s.entry = append(s.entry, c.steps...)
 	}
-	s.group.Inspect(func() { s.plan(f, conditions) })
+	var changes, tick bool
+	s.group.Inspect(func() {
+		s.plan(f, conditions)
+		// A leader's first entry goes in the log even if it is empty, since it ends the migration of an earlier release's state.
+		changes = f.dealer == nil || len(s.entry) > len(kernel.NewEntry(nil))
+		if tick = !changes && len(f.calls)+len(f.batches) == 0 && s.inFlight.Load() == 0; tick {
+			s.settle(f, replica.Applied[kernel.Outcome]{}, nil) // only time has passed, and nobody waits
+		}
+	})
+	if tick {
+		return
+	}
 	s.inFlight.Add(1)
-	s.group.Propose(s.entry, func(applied replica.Applied[kernel.Outcome], err error) {
+	done := func(applied replica.Applied[kernel.Outcome], err error) {
 		s.land(f, s.settle(f, applied, err))
 		if left := s.inFlight.Add(-1); left == 0 || left >= maxFullInFlight-1 || s.pressing.Load() {
 			s.nudge()
 		}
-	})
+	}
+	if changes {
+		s.group.Propose(s.entry, done)
+	} else {
+		s.group.Read(func(err error) { done(replica.Applied[kernel.Outcome]{}, err) })
+	}
 }
 
 // land answers an entry's requests, off the apply goroutine.

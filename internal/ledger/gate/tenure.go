@@ -135,7 +135,9 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 		}
 		return cleared
 	}
-	s.gate.metrics.commit.Observe(time.Since(f.began).Seconds())
+	if applied.Valid() {
+		s.gate.metrics.commit.Observe(time.Since(f.began).Seconds())
+	}
 	s.observe(f.began, len(f.calls) > 0)
 	for _, c := range f.calls {
 		c.finish(s.kernel, t.dealer.policy, nil)

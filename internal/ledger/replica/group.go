@@ -82,8 +82,8 @@ func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 //
 // An entry is committed once a quorum holds it and the mark covers it.
 // On success done runs right after the command's Apply and before the next, so it
-// may read the machine; a linearizable read is simply a proposal. It should be
-// quick, and may propose again. A refusal may call done before Propose returns.
+// may read the machine. It should be quick, and may propose again.
+// A refusal may call done before Propose returns.
 // The errors are *NotLeaderError, ErrOverloaded, ErrCommandSize and ErrOutcomeUnknown.
 func (g *Group[T]) Propose(command []byte, done func(Applied[T], error)) {
 	if err := g.propose(command, done); err != nil {
@@ -95,6 +95,17 @@ func (g *Group[T]) propose(command []byte, done func(Applied[T], error)) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.replica.Propose(command, done)
+}
+
+// Read is Propose for a caller that changes nothing, and writes neither the log nor the blob store.
+//
+// On success done runs between applies, on a machine that has every entry that was committed anywhere, or proposed
+// here, before the call. It may have later ones too. The errors are *NotLeaderError and ErrOverloaded.
+func (g *Group[T]) Read(done func(error)) {
+	var err error
+	if g.locked(func() { err = g.replica.Read(done) }); err != nil {
+		done(err)
+	}
 }
 
 // Inspect runs read between applies, and waits for it. The state may be out of

@@ -121,6 +121,22 @@ func (g *Group[T]) Propose(on replica.NodeID, command []byte, done func(replica.
 	}
 }
 
+// Read is replica.Group.Read on a node.
+func (g *Group[T]) Read(on replica.NodeID, done func(error)) {
+	err := ErrDown
+	if g.sim.Up(on) {
+		p := g.sim.node(on).process
+		err = g.replicas[on].replica.Read(func(err error) {
+			if p == g.sim.node(on).process {
+				done(err)
+			}
+		})
+	}
+	if err != nil {
+		done(err)
+	}
+}
+
 // Leader returns the running node that leads in the highest term, or zero.
 func (g *Group[T]) Leader() (leader replica.NodeID) {
 	var term uint64

@@ -185,6 +185,7 @@ func (r *Replica[T]) announceLeader(node wire.NodeID) {
 	r.leader = node
 	r.config.Logger.Info("leader changed", "leader", node, "term", r.hard.Term)
 	r.driver.LeaderChanged(r.member(node))
+	r.refuseReads()
 	if node != 0 && node != r.config.Node {
 		r.refuseHeld()
 	}

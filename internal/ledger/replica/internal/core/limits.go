@@ -62,6 +62,7 @@ const (
 	maxUnappliedBytes   = 32 << 20
 	maxHeldBytes        = 16 << 20
 	maxWaiting          = 8192
+	maxReads            = 1 << 15
 	maxWriteBytes       = 4 << 20
 	// nearBytes is how far behind a replica may be and still count as caught up.
 	nearBytes = 4 << 20

@@ -47,6 +47,8 @@ type marks struct {
 
 	// One read or write runs at a time. A write takes all that a quorum has acknowledged meanwhile.
 	busy bool
+	// round is the round of reads in which it began.
+	round uint64
 	// stale asks for a read before the next write.
 	stale           bool
 	readAt, retryAt ticks
@@ -79,11 +81,12 @@ func (r *Replica[T]) workOnMark() {
 		pause = readMarkWithoutLeader
 	}
 	write := wanted && !m.stale
-	if !write && !m.stale && r.now < m.readAt+pause {
+	if !write && !m.stale && !r.reads.needsMark() && r.now < m.readAt+pause {
 		return
 	}
 	m.busy, m.stale, m.readAt, m.deadline = true, false, r.now, cmp.Or(m.deadline, r.now+markHangsAfter)
 	from := m.version
+	m.round = r.reads.number
 	r.driver.Run(MarkLane, func() func() {
 		if write {
 			version, err := r.config.Marks.Swap(from, next)
@@ -129,6 +132,8 @@ func (r *Replica[T]) finishMarkRead(mark wire.Mark, version string, err error) {
 	case r.leads() && !r.ownsMark():
 		r.config.Logger.Warn("giving up the lead, because the mark is not where this replica left it")
 		r.enterTerm(r.hard.Term + 1)
+	default:
+		r.noteMarkOwned()
 	}
 	r.flushRaft()
 	if _, wanted := r.nextMark(); !wanted || !m.rebuffed {
@@ -162,6 +167,7 @@ func (r *Replica[T]) finishMarkWrite(mark wire.Mark, version string, err error) 
 		return
 	}
 	m.covered, r.writes.acknowledged = mark.Index, true
+	r.noteMarkOwned()
 	for _, member := range r.active.All() {
 		if acked := r.peer(member.Node).acked; acked.Term == r.hard.Term {
 			r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(member.Node)), Term: &acked.Term, Index: &acked.Index})

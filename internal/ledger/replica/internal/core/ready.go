@@ -46,11 +46,12 @@ func (r *Replica[T]) flushRaft() {
 	if r.raft == nil {
 		return
 	}
-	for r.raft.HasReady() || r.proposeHeld() {
+	for r.raft.HasReady() || r.proposeHeld() || r.advanceReads() {
 		ready := r.raft.Ready()
 		if ready.SoftState != nil {
 			r.changeRole(*ready.SoftState)
 		}
+		r.noteQuorums(ready.ReadStates)
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case pb.MsgStorageAppend:

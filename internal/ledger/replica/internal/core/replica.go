@@ -96,6 +96,7 @@ type Replica[T any] struct {
 	election  election
 	writes    writes
 	proposals proposals[T]
+	reads     reads
 	snapshots snapshots
 }
 

@@ -1,0 +1,87 @@
+package core
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+)
+
+// reads are the callers that need the present state and change nothing. They write neither the log nor the mark.
+//
+// A read has the same two witnesses as an entry, each asked after the read began. A quorum says that no other replica
+// leads. The store says that the mark is still this leader's, so nothing is committed that this log lacks, even if
+// every replica was rolled back. model/marks.pml checks the second.
+type reads struct {
+	// One round asks the witnesses at a time. Reads that come meanwhile share the next.
+	round, next []func(error)
+	// number counts the rounds.
+	number uint64
+	// after is the end of the log when the round began.
+	after uint64
+	// These are set once the witness has answered for this round.
+	quorum, mark bool
+}
+
+// Read calls done once, in the machine's lane, if it returns nil. Unless done gets an error, the machine then has
+// all that was committed anywhere, or appended here, before the call.
+func (r *Replica[T]) Read(done func(error)) error {
+	switch {
+	case r.leader != r.config.Node:
+		return r.notLeader()
+	case len(r.reads.next) >= maxReads:
+		return ErrOverloaded
+	}
+	r.Do(func() { r.reads.next = append(r.reads.next, done) })
+	return nil
+}
+
+// advanceReads ends a round or begins one, if it can, and reports whether it did.
+func (r *Replica[T]) advanceReads() bool {
+	s := &r.reads
+	switch {
+	case len(s.round) > 0 && s.quorum && s.mark && r.handed.Index >= s.after:
+		r.answerReads(s.round, nil)
+		s.round = nil
+	// Held proposals came first.
+	case len(s.round) == 0 && len(s.next) > 0 && r.leads() && len(r.proposals.held) == 0:
+		*s = reads{round: s.next, number: s.number + 1, after: r.log.Last().Index}
+		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, s.number))
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica[T]) noteQuorums(confirmed []raft.ReadState) {
+	for _, c := range confirmed {
+		r.reads.quorum = r.reads.quorum || binary.BigEndian.Uint64(c.RequestCtx) == r.reads.number
+	}
+}
+
+func (s *reads) needsMark() bool { return len(s.round) > 0 && !s.mark }
+
+// noteMarkOwned follows a call to the store that succeeded.
+func (r *Replica[T]) noteMarkOwned() {
+	r.reads.mark = r.reads.mark || r.marks.round == r.reads.number && r.leads() && r.ownsMark()
+}
+
+func (r *Replica[T]) refuseReads() {
+	s := &r.reads
+	r.answerReads(append(s.round, s.next...), r.notLeader())
+	s.round, s.next = nil, nil
+}
+
+func (r *Replica[T]) answerReads(waiting []func(error), err error) {
+	if len(waiting) == 0 {
+		return
+	}
+	r.driver.Run(MachineLane, func() func() {
+		if r.applier.broken {
+			err = &NotLeaderError{}
+		}
+		for _, done := range waiting {
+			done(err)
+		}
+		return nil
+	})
+}
