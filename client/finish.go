@@ -23,7 +23,7 @@ type FinishOptions struct {
 	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently.
 	Documents func(group uint32, ids []string) ([]Document, error)
 	// Function, if set, takes the place of the job's: to give its module other limits, or with Module a mended one.
-	// It must have the same fields and the same kind of summary.
+	// It must have the same fields.
 	Function *Function
 	Module   []byte
 	// Progress, if set, is told how many groups have been run. It is never called concurrently.
@@ -87,8 +87,8 @@ func (c *Client) finishingProgram(ctx context.Context, j *Job, options FinishOpt
 	if err != nil {
 		return nil, api.Errorf(Invalid, "%v", err)
 	}
-	if !slices.Equal(other.Fields(), own.Fields()) || other.HasOwnCombine() != own.HasOwnCombine() {
-		return nil, api.Errorf(Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q, and the same kind of summary", own.Fields())
+	if !slices.Equal(other.Fields(), own.Fields()) {
+		return nil, api.Errorf(Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q", own.Fields())
 	}
 	return other, nil
 }
@@ -113,7 +113,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result.Group = before.group
+	result.Group, result.Module = before.group, f.module()
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -140,12 +140,18 @@ func (f *finisher) compute(ctx context.Context, docs []Document) (result localRe
 	} else if err != nil {
 		return result, err
 	}
-	if result.Records, err = f.program.Records(plain); err != nil || !f.program.HasOwnCombine() {
-		return result, err
-	}
-	summary, err := f.program.Summarize(ctx, [][]byte{plain})
-	result.Text = summary.Text
+	result.Records, err = f.program.Records(plain)
 	return result, err
+}
+
+func (f *finisher) module() Hash {
+	switch {
+	case f.options.Function == nil:
+		return Hash(f.job.record.Terms.Function.Module)
+	case len(f.options.Module) > 0:
+		return Hash(function.ModuleSpec(f.options.Module).Module)
+	}
+	return Hash(f.options.Function.Module)
 }
 
 func (f *finisher) save() error {

@@ -38,6 +38,10 @@ type Label struct {
 	Group   uint32
 	State   LabelState
 	Failure Failure
+	// Run is the job that made the label, which is an earlier one if a rerun left the document out. Module is the hash
+	// of the module that it ran, and is zero for the built-in classifier.
+	Run    JobID
+	Module Hash
 }
 
 // Fields names the values that a job's function gives a document besides its label.
@@ -80,11 +84,9 @@ type outcome struct {
 	failure Failure
 	// records are nil if the group has no result.
 	records []function.Record
-	// plain is the cluster's result that they come from, in this run, whose function is program. text is the function's own summary of Local ones.
-	plain   []byte
-	run     JobID
-	program function.Program
-	text    string
+	// They were made in this run, by this module.
+	run    JobID
+	module Hash
 	// combined is the job's own sound result, which is what its combines were given.
 	combined []byte
 }
@@ -110,6 +112,7 @@ func (o outcome) eachLabel(visit func(Label) error) error {
 			if label.Label, label.Fields = record.Label, record.Fields; record.Failure != exchange.NoFailure {
 				label.State, label.Failure = Failed, record.Failure
 			}
+			label.Run, label.Module = o.run, o.module
 		}
 		if err := visit(label); err != nil {
 			return err
@@ -150,12 +153,12 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 		if resultErr != nil {
 			return resultErr
 		}
-		o := outcome{groupIDs: g, state: Pending, run: j.id, program: program}
+		o := outcome{groupIDs: g, state: Pending, run: j.id, module: Hash(j.record.Terms.Function.Module)}
 		if more && result.Task.Index() == g.group {
 			if g.unsealed {
 				return j.errUnsealed()
 			}
-			o.judge(result, unchecked[g.group])
+			o.judge(program, result, unchecked[g.group])
 			result, resultErr, more = next()
 		}
 		if err := visit(local.improve(o)); err != nil {
@@ -165,12 +168,12 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 	return j.eachKept(local, visit)
 }
 
-func (o *outcome) judge(result Result, unchecked bool) {
+func (o *outcome) judge(program function.Program, result Result, unchecked bool) {
 	if result.Failure != exchange.NoFailure {
 		o.state, o.failure = Failed, result.Failure
 		return
 	}
-	records, err := o.program.Records(result.Plain)
+	records, err := program.Records(result.Plain)
 	switch {
 	case err != nil || o.ids != nil && len(records) != len(o.ids):
 		o.state, o.failure = Failed, exchange.BadOutput
@@ -182,5 +185,5 @@ func (o *outcome) judge(result Result, unchecked bool) {
 	default:
 		o.state = Accepted
 	}
-	o.records, o.plain, o.combined = records, result.Plain, result.Plain
+	o.records, o.combined = records, result.Plain
 }

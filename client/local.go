@@ -57,7 +57,7 @@ func (j *Job) eachKept(local localResults, visit func(outcome) error) error {
 		return err
 	}
 	for i, ids := range kept {
-		if err := visit(local.improve(outcome{groupIDs: groupIDs{group: j.record.Terms.Groups + uint32(i), ids: ids}, state: Pending})); err != nil {
+		if err := visit(local.improve(outcome{groupIDs: groupIDs{group: j.record.Terms.Groups + uint32(i), ids: ids}, state: Pending, run: j.id})); err != nil {
 			return err
 		}
 	}
@@ -69,7 +69,8 @@ func (j *Job) eachKept(local localResults, visit func(outcome) error) error {
 type localResult struct {
 	Group   uint32            `json:"group"`
 	Records []function.Record `json:"records"`
-	Text    string            `json:"text,omitempty"`
+	// Module is zero for the built-in classifier, and in what release 59ac79b or an earlier one saved.
+	Module Hash `json:"module,omitzero"`
 }
 
 type localResults map[uint32]localResult
@@ -80,7 +81,7 @@ func (l localResults) improve(o outcome) outcome {
 	if !found || len(result.Records) != len(o.ids) {
 		return o
 	}
-	local := outcome{groupIDs: o.groupIDs, state: Local, records: result.Records, combined: o.combined, text: result.Text}
+	local := outcome{groupIDs: o.groupIDs, state: Local, records: result.Records, combined: o.combined, run: o.run, module: result.Module}
 	if o.records == nil || local.unlabelled() < o.unlabelled() {
 		return local
 	}

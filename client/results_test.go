@@ -43,6 +43,17 @@ func (s submitted) resultsOf(groups ...uint32) (results [][]byte) {
 	return results
 }
 
+// summaryOf is the honest volunteers' summary, with a count of each label.
+func (s submitted) summaryOf(results [][]byte) function.Summary {
+	summary := function.Summary{Text: must(s.program.Summarize(s.t.Context(), results)).Text, Counts: map[string]uint64{}}
+	for _, result := range results {
+		for _, label := range must(function.Labels(s.program, result)) {
+			summary.Counts[label]++
+		}
+	}
+	return summary
+}
+
 func (s submitted) combine(number uint32, inputs ...uint32) {
 	s.accept(s.j, CombineTask(number), must(s.program.Combine(s.t.Context(), s.resultsOf(inputs...))), inputs...)
 }
@@ -67,7 +78,7 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 			s.accept(s.j, task, s.right[8]) // one label too many
 		default:
 			result := s.accept(s.j, task, s.right[group])
-			shared.State, labels = Accepted, must(function.Labels(s.program, s.right[group]))
+			shared.State, shared.Run, labels = Accepted, s.j.ID(), must(function.Labels(s.program, s.right[group]))
 			if result.Disputed = group == 9; result.Disputed {
 				shared.State = Disputed
 				s.settle(s.j, result)
@@ -152,7 +163,7 @@ func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
 			disputed.Disputed = true
 			s.settle(s.j, disputed)
 
-			direct := must(s.program.Summarize(t.Context(), s.resultsOf(counted...)))
+			direct := s.summaryOf(s.resultsOf(counted...))
 			got := must(s.c.Summary(t.Context(), s.j))
 			if !maps.Equal(got.Counts, direct.Counts) || got.Text != direct.Text || got.Groups != 18 || got.Failed != 1 || got.TotalGroups != 20 {
 				t.Errorf("got %+v, want %+v", got, direct)
@@ -169,7 +180,7 @@ func TestAForgedCombineNeverReachesTheSummary(t *testing.T) {
 				s.accept(s.j, GroupTask(uint32(group)), plain)
 			}
 			s.combine(0, 3, 0)
-			right := must(s.program.Summarize(t.Context(), s.right))
+			right := s.summaryOf(s.right)
 			want := Summary{Counts: right.Counts, Text: right.Text, Groups: 4, TotalGroups: 4, Combined: 2}
 			if got := must(s.c.Summary(t.Context(), s.j)); !reflect.DeepEqual(got, want) {
 				t.Errorf("got %+v, want %+v", got, want)
@@ -197,7 +208,7 @@ func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing
 	}
 	s.accept(s.j, GroupTask(2), s.right[2])
 
-	want := must(s.program.Summarize(t.Context(), append(s.right, must(s.program.Run(t.Context(), contentsOf(all[4]))))))
+	want := s.summaryOf(append(s.right, must(s.program.Run(t.Context(), contentsOf(all[4])))))
 	states := map[uint32]LabelState{}
 	got := must(s.c.Read(t.Context(), must(OpenJob(s.j.Dir())), func(label Label) error {
 		states[label.Group] = label.State

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"maps"
 
@@ -9,21 +11,20 @@ import (
 	"capline/internal/worker/function"
 )
 
-// foldAtOnce bounds the bytes of results and partials in memory while they are summed up.
-const foldAtOnce = 8 << 20
-
 // A Summary is a job's final answer, or the answer so far.
 type Summary struct {
 	// Counts is the number of documents with each label.
 	Counts map[string]uint64 `json:"counts,omitempty"`
-	// Text takes the place of Counts for a module with its own combine.
-	Text string `json:"text,omitempty"`
+	// Text is what the job's module made of the labels and their fields, on this machine, if it has summarize.
+	// If the module failed on them, TextProblem says how.
+	Text        string `json:"text,omitempty"`
+	TextProblem string `json:"text_problem,omitempty"`
 	// Groups of the job's TotalGroups are in the answer, each once. Network combines cover Combined of them.
 	Groups      int `json:"groups"`
 	TotalGroups int `json:"total_groups"`
 	Combined    int `json:"combined_groups"`
-	// CombinesDiffer tells that those combines do not add up to their groups' results, which the answer follows.
-	// Either owners agreed on a false combine, or the module's summary depends on how groups are divided.
+	// CombinesDiffer tells that those combines do not add up to their groups' labels, which the answer follows.
+	// Either owners agreed on a false summary, or the module's summary depends on how groups are divided.
 	CombinesDiffer bool `json:"combines_differ,omitempty"`
 	// Failed groups are not in the answer. Unchecked and Disputed ones are, with the result that was first accepted.
 	Failed    int `json:"failed_groups,omitempty"`
@@ -36,14 +37,19 @@ func (c *Client) Summary(ctx context.Context, j *Job) (Summary, error) { return 
 
 // Read passes each of [Client.Labels] to visit, which may be nil, and returns the summary of just those labels.
 //
-// No combine is taken on trust, since two owners who collude can agree on any total: each is only compared with
-// its groups' own results.
+// No summary that a volunteer wrote is taken on trust, since two owners who collude can agree on any total:
+// combines are only compared with their groups' labels.
 func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Summary, error) {
 	program, err := c.program(ctx, j)
 	if err != nil {
 		return Summary{}, err
 	}
-	claimed, covered, rest := &fold{sum: program.Fold}, &fold{sum: program.Summarize}, mixedFold{}
+	claimed, covered, shown := foldOfBytes(program.Fold), foldOfBytes(program.Summarize), foldOfRecords(program)
+	if program.SumsUpRecords() {
+		covered.sum = func(ctx context.Context, results [][]byte) (function.Summary, error) {
+			return sumUpResults(ctx, program, results)
+		}
+	}
 	isCovered, err := c.foldCombines(ctx, j, program, claimed)
 	if err != nil {
 		return Summary{}, err
@@ -54,36 +60,80 @@ func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Sum
 	}
 	var summary Summary
 	err = c.eachOutcome(ctx, j, groups, func(o outcome) error {
-		summary.count(o, program)
+		summary.count(o)
 		if int(o.group) < len(isCovered) && isCovered[o.group] {
 			summary.Combined++
-			err = covered.add(ctx, o.combined)
+			if o.combined != nil {
+				covered.add(ctx, o.combined)
+			}
 		}
-		if err == nil && program.HasOwnCombine() {
-			err = rest.addOutcome(ctx, o)
+		if program.SumsUpRecords() {
+			shown.add(ctx, o.records...)
 		}
-		if err != nil || visit == nil {
-			return err
+		if visit == nil {
+			return nil
 		}
 		return o.eachLabel(visit)
 	})
 	if err != nil {
 		return Summary{}, err
 	}
-	whole, err := rest.total(ctx, program)
-	if err != nil {
-		return Summary{}, err
+	whole, actual, told := shown.total(ctx, program), covered.total(ctx, program), claimed.total(ctx, program)
+	for _, err := range []error{ctx.Err(), shown.err, covered.err, claimed.err} {
+		if isThisMachinesFault(err) {
+			return Summary{}, err
+		}
 	}
-	actual, err := covered.total(ctx, program)
-	if err != nil {
-		return Summary{}, err
+	if summary.Text = whole.Text; shown.err != nil {
+		summary.TextProblem = shown.err.Error()
 	}
-	told, err := claimed.total(ctx, program)
-	summary.Text, summary.CombinesDiffer = whole.Text, claimed.spoiled || told.Text != actual.Text || !maps.Equal(told.Counts, actual.Counts)
-	return summary, err
+	summary.CombinesDiffer = covered.err == nil && (claimed.err != nil || told.Text != actual.Text || !maps.Equal(told.Counts, actual.Counts))
+	return summary, nil
 }
 
-func (s *Summary) count(o outcome, program function.Program) {
+// isThisMachinesFault is false if the function failed, which forged input can make it do, and must not cost the labels.
+func isThisMachinesFault(err error) bool {
+	return function.FailureOf(err) == exchange.Disowned || errors.Is(err, function.ErrNoRoom)
+}
+
+func sumUpResults(ctx context.Context, program function.Program, results [][]byte) (function.Summary, error) {
+	all := foldOfRecords(program)
+	for _, result := range results {
+		records, err := program.Records(result)
+		if err != nil {
+			return function.Summary{}, err
+		}
+		all.add(ctx, records...)
+	}
+	total := all.total(ctx, program)
+	return total, all.err
+}
+
+// ClaimedSummary adds up the summaries that volunteers wrote beside this run's labels, for a module that has a combine
+// and no summarize. Nothing ties it to the labels, and the owners of any one group can make it say anything.
+func (c *Client) ClaimedSummary(ctx context.Context, j *Job) (string, error) {
+	program, err := c.program(ctx, j)
+	if err != nil {
+		return "", err
+	}
+	claims := foldOfBytes(program.Summarize)
+	err = c.eachOutcome(ctx, j, j.bareOrNamedGroups(), func(o outcome) error {
+		if o.combined != nil {
+			claims.add(ctx, o.combined)
+		}
+		return nil
+	})
+	if err != nil {
+		return "", err
+	}
+	total := claims.total(ctx, program)
+	if claims.err != nil {
+		return "", fmt.Errorf("adding up the volunteers' summaries: %w", claims.err)
+	}
+	return total.Text, nil
+}
+
+func (s *Summary) count(o outcome) {
 	s.TotalGroups++
 	switch o.state {
 	case Failed:
@@ -97,7 +147,7 @@ func (s *Summary) count(o outcome, program function.Program) {
 		s.Groups++
 	}
 	for _, record := range o.records {
-		if record.Failure == exchange.NoFailure && !program.HasOwnCombine() {
+		if record.Failure == exchange.NoFailure {
 			if s.Counts == nil {
 				s.Counts = map[string]uint64{}
 			}
@@ -121,17 +171,17 @@ func (j *Job) bareOrNamedGroups() iter.Seq2[groupIDs, error] {
 }
 
 // foldCombines adds the sound combines that do not overlap to claimed, and tells which groups they cover.
-func (c *Client) foldCombines(ctx context.Context, j *Job, program function.Program, claimed *fold) (isCovered []bool, err error) {
+func (c *Client) foldCombines(ctx context.Context, j *Job, program function.Program, claimed *fold[[]byte]) (isCovered []bool, err error) {
 	if !j.record.Terms.Combine {
 		return nil, nil
 	}
-	isCovered, claimed.untrusted = make([]bool, j.record.Terms.Groups), true
+	isCovered = make([]bool, j.record.Terms.Groups)
 	for combine, err := range c.Results(ctx, j, CombineTask(0)) {
-		if err == nil && combine.Failure == exchange.NoFailure && !combine.Disputed && program.CheckPartial(combine.Plain) == nil && claim(isCovered, combine.Inputs) {
-			err = claimed.add(ctx, combine.Plain)
-		}
 		if err != nil {
 			return nil, err
+		}
+		if combine.Failure == exchange.NoFailure && !combine.Disputed && program.CheckPartial(combine.Plain) == nil && claim(isCovered, combine.Inputs) {
+			claimed.add(ctx, combine.Plain)
 		}
 	}
 	return isCovered, nil
@@ -149,81 +199,4 @@ func claim(isCovered []bool, groups []uint32) bool {
 		isCovered[group] = true
 	}
 	return len(groups) > 0
-}
-
-// A mixedFold sums up results with the functions that made them, which differ once a job has been completed by a rerun
-// or on this machine. Summaries that were made on this machine are under the zero ID.
-type mixedFold map[JobID]*fold
-
-func (m mixedFold) addOutcome(ctx context.Context, o outcome) error {
-	if o.records == nil {
-		return nil
-	}
-	if m[o.run] == nil {
-		m[o.run] = new(fold)
-	}
-	f := m[o.run]
-	if o.state == Local {
-		f.parts = append(f.parts, function.Summary{Text: o.text})
-		return nil
-	}
-	f.sum = o.program.Summarize
-	return f.add(ctx, o.plain)
-}
-
-func (m mixedFold) total(ctx context.Context, program function.Program) (function.Summary, error) {
-	var parts []function.Summary
-	for _, f := range m {
-		if err := f.flush(ctx); err != nil {
-			return function.Summary{}, err
-		}
-		parts = append(parts, f.parts...)
-	}
-	return program.Join(ctx, parts)
-}
-
-// A fold sums up results or partials, a batch at a time.
-type fold struct {
-	sum   func(context.Context, [][]byte) (function.Summary, error)
-	held  [][]byte
-	bytes int
-	parts []function.Summary
-	// If the function fails on what an untrusted fold holds, that only leaves it spoiled.
-	untrusted, spoiled bool
-}
-
-func (f *fold) add(ctx context.Context, plain []byte) error {
-	const sliceBytes = 24
-	if plain != nil {
-		f.held, f.bytes = append(f.held, plain), f.bytes+sliceBytes+len(plain)
-	}
-	if f.bytes < foldAtOnce {
-		return nil
-	}
-	return f.flush(ctx)
-}
-
-func (f *fold) flush(ctx context.Context) error {
-	if len(f.held) == 0 {
-		return nil
-	}
-	part, err := f.sum(ctx, f.held)
-	f.parts, f.held, f.bytes = append(f.parts, part), f.held[:0], 0
-	return f.excuse(ctx, err)
-}
-
-func (f *fold) total(ctx context.Context, program function.Program) (function.Summary, error) {
-	if err := f.flush(ctx); err != nil {
-		return function.Summary{}, err
-	}
-	total, err := program.Join(ctx, f.parts)
-	return total, f.excuse(ctx, err)
-}
-
-func (f *fold) excuse(ctx context.Context, err error) error {
-	if err == nil || !f.untrusted {
-		return err
-	}
-	f.spoiled = true
-	return ctx.Err()
 }

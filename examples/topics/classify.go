@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -20,7 +22,7 @@ var topics = [...]struct{ name, words string }{
 
 // description is the module's, but for its interface. A record is at most result_bytes long, and the summary
 // summary_bytes. Every result is padded to that size, so declare no more than is needed.
-const description = `"combine": true, "fields": ["score", "words", "subject"], "result_bytes": 112, "summary_bytes": 320`
+const description = `"combine": true, "summarize": true, "fields": ["score", "words", "subject"], "result_bytes": 112, "summary_bytes": 320`
 
 // longestSubject leaves 40 of the 112 bytes for the rest of a record, even if JSON escapes every character.
 const longestSubject = 36
@@ -105,6 +107,18 @@ const tallyLine = "%s %d documents, %d words\n"
 
 func (t tally) add(topic string, documents, words uint64) {
 	t[topic] = count{t[topic].documents + documents, t[topic].words + words}
+}
+
+// addRecord counts what review returned, as JSON with no spaces. The customer's machine makes the summary this way, so
+// that it follows from the rows. No topic or score has a comma, and cutting is many times faster than decoding.
+func (t tally) addRecord(line []byte) error {
+	values := strings.SplitN(string(line), ",", 4)
+	if len(values) < 4 {
+		return errors.New("the record lacks a field")
+	}
+	words, err := strconv.ParseUint(values[2], 10, 64)
+	t.add(strings.Trim(values[0], `["`), 1, words)
+	return err
 }
 
 func (t tally) merge(printed []byte) error {

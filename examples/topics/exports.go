@@ -11,5 +11,8 @@ func describe() { call(2, "describe") }
 //go:wasmexport run
 func run() { call(2, "run") }
 
+//go:wasmexport summarize
+func summarize() { call(2, "summarize") }
+
 //go:wasmexport combine
 func combine() { call(2, "combine") }

@@ -1,5 +1,5 @@
 // Topics is an example Capline function. Its record of a document is a topic, a score, the number of words and
-// the subject, and its combine counts the documents and words under each topic.
+// the subject, and its summary counts the documents and words under each topic.
 //
 //	GOOS=wasip1 GOARCH=wasm go build -buildmode=c-shared -o topics.wasm ./examples/topics
 //
@@ -20,7 +20,7 @@ import (
 // main runs if the module is built without -buildmode, which makes one that starts afresh for every call.
 func main() {
 	if len(os.Args) != 2 {
-		fmt.Fprintln(os.Stderr, "usage: topics describe|run|combine")
+		fmt.Fprintln(os.Stderr, "usage: topics describe|run|summarize|combine")
 		os.Exit(2)
 	}
 	call(1, os.Args[1])
@@ -45,6 +45,8 @@ func serve(abi int, operation string, in io.Reader, out io.Writer) error {
 		records := json.NewEncoder(out)
 		records.SetEscapeHTML(false)
 		err = eachItem(in, func(document []byte) error { return records.Encode(review(document, totals)) })
+	case "summarize":
+		err = eachItem(in, totals.addRecord)
 	case "combine":
 		err = eachItem(in, totals.merge)
 	default:

@@ -160,7 +160,7 @@ func (a *app) runDemo(ctx context.Context, options demo.Options, sizes client.Si
 		return exitErrorf(exitHeld, "the job is %s: %s", report.Job.State, report.Job.Reason)
 	}
 	report.Seconds = time.Since(began).Seconds()
-	labels, err := clusterLabels(ctx, d.Client, d.Job)
+	labels, err := clusterLabels(ctx, d.Client, d.Job, false)
 	if err != nil {
 		return err
 	}

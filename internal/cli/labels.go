@@ -44,9 +44,12 @@ type labelReport struct {
 	// Failed names each document that the function failed on.
 	Failed         []failedDocument `json:"failed,omitempty"`
 	Summary        function.Summary `json:"summary"`
-	CombinesDiffer bool             `json:"combines_differ,omitempty"`
-	Input          inputReport      `json:"input,omitzero"`
-	File           string           `json:"file,omitempty"`
+	SummaryProblem string           `json:"summary_problem,omitempty"`
+	// Claimed is no summary of the rows: see [client.Client.ClaimedSummary].
+	Claimed        string      `json:"claimed_summary,omitempty"`
+	CombinesDiffer bool        `json:"combines_differ,omitempty"`
+	Input          inputReport `json:"input,omitzero"`
+	File           string      `json:"file,omitempty"`
 }
 
 type failedDocument struct {
@@ -58,6 +61,8 @@ type failedDocument struct {
 type labelFlags struct {
 	path, format string
 	summaryOnly  bool
+	// claimed is for results alone.
+	claimed bool
 }
 
 func (f *labelFlags) addTo(cmd *cobra.Command) {
@@ -83,7 +88,7 @@ func (f labelFlags) wantsJSON(jsonFlag bool) (bool, error) {
 type labelSource struct {
 	// fields names the values that the function gives a document besides its label.
 	fields []string
-	// each passes every row to write, and puts their summary in the report.
+	// each passes every row to write, and adds the function's own summary of them to the report.
 	each func(report *labelReport, write func(client.Label) error) error
 }
 
@@ -113,6 +118,7 @@ func (a *app) writeLabels(flags labelFlags, source labelSource) (labelReport, er
 }
 
 func (r *labelReport) fill(w io.Writer, asJSON bool, source labelSource) error {
+	r.Summary.Counts = map[string]uint64{}
 	buffer := bufio.NewWriterSize(w, 64<<10)
 	write := func(label client.Label) error { return writeJSON(buffer, jsonRow{label, source.fields}) }
 	if !asJSON {
@@ -135,6 +141,7 @@ func (r *labelReport) fill(w io.Writer, asJSON bool, source labelSource) error {
 func (r *labelReport) count(label client.Label) {
 	if r.Documents++; label.Label != "" {
 		r.Labelled++
+		r.Summary.Counts[label.Label]++
 	}
 	if problemOf(label) != "" {
 		r.Problems++
@@ -154,6 +161,10 @@ func (r labelReport) print(p *page) {
 	}
 	p.linef("%s of %s labelled%s.", words.Number(r.Labelled), words.Count(r.Documents, "document"), where)
 	printSummary(p, r.Summary)
+	if r.SummaryProblem != "" {
+		p.linef("The function could not sum up these rows: %s", r.SummaryProblem)
+	}
+	printText(p, "What volunteers claim, which nothing ties to these rows:", r.Claimed)
 	if r.Local > 0 {
 		p.linef("%s of them ran on this machine.", words.Number(r.Local))
 	}
@@ -175,9 +186,6 @@ func (r labelReport) print(p *page) {
 const summaryLines = 40
 
 func printSummary(p *page, summary function.Summary) {
-	for line := range strings.Lines(summary.Text) {
-		p.linef("  %s", strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
-	}
 	labels := slices.SortedFunc(maps.Keys(summary.Counts), func(a, b string) int {
 		return cmp.Or(cmp.Compare(summary.Counts[b], summary.Counts[a]), cmp.Compare(a, b))
 	})
@@ -186,6 +194,16 @@ func printSummary(p *page, summary function.Summary) {
 	}
 	if more := len(labels) - summaryLines; more > 0 {
 		p.linef("  and %s, which --summary --json lists", words.Count(more, "rarer label"))
+	}
+	printText(p, "The function's summary of these rows:", summary.Text)
+}
+
+func printText(p *page, heading, text string) {
+	if text != "" {
+		p.linef("%s", heading)
+	}
+	for line := range strings.Lines(text) {
+		p.linef("  %s", strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
-	"capline/internal/worker/function"
 )
 
 func (a *app) resultsCommand() *cobra.Command {
@@ -41,6 +40,7 @@ In CSV, a cell that a spreadsheet would run as a formula gets an apostrophe befo
 		},
 	}
 	cmd.Flags().BoolVar(&partial, "partial", false, "take what there is, from a job that has not finished")
+	cmd.Flags().BoolVar(&labels.claimed, "claimed-summary", false, "also show the summary that volunteers wrote, unchecked, for a module with no summarize")
 	wait.addTo(cmd, "wait", "", "first follow the job until it ends")
 	labels.addTo(cmd)
 	a.addTokenFlag(cmd)
@@ -88,7 +88,7 @@ func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, fl
 
 // writeResults writes a job's rows, and then fails if the cap was exceeded or, unless partial, if any row has a problem.
 func (a *app) writeResults(ctx context.Context, c *client.Client, local *client.Job, flags labelFlags, partial bool) error {
-	source, err := clusterLabels(ctx, c, local)
+	source, err := clusterLabels(ctx, c, local, flags.claimed)
 	if err != nil {
 		return err
 	}
@@ -110,11 +110,14 @@ func (a *app) writeResults(ctx context.Context, c *client.Client, local *client.
 }
 
 // clusterLabels reads a job's labels, and the summary of just those.
-func clusterLabels(ctx context.Context, c *client.Client, local *client.Job) (labelSource, error) {
+func clusterLabels(ctx context.Context, c *client.Client, local *client.Job, claimed bool) (labelSource, error) {
 	fields, err := c.Fields(ctx, local)
 	return labelSource{fields, func(report *labelReport, write func(client.Label) error) error {
 		summary, err := c.Read(ctx, local, write)
-		report.Summary, report.CombinesDiffer = function.Summary{Counts: summary.Counts, Text: summary.Text}, summary.CombinesDiffer
+		report.Summary.Text, report.SummaryProblem, report.CombinesDiffer = summary.Text, summary.TextProblem, summary.CombinesDiffer
+		if err == nil && claimed {
+			report.Claimed, err = c.ClaimedSummary(ctx, local)
+		}
 		return err
 	}}, err
 }

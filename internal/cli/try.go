@@ -41,9 +41,10 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 				return err
 			}
 			defer func() { _ = in.Close() }() // It was only read.
-			report, err := a.writeLabels(labels, labelSource{chosen.program.Fields(), func(report *labelReport, write func(client.Label) error) (err error) {
+			report, err := a.writeLabels(labels, labelSource{chosen.program.Fields(), func(report *labelReport, write func(client.Label) error) error {
 				report.Input = reportOf(in)
-				report.Summary, err = runLocally(ctx, chosen.program, in, write)
+				summary, err := runLocally(ctx, chosen.program, in, write)
+				report.Summary.Text = summary.Text
 				return err
 			}})
 			if err == nil && report.Problems > 0 {
@@ -62,7 +63,6 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 type localRun struct {
 	docs    []intake.Document
 	done    chan struct{}
-	result  []byte
 	records []function.Record
 	err     error
 }
@@ -73,8 +73,9 @@ func (r *localRun) run(ctx context.Context, program function.Program) {
 	for i, doc := range r.docs {
 		texts[i] = doc.Bytes
 	}
-	if r.result, r.err = program.Run(ctx, texts); r.err == nil {
-		r.records, r.err = program.Records(r.result)
+	var result []byte
+	if result, r.err = program.Run(ctx, texts); r.err == nil {
+		r.records, r.err = program.Records(result)
 	}
 }
 
@@ -94,7 +95,7 @@ var localRuns = min(runtime.GOMAXPROCS(0), 16)
 
 // runLocally runs groups side by side, and writes their rows in the input's order.
 func runLocally(ctx context.Context, program function.Program, in *intake.Input, write func(client.Label) error) (function.Summary, error) {
-	var results [][]byte
+	var records []function.Record
 	queue := make(chan *localRun, localRuns-1)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -118,10 +119,11 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 			if <-r.done; groupCtx.Err() != nil {
 				return groupCtx.Err()
 			}
-			if r.err == nil {
-				results = append(results, r.result)
-			} else if function.FailureOf(r.err) == exchange.Disowned { // The fault is this machine's.
+			if function.FailureOf(r.err) == exchange.Disowned { // The fault is this machine's.
 				return r.err
+			}
+			if program.SumsUpRecords() {
+				records = append(records, r.records...)
 			}
 			for i := range r.docs {
 				if err := write(r.row(i)); err != nil {
@@ -131,12 +133,12 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil || len(results) == 0 {
+	if err := group.Wait(); err != nil {
 		return function.Summary{}, err
 	}
-	summary, err := program.Summarize(ctx, results)
+	summary, err := program.SumUp(ctx, records)
 	if err != nil {
-		return summary, fmt.Errorf("combining the results: %w", err)
+		return summary, fmt.Errorf("summing up the rows: %w", err)
 	}
 	return summary, nil
 }

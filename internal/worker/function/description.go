@@ -22,6 +22,7 @@ var (
 type description struct {
 	ABI          int      `json:"abi"`
 	Combine      bool     `json:"combine"`
+	Summarize    bool     `json:"summarize"`
 	Fields       []string `json:"fields"`
 	ResultBytes  uint32   `json:"result_bytes"`
 	SummaryBytes uint32   `json:"summary_bytes"`
@@ -35,6 +36,9 @@ func parseDescription(output []byte, abi int) (description, error) {
 	}
 	if err := (spec.Spec{ResultBytes: d.ResultBytes, SummaryBytes: d.SummaryBytes}).Validate(); err != nil {
 		return d, fmt.Errorf("%w: %w", ErrBadModule, err)
+	}
+	if d.Summarize && !d.Combine {
+		return d, fmt.Errorf("%w: it has summarize, and needs combine to add up what that prints", ErrBadModule)
 	}
 	if len(d.Fields) > maxFields {
 		return d, fmt.Errorf("%w: it has more than %d fields", ErrBadModule, maxFields)

@@ -46,13 +46,17 @@ type Program interface {
 	Join(ctx context.Context, parts []Summary) (Summary, error)
 	// HasOwnCombine reports whether summaries hold Text rather than Counts.
 	HasOwnCombine() bool
+	// SumUp returns the Text that a module makes of records alone, if SumsUpRecords. The Text of Summarize and Fold
+	// comes from what volunteers wrote beside the records, and is only their claim.
+	SumUp(ctx context.Context, records []Record) (Summary, error)
+	SumsUpRecords() bool
 }
 
 // Summary is the final answer of a job.
 type Summary struct {
 	// Counts is the number of documents with each label that occurs.
 	Counts map[string]uint64 `json:"counts,omitempty"`
-	// Text takes the place of Counts for a module with its own combine.
+	// Text is a module's own summary.
 	Text string `json:"text,omitempty"`
 }
 

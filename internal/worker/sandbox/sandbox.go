@@ -38,10 +38,11 @@ const (
 	Describe Operation = iota
 	Run
 	Combine
+	Summarize
 )
 
 // operationNames are a command's argument, and a reactor's exports.
-var operationNames = [...]string{Describe: "describe", Run: "run", Combine: "combine"}
+var operationNames = [...]string{Describe: "describe", Run: "run", Combine: "combine", Summarize: "summarize"}
 
 // The interfaces that a module may have.
 const (

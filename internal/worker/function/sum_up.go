@@ -1,0 +1,52 @@
+package function
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/worker/sandbox"
+)
+
+// recordsAtOnce is how many records a module is given at a time: as many as it may have to print for one group.
+const recordsAtOnce = 2048
+
+func (builtIn) SumsUpRecords() bool { return false }
+
+func (builtIn) SumUp(context.Context, []Record) (Summary, error) { return Summary{}, nil }
+
+func (p moduleProgram) SumsUpRecords() bool { return p.description.Summarize }
+
+func (p moduleProgram) SumUp(ctx context.Context, records []Record) (Summary, error) {
+	if !p.SumsUpRecords() {
+		return Summary{}, nil
+	}
+	var lines, summaries [][]byte
+	for _, record := range records {
+		if record.Failure == exchange.NoFailure {
+			lines = append(lines, record.line())
+		}
+	}
+	for batch := range slices.Chunk(lines, recordsAtOnce) {
+		summary, err := p.module.Call(ctx, timeLimit(p.spec), sandbox.Summarize, batch)
+		if err != nil {
+			return Summary{}, err
+		}
+		summaries = append(summaries, summary)
+	}
+	return p.sum(ctx, summaries, nil)
+}
+
+// line undoes parseRecord. It has only what a row shows, so nothing that a row hides can reach a summary.
+func (r Record) line() []byte {
+	if len(r.Fields) == 0 {
+		return []byte(r.Label)
+	}
+	label, _ := json.Marshal(r.Label) // Any string can be written.
+	line := append([]byte{'['}, label...)
+	for _, field := range r.Fields {
+		line = append(append(line, ','), field.Value...)
+	}
+	return append(line, ']')
+}
