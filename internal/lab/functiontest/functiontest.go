@@ -12,6 +12,12 @@ import (
 // Probe is the package of a module that does what each document says, such as "panic" or "spin".
 const Probe = "capline/internal/lab/functiontest/testdata/probe"
 
+// Model is the package of a reactor that holds 235 MB, and Reader of one that reads data. A document tells either what to write over.
+const (
+	Model  = "capline/internal/lab/functiontest/testdata/model"
+	Reader = "capline/internal/lab/functiontest/testdata/reader"
+)
+
 var built struct {
 	sync.Mutex
 	modules map[string][]byte

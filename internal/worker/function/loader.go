@@ -27,21 +27,23 @@ type Loader struct {
 	// Stderr, if set, receives what modules print there. That may quote
 	// documents, so set it only on the customer's own machine.
 	Stderr io.Writer
-	// Memory, if set, is the most bytes that compiling a module may take. Set it wherever modules are someone else's.
+	// Memory, if set, is the most bytes that its sandboxes may take together. Set it wherever modules are someone else's.
 	Memory int64
 	// MayInterpret runs modules even on a processor where they can fail unlike on others. It suits a customer, who
 	// must be able to read results anywhere, and never a volunteer.
 	MayInterpret bool
 
-	pool   sandbox.Pool
 	mu     sync.Mutex
+	pool   *sandbox.Pool
 	recent []*cacheSlot // most recently used last
 }
 
-// A cacheKey has the memory limit, since a module's start may depend on it.
+// A cacheKey has all that a module's start may depend on.
 type cacheKey struct {
 	hash      spec.Hash
 	memoryMiB uint32
+	data      spec.Data
+	dataPath  string
 }
 
 type cacheSlot struct {
@@ -64,13 +66,24 @@ func ModuleSpec(wasm []byte) spec.Spec {
 // Load returns the program that s names. It calls fetch only for a module that
 // is not in the cache, and never for the built-in. Failures are not cached.
 func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, error) {
+	return l.LoadWithData(ctx, s, fetch, "")
+}
+
+// LoadWithData is Load for a function that may have data. The caller has checked the file at dataPath against the
+// spec, and it must not change while the program is in use.
+func (l *Loader) LoadWithData(ctx context.Context, s spec.Spec, fetch Fetch, dataPath string) (Program, error) {
+	if s.Data.IsZero() {
+		dataPath = ""
+	} else if dataPath == "" {
+		return nil, fmt.Errorf("%w: it lacks the function's data", ErrNoRoom)
+	}
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
 	if s = s.WithDefaults(); s.IsBuiltIn() {
 		return builtIn{s}, nil
 	}
-	slot := l.slot(cacheKey{s.Module, s.MemoryMiB})
+	slot := l.slot(cacheKey{s.Module, s.MemoryMiB, s.Data, dataPath})
 	select {
 	case slot.turn <- struct{}{}:
 		defer func() { <-slot.turn }()
@@ -82,7 +95,7 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 		if err != nil {
 			return nil, fmt.Errorf("fetching the function's module: %w", err)
 		}
-		if slot.module, slot.description, err = l.open(ctx, s, wasm); err != nil {
+		if slot.module, slot.description, err = l.open(ctx, s, wasm, dataPath); err != nil {
 			return nil, err
 		}
 	}
@@ -102,14 +115,16 @@ func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte) (spec.Sp
 	return s, program, err
 }
 
-func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte) (_ *sandbox.Module, d description, _ error) {
+func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath string) (_ *sandbox.Module, d description, _ error) {
 	if sha256.Sum256(wasm) != s.Module {
 		return nil, d, ErrWrongModule
 	}
 	if len(wasm) > spec.MaxModuleBytes {
 		return nil, d, fmt.Errorf("%w: it is larger than %d MiB", ErrBadModule, spec.MaxModuleBytes>>20)
 	}
-	options := sandbox.Options{MemoryLimit: uint64(s.MemoryMiB) << 20, CompileMemory: uint64(l.Memory), MayInterpret: l.MayInterpret, Stderr: l.Stderr}
+	options := sandbox.Options{
+		MemoryLimit: uint64(s.MemoryMiB) << 20, DataPath: dataPath, DataBytes: int64(s.Data.Bytes), MayInterpret: l.MayInterpret, Stderr: l.Stderr,
+	}
 	module, err := l.pool.Open(ctx, wasm, options, timeLimit(s))
 	if err != nil {
 		return nil, d, err
@@ -129,6 +144,9 @@ func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte) (_ *sandbox
 func (l *Loader) slot(key cacheKey) *cacheSlot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.pool == nil {
+		l.pool = &sandbox.Pool{Memory: l.Memory}
+	}
 	var slot *cacheSlot
 	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.key == key }); i >= 0 {
 		slot = l.recent[i]

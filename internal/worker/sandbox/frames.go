@@ -33,18 +33,28 @@ const (
 // settings are what a process is told before it gets its module.
 type settings struct {
 	MemoryLimit uint64
-	// CompileMemory, if set, bounds the process's memory while it compiles.
-	CompileMemory uint64
+	DataPath    string
+	DataBytes   int64
+	// MachineMemory is the pool's. If set, it bounds the process's memory while it compiles.
+	MachineMemory uint64
 	// CodeDir, if set, has the module's machine code or is to receive it.
 	CodeDir      string
 	MayInterpret bool
 	WantStderr   bool
+	// OneCall spares the memory of an image. Trial says that no module will follow.
+	OneCall, Trial bool
+}
+
+// space is the most linear memory that the module may have: its limit, and whole pages for its data.
+func (s settings) space() uint64 {
+	return s.MemoryLimit + uint64(s.DataBytes+wasmPage-1)/wasmPage*wasmPage
 }
 
 // started answers the call that starts a module.
 type started struct {
-	Interface  int
-	ImageBytes int64
+	Interface int
+	// MemoryBytes is the size of its linear memory without its data. ImageBytes is what its image takes outside the process.
+	MemoryBytes, ImageBytes int64
 }
 
 // kindStart follows the module, and asks for its start-up code to be run.

@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
-	"unsafe"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// imageOnHeap is how many times the memory limit an image and its space may add to Go's heap.
-const imageOnHeap = 1
+// imagesAreCopies tells that an image takes as much memory again as the module has, whatever its calls write.
+const imagesAreCopies = false
 
 const (
 	// maxKeptBytes bounds the written pages that stay in place. Copying a page back costs far less than the fault
@@ -27,93 +27,81 @@ const (
 
 var pageBytes = os.Getpagesize()
 
-const hugePage = 2 << 20
+// pagemap is nil in the containers that have none.
+var pagemap *os.File
 
-// reserve returns addresses that start on a huge page's boundary. They take no memory until they are touched.
-func reserve(size int) ([]byte, error) {
-	space, err := unix.Mmap(-1, 0, size+hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
-	if err != nil {
-		return nil, err
-	}
-	return space[-address(space)%hugePage:][:size:size], nil
-}
-
-func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
-
-// mapOver puts a file in the place of space.
-func mapOver(space []byte, file, sharing int) error {
-	_, err := unix.MmapPtr(file, 0, unsafe.Pointer(&space[0]), uintptr(len(space)), unix.PROT_READ|unix.PROT_WRITE, sharing|unix.MAP_FIXED)
-	return err
-}
+// prepareImages opens what images need, while the process still may.
+func prepareImages() { pagemap, _ = os.Open("/proc/self/pagemap") }
 
 // A mappedImage is a file in memory, of which the module has a copy-on-write mapping. The pages that it has written
 // are those that are no longer the file's, so a call costs what it writes and not the size of its model.
 type mappedImage struct {
-	space, content []byte
-	pagemap        *os.File
+	space []byte
+	data  placedData
+	// file holds the first size bytes of the space. Those that are not zero take filled bytes of memory.
+	file, size, filled int
 	// written lists the offsets of the pages that were the module's own when the process had taken so many faults.
 	// No other page can be written without another fault.
 	written []int
 	faults  int64
+	// originals has what those of them that lie in the file held, one after another.
+	originals []byte
 	// reach is the most bytes that the module has had since its pages were last dropped.
 	reach   int
 	entries []byte
 }
 
 // newImage maps the image if it can. Some containers have no page map, or forbid files in memory.
-func newImage(space []byte, size int) image {
-	m := &mappedImage{space: space, faults: -1}
-	if size == 0 || m.open(size) != nil {
-		return newCopiedImage(space, size)
+func newImage(space []byte, size int, data placedData) image {
+	m := &mappedImage{space: space, data: data, size: size, faults: -1}
+	if size == 0 || pagemap == nil || m.open() != nil {
+		return newCopiedImage(space, size, data)
 	}
 	return m
 }
 
-// open changes the space only with its last step.
-func (m *mappedImage) open(size int) (err error) {
-	if m.pagemap, err = os.Open("/proc/self/pagemap"); err != nil {
+// open moves the space into the file a little at a time, so that it is never in memory twice. No step changes what it holds.
+func (m *mappedImage) open() (err error) {
+	if m.file, err = unix.MemfdCreate(processName, unix.MFD_CLOEXEC); err != nil {
 		return err
 	}
-	file, err := unix.MemfdCreate(processName, unix.MFD_CLOEXEC)
-	if err != nil {
+	if err = unix.Ftruncate(m.file, int64(m.size)); err != nil {
 		return err
 	}
-	defer func() { _ = unix.Close(file) }() // The mappings keep it.
-	if err = unix.Ftruncate(file, int64(size)); err != nil {
-		return err
-	}
-	if m.content, err = reserve(size); err != nil {
-		return err
-	}
-	if err = mapOver(m.content, file, unix.MAP_SHARED); err != nil {
-		return err
-	}
-	m.fill()
-	if err = mapOver(m.space[:size], file, unix.MAP_PRIVATE); err != nil {
-		return err
+	window, err := reserve(hugePage)
+	for _, span := range [][2]int{{0, m.data.start}, {m.data.end, m.size}} {
+		for start, end := span[0], 0; start < span[1] && err == nil; start = end {
+			end = min(start/hugePage*hugePage+hugePage, span[1])
+			err = m.move(start, window[:end-start])
+		}
 	}
 	// Past the file, the kernel would merge pages into huge ones by itself, which makes their neighbours writable with
 	// no fault. One that refuses the advice has no huge pages.
-	_ = unix.Madvise(m.space[size:], unix.MADV_NOHUGEPAGE)
-	return nil
+	_ = unix.Madvise(m.space[m.size:], unix.MADV_NOHUGEPAGE)
+	return err
 }
 
-// fill copies the space into the file. Zeros take no room, and what is mostly full asks for a huge page: a model's
-// weights are read at random, and would otherwise miss the processor's cache of addresses nearly every time.
-func (m *mappedImage) fill() {
-	zeros := make([]byte, pageBytes)
-	for start := 0; start < len(m.content); start += hugePage {
-		end, filled := min(start+hugePage, len(m.content)), 0
-		for at := start; at < end; at += pageBytes {
-			if page := m.space[at : at+pageBytes]; !bytes.Equal(page, zeros) {
-				filled += copy(m.content[at:], page)
-			}
-		}
-		if filled > hugePage/2 {
-			_ = unix.Madvise(m.content[start:end], unix.MADV_COLLAPSE) // Linux before 6.1 refuses, and is only slower.
+// move takes part of the space into the file, through a window as long. Zeros take no room, and what is mostly full asks
+// for a huge page: a model's weights are read at random, and would otherwise miss the processor's cache of addresses nearly every time.
+func (m *mappedImage) move(start int, window []byte) error {
+	if err := mapOver(window, m.file, start, unix.MAP_SHARED); err != nil {
+		return err
+	}
+	part, zeros, filled := m.space[start:][:len(window)], make([]byte, pageBytes), 0
+	for at := 0; at < len(part); at += pageBytes {
+		if page := part[at : at+pageBytes]; !bytes.Equal(page, zeros) {
+			filled += copy(window[at:], page)
 		}
 	}
+	// Linux before 6.1 refuses, and is only slower.
+	if filled > hugePage/2 && unix.Madvise(window, unix.MADV_COLLAPSE) == nil {
+		filled = len(window)
+	}
+	m.filled += filled
+	return mapOver(part, m.file, start, unix.MAP_PRIVATE)
 }
+
+func (m *mappedImage) sharedBytes() int { return m.filled }
 
 func (m *mappedImage) restore(used int) error {
 	m.reach = max(m.reach, used)
@@ -122,19 +110,22 @@ func (m *mappedImage) restore(used int) error {
 		return err
 	}
 	if faults := int64(usage.Minflt + usage.Majflt); faults != m.faults { //nolint:unconvert // They are 32 bits on some systems.
-		if err := m.findWritten(); err != nil {
+		written, err := m.findWritten()
+		if err != nil {
 			return err
 		}
-		m.faults = faults
+		if m.faults = faults; len(written)*pageBytes > maxKeptBytes || slices.ContainsFunc(written, m.data.covers) {
+			reach := m.reach
+			m.written, m.reach = nil, 0
+			return unix.Madvise(m.space[:reach], unix.MADV_DONTNEED)
+		}
+		if err := m.readOriginals(written); err != nil {
+			return err
+		}
 	}
-	if len(m.written)*pageBytes > maxKeptBytes {
-		reach := m.reach
-		m.written, m.reach = m.written[:0], 0
-		return unix.Madvise(m.space[:reach], unix.MADV_DONTNEED)
-	}
-	for _, at := range m.written {
-		if page := m.space[at : at+pageBytes]; at < len(m.content) {
-			copy(page, m.content[at:])
+	for i, at := range m.written {
+		if page := m.space[at : at+pageBytes]; at < m.size {
+			copy(page, m.originals[i*pageBytes:])
 		} else if at < used {
 			clear(page)
 		}
@@ -142,21 +133,33 @@ func (m *mappedImage) restore(used int) error {
 	return nil
 }
 
-func (m *mappedImage) findWritten() error {
-	if size := m.reach / pageBytes * entryBytes; size > cap(m.entries) {
-		m.entries = make([]byte, size)
-	} else {
-		m.entries = m.entries[:size]
-	}
+func (m *mappedImage) findWritten() (written []int, _ error) {
+	size := m.reach / pageBytes * entryBytes
+	m.entries = slices.Grow(m.entries[:0], size)[:size]
 	first := int64(address(m.space)) / int64(pageBytes)
-	if _, err := m.pagemap.ReadAt(m.entries, first*entryBytes); err != nil {
-		return errors.Join(ErrBroken, err)
+	if _, err := pagemap.ReadAt(m.entries, first*entryBytes); err != nil {
+		return nil, errors.Join(ErrBroken, err)
 	}
-	m.written = m.written[:0]
 	for page := range len(m.entries) / entryBytes {
 		if entry := binary.NativeEndian.Uint64(m.entries[page*entryBytes:]); entry&(pagePresent|pageSwapped) != 0 && entry&pageOfFile == 0 {
-			m.written = append(m.written, page*pageBytes)
+			written = append(written, page*pageBytes)
 		}
 	}
+	return written, nil
+}
+
+// readOriginals copies from the file. A second mapping of it would show as twice the memory in the system's figures.
+func (m *mappedImage) readOriginals(written []int) error {
+	inFile, _ := slices.BinarySearch(written, m.size)
+	m.originals = slices.Grow(m.originals, max(0, inFile*pageBytes-len(m.originals)))[:inFile*pageBytes]
+	for i, at := range written[:inFile] {
+		if i < len(m.written) && m.written[i] == at {
+			continue
+		}
+		if _, err := unix.Pread(m.file, m.originals[i*pageBytes:][:pageBytes], int64(at)); err != nil {
+			return err
+		}
+	}
+	m.written = written
 	return nil
 }

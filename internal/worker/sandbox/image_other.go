@@ -2,10 +2,11 @@
 
 package sandbox
 
-// imageOnHeap is how many times the memory limit an image and its space may add to Go's heap.
-const imageOnHeap = 2
+// imagesAreCopies tells that an image takes as much memory again as the module has, whatever its calls write.
+const imagesAreCopies = true
 
-// reserve takes no memory until the module touches it.
-func reserve(size int) ([]byte, error) { return make([]byte, size), nil }
+func prepareImages() {}
 
-func newImage(space []byte, size int) image { return newCopiedImage(space, size) }
+func newImage(space []byte, size int, data placedData) image {
+	return newCopiedImage(space, size, data)
+}

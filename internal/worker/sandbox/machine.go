@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 
 	"github.com/tetratelabs/wazero"
@@ -13,6 +14,8 @@ import (
 	wasi "github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 	"github.com/tetratelabs/wazero/sys"
 	"golang.org/x/sys/cpu"
+
+	"capline/internal/proto/spec"
 )
 
 // A machine is the one module of a process, with all that it can reach.
@@ -23,6 +26,7 @@ type machine struct {
 	code     wazero.CompiledModule
 	memory   *linearMemory
 	module   rewritten
+	data     dataFile
 	// instance is a reactor's, and globals are what its mutable globals held once it had started.
 	instance api.Module
 	globals  []savedGlobal
@@ -50,6 +54,9 @@ func newMachine(s settings, stderr io.Writer) (m *machine, err error) {
 		}
 	}()
 	m = &machine{settings: s, world: &world{stderr: stderr}}
+	if m.data, err = openData(s.DataPath, int(s.DataBytes)); err != nil {
+		return nil, fmt.Errorf("%w: it cannot read the function's data: %w", ErrBroken, err)
+	}
 	// Setting up WASI makes machine code, so a system that forbids that is found out before a module can be blamed.
 	if err := m.newRuntime(""); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
@@ -75,8 +82,11 @@ func (m *machine) newRuntime(codeDir string) error {
 	if m.module.reactor {
 		keepInstanceOpen(host)
 	}
-	_, err := host.Instantiate(background)
-	return err
+	own := m.runtime.NewHostModuleBuilder(hostName)
+	m.exportData(own)
+	_, wasiErr := host.Instantiate(background)
+	_, ownErr := own.Instantiate(background)
+	return errors.Join(wasiErr, ownErr)
 }
 
 // keepInstanceOpen replaces the functions of WASI whose effects would outlast a call.
@@ -108,7 +118,14 @@ func (m *machine) compile(wasm []byte) (err error) {
 	if memory == nil || !m.module.reactor && exports["_start"] == nil {
 		return fmt.Errorf("%w: it must export memory, and either _start or describe and run", ErrBadModule)
 	}
-	m.memory, err = newLinearMemory(uint64(memory.Min())*wasmPage, m.settings.MemoryLimit, m.module.data)
+	if err := m.data.checkImports(m.code, m.module.reactor); err != nil {
+		return err
+	}
+	size := uint64(memory.Min()) * wasmPage
+	if size > m.settings.space() {
+		return memoryError(m.settings.MemoryLimit)
+	}
+	m.memory, err = newLinearMemory(size, m.settings.space(), m.module.data)
 	m.module.wasm, m.module.data = nil, nil
 	return err
 }
@@ -129,6 +146,10 @@ func (m *machine) interfaceVersion() int {
 
 // start brings the module to the state from which every call begins.
 func (m *machine) start() (err error) {
+	prepareImages()
+	if err := m.confine(); err != nil {
+		return err
+	}
 	if m.module.reactor {
 		m.instance, err = m.instantiate(m.world.config().WithArgs("function").WithStartFunctions())
 		if err == nil && m.instance.ExportedFunction("_initialize") != nil {
@@ -137,14 +158,52 @@ func (m *machine) start() (err error) {
 		if err != nil {
 			return fmt.Errorf("%w, as it started", m.explain(err))
 		}
+		if err := m.data.checkStarted(m.memory.space); err != nil {
+			return err
+		}
 		for _, name := range m.module.globals {
 			global := m.instance.ExportedGlobal(name).(api.MutableGlobal)
 			m.globals = append(m.globals, savedGlobal{global, global.Get()})
 		}
 	}
 	m.world.keep()
-	m.memory.keep()
+	if m.memory.refused = false; m.keepsImage() {
+		m.memory.keep(m.data.placed)
+	}
 	return nil
+}
+
+// confine may fail on a customer's own machine, where the module is no stranger's.
+func (m *machine) confine() error {
+	if err := confine(); err != nil && !m.settings.MayInterpret {
+		return fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	return nil
+}
+
+// keepsImage is false for a process that serves one call. Where no pool can measure it, that must be known beforehand.
+func (m *machine) keepsImage() bool {
+	s, copied := m.settings, uint64(m.memory.size-(m.data.placed.end-m.data.placed.start))
+	return !s.OneCall && (!imagesAreCopies || s.MachineMemory == 0 || s.space()+copied <= s.MachineMemory)
+}
+
+func (m *machine) imageBytes() int64 {
+	if m.memory.image == nil {
+		return 0
+	}
+	return int64(m.memory.image.sharedBytes())
+}
+
+// try finds out what would stop the largest module, before there is one to blame.
+func (m *machine) try() error {
+	const largest = min((spec.MaxMemoryMiB<<20)+spec.MaxDataBytes+garbageRoom, math.MaxInt)
+	if err := tryAddresses(largest); err != nil {
+		return refusal(largest, err)
+	}
+	if _, err := newLinearMemory(0, spec.DefaultMemoryMiB<<20, nil); err != nil {
+		return err
+	}
+	return m.confine()
 }
 
 func (m *machine) instantiate(config wazero.ModuleConfig) (api.Module, error) {
@@ -183,7 +242,10 @@ func (m *machine) call(operation Operation, input io.Reader) (output []byte, err
 
 func (m *machine) explain(err error) error {
 	exit, exited := errors.AsType[*sys.ExitError](err)
+	stopped, byHost := errors.AsType[hostError](err)
 	switch {
+	case byHost:
+		return stopped.error
 	case errors.Is(err, ErrBadModule):
 		return err
 	case errors.Is(err, ErrOutputTooLarge):
@@ -198,7 +260,7 @@ func (m *machine) explain(err error) error {
 
 // rewind undoes a call, and reports whether it could. A command gets a new instance, so only its memory needs it.
 func (m *machine) rewind() bool {
-	if m.memory.rewind() != nil {
+	if m.memory.image == nil || m.memory.rewind() != nil {
 		return false
 	}
 	for _, global := range m.globals {

@@ -25,15 +25,19 @@ type linearMemory struct {
 type image interface {
 	// restore undoes every write to the memory, none of which was beyond its first used bytes.
 	restore(used int) error
+	// sharedBytes is the memory that it takes outside the process's own.
+	sharedBytes() int
+}
+
+// refusal is a fault of the machine, which would meet it in one task after another.
+func refusal(size uint64, err error) error {
+	return fmt.Errorf("%w: the system refuses it %d MiB of addresses, as under ulimit -v: %w", ErrBroken, size>>20, err)
 }
 
 func newLinearMemory(size, limit uint64, data []segment) (*linearMemory, error) {
-	if size > limit {
-		return nil, memoryError(limit)
-	}
 	space, err := reserve(int(limit))
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNoRoom, err)
+		return nil, refusal(limit, err)
 	}
 	for _, s := range data {
 		if s.offset+uint64(len(s.bytes)) > size {
@@ -63,8 +67,8 @@ func (m *linearMemory) Reallocate(size uint64) []byte {
 func (m *linearMemory) Free() {}
 
 // keep makes the present content the image.
-func (m *linearMemory) keep() {
-	m.image, m.imageSize, m.refused = newImage(m.space, m.size), m.size, false
+func (m *linearMemory) keep(data placedData) {
+	m.image, m.imageSize = newImage(m.space, m.size, data), m.size
 }
 
 func (m *linearMemory) rewind() error {
@@ -85,13 +89,21 @@ func (m *linearMemory) shrink(instance api.Memory) bool {
 }
 
 // A copiedImage works on any system, and copies all of itself after each call.
-type copiedImage struct{ space, content []byte }
-
-func newCopiedImage(space []byte, size int) image {
-	return copiedImage{space, bytes.Clone(space[:size])}
+type copiedImage struct {
+	space []byte
+	data  placedData
+	// before and after lie on either side of the data.
+	before, after []byte
 }
 
+func newCopiedImage(space []byte, size int, data placedData) image {
+	return copiedImage{space, data, bytes.Clone(space[:data.start]), bytes.Clone(space[data.end:size])}
+}
+
+func (c copiedImage) sharedBytes() int { return 0 }
+
 func (c copiedImage) restore(used int) error {
-	clear(c.space[copy(c.space, c.content):used])
-	return nil
+	copy(c.space, c.before)
+	clear(c.space[c.data.end+copy(c.space[c.data.end:], c.after) : used])
+	return c.data.renew(c.space)
 }

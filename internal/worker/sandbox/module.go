@@ -14,8 +14,9 @@ import (
 type Options struct {
 	// MemoryLimit is the most bytes of linear memory that the module may have.
 	MemoryLimit uint64
-	// CompileMemory, if set, is the most that compiling may take. A few crafted bytes can ask for any amount.
-	CompileMemory uint64
+	// DataPath, if set, names the module's data, whose DataBytes are apart from the limit. The file must not change.
+	DataPath  string
+	DataBytes int64
 	// MayInterpret lets the module run where wazero has no compiler. The interpreter's stack is smaller, so it fails
 	// calls that other machines pass.
 	MayInterpret bool
@@ -38,7 +39,7 @@ type Module struct {
 
 // Check reports why this machine cannot run modules as other machines do, if it cannot.
 func Check(ctx context.Context) error {
-	p, err := startProcess(ctx, settings{}, nil)
+	p, err := startProcess(ctx, settings{Trial: true}, nil)
 	if err == nil {
 		p.end()
 	}
@@ -49,7 +50,7 @@ func Check(ctx context.Context) error {
 func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit time.Duration) (*Module, error) {
 	m := &Module{pool: pool, wasm: wasm, options: options}
 	pool.take(m)
-	p, err := m.start(ctx, limit, func(s started, codeDir string) { m.started, m.code = s, readMachineCode(codeDir) })
+	p, err := m.start(ctx, limit, false, func(s started, codeDir string) { m.started, m.code = s, readMachineCode(codeDir) })
 	pool.put(m, p)
 	if err != nil {
 		return nil, err
@@ -61,18 +62,25 @@ func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit 
 func (m *Module) Interface() int { return m.started.Interface }
 
 // Call runs one operation on the items, and returns what the module printed. Nothing of one call reaches another.
-func (m *Module) Call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) (output []byte, err error) {
+func (m *Module) Call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	p := m.pool.take(m)
-	defer func() { m.pool.put(m, p) }()
-	if p == nil {
-		if p, err = m.start(ctx, limit, func(started, string) {}); err != nil {
+	call := func(p *process, oneCall bool) (_ []byte, err error) {
+		defer func() { m.pool.put(m, p) }()
+		if p != nil {
+			m.pool.watch(p, m)
+		} else if p, err = m.start(ctx, limit, oneCall, func(started, string) {}); err != nil {
 			return nil, m.blameMachine(ctx, err)
 		}
+		return p.call(ctx, limit, operation, items)
 	}
-	return p.call(ctx, limit, operation, items)
+	output, err := call(m.pool.take(m), false)
+	if errors.Is(err, errCrowdedOut) {
+		// A call that writes much of a large image needs both in memory. A process that serves no other needs no image.
+		return call(nil, true)
+	}
+	return output, err
 }
 
 // blameMachine explains a failed start. Starting is deterministic and has worked before, so the module is not at fault.
@@ -84,14 +92,19 @@ func (m *Module) blameMachine(ctx context.Context, err error) error {
 }
 
 // start returns a new process that is ready for calls, after telling ready what it learned.
-func (m *Module) start(ctx context.Context, limit time.Duration, ready func(s started, codeDir string)) (*process, error) {
+func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, ready func(s started, codeDir string)) (*process, error) {
 	dir, remove := m.code.layOut()
 	defer remove()
 	o := m.options
-	p, err := startProcess(ctx, settings{MemoryLimit: o.MemoryLimit, CompileMemory: o.CompileMemory, CodeDir: dir, MayInterpret: o.MayInterpret}, o.Stderr)
+	p, err := startProcess(ctx, settings{
+		MemoryLimit: o.MemoryLimit, DataPath: o.DataPath, DataBytes: o.DataBytes, MachineMemory: uint64(m.pool.Memory),
+		CodeDir: dir, MayInterpret: o.MayInterpret, OneCall: oneCall,
+	}, o.Stderr)
 	if err != nil {
 		return nil, err
 	}
+	p.overhead.Store(m.overhead())
+	m.pool.watch(p, m)
 	var answer []byte
 	var s started
 	compileLimit := cmp.Or(o.compileTime, compileTime)
@@ -107,12 +120,18 @@ func (m *Module) start(ctx context.Context, limit time.Duration, ready func(s st
 		err = ErrBroken
 	}
 	if err != nil {
-		p.end()
+		p.spent = true
+		m.pool.put(m, p)
 		return nil, err
 	}
 	ready(s, dir)
+	p.overhead.Store(m.overhead())
+	p.imageBytes.Store(s.ImageBytes)
 	return p, nil
 }
 
-// idleBytes estimates the memory of a process between calls. Go's runtime and the program take about 16 MiB.
-func (m *Module) idleBytes() int64 { return m.started.ImageBytes + 2*m.code.size() + 16<<20 }
+// overhead estimates a process's memory apart from its module's. Go's runtime and the program take about 16 MiB.
+func (m *Module) overhead() int64 { return 2*m.code.size() + 16<<20 }
+
+// idleBytes estimates the memory of a process between calls.
+func (m *Module) idleBytes() int64 { return m.started.MemoryBytes + m.overhead() }

@@ -15,10 +15,15 @@ const (
 
 // A Pool keeps its modules' processes between calls. The zero value is ready, and it needs no closing.
 type Pool struct {
+	// Memory, if set, is the most that the processes may take together. It also bounds compiling, in which a few
+	// crafted bytes can ask for any amount.
+	Memory int64
+
 	mu   sync.Mutex
+	busy map[*process]*Module
 	idle []idleProcess // The longest idle first.
-	// sweeping is set while a timer is due to end processes that have been idle too long.
-	sweeping bool
+	// sweeping is set while a timer is due to end processes that have been idle too long, and watching while one is due to measure them.
+	sweeping, watching bool
 }
 
 type idleProcess struct {
@@ -53,12 +58,15 @@ func (pool *Pool) put(m *Module, p *process) {
 	if p == nil {
 		return
 	}
-	if !p.isUsable() {
+	usable := p.isUsable()
+	if !usable {
 		p.end()
-		return
 	}
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
+	if delete(pool.busy, p); !usable {
+		return
+	}
 	if pool.idle = append(pool.idle, idleProcess{p, m, time.Now()}); !pool.sweeping {
 		pool.sweeping = true
 		time.AfterFunc(idleTime, pool.sweep)

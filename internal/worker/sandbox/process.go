@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,7 +26,14 @@ type process struct {
 	exited chan struct{}
 	// spent is set once it can take no more calls.
 	spent bool
+
+	// The pool's watch shares these. overhead is what the process may take beyond its module's limit.
+	imageBytes, overhead atomic.Int64
+	crowdedOut           atomic.Bool
 }
+
+// environment is all that a sandbox inherits. A worker's own may hold its invitation.
+var environment = []string{}
 
 // startProcess returns a process that has accepted its settings.
 func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, error) {
@@ -71,7 +79,10 @@ func spawn(stderr io.Writer) (*process, error) {
 	}
 	defer closeAll(theirOut)
 	// Standard error must be a pipe to this process: see endWithParent.
-	command := &exec.Cmd{Path: path, Args: []string{processName}, Stdin: theirIn, Stdout: theirOut, Stderr: io.Discard, SysProcAttr: processAttributes()}
+	command := &exec.Cmd{
+		Path: path, Args: []string{processName}, Env: environment,
+		Stdin: theirIn, Stdout: theirOut, Stderr: io.Discard, SysProcAttr: processAttributes(),
+	}
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
 		// To Linux the parent is the thread that started the process, so no other goroutine may take that and end it.
@@ -113,7 +124,7 @@ func (p *process) isUsable() bool {
 	case <-p.exited:
 		return false
 	default:
-		return !p.spent
+		return !p.spent && !p.crowdedOut.Load()
 	}
 }
 
@@ -155,6 +166,8 @@ func (p *process) ask(ctx context.Context, limit time.Duration, send func() erro
 		return nil, context.Cause(ctx)
 	case late:
 		return nil, TimeError(limit)
+	case p.crowdedOut.Load():
+		return nil, errCrowdedOut
 	}
 	return nil, fmt.Errorf("%w: its process ended (%s)", ErrBroken, strings.TrimPrefix(p.command.ProcessState.String(), "signal: "))
 }

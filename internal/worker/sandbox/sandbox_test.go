@@ -111,14 +111,15 @@ func TestTheWorldNeverChanges(t *testing.T) {
 
 func TestImagesUndoEveryWrite(t *testing.T) {
 	const limit, size = 32 << 20, 12 << 20
-	for name, makeImage := range map[string]func([]byte, int) image{"this system's": newImage, "copied": newCopiedImage} {
+	prepareImages()
+	for name, makeImage := range map[string]func([]byte, int, placedData) image{"this system's": newImage, "copied": newCopiedImage} {
 		space, random := must(reserve(limit)), rand.New(rand.NewPCG(1, 2))
 		for range 1000 {
 			space[random.IntN(size)] = 7
 		}
 		copy(space[1<<20:], bytes.Repeat([]byte{9}, 6<<20)) // Full enough for huge pages.
 		want := bytes.Clone(space)
-		kept := makeImage(space, size)
+		kept := makeImage(space, size, placedData{})
 		for round := range 40 {
 			used := size + wasmPage*random.IntN((limit-size)/wasmPage)
 			// Some rounds write only what an earlier one did, with no new fault.
@@ -164,7 +165,7 @@ func TestLimitsHoldOutsideLoopsAndLinearMemory(t *testing.T) {
 		if errors.Is(test.want, ErrTimeLimit) {
 			limit = 100 * time.Millisecond
 		}
-		m, err := new(Pool).Open(t.Context(), test.wasm, Options{MemoryLimit: 1 << 20, CompileMemory: 384 << 20}, patience)
+		m, err := (&Pool{Memory: 384 << 20}).Open(t.Context(), test.wasm, Options{MemoryLimit: 1 << 20}, patience)
 		if err == nil {
 			_, err = m.Call(t.Context(), limit, Run, nil)
 		}
@@ -222,7 +223,8 @@ func TestAProcessorThatWouldInterpretTakesNoModules(t *testing.T) {
 	if err := Check(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	t.Setenv("GODEBUG", "cpu.sse41=off")
+	defer func(usual []string) { environment = usual }(environment)
+	environment = []string{"GODEBUG=cpu.sse41=off"}
 	wasm := functiontest.Tiny{Text: "a"}.Assemble()
 	_, openErr := new(Pool).Open(t.Context(), wasm, usual, patience)
 	for _, err := range []error{Check(t.Context()), openErr} {

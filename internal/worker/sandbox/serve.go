@@ -50,21 +50,24 @@ func (s server) serve() error {
 		if err = json.Unmarshal(body, &given); err == nil {
 			m, err = newMachine(given, s.stderr(given))
 		}
+		if err == nil && given.Trial {
+			err = m.try()
+		}
 		return nil, err
 	}); err != nil {
 		return err
 	}
 	if err := s.answer(func(wasm []byte) ([]byte, error) {
-		return nil, withinMemory(given.CompileMemory, func() error { return m.compile(wasm) })
+		return nil, withinMemory(given.MachineMemory, func() error { return m.compile(wasm) })
 	}); err != nil {
 		return err
 	}
-	garbage := newCollector(given.MemoryLimit)
+	garbage := newCollector(given.space())
 	if err := s.answer(func([]byte) ([]byte, error) {
 		if err := m.start(); err != nil {
 			return nil, err
 		}
-		return json.Marshal(started{m.interfaceVersion(), int64(m.memory.imageSize)})
+		return json.Marshal(started{m.interfaceVersion(), int64(m.memory.size) - given.DataBytes, m.imageBytes()})
 	}); err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ const (
 func newCollector(memoryLimit uint64) *collector {
 	debug.SetGCPercent(-1)
 	debug.FreeOSMemory() // The compiler's.
-	debug.SetMemoryLimit(int64(readMetric("/gc/heap/live:bytes") + imageOnHeap*memoryLimit + garbageRoom))
+	debug.SetMemoryLimit(int64(readMetric("/gc/heap/live:bytes") + spaceOnHeap*memoryLimit + garbageRoom))
 	return &collector{readMetric(allocatedMetric) + collectEvery}
 }
 

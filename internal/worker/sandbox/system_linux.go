@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"unsafe"
@@ -13,6 +14,14 @@ func ownExecutable() (string, error) { return "/proc/self/exe", nil }
 
 // yieldMemoryFirst asks that a system out of memory end this process before the volunteer's own.
 func yieldMemoryFirst() { _ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0) }
+
+// privateBytes is the resident memory of a process that belongs to no file, or zero if the process has gone.
+func privateBytes(pid int) int64 {
+	var size, resident, shared int64
+	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(statm), &size, &resident, &shared)
+	return (resident - shared) * int64(pageBytes)
+}
 
 // standardStreams returns the pipes to the parent.
 func standardStreams() (io.Reader, io.Writer) { return rawPipe(0), rawPipe(1) }

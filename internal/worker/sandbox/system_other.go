@@ -14,5 +14,9 @@ func ownExecutable() (string, error) { return own.locate() }
 
 func yieldMemoryFirst() {}
 
+func confine() error { return nil }
+
+func privateBytes(int) int64 { return 0 }
+
 // standardStreams returns the pipes to the parent.
 func standardStreams() (io.Reader, io.Writer) { return os.Stdin, os.Stdout }

@@ -1,0 +1,76 @@
+package sandbox
+
+import (
+	"fmt"
+	"time"
+)
+
+// A module's limit bounds its linear memory, but not its process. That also holds the image of each page that a call
+// writes, a copy of any data that it writes, and the call stack. So a pool measures its processes while they work.
+const (
+	// watchEvery is about as long as a process takes to touch 16 MiB of new memory.
+	watchEvery = 10 * time.Millisecond
+	// keptFree is the part of Pool.Memory that is left for the parent, and for what comes between two measurements.
+	keptFree = 64 << 20
+)
+
+var errCrowdedOut = fmt.Errorf("%w: its process took more than its limit, when the machine had none to spare", ErrNoRoom)
+
+// watch counts a process as busy, until it is put back.
+func (pool *Pool) watch(p *process, m *Module) {
+	if pool.Memory == 0 {
+		return
+	}
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pool.busy == nil {
+		pool.busy = map[*process]*Module{}
+	}
+	if pool.busy[p] = m; !pool.watching {
+		pool.watching = true
+		time.AfterFunc(watchEvery, pool.measure)
+	}
+}
+
+// measure keeps the pool within its memory. It ends idle processes first, and then the one furthest past its limit.
+func (pool *Pool) measure() {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pool.watching = len(pool.busy) > 0; !pool.watching {
+		return
+	}
+	time.AfterFunc(watchEvery, pool.measure)
+	over, data := keptFree-pool.Memory, map[string]bool{}
+	count := func(p *process, m *Module) int64 {
+		if path := m.options.DataPath; !data[path] {
+			data[path], over = true, over+m.options.DataBytes
+		}
+		taken := p.memory()
+		over += taken
+		return taken
+	}
+	var greediest *process
+	var most int64
+	for p, m := range pool.busy {
+		if excess := count(p, m) - int64(m.options.MemoryLimit) - p.overhead.Load(); excess > most {
+			greediest, most = p, excess
+		}
+	}
+	for _, p := range pool.idle {
+		count(p.process, p.module)
+	}
+	pool.endIf(func(p idleProcess) bool {
+		unwanted := over > 0
+		if unwanted {
+			over -= p.memory()
+		}
+		return unwanted
+	})
+	if over > 0 && greediest != nil {
+		greediest.crowdedOut.Store(true)
+		greediest.kill()
+	}
+}
+
+// memory is what the process has for itself, where the system tells.
+func (p *process) memory() int64 { return privateBytes(p.command.Process.Pid) + p.imageBytes.Load() }
