@@ -2,9 +2,7 @@ package intake
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -25,6 +23,7 @@ var containers = []container{
 	{"a load file for images", "pass the load file that names the texts, with --root for this folder", strings.Fields(".opt .lfp .dii"), nil},
 	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isLoadFile},
 	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList},
+	{"a list of documents in XML", "export them as JSON Lines or CSV, and pass that", nil, isXMLList},
 }
 
 // checkIsOneDocument refuses a container.
@@ -57,7 +56,7 @@ func isMailbox(_ string, content []byte) bool {
 	return bytes.HasPrefix(content, []byte("!BDN"))
 }
 
-// isLoadFile leaves alone a spreadsheet that is itself a document: one with no column of IDs and of text.
+// isLoadFile leaves alone a spreadsheet that is itself a document: one with no column of text.
 func isLoadFile(extension string, content []byte) bool {
 	first, _, _ := bytes.Cut(content[:min(len(content), readAhead)], []byte("\n"))
 	if bytes.Contains(first, []byte("þ\x14þ")) || bytes.Contains(first, []byte("\xfe\x14\xfe")) {
@@ -67,20 +66,5 @@ func isLoadFile(extension string, content []byte) bool {
 		return false
 	}
 	_, err := findTable(newLineReader(bytes.NewReader(content), 0), Options{})
-	return err == nil
-}
-
-// isJSONList matches an array or a run of objects whose first is a document.
-func isJSONList(_ string, content []byte) bool {
-	content = bytes.TrimSpace(content)
-	if !bytes.HasPrefix(content, []byte("{")) && !bytes.HasPrefix(content, []byte("[")) {
-		return false
-	}
-	values := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("["))))
-	var first map[string]json.RawMessage
-	if values.Decode(&first) != nil || !values.More() {
-		return false
-	}
-	_, err := readHeader(slices.Collect(maps.Keys(first)), Options{})
-	return err == nil
+	return err == nil || isTableOfTexts(content)
 }

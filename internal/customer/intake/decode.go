@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding"
@@ -18,7 +19,7 @@ import (
 	"golang.org/x/text/transform"
 )
 
-var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252 for Excel's plain CSV")
+var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252 for Excel's plain CSV or Notepad's ANSI")
 
 // asText unpacks a file of records and converts it to UTF-8. changed tells whether either was needed.
 func asText(file io.Reader, encodingName string) (text io.ReadCloser, changed bool, err error) {
@@ -53,20 +54,22 @@ func asText(file io.Reader, encodingName string) (text io.ReadCloser, changed bo
 	}{transform.NewReader(buffered, charset.NewDecoder()), unpacked}, changed || charset != encoding.Nop, nil
 }
 
-var markedUTF32 = utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM)
-
-// isUTF32 must be asked first, since one of its marks starts with one of UTF-16's.
-func isUTF32(head []byte) bool {
-	return bytes.HasPrefix(head, []byte("\xff\xfe\x00\x00")) || bytes.HasPrefix(head, []byte("\x00\x00\xfe\xff"))
+// markedCharset returns the UTF-16 or UTF-32 that a byte-order mark declares, or nil.
+func markedCharset(head []byte) encoding.Encoding {
+	switch {
+	case hasMagic("\xff\xfe\x00\x00", "\x00\x00\xfe\xff")("", head): // The first starts with one of UTF-16's.
+		return utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM)
+	case hasMagic("\xfe\xff", "\xff\xfe")("", head):
+		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM)
+	}
+	return nil
 }
 
 // encodingOf goes only by what the file or the user declares, and never guesses.
 func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 	switch {
-	case isUTF32(head):
-		return markedUTF32, nil
-	case bytes.HasPrefix(head, []byte("\xfe\xff")), bytes.HasPrefix(head, []byte("\xff\xfe")):
-		return unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM), nil
+	case markedCharset(head) != nil:
+		return markedCharset(head), nil
 	case bytes.HasPrefix(head, byteOrderMark), name == RawEncoding:
 		return encoding.Nop, nil
 	case name != "":
@@ -74,7 +77,9 @@ func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 		if err != nil {
 			return nil, fmt.Errorf("unknown --encoding %q: try windows-1252, utf-16le or shift_jis", name)
 		}
-		if charset == unicode.UTF8 {
+		// Any row in UTF-16 has a zero byte. Without one, the name is meant for the files that the rows point to.
+		isUTF16 := strings.HasPrefix(strings.ToLower(name), "utf-16")
+		if charset == unicode.UTF8 || isUTF16 && len(head) > 0 && bytes.IndexByte(head, 0) < 0 {
 			return encoding.Nop, nil
 		}
 		return charset, nil
@@ -82,15 +87,4 @@ func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 		return charmap.Windows1252, nil
 	}
 	return encoding.Nop, nil
-}
-
-// documentDecoder converts a document in a file of its own, so that its label does not depend on how it was saved.
-func (s *source) documentDecoder(content []byte) transform.Transformer {
-	switch {
-	case s.options.Encoding == RawEncoding:
-		return transform.Nop
-	case isUTF32(content):
-		return markedUTF32.NewDecoder()
-	}
-	return unicode.BOMOverride(s.documentCharset.NewDecoder())
 }

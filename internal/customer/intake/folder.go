@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +15,13 @@ import (
 
 // openFolder lists the folder's files, each ending in a zero byte, and then copies the lines of its shards.
 // A listed file's ID is its path within the folder.
-func (s *source) openFolder(ctx context.Context) (err error) {
+func (s *source) openFolder(ctx context.Context) error {
 	s.newParser = func() parser { return folderParser{s, &jsonParser{options: s.options}} }
-	if s.documentCharset, err = encodingOf(nil, s.options.Encoding); err != nil {
-		return err
-	}
 	return s.useScratch(func(w io.Writer) error {
 		if err := s.list(ctx, w, ""); err != nil {
+			return err
+		}
+		if err := s.checkShardsAreEvident(); err != nil {
 			return err
 		}
 		offset := s.listingEnd
@@ -48,8 +49,8 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 	for _, start := range entries.starts {
 		if path := prefix + string(entries.name(start)); strings.HasSuffix(path, "/") {
 			err = s.list(ctx, w, path)
-		} else if s.isShard(path) {
-			s.shards = append(s.shards, shard{name: path})
+		} else if rows := s.rowsIn(path); rows != notRows {
+			s.shards = append(s.shards, shard{name: path, rows: rows})
 		} else {
 			_, err = io.WriteString(w, path+"\x00")
 			s.listingEnd += int64(len(path)) + 1
@@ -110,6 +111,8 @@ type folderParser struct {
 	source *source
 	shards parser
 }
+
+func (p folderParser) cells() iter.Seq2[string, []byte] { return p.shards.cells() }
 
 func (p folderParser) next(lines *lineReader) (record, error) {
 	offset := lines.offset

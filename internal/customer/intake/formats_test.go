@@ -86,7 +86,9 @@ func TestUndeclaredWindowsTextIsNamedOnceAndNeverPassedOn(t *testing.T) {
 		t.Errorf("one cause was reported for every row: %v", err)
 	}
 	expectGroups(t, scan(t, path, Options{Encoding: "windows-1252"}), "a=plain b=“café” c=naïve")
-	expectGroups(t, scan(t, write(t, "load", files{"load": "id,path\na,1.txt\n", "1.txt": "caf\xe9"}), Options{}), "a=caf\xe9")
+	path = write(t, "load", files{"load": "id,path\na,1.txt\n", "1.txt": "caf\xe9"})
+	expectError(t, path, Options{}, "1.txt\" is not UTF-8")
+	expectGroups(t, scan(t, path, Options{Encoding: RawEncoding}), "a=caf\xe9")
 }
 
 func TestTextOfAnyLengthIsKeptWithItsNULsAndSpaces(t *testing.T) {

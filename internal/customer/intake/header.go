@@ -27,6 +27,8 @@ func (v vocabulary) spells(name string) bool {
 	return v.words != nil && !slices.Contains(v.usual, name) && v.words.MatchString(name) && v.marks.MatchString(name)
 }
 
+func (v vocabulary) fits(name string) bool { return slices.Contains(v.usual, name) || v.spells(name) }
+
 const numberWords = "prod production bates control ctrl doc document item id identifier guid uuid key number num no beg begin beginning start starting first "
 
 var (
@@ -59,6 +61,7 @@ const (
 	textRole
 	pathRole
 	familyRole
+	keyRole
 	roles
 )
 
@@ -69,6 +72,7 @@ type header struct {
 	columns [roles][]int
 	// namesParent tells for each column whether it names a document's own parent.
 	namesParent []bool
+	isName      map[string]bool
 }
 
 // plainName drops case, spaces and punctuation: "Doc ID" and "doc_id" are alike.
@@ -84,10 +88,11 @@ func plainName(name string) string {
 // readHeader finds the columns among names. It fails if the ID or the content
 // is not there, or if a column that it needs is there twice.
 func readHeader(names []string, options Options) (header, error) {
-	h := header{names: names, namesParent: make([]bool, len(names))}
+	h := header{names: names, namesParent: make([]bool, len(names)), isName: map[string]bool{}}
 	plain := make([]string, len(names))
 	for i, name := range names {
 		plain[i] = plainName(name)
+		h.isName[name] = name != ""
 		h.namesParent[i] = strings.Contains(plain[i], "parent")
 	}
 	var twice error
@@ -125,11 +130,18 @@ func readHeader(names []string, options Options) (header, error) {
 	}
 	if !options.NoFamilies {
 		h.columns[familyRole] = find(options.FamilyColumn, familyNames)
+		h.columns[keyRole] = find(options.FamilyKey, vocabulary{})
 	}
 	return h, cmp.Or(h.checkComplete(options), twice)
 }
 
 func (h *header) has(role int) bool { return len(h.columns[role]) > 0 }
+
+// isReachedBy reports whether a row of so many fields has a cell for its content. Spreadsheets drop a row's last empty
+// cells, so no other is insisted on.
+func (h *header) isReachedBy(fields int) bool {
+	return (!h.has(textRole) || h.columns[textRole][0] < fields) && (!h.has(pathRole) || h.columns[pathRole][0] < fields)
+}
 
 func (h *header) checkComplete(options Options) error {
 	var lack string
@@ -142,6 +154,8 @@ func (h *header) checkComplete(options Options) error {
 		lack = fmt.Sprintf("column %q for --text-column", options.TextColumn)
 	case !h.has(pathRole) && options.PathColumn != "":
 		lack = fmt.Sprintf("column %q for --path-column", options.PathColumn)
+	case !h.has(keyRole) && options.FamilyKey != "" && !options.NoFamilies:
+		lack = fmt.Sprintf("column %q for --family-key", options.FamilyKey)
 	case !h.has(textRole) && !h.has(pathRole):
 		lack = "column of text or of paths (name one with --text-column or --path-column)"
 	default:
@@ -167,6 +181,7 @@ func (h *header) record(fields [][]byte) (r record) {
 	if r.text = pick(textRole, isBlank); r.text == nil && r.path == nil && h.has(textRole) && h.columns[textRole][0] < len(fields) {
 		r.text = fields[h.columns[textRole][0]]
 	}
+	r.key = bytes.TrimSpace(pick(keyRole, isPlaceholder))
 	r.family = bytes.TrimSpace(pick(familyRole, isPlaceholder))
 	r.hasFamilyColumn = h.has(familyRole)
 	if len(r.path) > 0 && len(r.text) > 0 {

@@ -45,10 +45,12 @@ type Options struct {
 	// IDColumn, TextColumn, PathColumn and FamilyColumn name columns or JSON
 	// keys that lack one of the usual names (--id-column, and so on).
 	IDColumn, TextColumn, PathColumn, FamilyColumn string
+	// FamilyKey names the column by whose values families name documents, if that is not the ID (--family-key).
+	FamilyKey string
 	// NoFamilies ignores any family column (--no-families).
 	NoFamilies bool
-	// Encoding, such as "windows-1252", is that of a load file, or of a folder's files, with no
-	// byte-order mark (--encoding). The default is UTF-8. See also RawEncoding.
+	// Encoding, such as "windows-1252", is that of a load file with no byte-order mark, and of
+	// documents' files that are not UTF-8 (--encoding). The default is UTF-8. See also RawEncoding.
 	Encoding string
 	// NoHeader takes a load file's first row as a document. Its columns are then named by their numbers, from 1 (--no-header).
 	NoHeader bool
@@ -101,6 +103,8 @@ type Input struct {
 	layout   layout
 	// families, like digests and places, is shared with every regrouping.
 	families *layout
+	// familyCells has what each row calls its family.
+	familyCells *familyCells
 }
 
 // Columns names the columns, or JSON keys, that gave any document its ID, text, path or family.
@@ -113,7 +117,7 @@ type Columns struct {
 
 func (c *Columns) add(used [roles]string) {
 	const most = 10 // JSON Lines may spell a key differently on every line.
-	for role, names := range [roles]*[]string{&c.ID, &c.Text, &c.Path, &c.Family} {
+	for role, names := range [...]*[]string{&c.ID, &c.Text, &c.Path, &c.Family} {
 		if name := used[role]; name != "" && len(*names) < most && !slices.Contains(*names, name) {
 			*names = append(*names, name)
 		}
@@ -137,7 +141,7 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, Shards: len(source.shards)}
+	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, familyCells: &familyCells{}, Shards: len(source.shards)}
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
 	}
@@ -183,6 +187,7 @@ func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Do
 // Settle frees half of an input's memory, and of its regroupings'. From then on they can only be read by group.
 func (in *Input) Settle() {
 	clear(in.digests.chunks)
+	*in.familyCells = familyCells{}
 	if *in.families = (layout{}); in.Rows() >= manyDocuments {
 		runtime.GC() // As after the scan.
 	}

@@ -84,9 +84,9 @@ func expectGroups(t *testing.T, in *Input, want ...string) {
 
 func TestFolderIsReadInPathOrderWithoutSystemFiles(t *testing.T) {
 	in := scan(t, write(t, ".", files{
-		"b.txt": "\xff\x00\r\n", "a/é.txt": "", "a/deep/c": "c", ".DS_Store": "x", "a/Thumbs.db": "x", ".git/config": "x",
+		"b.bin": "\xff\x00\r\n", "a/é.txt": "", "a/deep/c": "c", ".DS_Store": "x", "a/Thumbs.db": "x", ".git/config": "x",
 	}), Options{DocsPerGroup: 2})
-	expectGroups(t, in, "a/deep/c=c a/é.txt=", "b.txt=\xff\x00\r\n")
+	expectGroups(t, in, "a/deep/c=c a/é.txt=", "b.bin=\xff\x00\r\n")
 	if in.Skipped != 3 {
 		t.Errorf("skipped %d, want 3", in.Skipped)
 	}

@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"unicode/utf8"
@@ -31,6 +32,16 @@ func (p *jsonParser) next(lines *lineReader) (record, error) {
 		return record{offset: offset}, err
 	}
 	return p.recordOf(line, offset), nil
+}
+
+func (p *jsonParser) cells() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range p.keys {
+			if value, ok := scalar(p.object[key]); ok && !yield(key, value) {
+				return
+			}
+		}
+	}
 }
 
 // recordOf parses one line. The record shares no memory with the line or with later records.

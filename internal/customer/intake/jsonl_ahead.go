@@ -13,7 +13,7 @@ const blockBytes = 4 << 20
 // blockParser reads JSON Lines for the first pass, which takes every record in turn. Finding the ends of lines
 // is quick and parsing them is not, so all cores parse the next block of lines while the caller takes the last.
 type blockParser struct {
-	options Options
+	jsonParser
 	// parsed is what is left of one block, and ahead is the next, if that has been read.
 	parsed []record
 	ahead  *block

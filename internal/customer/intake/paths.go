@@ -52,6 +52,16 @@ func (r roots) outside(what string) error {
 
 // find returns the file that a record's path names.
 func (r *reader) find(written string) (string, fs.FileInfo, error) {
+	plain := string(localPath([]byte(written)))
+	path, info, err := r.findPath(plain)
+	// A link has no relative form, so exports write file:///TEXT/1.txt for a file in the delivery.
+	if err != nil && plain != written {
+		return r.findPath(strings.TrimLeft(plain, "/"))
+	}
+	return path, info, err
+}
+
+func (r *reader) findPath(written string) (string, fs.FileInfo, error) {
 	roots := r.source.roots
 	given := filepath.FromSlash(strings.ReplaceAll(written, `\`, "/"))
 	// A leading backslash means the top of the delivery, not of the disk.

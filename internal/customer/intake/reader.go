@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/transform"
 
 	"capline/internal/proto/spec"
@@ -20,6 +22,8 @@ import (
 type record struct {
 	offset     int64
 	id, family []byte
+	// key is what families name the document by, if not its ID.
+	key []byte
 	// The content is in the file at path if there is one, and otherwise text.
 	text, path      []byte
 	hasFamilyColumn bool
@@ -37,6 +41,8 @@ type parser interface {
 	// next returns the next record that is not blank, or io.EOF. With any other
 	// error the record's offset is still set.
 	next(lines *lineReader) (record, error)
+	// cells yields each column of the last record, with its value.
+	cells() iter.Seq2[string, []byte]
 }
 
 // reader is one cursor into a source.
@@ -94,7 +100,13 @@ func (r *reader) content(record record) ([]byte, error) {
 	if err := r.load(found); err != nil {
 		return nil, err
 	}
-	if r.decoded, _, err = transform.Append(r.source.documentDecoder(r.loaded.Bytes()), r.decoded[:0], r.loaded.Bytes()); err == nil && len(r.decoded) > spec.MaxGroupBytes {
+	charset, err := r.source.charsetOf(record, r.loaded.Bytes())
+	if err != nil {
+		return nil, fmt.Errorf("%q %w", found.path, err)
+	} else if charset == encoding.Nop {
+		return r.loaded.Bytes(), nil
+	}
+	if r.decoded, _, err = transform.Append(charset.NewDecoder(), r.decoded[:0], r.loaded.Bytes()); err == nil && len(r.decoded) > spec.MaxGroupBytes {
 		err = fmt.Errorf("%q %w", found.path, errTooLarge)
 	}
 	return r.decoded, err

@@ -34,10 +34,13 @@ type names struct{ id, family uint64 }
 
 // scanner is the first pass.
 type scanner struct {
-	in       *Input
-	options  Options
-	reader   *reader
-	names    column[names]
+	in      *Input
+	options Options
+	reader  *reader
+	names   column[names]
+	// keys has a hash for each row, if there is an Options.FamilyKey.
+	keys     column[uint64]
+	spans    spans
 	digest   hash.Hash
 	scratch  []byte
 	problems []error
@@ -56,11 +59,23 @@ func (s *scanner) scan(ctx context.Context) error {
 	if len(s.problems) == 0 && s.in.Documents == 0 {
 		return fmt.Errorf("%s holds no documents", s.in.source.path)
 	}
+	if s.checkQuotes(); len(s.problems) == 0 {
+		if err := s.checkRivals(); err != nil {
+			return err
+		}
+	}
 	if len(s.problems) == 0 && s.in.Empty == s.in.Documents {
 		return s.allEmpty()
 	}
 	rows := s.rowsByID()
 	s.findDuplicates(rows)
+	if s.options.FamilyKey != "" {
+		s.useFamilyKeys(rows)
+	} else if len(s.problems) == 0 {
+		if err := s.checkFamilyKeys(rows); err != nil {
+			return err
+		}
+	}
 	if len(s.problems) == 0 {
 		s.followParents(rows)
 	}
@@ -88,9 +103,9 @@ func (s *scanner) readRecords(ctx context.Context) error {
 	sawFamily, inTurn := false, s.in.source.newReader()
 	switch inTurn.parser.(type) {
 	case *jsonParser:
-		inTurn.parser = &blockParser{options: s.options}
+		inTurn.parser = &blockParser{jsonParser: jsonParser{options: s.options}}
 	case folderParser:
-		inTurn.parser = folderParser{s.in.source, &blockParser{options: s.options}}
+		inTurn.parser = folderParser{s.in.source, &blockParser{jsonParser: jsonParser{options: s.options}}}
 	}
 	for !s.full() {
 		if err := ctx.Err(); err != nil {
@@ -107,7 +122,13 @@ func (s *scanner) readRecords(ctx context.Context) error {
 		if s.in.Documents == MaxDocuments {
 			return fmt.Errorf("%s holds more than %d documents: divide it into several jobs", s.in.source.path, MaxDocuments)
 		}
-		if err := s.admit(record); err != nil {
+		if table, ok := inTurn.parser.(*tableParser); ok {
+			s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record.id), record.offset)
+		}
+		if err := s.admit(record); errors.Is(err, errNative) {
+			s.complain(record.offset, s.explainNative(record.offset, err))
+			return nil
+		} else if err != nil {
 			s.complain(record.offset, err)
 			if errors.Is(err, errNotUTF8) { // It is the file's fault, so once is enough.
 				return nil
@@ -153,6 +174,10 @@ func (s *scanner) admit(record record) error {
 	s.in.places.add(place{record.offset, uint32(len(content)), checksum(record.id, content)})
 	s.in.digests.add(digest)
 	s.names.add(names{nameHash(record.id), nameHash(familyOf(record))})
+	if s.options.FamilyKey != "" {
+		s.keys.add(nameHash(keyOf(record)))
+	}
+	s.in.familyCells.add(record.family)
 	s.byParent = s.byParent || record.familyIsParent
 	s.in.Columns.add(record.columns)
 
@@ -180,9 +205,16 @@ func nameHash(name []byte) uint64 { return xxhash.Sum64(bytes.TrimSuffix(name, [
 // what its attachments hold if the file leaves a parent's cell empty.
 func familyOf(record record) []byte {
 	if len(record.family) == 0 {
-		return record.id
+		return keyOf(record)
 	}
 	return record.family
+}
+
+func keyOf(record record) []byte {
+	if len(record.key) == 0 {
+		return record.id
+	}
+	return record.key
 }
 
 // checksum detects a document that was edited between the passes.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sort"
 )
 
@@ -15,27 +16,57 @@ import (
 type shard struct {
 	name  string
 	start int64
+	rows  rowCount
 }
 
 // shardName matches what may be a shard. Spark and its like call theirs .json, which may also be one document.
 var shardName = regexp.MustCompile(`(?i)\.(jsonl|ndjson|jsonlines|ldjson|(json))(\.(gz|bz2|zst|zstd))?$`)
 
-func (s *source) isShard(name string) bool {
+// A rowCount is how far a file shows itself to be a shard.
+type rowCount uint8
+
+const (
+	notRows rowCount = iota
+	noRow
+	oneRow
+	// manyRows is also for a file whose name leaves no doubt.
+	manyRows
+)
+
+func (s *source) rowsIn(name string) (rows rowCount) {
 	match := shardName.FindStringSubmatch(name[max(0, len(name)-len(".jsonlines.zstd")):])
 	if match == nil || s.options.WholeFiles {
-		return false
+		return notRows
 	}
-	isShard := match[2] == "" || match[3] != ""
-	if !isShard {
-		// A file that cannot be read is reported when it is read as a document.
-		_ = s.readShard(name, func(text io.Reader) error {
-			lines := &lineReader{buffer: bufio.NewReader(text)}
-			first, err := (&jsonParser{options: s.options}).next(lines)
-			isShard = errors.Is(err, io.EOF) || err == nil && first.problem == nil
-			return nil
-		})
+	if match[2] == "" || match[3] != "" {
+		return manyRows
 	}
-	return isShard
+	// A file that cannot be read is reported when it is read as a document.
+	_ = s.readShard(name, func(text io.Reader) error {
+		lines := &lineReader{buffer: bufio.NewReader(text)}
+		if first, err := (&jsonParser{options: s.options}).next(lines); errors.Is(err, io.EOF) {
+			rows = noRow
+		} else if err == nil && first.problem == nil {
+			rows = manyRows
+			if _, _, err := lines.nextRecord(); err != nil {
+				rows = oneRow
+			}
+		}
+		return nil
+	})
+	return rows
+}
+
+// checkShardsAreEvident refuses a folder of files with one object each, unless a flag says that they are rows.
+func (s *source) checkShardsAreEvident() error {
+	has := func(rows rowCount) int {
+		return slices.IndexFunc(s.shards, func(file shard) bool { return file.rows == rows })
+	}
+	if i := has(oneRow); i >= 0 && has(manyRows) < 0 && s.options.IDColumn+s.options.TextColumn+s.options.PathColumn == "" {
+		return fmt.Errorf("%s is one JSON object, which could be a document or a row that describes one: pass --whole-files to label all of each file under its name, or --text-column with a key to label just that under the object's ID",
+			filepath.Join(s.path, s.shards[i].name))
+	}
+	return nil
 }
 
 func (s *source) readShard(name string, read func(io.Reader) error) error {

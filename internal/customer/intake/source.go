@@ -46,7 +46,10 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the input: %w", err)
 	}
-	s := &source{path: path, isFolder: info.IsDir(), options: options, documentCharset: encoding.Nop}
+	s := &source{path: path, isFolder: info.IsDir(), options: options}
+	if s.documentCharset, err = encodingOf(nil, options.Encoding); err != nil {
+		return nil, err
+	}
 	if s.output, _ = os.Stat(options.Output); os.SameFile(info, s.output) { // What cannot be found is not overwritten.
 		return nil, fmt.Errorf("%s %w", path, errIsOutput)
 	}
@@ -58,11 +61,11 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	} else {
 		err = s.openFile(info.Mode().IsRegular(), options)
 	}
+	if err == nil && options.TextColumn == "" && (!s.isFolder || len(s.shards) > 0) {
+		s.textIsPaths, err = s.newReader().textIsPaths()
+	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
-	}
-	if options.TextColumn == "" && (!s.isFolder || len(s.shards) > 0) {
-		s.textIsPaths = s.newReader().textIsPaths()
 	}
 	return s, nil
 }
@@ -113,7 +116,7 @@ func (s *source) chooseParser(options Options) error {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	s.start = lines.offset
-	s.newParser = table.newParser
+	s.newParser = func() parser { return table.newParser(options) }
 	return nil
 }
 

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,10 @@ type splitter struct {
 	dialect
 	// fields is the last row read.
 	fields [][]byte
-	data   []byte
-	ends   []int
+	// secondLine is the offset of that row's second line, or zero if it has one line.
+	secondLine int64
+	data       []byte
+	ends       []int
 }
 
 // read reads the next row that is not a blank line, and returns its offset.
@@ -27,7 +30,7 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 	if err != nil {
 		return offset, err
 	}
-	s.data, s.ends, s.fields = s.data[:0], s.ends[:0], s.fields[:0]
+	s.data, s.ends, s.fields, s.secondLine = s.data[:0], s.ends[:0], s.fields[:0], 0
 	for more := true; more; {
 		if len(s.ends) == maxFields {
 			return offset, fmt.Errorf("the row has more than %d fields", maxFields)
@@ -62,7 +65,7 @@ func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err 
 		text, rest, found := bytes.Cut(line, s.quote)
 		s.data = append(s.data, text...)
 		if !found {
-			s.data = append(s.data, '\n')
+			s.data, s.secondLine = append(s.data, '\n'), cmp.Or(s.secondLine, lines.offset)
 			if line, err = lines.next(); errors.Is(err, io.EOF) {
 				return nil, errors.New("a quote in this row is never closed (--quote names another, or none)")
 			} else if err != nil {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
-	"strings"
 
 	"capline/internal/base/words"
 )
@@ -26,6 +26,7 @@ type table struct {
 	newlineMark []byte
 	// isNumbered is set if the file has no header, and its columns are named by their numbers.
 	isNumbered bool
+	later      sections
 }
 
 // findTable reads up to the header: the first row that, in some dialect, names
@@ -89,7 +90,7 @@ func numberedTable(lines *lineReader, line []byte, offset int64, options Options
 			names[i] = strconv.Itoa(i + 1)
 		}
 		header, err := readHeader(names, options)
-		t := &table{dialect, header, dialect.newlineMark(options), true}
+		t := &table{dialect: dialect, header: header, newlineMark: dialect.newlineMark(options), isNumbered: true}
 		switch {
 		case err == nil && dialect.isConcordance() && bytes.HasPrefix(line, dialect.quote) && bytes.Contains(line, slices.Concat(dialect.quote, dialect.separator)):
 			return t, nil
@@ -122,9 +123,7 @@ func checkIsText(line []byte) error {
 func namesIn(line []byte, dialect dialect) (names []string) {
 	row := splitter{dialect: dialect}
 	if _, err := row.read(newLineReader(bytes.NewReader(line), 0)); err == nil {
-		for _, name := range row.fields[:filled(row.fields)] {
-			names = append(names, strings.TrimSpace(string(name)))
-		}
+		names = trimmed(row.fields[:filled(row.fields)])
 	}
 	return names
 }
@@ -138,11 +137,16 @@ func (t *table) likeness() int {
 	return min(len(t.header.names), 2)
 }
 
-func (t *table) newParser() parser { return &tableParser{t, splitter{dialect: t.dialect}} }
+func (t *table) newParser(options Options) parser {
+	return &tableParser{table: t, options: options, row: splitter{dialect: t.dialect}}
+}
 
 type tableParser struct {
 	*table
-	row splitter
+	options Options
+	row     splitter
+	// current is the header of that row.
+	current *header
 }
 
 func (p *tableParser) next(lines *lineReader) (record, error) {
@@ -153,31 +157,39 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		}
 		fields := p.row.fields
 		width := filled(fields)
-		if width == 0 || p.isHeader(fields[:width]) {
+		if width == 0 {
 			continue
 		}
-		r := p.header.record(fields)
+		if p.current = p.later.at(offset, &p.header); !p.isNumbered {
+			next, err := p.current.next(fields[:width], p.options)
+			if err != nil {
+				return record{offset: offset}, err
+			} else if next != nil {
+				p.later.add(offset, next)
+				continue
+			}
+		}
+		r := p.current.record(fields)
 		r.offset = offset
 		if len(p.newlineMark) > 0 && bytes.Contains(r.text, p.newlineMark) {
 			r.text = bytes.ReplaceAll(r.text, p.newlineMark, []byte("\n"))
 		}
-		// Spreadsheets drop a row's last empty cells, so only the content's
-		// own cell is insisted on.
-		if width > len(p.header.names) || !p.reaches(textRole) || !p.reaches(pathRole) {
+		if width > len(p.current.names) || !p.current.isReachedBy(len(fields)) {
 			r.problem = fmt.Errorf("the row has %s and the header has %d: text with a separator or a line break must be in quotes",
-				words.Count(len(fields), "field"), len(p.header.names))
+				words.Count(len(fields), "field"), len(p.current.names))
 		}
 		return r, nil
 	}
 }
 
-func (p *tableParser) reaches(role int) bool {
-	return !p.header.has(role) || p.header.columns[role][0] < len(p.row.fields)
-}
-
-// isHeader spots the header's repeats in files that were joined end to end.
-func (t *table) isHeader(fields [][]byte) bool {
-	return !t.isNumbered && slices.EqualFunc(fields, t.header.names, func(field []byte, name string) bool { return string(bytes.TrimSpace(field)) == name })
+func (p *tableParser) cells() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for i, field := range p.row.fields[:min(len(p.row.fields), len(p.current.names))] {
+			if !yield(p.current.names[i], field) {
+				return
+			}
+		}
+	}
 }
 
 // filled is the number of fields up to the last that is not blank.

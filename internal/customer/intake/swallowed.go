@@ -1,0 +1,73 @@
+package intake
+
+import (
+	"bytes"
+	"fmt"
+	"unicode"
+)
+
+// An export that never quotes may have a text that starts with a quote, and a later one that ends in one. That is sound
+// CSV for one document, with the rows between as its lines. Only those lines tell which was meant.
+
+// A span is how a row lies in its file.
+type span uint8
+
+const (
+	oneLine span = iota
+	// severalLines have a line break in quotes.
+	severalLines
+	// severalRows do too, but each line would do as a row.
+	severalRows
+)
+
+// spanOf judges the row that was just read from lines.
+func (p *tableParser) spanOf(lines, further *lineReader, id []byte) span {
+	if p.row.secondLine == 0 {
+		return oneLine
+	}
+	found := severalLines
+	for further.seek(p.row.secondLine); further.offset < lines.offset; {
+		line, err := further.next()
+		if err == nil && isBlank(line) {
+			continue
+		}
+		if err != nil || !p.readsAsRow(line, id) {
+			return severalLines
+		}
+		found = severalRows
+	}
+	return found
+}
+
+// readsAsRow reports whether a line has the header's fields, and an ID of the same make as id.
+func (p *tableParser) readsAsRow(line, id []byte) bool {
+	fields := bytes.SplitN(line, p.dialect.separator, len(p.current.names)+1)
+	if filled(fields) > len(p.current.names) || len(fields) < 2 || !p.current.isReachedBy(len(fields)) || p.current.columns[idRole][0] >= len(fields) {
+		return false
+	}
+	other := bytes.Trim(fields[p.current.columns[idRole][0]], " "+string(p.dialect.quote))
+	// Prose has a space after its commas and semicolons.
+	isProse := !p.dialect.padded && string(p.dialect.separator) != "\t" && bytes.HasPrefix(fields[1], []byte(" "))
+	return !isProse && len(other) > 0 && bytes.Count(other, []byte(" ")) <= bytes.Count(id, []byte(" ")) &&
+		bytes.ContainsFunc(other, unicode.IsDigit) == bytes.ContainsFunc(id, unicode.IsDigit)
+}
+
+// spans weighs a whole file's evidence, since some text in any large export has a line that looks like a row.
+type spans struct {
+	count [severalRows + 1]int
+	first int64
+}
+
+func (s *spans) add(found span, offset int64) {
+	if s.count[found]++; found == severalRows && s.count[found] == 1 {
+		s.first = offset
+	}
+}
+
+func (s *scanner) checkQuotes() {
+	if s.options.Quote == "" && s.spans.count[severalRows] > s.spans.count[severalLines] {
+		quote := s.reader.parser.(*tableParser).dialect.quote
+		s.complain(s.spans.first, fmt.Errorf("a quote in this row runs over later lines that read as rows, which would be lost in its text: "+
+			"pass --quote none if the file's quotes are only text, or --quote '%s' if those lines belong to this document", quote))
+	}
+}
