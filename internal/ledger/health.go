@@ -19,6 +19,9 @@ func (n *node) health() layout.NodeHealth {
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(),
 	}
+	if s := n.host.Slowness(); s.Span > 0 {
+		health.Slow = fmt.Sprintf("it has waited for its processor or disk for %.1f s of the last %.0f", s.Lost.Seconds(), s.Span.Seconds())
+	}
 	for _, h := range n.replicas() {
 		status := h.Status()
 		r := layout.Replica{
@@ -59,6 +62,8 @@ func (n *node) ready() error {
 
 var blobsUp = prometheus.NewDesc("capline_ledger_blob_store_up", "Whether the last probe of the blob store succeeded.", nil, nil)
 
+var slow = prometheus.NewDesc("capline_ledger_slow", "Whether the node keeps falling behind, and so gives way.", nil, nil)
+
 var replicaGauges = []struct {
 	desc  *prometheus.Desc
 	value func(layout.Replica) float64
@@ -86,6 +91,7 @@ type healthCollector struct{ node *node }
 
 func (healthCollector) Describe(descs chan<- *prometheus.Desc) {
 	descs <- blobsUp
+	descs <- slow
 	for _, gauge := range replicaGauges {
 		descs <- gauge.desc
 	}
@@ -94,6 +100,7 @@ func (healthCollector) Describe(descs chan<- *prometheus.Desc) {
 func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	health := c.node.health()
 	metrics <- prometheus.MustNewConstMetric(blobsUp, prometheus.GaugeValue, indicator(health.BlobError == ""))
+	metrics <- prometheus.MustNewConstMetric(slow, prometheus.GaugeValue, indicator(health.Slow != ""))
 	for _, r := range health.Replicas {
 		for _, gauge := range replicaGauges {
 			metrics <- prometheus.MustNewConstMetric(gauge.desc, prometheus.GaugeValue, gauge.value(r), strconv.Itoa(int(r.Group)))

@@ -166,11 +166,12 @@ func (n *node) handOver(ctx context.Context) {
 	wg.Wait()
 }
 
-// heirOf picks a live voter other than the leader, varying with the group so that the load spreads. It may find none.
+// heirOf picks a live voter that keeps up best, varying with the group so that the load spreads. It may find none.
 func heirOf(status replica.Status) replica.NodeID {
 	fit := slices.DeleteFunc(status.Members, func(m replica.MemberStatus) bool { return m.Node == status.Node || m.Learner || !m.Active })
 	if status.Role != replica.Leader || len(fit) == 0 {
 		return 0
 	}
-	return fit[int(status.Group)%len(fit)].Node
+	start := int(status.Group) % len(fit)
+	return slices.MinFunc(slices.Concat(fit[start:], fit[:start]), func(a, b replica.MemberStatus) int { return int(a.Handicap) - int(b.Handicap) }).Node
 }

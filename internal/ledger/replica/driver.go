@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
@@ -38,9 +39,14 @@ func (d driver[T]) Failed(err error) { d.host.fail(err) }
 
 func (g *Group[T]) run(lane core.Lane, job core.Job) {
 	var then func()
-	if lane == core.MachineLane {
+	switch lane {
+	case core.MachineLane:
 		g.Inspect(func() { then = job() })
-	} else {
+	case core.LogLane:
+		g.writingSince.Store(new(time.Now()))
+		then = job()
+		g.writingSince.Store(nil)
+	default:
 		then = job()
 	}
 	if then != nil {
@@ -48,7 +54,18 @@ func (g *Group[T]) run(lane core.Lane, job core.Job) {
 	}
 }
 
-func (g *Group[T]) tick(count int64)        { g.locked(func() { g.replica.Tick(count) }) }
+func (g *Group[T]) writeOverdue() bool {
+	since := g.writingSince.Load()
+	return since != nil && time.Since(*since) > slowWrite
+}
+
+func (g *Group[T]) tick(count int64, handicap wire.Handicap) {
+	g.locked(func() {
+		g.replica.SetHandicap(handicap)
+		g.replica.Tick(count)
+	})
+}
+
 func (g *Group[T]) receive(m *wire.Message) { g.locked(func() { g.replica.Receive(m) }) }
 func (g *Group[T]) peerClosed(node NodeID)  { g.locked(func() { g.replica.PeerClosed(node) }) }
 

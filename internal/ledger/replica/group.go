@@ -32,6 +32,8 @@ type Group[T any] struct {
 	receiving sync.Mutex
 
 	leadership atomic.Pointer[leadership]
+	// writingSince is set while a job of the log's lane runs.
+	writingSince atomic.Pointer[time.Time]
 }
 
 type leadership struct {
@@ -56,7 +58,7 @@ func Open[T any](host *Host, group GroupID, machine Machine[T], seeds []Member) 
 		g.lanes[i] = startLane(func(job core.Job) { g.run(core.Lane(i), job) })
 	}
 	host.release(group, g)
-	g.tick(0)
+	g.locked(func() { g.replica.Tick(0) })
 	return g, nil
 }
 
@@ -132,7 +134,7 @@ func (g *Group[T]) Status() (status Status) {
 	return status
 }
 
-// PreferLeader names the node that should lead whenever it is fit to, or none if
+// PreferLeader names the node that should lead whenever it is fit to and keeps up, or none if
 // node is zero. Call it on every replica.
 func (g *Group[T]) PreferLeader(node NodeID) { g.locked(func() { g.replica.PreferLeader(node) }) }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Marks Marks
 	// WrapFolder, if set, stands between each replica and its folder.
 	WrapFolder func(GroupID, FS) FS
+	// Unfit, if set, is asked at every tick whether this node should hand over what it leads, as a slow one does.
+	Unfit func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -57,6 +59,7 @@ type Host struct {
 	failFor context.CancelCauseFunc
 
 	snapshotTurn atomic.Bool
+	pace         pace
 
 	// trial guards conditionsHold, which is set once the store has refused a write whose condition was false.
 	trial          *semaphore.Weighted
@@ -72,7 +75,8 @@ type Host struct {
 
 // hosted is a Group of any outcome type.
 type hosted interface {
-	tick(count int64)
+	tick(count int64, handicap wire.Handicap)
+	writeOverdue() bool
 	receive(m *wire.Message)
 	receiveSnapshot(m *wire.Message, stream io.Reader) error
 	peerClosed(node NodeID)
@@ -109,10 +113,19 @@ func NewHost(config Config) (*Host, error) {
 func (h *Host) tickGroups() {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
+	wasSlow := false
 	for count := int64(0); h.ctx.Err() == nil; count++ {
-		<-ticker.C
-		for _, g := range h.openGroups() {
-			g.tick(count)
+		due := <-ticker.C
+		now, groups := time.Now(), h.openGroups()
+		handicap := h.pace.tick(now, now.Sub(due), slices.ContainsFunc(groups, hosted.writeOverdue))
+		if slow := handicap == wire.Slow; slow && !wasSlow {
+			h.config.Logger.Warn("this ledger fell behind, waiting for its processor or disk, and gives way to any that keeps up", "for", probation)
+		}
+		if wasSlow = handicap == wire.Slow; h.config.Unfit != nil && h.config.Unfit() {
+			handicap = wire.Unfit
+		}
+		for _, g := range groups {
+			g.tick(count, handicap)
 		}
 	}
 }

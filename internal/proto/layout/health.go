@@ -19,6 +19,8 @@ type NodeHealth struct {
 	Node
 	// Error says why the node did not answer.
 	Error string `json:"error,omitempty"`
+	// Slow says how it keeps falling behind.
+	Slow string `json:"slow,omitempty"`
 	// BlobError says why it cannot reach the blob store.
 	BlobError string    `json:"blob_error,omitempty"`
 	Placers   int       `json:"placers"`
@@ -40,6 +42,8 @@ func (n NodeHealth) State() string {
 		return "no blob store"
 	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return !r.Cleared }):
 		return "recovering"
+	case n.Slow != "":
+		return "slow"
 	}
 	return "up"
 }

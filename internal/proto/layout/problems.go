@@ -23,6 +23,8 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
 		case node.BlobError != "":
 			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
+		case node.Slow != "":
+			problems = append(problems, fmt.Sprintf("ledger %d is slow, and leaves the lead to any that keeps up: %s", node.ID, node.Slow))
 		}
 	}
 	for _, placer := range h.Placers() {

@@ -118,4 +118,6 @@ type MemberStatus struct {
 	// that it is cleared and was heard from lately. Only a leader sets them.
 	Match  uint64
 	Active bool
+	// Handicap is what the member last said of itself.
+	Handicap wire.Handicap
 }

@@ -60,7 +60,7 @@ func (r *Replica[T]) tickElection(beat bool) {
 			r.raft.Tick()
 		}
 		r.election.cutOff = r.now-r.election.changedAt >= campaignAfter && !quorum(r.active.Voters, r.heardLately)
-		r.yieldToPreferred()
+		r.tickSuccession()
 		return
 	}
 	if r.soft.Lead != raft.None && r.now-r.election.heardAt >= forgetAfter {
@@ -88,7 +88,7 @@ func quorum(voters []wire.Member, counts func(wire.NodeID) bool) bool {
 // the leader that has just failed.
 func (r *Replica[T]) rank() (rank ticks) {
 	voters := r.known.Voters
-	start := slices.IndexFunc(voters, func(m wire.Member) bool { return m.Node == r.proposals.preferred })
+	start := slices.IndexFunc(voters, func(m wire.Member) bool { return m.Node == r.succession.preferred })
 	if start < 0 {
 		start = int(r.config.Group % (1 << 16))
 	}

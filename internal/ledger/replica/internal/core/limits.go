@@ -41,8 +41,12 @@ const (
 	markFailsAfter, markHangsAfter = second, 3 * second
 	// After a failed write a replica lets the others campaign first, and for much longer is not handed the lead.
 	unwritableYields, unwritableUnfit = 2 * second, 60 * second
-	// settleFor is how long a preferred leader must be fit before it takes over.
-	settleFor = second
+	// answersWithin is the longest silence of a peer that may be handed the lead.
+	answersWithin = 3 * heartbeatEvery
+	// settleFor is how long a preferred leader must be fit and answering before it takes over.
+	settleFor, handBackAgainAfter = second, 10 * second
+	// giveWayAfter is how long a leader has a handicap before it hands over.
+	giveWayAfter, giveWayAgainAfter = 3 * heartbeatEvery, 2 * second
 	// keepLogFor lets a follower that was briefly away catch up from the log that a
 	// snapshot has replaced. One that is being fed may extend it to keepLogAtMost.
 	keepLogFor    = 10 * second

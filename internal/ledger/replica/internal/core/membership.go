@@ -148,41 +148,21 @@ func (r *Replica[T]) HandOver() (done bool) {
 	if r.handingOver() {
 		return false
 	}
-	voters := r.active.Without(r.config.Node).Voters
-	for i := range voters {
-		// Groups start at different voters, so that one node does not inherit them all.
-		if node := voters[(i+int(r.config.Group%(1<<16))/len(r.active.Voters))%len(voters)].Node; r.caughtUp(node) {
-			r.Do(func() { r.raft.TransferLeader(uint64(node)) })
-			return false
-		}
+	if node := r.heir(); node != 0 {
+		r.Do(func() { r.raft.TransferLeader(uint64(node)) })
+		return false
 	}
-	return len(voters) == 0 || r.now-r.election.changedAt >= campaignAfter
+	return len(r.active.Voters) == 1 || r.now-r.election.changedAt >= campaignAfter
 }
 
 // Retire keeps the others from choosing this replica as leader, ahead of a stop.
 func (r *Replica[T]) Retire() { r.retiring = true }
 
-// PreferLeader names the node that should lead whenever it is fit to.
-func (r *Replica[T]) PreferLeader(node wire.NodeID) { r.proposals.preferred = node }
-
-func (r *Replica[T]) yieldToPreferred() {
-	node := r.proposals.preferred
-	if node == 0 || node == r.config.Node || r.now < r.proposals.nextYield || !r.active.IsVoter(node) {
-		return
-	}
-	settled := r.now-max(r.peer(node).fitSince, r.election.changedAt) >= settleFor
-	if settled && r.caughtUp(node) && !r.handingOver() {
-		// A failed handover stalls proposals, so it is not tried again soon.
-		r.proposals.nextYield = r.now + 10*settleFor
-		r.raft.TransferLeader(uint64(node))
-	}
-}
-
 func (r *Replica[T]) handingOver() bool { return r.raft.BasicStatus().LeadTransferee != raft.None }
 
 // caughtUp reports whether node is cleared, close behind, and answering now.
 func (r *Replica[T]) caughtUp(node wire.NodeID) (ok bool) {
-	if p := r.peer(node); !p.fit || r.now-p.heardAt > 3*heartbeatEvery {
+	if p := r.peer(node); !p.fit || r.now-p.heardAt > answersWithin {
 		return false
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

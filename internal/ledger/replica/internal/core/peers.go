@@ -18,7 +18,9 @@ type peer struct {
 	heardAt         ticks
 	membershipIndex uint64
 	fit             bool
-	fitSince        ticks
+	handicap        wire.Handicap
+	// steadySince is when it last became fit, or ended a silence.
+	steadySince ticks
 	// buriedUntil keeps a dead leader's last messages, which may arrive after the
 	// news of its death, from passing for signs of life.
 	buriedUntil ticks
@@ -72,10 +74,11 @@ func (r *Replica[T]) notePeer(m *wire.Message) bool {
 	if p.foreign = m.Lineage != 0 && r.known.Lineage != 0 && m.Lineage != r.known.Lineage; p.foreign {
 		return false
 	}
-	if m.Fit && !p.fit {
-		p.fitSince = r.now
+	// A node that thaws may answer before it has noticed that it was frozen.
+	if m.Fit && !p.fit || r.now-p.heardAt > answersWithin {
+		p.steadySince = r.now
 	}
-	p.fit, p.membershipIndex = m.Fit, m.MembershipIndex
+	p.fit, p.handicap, p.membershipIndex = m.Fit, m.Handicap, m.MembershipIndex
 	return true
 }
 
@@ -155,7 +158,7 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 func (r *Replica[T]) envelope(toBoot uint64) *wire.Message {
 	return &wire.Message{
 		Group: r.config.Group, From: r.config.Node, FromBoot: r.boot, ToBoot: toBoot,
-		Lineage: r.known.Lineage, MembershipIndex: r.known.Index,
+		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Handicap: r.succession.handicap,
 		Fit: r.recovery.cleared && !r.retiring && r.storeWorks(unwritableUnfit) &&
 			r.applied >= r.snapshots.current.Index && r.log.WeightAfter(r.applied) < 2*nearBytes,
 	}

@@ -16,10 +16,6 @@ type proposals[T any] struct {
 	// after it, or refused once the refusal can name the new leader.
 	held      []heldProposal[T]
 	heldBytes int
-
-	preferred wire.NodeID
-	// nextYield is the earliest time to try a handover to the preferred leader.
-	nextYield ticks
 }
 
 type waiter[T any] struct {

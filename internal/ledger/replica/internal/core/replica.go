@@ -91,13 +91,14 @@ type Replica[T any] struct {
 	// tickedAt is the last index at a leader's previous tick.
 	tickedAt uint64
 
-	recovery  recovery
-	marks     marks
-	election  election
-	writes    writes
-	proposals proposals[T]
-	reads     reads
-	snapshots snapshots
+	recovery   recovery
+	marks      marks
+	election   election
+	succession succession
+	writes     writes
+	proposals  proposals[T]
+	reads      reads
+	snapshots  snapshots
 }
 
 // New loads the folder, restores the machine from it, and returns a replica that

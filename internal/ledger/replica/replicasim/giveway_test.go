@@ -1,0 +1,77 @@
+package replicasim
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/ledger/replica"
+	"capline/internal/ledger/replica/internal/wire"
+)
+
+// newPreferring returns a busy group of three that node 1 leads, as all prefer.
+func newPreferring(t *testing.T, seed uint64) *fixture {
+	f := newFixture(Options{Seed: seed, Nodes: 3}, 3)
+	for _, in := range f.replicas {
+		in.replica.PreferLeader(1)
+	}
+	f.load(10 * time.Millisecond)
+	if !f.RunUntil(5*time.Second, func() bool { return f.IsLeader(1) }) {
+		t.Fatal(f.Describe())
+	}
+	f.Run(3 * time.Second)
+	return f
+}
+
+func (f *fixture) handicap(all ...wire.Handicap) {
+	for i, h := range all {
+		f.replicas[replica.NodeID(i+1)].replica.SetHandicap(h)
+	}
+}
+
+func TestALeaderGivesWayOnlyToANodeThatIsClearlyBetter(t *testing.T) {
+	for _, c := range []struct {
+		handicaps []wire.Handicap
+		leader    replica.NodeID
+	}{
+		{[]wire.Handicap{wire.Strained, wire.Well, wire.Well}, 1},
+		{[]wire.Handicap{wire.Slow, wire.Slow, wire.Well}, 3},
+		{[]wire.Handicap{wire.Slow, wire.Well, wire.Strained}, 2},
+		{[]wire.Handicap{wire.Slow, wire.Strained, wire.Slow}, 1},
+		{[]wire.Handicap{wire.Slow, wire.Slow, wire.Slow}, 1},
+		{[]wire.Handicap{wire.Unfit, wire.Unfit, wire.Slow}, 3},
+		{[]wire.Handicap{wire.Unfit, wire.Unfit, wire.Unfit}, 1},
+	} {
+		for seed := range uint64(5) {
+			f := newPreferring(t, seed)
+			term := f.Status(1).Term
+			if c.leader != 1 {
+				term++
+			}
+			f.handicap(c.handicaps...)
+			for _, wait := range []time.Duration{500 * time.Millisecond, 15 * time.Second} {
+				if f.Run(wait); f.Leader() != c.leader || f.Status(c.leader).Term != term {
+					t.Fatalf("with %v, want node %d to lead in term %d\n%s", c.handicaps, c.leader, term, f.Describe())
+				}
+			}
+			f.handicap(wire.Well, wire.Well, wire.Well)
+			if f.Run(2 * time.Second); f.Leader() != 1 || f.Err() != nil {
+				t.Fatalf("after %v the lead did not go home: %v\n%s", c.handicaps, f.Err(), f.Describe())
+			}
+		}
+	}
+}
+
+func TestAPreferredLeaderThatThawsIsNotHandedTheLeadBeforeItHasNoticed(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newPreferring(t, seed)
+		f.Pause(1)
+		f.Run(3 * time.Second)
+		term := f.Status(f.Leader()).Term
+		f.Resume(1)
+		f.Run(500 * time.Millisecond)
+		f.handicap(wire.Slow)
+		if f.Run(5 * time.Second); f.Leader() == 1 || f.Status(f.Leader()).Term != term {
+			t.Fatal(f.Describe())
+		}
+	}
+}
