@@ -43,13 +43,40 @@ func (j *Job) recordMerge(merge roster.Merge) {
 	j.merges++
 }
 
-// CatchUp applies to a loaded archive those of the directory's merges that it has not seen.
+// CatchUp applies to a loaded archive those of the directory's merges that are news to it.
+// It goes by what they say, since after a restore the directory may lack some of the job's, or have them in another order.
 func (j *Job) CatchUp(merges []roster.Merge) {
-	for _, merge := range merges[min(j.merges, len(merges)):] {
-		j.shard.roster.Merge(merge)
-		j.applyMerge()
+	for _, merge := range merges {
+		if !j.shard.roster.Implies(merge) {
+			j.shard.roster.Merge(merge)
+			j.applyMerge()
+		}
 	}
 }
+
+// recallMerges gives a loaded archive's roster the merges in its transcript, and reports whether it found them all.
+func (j *Job) recallMerges() (whole bool) {
+	records := j.transcript.Records()
+	for whole = true; whole && len(records) > 0 && len(j.Merges()) < j.merges; records = records[1:] {
+		err := transcript.Read(records[0], func(event transcript.Event) error {
+			if event.Kind == transcript.Merge {
+				merge := make(roster.Merge, len(event.List))
+				for i, e := range event.List {
+					merge[i] = ident.Enrollment(e)
+				}
+				if whole = whole && len(merge) > 0 && slices.Max(merge) <= ident.MaxEnrollment; whole {
+					j.shard.roster.Merge(merge)
+				}
+			}
+			return nil
+		})
+		whole = whole && err == nil
+	}
+	return whole && len(j.Merges()) == j.merges
+}
+
+// Merges returns those that the job has applied.
+func (j *Job) Merges() []roster.Merge { return j.shard.roster.Merges() }
 
 // PreviewMerge reports what a merge would do, and changes nothing.
 func (j *Job) PreviewMerge(merge roster.Merge) job.MergeEffect {

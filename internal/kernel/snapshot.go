@@ -36,13 +36,10 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 	j := &Job{shard: new(Kernel)}
 	err := image.Load(r, ArchiveHeader, func(im *image.Image) {
 		j.visit(im)
-		im.Check(j.Ended() && j.merges >= 0 && j.merges <= len(merges))
+		im.Check(j.Ended() && j.recallMerges())
 	})
 	if err != nil {
 		return nil, err
-	}
-	for _, merge := range merges[:j.merges] {
-		j.shard.roster.Merge(merge)
 	}
 	j.CatchUp(merges)
 	return j, nil

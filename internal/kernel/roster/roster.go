@@ -65,6 +65,11 @@ func (r *Roster) Union(merge Merge) []ident.Enrollment {
 	return union
 }
 
+// Implies reports whether a merge's enrollments are one owner already.
+func (r *Roster) Implies(merge Merge) bool {
+	return !slices.ContainsFunc(merge, func(e ident.Enrollment) bool { return r.Owner(e) != r.Owner(merge[0]) })
+}
+
 // Merge applies a merge of one or more enrollments.
 func (r *Roster) Merge(merge Merge) {
 	union := r.Union(merge)

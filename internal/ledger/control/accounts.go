@@ -55,7 +55,7 @@ func (c *caller) invite(ctx context.Context, request api.InviteRequest) (api.Inv
 	if err := checkBatch(names, 0); err != nil {
 		return api.InviteReply{}, err
 	}
-	outcome, err := c.directory.commit(ctx, directory.Command{Invite: &invite}, nil)
+	outcome, err := c.commitInvite(ctx, invite)
 	if err == nil {
 		c.Logger.Info("accounts invited", "by", c.name, "role", role, "count", len(names), "first", names[0])
 	}
@@ -73,7 +73,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 	c.directory.inspect(func(state *directory.State) {
 		all := state.Accounts(role)
 		for i := int(request.After); i < len(all); i++ {
-			if request.Search != "" && !words.Mentions(request.Search, all[i].Name) {
+			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) {
 				continue
 			}
 			if len(list.Accounts) == api.MaxPage {
@@ -132,7 +132,7 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 	sightings, now := c.directory.sightings()
 	c.directory.inspect(func(state *directory.State) {
 		summary.Owners, summary.OwnersSeen, summary.OwnersReachable = state.Census()
-		summary.Enrollments, summary.Customers = len(state.Accounts(directory.Owner)), len(state.Accounts(directory.Customer))
+		summary.Enrollments, summary.Customers = state.Enrollments(), len(state.Accounts(directory.Customer))
 		for _, owner := range state.Accounts(directory.Owner) {
 			if owner.Standing != directory.Active {
 				summary.Barred++

@@ -35,7 +35,7 @@ const (
 var (
 	// recordRPC has the directory record an archive.
 	recordRPC = rpc[directory.Archive, bool]("/v1/control/record")
-	// mergesRPC returns the directory's merges from a number on.
+	// mergesRPC returns the directory's lasting merges from a number on.
 	mergesRPC = rpc[int, []roster.Merge]("/v1/control/merges")
 )
 
@@ -50,7 +50,8 @@ func (s *Server) serveRecord(ctx context.Context, archive directory.Archive) (bo
 func (s *Server) serveMerges(ctx context.Context, from int) (merges []roster.Merge, err error) {
 	d, err := s.leadingDirectory()
 	if err == nil {
-		err = d.barrier(ctx, func(state *directory.State) { merges = state.Merges() })
+		d.awaitFirstSave(ctx)
+		err = d.barrier(ctx, func(state *directory.State) { merges = state.LastingMerges() })
 	}
 	return merges[max(0, min(from, len(merges))):], err
 }
@@ -142,6 +143,9 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	if err != nil || write == nil {
 		return err
 	}
+	if err = s.awaitRegister(ctx); err != nil {
+		return errors.Join(err, write(io.Discard)) // the job keeps a capture until it is written
+	}
 	describe(archive, &status)
 	if err = s.writeArchive(ctx, archive, write); err == nil {
 		err = s.verifyArchive(ctx, archive, &status)
@@ -211,26 +215,29 @@ func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, w
 }
 
 func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) error {
-	got, err := s.statusInArchive(ctx, archive)
+	var got job.Status
+	err := s.inspectArchive(ctx, archive, func(j *kernel.Job) { got = policy.Status(j) })
 	if err == nil && (got.State != want.State || got.Accepted != want.Accepted || got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants) {
 		return errors.New("the archive reads back as another job than was written")
 	}
 	return err
 }
 
-func (s *Server) statusInArchive(ctx context.Context, archive *directory.Archive) (job.Status, error) {
+// inspectArchive loads an archive that the directory does not have yet, and shows it to read.
+func (s *Server) inspectArchive(ctx context.Context, archive *directory.Archive, read func(*kernel.Job)) error {
 	if err := s.checking.Acquire(ctx, 1); err != nil {
-		return job.Status{}, err
+		return err
 	}
 	defer s.checking.Release(1)
 	loaded, err := s.loadArchive(ctx, archive)
 	if err != nil {
-		return job.Status{}, err
+		return err
 	}
 	if loaded.Order().ID != archive.Job {
-		return job.Status{}, damagedArchive(archive, errors.New("it holds another job"))
+		return damagedArchive(archive, errors.New("it holds another job"))
 	}
-	return policy.Status(loaded), nil
+	read(loaded)
+	return nil
 }
 
 // loadArchive reads an archive, and applies at least the merges that the job had seen.
@@ -297,7 +304,7 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// mergesUpTo returns the directory's merges, at least the first count of them.
+// mergesUpTo returns the directory's lasting merges. It asks for the latest if it has fewer than count.
 func (s *Server) mergesUpTo(ctx context.Context, count int) ([]roster.Merge, error) {
 	var known []roster.Merge
 	if cached := s.knownMerges.Load(); cached != nil {

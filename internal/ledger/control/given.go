@@ -30,6 +30,11 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	if given.Enrollments == nil {
 		return given, api.Errorf(api.NotFound, "no owner has the name or number %.140q: ask the operator for it", request.Owner)
 	}
+	if err := c.checkReaders(ctx, &runs[len(runs)-1]); errors.Is(err, errUnknownCharges) {
+		given.Partial = true
+	} else if err != nil {
+		return given, err
+	}
 	given.Runs = len(runs)
 	for _, run := range slices.Backward(runs) {
 		if found, err := c.givenBy(ctx, &run, &given); found || err != nil {

@@ -4,8 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 const (
@@ -19,24 +22,34 @@ const (
 func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 	var restored bool
 	var expected directory.Expected
-	if err := d.barrier(ctx, func(state *directory.State) { restored, expected = state.AwaitsRegister(), state.ExpectedRegister() }); err != nil || !restored {
+	var life uint32
+	err := d.barrier(ctx, func(state *directory.State) {
+		restored, expected, life = state.AwaitsRegister(), state.ExpectedRegister(), state.CurrentLife()
+	})
+	if err != nil || !restored {
 		return err
 	}
+	last, err := s.register.LastLife(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.knownMerges.Store(nil) // their order is not settled yet
+	h := heir{s, d, 1 + max(life, last)}
 	var count int
 	for facts, err := range s.register.Earlier(ctx, expected) {
 		if err == nil {
-			err = d.inheritFacts(ctx, facts)
+			err = h.takeFacts(ctx, facts)
 		}
 		if count += len(facts); err != nil {
 			return err
 		}
 	}
-	if err := s.inheritArchives(ctx, d); err != nil {
+	if err := h.findArchives(ctx); err != nil {
 		return err
 	}
 	superseded, err := s.Vault.OtherIncarnations(ctx)
 	if err == nil {
-		_, err = d.commit(ctx, directory.Command{Inherit: &directory.Inherit{Last: true, Superseded: superseded}}, nil)
+		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded})
 	}
 	if err == nil {
 		s.Logger.Info("the restored cluster has read the register", "facts", count)
@@ -44,7 +57,20 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 	return err
 }
 
-func (d *localDirectory) inheritFacts(ctx context.Context, facts []directory.Fact) error {
+// An heir is the leader of a restored directory that has yet to open.
+type heir struct {
+	*Server
+	directory *localDirectory
+	life      uint32
+}
+
+func (h heir) take(ctx context.Context, c directory.Inherit) error {
+	c.Life = h.life
+	_, err := h.directory.commit(ctx, directory.Command{Inherit: &c}, nil)
+	return err
+}
+
+func (h heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	for len(facts) > 0 {
 		n := 0
 		for weight := 0; n < len(facts) && weight < weightPerInherit; n++ {
@@ -52,7 +78,7 @@ func (d *localDirectory) inheritFacts(ctx context.Context, facts []directory.Fac
 				weight += weightOfJob
 			}
 		}
-		if _, err := d.commit(ctx, directory.Command{Inherit: &directory.Inherit{Facts: facts[:n]}}, nil); err != nil {
+		if err := h.take(ctx, directory.Inherit{Facts: facts[:n]}); err != nil {
 			return err
 		}
 		facts = facts[n:]
@@ -60,18 +86,21 @@ func (d *localDirectory) inheritFacts(ctx context.Context, facts []directory.Fac
 	return nil
 }
 
-// inheritArchives finds the archives that the register lacks, because the ledgers stopped just after writing them.
-func (s *Server) inheritArchives(ctx context.Context, d *localDirectory) error {
+// findArchives finds the archives that the register lacks, because the ledgers stopped just after writing them.
+func (h heir) findArchives(ctx context.Context) error {
+	if err := h.take(ctx, directory.Inherit{}); err != nil { // so that the merges are retold even if there was no piece
+		return err
+	}
 	var unsure []directory.Job
 	var merges int
-	d.inspect(func(state *directory.State) {
+	h.directory.inspect(func(state *directory.State) {
 		unsure = slices.DeleteFunc(slices.Clone(state.Jobs()), func(j directory.Job) bool { return !j.MayHaveLaterArchive() })
-		merges = len(state.Merges())
+		merges = state.LastingMergeCount()
 	})
 	for _, j := range unsure {
-		for info, err := range s.Blobs.List(ctx, archivePrefix(j.Order.ID)) {
+		for info, err := range h.Blobs.List(ctx, archivePrefix(j.Order.ID)) {
 			if err == nil && (j.Archive == nil || j.Archive.Key != info.Key) {
-				err = s.inheritArchive(ctx, d, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size, Merges: merges})
+				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size, Merges: merges})
 			}
 			if err != nil {
 				return err
@@ -81,16 +110,19 @@ func (s *Server) inheritArchives(ctx context.Context, d *localDirectory) error {
 	return nil
 }
 
-func (s *Server) inheritArchive(ctx context.Context, d *localDirectory, archive *directory.Archive) error {
-	status, err := s.statusInArchive(ctx, archive)
+func (h heir) takeArchive(ctx context.Context, archive *directory.Archive) error {
+	var highest ident.Enrollment
+	err := h.inspectArchive(ctx, archive, func(j *kernel.Job) {
+		describe(archive, new(policy.Status(j)))
+		highest = highestOwner(j)
+	})
 	if api.CodeOf(err) == api.Damaged {
-		s.Logger.Warn("the restored cluster passes over an archive that it cannot use", "error", err)
+		h.Logger.Warn("the restored cluster passes over an archive that it cannot use", "error", err)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	describe(archive, &status)
 	fact := directory.JobFact{Place: directory.Archived, Archive: archive}
 	fact.Order.ID = archive.Job
-	return d.inheritFacts(ctx, []directory.Fact{{Job: &fact}})
+	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Job: &fact}}, Owners: uint32(highest)})
 }

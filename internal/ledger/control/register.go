@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/register"
 	"capline/internal/proto/api"
 )
 
@@ -26,16 +27,20 @@ func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
 	pruning.Go(func() { s.destroySuperseded(ctx, d) })
+	var life uint32
+	var own *register.Register
+	d.inspect(func(state *directory.State) { life = state.CurrentLife() })
+	s.persist(ctx, d, func() (err error) { own, err = s.register.Begin(ctx, life); return err })
 	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
 	for saved, pieces := uint64(0), 0; ctx.Err() == nil; pieces++ {
 		from := saved
 		if pieces%piecesPerWhole == 0 {
 			from = 0
 		}
-		if s.persist(ctx, d, func() (err error) { saved, err = s.saveFacts(ctx, d, from); return err }) && from == 0 {
+		if s.persist(ctx, d, func() (err error) { saved, err = d.saveFacts(ctx, own, from); return err }) && from == 0 {
 			whole := saved
 			pruning.Go(func() {
-				if err := s.register.Prune(ctx, whole); err != nil && ctx.Err() == nil {
+				if err := own.Prune(ctx, whole); err != nil && ctx.Err() == nil {
 					s.Logger.Warn("cannot remove old pieces of the register", "error", err)
 				}
 			})
@@ -62,10 +67,10 @@ func (s *Server) persist(ctx context.Context, d *localDirectory, step func() err
 }
 
 // saveFacts saves the facts after a version, and returns the version that the register then reaches.
-func (s *Server) saveFacts(ctx context.Context, d *localDirectory, from uint64) (to uint64, err error) {
+func (d *localDirectory) saveFacts(ctx context.Context, own *register.Register, from uint64) (to uint64, err error) {
 	var facts []directory.Fact
 	d.inspect(func(state *directory.State) { facts, to = state.Facts(from), state.Version() })
-	if err = s.register.Save(ctx, from, to, facts); err == nil {
+	if err = own.Save(ctx, from, to, facts); err == nil {
 		_, err = d.commit(ctx, directory.Command{Saved: &directory.Saved{Version: to}}, nil)
 	}
 	return to, err
@@ -106,7 +111,7 @@ func (d *localDirectory) fault() error {
 }
 
 func (d *localDirectory) errClosed() error {
-	return api.Errorf(api.Unavailable, "the cluster was restored from a backup, and takes no call until it has read from the blob store what was decided since: %v", d.fault())
+	return api.Errorf(api.Unavailable, "the cluster was restored from a backup, and takes no call until it has read from the blob store what was decided since, and saved that again: %v", d.fault())
 }
 
 func (d *localDirectory) errUnsaved() error {

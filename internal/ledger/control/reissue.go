@@ -30,7 +30,7 @@ func (s *Server) serveReissue(ctx context.Context, request api.ReissueRequest) (
 		return api.None{}, err
 	}
 	var closed bool
-	if err := d.barrier(ctx, func(state *directory.State) { closed = state.AwaitsRegister() }); err != nil {
+	if err := d.barrier(ctx, func(state *directory.State) { closed = state.Closed() }); err != nil {
 		return api.None{}, err
 	} else if closed {
 		return api.None{}, d.errClosed()

@@ -85,6 +85,9 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 		}
 	}
 	after, err := c.keepCharges(ctx, input, id)
+	if err == nil {
+		err = c.checkReaders(ctx, latest)
+	}
 	if errors.Is(err, errUnknownCharges) {
 		return nil, unknownCharges(id)
 	} else if err != nil {

@@ -70,11 +70,13 @@ type Server struct {
 	callRoom, pageRoom, manifestRoom *semaphore.Weighted
 
 	register *register.Register
+	// numbers are the owners' numbers that this node last saw set aside for its incarnation.
+	numbers  atomic.Pointer[directory.Numbers]
 	room     *room
 	archives *archiveCache
 	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
 	checking *semaphore.Weighted
-	// knownMerges is a prefix of the directory's merges, for the archives.
+	// knownMerges is a prefix of the directory's lasting merges, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
 
 	directory atomic.Pointer[localDirectory]
@@ -118,6 +120,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	forwardRPC.mount(mux, s.serveForwarded)
 	pollRPC.mount(mux, s.servePoll)
 	recordRPC.mount(mux, s.serveRecord)
+	registeredRPC.mount(mux, s.serveRegistered)
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)
 	memoryRPC.mount(mux, s.serveMemory)

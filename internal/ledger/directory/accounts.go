@@ -62,13 +62,14 @@ func CheckName(name string) error {
 }
 
 // Accounts returns a role's accounts, the one numbered 1 first. They are valid until the next change, and read-only.
+// Some of the owners' may be Vacant.
 func (s *State) Accounts(role Role) []Account { return s.accounts[role] }
 
 // Account returns an account that exists.
 func (s *State) Account(role Role, id uint32) Account { return s.accounts[role][id-1] }
 
 func (s *State) account(role Role, id uint32) *Account {
-	if id == 0 || int(id) > len(s.accounts[role]) {
+	if id == 0 || int(id) > len(s.accounts[role]) || s.accounts[role][id-1].Vacant() {
 		return nil
 	}
 	return &s.accounts[role][id-1]
@@ -110,6 +111,8 @@ func (s *State) Names(enrollments []ident.Enrollment) []string {
 type Invite struct {
 	Role     Role      `json:"role"`
 	Invitees []Invitee `json:"invitees"`
+	// Numbers are those that owners may get. Earlier releases' commands lack them.
+	Numbers *Numbers `json:"numbers,omitempty"`
 }
 
 // An Invitee is a name and the hash of its token.
@@ -125,6 +128,7 @@ func (s *State) invite(c *Invite) Outcome {
 	ids := make([]uint32, len(c.Invitees))
 	for i, invitee := range c.Invitees {
 		if ids[i] = s.byName[c.Role][invitee.Name]; ids[i] == 0 {
+			s.skipNumbers(c.after())
 			ids[i] = s.addAccount(c.Role, Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion()})
 		}
 	}
@@ -136,7 +140,7 @@ func (s *State) checkInvite(c *Invite) error {
 		return errorf(ErrInvalid, "there is no such role")
 	}
 	names, hashes := map[string]bool{}, map[ident.Hash]bool{}
-	total := len(s.accounts[c.Role])
+	total := max(len(s.accounts[c.Role]), int(c.after()))
 	for _, invitee := range c.Invitees {
 		if err := CheckName(invitee.Name); err != nil {
 			return err
@@ -160,14 +164,29 @@ func (s *State) checkInvite(c *Invite) error {
 	if total > int(ident.MaxEnrollment) {
 		return errorf(ErrInvalid, "a cluster has at most %d %ss", ident.MaxEnrollment, c.Role)
 	}
+	if c.Numbers != nil && total > int(c.Numbers.UpTo) {
+		return ErrOutOfNumbers
+	}
 	return nil
 }
 
+func (c *Invite) after() uint32 {
+	if c.Numbers == nil || c.Role != Owner {
+		return 0
+	}
+	return c.Numbers.After
+}
+
 func (s *State) addAccount(role Role, account Account) uint32 {
-	s.accounts[role] = append(s.accounts[role], account)
+	s.accounts[role] = append(s.accounts[role], Account{})
 	id := uint32(len(s.accounts[role]))
-	s.byName[role][account.Name], s.byHash[account.Hash] = id, accountRef{role, id}
+	s.putAccount(accountRef{role, id}, account)
 	return id
+}
+
+func (s *State) putAccount(ref accountRef, account Account) {
+	s.accounts[ref.role][ref.id-1] = account
+	s.byName[ref.role][account.Name], s.byHash[account.Hash] = ref.id, ref
 }
 
 // Admit reports an account that does not exist, or is suspended or revoked.

@@ -9,10 +9,15 @@ import (
 )
 
 // Inherit gives a restored directory facts from the cluster's earlier incarnations. It keeps whichever is newer, the fact
-// or what it has, so facts may come twice, and incarnations in any order. The Last one opens the directory for calls.
+// or what it has, so facts may come twice. The latest incarnation's come first, since its order of merges stands.
+// The directory opens for calls once the Last one is saved.
 type Inherit struct {
 	Facts []Fact `json:"facts,omitempty"`
-	Last  bool   `json:"last,omitempty"`
+	// Life is the one that the directory begins. Earlier releases' commands lack it.
+	Life uint32 `json:"life,omitempty"`
+	// Owners is the highest number in an archive that is among the facts.
+	Owners uint32 `json:"owners,omitempty"`
+	Last   bool   `json:"last,omitempty"`
 	// Superseded comes with the Last.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
 }
@@ -20,6 +25,9 @@ type Inherit struct {
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
 // Until then it cannot tell who may call it.
 func (s *State) AwaitsRegister() bool { return s.Inheriting }
+
+// CurrentLife orders this incarnation after those whose facts it inherited.
+func (s *State) CurrentLife() uint32 { return s.Life }
 
 // SupersededIncarnations lists those whose job keys this one is to destroy.
 func (s *State) SupersededIncarnations() []ident.Hash { return s.Superseded }
@@ -37,9 +45,14 @@ func (s *State) inherit(c *Inherit) Outcome {
 	if !s.Inheriting {
 		return Outcome{}
 	}
-	if slices.ContainsFunc(c.Facts, func(f Fact) bool { return !f.wellFormed() }) {
+	if slices.ContainsFunc(c.Facts, func(f Fact) bool { return !f.wellFormed() }) || c.Owners > uint32(ident.MaxEnrollment) {
 		return refuse(ErrInvalid, "the register has a malformed fact")
 	}
+	if c.Life > s.Life {
+		s.beginLife(c.Life)
+	}
+	s.skipNumbers(c.Owners)
+	var merges []roster.Merge
 	for _, fact := range c.Facts {
 		switch {
 		case fact.Account != nil:
@@ -53,7 +66,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		case fact.List != nil:
 			s.inheritList(fact.List)
 		default:
-			s.inheritMerge(fact.Merge)
+			merges = append(merges, s.inheritMerge(fact.Merge))
 		}
 	}
 	if c.Last {
@@ -65,13 +78,17 @@ func (s *State) inherit(c *Inherit) Outcome {
 		for i := range s.Bindings {
 			s.Bindings[i].Copied = 0
 		}
+		merges = append(merges, s.Merges()...)
+	}
+	if c.Life > 0 {
+		s.retell(merges)
 	}
 	return Outcome{Version: s.Latest}
 }
 
 func (f Fact) wellFormed() bool {
 	if a := f.Account; a != nil {
-		return a.Role < roleCount && a.Standing <= Revoked && CheckName(a.Name) == nil
+		return a.Role < roleCount && a.Standing <= Revoked && a.Number <= uint32(ident.MaxEnrollment) && CheckName(a.Name) == nil
 	}
 	if j := f.Job; j != nil && (j.Place > Deleted || j.Order.WrappedSecret != nil) {
 		return false
@@ -82,12 +99,7 @@ func (f Fact) wellFormed() bool {
 func (s *State) inheritAccount(fact *AccountFact) {
 	ref, known := s.byHash[fact.First]
 	if !known {
-		name := fact.Name
-		if s.byName[fact.Role][name] != 0 {
-			// An invitation was lost, and its name given out again. They are two accounts.
-			name = fmt.Sprintf("%.40s (%.12s)", name, fact.First)
-		}
-		ref = accountRef{fact.Role, s.addAccount(fact.Role, Account{Name: name, Hash: fact.First, Made: s.nextVersion()})}
+		ref = s.addInherited(fact)
 	}
 	account := s.account(ref.role, ref.id)
 	s.adopt(fact.Ruling, &account.Standing, &account.Changed)
@@ -95,6 +107,24 @@ func (s *State) inheritAccount(fact *AccountFact) {
 		s.Latest = max(s.Latest, fact.Reissued)
 		s.setToken(ref, fact.Token, fact.Reissued)
 	}
+}
+
+func (s *State) addInherited(fact *AccountFact) accountRef {
+	account, namesake := Account{Name: fact.Name, Hash: fact.First, Made: s.nextVersion()}, s.byName[fact.Role][fact.Name]
+	if namesake != 0 {
+		// An invitation was lost, and its name given out again. They are two accounts.
+		account.Name = fmt.Sprintf("%.40s (%.12s)", fact.Name, fact.First)
+	}
+	id, numbered := fact.Number, fact.Role == Owner && fact.Number > 0
+	if !numbered || !s.addOwnerAt(id, account) {
+		// If an earlier release gave the number twice, no record of who read what can be relied on.
+		id, s.Waived = s.addAccount(fact.Role, account), s.Waived || numbered
+	}
+	if fact.Role == Owner && namesake != 0 && s.Life > 0 {
+		// The operator knows them as one, and both invitations now work.
+		s.unite(convert[ident.Enrollment]([]uint32{min(namesake, id), max(namesake, id)}))
+	}
+	return accountRef{fact.Role, id}
 }
 
 func (s *State) inheritMachine(fact *MachineFact) {
@@ -119,8 +149,7 @@ func (s *State) inheritQuota(fact *QuotaFact) {
 	}
 }
 
-func (s *State) inheritMerge(owners []ident.Hash) {
-	var merge roster.Merge
+func (s *State) inheritMerge(owners []ident.Hash) (merge roster.Merge) {
 	for _, first := range owners {
 		if e := s.enrollmentOf(first); e != 0 {
 			merge = append(merge, e)
@@ -130,6 +159,7 @@ func (s *State) inheritMerge(owners []ident.Hash) {
 	if merge = slices.Compact(merge); len(merge) > 1 {
 		s.unite(merge)
 	}
+	return merge
 }
 
 // enrollmentOf returns zero for an owner that the directory does not know. That happens in a piece of the register

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"math"
 
 	"capline/internal/proto/ident"
@@ -41,6 +42,8 @@ func (s *State) inheritJob(fact *JobFact) {
 		}
 		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion()})
 	}
+	j.RunsForgotten = j.RunsForgotten || fact.RunsForgotten
+	j.Owners = min(cmp.Or(j.Owners, fact.Owners), cmp.Or(fact.Owners, j.Owners))
 	switch {
 	case j.Place.Gone():
 	case fact.Place.Gone():

@@ -48,6 +48,7 @@ type Job struct {
 	Noted uint64 `json:"noted,omitempty"`
 	// Copied is the Work of the job's copy in a backup, until the restored directory opens.
 	Copied uint64 `json:"copied,omitempty"`
+	Provenance
 	// Archive is set while the job is Archived, and never changes while the directory is open.
 	Archive *Archive `json:"archive,omitempty"`
 }

@@ -109,7 +109,7 @@ func (s *State) Census() (owners, seen, reachable int) {
 	for i := range s.accounts[Owner] {
 		account, e := &s.accounts[Owner][i], ident.Enrollment(i+1)
 		owner := s.owners.Owner(e)
-		if owner == e {
+		if owner == e && !account.Vacant() {
 			owners++
 		}
 		if account.Standing == Active {

@@ -53,8 +53,7 @@ func (s *State) merge(c *Merge) Outcome {
 
 // unite records a merge, unless its enrollments are one owner already.
 func (s *State) unite(merge roster.Merge) (recorded bool) {
-	owner := s.owners.Owner(merge[0])
-	if !slices.ContainsFunc(merge, func(e ident.Enrollment) bool { return s.owners.Owner(e) != owner }) {
+	if s.owners.Implies(merge) {
 		return false
 	}
 	s.owners.Merge(merge)

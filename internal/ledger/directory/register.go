@@ -8,7 +8,7 @@ import (
 // A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
 // restore forgets none of it. Exactly one field is set.
 //
-// A restore may give a lost name or number out again, so facts know an account only by the hash of its first token.
+// A restore may give a lost name or a customer's number out again, so facts know an account only by the hash of its first token.
 type Fact struct {
 	Account *AccountFact `json:"account,omitempty"`
 	Machine *MachineFact `json:"machine,omitempty"`
@@ -31,6 +31,7 @@ type JobFact struct {
 	Name     string     `json:"name,omitempty"`
 	Place    Place      `json:"place"`
 	Archive  *Archive   `json:"archive,omitempty"`
+	Provenance
 }
 
 // An AccountFact is an account as it stood.
@@ -38,6 +39,8 @@ type AccountFact struct {
 	Role  Role       `json:"role"`
 	Name  string     `json:"name"`
 	First ident.Hash `json:"first"`
+	// Number is an owner's. Earlier releases' facts lack it.
+	Number uint32 `json:"number,omitempty"`
 	Ruling
 	// Token is the hash that took the place of First, at version Reissued.
 	Token    ident.Hash `json:"token,omitzero"`
@@ -63,10 +66,13 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
 		for i := range s.accounts[role] {
 			a := &s.accounts[role][i]
-			if since > 0 && max(a.Made, a.Changed, a.Reissued) <= since {
+			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued) <= since {
 				continue
 			}
 			fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}}
+			if role == Owner {
+				fact.Number = uint32(i + 1)
+			}
 			if a.Reissued > 0 {
 				fact.Token, fact.Reissued = a.Hash, a.Reissued
 			}
@@ -78,14 +84,12 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, Fact{Machine: &MachineFact{s.account(Owner, uint32(m.Enrollment)).first(), m.Key, Ruling{m.Standing, m.Changed}}})
 		}
 	}
-	for _, record := range s.MergeLog {
-		if record.Version > since {
-			merge := make([]ident.Hash, len(record.Enrollments))
-			for i, e := range record.Enrollments {
-				merge[i] = s.account(Owner, uint32(e)).first()
-			}
-			facts = append(facts, Fact{Merge: merge})
+	for _, enrollments := range s.mergesBetween(since, s.Latest) {
+		merge := make([]ident.Hash, len(enrollments))
+		for i, e := range enrollments {
+			merge[i] = s.account(Owner, uint32(e)).first()
 		}
+		facts = append(facts, Fact{Merge: merge})
 	}
 	for customer, ruling := range s.Quotas {
 		if ruling.Changed > since {
@@ -98,7 +102,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	}
 	for j := range s.AllJobs() {
 		if since == 0 || j.Noted > since {
-			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive}
+			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive, s.provenance(j)}
 			fact.Order.WrappedSecret = nil
 			facts = append(facts, Fact{Job: fact})
 		}

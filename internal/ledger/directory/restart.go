@@ -19,6 +19,9 @@ type Copy struct {
 // What was decided after the backup comes later, by Inherit.
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 	s.Placement, s.Inheriting = l, true
+	for i := range s.Bindings {
+		s.Bindings[i].Provenance = s.provenance(&s.Bindings[i])
+	}
 	s.Followers.Applied = make([]uint64, len(l.Groups))
 	for shard := range s.Followers.Applied {
 		s.Followers.Applied[shard] = copies[ident.Shard(shard)].Version

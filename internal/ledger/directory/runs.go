@@ -35,7 +35,20 @@ func (s *State) KnowsEveryRun(input ident.Job) bool {
 			return false
 		}
 	}
-	return len(runs) > 0 && runs[0].Bound > s.LastWaived
+	return len(runs) > 0 && !s.provenance(&runs[0]).RunsForgotten
+}
+
+// A Provenance is what restores have cost the record of a job. The register keeps it, so a later restore cannot hide that.
+type Provenance struct {
+	// RunsForgotten is set if the job's documents may have had runs that the directory does not know.
+	RunsForgotten bool `json:"runs_forgotten,omitempty"`
+	// Owners, unless it is zero, is the highest number in the job's record that surely still means the same owner.
+	Owners uint32 `json:"owners,omitempty"`
+}
+
+// provenance adds what the last restore implies to what a job has from those before.
+func (s *State) provenance(j *Job) Provenance {
+	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, s.ownersKnownTo(j)}
 }
 
 func (s *State) indexJob(at int) {

@@ -127,11 +127,11 @@ func readMachine(r *codec.Reader) Machine {
 // consistent reports whether every number in the state refers to something in it.
 func (s *State) consistent() bool {
 	unknown := func(e ident.Enrollment) bool { return s.account(Owner, uint32(e)) == nil }
+	malformed := func(merge roster.Merge) bool { return len(merge) < 2 || slices.ContainsFunc(merge, unknown) }
 	return (s.Placement.Groups == nil || s.Placement.Validate() == nil) &&
 		!slices.ContainsFunc(s.machines, func(m Machine) bool { return unknown(m.Enrollment) }) &&
-		!slices.ContainsFunc(s.MergeLog, func(m MergeRecord) bool {
-			return len(m.Enrollments) < 2 || slices.ContainsFunc(m.Enrollments, unknown)
-		}) &&
+		s.RetoldFor >= 0 && s.RetoldFor <= len(s.MergeLog) &&
+		!slices.ContainsFunc(s.Retold, malformed) && !slices.ContainsFunc(s.MergeLog, func(m MergeRecord) bool { return malformed(m.Enrollments) }) &&
 		!slices.ContainsFunc(s.Lists, func(l List) bool { return s.account(Customer, l.Customer) == nil }) &&
 		len(s.Quotas) <= 1+len(s.accounts[Customer]) &&
 		!slices.ContainsFunc(slices.Concat(s.Bindings, s.Unsaved), func(j Job) bool {
@@ -145,8 +145,9 @@ func (s *State) index() {
 	for role := range roleCount {
 		s.byName[role] = make(map[string]uint32, len(s.accounts[role]))
 		for i, account := range s.accounts[role] {
-			ref := accountRef{role, uint32(i + 1)}
-			s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref
+			if ref := (accountRef{role, uint32(i + 1)}); !account.Vacant() {
+				s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref
+			}
 		}
 	}
 	s.byKey = make(map[machineKey]ident.Machine, len(s.machines))

@@ -50,6 +50,11 @@ type header struct {
 	Waived bool `json:"waived,omitempty"`
 	// LastWaived is the version at which the last such restore opened. A job from before it may have had runs that are forgotten.
 	LastWaived uint64 `json:"last_waived,omitempty"`
+	// Life is higher than that of every incarnation whose facts this one inherited.
+	Life uint32 `json:"life,omitempty"`
+	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.
+	Retold    []roster.Merge `json:"retold,omitempty"`
+	RetoldFor int            `json:"retold_for,omitempty"`
 	// Superseded lists the earlier incarnations that had job keys when this one opened.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
 	// Restated is the version at which a restore found a shard that knew more than this directory.

@@ -1,19 +1,23 @@
 // Package register keeps the directory's accounts, decisions and jobs in the blob store, where they outlast the ledgers.
 // A cluster that is restored from a backup learns from it what was decided after the backup.
 //
-// Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/TO-FROM. A piece has the
-// facts of the versions after FROM up to TO, and one from zero is whole. Facts are committed before they are written,
+// Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/v3-LIFE-TO-FROM. A piece has
+// the facts of the versions after FROM up to TO, and one from zero is whole. Facts are committed before they are written,
 // so a deposed leader's piece is as true as any.
+//
+// Earlier releases named theirs TO-FROM, and pass over other names. Those pieces are never touched, so an operator can go back.
 package register
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -27,7 +31,7 @@ import (
 
 const (
 	format = "capline-register/3"
-	// secondFormat has no facts about lists, and firstFormat none about jobs or quotas either.
+	// secondFormat has no lists or owners' numbers, and firstFormat no jobs or quotas either.
 	secondFormat = "capline-register/2"
 	firstFormat  = "capline-register/1"
 
@@ -44,6 +48,7 @@ type Register struct {
 	vault *custody.Vault
 	// all is the prefix of every incarnation's pieces, and own that of this one's.
 	all, own string
+	life     uint32
 }
 
 type piece struct {
@@ -54,25 +59,45 @@ type piece struct {
 // New returns the register of the vault's cluster. Clusters may share a store.
 func New(store blob.Store, vault *custody.Vault) *Register {
 	all := "register/" + ident.Hash(vault.Root()).String() + "/"
-	return &Register{store, vault, all, all + vault.Incarnation().String() + "/"}
+	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/"}
 }
 
+// Begin returns the register to write to, for a directory that is in that life.
+//
+// It leaves a piece after a gap, for earlier releases to find. They cannot read what follows, and so must not
+// take their part of the register for the whole: they would allow a rerun without the charges of those since.
+func (r *Register) Begin(ctx context.Context, life uint32) (*Register, error) {
+	begun := *r
+	begun.life = life
+	return &begun, r.put(ctx, fmt.Sprintf("%s%020d-%020[2]d", r.own, gapAt), piece{Format: secondFormat})
+}
+
+const gapAt uint64 = math.MaxUint64
+
 // key sorts pieces by their last version, and a whole one before others of that version.
-func (r *Register) key(from, to uint64) string { return fmt.Sprintf("%s%020d-%020d", r.own, to, from) }
+func (r *Register) key(from, to uint64) string {
+	return fmt.Sprintf("%s%d-%020d-%020d", r.own+pieceName, r.life, to, from)
+}
+
+const pieceName = "v3-"
 
 // Save stores the facts of the versions after from, up to to.
 func (r *Register) Save(ctx context.Context, from, to uint64, facts []directory.Fact) error {
+	return r.put(ctx, r.key(from, to), piece{format, facts})
+}
+
+func (r *Register) put(ctx context.Context, key string, p piece) error {
 	var sealed bytes.Buffer
-	w, err := r.vault.SealArchive(&sealed, r.key(from, to))
+	w, err := r.vault.SealArchive(&sealed, key)
 	if err == nil {
-		err = errors.Join(json.NewEncoder(w).Encode(piece{format, facts}), w.Close())
+		err = errors.Join(json.NewEncoder(w).Encode(p), w.Close())
 	}
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(sealed.Len()/slowestRate)*time.Second)
 	defer cancel()
-	return r.store.Put(ctx, r.key(from, to), &sealed, int64(sealed.Len()))
+	return r.store.Put(ctx, key, &sealed, int64(sealed.Len()))
 }
 
 // Prune removes this incarnation's pieces that come before a whole one, which has been saved at a version.
@@ -81,19 +106,35 @@ func (r *Register) Prune(ctx context.Context, whole uint64) error {
 	defer cancel()
 	keys, err := r.list(ctx, r.own)
 	for _, key := range keys {
-		if err == nil && key < r.key(0, whole) {
+		if err == nil && strings.HasPrefix(key, r.own+pieceName) && key < r.key(0, whole) {
 			err = r.store.Delete(ctx, key)
 		}
 	}
 	return err
 }
 
-// Earlier yields the facts of the other incarnations, a piece at a time, and stops after an error.
+// LastLife returns the latest life of another incarnation.
+func (r *Register) LastLife(ctx context.Context) (uint32, error) {
+	spans, err := r.others(ctx)
+	if len(spans) == 0 {
+		return 0, err
+	}
+	return uint32(max(0, spans[0].life)), err
+}
+
+// others returns the other incarnations' current pieces, those of the latest life first.
+func (r *Register) others(ctx context.Context) ([]span, error) {
+	keys, err := r.list(ctx, r.all)
+	spans := current(slices.DeleteFunc(keys, func(key string) bool { return strings.HasPrefix(key, r.own) }))
+	slices.SortStableFunc(spans, func(a, b span) int { return cmp.Compare(b.life, a.life) })
+	return spans, err
+}
+
+// Earlier yields the facts of the other incarnations, the latest first and a piece at a time, and stops after an error.
 // It yields only an error if the store lacks any that is expected.
 func (r *Register) Earlier(ctx context.Context, expected directory.Expected) iter.Seq2[[]directory.Fact, error] {
 	return func(yield func([]directory.Fact, error) bool) {
-		keys, err := r.list(ctx, r.all)
-		spans := current(slices.DeleteFunc(keys, func(key string) bool { return strings.HasPrefix(key, r.own) }))
+		spans, err := r.others(ctx)
 		if err == nil && !expected.Waived {
 			err = r.checkComplete(spans, expected.Version)
 		}
@@ -112,14 +153,26 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 // A span is what a piece's key says of it.
 type span struct {
 	key, incarnation string
-	from, to         uint64
+	// life is -1 for an earlier release's piece.
+	life     int64
+	from, to uint64
+}
+
+func spanOf(key string) (s span, ok bool) {
+	s = span{key: key, incarnation: path.Dir(key)}
+	_, err := fmt.Sscanf(path.Base(key), pieceName+"%d-%d-%d", &s.life, &s.to, &s.from)
+	if err != nil {
+		s.life = -1
+		_, err = fmt.Sscanf(path.Base(key), "%d-%d", &s.to, &s.from)
+	}
+	return s, err == nil && s.to != gapAt
 }
 
 // current keeps, of keys in order, each incarnation's last whole piece and those after it. The rest may be pruned at any time.
 func current(keys []string) (kept []span) {
 	for _, key := range keys {
-		s := span{key: key, incarnation: path.Dir(key)}
-		if _, err := fmt.Sscanf(path.Base(key), "%d-%d", &s.to, &s.from); err != nil {
+		s, ok := spanOf(key)
+		if !ok {
 			continue
 		}
 		if s.from == 0 {

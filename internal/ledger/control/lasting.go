@@ -1,0 +1,104 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"capline/internal/kernel"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// Nothing that outlasts the ledgers may depend on a decision that a restore can lose. This file has the checks of that.
+
+// commitInvite invites owners only under numbers that the blob store has set aside.
+func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (directory.Outcome, error) {
+	if invite.Role != directory.Owner {
+		return c.directory.commit(ctx, directory.Command{Invite: &invite}, nil)
+	}
+	for {
+		if invite.Numbers = c.numbers.Load(); invite.Numbers != nil {
+			if outcome, err := c.directory.commit(ctx, directory.Command{Invite: &invite}, nil); !errors.Is(err, directory.ErrOutOfNumbers) {
+				return outcome, err
+			}
+		}
+		var used int
+		c.directory.inspect(func(state *directory.State) { used = len(state.Accounts(directory.Owner)) })
+		numbers, err := c.register.Reserve(ctx, uint32(used), uint32(len(invite.Invitees)))
+		if err != nil {
+			return directory.Outcome{}, api.Errorf(api.Unavailable, "nobody was invited, since the blob store cannot record their numbers: %v", err)
+		}
+		c.numbers.Store(&numbers)
+	}
+}
+
+// registeredRPC returns once the register has all that the directory had decided when it was called.
+var registeredRPC = rpc[api.None, api.None]("/v1/control/registered")
+
+func (s *Server) serveRegistered(ctx context.Context, _ api.None) (api.None, error) {
+	d, err := s.leadingDirectory()
+	var lastFact uint64
+	if err == nil {
+		err = d.barrier(ctx, func(state *directory.State) { lastFact = state.LastFact() })
+	}
+	if err == nil {
+		err = d.await(ctx, func(v *view) bool {
+			var closed bool
+			d.inspect(func(state *directory.State) { closed = state.Closed() })
+			return !closed && v.saved >= lastFact
+		})
+	}
+	return api.None{}, err
+}
+
+// awaitRegister comes before an archive is written, since a restore takes in any that it finds.
+func (s *Server) awaitRegister(ctx context.Context) error {
+	if _, err := registeredRPC.call(ctx, s.Mesh, layout.Directory, api.None{}); err != nil {
+		return fmt.Errorf("the register may lack the job's owners or merges: %w", err)
+	}
+	return nil
+}
+
+// checkReaders gives errUnknownCharges if a restore has lost any owner who read a run's documents. Invited again,
+// she would have a new budget. Only an archive that did not wait for the register, as 59ac79b's did not, can have one.
+func (c *caller) checkReaders(ctx context.Context, run *directory.Job) error {
+	var knows func(ident.Enrollment) bool
+	c.directory.inspect(func(state *directory.State) {
+		if state.PredatesRestore(run) {
+			knows = state.KnowsReaders(run)
+		}
+	})
+	if knows == nil {
+		return nil
+	}
+	under, err := c.keepCharges(ctx, run.Order.Input(), run.Order.ID)
+	if err != nil {
+		return err
+	}
+	var read kernel.ChargeReader
+	_, err = c.readCharges(ctx, chargesOf(run.Order.Input(), under), func(part []byte) (err error) {
+		read.Next(part, func(_ uint32, readers []ident.Enrollment) bool {
+			if slices.ContainsFunc(readers, func(e ident.Enrollment) bool { return !knows(e) }) {
+				err = errUnknownCharges
+			}
+			return false
+		})
+		return err
+	})
+	return err
+}
+
+// highestOwner returns the highest number in a job's record.
+func highestOwner(j *kernel.Job) (highest ident.Enrollment) {
+	for exposure := range j.Exposures() {
+		highest = max(highest, exposure.Owner)
+	}
+	for _, merge := range j.Merges() {
+		highest = max(highest, slices.Max(merge))
+	}
+	return highest
+}
