@@ -52,7 +52,8 @@ func (c *Client) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 	return c.caller.Invite(ctx, role, names...)
 }
 
-// Reissue returns a new token for a customer or an operator, which keeps its jobs. The old token stops working.
+// Reissue returns a new token for a customer or an operator, which keeps its jobs, or for an owner with no machine yet.
+// The old token stops working.
 // With the error Unavailable it returns the token as well, because that may have replaced the old one.
 func (c *Client) Reissue(ctx context.Context, role Role, name string) (token string, err error) {
 	made, err := c.caller.Reissue(ctx, role, name)

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"strings"
 
+	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
@@ -107,6 +109,25 @@ func sumUpResults(ctx context.Context, program function.Program, results [][]byt
 	}
 	total := all.total(ctx, program)
 	return total, all.err
+}
+
+// JoinTexts adds up the Text of each job's Summary, which needs them to have one module. A single job's is unchanged.
+func (c *Client) JoinTexts(ctx context.Context, jobs []*Job, texts []string) (string, error) {
+	if all := strings.Join(texts, ""); len(jobs) == 1 || all == "" {
+		return all, nil
+	}
+	parts := make([]function.Summary, len(jobs))
+	for i, j := range jobs {
+		if parts[i].Text = texts[i]; j.record.Terms.Function.Module != jobs[0].record.Terms.Function.Module {
+			return "", api.Errorf(Invalid, "the jobs ran different modules")
+		}
+	}
+	program, err := c.program(ctx, jobs[0])
+	if err != nil {
+		return "", err
+	}
+	total, err := program.Join(ctx, parts)
+	return total.Text, err
 }
 
 // ClaimedSummary adds up the summaries that volunteers wrote beside this run's labels, for a module that has a combine

@@ -15,7 +15,7 @@ import (
 
 func (a *app) ownersCommand() *cobra.Command {
 	cmd := a.accountsCommand(api.Owner, "alice", "List, suspend, revoke and merge the owners of volunteer machines")
-	cmd.AddCommand(a.mergeCommand(), a.mergesCommand(), a.hintsCommand())
+	cmd.AddCommand(a.mergeCommand(), a.mergesCommand(), a.hintsCommand(), a.reissueOwnersCommand())
 	return cmd
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,6 +62,9 @@ With no PATH the documents are made up.
 }
 
 func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err error) {
+	if _, known := formatOfExtension[strings.ToLower(filepath.Ext(flags.results))]; !known {
+		return usageErrorf("--results: end the name in .csv, .tsv, .dat or .jsonl")
+	}
 	if _, err := os.Stat(filepath.Dir(flags.results)); err != nil {
 		return usageErrorf("--results: %w", err)
 	} else if info, err := os.Stat(flags.results); err == nil && info.IsDir() {
@@ -160,7 +164,7 @@ func (a *app) runDemo(ctx context.Context, options demo.Options, sizes client.Si
 		return exitErrorf(exitHeld, "the job is %s: %s", report.Job.State, report.Job.Reason)
 	}
 	report.Seconds = time.Since(began).Seconds()
-	labels, err := clusterLabels(ctx, d.Client, d.Job, false)
+	labels, err := clusterLabels(ctx, d.Client, labelFlags{}, d.Job)
 	if err != nil {
 		return err
 	}
@@ -171,8 +175,8 @@ func (a *app) runDemo(ctx context.Context, options demo.Options, sizes client.Si
 }
 
 func (a *app) showDemo(report demoReport, results string, labels labelSource) (err error) {
-	asJSON, _ := labelFlags{path: results}.wantsJSON(false) // only a --format can be wrong
-	fill := func(w io.Writer) error { return report.fill(w, asJSON, labels) }
+	chosen, _ := labelFlags{path: results}.formatFor(false) // The name was checked at the start.
+	fill := func(w io.Writer) error { return report.fill(w, labelFlags{}, chosen, labels) }
 	if report.File = results; results == "" {
 		err = fill(io.Discard)
 	} else {

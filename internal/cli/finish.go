@@ -36,7 +36,7 @@ PATH is the input that was submitted, with the same flags for reading it. The fu
   capline finish 3fa9 export.dat --function mended.wasm -o labels.csv`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := flags.labels.wantsJSON(a.json); err != nil {
+			if _, err := flags.labels.formatFor(a.json); err != nil {
 				return err
 			}
 			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
@@ -93,7 +93,7 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 	if !status.State.Ended() {
 		a.notef("The job is still %s on the cluster. `capline cancel %s` stops volunteers from reading more of it.", status.State, words.ShortID(id))
 	}
-	return a.writeResults(ctx, c, local, flags.labels, false)
+	return a.writeResults(ctx, c, flags.labels, false, local)
 }
 
 func (a *app) finishOptions(ctx context.Context, local *client.Job, flags finishFlags) (options client.FinishOptions, err error) {

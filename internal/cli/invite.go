@@ -1,17 +1,14 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"net"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -40,7 +37,8 @@ The cap binds owners as you know them. Give each person or organisation one invi
 they have. If two invitations turn out to be one owner, use "capline owners merge".`,
 		Example: `  capline invite alice
   capline invite --role customer smith-llp
-  capline invite --names-from owners.txt --json > invitations.json`,
+  capline invite --names-from owners.txt --json > invitations.json
+  capline invite --names-from signups.csv --names-column Email`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !api.Role(role).Valid() {
 				return usageErrorf("--role must be owner, customer or operator, not %q", role)
@@ -64,13 +62,17 @@ func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) 
 	if err != nil {
 		return err
 	}
-	if err := checkAddrs(addrs); err != nil {
+	if err := errors.Join(checkAddrs(addrs), checkDistinct(names)); err != nil {
 		return err
 	}
 	// Accounts made before an error are printed too, since their tokens exist nowhere else.
 	made, err := caller.Invite(ctx, role, names...)
+	return errors.Join(err, a.showInvitations(role, made, len(names), addrs))
+}
+
+func (a *app) showInvitations(role api.Role, made []api.Invitation, asked int, addrs []string) error {
 	if len(made) == 0 {
-		return err
+		return nil
 	}
 	invitations := make([]invitation, len(made))
 	for i, m := range made {
@@ -79,18 +81,25 @@ func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) 
 		}
 		invitations[i] = invitation{m.Name, role, m.Enrollment, m.Token.Encode()}
 	}
-	err = errors.Join(err, a.emit(map[string]any{"invitations": invitations}, func(p *page) {
+	err := a.emit(map[string]any{"invitations": invitations}, func(p *page) {
 		for _, in := range invitations {
-			if len(names) == 1 {
+			if asked == 1 {
 				p.linef("%s", in.Token)
 			} else {
 				p.row(in.Name, in.Token)
 			}
 		}
-	}))
+	})
+	if err != nil {
+		names := "each name"
+		if role == api.Owner {
+			names = "the same names, or the same --names-from,"
+		}
+		return fmt.Errorf("the tokens of %s were made, and could not be written: %w. `capline %ss reissue` with %s replaces them", words.Count(len(made), string(role)), err, role, names)
+	}
 	next := map[api.Role]string{api.Owner: "worker", api.Customer: "login", api.Operator: "login"}
 	a.notef("A token is a secret and cannot be shown again. Its holder gives it to `capline %s`.", next[role])
-	return err
+	return nil
 }
 
 func checkAddrs(addrs []string) error {
@@ -103,34 +112,4 @@ func checkAddrs(addrs []string) error {
 		return usageErrorf("a token holds at most %d addresses", api.MaxAddrs)
 	}
 	return nil
-}
-
-// nameFlags let a long list of names come from a file.
-type nameFlags struct{ path string }
-
-func (f *nameFlags) addTo(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.path, "names-from", "", "take further names from this `file`, one to a line")
-}
-
-func (f nameFlags) read(args []string) ([]string, error) {
-	if f.path != "" {
-		file, err := os.Open(f.path)
-		if err != nil {
-			return nil, usageErrorf("--names-from: %w", err)
-		}
-		defer func() { _ = file.Close() }() // It is only read.
-		lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-		for lines.Scan() {
-			if name := strings.TrimSpace(lines.Text()); name != "" {
-				args = append(args, name)
-			}
-		}
-		if err := lines.Err(); err != nil {
-			return nil, usageErrorf("--names-from: %w", err)
-		}
-	}
-	if len(args) == 0 {
-		return nil, usageErrorf("give at least one name, as an argument or with --names-from")
-	}
-	return args, nil
 }

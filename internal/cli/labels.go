@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"io"
 	"maps"
@@ -49,7 +48,9 @@ type labelReport struct {
 	Claimed        string      `json:"claimed_summary,omitempty"`
 	CombinesDiffer bool        `json:"combines_differ,omitempty"`
 	Input          inputReport `json:"input,omitzero"`
-	File           string      `json:"file,omitempty"`
+	// unsound is the first job that has a row with a problem.
+	unsound client.JobID
+	File    string `json:"file,omitempty"`
 }
 
 type failedDocument struct {
@@ -59,35 +60,51 @@ type failedDocument struct {
 
 // labelFlags say where labels go and in what form. The commands results and try share them.
 type labelFlags struct {
-	path, format string
-	summaryOnly  bool
+	path, format, idHeading string
+	with                    []string
+	summaryOnly             bool
 	// claimed is for results alone.
 	claimed bool
 }
 
 func (f *labelFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&f.path, "output", "o", "", "write the labels to this `file`, and print the summary")
-	cmd.Flags().StringVar(&f.format, "format", "", "csv or jsonl (default: by the file's extension; with no file csv, or jsonl with --json)")
+	cmd.Flags().StringVar(&f.format, "format", "", "csv, tsv, dat or jsonl (default: by the file's extension; with no file csv, or jsonl with --json)")
 	cmd.Flags().BoolVar(&f.summaryOnly, "summary", false, "print the summary and no labels")
+	cmd.Flags().StringVar(&f.idHeading, "id-heading", "", "`name` of the column of IDs (default: the input's in DAT and TSV, and otherwise id)")
+	cmd.Flags().StringSliceVar(&f.with, "with", nil, "further `columns`: family, run (the job that made the label) and function (its module's SHA-256)")
 	cmd.MarkFlagsMutuallyExclusive("output", "summary")
 }
 
-func (f labelFlags) wantsJSON(jsonFlag bool) (bool, error) {
-	switch extension := strings.ToLower(filepath.Ext(f.path)); {
-	case f.format == "csv" || f.format == "jsonl":
-		return f.format == "jsonl", nil
-	case f.format != "":
-		return false, usageErrorf("--format must be csv or jsonl, not %q", f.format)
-	case f.path != "":
-		return slices.Contains([]string{".jsonl", ".ndjson", ".json"}, extension), nil
+// formatFor checks the flags, and returns the format that they choose.
+func (f labelFlags) formatFor(jsonFlag bool) (format, error) {
+	for _, column := range f.with {
+		if !slices.Contains([]string{withFamily, withRun, withFunction}, column) {
+			return "", usageErrorf("--with takes family, run and function, not %q", column)
+		}
 	}
-	return jsonFlag, nil
+	extension := strings.ToLower(filepath.Ext(f.path))
+	named, isKnown := formatOfExtension[extension]
+	switch {
+	case slices.Contains([]format{csvFormat, tsvFormat, datFormat, jsonFormat}, format(f.format)):
+		return format(f.format), nil
+	case f.format != "":
+		return "", usageErrorf("--format must be csv, tsv, dat or jsonl, not %q", f.format)
+	case !isKnown:
+		return "", usageErrorf("capline does not write %s files: end the name in .csv, .tsv, .dat or .jsonl, or choose one of those with --format", extension)
+	case f.path == "" && jsonFlag:
+		return jsonFormat, nil
+	}
+	return named, nil
 }
 
 // A labelSource has a row for each document.
 type labelSource struct {
 	// fields names the values that the function gives a document besides its label.
 	fields []string
+	// idColumn is what the input called its IDs, if anything.
+	idColumn             string
+	familyOf, functionOf func(client.Label) string
 	// each passes every row to write, and adds the function's own summary of them to the report.
 	each func(report *labelReport, write func(client.Label) error) error
 }
@@ -95,11 +112,11 @@ type labelSource struct {
 // writeLabels sends a source's rows where the flags say, and then shows the summary.
 func (a *app) writeLabels(flags labelFlags, source labelSource) (labelReport, error) {
 	report := labelReport{File: flags.path}
-	asJSON, err := flags.wantsJSON(a.json)
+	chosen, err := flags.formatFor(a.json)
 	if err != nil {
 		return report, err
 	}
-	fill := func(w io.Writer) error { return report.fill(w, asJSON, source) }
+	fill := func(w io.Writer) error { return report.fill(w, flags, chosen, source) }
 	switch {
 	case flags.summaryOnly:
 		err = fill(io.Discard)
@@ -117,25 +134,25 @@ func (a *app) writeLabels(flags labelFlags, source labelSource) (labelReport, er
 	return report, a.emit(report, report.print)
 }
 
-func (r *labelReport) fill(w io.Writer, asJSON bool, source labelSource) error {
+func (r *labelReport) fill(w io.Writer, flags labelFlags, chosen format, source labelSource) error {
+	columns, err := flags.layoutOf(source, chosen)
+	if err != nil {
+		return err
+	}
 	r.Summary.Counts = map[string]uint64{}
 	buffer := bufio.NewWriterSize(w, 64<<10)
-	write := func(label client.Label) error { return writeJSON(buffer, jsonRow{label, source.fields}) }
-	if !asJSON {
-		table := csvTable{csv.NewWriter(buffer), len(source.fields), isTerminal(w)}
-		if err := table.writeHeader(source.fields); err != nil {
-			return err
-		}
-		write = table.write
+	write, err := columns.start(buffer, chosen, isTerminal(w))
+	if err != nil {
+		return err
 	}
-	err := source.each(r, func(label client.Label) error {
+	err = source.each(r, func(label client.Label) error {
 		r.count(label)
 		return write(label)
 	})
 	if err != nil {
 		return err
 	}
-	return buffer.Flush() // The CSV writer adopted this buffer, so it has none of its own.
+	return buffer.Flush()
 }
 
 func (r *labelReport) count(label client.Label) {

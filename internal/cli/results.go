@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,26 +19,24 @@ func (a *app) resultsCommand() *cobra.Command {
 		wait    waitFlag
 	)
 	cmd := &cobra.Command{
-		Use:   "results JOB",
-		Short: "Get a job's labels by document ID, and its summary",
+		Use:   "results JOB...",
+		Short: "Get jobs' labels by document ID, and their summary",
 		Long: "Download a job's results, and open them with the secret that submit saved on this machine.\n" + jobHelp + `
 
 Every document has a row: id, label, and problem, which says why a label is missing or in doubt.
 The fields of a function that returns records follow, each as a column or a key.
-In CSV, a cell that a spreadsheet would run as a formula gets an apostrophe before it. JSON Lines is exact.`,
+Several jobs, such as a matter's batches, give one file and one summary.
+In CSV and TSV, text that a spreadsheet could run as a formula gets an apostrophe before it. DAT and JSON Lines have none.`,
 		Example: `  capline results 3fa9 -o labels.csv
+  capline results batch-1 batch-2 -o overlay.dat --with family,run,function
   capline results 3fa9 --wait --json > labels.jsonl
   capline results 3fa9 --partial --summary`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := labels.wantsJSON(a.json); err != nil {
+			if _, err := labels.formatFor(a.json); err != nil {
 				return err
 			}
-			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
-			if err != nil {
-				return err
-			}
-			return a.results(cmd.Context(), c, id, labels, partial, wait)
+			return a.results(cmd.Context(), args, labels, partial, wait)
 		},
 	}
 	cmd.Flags().BoolVar(&partial, "partial", false, "take what there is, from a job that has not finished")
@@ -47,48 +47,69 @@ In CSV, a cell that a spreadsheet would run as a formula gets an apostrophe befo
 	return cmd
 }
 
-func (a *app) results(ctx context.Context, c *client.Client, id client.JobID, flags labelFlags, partial bool, wait waitFlag) error {
+func (a *app) results(ctx context.Context, names []string, flags labelFlags, partial bool, wait waitFlag) error {
+	waiting, stop := wait.within(ctx)
+	defer stop()
+	var c *client.Client
+	var jobs []*client.Job
+	for _, name := range names {
+		connected, id, err := a.connectToJob(ctx, name, profile.Customer)
+		if err != nil {
+			return err
+		}
+		if c = connected; slices.ContainsFunc(jobs, func(j *client.Job) bool { return j.ID() == id }) {
+			continue
+		}
+		local, err := a.awaitResults(ctx, waiting, c, id, partial, wait.on)
+		if err != nil && len(names) > 1 {
+			return fmt.Errorf("job %s: %w", name, err)
+		} else if err != nil {
+			return err
+		}
+		jobs = append(jobs, local)
+	}
+	return a.writeResults(ctx, c, flags, partial, jobs...)
+}
+
+// awaitResults returns a job's folder once its results may be written. If it waits, that is until waiting ends.
+func (a *app) awaitResults(ctx, waiting context.Context, c *client.Client, id client.JobID, partial, wait bool) (*client.Job, error) {
 	status, err := c.Status(ctx, id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	local, err := a.openJob(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if wait.on {
-		waiting, stop := wait.within(ctx)
-		defer stop()
+	if wait {
 		followed, err := a.follow(waiting, c, id, nil)
 		if err != nil && (!partial || exitCode(err) != exitTimeLimit) {
-			return err
+			return nil, err
 		} else if followed.State != "" {
 			status = followed
 		}
 	}
 	if status.State == client.Finished || partial {
-		return a.writeResults(ctx, c, local, flags, partial)
+		return local, nil
 	}
 	// Finishing a job on this machine makes it whole, whatever its state at the cluster.
 	if finished, err := local.HasLocalResults(); err != nil {
-		return err
+		return nil, err
 	} else if finished {
-		if summary, err := c.Summary(ctx, local); err != nil {
-			return err
-		} else if summary.Groups == summary.TotalGroups {
-			return a.writeResults(ctx, c, local, flags, false)
+		if summary, err := c.Summary(ctx, local); err != nil || summary.Groups == summary.TotalGroups {
+			return local, err
 		}
 	}
-	if wait.on || status.State.Ended() || needsCustomer(status) {
-		return outcome(status)
+	if wait || status.State.Ended() || needsCustomer(status) {
+		return local, outcome(status)
 	}
-	return exitErrorf(exitIncomplete, "the job is %s, with %s of its groups accepted: add --wait, or --partial for what there is",
+	return nil, exitErrorf(exitIncomplete, "the job is %s, with %s of its groups accepted: add --wait, or --partial for what there is",
 		status.State, words.Percent(status.Accepted, groupsToRun(status)))
 }
 
-// writeResults writes a job's rows, and then fails if the cap was exceeded or, unless partial, if any row has a problem.
-func (a *app) writeResults(ctx context.Context, c *client.Client, local *client.Job, flags labelFlags, partial bool) error {
-	source, err := clusterLabels(ctx, c, local, flags.claimed)
+// writeResults writes jobs' rows, and then fails if a cap was exceeded or, unless partial, if any row has a problem.
+func (a *app) writeResults(ctx context.Context, c *client.Client, flags labelFlags, partial bool, jobs ...*client.Job) error {
+	source, err := clusterLabels(ctx, c, flags, jobs...)
 	if err != nil {
 		return err
 	}
@@ -96,28 +117,16 @@ func (a *app) writeResults(ctx context.Context, c *client.Client, local *client.
 	if err != nil {
 		return err
 	}
-	status, err := c.Status(ctx, local.ID())
-	switch {
-	case err != nil:
-		return err
-	case len(status.Overruns) > 0:
-		return overCap(local.ID())
-	case report.Problems > 0 && !partial:
+	for _, local := range jobs {
+		if status, err := c.Status(ctx, local.ID()); err != nil {
+			return err
+		} else if len(status.Overruns) > 0 {
+			return overCap(local.ID())
+		}
+	}
+	if report.Problems > 0 && !partial {
 		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. `capline rerun %s --failed` runs them again under the same cap, and `capline finish %[2]s PATH` on this machine. Both take --function for a mended one",
-			words.Count(report.Problems, "document"), words.ShortID(local.ID()))
+			words.Count(report.Problems, "document"), words.ShortID(report.unsound))
 	}
 	return nil
-}
-
-// clusterLabels reads a job's labels, and the summary of just those.
-func clusterLabels(ctx context.Context, c *client.Client, local *client.Job, claimed bool) (labelSource, error) {
-	fields, err := c.Fields(ctx, local)
-	return labelSource{fields, func(report *labelReport, write func(client.Label) error) error {
-		summary, err := c.Read(ctx, local, write)
-		report.Summary.Text, report.SummaryProblem, report.CombinesDiffer = summary.Text, summary.TextProblem, summary.CombinesDiffer
-		if err == nil && claimed {
-			report.Claimed, err = c.ClaimedSummary(ctx, local)
-		}
-		return err
-	}}, err
 }

@@ -1,44 +1,124 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/csv"
 	"encoding/json"
 	"regexp"
 	"strings"
-	"unicode/utf8"
 
 	"capline/client"
 )
 
-// A jsonRow is one line of JSON Lines: id, label, any problem, and then the function's fields in their order.
-type jsonRow struct {
-	label  client.Label
+// A format is a way to write rows.
+type format string
+
+const (
+	csvFormat  format = "csv"
+	tsvFormat  format = "tsv"
+	datFormat  format = "dat"
+	jsonFormat format = "jsonl"
+)
+
+// formatOfExtension includes the names that promise no format.
+var formatOfExtension = map[string]format{
+	".csv": csvFormat, ".tsv": tsvFormat, ".tab": tsvFormat, ".dat": datFormat,
+	".jsonl": jsonFormat, ".ndjson": jsonFormat, ".json": jsonFormat, "": csvFormat, ".txt": csvFormat,
+}
+
+// A rowLayout is the columns of some rows: the ID, label and problem, the function's fields, and then the extras.
+type rowLayout struct {
+	idName string
 	fields []string
+	extras []extra
+}
+
+// An extra is a column that is added on request.
+type extra struct {
+	name string
+	of   func(client.Label) string
+}
+
+// start writes any header, and returns what writes a row.
+func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (write func(client.Label) error, err error) {
+	if f == jsonFormat {
+		return func(label client.Label) error { return writeJSON(out, jsonRow{l, label}) }, nil
+	}
+	table := csvTable{csv.NewWriter(out), onTerminal} // It adopts the buffer, and has none of its own.
+	cell, writeRow := table.cell, table.out.Write
+	switch f {
+	case tsvFormat:
+		table.out.Comma = '\t'
+	case datFormat:
+		cell, writeRow = datCell, func(cells []string) error {
+			_, err := out.WriteString("þ" + strings.Join(cells, "þ\x14þ") + "þ\r\n")
+			return err
+		}
+		if onTerminal {
+			cell = func(text string) string { return printable(datCell(text)) }
+		}
+		_, _ = out.WriteString("\ufeff") // Review platforms take a DAT file without it for Windows-1252. An error recurs.
+	}
+	cells := []string{cell(l.idName), "label", "problem"}
+	cells = append(cells, l.fields...)
+	for _, e := range l.extras {
+		cells = append(cells, e.name)
+	}
+	return func(label client.Label) error {
+		clear(cells)
+		cells[0], cells[1], cells[2] = cell(label.ID), cell(label.Label), problemOf(label)
+		for i, field := range label.Fields {
+			if cells[3+i] = field.Text(); field.Value[0] == '"' { // A number or a boolean is no formula.
+				cells[3+i] = cell(cells[3+i])
+			}
+		}
+		for i, e := range l.extras {
+			cells[3+len(l.fields)+i] = cell(e.of(label))
+		}
+		return writeRow(cells)
+	}, writeRow(cells)
+}
+
+// datCell keeps text within its field and its line. DAT has no escapes, so the separator becomes a space.
+var datCell = strings.NewReplacer("\r\n", "®", "\n", "®", "\r", "®", "\x14", " ").Replace
+
+// A jsonRow is one line of JSON Lines.
+type jsonRow struct {
+	rowLayout
+	label client.Label
 }
 
 func (r jsonRow) MarshalJSON() ([]byte, error) {
-	row, err := json.Marshal(struct {
-		ID      string `json:"id"`
-		Label   string `json:"label"`
-		Problem string `json:"problem,omitempty"`
-	}{r.label.ID, r.label.Label, problemOf(r.label)})
-	for i := 0; i < len(r.fields) && err == nil; i++ {
-		var name []byte
-		name, err = json.Marshal(r.fields[i])
-		value := json.RawMessage("null")
-		if i < len(r.label.Fields) {
-			value = r.label.Fields[i].Value
-		}
-		row[len(row)-1] = ','
-		row = append(append(append(append(row, name...), ':'), value...), '}')
+	row := []byte{'{'}
+	add := func(name string, value []byte) {
+		row = append(append(append(append(row, jsonText(name)...), ':'), value...), ',')
 	}
-	return row, err
+	add(r.idName, jsonText(r.label.ID))
+	add("label", jsonText(r.label.Label))
+	if problem := problemOf(r.label); problem != "" {
+		add("problem", jsonText(problem))
+	}
+	for i, name := range r.fields {
+		if i < len(r.label.Fields) {
+			add(name, r.label.Fields[i].Value)
+		} else {
+			add(name, []byte("null"))
+		}
+	}
+	for _, e := range r.extras {
+		add(e.name, jsonText(e.of(r.label)))
+	}
+	return append(row[:len(row)-1], '}'), nil
 }
 
-// A csvTable has the same columns as a jsonRow has keys.
+func jsonText(text string) []byte {
+	encoded, _ := json.Marshal(text) // Any string can be written.
+	return encoded
+}
+
+// A csvTable is one that a spreadsheet may open.
 type csvTable struct {
 	out        *csv.Writer
-	fields     int
 	onTerminal bool
 }
 
@@ -49,35 +129,34 @@ func (t csvTable) cell(text string) string {
 	return spreadsheetText(text)
 }
 
-func (t csvTable) writeHeader(fields []string) error {
-	names := []string{"id", "label", "problem"}
-	for _, name := range fields {
-		names = append(names, t.cell(name))
-	}
-	return t.out.Write(names)
-}
+// A spreadsheet divides a file at the separator of its user's country or choice, and then sees no quotes around the
+// cell. So a formula may start after any separator or line break.
+const cellBreaks = ",;\t|\r\n"
 
-func (t csvTable) write(label client.Label) error {
-	cells := make([]string, 3+t.fields)
-	cells[0], cells[1], cells[2] = t.cell(label.ID), t.cell(label.Label), problemOf(label)
-	for i, field := range label.Fields {
-		if cells[3+i] = field.Text(); field.Value[0] == '"' { // A number or a boolean is no formula.
-			cells[3+i] = t.cell(cells[3+i])
-		}
-	}
-	return t.out.Write(cells)
-}
-
-const formulaStarts = "-=+@\t\r\n＝＋－＠"
-
-var negativeNumber = regexp.MustCompile(`^-[0-9]+(\.[0-9]+)?$`)
-
-// spreadsheetText puts an apostrophe before a cell that a spreadsheet would run as a formula.
-func spreadsheetText(cell string) string {
+var (
 	// Apostrophes are skipped, so that adding one never makes two different cells equal.
-	first, _ := utf8.DecodeRuneInString(strings.TrimLeft(cell, "' "))
-	if strings.ContainsRune(formulaStarts, first) && !negativeNumber.MatchString(cell) {
-		return "'" + cell
+	formulaStart   = regexp.MustCompile(`^['" ]*[-=+@＝＋－＠]`)
+	negativeNumber = regexp.MustCompile(`^ *-[0-9]+(\.[0-9]+)?$`)
+)
+
+// spreadsheetText puts an apostrophe before each part of a cell that a spreadsheet could run as a formula.
+func spreadsheetText(cell string) string {
+	if !strings.ContainsAny(cell, "-=+@＝＋－＠") {
+		return cell
 	}
-	return cell
+	var safe strings.Builder
+	for rest := cell; rest != ""; {
+		end := strings.IndexAny(rest, cellBreaks)
+		if end < 0 {
+			end = len(rest)
+		}
+		// A number is safe only at the end: with the text after it, it may start a formula where that is not divided.
+		if formulaStart.MatchString(rest[:end]) && !negativeNumber.MatchString(rest) {
+			safe.WriteByte('\'')
+		}
+		end = min(end+1, len(rest))
+		safe.WriteString(rest[:end])
+		rest = rest[end:]
+	}
+	return safe.String()
 }

@@ -97,7 +97,7 @@ func (a *app) submit(ctx context.Context, c *client.Client, path string, flags s
 		return s.report, err
 	}
 	a.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", s.local.Dir())
-	if err = s.runKept(ctx); err == nil {
+	if err = errors.Join(saveOrigin(s.local, scanned), s.runKept(ctx)); err == nil {
 		scanned.Settle()
 		err = s.upload(ctx)
 	}

@@ -31,6 +31,9 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
+			if _, err := labels.formatFor(a.json); err != nil {
+				return err
+			}
 			input.options.Output = labels.path
 			chosen, err := run.load(ctx, terminalSafe{a.stderr})
 			if err != nil {
@@ -41,12 +44,22 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 				return err
 			}
 			defer func() { _ = in.Close() }() // It was only read.
-			report, err := a.writeLabels(labels, labelSource{chosen.program.Fields(), func(report *labelReport, write func(client.Label) error) error {
+			source := labelSource{fields: chosen.program.Fields(), idColumn: idColumnOf(in)}
+			source.functionOf = func(label client.Label) string {
+				label.Module = client.Hash(chosen.spec.Module)
+				return functionOf(label, chosen.spec)
+			}
+			if labels.wants(withFamily) {
+				names := originOf(in)
+				source.familyOf = func(label client.Label) string { return names.familyOf(label.ID) }
+			}
+			source.each = func(report *labelReport, write func(client.Label) error) error {
 				report.Input = reportOf(in)
 				summary, err := runLocally(ctx, chosen.program, in, write)
 				report.Summary.Text = summary.Text
 				return err
-			}})
+			}
+			report, err := a.writeLabels(labels, source)
 			if err == nil && report.Problems > 0 {
 				return exitErrorf(exitIncomplete, "the function failed on %s; the column \"problem\" says why", words.Count(report.Problems, "document"))
 			}

@@ -91,6 +91,8 @@ type Input struct {
 	// Files counts a folder's files that are one document each, and Shards those that are JSON Lines.
 	Files, Shards int
 	Columns       Columns
+	// Unheaded tells that the columns have only numbers for names.
+	Unheaded bool
 	// Fingerprint covers every ID, every document's bytes and the grouping, and
 	// nothing else: a moved or re-saved input keeps it.
 	Fingerprint [32]byte
@@ -141,7 +143,7 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, familyCells: &familyCells{}, Shards: len(source.shards)}
+	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, familyCells: &familyCells{}, Shards: len(source.shards), Unheaded: options.NoHeader}
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
 	}

@@ -47,7 +47,7 @@ func (c *caller) invite(ctx context.Context, request api.InviteRequest) (api.Inv
 	if err != nil {
 		return api.InviteReply{}, err
 	}
-	invite := directory.Invite{Role: role}
+	invite := directory.Invite{Role: role, Unlike: true}
 	var names []string
 	for _, invitee := range request.Invitees {
 		invite.Invitees, names = append(invite.Invitees, directory.Invitee(invitee)), append(names, invitee.Name)

@@ -48,7 +48,7 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 	if err != nil {
 		return api.None{}, err
 	}
-	command := directory.Reissue{By: c.id, Seen: c.seen, Role: role, Name: request.Name, Hash: request.Hash}
+	command := directory.Reissue{By: c.id, Seen: c.seen, Role: role, Name: request.Name, Hash: request.Hash, Unused: true}
 	outcome, err := c.directory.commit(ctx, directory.Command{Reissue: &command}, nil)
 	if err != nil {
 		return api.None{}, err

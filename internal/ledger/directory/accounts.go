@@ -111,6 +111,8 @@ func (s *State) Names(enrollments []ident.Enrollment) []string {
 type Invite struct {
 	Role     Role      `json:"role"`
 	Invitees []Invitee `json:"invitees"`
+	// Unlike refuses names that only look different, which logs of release 59ac79b and earlier took.
+	Unlike bool `json:"unlike,omitempty"`
 	// Numbers are those that owners may get. Earlier releases' commands lack them.
 	Numbers *Numbers `json:"numbers,omitempty"`
 }
@@ -151,7 +153,7 @@ func (s *State) checkInvite(c *Invite) error {
 		case names[invitee.Name]:
 			return errorf(ErrInvalid, "the name %q is given twice", invitee.Name)
 		case id != 0 && holder != (accountRef{c.Role, id}) && c.Role == Owner:
-			return errorf(ErrConflict, "the owner name %q is taken: choose another, and if it is for the same owner, merge the two before you pass the invitation on", invitee.Name)
+			return errorf(ErrConflict, "the owner name %q is taken: `capline owners reissue` replaces an invitation that was lost unused. Otherwise choose another, and if it is for the same owner, merge the two before you pass the invitation on", invitee.Name)
 		case id != 0 && holder != (accountRef{c.Role, id}):
 			return errorf(ErrConflict, "the %s name %q is taken: choose another", c.Role, invitee.Name)
 		case id == 0 && (taken || hashes[invitee.Hash]):
@@ -160,6 +162,11 @@ func (s *State) checkInvite(c *Invite) error {
 			total++
 		}
 		names[invitee.Name], hashes[invitee.Hash] = true, true
+	}
+	if c.Unlike {
+		if err := s.checkUnlike(c); err != nil {
+			return err
+		}
 	}
 	if total > int(ident.MaxEnrollment) {
 		return errorf(ErrInvalid, "a cluster has at most %d %ss", ident.MaxEnrollment, c.Role)

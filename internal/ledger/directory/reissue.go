@@ -4,7 +4,7 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// Reissue gives a customer or an operator a new token in place of its present one.
+// Reissue gives an account a new token in place of its present one.
 type Reissue struct {
 	// By is the operator, or zero for someone who holds the cluster secret.
 	By uint32 `json:"by"`
@@ -13,10 +13,13 @@ type Reissue struct {
 	Role Role       `json:"role"`
 	Name string     `json:"name"`
 	Hash ident.Hash `json:"hash"`
+	// Unused allows it for an owner with no machine, which logs of release 59ac79b and earlier refused.
+	// Machines keep the invitation that they joined with.
+	Unused bool `json:"unused,omitempty"`
 }
 
 func (s *State) reissue(c *Reissue) Outcome {
-	if c.Role != Customer && c.Role != Operator {
+	if c.Role != Customer && c.Role != Operator && (c.Role != Owner || !c.Unused) {
 		return refuse(ErrInvalid, "only a customer's or an operator's token can be reissued: for an owner, invite a new name and merge the two")
 	}
 	if err := s.Admit(Operator, c.By); c.By != 0 && err != nil {
@@ -32,6 +35,8 @@ func (s *State) reissue(c *Reissue) Outcome {
 	case account.Standing.final():
 		return refuse(ErrConflict, "the %s %q is %s, which is final: it must be invited anew", c.Role, c.Name, account.Standing)
 	case account.Hash == c.Hash:
+	case account.Machines > 0:
+		return refuse(ErrConflict, "machines have joined with the invitation of %q, and need it: invite a new name and merge the two", c.Name)
 	case account.Reissued > c.Seen:
 		return refuse(ErrConflict, "the token of %s %q was reissued after this call was made: repeat it if need be", c.Role, c.Name)
 	case taken:

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/customer/intake"
+)
+
+// The columns that --with adds.
+const (
+	withFamily   = "family"
+	withRun      = "run"
+	withFunction = "function"
+)
+
+// layoutOf gives an overlay's ID column the input's name, by which a review platform matches it. Scripts read CSV
+// and JSON Lines, whose names stay the same for every input.
+func (f labelFlags) layoutOf(source labelSource, chosen format) (rowLayout, error) {
+	l := rowLayout{idName: "id", fields: source.fields}
+	if chosen == datFormat || chosen == tsvFormat {
+		l.idName = cmp.Or(source.idColumn, l.idName)
+	}
+	l.idName = cmp.Or(f.idHeading, l.idName)
+	names := append([]string{l.idName, "label", "problem"}, l.fields...)
+	for _, name := range f.with {
+		l.extras = append(l.extras, extra{name, map[string]func(client.Label) string{withFamily: source.familyOf, withRun: runOf, withFunction: source.functionOf}[name]})
+		names = append(names, name)
+	}
+	for i, name := range names {
+		if slices.ContainsFunc(names[:i], func(other string) bool { return words.Fold(other) == words.Fold(name) }) {
+			return l, usageErrorf("two columns would be named %q: choose others with --id-heading or --with", name)
+		}
+	}
+	return l, nil
+}
+
+func (f labelFlags) wants(column string) bool { return slices.Contains(f.with, column) }
+
+func runOf(label client.Label) string {
+	if label.Label == "" || label.Run == (client.JobID{}) {
+		return ""
+	}
+	return label.Run.String()
+}
+
+// functionOf is empty for a label that an earlier release made on this machine, since it did not note the module.
+func functionOf(label client.Label, own client.Function) string {
+	switch {
+	case label.Module != client.Hash{}:
+		return label.Module.String()
+	case label.Label == "" || label.State == client.Local && !own.IsBuiltIn():
+		return ""
+	}
+	return "built-in"
+}
+
+// clusterLabels reads the labels of one job or of a matter's batches, and the summary of just those.
+func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs ...*client.Job) (source labelSource, err error) {
+	origins := make([]origin, len(jobs))
+	for i, local := range jobs {
+		fields, err := c.Fields(ctx, local)
+		if err != nil {
+			return source, err
+		}
+		if origins[i], err = loadOrigin(local, flags.wants(withFamily)); err != nil {
+			return source, err
+		}
+		switch {
+		case i > 0 && !slices.Equal(fields, source.fields):
+			return source, usageErrorf("job %s has the fields %q and job %s has %q, so they cannot share a file", words.ShortID(jobs[0].ID()), source.fields, words.ShortID(local.ID()), fields)
+		case flags.wants(withFamily) && origins[i].families == nil:
+			return source, usageErrorf("job %s kept no names of families, since a Go program or an earlier capline submitted it: leave %s out of --with", words.ShortID(local.ID()), withFamily)
+		}
+		source.fields, source.idColumn = fields, cmp.Or(source.idColumn, origins[i].idColumn)
+	}
+	current := 0
+	source.familyOf = func(label client.Label) string { return origins[current].familyOf(label.ID) }
+	source.functionOf = func(label client.Label) string { return functionOf(label, jobs[current].Terms().Function) }
+	source.each = func(report *labelReport, write func(client.Label) error) error {
+		if len(jobs) > 1 && !flags.wants(withRun) {
+			write = onceEach(write, jobs, &current)
+		}
+		var texts []string
+		for i, local := range jobs {
+			current = i
+			summary, err := c.Read(ctx, local, write)
+			if err == nil && flags.claimed {
+				var claimed string
+				claimed, err = c.ClaimedSummary(ctx, local)
+				report.Claimed += claimed
+			}
+			if err != nil {
+				return err
+			}
+			if report.Problems > 0 && report.unsound == (client.JobID{}) {
+				report.unsound = local.ID()
+			}
+			texts, report.SummaryProblem = append(texts, summary.Text), cmp.Or(report.SummaryProblem, summary.TextProblem)
+			report.CombinesDiffer = report.CombinesDiffer || summary.CombinesDiffer
+		}
+		if report.SummaryProblem == "" {
+			var err error
+			if report.Summary.Text, err = c.JoinTexts(ctx, jobs, texts); err != nil {
+				report.SummaryProblem = err.Error()
+			}
+		}
+		return nil
+	}
+	return source, nil
+}
+
+// onceEach stops at an ID that two jobs have, since a platform would refuse the file or keep either label.
+func onceEach(write func(client.Label) error, jobs []*client.Job, current *int) func(client.Label) error {
+	seen := map[uint64]int32{}
+	return func(label client.Label) error {
+		digest := intake.DigestOfID([]byte(label.ID))
+		if earlier, found := seen[digest]; found && int(earlier) != *current {
+			return usageErrorf("document %q is in both job %s and job %s: name one run of each upload, or pass --with run for a row from each",
+				label.ID, words.ShortID(jobs[earlier].ID()), words.ShortID(jobs[*current].ID()))
+		}
+		seen[digest] = int32(*current)
+		return write(label)
+	}
+}
