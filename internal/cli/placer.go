@@ -16,6 +16,7 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/setup"
 	"capline/internal/placer"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 )
 
@@ -69,9 +70,16 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 
 	var learnt atomic.Pointer[[]string]
 	learnt.Store(new([]string))
+	known := func() []string { return slices.Concat(*learnt.Load(), config.Ledgers) }
+	findLedgers := func(ctx context.Context) []string {
+		posted, _ := store.PostedLedgers(ctx) // It is only a hint, and a store that fails is reported elsewhere.
+		return layout.Layout{Nodes: posted}.Addrs()
+	}
 	var credential *pki.Credential
 	err = await(ctx, log, "a ledger", func() (err error) {
-		credential, err = pki.PlacerCredential(ctx, config.Root, config.Token, func() []string { return slices.Concat(*learnt.Load(), config.Ledgers) })
+		if credential, err = pki.PlacerCredential(ctx, config.Root, config.Token, known); err != nil {
+			learnt.Store(new(findLedgers(ctx)))
+		}
 		return err
 	})
 	if err != nil {
@@ -90,7 +98,7 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 	return placer.Run(ctx, placer.Config{
 		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store.Store,
 		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
-		Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
+		FindLedgers: findLedgers, Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
 	})
 }
 

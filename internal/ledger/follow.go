@@ -35,7 +35,7 @@ func (n *node) followLayout(ctx context.Context) error {
 		current, err := n.readLayout(ctx)
 		if err != nil {
 			n.log.Debug("cannot read the layout", "error", err)
-			n.mesh.Survey(ctx)
+			n.findPeers(ctx)
 			err = n.openAssigned(ctx, n.mesh.Layout(), false)
 		} else {
 			err = n.follow(ctx, current)
@@ -59,7 +59,8 @@ func (n *node) reopen(ctx context.Context) error {
 	}
 	if len(onDisk) == 0 {
 		n.log.Info("the data folder is empty, so this ledger will copy its replicas from its peers")
-		n.mesh.Survey(ctx) // the config's layout may be years old
+		for !n.findPeers(ctx) && sleep.For(ctx, layoutEvery) { // The config's layout may be years old.
+		}
 	}
 	known := n.mesh.Layout()
 	for _, id := range onDisk {

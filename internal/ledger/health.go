@@ -17,7 +17,7 @@ import (
 func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem()),
-		Placers: n.gate.Placers(), Attendance: n.attendance.Present(),
+		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Clock: n.clock.Problem(),
 	}
 	if s := n.host.Slowness(); s.Span > 0 {
 		health.Slow = fmt.Sprintf("it has waited for its processor or disk for %.1f s of the last %.0f", s.Lost.Seconds(), s.Span.Seconds())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
@@ -44,20 +43,21 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 	check(t, err)
 	r.await("an archive", func() bool { return r.status(earlier).Archived })
 	running, _ := r.halfRun()
-	transcript, err := r.customer.Transcript(t.Context(), earlier.ID())
+	impatient, err := client.New(r.CustomerToken, client.Options{Patience: 1})
 	check(t, err)
+	defer impatient.Close()
 
 	mend := r.block("register")
 	lost := r.numberOf("xena")
 	r.mergeInVain("owner-2", "owner-3")
 	r.holdCombines.Store(false)
 	r.await("the job's end", func() bool { return r.status(running).State.Ended() })
-	time.Sleep(time.Second) // in which an archive would be written many times over
+	if _, err := impatient.Transcript(t.Context(), earlier.ID()); client.CodeOf(err) != client.Unavailable {
+		t.Errorf("asking for a checkpoint over a merge that the register lacks gave: %v", err)
+	}
+	// That has waited for seconds, in which an archive would have been written.
 	if archives := r.stored("archives", running.ID().String()); len(archives) > 0 {
 		t.Errorf("%q has a merge that the register lacks", archives)
-	}
-	if now, err := r.customer.Transcript(t.Context(), earlier.ID()); err != nil || len(now.Records) != len(transcript.Records) {
-		t.Errorf("a checkpoint covers a merge that the register lacks: %v", err)
 	}
 	for _, p := range r.Ledgers {
 		p.Kill()

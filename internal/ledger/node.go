@@ -12,11 +12,13 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"capline/internal/base/codec"
 	"capline/internal/base/monitor"
+	"capline/internal/ledger/clock"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/gate"
@@ -37,6 +39,8 @@ type node struct {
 	log        *slog.Logger
 	vault      *custody.Vault
 	credential *pki.Credential
+	store      *setup.Store
+	clock      *clock.Clock
 	blobs      *blobProbe
 	mesh       *mesh.Mesh
 	host       *replica.Host
@@ -58,13 +62,14 @@ func Run(ctx context.Context, config setup.LedgerConfig, log *slog.Logger) error
 	return RunIn(ctx, config, Surroundings{Store: store, Listen: net.Listen}, log)
 }
 
-// Surroundings are a ledger's blob store, network and disk.
+// Surroundings are a ledger's blob store, network, disk and clock.
 type Surroundings struct {
 	Store  *setup.Store
 	Listen func(network, addr string) (net.Listener, error)
 	// These may be nil.
 	Dial       pki.Dialer
 	WrapFolder func(replica.GroupID, replica.FS) replica.FS
+	Wall       func() time.Time
 }
 
 // RunIn is Run in the given surroundings.
@@ -81,16 +86,20 @@ func RunIn(ctx context.Context, config setup.LedgerConfig, around Surroundings, 
 }
 
 func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
-	n = &node{config: config, log: log, vault: config.Vault(), hosted: map[ident.Shard]*hosted{}}
+	n = &node{config: config, log: log, vault: config.Vault(), store: around.Store, hosted: map[ident.Shard]*hosted{}}
 	store := around.Store
-	if n.credential, err = n.vault.Authority().Credential(pki.Ledger); err != nil {
+	if around.Wall == nil {
+		around.Wall = time.Now
+	}
+	n.clock = clock.New(around.Wall)
+	if n.credential, err = n.authority().Credential(pki.Ledger); err != nil {
 		return nil, err
 	}
 	n.credential.DialVia(around.Dial)
 	n.vault.UseStore(store.Store)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
-	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: store.Store, Mesh: n.mesh, Logger: log, Memory: usableMemory()})
+	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: store.Store, Mesh: n.mesh, Clock: n.clock, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
@@ -104,6 +113,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	registry.MustRegister(healthCollector{n})
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
+		Unfit: func() bool { return n.clock.Problem() != "" },
 		Marks: replica.Marks{Store: store.Store, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
 	})
 	return n, err
@@ -128,6 +138,8 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	defer stopServing(nil)
 	tasks.Go(func() { n.credential.KeepFresh(serving, n.log) })
 	tasks.Go(func() { n.blobs.run(serving) })
+	tasks.Go(func() { n.compareClocks(serving) })
+	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })
@@ -152,7 +164,7 @@ func (n *node) server() *pki.Server {
 	mux := http.NewServeMux()
 	n.control.Mount(mux)
 	n.mountPeerCalls(mux)
-	mux.Handle("POST "+pki.CertificatePath, n.vault.Authority().PlacerHandler(n.config.PlacerTokens))
+	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.config.PlacerTokens))
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
 	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{

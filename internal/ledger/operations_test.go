@@ -64,6 +64,27 @@ func TestEveryLedgerCanBeReplacedUnderLoadDeadOrAlive(t *testing.T) {
 	})
 }
 
+func TestServersWhoseConfigsNameOnlyReplacedLedgersFindTheCluster(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	for _, old := range []string{"3", "2", "1"} {
+		check(t, r.join("replace", old).Start())
+		r.whole()
+	}
+	for _, p := range r.Ledgers[:3] {
+		p.Kill()
+	}
+	for _, p := range append(r.Placers, r.Ledgers[3]) {
+		if p.Kill(); p.DataDir != "" {
+			check(t, os.RemoveAll(p.DataDir))
+		}
+		check(t, p.Start())
+	}
+	r.whole()
+	r.startFleet()
+	_, err := r.runJob()
+	check(t, err)
+}
+
 func TestALedgerThatWasAddedAndNeverStartedCanBeRemoved(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.underLoad(func() {

@@ -29,6 +29,7 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 		}
 		return nil, err
 	}))
+	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
 }

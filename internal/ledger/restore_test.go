@@ -188,6 +188,9 @@ func TestARestoreKeepsDeletionsAndQuotasAndDestroysTheKeysOfTheJobsThatItEnds(t 
 	if check(t, r.customer.Delete(t.Context(), later.ID())); len(r.stored("jobs", later.ID().String())) > 0 {
 		t.Error("the input of a job from after the backup cannot be deleted")
 	}
+	if keys := strings.Join(r.jobKeys(), " "); strings.Contains(keys, later.ID().String()) {
+		t.Errorf("its deletion is done, and has left its key among %s", keys)
+	}
 	if out, _ := r.try("customers", "list", "--token", r.OperatorToken); !strings.Contains(out, "of 3.0 GiB") {
 		t.Errorf("the quota is lost:\n%s", out)
 	}

@@ -35,7 +35,7 @@ const (
 var (
 	// recordRPC has the directory record an archive.
 	recordRPC = rpc[directory.Archive, bool]("/v1/control/record")
-	// mergesRPC returns the directory's lasting merges from a number on.
+	// mergesRPC returns the directory's merges, in the register's order, from a number on.
 	mergesRPC = rpc[int, []roster.Merge]("/v1/control/merges")
 )
 
@@ -50,8 +50,7 @@ func (s *Server) serveRecord(ctx context.Context, archive directory.Archive) (bo
 func (s *Server) serveMerges(ctx context.Context, from int) (merges []roster.Merge, err error) {
 	d, err := s.leadingDirectory()
 	if err == nil {
-		d.awaitFirstSave(ctx)
-		err = d.barrier(ctx, func(state *directory.State) { merges = state.LastingMerges() })
+		err = d.barrier(ctx, func(state *directory.State) { merges = state.RegisterMerges(0) })
 	}
 	return merges[max(0, min(from, len(merges))):], err
 }
@@ -131,6 +130,7 @@ func (done chore) doEach(ctx context.Context, ended []ident.Job, do func(context
 func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
+	defer s.noteArchiving(id)()
 	// Each attempt has its own key, so a deposed leader's write can never replace one that was verified.
 	archive := &directory.Archive{Job: id, Key: archivePrefix(id) + "/" + rand.Text()}
 	var write func(io.Writer) error
@@ -304,7 +304,7 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// mergesUpTo returns the directory's lasting merges. It asks for the latest if it has fewer than count.
+// mergesUpTo returns the directory's merges. It asks for the latest if it has fewer than count.
 func (s *Server) mergesUpTo(ctx context.Context, count int) ([]roster.Merge, error) {
 	var known []roster.Merge
 	if cached := s.knownMerges.Load(); cached != nil {

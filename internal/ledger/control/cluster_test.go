@@ -161,6 +161,7 @@ func TestCluster(t *testing.T) {
 		"AnArchivedJobReportsLaterMerges":             anArchivedJobReportsLaterMerges,
 		"ADamagedArchiveIsAClearError":                aDamagedArchiveIsAClearError,
 		"DeletingRemovesEveryBlobAndKeepsTheID":       deletingRemovesEveryBlob,
+		"AJobDeletedDuringItsUploadLeavesNoPack":      aJobDeletedDuringItsUploadLeavesNoPack,
 		"OnlyUploadsLongGivenUpAreRemoved":            onlyUploadsLongGivenUpAreRemoved,
 		"AJobIsDealtAsFarAsItIsUploaded":              aJobIsDealtAsFarAsItIsUploaded,
 		"AnUploadThatStaysBrokenOffEndsItsJob":        anUploadThatStaysBrokenOffEndsItsJob,

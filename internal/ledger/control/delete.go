@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -37,7 +38,8 @@ func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, erro
 	if err != nil {
 		return api.Deletion{}, err
 	}
-	if _, err := c.directory.commit(ctx, directory.Command{Delete: &directory.Delete{Job: ref.Job, Registered: true}}, nil); err != nil {
+	command := directory.Delete{Job: ref.Job, Registered: true, Uploading: c.mayBeUploading(ctx, &bound)}
+	if _, err := c.directory.commit(ctx, directory.Command{Delete: &command}, nil); err != nil {
 		return api.Deletion{}, err
 	}
 	c.directory.nudgePurges()
@@ -105,16 +107,22 @@ func (s *Server) purgeDeleted(ctx context.Context, d *localDirectory) {
 	}
 }
 
-// purge removes a deleted job's blobs, once its shard has dropped it and so neither deals nor archives it.
+// purge removes a deleted job's blobs, once its shard neither deals nor archives it. If it was being uploaded,
+// it does that again when the last pack has had time to arrive.
 func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, slots *semaphore.Weighted) {
 	id := j.Order.ID
 	defer d.purges.Delete(id)
 	for warned := false; ctx.Err() == nil; sleep.For(ctx, purgeRetry) {
 		waiting, cancel := context.WithTimeout(ctx, purgeRetry)
-		left, err := everyRemnant, d.awaitShard(waiting, j.Shard, j.Dropped)
+		left, err := everyRemnant, s.awaitDropped(waiting, d, &j)
 		if cancel(); err == nil && slots.Acquire(ctx, 1) == nil {
 			left, err = s.removeBlobs(ctx, id)
 			slots.Release(1)
+		}
+		if len(left) == 0 && j.Uploading {
+			d.purges.Store(id, api.Deletion{Pending: []api.Remnant{api.Documents}})
+			j.Uploading = !sleep.For(ctx, lastPackAfter-purgeRetry)
+			continue
 		}
 		if len(left) == 0 {
 			if _, err = d.commit(ctx, directory.Command{Delete: &directory.Delete{Job: id, Purged: true}}, nil); err == nil {
@@ -132,6 +140,16 @@ func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, 
 	}
 }
 
+func (s *Server) awaitDropped(ctx context.Context, d *localDirectory, j *directory.Job) error {
+	if err := d.awaitShard(ctx, j.Shard, j.Dropped); err != nil || j.Dropped == 0 {
+		return err
+	}
+	if _, err := archivedRPC.call(ctx, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard}); err != nil {
+		return fmt.Errorf("shard %d may still be writing the job's archive", j.Shard)
+	}
+	return nil
+}
+
 // removeBlobs tries each kind of a job's blobs, and returns those that may be left, with the first error.
 func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remnant, failure error) {
 	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
@@ -141,7 +159,7 @@ func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remn
 			left, failure = append(left, remnant), cmp.Or(failure, err)
 		}
 	}
-	note(api.JobKey, s.destroyKey(ctx, id))
+	note(api.JobKey, s.destroyEveryKey(ctx, id))
 	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
 	note(api.Archive, cmp.Or(s.Blobs.DeletePrefix(ctx, archivePrefix(id)), s.Blobs.DeletePrefix(ctx, chargesPrefix(id))))
 	return left, failure

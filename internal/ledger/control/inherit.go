@@ -95,7 +95,7 @@ func (h heir) findArchives(ctx context.Context) error {
 	var merges int
 	h.directory.inspect(func(state *directory.State) {
 		unsure = slices.DeleteFunc(slices.Clone(state.Jobs()), func(j directory.Job) bool { return !j.MayHaveLaterArchive() })
-		merges = state.LastingMergeCount()
+		merges = state.RegisterMergeCount()
 	})
 	for _, j := range unsure {
 		for info, err := range h.Blobs.List(ctx, archivePrefix(j.Order.ID)) {

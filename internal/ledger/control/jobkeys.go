@@ -27,6 +27,13 @@ func (s *Server) destroyKey(ctx context.Context, id ident.Job) error {
 	return s.Vault.DestroyKey(ctx, id)
 }
 
+// destroyEveryKey is for a deleted job, which may be from before a restore.
+func (s *Server) destroyEveryKey(ctx context.Context, id ident.Job) error {
+	ctx, cancel := context.WithTimeout(ctx, destroyTimeout)
+	defer cancel()
+	return s.Vault.DestroyKeyInAll(ctx, id)
+}
+
 // sweepKeys destroys the keys that no shard's leader will, for as long as this node leads the directory.
 // A repeated submit may write one after its job has ended. And a submit that the directory refused has left its secrets
 // in the log all the same, among which a rerun has those of documents that were sent.

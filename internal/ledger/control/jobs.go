@@ -152,6 +152,9 @@ func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.R
 
 func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
 	bound, found, err := c.ask(ctx, ref.Job, query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true})
+	if err == nil && bound.Archive != nil {
+		err = c.directory.awaitMergesSaved(ctx)
+	}
 	if err != nil {
 		return api.TranscriptHead{}, err
 	}

@@ -63,6 +63,20 @@ func (s *Server) awaitRegister(ctx context.Context) error {
 	return nil
 }
 
+// awaitMergesSaved comes before a customer gets a checkpoint of an archive, which may cover any merge so far.
+// If a restore lost one of those, the next audit would find that history had been rewritten.
+func (d *localDirectory) awaitMergesSaved(ctx context.Context) error {
+	var merged uint64
+	err := d.barrier(ctx, func(state *directory.State) { merged = state.LastMerging() })
+	if err != nil {
+		return err
+	}
+	if saved, err := d.awaitSaved(ctx, merged); saved || err != nil {
+		return err
+	}
+	return api.Errorf(api.Unavailable, "the job's transcript has a merge that the blob store has yet to record: %v", d.fault())
+}
+
 // checkReaders gives errUnknownCharges if a restore has lost any owner who read a run's documents. Invited again,
 // she would have a new budget. Only an archive that did not wait for the register, as 59ac79b's did not, can have one.
 func (c *caller) checkReaders(ctx context.Context, run *directory.Job) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/clock"
 	"capline/internal/ledger/directory"
 	"capline/internal/policy"
 	"capline/internal/proto/api"
@@ -41,7 +42,7 @@ func (w *watch) pass(d time.Duration) roster.Presence {
 		w.hello(2, 8, "")
 	}
 	w.copyBars(w.state)
-	changes, _ := w.changes(w.state, w.now)
+	changes, _ := w.changes(w.state, w.now, clock.Span{Earliest: w.now, Latest: w.now})
 	w.state.Do(directory.Command{Presence: &changes})
 	return w.state.Account(directory.Owner, 1).Presence
 }

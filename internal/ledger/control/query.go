@@ -56,7 +56,7 @@ func (c *caller) find(id ident.Job) (bound directory.Job, merges int, err error)
 	var exists bool
 	c.directory.inspect(func(state *directory.State) {
 		bound, exists = state.Job(id)
-		merges = state.LastingMergeCount()
+		merges = state.RegisterMergeCount()
 	})
 	if !exists || !c.sees(&bound) {
 		return directory.Job{}, 0, api.Errorf(api.NotFound, "there is no job %s: `capline jobs` lists yours", id)

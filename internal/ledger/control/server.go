@@ -23,6 +23,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/clock"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
@@ -41,10 +42,12 @@ var ErrNotLeading = mesh.ErrNotHere
 
 // Config is what a Server needs from its node.
 type Config struct {
-	Node   layout.NodeID
-	Vault  *custody.Vault
-	Blobs  blob.Store
-	Mesh   *mesh.Mesh
+	Node  layout.NodeID
+	Vault *custody.Vault
+	Blobs blob.Store
+	Mesh  *mesh.Mesh
+	// Clock is for all that is dated, and for all that ages by a date.
+	Clock  *clock.Clock
 	Logger *slog.Logger
 	// Memory is how many bytes this ledger may use.
 	Memory int64
@@ -76,7 +79,9 @@ type Server struct {
 	archives *archiveCache
 	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
 	checking *semaphore.Weighted
-	// knownMerges is a prefix of the directory's lasting merges, for the archives.
+	// archiving has a channel for each job that is being archived here, which closes when that ends.
+	archiving sync.Map
+	// knownMerges is a prefix of the directory's merges in the register's order, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
 
 	directory atomic.Pointer[localDirectory]
@@ -121,6 +126,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	pollRPC.mount(mux, s.servePoll)
 	recordRPC.mount(mux, s.serveRecord)
 	registeredRPC.mount(mux, s.serveRegistered)
+	archivedRPC.mount(mux, s.serveArchived)
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)
 	memoryRPC.mount(mux, s.serveMemory)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
@@ -54,11 +53,14 @@ func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.P
 			return prepared, err
 		}
 	}
-	now := time.Now()
-	if err := c.noteUpload(ctx, id, now); err != nil {
+	now, err := c.agreedTime(ctx)
+	if err == nil {
+		err = c.noteUpload(ctx, id, now.Latest)
+	}
+	if err != nil {
 		return api.Prepared{}, err
 	}
-	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted}, now)
+	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted}, now.Latest)
 	return prepared, nil
 }
 

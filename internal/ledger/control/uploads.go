@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/kernel"
+	"capline/internal/ledger/clock"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
@@ -23,6 +24,17 @@ const (
 // uploadNotes is where each ticket leaves an empty blob, named JOB/CUSTOMER/HOUR. The sweep goes by these notes
 // and not by the jobs that it finds in the store, which may be those of another cluster, or of this one before a restore.
 func (s *Server) uploadNotes() string { return "uploads/" + s.Vault.Incarnation().String() + "/" }
+
+// agreedTime waits for a time that does not rest on this ledger's clock alone, which takes a moment after it starts.
+func (s *Server) agreedTime(ctx context.Context) (clock.Span, error) {
+	for {
+		if now, agreed := s.Clock.Now(); agreed {
+			return now, nil
+		} else if !sleep.For(ctx, admitPause) {
+			return now, fmt.Errorf("this ledger has yet to compare its clock with another's: %w", ctx.Err())
+		}
+	}
+}
 
 func (c *caller) noteUpload(ctx context.Context, id ident.Job, now time.Time) error {
 	if err := c.room.allowTicket(c.directory, c.id, id); err != nil {
@@ -62,21 +74,25 @@ func (s *Server) latestUploadNotes(ctx context.Context) (map[ident.Job]uploadNot
 func (s *Server) sweepUploads(ctx context.Context, d *localDirectory) {
 	for wait := time.Duration(0); sleep.For(ctx, wait); {
 		wait = sweepUploadsEvery
-		if err := s.sweepUploadsOnce(ctx, d, time.Now()); err != nil && ctx.Err() == nil {
+		if err := s.sweepUploadsOnce(ctx, d); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("cannot remove abandoned uploads", "error", err)
 			wait = sweepEvery
 		}
 	}
 }
 
-func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory, now time.Time) error {
+func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory) error {
+	now, err := s.agreedTime(ctx)
+	if err != nil {
+		return err
+	}
 	notes, failures := s.latestUploadNotes(ctx)
 	for id, note := range notes {
 		var j directory.Job
 		var bound bool
 		d.inspect(func(state *directory.State) { j, bound = state.Job(id) })
 		_ = s.room.allowTicket(d, note.customer, id) // A new leader learns here of the tickets that others gave.
-		switch age := now.Sub(time.Unix(note.hour, 0)) - time.Hour; {
+		switch age := now.Earliest.Sub(time.Unix(note.hour, 0)) - time.Hour; {
 		case bound && age > ticket.Lifetime && j.Place == directory.Live:
 			failures = errors.Join(failures, s.sweepLive(ctx, &j, age))
 		case bound && age > ticket.Lifetime:

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -54,6 +55,15 @@ func (v *Vault) OtherIncarnations(ctx context.Context) ([]ident.Hash, error) {
 // DestroyKeysOf destroys every key of an incarnation.
 func (v *Vault) DestroyKeysOf(ctx context.Context, incarnation ident.Hash) error {
 	return v.store.DeletePrefix(ctx, v.keysOf(incarnation))
+}
+
+// DestroyKeyInAll is DestroyKey for every incarnation.
+func (v *Vault) DestroyKeyInAll(ctx context.Context, id ident.Job) error {
+	others, err := v.OtherIncarnations(ctx)
+	for _, incarnation := range append(others, v.incarnation) {
+		err = cmp.Or(err, v.store.DeletePrefix(ctx, v.keysOf(incarnation)+id.String()))
+	}
+	return err
 }
 
 // eachFolder gives visit the segment after prefix of each blob's key, and the whole key.

@@ -48,6 +48,8 @@ type Job struct {
 	Noted uint64 `json:"noted,omitempty"`
 	// Copied is the Work of the job's copy in a backup, until the restored directory opens.
 	Copied uint64 `json:"copied,omitempty"`
+	// Uploading is set if the job was deleted while packs of it may have been on their way to the blob store.
+	Uploading bool `json:"uploading,omitempty"`
 	Provenance
 	// Archive is set while the job is Archived, and never changes while the directory is open.
 	Archive *Archive `json:"archive,omitempty"`
@@ -247,6 +249,8 @@ func (s *State) archive(c *Archive) Outcome {
 type Delete struct {
 	Job    ident.Job `json:"job"`
 	Purged bool      `json:"purged,omitempty"`
+	// Uploading becomes the job's.
+	Uploading bool `json:"uploading,omitempty"`
 	// Registered has the register keep the deletion. Earlier releases' commands lack it.
 	Registered bool `json:"registered,omitempty"`
 }
@@ -260,6 +264,7 @@ func (s *State) delete(c *Delete) Outcome {
 		if err := s.CheckUnneeded(j); err != nil {
 			return Outcome{Err: err}
 		}
+		j.Uploading = c.Uploading
 		if s.forget(j); c.Registered {
 			s.note(j, s.nextVersion())
 		}

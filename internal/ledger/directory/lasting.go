@@ -2,46 +2,48 @@ package directory
 
 import (
 	"slices"
-	"sort"
 
 	"capline/internal/kernel/roster"
 )
 
 // An archive takes later merges each time that it is read, and customers hold signed checkpoints over what those add.
-// So it takes only the merges that the register has, and in the register's order. Shards cannot wait for that, and after
-// a restore they are in another order if the backup had a merge that the register lacked. The header then has
+// So it takes them in the register's order, which no restore changes. Shards have them in the MergeLog's, which
+// differs if a backup had a merge that the register lacked. The header then has
 // Retold, which stands for the first RetoldFor records of the MergeLog.
 
 // Closed reports whether a restored directory has yet to read the register, or to save what it made of it.
 func (s *State) Closed() bool { return s.Inheriting || s.Life > 0 && s.Registered < s.Inherited }
 
-// mergesBetween returns, in the register's order, the merges after one version, or all for zero, up to another.
-func (s *State) mergesBetween(after, upTo uint64) (merges []roster.Merge) {
+// RegisterMerges returns, in the register's order, the merges after a version, or all for zero.
+// Unless the directory is Closed, the list only grows, and no restore changes the part that is saved.
+func (s *State) RegisterMerges(after uint64) (merges []roster.Merge) {
 	if after == 0 {
 		merges = slices.Clone(s.Retold)
 	}
 	for _, record := range s.MergeLog[s.RetoldFor:] {
-		if record.Version > after && record.Version <= upTo {
+		if record.Version > after {
 			merges = append(merges, record.Enrollments)
 		}
 	}
 	return merges
 }
 
-// LastingMerges returns the merges that no restore can lose or put in another order, unless the directory is Closed.
-func (s *State) LastingMerges() []roster.Merge { return s.mergesBetween(0, s.Registered) }
+// RegisterMergeCount counts all the RegisterMerges.
+func (s *State) RegisterMergeCount() int { return len(s.Retold) + len(s.MergeLog) - s.RetoldFor }
 
-// LastingMergeCount counts the LastingMerges.
-func (s *State) LastingMergeCount() int {
-	later := s.MergeLog[s.RetoldFor:]
-	return len(s.Retold) + sort.Search(len(later), func(i int) bool { return later[i].Version > s.Registered })
+// LastMerging returns the last version that made a merge.
+func (s *State) LastMerging() uint64 {
+	if len(s.MergeLog) == 0 {
+		return 0
+	}
+	return s.MergeLog[len(s.MergeLog)-1].Version
 }
 
 // beginLife forgets the backup's order of merges, unless the register is lost and that is the best there is.
 func (s *State) beginLife(life uint32) {
 	var kept []roster.Merge
 	if s.Waived {
-		kept = s.LastingMerges()
+		kept = s.RegisterMerges(0)
 	}
 	s.Life, s.Retold, s.RetoldFor = life, kept, len(s.MergeLog)
 }

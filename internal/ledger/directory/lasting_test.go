@@ -104,15 +104,17 @@ func TestNumbersAndTheOrderOfLastingMergesSurviveAnyRestores(t *testing.T) {
 			if l.Closed() {
 				continue
 			}
-			lasting := l.LastingMerges()
+			lasting := l.RegisterMerges(0)
 			if len(lasting) < len(shown) || !slices.EqualFunc(lasting[:len(shown)], shown, slices.Equal) {
 				t.Fatalf("seed %d, step %d: archives took %v, and now take %v", seed, step, shown, lasting)
 			}
-			shown = lasting
+			if l.LastSaved() >= l.LastMerging() {
+				shown = lasting
+			}
 		}
 		l.save(true)
 		var told roster.Roster
-		for _, merge := range l.LastingMerges() {
+		for _, merge := range l.RegisterMerges(0) {
 			told.Merge(merge)
 		}
 		if slices.ContainsFunc(l.Merges(), func(merge roster.Merge) bool { return !told.Implies(merge) }) {

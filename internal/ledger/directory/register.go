@@ -84,7 +84,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, Fact{Machine: &MachineFact{s.account(Owner, uint32(m.Enrollment)).first(), m.Key, Ruling{m.Standing, m.Changed}}})
 		}
 	}
-	for _, enrollments := range s.mergesBetween(since, s.Latest) {
+	for _, enrollments := range s.RegisterMerges(since) {
 		merge := make([]ident.Hash, len(enrollments))
 		for i, e := range enrollments {
 			merge[i] = s.account(Owner, uint32(e)).first()
@@ -118,10 +118,7 @@ func (s *State) LastFact() uint64 {
 			last = max(last, accounts[len(accounts)-1].Made)
 		}
 	}
-	if len(s.MergeLog) > 0 {
-		last = max(last, s.MergeLog[len(s.MergeLog)-1].Version)
-	}
-	return last
+	return max(last, s.LastMerging())
 }
 
 // Saved tells that the blob store has confirmed every fact up to a version.

@@ -130,7 +130,7 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	} else if err = u.takeSlot(ctx, t); err == nil { // One that is there already is written again: it may be damaged, or another placer may not have synced it yet.
 		err = u.store.Put(ctx, t.key(), bytes.NewReader(data), size)
 	}
-	if errors.Is(err, errNotInManifest) || errors.Is(err, errNoSlot) {
+	if errors.Is(err, errNotInManifest) || errors.Is(err, errDeleted) || errors.Is(err, errNoSlot) {
 		return http.StatusUnprocessableEntity, err
 	} else if err != nil {
 		return u.storeFailed(t, err)
@@ -138,6 +138,8 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	_, _ = io.WriteString(w, stored.String()) // A customer who has left will send it again.
 	return http.StatusOK, nil
 }
+
+var errDeleted = errors.New("the job has been deleted")
 
 var errNotInManifest = errors.New("the job's manifest has no pack of these groups and this size")
 
@@ -148,6 +150,13 @@ func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []b
 	}
 	if f := in.shelfOf(l.First); f == nil || f.key != l.Key() || f.Groups != l.Groups || f.Size < l.Size {
 		return stored, errNotInManifest
+	}
+	ctx, cancel := context.WithTimeout(ctx, pack.StoreWithin)
+	defer cancel()
+	if _, err := u.store.Stat(ctx, pack.Manifests.Key(t.job, t.manifest)); errors.Is(err, blob.ErrNotFound) {
+		return stored, errDeleted
+	} else if err != nil {
+		return stored, err
 	}
 	if err := u.store.Create(ctx, l.Key(), data); !errors.Is(err, blob.ErrExists) {
 		return t.hash, err

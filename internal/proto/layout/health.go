@@ -21,6 +21,8 @@ type NodeHealth struct {
 	Error string `json:"error,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
+	// Clock says how its clock is wrong.
+	Clock string `json:"clock,omitempty"`
 	// BlobError says why it cannot reach the blob store.
 	BlobError string    `json:"blob_error,omitempty"`
 	Placers   int       `json:"placers"`
@@ -38,6 +40,8 @@ func (n NodeHealth) State() string {
 		return "leaving"
 	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt == RolledBack || r.Halt == MarkLost }):
 		return "halted"
+	case n.Clock != "":
+		return "wrong clock"
 	case n.BlobError != "":
 		return "no blob store"
 	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return !r.Cleared }):

@@ -21,6 +21,8 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d is being removed", node.ID))
 		case node.Error != "":
 			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
+		case node.Clock != "":
+			problems = append(problems, fmt.Sprintf("ledger %d has a wrong clock, and leaves the lead to others until it is set: it is %s", node.ID, node.Clock))
 		case node.BlobError != "":
 			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
 		case node.Slow != "":

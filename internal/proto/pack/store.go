@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
@@ -34,6 +35,10 @@ func (k Kind) MaxSize() int64 {
 	}
 	return 0
 }
+
+// StoreWithin is how long a placer may take to store a pack, from when it saw the job's manifest in the store.
+// A deletion removes the manifest, and so can wait out the packs that are on their way.
+const StoreWithin = 40 * time.Second
 
 // Prefix covers everything that was uploaded for a job.
 func Prefix(job ident.Job) string { return "jobs/" + job.String() }

@@ -63,11 +63,13 @@ func (r Root) verify(leaf *x509.Certificate, own *Credential) error {
 	if own == nil {
 		return nil
 	}
-	if time.Now().After(leaf.NotAfter) {
+	self, peer := own.current.Load().Leaf.Subject, leaf.Subject
+	// Ledgers ask no date of each other. Each can sign what it likes, and one with a wrong clock must reach the rest to find out.
+	peers := Role(self.CommonName) == Ledger && Role(peer.CommonName) == Ledger
+	if now, _ := own.now(); !peers && now.After(leaf.NotAfter) {
 		return fmt.Errorf("the %s's certificate expired at %s: check both servers' clocks", leaf.Subject.CommonName, leaf.NotAfter.Format(time.RFC3339))
 	}
-	self, peer := own.current.Load().Leaf.Subject, leaf.Subject
-	if Role(self.CommonName) == Ledger && Role(peer.CommonName) == Ledger && self.SerialNumber != peer.SerialNumber {
+	if peers && self.SerialNumber != peer.SerialNumber {
 		return ErrOtherIncarnation
 	}
 	return nil
@@ -85,15 +87,28 @@ func PeerRole(state *tls.ConnectionState) Role {
 type Authority struct {
 	key         ed25519.PrivateKey
 	incarnation string
+	now         Clock
 }
 
+// A Clock returns the earliest and the latest that the time may be. Certificates are dated by the latest, and expire by the earliest.
+type Clock func() (earliest, latest time.Time)
+
+func systemClock() (earliest, latest time.Time) { return time.Now(), time.Now() }
+
 // NewAuthority returns the authority with this secret seed.
-func NewAuthority(seed [32]byte) *Authority { return &Authority{key: ed25519.NewKeyFromSeed(seed[:])} }
+func NewAuthority(seed [32]byte) *Authority {
+	return &Authority{key: ed25519.NewKeyFromSeed(seed[:]), now: systemClock}
+}
 
 // During returns the authority for one incarnation of the cluster. Ledgers of different incarnations refuse
 // each other, so a node that slept through a restore cannot disturb the restored cluster.
 func (a *Authority) During(incarnation ident.Hash) *Authority {
-	return &Authority{key: a.key, incarnation: incarnation.String()}
+	return &Authority{key: a.key, incarnation: incarnation.String(), now: a.now}
+}
+
+// By returns the authority with another clock, which its credentials keep too.
+func (a *Authority) By(now Clock) *Authority {
+	return &Authority{key: a.key, incarnation: a.incarnation, now: now}
 }
 
 // Root returns what peers must pin.
@@ -101,9 +116,15 @@ func (a *Authority) Root() Root { return Root(a.key.Public().(ed25519.PublicKey)
 
 // Credential returns a credential that the authority renews in this process.
 func (a *Authority) Credential(role Role) (*Credential, error) {
-	return newCredential(context.Background(), a.Root(), func(_ context.Context, key ed25519.PublicKey) ([]byte, error) {
-		return a.issue(role, key, time.Now())
-	})
+	c := &Credential{root: a.Root(), now: a.now, issue: func(_ context.Context, key ed25519.PublicKey) ([]byte, error) {
+		return a.issueNow(role, key)
+	}}
+	return c, c.renew(context.Background())
+}
+
+func (a *Authority) issueNow(role Role, key ed25519.PublicKey) ([]byte, error) {
+	_, now := a.now()
+	return a.issue(role, key, now)
 }
 
 func (a *Authority) issue(role Role, key ed25519.PublicKey, now time.Time) ([]byte, error) {

@@ -40,12 +40,13 @@ type issuer func(ctx context.Context, key ed25519.PublicKey) (der []byte, err er
 type Credential struct {
 	root    Root
 	issue   issuer
+	now     Clock
 	dial    Dialer
 	current atomic.Pointer[tls.Certificate]
 }
 
 func newCredential(ctx context.Context, root Root, issue issuer) (*Credential, error) {
-	c := &Credential{root: root, issue: issue}
+	c := &Credential{root: root, issue: issue, now: systemClock}
 	if err := c.renew(ctx); err != nil {
 		return nil, err
 	}
@@ -66,7 +67,8 @@ func (c *Credential) KeepFresh(ctx context.Context, log *slog.Logger) {
 			return
 		case <-tick:
 		}
-		if err := c.renewIfDue(ctx, time.Now()); err != nil && ctx.Err() == nil {
+		_, now := c.now()
+		if err := c.renewIfDue(ctx, now); err != nil && ctx.Err() == nil {
 			log.Warn("cannot renew the certificate yet", "expires", c.current.Load().Leaf.NotAfter, "error", err)
 		}
 	}
@@ -151,7 +153,7 @@ func (a *Authority) PlacerHandler(accepted []ident.Hash) http.Handler {
 			http.Error(w, "the body must be an Ed25519 public key", http.StatusBadRequest)
 			return
 		}
-		der, err := a.issue(Placer, key, time.Now())
+		der, err := a.issueNow(Placer, key)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return

@@ -89,7 +89,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		slots <- struct{}{}
 		go func() {
 			defer func() { <-slots }()
-			if err := admit(ctx, tls.Server(raw, config), protocols); err != nil {
+			if err := s.admit(ctx, tls.Server(raw, config), protocols); err != nil {
 				log.Debug("refused a connection", "peer", raw.RemoteAddr(), "error", err)
 				_ = raw.Close()
 			}
@@ -97,7 +97,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func admit(ctx context.Context, conn *tls.Conn, protocols map[string]Protocol) error {
+func (s *Server) admit(ctx context.Context, conn *tls.Conn, protocols map[string]Protocol) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -111,7 +111,8 @@ func admit(ctx context.Context, conn *tls.Conn, protocols map[string]Protocol) e
 	if protocol.Role == Placer {
 		// A link must not outlive its certificate, or a placer could never be shut out. The moment is
 		// random so that an honest placer, which comes back with a newer one, does not lose all its links at once.
-		half := max(1, time.Until(state.PeerCertificates[0].NotAfter)/2)
+		now, _ := s.Credential.now()
+		half := max(1, min(Lifetime, state.PeerCertificates[0].NotAfter.Sub(now))/2)
 		if err := conn.SetReadDeadline(time.Now().Add(half + rand.N(half))); err != nil {
 			return err
 		}

@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/pki"
+)
+
+const (
+	clockPath = "/v1/node/clock"
+	// A ledger sees at once when its own clock is set. The others' it need only ask for now and then.
+	askClocksEvery, askFirstClocksEvery = 5 * time.Second, 50 * time.Millisecond
+)
+
+func (n *node) serveClock(context.Context, []byte) ([]byte, error) {
+	return n.clock.Own().MarshalText()
+}
+
+// authority issues and checks certificates by the ledgers' time.
+func (n *node) authority() *pki.Authority {
+	return n.vault.Authority().By(func() (earliest, latest time.Time) {
+		now, _ := n.clock.Now()
+		return now.Earliest, now.Latest
+	})
+}
+
+// compareClocks keeps up with the other ledgers' clocks, until ctx ends.
+func (n *node) compareClocks(ctx context.Context) {
+	for wait, problem := askFirstClocksEvery, ""; ; {
+		n.askClocks(ctx, wait+time.Second)
+		was := problem
+		if problem = n.clock.Problem(); problem != "" && was == "" {
+			n.log.Warn("this ledger's clock is wrong, so it goes by the others' and leaves the lead to them", "clock", problem)
+		}
+		if !sleep.For(ctx, wait) {
+			return
+		}
+		wait = min(2*wait, askClocksEvery)
+		if _, agreed := n.clock.Now(); !agreed {
+			wait = askFirstClocksEvery
+		}
+	}
+}
+
+func (n *node) askClocks(ctx context.Context, within time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	var wg sync.WaitGroup
+	ledgers := n.mesh.Layout().Nodes
+	n.clock.Keep(ledgers)
+	for _, peer := range ledgers {
+		if peer.ID == n.config.Node {
+			continue
+		}
+		wg.Go(func() {
+			var said time.Time
+			if text, err := n.mesh.PostTo(ctx, peer.Addr, clockPath, nil); err == nil && said.UnmarshalText(text) == nil {
+				n.clock.Hear(peer.ID, said)
+			}
+		})
+	}
+	wg.Wait()
+}

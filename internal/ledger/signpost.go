@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/layout"
+)
+
+// postLedgers keeps the blob store's list of ledgers current whenever this node leads the directory, until ctx ends.
+func (n *node) postLedgers(ctx context.Context) {
+	for posted := []layout.Node(nil); sleep.For(ctx, layoutEvery); {
+		h, ledgers := n.replica(layout.Directory), n.mesh.Layout().Nodes
+		if h == nil || !h.IsLeader() {
+			posted = nil
+		} else if !slices.Equal(ledgers, posted) && n.store.PostLedgers(ctx, ledgers) == nil { // The probe reports a store that fails.
+			posted = ledgers
+		}
+	}
+}
+
+// findPeers learns the newest layout from the ledgers that this node knows of or, if no other answers, from those that
+// the blob store lists. It returns false if it could ask neither.
+func (n *node) findPeers(ctx context.Context) bool {
+	known := n.mesh.Survey(ctx)
+	if slices.ContainsFunc(known.Nodes, func(peer layout.NodeHealth) bool { return peer.ID != n.config.Node && peer.Error == "" }) {
+		return true
+	}
+	posted, err := n.store.PostedLedgers(ctx)
+	var wg sync.WaitGroup
+	for _, peer := range posted {
+		if !slices.Contains(known.Layout.Nodes, peer) {
+			wg.Go(func() { n.mesh.Ask(ctx, peer) })
+		}
+	}
+	wg.Wait()
+	return err == nil
+}
