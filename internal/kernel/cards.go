@@ -20,14 +20,18 @@ const (
 	Combines
 	// Decks is the number of decks.
 	Decks
+	// Won is no deck, but a further card for an owner that the task's lot has named.
+	Won = Decks
 	// Again is no deck, but a task that its owner has drawn before.
-	Again = Decks
+	Again = Won + 1
 )
 
 func (j *Job) makeDecks() {
 	for d := range Decks {
 		j.decks[d] = deck.New(j.order.Seed, uint8(d))
 	}
+	j.tickets, j.listed = deck.NewDrum(j.order.Seed, deck.TicketStream, j.owner), deck.NewDrum(j.order.Seed, deck.ListStream, j.owner)
+	j.named = map[ident.Task][]ident.Enrollment{}
 }
 
 // Cards is how many cards of a deck may be drawn now.
@@ -75,7 +79,7 @@ func (j *Job) fillWindow() {
 
 // setReaders gives a group further cards only once it has been drawn, so a group's first reader is always the seed's choice.
 func (j *Job) setReaders(id ident.Task, n int, in Deck) {
-	if !j.needsWork(id) || in == Fresh || in >= Decks || id.IsCombine() != (in == Combines) || n > MaxReaders {
+	if !j.needsWork(id) || in == Fresh || in > Won || in != Won && id.IsCombine() != (in == Combines) || n > MaxReaders {
 		return
 	}
 	if t := j.peek(id); id.IsCombine() || t.readers > 0 {
@@ -90,19 +94,26 @@ func (j *Job) setExtra(id ident.Task, cards int, in Deck) {
 		j.withdraw(id, t.extraIn)
 	}
 	for t.extraIn = in; int(t.extra) < cards; t.extra++ {
+		if in == Won {
+			j.record(transcript.Event{Kind: transcript.Card, Task: id, Number: uint32(j.causeOfCard(id))})
+			continue
+		}
 		j.decks[in].Add(id)
 		j.record(transcript.Event{Kind: transcript.AddCard, Task: id, Number: uint32(in)})
 	}
 }
 
 func (j *Job) withdraw(id ident.Task, from Deck) {
-	j.decks[from].Withdraw(id)
+	if from != Won {
+		j.decks[from].Withdraw(id)
+	}
 	j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(from)})
 }
 
 // withdrawAll follows every verdict, so that only a task that needs work has cards.
 func (j *Job) withdrawAll(id ident.Task) {
 	t := j.task(id)
+	delete(j.named, id)
 	if j.setExtra(id, 0, t.extraIn); t.fresh == 0 {
 		return
 	}

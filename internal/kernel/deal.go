@@ -20,22 +20,29 @@ func (j *Job) draw(e ident.Enrollment, from Deck) (ident.Task, bool) {
 	if !ok {
 		return 0, false
 	}
-	charge, _ := j.price(owner, id)
-	j.accounts = roster.Grow(j.accounts, owner)
-	j.accounts[owner] += charge
-	j.counts.Reads += uint64(charge)
-	j.counts.Grants++
-	j.addAttempt(id, e, pending)
-	j.recordAttempt(transcript.Draw, e, id, uint32(from))
-
-	t := j.task(id)
-	if t.readers++; from == Fresh {
+	j.charge(e, id, from)
+	if t := j.task(id); from == Fresh {
 		t.fresh--
+		j.tickets.Enter(e)
 		j.fillWindow()
 	} else {
 		t.extra--
 	}
 	return id, true
+}
+
+// charge makes an enrollment a reader of a task. It is the only way in which an entry lets an owner read more.
+func (j *Job) charge(e ident.Enrollment, id ident.Task, from Deck) {
+	owner := j.owner(e)
+	charge, may := j.price(owner, id)
+	j.accounts = roster.Grow(j.accounts, owner)
+	j.accounts[owner] += charge
+	invariant(may && j.accounts[owner] <= j.terms().Cap && j.peek(id).readers < MaxReaders)
+	j.counts.Reads += uint64(charge)
+	j.counts.Grants++
+	j.task(id).readers++
+	j.addAttempt(id, e, pending)
+	j.recordAttempt(transcript.Draw, e, id, uint32(from))
 }
 
 // price is the rule of the draw: whether an owner may become a new reader of a task, and for how many groups it is then charged.
@@ -72,23 +79,32 @@ func (j *Job) price(owner ident.Enrollment, id ident.Task) (charge uint32, may b
 	return charge, true
 }
 
-// handOver gives a task again to an owner who has paid for it and has yet to answer. It shows that owner nothing new.
+// handOver gives a task again to an owner who has paid for it and has yet to answer. It shows that owner nothing new,
+// and gives it back its vote if it had failed.
 func (j *Job) handOver(e ident.Enrollment, id ident.Task) bool {
 	if !j.Awaits(e, id) {
 		return false
 	}
+	at, _ := j.openAttempt(j.owner(e), id)
+	j.setState(at, pending)
 	j.recordAttempt(transcript.Handover, e, id, 0)
 	return true
 }
 
-// Awaits reports whether the enrollment's owner has paid for a task, and its report would count.
+// Awaits reports whether the enrollment's owner has paid for a task that needs work, and has yet to answer.
 func (j *Job) Awaits(e ident.Enrollment, id ident.Task) bool {
 	owner := j.owner(e)
 	if !j.needsWork(id) || j.overCap(owner) {
 		return false
 	}
-	_, found := j.pendingAttempt(owner, id)
+	_, found := j.openAttempt(owner, id)
 	return found
+}
+
+// hears reports whether the enrollment's owner may hold a task's keys: it has paid, has its vote, and is not over the cap.
+func (j *Job) hears(e ident.Enrollment, id ident.Task) bool {
+	_, votes := j.votingAttempt(e, id)
+	return votes && !j.overCap(e)
 }
 
 // MayDraw reports whether the enrollment's owner could be dealt a card of a task, if there were one.

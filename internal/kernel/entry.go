@@ -11,7 +11,7 @@ import (
 )
 
 // EntryVersion is the first byte of a log entry.
-const EntryVersion = 2
+const EntryVersion = 3
 
 // The commands. Their numbers are stored.
 const (
@@ -31,6 +31,10 @@ const (
 	opCancel
 	opCheckpoint
 	opSetNote
+	opSetTickets
+	opList
+	opDrawLot
+	opFormDeckCombine
 )
 
 const anyLength = 1 << 30
@@ -81,7 +85,7 @@ func (e Entry) SetReaders(id ident.Job, task ident.Task, n uint8, in Deck) Entry
 
 // FormCombine makes a combine over accepted groups that are in none, and gives it a quorum of cards.
 func (e Entry) FormCombine(id ident.Job, groups []uint32) Entry {
-	return codec.AppendList(e.about(opFormCombine, id), groups)
+	return codec.AppendList(e.about(opFormDeckCombine, id), groups)
 }
 
 // Split retires a combine that has no result, and frees its groups for other combines.
@@ -186,7 +190,15 @@ func (k *Kernel) command(op uint8, r *codec.Reader) {
 	case opSetReaders:
 		j.setReaders(codec.Uint[ident.Task](r), int(readByte(r)), Deck(readByte(r)))
 	case opFormCombine:
-		j.formCombine(codec.List[uint32](r, nil, anyLength))
+		j.formCombine(codec.List[uint32](r, nil, anyLength), Won)
+	case opFormDeckCombine:
+		j.formCombine(codec.List[uint32](r, nil, anyLength), Combines)
+	case opSetTickets:
+		j.setTickets(codec.Uint[uint32](r))
+	case opList:
+		j.list(codec.List[ident.Enrollment](r, nil, anyLength))
+	case opDrawLot:
+		j.drawLot(codec.Uint[ident.Task](r), Lot{codec.Uint[uint8](r), codec.Uint[uint32](r), r.Bool()})
 	case opSplit:
 		j.split(codec.Uint[ident.Task](r))
 	case opGiveUp:

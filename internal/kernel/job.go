@@ -33,6 +33,10 @@ type Job struct {
 	decks [Decks]*deck.Deck
 	// window is how many fresh cards are kept. The groups before frontier have been given theirs.
 	window, frontier uint32
+	// tickets has the last owners to draw a fresh card, and listed those that the policy says are reachable.
+	tickets, listed *deck.Drum[ident.Enrollment]
+	// named has the owners who may take a task's further cards, in the seed's order.
+	named map[ident.Task][]ident.Enrollment
 	// inherited is the digest of the charges that a rerun has been given so far.
 	inherited ident.Hash
 
@@ -42,6 +46,8 @@ type Job struct {
 	overruns []job.Overrun
 	// doubted lists, with repeats, the accepted tasks that a merge has ever put in doubt.
 	doubted []ident.Task
+	// rechecks has, in order, the places of the attempts that voted when their task had a result already.
+	rechecks []int
 	// findings counts the overruns and disputes, and resumed those after which the customer chose to go on.
 	findings, resumed uint32
 

@@ -3,6 +3,7 @@ package kernel
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -28,22 +29,24 @@ func digestOf(sealed []byte, faulty bool) digest {
 }
 
 // report takes a machine's word on a task. An owner's first result is its vote, whichever of its machines sends it.
-// A failure is no vote and decides nothing, since it may be the machine's own.
+// A failure is no vote and decides nothing, since it may be the machine's own. But it ends the owner's attempt:
+// otherwise one machine could fail, to call a further reader, while its sibling waited to vote with that reader.
 func (j *Job) report(e ident.Enrollment, report *Report) (vote Answer, accepted bool) {
 	id := report.Task
-	if !j.needsWork(id) {
-		return 0, false
-	}
-	at, found := j.pendingAttempt(j.owner(e), id)
+	at, found := j.votingAttempt(e, id)
 	if !found {
 		return 0, false
 	}
 	if report.Failure != exchange.NoFailure {
+		j.setState(at, failed)
 		j.recordAttempt(transcript.Fail, e, id, uint32(report.Failure))
 		return 0, false
 	}
 	vote = j.answerTo(id, report)
-	j.setState(at, uint8(vote))
+	if j.setState(at, uint8(vote)); j.peek(id).verdict == Rechecking {
+		place, _ := slices.BinarySearch(j.rechecks, at)
+		j.rechecks = slices.Insert(j.rechecks, place, at)
+	}
 	j.recordAttempt(transcript.Report, e, id, uint32(vote))
 	switch t := j.peek(id); {
 	case j.votesLacking(id, vote) > 0:
@@ -98,8 +101,20 @@ func (j *Job) votesLacking(id ident.Task, answer Answer) int {
 	return lacking
 }
 
+// voters counts the different owners behind an answer, without trusting that each has only one attempt.
+func (j *Job) voters(id ident.Task, answer Answer) int {
+	owners := make([]ident.Enrollment, 0, MaxReaders)
+	for _, a := range j.attemptsAt(id) {
+		if owner := j.owner(a.enrollment()); a.state() == uint8(answer) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
+		}
+	}
+	return len(owners)
+}
+
 // accept is the only way for an entry to store a result. Its caller has seen that the task is open, which it never is again.
 func (j *Job) accept(id ident.Task, answer Answer, sealed []byte) {
+	invariant(j.peek(id).verdict == Open && j.voters(id, answer) >= j.terms().Quorum())
 	j.keepResult(id, answer, sealed)
 	delete(j.digests, keyOf(id, answer))
 	j.record(transcript.Event{Kind: transcript.Accept, Task: id, Number: uint32(answer)})
@@ -151,6 +166,7 @@ func (j *Job) keepFailure(id ident.Task, why exchange.Failure) {
 
 func (j *Job) setVerdict(id ident.Task, v Verdict) {
 	t := j.task(id)
+	invariant(v != Open && (t.verdict == Open || t.verdict.HasResult() && v.HasResult()))
 	if t.verdict.NeedsWork() {
 		j.counts.Unsettled--
 	}

@@ -48,7 +48,9 @@ type Kernel struct {
 	// jobs is in the order of opening, and so of number. opened counts every job that there has been.
 	jobs   []*Job
 	opened uint32
-	byID   map[ident.Job]*Job
+	// byID keeps a nil for each job that was dropped, so that none is opened twice.
+	byID    map[ident.Job]*Job
+	dropped []ident.Job
 
 	// The rest is Apply's own. The first so many turns are waiting.
 	out     outcomes
@@ -57,10 +59,10 @@ type Kernel struct {
 	trails  trails
 }
 
-// follow applies news from the directory. Versions only rise, so an update that is repeated or late cannot open
-// a job a second time, with a fresh budget, or lift a bar that came after it.
+// follow applies news from the directory. Versions only rise, so an update that is repeated or late cannot lift a bar
+// that came after it. One that would leave a gap, in the versions or in the merges, is refused whole.
 func (k *Kernel) follow(update *feed.Update) {
-	if update.From > k.version || update.To < k.version {
+	if update.From > k.version || update.To < k.version || update.FirstMerge < 0 || update.FirstMerge > k.MergeCount() {
 		return
 	}
 	// Bars too many for one entry come ahead in parts, which leave the version as it is.
@@ -84,7 +86,7 @@ func (k *Kernel) follow(update *feed.Update) {
 		}
 	}
 	for _, order := range update.Open {
-		if k.byID[order.ID] == nil {
+		if _, known := k.byID[order.ID]; !known {
 			k.opened++
 			k.add(open(k, k.opened, order))
 		}
@@ -95,20 +97,35 @@ func (k *Kernel) follow(update *feed.Update) {
 }
 
 func (k *Kernel) add(j *Job) {
+	k.jobs = append(k.jobs, j)
+	k.know(j.order.ID, j)
+}
+
+func (k *Kernel) know(id ident.Job, j *Job) {
 	if k.byID == nil {
 		k.byID = map[ident.Job]*Job{}
 	}
-	k.jobs, k.byID[j.order.ID] = append(k.jobs, j), j
+	k.byID[id] = j
 }
 
 func (k *Kernel) drop(id ident.Job) {
-	j := k.byID[id]
-	if j == nil {
+	j, known := k.byID[id]
+	if j != nil {
+		j.cancel(nil)
+		k.jobs = slices.DeleteFunc(k.jobs, func(other *Job) bool { return other == j })
+	} else if known {
 		return
 	}
-	j.cancel(nil)
-	delete(k.byID, id)
-	k.jobs = slices.DeleteFunc(k.jobs, func(other *Job) bool { return other == j })
+	k.dropped = append(k.dropped, id)
+	k.know(id, nil)
+}
+
+// invariant stops the replica, before any key of the entry leaves, if a step of the package's argument does not hold.
+func invariant(holds bool) {
+	type broken struct{}
+	if !holds {
+		panic(broken{})
+	}
 }
 
 // numbered returns the job with a number, or nil.

@@ -14,6 +14,7 @@ import (
 func (j *Job) applyMerge() {
 	merge := j.shard.roster.Merges()[j.merges]
 	j.recordMerge(merge)
+	j.refillDrums()
 	members := j.shard.roster.Members(merge[0])
 	if found := j.overlapOf(members); found.exposure > 0 {
 		for _, e := range members {
@@ -34,13 +35,22 @@ func (j *Job) applyMerge() {
 	}
 }
 
+func (j *Job) refillDrums() {
+	j.tickets.Refill(j.tickets.Tickets())
+	j.listed.Refill(j.listed.Tickets())
+}
+
 func (j *Job) recordMerge(merge roster.Merge) {
-	list := make([]uint32, len(merge))
-	for i, e := range merge {
+	j.recordList(transcript.Merge, merge)
+	j.merges++
+}
+
+func (j *Job) recordList(kind transcript.Kind, enrollments []ident.Enrollment) {
+	list := make([]uint32, len(enrollments))
+	for i, e := range enrollments {
 		list[i] = uint32(e)
 	}
-	j.record(transcript.Event{Kind: transcript.Merge, List: list})
-	j.merges++
+	j.record(transcript.Event{Kind: kind, List: list})
 }
 
 // CatchUp applies to a loaded archive those of the directory's merges that are news to it.
@@ -109,12 +119,13 @@ func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
 	for _, e := range members {
 		isMember[e] = true
 	}
+	member := func(e ident.Enrollment) bool { return isMember[min(int(e), len(isMember)-1)] }
 	// live counts the members' votes, given or to come, at each task that one of them drew.
 	live := map[ident.Task]int{}
 	for _, page := range j.attempts.Pages() {
 		for i := range page {
 			a := &page[i]
-			if !isMember[min(int(a.enrollment()), len(isMember)-1)] {
+			if !member(a.enrollment()) {
 				continue
 			}
 			if a.task.IsCombine() {
@@ -135,7 +146,7 @@ func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
 	}
 	for id, votes := range live {
 		crossed := votes > 0 && id.IsCombine() && slices.ContainsFunc(j.Inputs(id), drew)
-		if (votes > 1 || crossed) && j.peek(id).verdict != Retired {
+		if (votes > 1 || crossed || len(j.prompted(id, member)) > 0) && j.peek(id).verdict != Retired {
 			found.dependent = append(found.dependent, id)
 		}
 	}
@@ -144,6 +155,27 @@ func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
 	found.groups = slices.Compact(found.groups)
 	found.exposure = uint32(len(found.groups))
 	return found
+}
+
+// prompted lists the places of an owner's attempts at a group that could repeat a result which a combine has shown it.
+// Those are all but the votes from before the group had a result.
+func (j *Job) prompted(id ident.Task, theirs func(ident.Enrollment) bool) (places []int) {
+	shown := false
+	for at, a := range j.attemptsAt(id) {
+		if _, recheck := slices.BinarySearch(j.rechecks, at); theirs(a.enrollment()) && a.live() && (recheck || a.unanswered()) {
+			places = append(places, at)
+		}
+		shown = shown || theirs(a.enrollment()) && a.state() == glimpsed
+	}
+	if covering := j.peek(id).combine; covering != 0 {
+		for _, a := range j.attemptsAt(ident.CombineTask(covering - 1)) {
+			shown = shown || theirs(a.enrollment())
+		}
+	}
+	if !shown {
+		return nil
+	}
+	return places
 }
 
 // checkOverrun replaces the overruns of the owner's parts. It is a finding unless one of them was acknowledged with as many groups.
@@ -165,21 +197,27 @@ func (j *Job) checkOverrun(members []ident.Enrollment, groups []uint32) {
 	j.recordAttempt(transcript.Overrun, overrun.Owner, 0, uint32(len(groups)))
 }
 
-// voidDependent leaves the owner its best attempt at a task, the oldest of equals, or none at a combine over groups that it has read.
-// A result that then lacks votes keeps its bytes, and needs work again.
+// voidDependent leaves the owner its best attempt at a task, the oldest of equals, or none at a combine over groups that it has read,
+// and none that is prompted. A result that then lacks votes keeps its bytes, and needs work again.
 func (j *Job) voidDependent(owner ident.Enrollment, id ident.Task) {
 	t := j.peek(id)
-	worth := func(state uint8) uint8 {
-		if t.verdict.HasResult() && state == t.decided {
+	prompted := j.prompted(id, func(e ident.Enrollment) bool { return j.owner(e) == owner })
+	worth := func(at int) int {
+		switch a := j.attempts.Peek(at); {
+		case slices.Contains(prompted, at):
+			return -1
+		case a.unanswered():
+			return 0
+		case t.verdict.HasResult() && a.state() == t.decided:
 			return 2
 		}
-		return min(state, 1)
+		return 1
 	}
 	var theirs []int
 	best := -1
 	for at, a := range j.attemptsAt(id) {
 		if a.live() && j.owner(a.enrollment()) == owner {
-			if theirs = append(theirs, at); best < 0 || worth(a.state()) >= worth(j.attempts.Peek(best).state()) {
+			if theirs = append(theirs, at); best < 0 || worth(at) >= worth(best) {
 				best = at
 			}
 		}
@@ -188,7 +226,7 @@ func (j *Job) voidDependent(owner ident.Enrollment, id ident.Task) {
 		return j.acquaintance(owner, ident.GroupTask(group)) == firstHand
 	})
 	for _, at := range slices.Backward(theirs) {
-		if at != best || crossed {
+		if at != best || crossed || worth(at) < 0 {
 			j.setState(at, void)
 			j.recordAttempt(transcript.Void, j.attempts.Peek(at).enrollment(), id, 0)
 		}

@@ -69,16 +69,18 @@ func play(text string, restarts bool) string {
 type script struct {
 	k *kernel.Kernel
 	// id is the job that was opened last, which commands are about, and parts are the charges that it should inherit.
-	id    ident.Job
-	parts [][]byte
-	seqs  map[ident.Machine]uint64
+	id     ident.Job
+	opened job.Order
+	parts  [][]byte
+	seqs   map[ident.Machine]uint64
 	// shown counts each job's events that have been printed.
 	shown map[ident.Job]int
 	news  []*feed.Update
 }
 
 var (
-	decks    = []string{"fresh", "retries", "large", "combines", "again"}
+	decks    = []string{"fresh", "retries", "large", "combines", "won", "again"}
+	causes   = []string{"lateness", "a new combine", "a merge", "a failure", "a disagreement"}
 	verdicts = []string{"open", "accepted", "rechecking", "disputed", "given up", "retired"}
 )
 
@@ -102,6 +104,7 @@ func task(word string) ident.Task {
 
 func (s *script) run(verb string, args []string) []string {
 	var e kernel.Entry
+	var c kernel.Commands
 	switch verb {
 	case "status":
 		return s.status()
@@ -113,6 +116,12 @@ func (s *script) run(verb string, args []string) []string {
 		e = s.follow(feed.Update{Enrollments: []feed.Enrollment{{ID: ident.Enrollment(number(args[0])), Barred: verb == "bar"}}})
 	case "drop":
 		e = s.follow(feed.Update{Drop: []ident.Job{s.id}})
+	case "open-again":
+		e = s.follow(feed.Update{Open: []job.Order{s.opened}})
+	case "merge-after-gap":
+		e = s.follow(feed.Update{FirstMerge: s.k.MergeCount() + 1, Merges: []roster.Merge{numbers[ident.Enrollment](args)}})
+	case "version":
+		return []string{fmt.Sprintf("version %d, with %d merges and %d jobs", s.k.Version(), s.k.MergeCount(), len(s.k.Jobs()))}
 	case "repeat-news":
 		e = e.Follow(s.news[number(args[0])-1])
 	case "store":
@@ -122,17 +131,28 @@ func (s *script) run(verb string, args []string) []string {
 	case "inherit-nothing":
 		e = e.Inherit(s.id, 0, make([]byte, len(s.parts[0])))
 	case "limit":
-		e = e.SetLimit(s.id, number(args[0]))
+		c = c.SetLimit(s.id, number(args[0]))
 	case "window":
-		e = e.SetWindow(s.id, number(args[0]))
+		c = c.SetWindow(s.id, number(args[0]))
 	case "readers":
-		e = e.SetReaders(s.id, task(args[0]), uint8(number(args[1])), kernel.Deck(slices.Index(decks, args[2])))
+		c = c.SetReaders(s.id, task(args[0]), uint8(number(args[1])))
+	case "tickets":
+		c = c.SetTickets(s.id, number(args[0]))
+	case "list":
+		c = c.List(s.id, numbers[ident.Enrollment](args))
+	case "lot", "listed-lot":
+		lot := kernel.Lot{Names: uint8(number(args[1])), Listed: verb != "lot"}
+		if len(args) > 2 {
+			lot.LeastRoom = number(strings.TrimPrefix(args[2], "room="))
+		}
+		lines := s.apply(e.Decided(c.DrawLot(s.id, task(args[0]), lot)))
+		return append(lines, fmt.Sprint("named ", s.k.Job(s.id).View().Named(task(args[0]))))
 	case "combine":
-		e = e.FormCombine(s.id, numbers[uint32](args))
+		c = c.FormCombine(s.id, numbers[uint32](args))
 	case "split":
-		e = e.Split(s.id, task(args[0]))
+		c = c.Split(s.id, task(args[0]))
 	case "give-up":
-		e = e.GiveUp(s.id, task(args[0]), exchange.Crashed)
+		c = c.GiveUp(s.id, task(args[0]), exchange.Crashed)
 	case "resume":
 		e = e.Resume(s.id, number(args[0]))
 	case "cancel":
@@ -140,7 +160,7 @@ func (s *script) run(verb string, args []string) []string {
 	default:
 		e = e.Turn(s.turn(verb, args))
 	}
-	return s.apply(e)
+	return s.apply(e.Decided(c))
 }
 
 func (s *script) follow(update feed.Update) kernel.Entry {
@@ -170,6 +190,7 @@ func (s *script) order(rerun bool, args []string) job.Order {
 		s.parts, order.Rerun.Charges = s.k.Job(s.id).Charges(func(group uint32) bool { return slices.Contains(skipped, group) })
 	}
 	s.id, order.Seed = order.ID, ident.Hash{order.ID[0]}
+	s.opened = order
 	return order
 }
 
@@ -185,8 +206,8 @@ func (s *script) turn(who string, args []string) *kernel.Turn {
 		switch deck, held := slices.Index(decks, name), (kernel.Held{Job: uint32(s.id[0])}); {
 		case name == "seq":
 			turn.Seq = uint64(number(value))
-		case name == "again":
-			turn.Offers = append(turn.Offers, kernel.Offer{Job: held.Job, Deck: kernel.Again, N: 1, Task: task(value)})
+		case name == "again" || name == "won":
+			turn.Offers = append(turn.Offers, kernel.Offer{Job: held.Job, Deck: kernel.Deck(deck), N: 1, Task: task(value)})
 		case deck >= 0:
 			turn.Offers = append(turn.Offers, kernel.Offer{Job: held.Job, Deck: kernel.Deck(deck), N: uint8(number(value))})
 		case value == "crash":
@@ -230,24 +251,28 @@ func describe(e transcript.Event) string {
 	switch e.Kind {
 	case transcript.Open:
 		return fmt.Sprintf("open under version %d", e.Number)
-	case transcript.Limit, transcript.Window, transcript.Pack:
+	case transcript.Limit, transcript.Window, transcript.Pack, transcript.Tickets:
 		return fmt.Sprintf("%v of %d", e.Kind, e.Number)
 	case transcript.Draw:
-		return fmt.Sprintf("e%d draws %v from %s", e.Enrollment, e.Task, decks[e.Number])
+		return fmt.Sprintf("e%d draws %v %s", e.Enrollment, e.Task, []string{"from fresh", "by lot"}[min(1, e.Number)])
 	case transcript.Report:
 		return fmt.Sprintf("e%d votes for %s of %v", e.Enrollment, describeAnswer(e.Number), e.Task)
 	case transcript.Accept:
 		return fmt.Sprintf("accept %s of %v", describeAnswer(e.Number), e.Task)
 	case transcript.Handover, transcript.Fail, transcript.Void:
 		return fmt.Sprintf("%v: e%d at %v", e.Kind, e.Enrollment, e.Task)
-	case transcript.AddCard, transcript.Withdraw:
-		return fmt.Sprintf("%v: %v, %s", e.Kind, e.Task, decks[e.Number])
+	case transcript.Card:
+		return fmt.Sprintf("card for %v, because of %s", e.Task, causes[e.Number])
+	case transcript.Withdraw:
+		return fmt.Sprintf("%v: %v, %s", e.Kind, e.Task, []string{"fresh", "further"}[min(1, e.Number)])
+	case transcript.Lot, transcript.ListedLot:
+		return fmt.Sprintf("%v for %v", e.Kind, e.Task)
 	case transcript.Dispute, transcript.GiveUp, transcript.Split:
 		return fmt.Sprintf("%v %v", e.Kind, e.Task)
 	case transcript.Combine:
 		return fmt.Sprintf("%v covers groups %v", e.Task, e.List)
-	case transcript.Merge:
-		return fmt.Sprintf("merge %v", e.List)
+	case transcript.Merge, transcript.List:
+		return fmt.Sprintf("%v %v", e.Kind, e.List)
 	case transcript.Overrun:
 		return fmt.Sprintf("overrun: e%d has read %d", e.Enrollment, e.Number)
 	case transcript.Prior:

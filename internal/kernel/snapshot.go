@@ -6,13 +6,14 @@ import (
 
 	"capline/internal/base/image"
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
 // The first bytes of a shard's snapshot, and of an ended job's archive.
 const (
-	SnapshotHeader = "capline kernel 1\n"
-	ArchiveHeader  = "capline job 2\n"
+	SnapshotHeader = "capline kernel 2\n"
+	ArchiveHeader  = "capline job 3\n"
 )
 
 // Snapshot captures the shard, and returns the function that writes it while later entries apply.
@@ -64,7 +65,13 @@ func (k *Kernel) visit(im *image.Image) {
 		}
 		j := &Job{shard: k}
 		j.visit(im)
+		j.refillDrums()
 		k.add(j)
+	})
+	image.Growing(im, &k.dropped, func(im *image.Image, id *ident.Job) {
+		if im.Fixed(id[:]); im.Loading() {
+			k.know(*id, nil)
+		}
 	})
 }
 
@@ -103,6 +110,10 @@ func (j *Job) visit(im *image.Image) {
 		d.Visit(im)
 	}
 	j.transcript.Visit(im)
+	j.tickets.Visit(im)
+	j.listed.Visit(im)
+	image.Map(im, &j.named, func(im *image.Image, named *[]ident.Enrollment) { image.Slice(im, named, image.Int) })
+	image.Table(im, &j.rechecks, image.Int)
 	im.Check(int(j.frontier) <= j.groups.Len() && j.groups.Len() <= int(j.terms().Groups) && len(j.inputs) == j.combines.Len())
 }
 

@@ -67,9 +67,11 @@ type attempt struct {
 	earlier uint32
 }
 
-// An attempt's state is pending, the Answer that it gave, or one of those that are charged and have no vote.
+// An attempt's state is pending, the Answer that it gave, failed, or one of those that are charged and have no vote.
 const (
 	pending = 0
+	// failed attempts have no vote until their owner is handed the task again.
+	failed = 127
 	// void attempts were shown by a merge not to be independent.
 	void = 128
 	// glimpsed stands at a group for a reader of a combine over it that was split.
@@ -83,6 +85,8 @@ func (a *attempt) enrollment() ident.Enrollment { return ident.Enrollment(a.word
 func (a *attempt) state() uint8 { return uint8(a.word) }
 
 func (a *attempt) live() bool { return a.state() < void }
+
+func (a *attempt) unanswered() bool { return a.state() == pending || a.state() == failed }
 
 func (j *Job) setState(at int, state uint8) {
 	a := j.attempts.At(at)
@@ -134,14 +138,23 @@ func (j *Job) acquaintance(owner ident.Enrollment, id ident.Task) acquaintance {
 	return known
 }
 
-// pendingAttempt returns the place of the owner's attempt at a task, if it is live and has no answer yet.
-func (j *Job) pendingAttempt(owner ident.Enrollment, id ident.Task) (int, bool) {
+// openAttempt returns the place of the owner's attempt at a task, if it is live and has no answer yet.
+func (j *Job) openAttempt(owner ident.Enrollment, id ident.Task) (int, bool) {
 	for at, a := range j.attemptsAt(id) {
-		if a.state() == pending && j.owner(a.enrollment()) == owner {
+		if a.unanswered() && j.owner(a.enrollment()) == owner {
 			return at, true
 		}
 	}
 	return 0, false
+}
+
+// votingAttempt is openAttempt for an owner whose report would count now.
+func (j *Job) votingAttempt(e ident.Enrollment, id ident.Task) (int, bool) {
+	if !j.needsWork(id) {
+		return 0, false
+	}
+	at, found := j.openAttempt(j.owner(e), id)
+	return at, found && j.attempts.Peek(at).state() == pending
 }
 
 func (j *Job) listOf(id ident.Task) *paged.List[task] {

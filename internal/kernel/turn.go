@@ -29,7 +29,7 @@ type Report struct {
 	Sealed []byte
 }
 
-// An Offer is up to N draws from a job's deck or, if Deck is Again, one task that the machine's owner has paid for already.
+// An Offer is up to N draws from a job's deck or, if Deck is Won or Again, one Task.
 type Offer struct {
 	Job  uint32
 	Deck Deck
@@ -173,7 +173,7 @@ func (k *Kernel) review(id ident.Machine, m *machine, resend bool) {
 	k.warmHeld(m.held)
 	m.held = slices.DeleteFunc(m.held, func(held Held) bool {
 		j := k.numbered(held.Job)
-		if j == nil || !j.Awaits(m.enrollment, held.Task) {
+		if j == nil || !j.hears(m.enrollment, held.Task) {
 			k.out.close(Closed{Held: held, Withdrawn: true})
 			return true
 		}
@@ -191,6 +191,8 @@ func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt i
 		task, ok := offer.Task, false
 		if offer.Deck == Again {
 			ok = !slices.Contains(m.held, Held{j.number, task}) && j.handOver(m.enrollment, task)
+		} else if offer.Deck == Won {
+			ok = j.take(m.enrollment, task)
 		} else if offer.Deck < Decks {
 			j.warmDraws(offer.Deck)
 			task, ok = j.draw(m.enrollment, offer.Deck)
@@ -204,10 +206,9 @@ func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt i
 	return dealt
 }
 
-// grant is the only source of a Grant. Each caller has just seen, in this same entry, that the machine's owner
-// has an attempt at the task and is not over the cap.
+// grant is the only source of a Grant. Each caller has just seen what it asserts.
 func (k *Kernel) grant(id ident.Machine, m *machine, j *Job, task ident.Task, from Deck) {
-	if !k.out.wanted {
+	if invariant(j.hears(m.enrollment, task)); !k.out.wanted {
 		return
 	}
 	grant := Grant{order: j.order, held: Held{j.number, task}, machine: id, enrollment: m.enrollment, from: from}

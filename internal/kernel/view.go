@@ -50,7 +50,13 @@ func (j *Job) MergeCount() int { return j.merges }
 func (j *Job) Findings() uint32 { return j.findings }
 
 // Overruns lists the owners whom merges showed to be over the cap.
-func (j *Job) Overruns() []job.Overrun { return slices.Clone(j.overruns) }
+func (j *Job) Overruns() (overruns []job.Overrun) {
+	for _, o := range j.overruns {
+		o.Enrollments, o.Groups = slices.Clone(o.Enrollments), slices.Clone(o.Groups)
+		overruns = append(overruns, o)
+	}
+	return overruns
+}
 
 // Doubted lists the tasks that a merge has left Rechecking, or Disputed.
 func (j *Job) Doubted(as Verdict) (tasks []ident.Task) {
@@ -108,7 +114,7 @@ func (j *Job) Standing(id ident.Task) Standing {
 	if t.verdict.NeedsWork() {
 		s.Lacking = j.terms().Quorum()
 		for _, a := range j.attemptsAt(id) {
-			if a.live() && a.state() != pending {
+			if a.live() && !a.unanswered() {
 				s.Lacking = min(s.Lacking, max(1, j.votesLacking(id, Answer(a.state()))))
 			}
 		}
@@ -120,7 +126,7 @@ func (j *Job) Standing(id ident.Task) Standing {
 func (j *Job) Pending(id ident.Task) iter.Seq[ident.Enrollment] {
 	return func(yield func(ident.Enrollment) bool) {
 		for _, a := range j.attemptsAt(id) {
-			if a.state() == pending && !yield(a.enrollment()) {
+			if a.unanswered() && !yield(a.enrollment()) {
 				return
 			}
 		}

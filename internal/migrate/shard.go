@@ -1,24 +1,28 @@
-// Package migrate opens what release 84cb0bb and those before it stored, and hands it to the kernel.
+// Package migrate opens what earlier releases stored, and hands it to the kernel.
 //
 // Their logs hold requests, not draws, so only the code that wrote a log can tell which keys went out. The packages
 // below are that code. They are frozen: a change to what they compute would charge owners for other groups than
-// those that they have read. Package replay holds them to what each release recorded.
+// those that they have read. Package shard is release 84cb0bb and those before it, and hands on to kernel1, which is
+// release 59ac79b. Package replay holds them to what each release recorded.
 package migrate
 
 import (
 	"bufio"
 	"io"
 
+	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/migrate/job"
+	"capline/internal/migrate/kernel1"
 	"capline/internal/migrate/shard"
 )
 
 // A Machine is a shard's replicated state, whichever release began its log.
 type Machine struct {
 	kernel *kernel.Kernel
-	// earlier is the state until the kernel takes over, and nil if the log has yet to show one.
+	// Until the kernel takes over, the state is in one of these, or in neither if the log has yet to show one.
 	earlier *shard.State
+	kernel1 *kernel1.Kernel
 	current bool
 }
 
@@ -30,8 +34,13 @@ func Shard(k *kernel.Kernel) *Machine { return &Machine{kernel: k} }
 
 // Apply runs one committed entry. An earlier release's has no outcome, as nobody can be waiting for it.
 func (m *Machine) Apply(entry []byte, wanted bool) kernel.Outcome {
-	if entry[0] == shard.CommandVersion {
+	switch entry[0] {
+	case shard.CommandVersion:
 		m.applyEarlier(entry)
+		return kernel.Outcome{}
+	case kernel1.EntryVersion:
+		refuseIf(m.current)
+		m.Kernel1().Apply(entry)
 		return kernel.Outcome{}
 	}
 	m.Convert()
@@ -43,11 +52,14 @@ func (m *Machine) Apply(entry []byte, wanted bool) kernel.Outcome {
 	return outcome
 }
 
-func (m *Machine) applyEarlier(entry []byte) {
-	if m.current {
+func refuseIf(upgraded bool) {
+	if upgraded {
 		panic("a ledger of an earlier release has written to this log since the upgrade: stop every ledger, and upgrade them all")
 	}
-	if m.earlier == nil {
+}
+
+func (m *Machine) applyEarlier(entry []byte) {
+	if refuseIf(m.current || m.kernel1 != nil); m.earlier == nil {
 		m.earlier = shard.New()
 	}
 	m.earlier.Apply(entry, false)
@@ -62,12 +74,34 @@ func (m *Machine) storeUploadedJobs() {
 	}
 }
 
+// Kernel1 brings a state that is not current as far as release 59ac79b, and returns it.
+func (m *Machine) Kernel1() *kernel1.Kernel {
+	if m.kernel1 == nil {
+		m.kernel1 = new(kernel1.Kernel)
+	}
+	if earlier := m.earlier; earlier != nil {
+		m.earlier = nil
+		m.kernel1.Assemble(earlier.HandOn())
+	}
+	return m.kernel1
+}
+
 // Convert makes the kernel current without an entry. It is for a copy of the state that no replica keeps, as in a restore.
 func (m *Machine) Convert() {
-	earlier := m.earlier
-	if m.earlier, m.current = nil, true; earlier != nil {
-		m.kernel.Assemble(earlier.HandOn())
+	if m.earlier != nil || m.kernel1 != nil {
+		write := m.Kernel1().HandOn()
+		m.kernel1 = nil
+		must.Get(0, pipe(write, m.kernel.Restore))
 	}
+	m.current = true
+}
+
+// pipe gives read what write writes, without holding all of it in memory.
+func pipe(write func(io.Writer) error, read func(io.Reader) error) error {
+	from, to := io.Pipe()
+	go func() { to.CloseWithError(write(to)) }()
+	defer from.CloseWithError(nil)
+	return read(from)
 }
 
 // OfFirstRelease reports whether the state has yet to be converted, and has known only the first release's rules.
@@ -80,18 +114,25 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	if m.earlier != nil {
 		return m.earlier.Snapshot()
 	}
+	if m.kernel1 != nil {
+		return m.kernel1.Snapshot()
+	}
 	return m.kernel.Snapshot()
 }
 
 // Restore replaces the state with a snapshot of any release.
 func (m *Machine) Restore(r io.Reader) error {
 	in := bufio.NewReader(r)
-	m.earlier, m.current = nil, !startsWith(in, shard.SnapshotHeaders()...)
-	if m.current {
-		return m.kernel.Restore(in)
+	*m, *m.kernel = Machine{kernel: m.kernel}, kernel.Kernel{}
+	switch {
+	case startsWith(in, shard.SnapshotHeaders()...):
+		m.earlier = shard.New()
+		return m.earlier.Restore(in)
+	case startsWith(in, kernel1.SnapshotHeader):
+		return m.Kernel1().Restore(in)
 	}
-	*m.kernel, m.earlier = kernel.Kernel{}, shard.New()
-	return m.earlier.Restore(in)
+	m.current = true
+	return m.kernel.Restore(in)
 }
 
 // startsWith leaves a stream that fails to the load, which meets the same failure.

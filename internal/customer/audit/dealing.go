@@ -22,6 +22,15 @@ func (r *replay) limitNow() int {
 	return min(r.limit, int(uint64(r.terms.Cap)*uint64(r.stored)/uint64(r.terms.Groups)))
 }
 
+// room is how many more groups an owner may be dealt. A limit of the whole job cannot be passed, and leaves nobody full.
+func (r *replay) room(owner reader) int {
+	limit := r.limitNow()
+	if limit >= len(r.groups) {
+		return limit
+	}
+	return max(0, limit-r.owners.exposure(owner))
+}
+
 // A bar is why an owner may not take a card.
 type bar uint8
 
@@ -40,8 +49,7 @@ func (r *replay) barOf(owner reader, t *task) bar {
 	case r.has(owner, t, glimpsed) || r.onOtherSide(owner, t):
 		return barredAcrossCombine
 	}
-	// A limit of the whole job cannot be passed, and leaves nobody full.
-	if needed, limit := r.roomNeeded(owner, t), r.limitNow(); needed > 0 && r.owners.exposure(owner)+needed > limit && limit < len(r.groups) {
+	if r.roomNeeded(owner, t) > r.room(owner) {
 		return barredByLimit
 	}
 	return notBarred
@@ -74,19 +82,18 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 	if err != nil {
 		return err
 	}
-	from := event.Number
-	if from >= deckCount {
-		return violation(Draws, "%v was drawn from a deck that the job does not have", t)
+	if err := r.allowDraw(event.Enrollment, owner, t, r.barOf); err != nil {
+		return err
 	}
-	if cards := uint32(r.decks[from].Len()); from == freshDeck && r.frontier < r.terms.Groups {
-		if cards < r.width {
-			return violation(Draws, "%v was drawn from a window that had run down to %d of its %d cards", t, cards, r.width)
-		}
-		if r.narrowest == 0 || cards < r.narrowest {
-			r.narrowest = cards
-		}
+	switch from := event.Number; {
+	case from == freshDeck:
+		err = r.drawFresh(event.Enrollment, who, t)
+	case from == byLot:
+		err = r.take(event.Enrollment, owner, t)
+	default:
+		err = r.drawFromDeck(event.Enrollment, owner, t, from)
 	}
-	if err := r.repeatDraw(event.Enrollment, owner, t, r.decks[from].Draw, r.barOf); err != nil {
+	if err != nil {
 		return err
 	}
 	record := &r.owners.list[owner]
@@ -95,20 +102,32 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 			record.groups = append(record.groups, group)
 		}
 	}
-	t.attempts = append(t.attempts, attempt{reader: who})
-	if from == freshDeck {
-		t.cards--
-		r.fillWindow()
-		return nil
-	}
-	if t.extra--; from != combineDeck {
+	if t.attempts = append(t.attempts, attempt{reader: who}); event.Number != freshDeck && !t.id.IsCombine() {
 		r.counts.Retries++
 	}
 	return nil
 }
 
-// repeatDraw checks that the owner may have the task, and that the seed gives it that one.
-func (r *replay) repeatDraw(e ident.Enrollment, owner reader, t *task, draw func(func(ident.Task) bool) (ident.Task, bool), barOf func(reader, *task) bar) error {
+func (r *replay) drawFresh(e ident.Enrollment, who reader, t *task) error {
+	if cards := uint32(r.decks[freshDeck].Len()); r.frontier < r.terms.Groups {
+		if cards < r.width {
+			return violation(Draws, "%v was drawn from a window that had run down to %d of its %d cards", t, cards, r.width)
+		}
+		if r.narrowest == 0 || cards < r.narrowest {
+			r.narrowest = cards
+		}
+	}
+	if err := r.repeatDraw(e, r.owners.root(who), t, r.decks[freshDeck].Draw, r.barOf); err != nil {
+		return err
+	}
+	t.cards--
+	r.tickets.Enter(who)
+	r.fillWindow()
+	return nil
+}
+
+// allowDraw checks that the owner may have the task, and counts the draw.
+func (r *replay) allowDraw(e ident.Enrollment, owner reader, t *task, barOf func(reader, *task) bar) error {
 	switch barOf(owner, t) {
 	case barredByLimit:
 		return violation(Cap, "enrollment %d was given %v, which took its owner to %d groups, past the limit of %d (the cap is %d)",
@@ -121,6 +140,12 @@ func (r *replay) repeatDraw(e ident.Enrollment, owner reader, t *task, draw func
 	if r.held() {
 		return violation(Procedure, "%v was dealt while the job was held for the customer's decision", t)
 	}
+	r.counts.Draws++
+	return nil
+}
+
+// repeatDraw checks that the seed gives the owner that task.
+func (r *replay) repeatDraw(e ident.Enrollment, owner reader, t *task, draw func(func(ident.Task) bool) (ident.Task, bool), barOf func(reader, *task) bar) error {
 	drawn, found := draw(func(id ident.Task) bool { return id == t.id || barOf(owner, r.task(id)) == notBarred })
 	if !found {
 		return violation(Draws, "enrollment %d was given %v, when the seed gives it no card", e, t)
@@ -128,7 +153,6 @@ func (r *replay) repeatDraw(e ident.Enrollment, owner reader, t *task, draw func
 	if drawn != t.id {
 		return violation(Draws, "enrollment %d was given %v, when the seed gives it %v", e, t, r.task(drawn))
 	}
-	r.counts.Draws++
 	return nil
 }
 
@@ -142,7 +166,7 @@ func (r *replay) paidAttempt(event transcript.Event, t *task) (*attempt, error) 
 	if own == nil {
 		return nil, violation(Cap, "enrollment %d was handed %v, for which its owner had not been charged", event.Enrollment, t)
 	}
-	if own.stage != working || !t.needsWork(r.quorum) {
+	if own.stage != working && (own.stage != failed || r.release != nil) || !t.needsWork(r.quorum) {
 		return nil, violation(Procedure, "%v was handed to enrollment %d without cause", t, event.Enrollment)
 	}
 	r.counts.Handovers++
@@ -150,9 +174,12 @@ func (r *replay) paidAttempt(event transcript.Event, t *task) (*attempt, error) 
 }
 
 func (r *replay) handOver(event transcript.Event, t *task) error {
-	_, err := r.paidAttempt(event, t)
-	if err == nil && r.held() {
+	own, err := r.paidAttempt(event, t)
+	if err != nil {
+		return err
+	}
+	if own.stage = working; r.held() {
 		return violation(Procedure, "%v was handed on while the job was held for the customer's decision", t)
 	}
-	return err
+	return nil
 }

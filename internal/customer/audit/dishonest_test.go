@@ -31,6 +31,8 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 	checker := about(producer+1, transcript.Draw, clean[accept].Task)
 	underCombine := about(0, transcript.Draw, ident.GroupTask(clean[combine].List[0]))
 	faulty := find(0, func(e transcript.Event) bool { return e.Kind == transcript.Accept && e.Number > 64 })
+	lot := about(0, transcript.ListedLot, clean[combine].Task)
+	won := about(lot, transcript.Draw, clean[combine].Task)
 	insert := func(at int, e ...transcript.Event) events { return slices.Insert(slices.Clone(clean), at, e...) }
 	without := func(from, to int) events { return slices.Delete(slices.Clone(clean), from, to) }
 	edit := func(change func(events)) events { all := slices.Clone(clean); change(all); return all }
@@ -39,11 +41,17 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 		rule audit.Rule
 		events
 	}{
-		"a steered draw":           {audit.Draws, edit(func(all events) { all[draw].Task = all[draw+1].Task })},
-		"a draw from another deck": {audit.Draws, edit(func(all events) { all[draw].Number = uint32(kernel.Retries) })},
-		"a draw from no deck":      {audit.Draws, edit(func(all events) { all[draw].Number = uint32(kernel.Decks) })},
-		"a window kept secret":     {audit.Draws, edit(func(all events) { all[window].Number *= 2 })},
-		"a self-check":             {audit.Independence, edit(func(all events) { all[checker].Enrollment = all[producer].Enrollment })},
+		"a steered draw":            {audit.Draws, edit(func(all events) { all[draw].Task = all[draw+1].Task })},
+		"a fresh card given by lot": {audit.Draws, edit(func(all events) { all[draw].Number = uint32(kernel.Won) })},
+		"a draw from no deck":       {audit.Draws, edit(func(all events) { all[draw].Number = 77 })},
+		"a chosen combiner":         {audit.Draws, edit(func(all events) { all[won].Enrollment = 999 })},
+		"a lot kept secret":         {audit.Draws, without(won-1, won)},
+		"a lot for no card":         {audit.Procedure, insert(draw+1, event{Kind: transcript.Lot, Task: clean[draw].Task, Number: 4, List: []uint32{0}})},
+		"a list out of order":       {audit.Draws, insert(draw, event{Kind: transcript.List, List: []uint32{2, 1}})},
+		"a false cause":             {audit.Procedure, edit(func(all events) { all[combine+1].Number = uint32(transcript.Failure) })},
+		"a vote after a failure":    {audit.Procedure, insert(accept-1, event{Kind: transcript.Fail, Enrollment: clean[accept-1].Enrollment, Task: clean[accept].Task, Number: 1})},
+		"a window kept secret":      {audit.Draws, edit(func(all events) { all[window].Number *= 2 })},
+		"a self-check":              {audit.Independence, edit(func(all events) { all[checker].Enrollment = all[producer].Enrollment })},
 		"a combine of one's own work": {audit.Independence, edit(func(all events) {
 			all[about(0, transcript.Draw, all[combine].Task)].Enrollment = all[underCombine].Enrollment
 		})},
@@ -60,7 +68,7 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 		"a pack of another size":        {audit.Manifest, edit(func(all events) { all[pack].Number++ })},
 		"a pack too many":               {audit.Manifest, insert(draw, clean[pack])},
 		"an agreement ignored":          {audit.Procedure, without(accept, accept+1)},
-		"a chosen first reader":         {audit.Procedure, insert(window+1, event{Kind: transcript.AddCard, Task: 0, Number: uint32(kernel.Retries)})},
+		"a chosen first reader":         {audit.Procedure, insert(window+1, event{Kind: transcript.Card, Task: 0})},
 		"a fresh card added":            {audit.Procedure, insert(draw+1, event{Kind: transcript.AddCard, Task: clean[draw].Task})},
 		"a fresh card taken out":        {audit.Procedure, insert(draw, event{Kind: transcript.Withdraw, Task: clean[draw].Task})},
 		"a result given up":             {audit.Procedure, insert(accept+1, event{Kind: transcript.GiveUp, Task: clean[accept].Task, Number: uint32(exchange.Crashed)})},
@@ -68,7 +76,6 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 		"a draw after the end":          {audit.Procedure, insert(len(clean), event{Kind: transcript.Draw, Enrollment: 999})},
 		"a group counted twice":         {audit.Procedure, edit(func(all events) { all[combine].List = append(all[combine].List, all[combine].List[0]) })},
 		"a failed document combined":    {audit.Procedure, edit(func(all events) { all[combine].List = []uint32{clean[faulty].Task.Index()} })},
-		"a finish with no combines":     {audit.Procedure, slices.DeleteFunc(slices.Clone(clean), func(e event) bool { return e.Task.IsCombine() })},
 		"charges in a first run":        {audit.Procedure, insert(1, event{Kind: transcript.Prior, List: []uint32{1}})},
 		"an entry of the first version": {audit.Procedure, insert(draw+1, event{Kind: transcript.Lapse, Enrollment: clean[draw].Enrollment, Task: clean[draw].Task})},
 		"the first version's rules":     {audit.Procedure, edit(func(all events) { all[0].Number = 1 })},
@@ -76,6 +83,13 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) { wantViolation(t, verify(t, forge(run, forged.events), audit.Known{}), forged.rule) })
 	}
+}
+
+func TestAFinishWithNoCombinesIsCaught(t *testing.T) {
+	c := finished(hostile.Terms(1, 1), 1)
+	run := c.Runs[0]
+	forged := slices.DeleteFunc(eventsOf(c.bundle(run)), func(e transcript.Event) bool { return e.Task.IsCombine() })
+	wantViolation(t, verify(t, forge(run, forged), audit.Known{}), audit.Procedure)
 }
 
 func TestDrawsAheadOfTheUploadAreCaught(t *testing.T) {

@@ -100,7 +100,7 @@ func TestHistoriesOfTheKernelPassWhereverTheyAreCut(t *testing.T) {
 		}
 	}
 	for kind := range transcript.Kinds {
-		if seen[kind] == 0 && kind != transcript.Lapse {
+		if seen[kind] == 0 && kind != transcript.Lapse && kind != transcript.AddCard {
 			t.Errorf("no history has an entry of the kind %q", kind)
 		}
 	}
@@ -172,7 +172,7 @@ func TestRunsThatAreMissingOutOfOrderOrOfAnotherInputAreTheUsersMistake(t *testi
 func TestFailedDocumentsAndTheWindowAreInTheOpinion(t *testing.T) {
 	c := finished(hostile.Terms(200, 20), 1)
 	report := c.pass(t, c.Runs[0])
-	wantWords(t, report, audit.Verified, "Failed documents: in 18 groups, 3 owners agreed", "The cluster decides when a group is given a further card (18 were drawn)")
+	wantWords(t, report, audit.Verified, "Failed documents: in 18 groups, 3 owners agreed", "The cluster decides when an attempt is late (which was the cause of 0 further cards)")
 	if report.NarrowestWindow != 51 {
 		t.Fatalf("the window was kept at 51 cards, and the audit finds %d", report.NarrowestWindow)
 	}

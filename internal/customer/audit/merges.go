@@ -22,7 +22,9 @@ func (r *replay) merge(event transcript.Event) error {
 		owner = r.owners.join(owner, part, r.shares)
 	}
 	r.counts.Merges++
-	r.step.merged, r.merges = true, append(r.merges, event.List)
+	r.tickets.Refill(r.tickets.Tickets())
+	r.listed.Refill(r.listed.Tickets())
+	r.step.merged, r.step.owner, r.merges = true, owner, append(r.merges, event.List)
 	r.expectOverrun(owner)
 	return nil
 }
@@ -65,10 +67,16 @@ func (r *replay) dependent(owner reader, t *task) bool {
 	return n > 1 || t.id.IsCombine() && r.onOtherSide(owner, t)
 }
 
+// prompted reports whether an attempt at a group could repeat a result that a combine has shown to its owner.
+func (r *replay) prompted(a attempt, t *task) bool {
+	owner := r.owners.root(a.reader)
+	return r.version > decksVersion && !t.id.IsCombine() && (a.stage != reported || a.recheck) && (r.has(owner, t, glimpsed) || r.onOtherSide(owner, t))
+}
+
 func (r *replay) discount(event transcript.Event, t *task) error {
 	who := r.owners.readerOf(event.Enrollment)
 	at := slices.IndexFunc(t.attempts, func(a attempt) bool { return a.reader == who && a.counts() })
-	if at < 0 || !r.dependent(r.owners.root(who), t) {
+	if at < 0 || !r.dependent(r.owners.root(who), t) && !r.prompted(t.attempts[at], t) {
 		return violation(Procedure, "the work of enrollment %d on %v was discounted without cause", event.Enrollment, t)
 	}
 	t.attempts[at].stage = discounted

@@ -92,6 +92,10 @@ func (report *Report) findings() (findings []string) {
 	if report.Faulty > 0 {
 		add("Failed documents: in %s, %d owners agreed that the function fails on a document.", words.Count(report.Faulty, "group"), 2+report.Terms.Checks)
 	}
+	if passed := report.Lots.Excessive; len(passed) > 0 {
+		add("Passed over: for %s, the cluster passed over more than %d owners who were ahead in the lot (%s). They may have been away. "+
+			"But a placer that hid them, or the cluster, could so have chosen who got the task.", words.Count(len(passed), "card"), FreePasses, some(passed))
+	}
 	if report.LiftedAfter != nil {
 		add("Margin lifted: an owner is normally given at most half the cap, in case two turn out to be one. After %s the cluster raised that, to at most %s, as the job's terms allow when owners are few.",
 			words.Count(*report.LiftedAfter, "draw"), words.Count(report.PeakLimit, "group"))
@@ -108,12 +112,16 @@ func (report *Report) findings() (findings []string) {
 func (report *Report) checked() []string {
 	checked := []string{
 		fmt.Sprintf("The record is genuine. The cluster's signature covers all %s entries, in their order.", words.Number(report.Entries)),
-		fmt.Sprintf("The draws were not steered. The random seed provably follows from the job's own description, and repeating the %s from it gave the recorded outcome each time.",
+		fmt.Sprintf("The draws followed the seed. The random seed provably follows from the job's own description, and repeating the %s from it gave the recorded outcome each time.",
 			words.Count(report.Draws, "draw")),
 		fmt.Sprintf("Reading was recounted for %s, including work that was abandoned, repeated or only combined. No draw took an owner, as then known, past %s.",
 			words.Count(len(report.Exposures), "owner"), words.Count(report.PeakLimit, "group")),
 		fmt.Sprintf("Work was checked. Each of the %s was accepted only when %d owners, then known as different, agreed on it. None was given its own work to check or combine.",
 			words.Count(report.Accepted+report.CombinesAccepted, "result"), 1+report.Terms.Checks),
+	}
+	if lots := report.Lots; lots.Drawn > 0 {
+		checked = append(checked, fmt.Sprintf("Each of the %s for retries and combines was repeated from the seed. The smallest was among %s. Those ahead in a lot were passed over %s in all.",
+			words.Count(lots.Drawn, "lot"), words.Count(lots.Smallest, "owner"), words.Count(lots.Passes, "time")))
 	}
 	if report.NarrowestWindow > 0 {
 		checked = append(checked, fmt.Sprintf("Groups were dealt from a moving window, which held at least %s until the last group had come in.",
@@ -145,9 +153,15 @@ func (report *Report) limits() (limits []string) {
 	if rerun := report.Rerun; rerun != nil && !rerun.Whole {
 		limits = append(limits, "Not every earlier run of these documents was at hand. What the missing ones gave out is counted as the cluster's signed record states it.")
 	}
+	if n := report.Lots.Listed; n > 0 {
+		limits = append(limits, fmt.Sprintf("The cluster drew %s among the owners that it said were reachable. The record cannot show that its list was true.", words.Count(n, "lot")))
+	}
+	if n := report.Lots.Unverified; n > 0 {
+		limits = append(limits, fmt.Sprintf("An earlier release chose who got %s of retries and combines, by lots that are not on the record.", words.Count(n, "card")))
+	}
 	return append(limits,
-		fmt.Sprintf("The seed fixes which card a draw gives. The cluster decides when a group is given a further card (%s were drawn), which results are combined, who is asked to draw those, and when a task is given up.",
-			words.Number(report.Retries)),
+		fmt.Sprintf("The seed fixes which card a draw gives, and whom a lot names. The cluster decides when an attempt is late (which was the cause of %s), when a lot is drawn, which results are combined, and when a task is given up.",
+			words.Count(report.Lots.Cards.Late, "further card")),
 		"Owners are counted as the operator knows them. One person who enrolled twice, unnoticed, counts as two.",
 		"The operator holds the keys and orders the requests. The record cannot show a key given out off the record, nor why one request came before another.",
 		"The record says which owners agreed, and does not hold the results themselves.")

@@ -54,7 +54,7 @@ var releaseHandlers = handlers{
 }
 
 func (r *replay) beginRelease() {
-	r.handlers, r.stored, r.frontier = &releaseHandlers, r.terms.Groups, r.terms.Groups
+	r.version, r.handlers, r.stored, r.frontier = releaseVersion, &releaseHandlers, r.terms.Groups, r.terms.Groups
 	r.release = &release{groupDeck: deck.ForGroups(r.seed, r.terms.Groups, r.quorum), combineDeck: deck.ForCombines(r.seed)}
 	for i := range r.groups {
 		r.groups[i].cards = uint8(r.quorum)
@@ -67,7 +67,8 @@ func (r *replay) leaveRelease() error {
 	if err := r.endStep(); err != nil {
 		return err
 	}
-	r.handlers, r.release, r.width = &current, nil, r.terms.Groups*uint32(r.quorum)
+	r.follow(decksVersion)
+	r.release, r.width = nil, r.terms.Groups*uint32(r.quorum)
 	r.counts.UpgradedAt = r.counts.Entries
 	for t := range r.tasks {
 		for i := range t.attempts {
@@ -136,6 +137,9 @@ func (old *release) deckOf(t *task) *deck.Deck {
 func (r *replay) releaseDraw(event transcript.Event, t *task) error {
 	who, owner, err := r.recipient(event, t)
 	if err != nil {
+		return err
+	}
+	if err := r.allowDraw(event.Enrollment, owner, t, r.releaseBarOf); err != nil {
 		return err
 	}
 	if err := r.repeatDraw(event.Enrollment, owner, t, r.release.deckOf(t).Draw, r.releaseBarOf); err != nil {

@@ -23,13 +23,15 @@ type replay struct {
 	seed     ident.Hash
 	quorum   int
 	state    job.State
-	// handlers are those of the transcript's version, and release is set while that is the first.
+	// handlers are those of the version of the rules, and release is set while that is the first.
+	version  uint32
 	handlers *handlers
 	release  *release
 
 	limit, peakLimit int
 	decks            [deckCount]*deck.Deck
 	window
+	lottery
 	lineage
 
 	owners owners
@@ -53,8 +55,9 @@ type replay struct {
 // A step is what the entries since the last cause have left to be done or checked.
 type step struct {
 	changed []*task
-	// merged is set by a merge, which alone can make work dependent that was not when it was drawn.
+	// merged is set by a merge, which alone can make work dependent that was not when it was drawn. owner is what came of it.
 	merged bool
+	owner  reader
 	// overruns are the entries that the cause has made necessary.
 	overruns []job.Exposure
 	// decided is a task on which the step's report completed an agreement.
@@ -64,12 +67,13 @@ type step struct {
 func newReplay(manifest *pack.Manifest, seed ident.Hash, before lineage) *replay {
 	r := &replay{
 		manifest: manifest, terms: manifest.Terms, seed: seed, quorum: 1 + int(manifest.Terms.Checks), state: job.Running,
-		handlers: &current, lineage: before, liftedAfter: -1, owners: owners{readers: map[ident.Enrollment]reader{}},
+		lineage: before, liftedAfter: -1, owners: owners{readers: map[ident.Enrollment]reader{}},
 		groups: newGroups(manifest.Terms.Groups), newOverruns: map[reader]bool{},
 	}
 	for d := range r.decks {
 		r.decks[d] = deck.New(seed, byte(d))
 	}
+	r.beginLots()
 	return r
 }
 
@@ -118,28 +122,33 @@ type handlers [transcript.Kinds]struct {
 }
 
 var current = handlers{
-	transcript.Limit:    {ofJob: (*replay).setLimit, cause: true},
-	transcript.Window:   {ofJob: (*replay).setWindow, cause: true},
-	transcript.Pack:     {ofJob: (*replay).store, cause: true},
-	transcript.Prior:    {ofJob: (*replay).prior, cause: true},
-	transcript.Inherit:  {ofJob: (*replay).inherit, cause: true},
-	transcript.Draw:     {ofTask: (*replay).draw, cause: true},
-	transcript.Handover: {ofTask: (*replay).handOver, cause: true},
-	transcript.Report:   {ofTask: (*replay).report, cause: true},
-	transcript.Fail:     {ofTask: (*replay).report, cause: true},
-	transcript.AddCard:  {ofTask: (*replay).addCard, cause: true},
-	transcript.GiveUp:   {ofTask: (*replay).giveUp, cause: true},
-	transcript.Split:    {ofTask: (*replay).split, cause: true},
-	transcript.Combine:  {ofJob: (*replay).combine, cause: true},
-	transcript.Merge:    {ofJob: (*replay).merge, cause: true, afterEnd: true},
-	transcript.Resume:   {ofJob: (*replay).resume, cause: true},
-	transcript.Finish:   {ofJob: (*replay).finish, cause: true},
-	transcript.Cancel:   {ofJob: (*replay).cancel, cause: true},
-	transcript.Accept:   {ofTask: (*replay).accept},
-	transcript.Withdraw: {ofTask: (*replay).withdraw},
-	transcript.Dispute:  {ofTask: (*replay).dispute},
-	transcript.Overrun:  {ofJob: (*replay).overrun, afterEnd: true},
-	transcript.Void:     {ofTask: (*replay).discount, afterEnd: true},
+	transcript.Limit:     {ofJob: (*replay).setLimit, cause: true},
+	transcript.Window:    {ofJob: (*replay).setWindow, cause: true},
+	transcript.Pack:      {ofJob: (*replay).store, cause: true},
+	transcript.Prior:     {ofJob: (*replay).prior, cause: true},
+	transcript.Inherit:   {ofJob: (*replay).inherit, cause: true},
+	transcript.Draw:      {ofTask: (*replay).draw, cause: true},
+	transcript.Handover:  {ofTask: (*replay).handOver, cause: true},
+	transcript.Report:    {ofTask: (*replay).report, cause: true},
+	transcript.Fail:      {ofTask: (*replay).report, cause: true},
+	transcript.AddCard:   {ofTask: (*replay).addCard, cause: true},
+	transcript.Card:      {ofTask: (*replay).card, cause: true},
+	transcript.Tickets:   {ofJob: (*replay).setTickets, cause: true},
+	transcript.List:      {ofJob: (*replay).list, cause: true},
+	transcript.Lot:       {ofTask: (*replay).drawLot, cause: true},
+	transcript.ListedLot: {ofTask: (*replay).drawLot, cause: true},
+	transcript.GiveUp:    {ofTask: (*replay).giveUp, cause: true},
+	transcript.Split:     {ofTask: (*replay).split, cause: true},
+	transcript.Combine:   {ofJob: (*replay).combine, cause: true},
+	transcript.Merge:     {ofJob: (*replay).merge, cause: true, afterEnd: true},
+	transcript.Resume:    {ofJob: (*replay).resume, cause: true},
+	transcript.Finish:    {ofJob: (*replay).finish, cause: true},
+	transcript.Cancel:    {ofJob: (*replay).cancel, cause: true},
+	transcript.Accept:    {ofTask: (*replay).accept},
+	transcript.Withdraw:  {ofTask: (*replay).withdraw},
+	transcript.Dispute:   {ofTask: (*replay).dispute},
+	transcript.Overrun:   {ofJob: (*replay).overrun, afterEnd: true},
+	transcript.Void:      {ofTask: (*replay).discount, afterEnd: true},
 }
 
 func (r *replay) apply(event transcript.Event) error {
@@ -168,20 +177,23 @@ func (r *replay) apply(event transcript.Event) error {
 	return handler.ofTask(r, event, t)
 }
 
-// open takes the first entry, or the one at which a job of the first version goes on under the second.
+// open takes the first entry, or the one at which a job of one version goes on under the next.
 func (r *replay) open(event transcript.Event) error {
 	first := r.counts.Entries == 1
 	switch {
 	case event.Kind != transcript.Open:
 	case event.Number > transcript.Version:
 		return errVersion
-	case first && event.Number == transcript.Version:
+	case first && event.Number >= decksVersion:
+		r.follow(event.Number)
 		return nil
 	case first && event.Number == releaseVersion && r.manifest.ListsHashes():
 		r.beginRelease()
 		return nil
-	case r.release != nil && event.Number == transcript.Version:
+	case r.version == releaseVersion && event.Number == decksVersion:
 		return r.leaveRelease()
+	case r.version == decksVersion && event.Number == transcript.Version:
+		return r.leaveDecks()
 	}
 	return violation(Procedure, "the job does not open once, at the start, under the rules that its manifest calls for")
 }
@@ -218,10 +230,13 @@ func (r *replay) endStep() error {
 func (r *replay) review(t *task) error {
 	if r.step.merged && t.outcome != retired {
 		for _, a := range t.attempts {
-			if owner := r.owners.root(a.reader); a.counts() && r.dependent(owner, t) {
+			if owner := r.owners.root(a.reader); a.counts() && (r.dependent(owner, t) || owner == r.step.owner && r.prompted(a, t)) {
 				return violation(Independence, "after a merge, owner %d still counts as independent of itself on %v", r.owners.list[owner].lowest, t)
 			}
 		}
+	}
+	if !t.needsWork(r.quorum) && len(r.lots) > 0 {
+		delete(r.lots, t.id)
 	}
 	t.doubted = t.doubted || t.unconfirmed(r.quorum)
 	if t.cards+t.extra > 0 && !r.state.Ended() && !t.needsWork(r.quorum) {

@@ -58,6 +58,7 @@ type Recount struct {
 	// drew from while more groups were to come, and zero if the whole job was in the window at every draw.
 	Stored          uint32 `json:"stored"`
 	NarrowestWindow uint32 `json:"narrowest_window,omitempty"`
+	Lots            Lots   `json:"lots"`
 	// Rerun is set if the job shares its budget with earlier runs. Its exposures then count those too.
 	Rerun *Rerun `json:"rerun,omitempty"`
 	// Reads counts distinct pairs of owner and group, and Exposures has every owner who read any, largest first.
@@ -115,7 +116,7 @@ type Counts struct {
 	Splits    uint64 `json:"splits"`
 	Merges    uint64 `json:"merges"`
 	Resumes   uint64 `json:"resumes"`
-	// UpgradedAt is the entry at which a job that began under version 1 of the rules went on under version 2.
+	// UpgradedAt is the entry at which a job that began under an earlier version of the rules first went on under a later.
 	UpgradedAt uint64 `json:"upgraded_at,omitempty"`
 }
 
@@ -131,7 +132,7 @@ func (report *Report) sumUp(r *replay) {
 	owners := r.owners // a copy, so that the report does not keep the tasks in memory
 	c := &Recount{
 		State: r.state, Counts: r.counts, Limit: uint32(r.limit), PeakLimit: uint32(r.peakLimit),
-		Stored: r.stored, NarrowestWindow: r.narrowest, Exposures: []job.Exposure{}, owners: &owners,
+		Stored: r.stored, NarrowestWindow: r.narrowest, Lots: r.summary, Exposures: []job.Exposure{}, owners: &owners,
 	}
 	if r.manifest.Rerun != nil {
 		c.Rerun = &Rerun{Input: r.input(), Skipped: r.skipped, Audited: r.earlier, Whole: r.whole}

@@ -43,6 +43,8 @@ type attempt struct {
 	reader reader
 	stage  stage
 	answer uint8
+	// recheck is set for a vote on a task that had a result already.
+	recheck bool
 	// In version 1, an attempt may be handed over once for each draw, and taken up again once after a failure.
 	handedOver, retried bool
 }
@@ -51,7 +53,7 @@ type stage uint8
 
 const (
 	working stage = iota
-	// Only version 1 has lapsed and failed attempts.
+	// Only version 1 has lapsed attempts, and version 2 has no failed ones.
 	lapsed
 	failed
 	reported

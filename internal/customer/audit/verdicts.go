@@ -24,17 +24,21 @@ func unawaited(event transcript.Event, t *task) error {
 	return violation(Procedure, "enrollment %d reported on %v when no report was awaited", event.Enrollment, t)
 }
 
-// report takes a result, or a failure, which changes nothing.
+// report takes a result, or a failure, which since version 3 leaves its owner no vote until it is handed the task again.
 func (r *replay) report(event transcript.Event, t *task) error {
 	own, err := r.reporter(event, t)
 	switch {
 	case err != nil:
 		return err
-	case !t.needsWork(r.quorum):
+	case !t.needsWork(r.quorum) || own.stage == failed:
 		return unawaited(event, t)
 	case event.Kind == transcript.Fail:
+		if r.version > decksVersion {
+			own.stage = failed
+		}
 		return nil
 	}
+	own.recheck = r.version > decksVersion && t.hasResult()
 	return r.vote(own, event.Number, t)
 }
 

@@ -6,11 +6,12 @@ import (
 	"capline/internal/proto/transcript"
 )
 
-// The decks, by their numbers in the transcript. Those between hold further cards of groups.
+// Where a card comes from, by its number in the transcript. Only version 2 has the decks between the first and byLot.
 const (
 	freshDeck   = 0
 	combineDeck = 3
 	deckCount   = 4
+	byLot       = deckCount
 )
 
 // maxReaders is the most cards that a task may ever have had drawn or waiting.
@@ -68,16 +69,9 @@ func (r *replay) wanted(t *task) bool {
 	return t.needsWork(r.quorum) && (t.id.IsCombine() || t.id.Index() < r.frontier)
 }
 
-// addCard allows a further card only for a group that has been drawn, so that its first reader is always the seed's choice.
-func (r *replay) addCard(event transcript.Event, t *task) error {
-	in, readers := event.Number, t.readers()
-	rightDeck := in > freshDeck && in < deckCount && t.id.IsCombine() == (in == combineDeck) && (t.extra == 0 || in == uint32(t.extraIn))
-	if !rightDeck || !r.wanted(t) || readers == 0 && !t.id.IsCombine() || readers+int(t.cards+t.extra) >= maxReaders {
-		return violation(Procedure, "a card for %v was put in a deck that may not have one", t)
-	}
-	t.extra, t.extraIn = t.extra+1, uint8(in)
-	r.decks[in].Add(t.id)
-	return nil
+func (r *replay) mayHaveCard(t *task) bool {
+	readers := t.readers()
+	return r.wanted(t) && (readers > 0 || t.id.IsCombine()) && readers+int(t.cards+t.extra) < maxReaders
 }
 
 func (r *replay) withdraw(event transcript.Event, t *task) error {
@@ -87,6 +81,8 @@ func (r *replay) withdraw(event transcript.Event, t *task) error {
 		if t.cards--; t.cards == 0 {
 			r.fillWindow()
 		}
+	case from == byLot && t.extraIn == byLot && t.extra > 0:
+		r.loseCard(t)
 	case from == uint32(t.extraIn) && t.extra > 0:
 		r.decks[from].Withdraw(t.id)
 		t.extra--

@@ -1,13 +1,8 @@
-// Package deck draws cards in an order that only the holder of a job's seed can predict, and that anyone
+// Package deck draws cards and lots in an order that only the holder of a job's seed can predict, and that anyone
 // with the seed can replay. The ledger deals with it and the audit checks with it.
 package deck
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"encoding/binary"
-	"math/bits"
-
 	"capline/internal/base/image"
 	"capline/internal/base/paged"
 	"capline/internal/proto/ident"
@@ -25,25 +20,18 @@ const (
 
 // A Deck is a multiset of tasks.
 type Deck struct {
+	dice
 	cards paged.List[ident.Task]
 	// withdrawn counts cards that are still in the list but no longer count. Sweeping them
 	// out together keeps a withdrawal cheap without an index from task to position.
 	withdrawn      map[ident.Task]int
 	withdrawnCount int
 	draws          uint64
-
-	stream byte
-	prf    cipher.Block
-	block  [aes.BlockSize]byte
 }
 
 // New returns an empty deck. The decks of one job differ in their stream.
 func New(seed ident.Hash, stream byte) *Deck {
-	prf, err := aes.NewCipher(seed[:])
-	if err != nil {
-		panic(err) // 32 bytes is a valid key size
-	}
-	return &Deck{stream: stream, prf: prf, withdrawn: map[ident.Task]int{}}
+	return &Deck{dice: newDice(seed, stream), withdrawn: map[ident.Task]int{}}
 }
 
 // Len is the number of cards.
@@ -99,15 +87,6 @@ func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
 		return 0, false
 	}
 	return fit[d.random(d.draws, probes, len(fit))], true
-}
-
-// random maps AES-256(seed, stream ‖ probe ‖ zeros ‖ draw) onto [0, n). The bias is under n/2^64.
-func (d *Deck) random(draw uint64, probe, n int) int {
-	d.block = [aes.BlockSize]byte{d.stream, byte(probe)}
-	binary.BigEndian.PutUint64(d.block[8:], draw)
-	d.prf.Encrypt(d.block[:], d.block[:])
-	at, _ := bits.Mul64(binary.BigEndian.Uint64(d.block[:]), uint64(n))
-	return int(at)
 }
 
 // Forecast returns the card that a later draw will likely give, after so many others, if the deck has then grown by so much.

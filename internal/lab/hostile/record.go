@@ -64,8 +64,10 @@ type Run struct {
 	// given has the tasks of this run that each enrollment had keys to, and combined the groups under those.
 	given    map[pair]bool
 	combined map[pair]bool
-	claims   map[ident.Task][]claim
-	results  map[ident.Task]job.Result
+	// shownAt has, for each of the latter, how many claims there were on the group by then.
+	shownAt map[pair]int
+	claims  map[ident.Task][]claim
+	results map[ident.Task]job.Result
 }
 
 type pair struct {
@@ -83,7 +85,7 @@ type claim struct {
 func newRun(r *Rig, j *kernel.Job, before *Run) *Run {
 	run := &Run{
 		ID: j.Order().ID, Job: j, Before: before, rig: r, terms: j.Order().Terms,
-		read: map[ident.Enrollment]map[uint32]bool{}, given: map[pair]bool{}, combined: map[pair]bool{},
+		read: map[ident.Enrollment]map[uint32]bool{}, given: map[pair]bool{}, combined: map[pair]bool{}, shownAt: map[pair]int{},
 		claims: map[ident.Task][]claim{}, results: map[ident.Task]job.Result{},
 	}
 	if before != nil {
@@ -122,8 +124,9 @@ func (run *Run) give(e ident.Enrollment, task ident.Task, groups []uint32) {
 		run.read[e] = map[uint32]bool{}
 	}
 	for _, group := range groups {
-		if run.read[e][group] = true; task.IsCombine() {
-			run.combined[pair{e, ident.GroupTask(group)}] = true
+		if run.read[e][group] = true; task.IsCombine() && !run.combined[pair{e, ident.GroupTask(group)}] {
+			shown := pair{e, ident.GroupTask(group)}
+			run.combined[shown], run.shownAt[shown] = true, len(run.claims[shown.task])
 		}
 	}
 }
@@ -149,6 +152,14 @@ func (run *Run) ownerHas(set map[pair]bool, e ident.Enrollment, task ident.Task)
 func (run *Run) ownWork(e ident.Enrollment, task ident.Task) bool {
 	return task.IsCombine() && slices.ContainsFunc(run.Job.Inputs(task), func(group uint32) bool {
 		return run.ownerHas(run.given, e, ident.GroupTask(group))
+	})
+}
+
+// prompted reports whether e's owner had been shown a group's result, through a combine, before the nth claim on it.
+func (run *Run) prompted(e ident.Enrollment, task ident.Task, n int) bool {
+	return slices.ContainsFunc(run.rig.record.membersOf(e), func(member ident.Enrollment) bool {
+		at, shown := run.shownAt[pair{member, task}]
+		return shown && at <= n
 	})
 }
 
@@ -236,8 +247,9 @@ func (run *Run) result(task ident.Task) job.Result {
 // confirmed reports whether enough independent owners, as they are known now, have sent these bytes.
 func (run *Run) confirmed(result job.Result) bool {
 	faulty, owners := run.Job.Standing(result.Task).Answer.Faulty(), map[ident.Enrollment]bool{}
-	for _, c := range run.claims[result.Task] {
-		if (c.sealed == nil || bytes.Equal(c.sealed, result.Sealed)) && c.faulty == faulty && !run.ownWork(c.enrollment, result.Task) {
+	for n, c := range run.claims[result.Task] {
+		if (c.sealed == nil || bytes.Equal(c.sealed, result.Sealed)) && c.faulty == faulty && !run.ownWork(c.enrollment, result.Task) &&
+			(c.sealed == nil || !run.prompted(c.enrollment, result.Task, n)) {
 			owners[run.rig.record.membersOf(c.enrollment)[0]] = true
 		}
 	}

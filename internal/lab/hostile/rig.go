@@ -164,6 +164,7 @@ func (r *Rig) Apply(commands kernel.Entry, turns ...*kernel.Turn) {
 		r.Observe(entry)
 	}
 	outcome := r.Kernel.Apply(entry, true)
+	scribbleOn(outcome.WithoutKeys())
 	r.follower.Apply(entry, false)
 	if r.pending != nil {
 		r.behind = append(r.behind, bytes.Clone(entry))
@@ -185,6 +186,9 @@ func (r *Rig) Apply(commands kernel.Entry, turns ...*kernel.Turn) {
 		}
 	}
 }
+
+// Decide commits a policy's commands.
+func (r *Rig) Decide(commands kernel.Commands) { r.Apply(kernel.Entry(nil).Decided(commands)) }
 
 func (r *Rig) numbered(number uint32) *Run {
 	for _, run := range r.Runs {
@@ -213,6 +217,7 @@ func (r *Rig) restartFollower() {
 
 // Check compares the kernel's books with the rig's record, and the two replicas with each other.
 func (r *Rig) Check() {
+	r.scribble()
 	for _, run := range r.Runs {
 		run.checkResults()
 		run.checkAccounts()

@@ -20,6 +20,11 @@ func Play(r *Rig) {
 		terms.Checks, terms.Combine, terms.MergeMargin = 1+r.Rand.Uint32N(4)/3, !r.oneIn(4), min(r.Rand.Uint32N(3), terms.Cap)
 		r.Open(terms)
 	}
+	if r.oneIn(4) {
+		doomed := r.Open(Terms(8, 2))
+		r.Storm(20)
+		r.refund(doomed)
+	}
 	for live := slices.Clone(r.Runs); len(live) > 0; {
 		r.Storm(50 + r.Rand.IntN(250))
 		for _, run := range live {
@@ -45,7 +50,7 @@ func (r *Rig) oneIn(n int) bool { return r.Rand.IntN(n) == 0 }
 
 func pick[T any](r *Rig, among []T) T { return among[r.Rand.IntN(len(among))] }
 
-// Storm commits so many random entries. The directory and control do as they should, though they may repeat themselves.
+// Storm commits so many random entries. The directory and control do as they should, though they may repeat themselves or leave a gap.
 // The policy sends whatever can be encoded, and machines lie, collude, fail, hoard and replay.
 func (r *Rig) Storm(entries int) {
 	for _, m := range r.machines {
@@ -58,6 +63,8 @@ func (r *Rig) Storm(entries int) {
 			r.Merge(pick(r, r.machines).enrollment, pick(r, r.machines).enrollment, pick(r, r.machines).enrollment)
 		case r.oneIn(mergeOneIn):
 			r.reopen(run)
+		case r.oneIn(200):
+			r.skipMerge()
 		case r.oneIn(60):
 			r.bar()
 		case r.oneIn(30) && len(r.sent) > 0:
@@ -84,8 +91,8 @@ func (r *Rig) someRun() *Run {
 	return run
 }
 
-// reopen puts a combined group in doubt, by merging two who agreed on it, and offers it to everyone who has seen it in any way.
-// Chance alone seldom lines all that up.
+// reopen puts a combined group in doubt, by merging two who agreed on it, and offers it to everyone. It then merges
+// one who has taken it with one who has combined it. Chance alone seldom lines all that up.
 func (r *Rig) reopen(run *Run) {
 	combines := run.Job.Counts().Combines
 	if combines == 0 {
@@ -93,21 +100,51 @@ func (r *Rig) reopen(run *Run) {
 	}
 	combine := ident.CombineTask(r.Rand.Uint32N(combines))
 	group := ident.GroupTask(pick(r, run.Job.Inputs(combine)))
+	r.offerToAll(run, kernel.Commands{}, combine, 3)
 	r.Merge(pick(r, run.claims[group]).enrollment, pick(r, run.claims[group]).enrollment)
-	commands := kernel.Entry(nil).Resume(run.ID, run.Job.Findings()).SetLimit(run.ID, run.terms.HighestLimit())
+	var commands kernel.Commands
 	if r.oneIn(2) {
 		commands = commands.Split(run.ID, combine)
 	}
-	commands = commands.SetReaders(run.ID, group, 12, kernel.Large)
+	r.offerToAll(run, commands, group, uint8(1+r.Rand.IntN(8)))
+	checkers := slices.Collect(run.Job.Pending(group))
+	combiners := slices.DeleteFunc(run.Readers(), func(e ident.Enrollment) bool { return !run.combined[pair{e, group}] })
+	if len(checkers) > 0 && len(combiners) > 0 && r.oneIn(2) {
+		if r.oneIn(2) {
+			r.reportAll()
+		}
+		r.Merge(pick(r, checkers), pick(r, combiners))
+	}
+}
+
+// offerToAll follows commands with so many further cards for a task, and a lot that names everyone who may take one.
+func (r *Rig) offerToAll(run *Run, commands kernel.Commands, task ident.Task, cards uint8) {
+	commands = commands.SetLimit(run.ID, run.terms.HighestLimit()).SetReaders(run.ID, task, uint8(run.Job.Standing(task).Readers)+cards)
+	commands = commands.List(run.ID, r.someOwners(1)).DrawLot(run.ID, task, kernel.Lot{Names: 255, Listed: true})
+	entry := kernel.Entry(nil).Resume(run.ID, run.Job.Findings()).Decided(commands)
 	var turns []*kernel.Turn
 	for _, m := range r.machines {
-		if run.read[m.enrollment][group.Index()] {
-			turn := m.turn()
-			turn.Want, turn.Offers = 2, []kernel.Offer{{Job: run.Job.Number(), Deck: kernel.Large, N: 2}}
-			commands, turns = commands.Turn(turn), append(turns, turn)
+		turn := m.turn()
+		turn.Want, turn.Offers = 2, []kernel.Offer{{Job: run.Job.Number(), Deck: kernel.Won, N: 2, Task: task}}
+		entry, turns = entry.Turn(turn), append(turns, turn)
+	}
+	r.Apply(entry, turns...)
+}
+
+func (r *Rig) reportAll() {
+	for _, m := range r.machines {
+		r.reportTruth(m)
+	}
+}
+
+// someOwners lists one in so many enrollments.
+func (r *Rig) someOwners(oneIn int) (list []ident.Enrollment) {
+	for e := range r.enrollments {
+		if r.oneIn(oneIn) {
+			list = append(list, e+1)
 		}
 	}
-	r.Apply(commands, turns...)
+	return list
 }
 
 func (r *Rig) bar() {
@@ -187,31 +224,45 @@ func (r *Rig) someTask(run *Run) ident.Task {
 	return task(n)
 }
 
-func (r *Rig) command(commands kernel.Entry, run *Run) kernel.Entry {
-	id, terms, task := run.ID, run.terms, r.someTask(run)
+func (r *Rig) command(entry kernel.Entry, run *Run) kernel.Entry {
+	id := run.ID
 	if r.oneIn(100) {
 		id = ident.Job{}
 	}
 	switch chance := r.Rand.IntN(100); {
-	case chance < 12:
-		return commands.SetLimit(id, pick(r, []uint32{terms.HighestLimit(), terms.HighestLimit(), terms.Cap, terms.Cap + 1, r.Rand.Uint32N(terms.Cap + 1), 1 << 31}))
-	case chance < 20:
-		return commands.SetWindow(id, pick(r, []uint32{0, 1, 5, r.Rand.Uint32N(3 * terms.Groups), 1<<32 - 1}))
-	case chance < 55:
-		in := pick(r, []kernel.Deck{kernel.Retries, kernel.Retries, kernel.Large, kernel.Combines, kernel.Combines, kernel.Fresh, kernel.Again})
-		return commands.SetReaders(id, task, pick(r, []uint8{0, 2, 3, 4, 5, 6, 8, kernel.MaxReaders, 255}), in)
-	case chance < 78:
-		return commands.FormCombine(id, r.someGroups(run))
-	case chance < 86:
-		return commands.Split(id, task)
-	case chance < 88:
-		return commands.GiveUp(id, task, exchange.Failure(r.Rand.IntN(int(exchange.FailureKinds)+1)))
-	case chance < 96:
-		return commands.Resume(id, run.Job.Findings()-r.Rand.Uint32N(3)/2)
-	case chance < 98:
-		return commands.Checkpoint(id)
+	case chance < 8:
+		return entry.Resume(id, run.Job.Findings()-r.Rand.Uint32N(3)/2)
+	case chance < 10:
+		return entry.Checkpoint(id)
 	}
-	return commands.SetNote(id, Truth(task))
+	return entry.Decided(r.decision(run, id))
+}
+
+func (r *Rig) decision(run *Run, id ident.Job) (c kernel.Commands) {
+	terms, task := run.terms, r.someTask(run)
+	lot := kernel.Lot{Names: pick(r, []uint8{0, 1, 4, 8, 255}), LeastRoom: pick(r, []uint32{0, 0, 0, 1, 3, 1 << 31}), Listed: r.oneIn(2)}
+	switch chance := r.Rand.IntN(100); {
+	case chance < 12:
+		return c.SetLimit(id, pick(r, []uint32{terms.HighestLimit(), terms.HighestLimit(), terms.Cap, terms.Cap + 1, r.Rand.Uint32N(terms.Cap + 1), 1 << 31}))
+	case chance < 20:
+		return c.SetWindow(id, pick(r, []uint32{0, 1, 5, r.Rand.Uint32N(3 * terms.Groups), 1<<32 - 1}))
+	case chance < 25:
+		return c.SetTickets(id, pick(r, []uint32{0, 2, 5, 4096, 1<<32 - 1}))
+	case chance < 30:
+		list := r.someOwners(1 + r.Rand.IntN(3))
+		return c.List(id, pick(r, [][]ident.Enrollment{list, list, list, append(list, r.enrollments), append(list, 1), {ident.MaxEnrollment + 1}}))
+	case chance < 50:
+		return c.SetReaders(id, task, pick(r, []uint8{0, 2, 3, 4, 5, 6, 8, kernel.MaxReaders, 255})).DrawLot(id, pick(r, []ident.Task{task, r.someTask(run)}), lot)
+	case chance < 65:
+		return c.DrawLot(id, task, lot)
+	case chance < 88:
+		return c.FormCombine(id, r.someGroups(run)).DrawLot(id, ident.CombineTask(run.Job.Counts().Combines), lot)
+	case chance < 96:
+		return c.Split(id, task)
+	case chance < 98:
+		return c.GiveUp(id, task, exchange.Failure(r.Rand.IntN(int(exchange.FailureKinds)+1)))
+	}
+	return c.SetNote(id, Truth(task))
 }
 
 func (r *Rig) someGroups(run *Run) (groups []uint32) {
@@ -245,9 +296,9 @@ func (r *Rig) unrulyTurn(m *machine) *kernel.Turn {
 	turn.Want = pick(r, []uint8{0, 1, 2, 4, 8, 255})
 	for range r.Rand.IntN(6) {
 		run := r.someRun()
-		offer := kernel.Offer{Job: run.Job.Number(), Deck: kernel.Deck(r.Rand.IntN(int(kernel.Again) + 2)), N: pick(r, []uint8{1, 1, 2, 3, 255}), Task: r.someTask(run)}
-		if r.oneIn(4) {
-			offer.Deck = kernel.Fresh
+		offer := kernel.Offer{Job: run.Job.Number(), Deck: pick(r, []kernel.Deck{kernel.Fresh, kernel.Fresh, kernel.Won, kernel.Won, kernel.Won, kernel.Again, 77}), N: pick(r, []uint8{1, 1, 2, 3, 255}), Task: r.someTask(run)}
+		for tries := 0; offer.Deck == kernel.Won && len(run.Job.View().Named(offer.Task)) == 0 && tries < 8; tries++ {
+			offer.Task = r.someTask(run)
 		}
 		turn.Offers = append(turn.Offers, offer)
 	}

@@ -3,7 +3,7 @@ package job
 import (
 	"slices"
 
-	"capline/internal/kernel"
+	"capline/internal/migrate/kernel1"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	proto "capline/internal/proto/job"
@@ -19,8 +19,8 @@ func (j *Job) HandOn() {
 }
 
 // Draft describes the job to the kernel, which takes over its memory.
-func (j *Job) Draft() kernel.DraftJob {
-	draft := kernel.DraftJob{
+func (j *Job) Draft() kernel1.DraftJob {
+	draft := kernel1.DraftJob{
 		Order: *j.order, Limit: j.limit, Task: j.draftTask, Combines: uint32(j.combineTasks.Len()), Grants: j.grants,
 		State: proto.State(j.ended), Reason: []byte(j.cancelReason), Transcript: j.transcript,
 		Note: proto.Note{OpenedMs: j.openedMs, EndedMs: j.endedMs, Tolerated: j.tolerated, Failing: j.failing}.Encode(),
@@ -38,22 +38,22 @@ func (j *Job) Draft() kernel.DraftJob {
 	return draft
 }
 
-var verdicts = [...]kernel.Verdict{
-	open: kernel.Open, accepted: kernel.Accepted, rechecking: kernel.Rechecking, disputed: kernel.Disputed,
-	givenUp: kernel.GivenUp, split: kernel.Retired,
+var verdicts = [...]kernel1.Verdict{
+	open: kernel1.Open, accepted: kernel1.Accepted, rechecking: kernel1.Rechecking, disputed: kernel1.Disputed,
+	givenUp: kernel1.GivenUp, split: kernel1.Retired,
 }
 
 // draftTask leaves lapsed and failed attempts pending: the kernel has no lapse, and a failure is no vote there.
-func (j *Job) draftTask(id ident.Task) kernel.DraftTask {
+func (j *Job) draftTask(id ident.Task) kernel1.DraftTask {
 	t := j.peek(id)
 	attempts := j.peekAttempts(t)
-	draft := kernel.DraftTask{Verdict: verdicts[t.verdict], Inputs: slices.Clone(j.Inputs(id)), Cards: int(t.cards)}
+	draft := kernel1.DraftTask{Verdict: verdicts[t.verdict], Inputs: slices.Clone(j.Inputs(id)), Cards: int(t.cards)}
 	for _, a := range attempts {
-		next := kernel.DraftAttempt{Enrollment: a.enrollment(), Void: a.stage() == void}
+		next := kernel1.DraftAttempt{Enrollment: a.enrollment(), Void: a.stage() == void}
 		if a.stage() == reported || a.stage() == void && a.answer != noAnswer {
 			number := answerNumber(attempts, a.answer)
 			draft.Answers = append(draft.Answers, make([][]byte, max(0, int(number)+1-len(draft.Answers)))...)
-			draft.Answers[number], next.Answer = j.answers.sealed(a.answer), kernel.Answer(number+1)
+			draft.Answers[number], next.Answer = j.answers.sealed(a.answer), kernel1.Answer(number+1)
 		}
 		draft.Attempts = append(draft.Attempts, next)
 	}

@@ -10,6 +10,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/migrate"
 	"capline/internal/migrate/job"
+	"capline/internal/migrate/kernel1"
 	"capline/internal/migrate/shard"
 	"capline/internal/proto/ident"
 )
@@ -95,17 +96,39 @@ func newKernel() kernelMachine {
 }
 
 func (m kernelMachine) apply(entry []byte) (text string) {
+	granted := func(to ident.Machine, task ident.Task, job uint32) {
+		text += fmt.Sprintf("machine %d gets %s of job %d\n", to, taskName(task), job)
+	}
+	if entry[0] == kernel1.EntryVersion {
+		m.Kernel1().Granted = func(to ident.Machine, held kernel1.Held) { granted(to, held.Task, held.Job) }
+	}
 	for _, reply := range m.Apply(entry, true).Replies {
 		for _, grant := range reply.Grants {
-			text += fmt.Sprintf("machine %d gets %s of job %d\n", reply.Machine, taskName(grant.Held().Task), grant.Held().Job)
+			granted(reply.Machine, grant.Held().Task, grant.Held().Job)
 		}
 	}
 	return text
 }
 
-func (m kernelMachine) summary() (text string) {
+// jobs returns them with their transcripts closed, under the rules that the log has come to.
+func (m kernelMachine) jobs() (jobs []*kernel.Job) {
 	for _, j := range m.kernel.Jobs() {
 		m.Apply(kernel.NewEntry(nil).Checkpoint(j.Order().ID), false)
+		jobs = append(jobs, j)
+	}
+	for _, old := range m.Kernel1().Jobs() {
+		old.Checkpoint()
+		j, err := migrate.Show(old)
+		if err != nil {
+			panic(err)
+		}
+		jobs = append(jobs, j)
+	}
+	return jobs
+}
+
+func (m kernelMachine) summary() (text string) {
+	for _, j := range m.jobs() {
 		charges := sha256.New()
 		for e := range j.Exposures() {
 			charges.Write(fmt.Appendln(nil, uint32(e.Owner), e.Groups))

@@ -13,14 +13,14 @@ import (
 )
 
 // Version is the number in a transcript's first event.
-const Version = 2
+const Version = 3
 
 // A Kind is a kind of event. The comments name the fields that each one uses.
 type Kind uint8
 
 // The kinds. Their numbers are stored.
 const (
-	// Open is the first event. Number is the Version. It comes again where a job of version 1 goes on under version 2.
+	// Open is the first event. Number is the Version. It comes again where a job of one version goes on under the next.
 	Open Kind = iota
 	// Limit sets the most that an owner may be dealt to Number.
 	Limit
@@ -47,7 +47,7 @@ const (
 	Combine
 	// Split retires the combine Task, and frees its groups for other combines. Its readers stay charged for them.
 	Split
-	// AddCard and Withdraw put a card for Task in the deck Number, and take one out.
+	// AddCard occurs only before version 3. It puts a card for Task in the deck Number, and Withdraw takes one out.
 	AddCard
 	Withdraw
 	// Merge makes the enrollments in List, and all merged with them before, one owner.
@@ -68,9 +68,38 @@ const (
 	Inherit
 	// Prior lists in List the enrollments that read the group Task in earlier runs. Number is 1 if this run leaves it out.
 	Prior
+	// Card gives Task a further card, which only an owner named by lot can take. Number is the Cause.
+	Card
+	// Tickets sets to Number how many of the last owners to draw a fresh card hold a ticket for lots.
+	Tickets
+	// List replaces the enrollments among which a ListedLot is drawn, which the cluster says are reachable.
+	List
+	// Lot has the seed name Number holders of tickets for Task's further cards. List has the least room that each must have.
+	Lot
+	// ListedLot is a Lot among the enrollments of the last List.
+	ListedLot
 
 	// Kinds is the number of kinds.
 	Kinds
+)
+
+// A Cause is why a task was given a further card. Of several that apply, the first is recorded.
+type Cause uint8
+
+// The causes. Their numbers are stored.
+const (
+	// Lateness is the cluster's word that an attempt is overdue: those that are awaited could have settled the task.
+	Lateness Cause = iota
+	// NewCombine is one of a combine's first cards.
+	NewCombine
+	// Dependence is an attempt that a merge discounted.
+	Dependence
+	// Failure is an attempt that gave no result.
+	Failure
+	// Disagreement is results that differ, or that say that a document failed, which takes one more owner.
+	Disagreement
+	// Causes is the number of causes.
+	Causes
 )
 
 // An Event is one step in a job's history.
@@ -125,30 +154,35 @@ var kinds = [Kinds]struct {
 	name   string
 	fields fields
 }{
-	Open:     {"open", hasNumber},
-	Limit:    {"limit", hasNumber},
-	Draw:     {"draw", hasEnrollment | hasTask | hasOptional},
-	Handover: {"handover", hasEnrollment | hasTask},
-	Report:   {"report", hasEnrollment | hasTask | hasNumber},
-	Fail:     {"fail", hasEnrollment | hasTask | hasNumber},
-	Lapse:    {"lapse", hasEnrollment | hasTask},
-	Void:     {"void", hasEnrollment | hasTask},
-	Accept:   {"accept", hasTask | hasNumber},
-	Dispute:  {"dispute", hasTask},
-	GiveUp:   {"give up", hasTask | hasNumber},
-	Combine:  {"combine", hasTask | hasList},
-	Split:    {"split", hasTask},
-	AddCard:  {"add card", hasTask | hasOptional},
-	Withdraw: {"withdraw", hasTask | hasOptional},
-	Merge:    {"merge", hasList},
-	Overrun:  {"overrun", hasEnrollment | hasNumber},
-	Resume:   {"resume", 0},
-	Finish:   {"finish", 0},
-	Cancel:   {"cancel", 0},
-	Window:   {"window", hasNumber},
-	Pack:     {"pack", hasNumber | hasList},
-	Inherit:  {"inherit", hasList},
-	Prior:    {"prior", hasTask | hasNumber | hasList},
+	Open:      {"open", hasNumber},
+	Limit:     {"limit", hasNumber},
+	Draw:      {"draw", hasEnrollment | hasTask | hasOptional},
+	Handover:  {"handover", hasEnrollment | hasTask},
+	Report:    {"report", hasEnrollment | hasTask | hasNumber},
+	Fail:      {"fail", hasEnrollment | hasTask | hasNumber},
+	Lapse:     {"lapse", hasEnrollment | hasTask},
+	Void:      {"void", hasEnrollment | hasTask},
+	Accept:    {"accept", hasTask | hasNumber},
+	Dispute:   {"dispute", hasTask},
+	GiveUp:    {"give up", hasTask | hasNumber},
+	Combine:   {"combine", hasTask | hasList},
+	Split:     {"split", hasTask},
+	AddCard:   {"add card", hasTask | hasOptional},
+	Withdraw:  {"withdraw", hasTask | hasOptional},
+	Merge:     {"merge", hasList},
+	Overrun:   {"overrun", hasEnrollment | hasNumber},
+	Resume:    {"resume", 0},
+	Finish:    {"finish", 0},
+	Cancel:    {"cancel", 0},
+	Window:    {"window", hasNumber},
+	Pack:      {"pack", hasNumber | hasList},
+	Inherit:   {"inherit", hasList},
+	Prior:     {"prior", hasTask | hasNumber | hasList},
+	Card:      {"card", hasTask | hasNumber},
+	Tickets:   {"tickets", hasNumber},
+	List:      {"list", hasList},
+	Lot:       {"lot", hasTask | hasNumber | hasList},
+	ListedLot: {"listed lot", hasTask | hasNumber | hasList},
 }
 
 func (k Kind) String() string {

@@ -1,4 +1,4 @@
-package kernel
+package kernel1
 
 import (
 	"capline/internal/kernel/roster"

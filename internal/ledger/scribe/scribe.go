@@ -1,0 +1,90 @@
+// Package scribe writes into a shard's log what others have said: the directory's news, and machines' requests.
+//
+// The promises rest on both being put down as they were said, so the policy has no hand in either.
+package scribe
+
+import (
+	"slices"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+)
+
+// sealOverhead is how much longer a sealed result is than its plaintext.
+const sealOverhead = 16
+
+// News returns the command that tells the kernel what concerns it of an update, or nil if nothing does.
+func News(k *kernel.Kernel, update feed.Update) kernel.Entry {
+	var bars []feed.Enrollment
+	for _, e := range update.Enrollments {
+		if e.Barred != k.Barred(e.ID) {
+			bars = append(bars, feed.Enrollment{ID: e.ID, Barred: e.Barred})
+		}
+	}
+	if update.To <= k.Version() && len(bars)+len(update.Machines) == 0 {
+		return nil
+	}
+	update.Enrollments, update.Whole, update.Shares = bars, false, nil
+	return kernel.Entry(nil).Follow(&update)
+}
+
+// A Scribe keeps the requests of one entry while the policy decides what to offer them. The zero value has none.
+type Scribe struct {
+	turns   []kernel.Turn
+	reports []kernel.Report
+}
+
+// Reset forgets the requests.
+func (s *Scribe) Reset() {
+	clear(s.reports)
+	s.turns, s.reports = s.turns[:0], s.reports[:0]
+}
+
+// Hear keeps an authenticated request, and takes the results out of it, so that the policy can neither read nor change one.
+// It keeps only the first report on each task that the machine holds, so nobody can fill the log with others.
+func (s *Scribe) Hear(k *kernel.Kernel, machine ident.Machine, e ident.Enrollment, request *exchange.Request) {
+	var holdings []kernel.Held
+	if int(machine) < k.Machines() {
+		_, holdings = k.Holdings(machine)
+	}
+	var heard [exchange.MaxHeld]bool
+	var j *kernel.Job
+	first := len(s.reports)
+	for i := range request.Reports {
+		report := &request.Reports[i]
+		sealed := report.Sealed
+		if report.Sealed = nil; j == nil || j.Order().ID != report.Job {
+			if j = k.Job(report.Job); j == nil {
+				continue
+			}
+		}
+		held := kernel.Held{Job: j.Number(), Task: report.Task}
+		at := slices.Index(holdings, held)
+		if at < 0 || heard[at] {
+			continue
+		}
+		if heard[at] = true; report.Failure == exchange.NoFailure && misshapen(j, report.Task, sealed) {
+			report.Failure = exchange.BadOutput
+		}
+		s.reports = append(s.reports, kernel.Report{Held: held, Failure: report.Failure, Faulty: report.Faulty, Sealed: sealed})
+	}
+	s.turns = append(s.turns, kernel.Turn{Machine: machine, Enrollment: e, Seq: request.Seq, Reports: s.reports[first:]})
+}
+
+// misshapen reports whether a combine's result lacks the size that was fixed for it. A group's is checked against its stamp.
+func misshapen(j *kernel.Job, task ident.Task, sealed []byte) bool {
+	if !task.IsCombine() {
+		return false
+	}
+	size := j.Order().Terms.Function.PartialSize(len(j.Inputs(task)))
+	return size != 0 && len(sealed) != size+sealOverhead
+}
+
+// Turn appends the nth request that was heard, with what the policy offers it.
+func (s *Scribe) Turn(entry kernel.Entry, n int, want uint8, offers []kernel.Offer) kernel.Entry {
+	turn := s.turns[n]
+	turn.Want, turn.Offers = want, offers
+	return entry.Turn(&turn)
+}

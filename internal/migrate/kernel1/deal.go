@@ -1,0 +1,122 @@
+package kernel1
+
+import (
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
+)
+
+// draw deals one card of a deck to an enrollment, uniformly among those that its owner may take.
+// Drawing, checking the limit and charging are this one step, so nothing can come between them.
+func (j *Job) draw(e ident.Enrollment, from Deck) (ident.Task, bool) {
+	owner := j.owner(e)
+	if j.Cards(from) == 0 || j.overCap(owner) || j.Room(owner) == 0 && from != Combines {
+		return 0, false
+	}
+	id, ok := j.decks[from].Draw(func(id ident.Task) bool {
+		_, may := j.price(owner, id)
+		return may
+	})
+	if !ok {
+		return 0, false
+	}
+	charge, _ := j.price(owner, id)
+	j.accounts = roster.Grow(j.accounts, owner)
+	j.accounts[owner] += charge
+	j.counts.Reads += uint64(charge)
+	j.counts.Grants++
+	j.addAttempt(id, e, pending)
+	j.recordAttempt(transcript.Draw, e, id, uint32(from))
+
+	t := j.task(id)
+	if t.readers++; from == Fresh {
+		t.fresh--
+		j.fillWindow()
+	} else {
+		t.extra--
+	}
+	return id, true
+}
+
+// price is the rule of the draw: whether an owner may become a new reader of a task, and for how many groups it is then charged.
+//
+// An owner reads a task once, and never reads both a group and a combine over it. Groups that it read in an earlier run
+// are free, but it needs the room for them all the same. Otherwise a full owner would be dealt nothing but its old groups,
+// and two owners who shared a group once would know that they will again.
+func (j *Job) price(owner ident.Enrollment, id ident.Task) (charge uint32, may bool) {
+	known := j.acquaintance(owner, id)
+	if known >= fromSplitCombine {
+		return 0, false
+	}
+	if !id.IsCombine() {
+		if known == stranger {
+			charge = 1
+		}
+		covering := j.peek(id).combine
+		return charge, j.Room(owner) > 0 && (covering == 0 || j.acquaintance(owner, ident.CombineTask(covering-1)) == stranger)
+	}
+	room := j.Room(owner)
+	for _, group := range j.Inputs(id) {
+		known := j.acquaintance(owner, ident.GroupTask(group))
+		if known == fromSplitCombine {
+			continue
+		}
+		if known == firstHand || room == 0 {
+			return 0, false
+		}
+		if room--; known == stranger {
+			charge++
+		}
+	}
+	return charge, true
+}
+
+// handOver gives a task again to an owner who has paid for it and has yet to answer. It shows that owner nothing new.
+func (j *Job) handOver(e ident.Enrollment, id ident.Task) bool {
+	if !j.Awaits(e, id) {
+		return false
+	}
+	j.recordAttempt(transcript.Handover, e, id, 0)
+	return true
+}
+
+// Awaits reports whether the enrollment's owner has paid for a task, and its report would count.
+func (j *Job) Awaits(e ident.Enrollment, id ident.Task) bool {
+	owner := j.owner(e)
+	if !j.needsWork(id) || j.overCap(owner) {
+		return false
+	}
+	_, found := j.pendingAttempt(owner, id)
+	return found
+}
+
+// setLimit takes any limit that the terms allow, which is never more than the cap. A lower one takes nothing back.
+func (j *Job) setLimit(limit uint32) {
+	if j.ended == 0 && limit != j.limit && limit <= j.terms().HighestLimit() {
+		j.limit = limit
+		j.record(transcript.Event{Kind: transcript.Limit, Number: limit})
+	}
+}
+
+// Room is how many more groups the enrollment's owner may be dealt now. While the job is being uploaded the cap
+// is a share of what is stored, so that it holds also if the rest never comes. An owner who may read everything is never full.
+func (j *Job) Room(e ident.Enrollment) uint32 {
+	limit := j.limit
+	if terms := j.terms(); j.counts.Stored < terms.Groups {
+		limit = min(limit, uint32(uint64(terms.Cap)*uint64(j.counts.Stored)/uint64(terms.Groups)))
+	} else if limit >= terms.Groups {
+		return limit
+	}
+	return limit - min(limit, j.Exposure(e))
+}
+
+// Exposure is how many distinct groups the enrollment's owner has been given keys to.
+func (j *Job) Exposure(e ident.Enrollment) uint32 {
+	if owner := j.owner(e); int(owner) < len(j.accounts) {
+		return j.accounts[owner]
+	}
+	return 0
+}
+
+// overCap owners, whom only a merge can make, get no key again, not even one that they had.
+func (j *Job) overCap(owner ident.Enrollment) bool { return j.Exposure(owner) > j.terms().Cap }

@@ -1,0 +1,55 @@
+package kernel1
+
+import (
+	"io"
+
+	"capline/internal/base/image"
+	"capline/internal/kernel/deck"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
+)
+
+// These are the formats of the kernel that came next.
+const (
+	nextSnapshotHeader    = "capline kernel 2\n"
+	nextTranscriptVersion = 3
+)
+
+// HandOn notes in each transcript that the next rules apply from here, and returns the function that writes the shard
+// as the next kernel's snapshot. Nothing may follow.
+func (k *Kernel) HandOn() func(io.Writer) error {
+	for _, j := range k.jobs {
+		if j.record(transcript.Event{Kind: transcript.Open, Number: nextTranscriptVersion}); j.Ended() {
+			j.transcript.CloseRecord()
+		}
+	}
+	return k.captureAsNext()
+}
+
+// Alone returns the function that writes, as the next kernel's snapshot, a shard that has only this job.
+func (j *Job) Alone() func(io.Writer) error {
+	return (&Kernel{roster: j.shard.roster, jobs: []*Job{j}}).captureAsNext()
+}
+
+// captureAsNext leaves a task its further cards, which now wait for a lot, and gives a job no tickets.
+// The jobs that were dropped are not known, but the directory opens none of them again.
+func (k *Kernel) captureAsNext() func(io.Writer) error {
+	none := 0
+	return image.Capture(nextSnapshotHeader, func(im *image.Image) {
+		k.visit(im, func(j *Job, im *image.Image) {
+			empty := deck.New(ident.Hash{}, 0)
+			j.visitWith(im, visitNextTask, []*deck.Deck{j.decks[Fresh], empty, empty, empty})
+			for range 2 {
+				deck.NewDrum[ident.Enrollment](ident.Hash{}, 0, nil).Visit(im)
+			}
+			image.Ints(im, &none, &none) // lots and rechecks
+		})
+		image.Int(im, &none) // dropped jobs
+	})
+}
+
+func visitNextTask(im *image.Image, t *task) {
+	next := *t
+	next.extraIn = Decks
+	visitTask(im, &next)
+}

@@ -1,0 +1,139 @@
+package kernel1
+
+import (
+	"slices"
+
+	"capline/internal/base/paged"
+	"capline/internal/kernel/deck"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/transcript"
+)
+
+// A Job is one run of a function over an input: who may read what, who has, and which results stand.
+type Job struct {
+	shard  *Kernel
+	number uint32
+	order  *job.Order
+
+	// accounts has, by owner, how many distinct groups it has been given keys to.
+	accounts []uint32
+	limit    uint32
+
+	// groups reaches only as far as the window has come, but for a rerun's. inputs has each combine's groups.
+	groups, combines paged.List[task]
+	inputs           [][]uint32
+	// attempts is in the order of charging, and is never shortened.
+	attempts paged.List[attempt]
+	// digests stand for the answers that have not been accepted, so that no lie takes the room of a result.
+	digests map[answerKey]digest
+	results results
+
+	decks [Decks]*deck.Deck
+	// window is how many fresh cards are kept. The groups before frontier have been given theirs.
+	window, frontier uint32
+	// inherited is the digest of the charges that a rerun has been given so far.
+	inherited ident.Hash
+
+	counts Counts
+	// merges counts the shard's merges that the job has applied.
+	merges   int
+	overruns []job.Overrun
+	// doubted lists, with repeats, the accepted tasks that a merge has ever put in doubt.
+	doubted []ident.Task
+	// findings counts the overruns and disputes, and resumed those after which the customer chose to go on.
+	findings, resumed uint32
+
+	ended        ending
+	reason, note []byte
+	transcript   transcript.Writer
+}
+
+// Counts sum a job up.
+type Counts struct {
+	// Stored counts the groups in the blob store, and Skipped those that a rerun leaves out.
+	Stored, Skipped uint32
+	// Accepted and GivenUp count groups. Faulty counts the accepted ones with a failed document, and Covered those under a combine.
+	Accepted, GivenUp, Faulty, Covered uint32
+	Combines, CombinesAccepted         uint32
+	// Unsettled counts the tasks that need work, the groups that the window has yet to reach included.
+	Unsettled uint32
+	// Grants counts cards drawn, and Reads distinct pairs of owner and group.
+	Grants, Reads uint64
+	// Failures counts the tasks given up, by cause.
+	Failures [failureKinds]uint32
+}
+
+const transcriptVersion, failureKinds = 2, 10
+
+type ending uint8
+
+const (
+	finished ending = iota + 1
+	cancelled
+)
+
+func open(k *Kernel, number uint32, order job.Order) *Job {
+	j := &Job{shard: k, number: number, order: &order, digests: map[answerKey]digest{}}
+	j.counts.Unsettled = order.Terms.Groups
+	j.makeDecks()
+	j.record(transcript.Event{Kind: transcript.Open, Number: transcriptVersion})
+	for _, merge := range k.roster.Merges() {
+		j.recordMerge(merge)
+	}
+	return j
+}
+
+// Dealing reports whether the job gives out tasks. After an overrun or a dispute it waits for the customer.
+func (j *Job) Dealing() bool { return j.ended == 0 && j.resumed == j.findings }
+
+// resume goes on after findings. An owner who is over the cap stays shut out, and the cap stays.
+func (j *Job) resume(findings uint32) {
+	if j.ended != 0 || findings != j.findings || j.resumed == findings {
+		return
+	}
+	j.resumed = findings
+	for i := range j.overruns {
+		j.overruns[i].Acknowledged = true
+	}
+	j.record(transcript.Event{Kind: transcript.Resume})
+	j.finishIfDone()
+}
+
+func (j *Job) cancel(reason []byte) {
+	if j.ended == 0 {
+		j.reason = slices.Clone(reason)
+		j.end(cancelled, transcript.Cancel)
+	}
+}
+
+// finishIfDone is the only way to finish, so no policy can pass off part of a job as the whole.
+func (j *Job) finishIfDone() {
+	if j.counts.Unsettled == 0 && j.Dealing() && j.Uncovered() == 0 {
+		j.end(finished, transcript.Finish)
+	}
+}
+
+func (j *Job) end(how ending, kind transcript.Kind) {
+	j.record(transcript.Event{Kind: kind})
+	j.transcript.CloseRecord()
+	j.ended, j.order.WrappedSecret = how, nil
+	j.makeDecks()
+	clear(j.digests)
+}
+
+func (j *Job) record(event transcript.Event) { j.transcript.Append(event) }
+
+func (j *Job) recordAttempt(kind transcript.Kind, e ident.Enrollment, id ident.Task, number uint32) {
+	j.record(transcript.Event{Kind: kind, Enrollment: e, Task: id, Number: number})
+}
+
+func (j *Job) owner(e ident.Enrollment) ident.Enrollment { return j.shard.roster.Owner(e) }
+
+func (j *Job) terms() *job.Terms { return &j.order.Terms }
+
+// Checkpoint makes every event so far visible in the job's transcript.
+func (j *Job) Checkpoint() { j.transcript.CloseRecord() }
+
+// Ended reports whether the job is finished or cancelled.
+func (j *Job) Ended() bool { return j.ended != 0 }

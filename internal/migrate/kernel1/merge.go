@@ -1,0 +1,167 @@
+package kernel1
+
+import (
+	"slices"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/transcript"
+)
+
+// applyMerge follows the shard's newest merge. What was read cannot be unread, so the owner's account becomes the union
+// of its parts, and work on which they checked each other is judged again. An ended job only reports that.
+func (j *Job) applyMerge() {
+	merge := j.shard.roster.Merges()[j.merges]
+	j.recordMerge(merge)
+	members := j.shard.roster.Members(merge[0])
+	if found := j.overlapOf(members); found.exposure > 0 {
+		for _, e := range members {
+			if int(e) < len(j.accounts) {
+				j.counts.Reads -= uint64(j.accounts[e])
+				j.accounts[e] = 0
+			}
+		}
+		j.accounts[members[0]] = found.exposure
+		j.counts.Reads += uint64(found.exposure)
+		j.checkOverrun(members, found.groups)
+		for _, id := range found.dependent {
+			j.voidDependent(members[0], id)
+		}
+	}
+	if j.ended != 0 {
+		j.transcript.CloseRecord()
+	}
+}
+
+func (j *Job) recordMerge(merge roster.Merge) {
+	list := make([]uint32, len(merge))
+	for i, e := range merge {
+		list[i] = uint32(e)
+	}
+	j.record(transcript.Event{Kind: transcript.Merge, List: list})
+	j.merges++
+}
+
+// CatchUp applies to a loaded archive those of the directory's merges that it has not seen.
+func (j *Job) CatchUp(merges []roster.Merge) {
+	for _, merge := range merges[min(j.merges, len(merges)):] {
+		j.shard.roster.Merge(merge)
+		j.applyMerge()
+	}
+}
+
+// An overlap is what some enrollments have read between them.
+type overlap struct {
+	exposure uint32
+	// groups is left out when only one of them has an account, and is under the cap.
+	groups []uint32
+	// dependent lists the tasks with an attempt that would not be independent if they were one owner.
+	dependent []ident.Task
+}
+
+// overlapOf takes enrollments in order. It counts from the attempts, in one pass that a merge is rare enough to afford.
+func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
+	accounts := 0
+	for _, e := range members {
+		if int(e) < len(j.accounts) && j.accounts[e] > 0 {
+			found.exposure = j.accounts[e]
+			accounts++
+		}
+	}
+	if accounts < 2 && found.exposure <= j.terms().Cap {
+		return found
+	}
+	isMember := make([]bool, members[len(members)-1]+2)
+	for _, e := range members {
+		isMember[e] = true
+	}
+	// live counts the members' votes, given or to come, at each task that one of them drew.
+	live := map[ident.Task]int{}
+	for _, page := range j.attempts.Pages() {
+		for i := range page {
+			a := &page[i]
+			if !isMember[min(int(a.enrollment()), len(isMember)-1)] {
+				continue
+			}
+			if a.task.IsCombine() {
+				found.groups = append(found.groups, j.Inputs(a.task)...)
+			} else {
+				found.groups = append(found.groups, a.task.Index())
+			}
+			if a.live() {
+				live[a.task]++
+			} else if a.state() == void {
+				live[a.task] += 0
+			}
+		}
+	}
+	drew := func(group uint32) bool {
+		_, drawn := live[ident.GroupTask(group)]
+		return drawn
+	}
+	for id, votes := range live {
+		crossed := votes > 0 && id.IsCombine() && slices.ContainsFunc(j.Inputs(id), drew)
+		if (votes > 1 || crossed) && j.peek(id).verdict != Retired {
+			found.dependent = append(found.dependent, id)
+		}
+	}
+	slices.Sort(found.dependent)
+	slices.Sort(found.groups)
+	found.groups = slices.Compact(found.groups)
+	found.exposure = uint32(len(found.groups))
+	return found
+}
+
+// checkOverrun replaces the overruns of the owner's parts. It is a finding unless one of them was acknowledged with as many groups.
+func (j *Job) checkOverrun(members []ident.Enrollment, groups []uint32) {
+	overrun := job.Overrun{Owner: members[0], Enrollments: members, Groups: groups}
+	if !j.overCap(overrun.Owner) {
+		return
+	}
+	j.overruns = slices.DeleteFunc(j.overruns, func(earlier job.Overrun) bool {
+		part := j.owner(earlier.Owner) == overrun.Owner
+		if part && earlier.Acknowledged && len(earlier.Groups) == len(groups) {
+			overrun.Acknowledged = true
+		}
+		return part
+	})
+	if j.overruns = append(j.overruns, overrun); !overrun.Acknowledged {
+		j.findings++
+	}
+	j.recordAttempt(transcript.Overrun, overrun.Owner, 0, uint32(len(groups)))
+}
+
+// voidDependent leaves the owner its best attempt at a task, the oldest of equals, or none at a combine over groups that it has read.
+// A result that then lacks votes keeps its bytes, and needs work again.
+func (j *Job) voidDependent(owner ident.Enrollment, id ident.Task) {
+	t := j.peek(id)
+	worth := func(state uint8) uint8 {
+		if t.verdict.HasResult() && state == t.decided {
+			return 2
+		}
+		return min(state, 1)
+	}
+	var theirs []int
+	best := -1
+	for at, a := range j.attemptsAt(id) {
+		if a.live() && j.owner(a.enrollment()) == owner {
+			if theirs = append(theirs, at); best < 0 || worth(a.state()) >= worth(j.attempts.Peek(best).state()) {
+				best = at
+			}
+		}
+	}
+	crossed := id.IsCombine() && slices.ContainsFunc(j.Inputs(id), func(group uint32) bool {
+		return j.acquaintance(owner, ident.GroupTask(group)) == firstHand
+	})
+	for _, at := range slices.Backward(theirs) {
+		if at != best || crossed {
+			j.setState(at, void)
+			j.recordAttempt(transcript.Void, j.attempts.Peek(at).enrollment(), id, 0)
+		}
+	}
+	if t.verdict == Accepted && j.votesLacking(id, Answer(t.decided)) > 0 {
+		j.setVerdict(id, Rechecking)
+		j.doubted = append(j.doubted, id)
+	}
+}

@@ -1,0 +1,162 @@
+package kernel1
+
+import (
+	"slices"
+
+	"capline/internal/base/codec"
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// These are the release's limits, whatever today's are.
+const maxHeld, maxGrants, maxFanIn = 128, 64, 64
+
+// A Turn is one request of a machine that the caller has authenticated, and what the policy offers it.
+type Turn struct {
+	Machine    ident.Machine
+	Enrollment ident.Enrollment
+	Seq        uint64
+	Reports    []Report
+	// Offers are tried in order, until the machine has Want new tasks.
+	Want   uint8
+	Offers []Offer
+}
+
+// A Report is what a machine made of a task that it holds. The caller has checked that its input was the customer's.
+type Report struct {
+	Held
+	Failure exchange.Failure
+	// Faulty tells that the sealed result marks a document as failed.
+	Faulty bool
+	Sealed []byte
+}
+
+// An Offer is up to N draws from a job's deck or, if Deck is Again, one task that the machine's owner has paid for already.
+type Offer struct {
+	Job  uint32
+	Deck Deck
+	N    uint8
+	Task ident.Task
+}
+
+// Held names a task by its job's number.
+type Held struct {
+	Job  uint32
+	Task ident.Task
+}
+
+// read reuses the turn's lists.
+func (t *Turn) read(r *codec.Reader) {
+	t.Machine, t.Enrollment, t.Seq = codec.Uint[ident.Machine](r), codec.Uint[ident.Enrollment](r), codec.Uint[uint64](r)
+	t.Reports, t.Offers = t.Reports[:0], t.Offers[:0]
+	for range r.Len(maxHeld) {
+		report := Report{Held: Held{codec.Uint[uint32](r), codec.Uint[ident.Task](r)}, Failure: codec.Uint[exchange.Failure](r)}
+		if report.Failure == exchange.NoFailure {
+			report.Faulty, report.Sealed = r.Bool(), r.Bytes(anyLength)
+		}
+		t.Reports = append(t.Reports, report)
+	}
+	t.Want = codec.Uint[uint8](r)
+	for range r.Len(anyLength) {
+		t.Offers = append(t.Offers, Offer{codec.Uint[uint32](r), codec.Uint[Deck](r), codec.Uint[uint8](r), codec.Uint[ident.Task](r)})
+	}
+}
+
+// A machine is what the shard knows of one.
+type machine struct {
+	seq        uint64
+	enrollment ident.Enrollment
+	barred     bool
+	// held is the tasks that it was granted and has not reported on, oldest first.
+	held []Held
+}
+
+func (k *Kernel) machine(id ident.Machine) *machine {
+	k.machines = roster.Grow(k.machines, id)
+	return &k.machines[id]
+}
+
+// turn serves one request. Only a new number draws. So a request that is lost, repeated or replayed, through any placer
+// and under any leader, costs nothing: it gets again what the machine holds, and nobody can ask twice to pick the better card.
+func (k *Kernel) turn(t *Turn) {
+	id, enrollment, seq := t.Machine, t.Enrollment, t.Seq
+	// The directory gives out no higher numbers. An attempt has no room for one, and would stand for an owner who was not charged.
+	m := &machine{barred: true}
+	if id <= ident.MaxMachine && enrollment <= ident.MaxEnrollment {
+		m = k.machine(id)
+	}
+	if m.enrollment != enrollment {
+		m.enrollment, m.held = enrollment, nil // what it holds was charged to another
+	}
+	fresh, barred := seq > m.seq, m.barred || k.Barred(enrollment)
+	m.seq = max(m.seq, seq)
+
+	for i := range t.Reports {
+		report := &t.Reports[i]
+		// A replayed failure must not close a task that the machine has since taken up again.
+		if !barred && (fresh || report.Failure == exchange.NoFailure) {
+			k.takeReport(m, report)
+		}
+	}
+	if !barred && (!fresh || len(m.held) > maxHeld-maxGrants) {
+		k.review(id, m, !fresh)
+	}
+
+	want := min(int(t.Want), maxGrants, maxHeld-len(m.held))
+	for _, offer := range t.Offers {
+		if fresh && !barred && want > 0 {
+			want -= k.deal(id, m, offer, min(want, int(offer.N)))
+		}
+	}
+}
+
+func (k *Kernel) takeReport(m *machine, report *Report) {
+	at := slices.Index(m.held, report.Held)
+	if at < 0 {
+		return
+	}
+	m.held = slices.Delete(m.held, at, at+1)
+	if j := k.numbered(report.Job); j != nil {
+		j.report(m.enrollment, report)
+	}
+}
+
+// review takes from a machine the tasks that its owner's report could no longer count for. With resend it grants the rest again.
+func (k *Kernel) review(id ident.Machine, m *machine, resend bool) {
+	m.held = slices.DeleteFunc(m.held, func(held Held) bool {
+		j := k.numbered(held.Job)
+		if j == nil || !j.Awaits(m.enrollment, held.Task) {
+			return true
+		}
+		if resend {
+			k.grant(id, held)
+		}
+		return false
+	})
+}
+
+// deal takes up an offer, and returns how many of the n tasks it gave.
+func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt int) {
+	j := k.numbered(offer.Job)
+	for ; j != nil && j.Dealing() && dealt < n; dealt++ {
+		task, ok := offer.Task, false
+		if offer.Deck == Again {
+			ok = !slices.Contains(m.held, Held{j.number, task}) && j.handOver(m.enrollment, task)
+		} else if offer.Deck < Decks {
+			task, ok = j.draw(m.enrollment, offer.Deck)
+		}
+		if !ok {
+			break
+		}
+		m.held = append(m.held, Held{j.number, task})
+		k.grant(id, Held{j.number, task})
+	}
+	return dealt
+}
+
+func (k *Kernel) grant(id ident.Machine, held Held) {
+	if k.Granted != nil {
+		k.Granted(id, held)
+	}
+}
