@@ -9,7 +9,9 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"maps"
+	"math/bits"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +26,7 @@ import (
 )
 
 const (
-	checkEvery, checkPatience = time.Second, 2 * time.Second
+	rollEvery, rollPatience = time.Second, 2 * time.Second
 	// forgetAfter outlasts a change of ledger, whose roll starts empty.
 	forgetAfter = time.Minute
 )
@@ -41,93 +43,101 @@ type Config struct {
 // A Circle is one placer's view of the others. It implements supply.Keepers.
 type Circle struct {
 	config Config
-	seated atomic.Pointer[seating]
+	rounds *rounds
+	roster atomic.Pointer[roster]
 
 	// Run owns these.
-	self  netip.AddrPort
-	known map[netip.AddrPort]*peer
+	known     map[netip.AddrPort]*peer
+	following sync.WaitGroup
 }
 
-// A seating is the placers that keep packs. It is replaced, never changed.
-type seating struct {
+// A roster is the placers that the ledgers have named. It is replaced, never changed.
+type roster struct {
 	self   uint64
 	others []*peer
 }
 
 // New returns a Circle of one, which grows once it runs.
 func New(config Config) *Circle {
-	c := &Circle{config: config, known: map[netip.AddrPort]*peer{}}
-	c.seated.Store(new(seating))
+	c := &Circle{config: config, rounds: newRounds(), known: map[netip.AddrPort]*peer{}}
+	c.roster.Store(new(roster))
 	return c
 }
 
 // Run follows the other placers until ctx ends.
 func (c *Circle) Run(ctx context.Context) {
-	for sleep.For(ctx, checkEvery) {
+	c.following.Go(func() { c.rounds.run(ctx) })
+	for sleep.For(ctx, rollEvery) {
 		c.callRoll(ctx)
-		var checks sync.WaitGroup
-		for _, p := range c.known {
-			checks.Go(func() { p.check(ctx) })
-		}
-		checks.Wait()
-		next := &seating{self: seedOf(c.self)}
-		for _, p := range c.known {
-			if p.openLink() != nil {
-				next.others = append(next.others, p)
-			}
-		}
-		c.seated.Store(next)
 	}
-	for _, p := range c.known {
-		p.hangUp()
-	}
+	c.following.Wait()
 }
 
 func (c *Circle) callRoll(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	calling, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
-	roll, err := c.config.Roll(ctx)
+	roll, err := c.config.Roll(calling)
 	if err != nil {
 		c.config.Log.Debug("cannot learn of other placers", "error", err)
 		return
 	}
-	c.self = roll.Caller
 	for _, address := range roll.Placers {
-		if c.known[address] == nil && address != c.self {
-			c.known[address] = newPeer(address, &c.config)
+		if c.known[address] == nil && address != roll.Caller {
+			known, forget := context.WithCancel(ctx)
+			p := &peer{address: address, seed: seedOf(address), config: &c.config, forget: forget}
+			c.known[address] = p
+			c.following.Go(func() { p.follow(known, c.rounds) })
 		}
 		if p := c.known[address]; p != nil {
 			p.namedAt = time.Now()
 		}
 	}
 	maps.DeleteFunc(c.known, func(_ netip.AddrPort, p *peer) bool {
-		gone := time.Since(p.namedAt) > forgetAfter && !p.shunned()
+		gone := time.Since(p.namedAt) > forgetAfter && !p.isOut()
 		if gone {
-			p.hangUp()
+			p.forget()
 		}
 		return gone
 	})
+	c.roster.Store(&roster{seedOf(roll.Caller), slices.Collect(maps.Values(c.known))})
 }
 
 // Others counts the other placers that keep packs.
-func (c *Circle) Others() int { return len(c.seated.Load().others) }
+func (c *Circle) Others() (count int) {
+	for _, p := range c.roster.Load().others {
+		if p.link.Load() != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// All lists the other placers.
+func (c *Circle) All() (all []supply.Keeper) {
+	for _, p := range c.roster.Load().others {
+		all = append(all, p)
+	}
+	return all
+}
 
 // Of returns the keeper of a pack, or nil if that is this placer.
 func (c *Circle) Of(job ident.Job, number int) (keeper supply.Keeper) {
-	seated := c.seated.Load()
-	var key [len(job) + 16]byte
+	var key [len(job) + 8]byte
 	binary.LittleEndian.PutUint64(key[copy(key[:], job[:]):], uint64(number))
-	score := func(seed uint64) uint64 {
-		binary.LittleEndian.PutUint64(key[len(key)-8:], seed)
-		return xxhash.Sum64(key[:])
-	}
-	best := score(seated.self)
-	for _, p := range seated.others {
-		if its := score(p.seed); its > best && p.openLink() != nil {
+	roster, pack := c.roster.Load(), xxhash.Sum64(key[:])
+	best := score(pack, roster.self)
+	for _, p := range roster.others {
+		if its := score(pack, p.seed); its > best && p.link.Load() != nil {
 			keeper, best = p, its
 		}
 	}
 	return keeper
+}
+
+// score mixes two hashes with one multiplication, since every record that is borrowed takes a score for each placer.
+func score(pack, placer uint64) uint64 {
+	high, low := bits.Mul64(pack, placer)
+	return high ^ low
 }
 
 func seedOf(address netip.AddrPort) uint64 { return xxhash.Sum64String(address.String()) }

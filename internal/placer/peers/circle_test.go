@@ -3,7 +3,6 @@ package peers
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -12,6 +11,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/placer/supply"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/rollcall"
 	"capline/internal/proto/wire"
@@ -57,24 +57,34 @@ func TestAKeeperThatIsShunnedKeepsNothingThoughItAnswers(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatAnswersKeepsItsStripes(t *testing.T) {
-	if runRounds(t, 2, answer, func(*peer) {}) != 1 {
-		t.Error("it lost them")
+func TestPacksAreSpreadEvenlyAndOnlyALeaversMove(t *testing.T) {
+	const placers, packs = 32, 32_000
+	c, all := New(Config{}), new(roster)
+	for port := range uint16(placers) {
+		p := &peer{seed: seedOf(netip.AddrPortFrom(netip.IPv6Loopback(), port))}
+		p.link.Store(new(link))
+		all.others = append(all.others, p)
+	}
+	c.roster.Store(all)
+	kept, leaver := map[supply.Keeper]int{}, all.others[0]
+	for number := range packs {
+		before := c.Of(ident.Job{1}, number)
+		kept[before]++
+		l := leaver.link.Swap(nil)
+		if after := c.Of(ident.Job{1}, number); (after != before) != (before == leaver) {
+			t.Fatalf("pack %d went from %v to %v", number, before, after)
+		}
+		leaver.link.Store(l)
+	}
+	for _, p := range all.others {
+		if kept[p] < 850 || kept[p] > 1150 {
+			t.Errorf("a placer keeps %d packs of %d", kept[p], packs)
+		}
 	}
 }
 
-func TestABorrowerCanStopWaitingForAKeeperThatNeverLends(t *testing.T) {
-	near, far := net.Pipe()
-	p, asked := newPeer(netip.AddrPort{}, nil), make(chan error)
-	p.link.Store(newLink(near))
-	defer p.hangUp()
-	ctx, stop := context.WithCancel(t.Context())
-	go func() {
-		_, err := p.Lend(ctx, nil, supply.Job{}, []uint32{1})
-		asked <- err
-	}()
-	must.Get(wire.NewReader(far, wire.LinkBuffer, maxFrame).Next())
-	if stop(); !errors.Is(<-asked, context.Canceled) {
-		t.Error("the loan did not end with its context")
+func TestAKeeperThatAnswersKeepsItsStripes(t *testing.T) {
+	if runRounds(t, 2, answer, func(*peer) {}) != 1 {
+		t.Error("it lost them")
 	}
 }

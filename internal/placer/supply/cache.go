@@ -95,7 +95,9 @@ func (s *Supply) tend() {
 			}
 		}
 		for _, in := range *s.inputs.Load() {
-			if now-in.usedAt.Load() > idleJob {
+			if in.awaited.Load() > 0 {
+				in.usedAt.Store(now)
+			} else if now-in.usedAt.Load() > idleJob {
 				s.retire(in)
 			}
 		}

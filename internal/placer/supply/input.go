@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"capline/internal/proto/pack"
@@ -23,28 +22,24 @@ type input struct {
 	readers uint8
 	firsts  []uint32 // the first group of each shelf, packed for searching
 	shelves []shelf
-	breaks  sync.Map // Keeper → *breaks
 
 	usedAt  atomic.Int64
 	retired atomic.Bool
+	// awaited counts the batches that wait for the store. A job that has any is not idle.
+	awaited atomic.Int64
 }
 
 // open returns the job's input, and reads its manifest if need be.
 func (s *Supply) open(ctx context.Context, job Job) (*input, error) {
-	for {
-		if known := s.known(job); known != nil {
-			return known, nil
-		}
-		select {
-		case result := <-s.opening.DoChan(string(job.ID[:])+string(job.Manifest[:]), func() (any, error) { return s.readInput(job) }):
-			// A caller that joined a hung read late has time left for one of its own.
-			if !result.Shared || !errors.Is(result.Err, context.DeadlineExceeded) {
-				known, _ := result.Val.(*input)
-				return known, result.Err
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	if known := s.known(job); known != nil {
+		return known, nil
+	}
+	select {
+	case result := <-s.opening.DoChan(string(job.ID[:])+string(job.Manifest[:]), func() (any, error) { return s.readInput(job) }):
+		known, _ := result.Val.(*input)
+		return known, result.Err
+	case <-ctx.Done():
+		return nil, errLeft
 	}
 }
 

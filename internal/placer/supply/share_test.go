@@ -3,6 +3,7 @@ package supply
 import (
 	"bytes"
 	"context"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -20,23 +21,28 @@ type neighbour struct {
 	*Supply
 	forges, hangs, gone, shunned atomic.Bool
 	loans                        atomic.Int64
-	takes                        time.Duration
+	// takes is how far behind it is.
+	takes time.Duration
+	// withheld is a loan that it has failed, or that it hangs on.
+	withheld atomic.Pointer[Batch]
 }
 
-func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint32) ([]byte, error) {
-	if n.loans.Add(1); n.gone.Load() {
+func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint32, _ int) ([]byte, error) {
+	n.loans.Add(1)
+	for n.hangs.Load() && !n.shunned.Load() && sleep.For(ctx, 10*time.Millisecond) {
+		n.withheld.Store(NewBatch(job, groups))
+	}
+	if n.gone.Load() || n.shunned.Load() {
 		n.shunned.Store(true)
 		return dst, errDown
-	}
-	if n.hangs.Load() {
-		<-ctx.Done()
-		return dst, ctx.Err()
 	}
 	if n.takes > 0 && !sleep.For(ctx, n.takes) {
 		return dst, ctx.Err()
 	}
 	dst = n.Supply.Lend(ctx, dst, job, groups)
-	if n.forges.Load() {
+	if len(dst) == 0 {
+		n.withheld.Store(NewBatch(job, groups))
+	} else if n.forges.Load() {
 		dst[len(dst)-1]++
 	}
 	return dst, nil
@@ -44,10 +50,26 @@ func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint
 
 func (n *neighbour) Shun(string) { n.shunned.Store(true) }
 
+func (n *neighbour) Relieve() { n.shunned.Store(true) }
+
+func (n *neighbour) Withheld() (Job, uint32, bool) {
+	if h := n.withheld.Swap(nil); h != nil && !n.shunned.Load() {
+		return h.job, h.groups[0], true
+	}
+	return Job{}, 0, false
+}
+
 // A succession deals packs to its neighbours in turn, and passes over those that are shunned.
 type succession []*neighbour
 
 func (all succession) Others() int { return len(all) }
+
+func (all succession) All() (keepers []Keeper) {
+	for _, n := range all {
+		keepers = append(keepers, n)
+	}
+	return keepers
+}
 
 func (all succession) Of(_ ident.Job, number int) Keeper {
 	for i := range all {
@@ -67,7 +89,8 @@ func newBorrower(t testing.TB, caches ...int64) (*fixture, succession) {
 		t.Cleanup(n.Close)
 		all = append(all, n)
 	}
-	f.keepers = all
+	f.Supply = New(f.remote, Options{Keepers: all, Log: quiet})
+	t.Cleanup(f.Close)
 	return f, all
 }
 
@@ -147,7 +170,8 @@ func TestAMissingPackDoesNotPassForASlowStore(t *testing.T) {
 		if err := os.Remove(path); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := f.AppendShared(t.Context(), nil, j.name, []uint32{1}); err == nil || f.WasSlow() {
+		_, err := f.AppendShared(t.Context(), nil, j.name, []uint32{1})
+		if time.Sleep(2 * probeGap); err == nil || f.WasSlow() {
 			t.Errorf("the store was called slow, or the read did not fail: %v", err)
 		}
 	})
@@ -164,10 +188,8 @@ func TestAKeeperTriesAgainToLoadAPackThatFailed(t *testing.T) {
 		if f.remote.down.Store(false); len(lent) != 0 {
 			t.Fatalf("%d bytes came from a store that is down", len(lent))
 		}
-		for range penaltyReads + 1 {
-			lent = f.Lend(t.Context(), []byte("before"), j.name, []uint32{399})
-		}
-		if synctest.Wait(); !bytes.Equal(lent, j.want(399)) || !f.isResident(j, 398) {
+		lent = f.Lend(t.Context(), []byte("before"), j.name, []uint32{399})
+		if !bytes.Equal(lent, j.want(399)) || !f.isResident(j, 398) || f.Stats().RangedReads != 0 {
 			t.Errorf("%+v", f.Stats())
 		}
 	})
@@ -184,64 +206,33 @@ func TestAFailedKeeperIsFollowedByTheNextAndThenByTheStore(t *testing.T) {
 	f.deliverShared(j, 3, 4)
 }
 
-func TestKeepersThatNeverLendDelayEverFewerBatchesAndNoneForLong(t *testing.T) {
+func TestKeepersThatNeverLendAreSucceededAndNoRecordIsReadByRange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, keepers := newBorrower(t, 0, 0)
+		f, keepers := newBorrower(t, 0, 0, 0)
 		keepers[0].hangs.Store(true)
 		keepers[1].hangs.Store(true)
-		f.cache.limit = 0 // or it would soon stop borrowing
-		j := f.storeJob(1, 8, 1000, 4000)
-		delayed := 0
-		for range 300 {
-			began := time.Now()
-			if f.deliverShared(j, 0, j.Groups-1); time.Since(began) > 3*time.Second { // as the manual says
-				t.Fatalf("a batch took %v", time.Since(began))
-			} else if time.Since(began) > 0 {
-				delayed++
-			}
-			time.Sleep(time.Second)
-		}
-		if delayed != 6 { // at first, and after breaks of 5, 10, 20, 40 and 80 s
-			t.Errorf("%d batches were delayed", delayed)
+		j, began := f.storeJob(1, 12, 1000, 4000), time.Now()
+		f.deliverShared(j, 0, 4, 8)
+		if took, stats := time.Since(began), f.Stats(); took > 2*probeGap+time.Second || stats.BorrowedRecords != 3 || keepers[2].shunned.Load() || stats.RangedReads > 2 {
+			t.Errorf("the batch took %v: %+v", took, stats) // two reads are an audit's
 		}
 	})
 }
 
-func TestABreakIsShortAgainOnceTheKeeperHasLongDoneWell(t *testing.T) {
-	var run breaks
-	now := time.Now()
-	for range 10 {
-		run.start(now)
-		now = now.Add(run.last.Load().length)
-	}
-	for _, step := range []struct{ didWell, want time.Duration }{{longestBreak / 2, longestBreak}, {longestBreak, shortestBreak}} {
-		now = now.Add(step.didWell)
-		run.start(now)
-		if now = now.Add(step.want); !run.includes(now.Add(-1)) || run.includes(now) {
-			t.Errorf("after %v of loans the break is %v", step.didWell, run.last.Load().length)
-		}
-	}
-}
-
-func TestTheSlowLoansOfOneBatchShareItsPatience(t *testing.T) {
-	const helpings, ms = 20, time.Millisecond
-	for takes, givenUp := range map[time.Duration]bool{900 * ms: false, 1100 * ms: true, 1900 * ms: true, 2900 * ms: true} {
+func TestAKeeperThatIsBehindIsAwaitedAndTheStoreIsLeftAlone(t *testing.T) {
+	for _, takes := range []time.Duration{2 * time.Second, 5 * time.Second, 3 * storeTimeout} {
 		synctest.Test(t, func(t *testing.T) {
 			f, keepers := newBorrower(t, 0)
 			keepers[0].takes = takes
-			j, began := f.storeJob(1, helpings, 1000, pack.TargetBytes), time.Now()
-			var history History
+			f.auditedAt.Store(math.MaxInt32)
+			j := f.storeJob(1, 200, 1000, pack.TargetBytes)
+			var batches sync.WaitGroup
 			for group := range j.Groups {
-				helping := NewBatch(j.name, []uint32{group})
-				f.Borrow(t.Context(), helping, &history)
-				if got, err := f.Complete(t.Context(), []byte("before"), helping); !bytes.Equal(got, j.want(group)) {
-					t.Fatal(err)
-				}
+				batches.Go(func() { f.deliverShared(j, group) })
 			}
-			if took, borrowed := time.Since(began), f.Stats().BorrowedRecords; givenUp && took > 4*time.Second || !givenUp && borrowed != helpings {
-				t.Errorf("at %v a loan, the batch took %v and borrowed %d records", takes, took, borrowed)
+			if batches.Wait(); f.remote.requests.Load() != 0 || keepers[0].loans.Load() != 200 {
+				t.Errorf("at %v a loan, 200 batches made %d loans and %d reads", takes, keepers[0].loans.Load(), f.remote.requests.Load())
 			}
-			time.Sleep(probeTime)
 		})
 	}
 }
@@ -253,6 +244,8 @@ func TestWhileTheStoreIsSlowBorrowersWaitForTheKeeperAndSaySo(t *testing.T) {
 		f.deliver(j, 0) // for the manifest
 		f.remote.hung.Store(true)
 		keepers[0].store.(*remote).getTakes = storeTimeout / 3
+		keepers[0].hangs.Store(true)
+		time.AfterFunc(storeTimeout, func() { keepers[0].hangs.Store(false) })
 		before := f.Stats().RangedReads
 		f.deliverShared(j, 1, 2)
 		if stats := f.Stats(); stats.BorrowedRecords != 2 || stats.RangedReads > before+1 || !f.WasSlow() { // one may be an audit
@@ -287,8 +280,11 @@ func TestAKeeperThatOnlyItsOwnStoreFailsIsGivenUp(t *testing.T) {
 		f, keepers := newBorrower(t, 0)
 		keepers[0].store.(*remote).down.Store(true)
 		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
-		f.deliverShared(j, 1)
-		if f.deliverShared(j, 2); keepers[0].loans.Load() != 1 {
+		for group := range uint32(5) {
+			f.deliverShared(j, group)
+			time.Sleep(time.Second)
+		}
+		if !keepers[0].shunned.Load() || keepers[0].loans.Load() > 4 {
 			t.Errorf("it was asked %d times", keepers[0].loans.Load())
 		}
 	})
@@ -361,8 +357,8 @@ func TestAQuickKeeperIsNotGivenUpForAnotherThatWasLate(t *testing.T) {
 		for i := range uint32(helpings) {
 			borrow(2*i + 1)
 		}
-		if borrowed := f.Stats().BorrowedRecords; borrowed != helpings || f.known(j.name).breaksOf(keepers[1]).includes(time.Now()) {
-			t.Errorf("%d of %d loans of 70 ms were made, or their keeper is given up", borrowed, helpings)
+		if borrowed := f.Stats().BorrowedRecords; borrowed != 1+helpings || keepers[1].shunned.Load() {
+			t.Errorf("%d of %d loans of 70 ms were made, or their keeper is given up", borrowed, 1+helpings)
 		}
 		time.Sleep(probeTime)
 	})

@@ -40,6 +40,9 @@ type shelf struct {
 // isLendable reports whether a pack's average record fits in a loan. Larger ones are read one by one.
 func (f *shelf) isLendable() bool { return uint64(f.Size) <= uint64(f.Groups)*MaxLent }
 
+// usualRecord bounds the size of the pack's average record.
+func (f *shelf) usualRecord() int { return int(f.Size / f.Groups) }
+
 func (f *shelf) isHeld() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -27,6 +27,8 @@ const (
 	MaxAttached = 16 << 20
 
 	storeTimeout = 30 * time.Second
+	// These bound the requests to the store: for batches' records, for modules and records that are fetched alone, and for whole packs.
+	rangesAtOnce, singlesAtOnce, loadsAtOnce = 256, 16, 16
 )
 
 // A Job names a job and its own manifest, which for a rerun leads to the packs of its input.
@@ -59,12 +61,12 @@ type Supply struct {
 
 	cache cache
 	// tendings is the cache's clock.
-	tendings                         atomic.Int64
-	batches, detours, singles, loads *line
-	modules                          moduleCache
-	auditedAt                        atomic.Int64
+	tendings               atomic.Int64
+	ranges, singles, loads line
+	detours                quota
+	modules                moduleCache
+	auditedAt              atomic.Int64
 
-	probing     singleflight.Group
 	probeFailed atomic.Bool
 
 	ranged, borrowed, packLoads, damaged atomic.Uint64
@@ -84,11 +86,12 @@ func New(store blob.Store, options Options) *Supply {
 	}
 	// The kernel can take back a mapped file's pages, but not a copy's.
 	s.cache.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
-	s.batches, s.singles, s.loads = newLine(128, 16384), newLine(16, 4096), newLine(16, 4096)
-	s.detours = newLine(detoursAtOnce, detoursWaiting)
+	s.ranges, s.singles, s.loads = make(line, rangesAtOnce), make(line, singlesAtOnce), make(line, loadsAtOnce)
+	s.detours.limit = detoursAtOnce
 	s.inputs.Store(&map[Job]*input{})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.tend)
+	s.background.Go(s.watchKeepers)
 	return s
 }
 

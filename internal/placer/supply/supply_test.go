@@ -203,31 +203,51 @@ func TestAStoreThatIsDownDelaysOnlyWhatIsNotResident(t *testing.T) {
 	f.deliver(cold, 1, 2)
 }
 
-func TestAHungStoreHoldsABoundedLineForABoundedTime(t *testing.T) {
+func TestAHungStoreHasABoundedNumberOfReadsForABoundedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, false, 1)
-		f.batches = newLine(2, 3)
-		j := f.storeJob(1, 50, 100, 8<<10)
+		j := f.storeJob(1, 1000, 100, pack.TargetBytes)
+		f.deliver(j, 0)
 		f.remote.hung.Store(true)
-		errs := make(chan error)
-		for range 8 {
+		before, refusals := f.Stats().RangedReads, make(chan bool)
+		waiting, leave := context.WithTimeout(t.Context(), storeTimeout*3/2)
+		defer leave()
+		for group := range j.Groups {
 			go func() {
-				_, err := f.Append(t.Context(), nil, j.name, []uint32{1})
-				errs <- err
+				_, err := f.Append(waiting, nil, j.name, []uint32{group})
+				refusals <- IsRefusal(err)
 			}()
 		}
-		for i := range 8 {
-			want := context.DeadlineExceeded
-			if i < 3 {
-				want = ErrBusy
+		if time.Sleep(storeTimeout / 2); f.Stats().RangedReads != before+rangesAtOnce {
+			t.Errorf("%+v", f.Stats())
+		}
+		refused := 0
+		for range j.Groups {
+			if <-refusals {
+				refused++
 			}
-			if err := <-errs; !errors.Is(err, want) {
-				t.Errorf("caller %d got %v, not %v", i, err, want)
-			}
+		}
+		if refused != rangesAtOnce {
+			t.Errorf("%d reads count as refused, and the store had its full time for %d", refused, rangesAtOnce)
 		}
 		time.Sleep(storeTimeout)
 		f.remote.hung.Store(false)
 		f.deliver(j, 1)
+	})
+}
+
+func TestALongLineAtAStoreThatAnswersFailsNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		f.remote.getTakes = storeTimeout / 3
+		j := f.storeJob(1, 2000, 10, 400)
+		var readers sync.WaitGroup
+		for group := range j.Groups {
+			readers.Go(func() { f.deliver(j, group) })
+		}
+		if readers.Wait(); f.Stats().RangedReads != 0 {
+			t.Errorf("%+v", f.Stats())
+		}
 	})
 }
 
@@ -292,8 +312,7 @@ func TestALoadMayOutlastTheStoresTimeoutWhileItMoves(t *testing.T) {
 		f := newFixture(t, false, 0)
 		f.remote.drips = true
 		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
-		_, _ = f.Append(t.Context(), nil, j.name, []uint32{5}) // which does not wait so long
-		if time.Sleep(storeTimeout / 2); !f.isResident(j, 5) {
+		if f.deliver(j, 5); !f.isResident(j, 5) {
 			t.Errorf("%+v", f.Stats())
 		}
 	})

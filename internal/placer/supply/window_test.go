@@ -39,6 +39,8 @@ func (m member) Of(job ident.Job, number int) Keeper {
 	return nil
 }
 
+func (member) All() []Keeper { return nil }
+
 func TestPlacersReadEachPackOnceThoughTheJobIsManyTimesTheirCaches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The window has 1.6 MB of records, and its packs have five times that before their last cards are drawn.
@@ -46,7 +48,8 @@ func TestPlacersReadEachPackOnceThoughTheJobIsManyTimesTheirCaches(t *testing.T)
 		f, keepers := newBorrower(t, cache, cache)
 		j, stores := f.storeJob(1, 12_000, 2000, 100<<10), []*remote{f.remote}
 		for _, keeper := range keepers {
-			keeper.keepers = member{keepers, keeper}
+			keeper.Supply = New(keeper.store, Options{CacheBytes: cache, Keepers: member{keepers, keeper}, Log: quiet})
+			t.Cleanup(keeper.Close)
 		}
 		dealWindow(j, 1600, func(group uint32) {
 			if f.deliverShared(j, group); keepers[0].cache.bytes.Load() > cache {
