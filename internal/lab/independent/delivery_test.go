@@ -62,11 +62,12 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 	for name, c := range map[string]struct {
 		groups, padding int
 		cacheMiB        string
-		cached, lent    bool
+		// loaded packs are read whole, and kept records by range.
+		loaded, kept bool
 	}{
-		"the store delivers a job once": {1000, 10_000, "0", true, true},
-		"no keeper has room":            {200, 10_000, "1", false, true},
-		"records are over 1 MiB":        {12, 1_100_000, "0", false, false},
+		"the store delivers a job once": {1000, 10_000, "0", true, false},
+		"no keeper has room":            {200, 10_000, "1", false, false},
+		"records are over 1 MiB":        {12, 1_100_000, "0", false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,12 +84,14 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 			loads, ranged, borrowed := all.total("pack_loads_total"), all.total("ranged_reads_total"), all.total("borrowed_records_total")
 			t.Logf("%d packs took %d loads and %d ranged reads, and %d records were borrowed", packs, loads, ranged, borrowed)
 			switch readers := 2; {
-			case c.lent != (borrowed > 0):
-				t.Error("keepers should lend all records but those over 1 MiB")
-			case c.cached && (loads != packs || ranged > borrowed/10):
+			case borrowed == 0:
+				t.Error("keepers should lend records")
+			case c.loaded && (loads != packs || ranged > borrowed/10):
 				t.Error("the store should have delivered each pack once, and a few records to compare")
-			case !c.cached && (loads > 0 || ranged < readers*c.groups):
-				t.Error("the store should have delivered each record for each reader, and no pack")
+			case !c.loaded && (loads > 0 || ranged < c.groups):
+				t.Error("the store should have delivered each record, and no pack")
+			case c.kept && ranged >= packs+readers*c.groups:
+				t.Error("the store should not have delivered each record for each reader")
 			}
 			finish()
 		})

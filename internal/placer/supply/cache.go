@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -11,9 +12,12 @@ import (
 
 const (
 	tendEvery = 250 * time.Millisecond
-	// A pack, and then a job, that has gone unread for so many tendings is let go. That also frees a deleted job's files.
-	idlePack = int64(30 * time.Second / tendEvery)
-	idleJob  = 2 * idlePack
+	// A job that has gone unread for so many tendings is let go. That also frees a deleted job's files.
+	idleJob = int64(time.Minute / tendEvery)
+	// So is a pack: soon if it is mapped, since a folder's placers see only some of the deliveries, and late if it would have to be read again.
+	idleMapping, idleCopy = idleJob / 2, 5 * idleJob
+	// A pack that was read within inDemand makes way for no other: the two would only displace each other.
+	inDemand = int64(2 * time.Second / tendEvery)
 	// maxHeld keeps well under Linux's default of 65,530 mappings a process. A mapping holds no file open.
 	maxHeld = 30_000
 )
@@ -23,6 +27,8 @@ type cache struct {
 	limit int64
 	// mustYield tells when the cache must not grow, since the machine is short of memory.
 	mustYield func() bool
+	// tendings is the cache's clock.
+	tendings atomic.Int64
 	// bytes includes the loads that are under way.
 	bytes atomic.Int64
 
@@ -30,24 +36,46 @@ type cache struct {
 	held map[*shelf]struct{}
 }
 
-// reserve finds room for a pack, at the cost of those that have gone unread for longest.
-func (c *cache) reserve(size int64) bool {
-	limit := c.limit
+// room is the limit, or less while the machine is short of memory.
+func (c *cache) room() int64 {
 	if c.mustYield() {
-		limit = min(limit, c.bytes.Load())
+		return min(c.limit, c.bytes.Load())
 	}
+	return c.limit
+}
+
+// reserve takes so many bytes if the cache then stays within limit. To that end it may drop what has gone unread for longest.
+func (c *cache) reserve(size, limit int64, displace bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.bytes.Load()+size > limit || len(c.held) >= maxHeld {
-		if size > limit || len(c.held) == 0 {
+		if !displace || size > limit || len(c.held) == 0 {
 			return false
 		}
-		c.dropLocked(slices.MinFunc(slices.Collect(maps.Keys(c.held)), func(a, b *shelf) int {
+		oldest := slices.MinFunc(slices.Collect(maps.Keys(c.held)), func(a, b *shelf) int {
 			return cmp.Or(cmp.Compare(a.usedAt.Load(), b.usedAt.Load()), a.number-b.number)
-		}))
+		})
+		if c.tendings.Load()-oldest.usedAt.Load() < inDemand {
+			return false
+		}
+		c.dropLocked(oldest)
 	}
 	c.bytes.Add(size)
 	return true
+}
+
+// keep shelves a copy of one group's entry for its next reader, if there is room.
+func (c *cache) keep(f *shelf, group uint32, entry []byte) {
+	if !c.reserve(int64(len(entry)), c.room(), false) {
+		return
+	}
+	entry = bytes.Clone(entry)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !f.add(group, entry) {
+		c.bytes.Add(-int64(len(entry)))
+	}
+	c.enterLocked(f)
 }
 
 // hold shelves a pack for which room is reserved.
@@ -55,6 +83,11 @@ func (c *cache) hold(f *shelf, data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.bytes.Add(-int64(f.replace(data)))
+	c.enterLocked(f)
+}
+
+func (c *cache) enterLocked(f *shelf) {
+	f.usedAt.Store(c.tendings.Load())
 	if c.held[f] = struct{}{}; f.input.retired.Load() {
 		c.dropLocked(f)
 	}
@@ -81,16 +114,20 @@ func (c *cache) shelves() []*shelf {
 func (s *Supply) tend() {
 	ticker := time.NewTicker(tendEvery)
 	defer ticker.Stop()
+	idlePack := idleCopy
+	if s.folder != nil {
+		idlePack = idleMapping
+	}
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now := s.tendings.Add(1)
+		now := s.cache.tendings.Add(1)
 		for _, f := range s.cache.shelves() {
-			freed, allSpent, err := f.thin()
-			if s.cache.bytes.Add(-int64(freed)); allSpent || err != nil || now-f.usedAt.Load() > idlePack {
+			freed, empty, err := f.thin()
+			if s.cache.bytes.Add(-int64(freed)); empty || err != nil || now-f.usedAt.Load() > idlePack {
 				s.cache.drop(f)
 			}
 		}

@@ -23,6 +23,9 @@ type input struct {
 	firsts  []uint32 // the first group of each shelf, packed for searching
 	shelves []shelf
 
+	// savedPercent is how much smaller than its bound the last pack was.
+	savedPercent atomic.Int64
+
 	usedAt  atomic.Int64
 	retired atomic.Bool
 	// awaited counts the batches that wait for the store. A job that has any is not idle.
@@ -46,7 +49,7 @@ func (s *Supply) open(ctx context.Context, job Job) (*input, error) {
 // known returns nil for a job that is not open.
 func (s *Supply) known(job Job) *input {
 	in := (*s.inputs.Load())[job]
-	if now := s.tendings.Load(); in != nil && in.usedAt.Load() != now {
+	if now := s.cache.tendings.Load(); in != nil && in.usedAt.Load() != now {
 		in.usedAt.Store(now)
 	}
 	return in
@@ -71,7 +74,7 @@ func (s *Supply) readInput(job Job) (*input, error) {
 		in.firsts, in.groups = append(in.firsts, layout.First), in.groups+layout.Groups
 		in.shelves[i] = shelf{Layout: layout, input: in, number: i, key: manifest.PackKey(i, layout)}
 	}
-	in.usedAt.Store(s.tendings.Load())
+	in.usedAt.Store(s.cache.tendings.Load())
 	s.changeInputs(func(inputs map[Job]*input) {
 		if inputs[job] == nil {
 			inputs[job] = in

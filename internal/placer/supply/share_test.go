@@ -126,7 +126,7 @@ func TestAKeeperWithNoRoomLendsFromTheStore(t *testing.T) {
 	f, keepers := newBorrower(t, 1)
 	j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
 	f.deliverShared(j, 1, 2)
-	if stats := keepers[0].Stats(); stats.RangedReads != 2 || f.Stats().BorrowedRecords != 2 || f.remote.requests.Load() != 0 {
+	if stats := keepers[0].Stats(); stats.RangedReads > 4 || keepers[0].store.(*remote).bytes.Load() > 110<<10 || f.Stats().BorrowedRecords != 2 || f.remote.requests.Load() != 0 {
 		t.Errorf("the keeper: %+v; the borrower: %+v", stats, f.Stats())
 	}
 }
@@ -134,29 +134,32 @@ func TestAKeeperWithNoRoomLendsFromTheStore(t *testing.T) {
 func TestARecordThatIsTooLargeToLendDoesNotEndTheLoans(t *testing.T) {
 	f, _ := newBorrower(t, 0)
 	j := f.storeSized(1, 10, pack.TargetBytes, func(group uint32) int { return 50<<10 + int(group/9)*MaxLent })
-	f.deliverShared(j, 9)
+	if got, err := f.AppendShared(t.Context(), nil, j.name, []uint32{9}); err != nil || string(got) != "\x00" {
+		t.Errorf("it should be left to be fetched alone, and there are %d bytes: %v", len(got), err)
+	}
 	if f.deliverShared(j, 1); f.Stats().BorrowedRecords != 1 {
 		t.Errorf("%+v", f.Stats())
 	}
 }
 
-func TestNoPlacerLoadsAPackForOthersIfItsRecordsAreTooLargeToLend(t *testing.T) {
-	f, keepers := newBorrower(t, 0, 0, 0)
-	j := f.storeJob(1, 6, MaxLent+1, pack.TargetBytes)
-	if f.deliverShared(j, 0, 5); keepers[0].loans.Load() != 0 {
-		t.Errorf("the keeper was asked: %+v", keepers[0].Stats())
+func TestALargeRecordIsReadOnceForAllItsReadersAndHeldOnlyBetweenThem(t *testing.T) {
+	f, keepers := newBorrower(t, 0)
+	f.auditedAt.Store(math.MaxInt32)
+	j, keeper := f.storeJob(1, 6, 2<<20, pack.TargetBytes), keepers[0]
+	var readers sync.WaitGroup
+	for _, group := range []uint32{0, 0, 3, 3, 5} {
+		readers.Go(func() { f.deliverShared(j, group) })
 	}
-	for _, other := range keepers {
-		other.shunned.Store(true)
-	}
-	if f.deliverShared(j, 1); f.Stats().PackLoads != 0 {
-		t.Errorf("a keeper loaded a pack for one record: %+v", f.Stats())
+	readers.Wait()
+	served, stats := keeper.store.(*remote).bytes.Load()+f.remote.bytes.Load(), keeper.Stats()
+	if served>>20 != 6 || stats.PackLoads != 0 || stats.ResidentBytes>>20 != 2 {
+		t.Errorf("the store served %d bytes: %+v", served, stats)
 	}
 }
 
 func TestRecordsThatPassTheLimitOnlyTogetherAreAllBorrowed(t *testing.T) {
 	f, _ := newBorrower(t, 0)
-	j := f.storeJob(1, 12, MaxLent*2/5, pack.TargetBytes)
+	j := f.storeJob(1, 12, usualLent*2/5, pack.TargetBytes)
 	if f.deliverShared(j, 0, 3, 7, 11); f.Stats().BorrowedRecords != 4 {
 		t.Errorf("%+v", f.Stats())
 	}

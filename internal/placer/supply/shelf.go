@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"context"
 	"errors"
 	"runtime/debug"
 	"sync"
@@ -21,7 +22,7 @@ type shelf struct {
 
 	// head is the pack's header and index, once they have been read.
 	head atomic.Pointer[[]byte]
-	// loaded tells that the pack has had the one load that it gets unasked. rent is what ranged reads have cost since, in bytes.
+	// loaded tells that the pack has had the one load that it gets unasked, or had no room for it. rent counts ranged reads since.
 	loaded atomic.Bool
 	rent   atomic.Int64
 	// reached tells that a record has been delivered, and usedAt at which tending the last one was.
@@ -29,24 +30,61 @@ type shelf struct {
 	usedAt  atomic.Int64
 
 	mu sync.Mutex
-	// data is the whole pack, until it is thinned to rest: the entries of the groups that have readers to come.
+	// data is the whole pack. Without it, rest has some entries of the groups that have readers to come.
 	data []byte
 	rest map[uint32][]byte
-	// reads counts each group's deliveries, and spent the groups that have had them all.
+	// reads counts each group's deliveries, and spent the groups that have had them all. They outlast what is held.
 	reads []uint8
 	spent uint32
+	// reading has the groups that are being read by range, with what is closed afterwards.
+	reading map[uint32]chan struct{}
 }
-
-// isLendable reports whether a pack's average record fits in a loan. Larger ones are read one by one.
-func (f *shelf) isLendable() bool { return uint64(f.Size) <= uint64(f.Groups)*MaxLent }
 
 // usualRecord bounds the size of the pack's average record.
 func (f *shelf) usualRecord() int { return int(f.Size / f.Groups) }
 
-func (f *shelf) isHeld() bool {
+func (f *shelf) holds(group uint32) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.reads != nil
+	return f.data != nil || f.rest[group] != nil
+}
+
+// readersLeft is how many deliveries of a group a clean run still has to make.
+func (f *shelf) readersLeft(group uint32) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.reads == nil {
+		return int(f.input.readers)
+	}
+	return int(f.input.readers - f.reads[group-f.First])
+}
+
+// takeTurn waits until nobody else is reading a group by range, since they may leave it in the cache.
+func (f *shelf) takeTurn(ctx context.Context, group uint32) (done func(), err error) {
+	for {
+		f.mu.Lock()
+		ended, taken := f.reading[group]
+		if !taken {
+			if ended = make(chan struct{}); f.reading == nil {
+				f.reading = map[uint32]chan struct{}{}
+			}
+			f.reading[group] = ended
+		}
+		f.mu.Unlock()
+		if !taken {
+			return func() {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				delete(f.reading, group)
+				close(ended)
+			}, nil
+		}
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return nil, errLeft
+		}
+	}
 }
 
 // appendHeld appends a group's record as codec.AppendBytes does, or an empty one if it is longer than room.
@@ -100,7 +138,10 @@ func faultsAreDamage(panicOnFault bool, err *error) {
 func (f *shelf) spend(group uint32) (freed int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if i := group - f.First; f.reads != nil && f.reads[i] < f.input.readers {
+	if f.reads == nil {
+		f.reads = make([]uint8, f.Groups)
+	}
+	if i := group - f.First; f.reads[i] < f.input.readers {
 		if f.reads[i]++; f.reads[i] == f.input.readers {
 			f.spent, freed = f.spent+1, len(f.rest[group])
 			delete(f.rest, group)
@@ -109,14 +150,21 @@ func (f *shelf) spend(group uint32) (freed int) {
 	return freed
 }
 
+// recount forgets the deliveries so far.
+func (f *shelf) recount() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.reads, f.spent = nil, 0
+}
+
 // thin keeps only the entries that have readers to come, once half have none. A pack's last cards stay in the window
 // several times as long as its average one, so whole packs would take several times the memory.
-func (f *shelf) thin() (freed int, allSpent bool, err error) {
+func (f *shelf) thin() (freed int, empty bool, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer faultsAreDamage(debug.SetPanicOnFault(true), &err)
 	if f.data == nil || 2*f.spent < f.Groups {
-		return 0, f.spent == f.Groups, nil
+		return 0, f.data == nil && len(f.rest) == 0, nil
 	}
 	rest, kept := make(map[uint32][]byte, f.Groups-f.spent), 0
 	for i, reads := range f.reads {
@@ -144,8 +192,20 @@ func (f *shelf) replace(data []byte) (freed int) {
 	for _, entry := range f.rest {
 		freed += len(entry)
 	}
-	if f.data, f.rest, f.reads, f.spent = data, nil, nil, 0; data != nil {
-		f.reads = make([]uint8, f.Groups)
-	}
+	f.data, f.rest = data, nil
 	return freed
+}
+
+// add puts one group's entry with what is held, unless it is there already.
+func (f *shelf) add(group uint32, entry []byte) (added bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.data != nil || f.rest[group] != nil {
+		return false
+	}
+	if f.rest == nil {
+		f.rest = map[uint32][]byte{}
+	}
+	f.rest[group] = entry
+	return true
 }

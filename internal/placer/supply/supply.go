@@ -2,7 +2,8 @@
 //
 // A job's fresh cards lie in a window that moves along its packs. So each pack has one keeper among the placers,
 // which reads it whole, once, just ahead of the window, and lends its records to the others. The keeper sees every
-// delivery, and lets a record go when all of its readers have had it. Retries and stragglers are read by range.
+// delivery, and lets a record go when all of its readers have had it. Retries and stragglers are read by range,
+// as are large records, which it then keeps for their next reader.
 //
 // Every record is checked on its way out, so damage to a disk or to the cache is never passed on.
 package supply
@@ -59,9 +60,7 @@ type Supply struct {
 	mu      sync.Mutex
 	opening singleflight.Group
 
-	cache cache
-	// tendings is the cache's clock.
-	tendings               atomic.Int64
+	cache                  cache
 	ranges, singles, loads line
 	detours                quota
 	modules                moduleCache

@@ -73,6 +73,33 @@ func TestPlacersReadEachPackOnceThoughTheJobIsManyTimesTheirCaches(t *testing.T)
 	})
 }
 
+// The window's packs are twice the cache, and the records between their two readers nearly fill it.
+func TestACacheThatIsShortOfRoomForPacksStillReadsLargeRecordsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const record, window = 80 << 10, 200
+		f := newFixture(t, false, window*record*6/10)
+		j := f.storeJob(1, 1000, record, 1<<20)
+		dealWindow(j, window, func(group uint32) { f.deliver(j, group) })
+		if served := f.remote.bytes.Load(); served > int64(j.Groups)*record*105/100 {
+			t.Errorf("the store served %d bytes: %+v", served, f.Stats())
+		}
+	})
+}
+
+func TestAPackThatIsDealtSlowlyIsReadOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		j := f.storeJob(1, 8, 1000, 2000)
+		dealWindow(j, 16, func(group uint32) {
+			f.deliver(j, group)
+			time.Sleep(20 * time.Second)
+		})
+		if requests := f.remote.requests.Load(); requests != int64(len(j.manifest.Packs)) {
+			t.Errorf("%d packs took %d requests", len(j.manifest.Packs), requests)
+		}
+	})
+}
+
 func TestPacksAreReadAheadOfTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, false, 0)
