@@ -67,12 +67,15 @@ func (m *machine) live(ctx context.Context, invitation string) error {
 	if !m.gone.Wait(ctx) || !m.frozen.Spend(ctx, enrollTrips*m.Link.RTT) {
 		return nil
 	}
-	select {
-	case m.slice.arriving <- struct{}{}:
-	case <-ctx.Done():
-		return nil
+	arrived := func() {}
+	if !m.conduct.AtOnce {
+		select {
+		case m.slice.arriving <- struct{}{}:
+		case <-ctx.Done():
+			return nil
+		}
+		arrived = sync.OnceFunc(func() { <-m.slice.arriving })
 	}
-	arrived := sync.OnceFunc(func() { <-m.slice.arriving })
 	defer arrived()
 	identity, err := enroll(ctx, invitation)
 	if err != nil {

@@ -50,7 +50,7 @@ type setup struct {
 type conduct struct {
 	On, Off                    time.Duration
 	Lie, Fail, Abandon, Replay float64
-	Collude                    bool
+	Collude, AtOnce            bool
 }
 
 type pace struct {

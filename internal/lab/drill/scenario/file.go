@@ -57,7 +57,9 @@ type OwnerClass struct {
 	DownMbit *Range `json:"down_mbit,omitempty"`
 	UpMbit   *Range `json:"up_mbit,omitempty"`
 	// JoinAt is nil for a class that enrolls before the start.
-	JoinAt  *Moment `json:"join_at,omitempty"`
+	JoinAt *Moment `json:"join_at,omitempty"`
+	// AtOnce has all the machines enroll together, and not a few hundred at a time.
+	AtOnce  bool    `json:"at_once,omitempty"`
 	On      Seconds `json:"on_s,omitempty"`
 	Off     Seconds `json:"off_s,omitempty"`
 	Lie     float64 `json:"lie,omitempty"`

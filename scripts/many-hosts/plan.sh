@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Founds a cluster for host.sh, in build/run:
+#   plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS
+# Hosts are named PREFIX and a number. From host FIRST on come the coordinator, the stores, the ledgers, the placers and then slices.
+set -euo pipefail
+if (($# != 7)) || (($5 < 2)); then
+  echo "usage: plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS, with at least 2 stores" >&2
+  exit 2
+fi
+binary=$(realpath "$1") prefix=$2 run=$3 coordinator=$4 stores=$5 ledgers=$6 placers=$7
+first_store=$((coordinator + 1))
+first_ledger=$((first_store + stores))
+first_placer=$((first_ledger + ledgers))
+first_slice=$((first_placer + placers))
+secret=$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')
+
+addresses() { seq -s, -f "$prefix%g:$3" "$1" $(($1 + $2 - 1)); }
+
+mkdir -p build/run
+cd build/run
+"$binary" init "$run" --ledgers "$(addresses $first_ledger "$ledgers" 7400)" --placers "$(addresses $first_placer "$placers" 7443)" \
+  --blobs "s3://capline/$run?endpoint=http://$prefix$first_store:5334" >/dev/null
+tar cf cluster.tar "$run"
+rm -r "$run"
+zstd -qf -9 -T0 "$binary" -o capline.zst
+declare -p prefix run secret coordinator stores ledgers placers first_{store,ledger,placer,slice} | sed 's/^declare -- //' >plan
