@@ -67,7 +67,7 @@ func TestInputComesFromWhereTheManualSays(t *testing.T) {
 	}{
 		"the store delivers a job once": {1000, 10_000, "0", true, false},
 		"no keeper has room":            {200, 10_000, "1", false, false},
-		"records are over 1 MiB":        {12, 1_100_000, "0", false, true},
+		"records are over 1 MiB":        {40, 1_100_000, "0", false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
