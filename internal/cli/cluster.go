@@ -22,11 +22,11 @@ import (
 func (a *app) clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cluster",
-		Short: "See the servers' health, and add, remove or replace a ledger",
+		Short: "See the servers' health, change the ledgers, or try a blob store",
 		Example: `  capline cluster status --config /var/lib/capline-ledger
   capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
-	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterForgetCommand())
+	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterForgetCommand(), a.clusterTryStoreCommand())
 	return cmd
 }
 

@@ -25,6 +25,8 @@ var (
 	ErrRange    = errors.New("range lies outside the blob")
 	ErrSize     = errors.New("upload differs from its stated size")
 	ErrKey      = errors.New("invalid blob key")
+	// ErrDenied is a bucket's word that the credentials do not allow a request.
+	ErrDenied = errors.New("AccessDenied")
 )
 
 // Info describes one stored blob.
@@ -69,6 +71,7 @@ type Store interface {
 	// creates the cell if that is zero. Of the swaps from one version, on any
 	// hosts, at most one succeeds, provided that no value ever recurs. After any
 	// error, ErrChanged too, the swap may have happened and its answer been lost.
+	// It deletes the old version in a store that keeps those, or gives ErrUnsuitable.
 	Swap(ctx context.Context, key string, old Version, value []byte) (Version, error)
 }
 

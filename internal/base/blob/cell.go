@@ -1,25 +1,26 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/minio/minio-go/v7"
 )
 
 // MaxCell is the size of a cell's largest value. A folder keeps the value in a file's name.
 const MaxCell = 120
 
-// ErrChanged reports that a cell is not at the version that a Swap named.
-var ErrChanged = errors.New("another writer has changed it")
+// Errors of a Swap.
+var (
+	// ErrChanged reports that the cell is not at the version that was named.
+	ErrChanged = errors.New("another writer has changed it")
+	// ErrThrottled reports that the store wants the cell written less often.
+	ErrThrottled = errors.New("the store limits how often a key is written")
+)
 
 // A Version stands for one value of a cell. The zero Version stands for no cell.
 type Version string
@@ -87,35 +88,4 @@ func (f folder) createCell(cell, name string) error {
 		return ErrChanged
 	}
 	return err
-}
-
-func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
-	if err := checkKey(key); err != nil {
-		return nil, "", err
-	}
-	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, "", b.explainRead(ctx, key, err)
-	}
-	defer func() { _ = body.Close() }()
-	value, err := io.ReadAll(io.LimitReader(body, MaxCell+1))
-	return value, Version(info.ETag), blobError(key, err)
-}
-
-func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
-	if err := checkCell(ctx, key, value); err != nil {
-		return "", err
-	}
-	options := minio.PutObjectOptions{SendContentMd5: true}
-	if old == "" {
-		options.SetMatchETagExcept("*")
-	} else {
-		options.SetMatchETag(string(old))
-	}
-	info, err := b.core.Client.PutObject(ctx, b.name, b.root+key, bytes.NewReader(value), int64(len(value)), options)
-	switch minio.ToErrorResponse(err).Code {
-	case minio.PreconditionFailed, minio.NoSuchKey, "ConditionalRequestConflict":
-		return "", blobError(key, ErrChanged)
-	}
-	return Version(info.ETag), b.explain(key, err)
 }

@@ -32,6 +32,7 @@ var contract = []struct {
 	{"UnsafeKeysAreRefused", unsafeKeysAreRefused},
 	{"ACellChangesOnlyFromItsPresentVersion", cellChangesOnlyFromItsVersion},
 	{"OneOfRacingSwapsWins", oneRacingSwapWins},
+	{"ItPassesItsTrials", passesItsTrials},
 }
 
 func TestFolderStore(t *testing.T) {

@@ -1,7 +1,6 @@
 package blob_test
 
 import (
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -9,16 +8,10 @@ import (
 )
 
 func TestTheDrillsS3Front(t *testing.T) {
-	front, err := s3front.Start(s3front.Options{Dir: filepath.Join(t.TempDir(), "objects"), Counted: func(string) bool { return false }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer front.Close()
-	for _, variable := range s3front.Env {
-		name, value, _ := strings.Cut(variable, "=")
-		t.Setenv(name, value)
-	}
-	for _, c := range contract {
-		t.Run(c.claim, func(t *testing.T) { c.check(t, open(t, strings.Replace(front.URL(), "?", "/"+c.claim+"?", 1))) })
+	for name, rules := range map[string]s3front.Rules{"plain": {}, "versions": {ObjectLock: true}, "bare ETags": {BareETags: true}} {
+		front := startFront(t, rules)
+		for _, c := range contract {
+			t.Run(name+"/"+c.claim, func(t *testing.T) { c.check(t, open(t, strings.Replace(front.URL(), "?", "/"+c.claim+"?", 1))) })
+		}
 	}
 }

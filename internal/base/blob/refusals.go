@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -14,7 +15,7 @@ func (b bucket) explain(key string, err error) error {
 	if refusal.Region != "" && b.region != "" && refusal.Region != b.region {
 		return blobError(key, fmt.Errorf("bucket %q is in region %s, not %s: correct the region in the store's location", b.name, refusal.Region, b.region))
 	}
-	advice := ""
+	advice, code := "", errors.New(refusal.Code)
 	switch refusal.Code {
 	case "":
 		return blobError(key, err)
@@ -29,11 +30,11 @@ func (b bucket) explain(key string, err error) error {
 	case "InvalidAccessKeyId", "SignatureDoesNotMatch":
 		advice = "; check " + b.source
 	case minio.AccessDenied:
-		advice = "; check " + b.source + ", and compare their policy with docs/blob-stores.md"
+		advice, code = "; check "+b.source+", and compare their policy with docs/blob-stores.md", ErrDenied
 	case "RequestTimeTooSkewed":
 		advice = "; correct this host's clock"
 	}
-	return blobError(key, fmt.Errorf("the store answered %s (%w)%s", refusal.Code, err, advice))
+	return blobError(key, fmt.Errorf("the store answered %w (%w)%s", code, err, advice))
 }
 
 // explainRead asks for a listing where the answer to a read hides its cause. One to HEAD has no body,

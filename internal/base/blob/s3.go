@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -32,14 +33,18 @@ const (
 // bucket keeps each blob in the object named root + key.
 type bucket struct {
 	core *minio.Core
-	name string
-	root string
+	// once never repeats a request. It is for swaps, whose callers must see that the store throttles them.
+	once *minio.Client
+	// quotes is learnt at the first swap that succeeds.
+	quotes *atomic.Int32
+	name   string
+	root   string
 	// region and source, which names the credentials, are for advice.
 	region, source string
 }
 
 func openS3(u *url.URL) (Store, error) {
-	b := bucket{name: u.Host}
+	b := bucket{name: u.Host, quotes: new(atomic.Int32)}
 	if err := s3utils.CheckValidBucketName(b.name); err != nil {
 		return nil, fmt.Errorf("blob store bucket %q: %w", b.name, err)
 	}
@@ -61,13 +66,11 @@ func openS3(u *url.URL) (Store, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
-	b.core, err = minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      credentials.New(source),
-		Secure:     secure,
-		Transport:  transport,
-		Region:     b.region,
-		MaxRetries: attempts,
-	})
+	options := minio.Options{Creds: credentials.New(source), Secure: secure, Transport: transport, Region: b.region, MaxRetries: attempts}
+	if b.core, err = minio.NewCore(endpoint.Host, &options); err == nil {
+		options.MaxRetries = 1
+		b.once, err = minio.New(endpoint.Host, &options)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("blob store endpoint: %w", err)
 	}

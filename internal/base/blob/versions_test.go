@@ -6,6 +6,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"capline/internal/base/blob"
 )
 
 // deletingAPrefixLeavesNoVersion turns versioning on for the whole bucket, so it goes last.
@@ -24,6 +26,12 @@ func deletingAPrefixLeavesNoVersion(t *testing.T, location string) {
 	put(t, s, "versioned/alone", "secret")
 	expect(t, s.Delete(t.Context(), "versioned/alone"), nil) // No later listing would find a version that this only hid.
 	expect(t, s.DeletePrefix(t.Context(), "versioned"), nil)
+	expect(t, blob.TryCells(t.Context(), s, "cells/versioned"), nil)
+	for object := range admin.ListObjectsIter(t.Context(), u.Host, minio.ListObjectsOptions{Prefix: "cells/", Recursive: true, WithVersions: true}) {
+		if expect(t, object.Err, nil); !object.IsLatest {
+			t.Errorf("a swap left version %q of %s", object.VersionID, object.Key)
+		}
+	}
 	for object := range admin.ListObjectsIter(t.Context(), u.Host, minio.ListObjectsOptions{Prefix: "versioned/", Recursive: true, WithVersions: true}) {
 		if expect(t, object.Err, nil); !object.IsDeleteMarker {
 			t.Errorf("version %q of %s remains", object.VersionID, object.Key)

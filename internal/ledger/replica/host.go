@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
 	"capline/internal/ledger/replica/internal/wire"
@@ -60,10 +58,7 @@ type Host struct {
 
 	snapshotTurn atomic.Bool
 	pace         pace
-
-	// trial guards conditionsHold, which is set once the store has refused a write whose condition was false.
-	trial          *semaphore.Weighted
-	conditionsHold bool
+	trial        trial
 
 	mu      sync.RWMutex
 	closing bool
@@ -100,7 +95,7 @@ func NewHost(config Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		config: config, limits: core.DefaultLimits, lock: lock, trial: semaphore.NewWeighted(1),
+		config: config, limits: core.DefaultLimits, lock: lock,
 		groups: map[GroupID]hosted{}, busy: map[GroupID]bool{}, links: map[linkKey]*link{},
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -80,7 +80,7 @@ func (c *markCell) call(work func(context.Context) storedMark) storedMark {
 func (c *markCell) Load() (wire.Mark, string, error) {
 	stored := c.call(func(ctx context.Context) (s storedMark) {
 		if s.mark, s.version, s.err = c.load(ctx); s.err == nil {
-			s.err = c.host.tryConditionalWrites(ctx)
+			s.err = c.host.storeSuits(ctx)
 		}
 		return s
 	})
@@ -118,6 +118,8 @@ func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
 			s.err = c.writeReceipt(ctx)
 		} else if errors.Is(s.err, blob.ErrChanged) {
 			s.err = core.ErrMarkMoved
+		} else if errors.Is(s.err, blob.ErrUnsuitable) {
+			c.host.judgeStore(s.err)
 		}
 		return s
 	})
@@ -144,24 +146,4 @@ func (c *markCell) writeReceipt(ctx context.Context) error {
 	}
 	c.receipted = err == nil
 	return err
-}
-
-// tryConditionalWrites refuses a store that takes a write whatever its condition, and so would fence nobody.
-// It tries twice, because some stores ignore the condition only for an object that is absent.
-func (h *Host) tryConditionalWrites(ctx context.Context) error {
-	if err := h.trial.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer h.trial.Release(1)
-	marks := h.config.Marks
-	for try := 0; try < 2 && !h.conditionsHold; try++ {
-		_, err := marks.Store.Swap(ctx, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node), "0", []byte("trial"))
-		if h.conditionsHold = errors.Is(err, blob.ErrChanged); err != nil && !h.conditionsHold {
-			return err
-		}
-	}
-	if !h.conditionsHold {
-		return errors.New("it ignores If-Match on a write, so it cannot keep marks: use a store that has conditional writes")
-	}
-	return nil
 }

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/sync/semaphore"
-
 	"capline/internal/base/blob"
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/wire"
@@ -15,7 +13,7 @@ import (
 
 func TestAMarkThatIsForgedMovedOrGoneIsLost(t *testing.T) {
 	c, ctx := newCluster(t, 1, 0, 0), t.Context()
-	host := &Host{trial: semaphore.NewWeighted(1), ctx: ctx, config: Config{Node: 1, Marks: c.marks}}
+	host := &Host{ctx: ctx, config: Config{Node: 1, Marks: c.marks}}
 	cell, mark := host.markCell(1), wire.Mark{Fence: 3, Boot: 5, Position: wire.Position{Term: 3, Index: 9}, Digest: wire.Digest{7}}
 	_, err := cell.Swap("", mark)
 	c.must(err)

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Policy is as much of an IAM policy as the documented ones use.
@@ -16,6 +17,9 @@ type Policy struct {
 		Condition        struct {
 			StringLike struct {
 				Prefix []string `json:"s3:prefix"`
+			}
+			Null struct {
+				IfNoneMatch string `json:"s3:if-none-match"`
 			}
 		}
 	}
@@ -33,6 +37,14 @@ type Rules struct {
 	Accounts map[string]Account
 	// ObjectLock demands a checksum with each upload, and gives objects versions. Their retention is over at once.
 	ObjectLock bool
+	// Retention, with ObjectLock, lets no version be deleted.
+	Retention bool
+	// Full refuses the writes of more than this many bytes, unless it is zero.
+	Full int64
+	// BareETags matches no quoted If-Match, as users report of Ceph's gateway.
+	BareETags bool
+	// OneWriteASecond throttles the writes to each key, as R2 does.
+	OneWriteASecond bool
 	// SlowDown, if set, picks the keys whose reads are throttled.
 	SlowDown func(accessKey, key string) bool
 }
@@ -58,11 +70,11 @@ func (s *Store) screen(w http.ResponseWriter, r *http.Request, key string) error
 			return errAccessKey
 		case account.Expired:
 			return errExpired
-		case !account.Policy.allows(action, key, r.URL.Query().Get("prefix")):
+		case !account.Policy.allows(action, key, r):
 			return errDenied
-		case r.Header.Get("If-Match") != "" && !account.Policy.allows("s3:GetObject", key, ""):
+		case r.Header.Get("If-Match") != "" && !account.Policy.allows("s3:GetObject", key, r):
 			return errDenied
-		case action == "s3:GetObject" && !s.has(key) && !account.Policy.allows("s3:ListBucket", "", ""):
+		case action == "s3:GetObject" && s.find(key).name == "" && !account.Policy.allows("s3:ListBucket", "", r):
 			return errDenied
 		}
 	}
@@ -71,8 +83,14 @@ func (s *Store) screen(w http.ResponseWriter, r *http.Request, key string) error
 		return errNoChecksum
 	case rules.SlowDown != nil && action == "s3:GetObject" && rules.SlowDown(accessKey, key):
 		return errSlowDown
-	case rules.ObjectLock:
-		w.Header().Set("X-Amz-Version-Id", "1")
+	case rules.Retention && action == "s3:DeleteObjectVersion":
+		return errDenied
+	case rules.Full > 0 && r.Method == http.MethodPut && r.ContentLength > rules.Full:
+		return errFull
+	case rules.BareETags && strings.HasPrefix(r.Header.Get("If-Match"), `"`):
+		return errCondition
+	case rules.OneWriteASecond && r.Method == http.MethodPut && time.Since(s.find(key).written) < time.Second:
+		return errTooMany
 	}
 	return nil
 }
@@ -93,11 +111,14 @@ func actionOf(r *http.Request, key string) string {
 	return "s3:DeleteObject"
 }
 
-func (p Policy) allows(action, key, prefix string) bool {
+func (p Policy) allows(action, key string, r *http.Request) bool {
 	resource := strings.TrimSuffix("arn:aws:s3:::"+bucket+"/"+key, "/")
 	for _, s := range p.Statement {
 		prefixes := s.Condition.StringLike.Prefix
-		if s.Effect == "Allow" && like(s.Action, action) && like(s.Resource, resource) && (prefixes == nil || like(prefixes, prefix)) {
+		if s.Condition.Null.IfNoneMatch == "false" && r.Header.Get("If-None-Match") == "" {
+			continue
+		}
+		if s.Effect == "Allow" && like(s.Action, action) && like(s.Resource, resource) && (prefixes == nil || like(prefixes, r.URL.Query().Get("prefix"))) {
 			return true
 		}
 	}
@@ -110,11 +131,10 @@ func like(patterns []string, text string) bool {
 	})
 }
 
-func (s *Store) has(key string) bool {
+func (s *Store) find(key string) object {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, exists := s.objects[key]
-	return exists
+	return s.objects[key]
 }
 
 var (
@@ -123,5 +143,7 @@ var (
 	errExpired    = newRefusal(http.StatusBadRequest, "ExpiredToken")
 	errDenied     = newRefusal(http.StatusForbidden, "AccessDenied")
 	errNoChecksum = newRefusal(http.StatusBadRequest, "InvalidRequest")
+	errTooMany    = newRefusal(http.StatusTooManyRequests, "TooManyRequests")
+	errFull       = newRefusal(http.StatusInsufficientStorage, "StorageFull")
 	errSlowDown   = newRefusal(http.StatusServiceUnavailable, "SlowDown")
 )

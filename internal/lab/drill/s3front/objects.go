@@ -23,6 +23,19 @@ type object struct {
 
 func (o object) etag() string { return strconv.Quote(o.name) }
 
+func (s *Store) identify(w http.ResponseWriter, o object) {
+	if w.Header().Set("ETag", o.etag()); s.rules.Load().ObjectLock {
+		w.Header().Set("X-Amz-Version-Id", o.name)
+	}
+}
+
+// OldVersions counts the versions that have been replaced, and not deleted.
+func (s *Store) OldVersions() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.replaced)
+}
+
 func (s *Store) path(o object) string { return filepath.Join(s.options.Dir, o.name) }
 
 // discard frees an object's space. One that stays goes with the folder.
@@ -58,7 +71,7 @@ func (s *Store) put(w http.ResponseWriter, r *http.Request, key string) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("ETag", o.etag())
+	s.identify(w, o)
 	return s.commit(r, key, o)
 }
 
@@ -78,7 +91,9 @@ func (s *Store) commit(r *http.Request, key string, o object) error {
 	case match != "" && match != "*" && match != old.name, exists && r.Header.Get("If-None-Match") != "":
 		return errCondition
 	}
-	s.objects[key], unwanted = o, old
+	if s.objects[key], unwanted = o, old; exists && s.rules.Load().ObjectLock {
+		s.replaced[old.name] = true
+	}
 	return nil
 }
 
@@ -113,7 +128,7 @@ func (s *Store) get(w http.ResponseWriter, r *http.Request, key string) error {
 	if _, err := file.Seek(first, io.SeekStart); err != nil {
 		return err
 	}
-	w.Header().Set("ETag", o.etag())
+	s.identify(w, o)
 	w.Header().Set("Last-Modified", o.written.UTC().Format(http.TimeFormat))
 	w.Header().Set("Content-Length", fmt.Sprint(last+1-first))
 	if w.WriteHeader(status); r.Method == http.MethodHead {
@@ -126,12 +141,14 @@ func (s *Store) get(w http.ResponseWriter, r *http.Request, key string) error {
 	return nil
 }
 
-func (s *Store) delete(w http.ResponseWriter, key string) {
+func (s *Store) delete(w http.ResponseWriter, key, version string) {
 	s.mu.Lock()
-	old := s.objects[key]
-	delete(s.objects, key)
-	s.mu.Unlock()
-	s.discard(old)
+	defer s.mu.Unlock()
+	delete(s.replaced, version)
+	if old := s.objects[key]; version == "" || version == old.name {
+		delete(s.objects, key)
+		s.discard(old)
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 

@@ -24,6 +24,7 @@ type MarkStore interface {
 var (
 	ErrMarkMoved = errors.New("another replica has moved the mark")
 	ErrMarkLost  = errors.New("its mark in the blob store is missing or damaged")
+	errMarkStuck = errors.New("the store has not answered, or refuses the write's condition")
 )
 
 // marks makes the mark a part of every quorum. Raft counts no vote until the candidate has fenced the mark with its
@@ -63,7 +64,7 @@ type marks struct {
 
 func (r *Replica[T]) tickMark() {
 	if m := &r.marks; r.leads() && m.deadline != 0 && r.now >= m.deadline {
-		r.config.Logger.Warn("giving up the lead, because the mark cannot be written", "error", cmp.Or(m.readErr, m.writeErr))
+		r.config.Logger.Warn("giving up the lead, because the mark cannot be written", "error", cmp.Or(m.readErr, m.writeErr, errMarkStuck))
 		r.enterTerm(r.hard.Term + 1)
 		r.flush()
 	}

@@ -1,0 +1,97 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// In a bucket a cell is an object, and a swap is a write on the condition of its ETag.
+// Its Version is that ETag and, in a bucket that keeps versions, the ID by which the next swap deletes this one.
+
+func versionOf(etag, id string) Version { return Version(etag + " " + id) }
+
+func (v Version) etag() string {
+	etag, _, _ := strings.Cut(string(v), " ")
+	return etag
+}
+
+func (v Version) id() string { return strings.TrimPrefix(string(v), v.etag()+" ") }
+
+// How a store wants an ETag written in If-Match. HTTP says quoted, and Ceph's gateway has been seen to match only a bare one.
+const (
+	quotesUntried int32 = iota
+	quoted
+	bare
+)
+
+func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
+	if err := checkKey(key); err != nil {
+		return nil, "", err
+	}
+	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, "", b.explainRead(ctx, key, err)
+	}
+	defer func() { _ = body.Close() }()
+	value, err := io.ReadAll(io.LimitReader(body, MaxCell+1))
+	return value, versionOf(info.ETag, info.VersionID), blobError(key, err)
+}
+
+func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
+	if err := checkCell(ctx, key, value); err != nil {
+		return "", err
+	}
+	form := b.quotes.Load()
+	next, err := b.swap(ctx, key, old, value, form)
+	if errors.Is(err, ErrChanged) && old != "" && form == quotesUntried {
+		// No value recurs, so a cell that is still at that version was refused for the quotes alone.
+		if _, present, loadErr := b.Load(ctx, key); loadErr == nil && present.etag() == old.etag() {
+			form = bare
+			next, err = b.swap(ctx, key, old, value, form)
+		}
+	}
+	if err != nil || old == "" {
+		return next, err
+	}
+	b.quotes.CompareAndSwap(quotesUntried, max(form, quoted))
+	return next, b.dropVersion(ctx, key, old, next)
+}
+
+func (b bucket) swap(ctx context.Context, key string, old Version, value []byte, form int32) (Version, error) {
+	options := minio.PutObjectOptions{SendContentMd5: true}
+	if etag := old.etag(); old == "" {
+		options.SetMatchETagExcept("*")
+	} else if options.SetMatchETag(etag); form == bare {
+		options.Header()["If-Match"][0] = etag // The library always adds quotes, but shares this slice.
+	}
+	info, err := b.once.PutObject(ctx, b.name, b.root+key, bytes.NewReader(value), int64(len(value)), options)
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.Code == minio.PreconditionFailed || refusal.Code == minio.NoSuchKey || refusal.Code == "ConditionalRequestConflict":
+		return "", blobError(key, ErrChanged)
+	case refusal.Code == "SlowDown" || refusal.StatusCode == http.StatusTooManyRequests:
+		return "", fmt.Errorf("%w: %w", ErrThrottled, b.explain(key, err))
+	}
+	return versionOf(info.ETag, info.VersionID), b.explain(key, err)
+}
+
+// dropVersion deletes what a swap replaced, since a busy cell would pile up 400,000 versions a day.
+// A failure that may pass leaves that one behind. The version "null" is never deleted, because it may be the present one again.
+func (b bucket) dropVersion(ctx context.Context, key string, old, present Version) error {
+	id := old.id()
+	if id == "" || id == "null" || id == present.id() {
+		return nil
+	}
+	err := b.once.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: id})
+	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusForbidden || status == http.StatusBadRequest {
+		return unsuitable("it keeps a version of every write and will not delete one, so they would pile up; "+
+			"remove the bucket's default retention (Object Lock), and allow s3:DeleteObjectVersion (%w)", b.explain(key, err))
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"capline/internal/base/blob"
+)
+
+const (
+	trialTimeout = time.Minute
+	// A store that has failed is tried again after a pause that doubles between these, since each trial writes to it.
+	shortestRetrial, longestRetrial = time.Second, time.Minute
+)
+
+// A trial keeps a host's marks out of a store until that has shown that it can keep them. It is made once in each boot.
+type trial struct {
+	mu sync.Mutex
+	// ended is closed when the present trial has a verdict. It is nil before the first.
+	ended   chan struct{}
+	verdict error
+	// A verdict against the store stands until retryAt.
+	retryAt time.Time
+	pause   time.Duration
+}
+
+var errTrying = errors.New("it is being tried")
+
+// storeSuits returns the verdict, after a new trial if one is due. On a slow store that goes on after ctx has ended.
+func (h *Host) storeSuits(ctx context.Context) error {
+	t := &h.trial
+	t.mu.Lock()
+	if t.ended == nil || t.verdict != nil && !errors.Is(t.verdict, errTrying) && !time.Now().Before(t.retryAt) {
+		t.ended, t.verdict = make(chan struct{}), errTrying
+		go h.tryStore(t.ended)
+	}
+	ended := t.ended
+	t.mu.Unlock()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.verdict
+}
+
+func (h *Host) tryStore(ended chan<- struct{}) {
+	defer close(ended)
+	ctx, cancel := context.WithTimeout(h.ctx, trialTimeout)
+	defer cancel()
+	marks := h.config.Marks
+	h.judgeStore(blob.TryCells(ctx, marks.Store, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node)))
+}
+
+func (h *Host) judgeStore(verdict error) {
+	t := &h.trial
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.verdict = verdict; errors.Is(verdict, blob.ErrUnsuitable) {
+		t.pause = min(max(2*t.pause, shortestRetrial), longestRetrial)
+		t.retryAt = time.Now().Add(t.pause)
+	} else if verdict == nil {
+		t.pause = 0
+	}
+}
