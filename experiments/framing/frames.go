@@ -35,7 +35,7 @@ func readFrames(conn *tls.Conn, l *ledger) {
 		for _, body := range batch.All() {
 			var request wire.Request
 			check(request.Decode(body))
-			l.ask(request.Sealed, answer)
+			l.ask(request.Letters[0].Sealed, answer)
 		}
 	}
 }
@@ -48,7 +48,7 @@ func dialFrames(ctx context.Context, address string) (func([]byte) error, error)
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
 	frames := wire.NewReader(conn, 4<<10, wire.MaxReplyFrame)
 	return func(request []byte) error {
-		if _, err := conn.Write((&wire.Request{Sealed: request}).Append(nil)); err != nil {
+		if _, err := conn.Write((&wire.Request{Letters: []wire.Letter{{Sealed: request}}}).Append(nil)); err != nil {
 			return err
 		}
 		_, err := frames.Next()

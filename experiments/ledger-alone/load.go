@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"capline/internal/base/codec"
+	"capline/internal/lab/bidtest"
 	"capline/internal/placer/supply"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -142,15 +143,14 @@ func (l *lane) run(ctx context.Context) {
 
 func (l *lane) ask(n uint64, now time.Time) {
 	m := l.machines[n]
-	m.request.Seq++
+	m.request.Seq += bidtest.Stride
 	if m.request.Want = uint8(*tasks); now.After(l.until) {
 		m.request.Want = 0
 	}
 	m.request.Idle, m.request.Cores, m.request.MemoryMiB = m.request.Want, uint16(*tasks), 64<<10
-	l.plain = m.request.Append(l.plain[:0])
-	l.sealed = m.channel.SealRequest(l.sealed[:0], m.shard, l.plain)
-	m.receipt, m.askedAt = keys.ReceiptOf(l.sealed), now
-	l.frames = (&wire.Forward{ID: n, Shard: m.shard, Machine: m.id, Enrollment: m.enrollment, Sealed: l.sealed}).Append(l.frames)
+	forward := bidtest.Forward(m.channel, m.id, m.enrollment, m.shard, m.request)
+	forward.ID, m.receipt, m.askedAt = n, keys.ReceiptOf(forward.Letter), now
+	l.frames = forward.Append(l.frames)
 	l.open++
 }
 

@@ -25,6 +25,7 @@ import (
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/rollcall"
@@ -181,11 +182,11 @@ func (n *node) dialPeer(ctx context.Context, addr string) (net.Conn, error) {
 	return conn, nil
 }
 
-func (n *node) heartbeat(dst []byte, beat gate.Beat) ([]byte, error) {
+func (n *node) heartbeat(beat gate.Beat) (exchange.BeatReply, error) {
 	from, _ := netip.ParseAddr(string(beat.Address)) // only a hint, and may be absent
-	reply, err := n.control.Heartbeat(dst, beat.Machine, beat.Enrollment, beat.Plaintext, from)
+	reply, err := n.control.Heartbeat(beat.Machine, beat.Enrollment, beat.Plaintext, from)
 	if err != nil && !errors.Is(err, control.ErrNotLeading) {
-		return nil, codec.ErrMalformed
+		return reply, codec.ErrMalformed
 	}
 	return reply, err
 }

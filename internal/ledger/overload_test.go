@@ -66,7 +66,7 @@ func TestJunkReportsFillNoLogAndCostNoResultWhileLeadersDie(t *testing.T) {
 				junk.Seq++
 				sealed := keys.MachineSecret(identity.Secret).Channel().SealRequest(nil, shard, junk.Append(nil))
 				r.await("an answer to junk", func() bool {
-					return machine.SendVia(t.Context(), r.Placers[0].Addr, wire.Request{Shard: shard, Sealed: sealed}) == nil
+					return machine.SendVia(t.Context(), r.Placers[0].Addr, wire.Request{Letters: []wire.Letter{{Shard: shard, Sealed: sealed}}}) == nil
 				})
 			}
 			check(t, p.Start())

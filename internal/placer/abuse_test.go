@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"capline/internal/lab/bidtest"
 	"capline/internal/lab/edgetest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -20,10 +21,15 @@ func hello(machine ident.Machine) []byte {
 	return (&wire.Hello{Machine: machine, Enrollment: ident.Enrollment(machine)}).Append(nil)
 }
 
+// ask is a letter, which proves the machine, and a bid.
 func ask(machine ident.Machine, seq uint64) []byte {
-	plaintext := (&exchange.Request{Seq: seq, Want: exchange.MaxGrants, Cores: 1}).Append(nil)
-	sealed := edgetest.Secret(machine).Channel().SealRequest(nil, edgetest.Shard, plaintext)
-	return (&wire.Request{Shard: edgetest.Shard, Asks: true, Idle: true, Sealed: sealed}).Append(nil)
+	request := exchange.Request{Seq: seq * bidtest.Stride, Want: exchange.MaxGrants, Idle: 1, Cores: 1}
+	f := bidtest.Forward(edgetest.Secret(machine).Channel(), machine, ident.Enrollment(machine), edgetest.Shard, request)
+	return letter(edgetest.Shard, f.Letter, wire.Bid{Want: request.Want, Idle: request.Idle, Sealed: f.Bid})
+}
+
+func letter(shard ident.Shard, sealed []byte, bid wire.Bid) []byte {
+	return (&wire.Request{Letters: []wire.Letter{{Shard: shard, Sealed: sealed}}, Bid: bid}).Append(nil)
 }
 
 func write(t *testing.T, conn net.Conn, frames ...[]byte) {
@@ -45,7 +51,7 @@ func TestABreachOfTheProtocolClosesOnlyThatConnection(t *testing.T) {
 	startFleet(c, 3)
 	var unknownShards []byte
 	for shard := range ident.Shard(20) {
-		unknownShards = (&wire.Request{Shard: 100 + shard}).Append(unknownShards)
+		unknownShards = append(unknownShards, letter(100+shard, []byte("sealed"), wire.Bid{})...)
 	}
 	for name, frames := range map[string][]byte{
 		"no hello":            ask(99, 1),
@@ -56,7 +62,7 @@ func TestABreachOfTheProtocolClosesOnlyThatConnection(t *testing.T) {
 		"an oversized frame":  append(hello(99), 0x7f, 0, 0, 0),
 		"an unknown frame":    wire.Kind(200).Append(hello(99)),
 		"a request cut short": wire.KindRequest.Append(hello(99)),
-		"too long to forward": (&wire.Request{Shard: 1, Sealed: make([]byte, wire.MaxRequestFrame-8)}).Append(hello(99)),
+		"too long to forward": append(hello(99), letter(1, make([]byte, exchange.MaxRequest+1), wire.Bid{})...),
 		"two open requests":   slices.Concat(hello(99), ask(99, 1), ask(99, 2)),
 		"unknown shards":      append(hello(99), unknownShards...),
 		"a record not held":   (&wire.Fetch{Shard: 1, Records: []wire.Rest{{Group: 1}}}).Append(hello(99)),
@@ -112,19 +118,19 @@ func TestAMachineThatDoesNotReadHoldsUpNobody(t *testing.T) {
 	c.Await("its memory is given back", func() bool { return p.Metric("outbound_bytes") == 0 })
 }
 
-func TestAClaimThatTheLedgerHasNotProvedGetsNoTicket(t *testing.T) {
+func TestAClaimThatTheLedgerHasNotProvedHasNoBid(t *testing.T) {
 	c := edgetest.Start(t)
 	p := c.AddPlacer()
 	honest := c.AddMachine(1, agent.Config{Fresh: true})
-	c.Await("the honest machine is parked", func() bool { return p.Metric("machines_parked") == 1 })
+	c.Await("the honest machine is parked", func() bool { return p.Metric("machines_waiting") == 1 })
 	for machine := range ident.Machine(10) { // the honest machine's number among them
 		conn := c.Dial(p.Address)
-		write(t, conn, hello(machine+1), wire.KindIdle.Append(nil), (&wire.Request{Sealed: make([]byte, 40)}).Append(nil))
+		write(t, conn, hello(machine+1), letter(0, make([]byte, 40), wire.Bid{Want: 1, Idle: 1, Sealed: make([]byte, 80)}))
 		if status := firstAnswer(t, conn).Status; status != wire.Refused {
 			t.Fatalf("a forged heartbeat got status %d", status)
 		}
 	}
-	if parked := p.Metric("machines_parked"); parked != 1 {
+	if parked := p.Metric("machines_waiting"); parked != 1 {
 		t.Fatalf("%v machines are parked, want only the honest one", parked)
 	}
 	job := c.Upload(8, 100, nil)

@@ -23,14 +23,14 @@ func BenchmarkWakingAFleet(b *testing.B) {
 			Granted: func(time.Time, ident.Job, []exchange.Grant) { granted.Done() },
 		}})
 		if m%500 == 0 {
-			c.Await("the machines so far are parked", func() bool { return p.Metric("machines_parked") > float64(m) })
+			c.Await("the machines so far are parked", func() bool { return p.Metric("machines_waiting") > float64(m) })
 		}
 	}
 	for b.Loop() {
 		b.StopTimer()
 		job := c.Upload(machines, 100, nil)
 		job.Held = 1
-		c.Await("all are parked", func() bool { return p.Metric("machines_parked") == machines })
+		c.Await("all are parked", func() bool { return p.Metric("machines_waiting") == machines })
 		runtime.GC()
 		granted.Add(machines)
 		b.StartTimer()

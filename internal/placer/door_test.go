@@ -31,11 +31,11 @@ func TestAFullPlacerSendsMachinesOnAndStillServesCustomers(t *testing.T) {
 	for m := range ident.Machine(fewMachines) {
 		first = append(first, c.AddMachine(m+1, agent.Config{Placers: []string{small.Address}}))
 	}
-	c.Await("the small placer is full", func() bool { return small.Metric("machines_parked") == fewMachines })
+	c.Await("the small placer is full", func() bool { return small.Metric("machines_waiting") == fewMachines })
 	for m := range ident.Machine(60) {
 		c.AddMachine(100+m, agent.Config{})
 	}
-	c.Await("the rest are at the other", func() bool { return large.Metric("machines_parked") == 60 })
+	c.Await("the rest are at the other", func() bool { return large.Metric("machines_waiting") == 60 })
 	if held, refused := small.Metric("machines"), small.Metric("turned_away_total"); held != fewMachines || refused == 0 {
 		t.Fatalf("the full placer holds %v machines, and turned away %v", held, refused)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"capline/internal/placer/bids"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
@@ -56,7 +57,7 @@ func (s *session) fetch(body []byte) error {
 			}
 		}
 		if unlisted -= len(groups); len(groups) > 0 {
-			s.startRecords(t, groups)
+			s.startTransfer(t.prepare(groups, bids.Offer{}))
 		}
 	}
 	if unlisted > 0 {

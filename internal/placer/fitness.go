@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/placer/lottery"
+	"capline/internal/placer/bids"
 	"capline/internal/placer/supply"
 	"capline/internal/proto/ident"
 )
@@ -20,35 +20,57 @@ const (
 	judgeEvery = 250 * time.Millisecond
 )
 
-// A placer is overloaded for overloadedFor after an answer, or its own clock, has been as late as overloadDelay.
+// A placer is unfit for overloadedFor after its own clock has been as late as overloadDelay, and crowded for as long after an answer has.
 const overloadDelay, overloadedFor = time.Second, 2 * time.Second
 
 // fitness says whether a machine would lose nothing by moving to this placer.
 type fitness struct {
-	// Both are a lottery.Moment. fitUntil runs out by itself, since a placer that is short of processor time cannot say so.
-	fitUntil, overloadedUntil atomic.Int64
+	// All are a bids.Moment. fitUntil runs out by itself, since a placer that is short of processor time cannot say so.
+	fitUntil, stalledUntil, crowdedUntil atomic.Int64
 	// The placer's clock owns this.
-	judgedAt lottery.Moment
+	judgedAt bids.Moment
 }
 
 // judge is called at every tick, with whether the ledgers and the store are there.
-func (f *fitness) judge(supplied bool, now lottery.Moment) {
-	f.noteDelay(now-f.judgedAt, now)
+func (f *fitness) judge(supplied bool, now bids.Moment) {
+	if now-f.judgedAt >= overloadDelay {
+		f.stalledUntil.Store(int64(now + overloadedFor))
+	}
 	if f.judgedAt = now; supplied {
 		now += overloadDelay / 4
 	}
 	f.fitUntil.Store(int64(now))
 }
 
-func (f *fitness) noteDelay(delay time.Duration, now lottery.Moment) {
-	if delay >= overloadDelay {
-		f.overloadedUntil.Store(int64(now + overloadedFor))
+func (f *fitness) noteAnswer(delay time.Duration, now bids.Moment) {
+	f.noteCrowding(delay >= overloadDelay, now)
+}
+
+func (f *fitness) noteCrowding(crowded bool, now bids.Moment) {
+	if crowded {
+		f.crowdedUntil.Store(int64(now + overloadedFor))
 	}
 }
 
-func (f *fitness) holds(now lottery.Moment) bool {
-	return int64(now) < f.fitUntil.Load() && int64(now) >= f.overloadedUntil.Load()
+func (f *fitness) holds(now bids.Moment) bool {
+	return int64(now) < f.fitUntil.Load() && int64(now) >= f.stalledUntil.Load()
 }
+
+func (f *fitness) crowded(now bids.Moment) bool { return int64(now) < f.crowdedUntil.Load() }
+
+// A worstDelay is about the longest of those noted lately.
+type worstDelay struct{ nanos atomic.Int64 }
+
+func (w *worstDelay) note(delay time.Duration) {
+	if int64(delay) > w.nanos.Load() {
+		w.nanos.Store(int64(delay))
+	}
+}
+
+func (w *worstDelay) fade() { w.nanos.Add(-w.nanos.Load() / fadeTicks) }
+
+// fadeTicks is about two seconds' worth.
+const fadeTicks = 200
 
 // A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.
 type watchedSupply struct {
@@ -57,7 +79,7 @@ type watchedSupply struct {
 	late, failed atomic.Int64
 
 	// The placer's clock owns these.
-	judgedAt, starvedUntil lottery.Moment
+	judgedAt, starvedUntil bids.Moment
 	dealt                  uint64
 }
 
@@ -103,7 +125,7 @@ func (w *watchedSupply) watch(ctx context.Context, read func() ([]byte, error)) 
 }
 
 // starved is given the count of all asks that have got work.
-func (w *watchedSupply) starved(dealt uint64, now lottery.Moment) bool {
+func (w *watchedSupply) starved(dealt uint64, now bids.Moment) bool {
 	if now-w.judgedAt >= judgeEvery {
 		if lateShare*(w.late.Load()+w.failed.Swap(0)) > int64(dealt-w.dealt) || w.WasSlow() {
 			w.starvedUntil = now + starvedFor

@@ -4,15 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/placer/lottery"
+	"capline/internal/placer/bids"
 )
 
-func TestAPlacerIsUnfitWhileItsClockOrItsAnswersAreLate(t *testing.T) {
+func TestAPlacerIsUnfitWhileItsClockIsLateAndCrowdedWhileItsAnswersAre(t *testing.T) {
 	var f fitness
-	var now lottery.Moment
+	var now bids.Moment
 	run := func(d time.Duration) {
 		for end := now + d; now < end; f.judge(true, now) {
-			now += lottery.TickEvery
+			now += bids.TickEvery
 		}
 	}
 	expect := func(fit bool, when string) {
@@ -29,6 +29,9 @@ func TestAPlacerIsUnfitWhileItsClockOrItsAnswersAreLate(t *testing.T) {
 	expect(false, "after a late tick")
 	run(overloadedFor)
 	expect(true, "once it has caught up")
-	f.noteDelay(overloadDelay, now)
-	expect(false, "after a late answer")
+	before := f.crowded(now)
+	f.noteAnswer(overloadDelay, now)
+	if expect(true, "after a late answer"); before || !f.crowded(now) || f.crowded(now+overloadedFor) {
+		t.Error("it is crowded other than for a while after a late answer")
+	}
 }

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/placer/lottery"
+	"capline/internal/placer/bids"
 )
 
 // A capacity counts the bytes that all connections together hold for one purpose.
@@ -44,14 +44,14 @@ type pacer struct {
 	// owed is the cost that has been charged since debt was last called.
 	owed atomic.Int64
 	// paidUpTo is the time by which the connection's earlier frames will have been paid for.
-	paidUpTo lottery.Moment
+	paidUpTo bids.Moment
 }
 
 // charge is safe for concurrent use.
 func (p *pacer) charge(cost time.Duration) { p.owed.Add(int64(cost)) }
 
 // debt returns how long the connection must rest before its next frame is handled.
-func (p *pacer) debt(now lottery.Moment) time.Duration {
+func (p *pacer) debt(now bids.Moment) time.Duration {
 	p.paidUpTo = max(p.paidUpTo, now) + time.Duration(p.owed.Swap(0))
 	return p.paidUpTo - now - burstAllowance
 }

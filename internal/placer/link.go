@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
-	"capline/internal/placer/lottery"
+	"capline/internal/placer/bids"
 	"capline/internal/placer/poll"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
@@ -32,13 +32,13 @@ type link struct {
 	sender  *wire.Sender
 	// ctx ends when the link does.
 	ctx   context.Context
-	heard atomic.Int64 // a lottery.Moment
+	heard atomic.Int64 // a bids.Moment
 	// occupied is set while the reader is busy with what it has read. The ledger is not to blame for that time.
 	occupied atomic.Bool
 }
 
-func (l *link) lively(now lottery.Moment) bool {
-	return l.occupied.Load() || now-lottery.Moment(l.heard.Load()) < quietAfter
+func (l *link) lively(now bids.Moment) bool {
+	return l.occupied.Load() || now-bids.Moment(l.heard.Load()) < quietAfter
 }
 
 // A linkSet keeps a link to every ledger node.
@@ -47,7 +47,7 @@ type linkSet struct {
 
 	mu sync.Mutex
 	// named holds the time at which each address was last named as a member.
-	named map[string]lottery.Moment
+	named map[string]bids.Moment
 	open  map[string]*link
 }
 
@@ -55,7 +55,7 @@ type linkSet struct {
 const forgetAfter = time.Minute
 
 func newLinkSet(p *placer) *linkSet {
-	return &linkSet{placer: p, named: map[string]lottery.Moment{}, open: map[string]*link{}}
+	return &linkSet{placer: p, named: map[string]bids.Moment{}, open: map[string]*link{}}
 }
 
 // follow starts linking to any of the addresses that are new.
@@ -94,7 +94,7 @@ func (ls *linkSet) reportChange() {
 }
 
 // lively returns the links that have been heard from lately, in a random order.
-func (ls *linkSet) lively(now lottery.Moment) (links []*link) {
+func (ls *linkSet) lively(now bids.Moment) (links []*link) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for _, l := range ls.open {
@@ -118,7 +118,7 @@ func (ls *linkSet) together(round func()) {
 	}
 }
 
-func (ls *linkSet) anyHeard(now lottery.Moment) bool { return len(ls.lively(now)) > 0 }
+func (ls *linkSet) anyHeard(now bids.Moment) bool { return len(ls.lively(now)) > 0 }
 
 func (ls *linkSet) setOpen(address string, l *link) {
 	ls.mu.Lock()
@@ -196,7 +196,7 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 func (ls *linkSet) watch(l *link) {
 	ticker := time.NewTicker(wire.PulseEvery)
 	defer ticker.Stop()
-	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.unserved.ping()); silence += wire.PulseEvery {
+	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.ping()); silence += wire.PulseEvery {
 		select {
 		case <-l.ctx.Done():
 			return

@@ -10,15 +10,15 @@ import (
 
 // counters count from the placer's start.
 type counters struct {
-	forwarded, bounced, resent, grants, wakes atomic.Uint64
-	inputBytes, missing, calls                atomic.Uint64
-	slowed, dropped, turnedAway               atomic.Uint64
-	// dealt counts the asks that got work, and dry the others, by the ledger's reason.
+	forwarded, resent, grants, bidAgain atomic.Uint64
+	inputBytes, missing, calls          atomic.Uint64
+	slowed, dropped, turnedAway         atomic.Uint64
+	// dealt counts the offers that got work, and dry the others, by the ledger's reason.
 	dealt atomic.Uint64
 	dry   [wire.Resting + 1]atomic.Uint64
 }
 
-func (n *counters) countAsk(verdict *wire.Verdict) {
+func (n *counters) countOffer(verdict *wire.Verdict) {
 	if verdict.Grants > 0 {
 		n.dealt.Add(1)
 	} else {
@@ -42,31 +42,34 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 	p, n := c.placer, &c.placer.counters
 	p.board.mu.Lock()
-	machines, parked, open := len(p.board.sessions), p.board.lottery.Parked(), len(p.board.requests)
+	machines, waiting, open := len(p.board.sessions), p.board.book.Waiting(), len(p.board.requests)
 	p.board.mu.Unlock()
-	var fit int64
-	if p.fitness.holds(p.now()) {
-		fit = 1
+	flag := func(name, help string, set bool) {
+		if set {
+			gauge(name, help, 1)
+		} else {
+			gauge(name, help, 0)
+		}
 	}
 	gauge("machines", "Connected machines.", int64(machines))
 	gauge("machines_limit", "The most machines that the limit on open files allows.", p.door.machines.limit)
-	gauge("fit", "1 while the placer has the ledgers, and it, they and its blob store keep up.", fit)
-	gauge("machines_parked", "Machines with an idle core that wait to be woken.", int64(parked))
+	flag("fit", "1 while the placer has the ledgers, and it and its blob store keep up.", p.fitness.holds(p.now()))
+	flag("crowded", "1 while bids wait for the servers, and not for work.", p.fitness.crowded(p.now()))
+	gauge("machines_waiting", "Machines with an idle core whose bids wait here.", int64(waiting))
 	gauge("requests_open", "Requests that wait for a ledger.", int64(open))
 	gauge("ledgers_linked", "Ledger nodes heard from lately.", int64(len(p.links.lively(p.now()))))
 	gauge("peers", "Other placers that share their caches with this one.", int64(p.peers.Others()))
 	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Load())
 	gauge("outbound_bytes", "Bytes that wait for machines to read them.", p.outbound.used.Load())
-	count("requests_forwarded", "Requests and heartbeats passed to a ledger.", n.forwarded.Load())
-	count("requests_bounced", "Asks turned back without troubling a ledger.", n.bounced.Load())
+	count("requests_forwarded", "Letters, bids and heartbeats passed to a ledger.", n.forwarded.Load())
 	count("requests_resent", "Requests sent again, to a new or a busy leader.", n.resent.Load())
-	count("grants", "Tasks passed to machines, resends included.", n.grants.Load())
-	count("asks_granted", "Asks that got work.", n.dealt.Load())
-	count("asks_undrawn", "Asks that only reported, since it was not their turn at that shard or they held enough.", n.dry[wire.NotDry].Load())
-	count("asks_empty", "Asks that found no cards.", n.dry[wire.Empty].Load())
-	count("asks_spent", "Asks by owners that may read no more.", n.dry[wire.Spent].Load())
-	count("asks_resting", "Asks by machines that may take none of the present cards.", n.dry[wire.Resting].Load())
-	count("wakes", "Parked machines woken.", n.wakes.Load())
+	count("grants", "New tasks passed to machines.", n.grants.Load())
+	count("bids_granted", "Offers of a bid that got work.", n.dealt.Load())
+	count("bids_declined", "Offers handed back because the machine held enough, or its owner's task was taken.", n.dry[wire.NotDry].Load())
+	count("bids_empty", "Offers that found no cards.", n.dry[wire.Empty].Load())
+	count("bids_spent", "Offers for owners that may read no more.", n.dry[wire.Spent].Load())
+	count("bids_resting", "Offers for machines that may take none of the present cards.", n.dry[wire.Resting].Load())
+	count("bids_renewed", "Times that a machine was told to bid again.", n.bidAgain.Load())
 	count("input_bytes", "Bytes of records and modules sent to machines.", n.inputBytes.Load())
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())
 	count("calls", "Sealed calls relayed.", n.calls.Load())

@@ -42,18 +42,18 @@ func TestPlacerImportsNothingThatOpensData(t *testing.T) {
 	}
 }
 
-func TestParkedMachinesAskNothingUntilAJobOpens(t *testing.T) {
+func TestWaitingMachinesAskNothingUntilAJobOpens(t *testing.T) {
 	c := edgetest.Start(t)
 	first, second := c.AddPlacer(), c.AddPlacer()
 	startFleet(c, 100)
-	c.Await("all are parked", func() bool { return first.Metric("machines_parked")+second.Metric("machines_parked") == 100 })
+	c.Await("all are parked", func() bool { return first.Metric("machines_waiting")+second.Metric("machines_waiting") == 100 })
 	job := c.Upload(3000, 200, nil)
 	if asked := c.Ledger.Requests(); asked != 0 {
 		t.Fatalf("the shard got %d requests while it had no cards", asked)
 	}
 	c.Ledger.Open(job)
 	job.AwaitResults(builtIn)
-	c.Await("all are parked again", func() bool { return first.Metric("machines_parked")+second.Metric("machines_parked") == 100 })
+	c.Await("all are parked again", func() bool { return first.Metric("machines_waiting")+second.Metric("machines_waiting") == 100 })
 }
 
 func TestRecordsOfAnySizeArriveWhole(t *testing.T) {
@@ -181,7 +181,8 @@ func TestAShardHearsOfAClosedConnectionUnlessTheMachineHasAnother(t *testing.T) 
 	c := edgetest.Start(t)
 	p := c.AddPlacer()
 	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") == 2 })
-	forged := (&wire.Request{Shard: edgetest.Shard, Sealed: make([]byte, 80)}).Append(nil)
+	c.Ledger.Open(c.Upload(100, 100, nil))
+	forged := letter(edgetest.Shard, make([]byte, 80), wire.Bid{})
 	for _, frames := range [][]byte{
 		slices.Concat(hello(1), wire.KindElsewhere.Append(nil), ask(1, 1)),
 		slices.Concat(hello(2), forged),
@@ -190,6 +191,7 @@ func TestAShardHearsOfAClosedConnectionUnlessTheMachineHasAnother(t *testing.T) 
 		conn := c.Dial(p.Address)
 		write(t, conn, frames)
 		firstAnswer(t, conn)
+		c.Await("any bid has been dealt to", func() bool { return p.Metric("machines_waiting") == 0 })
 		_ = conn.NetConn().Close()
 		c.Await("the placer has noticed", func() bool { return p.Metric("machines") == 0 })
 	}
@@ -201,13 +203,13 @@ func TestAShardHearsOfAClosedConnectionUnlessTheMachineHasAnother(t *testing.T) 
 
 func TestAWorkerOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
 	c := edgetest.Start(t)
-	conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), c.AddPlacer().Address, pki.Placer, wire.OutdatedProtocol)
+	conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), c.AddPlacer().Address, pki.Placer, "capline-machine/2")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = conn.Close() }()
 	write(t, conn, hello(1))
-	if got, _ := io.ReadAll(conn); !bytes.Equal(got, wire.KindUpgrade.Append(nil)) {
+	if got, _ := io.ReadAll(conn); !bytes.Equal(got, []byte{0, 0, 0, 1, 21}) {
 		t.Errorf("it was sent %x", got)
 	}
 }

@@ -59,13 +59,13 @@ func TestRecordsCutAnywhereAreAnsweredAndRudeEndsLeaveNothingBehind(t *testing.T
 				return err
 			}
 		}
-		for frames := wire.NewReader(conn, 1<<10, 1<<20); pings > 0; {
+		for frames := wire.NewReader(conn, 1<<10, 1<<20); pings >= 0; { // the hello is answered too
 			batch, err := frames.Next()
 			if err != nil {
 				return err
 			}
 			for kind := range batch.All() {
-				if kind == wire.KindPong {
+				if kind == wire.KindNotice {
 					pings--
 				}
 			}

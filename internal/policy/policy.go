@@ -169,7 +169,7 @@ func (p *Policy) Busy() bool {
 // Turnaround is how long a task of the quickest job takes to come back: its mean time, if it has been timed, and the links' delay.
 func (p *Policy) Turnaround() (quickest time.Duration) {
 	for i, r := range p.runs {
-		if mean := time.Duration(r.mean * float64(time.Second)); i == 0 || mean < quickest {
+		if mean := time.Duration(r.taskSeconds(p.now) * float64(time.Second)); i == 0 || mean < quickest {
 			quickest = mean
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -216,35 +217,64 @@ func (l *Ledger) judge(f *wire.Forward, node int) []byte {
 		m = &account{channel: Secret(f.Machine).Channel()}
 		l.machines[f.Machine] = m
 	}
-	verdict, request := wire.Verdict{ID: f.ID}, exchange.Request{}
-	plaintext, err := m.channel.OpenRequest(nil, f.Shard, f.Sealed)
-	if err != nil || f.Shard != 0 && request.Decode(plaintext) != nil {
+	verdict := wire.Verdict{ID: f.ID}
+	if f.Shard == 0 {
+		if _, err := m.channel.OpenRequest(nil, 0, f.Letter); err != nil {
+			verdict.Status = wire.Refused
+		} else {
+			verdict.Sealed = m.channel.SealReply(nil, keys.ReceiptOf(f.Letter), exchange.BeatReply{Bar: l.bar}.Append(nil))
+		}
+		return verdict.Append(nil)
+	}
+	request, bidSeq, err := m.open(f)
+	if err != nil {
 		verdict.Status = wire.Refused
 		return verdict.Append(nil)
 	}
-	reply := exchange.BeatReply{Bar: l.bar}.Append(nil)
-	if f.Shard != 0 {
-		fate := Answer
-		if l.requests++; l.fate != nil {
-			fate = l.fate(f.Machine, &request)
-		}
-		if fate == TurnBack {
-			verdict.Status = wire.Retry
-			return verdict.Append(nil)
-		}
-		if f.NoDraw {
-			request.Want = 0
-		}
-		if reply = l.apply(m, &request, &verdict); fate == LoseAnswer {
-			return nil
-		}
+	fate := Answer
+	if l.requests++; l.fate != nil {
+		fate = l.fate(f.Machine, &request)
 	}
-	verdict.Sealed = m.channel.SealReply(nil, keys.ReceiptOf(f.Sealed), reply)
+	if fate == TurnBack {
+		verdict.Status = wire.Retry
+		return verdict.Append(nil)
+	}
+	switch reply := l.apply(m, &request, bidSeq, len(f.Letter) > 0, &verdict); {
+	case fate == LoseAnswer:
+		return nil
+	case len(f.Letter) > 0:
+		verdict.Sealed = m.channel.SealReply(nil, keys.ReceiptOf(f.Letter), reply)
+	case verdict.Again || verdict.Grants > 0:
+		receipt := keys.ReceiptOf(f.Bid)
+		verdict.Sealed = m.channel.SealReply(receipt[:], receipt, reply)
+	}
 	return verdict.Append(nil)
 }
 
+// open makes one request of a letter and what is left of a bid, and returns the last of the bid's numbers that is used up.
+func (m *account) open(f *wire.Forward) (request exchange.Request, bidSeq uint64, err error) {
+	read := func(into *exchange.Request, shard ident.Shard, sealed []byte) {
+		plaintext, unopened := m.channel.OpenRequest(nil, shard, sealed)
+		err = errors.Join(err, unopened, into.Decode(plaintext))
+	}
+	var bid exchange.Request
+	if len(f.Bid) > 0 {
+		read(&bid, wire.AnyShard, f.Bid)
+	}
+	if bidSeq = bid.Seq + uint64(f.Taken); len(f.Letter) > 0 {
+		read(&request, f.Shard, f.Letter)
+	} else {
+		request = bid
+		request.Seq = bidSeq + 1
+	}
+	if request.Want, request.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken); f.NoFresh {
+		request.Want, request.Idle = exchange.UrgentRoom, 0
+	}
+	return request, bidSeq, err
+}
+
 // apply fills in the verdict, and returns the reply.
-func (l *Ledger) apply(m *account, request *exchange.Request, verdict *wire.Verdict) []byte {
+func (l *Ledger) apply(m *account, request *exchange.Request, bidSeq uint64, letter bool, verdict *wire.Verdict) []byte {
 	for _, report := range request.Reports {
 		if request.Seq <= m.spent && report.Failure != exchange.NoFailure {
 			continue // as the kernel does, since it may be a replay
@@ -256,19 +286,27 @@ func (l *Ledger) apply(m *account, request *exchange.Request, verdict *wire.Verd
 		}
 	}
 	if verdict.Again = request.Seq <= m.spent; verdict.Again {
-		return m.reply(m.held, verdict)
+		return m.reply(m.held, request, verdict)
 	}
 	before := len(m.held)
-	m.spent = request.Seq
 	for range request.Want {
 		l.deal(m, request)
 	}
-	if l.cards() == 0 && len(m.held) > before {
-		l.announce()
-	} else if l.cards() == 0 && request.Want > 0 {
-		verdict.Dry = wire.Empty
+	switch verdict.Used = uint8(len(m.held) - before); {
+	case verdict.Used > 0:
+		m.spent = bidSeq + uint64(verdict.Used)
+	case letter:
+		m.spent = request.Seq
 	}
-	return m.reply(m.held[before:], verdict)
+	switch {
+	case l.cards() == 0 && verdict.Used > 0:
+		l.announce()
+	case l.cards() == 0 && request.Want > 0:
+		verdict.Dry = wire.Empty
+	case verdict.Used < request.Idle:
+		verdict.Dry = wire.Resting
+	}
+	return m.reply(m.held[before:], request, verdict)
 }
 
 // deal gives the machine a group of the first job that has one for it, which then goes last.
@@ -283,9 +321,9 @@ func (l *Ledger) deal(m *account, request *exchange.Request) {
 	}
 }
 
-func (m *account) reply(granted []holding, verdict *wire.Verdict) []byte {
-	reply := exchange.Reply{Seq: m.spent}
-	verdict.Grants = uint8(len(granted))
+func (m *account) reply(granted []holding, request *exchange.Request, verdict *wire.Verdict) []byte {
+	reply := exchange.Reply{Seq: m.spent, Shard: Shard, Again: verdict.Again, Held: uint8(len(m.held))}
+	verdict.Grants, verdict.Cores = uint8(len(granted)), min(uint16(len(m.held)), request.Cores)
 	for _, h := range granted {
 		j := h.job
 		i := slices.IndexFunc(reply.Parts, func(part exchange.Part) bool { return part.Job == j.ID })
@@ -293,7 +331,9 @@ func (m *account) reply(granted []holding, verdict *wire.Verdict) []byte {
 			i, reply.Parts = len(reply.Parts), append(reply.Parts, exchange.Part{Job: j.ID, Input: j.ID, Function: j.Function})
 			verdict.Parts = append(verdict.Parts, wire.VerdictPart{Job: j.ID, Input: j.ID, Manifest: j.manifest})
 		}
-		reply.Parts[i].Grants = append(reply.Parts[i].Grants, exchange.Grant{Task: ident.GroupTask(h.group), Key: j.keys.Group(h.group)})
+		grant := exchange.Grant{Task: ident.GroupTask(h.group), Key: j.keys.Group(h.group)}
+		grant.Kept = slices.Contains(request.Kept, exchange.Name{Job: j.ID, Task: grant.Task})
+		reply.Parts[i].Grants = append(reply.Parts[i].Grants, grant)
 		verdict.Parts[i].Groups = append(verdict.Parts[i].Groups, h.group)
 	}
 	return reply.Append(nil)

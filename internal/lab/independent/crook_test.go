@@ -123,7 +123,7 @@ func (c *crook) forward(f wire.Forward) wire.Verdict {
 		for _, l := range c.links {
 			if verdict := l.ask(f); verdict.Status != wire.Retry {
 				c.locked(func() {
-					if c.seen = verdict.Append(f.Append(c.seen)); verdict.Status == wire.Answered && f.Shard != 0 {
+					if c.seen = verdict.Append(f.Append(c.seen)); len(verdict.Sealed) > 0 && f.Shard != 0 {
 						c.answers = append(c.answers, answered{f, verdict})
 					}
 				})
@@ -151,17 +151,13 @@ func (c *crook) serveMachine(conn *tls.Conn) {
 			case kind == wire.KindHello && hello.Decode(body) == nil:
 				out = (&wire.Notice{Serving: true}).Append(out)
 			case kind == wire.KindRequest && request.Decode(slices.Clone(body)) == nil:
-				if out = c.answer(out, hello, request, &listed); request.Idle { // With no task it is parked.
-					out = c.wake(out)
-				}
+				out = c.serve(out, hello, request, &listed)
 			case kind == wire.KindFetch && fetch.Decode(body) == nil && len(listed) > 0:
 				for _, rest := range fetch.Records {
 					out = c.deliver(out, hello, fetch.Shard, listed[0], rest.Group)
 				}
-			case kind == wire.KindIdle:
-				out = c.wake(out)
 			case kind == wire.KindPing:
-				out = wire.KindPong.Append(out)
+				out = (&wire.Notice{Serving: true}).Append(out)
 			}
 		}
 		if _, err := conn.Write(out); err != nil {
@@ -170,22 +166,31 @@ func (c *crook) serveMachine(conn *tls.Conn) {
 	}
 }
 
-// wake holds no lottery: every machine gets every turn.
-func (c *crook) wake(out []byte) []byte {
-	var shard ident.Shard
-	sleep(c.ctx, 50*time.Millisecond)
-	c.locked(func() { shard = c.shard })
-	return (&wire.Wake{Shard: shard}).Append(out)
+// serve keeps no bid. It offers each at once, and if that gets nothing asks for another.
+func (c *crook) serve(out []byte, from wire.Hello, request wire.Request, listed *[]wire.VerdictPart) []byte {
+	for _, letter := range request.Letters {
+		out = c.answer(out, from, wire.Forward{Shard: letter.Shard, Letter: letter.Sealed}, listed)
+	}
+	if f := (wire.Forward{Bid: request.Bid.Sealed}); len(f.Bid) > 0 {
+		if c.locked(func() { f.Shard = c.shard }); f.Shard != 0 {
+			out = c.answer(out, from, f, listed)
+		}
+		sleep(c.ctx, 50*time.Millisecond)
+		out = wire.KindBidAgain.Append(out)
+	}
+	return out
 }
 
 // answer keeps the parts of a verdict on a spent number in listed, since the machine then fetches what it lacks.
-func (c *crook) answer(out []byte, from wire.Hello, request wire.Request, listed *[]wire.VerdictPart) []byte {
-	f := wire.Forward{Shard: request.Shard, Machine: from.Machine, Enrollment: from.Enrollment, Sealed: request.Sealed}
-	if f.Shard != 0 {
+func (c *crook) answer(out []byte, from wire.Hello, f wire.Forward, listed *[]wire.VerdictPart) []byte {
+	if f.Machine, f.Enrollment = from.Machine, from.Enrollment; f.Shard != 0 {
 		c.abuseRequest(f)
 	}
 	verdict := c.forward(f)
-	answer := wire.Answer{Shard: f.Shard, Status: verdict.Status, Again: verdict.Again, Sealed: verdict.Sealed}
+	if len(verdict.Sealed) == 0 && verdict.Status == wire.Answered {
+		return out
+	}
+	answer := wire.Answer{Shard: f.Shard, Status: verdict.Status, Letter: len(f.Letter) > 0, Sealed: verdict.Sealed}
 	switch {
 	case verdict.Grants == 0:
 	case c.plays("hand over another's reply", 40):
@@ -194,14 +199,14 @@ func (c *crook) answer(out []byte, from wire.Hello, request wire.Request, listed
 		answer.Sealed = c.flipBit(answer.Sealed)
 	case c.plays("claim a refusal", 40):
 		answer.Status = wire.Refused
-	case c.plays("misstate whether a number was spent", 40):
-		answer.Again = !answer.Again
-	case request.Bounceable && c.plays("claim that an ask which drew was bounced", 10):
-		return (&wire.Answer{Shard: f.Shard, Status: wire.Bounced}).Append(out)
+	case c.plays("misstate which shard dealt", 40):
+		answer.Shard = answer.Shard%2 + 1
+	case !answer.Letter && c.plays("keep a deal from its machine", 10):
+		return out
 	}
 	out = answer.Append(out)
 	for _, part := range verdict.Parts {
-		if *listed = verdict.Parts; answer.Again {
+		if *listed = verdict.Parts; verdict.Again {
 			break
 		}
 		for _, group := range part.Groups {
@@ -229,15 +234,15 @@ func (c *crook) abuseRequest(f wire.Forward) {
 	goat, partner := c.scapegoat.machines[0], c.accomplice.machines[0]
 	ask := (&exchange.Request{Seq: 1 << 40, Want: exchange.MaxGrants, Idle: 1, Cores: 1}).Append(nil)
 	for trick, falsify := range map[string]func(*wire.Forward){
-		"bill another enrollment":         func(f *wire.Forward) { f.Enrollment = goat.Enrollment },
-		"bill another machine":            func(f *wire.Forward) { f.Machine, f.Enrollment = goat.Machine, goat.Enrollment },
-		"alter a request":                 func(f *wire.Forward) { f.Sealed = c.flipBit(f.Sealed) },
-		"send a request to another shard": func(f *wire.Forward) { f.Shard = f.Shard%2 + 1 },
+		"bill another enrollment":        func(f *wire.Forward) { f.Enrollment = goat.Enrollment },
+		"bill another machine":           func(f *wire.Forward) { f.Machine, f.Enrollment = goat.Machine, goat.Enrollment },
+		"alter a request":                func(f *wire.Forward) { f.Letter, f.Bid = c.flipBit(f.Letter), c.flipBit(f.Bid) },
+		"send a letter to another shard": func(f *wire.Forward) { f.Shard, f.Letter = f.Shard%2+1, append(f.Letter, f.Bid...) },
 		"bill the accomplice's own request to another": func(f *wire.Forward) {
-			f.Machine, f.Enrollment, f.Sealed = partner.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, f.Shard, ask)
+			f.Machine, f.Enrollment, f.Bid = partner.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, wire.AnyShard, ask)
 		},
 		"speak for another with the accomplice's secret": func(f *wire.Forward) {
-			f.Machine, f.Enrollment, f.Sealed = goat.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, f.Shard, ask)
+			f.Machine, f.Enrollment, f.Bid = goat.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, wire.AnyShard, ask)
 		},
 	} {
 		if falsified := f; c.plays(trick, 20) {

@@ -103,9 +103,9 @@ func (c *crook) checkCharges(job *Job, owners []owner) {
 	given := &Job{}
 	for _, a := range c.answers {
 		machine, spy := machines[a.forward.Machine], c.accomplice.machines[0]
-		reply, err := openReply(machine, a.forward.Sealed, a.verdict)
+		reply, err := openReply(machine, a.forward.Letter, a.verdict)
 		must(c.t, err)
-		if _, err := openReply(spy, a.forward.Sealed, a.verdict); err == nil && spy != machine {
+		if _, err := openReply(spy, a.forward.Letter, a.verdict); err == nil && spy != machine {
 			c.t.Errorf("the accomplice opened a reply to %v", machine)
 		}
 		for _, part := range reply.Parts {

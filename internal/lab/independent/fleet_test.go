@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/lab/bidtest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
@@ -109,7 +110,7 @@ func lie(result []byte, machine agent.Identity) []byte {
 
 // replay sends some requests again through any placer, up to a second later.
 func (f *fleet) replay(ctx context.Context, a *agent.Agent, request wire.Request) {
-	if request.Sealed = slices.Clone(request.Sealed); rand.IntN(4) == 0 {
+	if len(request.Letters) > 0 && rand.IntN(4) == 0 {
 		f.running.Go(func() {
 			sleep(ctx, rand.N(1+rand.N(time.Second)))
 			_ = a.SendVia(ctx, f.cluster.Placers[rand.IntN(len(f.cluster.Placers))].Addr, request) // that placer may be dead
@@ -133,7 +134,7 @@ func (c *lossyConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// grab makes machines that want keys and do no work. They are in league with a placer, so they skip the lottery
+// grab makes machines that want keys and do no work. They are in league with a placer, so they skip the line
 // and put each number to every ledger, deposed and isolated ones too. They ignore being barred.
 func (f *fleet) grab(owners []owner, links []*link) []owner {
 	f.unsteady(owners...)
@@ -163,12 +164,12 @@ func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *
 	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxGrants, Idle: exchange.MaxGrants, Cores: exchange.MaxGrants}
 	n.Unlock()
 	for range 3 {
-		sent, sealed := f.now(), channelOf(machine).SealRequest(nil, shard, request.Append(nil))
-		verdict := l.ask(wire.Forward{Shard: shard, Machine: machine.Machine, Enrollment: machine.Enrollment, Sealed: sealed})
+		sent, forward := f.now(), bidtest.Forward(channelOf(machine), machine.Machine, machine.Enrollment, shard, request)
+		verdict := l.ask(forward)
 		if verdict.Status != wire.Answered {
 			return
 		}
-		reply, err := openReply(machine, sealed, verdict)
+		reply, err := openReply(machine, forward.Letter, verdict)
 		if !f.ok(err) {
 			return
 		}

@@ -110,8 +110,11 @@ func channelOf(machine agent.Identity) keys.Channel {
 	return keys.MachineSecret(machine.Secret).Channel()
 }
 
-// openReply opens a verdict as a machine would.
+// openReply opens a verdict as a machine would. With no letter it is to a bid, whose receipt comes first.
 func openReply(machine agent.Identity, request []byte, verdict wire.Verdict) (reply exchange.Reply, err error) {
+	if len(request) == 0 {
+		request, verdict.Sealed = verdict.Sealed, verdict.Sealed[len(keys.Receipt{}):]
+	}
 	plain, err := channelOf(machine).OpenReply(nil, keys.ReceiptOf(request), verdict.Sealed)
 	if err == nil {
 		err = reply.Decode(plain)

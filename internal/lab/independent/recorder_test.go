@@ -222,7 +222,11 @@ func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
 	return agent.Hooks{
 		Granted: granted,
 		Unread:  granted,
-		Sent:    func(_ string, request wire.Request) { r.noteEnvelope(machine, request) },
+		Sent: func(_ string, request wire.Request) {
+			for _, letter := range request.Letters {
+				r.noteEnvelope(machine, letter)
+			}
+		},
 		Reporting: func(id ident.Job, reports []exchange.Report) {
 			span := Span{r.now(), Never}
 			r.note(id, func(j *Job) {
@@ -244,10 +248,10 @@ func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
 }
 
 // noteEnvelope records the length of a steady machine's request, if that has one group's result.
-func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Request) {
+func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Letter) {
 	var inner exchange.Request
 	plain, err := channelOf(machine).OpenRequest(nil, request.Shard, request.Sealed)
-	if err != nil || !r.ok(inner.Decode(plain)) || len(inner.Reports) != 1 { // A restore may give the machine a new secret.
+	if err != nil || !r.ok(inner.Decode(plain)) || len(inner.Reports) != 1 || len(inner.Kept) > 0 { // A restore may give the machine a new secret.
 		return
 	}
 	if report := inner.Reports[0]; report.Failure == exchange.NoFailure && !report.Task.IsCombine() {

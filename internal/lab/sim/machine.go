@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,10 +91,9 @@ func (m *machine) enroll(ctx context.Context, line *process) (identity agent.Ide
 // repeat may send a request again, at once or seconds later, through any placer.
 func (m *machine) repeat(ctx context.Context, running *agent.Agent, request wire.Request) {
 	n := m.world.network
-	if !m.misbehaves(m.class.Replay) {
+	if len(request.Letters) == 0 || !m.misbehaves(m.class.Replay) {
 		return
 	}
-	request.Sealed = slices.Clone(request.Sealed)
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
 		defer cancel()

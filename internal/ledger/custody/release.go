@@ -31,7 +31,8 @@ func (v *Vault) Releaser() *Releaser { return &Releaser{vault: v} }
 
 // Release appends to dst the reply to one turn of a committed entry, with the keys of its grants.
 // The reply is sealed to the machine and enrollment that the entry charged, whoever sent the request.
-func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.Receipt, advice exchange.Advice) ([]byte, error) {
+// It is completed from head. The keys of the tasks that are kept are left out.
+func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.Receipt, head exchange.Reply, kept []exchange.Name) ([]byte, error) {
 	if turn >= len(cleared.replies) {
 		return nil, ErrNotCommitted
 	}
@@ -44,16 +45,17 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 		if machine, enrollment := grants[0].To(); machine != outcome.Machine || enrollment != outcome.Enrollment {
 			return nil, ErrNotCommitted
 		}
-		if err := r.addPart(grants); err != nil {
+		if err := r.addPart(grants, kept); err != nil {
 			return nil, err
 		}
 	}
-	r.plain = (&exchange.Reply{Seq: outcome.Seq, Advice: advice, Parts: r.parts}).Append(r.plain[:0])
+	head.Seq, head.Again, head.Parts = outcome.Seq, outcome.Again, r.parts
+	r.plain = head.Append(r.plain[:0])
 	return r.vault.Channel(outcome.Machine, outcome.Enrollment).SealReply(dst, request, r.plain), nil
 }
 
 // addPart copies one job's grants with their keys, so that no key touches the kernel's memory.
-func (r *Releaser) addPart(grants []kernel.Grant) error {
+func (r *Releaser) addPart(grants []kernel.Grant, kept []exchange.Name) error {
 	order := grants[0].Order()
 	schedules := r.vault.jobs.get(order.ID)
 	if schedules == nil {
@@ -65,14 +67,16 @@ func (r *Releaser) addPart(grants []kernel.Grant) error {
 	first := len(r.grants)
 	for i := range grants {
 		grant := exchange.Grant{Task: grants[i].Held().Task}
-		if grant.Task.IsCombine() {
+		switch grant.Kept = grants[i].From() == kernel.Again && slices.Contains(kept, exchange.Name{Job: order.ID, Task: grant.Task}); {
+		case grant.Kept:
+		case grant.Task.IsCombine():
 			firstInput := len(r.inputs)
 			for _, input := range grants[i].Inputs() {
 				input.Key = schedule.Result(ident.GroupTask(input.Group))
 				r.inputs = append(r.inputs, input)
 			}
 			grant.Key, grant.Inputs = schedule.Result(grant.Task), r.inputs[firstInput:]
-		} else {
+		default:
 			grant.Key = schedule.Group(grant.Task.Index())
 		}
 		r.grants = append(r.grants, grant)

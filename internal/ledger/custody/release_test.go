@@ -63,7 +63,7 @@ func (s *shard) draw(e ident.Enrollment, seq uint64, deck kernel.Deck, n uint8) 
 func TestNoKeyLeavesWithoutACommittedEntry(t *testing.T) {
 	var books custody.Books
 	cleared := books.Clear(replica.Applied[kernel.Outcome]{}, new(kernel.Kernel))
-	if sealed, err := vault.Releaser().Release(nil, &cleared, 0, receipt, exchange.Advice{}); !errors.Is(err, custody.ErrNotCommitted) || sealed != nil {
+	if sealed, err := vault.Releaser().Release(nil, &cleared, 0, receipt, exchange.Reply{}, nil); !errors.Is(err, custody.ErrNotCommitted) || sealed != nil {
 		t.Errorf("got %d bytes and %v", len(sealed), err)
 	}
 }
@@ -73,13 +73,13 @@ func TestNoKeyLeavesPastTheCapEvenIfTheKernelForgetsItsCharges(t *testing.T) {
 	var unread bytes.Buffer
 	s.group.Inspect(func() { check(t, s.k.Snapshot()(&unread)) })
 	for range 3 { // the same five keys, again and again, are no more than five
-		_, err := vault.Releaser().Release(nil, s.draw(2, 1, kernel.Fresh, 5), 0, receipt, exchange.Advice{})
+		_, err := vault.Releaser().Release(nil, s.draw(2, 1, kernel.Fresh, 5), 0, receipt, exchange.Reply{}, nil)
 		check(t, err)
 	}
 	s.group.Inspect(func() { check(t, s.k.Restore(&unread)) })
 	s.draw(3, 1, kernel.Fresh, 5)
 	cleared := s.draw(2, 1, kernel.Fresh, 1)
-	if sealed, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Advice{}); len(cleared.Replies()[0].Grants) != 1 || !errors.Is(err, custody.ErrOverCap) || sealed != nil {
+	if sealed, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Reply{}, nil); len(cleared.Replies()[0].Grants) != 1 || !errors.Is(err, custody.ErrOverCap) || sealed != nil {
 		t.Errorf("got %d bytes and %v", len(sealed), err)
 	}
 }
@@ -93,7 +93,7 @@ func TestANewLeadersBooksTakeInWhatWasGivenOutBefore(t *testing.T) {
 	s.draw(3, 1, kernel.Fresh, 1)
 	s.group.Inspect(func() { check(t, s.k.Restore(&unread)) })
 	s.draw(4, 1, kernel.Fresh, 5)
-	if _, err := vault.Releaser().Release(nil, s.draw(2, 1, kernel.Fresh, 1), 0, receipt, exchange.Advice{}); !errors.Is(err, custody.ErrOverCap) {
+	if _, err := vault.Releaser().Release(nil, s.draw(2, 1, kernel.Fresh, 1), 0, receipt, exchange.Reply{}, nil); !errors.Is(err, custody.ErrOverCap) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -116,7 +116,7 @@ func TestAReplyOpensOnlyForTheChargedMachineAndGivesACombinerNoGroupKey(t *testi
 	s.draw(2, 1, kernel.Fresh, 1)
 	s.draw(2, 2, kernel.Combines, 1)
 	cleared := s.draw(2, 0, kernel.Fresh, 0)
-	sealed, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Advice{})
+	sealed, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Reply{}, nil)
 	check(t, err)
 
 	restored := custody.NewVault(custody.Secret{1}, ident.Hash{2})

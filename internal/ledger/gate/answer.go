@@ -6,6 +6,8 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/custody"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
 
@@ -30,24 +32,26 @@ type outbox struct {
 	frames []byte
 }
 
-// answer sends each turn's verdict: the reply if it was in an entry that committed, and otherwise wire.Retry.
-func (g *Gate) answer(batches []*batch, cleared *custody.Cleared) {
+// answer sends each turn's verdict: the reply if it was in an entry that committed, a bid that got nothing, and otherwise wire.Retry.
+func (g *Gate) answer(shard ident.Shard, batches []*batch, cleared *custody.Cleared) {
 	a := g.answerers.Get().(*answerer)
 	defer g.answerers.Put(a)
-	var turns, planned, answered, grants int
+	var turns, planned, answered, handedBack, grants int
 	for _, b := range batches {
 		box := a.outbox(b.out)
 		for i := range b.turns {
 			t := &b.turns[i]
 			verdict := wire.Verdict{ID: t.id, Status: wire.Retry}
 			if turns++; t.Planned && planned < len(cleared.Replies()) {
-				if err := a.release(&verdict, cleared, planned, t); err == nil {
+				if err := a.release(&verdict, shard, cleared, planned, t); err == nil {
 					answered, grants = answered+1, grants+int(verdict.Grants)
 				} else if !errors.Is(err, custody.ErrNotAdmitted) {
 					g.metrics.withheld.Inc()
 					g.config.Logger.Error("withheld a reply", "machine", t.Machine, "error", err)
 				}
 				planned++
+			} else if t.HandedBack {
+				verdict, handedBack = wire.Verdict{ID: t.id, Dry: t.Dry, Rest: t.Rest}, handedBack+1
 			}
 			if box.frames = verdict.Append(box.frames); len(box.frames) >= sendAt {
 				box.send()
@@ -62,7 +66,20 @@ func (g *Gate) answer(batches []*batch, cleared *custody.Cleared) {
 	a.outboxes = a.outboxes[:0]
 	g.metrics.requests.Add(float64(answered))
 	g.metrics.grants.Add(float64(grants))
-	g.metrics.retries.Add(float64(turns - answered))
+	g.metrics.handedBack.Add(float64(handedBack))
+	g.metrics.retries.Add(float64(turns - answered - handedBack))
+}
+
+// countHeld must run right after the entry has applied.
+func (f *flight) countHeld(k *kernel.Kernel) {
+	for _, b := range f.batches {
+		for i := range b.turns {
+			if t := &b.turns[i]; t.Planned && int(t.Machine) < k.Machines() {
+				_, held := k.Holdings(t.Machine)
+				t.held = len(held)
+			}
+		}
+	}
 }
 
 func (a *answerer) outbox(out *wire.Sender) *outbox {
@@ -82,8 +99,12 @@ func (box *outbox) send() {
 }
 
 // release fills in a verdict, whose slices are valid until the next call.
-func (a *answerer) release(verdict *wire.Verdict, cleared *custody.Cleared, i int, t *turn) (err error) {
-	if a.sealed, err = a.releaser.Release(a.sealed[:0], cleared, i, t.receipt, t.Advice); err != nil {
+func (a *answerer) release(verdict *wire.Verdict, shard ident.Shard, cleared *custody.Cleared, i int, t *turn) (err error) {
+	if a.sealed = a.sealed[:0]; t.OnlyBid {
+		a.sealed = append(a.sealed, t.receipt[:]...)
+	}
+	head := exchange.Reply{Shard: shard, Held: uint8(t.held), Advice: t.Advice}
+	if a.sealed, err = a.releaser.Release(a.sealed, cleared, i, t.receipt, head, t.Request.Kept); err != nil {
 		return err
 	}
 	reply := &cleared.Replies()[i]
@@ -98,7 +119,7 @@ func (a *answerer) release(verdict *wire.Verdict, cleared *custody.Cleared, i in
 		a.parts = append(a.parts, wire.VerdictPart{Job: order.ID, Input: order.Input(), Manifest: order.Manifest, Groups: a.groups[first:]})
 	}
 	*verdict = wire.Verdict{
-		ID: t.id, Status: wire.Answered, Dry: t.Dry, Rest: t.Rest, Cores: t.Cores,
+		ID: t.id, Status: wire.Answered, Dry: t.Dry, Rest: t.Rest, Cores: uint16(min(t.held, max(1, int(t.Request.Cores)))), Used: uint8(t.Offered),
 		Again: reply.Again, Grants: uint8(len(reply.Grants)), Parts: a.parts, Sealed: a.sealed,
 	}
 	return nil

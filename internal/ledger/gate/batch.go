@@ -25,6 +25,8 @@ type turn struct {
 	policy.Ask
 	id      uint64
 	receipt keys.Receipt
+	// held counts the tasks that the machine holds after the turn.
+	held int
 }
 
 // A batch is the requests that one read of a link had for one shard.
@@ -33,8 +35,6 @@ type batch struct {
 	turns []turn
 	// plaintext holds the requests, which their reports point into.
 	plaintext []byte
-	// idle counts the turns whose replies a core waits for.
-	idle int
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -88,8 +88,8 @@ type load struct {
 type queue struct {
 	mu sync.Mutex
 	load
-	turns, idle, bytes int
-	closed             bool
+	turns, bytes int
+	closed       bool
 }
 
 // change runs add on an open queue. It reports whether that found room, and whether the proposer should look again.
@@ -105,7 +105,7 @@ func (q *queue) addBatch(b *batch) bool {
 	if q.turns >= queueEntries*fullTurns || q.bytes >= queueEntries*fullBytes {
 		return false
 	}
-	q.batches, q.turns, q.idle, q.bytes = append(q.batches, b), q.turns+len(b.turns), q.idle+b.idle, q.bytes+len(b.plaintext)
+	q.batches, q.turns, q.bytes = append(q.batches, b), q.turns+len(b.turns), q.bytes+len(b.plaintext)
 	return true
 }
 
@@ -122,9 +122,7 @@ type pressure uint8
 
 const (
 	empty pressure = iota
-	relaxed
-	// urgent queues have a caller waiting, or mostly machines with an idle core.
-	urgent
+	waiting
 	full
 )
 
@@ -132,10 +130,8 @@ func (q *queue) pressure() pressure {
 	switch {
 	case q.turns >= fullTurns || q.bytes >= fullBytes:
 		return full
-	case len(q.calls)+len(q.admitted) > 0 || 2*q.idle > q.turns:
-		return urgent
-	case len(q.batches) > 0:
-		return relaxed
+	case len(q.calls)+len(q.admitted)+len(q.batches) > 0:
+		return waiting
 	}
 	return empty
 }
@@ -153,7 +149,7 @@ func (q *queue) take() (l load) {
 	var batches, calls, turns, bytes int
 	for ; batches < len(q.batches) && turns < fullTurns && bytes < fullBytes; batches++ {
 		b := q.batches[batches]
-		turns, bytes, q.idle = turns+len(b.turns), bytes+len(b.plaintext), q.idle-b.idle
+		turns, bytes = turns+len(b.turns), bytes+len(b.plaintext)
 	}
 	for steps := 0; calls < len(q.calls) && steps < fullBytes; calls++ {
 		steps += len(q.calls[calls].steps)

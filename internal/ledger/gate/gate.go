@@ -20,7 +20,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"capline/internal/ledger/custody"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"
 )
 
@@ -36,9 +38,9 @@ type Beat struct {
 // Config is what a Gate needs from its node.
 type Config struct {
 	Vault *custody.Vault
-	// Heartbeat appends the reply to a heartbeat to dst, without blocking. An error that is codec.ErrMalformed
+	// Heartbeat answers a heartbeat, without blocking. An error that is codec.ErrMalformed
 	// refuses the heartbeat, and any other sends it elsewhere.
-	Heartbeat func(dst []byte, beat Beat) ([]byte, error)
+	Heartbeat func(Beat) (exchange.BeatReply, error)
 	// Ledgers lists the cluster's addresses, for placers.
 	Ledgers func() []string
 	// BlobsUp reports whether machines can get their input.
@@ -54,6 +56,7 @@ type Gate struct {
 	metrics *metrics
 	shards  [wire.MaxShard + 1]atomic.Pointer[Shard]
 	placers atomic.Int32
+	dates   *dates
 
 	answerers sync.Pool
 	answering chan struct{}
@@ -68,6 +71,7 @@ type Gate struct {
 func New(config Config) *Gate {
 	return &Gate{
 		config:    config,
+		dates:     newDates(config.Vault),
 		metrics:   newMetrics(config.Metrics),
 		answerers: sync.Pool{New: func() any { return &answerer{releaser: config.Vault.Releaser()} }},
 		answering: make(chan struct{}, maxAnswering),
@@ -85,6 +89,7 @@ func (g *Gate) Run(ctx context.Context) {
 		select {
 		case <-tick:
 			g.pulse()
+			g.dates.pulse()
 		case <-ctx.Done():
 			g.closeLinks()
 			return
@@ -94,6 +99,9 @@ func (g *Gate) Run(ctx context.Context) {
 
 // Announce tells every placer, now and to come, whether this node leads a group and what the group offers.
 func (g *Gate) Announce(bulletin wire.Bulletin) {
+	if bulletin.Shard == layout.Directory && bulletin.Leading {
+		g.dates.term.Store(bulletin.Term)
+	}
 	frame := bulletin.Append(nil)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/lab/bidtest"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
 	"capline/internal/policy"
@@ -55,7 +56,7 @@ func newRigOf(t testing.TB, function spec.Spec) *rig {
 	r.gate = New(Config{
 		Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Logger: quiet,
 		Ledgers: func() []string { return nil }, BlobsUp: func() bool { return !r.blobsDown.Load() },
-		Heartbeat: func([]byte, Beat) ([]byte, error) { return nil, errors.New("not leading") },
+		Heartbeat: func(Beat) (exchange.BeatReply, error) { return exchange.BeatReply{}, errors.New("not leading") },
 	})
 	r.gate.config.Vault.UseStore(must.Get(blob.Open(t.TempDir())))
 	check(t, replica.Create(dir, 1, members, nil))
@@ -115,16 +116,22 @@ func (r *rig) link() {
 	}()
 }
 
+// forward and send count in requests, each of which has a stride of numbers.
 func (r *rig) forward(machine ident.Machine, request exchange.Request) *wire.Forward {
-	sealed := r.gate.config.Vault.Channel(machine, ident.Enrollment(machine)).SealRequest(nil, 1, request.Append(nil))
-	return &wire.Forward{Shard: 1, Machine: machine, Enrollment: ident.Enrollment(machine), Sealed: sealed}
+	request.Seq *= bidtest.Stride
+	return new(bidtest.Forward(r.gate.config.Vault.Channel(machine, ident.Enrollment(machine)), machine, ident.Enrollment(machine), 1, request))
 }
 
 func (r *rig) send(f *wire.Forward) (verdict wire.Verdict, reply exchange.Reply) {
 	r.out.Send(f.Append(nil))
-	if verdict = <-r.verdicts; verdict.Status == wire.Answered {
-		plain, err := r.gate.config.Vault.Channel(f.Machine, f.Enrollment).OpenReply(nil, keys.ReceiptOf(f.Sealed), verdict.Sealed)
+	if verdict = <-r.verdicts; len(verdict.Sealed) > 0 {
+		request, sealed := f.Letter, verdict.Sealed
+		if len(request) == 0 {
+			request, sealed = f.Bid, sealed[len(keys.Receipt{}):]
+		}
+		plain, err := r.gate.config.Vault.Channel(f.Machine, f.Enrollment).OpenReply(nil, keys.ReceiptOf(request), sealed)
 		check(r.t, errors.Join(err, reply.Decode(plain)))
+		reply.Seq /= bidtest.Stride
 	}
 	return verdict, reply
 }
@@ -155,11 +162,14 @@ func TestARepeatedRequestGetsTheSameKeyForOneCharge(t *testing.T) {
 func TestWhatAPlacerAltersIsRefusedAndChargesNobody(t *testing.T) {
 	r := newRig(t)
 	for name, alter := range map[string]func(*wire.Forward){
-		"enrollment": func(f *wire.Forward) { f.Enrollment++ },
-		"machine":    func(f *wire.Forward) { f.Machine++ },
-		"shard":      func(f *wire.Forward) { f.Shard = 0 },
-		"a bit":      func(f *wire.Forward) { f.Sealed[14] ^= 1 },
-		"length":     func(f *wire.Forward) { f.Sealed = f.Sealed[:3] },
+		"enrollment":         func(f *wire.Forward) { f.Enrollment++ },
+		"machine":            func(f *wire.Forward) { f.Machine++ },
+		"shard":              func(f *wire.Forward) { f.Shard = 0 },
+		"a bit":              func(f *wire.Forward) { f.Letter[14] ^= 1 },
+		"the bid":            func(f *wire.Forward) { f.Bid[50] ^= 1 },
+		"a letter for a bid": func(f *wire.Forward) { f.Bid, f.Letter = f.Letter, nil },
+		"a bid for a letter": func(f *wire.Forward) { f.Letter = f.Bid },
+		"length":             func(f *wire.Forward) { f.Letter = f.Letter[:3] },
 	} {
 		f := r.forward(1, firstAsk)
 		alter(f)
@@ -169,10 +179,10 @@ func TestWhatAPlacerAltersIsRefusedAndChargesNobody(t *testing.T) {
 	}
 }
 
-func TestNothingIsDealtOutOfTurnOrWhileTheBlobStoreIsDown(t *testing.T) {
+func TestNothingIsDealtWithoutABidOrWhileTheBlobStoreIsDown(t *testing.T) {
 	r := newRig(t)
 	f := r.forward(1, firstAsk)
-	f.NoDraw = true
+	f.Bid = nil
 	_, outOfTurn := r.send(f)
 	r.blobsDown.Store(true)
 	_, down := r.send(r.forward(2, firstAsk))
@@ -247,8 +257,10 @@ func FuzzSealedRequest(f *testing.F) {
 	f.Add((&exchange.Request{Seq: 2, Reports: []exchange.Report{{Job: secret.ID(), Task: ident.CombineTask(1 << 30), Sealed: []byte("x")}}}).Append(nil))
 	r := newRig(f)
 	f.Fuzz(func(t *testing.T, plaintext []byte) {
-		sealed := r.gate.config.Vault.Channel(1, 1).SealRequest(nil, 1, plaintext[:min(len(plaintext), exchange.MaxRequest)])
-		r.out.Send((&wire.Forward{Shard: 1, Machine: 1, Enrollment: 1, Sealed: sealed}).Append(nil))
+		channel := r.gate.config.Vault.Channel(1, 1)
+		letter := channel.SealRequest(nil, 1, plaintext[:min(len(plaintext), exchange.MaxRequest)])
+		bid := channel.SealRequest(nil, wire.AnyShard, plaintext[:min(len(plaintext), 256)])
+		r.out.Send((&wire.Forward{Shard: 1, Machine: 1, Enrollment: 1, Letter: letter, Bid: bid}).Append(nil))
 		if verdict, open := <-r.verdicts; !open || verdict.Status == wire.Retry {
 			t.Errorf("status %d, link open %v", verdict.Status, open)
 		}

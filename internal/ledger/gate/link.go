@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"
@@ -28,6 +30,7 @@ type link struct {
 
 	forward   wire.Forward
 	ping      wire.Ping
+	bid       exchange.Request
 	plaintext []byte
 	// verdicts answers the forwards that never reach a shard.
 	verdicts []byte
@@ -91,12 +94,6 @@ func (l *link) serve(frames wire.Batch) error {
 	return nil
 }
 
-// open appends the plaintext of the forwarded request to dst.
-func (l *link) open(dst []byte) ([]byte, error) {
-	f := &l.forward
-	return l.gate.config.Vault.OpenRequest(dst, f.Machine, f.Enrollment, f.Shard, f.Sealed)
-}
-
 func (l *link) stage() {
 	f := &l.forward
 	s := l.gate.shards[f.Shard].Load()
@@ -110,27 +107,66 @@ func (l *link) stage() {
 		b.out, l.staged[s.id], l.touched = l.out, b, append(l.touched, s)
 	}
 	t := b.next()
-	plaintext, err := l.open(b.plaintext)
-	if err != nil || t.Request.Decode(plaintext[len(b.plaintext):]) != nil {
-		b.turns = b.turns[:len(b.turns)-1]
-		l.turnBack(f.ID, wire.Refused)
-		return
+	t.Machine, t.Enrollment, t.id, t.Unserved, t.InputDelay = f.Machine, f.Enrollment, f.ID, l.ping.Unserved, l.ping.Delay
+	status := wire.Refused
+	if t.OnlyBid = len(f.Letter) == 0; t.OnlyBid {
+		status = l.takeBid(t)
+	} else if l.open(&b.plaintext, &t.Request, f.Shard, f.Letter) {
+		status = l.takeLetter(s, t)
 	}
-	if s.awaitsSecret(&t.Request) {
+	if status != wire.Answered {
 		b.turns = b.turns[:len(b.turns)-1]
-		l.turnBack(f.ID, wire.Retry)
-		return
+		l.turnBack(f.ID, status)
 	}
-	if dropped := l.gate.config.Vault.Sift(&t.Request); dropped > 0 {
+}
+
+// open reads a sealed request, whose plaintext it adds to what is kept.
+func (l *link) open(kept *[]byte, request *exchange.Request, shard ident.Shard, sealed []byte) bool {
+	plaintext, err := l.gate.config.Vault.OpenRequest(*kept, l.forward.Machine, l.forward.Enrollment, shard, sealed)
+	if err != nil || request.Decode(plaintext[len(*kept):]) != nil {
+		return false
+	}
+	*kept = plaintext
+	return true
+}
+
+func (l *link) takeLetter(s *Shard, t *turn) wire.Status {
+	q := &t.Request
+	if s.awaitsSecret(q) {
+		return wire.Retry
+	}
+	if dropped := l.gate.config.Vault.Sift(q); dropped > 0 {
 		l.gate.metrics.sifted.Add(float64(dropped))
 	}
-	if t.Unserved = l.ping.Unserved; f.NoDraw {
-		t.Request.Want, t.Request.Idle = 0, 0
+	// Only a bid draws, so that all dealing waits for a placer's credit.
+	if q.Want, q.Idle, t.receipt = 0, 0, keys.ReceiptOf(l.forward.Letter); len(l.forward.Bid) == 0 {
+		return wire.Answered
 	}
-	t.Machine, t.Enrollment, t.id, t.receipt = f.Machine, f.Enrollment, f.ID, keys.ReceiptOf(f.Sealed)
-	if t.NoFresh, b.plaintext = f.NoFresh, plaintext; t.Request.Idle > 0 {
-		b.idle++
+	return l.takeBid(t)
+}
+
+// takeBid gives a turn the room that is left of a bid. One that is too old has none, and nor has one that is not the letter's own,
+// or an old letter's failures could ride on a new number.
+func (l *link) takeBid(t *turn) wire.Status {
+	f, bid, q := &l.forward, &l.bid, &t.Request
+	if l.plaintext = l.plaintext[:0]; !l.open(&l.plaintext, bid, wire.AnyShard, f.Bid) || len(bid.Reports) > 0 {
+		return wire.Refused
 	}
+	if t.BidSeq, t.NoFresh = bid.Seq+uint64(f.Taken), f.NoFresh; t.OnlyBid {
+		reports, kept := q.Reports, q.Kept
+		*q, t.receipt = *bid, keys.ReceiptOf(f.Bid)
+		q.Seq, q.Reports, q.Kept = t.BidSeq+1, reports, kept
+	} else if q.Seq != bid.Seq {
+		return wire.Answered
+	}
+	q.Want, q.Idle, q.Drained = 0, 0, bid.Drained && f.Taken == 0
+	if int(f.Taken) < int(bid.Want)+exchange.UrgentRoom && l.gate.dates.admit(bid.Date) {
+		q.Want, q.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken)
+		t.Urgent = int(bid.Want) + exchange.UrgentRoom - int(f.Taken) - int(q.Want)
+	} else {
+		t.Dry = wire.Spent
+	}
+	return wire.Answered
 }
 
 // noteGone passes a placer's word to the policy. It can cost the job no more than a copy out of spare budget.
@@ -147,20 +183,21 @@ func (l *link) noteGone(gone wire.Gone) {
 
 func (l *link) heartbeat() {
 	f, config := &l.forward, &l.gate.config
-	plaintext, err := l.open(l.plaintext[:0])
+	plaintext, err := config.Vault.OpenRequest(l.plaintext[:0], f.Machine, f.Enrollment, f.Shard, f.Letter)
 	if err != nil {
 		l.turnBack(f.ID, wire.Refused)
 		return
 	}
 	l.plaintext = plaintext
-	reply, err := config.Heartbeat(nil, Beat{Machine: f.Machine, Enrollment: f.Enrollment, Address: f.Address, Plaintext: l.plaintext})
+	reply, err := config.Heartbeat(Beat{Machine: f.Machine, Enrollment: f.Enrollment, Address: f.Address, Plaintext: l.plaintext})
 	switch {
 	case errors.Is(err, codec.ErrMalformed):
 		l.turnBack(f.ID, wire.Refused)
 	case err != nil:
 		l.turnBack(f.ID, wire.Retry)
 	default:
-		sealed := config.Vault.Channel(f.Machine, f.Enrollment).SealReply(nil, keys.ReceiptOf(f.Sealed), reply)
+		reply.Date = l.gate.dates.issue()
+		sealed := config.Vault.Channel(f.Machine, f.Enrollment).SealReply(nil, keys.ReceiptOf(f.Letter), reply.Append(nil))
 		l.verdicts = (&wire.Verdict{ID: f.ID, Sealed: sealed}).Append(l.verdicts)
 	}
 }

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	requests, grants, retries, refusals, sifted, withheld prometheus.Counter
-	placers                                               prometheus.Gauge
-	commit                                                prometheus.Histogram
+	requests, handedBack, grants, retries, refusals, sifted, withheld prometheus.Counter
+	placers                                                           prometheus.Gauge
+	commit                                                            prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -18,13 +18,14 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		return add.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
 	}
 	return &metrics{
-		requests: counter("requests", "Machines' requests that were committed and answered."),
-		grants:   counter("grants", "Tasks whose keys were released, resends included."),
-		retries:  counter("retries", "Requests turned back by overload or a change of leader."),
-		refusals: counter("refusals", "Requests that were forged or malformed."),
-		sifted:   counter("dropped_reports", "Reports on a forged input, or on a job that had ended."),
-		withheld: counter("withheld_replies", "Replies that failed the last check before a key leaves. Any is a bug."),
-		placers:  add.NewGauge(prometheus.GaugeOpts{Name: prefix + "placers", Help: "Placers heard from in the last second."}),
+		requests:   counter("requests", "Machines' requests that were committed and answered."),
+		handedBack: counter("bids_handed_back", "Bids that got nothing, and were not written to the log."),
+		grants:     counter("grants", "Tasks whose keys were released, and those in lists."),
+		retries:    counter("retries", "Requests turned back by overload or a change of leader."),
+		refusals:   counter("refusals", "Requests that were forged or malformed."),
+		sifted:     counter("dropped_reports", "Reports on a forged input, or on a job that had ended."),
+		withheld:   counter("withheld_replies", "Replies that failed the last check before a key leaves. Any is a bug."),
+		placers:    add.NewGauge(prometheus.GaugeOpts{Name: prefix + "placers", Help: "Placers heard from in the last second."}),
 		commit: add.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "commit_seconds", Help: "Time from proposing a shard's entry to applying it.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),

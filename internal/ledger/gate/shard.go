@@ -13,18 +13,16 @@ import (
 )
 
 const (
-	// Entries are spaced. One costs an fsync on every replica and a write to the blob store, however small it is, so requests
-	// that come close together share one. A lone request waits for nothing. The spacing is a small part of a task's turnaround
-	// while most machines that ask have an idle core, and a larger one while they have work in hand.
-	leastSpacing                  = 2 * time.Millisecond
-	urgentSpacing, urgentPerTask  = 10 * time.Millisecond, 200
-	relaxedSpacing, relaxedToTask = 50 * time.Millisecond, 40
+	// A shard moves in rounds, of one entry each. An entry costs an fsync on every replica and a write to the blob store however
+	// small it is, and a machine holds a task's time of work. So a round is a small part of that. A lone request waits for nothing.
+	shortestRound, longestRound = 2 * time.Millisecond, 200 * time.Millisecond
+	roundsPerTask               = 24
 	// maxInFlight lets entries overlap on a slow disk, a long link or a slow store.
 	maxInFlight = 32
 	// maxFullInFlight is for entries that are full, which would otherwise only wait in the log.
 	maxFullInFlight = 8
 
-	// busyTick is the most time between entries while the policy has something to wait for.
+	// busyTick is the shortest round in which nothing but time passes, while the policy has something to wait for.
 	busyTick   = 20 * time.Millisecond
 	idleTick   = time.Minute
 	maxElapsed = time.Second
@@ -132,18 +130,16 @@ func (s *Shard) Run(ctx context.Context) {
 // untilDue is how long the next entry can wait, unless something wakes Run first.
 func (s *Shard) untilDue() time.Duration {
 	pressure, turnaround, inFlight := s.queue.peek(), time.Duration(s.turnaround.Load()), s.inFlight.Load()
-	spacing := idleTick
+	spacing, round := idleTick, min(max(turnaround/roundsPerTask, shortestRound), longestRound)
 	switch {
 	case inFlight >= maxInFlight || pressure == full && inFlight >= maxFullInFlight || pressure == empty && !s.IsLeader():
 		return idleTick
 	case pressure == full:
 		return 0
-	case pressure == urgent || pressure == empty && s.pressing.Load():
-		spacing = min(max(turnaround/urgentPerTask, leastSpacing), urgentSpacing)
-	case pressure == relaxed:
-		spacing = min(max(turnaround/relaxedToTask, leastSpacing), relaxedSpacing)
+	case pressure == waiting || s.pressing.Load():
+		spacing = round
 	case inFlight == 0 && (s.busy.Load() || !s.open.Load()):
-		spacing = min(max(turnaround/relaxedToTask, busyTick), relaxedSpacing)
+		spacing = max(round, busyTick)
 	}
 	return spacing - time.Since(s.proposed)
 }
@@ -206,7 +202,7 @@ func (s *Shard) land(f *flight, cleared custody.Cleared) {
 	// This blocks only when sealing has fallen behind applying, which then should wait.
 	s.gate.answering <- struct{}{}
 	go func() {
-		s.gate.answer(f.batches, &cleared)
+		s.gate.answer(s.id, f.batches, &cleared)
 		<-s.gate.answering
 	}()
 }

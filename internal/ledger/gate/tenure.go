@@ -84,6 +84,7 @@ func (s *Shard) setTerm(term uint64) {
 
 func (s *Shard) dismiss() {
 	s.tenure.dealer = nil
+	s.turnaround.Store(0) // a new leader's first entry does not wait
 	s.busy.Store(false)
 	s.pressing.Store(false)
 	if s.open.Swap(false) {
@@ -121,6 +122,7 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 	case f.dealer != nil:
 		f.dealer.policy.Observe(applied.Outcome(), f.asks)
 		cleared = f.dealer.books.Clear(applied, s.kernel)
+		f.countHeld(s.kernel)
 	case t.dealer != nil:
 		t.dealer.policy.Observe(applied.Outcome(), nil)
 	case t.term != 0:

@@ -6,8 +6,8 @@ import (
 	"capline/internal/base/codec"
 )
 
-// BeatEvery is about how often a machine tells the directory, as shard 0, that it is there.
-const BeatEvery = 15 * time.Second
+// BeatEvery is about the longest that a machine goes without telling the directory, as shard 0, that it is there.
+const BeatEvery = 45 * time.Second
 
 // A Beat is a machine's heartbeat.
 type Beat struct {
@@ -45,17 +45,30 @@ type BeatReply struct {
 	// Again tells that the beat's token was stale. The machine beats once more with this one, without waiting.
 	Again bool
 	Bar   Bar
+	Date  Date
 }
+
+// A Date shows that a bid was made lately. Only the directory's leader can make one, and each is later than the last.
+type Date struct {
+	At, Proof uint64
+}
+
+// Append appends the date's encoding to dst.
+func (d Date) Append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(dst, d.At), d.Proof)
+}
+
+func readDate(r *codec.Reader) Date { return Date{codec.Uint[uint64](r), codec.Uint[uint64](r)} }
 
 // Append appends the reply's encoding to dst.
 func (p BeatReply) Append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar)
+	return p.Date.Append(codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar))
 }
 
 // Decode reads what Append wrote.
 func (p *BeatReply) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	*p = BeatReply{Token: codec.Uint[uint64](&r), Again: r.Bool(), Bar: codec.Uint[Bar](&r)}
+	*p = BeatReply{Token: codec.Uint[uint64](&r), Again: r.Bool(), Bar: codec.Uint[Bar](&r), Date: readDate(&r)}
 	if p.Bar > Revoked {
 		r.Fail()
 	}

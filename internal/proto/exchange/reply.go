@@ -13,6 +13,12 @@ import (
 type Reply struct {
 	// Seq is the highest number that the machine has spent at this shard.
 	Seq uint64
+	// Shard is the one that replies, which a machine cannot know of a bid.
+	Shard ident.Shard
+	// Again tells that the number was spent.
+	Again bool
+	// Held counts the tasks that the machine now holds there. If it knows of another number, it asks for the list.
+	Held uint8
 	Advice
 	Parts []Part
 }
@@ -35,6 +41,8 @@ type Part struct {
 // A Grant is one task and the keys for it.
 type Grant struct {
 	Task ident.Task
+	// Kept tells that the request named the task, so that its keys are left out.
+	Kept bool
 	// Key is a keys.GroupKey, or for a combine the keys.ResultKey of its output.
 	Key [32]byte
 	// Inputs are a combine's. A group's record comes from the placer, beside the reply.
@@ -51,7 +59,8 @@ type Input struct {
 
 // Append appends the reply's encoding to dst.
 func (p *Reply) Append(dst []byte) []byte {
-	dst = codec.AppendLen(p.Pace.append(codec.AppendBool(codec.AppendUint(dst, p.Seq), p.Prompt)), len(p.Parts))
+	dst = codec.AppendUint(codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, p.Seq), p.Shard), p.Again), p.Held)
+	dst = codec.AppendLen(p.Pace.append(codec.AppendBool(dst, p.Prompt)), len(p.Parts))
 	for i := range p.Parts {
 		part := &p.Parts[i]
 		dst = appendFunction(AppendJobs(dst, part.Job, part.Input), part.Function)
@@ -64,7 +73,10 @@ func (p *Reply) Append(dst []byte) []byte {
 }
 
 func (g *Grant) append(dst []byte) []byte {
-	if dst = append(codec.AppendUint(dst, g.Task), g.Key[:]...); !g.Task.IsCombine() {
+	if dst = codec.AppendBool(codec.AppendUint(dst, g.Task), g.Kept); g.Kept {
+		return dst
+	}
+	if dst = append(dst, g.Key[:]...); !g.Task.IsCombine() {
 		return dst
 	}
 	dst = codec.AppendLen(dst, len(g.Inputs))
@@ -77,7 +89,10 @@ func (g *Grant) append(dst []byte) []byte {
 // Decode reads what Append wrote. It reuses p's lists of parts and grants, whose inputs alias data.
 func (p *Reply) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	*p = Reply{Seq: codec.Uint[uint64](&r), Advice: Advice{r.Bool(), readPace(&r)}, Parts: p.Parts[:0]}
+	*p = Reply{
+		Seq: codec.Uint[uint64](&r), Shard: codec.Uint[ident.Shard](&r), Again: r.Bool(), Held: codec.Uint[uint8](&r),
+		Advice: Advice{r.Bool(), readPace(&r)}, Parts: p.Parts[:0],
+	}
 	count, room := r.Len(MaxHeld), MaxHeld
 	p.Parts = slices.Grow(p.Parts, count)[:count]
 	for i := range p.Parts {
@@ -94,7 +109,10 @@ func (p *Reply) Decode(data []byte) error {
 }
 
 func readGrant(r *codec.Reader) Grant {
-	grant := Grant{Task: codec.Uint[ident.Task](r)}
+	grant := Grant{Task: codec.Uint[ident.Task](r), Kept: r.Bool()}
+	if grant.Kept {
+		return grant
+	}
 	if r.Fill(grant.Key[:]); grant.Task.IsCombine() {
 		grant.Inputs = make([]Input, r.Len(MaxFanIn))
 	}

@@ -1,7 +1,12 @@
 // Package exchange defines what a machine and the ledger say to each other inside their sealed channel.
 //
-// A machine holds tasks of any jobs at a shard, each until it reports on it. One Request reports what is finished
-// and asks for more. The machine repeats it until a Reply comes, and sends that shard no other meanwhile.
+// A machine holds tasks of any jobs at a shard, each until it reports on it. A letter is a Request for one shard, which
+// reports what is finished. The machine repeats it until a Reply comes, and sends that shard no other meanwhile.
+// A bid is a Request for any shard, which asks for more and gets a Reply only if it gets work.
+//
+// All that a machine sends at one time bears one number, higher than any before. A letter spends that number. A bid has
+// those that follow, one for each task that it has room for, and a shard spends one for each that it deals. So whoever
+// carries a bid, and however often, no shard deals it more than it asked for, or anything once the machine has written to it again.
 package exchange
 
 import (
@@ -16,6 +21,8 @@ import (
 const (
 	// MaxGrants is the most new grants in one reply, and the most reports in one request.
 	MaxGrants = 64
+	// UrgentRoom is how many tasks a bid takes beyond its Want, if its owner was chosen for them.
+	UrgentRoom = 1
 	// MaxHeld is the most tasks that a machine holds at one shard.
 	MaxHeld = 128
 	// StillEvery is the longest that a machine which holds work at a shard goes without sending it a request.
@@ -24,20 +31,21 @@ const (
 	MaxFanIn = 64
 	// MaxSealedResult is the largest result with its SIV.
 	MaxSealedResult = spec.MaxResult + 16
-	// MaxRequest bounds an encoded Request.
-	MaxRequest = 64 + MaxGrants*(MaxSealedResult+96)
+	// MaxRequest bounds a sealed Request.
+	MaxRequest = 8<<10 + MaxGrants*(MaxSealedResult+96)
 )
 
-// A Request reports on some of the tasks that a machine holds at a shard, and may ask for more.
+// A Request is a letter, which reports on some of the tasks that a machine holds at a shard, or a bid.
 type Request struct {
-	// Seq is one more than the Seq of the shard's last reply, and 1 before any. A new number may draw, and disowns nothing.
-	// A spent one, such as 0 after a restart, draws nothing. Its results still count, and it gets every task
-	// that the machine holds again, free.
+	// A new Seq disowns nothing. A spent one, such as 0, draws nothing. Its results still count, and it gets the list
+	// of every task that the machine holds, free.
 	Seq uint64
 	// Want is the most new tasks that the machine will take, those to hold ahead included.
 	Want uint8
 	// Idle is how many of Want would start at once: cores with nothing running or queued, across all shards.
 	Idle uint8
+	// Drained tells that the machine has reported on every task that it knows of.
+	Drained bool
 	// Cores and MemoryMiB are what the machine lends, by its own word.
 	Cores     uint16
 	MemoryMiB uint32
@@ -46,6 +54,16 @@ type Request struct {
 	// Pace is that of the machine's last reply.
 	Pace    Pace
 	Reports []Report
+	// Kept names the tasks whose keys the machine has, so that a list need not repeat those.
+	Kept []Name
+	// Date is a bid's, from the machine's last heartbeat.
+	Date Date
+}
+
+// A Name is a task of a job.
+type Name struct {
+	Job  ident.Job
+	Task ident.Task
 }
 
 // A Report is the outcome of one attempt.
@@ -69,7 +87,7 @@ func (r *Report) Witnessed() bool { return !r.Task.IsCombine() && !r.Failure.Unt
 // Append appends the request's encoding to dst.
 func (q *Request) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Seq), q.Want), q.Idle)
-	dst = codec.AppendUint(codec.AppendUint(dst, q.Cores), q.MemoryMiB)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, q.Drained), q.Cores), q.MemoryMiB)
 	dst = codec.AppendLen(q.Pace.append(codec.AppendBool(dst, q.NoModules)), len(q.Reports))
 	var job ident.Job
 	for i := range q.Reports {
@@ -79,7 +97,11 @@ func (q *Request) Append(dst []byte) []byte {
 		}
 		dst = report.append(dst)
 	}
-	return dst
+	dst = codec.AppendLen(dst, len(q.Kept))
+	for _, name := range q.Kept {
+		dst = codec.AppendUint(append(dst, name.Job[:]...), name.Task)
+	}
+	return q.Date.Append(dst)
 }
 
 // append gives Faulty and WorkedMicros a fixed width, since placers see a request's length.
@@ -98,8 +120,8 @@ func (r *Report) append(dst []byte) []byte {
 func (q *Request) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*q = Request{
-		Seq: codec.Uint[uint64](&r), Want: codec.Uint[uint8](&r), Idle: codec.Uint[uint8](&r),
-		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Pace: readPace(&r), Reports: q.Reports[:0],
+		Seq: codec.Uint[uint64](&r), Want: codec.Uint[uint8](&r), Idle: codec.Uint[uint8](&r), Drained: r.Bool(),
+		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Pace: readPace(&r), Reports: q.Reports[:0], Kept: q.Kept[:0],
 	}
 	var job ident.Job
 	for range r.Len(MaxGrants) {
@@ -108,6 +130,11 @@ func (q *Request) Decode(data []byte) error {
 		}
 		q.Reports = append(q.Reports, readReport(&r, job))
 	}
+	for range r.Len(MaxHeld) {
+		r.Fill(job[:])
+		q.Kept = append(q.Kept, Name{job, codec.Uint[ident.Task](&r)})
+	}
+	q.Date = readDate(&r)
 	return r.Done()
 }
 

@@ -17,17 +17,22 @@ import (
 
 // The ALPN names of the protocols. They carry the version.
 const (
-	MachineProtocol = "capline-machine/2"
-	LinkProtocol    = "capline-link/2"
+	MachineProtocol = "capline-machine/3"
+	LinkProtocol    = "capline-link/3"
 	PeerProtocol    = "capline-peer/1"
 )
 
-// OutdatedProtocol is what workers of earlier releases speak. A placer answers them with KindUpgrade, and hangs up.
-const OutdatedProtocol = "capline-machine/1"
+// OutdatedProtocols are what workers of earlier releases speak. A placer answers them with KindUpgrade, and hangs up.
+var OutdatedProtocols = []string{"capline-machine/1", "capline-machine/2"}
 
-// OnlyIfFit is no protocol, and is never chosen. A machine that has a placer already offers it beside MachineProtocol.
-// A placer that is overloaded or cut off, or whose blob store is slow, then refuses the handshake before it costs anything.
-const OnlyIfFit = "capline-only-if-fit"
+// These are no protocols, and are never chosen. A machine that has a placer already offers them beside MachineProtocol,
+// so that another which would be no better refuses the handshake before it costs anything.
+const (
+	// OnlyIfFit is refused by a placer that is stalled or cut off, or whose blob store is slow.
+	OnlyIfFit = "capline-only-if-fit"
+	// OnlyIfFree is refused by one that is crowded.
+	OnlyIfFree = "capline-only-if-free"
+)
 
 // A Kind says which message a frame holds.
 type Kind uint8

@@ -66,7 +66,7 @@ func (c *Credit) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Fetch follows an Answer with Again, and asks for records among those that its verdict named. They come in Pieces.
+// A Fetch follows a shard's list of what the machine holds, and asks for records among those that its verdict named. They come in Pieces.
 type Fetch struct {
 	Shard   ident.Shard
 	Records []Rest

@@ -35,22 +35,23 @@ const (
 	maxAddress = 300
 )
 
-// A Forward is a machine's sealed request on its way to a shard's leader, or with Shard 0 a heartbeat
+// A Forward is a machine's letter, its bid, or both, on their way to a shard's leader, or with Shard 0 a heartbeat
 // on its way to the directory's. The node answers each with one Verdict, in any order, unless the link closes.
 // A placer may send the same one again, to any node.
 type Forward struct {
 	ID    uint64
 	Shard ident.Shard
-	// Machine and Enrollment are claims, which opening the request proves.
+	// Machine and Enrollment are claims, which opening either seal proves.
 	Machine    ident.Machine
 	Enrollment ident.Enrollment
-	// NoDraw means that it is not this machine's turn: its Want counts as zero.
-	NoDraw bool
-	// NoFresh is set without NoDraw when its enrollment is called: it may take what it was chosen for, and no fresh card.
-	NoFresh bool
 	// Address is the machine's IP address as text, sent with heartbeats only.
 	Address []byte
-	Sealed  []byte
+	Bid     []byte
+	// Taken is how much of the bid is used up.
+	Taken uint8
+	// NoFresh tells that the bid is offered because its enrollment is called: it may take what it was chosen for, and no fresh card.
+	NoFresh bool
+	Letter  []byte
 }
 
 // Append implements Message.
@@ -58,8 +59,8 @@ func (f *Forward) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindForward)
 	dst = codec.AppendUint(codec.AppendUint(dst, f.ID), f.Shard)
 	dst = codec.AppendUint(codec.AppendUint(dst, f.Machine), f.Enrollment)
-	dst = codec.AppendBytes(codec.AppendBool(codec.AppendBool(dst, f.NoDraw), f.NoFresh), f.Address)
-	return finish(append(dst, f.Sealed...), start)
+	dst = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(dst, f.Address), f.Bid), f.Taken)
+	return finish(append(codec.AppendBool(dst, f.NoFresh), f.Letter...), start)
 }
 
 // Decode reads a frame's body.
@@ -67,7 +68,7 @@ func (f *Forward) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	f.ID, f.Shard = codec.Uint[uint64](&r), readShard(&r)
 	f.Machine, f.Enrollment = readMachine(&r)
-	f.NoDraw, f.NoFresh, f.Address, f.Sealed = r.Bool(), r.Bool(), r.Bytes(maxAddress), r.Rest()
+	f.Address, f.Bid, f.Taken, f.NoFresh, f.Letter = r.Bytes(maxAddress), r.Bytes(maxBid), codec.Uint[uint8](&r), r.Bool(), r.Rest()
 	return r.Done()
 }
 
@@ -76,30 +77,28 @@ type Status uint8
 
 // The statuses.
 const (
-	// Answered requests come back with a sealed reply.
+	// Answered requests come back with a sealed reply, unless they were only a bid and got nothing.
 	Answered Status = iota
 	// Retry means that this node does not lead, is overloaded, or cannot tell whether the request committed.
 	// The placer sends it again, and the machine never sees this status.
 	Retry
 	// Refused requests did not open or decode. The machine checks its enrollment, which a restore may have ended.
 	Refused
-	// Bounced asks were turned back by the placer, so their number is unspent. A ledger never sends this status.
-	Bounced
 	statuses
 )
 
-// Dry is why a machine that asked got nothing.
+// Dry is why a bid got nothing.
 type Dry uint8
 
 // The reasons.
 const (
-	// NotDry machines got work, did not ask, were refused only work to hold ahead, or sent a spent number.
+	// NotDry bids got work, were refused only work to hold ahead, or sent a spent number.
 	NotDry Dry = iota
 	// Empty means that no job has a card now.
 	Empty
 	// Spent means that the owner may read no more of any job that is dealing. That lasts until the offer's Epoch changes.
 	Spent
-	// Resting means that the machine is barred, or may take none of the present cards. It may ask after Rest.
+	// Resting means that the machine is barred, or may take none of the present cards. Its bid may come again after Rest.
 	// Beside grants, it means that the machine may take no more than those.
 	Resting
 )
@@ -113,9 +112,9 @@ type Verdict struct {
 	// Again tells that the request's number was spent, so that the reply lists all that the machine holds.
 	// The placer then sends only the records that the machine asks for.
 	Again bool
-	// Grants counts the tasks in the reply, combines too.
-	Grants uint8
-	// Cores is how many of the machine's cores have work, with those. The shards' shares of the fleet are counted in it.
+	// Grants counts the tasks in the reply, combines too, and Used how much of the bid they have used up, which may be more.
+	Grants, Used uint8
+	// Cores is how many of the machine's cores have work from this shard. The shards' shares of the fleet are counted in it.
 	Cores  uint16
 	Parts  []VerdictPart
 	Sealed []byte
@@ -137,7 +136,7 @@ func (v *Verdict) Append(dst []byte) []byte {
 		return finish(dst, start)
 	}
 	dst = codec.AppendUint(codec.AppendUint(dst, v.Dry), uint32(min(max(v.Rest, 0), 24*time.Hour).Milliseconds()))
-	dst = codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants), v.Cores)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, v.Again), v.Grants), v.Used), v.Cores)
 	dst = codec.AppendLen(dst, len(v.Parts))
 	for i := range v.Parts {
 		part := &v.Parts[i]
@@ -154,7 +153,7 @@ func (v *Verdict) Decode(body []byte) error {
 		return r.Done()
 	}
 	v.Dry, v.Rest = readAtMost(&r, Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
-	v.Again, v.Grants, v.Cores = r.Bool(), codec.Uint[uint8](&r), codec.Uint[uint16](&r)
+	v.Again, v.Grants, v.Used, v.Cores = r.Bool(), codec.Uint[uint8](&r), codec.Uint[uint8](&r), codec.Uint[uint16](&r)
 	count := r.Len(exchange.MaxHeld)
 	v.Parts = slices.Grow(v.Parts, count)[:count]
 	for i := range v.Parts {
@@ -167,7 +166,7 @@ func (v *Verdict) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Gone tells a shard's leader that the connection of a machine which asked that shard has closed. It has no answer.
+// A Gone tells a shard's leader that the connection of a machine which has work from that shard has closed. It has no answer.
 // The machine may be back already, through another placer.
 type Gone struct {
 	Shard   ident.Shard
@@ -187,8 +186,10 @@ func (g *Gone) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Ping is a placer's KindPing, which has no body while all is well.
+// A Ping is a placer's KindPing.
 type Ping struct {
+	// Delay is how long input now waits at the placer, from its verdict until it leaves.
+	Delay time.Duration
 	// Unserved lists the jobs whose input the blob store refuses this placer.
 	Unserved []ident.Job
 }
@@ -196,6 +197,7 @@ type Ping struct {
 // Append implements Message.
 func (p *Ping) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindPing)
+	dst = codec.AppendUint(dst, uint16(min(p.Delay, time.Minute).Milliseconds()))
 	for _, job := range p.Unserved {
 		dst = append(dst, job[:]...)
 	}
@@ -205,6 +207,7 @@ func (p *Ping) Append(dst []byte) []byte {
 // Decode reads a frame's body into a new list.
 func (p *Ping) Decode(body []byte) error {
 	r := codec.NewReader(body)
+	p.Delay = time.Duration(codec.Uint[uint16](&r)) * time.Millisecond
 	p.Unserved = make([]ident.Job, min(len(body)/len(ident.Job{}), MaxUnserved))
 	for i := range p.Unserved {
 		r.Fill(p.Unserved[i][:])
@@ -212,7 +215,7 @@ func (p *Ping) Decode(body []byte) error {
 	return r.Done()
 }
 
-// An Offer tells placers what a shard has to deal, so that idle machines need not poll it.
+// An Offer tells placers what a shard has to deal, so that they know where to offer bids.
 type Offer struct {
 	// Cards is how many cards may be dealt now.
 	Cards uint64
@@ -221,7 +224,7 @@ type Offer struct {
 	// Epoch changes when a Spent owner or a Resting machine may have something to take again.
 	Epoch uint64
 	// Called lists enrollments that the shard has chosen for a retry or a combine, even if Spent or with no Cards.
-	// Placers tell one machine of each to ask, busy or not.
+	// Placers offer the bid of one machine of each, busy or not.
 	Called []ident.Enrollment
 }
 
@@ -260,7 +263,7 @@ func (b *Bulletin) Decode(body []byte) error {
 
 // A Pulse shows that a ledger node is alive. It is sent when a link opens, and then every PulseEvery.
 type Pulse struct {
-	// Placers is how many placers are linked to the node. Each wakes machines for its share of the cards.
+	// Placers is how many placers are linked to the node. Each offers bids for its share of the cards.
 	Placers uint32
 	// Ledgers are the addresses of the cluster's ledger nodes, so that placers follow changes of membership.
 	Ledgers []string

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"capline/internal/base/codec"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -11,14 +13,12 @@ import (
 const (
 	KindHello Kind = iota + 1
 	KindRequest
-	// KindIdle has no body. The machine has an idle core, and waits to be woken.
-	KindIdle
 	KindWantModule
-	// KindPing has no body. A placer answers it with KindPong.
+	// KindPing has no body. A placer answers it with a Notice.
 	KindPing
 	KindFetch
 	KindCredit
-	// KindElsewhere has no body. The machine has another connection, so the end of this one is no news to any shard.
+	// KindElsewhere has no body. The machine has another connection, so no bid stands on this one, and its end is no news to any shard.
 	KindElsewhere
 )
 
@@ -27,17 +27,17 @@ const (
 	KindNotice Kind = iota + 16
 	KindAnswer
 	KindPiece
-	KindWake
-	// KindPong has no body.
-	KindPong
-	// KindUpgrade has no body. A worker of any release that gets it tells its volunteer to upgrade.
-	KindUpgrade
+	// KindBidAgain has no body. The machine's bid is used up, and a shard may have more for it.
+	KindBidAgain
 )
+
+// KindUpgrade has no body. A worker of any release that gets it tells its volunteer to upgrade, so its number is fixed.
+const KindUpgrade Kind = 21
 
 // Limits on frames.
 const (
 	// MaxRequestFrame bounds what a placer reads from a machine, and a ledger node from a placer.
-	MaxRequestFrame = exchange.MaxRequest + 1024
+	MaxRequestFrame = exchange.MaxRequest + 256<<10
 	// MaxReplyFrame bounds what travels the other way: all that a machine may hold, in full combines.
 	MaxReplyFrame = exchange.MaxHeld*exchange.MaxFanIn*(exchange.MaxSealedResult+64) + 64<<10
 	// MaxInput bounds a record or a module.
@@ -63,96 +63,113 @@ func (h *Hello) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Notice answers a Hello, and comes again whenever the placer loses or regains the ledgers.
+// A Notice answers a Hello and a ping. It comes at once when the placer loses or regains the ledgers or hears of a new shard,
+// and otherwise with the next frame after it has changed.
 type Notice struct {
 	// Serving is false while the placer is cut off. Its machines should then try other placers.
 	Serving bool
+	// Crowded tells that bids wait for the servers, and not for work. Asking again would only add to that.
+	Crowded bool
 	// Shards is the highest shard number that the placer has heard of.
 	Shards ident.Shard
+	// Quiet is how long a machine that is owed nothing should go without a ping, in whole seconds.
+	Quiet time.Duration
 }
+
+// The bounds of Notice.Quiet.
+const (
+	LeastQuiet = 5 * time.Second
+	MostQuiet  = time.Minute
+)
 
 // Append implements Message.
 func (n *Notice) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindNotice)
-	return finish(codec.AppendUint(codec.AppendBool(dst, n.Serving), n.Shards), start)
+	dst = codec.AppendUint(codec.AppendBool(codec.AppendBool(dst, n.Serving), n.Crowded), n.Shards)
+	return finish(codec.AppendUint(dst, uint8(n.Quiet/time.Second)), start)
 }
 
 // Decode reads a frame's body.
 func (n *Notice) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	n.Serving, n.Shards = r.Bool(), readShard(&r)
+	n.Serving, n.Crowded, n.Shards = r.Bool(), r.Bool(), readShard(&r)
+	n.Quiet = min(max(time.Duration(codec.Uint[uint8](&r))*time.Second, LeastQuiet), MostQuiet)
 	return r.Done()
 }
 
-// A Request is a sealed exchange.Request, or with Shard 0 a sealed heartbeat.
-// A connection may have one open for each shard. A second is a breach of the protocol, and closes it.
+// A Request is all that a machine has to say at one time: letters to shards, and a bid that replaces its last.
 type Request struct {
-	Shard ident.Shard
-	// Asks is set if the machine wants work, and Idle if a core waits for it. Such a machine is parked if it gets none.
-	Asks, Idle bool
-	// Called marks the ask that a Wake with Called brought about.
-	Called bool
-	// Bounceable marks an ask with no reports that has never been sent before, which a placer may turn back by itself.
-	Bounceable bool
-	Sealed     []byte
+	Letters []Letter
+	Bid     Bid
 }
+
+// A Letter is a sealed exchange.Request for one shard, or with Shard 0 a sealed heartbeat.
+// A connection may have one open for each shard. A second is a breach of the protocol, and closes it.
+type Letter struct {
+	Shard ident.Shard
+	// Alone marks a letter that does not bear the bid's number, and so cannot share a turn with it.
+	Alone  bool
+	Sealed []byte
+}
+
+// AnyShard is what a bid is sealed for, since every shard must be able to open it.
+const AnyShard ident.Shard = 1<<32 - 1
+
+// A Bid says how much more work a machine can take. The placer keeps it, and offers it to shards. The zero Bid takes none.
+type Bid struct {
+	// Want and Idle are copies of what is sealed.
+	Want, Idle uint8
+	// Seen counts the new tasks that the machine has heard of on this connection. Any that are on their way count against the bid.
+	Seen   uint32
+	Sealed []byte
+}
+
+// maxBid bounds a sealed bid.
+const maxBid = 1 << 10
 
 // Append implements Message.
 func (q *Request) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindRequest)
-	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, q.Shard), q.Asks), q.Idle)
-	dst = codec.AppendBool(codec.AppendBool(dst, q.Called), q.Bounceable)
-	return finish(append(dst, q.Sealed...), start)
+	dst = codec.AppendLen(dst, len(q.Letters))
+	for _, letter := range q.Letters {
+		dst = codec.AppendBytes(codec.AppendBool(codec.AppendUint(dst, letter.Shard), letter.Alone), letter.Sealed)
+	}
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Bid.Want), q.Bid.Idle), q.Bid.Seen)
+	return finish(codec.AppendBytes(dst, q.Bid.Sealed), start)
 }
 
-// Decode reads a frame's body.
+// Decode reads a frame's body. It reuses q's list of letters.
 func (q *Request) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	*q = Request{Shard: readShard(&r), Asks: r.Bool(), Idle: r.Bool(), Called: r.Bool(), Bounceable: r.Bool(), Sealed: r.Rest()}
+	q.Letters = q.Letters[:0]
+	for range r.Len(MaxShard + 1) {
+		q.Letters = append(q.Letters, Letter{readShard(&r), r.Bool(), r.Bytes(exchange.MaxRequest)})
+	}
+	q.Bid = Bid{Want: readAtMost[uint8](&r, exchange.MaxGrants)}
+	q.Bid.Idle, q.Bid.Seen, q.Bid.Sealed = readAtMost(&r, q.Bid.Want), codec.Uint[uint32](&r), r.Bytes(maxBid)
 	return r.Done()
 }
 
-// An Answer closes the open request at a shard. The records of the groups that it grants follow as Pieces.
+// An Answer is a shard's reply to a letter, to a bid, or to both. The records of the groups that it grants follow as Pieces.
+// One shard's answers come in the order in which it made them.
 type Answer struct {
 	Shard  ident.Shard
 	Status Status
-	// Next is a shard to ask at once, for a machine that asked and got nothing.
-	Next ident.Shard
-	// Again is the Verdict's. No records follow, and the machine sends a Fetch for those that it lacks.
-	Again  bool
+	// Letter tells that it closes the open letter. Otherwise Sealed starts with the keys.Receipt of the bid.
+	Letter bool
 	Sealed []byte
 }
 
 // Append implements Message.
 func (a *Answer) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindAnswer)
-	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, a.Shard), a.Status), a.Next)
-	return finish(append(codec.AppendBool(dst, a.Again), a.Sealed...), start)
+	dst = codec.AppendUint(codec.AppendUint(dst, a.Shard), a.Status)
+	return finish(append(codec.AppendBool(dst, a.Letter), a.Sealed...), start)
 }
 
 // Decode reads a frame's body.
 func (a *Answer) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	a.Shard, a.Status, a.Next, a.Again, a.Sealed = readShard(&r), readStatus(&r), readShard(&r), r.Bool(), r.Rest()
-	return r.Done()
-}
-
-// A Wake tells a machine that it is its turn to ask a shard.
-type Wake struct {
-	Shard ident.Shard
-	// Called means that the shard has chosen the machine's owner for a task, so the machine asks even if it is busy.
-	Called bool
-}
-
-// Append implements Message.
-func (w *Wake) Append(dst []byte) []byte {
-	dst, start := begin(dst, KindWake)
-	return finish(codec.AppendBool(codec.AppendUint(dst, w.Shard), w.Called), start)
-}
-
-// Decode reads a frame's body.
-func (w *Wake) Decode(body []byte) error {
-	r := codec.NewReader(body)
-	w.Shard, w.Called = readShard(&r), r.Bool()
+	a.Shard, a.Status, a.Letter, a.Sealed = readShard(&r), readStatus(&r), r.Bool(), r.Rest()
 	return r.Done()
 }

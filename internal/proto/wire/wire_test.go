@@ -23,16 +23,16 @@ type message interface {
 
 var samples = []message{
 	&Hello{Machine: 70_000, Enrollment: 3},
-	&Notice{Serving: true, Shards: 6},
-	&Request{Shard: 2, Asks: true, Idle: true, Called: true, Sealed: []byte("sealed")},
-	&Answer{Shard: 2, Status: Bounced, Next: 5, Again: true, Sealed: []byte("sealed")},
+	&Notice{Serving: true, Crowded: true, Shards: 6, Quiet: MostQuiet},
+	&Request{Letters: []Letter{{Shard: MaxShard, Alone: true, Sealed: []byte("sealed")}}, Bid: Bid{Want: 3, Idle: 2, Seen: 1, Sealed: []byte("bid")}},
+	&Answer{Shard: 2, Status: Refused, Letter: true, Sealed: []byte("sealed")},
 	&Piece{Shard: 1, Job: ident.Job{1}, Item: ModuleItem, Size: 9, Offset: 5, Data: []byte("part")},
-	&Wake{Shard: MaxShard, Called: true},
+	&Ping{Delay: time.Second, Unserved: []ident.Job{{1}}},
 	&Fetch{Shard: 1, Records: []Rest{{Job: ident.Job{1}, Group: 2, Offset: 3}}},
 	&Credit{Bytes: 1 << 40},
 	&WantModule{Offset: 7, Job: ident.Job{1}, Module: ident.Hash{2}},
-	&Forward{ID: 1 << 40, Shard: 1, Machine: 2, Enrollment: 3, NoDraw: true, NoFresh: true, Address: []byte("::1"), Sealed: []byte("sealed")},
-	&Verdict{ID: 9, Grants: 3, Parts: []VerdictPart{{Job: ident.Job{1}, Input: ident.Job{3}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}}, {Groups: []uint32{6}}}, Sealed: []byte("sealed")},
+	&Forward{ID: 1 << 40, Shard: 1, Machine: 2, Enrollment: 3, Bid: []byte("bid"), Taken: 2, NoFresh: true, Address: []byte("::1"), Letter: []byte("sealed")},
+	&Verdict{ID: 9, Grants: 3, Used: 4, Parts: []VerdictPart{{Job: ident.Job{1}, Input: ident.Job{3}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}}, {Groups: []uint32{6}}}, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Grants: 1, Again: true, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Dry: Resting, Rest: time.Second, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Status: Retry},
@@ -110,7 +110,7 @@ func TestFramesSurviveAnyCutsAndTimeouts(t *testing.T) {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		var stream []byte
 		for i := range 50 {
-			stream = (&Request{Sealed: bytes.Repeat([]byte{byte(i)}, dice.IntN(1<<dice.IntN(14)))}).Append(stream)
+			stream = (&Answer{Sealed: bytes.Repeat([]byte{byte(i)}, dice.IntN(1<<dice.IntN(14)))}).Append(stream)
 		}
 		if got, err := readAll(stream, seed, 1<<15); !errors.Is(err, io.EOF) || !bytes.Equal(got, stream) {
 			t.Fatalf("seed %d: got %d of %d bytes, and %v", seed, len(got), len(stream), err)
@@ -167,7 +167,7 @@ func TestSenderKeepsEachGoroutinesFramesWholeAndInOrder(t *testing.T) {
 
 func TestSenderClosesALinkThatIsNotRead(t *testing.T) {
 	near, far := net.Pipe()
-	s, frame := NewSender(near), (&Request{Sealed: make([]byte, 4<<20)}).Append(nil)
+	s, frame := NewSender(near), (&Answer{Sealed: make([]byte, 4<<20)}).Append(nil)
 	for sent := 0; s.Send(frame); sent += len(frame) {
 		if sent > 3*sendBacklog {
 			t.Fatalf("%d bytes were queued", sent)
@@ -183,7 +183,7 @@ func TestAReaderThatShrinksLosesNothingAndKeepsLittle(t *testing.T) {
 		dice := rand.New(rand.NewPCG(seed, 2))
 		var stream, got []byte
 		for i := range 50 {
-			stream = (&Request{Sealed: bytes.Repeat([]byte{byte(i)}, dice.IntN(1<<dice.IntN(17)))}).Append(stream)
+			stream = (&Answer{Sealed: bytes.Repeat([]byte{byte(i)}, dice.IntN(1<<dice.IntN(17)))}).Append(stream)
 		}
 		r := NewReader(&stutterer{stream, dice}, 0, 1<<17)
 		for err := error(nil); !errors.Is(err, io.EOF); {

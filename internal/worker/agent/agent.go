@@ -69,17 +69,15 @@ type Config struct {
 // Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
 //
 // All but WrapConn and Attempt are called under the agent's lock: never two at once, and they must not
-// call the agent or keep their arguments.
+// call the agent or keep their arguments, but for those of Sent.
 type Hooks struct {
 	// WrapConn wraps each connection, under its TLS.
 	WrapConn func(net.Conn) net.Conn
 	// Online is called when the ledger first answers on a connection.
 	Online func()
-	// Idle is called when the machine is parked, and Woken when its turn comes.
-	Idle, Woken func()
 	// Busy is called whenever the number of cores that have a task changes.
 	Busy func(cores int)
-	// Sent is called each time that a request for a shard leaves.
+	// Sent is called each time that a request leaves that has a letter for a shard, or asks for work.
 	Sent func(placer string, request wire.Request)
 	// Messages is called with the number of frames in each write to a placer, and in each read from one.
 	Messages func(count int)
@@ -154,9 +152,12 @@ type Agent struct {
 	// troubles counts the connections that have failed since the ledger last answered.
 	troubles int
 	lanes    []*lane
+	// number is the highest that a request has had the use of, or that a shard has spent.
+	number uint64
 	// searched is the highest shard that has been asked what the machine holds.
 	searched  ident.Shard
 	beatToken uint64
+	date      exchange.Date
 
 	// tally counts the tasks of all lanes, and queue holds the ready ones in the order in which they start.
 	tally   tally
@@ -172,10 +173,6 @@ type Agent struct {
 	recordBytes, workspaceBytes, taskBytes int64
 
 	pace pace
-	// seat is the shard that dealt to the machine last, unless it has since dealt nothing.
-	seat *lane
-	// dealt is how the last ask was met.
-	dealt deal
 	// downloadAt is when Config.DownloadRate next allows input.
 	downloadAt moment
 	// inputMoves counts the connections that have ended since a record last came whole.
@@ -234,7 +231,7 @@ func (a *Agent) adopt(identity Identity) {
 			a.move(t, gone)
 		}
 	}
-	a.lanes, a.seat, a.searched, a.beatToken = nil, nil, 0, 0
+	a.lanes, a.searched, a.beatToken = nil, 0, 0
 }
 
 // A moment is a reading of the agent's monotonic clock.

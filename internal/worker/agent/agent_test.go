@@ -98,7 +98,9 @@ func TestARestartResumesWhatWasHeldWithoutDrawing(t *testing.T) {
 	// An ask would once have lost what was held. Now it would only add to it, so the results alone show nothing.
 	var asked, listed atomic.Bool
 	c.AddMachine(1, agent.Config{Hooks: agent.Hooks{
-		Sent:    func(_ string, request wire.Request) { asked.Store(asked.Load() || request.Asks && !listed.Load()) },
+		Sent: func(_ string, request wire.Request) {
+			asked.Store(asked.Load() || request.Bid.Want > 0 && !listed.Load())
+		},
 		Granted: func(time.Time, ident.Job, []exchange.Grant) { listed.Store(true) },
 	}})
 	defer func() {

@@ -2,11 +2,8 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/ident"
-	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
 )
 
@@ -15,85 +12,94 @@ func (a *Agent) handleAnswer(body []byte, now moment) error {
 	if err := answer.Decode(body); err != nil {
 		return err
 	}
-	l, granted, again := a.findLane(answer.Shard), 0, false
 	switch {
 	case answer.Status == wire.Refused:
 		return errRefused
 	case answer.Shard == 0:
 		return a.handleBeatReply(&answer, now)
-	case l == nil || !l.open:
+	}
+	l := a.lane(answer.Shard)
+	if answer.Letter && !l.open {
 		return errMalformed
-	case answer.Status != wire.Bounced || !l.request.Bounceable:
-		reply, err := a.openReply(l.request.Sealed, answer.Sealed)
-		if err != nil {
-			return err
-		}
-		showGrants(a.config.Hooks.Granted, l.askedAt, &reply)
-		a.logGrants(&reply)
-		again = answer.Again || l.asked.Seq == 0 || reply.Seq != l.asked.Seq
-		granted = a.takeReply(l, &reply, again, now)
 	}
-	if l.request.Asks && !again {
-		a.noteDealt(l, granted, answer.Status == wire.Bounced)
+	reply, err := a.openReply(l.letter.Sealed, &answer)
+	if err != nil {
+		return err
 	}
-	if answer.Next != 0 {
-		a.link.next = answer.Next
-	} else if l.request.Idle && !again && granted == 0 && a.link.next == 0 {
-		a.link.parked = true
-		call(a.config.Hooks.Idle)
+	showGrants(a.config.Hooks.Granted, a.link.bids.askedAt(&answer, l.askedAt), &reply)
+	a.logGrants(&reply)
+	// Any placer can show the machine an old deal again.
+	if !answer.Letter && (reply.Seq < l.spent || reply.Seq == l.spent && !reply.Again) {
+		return errMalformed
 	}
-	clear(l.asked.Reports)
-	l.open, l.request = false, wire.Request{}
+	a.takeReply(l, &reply, answer.Letter, now)
 	return nil
 }
 
-func (a *Agent) openReply(request, sealed []byte) (reply exchange.Reply, err error) {
-	plaintext, err := a.channel.OpenReply(nil, keys.ReceiptOf(request), sealed)
+// openReply opens an answer to a letter, or else to any of this process's bids.
+func (a *Agent) openReply(letter []byte, answer *wire.Answer) (reply exchange.Reply, err error) {
+	receipt, sealed := receiptOf(answer.Sealed)
+	if answer.Letter {
+		receipt, _ = receiptOf(letter)
+		sealed = answer.Sealed
+	}
+	plaintext, err := a.channel.OpenReply(nil, receipt, sealed)
 	if err == nil {
 		err = reply.Decode(plaintext)
+	}
+	if err == nil && reply.Shard != answer.Shard {
+		err = errMalformed
 	}
 	return reply, err
 }
 
-func showGrants(hook func(time.Time, ident.Job, []exchange.Grant), asked time.Time, reply *exchange.Reply) {
-	for i := 0; hook != nil && i < len(reply.Parts); i++ {
-		hook(asked, reply.Parts[i].Job, reply.Parts[i].Grants)
+// takeReply follows a shard's reply, which may close the lane's letter.
+func (a *Agent) takeReply(l *lane, reply *exchange.Reply, closes bool, now moment) {
+	l.spent, a.number, a.link.trusted = reply.Seq, max(a.number, reply.Seq), true
+	if closes {
+		l.open, l.letter, l.heardAt = false, wire.Letter{}, l.sentAt
+		if l.timed {
+			a.pace.noteRoundTrip(now - l.sentAt)
+		}
+		if l.tally[reported] > 0 {
+			a.pace.carried = reply.Pace
+		}
+	} else if l.tally.owed() == 0 {
+		l.heardAt = now
 	}
-}
-
-// takeReply returns how many of the reply's tasks are new. With again, the reply lists all that the machine holds.
-func (a *Agent) takeReply(l *lane, reply *exchange.Reply, again bool, now moment) (granted int) {
-	if l.spent, l.heardAt, a.link.trusted = reply.Seq, l.sentAt, true; l.timed {
-		a.pace.noteRoundTrip(now - l.sentAt)
+	if reply.Again {
+		a.reconcile(l, reply, closes, now)
 	}
-	if len(l.asked.Reports) > 0 {
-		a.pace.carried = reply.Pace
-	}
-	if again {
-		a.reconcile(l, reply, now)
-	} else {
+	if closes {
 		a.acknowledge(l)
 	}
 	l.tasks = slices.DeleteFunc(l.tasks, func(t *task) bool { return t.stage == gone })
 	if a.tally[awaited] == 0 && len(a.modules) == 0 {
 		a.link.inputAt = now
 	}
+	granted := 0
 	for i := range reply.Parts {
 		part := &reply.Parts[i]
+		granted += len(part.Grants)
 		for _, grant := range part.Grants {
-			if l.find(part.Job, grant.Task) == nil {
-				a.hold(&task{Grant: grant, lane: l, job: part.Job, input: part.Input, function: part.Function, prompt: reply.Prompt}, again, now)
-				granted++
+			if !grant.Kept && l.find(part.Job, grant.Task) == nil {
+				a.hold(&task{Grant: grant, lane: l, job: part.Job, input: part.Input, function: part.Function, prompt: reply.Prompt}, reply.Again, now)
 			}
 		}
 	}
-	if again {
+	if reply.Again {
 		a.refetch(l, now)
+	} else if granted > 0 {
+		a.link.bid.take(granted)
+		a.link.dealtAt = now
+	}
+	// A deal that a lost connection took with it shows here. So does a task that the shard has taken back.
+	if l.unlisted = !reply.Again && (l.unlisted || len(l.tasks) != int(reply.Held)); !l.unlisted {
+		l.unlistedAt = 0
 	}
 	if reply.Prompt {
 		l.hurry(now)
 	}
-	return granted
 }
 
 // hold takes on a new task. Its record follows the reply, unless the reply is a list.
@@ -121,23 +127,20 @@ func (l *lane) hurry(now moment) {
 	}
 }
 
-// reconcile drops the tasks that the shard no longer lists. A reported task that it still lists is wanted again,
+// reconcile drops the tasks that the shard no longer lists. A task that it still lists in answer to its report is wanted again,
 // because the input behind the report was not the customer's.
-func (a *Agent) reconcile(l *lane, reply *exchange.Reply, now moment) {
-	// A shard that leaves the number unspent and lists nothing has paused, or the job has ended.
-	counted := reply.Seq >= l.asked.Seq || len(reply.Parts) > 0
+func (a *Agent) reconcile(l *lane, reply *exchange.Reply, closes bool, now moment) {
 	for _, t := range l.tasks {
 		switch listed := lists(reply, t); {
-		case listed && t.stage == reported:
+		case listed && t.stage == reported && closes:
 			if a.miss(t, now); t.report.Witnessed() {
 				a.link.fail(errBadInput)
 			}
-		case !listed && (t.stage != reported || !counted):
+		case !listed && t.stage != reported:
 			a.move(t, gone)
 		}
 	}
-	a.acknowledge(l)
-	if l.unlisted = false; l.tally[finished] == 0 {
+	if l.tally[finished] == 0 {
 		l.reportAt = never
 	}
 }
@@ -150,7 +153,7 @@ func lists(reply *exchange.Reply, t *task) bool {
 
 // acknowledge counts and forgets the lane's reported tasks.
 func (a *Agent) acknowledge(l *lane) {
-	reports := l.asked.Reports[:0]
+	reports := make([]exchange.Report, 0, l.tally[reported])
 	for _, t := range l.tasks {
 		if t.stage != reported {
 			continue

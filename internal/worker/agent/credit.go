@@ -45,7 +45,7 @@ func (a *Agent) pull(now moment) (due moment) {
 		w.waited += waited
 	}
 	w.expectingSince, w.arriving, w.unanswered = 0, 0, !a.awaitsInput()
-	if a.awaitsInput() || a.asking(now) {
+	if a.awaitsInput() || a.link.bid.want > 0 {
 		w.expectingSince = now
 	}
 	used, size := w.received-w.sampled, w.allowed-w.sampled

@@ -30,6 +30,7 @@ func (a *Agent) noteFault(fault error, now moment) {
 	a.log.Error("this machine cannot run customers' functions, and takes no such work until it can", "reason", fault)
 	ctx, rest := a.ctx, backOff(shortestFaultRest>>a.config.haste, longestFaultRest, a.faults)
 	a.stats.Trouble, a.faults = fault.Error(), a.faults+1
+	a.rebid()
 	a.workers.Go(func() { a.awaitRepair(ctx, rest) })
 }
 
@@ -37,7 +38,10 @@ func (a *Agent) awaitRepair(ctx context.Context, rest time.Duration) {
 	for sleep.For(ctx, rest) {
 		if a.config.sandboxReady(ctx) == nil {
 			a.log.Info("this machine takes all work again")
-			a.change(func() { a.stats.Trouble, a.unfit = "", false })
+			a.change(func() {
+				a.stats.Trouble, a.unfit = "", false
+				a.rebid()
+			})
 			return
 		}
 	}

@@ -129,7 +129,7 @@ func TestNoMachineMovesWhenTheStoreIsSlowForAll(t *testing.T) {
 		}}}))
 	}
 	total := func(metric string) float64 { return placers[0].Metric(metric) + placers[1].Metric(metric) }
-	c.Await("all are parked", func() bool { return total("machines_parked") == machines })
+	c.Await("all are parked", func() bool { return total("machines_waiting") == machines })
 	before := whereabouts(fleet)
 	opened.Store(true)
 	c.Ledger.Open(job)
@@ -169,7 +169,7 @@ func TestAMachineThatIsTurnedAwayTriesAnotherPlacerOfTheSameName(t *testing.T) {
 	for m := range ident.Machine(10) {
 		c.AddMachine(m+1, agent.SharingAName(agent.Config{Placers: []string{full.Address}}, other.Address))
 	}
-	c.Await("all have a placer", func() bool { return full.Metric("machines_parked")+other.Metric("machines_parked") == 10 })
+	c.Await("all have a placer", func() bool { return full.Metric("machines_waiting")+other.Metric("machines_waiting") == 10 })
 }
 
 type closeCounter struct {

@@ -3,8 +3,12 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"time"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
 )
 
@@ -16,7 +20,7 @@ func (a *Agent) logGrants(reply *exchange.Reply) {
 	for _, part := range reply.Parts {
 		var groups []uint32
 		for _, grant := range part.Grants {
-			if !grant.Task.IsCombine() {
+			if !grant.Task.IsCombine() && !grant.Kept {
 				groups = append(groups, grant.Task.Index())
 			}
 			for _, input := range grant.Inputs {
@@ -35,4 +39,41 @@ func (a *Agent) countMessages(frames wire.Batch) {
 		}
 		hook(count)
 	}
+}
+
+func showGrants(hook func(time.Time, ident.Job, []exchange.Grant), asked time.Time, reply *exchange.Reply) {
+	for i := 0; hook != nil && i < len(reply.Parts); i++ {
+		if grants := slices.DeleteFunc(slices.Clone(reply.Parts[i].Grants), func(g exchange.Grant) bool { return g.Kept }); len(grants) > 0 {
+			hook(asked, reply.Parts[i].Job, grants)
+		}
+	}
+}
+
+// A bidLog has the times of a connection's last bids, for the hooks.
+type bidLog struct {
+	// since is no later than any other.
+	since time.Time
+	last  [3]struct {
+		receipt keys.Receipt
+		at      time.Time
+	}
+}
+
+func (b *bidLog) note(sealed []byte, at time.Time) {
+	copy(b.last[1:], b.last[:])
+	b.last[0].receipt, b.last[0].at = keys.ReceiptOf(sealed), at
+}
+
+// askedAt is when the machine sent what an answer is to, given when it sent that shard's open letter.
+func (b *bidLog) askedAt(answer *wire.Answer, letter time.Time) time.Time {
+	if answer.Letter {
+		return letter
+	}
+	receipt, _ := receiptOf(answer.Sealed)
+	for _, bid := range b.last {
+		if bid.receipt == receipt {
+			return bid.at
+		}
+	}
+	return b.since
 }

@@ -4,47 +4,53 @@ import (
 	"crypto/tls"
 	"time"
 
+	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
 
-// A question is a request that has had no answer.
-type question struct {
-	wire.Request
-	asked time.Time
+// questions are what a connection may still bring answers to.
+type questions struct {
+	letters map[ident.Shard]question
+	bids    bidLog
 }
 
-func (a *Agent) openQuestions() (open []question) {
+type question struct {
+	sealed []byte
+	asked  time.Time
+}
+
+func (a *Agent) openQuestions() questions {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	open := questions{map[ident.Shard]question{}, a.link.bids}
 	for _, l := range a.lanes {
 		if l.open {
-			open = append(open, question{l.request, l.askedAt})
+			open.letters[l.shard] = question{l.letter.Sealed, l.askedAt}
 		}
 	}
 	return open
 }
 
 // leftovers hangs up, and returns the work of showing Hooks.Unread the answers that the connection still yields.
-func (a *Agent) leftovers(conn *tls.Conn, frames *wire.Reader, open []question) func() {
+func (a *Agent) leftovers(conn *tls.Conn, frames *wire.Reader, open questions) func() {
 	_ = conn.NetConn().Close()
 	return func() {
 		_ = conn.SetReadDeadline(time.Time{}) // the read reports a connection that is really closed
 		for batch, err := frames.Next(); err == nil; batch, err = frames.Next() {
 			for kind, body := range batch.All() {
 				if answer := new(wire.Answer); kind == wire.KindAnswer && answer.Decode(body) == nil {
-					a.showUnread(answer, open)
+					a.showUnread(answer, &open)
 				}
 			}
 		}
 	}
 }
 
-func (a *Agent) showUnread(answer *wire.Answer, open []question) {
+func (a *Agent) showUnread(answer *wire.Answer, open *questions) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, q := range open {
-		if reply, err := a.openReply(q.Sealed, answer.Sealed); err == nil {
-			showGrants(a.config.Hooks.Unread, q.asked, &reply)
-		}
+	letter := open.letters[answer.Shard]
+	if reply, err := a.openReply(letter.sealed, answer); err == nil {
+		showGrants(a.config.Hooks.Unread, open.bids.askedAt(answer, letter.asked), &reply)
 	}
 }

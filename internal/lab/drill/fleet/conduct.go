@@ -80,13 +80,12 @@ func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, r
 // sent counts a request, and may send it a second time through another placer.
 func (s *spell) sent(placer string, request wire.Request) {
 	s.slice.requests.Add(1)
-	if request.Asks {
+	if request.Bid.Want > 0 {
 		s.cores.ask()
 	}
-	if s.replays.Load() >= ReplaysAtOnce || !s.chance(s.conduct.Replay) {
+	if len(request.Letters) == 0 || s.replays.Load() >= ReplaysAtOnce || !s.chance(s.conduct.Replay) {
 		return
 	}
-	request.Sealed = slices.Clone(request.Sealed)
 	s.replays.Add(1)
 	s.helpers.Go(func() {
 		defer s.replays.Add(-1)

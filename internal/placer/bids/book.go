@@ -1,0 +1,347 @@
+// Package bids keeps machines' bids, and decides which to offer to which shard, and when.
+//
+// A bid waits in line at every shard. A shard that has cards is offered the first in its line, as far as the placer's
+// credit there allows, and either deals to it or hands it back with a time before which it has nothing for that machine.
+// So waiting costs nothing, and the machine hears only of deals. No promise rests on the order: an owner's chance of any card
+// is bounded by its allowance, which the shard keeps.
+//
+// The package has no I/O, clock or lock. Its caller serialises all calls and passes the time.
+package bids
+
+import (
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// A Moment is a reading of a monotonic clock.
+type Moment = time.Duration
+
+const (
+	// TickEvery is how often the caller should call Tick.
+	TickEvery = 10 * time.Millisecond
+	// strandedAfter is how long a shard may sit on a bid before others are offered it too.
+	strandedAfter = 3 * time.Second
+)
+
+// A Holder is a machine's connection. The Book calls it from within its own methods.
+type Holder interface {
+	// Forward sends the machine's bid to a shard. The caller must follow it with Settle.
+	Forward(Offer)
+	// BidAgain tells the machine that its bid is used up.
+	BidAgain()
+}
+
+// A Bidder is one connection's place in the book. The zero value with a Holder is ready.
+type Bidder struct {
+	Holder Holder
+
+	// home is nil until the bidder has joined, and position is its index there.
+	home     *household
+	position int
+
+	// standing is set while there is a bid. serial tells it from earlier ones.
+	standing bool
+	serial   uint32
+	// want and idle are the bid's, and taken is how much of it is used up.
+	want, idle, taken int
+	// sated is set once a shard has dealt it all that it should hold ahead, or has said that it holds enough.
+	sated bool
+	// told is set once the machine has been told to bid again.
+	told bool
+	// dealt counts the new tasks that have been sent on the connection.
+	dealt uint32
+	// out is the shard that has the bid now, since outSince.
+	out      *table
+	outSince Moment
+
+	places []place // by shard
+}
+
+// A place is a bidder's standing at one shard.
+type place struct {
+	// occupied is set while the shard has something of the machine's to answer.
+	occupied, inLine, resting bool
+	// seats is how many of its cores work for the shard.
+	seats uint16
+}
+
+func (b *Bidder) place(id ident.Shard) *place { return grow(&b.places, id) }
+
+// Seated reports whether the machine has work from a shard.
+func (b *Bidder) Seated(id ident.Shard) bool {
+	return int(id) < len(b.places) && b.places[id].seats > 0
+}
+
+// fresh is how many fresh cards the bid would take now.
+func (b *Bidder) fresh() int {
+	if !b.hasRoom() || b.sated && b.taken >= b.idle {
+		return 0
+	}
+	return max(0, b.want-b.taken)
+}
+
+// hasRoom reports whether the bid would take an urgent task.
+func (b *Bidder) hasRoom() bool {
+	return b.standing && b.home != nil && b.taken < b.want+exchange.UrgentRoom
+}
+
+func (b *Bidder) freeFor(at *table) bool { return b.out == nil && !b.place(at.id).occupied }
+
+func (b *Bidder) bidAgain() {
+	if !b.told {
+		b.told = true
+		b.Holder.BidAgain()
+	}
+}
+
+// An Offer is a bid on its way to a shard.
+type Offer struct {
+	Shard ident.Shard
+	// Taken and NoFresh are a wire.Forward's.
+	Taken   uint8
+	NoFresh bool
+
+	at     *table
+	serial uint32
+	// tasks is what it counts for against the credit, and cards against the shard's cards.
+	tasks, cards int
+	since        Moment
+	epoch        uint64
+}
+
+// Made reports whether there is an offer, since the zero Offer stands for none.
+func (o *Offer) Made() bool { return o.at != nil }
+
+// A Book holds one placer's bids.
+type Book struct {
+	placers int
+	// tables is indexed by shard, and holds nil for a shard that has not been heard of.
+	tables     []*table
+	households map[ident.Enrollment]*household
+	bidders    int
+	// out lists the offers that have been made lately, oldest first.
+	out []sent
+	// offers counts those that have credit.
+	offers   int
+	baseline baseline
+	// held is set while the placer can deliver nothing more.
+	held bool
+}
+
+type sent struct {
+	bidder *Bidder
+	since  Moment
+}
+
+// New returns an empty Book.
+func New() *Book { return &Book{placers: 1, households: map[ident.Enrollment]*household{}} }
+
+// SetPlacers says how many placers share the shards' cards.
+func (k *Book) SetPlacers(n int) { k.placers = max(n, 1) }
+
+// Hold stops the offering of bids for fresh cards, or lets it go on.
+func (k *Book) Hold(held bool) { k.held = held }
+
+// Waiting counts the bids that have an idle core. It looks at every one.
+func (k *Book) Waiting() (n int) {
+	for _, home := range k.households {
+		for _, b := range home.members {
+			if b.standing && b.taken < b.idle {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// Join admits a bidder whose numbers the ledger has proved. Until then its bids are offered to no shard.
+func (k *Book) Join(b *Bidder, enrollment ident.Enrollment) {
+	if b.home = k.households[enrollment]; b.home == nil {
+		b.home = &household{enrollment: enrollment}
+		k.households[enrollment] = b.home
+	}
+	b.position, b.home.members = len(b.home.members), append(b.home.members, b)
+	k.bidders++
+}
+
+// Leave forgets a bidder whose connection has closed. The caller must first Release its offers.
+func (k *Book) Leave(b *Bidder) {
+	for _, at := range k.tables {
+		if at != nil {
+			at.seat(b, 0)
+		}
+	}
+	if home := b.home; home != nil {
+		last := home.members[len(home.members)-1]
+		home.members[b.position], last.position = last, b.position
+		home.members[len(home.members)-1] = nil
+		if home.members = home.members[:len(home.members)-1]; len(home.members) == 0 {
+			delete(k.households, home.enrollment)
+		}
+		k.bidders--
+	}
+	*b = Bidder{}
+}
+
+// Place takes a machine's bid in place of its last. Stand must follow, once the letters that came with it are under way.
+func (b *Bidder) Place(bid *wire.Bid) {
+	b.serial++
+	b.standing, b.want, b.idle, b.sated, b.told = len(bid.Sealed) > 0, int(bid.Want), int(bid.Idle), false, false
+	b.taken = int(min(b.dealt-bid.Seen, exchange.MaxHeld))
+}
+
+// Withdraw ends a machine's bid.
+func (b *Bidder) Withdraw() { b.standing = false }
+
+// Occupy notes that a letter is on its way to a shard. The caller must follow it with Settle.
+func (b *Bidder) Occupy(id ident.Shard) { b.place(id).occupied = true }
+
+// Occupied reports whether a shard has something of the machine's to answer. A letter then waits its turn.
+func (b *Bidder) Occupied(id ident.Shard) bool { return b.place(id).occupied }
+
+// Accompany returns the offer that should go with a letter to a shard, if any. One turn costs the shard less than two,
+// and keeps the machine's results for one place.
+func (k *Book) Accompany(b *Bidder, id ident.Shard, now Moment) Offer {
+	at := k.table(id)
+	if at == nil || k.held || b.fresh() == 0 || !b.freeFor(at) || !k.takes(at) || at.first() != nil {
+		return Offer{}
+	}
+	resting := b.place(id).resting
+	for _, other := range k.tables {
+		if other != nil && other != at && k.takes(other) && other.asked < k.share(other) && !b.place(other.id).resting &&
+			(resting || other.first() == nil && other.load()*sharesWithin < at.load()) {
+			return Offer{}
+		}
+	}
+	return k.offer(b, at, false, now)
+}
+
+// Stand puts a bid in line at every shard that may have something for it, and offers it at once if it is first.
+func (k *Book) Stand(b *Bidder, now Moment) {
+	if k.enter(b) {
+		k.serve(now)
+	}
+}
+
+func (k *Book) enter(b *Bidder) (entered bool) {
+	if b.fresh() == 0 || b.out != nil {
+		return false
+	}
+	for _, at := range k.tables {
+		if at != nil {
+			at.enter(b)
+		}
+	}
+	return true
+}
+
+func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
+	o := Offer{Shard: at.id, Taken: uint8(b.taken), NoFresh: noFresh, at: at, serial: b.serial, tasks: 1, since: now, epoch: at.offer.Epoch}
+	if !noFresh {
+		o.tasks, o.cards = b.fresh(), max(1, b.idle-b.taken)
+	}
+	at.credit.spent, at.asked, k.offers = at.credit.spent+o.tasks, at.asked+o.cards, k.offers+1
+	b.out, b.outSince, b.place(at.id).occupied = at, now, true
+	k.out = append(k.out, sent{b, now})
+	return o
+}
+
+// Settle takes a shard's verdict on a letter, an offer or both, and puts what is left of the bid back in line for the next Tick.
+// The offer's credit stays spent until Delivered or Release.
+func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict, now Moment) {
+	b.place(id).occupied = false
+	if at := k.table(id); at != nil && len(verdict.Sealed) > 0 {
+		at.seat(b, verdict.Cores)
+	}
+	if o.Made() {
+		if b.out == o.at {
+			b.out = nil
+		}
+		o.at.asked, o.cards = o.at.asked-o.cards, 0
+		b.settle(o, verdict)
+		o.at.learn(b, o, verdict, now)
+	}
+	k.enter(b)
+}
+
+func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
+	switch current := o.serial == b.serial; {
+	case verdict.Again: // The first answer was lost, or the machine's numbers are behind the shard's.
+		if current && b.standing {
+			b.standing = false
+			b.bidAgain()
+		}
+	case current:
+		b.dealt, b.taken = b.dealt+uint32(verdict.Grants), b.taken+int(verdict.Used)
+		b.sated = b.sated || !o.NoFresh && verdict.Dry == wire.NotDry
+		// The machine counts its bid down by what it gets, and would wait for the rest.
+		if verdict.Used > verdict.Grants {
+			b.bidAgain()
+		}
+	default:
+		b.dealt, b.taken = b.dealt+uint32(verdict.Grants), b.taken+int(verdict.Grants)
+	}
+}
+
+// Delivered gives back an offer's credit, now that the input of its tasks is in hand, and judges how promptly that came.
+func (k *Book) Delivered(o *Offer, now Moment) {
+	took := now - o.since
+	o.at.credit.judge(o.tasks, took, k.baseline.prompt(took, k.offers <= len(k.tables)), now)
+	k.Release(o)
+}
+
+// Release gives back the credit of an offer that was dealt nothing, or whose machine has gone.
+func (k *Book) Release(o *Offer) {
+	if o.Made() {
+		o.at.credit.spent, o.at.asked, k.offers = o.at.credit.spent-o.tasks, o.at.asked-o.cards, k.offers-1
+		*o = Offer{}
+	}
+}
+
+// Tick lets rests end, and makes the offers that have become possible.
+func (k *Book) Tick(now Moment) {
+	for len(k.out) > 0 && now-k.out[0].since >= strandedAfter {
+		oldest := k.out[0]
+		k.out[0], k.out = sent{}, k.out[1:]
+		if b := oldest.bidder; b.out != nil && b.outSince == oldest.since {
+			b.out = nil
+			k.enter(b)
+		}
+	}
+	for _, at := range k.tables {
+		if at != nil {
+			at.endRests(now)
+			at.sweep(k.bidders)
+			k.call(at, now)
+		}
+	}
+	k.serve(now)
+}
+
+// Crowded reports whether bids have lately waited for credit that lateness had cut.
+func (k *Book) Crowded(now Moment) bool {
+	for _, at := range k.tables {
+		if at != nil && now < at.credit.crowdedUntil {
+			return true
+		}
+	}
+	return false
+}
+
+func (k *Book) table(id ident.Shard) *table {
+	if int(id) < len(k.tables) {
+		return k.tables[id]
+	}
+	return nil
+}
+
+// grow returns a shard's element of a list, which it lengthens as needed.
+func grow[T any](list *[]T, id ident.Shard) *T {
+	if missing := int(id) + 1 - len(*list); missing > 0 {
+		*list = append(*list, make([]T, missing)...)
+	}
+	return &(*list)[id]
+}

@@ -1,0 +1,100 @@
+package bids
+
+import (
+	"time"
+
+	"capline/internal/proto/ident"
+)
+
+// An enrollment's machines are offered one after another. Once all have been, the gap doubles between these.
+const shortestCallGap, longestCallGap = 5 * TickEvery, 2 * time.Second
+
+// A household is the connected machines of one enrollment.
+type household struct {
+	enrollment ident.Enrollment
+	members    []*Bidder
+	// next is where the search for a machine to answer a call goes on.
+	next int
+}
+
+// A call paces the offering of the bids of one enrollment that a shard has chosen for a task.
+type call struct {
+	due Moment
+	gap time.Duration
+	// made counts the offers since one was dealt to.
+	made int
+	// out is the machine whose bid was offered last.
+	out *Bidder
+}
+
+// setCalls keeps only the calls of enrollments that have a machine here, which are few of them.
+func (k *Book) setCalls(at *table) {
+	previous := at.calls
+	at.calls = nil
+	for _, enrollment := range at.offer.Called {
+		if k.households[enrollment] == nil {
+			continue
+		}
+		if at.calls == nil {
+			at.calls = map[ident.Enrollment]*call{}
+		}
+		if at.calls[enrollment] = previous[enrollment]; at.calls[enrollment] == nil {
+			at.calls[enrollment] = new(call)
+		}
+	}
+}
+
+// call offers a bid of each called enrollment. It needs no credit, since a call follows from work that is finished,
+// and a winner who was kept waiting would be passed over.
+func (k *Book) call(at *table, now Moment) {
+	for enrollment, c := range at.calls {
+		home := k.households[enrollment]
+		if c.due > now || home == nil || c.out != nil && c.out.out == at {
+			continue
+		}
+		b := home.toCall(at, c.made == 0)
+		if b == nil {
+			continue
+		}
+		if c.made++; c.made >= len(home.members) {
+			c.gap = min(max(2*c.gap, shortestCallGap), longestCallGap)
+		}
+		c.out, c.due = b, now+c.gap
+		b.Holder.Forward(k.offer(b, at, true, now))
+	}
+}
+
+// toCall returns the next machine whose bid can be offered, and at the first try one with an idle core if there is any.
+// If all bids are used up, it tells a machine to bid again.
+func (h *household) toCall(at *table, idleFirst bool) (chosen *Bidder) {
+	hope := false
+	for i := range h.members {
+		b := h.members[(h.next+i)%len(h.members)]
+		hope = hope || b.hasRoom()
+		if !b.hasRoom() || !b.freeFor(at) {
+			continue
+		}
+		if idle := b.taken < b.idle; chosen == nil || idle {
+			if chosen = b; idle || !idleFirst {
+				break
+			}
+		}
+	}
+	if chosen != nil {
+		h.next = chosen.position + 1
+	}
+	for i := 0; !hope && i < len(h.members); i++ {
+		if b := h.members[i]; b.standing && !b.told {
+			b.bidAgain()
+			break
+		}
+	}
+	return chosen
+}
+
+// answered starts an enrollment's calls afresh, for any further task. It leaves time for the offer to drop the enrollment.
+func (at *table) answered(home *household, now Moment) {
+	if c := at.calls[home.enrollment]; c != nil {
+		*c = call{due: now + 2*TickEvery}
+	}
+}

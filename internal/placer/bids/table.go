@@ -1,0 +1,183 @@
+package bids
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+const (
+	// A placer offers bids for overOffer times its share of a shard's cards, since other placers may have none to offer.
+	// Each that is handed back adds as many, so the search for a machine that may take a last card widens with every round.
+	overOffer = 3
+	// sharesWithin is how far a shard may be over its share of the fleet and still keep the machines that report to it.
+	sharesWithin = 1.1
+	// A bid rests at a shard for as long as the shard says, within these. One whose owner is spent there rests for the longest.
+	shortestRest, longestRest = 100 * time.Millisecond, 30 * time.Second
+)
+
+// A table is one shard's line.
+type table struct {
+	id    ident.Shard
+	offer wire.Offer
+	// line holds the bidders that have come, in order. One that no longer wants anything is dropped when its turn comes.
+	line   []*Bidder
+	rests  rests
+	credit credit
+	// asked counts the cards for which bids are on their way, and extra those that may be asked for beyond the placer's share.
+	asked, extra int
+	// seats counts the cores that work for the shard.
+	seats int
+
+	calls map[ident.Enrollment]*call
+}
+
+// Post takes a shard's bulletin.
+func (k *Book) Post(id ident.Shard, offer wire.Offer, now Moment) {
+	slot := grow(&k.tables, id)
+	if *slot == nil {
+		*slot = &table{id: id, credit: credit{tasks: firstCredit}}
+		for _, home := range k.households {
+			for _, b := range home.members {
+				(*slot).enter(b)
+			}
+		}
+	}
+	at := *slot
+	if offer.Epoch != at.offer.Epoch {
+		at.endRests(now + longestRest)
+	}
+	if offer.Cards == 0 {
+		at.extra = 0
+	}
+	at.offer = offer
+	k.setCalls(at)
+	k.call(at, now)
+	k.serve(now)
+}
+
+// Vacate records that a shard has no leader. The next one knows nothing of why bids were handed back.
+func (k *Book) Vacate(id ident.Shard, now Moment) {
+	if at := k.table(id); at != nil {
+		k.Post(id, wire.Offer{Epoch: ^at.offer.Epoch}, now)
+	}
+}
+
+// serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
+func (k *Book) serve(now Moment) {
+	for !k.held {
+		var neediest *table
+		for _, at := range k.tables {
+			if at != nil && k.takes(at) && (neediest == nil || at.load() < neediest.load()) && at.first() != nil {
+				neediest = at
+			}
+		}
+		if neediest == nil {
+			return
+		}
+		b := neediest.first()
+		b.Holder.Forward(k.offer(b, neediest, false, now))
+	}
+}
+
+// share is how many of a shard's cards this placer should find bids for.
+func (k *Book) share(at *table) int {
+	return overOffer * ((int(min(at.offer.Cards, 1<<24)) + k.placers - 1) / k.placers)
+}
+
+func (k *Book) takes(at *table) bool {
+	return at.offer.Cards > 0 && at.asked < k.share(at)+at.extra && at.credit.left()
+}
+
+// load is the shard's part of this placer's cores, over its weight.
+func (at *table) load() float64 { return float64(1+at.seats+at.asked) / max(at.offer.Weight, 1e-6) }
+
+func (at *table) seat(b *Bidder, cores uint16) {
+	p := b.place(at.id)
+	at.seats, p.seats = at.seats+int(cores)-int(p.seats), cores
+}
+
+func (at *table) enter(b *Bidder) {
+	if p := b.place(at.id); !p.inLine && !p.resting {
+		p.inLine, at.line = true, append(at.line, b)
+	}
+}
+
+// first returns the first in line whose bid can be offered, or nil.
+func (at *table) first() *Bidder {
+	for ; len(at.line) > 0; at.line[0], at.line = nil, at.line[1:] {
+		b := at.line[0]
+		if b.fresh() > 0 && b.freeFor(at) && !b.place(at.id).resting {
+			return b
+		}
+		b.place(at.id).inLine = false
+	}
+	return nil
+}
+
+// sweep keeps the line of a shard that deals nothing from filling with machines that have gone.
+func (at *table) sweep(bidders int) {
+	if len(at.line) > 2*bidders {
+		at.line = slices.DeleteFunc(at.line, func(b *Bidder) bool { return b.home == nil })
+	}
+}
+
+// learn follows the verdict on an offer.
+func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, now Moment) {
+	if verdict.Grants > 0 && !verdict.Again {
+		at.answered(b.home, now)
+	}
+	if o.NoFresh || verdict.Again {
+		return
+	}
+	rest := min(max(verdict.Rest, shortestRest), longestRest)
+	switch {
+	case verdict.Grants > 0 || verdict.Dry == wire.Empty:
+		at.extra /= 2
+	case verdict.Dry == wire.Spent:
+		rest = longestRest
+		fallthrough
+	case verdict.Dry == wire.Resting:
+		at.extra = min(at.extra+overOffer, 1<<16)
+	}
+	// A rest is reckoned from the jobs that were on offer, so one from before they changed is void.
+	if o.epoch != at.offer.Epoch {
+		rest = shortestRest
+	}
+	if p := b.place(at.id); !p.resting && (verdict.Dry != wire.NotDry || verdict.Grants == 0 && b.fresh() > 0) {
+		p.resting = true
+		heap.Push(&at.rests, resting{now + rest, b})
+	}
+}
+
+func (at *table) endRests(by Moment) {
+	for len(at.rests) > 0 && at.rests[0].until <= by {
+		b := heap.Pop(&at.rests).(resting).bidder
+		if b.place(at.id).resting = false; b.fresh() > 0 {
+			at.enter(b)
+		}
+	}
+}
+
+type resting struct {
+	until  Moment
+	bidder *Bidder
+}
+
+// rests is a heap, the soonest first.
+type rests []resting
+
+func (q rests) Len() int           { return len(q) }
+func (q rests) Less(i, j int) bool { return q[i].until < q[j].until }
+func (q rests) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *rests) Push(x any)        { *q = append(*q, x.(resting)) }
+
+func (q *rests) Pop() any {
+	end := len(*q) - 1
+	last := (*q)[end]
+	(*q)[end], *q = resting{}, (*q)[:end]
+	return last
+}

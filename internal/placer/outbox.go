@@ -1,0 +1,66 @@
+package placer
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"capline/internal/placer/bids"
+	"capline/internal/proto/wire"
+)
+
+// lingerFor is the longest that an answer waits to share a write with the machine's other answers, or with its input.
+// It is well under the time after which a machine would wonder.
+const lingerFor = 500 * time.Millisecond
+
+// An outbox holds the frames that go before anything else in a machine's next write. They are added under the
+// switchboard's lock, so they keep their order whichever goroutine comes to write them.
+type outbox struct {
+	mu     sync.Mutex
+	frames *buffer
+	since  bids.Moment
+}
+
+// add reports whether the outbox was empty.
+func (o *outbox) add(message wire.Message, now bids.Moment) (first bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if first = o.frames == nil; first {
+		o.frames, o.since = newBuffer(), now
+	}
+	o.frames.bytes = message.Append(o.frames.bytes)
+	return first
+}
+
+func (o *outbox) waitsSince(then bids.Moment) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.frames != nil && o.since == then
+}
+
+// send writes the outbox and then whole frames, without waiting. It is safe for concurrent use.
+func (s *session) send(frames []byte) bool {
+	o := &s.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if first := o.frames; first != nil {
+		defer first.release()
+		first.bytes = append(first.bytes, frames...)
+		o.frames, frames = nil, first.bytes
+	}
+	if len(frames) == 0 {
+		return true
+	}
+	long := len(frames) > tlsRecordSize
+	if long {
+		s.socket.cork()
+	}
+	_, err := s.conn.Write(frames)
+	if long {
+		err = errors.Join(err, s.socket.uncork())
+	}
+	if err != nil {
+		s.socket.abort()
+	}
+	return err == nil
+}
