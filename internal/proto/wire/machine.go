@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"net"
 	"time"
 
 	"capline/internal/base/codec"
@@ -43,6 +44,13 @@ const (
 	// MaxInput bounds a record or a module.
 	MaxInput = spec.MaxGroupBytes + 1<<20
 )
+
+// SilenceKeepAlive spares each end of an idle machine's connection four probes a minute. The protocol has its own pings.
+func SilenceKeepAlive(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAlive(false) // it fails only on a closed connection
+	}
+}
 
 // A Hello opens a machine's connection. The placer trusts it once the ledger has answered a request under these numbers.
 type Hello struct {
