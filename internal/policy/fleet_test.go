@@ -354,6 +354,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 	if m.restarted {
 		a.Request.Seq = 0
 	}
+	a.BidSeq, a.Request.Drained = a.Request.Seq, int(a.Request.Idle) >= int(a.Request.Cores) && len(a.Request.Reports) < exchange.MaxGrants
 	m.reports, m.asking, m.askedAt = m.reports[n:], true, f.now
 	return a
 }

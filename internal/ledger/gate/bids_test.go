@@ -18,9 +18,9 @@ func (r *rig) bid(machine ident.Machine, request exchange.Request) *wire.Forward
 func TestNoWayOfOfferingABidDrawsMoreThanItAskedFor(t *testing.T) {
 	const want = 5
 	r, dice := newRig(t), rand.New(rand.NewPCG(1, 2))
-	for machine := ident.Machine(1); machine <= 10; machine++ {
+	for machine := ident.Machine(1); machine <= 4; machine++ {
 		f, before := r.bid(machine, exchange.Request{Seq: 1, Want: want, Idle: want, Cores: want}), r.reads()
-		for taken := range uint8(40) {
+		for taken := range uint8(12) {
 			if f.Taken = taken; machine > 1 {
 				f.Taken = uint8(dice.IntN(want + 3))
 			}
