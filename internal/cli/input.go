@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -54,6 +55,7 @@ func (a *app) scan(ctx context.Context, path string, flags inputFlags) (*intake.
 	if flags.options.DocsPerGroup == 0 {
 		return nil, usageErrorf("--docs-per-group must be 1 to %d, not 0", spec.MaxGroupDocs)
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(40)) // The heap has few pointers, so collecting early costs little.
 	progress := a.progressLine()
 	flags.options.Progress = func(documents int) { progress.showf("Checking: %s", words.Count(documents, "document")) }
 	in, err := intake.Scan(ctx, path, flags.options)

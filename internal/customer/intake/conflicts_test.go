@@ -104,6 +104,7 @@ func TestOrdinaryExportsAreNotInDoubt(t *testing.T) {
 		"short prose":          {files{"load": "id,text\n1,see https://example.com/a\n2,1/2\n3,ok\n"}, "1=see https://example.com/a 2=1/2 3=ok"},
 		"an escaped link":      {files{"load": "id,path\n1,FILE:///My%20Texts/1.txt\n", "My Texts/1.txt": "a"}, "1=a"},
 		"a letter":             {files{"load": "id,text\na,\"Hi\nthanks, Bob\"\n"}, "a=Hi\nthanks, Bob"},
+		"text before the ID":   {files{"load": "text,id\n\"a\nb\",D-1\n"}, "D-1=a\nb"},
 		"a table in one text":  {files{"load": "id,text\n1,\"a\n7,8\"\n2,\"b\nc\"\n"}, "1=a\n7,8 2=b\nc"},
 		"names as cells":       {files{"load": "id,lang,type,text\n1,id,text,a\n"}, "1=a"},
 		"other names later":    {files{"load": "id,text\n1,a\nBody,Custom1,DocID\nb,x,2\nid,text\n3,c\n"}, "1=a 2=b 3=c"},

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"runtime/debug"
 	"slices"
 
 	"capline/internal/proto/spec"
@@ -170,6 +171,9 @@ func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Do
 	docs := make([]Document, len(rows))
 	for i, row := range rows {
 		place := in.places.at(row)
+		if place.size >= hugeBytes {
+			debug.FreeOSMemory() // The last huge group has left several copies.
+		}
 		record, err := reader.recordAt(place.offset)
 		var content []byte
 		if err == nil {
@@ -181,7 +185,13 @@ func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Do
 		if len(content) != int(place.size) || checksum(record.id, content) != place.checksum {
 			return nil, fmt.Errorf("document %q: %w", record.id, ErrChanged)
 		}
-		docs[i] = Document{string(record.id), append([]byte{}, content...)}
+		docs[i] = Document{string(record.id), content}
+		if len(content) < hugeBytes {
+			docs[i].Bytes = append([]byte{}, content...)
+		} else {
+			*reader = *in.source.newReader() // The document takes over whichever buffer it is in, and the others go.
+			debug.FreeOSMemory()
+		}
 	}
 	return docs, nil
 }

@@ -2,6 +2,8 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -18,6 +20,7 @@ var lenient = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.Allo
 // jsonParser reads JSON Lines, taking each object's keys as its header.
 type jsonParser struct {
 	options Options
+	decoder jsontext.Decoder
 	object  map[string]jsontext.Value
 	// keys and header are the previous line's, and usually this line's too.
 	keys      []string
@@ -44,7 +47,7 @@ func (p *jsonParser) cells() iter.Seq2[string, []byte] {
 	}
 }
 
-// recordOf parses one line. The record shares no memory with the line or with later records.
+// recordOf parses one line. The record may share memory with the line, but not with later records.
 func (p *jsonParser) recordOf(line []byte, offset int64) record {
 	r, problem := p.parse(line)
 	if r.offset = offset; problem != nil {
@@ -57,8 +60,7 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 	if !utf8.Valid(line) { // The decoder would silently replace the bytes.
 		return record{}, fmt.Errorf("the line %w", errNotUTF8)
 	}
-	clear(p.object)
-	if err := json.Unmarshal(line, &p.object, lenient); err != nil && json.Unmarshal(withNulls(line), &p.object, lenient) != nil {
+	if err := p.split(line); err != nil && p.split(withNulls(line)) != nil {
 		return record{}, fmt.Errorf("the line is not one whole JSON object: %w", err)
 	}
 	if !p.hasSameKeys() {
@@ -78,6 +80,34 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 		}
 	}
 	return p.header.record(p.fields), nil
+}
+
+// split fills object with slices of the line, where unmarshalling would copy them.
+func (p *jsonParser) split(line []byte) error {
+	if clear(p.object); p.object == nil {
+		p.object = map[string]jsontext.Value{}
+	}
+	p.decoder.Reset(bytes.NewBuffer(line), lenient)
+	if open, err := p.decoder.ReadToken(); err != nil || open.Kind() != '{' {
+		return cmp.Or(err, errors.New("it does not start with {"))
+	}
+	for p.decoder.PeekKind() == '"' {
+		token, err := p.decoder.ReadToken()
+		if err != nil {
+			return err
+		}
+		key := token.String()
+		value, err := p.decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		end := int(p.decoder.InputOffset())
+		p.object[key] = line[end-len(value) : end]
+	}
+	if _, err := p.decoder.ReadToken(); err != nil || isBlank(line[p.decoder.InputOffset():]) {
+		return err
+	}
+	return errors.New("more follows its closing }")
 }
 
 // withNulls replaces the numbers that Python writes although JSON has none for them.

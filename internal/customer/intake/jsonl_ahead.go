@@ -1,8 +1,8 @@
 package intake
 
 import (
-	"bytes"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 )
@@ -15,8 +15,9 @@ const blockBytes = 4 << 20
 type blockParser struct {
 	jsonParser
 	// parsed is what is left of one block, and ahead is the next, if that has been read.
-	parsed []record
-	ahead  *block
+	parsed  []record
+	ahead   *block
+	wasHuge bool
 	// last and err are what follows ahead, once err is set.
 	last record
 	err  error
@@ -32,9 +33,12 @@ func (p *blockParser) next(lines *lineReader) (record, error) {
 	if len(p.parsed) == 0 {
 		current := p.ahead
 		if p.ahead, p.parsed = nil, nil; current == nil {
+			if p.wasHuge {
+				debug.FreeOSMemory()
+			}
 			current = p.readBlock(lines)
 		}
-		if current.bytes < 2*blockBytes { // There is no room for two of the longest lines.
+		if p.wasHuge = current.bytes >= hugeBytes; !p.wasHuge { // There is no room for two of the longest lines.
 			p.ahead = p.readBlock(lines)
 		}
 		current.parsing.Wait()
@@ -58,7 +62,7 @@ func (p *blockParser) readBlock(lines *lineReader) *block {
 			break
 		}
 		// Until it is parsed, a record holds its whole line as its text.
-		b.records = append(b.records, record{offset: offset, text: bytes.Clone(line)})
+		b.records = append(b.records, record{offset: offset, text: lines.take(line)})
 		b.bytes += documentBytes + len(line)
 	}
 	for share := range slices.Chunk(b.records, 1+len(b.records)/runtime.GOMAXPROCS(0)) {

@@ -16,6 +16,8 @@ const (
 	maxRecordBytes = 2 * spec.MaxGroupBytes
 	// readAhead is small because a scattered family costs one refill a row.
 	readAhead = 4 << 10
+	// hugeBytes is the size from which a row or a document is worth some trouble, to keep few copies of it in memory.
+	hugeBytes = 8 << 20
 )
 
 var (
@@ -56,6 +58,9 @@ func (l *lineReader) until(end byte) ([]byte, error) {
 		piece, err := l.buffer.ReadSlice(end)
 		l.offset += int64(len(piece))
 		l.line = append(l.line, piece...)
+		if errors.Is(err, bufio.ErrBufferFull) && len(l.line) >= hugeBytes && cap(l.line)-len(l.line) < readAhead && l.file != nil {
+			l.line = append(make([]byte, 0, len(l.line)+l.distanceTo(end)+readAhead), l.line...)
+		}
 		switch {
 		case err == nil:
 			return l.line[:len(l.line)-1], nil
@@ -66,6 +71,28 @@ func (l *lineReader) until(end byte) ([]byte, error) {
 		}
 	}
 	return nil, errLongRecord
+}
+
+// distanceTo looks ahead, so that a huge line is not copied over and over as it grows.
+func (l *lineReader) distanceTo(end byte) (distance int) {
+	chunk := make([]byte, 1<<16)
+	for distance < maxRecordBytes {
+		n, err := l.file.ReadAt(chunk, l.offset+int64(distance))
+		if i := bytes.IndexByte(chunk[:n], end); i >= 0 || err != nil { // An error recurs when the line is read.
+			return distance + n
+		}
+		distance += n
+	}
+	return distance
+}
+
+// take returns a line that the caller may keep.
+func (l *lineReader) take(line []byte) []byte {
+	if len(line) < hugeBytes {
+		return bytes.Clone(line)
+	}
+	l.line = nil
+	return line
 }
 
 // next returns a line without its LF or CRLF.

@@ -25,7 +25,9 @@ func (s *scanner) checkRivals() error {
 	claims := map[rival]int{}
 	for row := first; row < s.in.Rows() && empty < sampledRows; row++ {
 		isEmpty := s.in.Digest(row).Text == 0
-		if isEmpty {
+		if s.in.places.at(row).size >= hugeBytes { // Whatever it is, it is no pointer or excerpt.
+			continue
+		} else if isEmpty {
 			empty++
 		} else if weighed >= sample {
 			continue

@@ -122,8 +122,8 @@ func (s *scanner) readRecords(ctx context.Context) error {
 		if s.in.Documents == MaxDocuments {
 			return fmt.Errorf("%s holds more than %d documents: divide it into several jobs", s.in.source.path, MaxDocuments)
 		}
-		if table, ok := inTurn.parser.(*tableParser); ok {
-			s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record.id), record.offset)
+		if table, ok := inTurn.parser.(*tableParser); ok && !s.spans.isSettled() {
+			s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record), record.offset)
 		}
 		if err := s.admit(record); errors.Is(err, errNative) {
 			s.complain(record.offset, s.explainNative(record.offset, err))

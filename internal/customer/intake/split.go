@@ -2,7 +2,6 @@ package intake
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,10 +17,10 @@ type splitter struct {
 	dialect
 	// fields is the last row read.
 	fields [][]byte
-	// secondLine is the offset of that row's second line, or zero if it has one line.
-	secondLine int64
-	data       []byte
-	ends       []int
+	// hasBreak tells that it has more than one line.
+	hasBreak bool
+	data     []byte
+	ends     []int
 }
 
 // read reads the next row that is not a blank line, and returns its offset.
@@ -30,7 +29,7 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 	if err != nil {
 		return offset, err
 	}
-	s.data, s.ends, s.fields, s.secondLine = s.data[:0], s.ends[:0], s.fields[:0], 0
+	s.data, s.ends, s.fields, s.hasBreak = s.data[:0], s.ends[:0], s.fields[:0], false
 	for more := true; more; {
 		if len(s.ends) == maxFields {
 			return offset, fmt.Errorf("the row has more than %d fields", maxFields)
@@ -65,7 +64,7 @@ func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err 
 		text, rest, found := bytes.Cut(line, s.quote)
 		s.data = append(s.data, text...)
 		if !found {
-			s.data, s.secondLine = append(s.data, '\n'), cmp.Or(s.secondLine, lines.offset)
+			s.data, s.hasBreak = append(s.data, '\n'), true
 			if line, err = lines.next(); errors.Is(err, io.EOF) {
 				return nil, errors.New("a quote in this row is never closed (--quote names another, or none)")
 			} else if err != nil {

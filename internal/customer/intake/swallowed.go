@@ -21,28 +21,22 @@ const (
 )
 
 // spanOf judges the row that was just read from lines.
-func (p *tableParser) spanOf(lines, further *lineReader, id []byte) span {
-	if p.row.secondLine == 0 {
+func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
+	if !p.row.hasBreak {
 		return oneLine
 	}
-	found := severalLines
-	for further.seek(p.row.secondLine); further.offset < lines.offset; {
-		line, err := further.next()
-		if err == nil && isBlank(line) {
-			continue
-		}
-		if err != nil || !p.readsAsRow(line, id) {
+	for again.seek(r.offset); again.offset < lines.offset; {
+		if line, _, err := again.nextRecord(); err != nil || !p.readsAsRow(line, r.id) {
 			return severalLines
 		}
-		found = severalRows
 	}
-	return found
+	return severalRows
 }
 
 // readsAsRow reports whether a line has the header's fields, and an ID of the same make as id.
 func (p *tableParser) readsAsRow(line, id []byte) bool {
 	fields := bytes.SplitN(line, p.dialect.separator, len(p.current.names)+1)
-	if filled(fields) > len(p.current.names) || len(fields) < 2 || !p.current.isReachedBy(len(fields)) || p.current.columns[idRole][0] >= len(fields) {
+	if filled(fields) > len(p.current.names) || len(fields) < max(2, len(p.current.names)) {
 		return false
 	}
 	other := bytes.Trim(fields[p.current.columns[idRole][0]], " "+string(p.dialect.quote))
@@ -63,6 +57,9 @@ func (s *spans) add(found span, offset int64) {
 		s.first = offset
 	}
 }
+
+// isSettled saves reading rows twice once a file has shown that it quotes its line breaks.
+func (s *spans) isSettled() bool { return s.count[severalLines] > s.count[severalRows]+sampledRows }
 
 func (s *scanner) checkQuotes() {
 	if s.options.Quote == "" && s.spans.count[severalRows] > s.spans.count[severalLines] {

@@ -50,6 +50,9 @@ func (r *reader) textIsPaths() (bool, error) {
 		if err != nil || len(record.path) > 0 && !record.isListed {
 			break
 		}
+		if len(record.text) >= hugeBytes {
+			return false, nil
+		}
 		if isPlaceholder(record.text) {
 			continue
 		}
