@@ -1,29 +1,37 @@
 // Package kernel is the replicated state of one shard, and all that the cap, the one result and independence rest on.
 //
-// It draws cards, checks the cap, charges, judges reports, applies merges and writes the transcript. What to deal, when,
-// and to which machine is decided by a policy outside the log. The kernel trusts none of that: a command that is stale
-// or illegal does nothing, so a policy that is wrong, or hostile, cannot pass the cap, change a result or let an owner
-// check itself. It can waste time and budget, give tasks up, and steer placement, all of it in the transcript.
+// It draws cards and lots, checks the cap, charges, judges reports, applies merges and writes the transcript. What to deal,
+// when, and to which machine is decided by a policy outside the log. The policy is handed only what is in policy.go: a [View]
+// that it cannot change, and [Commands] and offers, of which one that is stale or illegal does nothing. The directory's news,
+// machines' reports and the customer's answers are written by other code, and the kernel takes those to be what was said.
+// So a policy that is wrong, or hostile, cannot pass the cap, change a result or let an owner check itself.
+// It can waste time and budget, give tasks up, and steer placement, all of it in the transcript.
 //
-// The argument, with the place where each step is kept:
+// The argument, with the place where each step is kept. Those that are marked * also assert it, by [invariant].
 //
-// Cap. Keys are made only from a [Grant], and only [Kernel.grant] makes one. It does so only for a task in which the
-// machine's owner has an attempt. Only [Job.draw] adds one that can be granted, after charging the owner for every group
-// under the task that it has not read. A split, a rerun and [Kernel.Assemble] copy attempts that were charged before, and
-// a charged attempt is never removed. So an owner's account is the number of distinct groups that it can read.
-// A charge that would pass the limit is refused, and the limit never passes the cap. The only other change to an
+// Cap. Keys are made only from a [Grant], and only [Kernel.grant]* makes one. It does so only for a task in which the
+// machine's owner has an attempt. Only [Job.charge]* adds one that can be granted, after charging the owner for every group
+// under the task that it has not read. A split and a rerun copy attempts that were charged before, a charged attempt is
+// never removed, and a job that was dropped never opens again. So an owner's account is the number of distinct groups that it
+// can read. A charge that would pass the limit is refused, and the limit never passes the cap. The only other change to an
 // account is a recount from the attempts, as after a merge; an owner who is then over the cap gets no Grant again.
-// A Grant exists only in the outcome of a committed entry, so its charge is durable.
+// [Kernel.follow] skips no merge. A Grant exists only in the outcome of a committed entry, so its charge is durable.
 //
-// One result. Only [Job.accept] stores a result, and only for a task that is open. No verdict leads back to open.
+// One result. Only [Job.accept]* stores a result, and only for a task that is open. [Job.setVerdict]* never leads back to open.
 //
 // Independence. An owner has at most one live attempt at a task, and so one vote, however many of its machines are handed
 // the task: [Job.price] refuses it a second, and a merge voids all but one. The same two keep an owner from being on
-// both sides of a combine.
+// both sides of a combine, and from confirming a result that a combine has shown it.
 //
-// Placement. A command names a deck, never a card. The card follows from the job's seed and the draws before it, and
-// every draw and every change to a deck is in the transcript, for the audit to replay. A deck may hold one card, though,
-// so it is the policy's window and its choice of who draws that keep an owner from knowing what it will get.
+// Held, never widened. The cap is in the job's order, which no command changes, and [Job.setLimit] keeps within it. When no
+// owner has room for a card, a draw gives nothing and the card stays. [Job.finishIfDone] is the only way to finish, so the job
+// then waits, or is cancelled, or names the tasks that were given up. An overrun or a dispute stops [Job.Dealing] until the
+// customer answers that very finding, and an answer raises nothing. Putting the reason into words is left to the policy's side.
+//
+// Placement. An offer of a fresh card names no card: that follows from the job's seed and the draws before it. Every other card
+// goes only to an owner whom [Job.drawLot] has named by the seed, and nothing that a machine says enters into a lot. All of it
+// is in the transcript, for the audit to replay. The policy is not shown the seed. It does choose the window, when a lot is
+// drawn, the least room and whom to pass over, so the audit reports what came of those.
 //
 // The package has no I/O, clock, goroutine or dependence on map order, so replicas that apply the same entries agree.
 package kernel

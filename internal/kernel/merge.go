@@ -64,27 +64,6 @@ func (j *Job) CatchUp(merges []roster.Merge) {
 	}
 }
 
-// recallMerges gives a loaded archive's roster the merges in its transcript, and reports whether it found them all.
-func (j *Job) recallMerges() (whole bool) {
-	records := j.transcript.Records()
-	for whole = true; whole && len(records) > 0 && len(j.Merges()) < j.merges; records = records[1:] {
-		err := transcript.Read(records[0], func(event transcript.Event) error {
-			if event.Kind == transcript.Merge {
-				merge := make(roster.Merge, len(event.List))
-				for i, e := range event.List {
-					merge[i] = ident.Enrollment(e)
-				}
-				if whole = whole && len(merge) > 0 && slices.Max(merge) <= ident.MaxEnrollment; whole {
-					j.shard.roster.Merge(merge)
-				}
-			}
-			return nil
-		})
-		whole = whole && err == nil
-	}
-	return whole && len(j.Merges()) == j.merges
-}
-
 // Merges returns those that the job has applied.
 func (j *Job) Merges() []roster.Merge { return j.shard.roster.Merges() }
 

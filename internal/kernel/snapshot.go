@@ -37,7 +37,7 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 	j := &Job{shard: new(Kernel)}
 	err := image.Load(r, ArchiveHeader, func(im *image.Image) {
 		j.visit(im)
-		im.Check(j.Ended() && j.recallMerges())
+		im.Check(j.Ended() && j.transcript.Recall(&j.shard.roster, j.merges))
 	})
 	if err != nil {
 		return nil, err

@@ -20,14 +20,15 @@ func cleanRun(groups uint32) *audit.Bundle {
 		return k.Apply(append(kernel.NewEntry(nil), commands...), true)
 	}
 	rig.Supply(run)
-	apply(kernel.Entry(nil).SetLimit(run.ID, groups/400).SetWindow(run.ID, 40_000))
-	offers := []kernel.Offer{{Job: 1, Deck: kernel.Combines, N: 1}, {Job: 1, Deck: kernel.Fresh, N: 4}}
+	apply(kernel.Entry(nil).Decided(kernel.Commands{}.SetLimit(run.ID, groups/400).SetWindow(run.ID, 40_000).SetTickets(run.ID, 4096)))
+	won := make([][]kernel.Offer, owners)
 	reports, accepted := make([][]kernel.Report, owners), []uint32{}
 	for n := uint64(0); !run.Job.Ended(); n++ {
 		who := n % owners
-		turn := kernel.Turn{Machine: ident.Machine(who + 1), Enrollment: ident.Enrollment(who + 1), Seq: n + 1, Reports: reports[who], Want: 4, Offers: offers}
+		offers := append(won[who], kernel.Offer{Job: 1, Deck: kernel.Fresh, N: 4})
+		turn := kernel.Turn{Machine: ident.Machine(who + 1), Enrollment: ident.Enrollment(who + 1), Seq: n + 1, Reports: reports[who], Want: uint8(3 + len(offers)), Offers: offers}
 		reply := apply(kernel.Entry(nil).Turn(&turn)).Replies[0]
-		reports[who] = nil
+		reports[who], won[who] = nil, nil
 		for _, grant := range reply.Grants {
 			reports[who] = append(reports[who], kernel.Report{Held: grant.Held(), Sealed: []byte("label")})
 		}
@@ -36,7 +37,11 @@ func cleanRun(groups uint32) *audit.Bundle {
 				continue
 			}
 			if accepted = append(accepted, closed.Task.Index()); len(accepted) == fanIn {
-				apply(kernel.Entry(nil).FormCombine(run.ID, accepted))
+				task := ident.CombineTask(run.Job.Counts().Combines)
+				apply(kernel.Entry(nil).Decided(kernel.Commands{}.FormCombine(run.ID, accepted).DrawLot(run.ID, task, kernel.Lot{Names: 5})))
+				for _, e := range run.Job.View().Named(task)[:2] {
+					won[e-1] = append(won[e-1], kernel.Offer{Job: 1, Deck: kernel.Won, N: 1, Task: task})
+				}
 				accepted = nil
 			}
 		}

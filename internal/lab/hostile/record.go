@@ -101,6 +101,9 @@ func adoptRun(r *Rig, j *kernel.Job) *Run {
 	run.stored = run.terms.Groups
 	for n := range j.Attempts() {
 		e, task := j.Attempt(n)
+		if run.combined[pair{e, task}] {
+			continue // it stands for a combine that was split
+		}
 		run.give(e, task, run.groupsUnder(task))
 		if !slices.Contains(slices.Collect(j.Pending(task)), e) {
 			run.claims[task] = append(run.claims[task], claim{enrollment: e})
@@ -248,7 +251,7 @@ func (run *Run) result(task ident.Task) job.Result {
 func (run *Run) confirmed(result job.Result) bool {
 	faulty, owners := run.Job.Standing(result.Task).Answer.Faulty(), map[ident.Enrollment]bool{}
 	for n, c := range run.claims[result.Task] {
-		if (c.sealed == nil || bytes.Equal(c.sealed, result.Sealed)) && c.faulty == faulty && !run.ownWork(c.enrollment, result.Task) &&
+		if (c.sealed == nil || bytes.Equal(c.sealed, result.Sealed) && c.faulty == faulty) && !run.ownWork(c.enrollment, result.Task) &&
 			(c.sealed == nil || !run.prompted(c.enrollment, result.Task, n)) {
 			owners[run.rig.record.membersOf(c.enrollment)[0]] = true
 		}

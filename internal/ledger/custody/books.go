@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 
 	"capline/internal/base/paged"
@@ -13,19 +14,23 @@ import (
 // catchUpStep is how many earlier attempts the books take in after each entry, which is about a millisecond's work.
 const catchUpStep = 1 << 15
 
-// Books are a leader's second opinion on the cap. They never read the kernel's accounts. They keep their own set of
-// who has had which group, from the grants on their way to release, and refuse a reply that would make it too large.
+// Books are a leader's second opinion on the cap. They never read the kernel's accounts. They keep each job's cap as they first saw it,
+// and their own set of who has had which group, from the grants on their way to release, and refuse a reply that would make it too large.
 //
 // What was given out before a change of leader, or a merge, is taken in from the kernel's attempts over the next entries.
 // Until then the set is too small, so it refuses nothing that is right.
 type Books struct {
 	merges int
 	jobs   map[uint32]*book
+	// caps has those of the shard's jobs, as of version.
+	caps    map[ident.Job]uint32
+	version uint64
 }
 
 // A book is the set of one job.
 type book struct {
 	job *kernel.Job
+	cap uint32
 	// readers is indexed by group, and counts by owner. overflow has the further readers of groups that have many.
 	readers  paged.List[readers]
 	overflow paged.List[readers]
@@ -55,6 +60,9 @@ func (b *Books) Clear(applied replica.Applied[kernel.Outcome], k *kernel.Kernel)
 	if b.jobs == nil || b.merges != k.MergeCount() {
 		b.jobs, b.merges = map[uint32]*book{}, k.MergeCount()
 	}
+	if b.caps == nil || b.version != k.Version() {
+		b.copyCaps(k)
+	}
 	cleared := Cleared{replies: applied.Outcome().Replies}
 	for i := range cleared.replies {
 		if !b.enter(k, &cleared.replies[i]) {
@@ -74,6 +82,14 @@ func (b *Books) Clear(applied replica.Applied[kernel.Outcome], k *kernel.Kernel)
 	return cleared
 }
 
+func (b *Books) copyCaps(k *kernel.Kernel) {
+	caps := map[ident.Job]uint32{}
+	for _, j := range k.Jobs() {
+		caps[j.Order().ID] = cmp.Or(b.caps[j.Order().ID], j.Order().Terms.Cap)
+	}
+	b.caps, b.version = caps, k.Version()
+}
+
 func (b *Books) enter(k *kernel.Kernel, reply *kernel.Reply) (within bool) {
 	var bk *book
 	for i := range reply.Grants {
@@ -88,7 +104,7 @@ func (b *Books) enter(k *kernel.Kernel, reply *kernel.Reply) (within bool) {
 			}
 		}
 		owner := k.Owner(enrollment)
-		if bk.add(owner, grant.Held().Task); bk.counts[owner] > grant.Order().Terms.Cap {
+		if bk.add(owner, grant.Held().Task); bk.counts[owner] > bk.cap {
 			return false
 		}
 	}
@@ -98,7 +114,7 @@ func (b *Books) enter(k *kernel.Kernel, reply *kernel.Reply) (within bool) {
 func (b *Books) bookOf(k *kernel.Kernel, grant *kernel.Grant) *book {
 	number := grant.Held().Job
 	if j := k.Job(grant.Order().ID); b.jobs[number] == nil && j != nil {
-		b.jobs[number] = &book{job: j, end: j.Attempts()}
+		b.jobs[number] = &book{job: j, cap: b.caps[j.Order().ID], end: j.Attempts()}
 	}
 	return b.jobs[number]
 }

@@ -11,6 +11,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/exchange"
@@ -43,7 +44,7 @@ func newShard(t *testing.T) *shard {
 	o := order(t)
 	o.Terms.Checks, o.Terms.Combine = 1, true
 	s.commit(kernel.NewEntry(nil).Follow(&feed.Update{To: 1, Open: []job.Order{*o}}).
-		Store(o.ID, 0, o.Terms.Groups, ident.Hash{}).SetLimit(o.ID, o.Terms.Cap).SetWindow(o.ID, 200))
+		Store(o.ID, 0, o.Terms.Groups, ident.Hash{}).Decided(kernel.Commands{}.SetLimit(o.ID, o.Terms.Cap).SetWindow(o.ID, 200)))
 	return s
 }
 
@@ -56,7 +57,7 @@ func (s *shard) commit(entry kernel.Entry) *custody.Cleared {
 // draw has machine 2e of enrollment e draw from a deck.
 func (s *shard) draw(e ident.Enrollment, seq uint64, deck kernel.Deck, n uint8) *custody.Cleared {
 	return s.commit(kernel.NewEntry(nil).Turn(&kernel.Turn{
-		Machine: ident.Machine(2 * e), Enrollment: e, Seq: seq, Want: n, Offers: []kernel.Offer{{Job: 1, Deck: deck, N: n}},
+		Machine: ident.Machine(2 * e), Enrollment: e, Seq: seq, Want: n, Offers: []kernel.Offer{{Job: 1, Deck: deck, N: n, Task: ident.CombineTask(0)}},
 	}))
 }
 
@@ -81,6 +82,16 @@ func TestNoKeyLeavesPastTheCapEvenIfTheKernelForgetsItsCharges(t *testing.T) {
 	cleared := s.draw(2, 1, kernel.Fresh, 1)
 	if sealed, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Reply{}, nil); len(cleared.Replies()[0].Grants) != 1 || !errors.Is(err, custody.ErrOverCap) || sealed != nil {
 		t.Errorf("got %d bytes and %v", len(sealed), err)
+	}
+}
+
+func TestNoKeyLeavesPastTheCapEvenIfTheKernelsCopyOfItIsRaised(t *testing.T) {
+	s := newShard(t)
+	s.group.Inspect(func() { s.k.Jobs()[0].Order().Terms.Cap = 50 })
+	s.commit(kernel.NewEntry(nil).Follow(&feed.Update{From: 1, To: 2, Merges: []roster.Merge{{8, 9}}}).Decided(kernel.Commands{}.SetLimit(secret.ID(), 50)))
+	cleared := s.draw(2, 1, kernel.Fresh, 6)
+	if _, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Reply{}, nil); len(cleared.Replies()[0].Grants) != 6 || !errors.Is(err, custody.ErrOverCap) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -112,9 +123,10 @@ func TestAReplyOpensOnlyForTheChargedMachineAndGivesACombinerNoGroupKey(t *testi
 	for !s.k.Jobs()[0].Combinable(group) {
 		group++
 	}
-	s.commit(kernel.NewEntry(nil).FormCombine(secret.ID(), []uint32{group}))
+	s.commit(kernel.NewEntry(nil).Decided(kernel.Commands{}.FormCombine(secret.ID(), []uint32{group}).
+		List(secret.ID(), []ident.Enrollment{2}).DrawLot(secret.ID(), ident.CombineTask(0), kernel.Lot{Names: 1, Listed: true})))
 	s.draw(2, 1, kernel.Fresh, 1)
-	s.draw(2, 2, kernel.Combines, 1)
+	s.draw(2, 2, kernel.Won, 1)
 	cleared := s.draw(2, 0, kernel.Fresh, 0)
 	sealed, err := vault.Releaser().Release(nil, cleared, 0, receipt, exchange.Reply{}, nil)
 	check(t, err)

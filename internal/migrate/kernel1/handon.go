@@ -21,9 +21,31 @@ func (k *Kernel) HandOn() func(io.Writer) error {
 	for _, j := range k.jobs {
 		if j.record(transcript.Event{Kind: transcript.Open, Number: nextTranscriptVersion}); j.Ended() {
 			j.transcript.CloseRecord()
+		} else {
+			j.voidPrompted()
 		}
 	}
 	return k.captureAsNext()
+}
+
+// voidPrompted does for the merges so far what the next kernel does at each: an owner whom a combine has shown
+// a group's result loses the attempt at that group which it has yet to answer.
+func (j *Job) voidPrompted() {
+	for at := range j.attempts.Len() {
+		a := *j.attempts.Peek(at)
+		if a.state() != pending || a.task.IsCombine() || !j.shard.roster.Merged(a.enrollment()) {
+			continue
+		}
+		owner, covering := j.owner(a.enrollment()), j.peek(a.task).combine
+		shown := covering != 0 && j.acquaintance(owner, ident.CombineTask(covering-1)) != stranger
+		for _, other := range j.attemptsAt(a.task) {
+			shown = shown || other.state() == glimpsed && j.owner(other.enrollment()) == owner
+		}
+		if shown {
+			j.setState(at, void)
+			j.recordAttempt(transcript.Void, a.enrollment(), a.task, 0)
+		}
+	}
 }
 
 // Alone returns the function that writes, as the next kernel's snapshot, a shard that has only this job.

@@ -43,14 +43,6 @@ func (j *Job) recordMerge(merge roster.Merge) {
 	j.merges++
 }
 
-// CatchUp applies to a loaded archive those of the directory's merges that it has not seen.
-func (j *Job) CatchUp(merges []roster.Merge) {
-	for _, merge := range merges[min(j.merges, len(merges)):] {
-		j.shard.roster.Merge(merge)
-		j.applyMerge()
-	}
-}
-
 // An overlap is what some enrollments have read between them.
 type overlap struct {
 	exposure uint32

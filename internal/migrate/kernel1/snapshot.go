@@ -36,15 +36,18 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 	j := &Job{shard: new(Kernel)}
 	err := image.Load(r, ArchiveHeader, func(im *image.Image) {
 		j.visit(im)
-		im.Check(j.Ended() && j.merges >= 0 && j.merges <= len(merges))
+		im.Check(j.Ended() && j.transcript.Recall(&j.shard.roster, j.merges))
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, merge := range merges[:j.merges] {
-		j.shard.roster.Merge(merge)
+	// The release went by position, which comes to the same unless a restore has changed the list.
+	for _, merge := range merges {
+		if !j.shard.roster.Implies(merge) {
+			j.shard.roster.Merge(merge)
+			j.applyMerge()
+		}
 	}
-	j.CatchUp(merges)
 	return j, nil
 }
 

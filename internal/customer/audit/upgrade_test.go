@@ -1,0 +1,93 @@
+package audit_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"capline/internal/customer/audit"
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/lab/hostile"
+	"capline/internal/migrate"
+	"capline/internal/proto/ident"
+)
+
+// A stopped shard is one that release 59ac79b's own hostile policy left with a job that had retries and combines in its decks.
+type stopped struct {
+	Snapshot, Manifest, Proof []byte
+	// Checkpoint was signed a little earlier.
+	Checkpoint string
+	// Archive is the job, cancelled there. Merged is what the release signed for it after the Later merges.
+	Archive []byte
+	Later   []roster.Merge
+	Merged  string
+}
+
+func eachStoppedShard(t *testing.T, test func(t *testing.T, seed uint64, shard stopped)) {
+	var shards []stopped
+	stored := must(os.ReadFile("testdata/59ac79b-stopped.gob.gz"))
+	must(0, gob.NewDecoder(must(gzip.NewReader(bytes.NewReader(stored)))).Decode(&shards))
+	for n, shard := range shards {
+		t.Run(fmt.Sprint(n), func(t *testing.T) { test(t, uint64(n), shard) })
+	}
+}
+
+func TestAJobThatRelease59ac79bLeftRunningGoesOnByLotAndPasses(t *testing.T) {
+	eachStoppedShard(t, func(t *testing.T, seed uint64, shard stopped) {
+		k := new(kernel.Kernel)
+		m := migrate.Shard(k)
+		must(0, m.Restore(bytes.NewReader(shard.Snapshot)))
+		m.Apply(kernel.NewEntry(nil), false)
+		c := &cluster{Rig: hostile.Adopt(seed, k)}
+		run, signed := c.Runs[0], audit.Checkpoint{Source: "the release", Note: []byte(shard.Checkpoint)}
+		run.Manifest, run.Proof = shard.Manifest, shard.Proof
+		c.pass(t, run, signed)
+		checkNoCombinerMayVote(t, k, run.Job)
+		c.Storm(80)
+		c.Finish(run)
+		report := c.pass(t, run, signed)
+		if report.UpgradedAt == 0 || !report.State.Ended() || report.Lots.Drawn == 0 {
+			t.Fatalf("%+v", report.Recount)
+		}
+		if report.Lots.Unverified > 0 {
+			wantWords(t, report, report.Verdict, "An earlier release chose who got")
+		}
+	})
+}
+
+// That release's merges left such an owner its attempt, with which it could confirm a result that it had been shown.
+func checkNoCombinerMayVote(t *testing.T, k *kernel.Kernel, j *kernel.Job) {
+	for n := range j.Attempts() {
+		if e, task := j.Attempt(n); task.IsCombine() {
+			for _, group := range j.Inputs(task) {
+				for pending := range j.Pending(ident.GroupTask(group)) {
+					if k.Owner(pending) == k.Owner(e) {
+						t.Errorf("the owner of enrollment %d has read %v, and may yet vote on group %d", e, task, group)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The directory's list leaves out the job's own merges here, as it may after a restore.
+func TestAnArchiveOfRelease59ac79bTakesLaterMergesAsThatReleaseDid(t *testing.T) {
+	eachStoppedShard(t, func(t *testing.T, _ uint64, shard stopped) {
+		own := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), nil)).Merges()
+		for _, merges := range [][]roster.Merge{slices.Concat(own, shard.Later), shard.Later} {
+			j := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), merges))
+			bundle := sign(j.Order().ID, shard.Manifest, shard.Proof, j.Transcript())
+			if string(bundle.Checkpoint) != shard.Merged || migrate.CanCatchUp(j) {
+				t.Fatal("the transcript would fork from one that the release has signed")
+			}
+			if report := verify(t, bundle, audit.Known{}); report.Verdict == audit.Failed {
+				t.Fatal(report.Violation)
+			}
+		}
+	})
+}
