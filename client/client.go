@@ -7,8 +7,9 @@
 // The folder holds the only lasting copy of the secret, and of the documents' IDs, which never leave this machine.
 // Losing the folder loses the results.
 //
-// The cap is counted for each upload, over all its runs: use [Client.Rerun] to run documents again. The capline command
-// remembers which documents it has sent, and sends none twice; a program that does lets an owner read a share of each upload.
+// The cap is counted for each upload, over all its runs: use [Client.Rerun] to run documents again. Submit refuses
+// documents that the customer has sent before, from any machine. That takes the customer's key, which the first Submit
+// makes and keeps beside its job. To submit from elsewhere, use the token that [Client.SharedLogin] returns.
 //
 // Every call is safe to repeat, and rides out dead placers and elections by itself. [CodeOf] tells errors apart.
 package client
@@ -18,8 +19,10 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
+	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 	"capline/internal/worker/function"
 )
@@ -32,12 +35,18 @@ type Options struct {
 	Patience time.Duration
 	// Dial, if set, opens the connections to placers, in place of TCP and any proxy. TLS is added to them.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// SentDir keeps the customer's key, and a copy of its record of sent documents. The default is "sent" beside the jobs' folders.
+	SentDir string
 }
 
 // A Client makes calls under one customer's or operator's token. It is safe for concurrent use.
 type Client struct {
-	caller *api.Caller
-	loader *function.Loader
+	caller  *api.Caller
+	loader  *function.Loader
+	sentDir string
+	keys    *sent.Keyring
+	// beingOpened has the sent.List of each job that is being opened, by its ID.
+	beingOpened sync.Map
 }
 
 // modules is shared, so that a module is compiled once for its job's terms and its results.
@@ -54,7 +63,7 @@ func New(token string, options Options) (*Client, error) {
 	}
 	caller := api.NewCallerVia(parsed, options.Dial)
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
-	return &Client{caller: caller, loader: modules}, nil
+	return &Client{caller: caller, loader: modules, sentDir: options.SentDir, keys: sent.NewKeyring(parsed.Key)}, nil
 }
 
 // Close closes idle connections.

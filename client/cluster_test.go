@@ -134,7 +134,7 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 		Packs []api.StoredPack
 	}
 	body, err := call.Request()
-	if err == nil {
+	if err == nil && call.Method != api.SetListKey.Name {
 		err = json.Unmarshal(body, &request)
 	}
 	if err != nil {
@@ -144,6 +144,12 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 	switch call.Method {
 	case api.InnerKey.Name:
 		return api.CurrentInnerKey(), nil
+	case api.Lists.Name: // The lists are tested against real ledgers. Here every submit is its account's first.
+		return api.ListIndex{}, nil
+	case api.SetListKey.Name:
+		return json.RawMessage(body), nil
+	case api.PutList.Name:
+		return api.None{}, nil
 	case api.Prepare.Name:
 		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, ticket.Claim{Job: id, Manifest: m.opened[id]}, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil
 	case api.Submit.Name:

@@ -24,6 +24,9 @@ type Input struct {
 	Index Index
 	// Fingerprint, if set, identifies the documents, their IDs and their grouping, for FindUnsubmitted.
 	Fingerprint [32]byte
+	// Digests, if set, yields the DigestOf each document, in any order and as often as asked. Without it the input
+	// is read once more, before the job opens, to be compared with what was sent before.
+	Digests iter.Seq[Digest]
 }
 
 // InputOf returns the Input of groups that are in memory.
@@ -58,6 +61,8 @@ type JobOptions struct {
 	Function Function
 	// DiscardIDs keeps no document IDs, for a caller that reads results by group.
 	DiscardIDs bool
+	// FreshBudget sends documents even if they were sent before. Every owner may then read a further share of those.
+	FreshBudget bool
 }
 
 // Terms returns what the options ask of the cluster for a job of so many groups. It loads the module, if there

@@ -51,6 +51,8 @@ type Job struct {
 	// mu guards course, which only the holder of the folder's lock changes.
 	mu     sync.Mutex
 	course jobCourse
+	// clear has jobs that are known to share no document with this one.
+	clear []JobID
 }
 
 // A jobRecord is what never changes about a job.
@@ -64,6 +66,9 @@ type jobRecord struct {
 	Terms       Terms      `json:"terms"`
 	Fingerprint ident.Hash `json:"input_fingerprint,omitzero"`
 	DiscardIDs  bool       `json:"discard_ids,omitempty"`
+	FreshBudget bool       `json:"fresh_budget,omitempty"`
+	// Listed is unset for a job that an earlier release made.
+	Listed bool `json:"listed,omitempty"`
 	// A rerun has its documents from Input, and the results that it leaves out from the job that it Completes.
 	Input     JobID `json:"input,omitzero"`
 	Completes JobID `json:"completes,omitzero"`
@@ -92,7 +97,7 @@ func NewJob(root string, in Input, options JobOptions) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newJob(root, jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs}, options.Module)
+	return newJob(root, jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, Listed: true}, options.Module)
 }
 
 // newJob gives a record its secrets, and saves it.
@@ -149,7 +154,7 @@ func FindUnsubmitted(root string, in Input, options JobOptions) (*Job, error) {
 	}
 	for j, err := range jobsUnder(root) {
 		if err != nil || !j.course.Settled && j.record.Fingerprint == in.Fingerprint && j.record.Terms == terms &&
-			j.record.Name == options.Name && j.record.DiscardIDs == options.DiscardIDs {
+			j.record.Name == options.Name && j.record.DiscardIDs == options.DiscardIDs && (j.Offered() || j.record.FreshBudget == options.FreshBudget) {
 			return j, err
 		}
 	}

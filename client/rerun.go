@@ -194,7 +194,7 @@ func (c *Client) openRerun(ctx context.Context, j *Job, m *pack.Manifest) (JobSt
 			return JobStatus{}, err
 		}
 	}
-	status, err := c.open(ctx, j, hash)
+	status, err := c.open(ctx, j, hash, nil)
 	if err != nil {
 		return status, err
 	}

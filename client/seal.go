@@ -41,6 +41,9 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 		return err
 	}
 	defer k.close()
+	if err := j.saveDigests(ctx, in); err != nil {
+		return err
+	}
 	var mu sync.Mutex
 	done := Progress{TotalGroups: in.Groups}
 	return k.eachPack(ctx, wants(true), func(_ context.Context, p *part, data []byte) error {

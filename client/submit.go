@@ -18,7 +18,7 @@ import (
 //
 // Repeating Submit carries on an interrupted upload, or returns the job that is already there. A job that no fleet
 // could run, or that the ledgers have no memory for, is Refused before any group is uploaded.
-// One that lacks owners is opened and held.
+// So is one with documents that were sent before: see [AlreadySent] and [ErrNoKey]. One that lacks owners is opened and held.
 func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Progress)) (JobStatus, error) {
 	unlock, err := j.lock()
 	if err != nil {
@@ -37,7 +37,7 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 	var status JobStatus
 	isOpen := prepared.Submitted != ident.Hash{}
 	if isOpen {
-		if status, err = c.open(ctx, j, prepared.Submitted); err != nil {
+		if status, err = c.open(ctx, j, prepared.Submitted, nil); err != nil {
 			return JobStatus{}, err
 		}
 	} else if err := j.checkOfferable(prepared.Incarnation); err != nil {
@@ -78,8 +78,8 @@ func (j *Job) checkOfferable(incarnation ident.Hash) error {
 }
 
 // open is safe to repeat.
-func (c *Client) open(ctx context.Context, j *Job, manifest ident.Hash) (JobStatus, error) {
-	request := api.SubmitRequest{Secret: j.record.Secret, Manifest: manifest, Name: j.record.Name}
+func (c *Client) open(ctx context.Context, j *Job, manifest ident.Hash, compared *api.Compared) (JobStatus, error) {
+	request := api.SubmitRequest{Secret: j.record.Secret, Manifest: manifest, Name: j.record.Name, Compared: compared}
 	if j.input != nil {
 		request.Input = j.input.record.Secret
 	}
@@ -94,7 +94,7 @@ func (c *Client) prepare(ctx context.Context, j *Job) (api.Prepared, error) {
 func (j *Job) settle() error {
 	course := j.courseSoFar()
 	course.Settled = true
-	return errors.Join(j.save(course), os.RemoveAll(j.path(spoolDir)))
+	return errors.Join(j.save(course), os.RemoveAll(j.path(spoolDir)), os.RemoveAll(j.path(listFile)), os.RemoveAll(j.path(digestsFile)))
 }
 
 // upload opens the job, unless status is its own already, and brings the rest of its packs into the store.
@@ -113,10 +113,7 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	case hash:
 		u.resuming = true
 	case ident.Hash{}:
-		err = c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data)
-		if err == nil {
-			status, err = c.open(ctx, j, hash)
-		}
+		status, err = c.openUpload(ctx, j, in, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.renewTicket(ctx)
 		}

@@ -117,8 +117,9 @@ func submitsEveryGroup(t *testing.T, inputOf func([][]Document) Input) {
 	}
 }
 
-func TestTheJobOpensFromItsHeaderBeforeAnyGroupIsRead(t *testing.T) {
+func TestAJobWithDigestsOpensFromItsHeaderBeforeAnyGroupIsRead(t *testing.T) {
 	m, in := newCluster(t, 1), indexed(fourPacks())
+	in.Digests = slices.Values([]Digest{{Text: 1}})
 	j, first := must(NewJob(t.TempDir(), in, halfCap)), true
 	status := must(m.client(Options{}).Submit(t.Context(), j, in, func(p Progress) {
 		if reads := in.Index.(*index).reads.Load(); first && (reads > 0 || p.Groups > 0 || len(m.opened) == 0) {

@@ -60,7 +60,7 @@ func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) 
 	p.ok("delete", first, "--yes", "--with-reruns")
 	p.exits(6, "already sent", "submit", input, "--group-size", "1", "--cap", "50%")
 	must(t, filepath.WalkDir(filepath.Join(p.home, "cluster"), func(path string, entry os.DirEntry, _ error) error {
-		if entry != nil && !entry.IsDir() && strings.Contains(filepath.ToSlash(path), "/archives/") {
+		if path = filepath.ToSlash(path); entry != nil && !entry.IsDir() && strings.Contains(path, "/archives/") && !strings.Contains(path, "/archives/sent/") {
 			t.Errorf("%s outlived the documents", path)
 		}
 		return nil

@@ -60,7 +60,8 @@ func TestTheSameDocumentsNeverOpenASecondBudget(t *testing.T) {
 	t.Parallel()
 	p, texts := newCluster(t), numbered(0, 40)
 	folder, lines := folderOf(t, texts), linesOf(texts)
-	id := p.ok("submit", folder, "--cap", "50%")
+	p.addWorkers("owner", 11)
+	id := p.ok("submit", folder, "--cap", "50%", "--wait")
 
 	slices.Reverse(lines)
 	for _, again := range []string{folder, folderOf(t, texts), jsonlOf(t, lines)} {
@@ -89,12 +90,15 @@ func TestTheSameDocumentsNeverOpenASecondBudget(t *testing.T) {
 		t.Errorf("after %s came %s, and then %s", id, second, again)
 	}
 
-	record := filepath.Join(p.home, "sent", second)
+	// The profile's copy of a list is only a copy.
+	record := filepath.Join(p.home, "sent", "lists", second)
 	data, err := os.ReadFile(record)
 	must(t, err)
 	data[len(data)-20]++
 	must(t, os.WriteFile(record, data, 0o600))
-	p.exits(1, "damaged", "submit", folder, "--cap", "50%")
+	if again := p.ok("submit", folder, "--cap", "50%"); again != second {
+		t.Errorf("with a damaged list, %s was followed by %s", second, again)
+	}
 }
 
 func TestSubmitsAtOnceOnDifferentTermsOpenOneJob(t *testing.T) {

@@ -124,7 +124,7 @@ func TestTheDocumentedPoliciesRunAClusterAndKeepPlacersToJobs(t *testing.T) {
 	a.ok("delete", id, "--yes")
 	a.ok("delete", second, "--yes")
 	for info, err := range ledger.List(ctx, "") {
-		if must(t, err); strings.Contains(info.Key, id) && !strings.HasPrefix(info.Key, "uploads/") {
+		if must(t, err); strings.Contains(info.Key, id) && !strings.HasPrefix(info.Key, "uploads/") && !strings.HasPrefix(info.Key, "archives/sent/") {
 			t.Errorf("%s is left", info.Key)
 		}
 	}

@@ -17,7 +17,7 @@ var release = flag.String("release", "", "keep what this code stores in testdata
 
 // keep uses a new cluster for a while, and zips up the keepsake. It never replaces a release's file.
 func keep(t *testing.T, path string) {
-	k := keepsake{t, t.TempDir()}
+	k := keepsake{t, t.TempDir(), filepath.Base(path)}
 	operator, customer := k.person("operator"), k.person("customer")
 	operator.ok("init", k.path("servers"), "--ledgers", keptLedgers, "--placers", keptPlacer, "--blobs", k.path("blobs"))
 	token, err := os.ReadFile(k.path("servers", "operator.token"))

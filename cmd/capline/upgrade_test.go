@@ -26,8 +26,9 @@ import (
 //	people/NAME      the profiles of the operator, the customer, and the volunteers who have read their whole share
 //	said/NAME        what the release printed or saved
 type keepsake struct {
-	t    *testing.T
-	root string
+	t       *testing.T
+	root    string
+	release string
 }
 
 // A cluster's addresses are in its logs and tokens, so a keepsake's are fixed. They lie below those of `capline up`.
@@ -100,6 +101,9 @@ func (k keepsake) checkRestart() {
 	k.up(k.root)
 	k.checkAccountsAndEndedJob()
 	k.checkHalfway()
+	if k.release != "today.zip" {
+		k.checkOneBudget()
+	}
 	customer.refusesAgain("already has all of these documents", folderOf(t, documents(keptGroups)), "--cap", "50%")
 
 	// The owners who read their share before the upgrade come back first, and must get nothing more.
@@ -205,7 +209,7 @@ func (k keepsake) same(name, today string) {
 }
 
 func unpack(t *testing.T, path string) keepsake {
-	k := keepsake{t, t.TempDir()}
+	k := keepsake{t, t.TempDir(), filepath.Base(path)}
 	archive, err := zip.OpenReader(path)
 	must(t, err)
 	must(t, os.CopyFS(k.root, archive))

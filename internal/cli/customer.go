@@ -17,7 +17,7 @@ func (a *app) connect(roles ...profile.Role) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(token.Encode(), client.Options{Patience: max(a.patience, 1)})
+	return a.clientFor(token)
 }
 
 // A viewpoint is the role in which a command that both customers and operators have will act.

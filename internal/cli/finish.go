@@ -78,7 +78,7 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		if err != nil {
 			return nil, usageErrorf("%w: give the input that was submitted", err)
 		}
-		if i := slices.IndexFunc(rows, func(row uint32) bool { return likeness != nil && likeness[row] != sent.Same }); i >= 0 && group < local.Terms().Groups {
+		if i := slices.IndexFunc(rows, func(row uint32) bool { return likeness != nil && likeness[row] != sent.Same && likeness[row] != sent.Namesake }); i >= 0 && group < local.Terms().Groups {
 			return nil, usageErrorf("document %q is not as it was when the job was submitted: give that input, with the same flags for reading it", ids[i])
 		}
 		return docs, nil
@@ -110,17 +110,16 @@ func (a *app) finishOptions(ctx context.Context, local *client.Job, flags finish
 
 // likenessTo compares an input with what a job sent. It returns nil if this profile has no record of that.
 func (a *app) likenessTo(ctx context.Context, id client.JobID, in *intake.Input) ([]sent.Likeness, error) {
-	book, err := a.openBook(ctx)
+	book, err := a.localBook(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	defer book.Close()
-	entry, found := book.Find(id)
-	if !found {
-		return nil, nil
+	list, found, err := book.Find(id)
+	if !found || list.Documents == 0 {
+		return nil, err
 	}
-	likeness, _, err := book.Index(in).Compare(entry)
-	return likeness, err
+	match, err := sent.NewIndex(digestsOf(in, sent.All)).Compare(list)
+	return match.Likeness, err
 }
 
 // runHere shows the progress of one of the client's ways to run groups on this machine.

@@ -1,66 +1,21 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"os"
-	"path/filepath"
+	"iter"
 	"slices"
 	"strings"
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
+	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
 )
-
-// openBook opens the profile's record of the documents that it has sent. The caller closes it.
-func (a *app) openBook(ctx context.Context) (*sent.Book, error) {
-	home, err := a.profile()
-	if err != nil {
-		return nil, err
-	}
-	book, err := sent.Open(ctx, filepath.Join(home.Dir, "sent"))
-	if err != nil {
-		return nil, err
-	}
-	if err := a.recordEarlyJobs(book); err != nil {
-		book.Close()
-		return nil, err
-	}
-	return book, nil
-}
-
-// recordEarlyJobs enters the jobs that the first release submitted, which kept only their documents' IDs.
-func (a *app) recordEarlyJobs(book *sent.Book) error {
-	root, err := a.jobsRoot()
-	if err != nil {
-		return err
-	}
-	folders, _ := os.ReadDir(root) // A new profile has none.
-	for _, folder := range folders {
-		// A folder that cannot be read is some other job's trouble, and so are the parts that it lacks.
-		local, err := client.OpenJob(filepath.Join(root, folder.Name()))
-		if err != nil || local.Terms().Function.Format != 0 || !local.Offered() {
-			continue
-		}
-		if _, found := book.Find(local.ID()); found {
-			continue
-		}
-		err = book.RecordIDs(local.ID(), func(yield func(string) bool) {
-			for id, err := range local.IDs() {
-				if err != nil || !yield(id) {
-					return
-				}
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // requestOf stands for all that decides a job's results and its exposure, besides its documents.
 func requestOf(flags jobFlags, options client.JobOptions) (client.Hash, error) {
@@ -71,59 +26,83 @@ func requestOf(flags jobFlags, options client.JobOptions) (client.Hash, error) {
 	return sha256.Sum256(encoded), err
 }
 
-// An earlierJob sent some of the documents at hand.
+// digestsOf yields the digests of the rows that keep takes.
+func digestsOf(in *intake.Input, keep func(row uint32) bool) iter.Seq[intake.Digest] {
+	return func(yield func(intake.Digest) bool) {
+		for row := range in.Rows() {
+			if keep(row) && !yield(in.Digest(row)) {
+				return
+			}
+		}
+	}
+}
+
+// An earlierJob sent some of the documents at hand. Its Match has no Likeness.
 type earlierJob struct {
-	sent.Entry
-	known int
-	// local is nil if the job's folder is gone.
+	sent.Match
+	// local is nil if this profile lacks the job's folder.
 	local *client.Job
 }
 
-// A history is what a profile has done with the documents at hand.
+// A history is what a customer has done with the documents at hand.
 type history struct {
 	// likeness has each row's greatest to any of jobs, and known counts the rows that are not new.
 	likeness []sent.Likeness
 	known    int
-	jobs     []earlierJob
-	// unsent are jobs that this submit may carry on or replace: nobody can have read them, or they have
-	// just these documents and were interrupted.
-	unsent []earlierJob
+	// jobs are oldest first, and clear are those that have none of the documents.
+	jobs  []earlierJob
+	clear []client.JobID
+	// interrupted are jobs that this submit may carry on: they have just these documents, and their uploads have not ended.
+	interrupted []client.JobID
 }
 
-func (a *app) historyOf(book *sent.Book, index *sent.Index, documents int) (*history, error) {
-	h := &history{likeness: make([]sent.Likeness, documents)}
-	for _, entry := range book.Entries {
-		likeness, known, err := index.Compare(entry)
-		if err != nil {
-			return nil, err
-		}
-		if known == 0 {
-			continue
-		}
-		job := earlierJob{Entry: entry, known: known}
-		job.local, _ = a.openJob(entry.Job) // Without its folder, a job counts as sent.
-		if job.local != nil && (!job.local.Offered() || !job.local.Settled() && entry.Set == index.Set) {
-			h.unsent = append(h.unsent, job)
-			continue
-		}
-		h.jobs = append(h.jobs, job)
-		for row, like := range likeness {
-			if h.likeness[row] == sent.New && like != sent.New {
-				h.known++
-			}
-			h.likeness[row] = max(h.likeness[row], like)
-		}
+// historyOf leaves out a job that has ended with nothing read, since that has spent no budget.
+func (s *submission) historyOf(ctx context.Context, book *sent.Book, index *sent.Index, documents int) (*history, error) {
+	h, none := &history{likeness: make([]sent.Likeness, documents)}, func(client.JobID) bool { return false }
+	// With a fresh budget the history is only for the user to read, so whatever this profile has will do.
+	if err := book.CatchUp(ctx, none); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
+		return nil, err
 	}
-	return h, nil
+	err := book.Compare(ctx, index, none, func(m sent.Match) error {
+		if m.Known == 0 {
+			h.clear = append(h.clear, m.Job)
+			return nil
+		}
+		local, _ := s.openJob(m.Job) // Without its folder, a job counts as sent.
+		if local != nil && !local.Settled() && m.SameSet {
+			h.interrupted = append(h.interrupted, m.Job)
+			return nil
+		}
+		released, err := book.Release(ctx, m.Job)
+		if released {
+			s.notef("Job %s had %s of these documents, and ended before any owner was given one.", words.ShortID(m.Job), words.Number(m.Known))
+		} else {
+			h.add(earlierJob{m, local})
+		}
+		return err
+	})
+	slices.SortStableFunc(h.jobs, func(a, b earlierJob) int { return cmp.Compare(book.Age(a.Job), book.Age(b.Job)) })
+	return h, err
+}
+
+func (h *history) add(job earlierJob) {
+	for row, like := range job.Likeness {
+		if h.likeness[row] == sent.New && like != sent.New {
+			h.known++
+		}
+		h.likeness[row] = max(h.likeness[row], like)
+	}
+	job.Likeness = nil
+	h.jobs = append(h.jobs, job)
 }
 
 // jobWithAll returns the job that best stands for an input of which every document is known: one that was given
 // just these documents and the same request, or these documents, or that sent them all. Of equals it takes the latest.
-func (h *history) jobWithAll(set, request client.Hash) (earlierJob, bool) {
+func (h *history) jobWithAll(request client.Hash) (earlierJob, bool) {
 	for _, fits := range []func(earlierJob) bool{
-		func(j earlierJob) bool { return j.Set == set && j.Request == request },
-		func(j earlierJob) bool { return j.Set == set },
-		func(j earlierJob) bool { return j.known == len(h.likeness) },
+		func(j earlierJob) bool { return j.SameSet && j.Request == request },
+		func(j earlierJob) bool { return j.SameSet },
+		func(j earlierJob) bool { return j.Known == len(h.likeness) },
 	} {
 		for _, job := range slices.Backward(h.jobs) {
 			if fits(job) {
@@ -134,16 +113,20 @@ func (h *history) jobWithAll(set, request client.Hash) (earlierJob, bool) {
 	return earlierJob{}, false
 }
 
+const byIDs = "going by their IDs, which are all that an earlier capline kept"
+
 // sources writes a line for each job that sent some of the documents.
 func (h *history) sources() string {
 	var lines []string
 	for _, job := range h.jobs {
-		line := fmt.Sprintf("  %s in job %s", words.Number(job.known), words.ShortID(job.Job))
+		line := fmt.Sprintf("  %s in job %s", words.Number(job.Known), words.ShortID(job.Job))
 		if job.ByID {
-			line += ", going by their IDs, which are all that an earlier capline kept"
+			line += ", " + byIDs
 		}
-		if job.local == nil {
+		if job.Gone {
 			line += " (deleted)"
+		} else if job.local == nil {
+			line += " (sent from another profile)"
 		}
 		lines = append(lines, line)
 	}
@@ -152,17 +135,28 @@ func (h *history) sources() string {
 
 const whyNotTwice = "Each upload has a cap of its own, so sending documents twice would let an owner read twice the share of them"
 
-func rerunAdvice(job string) string {
-	return fmt.Sprintf("`capline rerun %s --function NEW.wasm` runs them again under the same cap, with no upload", job)
+// namesakes counts the documents of which nobody can tell whether they were sent.
+func (h *history) namesakes() (count int) {
+	for _, like := range h.likeness {
+		if like == sent.Namesake {
+			count++
+		}
+	}
+	return count
 }
 
 // refusal says why documents that are known are not sent.
 func (h *history) refusal() error {
-	if documents := len(h.likeness); h.known < documents {
-		return exitErrorf(exitHeld, "this profile has already sent %s of these %s:\n%s\n%s. --only-new sends just the other %s",
+	switch documents := len(h.likeness); {
+	case h.namesakes() > 0:
+		return exitErrorf(exitHeld, "nothing was sent: %s of these %s have the IDs of earlier ones, whose texts are not on record:\n%s\n"+
+			"%s. Take them out of the input if they are the same documents, and give them other IDs if they are new",
+			words.Number(h.namesakes()), words.Count(documents, "document"), h.sources(), whyNotTwice)
+	case h.known < documents:
+		return exitErrorf(exitHeld, "you have already sent %s of these %s:\n%s\n%s. --only-new sends just the other %s",
 			words.Number(h.known), words.Count(documents, "document"), h.sources(), whyNotTwice, words.Number(documents-h.known))
 	}
-	return exitErrorf(exitHeld, "this profile has already sent all of these documents:\n%s\n%s. %s", h.sources(), whyNotTwice, rerunAdvice("JOB"))
+	return exitErrorf(exitHeld, "you have already sent all of these documents:\n%s\n%s", h.sources(), whyNotTwice)
 }
 
 // fatesOfNew leaves out what was sent. A known text under a new ID needs a row, which it gets on this machine.
@@ -176,12 +170,15 @@ func (h *history) fatesOfNew() []fate {
 
 // returnExisting answers a submit with the job that already has its documents. If that job is not what was
 // asked for, the report still names it, and the error keeps a script from taking its results for others.
-func (a *app) returnExisting(ctx context.Context, c *client.Client, job earlierJob, h *history, set, request client.Hash) (submitReport, error) {
+func (a *app) returnExisting(ctx context.Context, c *client.Client, job earlierJob, h *history, request client.Hash) (submitReport, error) {
 	id := words.ShortID(job.Job)
+	if job.Gone {
+		return submitReport{}, exitErrorf(exitHeld, "you have already sent these documents, as job %s, which was deleted or is not this cluster's:\n%s\n"+
+			"Volunteers may have kept what they read. %s", id, h.sources(), whyNotTwice)
+	}
 	status, err := c.Status(ctx, job.Job)
 	if client.CodeOf(err) == client.NotFound {
-		return submitReport{}, exitErrorf(exitHeld, "this profile has already sent these documents, as job %s, which was deleted or is not this cluster's:\n%s\n"+
-			"Volunteers may have kept what they read. %s", id, h.sources(), whyNotTwice)
+		return submitReport{}, exitErrorf(exitHeld, "nothing was sent: job %s has these documents, and is just opening. %s", id, whyNotTwice)
 	} else if err != nil {
 		return submitReport{}, err
 	}
@@ -192,36 +189,46 @@ func (a *app) returnExisting(ctx context.Context, c *client.Client, job earlierJ
 	var difference string
 	switch {
 	case job.ByID:
-		difference = "going by their IDs, which are all that an earlier capline kept"
-	case job.Set != set:
+		difference = byIDs
+	case job.local == nil:
+		difference = "and was sent from another profile"
+	case !job.SameSet:
 		difference = "among others or under other IDs"
 	case job.Request != request:
 		difference = "with another function or other terms"
 	case status.State == client.Cancelled:
 		difference = "and was cancelled"
 	default:
-		a.notef("These documents are job %s already, so nothing was sent. %s.", id, rerunAdvice(id))
+		a.notef("These documents are job %s already, so nothing was sent.", id)
 		return report, nil
 	}
-	return report, exitErrorf(exitHeld, "nothing was sent: job %s already has all of these documents, %s. %s. %s", id, difference, whyNotTwice, rerunAdvice(id))
+	return report, exitErrorf(exitHeld, "nothing was sent: job %s already has all of these documents, %s. %s. %s", id, difference, whyNotTwice, job.advice(status))
 }
 
-// replaceUnsent makes sure that no interrupted job but chosen, which may be nil, can still send these documents.
-func (h *history) replaceUnsent(book *sent.Book, chosen *client.Job, freshBudget bool) error {
-	for _, job := range h.unsent {
-		switch {
-		case chosen != nil && chosen.ID() == job.Job:
-		case !job.local.Offered():
-			if err := job.local.Discard(); err != nil {
-				return err
-			}
-			if err := book.Remove(job.Job); err != nil {
-				return err
-			}
-		case chosen == nil && !freshBudget:
-			return exitErrorf(exitHeld, "job %s has these documents, and its upload has not ended. The command that began it, with the same flags and the documents in the same order, carries it on",
-				words.ShortID(job.Job))
-		}
+// advice says how to get other results for the job's documents, in a way that the job allows.
+func (job earlierJob) advice(status client.JobStatus) string {
+	id := words.ShortID(job.Job)
+	rerun := fmt.Sprintf("`capline rerun %s --function NEW.wasm` runs them again under the same cap, with no upload", id)
+	switch {
+	case job.ByID:
+		return "If these are other documents, give them other IDs"
+	case job.local == nil:
+		return fmt.Sprintf("Ask whoever sent it for its results, or for its folder, jobs/%s", job.Job)
+	case status.Grants == 0 && !status.State.Ended() && status.LatestRun == client.JobID{}:
+		return fmt.Sprintf("No owner has been given any yet, so after `capline cancel %s` they can be submitted on other terms", id)
+	case !status.State.Ended():
+		return "Once it has ended, " + rerun
+	case !jobtext.CanRerun(status.Status):
+		return fmt.Sprintf("`capline finish %s PATH` runs what it lacks on this machine", id)
 	}
-	return nil
+	return rerun
+}
+
+// checkResumable stops a submit that would not carry on a job which has begun to upload its documents.
+func (h *history) checkResumable(resumed *client.Job) error {
+	if resumed != nil || len(h.interrupted) == 0 {
+		return nil
+	}
+	return exitErrorf(exitHeld, "job %s has these documents, and its upload has not ended. The command that began it, with the same flags and the documents in the same order, carries it on",
+		words.ShortID(h.interrupted[0]))
 }

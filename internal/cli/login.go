@@ -8,21 +8,34 @@ import (
 )
 
 func (a *app) loginCommand() *cobra.Command {
+	var share bool
 	cmd := &cobra.Command{
 		Use:   "login [TOKEN]",
 		Short: "Check a customer's or operator's token, and save it for later commands",
 		Long: `Check a token with its cluster, and save it for later commands. One token is kept for each role.
-With no argument it is read from standard input, which keeps it out of the shell's history.`,
+With no argument it is read from standard input, which keeps it out of the shell's history.
+
+A customer's first submit makes a key to its record of sent documents, which the operator never has. To submit
+from another profile, log in there with what --share prints here: the token, with that key.`,
 		Example: `  capline login
-  capline login < token.txt`,
+  capline login < token.txt
+  capline login --share > for-a-colleague.txt`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if share && len(args) > 0 {
+				return usageErrorf("--share prints the login that is saved, and takes no token")
+			} else if share {
+				return a.shareLogin(cmd.Context())
+			}
 			token, err := a.tokenToSave(args)
 			if err != nil {
 				return err
 			}
 			who, err := api.WhoAmI.Call(cmd.Context(), a.callerFor(token), api.None{})
 			if err != nil {
+				return err
+			}
+			if err := a.keepKey(cmd.Context(), token); err != nil {
 				return err
 			}
 			home, err := a.profile()
@@ -42,6 +55,7 @@ With no argument it is read from standard input, which keeps it out of the shell
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&share, "share", false, "print the customer's login, with its key, for a colleague or a program")
 	a.addTokenFlag(cmd)
 	return cmd
 }

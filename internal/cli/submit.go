@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/sent"
 )
 
 // A submitReport is what submit prints with --json.
@@ -49,7 +51,7 @@ func (a *app) submitCommand() *cobra.Command {
 
 The job's secret and the documents' IDs stay in a folder on this machine. Losing that folder loses the results.
 The command is safe to repeat: it carries on an interrupted upload, or returns the job that exists. Each upload has
-a cap of its own, so this profile sends no document twice, even after its job is deleted.`,
+a cap of its own, so a customer sends no document twice, from any profile, even after its job is deleted.`,
 		Example: `  capline submit ./mail --name discovery-17
   capline submit export.dat --cap 1% --checks 2 --wait=2h
   capline submit docs.jsonl --function topics.wasm --only-new`,
@@ -70,7 +72,7 @@ a cap of its own, so this profile sends no document twice, even after its job is
 		},
 	}
 	cmd.Flags().StringVar(&flags.terms.options.Name, "name", "", "a name for the job, which the operator can see")
-	cmd.Flags().BoolVar(&flags.onlyNew, "only-new", false, "leave out the documents that this profile has sent before")
+	cmd.Flags().BoolVar(&flags.onlyNew, "only-new", false, "leave out the documents that were sent before")
 	cmd.Flags().BoolVar(&flags.freshBudget, "fresh-budget", false, "send documents again, and let every owner read a further share of them up to the cap")
 	cmd.MarkFlagsMutuallyExclusive("only-new", "fresh-budget")
 	flags.wait.addTo(cmd, "wait", "", "follow the job until it ends or needs your decision")
@@ -86,6 +88,7 @@ func (a *app) submit(ctx context.Context, c *client.Client, path string, flags s
 	if err != nil {
 		return submitReport{}, err
 	}
+	options.FreshBudget = flags.freshBudget
 	scanned, err := a.scan(ctx, path, flags.input)
 	if err != nil {
 		return submitReport{}, err
@@ -98,16 +101,15 @@ func (a *app) submit(ctx context.Context, c *client.Client, path string, flags s
 	}
 	a.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", s.local.Dir())
 	if err = errors.Join(saveOrigin(s.local, scanned), s.runKept(ctx)); err == nil {
-		scanned.Settle()
-		err = s.upload(ctx)
+		err = s.upload(ctx, sync.OnceFunc(scanned.Settle))
 	}
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = exitErrorf(exitInterrupted, "interrupted: the same command carries on from here")
 	case client.CodeOf(err) == client.Unavailable:
 		err = fmt.Errorf("%w\nThe same command carries on from here", err)
-	case client.CodeOf(err) == client.Refused:
-		err = errors.Join(err, s.forgetIfNeverOpened(ctx))
+	case client.CodeOf(err) == client.Refused && !s.local.Offered():
+		err = errors.Join(err, s.local.Discard())
 	}
 	return s.report, err
 }
@@ -125,35 +127,37 @@ type submission struct {
 	report submitReport
 }
 
-// prepare finds the job that has these documents, or makes one and records them as sent. It holds the profile's
-// book all the while, so that of two submits at once the second sees the first.
+// prepare finds the job that has these documents, or makes one. Of two submits at once, the cluster opens one.
 func (s *submission) prepare(ctx context.Context, scanned *intake.Input) error {
 	request, err := requestOf(s.flags.jobFlags, s.options)
 	if err != nil {
 		return err
 	}
-	book, err := s.openBook(ctx)
+	root, err := s.jobsRoot()
 	if err != nil {
 		return err
 	}
-	defer book.Close()
-	index := book.Index(scanned)
-	past, err := s.historyOf(book, index, scanned.Documents)
+	book, err := s.client.OpenBook(ctx, root)
+	if err != nil {
+		return err
+	}
+	index := sent.NewIndex(digestsOf(scanned, sent.All))
+	past, err := s.historyOf(ctx, book, index, scanned.Documents)
 	if err != nil {
 		return err
 	}
 	fates := make([]fate, scanned.Documents)
-	switch existing, exists := past.jobWithAll(index.Set, request); {
+	switch existing, exists := past.jobWithAll(request); {
 	case past.known == 0:
 	case s.flags.freshBudget:
-		s.notef("Every owner may now read a further share of the %s that this profile has sent before:\n%s", words.Count(past.known, "document"), past.sources())
+		s.notef("Every owner may now read a further share of the %s that you have sent before:\n%s", words.Count(past.known, "document"), past.sources())
 	case exists:
-		s.report, err = s.returnExisting(ctx, s.client, existing, past, index.Set, request)
+		s.report, err = s.returnExisting(ctx, s.client, existing, past, request)
 		return err
-	case !s.flags.onlyNew || past.known == scanned.Documents:
+	case !s.flags.onlyNew || past.known == scanned.Documents || past.namesakes() > 0:
 		return past.refusal()
 	default:
-		s.notef("Not sending %s that this profile has sent before:\n%s", words.Count(past.known, "document"), past.sources())
+		s.notef("Not sending %s that you have sent before:\n%s", words.Count(past.known, "document"), past.sources())
 		fates = past.fatesOfNew()
 	}
 	arranged, err := s.arrange(scanned, fates, s.flags.jobFlags, s.options)
@@ -165,13 +169,15 @@ func (s *submission) prepare(ctx context.Context, scanned *intake.Input) error {
 		return err
 	}
 	fingerprint := sha256.Sum256(slices.Concat(toSend.Fingerprint[:], arranged.kept.Fingerprint[:]))
-	s.in, s.kept = client.Input{Groups: toSend.Groups, Index: toSend, All: toSend.All(ctx), Fingerprint: fingerprint}, arranged.kept
-	if err := s.findOrMakeJob(func(resumed *client.Job) error { return past.replaceUnsent(book, resumed, s.flags.freshBudget) }); err != nil {
+	s.in = client.Input{Groups: toSend.Groups, Index: toSend, All: toSend.All(ctx), Fingerprint: fingerprint, Digests: digestsOf(scanned, arranged.isSent)}
+	s.kept = arranged.kept
+	if err := s.findOrMakeJob(root, past); err != nil {
 		return err
 	}
 	s.report.Documents, s.report.Local, s.report.Folder = toSend.Documents, s.kept.Documents, s.local.Dir()
 	s.report.Known = scanned.Documents - toSend.Documents - s.kept.Documents
-	return errors.Join(s.local.SaveSizes(sizes), index.Record(s.local.ID(), request, arranged.isSent))
+	_, err = s.local.List(ctx, book, index, request, arranged.isSent, past.clear)
+	return errors.Join(err, s.local.SaveSizes(sizes))
 }
 
 // checkPlan says what the cap comes to, and stops a job that would be refused before a secret is made for it.
@@ -196,16 +202,11 @@ func (a *app) checkPlan(ctx context.Context, c *client.Client, sizes client.Size
 	return worst, nil
 }
 
-// findOrMakeJob first calls clear with the job that it will carry on, or nil.
-func (s *submission) findOrMakeJob(clear func(resumed *client.Job) error) error {
-	root, err := s.jobsRoot()
-	if err != nil {
-		return err
-	}
+func (s *submission) findOrMakeJob(root string, past *history) (err error) {
 	if s.local, err = client.FindUnsubmitted(root, s.in, s.options); err != nil {
 		return err
 	}
-	if err := clear(s.local); err != nil {
+	if err := past.checkResumable(s.local); err != nil && !s.flags.freshBudget {
 		return err
 	}
 	if s.report.Resumed = s.local != nil; s.report.Resumed {
@@ -242,26 +243,15 @@ func (s *submission) runKept(ctx context.Context) error {
 	}})
 }
 
-func (s *submission) upload(ctx context.Context) (err error) {
+// upload calls opened once the documents' digests are needed no more.
+func (s *submission) upload(ctx context.Context, opened func()) (err error) {
 	progress := s.progressLine()
 	defer progress.clear()
 	s.report.JobStatus, err = s.client.Submit(ctx, s.local, s.in, func(p client.Progress) {
+		opened()
 		progress.showf("Sealing and uploading %s  %s", bar(p.Groups, p.TotalGroups), humanize.Bytes(uint64(p.Bytes)))
 	})
 	return err
-}
-
-// forgetIfNeverOpened lets the documents of a job that the cluster turned away be sent on other terms.
-func (s *submission) forgetIfNeverOpened(ctx context.Context) error {
-	if _, err := s.client.Status(ctx, s.local.ID()); client.CodeOf(err) != client.NotFound {
-		return nil
-	}
-	book, err := s.openBook(ctx)
-	if err != nil {
-		return err
-	}
-	defer book.Close()
-	return book.Remove(s.local.ID())
 }
 
 // printJobID keeps standard output to the job's ID, or to one JSON object, so that a script can capture it.

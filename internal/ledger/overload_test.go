@@ -94,15 +94,17 @@ func TestAJobWithNoRoomIsRefusedAndGetsInWhenAnotherEnds(t *testing.T) {
 	}
 	check(t, os.WriteFile(input, []byte(rows.String()), 0o600))
 	home := t.TempDir()
+	login, err := r.customer.SharedLogin(t.Context(), t.TempDir())
+	check(t, err)
 	submit := func() (string, int) {
-		cmd := exec.Command(r.binary, "submit", input, "--docs-per-group", "1", "--checks", "4", "--token", r.CustomerToken, "--home", home)
+		cmd := exec.Command(r.binary, "submit", input, "--docs-per-group", "1", "--checks", "4", "--token", login, "--home", home)
 		out, _ := cmd.CombinedOutput() // The code says how it went.
 		return string(out), cmd.ProcessState.ExitCode()
 	}
 	if out, code := submit(); code != 6 || !strings.Contains(out, "no room for the job now") {
 		t.Fatalf("exit code %d:\n%s", code, out)
 	}
-	_, err := r.customer.Cancel(t.Context(), first.ID())
+	_, err = r.customer.Cancel(t.Context(), first.ID())
 	check(t, err)
 	r.await("the same upload to get in", func() bool {
 		out, code := submit()

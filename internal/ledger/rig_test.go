@@ -16,6 +16,7 @@ import (
 	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -160,8 +161,10 @@ func (r *rig) grantedSince(job ident.Job, moment time.Time) bool {
 	return r.lastAsked[job].After(moment)
 }
 
+// documents are on record as other ones each time, so that one customer may run many jobs of them.
 func documents(groups int) client.Input {
-	return client.Input{Groups: groups, All: func(yield func([]client.Document, error) bool) {
+	unique := api.NewSecret()
+	return client.Input{Groups: groups, Digests: slices.Values([]client.Digest{client.DigestOf(client.Document{Bytes: unique[:]})}), All: func(yield func([]client.Document, error) bool) {
 		for i := range groups {
 			if id := strconv.Itoa(i); !yield([]client.Document{{ID: id, Bytes: []byte(id)}}, nil) {
 				return

@@ -85,6 +85,7 @@ func submit(t *testing.T, c *client.Client, options client.JobOptions) client.Jo
 		groups[i] = []client.Document{{ID: fmt.Sprint(i), Bytes: []byte("a contract")}}
 	}
 	in := client.InputOf(groups)
+	options.FreshBudget = true
 	return ok(c.Submit(t.Context(), ok(client.NewJob(t.TempDir(), in, options))(t), in, nil))(t).ID
 }
 

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -20,6 +21,11 @@ type Digest struct {
 
 // DigestOfID returns the part of a Digest that an ID gives.
 func DigestOfID(id []byte) uint64 { return xxhash.Sum64(id) }
+
+// DigestOf returns what Scan finds for a document.
+func DigestOf(doc Document) Digest {
+	return digestOf([]byte(doc.ID), doc.Bytes, sha256.Sum256(doc.Bytes))
+}
 
 func digestOf(id, content []byte, sum [32]byte) Digest {
 	if isBlank(content) {

@@ -1,200 +1,256 @@
-// Package sent remembers which documents a profile has sent, one by one. The cap is counted for each upload,
+// Package sent remembers which documents a customer has sent, one by one. The cap is counted for each upload,
 // so sending a document twice lets every owner draw for it twice.
 //
-// A book holds keyed digests and no text or ID, and outlives the jobs that it lists.
+// Each upload has a list of keyed digests, with no text or ID, which outlives its job. The cluster keeps the lists,
+// sealed to a key that only the customer's people hold. A book is one machine's copy of them.
 package sent
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"github.com/gofrs/flock"
 
 	"capline/internal/base/safefile"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
 
+// What a book's folder holds, besides the lists that earlier releases kept at its top.
 const (
-	keyFile  = "key"
-	lockFile = "lock"
-	keyBytes = 32
-	version  = 1
-	// fingerprintBytes is the size of a fingerprint on disk.
-	fingerprintBytes = 12
+	listsDir = "lists"
+	// keysDir has the key of each account.
+	keysDir = "keys"
+	// ownKeyFile is for the fingerprints of earlier releases, and of uploads made without the account's key.
+	ownKeyFile = "key"
+	lockFile   = "lock"
 )
 
-// A Book is a folder with a file for each job: an Entry as a line of JSON, its sorted fingerprints, and their checksum.
+// A Book is a folder of lists, and what the cluster said of them when it was opened. Many processes may share the folder.
 type Book struct {
-	dir  string
-	key  []byte
-	lock *flock.Flock
-	// Entries are in the order in which they were added.
-	Entries []Entry
+	dir    string
+	caller *api.Caller
+	keys   *Keyring
+	index  api.ListIndex
+	// key is the account's, or zero if this machine lacks it.
+	key   api.Secret
+	lists map[ident.Job]List
+	// unreadable has the cause for each list that is in the folder and not in lists.
+	unreadable map[ident.Job]error
 }
 
-// An Entry describes what one job sent.
-type Entry struct {
-	Version   int       `json:"version"`
-	Job       ident.Job `json:"job"`
-	Number    int       `json:"number"`
-	Documents int       `json:"documents"`
-	// ByID is set for a job from before there were books, whose documents are known only by their IDs.
-	ByID bool `json:"by_id,omitempty"`
-	// Set stands for all the documents that the command was given, in any order, whether or not they were sent.
-	Set ident.Hash `json:"set,omitzero"`
-	// Request stands for the function and the terms.
-	Request ident.Hash `json:"request,omitzero"`
-}
-
-// Open reads a book, or starts one. It waits for any other process that has it open.
-func Open(ctx context.Context, dir string) (*Book, error) {
-	if err := safefile.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	b := &Book{dir: dir, lock: flock.New(filepath.Join(dir, lockFile))}
-	if _, err := b.lock.TryLockContext(ctx, 50*time.Millisecond); err != nil {
-		return nil, err
-	}
-	if err := cmp.Or(b.readEntries(), b.readKey()); err != nil {
-		b.Close()
-		return nil, err
-	}
-	return b, nil
-}
-
-// Close lets other processes open the book, which may still be read. It may be called twice.
-func (b *Book) Close() { _ = b.lock.Close() } // Exiting drops the lock too.
-
-func (b *Book) readEntries() error {
-	files, err := os.ReadDir(b.dir)
-	for _, file := range files {
-		if id, notJob := ident.ParseJob(file.Name()); notJob == nil && err == nil {
-			err = b.read(id, func(entry Entry, _ io.Reader) error {
-				b.Entries = append(b.Entries, entry)
-				return nil
-			})
-		}
-	}
-	slices.SortFunc(b.Entries, func(a, b Entry) int { return cmp.Compare(a.Number, b.Number) })
-	return err
-}
-
-func (b *Book) readKey() (err error) {
-	path := filepath.Join(b.dir, keyFile)
-	b.key, err = os.ReadFile(path)
-	switch missing := errors.Is(err, fs.ErrNotExist); {
-	case missing && len(b.Entries) == 0:
-		b.key = make([]byte, keyBytes)
-		_, _ = rand.Read(b.key) // It never fails.
-		return safefile.Write(path, b.key)
-	case missing || err == nil && len(b.key) != keyBytes:
-		return damaged(path)
-	}
-	return err
-}
-
-func damaged(path string) error {
-	return fmt.Errorf("%s is missing or damaged, and without it this profile cannot tell which documents it has sent: restore it from a backup", path)
-}
-
-func (b *Book) path(job ident.Job) string { return filepath.Join(b.dir, job.String()) }
-
-func (b *Book) read(job ident.Job, use func(Entry, io.Reader) error) error {
-	file, err := os.Open(b.path(job))
+// Open asks the cluster which uploads there are, and reads what the folder has of them.
+func Open(ctx context.Context, dir string, caller *api.Caller, keys *Keyring) (*Book, error) {
+	index, err := api.Lists.Call(ctx, caller, api.None{})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer func() { _ = file.Close() }() // It was only read.
-	var entry Entry
-	rest := bufio.NewReader(file)
-	if line, err := rest.ReadSlice('\n'); err != nil || json.Unmarshal(line, &entry) != nil || entry.Job != job {
-		return damaged(b.path(job))
-	}
-	if entry.Version != version {
-		return fmt.Errorf("%s is in format version %d, and this capline reads version %d: upgrade it", b.path(job), entry.Version, version)
-	}
-	return use(entry, rest)
+	b, err := OpenLocal(dir)
+	b.caller, b.keys, b.index = caller, keys, index
+	return b, cmp.Or(err, b.findKey())
 }
 
-// eachFingerprint visits a job's fingerprints in order.
-func (b *Book) eachFingerprint(job ident.Job, visit func(fingerprint)) error {
-	return b.read(job, func(entry Entry, rest io.Reader) error {
-		var sum uint32
-		chunk := make([]byte, 4096*fingerprintBytes)
-		for left := entry.Documents * fingerprintBytes; left > 0; left -= len(chunk) {
-			chunk = chunk[:min(left, len(chunk))]
-			if _, err := io.ReadFull(rest, chunk); err != nil {
-				return damaged(b.path(job))
-			}
-			sum = crc32.Update(sum, crc32.IEEETable, chunk)
-			for encoded := range slices.Chunk(chunk, fingerprintBytes) {
-				visit(fingerprint{text: binary.BigEndian.Uint64(encoded), id: binary.BigEndian.Uint32(encoded[8:])})
-			}
-		}
-		var stored uint32
-		if binary.Read(rest, binary.BigEndian, &stored) != nil || stored != sum {
-			return damaged(b.path(job))
-		}
+// OpenLocal reads only the folder, which is enough to Find lists and to add them.
+func OpenLocal(dir string) (*Book, error) {
+	b := &Book{dir: dir, lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
+	return b, cmp.Or(b.readFolder(filepath.Join(dir, listsDir)), b.readFolder(dir))
+}
+
+// Find returns a job's list, if the folder has it.
+func (b *Book) Find(job ident.Job) (l List, found bool, _ error) {
+	l, found = b.lists[job]
+	return l, found, b.unreadable[job]
+}
+
+func (b *Book) readFolder(dir string) error {
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	})
-}
-
-// Find returns a job's entry.
-func (b *Book) Find(job ident.Job) (Entry, bool) {
-	if i := slices.IndexFunc(b.Entries, func(e Entry) bool { return e.Job == job }); i >= 0 {
-		return b.Entries[i], true
 	}
-	return Entry{}, false
-}
-
-// add writes an entry with the sorted fingerprints that isSent takes, in place of any that its job had.
-func (b *Book) add(entry Entry, fingerprints []fingerprint, isSent func(row uint32) bool) error {
-	for _, m := range fingerprints {
-		if isSent(m.row) {
-			entry.Documents++
+	for _, file := range files {
+		id, notJob := ident.ParseJob(file.Name())
+		if notJob != nil || b.Has(id) {
+			continue
+		}
+		l, err := ReadList(filepath.Join(dir, file.Name()), id)
+		if err == nil && l.Version == profileVersion {
+			if l.Key, err = readKey(filepath.Join(dir, ownKeyFile)); err == nil && l.Key == (api.Secret{}) {
+				err = damaged(filepath.Join(dir, ownKeyFile))
+			}
+		}
+		if b.lists[id] = l; err != nil {
+			delete(b.lists, id)
+			b.unreadable[id] = err
 		}
 	}
-	if entry.Version = version; len(b.Entries) > 0 {
-		entry.Number = b.Entries[len(b.Entries)-1].Number + 1
+	return err
+}
+
+// Version is that of the account's lists when the book was opened.
+func (b *Book) Version() uint64 { return b.index.Version }
+
+// Listed has the jobs whose lists Version covers.
+func (b *Book) Listed() map[ident.Job]bool {
+	listed := make(map[ident.Job]bool, len(b.index.Uploads))
+	for _, upload := range b.index.Uploads {
+		listed[upload.Job] = upload.Listed
 	}
-	data, err := json.Marshal(entry)
+	return listed
+}
+
+// Has reports whether the folder has a job's list.
+func (b *Book) Has(job ident.Job) bool {
+	_, found := b.lists[job]
+	return found || b.unreadable[job] != nil
+}
+
+// Earlier returns the lists that an earlier release kept.
+func (b *Book) Earlier() (jobs []ident.Job) {
+	for id, l := range b.lists {
+		if l.Version == profileVersion {
+			jobs = append(jobs, id)
+		}
+	}
+	return jobs
+}
+
+// Ignore leaves out, until the book is next opened, the list of a job that was never offered to a cluster.
+func (b *Book) Ignore(job ident.Job) { delete(b.lists, job) }
+
+// Unlisted returns the uploads whose lists neither the cluster nor the folder has, and never had.
+func (b *Book) Unlisted() (jobs []ident.Job) {
+	for _, upload := range b.index.Uploads {
+		if !upload.Listed && !b.Has(upload.Job) {
+			jobs = append(jobs, upload.Job)
+		}
+	}
+	return jobs
+}
+
+// Add copies in the list of a job that has opened.
+func (b *Book) Add(l List) error {
+	data, err := l.bytes()
 	if err != nil {
 		return err
 	}
-	data = slices.Grow(append(data, '\n'), entry.Documents*fingerprintBytes+crc32.Size)
-	start := len(data)
-	for _, m := range fingerprints {
-		if isSent(m.row) {
-			data = m.appendTo(data)
-		}
-	}
-	if err := safefile.Write(b.path(entry.Job), binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data[start:]))); err != nil {
+	return b.save(l.Job, data)
+}
+
+func (b *Book) save(job ident.Job, data []byte) error {
+	path := filepath.Join(b.dir, listsDir, job.String())
+	if err := safefile.Write(path, data); err != nil {
 		return err
 	}
-	b.forget(entry.Job)
-	b.Entries = append(b.Entries, entry)
+	l, err := ReadList(path, job)
+	if err == nil {
+		b.lists[job] = l
+		delete(b.unreadable, job)
+	}
+	return err
+}
+
+// AddIDs enters a job of which at most the documents' IDs are known.
+func (b *Book) AddIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) error {
+	key, err := b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret())
+	if err != nil {
+		return err
+	}
+	x := NewIndex(func(yield func(intake.Digest) bool) {
+		for id := range ids {
+			if !yield(intake.Digest{ID: intake.DigestOfID([]byte(id))}) {
+				return
+			}
+		}
+	})
+	entry := Entry{Job: job, Key: key, ByID: true}
+	x.sortFor(entry.kind())
+	return b.save(job, entry.encode(x.fingerprints, All))
+}
+
+// All takes every row.
+func All(uint32) bool { return true }
+
+// WriteList writes, to a file outside the book, a job's list of the rows that isSent takes.
+func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, request ident.Hash, x *Index, isSent func(row uint32) bool) (err error) {
+	entry := Entry{Job: job, Request: request, Key: b.fingerprintKey()}
+	if b.key == (api.Secret{}) {
+		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
+			return err
+		}
+	}
+	x.sortFor(entry.kind())
+	entry.Set = x.set
+	return safefile.Write(path, entry.encode(x.fingerprints, isSent))
+}
+
+// Compare shows visit how an input relates to each list that counts and that skip does not take. A list counts
+// unless the cluster has released it, so those of other accounts and clusters do too.
+func (b *Book) Compare(ctx context.Context, x *Index, skip func(ident.Job) bool, visit func(Match) error) error {
+	uploads := b.uploads()
+	for id, err := range b.unreadable {
+		if !uploads[id].Released && !skip(id) {
+			return err
+		}
+	}
+	var lists []List
+	for id, l := range b.lists {
+		if upload, known := uploads[id]; !upload.Released && !skip(id) {
+			l.Gone = upload.Gone || !known
+			lists = append(lists, l)
+		}
+	}
+	b.sortByKind(lists)
+	for _, l := range lists {
+		m, err := x.Compare(l)
+		if upload := uploads[l.Job]; api.CodeOf(err) == api.Damaged && b.canFetch(upload) {
+			if err = b.fetch(ctx, upload); err == nil {
+				fresh := b.lists[l.Job]
+				fresh.Gone = l.Gone
+				m, err = x.Compare(fresh)
+			}
+		}
+		if err == nil {
+			err = cmp.Or(ctx.Err(), visit(m))
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-// Remove drops the entry of a job that was never opened.
-func (b *Book) Remove(job ident.Job) error {
-	b.forget(job)
-	return os.Remove(b.path(job))
+// sortByKind puts the account's own kind last, since a new list will be of that.
+func (b *Book) sortByKind(lists []List) {
+	own := b.fingerprintKey()
+	rank := func(l List) int {
+		switch {
+		case l.Key == own:
+			return 2
+		case l.ByID:
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(lists, func(l, m List) int {
+		return cmp.Or(cmp.Compare(rank(l), rank(m)), bytes.Compare(l.Key[:], m.Key[:]), bytes.Compare(l.Job[:], m.Job[:]))
+	})
 }
 
-func (b *Book) forget(job ident.Job) {
-	b.Entries = slices.DeleteFunc(b.Entries, func(e Entry) bool { return e.Job == job })
+// Age orders jobs from the oldest. Those that the cluster does not know come first.
+func (b *Book) Age(job ident.Job) int {
+	return slices.IndexFunc(b.index.Uploads, func(u api.Upload) bool { return u.Job == job })
+}
+
+func (b *Book) uploads() map[ident.Job]api.Upload {
+	uploads := make(map[ident.Job]api.Upload, len(b.index.Uploads))
+	for _, upload := range b.index.Uploads {
+		uploads[upload.Job] = upload
+	}
+	return uploads
 }

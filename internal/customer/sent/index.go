@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
 
@@ -30,63 +31,60 @@ func (m fingerprint) appendTo(dst []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(dst, m.text), m.id)
 }
 
-// fingerprintsOf sorts the fingerprints of some digests. A digest with no text is known by its ID, so that one blank document
-// does not stand for all.
-func (b *Book) fingerprintsOf(digests iter.Seq[intake.Digest], expected int) []fingerprint {
-	mac, buffer := hmac.New(sha256.New, b.key), make([]byte, 0, sha256.Size)
-	keyed := func(kind byte, value uint64) uint64 {
+// An Index is an input, sorted for comparing with lists. It takes 17 bytes a document, however many lists there are.
+type Index struct {
+	digests iter.Seq[intake.Digest]
+	// The rest is for the kind of list that was last asked for.
+	kind         kind
+	fingerprints []fingerprint
+	set          ident.Hash
+	likeness     []Likeness
+}
+
+// Lists of one kind have the same fingerprint for the same document.
+type kind struct {
+	key  api.Secret
+	byID bool
+}
+
+func (e Entry) kind() kind { return kind{e.Key, e.ByID} }
+
+// NewIndex does not read the digests yet, and may read them more than once.
+func NewIndex(digests iter.Seq[intake.Digest]) *Index { return &Index{digests: digests} }
+
+// sortFor knows a digest with no text by its ID, so that one blank document does not stand for all.
+func (x *Index) sortFor(k kind) {
+	if x.fingerprints != nil && x.kind == k {
+		return
+	}
+	if x.fingerprints == nil {
+		rows := 0
+		for range x.digests {
+			rows++
+		}
+		x.fingerprints, x.likeness = make([]fingerprint, 0, rows), make([]Likeness, rows)
+	}
+	mac, buffer := hmac.New(sha256.New, k.key[:]), make([]byte, 0, sha256.Size)
+	keyed := func(part byte, value uint64) uint64 {
 		mac.Reset()
-		mac.Write(binary.BigEndian.AppendUint64(append(buffer, kind), value))
+		mac.Write(binary.BigEndian.AppendUint64(append(buffer, part), value))
 		return binary.BigEndian.Uint64(mac.Sum(buffer))
 	}
-	fingerprints := make([]fingerprint, 0, expected)
-	for digest := range digests {
+	x.kind, x.fingerprints = k, x.fingerprints[:0]
+	for digest := range x.digests {
 		id := keyed('i', digest.ID)
-		m := fingerprint{id, uint32(id), uint32(len(fingerprints))}
-		if digest.Text != 0 {
+		m := fingerprint{id, uint32(id), uint32(len(x.fingerprints))}
+		if digest.Text != 0 && !k.byID {
 			m.text = keyed('t', digest.Text)
 		}
-		fingerprints = append(fingerprints, m)
+		x.fingerprints = append(x.fingerprints, m)
 	}
-	slices.SortFunc(fingerprints, fingerprint.compare)
-	return fingerprints
-}
-
-// An Index is an input, sorted for comparing with a book. It takes 16 bytes a document.
-type Index struct {
-	book         *Book
-	input        *intake.Input
-	fingerprints []fingerprint
-	// byID is made when it is first needed.
-	byID []fingerprint
-	// Set is the input's Entry.Set.
-	Set ident.Hash
-}
-
-// Index prepares an input for comparing.
-func (b *Book) Index(in *intake.Input) *Index {
-	x := &Index{book: b, input: in}
-	x.fingerprints = x.sorted(false)
-	digest, encoded := sha256.New(), make([]byte, 0, fingerprintBytes)
+	slices.SortFunc(x.fingerprints, fingerprint.compare)
+	whole := sha256.New()
 	for _, m := range x.fingerprints {
-		digest.Write(m.appendTo(encoded))
+		whole.Write(m.appendTo(buffer))
 	}
-	digest.Sum(x.Set[:0])
-	return x
-}
-
-func (x *Index) sorted(byID bool) []fingerprint {
-	return x.book.fingerprintsOf(func(yield func(intake.Digest) bool) {
-		for row := range x.input.Rows() {
-			digest := x.input.Digest(row)
-			if byID {
-				digest.Text = 0
-			}
-			if !yield(digest) {
-				return
-			}
-		}
-	}, int(x.input.Rows()))
+	whole.Sum(x.set[:0])
 }
 
 // A Likeness is how a document relates to what a job sent.
@@ -95,52 +93,53 @@ type Likeness uint8
 // The likenesses, from least to most.
 const (
 	New Likeness = iota
+	// Namesake has the ID of a document whose text is not known.
+	Namesake
 	// Copy is a text that was sent under another ID.
 	Copy
 	Same
 )
 
-// Compare returns the likeness of each of the input's rows to what a job sent, and how many are not New.
-func (x *Index) Compare(entry Entry) (likeness []Likeness, known int, err error) {
-	fingerprints := x.fingerprints
-	if entry.ByID {
-		if x.byID == nil {
-			x.byID = x.sorted(true)
-		}
-		fingerprints = x.byID
+// A Match is how an input relates to one list.
+type Match struct {
+	List
+	// Likeness has each row's, and lasts until the Index is next used. Known counts the rows that are not New.
+	Likeness []Likeness
+	Known    int
+	// SameSet tells that the job was given just these documents.
+	SameSet bool
+}
+
+// Compare goes through a list once. It is quickest if lists of one kind follow each other.
+func (x *Index) Compare(l List) (Match, error) {
+	x.sortFor(l.kind())
+	clear(x.likeness)
+	m := Match{List: l, Likeness: x.likeness, SameSet: l.Set == x.set}
+	same := Same
+	if l.ByID {
+		same = Namesake
 	}
-	likeness = make([]Likeness, len(fingerprints))
-	// Both lists are sorted. One cursor matches texts, and the other texts with their IDs.
-	byText, whole := fingerprints, fingerprints
-	err = x.book.eachFingerprint(entry.Job, func(sent fingerprint) {
-		for ; len(byText) > 0 && byText[0].text <= sent.text; byText = byText[1:] {
-			if byText[0].text == sent.text {
-				likeness[byText[0].row] = Copy
-				known++
+	// Both are sorted. One cursor matches texts, and the other texts with their IDs.
+	byText, whole := x.fingerprints, x.fingerprints
+	err := l.eachChunk(func(chunk []byte) {
+		for ; len(chunk) > 0; chunk = chunk[fingerprintBytes:] {
+			sent := fingerprint{text: binary.BigEndian.Uint64(chunk), id: binary.BigEndian.Uint32(chunk[8:])}
+			for len(byText) > 0 && byText[0].text < sent.text {
+				byText = byText[1:]
 			}
-		}
-		for ; len(whole) > 0 && whole[0].compare(sent) <= 0; whole = whole[1:] {
-			if whole[0].compare(sent) == 0 {
-				likeness[whole[0].row] = Same
+			if len(byText) > 0 && byText[0].text == sent.text {
+				whole = byText
+			}
+			for ; len(byText) > 0 && byText[0].text == sent.text; byText = byText[1:] {
+				m.Likeness[byText[0].row] = Copy
+				m.Known++
+			}
+			for ; len(whole) > 0 && whole[0].text == sent.text && whole[0].id <= sent.id; whole = whole[1:] {
+				if whole[0].id == sent.id {
+					m.Likeness[whole[0].row] = same
+				}
 			}
 		}
 	})
-	return likeness, known, err
-}
-
-// Record enters the rows that isSent takes under a job.
-func (x *Index) Record(job ident.Job, request ident.Hash, isSent func(row uint32) bool) error {
-	return x.book.add(Entry{Job: job, Set: x.Set, Request: request}, x.fingerprints, isSent)
-}
-
-// RecordIDs enters a job of which only the documents' IDs are known.
-func (b *Book) RecordIDs(job ident.Job, ids iter.Seq[string]) error {
-	fingerprints := b.fingerprintsOf(func(yield func(intake.Digest) bool) {
-		for id := range ids {
-			if !yield(intake.Digest{ID: intake.DigestOfID([]byte(id))}) {
-				return
-			}
-		}
-	}, 0)
-	return b.add(Entry{Job: job, ByID: true}, fingerprints, func(uint32) bool { return true })
+	return m, err
 }

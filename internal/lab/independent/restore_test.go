@@ -96,6 +96,7 @@ func (d *disaster) finish(terms []client.JobOptions) {
 	var all sync.WaitGroup
 	for i, options := range terms {
 		all.Go(func() {
+			options.FreshBudget = true // The dice give the same documents at each call.
 			o, err := d.prepare(d.dice(uint64(20+i)), 500, options)
 			_ = d.ok(err) && d.ok(d.submit(d.customer, o)) && d.ok(d.follow(d.customer, o, d.dice(uint64(30+i)), nil))
 		})

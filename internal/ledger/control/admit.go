@@ -5,18 +5,18 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
-	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
 )
 
 // admit binds a new job of the caller's, if there is room for it. It fills in the order's customer and wrapped secret.
 // The job exists only once the register has it, so no restore can miss a job that has given out a key.
-func (c *caller) admit(ctx context.Context, name string, order job.Order, secret keys.JobSecret, input ...keys.JobSecret) error {
-	order.Customer = c.id
+func (c *caller) admit(ctx context.Context, bind directory.Bind, secret keys.JobSecret, input ...keys.JobSecret) error {
+	order := &bind.Order
+	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
 	var outcome directory.Outcome
-	err := c.room.admit(ctx, c.directory, &order, func(ctx context.Context) (err error) {
+	err := c.room.admit(ctx, c.directory, order, func(ctx context.Context) (err error) {
 		if order.WrappedSecret, err = c.Vault.Wrap(ctx, secret, input...); err == nil {
-			outcome, err = c.directory.commit(ctx, directory.Command{Bind: &directory.Bind{Customer: c.id, Name: name, Order: order, Registered: true}}, nil)
+			outcome, err = c.directory.commit(ctx, directory.Command{Bind: &bind}, nil)
 		}
 		return err
 	})

@@ -113,7 +113,7 @@ func (s *site) seal(groups int, share float64) (*client.Job, client.Input) {
 		documents[i] = []client.Document{{ID: fmt.Sprint(i), Bytes: fmt.Append(nil, "document ", i)}}
 	}
 	input := client.InputOf(documents)
-	return must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(100 * share), NoCombine: true})), input
+	return must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(100 * share), NoCombine: true, FreshBudget: true})), input
 }
 
 func (s *site) submit(groups int, share float64) *client.Job {

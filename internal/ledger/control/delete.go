@@ -39,6 +39,7 @@ func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, erro
 		return api.Deletion{}, err
 	}
 	command := directory.Delete{Job: ref.Job, Registered: true, Uploading: c.mayBeUploading(ctx, &bound)}
+	c.releaseBeforeDeletion(ctx, &bound)
 	if _, err := c.directory.commit(ctx, directory.Command{Delete: &command}, nil); err != nil {
 		return api.Deletion{}, err
 	}

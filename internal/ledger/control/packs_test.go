@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"capline/client"
@@ -39,8 +40,8 @@ func (g *gatedInput) Reader(ctx context.Context) func(int) ([]client.Document, e
 func (s *site) breakOff() (*client.Job, client.Input) {
 	gate := &gatedInput{open: make(chan struct{})}
 	defer close(gate.open)
-	input := client.Input{Groups: gatedGroups, Index: gate, Fingerprint: [32]byte{1}}
-	gate.job = must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(50), NoCombine: true}))
+	input := client.Input{Groups: gatedGroups, Digests: slices.Values([]client.Digest{}), Index: gate, Fingerprint: [32]byte{1}}
+	gate.job = must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(50), NoCombine: true, FreshBudget: true}))
 	ctx, interrupt := context.WithCancel(s.ctx)
 	defer interrupt()
 	_, err := s.customer.Submit(ctx, gate.job, input, func(p client.Progress) {

@@ -75,6 +75,11 @@ func routes() map[string]handler {
 	handle(h, api.Delete, slow, (*caller).delete)
 	handle(h, api.Transcript, slowPaged, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
+	handle(h, api.Lists, slowPaged, (*caller).lists)
+	handle(h, api.SetListKey, quick, (*caller).setListKey)
+	handle(h, api.PutList, slow, (*caller).putList)
+	handle(h, api.GetList, slowPaged, (*caller).getList)
+	handle(h, api.Release, quick, (*caller).release)
 
 	handle(h, api.Invite, quick, (*caller).invite)
 	handle(h, api.Accounts, paged, (*caller).accounts)

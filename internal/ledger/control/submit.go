@@ -101,7 +101,7 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	if manifest.Rerun != nil {
 		return c.bindRerun(ctx, request, manifest, order)
 	}
-	return c.admit(ctx, request.Name, order, keys.JobSecret(request.Secret))
+	return c.bindUpload(ctx, request, order)
 }
 
 // headerBytes sums all that is stored of a job that is not bound, and so has no pack.

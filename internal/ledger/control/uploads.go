@@ -138,5 +138,5 @@ func (s *Server) abandon(ctx context.Context, d *localDirectory, id ident.Job, c
 	}
 	s.Logger.Info("removing an upload that was never submitted", "job", id)
 	d.nudgePurges()
-	return s.closeUpload(ctx, id, true)
+	return errors.Join(s.dropList(ctx, d, customer, id), s.closeUpload(ctx, id, true))
 }

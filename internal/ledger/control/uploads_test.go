@@ -15,7 +15,7 @@ import (
 func (s *site) uploadOnly(root string, fingerprint byte) (*client.Job, client.Input) {
 	_, input := s.seal(20, 1)
 	input.Fingerprint[0] = fingerprint
-	job := must(client.NewJob(root, input, client.JobOptions{Cap: client.Percent(100)}))
+	job := must(client.NewJob(root, input, client.JobOptions{Cap: client.Percent(100), FreshBudget: true}))
 	s.check(s.operator.SetQuota(s.ctx, client.QuotaRequest{Stored: new(int64(1))}))
 	_, err := s.customer.Submit(s.ctx, job, input, nil)
 	s.check(s.operator.SetQuota(s.ctx, client.QuotaRequest{Stored: new(int64)}))

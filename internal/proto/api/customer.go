@@ -74,6 +74,8 @@ type SubmitRequest struct {
 	Input Secret `json:"input,omitzero"`
 	// Name is an optional label, which the operator can see.
 	Name string `json:"name,omitempty"`
+	// Compared is nil for a rerun, and for an upload that takes a fresh budget.
+	Compared *Compared `json:"compared,omitempty"`
 }
 
 // MaxStoredPacks is the most packs in a StoreRequest.

@@ -74,10 +74,14 @@ type Token struct {
 	Cluster Identity
 	// Addrs are the host:port of placers.
 	Addrs []string
+	// Key, if set, opens a customer's record of the documents that it has sent. No call carries it.
+	Key Secret
 }
 
 const (
 	tokenVersion = 1
+	// keyedVersion is that of a token with a Key.
+	keyedVersion = 2
 	tokenPrefix  = "capline-"
 	// MaxAddrs is the most addresses in a token.
 	MaxAddrs     = 256
@@ -90,6 +94,10 @@ func (t Token) Encode() string {
 	body = codec.AppendLen(body, len(t.Addrs))
 	for _, addr := range t.Addrs {
 		body = codec.AppendBytes(body, []byte(addr))
+	}
+	if t.Key != (Secret{}) {
+		body[0] = keyedVersion
+		body = append(body, t.Key[:]...)
 	}
 	body = binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
 	return tokenPrefix + string(t.Role) + "-" + base64.RawURLEncoding.EncodeToString(body)
@@ -113,8 +121,8 @@ func ParseToken(text string) (Token, error) {
 	if err != nil || end < 1 || crc32.ChecksumIEEE(body[:end]) != binary.BigEndian.Uint32(body[end:]) {
 		return Token{}, damaged
 	}
-	if body[0] != tokenVersion {
-		return Token{}, Errorf(Unauthorized, "the token has version %d, and this program reads version %d: upgrade it", body[0], tokenVersion)
+	if body[0] != tokenVersion && body[0] != keyedVersion {
+		return Token{}, Errorf(Unauthorized, "the token has version %d, and this program reads version %d: upgrade it", body[0], keyedVersion)
 	}
 	r := codec.NewReader(body[1:end])
 	for _, field := range [][]byte{token.Secret[:], token.Cluster.CA[:], token.Cluster.Envelope[:], token.Cluster.Attest[:]} {
@@ -122,6 +130,9 @@ func ParseToken(text string) (Token, error) {
 	}
 	for range r.Len(MaxAddrs) {
 		token.Addrs = append(token.Addrs, string(r.Bytes(maxAddrBytes)))
+	}
+	if body[0] == keyedVersion {
+		r.Fill(token.Key[:])
 	}
 	if r.Done() != nil {
 		return Token{}, damaged

@@ -3,6 +3,7 @@ package customer
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 
 	"capline/client"
 	"capline/internal/lab/drill/scenario"
@@ -30,8 +31,10 @@ func newDocuments(corpus *scenario.Corpus, plan *scenario.Job) *documents {
 	return d
 }
 
+// input is on record as one document, since generated texts may repeat from job to job without being the same documents.
 func (d *documents) input() client.Input {
-	return client.Input{Groups: int(d.plan.Terms.Groups), Index: d, Fingerprint: sha256.Sum256([]byte(d.plan.Name))}
+	digests := []client.Digest{client.DigestOf(client.Document{Bytes: []byte(d.plan.Name)})}
+	return client.Input{Groups: int(d.plan.Terms.Groups), Index: d, Fingerprint: sha256.Sum256([]byte(d.plan.Name)), Digests: slices.Values(digests)}
 }
 
 // arrangeFor must come before the input is read.

@@ -1,0 +1,236 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"capline/internal/base/words"
+	"capline/internal/customer/sent"
+	"capline/internal/proto/api"
+)
+
+const (
+	// sentDir is the default for Options.SentDir, beside the jobs' folders.
+	sentDir = "sent"
+	// listFile is in the folder of a job that has yet to open. It is written once, since the cluster replaces no part of a list.
+	listFile = "list"
+)
+
+// ErrNoKey refuses a token that lacks the customer's key. Use the one that [Client.SharedLogin] gives to whoever submitted first.
+var ErrNoKey = sent.ErrNoKey
+
+// An AlreadySent is the error of a Submit whose documents, or some of them, the customer has sent before. Its code is Refused.
+type AlreadySent struct {
+	// Documents counts them by the job that sent them.
+	Documents map[JobID]int
+}
+
+func (e *AlreadySent) Error() string {
+	var counts []string
+	for id, documents := range e.Documents {
+		counts = append(counts, fmt.Sprintf("job %s has %s of them", words.ShortID(id), words.Number(documents)))
+	}
+	slices.Sort(counts)
+	return "these documents were not sent, since " + strings.Join(counts, ", and ") +
+		". Each upload has a cap of its own, so sending documents twice would let an owner read twice the share of them"
+}
+
+func (e *AlreadySent) Unwrap() error { return api.Errorf(Refused, "%s", e.Error()) }
+
+// SharedLogin returns the client's token with the customer's key in it, for colleagues and programs that submit from
+// elsewhere. Keep it from the operator. root is the folder of this machine's jobs, whose record it brings into the cluster.
+func (c *Client) SharedLogin(ctx context.Context, root string) (string, error) {
+	book, err := c.OpenBook(ctx, root)
+	if err == nil {
+		err = book.EnsureKey(ctx)
+	}
+	if err == nil {
+		err = book.BringIn(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	token := c.caller.Token()
+	if token.Key, err = book.Key(); err != nil {
+		return "", err
+	}
+	return token.Encode(), nil
+}
+
+// OpenBook returns the record of what the customer has sent, for Capline's own tools. root is the folder of the jobs.
+func (c *Client) OpenBook(ctx context.Context, root string) (*sent.Book, error) {
+	book, err := sent.Open(ctx, cmp.Or(c.sentDir, filepath.Join(root, sentDir)), c.caller, c.keys)
+	if err != nil {
+		return nil, err
+	}
+	// A folder that cannot be read is some other job's trouble.
+	for _, id := range book.Earlier() {
+		if j, err := OpenJob(filepath.Join(root, id.String())); err == nil && !j.Offered() {
+			book.Ignore(id)
+		}
+	}
+	for _, id := range book.Unlisted() {
+		if j, err := OpenJob(filepath.Join(root, id.String())); err == nil {
+			if err := j.EnterIn(ctx, book); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return book, nil
+}
+
+// EnterIn is for Capline's own tools. It gives a job of an earlier release the best list that its folder allows,
+// unless it has one, here or in the profile that sent it.
+func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
+	if book.Has(j.id) || !j.Offered() || j.input != nil {
+		return nil
+	}
+	if j.record.Terms.Function.Format == 0 && !j.record.DiscardIDs {
+		return book.AddIDs(ctx, j.id, func(yield func(string) bool) {
+			for id, err := range j.IDs() {
+				if err != nil || !yield(id) {
+					return
+				}
+			}
+		})
+	}
+	// Only the command saved sizes. Programs kept no record, and were told that each of their jobs had a cap of its own.
+	if _, err := os.Stat(j.path(sizesFile)); errors.Is(err, fs.ErrNotExist) && !j.record.Listed {
+		return book.AddIDs(ctx, j.id, slices.Values([]string(nil)))
+	}
+	return nil
+}
+
+// List fixes what the record will say of a job that has yet to open, for Capline's own tools. A job that has a list keeps it.
+// None of the rows that isSent takes is in the jobs that are clear.
+func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, request Hash, isSent func(row uint32) bool, clear []JobID) (sent.List, error) {
+	j.mu.Lock()
+	j.clear = append(j.clear, clear...)
+	j.mu.Unlock()
+	if _, err := os.Stat(j.path(listFile)); err != nil {
+		if err := book.WriteList(ctx, j.path(listFile), j.id, request, index, isSent); err != nil {
+			return sent.List{}, err
+		}
+	}
+	return sent.ReadList(j.path(listFile), j.id)
+}
+
+// An opening is one job's bid for the budget of its documents.
+type opening struct {
+	*Client
+	job   *Job
+	book  *sent.Book
+	index *sent.Index
+	// clear has the jobs that share no document with it, or that nobody can ever read.
+	clear map[JobID]bool
+}
+
+// openUpload opens a job if none of its documents has been sent. It calls offer once, when that looks to be so.
+//
+// The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
+// Each such round means that another job has opened.
+func (c *Client) openUpload(ctx context.Context, j *Job, in Input, manifest Hash, offer func() error) (JobStatus, error) {
+	digests, err := j.digests(ctx, in)
+	if err != nil {
+		return JobStatus{}, err
+	}
+	k := &opening{Client: c, job: j, index: sent.NewIndex(digests), clear: map[JobID]bool{j.id: true}}
+	j.mu.Lock()
+	for _, id := range j.clear {
+		k.clear[id] = true
+	}
+	j.mu.Unlock()
+	defer c.beingOpened.Delete(j.id)
+	for offered := false; ; offered = true {
+		list, compared, err := k.check(ctx)
+		if err == nil && !offered {
+			if err = offer(); err == nil {
+				err = k.book.Publish(ctx, list)
+			}
+		}
+		if err != nil {
+			return JobStatus{}, err
+		}
+		status, err := c.open(ctx, j, manifest, k.besideOthers(compared))
+		if err == nil {
+			err = k.book.Add(list)
+		}
+		if CodeOf(err) != api.Overtaken {
+			return status, err
+		}
+	}
+}
+
+// check compares the job's documents with all lists that there are now, unless it has a fresh budget.
+func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Compared, err error) {
+	if k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.dir)); err != nil {
+		return list, nil, err
+	}
+	if k.job.record.FreshBudget {
+		err = k.book.EnsureKey(ctx)
+	} else {
+		compared, err = &api.Compared{Version: k.book.Version()}, k.compare(ctx)
+	}
+	if err == nil {
+		list, err = k.job.List(ctx, k.book, k.index, Hash{}, sent.All, nil)
+	}
+	if err == nil {
+		k.beingOpened.Store(k.job.id, list)
+	}
+	return list, compared, err
+}
+
+func (k *opening) compare(ctx context.Context) error {
+	isClear := func(id JobID) bool { return k.clear[id] }
+	if err := k.book.CatchUp(ctx, isClear); err != nil {
+		return err
+	}
+	known := map[JobID]int{}
+	err := k.book.Compare(ctx, k.index, isClear, func(m sent.Match) error {
+		if k.clear[m.Job] = m.Known == 0; m.Known > 0 {
+			known[m.Job] = m.Known
+		}
+		return nil
+	})
+	for _, id := range slices.Collect(maps.Keys(known)) {
+		if err == nil {
+			k.clear[id], err = k.book.Release(ctx, id)
+		}
+		if k.clear[id] {
+			delete(known, id)
+		}
+	}
+	if err == nil && len(known) > 0 {
+		err = &AlreadySent{known}
+	}
+	return err
+}
+
+// besideOthers compares the job with the others that its client is opening, so that they need not open one at a time.
+func (k *opening) besideOthers(compared *api.Compared) *api.Compared {
+	if compared == nil {
+		return nil
+	}
+	for _, other := range k.beingOpened.Range {
+		if list := other.(sent.List); !k.clear[list.Job] {
+			// If that fails, the other has just opened, and the cluster will have this one compared again.
+			m, err := k.index.Compare(list)
+			k.clear[list.Job] = err == nil && m.Known == 0
+		}
+	}
+	listed := k.book.Listed()
+	for id, clear := range k.clear {
+		if clear && !listed[id] {
+			compared.Besides = append(compared.Besides, id)
+		}
+	}
+	return compared
+}

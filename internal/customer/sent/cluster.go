@@ -1,0 +1,166 @@
+package sent
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/base/words"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+// partsAtOnce is how many parts of a list are on their way at a time.
+const partsAtOnce = 4
+
+// partInfo binds a sealed part to its place.
+func partInfo(job ident.Job, number int) []byte {
+	return fmt.Appendf(nil, "capline sent list %s %d", job, number)
+}
+
+// eachLaterPart works on all parts of a list but the first, side by side.
+func eachLaterPart(ctx context.Context, list []byte, work func(ctx context.Context, number int, part []byte) error) error {
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.SetLimit(partsAtOnce)
+	for number, part := range slices.Collect(slices.Chunk(list, api.ListPartBytes)) {
+		if number > 0 {
+			parts.Go(func() error { return work(ctx, number, part) })
+		}
+	}
+	return parts.Wait()
+}
+
+// Publish gives a list to the cluster. That takes only the public half of the account's key.
+func (b *Book) Publish(ctx context.Context, l List) error {
+	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(b.index.Key[:])
+	if err != nil {
+		return err
+	}
+	put := func(ctx context.Context, number int, part []byte) error {
+		sealed, err := hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), partInfo(l.Job, number), part)
+		if err == nil {
+			_, err = api.PutList.Call(ctx, b.caller, api.ListPart{Job: l.Job, Number: uint32(number), Sealed: sealed})
+		}
+		return err
+	}
+	data, err := l.bytes()
+	if err == nil {
+		err = eachLaterPart(ctx, data, put)
+	}
+	if err != nil {
+		return err
+	}
+	return put(ctx, 0, data[:min(len(data), api.ListPartBytes)])
+}
+
+// BringIn publishes the lists that the folder has and the cluster lacks: an earlier release's, or those of a store that was lost.
+// It does nothing while the account has no key.
+func (b *Book) BringIn(ctx context.Context) error {
+	for i, upload := range b.index.Uploads {
+		if l, found := b.lists[upload.Job]; found && upload.StoredBy == (ident.Hash{}) && !upload.Released && b.index.Key != (ident.Hash{}) {
+			if err := b.Publish(ctx, l); err != nil {
+				return err
+			}
+			b.index.Uploads[i].StoredBy = b.index.Incarnation
+		}
+	}
+	return nil
+}
+
+// CatchUp makes the folder whole, but for the lists that skip takes, or says why documents cannot be told from those sent before.
+func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
+	// A colleague may be waiting for these, whether or not this machine can go on.
+	if err := b.BringIn(ctx); err != nil {
+		return err
+	}
+	var lacking []api.Upload
+	for _, upload := range b.index.Uploads {
+		_, found := b.lists[upload.Job]
+		switch {
+		case found || upload.Released || skip(upload.Job):
+		case upload.StoredBy != (ident.Hash{}):
+			lacking = append(lacking, upload)
+		case upload.Listed || !upload.Gone: // One that an earlier release deleted cannot be told from one that never opened.
+			if released, err := b.Release(ctx, upload.Job); err != nil {
+				return err
+			} else if !released {
+				return errNoList(upload)
+			}
+		}
+	}
+	// Only now, so that the key goes to someone who can use it.
+	if err := b.EnsureKey(ctx); err != nil {
+		return err
+	}
+	if _, err := b.Key(); err != nil {
+		return err
+	}
+	for _, upload := range lacking {
+		if err := b.fetch(ctx, upload); err != nil {
+			return err
+		}
+	}
+	return b.BringIn(ctx)
+}
+
+func errNoList(upload api.Upload) error {
+	id := words.ShortID(upload.Job)
+	if upload.Listed {
+		return api.Errorf(api.Refused, "the cluster has lost its list of the documents in job %s, so any of these may have been sent. "+
+			"`capline login --share` puts it back, from a profile that has submitted since that job", id)
+	}
+	return api.Errorf(api.Refused, "job %s was sent from elsewhere by an earlier capline, so any of these documents may be in it. "+
+		"Run `capline login --share` in the profile that sent it, and give what that prints to `capline login` here. "+
+		"If that profile is lost, so are the job's results, and `capline delete %[1]s` lets you go on", id)
+}
+
+// Release reports whether nobody has read a job's documents or ever can, so that they may be sent again.
+func (b *Book) Release(ctx context.Context, job ident.Job) (bool, error) {
+	return api.Release.Call(ctx, b.caller, api.JobRef{Job: job})
+}
+
+func (b *Book) canFetch(upload api.Upload) bool {
+	return b.key != (api.Secret{}) && upload.StoredBy != (ident.Hash{})
+}
+
+func (b *Book) fetch(ctx context.Context, upload api.Upload) error {
+	private := api.EnvelopeKey(derive(b.key, "sealing"))
+	errDamaged := api.Errorf(api.Damaged, "the cluster's list of the documents in job %s is damaged: tell the operator", upload.Job)
+	get := func(ctx context.Context, number int) ([]byte, error) {
+		sealed, err := api.GetList.Call(ctx, b.caller, api.ListPart{Job: upload.Job, Number: uint32(number), StoredBy: upload.StoredBy})
+		if err != nil {
+			return nil, err
+		}
+		part, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), partInfo(upload.Job, number), sealed)
+		if err != nil {
+			return nil, errDamaged
+		}
+		return part, nil
+	}
+	first, err := get(ctx, 0)
+	if err != nil {
+		return err
+	}
+	var entry Entry
+	line, _, _ := bytes.Cut(first, []byte("\n"))
+	if json.Unmarshal(line, &entry) != nil || entry.Documents < 0 || entry.Documents > api.MaxListParts*api.ListPartBytes/fingerprintBytes {
+		return errDamaged
+	}
+	data := make([]byte, len(line)+1+entry.bodyBytes())
+	copy(data, first)
+	err = eachLaterPart(ctx, data, func(ctx context.Context, number int, into []byte) error {
+		part, err := get(ctx, number)
+		copy(into, part)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return b.save(upload.Job, data)
+}

@@ -1,0 +1,228 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+
+	"capline/internal/base/blob"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/keys"
+)
+
+// sealingBytes is more than sealing adds to a part of a list.
+const sealingBytes = 256
+
+// A shelf is the prefix of one customer's blobs about what it has sent. None is ever replaced, or deleted with its job.
+//
+//	key                          the public key that lists are sealed to
+//	heads/INCARNATION/JOB        part 0 of a list
+//	parts/INCARNATION/JOB/N      the others
+type shelf string
+
+func (s *Server) shelfOf(d *localDirectory, customer uint32) shelf {
+	return shelf("archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/" + accountOf(d, customer).String() + "/")
+}
+
+// accountOf hashes the directory's name for a customer, which would tell a guess at its first token from a wrong one.
+func accountOf(d *localDirectory, customer uint32) (account ident.Hash) {
+	d.inspect(func(state *directory.State) { account = api.Secret(state.CustomerHash(customer)).Hash() })
+	return account
+}
+
+func (c *caller) shelf() shelf { return c.shelfOf(c.directory, c.id) }
+
+func (s shelf) key() string   { return string(s) + "key" }
+func (s shelf) heads() string { return string(s) + "heads/" }
+
+func (s shelf) parts(incarnation ident.Hash, id ident.Job) string {
+	return fmt.Sprintf("%sparts/%s/%s/", s, incarnation, id)
+}
+
+func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string {
+	if number == 0 {
+		return fmt.Sprintf("%s%s/%s", s.heads(), incarnation, id)
+	}
+	return fmt.Sprint(s.parts(incarnation, id), number)
+}
+
+// lists reads the directory before the store, so that it finds the list of every job that it shows.
+func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
+	index := api.ListIndex{Account: accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
+	c.directory.inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
+	stored, err := c.storedLists(ctx)
+	if err != nil {
+		return index, err
+	}
+	// An earlier incarnation may have opened any job whose list it stored, whatever this one has heard of that.
+	isEarlier := func(by ident.Hash) bool { return by != (ident.Hash{}) && by != c.Vault.Incarnation() }
+	for i := range index.Uploads {
+		upload := &index.Uploads[i]
+		if by := stored[upload.Job]; upload.Listed || isEarlier(by) {
+			upload.Listed, upload.StoredBy = true, by
+		}
+		delete(stored, upload.Job)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(stored), func(a, b ident.Job) int { return slices.Compare(a[:], b[:]) }) {
+		if isEarlier(stored[id]) {
+			index.Uploads = append(index.Uploads, api.Upload{Job: id, Listed: true, StoredBy: stored[id], Gone: true})
+		}
+	}
+	if index.Key, err = c.listKey(ctx); errors.Is(err, blob.ErrNotFound) {
+		err = nil
+	}
+	return index, err
+}
+
+func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
+	lists := map[ident.Job]directory.List{}
+	for _, l := range state.ListsOf(customer) {
+		lists[l.Job] = l
+	}
+	for j := range state.AllJobs() {
+		if j.Customer == customer && j.Order.Rerun == nil {
+			l, listed := lists[j.Order.ID]
+			uploads = append(uploads, api.Upload{Job: j.Order.ID, Listed: listed, Released: l.Released, Gone: j.Place.Gone()})
+		}
+	}
+	return uploads
+}
+
+// storedLists returns, for each of the caller's lists, an incarnation that stored all of it.
+func (c *caller) storedLists(ctx context.Context) (map[ident.Job]ident.Hash, error) {
+	stored := map[ident.Job]ident.Hash{}
+	for info, err := range c.Blobs.List(ctx, c.shelf().heads()) {
+		if err != nil {
+			return nil, fmt.Errorf("the blob store does not give the lists of documents that were sent: %w", err)
+		}
+		var id ident.Job
+		var by ident.Hash
+		if id.UnmarshalText([]byte(path.Base(info.Key))) == nil && by.UnmarshalText([]byte(path.Base(path.Dir(info.Key)))) == nil &&
+			(by != c.Vault.Incarnation() || stored[id] == ident.Hash{}) {
+			stored[id] = by
+		}
+	}
+	return stored, nil
+}
+
+func (c *caller) listKey(ctx context.Context) (key ident.Hash, _ error) {
+	return key, c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0)
+}
+
+func (c *caller) setListKey(ctx context.Context, offered ident.Hash) (ident.Hash, error) {
+	if offered == (ident.Hash{}) {
+		return offered, api.Errorf(api.Invalid, "the call has no key")
+	}
+	err := c.Blobs.Create(ctx, c.shelf().key(), offered[:])
+	if errors.Is(err, blob.ErrExists) {
+		return c.listKey(ctx)
+	}
+	return offered, err
+}
+
+func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, error) {
+	if part.Number >= api.MaxListParts || len(part.Sealed) == 0 || len(part.Sealed) > api.ListPartBytes+sealingBytes {
+		return api.None{}, api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
+	}
+	bound, _, notBound := c.find(part.Job)
+	if notBound != nil {
+		if err := c.room.allowTicket(c.directory, c.id, part.Job); err != nil {
+			return api.None{}, err
+		}
+	}
+	err := c.Blobs.Create(ctx, c.shelf().part(c.Vault.Incarnation(), part.Job, part.Number), part.Sealed)
+	if err != nil && !errors.Is(err, blob.ErrExists) {
+		return api.None{}, fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
+	}
+	if part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
+		return api.None{}, nil
+	}
+	_, err = c.directory.commit(ctx, directory.Command{List: &directory.AddList{Job: part.Job}}, nil)
+	return api.None{}, err
+}
+
+func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error) {
+	stored, err := c.Blobs.Get(ctx, c.shelf().part(part.StoredBy, part.Job, part.Number))
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil, api.Errorf(api.Damaged, "the blob store has lost part %d of the list of job %s: tell the operator", part.Number, part.Job)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = stored.Close() }()
+	return io.ReadAll(io.LimitReader(stored, api.ListPartBytes+sealingBytes))
+}
+
+// bindUpload binds a job that brings documents, whose list is in the store before any of their keys can leave.
+func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order) (err error) {
+	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Compared: (*directory.Compared)(request.Compared)}
+	// The directory would say the same, but only after a key for the job had been stored.
+	c.directory.inspect(func(state *directory.State) {
+		if !state.Knows(order.ID) {
+			err = state.CheckCompared(c.id, bind.Compared)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := c.Blobs.Stat(ctx, c.shelf().part(c.Vault.Incarnation(), order.ID, 0)); errors.Is(err, blob.ErrNotFound) {
+		return api.Errorf(api.Invalid, "the job has no list of its documents, so it comes from an earlier version of capline: upgrade it, and submit again")
+	} else if err != nil {
+		return err
+	}
+	return c.admit(ctx, bind, keys.JobSecret(request.Secret))
+}
+
+// dropList removes the list of an upload that can never open.
+func (s *Server) dropList(ctx context.Context, d *localDirectory, customer uint32, id ident.Job) error {
+	shelf, own := s.shelfOf(d, customer), s.Vault.Incarnation()
+	return errors.Join(s.Blobs.Delete(ctx, shelf.part(own, id, 0)), s.Blobs.DeletePrefix(ctx, shelf.parts(own, id)))
+}
+
+// release takes a run for read unless its own record shows that it has ended without a grant.
+func (c *caller) release(ctx context.Context, ref api.JobRef) (released bool, _ error) {
+	if bound, _, err := c.find(ref.Job); err != nil || bound.Order.Rerun != nil {
+		return false, nil //nolint:nilerr // A job that is not known may have been read.
+	}
+	var runs []directory.Job
+	c.directory.inspect(func(state *directory.State) { released, runs = state.Released(ref.Job), state.Runs(ref.Job) })
+	if released {
+		return true, nil
+	}
+	for _, run := range runs {
+		_, found, err := c.ask(ctx, run.Order.ID, query{})
+		if code := api.CodeOf(err); err != nil && code != api.NotFound && code != api.Damaged {
+			return false, err
+		}
+		if status := &found.Status; !status.State.Ended() || status.Grants > 0 || job.EndedByRestore(status.Reason) {
+			return false, nil
+		}
+	}
+	_, err := c.directory.commit(ctx, directory.Command{Release: &directory.Release{Job: ref.Job, Runs: len(runs)}}, nil)
+	if errors.Is(err, directory.ErrConflict) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// releaseBeforeDeletion ends an upload and releases it if nobody has read it, which its deletion would leave unknown.
+// A shard that does not answer must not hold the deletion up, so then the documents count as read.
+func (c *caller) releaseBeforeDeletion(ctx context.Context, j *directory.Job) {
+	if j.Order.Rerun != nil || j.Place.Gone() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, purgeRetry)
+	defer cancel()
+	ref := api.JobRef{Job: j.Order.ID}
+	if status, err := c.status(ctx, ref); err == nil && status.Grants == 0 {
+		if _, err := c.cancel(ctx, ref); err == nil {
+			_, _ = c.release(ctx, ref)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package api
+
+import "capline/internal/proto/ident"
+
+// Calls about the lists of the documents that a customer has sent. The cluster keeps each list sealed
+// to the customer's key, of which it has only the public half.
+var (
+	Lists = Method[None, ListIndex]{Name: "lists", Roles: customers}
+	// SetListKey returns the public key that stands, which is the first that was ever offered.
+	SetListKey = Method[ident.Hash, ident.Hash]{Name: "set-list-key", Roles: customers}
+	// PutList stores a part of a list for good. Part 0 is sent last, and so stands for the whole.
+	PutList = Method[ListPart, None]{Name: "put-list", Roles: customers}
+	GetList = Method[ListPart, []byte]{Name: "get-list", Roles: customers}
+	// Release reports whether an upload's documents may be sent again: all its runs have ended without a grant.
+	// If so, it can never be run again.
+	Release = Method[JobRef, bool]{Name: "release", Roles: customers}
+)
+
+// Limits on a list.
+const (
+	// ListPartBytes is the size of each part but the last, before it is sealed.
+	ListPartBytes = 1 << 20
+	// MaxListParts has room for the most documents that an input may have.
+	MaxListParts = 1200
+)
+
+// Overtaken answers a submit whose documents have yet to be compared with a list that is new.
+// It never reaches a client's user, since they are compared and submitted again.
+const Overtaken Code = "overtaken"
+
+// A ListIndex has all the uploads that may have spent a customer's budget, oldest first.
+type ListIndex struct {
+	// Account names the customer for good, and Key is its public key, or zero if it has none yet.
+	Account ident.Hash `json:"account"`
+	Key     ident.Hash `json:"key,omitzero"`
+	// Version counts within one Incarnation of the cluster.
+	Incarnation ident.Hash `json:"incarnation"`
+	Version     uint64     `json:"version"`
+	Uploads     []Upload   `json:"uploads"`
+}
+
+// An Upload is a job that is no rerun.
+type Upload struct {
+	Job ident.Job `json:"job"`
+	// Listed is unset for an upload of an earlier release, until its list is brought in.
+	Listed bool `json:"listed,omitempty"`
+	// StoredBy is the incarnation of the cluster that stored the list, or zero if the blob store lacks it.
+	StoredBy ident.Hash `json:"stored_by,omitzero"`
+	Released bool       `json:"released,omitempty"`
+	// Gone tells that the job was deleted, or that a restore has forgotten it.
+	Gone bool `json:"gone,omitempty"`
+}
+
+// A ListPart names a part of a list. It has Sealed when it is put, and StoredBy when it is asked for.
+type ListPart struct {
+	Job      ident.Job  `json:"job"`
+	Number   uint32     `json:"number"`
+	Sealed   []byte     `json:"sealed,omitempty"`
+	StoredBy ident.Hash `json:"stored_by,omitzero"`
+}
+
+// Compared says which lists a new upload shares no document with: those of the ListIndex with Version, and those of Besides.
+type Compared struct {
+	Version uint64      `json:"version"`
+	Besides []ident.Job `json:"besides,omitempty"`
+}
