@@ -61,8 +61,10 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | file | decision |
 |---|---|
 | [intake.md](intake.md) | Rows are indexed, not buffered, and encodings are never guessed. |
+| [conflicting-evidence.md](conflicting-evidence.md) | An input is refused when its rows contradict its names, and the largest documents are held in few copies. |
+| [overlays.md](overlays.md) | Results go back under the input's own names, and owners' names must look different. |
 | [client.md](client.md) | A pack is noted before it is uploaded. [upload-while-dealing.md](upload-while-dealing.md) has since changed how it resumes, and [summary-from-rows.md](summary-from-rows.md) its final fold. |
-| [summary-from-rows.md](summary-from-rows.md) | The summary is made from the rows, and combines are only compared with it. |
+| [summary-from-rows.md](summary-from-rows.md) | The summary is made from the rows, a module's own too, and combines are only compared with it. |
 | [result-sizes.md](result-sizes.md) | Results have a known size, and a function's failure is a result for one document. |
 | [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
 | [holding-ahead.md](holding-ahead.md) | How much work a machine holds beyond one task a core. |

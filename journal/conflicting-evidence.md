@@ -27,12 +27,13 @@ Each rule had to leave alone a good file that resembles the bad one.
 | another column points to texts | a column of natives, a few of them `.txt`; a column of source files | most rows, or an empty document; the words must differ |
 | a quote swallows rows | an email with a table in it | every line must read as a row, in most of the fields that have line breaks |
 | a row is a header | a chat export with the cells `id` (a language) and `text` (a type) | a digit in its ID |
-| parents go by another column | families numbered 1, 2, 3 beside a row number | the column is unique, and bare numbers count only for parents |
+| parents go by another column | families numbered 1, 2, 3 beside a row number | the column is unique, and bare numbers count only for parents and BegAttach |
 | a file is a list | one message with its recipients; an article's paragraphs | the items are most of its bytes, and have prose and structure |
 
 **Wrong guesses.** The quote rule first looked only at the lines after the break. Re-saving a sample with its columns in another order
-refused it: with the text before the ID, the last line of any text looks like a row. The first line must now look like one too. It also read
-every such row twice, which took a million rows from 3.9 to 5.9 s of CPU, and now stops once 200 have shown that the file quotes properly.
+refused it: with the text before the ID, the last line of any text looks like a row. The first line must now look like one too.
+A million rows went from 3.9 to 5.9 s of CPU, and that rule's second reading of rows got the blame. Stopping it after 200 sound rows gained little.
+A profile showed a binary search for each row's family, which is now one walk through two sorted lists.
 Applying `--encoding` to every file that a load file names would have spoiled the usual pair of a Windows-1252 load file and UTF-8 texts, so
 it applies only to files that are not UTF-8.
 

@@ -23,27 +23,37 @@ func (s *scanner) useFamilyKeys(rows []uint32) {
 
 // checkFamilyKeys refuses families that name documents by something other than their IDs.
 func (s *scanner) checkFamilyKeys(byID []uint32) error {
-	var unmatched []uint64
-	matched, loose, first := 0, 0, uint32(0)
+	var families []uint64
 	for row := range s.names.length {
-		if s.family(row) == s.id(row) {
-			loose++
-		} else if _, found := s.findID(byID, s.family(row)); found {
-			matched++
-		} else if unmatched = append(unmatched, s.family(row)); len(unmatched) == 1 {
-			first = row
+		if s.family(row) != s.id(row) {
+			families = append(families, s.family(row))
 		}
 	}
-	if len(unmatched) == 0 || loose == 0 {
+	if len(families) == len(byID) { // No document is left to be a parent.
 		return nil
 	}
-	slices.Sort(unmatched)
-	column, err := s.columnHolding(slices.Compact(unmatched))
+	slices.Sort(families)
+	families = slices.Compact(families)
+	named := len(families)
+	unmatched := slices.DeleteFunc(families, func(family uint64) bool {
+		for len(byID) > 0 && s.id(byID[0]) < family {
+			byID = byID[1:]
+		}
+		return len(byID) > 0 && s.id(byID[0]) == family
+	})
+	if len(unmatched) == 0 {
+		return nil
+	}
+	first := uint32(0)
+	for !has(unmatched, s.family(first)) {
+		first++
+	}
+	column, err := s.columnHolding(unmatched)
 	at, family, id := s.in.places.at(first).offset, s.in.Columns.Family[0], s.in.Columns.ID[0]
 	switch {
 	case column != "":
 		s.complain(at, fmt.Errorf("column %q names documents by their %q and not by their ID, so families would be split: pass --family-key %[2]q, or --family-key %[3]q if it does not", family, column, id))
-	case s.byParent && matched == 0:
+	case s.byParent && len(unmatched) == named:
 		s.complain(at, fmt.Errorf("no parent in column %q is any document's ID, so families would be split: name the column that has these values with --family-key, or pass --family-key %q if no parent is in this input", family, id))
 	}
 	return err
@@ -58,6 +68,7 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 	}
 	var tallies []*tally
 	byName, sampled := map[string]*tally{}, 0
+	namesDocuments := s.byParent || strings.Contains(plainName(s.in.Columns.Family[0]), "att") // as BegAttach does
 	stride := uint32(1 + s.in.Documents/sampledParents)
 	for start := uint32(s.in.Files); start < s.in.Rows(); start += stride {
 		row := min(start+uint32(s.id(start)%uint64(stride)), s.in.Rows()-1) // Families of one size must not keep step.
@@ -80,10 +91,8 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 			}
 			t.filled++
 			// Families that are merely numbered 1, 2, 3 match any column of small numbers.
-			if hash := nameHash(cell); hash != s.family(row) && (s.byParent || !isNumber(cell) || idNames.fits(plainName(column)) && strings.Contains(plainName(s.in.Columns.Family[0]), "att")) {
-				if _, found := slices.BinarySearch(families, hash); found {
-					t.hits = append(t.hits, hash)
-				}
+			if hash := nameHash(cell); hash != s.family(row) && (namesDocuments || !isNumber(cell)) && has(families, hash) {
+				t.hits = append(t.hits, hash)
 			}
 		}
 	}
@@ -96,6 +105,11 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 		}
 	}
 	return best.column, nil
+}
+
+func has(sorted []uint64, hash uint64) bool {
+	_, found := slices.BinarySearch(sorted, hash)
+	return found
 }
 
 func isNumber(cell []byte) bool { return len(bytes.Trim(cell, "0123456789.")) == 0 }

@@ -27,8 +27,6 @@ func (v vocabulary) spells(name string) bool {
 	return v.words != nil && !slices.Contains(v.usual, name) && v.words.MatchString(name) && v.marks.MatchString(name)
 }
 
-func (v vocabulary) fits(name string) bool { return slices.Contains(v.usual, name) || v.spells(name) }
-
 const numberWords = "prod production bates control ctrl doc document item id identifier guid uuid key number num no beg begin beginning start starting first "
 
 var (

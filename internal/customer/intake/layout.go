@@ -104,10 +104,6 @@ func (s *scanner) findDuplicates(byID []uint32) {
 	}
 }
 
-func (s *scanner) findID(byID []uint32, id uint64) (int, bool) {
-	return slices.BinarySearchFunc(byID, id, func(row uint32, id uint64) int { return cmp.Compare(s.id(row), id) })
-}
-
 // followParents moves an attachment of an attachment into the family of the
 // document at the top.
 func (s *scanner) followParents(byID []uint32) {
@@ -117,7 +113,7 @@ func (s *scanner) followParents(byID []uint32) {
 	for row := range s.names.length {
 		own := s.names.at(row)
 		for depth := 0; own.family != own.id; depth++ {
-			i, found := s.findID(byID, own.family)
+			i, found := slices.BinarySearchFunc(byID, own.family, func(row uint32, id uint64) int { return cmp.Compare(s.id(row), id) })
 			if !found || s.family(byID[i]) == own.family {
 				break
 			}
