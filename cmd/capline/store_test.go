@@ -92,11 +92,8 @@ func TestTheDocumentedPoliciesRunAClusterAndKeepPlacersToJobs(t *testing.T) {
 			must(t, err)
 			top, _, _ := strings.Cut(info.Key, "/")
 			seen[top] = true
-			attempts := []error{placer.Delete(ctx, info.Key)}
-			if top != "jobs" {
-				attempts = append(attempts, placer.Put(ctx, info.Key, strings.NewReader("x"), 1))
-			}
-			if top != "jobs" && !strings.HasSuffix(info.Key, "/identity") {
+			attempts := []error{placer.Delete(ctx, info.Key), placer.Put(ctx, info.Key, strings.NewReader("x"), 1)}
+			if top != "jobs" && !strings.HasSuffix(info.Key, "/identity") && !strings.HasSuffix(info.Key, "/ledgers") {
 				_, err := placer.Get(ctx, info.Key)
 				attempts = append(attempts, err, placer.DeletePrefix(ctx, top))
 			}

@@ -43,6 +43,7 @@ type node struct {
 	store      *setup.Store
 	clock      *clock.Clock
 	blobs      *blobProbe
+	writes     writeWatch
 	mesh       *mesh.Mesh
 	host       *replica.Host
 	gate       *gate.Gate
@@ -89,6 +90,7 @@ func RunIn(ctx context.Context, config setup.LedgerConfig, around Surroundings, 
 func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
 	n = &node{config: config, log: log, vault: config.Vault(), store: around.Store, hosted: map[ident.Shard]*hosted{}}
 	store := around.Store
+	n.writes.Store = store.Store
 	if around.Wall == nil {
 		around.Wall = time.Now
 	}
@@ -97,10 +99,10 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 		return nil, err
 	}
 	n.credential.DialVia(around.Dial)
-	n.vault.UseStore(store.Store)
+	n.vault.UseStore(&n.writes)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
-	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: store.Store, Mesh: n.mesh, Clock: n.clock, Logger: log, Memory: usableMemory()})
+	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: &n.writes, Mesh: n.mesh, Clock: n.clock, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
@@ -115,7 +117,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
 		Unfit: func() bool { return n.clock.Problem() != "" },
-		Marks: replica.Marks{Store: store.Store, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
+		Marks: replica.Marks{Store: &n.writes, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
 	})
 	return n, err
 }

@@ -211,7 +211,8 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 func (c *Cluster) problems(ctx context.Context) []string {
 	health := c.Health(ctx)
 	for i := range health.Nodes {
-		health.Nodes[i].Slow = "" // a slow ledger serves, and on a busy machine all are slow
+		// These outlast their causes, and keep nothing from serving. On a busy machine every ledger is slow.
+		health.Nodes[i].Slow, health.Nodes[i].UploadError = "", ""
 	}
 	problems := health.Problems()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Second}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
 
@@ -16,6 +17,7 @@ var errNoSuchGroup = errors.New("the job has no such group")
 type input struct {
 	job    Job
 	groups uint32
+	module ident.Hash
 	// bytes bounds the size of all packs.
 	bytes uint64
 	// readers is how many owners read each group in a clean run.
@@ -63,7 +65,7 @@ func (s *Supply) readInput(job Job) (*input, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &input{job: job, readers: uint8(manifest.Terms.Quorum())}
+	in := &input{job: job, module: ident.Hash(manifest.Terms.Function.Module), readers: uint8(manifest.Terms.Quorum())}
 	if source := manifest.Rerun; source != nil {
 		if manifest, err = pack.LoadManifest(ctx, s.store, source.Job, source.Manifest); err != nil {
 			return nil, err

@@ -3,12 +3,14 @@ package supply
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
 
+	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -52,7 +54,9 @@ func (s *Supply) readModule(job ident.Job, hash ident.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
 	defer cancel()
 	wasm, err := pack.Modules.Read(ctx, s.store, job, hash)
-	if err != nil {
+	if errors.Is(err, blob.ErrNotFound) && !s.needsModule(job, hash) {
+		return nil, errNoSuchModule
+	} else if err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(wasm) != hash {
@@ -60,6 +64,18 @@ func (s *Supply) readModule(job ident.Job, hash ident.Hash) ([]byte, error) {
 	}
 	s.modules.keep(key, wasm)
 	return wasm, nil
+}
+
+var errNoSuchModule = fmt.Errorf("the job has no such module: %w", blob.ErrNotFound)
+
+// needsModule tells a module that the store has lost from one that a machine made up.
+func (s *Supply) needsModule(job ident.Job, hash ident.Hash) bool {
+	for _, in := range *s.inputs.Load() {
+		if in.job.ID == job && in.module == hash && hash != (ident.Hash{}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *moduleCache) get(key string) []byte {

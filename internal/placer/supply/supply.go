@@ -21,6 +21,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/hostmemory"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/rollcall"
 )
 
 const (
@@ -67,6 +68,7 @@ type Supply struct {
 	auditedAt              atomic.Int64
 
 	probeFailed atomic.Bool
+	lastUpload  atomic.Pointer[rollcall.Upload]
 
 	ranged, borrowed, packLoads, damaged atomic.Uint64
 	lastWarning                          atomic.Int64

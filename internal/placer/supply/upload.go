@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,11 +8,13 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
+	"capline/internal/proto/rollcall"
 )
 
 // An Authorizer returns what a ticket allows, or why it allows nothing.
@@ -38,6 +39,9 @@ func (s *Supply) Uploads(authorize Authorizer) http.Handler {
 	mux.Handle("GET "+pack.UploadRoot+"jobs/{job}/{kind}/{name}", u.handle(u.find))
 	return mux
 }
+
+// LastUpload tells how the store took the last upload, or returns nil if there has been none.
+func (s *Supply) LastUpload() *rollcall.Upload { return s.lastUpload.Load() }
 
 // A target is the blob that a request names.
 type target struct {
@@ -92,7 +96,7 @@ func (u *uploads) find(w http.ResponseWriter, r *http.Request, t target) (int, e
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), storeTimeout)
 	defer cancel()
-	stored, err := u.hashOf(ctx, l)
+	stored, err := u.hashOf(ctx, l.Key())
 	if errors.Is(err, blob.ErrNotFound) {
 		return http.StatusNotFound, blob.ErrNotFound
 	} else if err != nil {
@@ -127,19 +131,24 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	stored := t.hash
 	if t.kind == pack.Packs {
 		stored, err = u.putPack(ctx, t, layout, data)
-	} else if err = u.takeSlot(ctx, t); err == nil { // One that is there already is written again: it may be damaged, or another placer may not have synced it yet.
-		err = u.store.Put(ctx, t.key(), bytes.NewReader(data), size)
+	} else if err = u.takeSlot(ctx, t); err == nil {
+		if stored, err = u.create(ctx, t.key(), t.hash, data); err == nil && stored != t.hash {
+			err = fmt.Errorf("blob %s: %w", t.key(), errDamagedCopy)
+		}
 	}
-	if errors.Is(err, errNotInManifest) || errors.Is(err, errDeleted) || errors.Is(err, errNoSlot) {
+	if errors.Is(err, errNotInManifest) || errors.Is(err, errDeleted) || errors.Is(err, errNoSlot) || errors.Is(err, errDamagedCopy) {
 		return http.StatusUnprocessableEntity, err
 	} else if err != nil {
 		return u.storeFailed(t, err)
 	}
+	u.lastUpload.Store(&rollcall.Upload{At: time.Now()})
 	_, _ = io.WriteString(w, stored.String()) // A customer who has left will send it again.
 	return http.StatusOK, nil
 }
 
 var errDeleted = errors.New("the job has been deleted")
+
+var errDamagedCopy = errors.New("the blob store holds a damaged copy of this, which a placer may not replace: the operator must remove or restore it")
 
 var errNotInManifest = errors.New("the job's manifest has no pack of these groups and this size")
 
@@ -158,14 +167,19 @@ func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []b
 	} else if err != nil {
 		return stored, err
 	}
-	if err := u.store.Create(ctx, l.Key(), data); !errors.Is(err, blob.ErrExists) {
-		return t.hash, err
-	}
-	return u.hashOf(ctx, l)
+	return u.create(ctx, l.Key(), t.hash, data)
 }
 
-func (u *uploads) hashOf(ctx context.Context, l pack.Layout) (ident.Hash, error) {
-	earlier, err := u.store.Get(ctx, l.Key())
+// create is a placer's only way to write, so its credentials need no right to replace. It returns the hash of what is stored.
+func (u *uploads) create(ctx context.Context, key string, hash ident.Hash, data []byte) (ident.Hash, error) {
+	if err := u.store.Create(ctx, key, data); !errors.Is(err, blob.ErrExists) {
+		return hash, err
+	}
+	return u.hashOf(ctx, key)
+}
+
+func (u *uploads) hashOf(ctx context.Context, key string) (ident.Hash, error) {
+	earlier, err := u.store.Get(ctx, key)
 	if err != nil {
 		return ident.Hash{}, err
 	}
@@ -204,6 +218,7 @@ func (t target) check(data []byte) (layout pack.Layout, err error) {
 func (u *uploads) storeFailed(t target, err error) (int, error) {
 	if !errors.Is(err, context.Canceled) {
 		u.log.Warn("the blob store failed an upload", "blob", t.key(), "error", err)
+		u.lastUpload.Store(&rollcall.Upload{At: time.Now(), Failure: err.Error()})
 	}
 	return http.StatusServiceUnavailable, errors.New("the cluster's blob store is not taking uploads: try again later, or tell the operator")
 }

@@ -19,6 +19,8 @@ type NodeHealth struct {
 	Node
 	// Error says why the node did not answer.
 	Error string `json:"error,omitempty"`
+	// UploadError says why the blob store did not take the last upload of which a placer has told it.
+	UploadError string `json:"upload_error,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
 	// Clock says how its clock is wrong.

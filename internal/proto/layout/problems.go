@@ -29,6 +29,9 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d is slow, and leaves the lead to any that keeps up: %s", node.ID, node.Slow))
 		}
 	}
+	if i := slices.IndexFunc(h.Nodes, func(n NodeHealth) bool { return n.UploadError != "" }); i >= 0 {
+		problems = append(problems, "the blob store did not take the last upload: "+h.Nodes[i].UploadError)
+	}
 	for _, placer := range h.Placers() {
 		if len(placer.Ledgers) == 0 {
 			problems = append(problems, fmt.Sprintf("placer %s is down, or reaches no ledger; if it is gone for good, run `capline cluster forget %[1]s`", placer.Addr))

@@ -27,7 +27,9 @@ type Attendance struct {
 
 	mu sync.Mutex
 	// due is when each placer counts as missing.
-	due map[netip.AddrPort]time.Time
+	due      map[netip.AddrPort]time.Time
+	upload   Upload
+	uploader netip.AddrPort
 }
 
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
@@ -46,6 +48,7 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	due := time.Now().Add(heldFor + returnWithin)
 	a.mu.Lock()
+	a.noteUpload(placer, r.URL.Query())
 	_, known := a.due[placer]
 	listed := known || len(a.due) < mostPlacers
 	if listed {
@@ -90,11 +93,11 @@ func (a *Attendance) saveList() {
 	a.save(slices.SortedFunc(maps.Keys(a.Present()), netip.AddrPort.Compare))
 }
 
-// Attend keeps the placer that listens on port present at a ledger, until ctx ends.
-func Attend(ctx context.Context, client *http.Client, ledger string, port uint16) {
+// Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
+func Attend(ctx context.Context, client *http.Client, ledger string, port uint16, lastUpload func() *Upload) {
 	for ctx.Err() == nil {
 		began := time.Now()
-		if reply, err := post(ctx, client, ledger, AttendPath, port); err == nil {
+		if reply, err := post(ctx, client, ledger, AttendPath, port, lastUpload().query()); err == nil {
 			_ = reply.Body.Close()
 		}
 		sleep.For(ctx, heldFor/2-time.Since(began)) // only a call that failed is this short

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync"
@@ -67,7 +68,7 @@ func Handler() http.Handler {
 
 // Call enters the placer that listens on port in a ledger's roll, and returns the roll.
 func Call(ctx context.Context, client *http.Client, ledger string, port uint16) (roll Roll, err error) {
-	reply, err := post(ctx, client, ledger, Path, port)
+	reply, err := post(ctx, client, ledger, Path, port, nil)
 	if err != nil {
 		return roll, err
 	}
@@ -79,8 +80,8 @@ func Call(ctx context.Context, client *http.Client, ledger string, port uint16) 
 	return roll, err
 }
 
-func post(ctx context.Context, client *http.Client, ledger, path string, port uint16) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("https://%s%s?port=%d", ledger, path, port), nil)
+func post(ctx context.Context, client *http.Client, ledger, path string, port uint16, more url.Values) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprintf("https://%s%s?port=%d&%s", ledger, path, port, more.Encode()), nil)
 	if err != nil {
 		return nil, err
 	}
