@@ -9,7 +9,9 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 
 | file | decision |
 |---|---|
-| [kernel.md](kernel.md) | A small replicated kernel keeps the promises, whatever the scheduler does. |
+| [kernel.md](kernel.md) | A small replicated kernel keeps the promises, whatever the scheduler does. [Lots](lots.md) have replaced its further decks. |
+| [policy-view.md](policy-view.md) | The policy gets a view that it cannot change, and writes neither news nor reports. The last release's kernel is frozen for its logs. |
+| [lots.md](lots.md) | The kernel draws by the seed who may take a retry or a combine, and the audit counts the passes. |
 | [policy.md](policy.md) | Five rules on the leader, outside the log, in place of benching. |
 | [window.md](window.md) | Cards are drawn from a moving window, and an owner's limit accrues as it moves. |
 | [job-endings.md](job-endings.md) | Who gets a job's last cards, and when late work is copied. |

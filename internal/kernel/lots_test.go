@@ -53,3 +53,27 @@ func TestAnOwnerAmong2000IsNamedForAChosenCardNoMoreThanTwiceAsOftenAsItWouldDra
 		t.Error("that is not the chance of one ticket")
 	}
 }
+
+// BenchmarkLot names five of 4,096 owners for a combine of 64 groups.
+func BenchmarkLot(b *testing.B) {
+	const owners, groups = 4096, 4096
+	k, id := new(kernel.Kernel), ident.Job{1}
+	order := job.Order{ID: id, Terms: job.Terms{Groups: groups, Cap: 100, Checks: 1, Combine: true}}
+	k.Apply(kernel.NewEntry(nil).Follow(&feed.Update{To: 1, Open: []job.Order{order}}).Store(id, 0, groups, ident.Hash{}).
+		Decided(kernel.Commands{}.SetLimit(id, 100).SetWindow(id, 1).SetTickets(id, owners)), false)
+	var inputs []uint32
+	for n := range uint32(owners) {
+		turn := kernel.Turn{Machine: ident.Machine(n + 1), Enrollment: ident.Enrollment(n + 1), Seq: 1, Want: 1, Offers: []kernel.Offer{{Job: 1, N: 1}}}
+		entry := kernel.NewEntry(nil).Turn(&turn)
+		turn.Reports, inputs = []kernel.Report{{Held: kernel.Held{Job: 1, Task: ident.GroupTask(n / 2)}}}, append(inputs, n)
+		k.Apply(entry.Turn(&turn), false)
+	}
+	k.Apply(kernel.NewEntry(nil).Decided(kernel.Commands{}.FormCombine(id, inputs[:exchange.MaxFanIn])), false)
+	entry := kernel.NewEntry(nil).Decided(kernel.Commands{}.DrawLot(id, ident.CombineTask(0), kernel.Lot{Names: 5}))
+	for b.Loop() {
+		k.Apply(entry, false)
+	}
+	if named := k.Job(id).View().Named(ident.CombineTask(0)); len(named) != 5 {
+		b.Fatalf("the lot names %v", named)
+	}
+}
