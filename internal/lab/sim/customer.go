@@ -38,6 +38,9 @@ type job struct {
 	suppliedAt time.Time
 	// tolerated has the disputed tasks of the last hold that the customer answered. No other may finish unconfirmed.
 	tolerated []ident.Task
+	// archived says that it was seen to be so before a restore, and checkpoint is its transcript since then.
+	archived   bool
+	checkpoint [][]byte
 
 	mu  sync.Mutex
 	log history.Log
@@ -78,13 +81,17 @@ func (w *world) job(id ident.Job) *job {
 
 // follow submits a job, and then reads it and answers its holds until ctx ends, or it has ended and the storm too.
 func (w *world) follow(ctx context.Context, j *job) {
+	calls := w.firstLife
+	if j.Name == afterClass {
+		calls = w.ctx
+	}
 	time.Sleep(j.submitAt)
 	w.say("%s is submitted", j.Name)
-	w.demand(j.Submit(w.ctx, func() {}), j.Name)
+	w.demandUnlessOver(calls, j.Submit(calls, func() {}), j.Name)
 	var told string
 	for opened, answered := time.Now(), time.Now(); sleep.For(ctx, lookEvery); {
-		w.demand(j.Glance(w.ctx), j.Name)
-		w.demand(j.Sample(w.ctx), j.Name)
+		w.demandUnlessOver(calls, j.Glance(calls), j.Name)
+		w.demandUnlessOver(calls, j.Sample(calls), j.Name)
 		view := j.View()
 		if state := fmt.Sprintf("%s %s %q", view.State, view.Status.Hold, view.Status.Reason); state != told {
 			told = state
@@ -95,24 +102,24 @@ func (w *world) follow(ctx context.Context, j *job) {
 			return
 		case view.Open() && j.cancelAfter > 0 && time.Since(opened) > j.cancelAfter:
 			j.cancelled.Store(true)
-			_, err := w.customer.Cancel(w.ctx, j.ID())
-			w.demand(err, "cancelling "+j.Name)
+			_, err := w.customer.Cancel(calls, j.ID())
+			w.demandUnlessOver(calls, err, "cancelling "+j.Name)
 		case view.State != scenario.Held:
 			answered = time.Now()
 		case time.Since(answered) >= answerAfter:
-			w.answer(j)
+			w.answer(calls, j)
 			answered = time.Now()
 		}
 	}
 }
 
 // answer does what a hold asks for. Owners come only when, and as many as, its status says are missing.
-func (w *world) answer(j *job) {
+func (w *world) answer(calls context.Context, j *job) {
 	// A glance that times out leaves the view as it was, perhaps from before a merge or a revocation took an owner away.
 	// So the word that a job is held to must be asked for after all became quiet.
 	quiet := w.quiet.Load()
 	if quiet {
-		w.demand(j.Refresh(w.ctx), j.Name)
+		w.demandUnlessOver(calls, j.Refresh(calls), j.Name)
 	}
 	view := j.View()
 	if view.State != scenario.Held {
@@ -121,10 +128,10 @@ func (w *world) answer(j *job) {
 	status := view.Status
 	w.note("holds answered: "+string(status.Hold), j.Name)
 	w.checkHold(j, status, quiet)
-	w.recruit(status.OwnersMissing)
+	w.recruit(calls, status.OwnersMissing)
 	j.tolerated = status.Disputed
-	if _, err := w.customer.Resume(w.ctx, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
-		w.demand(err, "resuming "+j.Name)
+	if _, err := w.customer.Resume(calls, j.ID(), status.Notice); client.CodeOf(err) != client.Conflict {
+		w.demandUnlessOver(calls, err, "resuming "+j.Name)
 	}
 }
 

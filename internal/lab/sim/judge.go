@@ -22,7 +22,8 @@ func (w *world) copyAllDisks() {
 
 // rollBackAll puts every ledger back on its copy, which the cluster must find out.
 func (w *world) rollBackAll() {
-	w.invite("latecomer") // so that the directory has surely moved on
+	_, err := w.operator.Invite(w.ctx, client.Owner, "latecomer") // so that the directory has surely moved on
+	w.demand(err, "inviting")
 	for _, j := range w.jobs {
 		w.demand(j.Refresh(w.ctx), j.Name) // the last chance to hear of an overrun
 	}
@@ -57,13 +58,12 @@ func (w *world) judge(j *job) {
 			evidence.Closures = append(evidence.Closures, check.Closure{Since: w.rolledBackAt.UnixNano(), Cause: "every ledger was rolled back"})
 		}
 	}
+	if w.plan.ending == allRestored && j.Name != afterClass && w.judgeCutOff(j, &evidence) {
+		return
+	}
 	w.demand(j.Testify(w.ctx, w.places, &evidence), j.Name)
 	evidence.Log, evidence.Expect.Disputed = j.recorded(), j.tolerated
-	verdict, err := check.Judge(evidence)
-	w.demand(err, j.Name)
-	if len(verdict.Breaches) > 0 {
-		w.failf("%s: %v", j.Name, verdict.Breaches)
-	}
+	w.demandVerdict(j, evidence)
 	view := j.View()
 	if view.Unserved != w.rolledBack.Load() {
 		w.failf("%s: rollback: the cluster still serves the job", j.Name)
@@ -83,4 +83,12 @@ func (w *world) judge(j *job) {
 		w.count("jobs cancelled", 1)
 	}
 	w.count("overruns", len(view.Status.Overruns))
+}
+
+func (w *world) demandVerdict(j *job, evidence check.Case) {
+	verdict, err := check.Judge(evidence)
+	w.demand(err, j.Name)
+	if len(verdict.Breaches) > 0 {
+		w.failf("%s: %v", j.Name, verdict.Breaches)
+	}
 }

@@ -36,11 +36,10 @@ type machine struct {
 	barred atomic.Bool
 }
 
-func (w *world) addMachines(invitations []client.Invitation) {
+func (w *world) addMachines() {
 	for _, drawn := range w.cast.Machines {
 		m := &machine{Machine: drawn, class: w.cast.Fleet[drawn.Class]}
 		m.reserve = m.class.Name == reserveClass
-		m.identity = must.Get(agent.NewIdentity(invitations[drawn.Enrollment].Token.Encode()))
 		name := fmt.Sprintf("%s/%d", w.cast.Enrollments[drawn.Enrollment].Name, drawn.Index)
 		m.program = &program{world: w, host: w.network.addHost(name, drawn.Link.RTT/2), boot: func(p *process) func(context.Context) error {
 			return func(ctx context.Context) error { return m.run(ctx, p.host) }
@@ -63,6 +62,9 @@ func (m *machine) run(ctx context.Context, h *host) error {
 			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },
 		}}))
 		err = running.Run(ctx)
+	}
+	if m.reserve && w.plan.ending == allRestored && client.CodeOf(err) == client.Unauthorized { // its invitation was lost
+		return nil
 	}
 	if m.barred.Load() && (errors.Is(err, agent.ErrRevoked) || client.CodeOf(err) == client.Unauthorized || client.CodeOf(err) == client.Barred) {
 		return nil
@@ -139,7 +141,7 @@ func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Gr
 	j, now := m.world.job(id), time.Now().UnixNano()
 	reply := history.Reply{Machine: m.Index, Idle: now, Asked: asked.UnixNano(), Got: now, Keys: history.AppendKeys(nil, grants)}
 	j.record(reply.Append(nil))
-	if reply.Asked > m.world.disksCopied.Load() {
+	if reply.Asked > m.world.disksCopied.Load() && !m.world.rolledBack.Load() { // An idle shard has lost nothing, and goes on.
 		j.dealtSinceCopy.Store(true)
 	}
 	var keys strings.Builder

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -25,6 +26,8 @@ type network struct {
 	conns []*conn
 	// cuts counts the faults that stop what one host sends to another.
 	cuts map[[2]*host]int
+	// refusals counts the faults that make the store refuse some of its keys.
+	refusals map[refusal]int
 	// changed is closed and replaced whenever a fault begins or ends.
 	changed chan struct{}
 }
@@ -40,10 +43,12 @@ type host struct {
 	storeFails, storeHangs int
 	storeFlaky             int
 	listener               *listener
+	// clockOff is how far its wall clock is ahead.
+	clockOff atomic.Int64
 }
 
 func newNetwork(dice *rand.Rand) *network {
-	return &network{dice: dice, hosts: map[string]*host{}, cuts: map[[2]*host]int{}, changed: make(chan struct{})}
+	return &network{dice: dice, hosts: map[string]*host{}, cuts: map[[2]*host]int{}, refusals: map[refusal]int{}, changed: make(chan struct{})}
 }
 
 func (n *network) addHost(name string, delay time.Duration) *host {

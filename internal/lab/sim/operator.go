@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"os"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
+	"capline/internal/worker/agent"
 )
 
 // visitor returns a process on a new host, which no fault touches.
@@ -21,21 +23,47 @@ func (w *world) connect(name, tokenFile string) *client.Client {
 	return must.Get(client.New(strings.TrimSpace(string(must.Get(os.ReadFile(tokenFile)))), client.Options{Dial: w.visitor(name).dial, Patience: 2 * calmLimit}))
 }
 
-func (w *world) invite(names ...string) []client.Invitation {
-	invitations, err := w.operator.Invite(w.ctx, client.Owner, names...)
-	w.demand(err, "inviting owners")
-	return invitations
-}
-
-// operate merges, suspends and revokes owners during the storm, one act after another, and keeps the evidence of each.
-func (w *world) operate() {
-	dice := w.plan.dice(streamOperator)
-	var owners []uint32
+// regulars lists the places of the owners who are not in the reserve.
+func (w *world) regulars() (owners []uint32) {
 	for place, enrollment := range w.cast.Enrollments {
 		if w.cast.Fleet[enrollment.Class].Name != reserveClass {
 			owners = append(owners, uint32(place))
 		}
 	}
+	return owners
+}
+
+// enlist invites owners, and starts their machines.
+func (w *world) enlist(ctx context.Context, owners ...uint32) error {
+	names := make([]string, len(owners))
+	for i, place := range owners {
+		names[i] = w.cast.Enrollments[place].Name
+	}
+	invitations, err := w.operator.Invite(ctx, client.Owner, names...)
+	if err != nil {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, invitation := range invitations {
+		if earlier, given := w.places[invitation.Enrollment]; given {
+			w.failf("lasting: %s is given the number of %s", invitation.Name, w.cast.Enrollments[earlier].Name)
+		}
+		w.places[invitation.Enrollment] = owners[i]
+		for _, m := range w.machines {
+			if m.Enrollment == owners[i] {
+				m.identity = must.Get(agent.NewIdentity(invitation.Token.Encode()))
+				m.start()
+			}
+		}
+	}
+	return nil
+}
+
+// operate merges, suspends and revokes owners during the storm, one act after another, and keeps the evidence of each.
+func (w *world) operate() {
+	dice := w.plan.dice(streamOperator)
+	owners := w.regulars()
 	dice.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	// A standing binds all who are merged, so the two kinds of act take different owners.
 	merged, owners := owners[:1], owners[1:]
@@ -53,18 +81,21 @@ func (w *world) operate() {
 			w.setStanding(owner, client.StandingRequest{Standing: client.Active})
 			w.closures = append(w.closures, closure)
 		default:
-			w.merge(pick(dice, merged...), owner)
+			w.merge(w.ctx, pick(dice, merged...), owner)
 			merged = append(merged[:len(merged):len(merged)], owner)
 		}
 	}
 }
 
-func (w *world) merge(a, b uint32) {
+func (w *world) merge(ctx context.Context, a, b uint32) {
 	names := []string{w.cast.Enrollments[a].Name, w.cast.Enrollments[b].Name}
 	sent := time.Now().UnixNano()
 	w.say("the operator merges %v", names)
-	_, err := w.operator.Merge(w.ctx, names...)
-	w.demand(err, "merging")
+	if _, err := w.operator.Merge(ctx, names...); err != nil {
+		w.demandUnlessOver(ctx, err, "merging")
+		w.note("merges left unacknowledged", strings.Join(names, " "))
+		return
+	}
 	w.note("merges acknowledged", strings.Join(names, " "))
 	w.merges = append(w.merges, history.Merge{Sent: sent, Acked: time.Now().UnixNano(), Enrollments: []uint32{a, b}})
 }
@@ -86,13 +117,16 @@ func (w *world) setStanding(owner uint32, request client.StandingRequest) {
 	w.note("owners made "+string(request.Standing), request.Names[0])
 }
 
-// recruit starts so many machines of the reserve, while it lasts. The storm never touches those.
-func (w *world) recruit(count int) {
+// recruit enlists so many owners of the reserve, while it lasts. The storm never touches their machines.
+func (w *world) recruit(ctx context.Context, count int) {
+	var owners []uint32
 	for _, m := range w.machines {
-		if count > 0 && m.reserve && !m.recruited.Swap(true) {
+		if len(owners) < count && m.reserve && !m.recruited.Swap(true) {
 			w.note("owners recruited", m.name)
-			m.start()
-			count--
+			owners = append(owners, m.Enrollment)
 		}
+	}
+	if len(owners) > 0 {
+		w.demandUnlessOver(ctx, w.enlist(ctx, owners...), "recruiting")
 	}
 }

@@ -17,6 +17,8 @@ const (
 	someGone ending = "some ledgers are gone"
 	// Every ledger is put back on a disk of one moment of the storm.
 	allRolledBack ending = "all are rolled back"
+	// The cluster is restored from a backup, and perhaps again from another.
+	allRestored ending = "all are restored"
 )
 
 // reserveClass are the owners who come only when a job is held for more.
@@ -36,6 +38,9 @@ type plan struct {
 	// reforms says that machines stop lying, failing and hoarding when the storm ends.
 	reforms                        bool
 	serverDelay, fsync, storeDelay time.Duration
+	// dreamer is the ledger whose clock may be wrong, and clockOff how wrong it is from the start until the jobs have ended.
+	dreamer  int
+	clockOff time.Duration
 }
 
 // The seed's streams, so that one part's draws do not move another's.
@@ -45,7 +50,10 @@ const (
 	streamOperator
 	streamCustomers
 	streamNetwork
+	streamRestores
 )
+
+var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}
 
 func (p plan) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(p.seed, stream)) }
 
@@ -60,7 +68,7 @@ func newPlan(seed uint64) plan {
 	p := plan{seed: seed}
 	dice := p.dice(streamPlan)
 	p.storm, p.reforms = between(dice, 6*time.Second, 16*time.Second), dice.IntN(4) > 0
-	p.ending = pick(dice, allReturn, allReturn, allReturn, someGone, allRolledBack)
+	p.ending = pick(dice, allReturn, allReturn, allReturn, someGone, allRolledBack, allRestored)
 	p.serverDelay, p.fsync, p.storeDelay = pick(dice, ms/10, ms, 5*ms), pick(dice, ms, 10*ms, 40*ms), pick(dice, ms/2, 5*ms, 30*ms)
 	size := pick(dice, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{4, 3}, [2]int{5, 5})
 	p.frail = size[1] / 2
@@ -75,6 +83,9 @@ func newPlan(seed uint64) plan {
 		last := scenario.NewJobClass(afterClass, scenario.Exactly(4))
 		last.Cap = 1
 		p.file.Jobs = append(p.file.Jobs, last)
+	}
+	if p.dreamer = dice.IntN(size[0]); dice.IntN(5) == 0 {
+		p.clockOff = pick(dice, clockErrors...)
 	}
 	return p
 }

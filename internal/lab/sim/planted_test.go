@@ -66,6 +66,15 @@ var bugs = []bug{
 		}; @`},
 		{"ledger/control/merge.go", "func (c *caller) merges(", "var afterFunc = time.AfterFunc; @"},
 	}},
+	{"a restore gives a lost number again", "lasting:", []change{
+		{"ledger/register/numbers.go", "if last.Incarnation != next.Incarnation {", "if !BUG && last.Incarnation != next.Incarnation {"},
+	}},
+	{"an archive does not wait for the register", "lasting:", []change{
+		{"ledger/control/lasting.go", "func (s *Server) awaitRegister(ctx context.Context) error {", "@ if BUG { return nil }"},
+	}},
+	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
+		{"ledger/control/uploads.go", "if now, agreed := s.Clock.Now(); agreed {", "@ if BUG { now.Earliest = s.Clock.Own() }"},
+	}},
 	{"retries are not charged", "cap:|audit:", []change{
 		{"kernel/deal.go", "j.accounts[owner] += charge", "if !BUG || from != Retries { @ }"},
 	}},

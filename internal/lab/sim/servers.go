@@ -24,8 +24,9 @@ type program struct {
 	world *world
 	// boot returns the program's main function.
 	boot func(*process) func(context.Context) error
-	// volume is a ledger's.
+	// These are a ledger's.
 	volume *volume
+	config setup.LedgerConfig
 
 	// downs counts the faults that keep it from running.
 	downs   int
@@ -93,15 +94,15 @@ func (w *world) found() {
 	}
 	w.demand(setup.Init(dir, plan), "founding the cluster")
 	for _, p := range w.ledgers {
-		config := must.Get(setup.LoadLedger(filepath.Join(dir, p.name)))
-		w.authority, w.layout = config.Vault().Authority(), config.Layout
-		p.volume = &volume{replicasim.NewDisk(w.plan.seed), config.Data}
-		p.boot = func(running *process) func(context.Context) error { return w.bootLedger(running, p.volume, config) }
+		p.config = must.Get(setup.LoadLedger(filepath.Join(dir, p.name)))
+		p.volume = &volume{replicasim.NewDisk(w.plan.seed), p.config.Data}
+		p.boot = func(running *process) func(context.Context) error { return w.bootLedger(running, p.volume, p.config) }
 	}
 	for _, p := range w.placers {
 		config := must.Get(setup.LoadPlacer(filepath.Join(dir, p.name)))
 		p.boot = func(running *process) func(context.Context) error { return w.bootPlacer(running, config) }
 	}
+	w.dreamer().clockOff.Add(int64(w.plan.clockOff))
 	for _, p := range w.servers() {
 		p.start()
 	}
@@ -115,7 +116,7 @@ func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) fun
 	v.dir = w.copyFolder(v.dir) // a process that is winding down still has the lock on the last
 	config.Data, config.Metrics = v.dir, ""
 	around := ledger.Surroundings{
-		Store: setup.GuardStore(storeLine{p, w.bucket}, config.Blobs, config.Vault().Root()), Listen: p.listen, Dial: p.dial,
+		Store: setup.GuardStore(storeLine{p, w.bucket}, config.Blobs, config.Vault().Root()), Listen: p.listen, Dial: p.dial, Wall: p.host.wall,
 		WrapFolder: v.disk.Mount(func() {
 			time.Sleep(w.network.upTo(w.plan.fsync))
 			_ = w.network.await(w.ctx, func() bool { return p.dead || p.host.stalledDisk == 0 }) // it fails only once the run is over
@@ -135,18 +136,27 @@ func (w *world) bootPlacer(p *process, config setup.PlacerConfig) func(context.C
 }
 
 func (w *world) credential(p *process, role pki.Role) *pki.Credential {
-	credential := must.Get(w.authority.Credential(role))
+	credential := must.Get(w.ledgers[0].config.Vault().Authority().Credential(role))
 	credential.DialVia(p.dial)
 	return credential
 }
 
 // awaitWhole returns once `capline cluster status` would name no problem, so every lost disk has been made good.
 func (w *world) awaitWhole() {
-	ledgers := mesh.New(w.credential(w.visitor("surveyor"), pki.Ledger).Client(), w.layout)
-	for problems := ledgers.Survey(w.ctx).Problems(); len(problems) > 0; problems = ledgers.Survey(w.ctx).Problems() {
-		w.say("the cluster is not whole yet: %q", problems)
+	w.awaitHealth(func(health layout.Health) bool { return len(health.Problems()) == 0 })
+}
+
+func (w *world) awaitHealth(wanted func(layout.Health) bool) {
+	ledgers := w.dialLedgers()
+	for health := ledgers.Survey(w.ctx); !wanted(health); health = ledgers.Survey(w.ctx) {
+		w.say("the cluster's status is not as it should be yet: %q", health.Problems())
 		time.Sleep(answerAfter)
 	}
+}
+
+// dialLedgers is what an operator has with a ledger's config.
+func (w *world) dialLedgers() *mesh.Mesh {
+	return mesh.New(w.credential(w.visitor("surveyor"), pki.Ledger).Client(), w.ledgers[0].config.Layout)
 }
 
 func (w *world) newFolder() string { return must.Get(os.MkdirTemp(w.dir, "data")) }

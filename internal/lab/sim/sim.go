@@ -22,8 +22,6 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/layout"
-	"capline/internal/proto/pki"
 	"capline/internal/worker/function"
 )
 
@@ -41,22 +39,33 @@ type Outcome struct {
 
 type world struct {
 	*story
-	ctx  context.Context
-	dir  string
-	plan plan
-	cast *scenario.Cast
+	ctx context.Context
+	// firstLife bounds the customers' calls for the jobs that a restore will cut off.
+	firstLife context.Context
+	cutOff    func()
+	dir       string
+	plan      plan
+	cast      *scenario.Cast
 
 	network *network
 	bucket  *bucket
 
-	authority          *pki.Authority
-	layout             layout.Layout
 	ledgers, placers   []*program
 	machines           []*machine
 	loader             function.Loader
 	operator, customer *client.Client
 	jobs               []*job
-	places             map[ident.Enrollment]uint32
+
+	// mu guards what owners are invited, and backups taken, while the run goes on.
+	mu      sync.Mutex
+	places  map[ident.Enrollment]uint32
+	backups []string
+
+	backingUp, dawdling sync.WaitGroup
+	dawdlers            sync.Map
+	restoredAt          time.Time
+	// ownerOf names the owner of each enrollment that the last restore kept.
+	ownerOf map[uint32]string
 
 	// These belong to the operator, until it is done.
 	merges   []history.Merge
@@ -80,6 +89,7 @@ func Run(t *testing.T, seed uint64, dir string, history io.Writer) Outcome {
 			story: &story{began: time.Now(), ended: ended, out: history, counts: map[string]int{}}, ctx: context.Background(), dir: dir, plan: p, cast: p.cast(),
 			network: newNetwork(p.dice(streamNetwork)), bucket: &bucket{delay: p.storeDelay, blobs: map[string][]byte{}},
 		}
+		w.firstLife, w.cutOff = context.WithCancel(w.ctx)
 		go w.run()
 		select {}
 	})
@@ -91,7 +101,11 @@ func (w *world) run() {
 	time.AfterFunc(w.plan.storm+calmLimit, w.failProgress)
 	w.found()
 	w.sealJobs()
+	if w.plan.ending == allRestored {
+		w.backUp()
+	}
 	w.gatherFleet()
+	w.dawdling.Go(w.dawdle)
 
 	storm := w.newStorm()
 	following, stopFollowing := context.WithCancel(w.ctx)
@@ -99,22 +113,39 @@ func (w *world) run() {
 	var operator, customers sync.WaitGroup
 	operator.Go(w.operate)
 	for _, j := range w.jobs {
-		customers.Go(func() { w.follow(following, j) })
+		if j.Name != afterClass || w.plan.ending != allRestored {
+			customers.Go(func() { w.follow(following, j) })
+		}
 	}
 	storm.run()
 	w.say("the storm is over")
 	w.calm.Store(true)
 	w.reform()
 	operator.Wait()
+	if w.plan.ending == allRestored {
+		w.dawdling.Wait()
+		w.restoreAll(func() { w.cutOff(); stopFollowing(); customers.Wait() })
+		last := w.jobs[len(w.jobs)-1]
+		last.submitAt = 0
+		customers.Go(func() { w.follow(w.ctx, last) })
+	}
 	time.AfterFunc(answerAfter, func() { w.quiet.Store(true) })
 	if w.plan.ending == allRolledBack {
 		stopFollowing()
 		customers.Wait()
+		w.judgeDawdlers()
 		w.rollBackAll()
 	}
 	customers.Wait()
-	if w.plan.ending == allReturn {
+	if w.plan.ending == allReturn || w.plan.ending == allRestored {
+		if w.plan.clockOff != 0 {
+			w.awaitClockNamed()
+			w.dreamer().clockOff.Store(0)
+		}
 		w.awaitWhole()
+	}
+	if w.plan.ending != allRolledBack {
+		w.judgeDawdlers()
 	}
 	time.Sleep(time.Second) // for keys that are on their way
 	for _, j := range w.jobs {
@@ -123,22 +154,11 @@ func (w *world) run() {
 	w.end("")
 }
 
+// gatherFleet leaves the reserve to be invited when it is recruited.
 func (w *world) gatherFleet() {
-	names := make([]string, len(w.cast.Enrollments))
-	for i, enrollment := range w.cast.Enrollments {
-		names[i] = enrollment.Name
-	}
-	invitations := w.invite(names...)
 	w.places = map[ident.Enrollment]uint32{}
-	for place, invitation := range invitations {
-		w.places[invitation.Enrollment] = uint32(place)
-	}
-	w.addMachines(invitations)
-	for _, m := range w.machines {
-		if !m.reserve {
-			m.start()
-		}
-	}
+	w.addMachines()
+	w.demand(w.enlist(w.ctx, w.regulars()...), "inviting owners")
 	time.Sleep(time.Second) // in which most enroll
 }
 

@@ -32,13 +32,40 @@ type storeLine struct {
 
 var errStore = errors.New("the simulated store failed")
 
+// An access is what a request does, to a key or a prefix.
+type access struct {
+	key    string
+	writes bool
+}
+
+// A refusal makes the store fail the writes under one prefix, and perhaps the reads, while it serves all else.
+type refusal struct {
+	prefix string
+	reads  bool
+}
+
+var prefixes = []string{"archives/", "clusters/", "jobs/", "keys/", "marks/", "register/", "uploads/"}
+
+func (w *world) refuse(r refusal) (undo func()) {
+	return w.network.impose(func(count int) { w.network.refusals[r] += count })
+}
+
+func (n *network) refuses(a access) bool {
+	for r, count := range n.refusals {
+		if count > 0 && strings.HasPrefix(a.key, r.prefix) && (a.writes || r.reads) {
+			return true
+		}
+	}
+	return false
+}
+
 // request runs act at the store, unless a fault loses the request. One may lose the answer instead,
 // or hold the request until after its caller has given up.
-func (s storeLine) request(ctx context.Context, act func(blobs map[string][]byte) error) error {
+func (s storeLine) request(ctx context.Context, a access, act func(blobs map[string][]byte) error) error {
 	n, h := s.network, s.host
 	var fails, flaky bool
 	arrived := func() bool {
-		fails, flaky = s.dead || h.storeFails > 0, h.storeFlaky > 0
+		fails, flaky = s.dead || h.storeFails > 0 || n.refuses(a), h.storeFlaky > 0
 		return s.dead || h.storeHangs == 0
 	}
 	run := func() error {
@@ -71,9 +98,9 @@ func (s storeLine) request(ctx context.Context, act func(blobs map[string][]byte
 }
 
 // read passes its answer through a channel, since act may run after request has returned.
-func read[T any](ctx context.Context, s storeLine, act func(blobs map[string][]byte) (T, error)) (none T, err error) {
+func read[T any](ctx context.Context, s storeLine, key string, act func(blobs map[string][]byte) (T, error)) (none T, err error) {
 	answer := make(chan T, 1)
-	err = s.request(ctx, func(blobs map[string][]byte) error {
+	err = s.request(ctx, access{key: key}, func(blobs map[string][]byte) error {
 		value, err := act(blobs)
 		answer <- value
 		return err
@@ -85,7 +112,7 @@ func read[T any](ctx context.Context, s storeLine, act func(blobs map[string][]b
 }
 
 func (s storeLine) fetch(ctx context.Context, key string) ([]byte, error) {
-	return read(ctx, s, func(blobs map[string][]byte) ([]byte, error) {
+	return read(ctx, s, key, func(blobs map[string][]byte) ([]byte, error) {
 		if data, found := blobs[key]; found {
 			return data, nil
 		}
@@ -101,7 +128,7 @@ func (s storeLine) Put(ctx context.Context, key string, r io.Reader, size int64)
 	if size != blob.UnknownSize && size != int64(len(data)) {
 		return blob.ErrSize
 	}
-	return s.request(ctx, func(blobs map[string][]byte) error {
+	return s.request(ctx, access{key, true}, func(blobs map[string][]byte) error {
 		blobs[key] = data
 		return nil
 	})
@@ -109,7 +136,7 @@ func (s storeLine) Put(ctx context.Context, key string, r io.Reader, size int64)
 
 func (s storeLine) Create(ctx context.Context, key string, data []byte) error {
 	data = slices.Clone(data)
-	return s.request(ctx, func(blobs map[string][]byte) error {
+	return s.request(ctx, access{key, true}, func(blobs map[string][]byte) error {
 		if _, found := blobs[key]; found {
 			return blob.ErrExists
 		}
@@ -144,7 +171,7 @@ func (s storeLine) Stat(ctx context.Context, key string) (blob.Info, error) {
 }
 
 func (s storeLine) Delete(ctx context.Context, key string) error {
-	return s.request(ctx, func(blobs map[string][]byte) error {
+	return s.request(ctx, access{key, true}, func(blobs map[string][]byte) error {
 		delete(blobs, key)
 		return nil
 	})
@@ -156,7 +183,7 @@ func isUnder(key, prefix string) bool {
 
 func (s storeLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, error] {
 	return func(yield func(blob.Info, error) bool) {
-		listed, err := read(ctx, s, func(blobs map[string][]byte) (listed []blob.Info, _ error) {
+		listed, err := read(ctx, s, prefix, func(blobs map[string][]byte) (listed []blob.Info, _ error) {
 			for key, data := range blobs {
 				if isUnder(key, prefix) {
 					listed = append(listed, blob.Info{Key: key, Size: int64(len(data))})
@@ -176,7 +203,7 @@ func (s storeLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info,
 }
 
 func (s storeLine) DeletePrefix(ctx context.Context, prefix string) error {
-	return s.request(ctx, func(blobs map[string][]byte) error {
+	return s.request(ctx, access{prefix, true}, func(blobs map[string][]byte) error {
 		maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return isUnder(key, prefix) })
 		return nil
 	})
@@ -190,7 +217,7 @@ func (s storeLine) Load(ctx context.Context, key string) ([]byte, blob.Version, 
 
 func (s storeLine) Swap(ctx context.Context, key string, old blob.Version, value []byte) (blob.Version, error) {
 	next := blob.Version(value)
-	return next, s.request(ctx, func(blobs map[string][]byte) error {
+	return next, s.request(ctx, access{key, true}, func(blobs map[string][]byte) error {
 		if blob.Version(blobs[key]) != old {
 			return blob.ErrChanged
 		}

@@ -58,6 +58,8 @@ func (w *world) newStorm() *storm {
 		})
 	case allRolledBack:
 		s.at(at, w.copyAllDisks)
+	case allRestored:
+		s.at(at, func() { w.backingUp.Go(w.backUp) })
 	case allReturn:
 	}
 	return s
@@ -93,6 +95,10 @@ func (s *storm) kinds() []func(at time.Duration) {
 		kind("store fails", some, servers, s.raise(func(h *host) []*int { return []*int{&h.storeFails} })),
 		kind("store hangs", some, servers, s.raise(func(h *host) []*int { return []*int{&h.storeHangs} })),
 		kind("store loses messages", some, servers, s.raise(func(h *host) []*int { return []*int{&h.storeFlaky} })),
+		s.refusePrefix,
+		func(at time.Duration) {
+			s.inflict(at, "clock wrong", []*program{s.dreamer()}, s.setClock(pick(s.dice, clockErrors...)))
+		},
 		kind("wiped", one, frail, s.wipe), func(at time.Duration) { s.rollBack(at, pick(s.dice, frail...)) },
 		kind("machine rebooted", some, machines, stop), kind("machine cut off", some, machines, isolate),
 	}
@@ -187,6 +193,11 @@ func (s *storm) rollBack(at time.Duration, p *program) {
 	var old *volume
 	s.at(between(s.dice, 0, at), func() { old = s.copyVolume(p.volume) })
 	s.inflict(at, "rolled back", []*program{p}, func(p *program) func() { return s.swapVolume(p, old) })
+}
+
+func (s *storm) refusePrefix(at time.Duration) {
+	r := refusal{pick(s.dice, prefixes...), s.dice.IntN(3) == 0}
+	s.during(at, "store refuses a prefix", fmt.Sprintf("%+v", r), func() func() { return s.refuse(r) })
 }
 
 // partition cuts a third of the ways between servers, or all between two sides.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -57,6 +58,13 @@ func (s *story) failf(format string, args ...any) {
 func (s *story) demand(err error, doing string) {
 	if err != nil {
 		s.failf("%s: %v", doing, err)
+	}
+}
+
+// demandUnlessOver is for a call that a restore may cut off.
+func (s *story) demandUnlessOver(ctx context.Context, err error, doing string) {
+	if ctx.Err() == nil {
+		s.demand(err, doing)
 	}
 }
 

@@ -59,6 +59,11 @@ func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, er
 		return Label{}, err
 	}
 	defer ledgers.Close()
+	return TakeVia(ctx, dir, config.Vault(), ledgers)
+}
+
+// TakeVia is Take over the given connections.
+func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mesh.Mesh) (Label, error) {
 	ledgers.Survey(ctx)
 	asking, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
@@ -66,7 +71,7 @@ func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, er
 	if err != nil {
 		return Label{}, err
 	}
-	return write(dir, config.Vault(), l.ReadyShards(), func(f folder, group ident.Shard) error {
+	return write(dir, vault, l.ReadyShards(), func(f folder, group ident.Shard) error {
 		ctx, cancel := context.WithTimeout(ctx, groupTimeout)
 		defer cancel()
 		return download(ctx, ledgers, f, group)
