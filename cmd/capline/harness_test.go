@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -36,9 +37,11 @@ func TestMain(m *testing.M) {
 type person struct {
 	t    *testing.T
 	home string
+	// program is another capline than today's, if it is set.
+	program string
 }
 
-func newPerson(t *testing.T) person { return person{t, t.TempDir()} }
+func newPerson(t *testing.T) person { return person{t: t, home: t.TempDir()} }
 
 // newCluster runs `capline up` until the test ends, and returns the person who ran it.
 func newCluster(t *testing.T, flags ...string) person {
@@ -55,7 +58,7 @@ func (p person) newCustomer(name string, flags ...string) person {
 }
 
 func (p person) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, os.Args[0], args...)
+	cmd := exec.CommandContext(ctx, cmp.Or(p.program, os.Args[0]), args...)
 	cmd.Env = append(os.Environ(), asCapline+"=1", "CAPLINE_HOME="+p.home, "CAPLINE_TOKEN=", "CAPLINE_INVITATION=", "GOMAXPROCS=4")
 	return cmd
 }
@@ -207,6 +210,7 @@ func (p person) addWorkers(prefix string, n int) []worker {
 		Invitations []struct{ Name, Token string }
 	}](p, args...).Invitations {
 		owner := newPerson(p.t)
+		owner.program = p.program
 		workers = append(workers, worker{owner, owner.start("worker", in.Token, "--cores", "1", "--normal-priority"), in.Name})
 	}
 	for _, w := range workers {

@@ -17,11 +17,16 @@ type estate struct {
 	person
 	// founded is where the cluster was founded, and still has its blob store and the config that restores use.
 	founded string
+	// running has the servers of its present life.
+	running string
 	up      *process
 }
 
-func newEstate(t *testing.T) *estate {
-	e := &estate{person: newPerson(t), founded: t.TempDir()}
+func newEstate(t *testing.T) *estate { return newPerson(t).foundEstate() }
+
+func (p person) foundEstate() *estate {
+	t, dir := p.t, p.t.TempDir()
+	e := &estate{person: p, founded: dir, running: dir}
 	// Ports that `capline up` picked could go to another test while the cluster is stopped.
 	var addrs [5]string
 	first := porttest.Clusters.Reserve(t, 0, len(addrs))
@@ -54,7 +59,7 @@ func (e *estate) restore(backup string, flags ...string) {
 		must(e.t, os.MkdirAll(filepath.Dir(to), 0o700))
 		must(e.t, os.Link(filepath.Join(e.founded, "servers", name), to))
 	}
-	e.up = e.start("up", "--dir", dir)
+	e.running, e.up = dir, e.start("up", "--dir", dir)
 }
 
 func (e *estate) restoreAndWait(backup string, flags ...string) {

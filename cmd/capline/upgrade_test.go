@@ -186,7 +186,7 @@ func (k keepsake) checkAudit(job string) {
 
 func (k keepsake) path(parts ...string) string { return filepath.Join(k.root, filepath.Join(parts...)) }
 
-func (k keepsake) person(name string) person { return person{k.t, k.path("people", name)} }
+func (k keepsake) person(name string) person { return person{t: k.t, home: k.path("people", name)} }
 
 // up starts the servers in dir without touching anybody's saved tokens.
 func (k keepsake) up(dir string) *process {

@@ -61,3 +61,32 @@ func (r *Register) Reserve(ctx context.Context, used, more uint32) (directory.Nu
 		}
 	}
 }
+
+// A census is the owners and jobs in the pieces of one incarnation of an earlier release. That release gave a number again
+// after a restore if these pieces lacked it, so a job's record means nothing by any higher number than they have owners.
+type census struct {
+	owners map[ident.Hash]bool
+	jobs   []ident.Job
+}
+
+func (c *census) add(facts []directory.Fact) {
+	if c.owners == nil {
+		c.owners = map[ident.Hash]bool{}
+	}
+	for _, fact := range facts {
+		if a := fact.Account; a != nil && a.Role == directory.Owner {
+			c.owners[a.First] = true
+		} else if fact.Job != nil {
+			c.jobs = append(c.jobs, fact.Job.Order.ID)
+		}
+	}
+}
+
+func (c *census) facts() (facts []directory.Fact) {
+	for _, id := range c.jobs {
+		fact := new(directory.JobFact)
+		fact.Order.ID, fact.Owners = id, uint32(max(1, len(c.owners)))
+		facts = append(facts, directory.Fact{Job: fact})
+	}
+	return facts
+}

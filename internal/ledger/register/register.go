@@ -142,8 +142,15 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 			yield(nil, err)
 			return
 		}
-		for _, s := range spans {
-			if facts, err := r.load(ctx, s.key); !yield(facts, err) || err != nil {
+		var unnumbered census
+		for i, s := range spans {
+			facts, err := r.load(ctx, s.key)
+			if s.life < 0 {
+				if unnumbered.add(facts); i+1 == len(spans) || spans[i+1].incarnation != s.incarnation {
+					facts, unnumbered = append(facts, unnumbered.facts()...), census{}
+				}
+			}
+			if !yield(facts, err) || err != nil {
 				return
 			}
 		}

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/client"
+	"capline/internal/lab/clustertest"
+	"capline/internal/proto/transcript"
+)
+
+const lastRelease = "59ac79b"
+
+// TestWithTheLastRelease runs that release's real program, on the same folders as today's.
+func TestWithTheLastRelease(t *testing.T) {
+	t.Parallel()
+	old := clustertest.Release(t, lastRelease)
+	for name, claim := range map[string]func(*estate){
+		"TheChangelogsWayBackWorks":                 theWayBackWorks,
+		"AnArchiveAheadOfTheRegisterOpensWhole":     anArchiveAheadOfTheRegisterOpensWhole,
+		"ANumberThatItGaveTwiceOpensNoSecondBudget": aNumberGivenTwiceOpensNoSecondBudget,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			operator := newPerson(t)
+			operator.program = old
+			claim(operator.foundEstate())
+		})
+	}
+}
+
+func archived(s jobStatus) bool { return s.Archived }
+
+func stopAll(workers []worker) {
+	for _, w := range workers {
+		w.interrupt()
+	}
+}
+
+// upgrade stops every server, and starts them on today's program.
+func (e *estate) upgrade() {
+	e.up.interrupt()
+	e.program = ""
+	e.up = e.start("up", "--dir", e.running)
+	e.up.awaitOutput()
+}
+
+func theWayBackWorks(e *estate) {
+	t, old := e.t, e.program
+	workers := e.addWorkers("w", 4)
+	ended := e.ok("submit", folderOf(t, numbered(0, 20)), "--cap", "100%", "--no-combine")
+	e.awaitJob(ended, archived)
+	labels := e.ok("results", ended)
+	stopAll(workers)
+	running := e.ok("submit", folderOf(t, numbered(20, 40)), "--cap", "100%", "--no-combine")
+	backup := e.backup()
+
+	e.upgrade()
+	later := e.addWorkers("later", 3)
+	e.ok("owners", "merge", "w0", "later0")
+	e.awaitJob(running, archived)
+	e.awaitJob(e.ok("rerun", ended, "--name", "again"), archived)
+	e.awaitJob(e.ok("submit", folderOf(t, numbered(40, 60)), "--cap", "100%", "--no-combine"), archived)
+	stopAll(later)
+
+	e.program = old
+	e.restore(backup)
+	e.awaitRefusal("--register-lost", "jobs")
+	e.restoreAndWait(backup, "--register-lost")
+	e.expectOwners("w0:active w1:active w2:active w3:active")
+	if again := e.ok("results", ended); again != labels {
+		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
+	}
+	e.ok("audit", ended)
+	if status := ask[jobStatus](e.person, "status", running); !status.State.Ended() {
+		t.Errorf("the job that was running at the backup is %s", status.State)
+	}
+	e.exits(6, "could take an owner past the cap", "rerun", ended, "--name", "once more")
+	back := e.addWorkers("back", 2)
+	fresh := e.ok("submit", folderOf(t, numbered(60, 80)), "--cap", "100%", "--no-combine")
+	e.awaitJob(fresh, archived)
+	stopAll(back)
+
+	// The two lives have given the same numbers to different owners, which a later restore finds out.
+	e.upgrade()
+	e.ok("audit", fresh)
+	e.restoreAndWait(backup)
+	for _, id := range []string{ended, fresh} {
+		e.ok("results", id)
+		e.exits(6, "could take an owner past the cap", "rerun", id, "--name", "yet again")
+	}
+}
+
+// archiveAheadOfTheRegister has a job archived with an owner, number 4, and a merge that the register lacks.
+func (e *estate) archiveAheadOfTheRegister() (id, labels, backup string) {
+	t := e.t
+	workers := e.addWorkers("w", 1)
+	e.ok("invite", "a", "b")
+	backup = e.backup()
+	id = e.ok("submit", folderOf(t, documents(20)), "--cap", "100%", "--no-combine")
+	must(t, os.Rename(e.register(), e.register()+"-away"))
+	must(t, os.WriteFile(e.register(), nil, 0o600))
+	e.run("owners", "merge", "a", "b", "--patience", "1ms")
+	workers = append(workers, e.addWorkers("xena", 1)...)
+	e.awaitJob(id, archived)
+	labels = e.ok("results", id)
+	stopAll(workers)
+	e.up.interrupt()
+	must(t, os.Remove(e.register()))
+	must(t, os.Rename(e.register()+"-away", e.register()))
+	return id, labels, backup
+}
+
+func anArchiveAheadOfTheRegisterOpensWhole(e *estate) {
+	t := e.t
+	id, labels, backup := e.archiveAheadOfTheRegister()
+	e.program = ""
+	e.restoreAndWait(backup)
+	if again := e.ok("results", id); again != labels {
+		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
+	}
+	e.ok("invite", "yuri", "xena0")
+	if given := ask[client.Given](e.person, "given", id, "yuri"); len(given.Groups) > 0 || !given.Partial {
+		t.Errorf("a new owner was given %+v", given)
+	}
+	e.exits(6, "could take an owner past the cap", "rerun", id)
+
+	// The archive takes this merge, though it has the place of the one that was lost.
+	e.ok("owners", "merge", "w0", "yuri")
+	for range 2 {
+		e.ok("audit", id)
+		records, err := e.client().Transcript(t.Context(), ask[jobStatus](e.person, "status", id).ID)
+		must(t, err)
+		if merges := mergesIn(t, records.Records); merges != "[2 3][1 5]" {
+			t.Errorf("the transcript has the merges %s", merges)
+		}
+		e.restoreAndWait(backup)
+	}
+}
+
+func aNumberGivenTwiceOpensNoSecondBudget(e *estate) {
+	id, labels, backup := e.archiveAheadOfTheRegister()
+	e.restoreAndWait(backup)
+	e.ok("invite", "yuri", "xena0")
+	e.ok("owners", "merge", "a", "b")
+	e.program = ""
+	e.restoreAndWait(backup)
+	if again := e.ok("results", id); again != labels {
+		e.t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
+	}
+	e.exits(6, "could take an owner past the cap", "rerun", id)
+}
+
+func (e *estate) client() *client.Client {
+	token, err := os.ReadFile(filepath.Join(e.founded, "servers", "customer.token"))
+	must(e.t, err)
+	c, err := client.New(strings.TrimSpace(string(token)), client.Options{})
+	must(e.t, err)
+	e.t.Cleanup(c.Close)
+	return c
+}
+
+func mergesIn(t *testing.T, records [][]byte) (merges string) {
+	for _, record := range records {
+		must(t, transcript.Read(record, func(event transcript.Event) error {
+			if event.Kind == transcript.Merge {
+				merges += fmt.Sprint(event.List)
+			}
+			return nil
+		}))
+	}
+	return merges
+}
