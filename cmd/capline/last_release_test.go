@@ -55,15 +55,15 @@ func theWayBackWorks(e *estate) {
 	e.awaitJob(ended, archived)
 	labels := e.ok("results", ended)
 	stopAll(workers)
-	running := e.ok("submit", folderOf(t, numbered(20, 40)), "--cap", "100%", "--no-combine")
+	running := e.ok("submit", folderOf(t, numbered(20, 20)), "--cap", "100%", "--no-combine")
 	backup := e.backup()
 
 	e.upgrade()
-	later := e.addWorkers("later", 3)
+	later := e.addWorkers("later", 6)
 	e.ok("owners", "merge", "w0", "later0")
 	e.awaitJob(running, archived)
 	e.awaitJob(e.ok("rerun", ended, "--name", "again"), archived)
-	e.awaitJob(e.ok("submit", folderOf(t, numbered(40, 60)), "--cap", "100%", "--no-combine"), archived)
+	e.awaitJob(e.ok("submit", folderOf(t, numbered(40, 20)), "--cap", "100%", "--no-combine"), archived)
 	stopAll(later)
 
 	e.program = old
@@ -79,8 +79,8 @@ func theWayBackWorks(e *estate) {
 		t.Errorf("the job that was running at the backup is %s", status.State)
 	}
 	e.exits(6, "could take an owner past the cap", "rerun", ended, "--name", "once more")
-	back := e.addWorkers("back", 2)
-	fresh := e.ok("submit", folderOf(t, numbered(60, 80)), "--cap", "100%", "--no-combine")
+	back := e.addWorkers("back", 4)
+	fresh := e.ok("submit", folderOf(t, numbered(60, 20)), "--cap", "100%", "--no-combine")
 	e.awaitJob(fresh, archived)
 	stopAll(back)
 

@@ -27,6 +27,8 @@ const (
 // A job is in the hands of the drills' customer.
 type job struct {
 	*customer.Job
+	// after marks the job that is submitted once the storm, and any restore, is over.
+	after bool
 	// cancelAfter is zero for a job that is left to finish.
 	submitAt, cancelAfter time.Duration
 	cancelled             atomic.Bool
@@ -63,7 +65,7 @@ func (w *world) sealJobs() {
 	for i := range w.cast.Work {
 		j := &job{submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
 		if w.cast.Jobs[i].Name == afterClass {
-			j.submitAt = w.plan.storm
+			j.after, j.submitAt = true, w.plan.storm
 		} else if dice.IntN(10) == 0 {
 			j.cancelAfter = between(dice, time.Second, w.plan.storm/2)
 		}
@@ -82,7 +84,7 @@ func (w *world) job(id ident.Job) *job {
 // follow submits a job, and then reads it and answers its holds until ctx ends, or it has ended and the storm too.
 func (w *world) follow(ctx context.Context, j *job) {
 	calls := w.firstLife
-	if j.Name == afterClass {
+	if j.after {
 		calls = w.ctx
 	}
 	time.Sleep(j.submitAt)

@@ -58,7 +58,7 @@ func (w *world) judge(j *job) {
 			evidence.Closures = append(evidence.Closures, check.Closure{Since: w.rolledBackAt.UnixNano(), Cause: "every ledger was rolled back"})
 		}
 	}
-	if w.plan.ending == allRestored && j.Name != afterClass && w.judgeCutOff(j, &evidence) {
+	if w.plan.ending == allRestored && !j.after && w.judgeCutOff(j, &evidence) {
 		return
 	}
 	w.demand(j.Testify(w.ctx, w.places, &evidence), j.Name)

@@ -86,6 +86,13 @@ var bugs = []bug{
 	}},
 }
 
+// needs saves running the seeds whose plans cannot show a bug.
+var needs = map[string]func(plan) bool{
+	"a restore gives a lost number again":       func(p plan) bool { return p.ending == allRestored },
+	"an archive does not wait for the register": func(p plan) bool { return p.ending == allRestored },
+	"uploads age by the leader's own clock":     func(p plan) bool { return p.clockOff == 30*day },
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	var changes []planted.Change
 	for _, b := range bugs {
@@ -98,6 +105,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			for seed := uint64(1); seed <= mostSeeds; seed++ {
+				if suits := needs[b.name]; suits != nil && !suits(newPlan(seed)) {
+					continue
+				}
 				outcome := simulate(t.Context(), binary, seed, planted.Variable+"="+b.name)
 				if outcome.Failure != "" {
 					t.Logf("seed %d: %.300s", seed, outcome.Failure)

@@ -113,7 +113,7 @@ func (w *world) run() {
 	var operator, customers sync.WaitGroup
 	operator.Go(w.operate)
 	for _, j := range w.jobs {
-		if j.Name != afterClass || w.plan.ending != allRestored {
+		if !j.after || w.plan.ending != allRestored {
 			customers.Go(func() { w.follow(following, j) })
 		}
 	}
