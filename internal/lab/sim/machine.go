@@ -141,7 +141,8 @@ func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Gr
 	j, now := m.world.job(id), time.Now().UnixNano()
 	reply := history.Reply{Machine: m.Index, Idle: now, Asked: asked.UnixNano(), Got: now, Keys: history.AppendKeys(nil, grants)}
 	j.record(reply.Append(nil))
-	if reply.Asked > m.world.disksCopied.Load() && !m.world.rolledBack.Load() { // An idle shard has lost nothing, and goes on.
+	// A shard that was idle from the copy to the rollback has lost nothing, and may go on.
+	if copied := m.world.disksCopied.Load(); copied > 0 && reply.Asked > copied && !m.world.rolledBack.Load() {
 		j.dealtSinceCopy.Store(true)
 	}
 	var keys strings.Builder
