@@ -123,7 +123,7 @@ func anArchiveAheadOfTheRegisterOpensWhole(e *estate) {
 		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
 	}
 	e.ok("invite", "yuri", "xena0")
-	if given := ask[client.Given](e.person, "given", id, "yuri"); len(given.Groups) > 0 || !given.Partial {
+	if given := decode[client.Given](t, e.exits(7, "lost part of its record", "given", id, "yuri", "--json").stdout); len(given.Groups) > 0 {
 		t.Errorf("a new owner was given %+v", given)
 	}
 	e.exits(6, "could take an owner past the cap", "rerun", id)
