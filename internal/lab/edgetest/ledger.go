@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/must"
@@ -50,6 +51,8 @@ type Ledger struct {
 	fate     func(ident.Machine, *exchange.Request) Fate
 	bar      exchange.Bar
 	requests int
+	// pause is a time.Duration.
+	pause atomic.Int64
 }
 
 type account struct {
@@ -134,6 +137,9 @@ func (l *Ledger) SetFate(fate func(ident.Machine, *exchange.Request) Fate) {
 	l.fate = fate
 }
 
+// Slow makes each link take so long over every request, one after another.
+func (l *Ledger) Slow(each time.Duration) { l.pause.Store(int64(each)) }
+
 // SetBar sets what heartbeats are told.
 func (l *Ledger) SetBar(bar exchange.Bar) {
 	defer l.lock()()
@@ -195,6 +201,7 @@ func (l *Ledger) serve(conn *tls.Conn, node int) {
 		for kind, body := range batch.All() {
 			var forward wire.Forward
 			if kind == wire.KindForward && forward.Decode(body) == nil {
+				time.Sleep(time.Duration(l.pause.Load()))
 				link.Send(l.judge(&forward, node))
 			}
 			if gone := new(wire.Gone); kind == wire.KindGone && gone.Decode(body) == nil {

@@ -67,7 +67,7 @@ func (l *link) serve(ctx context.Context, credential *pki.Credential, addr strin
 				delete(l.waiting, verdict.ID)
 				l.mu.Unlock()
 			} else if kind == wire.KindPulse {
-				out.Send(wire.KindPing.Append(nil))
+				out.Send(new(wire.Ping).Append(nil))
 			}
 		}
 	}

@@ -119,7 +119,7 @@ func (a *Agent) settle(t *task, report exchange.Report, now moment) {
 	report.Job, report.Task = t.job, t.Task
 	t.report = report
 	a.move(t, finished)
-	if t.lane.reportAt = min(t.lane.reportAt, now+reportWithin); t.prompt || report.Failure.Untried() {
+	if t.lane.reportAt = min(t.lane.reportAt, now+reportWithin); t.urgency() > 0 || report.Failure.Untried() {
 		t.lane.reportAt = now
 	}
 }

@@ -38,10 +38,10 @@ func (t *trial) measureWaiting() {
 		asked := max(h.idle, h.asked)
 		since := max(h.idle, dealable)
 		switch {
-		case dealable == retried:
-			since = asked
+		case dealable == retried: // the bid may have stood since long before the card
+			since, asked = h.got, h.got
 		case dealable <= h.idle:
-			asked = h.idle // if it was told to park though its card existed, it has waited since it first asked
+			asked = h.idle // its card existed all along, so it has waited since its first bid
 		}
 		waits = append(waits, wait{since, h.got})
 		if !h.unread {
