@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -96,7 +97,7 @@ func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, mer
 	if len(merges) > entry.merges {
 		if migrate.CanCatchUp(entry.job) {
 			entry.job.CatchUp(merges)
-		} else if entry.job.MergeCount() < len(merges) {
+		} else if lacksAny(entry.job, merges) {
 			loaded, err := c.load(ctx, archive)
 			if err != nil {
 				return err
@@ -108,6 +109,15 @@ func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, mer
 	}
 	read(entry.job)
 	return nil
+}
+
+// lacksAny does not go by their number, since the job may have a merge that a restore has lost.
+func lacksAny(j *kernel.Job, merges []roster.Merge) bool {
+	var seen roster.Roster
+	for _, merge := range j.Merges() {
+		seen.Merge(merge)
+	}
+	return slices.ContainsFunc(merges, func(merge roster.Merge) bool { return !seen.Implies(merge) })
 }
 
 func (c *archiveCache) remember(key string, status cachedStatus) {
