@@ -29,6 +29,9 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 |---|---|
 | [recovery-rule.md](recovery-rule.md) | Every boot is distrusted, and reports take two rounds. With [marks](marks.md), a restart no longer needs every ledger. |
 | [marks.md](marks.md) | Each log keeps a mark in the blob store, which catches ledgers that are all rolled back. |
+| [idle-writes.md](idle-writes.md) | A read asks a quorum and the mark, and writes to neither, so an idle cluster writes nothing. |
+| [unlike-stores.md](unlike-stores.md) | A store is tried before marks depend on it, and old versions of a mark are deleted. |
+| [slow-ledgers.md](slow-ledgers.md) | A ledger that loses time to its host hands over what it leads, for a minute. |
 | [failover.md](failover.md) | Elections run on our own timer, in a fixed order. |
 | [log-storage.md](log-storage.md) | Our own log segments, with direct writes into zeroed space and a spare follower fed in batches. |
 | [gate.md](gate.md) | Entries are spaced apart, and all cryptography stays off the apply goroutine. [The policy](policy.md) has replaced its screening of junk reports. |
@@ -51,7 +54,7 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [missing-placers.md](missing-placers.md) | How ledgers know that a placer is down. |
 | [upload-while-dealing.md](upload-while-dealing.md) | A job opens from a header, and packs are named by their first group. |
 | [window-caches.md](window-caches.md) | Placers share the packs in the window, and drop records that are spent. |
-| [refused-input.md](refused-input.md) | A job whose input the store refuses is dealt no further, and says so. |
+| [refused-input.md](refused-input.md) | A job whose input the store refuses or has damaged is dealt no further, and says so. |
 | [compression.md](compression.md) | Each group is compressed at zstd's fastest level, and padded to one of eight lengths a doubling. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |
 | [calls.md](calls.md) | Calls are sealed to the cluster and safe to replay, and share log entries. |

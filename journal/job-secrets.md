@@ -19,7 +19,7 @@ The shard's leader destroys the key when it sees the job end, beside the archivi
 delete only hides an object, so `DeletePrefix` removes each version by its ID. Listing versions would need a call that some stores lack.
 
 A restore first destroyed all earlier keys as it opened. A rehearsal on the real store would then have stopped every running job. Now an
-incarnation with keys rewrites a pulse every 5 s, and a restored one waits for 20 s without any.
+incarnation with keys rewrites a pulse every 5 s, and a restored one waits for 20 s without any. A [challenge](idle-writes.md) has since replaced the pulse.
 
 ## In transit
 A call whose request type holds a `Secret` is sealed again, to a key that the directory's leader keeps in memory for five minutes.

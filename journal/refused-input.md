@@ -26,7 +26,14 @@ A machine already stopped asking a shard whose input failed. The loss came from 
 Now the placer marks a missing piece as refused. The machine keeps that task and asks for other work, which is safe since the shard holds the job back.
 The placer's word lasts 10 s past the recovery, so that kept tasks are fetched before their retries are dealt.
 
-A pack that is missing or damaged is no refusal. One such pack would stop the rest of its job for good, so its groups are still given up.
+## Damaged input
+A pack that was missing or damaged was at first no refusal, since one such pack would stop the rest of its job for good. That was the wrong way round: with a job's packs overwritten,
+a rerun spent 1,800 reads, accepted nothing and said "running". Budget never comes back, and a blob can. It now stops the job as a refusal does, and four workers spent 4 reads of 1,000.
+
+- A missing module counts only if it is the manifest's, or any machine could stop a job by asking for one that it made up.
+- A deleted job's reads never succeed, so a placer forgets a job that no machine has asked for in two minutes.
+- Placers overwrote modules and manifests to mend them, which needed the right to overwrite packs. They now only create, and their policy demands `If-None-Match`.
+- A pack that is forged with correct checksums is not seen by a placer, which has no keys. Only that policy guards against it.
 
 ## Missing or forbidden
 Amazon answers 403 for a missing key unless the caller may list the bucket, and a placer should not list the ledgers' keys. So a refused read is followed by

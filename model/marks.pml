@@ -2,7 +2,8 @@
  * The mark of internal/ledger/replica/internal/core/mark.go, against leaders that are
  * resumed from snapshots of their machines. Run it with model/run.
  *
- * Checked: all that is ever committed forms one history, and one boot leads in a term.
+ * Checked: all that is ever committed forms one history, one boot leads in a term, and
+ * a read (core/reads.go) has all that was committed before it.
  *
  * Assumed: only that the store keeps its last write. Raft is left out, as if every
  * voter forgot everything: a replica may win any term's votes with any log, and any
@@ -14,6 +15,7 @@
  *   NO_FENCE     a candidate leads in a term that the mark has seen
  *   NO_DIGEST    a log holds the mark if it has an entry of that term and index
  *   MARK_LATER   an entry is committed before the mark covers it
+ *   NO_LOOK      a leader answers a read by the mark that it remembers
  */
 
 #define TERMS 2
@@ -77,7 +79,14 @@ active [2] proctype replica() {
        if :: me.term = 1 :: me.term = 2 fi;
        if :: skip :: me.log = machine[1 - _pid].log :: me.log = CUT(me.log, 1) :: me.log = 0 fi }
 
-  :: d_step { me.role != 0 -> copyMark(me.seen, mark) }   /* read */
+  :: d_step { me.role != 0 -> copyMark(me.seen, mark) }   /* look */
+
+  :: d_step {   /* answer a read, from the log as far as the mark, after a look that the read prompted */
+       me.role == Leader ->
+#ifndef NO_LOOK
+       copyMark(me.seen, mark);
+#endif
+       assert(!(OWNS(me) && HOLDS(me.log, me.seen.log)) || EXTENDS(CUT(me.log, LEN(me.seen.log)), committed)) }
 
   :: d_step {   /* fence */
        me.role == Candidate && HOLDS(me.log, me.seen.log) && MAY_FENCE(me) && MAY_SWAP(me) ->

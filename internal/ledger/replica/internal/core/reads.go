@@ -16,7 +16,7 @@ type reads struct {
 	round, next []func(error)
 	// number counts the rounds.
 	number uint64
-	// after is the end of the log when the round began.
+	// after is the last entry that the round waits for.
 	after uint64
 	// These are set once the witness has answered for this round.
 	quorum, mark bool
@@ -62,7 +62,10 @@ func (s *reads) needsMark() bool { return len(s.round) > 0 && !s.mark }
 
 // noteMarkOwned follows a call to the store that succeeded.
 func (r *Replica[T]) noteMarkOwned() {
-	r.reads.mark = r.reads.mark || r.marks.round == r.reads.number && r.leads() && r.ownsMark()
+	if s := &r.reads; !s.mark && r.marks.round == s.number && r.leads() && r.ownsMark() {
+		// A copy of this machine may have marked the very entries that this log has gained since the round began.
+		s.mark, s.after = true, max(s.after, r.marks.seen.Index)
+	}
 }
 
 func (r *Replica[T]) refuseReads() {

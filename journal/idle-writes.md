@@ -1,0 +1,50 @@
+# Reads that write nothing
+
+## The problem
+Behind a counting proxy, three idle ledgers of release `59ac79b` wrote to the store 26 times a second, and 57 times with a job that had no workers.
+On Amazon that is about $365 and $760 a month. Every read was an entry in a log, and so a write of its [mark](marks.md): each call's barrier, each ledger's
+poll of the layout, each shard's poll of the directory, and the policy's ticks. A cluster with a running job also rewrote a pulse among its keys every 5 s.
+
+## The rule
+An entry has two witnesses, a quorum and the mark. A read asks the same two, after it began, and writes to neither: Raft's `ReadIndex`, and a read of the mark that
+shows this leader's fence and nothing beyond its log. A write of the mark that began after the read serves as well, so a busy log pays little.
+
+| option | verdict |
+|---|---|
+| a quorum alone, as etcd reads | Ledgers that are all resumed from snapshots still have a leader and a quorum, and would show old results and acknowledge old merges. `TestReplicasThatAreAllResumedAnswerNoRead` |
+| the mark alone | It is enough while the store is sound. A store that is put back names the old leader again, which the manual says costs the logs nothing. `TestADeposedLeaderAnswersNoReadEvenIfTheStoreIsOld` |
+| a lease, from the last read of the mark | A resumed machine's monotonic clock has not moved, so its lease is still good. `marks.pml` fails with `NO_LOOK` |
+| entries that no mark covers | "Committed" would no longer mean "marked", which all of recovery rests on. |
+
+Only the chosen rule was built.
+
+A read also waits for the entries that were appended before it. The gate needs that order: what a caller tells the policy is in the log by the end of its next call.
+An entry that the policy leaves empty becomes a read, or nothing at all if nobody waits for it. A leader's first entry is still written, since it ends the migration of an older state.
+
+The pulse told a restored cluster that the one it superseded still ran, as in a rehearsal. It is now a challenge, which the restored cluster writes and a running one deletes.
+It keeps the pulse's name, so a running cluster of `59ac79b` answers it too, by overwriting it.
+
+## Figures
+Three ledgers with six shards, on the S3 mock, over 20 s:
+
+| | writes | reads a second |
+|---|---|---|
+| idle | 0 | 49 |
+| a job and no workers | 0 | 48 |
+| four idle workers | 0 | 49 |
+
+The reads cost about $50 a month on Amazon, where the release's 27 a second cost $28. Of them 6 are probes of the store, about 14 are followers' looks at their marks,
+and the rest are the polls of the layout and the feed. A poll that brings no news could do with the quorum alone, and a follower could look less often. Neither was worth a second kind of read.
+
+## The directory under a flood
+A mark has no spacing of its own, since a lone call must not wait, and a second spacing under the gate's would add to it. The directory begins its next entry 2 ms later for each
+command that shared the last, up to 200 ms. A bucket of tokens was ruled out on paper: callers that wait in a short line would get five entries a second however few they were.
+Enrollments through eight placers, on a folder and a shared host, one run each:
+
+| at once | `59ac79b`: enrollments a second, and entries | now |
+|---|---|---|
+| 1 | 102, 218 | 80, 81 |
+| 16 | 896, 345 | 465, 43 |
+| 512 | 2,026, 142 | 924, 6.7 |
+
+The last figure is the placers' lines of 24 calls, over 200 ms, so it grows with the placers. The release had no such lines.
