@@ -89,7 +89,7 @@ func TestOneOwnerWhoGivesEverythingBackHoldsNoJob(t *testing.T) {
 func TestFalseSpeedAtMostDoublesAnOwnersShareOfLots(t *testing.T) {
 	t.Parallel()
 	const honest, claimants = 2000, 20
-	var all, theirs [kernel.Decks + 1]float64
+	all, theirs := map[string]float64{}, map[string]float64{}
 	for seed := range uint64(4) {
 		f, crowd := newCrowd(t, seed, honest)
 		f.step = 100 * time.Millisecond
@@ -97,8 +97,12 @@ func TestFalseSpeedAtMostDoublesAnOwnersShareOfLots(t *testing.T) {
 		f.misbehave(crowd, 0.03, fail)
 		them := f.enroll(claimants, 1)
 		f.granted = func(m *machine, g *kernel.Grant) {
-			if all[g.From()]++; m.enrollment > honest {
-				theirs[g.From()]++
+			kind := map[bool]string{false: "retries", true: "combines"}[g.Held().Task.IsCombine()]
+			if g.From() != kernel.Won {
+				return
+			}
+			if all[kind]++; m.enrollment > honest {
+				theirs[kind]++
 			}
 		}
 		j := f.submit(terms(40_000, 200))
@@ -109,11 +113,11 @@ func TestFalseSpeedAtMostDoublesAnOwnersShareOfLots(t *testing.T) {
 			return j.Ended()
 		})
 	}
-	for name, deck := range map[string]kernel.Deck{"retries": kernel.Retries, "combines": kernel.Combines} {
-		even := all[deck] * claimants / (honest + claimants)
-		t.Logf("they got %.0f of %.0f %s: %.2f times an even share", theirs[deck], all[deck], name, theirs[deck]/even)
-		if even < 50 || theirs[deck] > 2*even+2*math.Sqrt(2*even) {
-			t.Errorf("they got %.0f %s, where %.0f is even", theirs[deck], name, even)
+	for _, name := range []string{"retries", "combines"} {
+		even := all[name] * claimants / (honest + claimants)
+		t.Logf("they got %.0f of %.0f %s: %.2f times an even share", theirs[name], all[name], name, theirs[name]/even)
+		if even < 50 || theirs[name] > 2*even+2*math.Sqrt(2*even) {
+			t.Errorf("they got %.0f %s, where %.0f is even", theirs[name], name, even)
 		}
 	}
 }

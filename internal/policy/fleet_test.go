@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/scribe"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
@@ -30,6 +32,11 @@ type fleet struct {
 	step   time.Duration
 	// gatherFor is how long a busy machine lets its results wait for each other, and holdFor the work that it asks to hold ahead.
 	gatherFor, holdFor time.Duration
+	// inputDelay is how long input waits at the placers, who say so unless they are coy.
+	inputDelay time.Duration
+	coy        bool
+	// offers, if set, is the placers' choice of the machines whose bids a shard sees. Reports always pass.
+	offers func(*machine) bool
 	// down stands for an outage of the placers.
 	down bool
 
@@ -51,6 +58,9 @@ type fleet struct {
 	steps  kernel.Entry
 	flying kernel.Entry
 	asks   []*policy.Ask
+	// sent has the reports of each of asks, as they were before the scribe heard them.
+	sent   [][]exchange.Report
+	scribe scribe.Scribe
 }
 
 type machine struct {
@@ -68,24 +78,26 @@ type machine struct {
 	onlyLots bool
 	// away machines do nothing. Their tasks wait.
 	awayUntil time.Duration
+	// leaving is for how long it is about to lose its connection and its work.
+	leaving time.Duration
 
-	seq                uint64
-	queue, running     []task
-	reports            []exchange.Report
-	hoarded            []task
-	asking, prompt     bool
-	restarted          bool
-	askedAt, restUntil time.Duration
-	spentIn            uint64
-	taskTime           time.Duration
-	dealt              int
-	pace               exchange.Pace
+	seq                           uint64
+	queue, running                []task
+	reports                       []exchange.Report
+	hoarded                       []task
+	asking, prompt                bool
+	restarted                     bool
+	askedAt, offeredAt, restUntil time.Duration
+	spentIn                       uint64
+	taskTime                      time.Duration
+	dealt                         int
+	pace                          exchange.Pace
 }
 
 type task struct {
-	job        ident.Job
-	id         ident.Task
-	work, ends time.Duration
+	job                 ident.Job
+	id                  ident.Task
+	arrives, work, ends time.Duration
 }
 
 func newFleet(t testing.TB, seed uint64) *fleet {
@@ -111,11 +123,11 @@ func between(low, high, share float64) float64 { return low * math.Pow(high/low,
 
 // failOver loses the policy, and the entry that was on its way.
 func (f *fleet) failOver() {
-	for _, a := range f.asks {
+	for i, a := range f.asks {
 		m := f.machines[a.Machine-1]
-		m.asking, m.reports = false, append(m.reports, a.Request.Reports...)
+		m.asking, m.reports = false, append(m.reports, f.sent[i]...)
 	}
-	f.p, f.flying, f.asks = policy.New(f.k, rand.New(rand.NewPCG(f.random.Uint64(), 2))), nil, nil
+	f.p, f.flying, f.asks = policy.New(f.k.View(), rand.New(rand.NewPCG(f.random.Uint64(), 2))), nil, nil
 	for _, j := range f.k.Jobs() {
 		f.p.Admit(j.Order().ID)
 	}
@@ -129,6 +141,7 @@ func (f *fleet) tell(update feed.Update, first int) {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(e), Presence: f.presence[e]})
 	}
 	f.p.Follow(update)
+	f.steps = append(f.steps, scribe.News(f.k, update)...)
 }
 
 func (f *fleet) enroll(owners, each int) []*machine {
@@ -197,7 +210,7 @@ func (f *fleet) runUntil(most time.Duration, done func() bool) bool {
 	return true
 }
 
-func (f *fleet) status(j *kernel.Job) job.Status { return f.p.Status(j) }
+func (f *fleet) status(j *kernel.Job) job.Status { return jobstatus.Live(f.p, j) }
 
 // finish runs a job to its end, which must come without a hold, and checks it from the machines' side.
 func (f *fleet) finish(j *kernel.Job, within time.Duration) job.Status {
@@ -229,7 +242,9 @@ func (f *fleet) held(j *kernel.Job, hold job.Hold, within time.Duration) job.Sta
 }
 
 func (f *fleet) resume(j *kernel.Job, giveUp bool) {
-	f.p.Resume(j.Order().ID, f.status(j).Notice, giveUp)
+	if f.p.Resume(j.Order().ID, f.status(j).Notice, giveUp) {
+		f.steps = f.steps.Resume(j.Order().ID, j.Findings())
+	}
 	f.runFor(time.Second)
 }
 
@@ -264,17 +279,36 @@ func (f *fleet) tick() {
 	if !f.down {
 		asks, conditions.Elapsed = f.gather(), f.step
 	}
-	entry := f.p.Plan(append(kernel.NewEntry(nil), f.steps...), conditions, asks)
-	if f.steps = nil; f.flying != nil {
-		outcome := f.k.Apply(f.flying, true)
-		if f.p.Observe(outcome, f.asks); f.replica != nil {
-			f.replica.Apply(f.flying, false)
-		}
-		for i, a := range f.asks {
-			f.answer(a, &outcome.Replies[i])
+	entry, sent := append(kernel.NewEntry(nil), f.steps...), make([][]exchange.Report, len(asks))
+	f.scribe.Reset()
+	for i, a := range asks {
+		sent[i] = slices.Clone(a.Request.Reports)
+		f.scribe.Hear(f.k, a.Machine, a.Enrollment, &a.Request)
+	}
+	entry = entry.Decided(f.p.Plan(conditions, asks))
+	for i, a := range asks {
+		if a.Planned {
+			entry = f.scribe.Turn(entry, i, a.Request.Seq, a.Offers)
 		}
 	}
-	f.flying, f.asks = entry, asks
+	if f.steps = nil; f.flying != nil {
+		f.land()
+	}
+	f.flying, f.asks, f.sent = entry, asks, sent
+}
+
+func (f *fleet) land() {
+	outcome := f.k.Apply(f.flying, true)
+	if f.p.Observe(outcome.WithoutKeys(), f.asks); f.replica != nil {
+		f.replica.Apply(f.flying, false)
+	}
+	for _, a := range f.asks {
+		var reply kernel.Reply
+		if a.Planned {
+			reply, outcome.Replies = outcome.Replies[0], outcome.Replies[1:]
+		}
+		f.answer(a, &reply)
+	}
 }
 
 // gather has every machine work for a step, and returns the requests of those that then have reason to ask.
@@ -296,15 +330,14 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 	}
 	f.random.Shuffle(len(idle), func(i, j int) { idle[i], idle[j] = idle[j], idle[i] })
 	for _, m := range idle[:min(uint64(len(idle)), 2*offer.Cards)] {
-		asks = append(asks, f.ask(m))
+		asks = append(asks, f.bid(m))
 	}
 	for _, e := range offer.Called {
-		if m := f.owners[e][f.random.IntN(len(f.owners[e]))]; !m.asking && m.awayUntil <= f.now && f.now-m.askedAt > 100*time.Millisecond {
-			asks = append(asks, f.ask(m))
+		if m := f.owners[e][f.random.IntN(len(f.owners[e]))]; !m.asking && m.awayUntil <= f.now && f.now-m.offeredAt > 100*time.Millisecond {
+			asks = append(asks, f.bid(m))
 		}
 	}
 	f.random.Shuffle(len(asks), func(i, j int) { asks[i], asks[j] = asks[j], asks[i] })
-	f.requests += len(asks)
 	return asks
 }
 
@@ -336,7 +369,7 @@ func (f *fleet) runTasks(m *machine) {
 
 func (m *machine) start(at time.Duration) {
 	t := m.queue[0]
-	t.ends, m.queue = at+t.work, m.queue[1:]
+	t.ends, m.queue = max(at, t.arrives)+t.work, m.queue[1:]
 	m.running = append(m.running, t)
 }
 
@@ -347,22 +380,41 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 		ahead = 0
 	}
 	n := min(len(m.reports), exchange.MaxGrants)
-	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, NoFresh: m.onlyLots, Request: exchange.Request{
-		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(1, idle+ahead-len(m.queue)))), Idle: uint8(idle),
-		Cores: uint16(m.cores), MemoryMiB: m.memoryMiB, Pace: m.pace, Reports: m.reports[:n:n],
+	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, NoFresh: m.onlyLots, Urgent: exchange.UrgentRoom, Request: exchange.Request{
+		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(0, idle+ahead-len(m.queue)))), Idle: uint8(idle),
+		Drained: len(m.running)+len(m.queue) == 0 && n == len(m.reports),
+		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Pace: m.pace, Reports: m.reports[:n:n],
 	}}
 	if m.restarted {
 		a.Request.Seq = 0
 	}
-	a.BidSeq, a.Request.Drained = a.Request.Seq, int(a.Request.Idle) >= int(a.Request.Cores) && len(a.Request.Reports) < exchange.MaxGrants
+	if !f.coy {
+		a.InputDelay = f.inputDelay
+	}
+	if f.offers != nil && !f.offers(m) {
+		a.Request.Want, a.Request.Idle, a.Urgent = 0, 0, 0
+	}
 	m.reports, m.asking, m.askedAt = m.reports[n:], true, f.now
+	return a
+}
+
+// bid is what a placer offers for a machine that has sent nothing.
+func (f *fleet) bid(m *machine) *policy.Ask {
+	reports, askedAt := m.reports, m.askedAt
+	m.reports = nil
+	a := f.ask(m)
+	a.OnlyBid, a.Request.Drained = true, a.Request.Drained && len(reports) == 0
+	m.reports, m.askedAt, m.offeredAt = reports, askedAt, f.now
 	return a
 }
 
 func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	m := f.machines[a.Machine-1]
-	m.asking, m.prompt, m.seq, m.restarted = false, a.Prompt, reply.Seq, m.restarted && !reply.Again
-	switch m.pace = a.Pace; a.Dry {
+	if m.asking = false; a.Planned {
+		m.prompt, m.seq, m.restarted, m.pace = a.Prompt, reply.Seq, m.restarted && !reply.Again, a.Pace
+		f.requests++
+	}
+	switch a.Dry {
 	case wire.Spent:
 		m.spentIn = f.p.Offer().Epoch
 	case wire.Resting:
@@ -370,7 +422,7 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	}
 	for i := range reply.Grants {
 		grant := &reply.Grants[i]
-		t := task{job: grant.Order().ID, id: grant.Held().Task}
+		t := task{job: grant.Order().ID, id: grant.Held().Task, arrives: f.now + f.inputDelay}
 		if read := f.read[t.job]; read != nil {
 			if !t.id.IsCombine() {
 				read[[2]uint32{uint32(m.enrollment), t.id.Index()}] = true

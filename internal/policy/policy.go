@@ -1,9 +1,10 @@
 // Package policy decides what a shard's kernel should do: which job a machine draws from and how many cards,
-// when an attempt is late or lost, who gets a retry or a combine, and what the limit is.
+// when an attempt is late or lost, when a lot is drawn, and what the limit is.
 //
 // It runs on the leader, outside the log, and no promise but progress rests on it. It never names the card that a draw gives.
 // Its state may be lost: a new leader rebuilds it from the kernel, the directory and the notes that it left with each job.
-// docs/scheduling.md states its rules.
+//
+// Each rule is a type with its own state. A run holds one job's, and a Policy the shard's. docs/scheduling.md states them.
 //
 // A Policy has no I/O, clock or lock. Its caller passes the time, and keeps its calls apart from each other and from Kernel.Apply.
 package policy
@@ -13,85 +14,49 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/base/paged"
 	"capline/internal/kernel"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/wire"
 )
 
 const (
-	// surveyEvery is how often each job's figures are worked out again.
-	surveyEvery = 100 * time.Millisecond
 	// directorySilence is how long a shard goes on dealing without news from the directory.
 	directorySilence = 10 * time.Second
+	// mostEffort is how many tasks or owners a rule looks at before it lets dealing go on, which takes a few milliseconds.
+	mostEffort = 1 << 17
 )
-
-// A Moment is a reading of the policy's clock, which runs only while machines can be served.
-// So no outage makes an attempt late.
-type Moment = time.Duration
 
 // A Policy is one leader's, for one tenure.
 type Policy struct {
-	k      *kernel.Kernel
-	random *rand.Rand
-	// commands go into the next entry.
-	commands kernel.Entry
+	kernel kernel.View
+	// commands go into the next entry, and given went into the last.
+	commands, given kernel.Commands
 
-	now     Moment
-	wallMs  int64
-	serving bool
+	fleet  fleet
+	board  switchboard
+	market market
+	watch  watch
 
 	// runs is in the kernel's order, as of its version.
 	runs     []*run
 	numbered map[uint32]*run
 	version  uint64
-	surveyAt Moment
 
-	fleet
-	market
-	lots
-	// watched has each machine that holds work, once, in the order in which they are next looked at.
-	watched []watch
-	delay   time.Duration
-
-	// Scratch space for Plan and Observe.
-	turn    kernel.Turn
-	touched []touch
-	// warmth takes what is read only to have it in the cache.
-	warmth int
-}
-
-// A run is a job that has not ended, and what the policy knows of it.
-type run struct {
-	job  *kernel.Job
-	note job.Note
-	// admitted is set once the ledger can make the job's keys, and ended once the policy has seen it end.
-	admitted, ended bool
-	// These hold what is known of the tasks that need work.
-	groupStates, combineStates paged.List[taskState]
-	// awaited counts the attempts that are waited for.
-	awaited int
-	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.
-	scanned, scanEnd ident.Task
-	// grantedAt is when a task was last given out.
-	grantedAt Moment
-
-	pacing
-	dealing
-	retries
-	combining
-	budget
-	supply
-	// late lists the attempts that are overdue and still waited for.
-	late []claim
-	// invited counts, by deck, the cards that have been promised by lot. No lot is drawn for a deck before lotAt.
-	invited [kernel.Decks]int
-	lotAt   [kernel.Decks]Moment
+	wallMs  int64
+	serving bool
+	// followedAt is when the directory last said anything.
+	followedAt, surveyAt Moment
+	// touched has the tasks to review once the policy has caught up with a whole entry.
+	touched []kernel.Held
 }
 
 // New returns the policy of a new leader, whose kernel has applied every earlier entry.
-func New(k *kernel.Kernel, random *rand.Rand) *Policy {
-	p := &Policy{k: k, random: random, numbered: map[uint32]*run{}}
+func New(k kernel.View, random *rand.Rand) *Policy {
+	p := &Policy{kernel: k, numbered: map[uint32]*run{}}
+	p.fleet = fleet{census: census{kernel: k}, random: random}
+	p.board, p.market, p.watch = switchboard{fleet: &p.fleet}, market{fleet: &p.fleet}, watch{fleet: &p.fleet, board: &p.board}
 	p.followJobs()
 	// An owner has one vote on a task, so of its machines that have taken that over from each other only one is waited for.
 	type attempt struct {
@@ -100,55 +65,58 @@ func New(k *kernel.Kernel, random *rand.Rand) *Policy {
 	}
 	awaited := map[attempt]bool{}
 	for id := range ident.Machine(k.Machines()) {
-		enrollment, held := k.Holdings(id)
+		enrollment, holdings := k.Holdings(id)
 		if enrollment == 0 {
 			continue
 		}
-		m := p.meet(id, enrollment)
-		for _, h := range held {
-			if r := p.numbered[h.Job]; r != nil {
-				if p.hold(id, m, r, h.Task); awaited[attempt{enrollment, h}] {
-					p.writeOff(&m.held[len(m.held)-1])
+		m := p.fleet.meet(id, enrollment)
+		for _, held := range holdings {
+			if r := p.numbered[held.Job]; r != nil {
+				if h := p.hold(id, r, held.Task); awaited[attempt{enrollment, held}] {
+					r.writeOff(h)
+				} else if len(m.held) > 1 {
+					h.queuedFor = aheadTime // the machine's cores are not known yet
 				}
-				awaited[attempt{enrollment, h}] = true
+				awaited[attempt{enrollment, held}] = true
 			}
 		}
 	}
 	return p
 }
 
+func (p *Policy) hold(id ident.Machine, r *run, task ident.Task) *holding {
+	m := &p.fleet.machines[id]
+	m.held = append(m.held, holding{job: r.liveJob, task: task, dealtAt: p.fleet.now, copies: r.tasks.state(task).copies})
+	r.tasks.await(task)
+	p.watch.keepEyeOn(id, m)
+	return &m.held[len(m.held)-1]
+}
+
 // followJobs starts a run for each job that is new, and ends those whose jobs have ended or gone.
 func (p *Policy) followJobs() {
-	if p.version != p.k.Version() {
-		p.version = p.k.Version()
-		for _, j := range p.k.Jobs() {
+	if p.version != p.kernel.Version() {
+		p.version = p.kernel.Version()
+		for _, j := range p.kernel.Jobs() {
 			if p.numbered[j.Number()] == nil && (!j.Ended() || job.ReadNote(j.Note()).EndedMs == 0) {
-				p.start(j)
+				r := newRun(newLiveJob(j, &p.commands), &p.fleet, &p.board)
+				r.pass, r.measuredAt = p.market.served, p.fleet.now
+				p.runs, p.numbered[j.Number()], p.surveyAt = append(p.runs, r), r, p.fleet.now
 			}
 		}
 	}
 	p.runs = slices.DeleteFunc(p.runs, func(r *run) bool {
-		if r.job.Ended() && p.wallMs != 0 {
+		if r.Ended() && p.wallMs != 0 {
 			r.note.EndedMs = p.wallMs
-			p.saveNote(r)
-			delete(p.numbered, r.job.Number())
-			*r = run{job: r.job, ended: true} // machines' holdings may point to it for long
+			r.saveNote()
+			delete(p.numbered, r.Number())
+			*r.liveJob = liveJob{over: true} // idle machines' holdings may point to it for long
 		}
-		return r.ended
+		return r.over
 	})
 }
 
-func (p *Policy) start(j *kernel.Job) {
-	r := &run{job: j, note: job.ReadNote(j.Note()), grantedAt: p.now}
-	r.share, r.pass = j.Order().Terms.Weight, p.virtualTime
-	r.retrying, r.parked, r.votes = map[ident.Task]bool{}, map[ident.Task]bool{}, map[ident.Task][]vote{}
-	_, frontier := j.Window()
-	r.scanEnd = ident.GroupTask(max(frontier, j.Counts().Combines))
-	p.runs, p.numbered[j.Number()], p.surveyAt = append(p.runs, r), r, p.now
-}
-
 func (p *Policy) runOf(id ident.Job) *run {
-	if j := p.k.Job(id); j != nil {
+	if j, has := p.kernel.Job(id); has {
 		return p.numbered[j.Number()]
 	}
 	return nil
@@ -157,100 +125,112 @@ func (p *Policy) runOf(id ident.Job) *run {
 // Admit tells that the ledger can now make a job's keys. Until then nothing of it is dealt.
 func (p *Policy) Admit(id ident.Job) {
 	if r := p.runOf(id); r != nil && !r.admitted {
-		r.admitted, p.surveyAt = true, p.now
+		r.admitted, p.surveyAt = true, p.fleet.now
 	}
+}
+
+// Follow takes the directory's word on who is there, and on the jobs' shares.
+func (p *Policy) Follow(update feed.Update) {
+	if p.fleet.hear(&update); update.Shares != nil {
+		p.market.shares = update.Shares
+	}
+	p.followedAt, p.surveyAt = p.fleet.now, p.fleet.now
+}
+
+// Informed reports whether the policy has had an update that was Whole.
+func (p *Policy) Informed() bool { return p.fleet.informed }
+
+// Gone tells that a machine's connection has closed. What it holds is late from now, until it comes back.
+func (p *Policy) Gone(id ident.Machine) {
+	if int(id) < len(p.fleet.machines) {
+		p.fleet.machines[id].gone = true
+	}
+}
+
+// isAdrift shards may have missed a merge or a revocation, and so deal nothing.
+func (p *Policy) isAdrift() bool { return p.fleet.now-p.followedAt > directorySilence }
+
+func (p *Policy) mayDeal() bool { return p.serving && !p.isAdrift() }
+
+// Offer returns what placers should know of the shard. Its list of calls never changes.
+func (p *Policy) Offer() (offer wire.Offer) {
+	if p.mayDeal() {
+		offer = p.market.advertise(p.runs)
+		offer.Called = p.board.listCalled()
+	}
+	offer.Epoch = p.market.epoch
+	return offer
 }
 
 // Busy reports whether time should pass in small steps, because a job has work or a command is waiting.
 func (p *Policy) Busy() bool {
-	return len(p.commands) > 0 || slices.ContainsFunc(p.runs, func(r *run) bool { return r.job.Dealing() && !r.hopeless })
-}
-
-// Turnaround is how long a task of the quickest job takes to come back: its mean time, if it has been timed, and the links' delay.
-func (p *Policy) Turnaround() (quickest time.Duration) {
-	for i, r := range p.runs {
-		if mean := time.Duration(r.taskSeconds(p.now) * float64(time.Second)); i == 0 || mean < quickest {
-			quickest = mean
-		}
-	}
-	return quickest + p.delay
+	return p.Pressing() || slices.ContainsFunc(p.runs, func(r *run) bool {
+		return r.Dealing() && (!r.budget.hopeless || p.fleet.isStale())
+	})
 }
 
 // Pressing reports whether commands wait for the next entry.
-func (p *Policy) Pressing() bool { return len(p.commands) > 0 }
+func (p *Policy) Pressing() bool { return !p.commands.Empty() }
 
-func (p *Policy) saveNote(r *run) { p.commands = p.commands.SetNote(r.id(), r.note.Encode()) }
-
-func (r *run) id() ident.Job { return r.job.Order().ID }
-
-func (r *run) terms() *job.Terms { return &r.job.Order().Terms }
-
-// mayDeal reports whether a job's tasks should be given out now.
-// A shard out of touch with the directory may have missed a merge or a revocation.
-func (p *Policy) mayDeal(r *run) bool {
-	return p.serving && p.now-p.followedAt <= directorySilence &&
-		r.admitted && !r.ended && r.job.Dealing() && !r.hopeless && !r.failing()
+// Turnaround is the mean time of a task of the quickest job.
+func (p *Policy) Turnaround() (quickest time.Duration) {
+	for i, r := range p.runs {
+		if takes := p.market.costOfCard(r); i == 0 || takes < quickest {
+			quickest = takes
+		}
+	}
+	return quickest
 }
 
 // tick does whatever the passing of time calls for.
 func (p *Policy) tick() {
 	p.followJobs()
-	p.checkWatched()
-	if p.now >= p.surveyAt {
-		p.surveyAt = p.now + surveyEvery
-		p.surveyFleet()
+	p.watch.lookAround(p.numbered)
+	if now := p.fleet.now; now >= p.surveyAt {
+		p.surveyAt = now + surveyEvery
+		p.fleet.sample()
 		for _, r := range p.runs {
-			r.measure(p.now)
+			r.measure(now)
 		}
 		for _, r := range p.runs {
 			p.survey(r)
 		}
 	}
 	for _, r := range p.runs {
-		p.scan(r)
-		p.formCombines(r)
-		if p.mayDeal(r) {
-			p.drawLots(r)
+		// To review a task takes knowing who could read it.
+		if r.surveyed {
+			r.scan(mostEffort)
 		}
+		p.advance(r)
 	}
-	p.reviewInvitations()
+}
+
+// advance forms combines and draws lots, as soon as there is something to form or draw.
+func (p *Policy) advance(r *run) {
+	r.combiner.form(len(r.retries.parked)+r.late, r.lots.mostDrawn())
+	if p.mayDeal() && r.isWilling() {
+		r.drawLots(&r.lots.queue)
+	}
 }
 
 func (p *Policy) survey(r *run) {
 	if r.note.OpenedMs == 0 {
 		r.note.OpenedMs = p.wallMs
-		p.saveNote(r)
+		r.saveNote()
 	}
 	// A result's size follows from its group's stamp, so only a customer's own header can make this true.
-	if r.terms().Function.Format != 0 && r.job.LeastResultBytes() > r.terms().Reservation() {
-		p.commands = p.commands.Cancel(r.id(), "its groups hold more documents than its manifest declares")
+	if r.terms.Function.Format != 0 && r.LeastResultBytes() > r.terms.Reservation() {
+		p.commands = p.commands.Cancel(r.order.ID, job.UnderstatedDocuments)
 	}
-	p.expectEnd(r)
-	if r.surveyed = p.informed; !p.informed || !r.job.Inherited() {
+	p.market.expectEnd(r)
+	if r.surveyed = p.Informed(); !r.surveyed || !r.Inherited() {
 		return
 	}
-	p.surveyBudget(r)
-	p.surveyWindow(r)
-	p.chaseLate(r)
-	p.admitRetries(r)
-}
-
-// scanStep is how many of an earlier leader's tasks are looked at for each entry, which takes about a millisecond.
-const scanStep = 1 << 17
-
-// scan takes up the tasks of an earlier leader, a part at a time so that dealing need not wait for it.
-func (p *Policy) scan(r *run) {
-	_, frontier := r.job.Window()
-	for end := min(r.scanEnd, r.scanned+scanStep); r.scanned < end; r.scanned++ {
-		id := r.scanned
-		if id.IsCombine() && id.Index() >= r.job.Counts().Combines || !id.IsCombine() && id.Index() >= frontier {
-			continue
-		}
-		if r.job.Verdict(id).NeedsWork() {
-			p.review(r, id)
-		}
-		if !id.IsCombine() {
-			r.pool(id.Index())
-		}
+	newLimit, widened := r.survey(p.mayDeal(), mostEffort/len(p.runs))
+	if newLimit {
+		p.surveyAt = p.fleet.now
+	}
+	if widened {
+		p.market.epoch++
 	}
 }

@@ -1,208 +1,218 @@
 package policy
 
 import (
+	"maps"
 	"slices"
-	"time"
 
 	"capline/internal/kernel"
-	"capline/internal/proto/exchange"
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 )
 
 const (
-	// extraReaders is how many owners beyond its quorum may read a task before it is parked.
-	// Fewer would park sound tasks where a third of the fleet lies.
-	extraReaders = 14
-	// mostRetakes is how often the owners of one task are asked to try again, free.
-	mostRetakes = 4
+	// extraTries is how many readers beyond its quorum a task may have before it is parked, and how many failures
+	// its owners may try again after. Fewer would park sound tasks where a third of the fleet lies.
+	extraTries = 14
 	// firstRetries is how many tasks are retried at once before any has a result. Each result allows one more.
 	firstRetries = 32
 	// leastFailed is how many tasks must be parked or faulty before the function is blamed.
 	leastFailed = 8
 )
 
-// retries is a job's tasks that have gone wrong.
+// retries finds a task the votes that it lacks: from new readers, or from the owners who have paid for it and left it undone.
 type retries struct {
-	// retrying has the tasks that have been given further cards (true), or wait for their turn to be (false).
+	job      *liveJob
+	fleet    *fleet
+	board    *switchboard
+	tasks    *tasks
+	budget   *budget
+	combiner *combiner
+	lots     *lots
+
+	// retrying has the tasks that have been given further cards (true), or wait in line for them (false).
 	retrying map[ident.Task]bool
-	waiting  []ident.Task
+	line     []ident.Task
 	active   int
-	// parked has the tasks that have used their readers, or have gone wrong for every owner who could try them.
+	// parked has the tasks that have used their tries, or have gone wrong for every owner who could try them.
 	parked map[ident.Task]bool
-	// votes has those after the first, on tasks that have no verdict yet.
-	votes map[ident.Task][]vote
-	// causes counts the attempts that went wrong.
-	causes [exchange.FailureKinds]uint64
+	// recalls has the calls that ask an owner to take a task up again.
+	recalls map[ident.Task][]*call
 }
-
-type vote struct {
-	machine      ident.Machine
-	workedMicros uint32
-	answer       kernel.Answer
-}
-
-// calm reports whether nothing is on record that a task's acceptance would have to clear.
-func (r *run) calm() bool { return len(r.retrying)+len(r.parked) == 0 }
 
 // sound counts the groups that have a result for every document.
-func (r *run) sound() int { return int(r.job.Counts().Accepted - r.job.Counts().Faulty) }
+func (r *retries) sound() int { return int(r.job.Counts().Accepted - r.job.Counts().Faulty) }
 
 // failing reports whether most of the tasks that have come to an end have failed. The last readers of those were drawn by lot,
 // so this is the fleet's word on the function, and not that of the machines that ask most.
-func (r *run) failing() bool {
+func (r *retries) failing() bool {
 	failed := len(r.parked) + int(r.job.Counts().Faulty)
-	return (failed >= leastFailed && failed > r.sound() || r.note.Failing != "") && !r.note.Tolerated
+	return (failed >= leastFailed && failed > r.sound() || r.job.note.Failing != "") && !r.job.note.Tolerated
 }
 
-// takeVote keeps a vote until the task has a verdict, and then scores every machine that voted.
-func (p *Policy) takeVote(r *run, closed *kernel.Closed, v vote) {
-	s := r.state(closed.Task)
-	switch {
-	case closed.Answer == 0:
-	case closed.Accepted:
-		p.judge(r, s.first, closed.Answer)
-		p.judge(r, v, closed.Answer)
-		if len(r.votes) > 0 {
-			for _, v := range r.votes[closed.Task] {
-				p.judge(r, v, closed.Answer)
-			}
-			delete(r.votes, closed.Task)
-		}
-		if !closed.Task.IsCombine() {
-			r.pool(closed.Task.Index())
-		}
-	case s.first.answer == 0:
-		s.first = v
-	default:
-		r.votes[closed.Task] = append(r.votes[closed.Task], v)
-		if closed.Answer != s.first.answer {
-			s.troubled = true
-			r.causes[exchange.Disagreed]++
-		}
+func (r *retries) mostTries() int { return extraTries * int(1+r.job.note.Retries) }
+
+func (r *retries) mostReaders() int {
+	return min(kernel.MaxReaders, r.job.terms.Quorum()+r.mostTries())
+}
+
+// noteFailure lets the owner try again at once, which is free, if the job has no reads to spare.
+func (r *retries) noteFailure(id ident.Task, e ident.Enrollment) {
+	if int(r.tasks.state(id).failures) <= r.job.terms.Quorum() && r.job.Awaits(e, id) && !r.budget.spend(id) {
+		r.recall(id, e)
 	}
 }
 
-func (p *Policy) judge(r *run, v vote, accepted kernel.Answer) {
-	switch m := &p.machines[v.machine]; v.answer {
-	case 0: // it was given to an earlier leader
-	case accepted:
-		p.credit(m)
-		r.time(m, time.Duration(v.workedMicros)*time.Microsecond)
-	default:
-		p.fault(m)
-	}
+func (r *retries) recall(id ident.Task, e ident.Enrollment) {
+	r.tasks.state(id).tracked = true
+	r.recalls[id] = append(r.recalls[id], r.board.place(&call{job: r.job, task: id, owner: e, deck: kernel.Again, until: r.fleet.now + slack}))
 }
 
-// takeFailure reports whether the machine's owner has been asked to try again, and so is still waited for.
-// That is free, so it comes first when the job has no budget to spare, as when owners are few.
-func (p *Policy) takeFailure(r *run, closed *kernel.Closed, m *machine, awaited bool) bool {
-	id, s := closed.Task, r.state(closed.Task)
-	s.troubled = true
-	r.causes[closed.Failure]++
-	p.fault(m)
-	if !awaited || s.retakes >= mostRetakes || !r.job.Awaits(m.enrollment, id) || r.spend(id) {
-		return false
-	}
-	s.retakes++
-	p.invite(m.enrollment, invitation{run: r, deck: kernel.Again, task: id}, true)
-	return true
-}
-
-// review gives a task as many cards as it lacks votes that nobody is working on. Every change to a task ends here.
-func (p *Policy) review(r *run, id ident.Task) {
-	s := r.job.Standing(id)
-	if !s.Verdict.NeedsWork() {
+// review sees to it that as many owners work on a task, or are asked to, as it lacks votes. Every change to a task ends here.
+func (r *retries) review(id ident.Task) {
+	j, s, state := r.job, r.job.Standing(id), r.tasks.state(id)
+	r.lots.follow(id, s.Extra)
+	if r.pruneRecalls(id); !s.Verdict.NeedsWork() {
 		r.settle(id, s.Verdict)
 		return
 	}
-	cards := max(0, s.Lacking-int(r.state(id).awaited)-s.Fresh)
-	if cards > s.Extra && !r.leavesCombiners(id) {
-		cards -= p.askAgain(r, id, cards)
+	cards := max(0, r.unmanned(id, &s))
+	if cards > 0 {
+		cards -= r.recallNeeded(id, &s, cards)
 	}
-	if cards == 0 && s.Extra == 0 {
+	if delete(r.parked, id); cards == 0 && s.Extra == 0 {
 		return
 	}
-	if cards > 0 && s.Fresh > 0 {
-		r.state(id).deferred = true
+	// A further card waits for the fresh ones, which would otherwise wait for its place in the line.
+	if state.tracked = true; cards > 0 && s.Fresh > 0 {
 		return
 	}
-	deck := kernel.Retries
-	if id.IsCombine() {
-		deck = kernel.Combines
-	}
-	delete(r.parked, id)
-	if allowed := max(0, r.mostReaders()-s.Readers-s.Fresh); cards > allowed {
+	switch {
+	case s.Readers+cards > r.mostReaders():
 		cards = 0
 		r.park(id)
-	}
-	if cards > s.Extra && !r.mayRetry(id) {
+	case r.hasRunOutOfOwners(id) && s.Extra > 0:
+		r.park(id) // its cards stay, for an owner who may yet come
+	case cards > s.Extra && !r.admit(id):
 		return
 	}
-	if cards != s.Extra || cards > 0 && deck != s.ExtraIn {
-		p.commands = p.commands.SetReaders(r.id(), id, uint8(s.Readers+s.Fresh+cards), deck)
+	if cards != s.Extra {
+		*j.commands = j.commands.SetReaders(j.order.ID, id, uint8(s.Readers+s.Fresh+cards))
 	}
 }
 
-// askAgain invites up to most of the owners who left a task undone, and are still about, to try again. It returns how many.
-// Among a handful of owners they cannot be replaced: another reader of the group would leave too few to combine it.
-func (p *Policy) askAgain(r *run, id ident.Task, most int) (asked int) {
-	if r.state(id).retakes >= mostRetakes {
+// unmanned is how many of the votes that a task lacks nobody is working on, or will be by a fresh card or a recall.
+func (r *retries) unmanned(id ident.Task, s *kernel.Standing) int {
+	return s.Lacking - int(r.tasks.state(id).awaited) - s.Fresh - len(r.recalls[id])
+}
+
+func (r *retries) pruneRecalls(id ident.Task) {
+	calls := slices.DeleteFunc(r.recalls[id], func(c *call) bool {
+		if !r.job.Awaits(c.owner, id) {
+			c.hangUp()
+		}
+		return !c.stands(r.fleet.now)
+	})
+	if r.recalls[id] = calls; len(calls) == 0 {
+		delete(r.recalls, id)
+	}
+}
+
+// newReaders counts, up to most, the further readers that a task could have. A group must leave enough owners who have not read it
+// to combine it, and a combine that can be cut up finds readers for its parts.
+func (r *retries) newReaders(id ident.Task, s *kernel.Standing, most int) int {
+	if r.combiner.canSplit(r.fleet, id) {
+		return most
+	}
+	spokenFor := s.Fresh
+	if r.job.terms.Combine && !id.IsCombine() && s.Verdict == kernel.Open {
+		spokenFor += r.job.terms.Quorum()
+	}
+	return max(0, r.fleet.countTakers(r.fleet.reachable, r.job, id, spokenFor+most)-spokenFor)
+}
+
+// recallNeeded is the rule for few owners: one that a task cannot do without is called for as long as it is known,
+// and only its failures count as tries. It returns how many it has called, of the votes that the task lacks.
+func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) int {
+	if s.Readers == 0 || int(r.tasks.state(id).failures) > r.mostTries() {
 		return 0
 	}
-	about := func(m *machine) bool { return !m.gone && p.now < max(m.heardAt, m.restUntil)+silentAfter }
-	for e := range r.job.Pending(id) {
-		holds := func(m *machine) bool { return m.find(r, id) != nil }
-		invited := slices.ContainsFunc(p.owner(e).invitations, func(inv invitation) bool { return inv.run == r && inv.deck == kernel.Again && inv.task == id })
-		if asked < most && !invited && p.hasMachine(e, about) && !p.hasMachine(e, holds) {
-			asked++
-			p.awaitAgain(r, id, e)
-		}
+	needed, f := lacking-r.newReaders(id, s, lacking), r.fleet
+	if needed == 0 {
+		return 0
 	}
-	return asked
+	atWork := func(m *machine) bool {
+		h := m.find(r.job, id)
+		return h != nil && h.stage != writtenOff
+	}
+	left := slices.DeleteFunc(slices.Collect(r.job.Pending(id)), func(e ident.Enrollment) bool {
+		return f.presenceOf(e) == roster.Absent || !r.job.Awaits(e, id) || f.anyMachine(e, atWork) ||
+			slices.ContainsFunc(r.recalls[id], func(c *call) bool { return f.kernel.Owner(c.owner) == f.kernel.Owner(e) })
+	})
+	// If it can do without some of them, it is those who are away.
+	slices.SortStableFunc(left, func(a, b ident.Enrollment) int { return int(f.presenceOf(b)) - int(f.presenceOf(a)) })
+	left = left[:min(needed, len(left))]
+	for _, e := range left {
+		r.recall(id, e)
+	}
+	return len(left)
 }
 
-// awaitAgain asks an owner who is no longer waited for to take a task up again.
-func (p *Policy) awaitAgain(r *run, id ident.Task, e ident.Enrollment) {
-	r.state(id).awaited++
-	r.awaited++
-	p.invite(e, invitation{run: r, deck: kernel.Again, task: id}, true)
+// hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room.
+func (r *retries) hasRunOutOfOwners(id ident.Task) bool {
+	j, f, s := r.job, r.fleet, r.tasks.state(id)
+	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(f, id) && f.countTakers(f.known, j, id, 1) == 0 &&
+		slices.ContainsFunc(f.reachable, func(e ident.Enrollment) bool { return j.Room(e) > 0 })
 }
 
-func (r *run) mostReaders() int {
-	return min(kernel.MaxReaders, r.terms().Quorum()+extraReaders*int(1+r.note.Retries))
-}
-
-// mayRetry lets a few tasks at a time go through their readers, so that a broken function shows before it has burnt the budget.
-func (r *run) mayRetry(id ident.Task) bool {
+// admit lets a few tasks at a time go through their readers, so that a broken function shows before it has burnt the budget.
+func (r *retries) admit(id ident.Task) bool {
 	active, known := r.retrying[id]
 	switch {
 	case active:
-	case r.active < firstRetries+r.sound() || r.note.Tolerated:
+	case r.hasPlace():
 		r.retrying[id], active = true, true
 		r.active++
 	case !known:
-		r.retrying[id], r.waiting = false, append(r.waiting, id)
+		r.retrying[id], r.line = false, append(r.line, id)
 	}
 	return active
 }
 
-func (p *Policy) admitRetries(r *run) {
-	for len(r.waiting) > 0 && (r.active < firstRetries+r.sound() || r.note.Tolerated) {
-		id := r.waiting[0]
-		r.waiting = r.waiting[1:]
+func (r *retries) hasPlace() bool { return r.active < firstRetries+r.sound() || r.job.note.Tolerated }
+
+// advance lets in those that wait in line, and looks again at the tasks whose recalls have run out.
+func (r *retries) advance() {
+	for len(r.line) > 0 && r.hasPlace() {
+		id := r.line[0]
+		r.line = r.line[1:]
 		if active, known := r.retrying[id]; known && !active {
 			delete(r.retrying, id)
-			p.review(r, id)
+			r.review(id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.recalls)) {
+		if slices.ContainsFunc(r.recalls[id], func(c *call) bool { return !c.stands(r.fleet.now) }) {
+			r.review(id)
 		}
 	}
 }
 
-func (r *run) park(id ident.Task) {
-	r.leaveRetrying(id)
+// recallsReachable reports whether any owner that is asked to try again is there.
+func (r *retries) recallsReachable() bool {
+	for _, calls := range r.recalls {
+		if slices.ContainsFunc(calls, func(c *call) bool { return r.fleet.isReachable(c.owner) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *retries) park(id ident.Task) {
+	r.leave(id)
 	r.parked[id] = true
 }
 
-func (r *run) leaveRetrying(id ident.Task) {
+func (r *retries) leave(id ident.Task) {
 	if r.retrying[id] {
 		r.active--
 	}
@@ -210,11 +220,11 @@ func (r *run) leaveRetrying(id ident.Task) {
 }
 
 // settle forgets a task that needs no more work.
-func (r *run) settle(id ident.Task, verdict kernel.Verdict) {
-	r.leaveRetrying(id)
+func (r *retries) settle(id ident.Task, verdict kernel.Verdict) {
+	r.leave(id)
 	delete(r.parked, id)
-	delete(r.votes, id)
+	delete(r.tasks.laterVotes, id)
 	if verdict == kernel.Retired && id.IsCombine() {
-		r.regroup(id)
+		r.combiner.regroup(id)
 	}
 }

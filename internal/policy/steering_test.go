@@ -133,25 +133,20 @@ func TestTwoOwnersWhoTimeTheirArrivalGetACombineOnlyByChance(t *testing.T) {
 	}
 }
 
-func TestTinyCombinesShareLotsAndTimingStillWinsNone(t *testing.T) {
+func TestTimingWinsNoCombineOfJobsWhoseTasksTakeNoTime(t *testing.T) {
 	t.Parallel()
 	const owners = 2000
-	var cards, theirs, requests float64
+	var cards, theirs float64
 	for seed := range uint64(4) {
 		f := newFleet(t, seed)
 		f.takes(time.Millisecond, time.Millisecond)
 		f.enroll(owners-2, 1)
 		pair := haste(f.enroll(2, 50))
-		grantedAt := map[*machine]time.Duration{}
 		f.granted = func(m *machine, g *kernel.Grant) {
-			if !g.Held().Task.IsCombine() {
-				return
-			}
-			if cards++; m.hasty {
-				theirs++
-			}
-			if grantedAt[m] != f.now {
-				grantedAt[m], requests = f.now, requests+1
+			if g.Held().Task.IsCombine() {
+				if cards++; m.hasty {
+					theirs++
+				}
 			}
 		}
 		var jobs []*kernel.Job
@@ -166,9 +161,7 @@ func TestTinyCombinesShareLotsAndTimingStillWinsNone(t *testing.T) {
 			return !slices.ContainsFunc(jobs, func(j *kernel.Job) bool { return !j.Ended() })
 		})
 	}
-	t.Logf("%.0f cards went out in %.0f replies, and the pair got %.0f", cards, requests, theirs)
-	// Cards come in lumps of up to 12, which widens the spread by its root.
-	if chance := cards * 2 / owners; theirs > chance+3*math.Sqrt(12*chance) || cards < 3*requests {
-		t.Errorf("%.0f cards went out in %.0f replies, and the pair got %.0f", cards, requests, theirs)
+	if chance := cards * 2 / owners; theirs > chance+3*math.Sqrt(chance) || cards == 0 {
+		t.Errorf("the pair got %.0f of %.0f cards", theirs, cards)
 	}
 }

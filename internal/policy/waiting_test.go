@@ -200,3 +200,36 @@ func TestAResultThatWaitsToShareARequestIsNotHandedToASibling(t *testing.T) {
 		t.Errorf("%d tasks were handed over while %d groups were accepted", again, j.Counts().Accepted)
 	}
 }
+
+// On a few owners a job has a combine for each group, and most of them run after the last group has.
+func TestTheForecastCoversTheCombines(t *testing.T) {
+	t.Parallel()
+	for _, combine := range []time.Duration{300 * time.Millisecond, 15 * time.Second} {
+		f := newFleet(t, 8)
+		f.step = 100 * time.Millisecond
+		f.takes(5*time.Second, 40*time.Second)
+		group := f.work
+		f.work = func(id ident.Job, task ident.Task) time.Duration {
+			if task.IsCombine() {
+				return combine
+			}
+			return group(id, task)
+		}
+		f.vary(f.enroll(4, 1), [2]int{4, 4}, [2]float64{1, 1})
+		j, forecasts := f.submit(terms(600, 600)), map[time.Duration]float64{}
+		for f.runUntil(time.Hour, func() bool { return j.Counts().Accepted > 200 }); !j.Ended(); f.runUntil(time.Second, j.Ended) {
+			forecasts[f.now] = f.status(j).SecondsLeft
+		}
+		var off, worstAtEnd float64
+		for at, forecast := range forecasts {
+			left := (f.now - at).Seconds()
+			if off += math.Abs(forecast-left) / max(left, 60) / float64(len(forecasts)); left < 2 {
+				worstAtEnd = max(worstAtEnd, forecast)
+			}
+		}
+		t.Logf("with combines of %v it is off by %.0f%% on average, and says %.0f s at the end", combine, 100*off, worstAtEnd)
+		if off > 0.25 || worstAtEnd > combine.Seconds()+10 {
+			t.Error("that is too far off")
+		}
+	}
+}

@@ -2,106 +2,154 @@ package policy
 
 import (
 	"cmp"
-	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
 const (
-	// A window lets an owner draw usualBurst cards at once, or a whole reply of tiny tasks, and has at least leastWindow.
+	// A window lets an owner draw usualBurst cards at once, and has at least leastWindow.
 	usualBurst, leastWindow = 16, 2048
 	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to these.
 	leastBurst, narrowestWindow = 4, 256
 	windowBytes                 = 128 << 20
-	// A window doubles when no card has been drawn for starvedAfter and two long tasks, though owners were turned away.
-	starvedAfter = 500 * time.Millisecond
 )
 
-// surveyWindow keeps a job's window as narrow as lets its owners draw.
-func (p *Policy) surveyWindow(r *run) {
-	if r.job.Limit() == 0 {
-		r.drawnAt = p.now
-		return
-	}
-	terms, cards := r.terms(), uint64(r.window())
-	whole := uint64(terms.Groups) * uint64(terms.Quorum())
-	switch wanted := r.wantedWindow(whole); {
-	case cards < wanted:
-		cards = wanted
-	case r.refusedAt > r.drawnAt && r.job.Cards(kernel.Fresh) > 0 && p.now-r.drawnAt > starvedAfter+2*r.long:
-		cards, r.saved, r.drawnAt = 2*cards, uint32(min(2*cards, whole)), p.now
-		p.epoch++
-	default:
-		return
-	}
-	p.commands = p.commands.SetWindow(r.id(), uint32(min(cards, whole)))
-}
-
-func (r *run) wantedWindow(whole uint64) uint64 {
-	burst := uint64(usualBurst)
-	if r.tiny() {
-		burst = exchange.MaxGrants
-	}
-	fitting := windowBytes * whole / max(1, r.job.Order().InputBytes)
-	return min(whole, max(min(max(burst*r.cardCost(), leastWindow), fitting), leastBurst*r.cardCost(), narrowestWindow))
-}
-
-func (r *run) window() uint32 {
-	cards, _ := r.job.Window()
-	return cards
-}
-
-// cardCost is how many fresh cards the whole fleet draws for each that one owner earns.
-func (r *run) cardCost() uint64 {
-	return uint64(r.terms().Groups) * uint64(r.terms().Quorum()) / uint64(max(1, r.job.Limit()))
-}
-
-// An allowance spreads an owner's limit over the job. It accrues as the window moves, up to one window's worth.
-// Without it an owner could spend its whole limit while one chosen group was in the window. With it, that group
-// is in the window for one window's accrual, on top of at most one saved up: twice the owner's fair chance.
-type allowance struct {
+// A window is the part of a job whose fresh cards are in the deck, and the allowance that spreads each owner's limit over the job.
+//
+// An allowance accrues as the window moves, up to one window's worth. Without it an owner could spend its whole limit
+// while one chosen group was in the window. With it, that group is in the window for one window's accrual,
+// on top of at most one saved up: twice the owner's fair chance, in whatever order machines ask.
+type window struct {
+	job *liveJob
 	// paidUntil is indexed by owner. It is the count of cards drawn by which the owner will have earned all that it has taken.
 	paidUntil []uint32
 	// These are as of the start of the entry. cost is zero if the window is the whole job.
 	drawn, cost, saved, advance uint32
+	// promised counts the fresh cards that are offered in entries on their way.
+	promised int
+	// drawnAt is when a fresh card was last drawn, and checkedAt when the owners' allowances were last looked over.
+	drawnAt, checkedAt Moment
 }
 
-func (r *run) openAllowance() {
-	whole := r.terms().Groups * uint32(r.terms().Quorum())
-	drawn, last := whole-uint32(r.job.FreshLeft())+uint32(r.promised), whole-min(whole, r.window())
+func (w *window) size() uint32 {
+	cards, _ := w.job.Window()
+	return cards
+}
+
+// cardsOnOffer is how many fresh cards could be drawn now, one after another.
+func (w *window) cardsOnOffer() int {
+	j := w.job
+	cards := j.Cards(kernel.Fresh)
+	switch _, frontier := j.Window(); {
+	case cards == 0:
+		return 0
+	case j.uploaded():
+		return j.FreshLeft() - w.promised
+	default:
+		return 1 + int(j.Counts().Stored-frontier)*j.terms.Quorum() + cards - int(w.size()) - w.promised
+	}
+}
+
+// resize keeps the window as narrow as lets the owners draw, and reports whether it gave them more allowance.
+func (w *window) resize(f *fleet) (widened bool) {
+	j, cards := w.job, uint64(w.size())
+	switch wanted := w.wantedSize(); {
+	case j.Limit() == 0:
+		w.drawnAt = f.now
+		return false
+	case cards < wanted:
+		cards = wanted
+	case w.isStuck(f):
+		cards, widened = min(2*cards, j.freshCards()), true
+		w.saved, w.drawnAt = uint32(cards), f.now
+	default:
+		return false
+	}
+	*j.commands = j.commands.SetWindow(j.order.ID, uint32(cards))
+	return widened
+}
+
+func (w *window) wantedSize() uint64 {
+	whole := w.job.freshCards()
+	fitting := windowBytes * whole / max(1, w.job.order.InputBytes)
+	return min(whole, max(min(max(usualBurst*w.cardCost(), leastWindow), fitting), leastBurst*w.cardCost(), narrowestWindow))
+}
+
+// isStuck reports whether nothing is drawn because most of the owners who could draw have used their allowance.
+// Who has asked does not count, since the placers choose that, and under overload they let few ask.
+func (w *window) isStuck(f *fleet) bool {
+	j := w.job
+	if w.cost == 0 || j.Cards(kernel.Fresh) == 0 || f.now-max(w.drawnAt, w.checkedAt) < beat+2*j.long {
+		return false
+	}
+	w.checkedAt = f.now
+	var able, spent int
+	for _, owner := range f.reachable {
+		if j.Room(owner) > 0 && f.isUseful(owner, j) {
+			if able++; w.allowance(owner) == 0 {
+				spent++
+			}
+		}
+	}
+	return spent > 0 && 2*spent >= able
+}
+
+// cardCost is how many fresh cards the whole fleet draws for each that one owner earns.
+func (w *window) cardCost() uint64 { return w.job.freshCards() / uint64(max(1, w.job.Limit())) }
+
+// accrue brings the allowances up to the start of an entry.
+func (w *window) accrue() {
+	whole := uint32(w.job.freshCards())
+	drawn, last := whole-uint32(w.job.FreshLeft())+uint32(w.promised), whole-min(whole, w.size())
 	// The last window does not move, so what would accrue over it is given at its start. The bound is the same.
-	if r.advance = 0; drawn >= last {
-		drawn, r.advance = last, r.window()
+	if w.advance = 0; drawn >= last {
+		drawn, w.advance = last, w.size()
 	}
-	drawn = max(drawn, r.drawn)
+	drawn = max(drawn, w.drawn)
 	// A wider window lets owners save more, but gives them nothing.
-	r.drawn, r.saved, r.cost = drawn, max(r.saved, min(r.window(), cmp.Or(r.saved, whole)+drawn-r.drawn)), uint32(r.cardCost())
-	if r.saved >= whole {
-		r.cost = 0
+	w.drawn, w.saved, w.cost = drawn, max(w.saved, min(w.size(), cmp.Or(w.saved, whole)+drawn-w.drawn)), uint32(w.cardCost())
+	if w.saved >= whole {
+		w.cost = 0
 	}
 }
 
-// allowed is how many of n cards an owner may draw now.
-func (a *allowance) allowed(owner ident.Enrollment, n int) int {
-	if a.cost == 0 {
-		return n
+// allowance is how many cards an owner may draw now.
+func (w *window) allowance(owner ident.Enrollment) int {
+	if w.cost == 0 {
+		return int(w.job.freshCards())
 	}
-	from := a.drawn
-	if int(owner) < len(a.paidUntil) {
-		from = max(from, a.paidUntil[owner])
+	from, until := w.drawn, w.drawn+w.saved+w.advance
+	if int(owner) < len(w.paidUntil) {
+		from = max(from, w.paidUntil[owner])
 	}
-	if until := a.drawn + a.saved + a.advance; from < until {
-		return min(n, int((until-from)/a.cost))
-	}
-	return 0
+	return int((until - min(from, until)) / w.cost)
 }
 
-func (a *allowance) take(owner ident.Enrollment, n int) {
-	if a.cost != 0 {
-		a.paidUntil = roster.Grow(a.paidUntil, owner)
-		a.paidUntil[owner] = max(a.paidUntil[owner], a.drawn) + uint32(n)*a.cost
+// promise takes cards out of an owner's allowance, whether or not the kernel will then deal them.
+func (w *window) promise(owner ident.Enrollment, cards int) {
+	if w.promised += cards; w.cost != 0 {
+		w.paidUntil = roster.Grow(w.paidUntil, owner)
+		w.paidUntil[owner] = max(w.paidUntil[owner], w.drawn) + uint32(cards)*w.cost
 	}
+}
+
+// hasTaker reports whether a reachable owner could take a fresh card, if it had the allowance.
+func (w *window) hasTaker(f *fleet) bool {
+	j := w.job
+	for _, owner := range f.reachable {
+		if j.Room(owner) == 0 || !f.isUseful(owner, j) {
+			continue
+		}
+		_, group := j.Window()
+		for cards := j.Cards(kernel.Fresh); cards > 0 && group > 0; {
+			group--
+			fresh := j.Standing(ident.GroupTask(group)).Fresh
+			if cards -= fresh; fresh > 0 && j.MayDraw(owner, ident.GroupTask(group)) {
+				return true
+			}
+		}
+	}
+	return false
 }

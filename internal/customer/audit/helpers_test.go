@@ -12,6 +12,7 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/lab/hostile"
 	"capline/internal/migrate"
@@ -19,7 +20,6 @@ import (
 	released "capline/internal/migrate/job"
 	"capline/internal/migrate/shard"
 	"capline/internal/migrate/shard/shardtest"
-	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
@@ -173,7 +173,7 @@ func (tr *trial) upgraded() *kernel.Kernel {
 	return k
 }
 
-func (tr *trial) status() job.Status { return policy.Status(tr.upgraded().Job(tr.id())) }
+func (tr *trial) status() job.Status { return jobstatus.Of(tr.upgraded().Job(tr.id())) }
 
 func (tr *trial) bundle() *audit.Bundle {
 	tr.Apply(shard.AppendCheckpoint(nil, tr.id()))

@@ -12,9 +12,9 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/lab/hostile"
-	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -57,7 +57,7 @@ func (c *cluster) Transcript(_ context.Context, id ident.Job) (client.Transcript
 }
 
 func (c *cluster) Status(_ context.Context, id ident.Job) (client.JobStatus, error) {
-	return client.JobStatus{Status: policy.Status(c.Kernel.Job(id))}, nil
+	return client.JobStatus{Status: jobstatus.Of(c.Kernel.Job(id))}, nil
 }
 
 func (c *cluster) SealedResults(_ context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {

@@ -7,10 +7,10 @@ import (
 	"io"
 	"time"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/setup"
-	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -114,7 +114,7 @@ func (r *restorer) endShard(group ident.Shard) error {
 	copied := directory.Copy{Version: state.Version(), Jobs: map[ident.Job]uint64{}}
 	for _, j := range state.Jobs() {
 		id := j.Order().ID
-		status := policy.Status(j)
+		status := jobstatus.Of(j)
 		if copied.Jobs[id] = directory.Work(&status); !status.State.Ended() {
 			r.ended = append(r.ended, id)
 		}

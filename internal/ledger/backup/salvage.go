@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
 	"capline/internal/migrate"
-	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
@@ -76,7 +76,7 @@ func (s shardCopy) aheadOf(d *directory.State) bool {
 func (s shardCopy) progress() []uint64 {
 	var work uint64
 	for _, j := range s.kernel.Jobs() {
-		work += directory.Work(new(policy.Status(j)))
+		work += directory.Work(new(jobstatus.Of(j)))
 	}
 	return []uint64{s.kernel.Version(), work}
 }

@@ -15,6 +15,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/sleep"
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
@@ -137,7 +138,7 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	var status job.Status
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
-			write, status, archive.Merges = j.Snapshot(), policy.Status(j), state.MergeCount()
+			write, status, archive.Merges = j.Snapshot(), jobstatus.Of(j), state.MergeCount()
 		}
 	})
 	if err != nil || write == nil {
@@ -216,7 +217,7 @@ func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, w
 
 func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) error {
 	var got job.Status
-	err := s.inspectArchive(ctx, archive, func(j *kernel.Job) { got = policy.Status(j) })
+	err := s.inspectArchive(ctx, archive, func(j *kernel.Job) { got = jobstatus.Of(j) })
 	if err == nil && (got.State != want.State || got.Accepted != want.Accepted || got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants) {
 		return errors.New("the archive reads back as another job than was written")
 	}

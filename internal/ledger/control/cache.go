@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/sleep"
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/migrate"
-	"capline/internal/policy"
 	"capline/internal/proto/job"
 )
 
@@ -105,7 +105,7 @@ func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, mer
 			entry.job = loaded
 		}
 		entry.merges = len(merges)
-		c.remember(archive.Key, cachedStatus{policy.Status(entry.job), entry.merges})
+		c.remember(archive.Key, cachedStatus{jobstatus.Of(entry.job), entry.merges})
 	}
 	read(entry.job)
 	return nil

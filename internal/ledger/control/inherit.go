@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
-	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -113,7 +113,7 @@ func (h heir) findArchives(ctx context.Context) error {
 func (h heir) takeArchive(ctx context.Context, archive *directory.Archive) error {
 	var highest ident.Enrollment
 	err := h.inspectArchive(ctx, archive, func(j *kernel.Job) {
-		describe(archive, new(policy.Status(j)))
+		describe(archive, new(jobstatus.Of(j)))
 		highest = highestOwner(j)
 	})
 	if api.CodeOf(err) == api.Damaged {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
@@ -131,7 +132,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		if status, known := s.archives.status(q.Archive.Key, q.Merges); known && q.statusOnly() {
 			return finding{Status: status}, nil
 		}
-		err = s.readArchive(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, policy.Status) })
+		err = s.readArchive(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, jobstatus.Of) })
 	} else if err = resume(ctx, sh, q.Resume); err == nil {
 		found, transcript, err = q.readLive(ctx, sh)
 	}
@@ -151,8 +152,8 @@ func (q *query) readLive(ctx context.Context, sh Shard) (found finding, transcri
 	for steps, known := q.Steps, false; !known && err == nil; steps = nil {
 		err = sh.Do(ctx, steps, func(k *kernel.Kernel, p *policy.Policy) {
 			j := k.Job(q.Job)
-			if found.Missing, known = j == nil, j == nil || p.Knows(j); known && j != nil {
-				found, transcript = q.read(j, p.Status)
+			if found.Missing, known = j == nil, j == nil || p.Knows(j.View()); known && j != nil {
+				found, transcript = q.read(j, func(j *kernel.Job) job.Status { return jobstatus.Live(p, j) })
 			}
 		})
 	}
@@ -163,7 +164,16 @@ func resume(ctx context.Context, sh Shard, r *api.ResumeRequest) error {
 	if r == nil {
 		return nil
 	}
-	return sh.Do(ctx, nil, func(_ *kernel.Kernel, p *policy.Policy) { p.Resume(r.Job, r.Notice, r.GiveUp) })
+	var answer kernel.Entry
+	err := sh.Do(ctx, nil, func(k *kernel.Kernel, p *policy.Policy) {
+		if p.Resume(r.Job, r.Notice, r.GiveUp) {
+			answer = answer.Resume(r.Job, k.Job(r.Job).Findings())
+		}
+	})
+	if err == nil && answer != nil {
+		err = sh.Do(ctx, answer, nil)
+	}
+	return err
 }
 
 // read holds up the shard's apply goroutine, so it only copies. The transcript's records are immutable.

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/replica"
+	"capline/internal/ledger/scribe"
 	"capline/internal/policy"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -41,9 +43,9 @@ func TestAnUpdateForTheLargestFleetReachesAShardInEntriesThatFit(t *testing.T) {
 	update.Open = []job.Order{order}
 	update.Whole = true
 	k := new(kernel.Kernel)
-	p := policy.New(k, rand.New(rand.NewPCG(1, 2)))
-	apply := func() {
-		entry := p.Plan(kernel.NewEntry(nil), policy.Conditions{Elapsed: time.Second, Serving: true}, nil)
+	p := policy.New(k.View(), rand.New(rand.NewPCG(1, 2)))
+	apply := func(news ...byte) {
+		entry := append(kernel.NewEntry(nil), news...).Decided(p.Plan(policy.Conditions{Elapsed: time.Second, Serving: true}, nil))
 		if len(entry) > replica.MaxCommand {
 			t.Fatalf("an entry has %d bytes", len(entry))
 		}
@@ -54,13 +56,13 @@ func TestAnUpdateForTheLargestFleetReachesAShardInEntriesThatFit(t *testing.T) {
 			t.Fatal("the shard took the version before it had all of the update")
 		}
 		p.Follow(part)
-		apply()
+		apply(scribe.News(k, part)...)
 	}
 	p.Admit(order.ID)
 	apply()
 	apply()
 	// The only owners that are not barred came in the first part, and two of them are merged.
-	if got, want := p.Status(k.Job(order.ID)).OwnersMissing, order.Terms.Plan(999).OwnersMissing; got != want || k.Version() != update.To {
+	if got, want := jobstatus.Live(p, k.Job(order.ID)).OwnersMissing, order.Terms.Plan(999).OwnersMissing; got != want || k.Version() != update.To {
 		t.Errorf("at version %d the job lacks %d owners, and not %d", k.Version(), got, want)
 	}
 }

@@ -23,6 +23,8 @@ const (
 // A turn is one request, and where its verdict must go.
 type turn struct {
 	policy.Ask
+	// bidSeq is the last of the bid's numbers that is used up.
+	bidSeq  uint64
 	id      uint64
 	receipt keys.Receipt
 	// held counts the tasks that the machine holds after the turn.

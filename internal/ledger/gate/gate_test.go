@@ -88,7 +88,7 @@ func (r *rig) openJob(function spec.Spec) {
 	for e := range ident.Enrollment(50) {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e + 1, Presence: roster.Reachable})
 	}
-	check(r.t, r.shard.Do(r.t.Context(), nil, func(_ *kernel.Kernel, p *policy.Policy) { p.Follow(update) }))
+	check(r.t, r.shard.Do(r.t.Context(), kernel.Entry(nil).Follow(&update), func(_ *kernel.Kernel, p *policy.Policy) { p.Follow(update) }))
 	for dealing := false; !dealing; {
 		store := kernel.Entry(nil).Store(secret.ID(), 0, 100, ident.Hash{})
 		check(r.t, r.shard.Do(r.t.Context(), store, func(_ *kernel.Kernel, p *policy.Policy) { dealing = p.Offer().Cards > 0 }))

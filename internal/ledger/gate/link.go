@@ -152,10 +152,10 @@ func (l *link) takeBid(t *turn) wire.Status {
 	if l.plaintext = l.plaintext[:0]; !l.open(&l.plaintext, bid, wire.AnyShard, f.Bid) || len(bid.Reports) > 0 {
 		return wire.Refused
 	}
-	if t.BidSeq, t.NoFresh = bid.Seq+uint64(f.Taken), f.NoFresh; t.OnlyBid {
+	if t.bidSeq, t.NoFresh = bid.Seq+uint64(f.Taken), f.NoFresh; t.OnlyBid {
 		reports, kept := q.Reports, q.Kept
 		*q, t.receipt = *bid, keys.ReceiptOf(f.Bid)
-		q.Seq, q.Reports, q.Kept = t.BidSeq+1, reports, kept
+		q.Seq, q.Reports, q.Kept = t.bidSeq+1, reports, kept
 	} else if q.Seq != bid.Seq {
 		return wire.Answered
 	}

@@ -13,6 +13,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/replica"
+	"capline/internal/ledger/scribe"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -34,6 +35,7 @@ type tenure struct {
 	mu     sync.Mutex
 	term   uint64 // zero while another leads
 	dealer *dealer
+	scribe scribe.Scribe
 
 	// admissions has the jobs whose secrets the vault holds, or is fetching.
 	admissions map[ident.Job]*admission
@@ -103,7 +105,20 @@ func (s *Shard) plan(f *flight, conditions policy.Conditions) {
 	for _, id := range f.admitted {
 		f.dealer.policy.Admit(id)
 	}
-	s.entry = f.dealer.policy.Plan(s.entry, conditions, f.asks)
+	t.scribe.Reset()
+	for _, a := range f.asks {
+		t.scribe.Hear(s.kernel, a.Machine, a.Enrollment, &a.Request)
+	}
+	s.entry = s.entry.Decided(f.dealer.policy.Plan(conditions, f.asks))
+	heard := 0
+	for _, b := range f.batches {
+		for i := range b.turns {
+			if turn := &b.turns[i]; turn.Planned {
+				s.entry = t.scribe.Turn(s.entry, heard, turn.bidSeq, turn.Offers)
+			}
+			heard++
+		}
+	}
 	for _, machine := range f.gone { // after their last requests
 		f.dealer.policy.Gone(machine)
 	}
@@ -120,11 +135,11 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 		s.dismiss()
 	case err != nil:
 	case f.dealer != nil:
-		f.dealer.policy.Observe(applied.Outcome(), f.asks)
+		f.dealer.policy.Observe(applied.Outcome().WithoutKeys(), f.asks)
 		cleared = f.dealer.books.Clear(applied, s.kernel)
 		f.countHeld(s.kernel)
 	case t.dealer != nil:
-		t.dealer.policy.Observe(applied.Outcome(), nil)
+		t.dealer.policy.Observe(applied.Outcome().WithoutKeys(), nil)
 	case t.term != 0:
 		s.appoint()
 	}
@@ -151,8 +166,8 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 // appoint makes a dealer, now that the kernel has every entry that an earlier one planned.
 func (s *Shard) appoint() {
 	var seed [32]byte
-	crand.Read(seed[:]) // machines must not foresee the lots
-	p := policy.New(s.kernel, rand.New(rand.NewChaCha8(seed)))
+	crand.Read(seed[:])
+	p := policy.New(s.kernel.View(), rand.New(rand.NewChaCha8(seed)))
 	for id, a := range s.tenure.admissions {
 		if a.done {
 			p.Admit(id)

@@ -83,8 +83,13 @@ func misshapen(j *kernel.Job, task ident.Task, sealed []byte) bool {
 }
 
 // Turn appends the nth request that was heard, with what the policy offers it.
-func (s *Scribe) Turn(entry kernel.Entry, n int, want uint8, offers []kernel.Offer) kernel.Entry {
+// Each task that is offered spends one of its bid's numbers, which are those after bidSeq.
+func (s *Scribe) Turn(entry kernel.Entry, n int, bidSeq uint64, offers []kernel.Offer) kernel.Entry {
 	turn := s.turns[n]
-	turn.Want, turn.Offers = want, offers
+	for _, offer := range offers {
+		turn.Want += offer.N
+		turn.Seq = bidSeq + uint64(turn.Want)
+	}
+	turn.Offers = offers
 	return entry.Turn(&turn)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/lab/hostile"
@@ -19,7 +20,6 @@ import (
 	earlier "capline/internal/migrate/roster"
 	"capline/internal/migrate/shard"
 	"capline/internal/migrate/shard/shardtest"
-	"capline/internal/policy"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	proto "capline/internal/proto/job"
@@ -150,7 +150,7 @@ func (u *upgrade) compare(t *testing.T, k *kernel.Kernel) {
 
 func compareJobs(t *testing.T, old *job.Job, j *kernel.Job) {
 	t.Helper()
-	was, is := old.Status(), policy.Status(j)
+	was, is := old.Status(), jobstatus.Of(j)
 	if note := proto.ReadNote(j.Note()); note.Failing != "" && !j.Ended() && j.Dealing() {
 		is.State, is.Hold, is.Reason, is.Notice = proto.Held, proto.HoldFailing, was.Reason, is.Notice+1 // as a leader's policy adds
 	} else if note.Failing != "" {

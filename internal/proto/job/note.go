@@ -32,3 +32,14 @@ func ReadNote(encoded []byte) (n Note) {
 	_ = json.Unmarshal(encoded, &n)
 	return n
 }
+
+// Notice is Status.Notice for a job with so many findings, and the policy's hold if it has one, which is answered by counting it.
+func (n Note) Notice(findings uint32, hold Hold) uint32 {
+	if hold != "" {
+		findings++
+	}
+	return findings + n.Answers
+}
+
+// UnderstatedDocuments is the reason of a job that was cancelled for outgrowing the memory that its terms reserve.
+const UnderstatedDocuments = "its groups hold more documents than its manifest declares"

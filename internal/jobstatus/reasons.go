@@ -1,0 +1,115 @@
+package jobstatus
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/policy"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/job"
+)
+
+// stillAfter is how long a running job gives out nothing before its status says why.
+const stillAfter = 5 * time.Second
+
+func finding(s *job.Status) (job.Hold, string) {
+	for _, overrun := range s.Overruns {
+		if !overrun.Acknowledged {
+			return job.HoldOverrun, fmt.Sprintf("a merge showed that one owner has read %d groups, which is over the cap of %d; cancel the job, or resume it without that owner",
+				len(overrun.Groups), s.Terms.Cap)
+		}
+	}
+	return job.HoldDisputed, fmt.Sprintf("after a merge, independent owners did not confirm %d accepted results; cancel the job, or resume it with those marked as disputed", len(s.Disputed))
+}
+
+func whyHeld(j *kernel.Job, p *policy.Progress) (reason string, ownersMissing int) {
+	counts, cause := j.Counts(), "their readers failed, disagreed or never answered"
+	if p.Cause != exchange.NoFailure {
+		cause = p.Cause.String()
+	}
+	switch p.Hold {
+	case job.HoldFailing:
+		if p.Parked <= int(counts.Faulty) {
+			cause = "the function crashed on a document, ran past its memory limit, or gave bad output"
+		}
+		failed := fmt.Sprintf("%d of the first %d groups failed: %s", p.Parked+int(counts.Faulty), p.Parked+int(counts.Accepted), cause)
+		return cmp.Or(p.Note.Failing, failed) + "; cancel the job and fix the function, or resume it to go on regardless", 0
+	case job.HoldParked:
+		// A parked task that still has cards ran out of owners, not of readers, so the fault may be the machines'.
+		if p.ParkedLack > 0 {
+			cause += fmt.Sprintf("; no other reachable owner may take them, and %d more owners would give them another try", p.ParkedLack)
+		}
+		return fmt.Sprintf("only %d parked tasks are left: %s; resume the job to try them again, or resume it with --give-up to finish without them",
+			counts.Unsettled, cause), p.ParkedLack
+	}
+	if p.Recalled > 0 && !p.Shortage.Hopeless {
+		return fmt.Sprintf("%d tasks wait for owners who have read them and are away; those owners, or one more, would be enough", p.Recalled), 1
+	}
+	return shortage(j, &p.Shortage)
+}
+
+func shortage(j *kernel.Job, s *policy.Shortage) (reason string, missing int) {
+	terms, which := &j.Order().Terms, "reachable now"
+	if plan := terms.Plan(s.Known); s.Hopeless && j.Counts().Reads == 0 && plan.OwnersMissing > 0 {
+		return plan.Shortfall(), plan.OwnersMissing
+	}
+	if s.Hopeless {
+		which = "seen in the last day"
+	}
+	reason = fmt.Sprintf("the job needs %d more reads, and the owners %s have room for %d at no more than %d groups each", s.Reads, which, s.Room, s.Limit)
+	switch {
+	case s.Room < s.Reads:
+	case s.Hopeless:
+		reason += fmt.Sprintf(", of which %d are kept so that every group finds different readers", s.KeptBack)
+	default:
+		reason += ", but have already read the groups that are left"
+	}
+	if j.Order().Rerun != nil {
+		reason += ", counting what they read in earlier runs"
+	}
+	missing = missingOwners(terms, s)
+	reason += fmt.Sprintf("; %d more owners would be enough", missing)
+	if s.Unfit > 0 {
+		reason += fmt.Sprintf(" (the machines of %d others keep failing, or lack the memory: see --function-memory)", s.Unfit)
+	}
+	if s.Limit < terms.HighestLimit() {
+		reason += fmt.Sprintf("; resume the job to let each read up to %d", terms.HighestLimit())
+	}
+	return reason, missing
+}
+
+func missingOwners(terms *job.Terms, s *policy.Shortage) int {
+	missing := terms.ReadsPerGroup()
+	if terms.HighestLimit() < terms.Groups {
+		missing += job.OwnersFor(max(0, s.Reads-s.Room), terms.HighestLimit()) - 1
+	}
+	return int(max(1, min(int64(missing), s.Reads)))
+}
+
+// whyStill says why a running job is not moving, if it is not.
+func whyStill(j *kernel.Job, p *policy.Progress) string {
+	stored, groups := j.Counts().Stored, j.Order().Terms.Groups
+	switch {
+	case p.NoStore:
+		return "the ledger cannot reach the blob store, so nothing is dealt"
+	case p.NoDirectory:
+		return "the job's shard has lost touch with the directory, so nothing is dealt"
+	case p.SinceGrant < stillAfter:
+		return ""
+	case p.NoInput:
+		return "a placer cannot read the job's documents or module from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
+	case p.NoKey:
+		return "the ledger cannot read the job's key from the blob store"
+	case !j.Inherited():
+		return "the ledger is reading what earlier runs gave to each owner"
+	case stored < groups && p.Awaited <= p.Late:
+		return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", stored, groups)
+	case p.Awaited+p.Recalled == 0:
+		return "no machine that may take the job's tasks has asked for work"
+	case p.Late >= p.Awaited:
+		return fmt.Sprintf("the job waits for %d tasks on machines that are slow or away", p.Late+p.Recalled)
+	}
+	return ""
+}

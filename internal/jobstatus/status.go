@@ -1,0 +1,68 @@
+// Package jobstatus tells a customer where a job stands: its counts, why it waits, and how soon it will end.
+// It only reads the kernel and the policy, and nothing that is dealt depends on it.
+package jobstatus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"capline/internal/kernel"
+	"capline/internal/policy"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/job"
+)
+
+// Of returns a job's status from the kernel alone. That is all there is to know of one that has ended.
+func Of(j *kernel.Job) job.Status {
+	counts, terms, note := j.Counts(), j.Order().Terms, job.ReadNote(j.Note())
+	s := job.Status{
+		State: job.Running, Notice: note.Notice(j.Findings(), ""),
+		Terms: terms, Limit: cmp.Or(j.Limit(), terms.FirstLimit()), Lifted: j.Limit() > terms.FirstLimit(),
+		Stored: counts.Stored, Skipped: counts.Skipped, Accepted: counts.Accepted, Failed: counts.GivenUp, Faulty: counts.Faulty,
+		Combines: counts.Combines, CombinesAccepted: counts.CombinesAccepted, Grants: counts.Grants, Reads: counts.Reads,
+		Overruns: j.Overruns(), Dependent: j.Doubted(kernel.Rechecking), Disputed: j.Doubted(kernel.Disputed),
+		OpenedMs: note.OpenedMs, EndedMs: note.EndedMs,
+	}
+	for exposure := range j.Exposures() {
+		s.Owners, s.LargestExposure = s.Owners+1, max(s.LargestExposure, exposure.Groups)
+	}
+	var givenUp uint32
+	for _, n := range counts.Failures {
+		givenUp += n
+	}
+	if causes := counts.Failures[:]; givenUp > 0 {
+		s.Reason = fmt.Sprintf("%d tasks were given up: %v", givenUp, exchange.Failure(slices.Index(causes, slices.Max(causes))))
+	}
+	switch cancelled, reason := j.Cancelled(); {
+	case cancelled:
+		s.State, s.Reason = job.Cancelled, reason
+	case j.Ended():
+		s.State = job.Finished
+	case !j.Dealing():
+		s.State = job.Held
+		s.Hold, s.Reason = finding(&s)
+	}
+	return s
+}
+
+// Live adds to the kernel's account of a job what its leader's policy knows.
+func Live(p *policy.Policy, j *kernel.Job) job.Status {
+	s := Of(j)
+	progress, live := p.Progress(j.View())
+	if !live {
+		return s
+	}
+	s.Notice, s.OpenedMs, s.Parked = progress.Note.Notice(j.Findings(), progress.Hold), progress.Note.OpenedMs, uint32(progress.Parked)
+	switch {
+	case s.State != job.Running:
+	case progress.Hold != "":
+		s.State, s.Hold = job.Held, progress.Hold
+		s.Reason, s.OwnersMissing = whyHeld(j, &progress)
+	default:
+		why := whyStill(j, &progress)
+		s.Reason, s.Stalled = cmp.Or(why, s.Reason), why != ""
+		s.Rate, s.SecondsLeft = forecast(j, &progress.Flow)
+	}
+	return s
+}

@@ -1,0 +1,46 @@
+package policy
+
+import (
+	"capline/internal/kernel"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// A liveJob is what every rule may know of a job that has not ended: the kernel's record, its times, and the policy's note.
+type liveJob struct {
+	kernel.JobView
+	pacing
+	order job.Order
+	terms *job.Terms
+	// memoryMiB is what a machine needs for the function and a group of the usual size.
+	memoryMiB uint64
+	note      job.Note
+	// commands go into the next entry.
+	commands *kernel.Commands
+	// over is set once the policy has seen the job end.
+	over bool
+}
+
+func newLiveJob(view kernel.JobView, commands *kernel.Commands) *liveJob {
+	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), commands: commands}
+	j.terms = &j.order.Terms
+	j.memoryMiB = (uint64(j.terms.Function.ModuleMemory()) + j.order.InputBytes/uint64(j.terms.Groups)) >> 20
+	return j
+}
+
+func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
+
+func (j *liveJob) nameOf(task ident.Task) kernel.Held {
+	return kernel.Held{Job: j.Number(), Task: task}
+}
+
+// freshCards is how many the whole job has.
+func (j *liveJob) freshCards() uint64 { return uint64(j.terms.Groups) * uint64(j.terms.Quorum()) }
+
+func (j *liveJob) uploaded() bool { return j.Counts().Stored == j.terms.Groups }
+
+// unfinishedGroups counts those that have no verdict yet.
+func (j *liveJob) unfinishedGroups() int {
+	counts := j.Counts()
+	return int(j.terms.Groups - counts.Skipped - counts.Accepted - counts.GivenUp)
+}

@@ -1,0 +1,127 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has delivered.
+	firstHold, holdGrowth = 16, 4
+	// A machine's pace is taken as if it had also run paceDoubt tasks at an even one, or the quickest would be the luckiest.
+	paceDoubt = 3
+)
+
+// A machine is what one has said of itself, what it holds, and its record. What it says bears on what it gets, and on nothing else.
+type machine struct {
+	enrollment ident.Enrollment
+	cores      int
+	memoryMiB  uint32
+	noModules  bool
+	// pace is its time for a task over the mean of the task's job.
+	pace float32
+
+	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
+	heardAt, reportedAt     Moment
+	gone, inFlight, watched bool
+	held                    []holding
+
+	// delivered counts its results, and confirmed those that were accepted.
+	delivered, confirmed int
+	score                score
+}
+
+// A holding is a task that a machine was granted and has not reported on.
+type holding struct {
+	job     *liveJob
+	dealtAt Moment
+	// Its input waited at the placer for inputDelay, and then it waited for the tasks before it for up to queuedFor.
+	inputDelay, queuedFor time.Duration
+	// relayedUntil is set once its owner's other machines have been asked to take it over.
+	relayedUntil Moment
+	task         ident.Task
+	// workedMicros is what the report says that is on its way, if reported.
+	workedMicros uint32
+	reported     bool
+	// neglected is set while the machine says that it has no work left.
+	neglected bool
+	// copies is its task's count when it was dealt.
+	copies uint8
+	stage  stage
+}
+
+type stage uint8
+
+const (
+	onTime stage = iota
+	overdue
+	// writtenOff attempts are no longer waited for. Their results still count.
+	writtenOff
+)
+
+// moveTo keeps the job's count of late attempts.
+func (h *holding) moveTo(to stage) {
+	if h.stage == overdue {
+		h.job.late--
+	}
+	if h.stage = to; h.stage == overdue {
+		h.job.late++
+	}
+}
+
+// declare takes a machine's word on what it lends.
+func (m *machine) declare(q *exchange.Request) {
+	m.cores, m.memoryMiB, m.noModules = max(1, int(q.Cores)), q.MemoryMiB, q.NoModules
+}
+
+// believe takes a machine's word on its pace. That it is quick counts only once a result of its has been confirmed here,
+// since a lie takes no time.
+func (m *machine) believe(pace exchange.Pace) {
+	tasks := float32(pace.Tasks)
+	if m.pace = (float32(pace.Time)/exchange.EvenPace*tasks + paceDoubt) / (tasks + paceDoubt); m.confirmed == 0 {
+		m.pace = max(m.pace, 1)
+	}
+}
+
+// fits reports whether a machine can run a job's tasks. Every way of dealing asks this.
+func (m *machine) fits(j *liveJob) bool {
+	return (!m.noModules || j.terms.Function.IsBuiltIn()) && (m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB)
+}
+
+// mostHeld is how many tasks a machine may hold, since its cores are only a claim.
+func (m *machine) mostHeld() int { return min(exchange.MaxHeld, firstHold+holdGrowth*m.delivered) }
+
+func (m *machine) find(j *liveJob, task ident.Task) *holding {
+	for i := range m.held {
+		if h := &m.held[i]; h.task == task && h.job == j {
+			return h
+		}
+	}
+	return nil
+}
+
+// isBehind reports whether a machine holds a task that it should have reported on by now, or that another was late with.
+func (m *machine) isBehind() bool {
+	return slices.ContainsFunc(m.held, func(h holding) bool { return (h.stage != onTime || h.copies > 0) && !h.reported && !h.job.over })
+}
+
+// load returns how many tasks a machine holds and has not reported on, and their core time.
+func (m *machine) load() (tasks int, work time.Duration) {
+	for i := range m.held {
+		if h := &m.held[i]; !h.reported && !h.job.over {
+			tasks, work = tasks+1, work+h.job.usualTask(m.pace)
+		}
+	}
+	return tasks, work
+}
+
+// waitForCore is about how long a further task would wait on a machine that has such a load.
+func (m *machine) waitForCore(tasks int, work time.Duration) time.Duration {
+	if tasks < m.cores {
+		return 0
+	}
+	return work / time.Duration(m.cores)
+}

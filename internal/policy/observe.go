@@ -1,0 +1,156 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// Observe follows an entry that has just applied. asks are those that it was planned with.
+func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
+	replies := outcome.Replies
+	for _, a := range asks {
+		if a.Planned {
+			p.observeTurn(a, &replies[0])
+			replies = replies[1:]
+		}
+	}
+	for _, task := range append(p.touched, outcome.Changed...) {
+		if r := p.numbered[task.Job]; r != nil && !r.Ended() {
+			r.retries.review(task.Task)
+		}
+	}
+	p.touched = p.touched[:0]
+	p.followJobs()
+	for _, r := range p.runs {
+		p.advance(r)
+	}
+}
+
+func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
+	m := &p.fleet.machines[a.Machine]
+	m.inFlight = false
+	for i := range reply.Closed {
+		p.observeClosed(a.Machine, &reply.Closed[i])
+	}
+	for i := range m.held {
+		m.held[i].reported = false
+	}
+	if !reply.Again {
+		p.observeGrants(a, m, reply.Grants)
+	}
+	for _, offer := range a.Offers {
+		if r := p.numbered[offer.Job]; r != nil && offer.Deck == kernel.Fresh {
+			r.window.promised -= int(offer.N)
+		}
+	}
+	for _, c := range a.calls {
+		if c.hangUp(); !c.job.over {
+			p.touched = append(p.touched, c.job.nameOf(c.task))
+		}
+	}
+	a.Prompt = p.wantsPrompt(m)
+	if len(reply.Grants) == 0 && len(a.Offers) > 0 {
+		a.Dry, a.Rest = wire.Resting, surveyEvery
+	}
+}
+
+// observeClosed follows a report, or the kernel's taking a task back.
+func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
+	m, r := &p.fleet.machines[id], p.numbered[closed.Job]
+	if r == nil {
+		return
+	}
+	at := slices.IndexFunc(m.held, func(h holding) bool { return h.task == closed.Task && h.job == r.liveJob })
+	if at < 0 {
+		return
+	}
+	h, awaited := m.held[at], m.held[at].stage != writtenOff
+	if m.held = slices.Delete(m.held, at, at+1); awaited {
+		r.writeOff(&h)
+	}
+	switch {
+	case closed.Withdrawn:
+	case closed.Failure != exchange.NoFailure:
+		m.score.fault(p.fleet.now)
+		if r.tasks.keepFailure(h.task, closed.Failure); awaited {
+			r.retries.noteFailure(h.task, m.enrollment)
+		}
+	default:
+		m.delivered++
+		if p.observeResult(r, closed, vote{id, h.workedMicros, closed.Answer}); closed.Accepted && awaited {
+			r.copies.noteDecided(h.task)
+		}
+		// Most results are of a task that has gone as planned.
+		if s := r.tasks.state(h.task); !s.tracked && !s.troubled && closed.Answer != 0 && !closed.Answer.Faulty() && awaited {
+			return
+		}
+	}
+	p.touched = append(p.touched, closed.Held)
+}
+
+func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
+	if r.supply.noteResult(p.fleet.now); closed.Task.IsCombine() {
+		r.combineResults.total++
+	} else {
+		r.results.total, r.claimed = r.results.total+1, time.Duration(v.workedMicros)*time.Microsecond
+	}
+	switch {
+	case closed.Answer == 0:
+	case !closed.Accepted:
+		r.tasks.keepVote(closed.Task, v)
+	default:
+		if r.tasks.judgeVotes(&p.fleet, closed.Task, v); !closed.Task.IsCombine() {
+			r.combiner.collect(closed.Task.Index())
+		}
+	}
+}
+
+func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
+	now := p.fleet.now
+	tasks, work := m.load()
+	m.held = slices.Grow(m.held, len(grants))
+	for i := range grants {
+		held := grants[i].Held()
+		r := p.numbered[held.Job]
+		if r == nil {
+			continue
+		}
+		switch r.grantedAt = now; grants[i].From() {
+		case kernel.Fresh:
+			r.window.drawnAt, r.draws.total = now, r.draws.total+1
+		case kernel.Won:
+			r.lots.noteTaken()
+		default: // an owner has one vote, so a machine that it had on the task is no longer waited for
+			p.fleet.anyMachine(a.Enrollment, func(sibling *machine) bool {
+				if h := sibling.find(r.liveJob, held.Task); h != nil && h.stage != writtenOff {
+					r.writeOff(h)
+				}
+				return false
+			})
+		}
+		h := p.hold(a.Machine, r, held.Task)
+		h.inputDelay, h.queuedFor = min(a.InputDelay, LostAfter), m.waitForCore(tasks, work)
+		if tasks, work = tasks+1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
+			p.touched = append(p.touched, held)
+		}
+	}
+}
+
+// wantsPrompt reports whether a machine holds a task of a job that is near its end, and has so much work that the result would wait.
+// Until a job's times are known, it is near its end if it has only a few cards for each owner.
+func (p *Policy) wantsPrompt(m *machine) bool {
+	_, work := m.load()
+	return slices.ContainsFunc(m.held, func(h holding) bool {
+		if j := h.job; j.over || j.groupTime.samples > 0 && work < surveyEvery*Moment(m.cores) {
+			return false
+		} else if j.timed() {
+			return j.freshFor <= j.long+resultsWait
+		}
+		return h.job.FreshLeft() <= leastBurst*len(p.fleet.reachable) || h.job.ending()
+	})
+}

@@ -1,0 +1,47 @@
+package policy
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A machine's score is its share of faults in about its last scoreWindow attempts, and halves in scoreHalfLife.
+	scoreWindow   = 8
+	scoreHalfLife = 10 * time.Minute
+	// A machine is in good standing while its score is within tolerance of the fleet's usual one.
+	tolerance = 0.25
+	// Beyond that it rests after each fault, twice as long for each restStep of score.
+	restStep    = 1.0 / 16
+	longestRest = 4 * time.Minute
+)
+
+// A score is a machine's record. A fault is a failure, or a result that others refuted.
+type score struct {
+	// faults is as of faultAt, when it last rose.
+	faults  float32
+	faultAt Moment
+}
+
+func (s *score) at(now Moment) float32 {
+	if s.faults == 0 {
+		return 0
+	}
+	return s.faults * float32(math.Exp2(-float64(now-s.faultAt)/float64(scoreHalfLife)))
+}
+
+func (s *score) credit() { s.faults -= s.faults / scoreWindow }
+
+func (s *score) fault(now Moment) {
+	before := s.at(now)
+	s.faults, s.faultAt = before+(1-before)/scoreWindow, now
+}
+
+// restsUntil follows the score as it is now, so results that are confirmed after a fault shorten the rest.
+func (s *score) restsUntil(usual float32) Moment {
+	excess := float64(s.faults - usual - tolerance)
+	if excess <= 0 {
+		return 0
+	}
+	return s.faultAt + min(longestRest, seconds(beat.Seconds()*math.Exp2(excess/restStep)))
+}

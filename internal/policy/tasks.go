@@ -1,0 +1,103 @@
+package policy
+
+import (
+	"time"
+
+	"capline/internal/base/paged"
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// tasks is what the policy knows of a job's tasks beyond what the kernel does.
+type tasks struct {
+	job              *liveJob
+	groups, combines paged.List[taskState]
+	// laterVotes has those after the first, on tasks that have no verdict yet.
+	laterVotes map[ident.Task][]vote
+	// causes counts the attempts that went wrong.
+	causes [exchange.FailureKinds]uint64
+}
+
+type taskState struct {
+	firstVote vote
+	// awaited counts the attempts that are waited for, failures those that failed, and copies those that were dealt again for being late.
+	awaited, failures, copies uint8
+	// pooled groups have been put with others for a combine, and pooled combines have had their groups put back.
+	pooled bool
+	// troubled is set once an attempt has failed, or two have disagreed.
+	troubled bool
+	// tracked is set once a rule has the task on record, and so must hear of its every change.
+	tracked bool
+}
+
+// A vote is kept until its task has a verdict, by which its machine is then scored.
+type vote struct {
+	machine      ident.Machine
+	workedMicros uint32
+	answer       kernel.Answer
+}
+
+func (t *tasks) state(id ident.Task) *taskState {
+	states := &t.groups
+	if id.IsCombine() {
+		states = &t.combines
+	}
+	for states.Len() <= int(id.Index()) {
+		states.Append(taskState{})
+	}
+	return states.At(int(id.Index()))
+}
+
+func (t *tasks) await(id ident.Task) {
+	t.state(id).awaited++
+	t.job.awaited++
+}
+
+func (t *tasks) stopAwaiting(id ident.Task) {
+	t.state(id).awaited--
+	t.job.awaited--
+}
+
+func (t *tasks) keepFailure(id ident.Task, cause exchange.Failure) {
+	s := t.state(id)
+	s.troubled, s.failures = true, max(s.failures, s.failures+1)
+	t.causes[cause]++
+}
+
+func (t *tasks) keepVote(id ident.Task, v vote) {
+	s := t.state(id)
+	if s.firstVote.answer == 0 {
+		s.firstVote = v
+		return
+	}
+	if t.laterVotes[id] = append(t.laterVotes[id], v); v.answer != s.firstVote.answer {
+		s.troubled = true
+		t.causes[exchange.Disagreed]++
+	}
+}
+
+// judgeVotes scores every machine that voted on a task, by the vote that has decided it.
+func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
+	judge := func(v vote) {
+		switch m := &f.machines[v.machine]; v.answer {
+		case 0: // it was given to an earlier leader
+		case deciding.answer:
+			m.confirmed++
+			m.score.credit()
+			if worked := time.Duration(v.workedMicros) * time.Microsecond; id.IsCombine() {
+				t.job.combineTime.add(worked.Seconds())
+			} else {
+				t.job.timeGroup(worked, m.pace)
+			}
+		default:
+			m.score.fault(f.now)
+		}
+	}
+	judge(t.state(id).firstVote)
+	judge(deciding)
+	for _, v := range t.laterVotes[id] {
+		judge(v)
+	}
+	delete(t.laterVotes, id)
+}

@@ -1,0 +1,122 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/wire"
+)
+
+// Conditions are what the policy needs to know of the world, for each entry.
+type Conditions struct {
+	// Elapsed is the time since the last entry for which machines could be served.
+	Elapsed time.Duration
+	// Wall is shown to people. No deadline depends on it.
+	Wall time.Time
+	// Serving is false while machines cannot get their input. Reports are taken, but nothing is dealt.
+	Serving bool
+}
+
+// Plan returns the commands that begin an entry, which are valid until the next call, and decides each ask's turn.
+// If the entry then fails to commit, the policy is spent, and a new one must take its place.
+func (p *Policy) Plan(c Conditions, asks []*Ask) kernel.Commands {
+	p.fleet.now, p.wallMs, p.serving = p.fleet.now+c.Elapsed, c.Wall.UnixMilli(), c.Serving
+	p.tick()
+	p.given, p.commands = p.commands, p.given.Reset()
+	if p.mayDeal() {
+		p.market.reopen(p.runs)
+	} else {
+		p.market.reopen(nil)
+	}
+	for _, a := range asks {
+		// One turn at a time keeps the view of what a machine holds exact.
+		if m := p.fleet.meet(a.Machine, a.Enrollment); !m.inFlight {
+			p.planTurn(a, m)
+			m.inFlight, a.Planned = !a.HandedBack, !a.HandedBack
+		}
+	}
+	return p.given
+}
+
+func (p *Policy) planTurn(a *Ask, m *machine) {
+	q := &a.Request
+	spent, barred := p.kernel.Seq(a.Machine)
+	// Anyone can replay an old number, and a bid may have stood for long.
+	if q.Seq > spent || q.Seq == 0 {
+		if m.declare(q); !a.OnlyBid || len(m.held) == 0 {
+			m.heardAt, m.gone = p.fleet.now, false
+		}
+	}
+	p.hearReports(a, m)
+	p.hearOfDelays(a, m, q.Seq > spent && q.Drained)
+	switch rest := p.fleet.restLeft(m); {
+	case barred || p.kernel.Barred(a.Enrollment):
+		a.Dry, a.Rest = wire.Resting, exchange.StillEvery
+	case q.Seq <= spent || int(q.Want)+a.Urgent == 0:
+	case rest > 0:
+		a.Dry, a.Rest = wire.Resting, rest
+	default:
+		p.offerWork(a, m)
+	}
+	a.HandedBack = a.OnlyBid && a.Offered == 0 && q.Seq > spent
+}
+
+func (p *Policy) hearReports(a *Ask, m *machine) {
+	m.held = slices.DeleteFunc(m.held, func(h holding) bool { return h.job.over })
+	a.Pace = a.Request.Pace
+	for i := range a.Request.Reports {
+		report := &a.Request.Reports[i]
+		at := slices.IndexFunc(m.held, func(h holding) bool { return h.task == report.Task && !h.reported && h.job.order.ID == report.Job })
+		if at < 0 {
+			continue
+		}
+		h := &m.held[at]
+		m.reportedAt = p.fleet.now
+		if h.reported, h.workedMicros = true, report.WorkedMicros; report.Failure == exchange.NoFailure && !h.task.IsCombine() {
+			h.job.updatePace(&a.Pace, time.Duration(report.WorkedMicros)*time.Microsecond)
+		}
+	}
+	m.believe(a.Pace)
+}
+
+// hearOfDelays takes the placer's word on input, and the machine's on whether it has reported on all that it knows of.
+func (p *Policy) hearOfDelays(a *Ask, m *machine, drained bool) {
+	for _, id := range a.Unserved {
+		if r := p.runOf(id); r != nil {
+			r.supply.noteRefusal(p.fleet.now)
+		}
+	}
+	for i := range m.held {
+		h := &m.held[i]
+		h.inputDelay = max(h.inputDelay, min(a.InputDelay, LostAfter))
+		h.neglected = drained && !h.reported
+	}
+}
+
+// offerWork offers a machine what its owner is called for, and then fresh cards.
+func (p *Policy) offerWork(a *Ask, m *machine) {
+	d := demand{idle: int(a.Request.Idle)}
+	d.tasks, d.work = m.load()
+	room := min(int(a.Request.Want)+a.Urgent, exchange.MaxGrants, m.mostHeld()-d.tasks)
+	p.board.pickUp(a.Enrollment, func(c *call) bool {
+		r, h := p.numbered[c.job.Number()], m.find(c.job, c.task)
+		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || h != nil && !h.reported {
+			return false
+		}
+		if c.deck == kernel.Won && a.Request.Idle == 0 && p.fleet.isStuck(m) {
+			return false
+		}
+		if c.deck == kernel.Won && !r.MayDraw(a.Enrollment, c.task) {
+			c.hangUp()
+			return false
+		}
+		a.offer(kernel.Offer{Job: r.Number(), Deck: c.deck, N: 1, Task: c.task})
+		a.calls, d.idle, d.tasks = append(a.calls, c), d.idle-1, d.tasks+1
+		return true
+	})
+	if d.want = min(int(a.Request.Want), room) - int(a.Offered); !a.NoFresh {
+		p.market.fill(a, m, d, p.runs)
+	}
+}
