@@ -10,12 +10,12 @@ import (
 
 // counters count from the placer's start.
 type counters struct {
-	forwarded, resent, grants, bidAgain atomic.Uint64
-	inputBytes, missing, calls          atomic.Uint64
-	slowed, dropped, turnedAway         atomic.Uint64
+	requests, pings, forwarded, resent, grants, bidAgain atomic.Uint64
+	inputBytes, missing, calls                           atomic.Uint64
+	slowed, dropped, turnedAway                          atomic.Uint64
 	// dealt counts the offers that got work, and dry the others, by the ledger's reason.
 	dealt atomic.Uint64
-	dry   [wire.Resting + 1]atomic.Uint64
+	dry   [wire.Earning + 1]atomic.Uint64
 }
 
 func (n *counters) countOffer(verdict *wire.Verdict) {
@@ -61,6 +61,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("peers", "Other placers that share their caches with this one.", int64(p.peers.Others()))
 	gauge("inputs_late", "Reads of the blob store that have kept a machine waiting for over a second.", p.supply.late.Load())
 	gauge("outbound_bytes", "Bytes that wait for machines to read them.", p.outbound.used.Load())
+	count("requests", "Requests from machines, heartbeats included.", n.requests.Load())
+	count("pings", "Pings from machines.", n.pings.Load())
 	count("requests_forwarded", "Letters, bids and heartbeats passed to a ledger.", n.forwarded.Load())
 	count("requests_resent", "Requests sent again, to a new or a busy leader.", n.resent.Load())
 	count("grants", "New tasks passed to machines.", n.grants.Load())
@@ -69,6 +71,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	count("bids_empty", "Offers that found no cards.", n.dry[wire.Empty].Load())
 	count("bids_spent", "Offers for owners that may read no more.", n.dry[wire.Spent].Load())
 	count("bids_resting", "Offers for machines that may take none of the present cards.", n.dry[wire.Resting].Load())
+	count("bids_earning", "Offers for owners that had drawn all of their allowance.", n.dry[wire.Earning].Load())
 	count("bids_renewed", "Times that a machine was told to bid again.", n.bidAgain.Load())
 	count("input_bytes", "Bytes of records and modules sent to machines.", n.inputBytes.Load())
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())

@@ -53,6 +53,7 @@ type Bidder struct {
 	told bool
 	// dealt counts the new tasks that have been sent on the connection.
 	dealt uint32
+	last  ident.Shard
 	// out is the shard that has the bid now, since outSince.
 	out      *table
 	outSince Moment
@@ -64,6 +65,8 @@ type Bidder struct {
 type place struct {
 	// occupied is set while the shard has something of the machine's to answer.
 	occupied, inLine, resting bool
+	// refused is set while its last offer there got nothing.
+	refused bool
 	// seats is how many of its cores work for the shard.
 	seats uint16
 }
@@ -202,28 +205,40 @@ func (b *Bidder) Occupy(id ident.Shard) { b.place(id).occupied = true }
 // Occupied reports whether a shard has something of the machine's to answer. A letter then waits its turn.
 func (b *Bidder) Occupied(id ident.Shard) bool { return b.place(id).occupied }
 
-// Accompany returns the offer that should go with a letter to a shard, if any. One turn costs the shard less than two,
-// and keeps the machine's results for one place.
+// Last is the shard that last dealt the machine fresh cards.
+func (b *Bidder) Last() ident.Shard { return b.last }
+
+// Accompany returns the offer that should go with a letter to a shard, if any.
 func (k *Book) Accompany(b *Bidder, id ident.Shard, now Moment) Offer {
-	at := k.table(id)
-	if at == nil || k.held || b.fresh() == 0 || !b.freeFor(at) || !k.takes(at) || at.first() != nil {
-		return Offer{}
+	if at := k.table(id); k.keeps(at, b) {
+		return k.offer(b, at, false, now)
 	}
-	resting := b.place(id).resting
-	for _, other := range k.tables {
-		if other != nil && other != at && k.takes(other) && other.asked < k.share(other) && !b.place(other.id).resting &&
-			(resting || other.first() == nil && other.load()*sharesWithin < at.load()) {
-			return Offer{}
-		}
-	}
-	return k.offer(b, at, false, now)
+	return Offer{}
 }
 
-// Stand puts a bid in line at every shard that may have something for it, and offers it at once if it is first.
+// Stand offers a bid to the machine's last shard, or else puts it in line at every shard.
 func (k *Book) Stand(b *Bidder, now Moment) {
-	if k.enter(b) {
+	if at := k.table(b.last); k.keeps(at, b) {
+		b.Holder.Forward(k.offer(b, at, false, now))
+	} else if k.enter(b) {
 		k.serve(now)
 	}
+}
+
+// keeps reports whether a machine that works for a shard should go on there, ahead of the line. One that stays sends its results
+// to one place and shares a turn with them, so it costs the servers half as much. It moves when the shares of the fleet call for it.
+func (k *Book) keeps(at *table, b *Bidder) bool {
+	if at == nil || k.held || b.fresh() == 0 || !b.freeFor(at) || b.place(at.id).resting || !k.wants(at) || !at.credit.left(overdraft) {
+		return false
+	}
+	seats, weight, least := 0.0, 0.0, at.load()
+	for _, other := range k.tables {
+		if other != nil && (other == at || other.asked < k.share(other) && !b.place(other.id).resting) {
+			seats, weight, least = seats+other.load()*other.weight(), weight+other.weight(), min(least, other.load())
+		}
+	}
+	fair := seats / weight
+	return at.load() <= fair || at.load() <= fair*sharesWithin && least*sharesWithin >= fair
 }
 
 func (k *Book) enter(b *Bidder) (entered bool) {
@@ -241,7 +256,11 @@ func (k *Book) enter(b *Bidder) (entered bool) {
 func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 	o := Offer{Shard: at.id, Taken: uint8(b.taken), NoFresh: noFresh, at: at, serial: b.serial, tasks: 1, since: now, epoch: at.offer.Epoch}
 	if !noFresh {
-		o.tasks, o.cards = b.fresh(), max(1, b.idle-b.taken)
+		o.cards = max(1, b.idle-b.taken)
+	}
+	// Bids that will most likely be handed back again must not keep the credit from those that will be dealt to.
+	if !noFresh && !b.place(at.id).refused {
+		o.tasks = b.fresh()
 	}
 	at.credit.spent, at.asked, k.offers = at.credit.spent+o.tasks, at.asked+o.cards, k.offers+1
 	b.out, b.outSince, b.place(at.id).occupied = at, now, true

@@ -229,6 +229,16 @@ func TestBidsThatGetNothingCostOneOfferForEachRest(t *testing.T) {
 	}
 }
 
+func TestALargeOwnersMachinesComeOneToEachRest(t *testing.T) {
+	w := newWorld()
+	w.verdict = func(*machine, Offer) wire.Verdict { return wire.Verdict{Dry: wire.Earning, Rest: time.Second} }
+	w.add(50, 1, func(int) int { return 1 })
+	w.Post(1, plenty, w.now)
+	if w.run(100*time.Second + time.Second/2); w.offers != 50+100 {
+		t.Errorf("after one offer for each machine, 100 s brought %d", w.offers-50)
+	}
+}
+
 func TestALastCardFindsTheOneMachineThatMayTakeItInAFewRounds(t *testing.T) {
 	w := newWorld()
 	w.SetPlacers(8)
@@ -314,7 +324,7 @@ func TestNoHistoryStrandsAMachineOrLeaksCredit(t *testing.T) {
 		w.delay = func(int) time.Duration { return time.Duration(dice.ExpFloat64() * float64(time.Second)) }
 		w.verdict = func(m *machine, o Offer) wire.Verdict {
 			return []wire.Verdict{
-				fill(m, o), {Again: true}, {Used: 1, Dry: wire.Resting}, {}, {Dry: wire.Dry(dice.IntN(4)), Rest: time.Duration(dice.IntN(60)) * time.Second},
+				fill(m, o), {Again: true}, {Used: 1, Dry: wire.Resting}, {}, {Dry: wire.Dry(dice.IntN(5)), Rest: time.Duration(dice.IntN(60)) * time.Second},
 			}[dice.IntN(5)]
 		}
 		for range 60 {
@@ -331,7 +341,7 @@ func TestNoHistoryStrandsAMachineOrLeaksCredit(t *testing.T) {
 		for shard := range ident.Shard(3) {
 			w.Post(shard+1, wire.Offer{Cards: uint64(shard) / 2, Weight: 1, Epoch: 1}, w.now)
 		}
-		w.run(longestRest + time.Minute)
+		w.run(12*longestRest + time.Minute)
 		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.busy < m.cores }) {
 			t.Errorf("seed %d leaves a core idle", seed)
 		}

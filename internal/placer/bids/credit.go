@@ -10,6 +10,8 @@ const (
 	// A delivery is prompt if it takes less than twice what one takes with no queue, and slack. That leaves room for a round
 	// at the shard and one between placers, and for enough of a queue to keep a server busy that runs in fits and starts.
 	slack = 600 * time.Millisecond
+	// overdraft is how far past the credit the machines that are at work may go, which so come before those that wait.
+	overdraft = 1.5
 	// crowdedFor outlasts the swings of a credit.
 	crowdedFor = 10 * time.Second
 	// firstCredit is where a shard's credit starts, and steadyGain about what it gains in a round trip however late that is,
@@ -31,7 +33,7 @@ type credit struct {
 }
 
 // left lets one bid through at the least, since only a delivery can show that the trouble is over.
-func (c *credit) left() bool { return float64(c.spent) < c.tasks }
+func (c *credit) left(times float64) bool { return float64(c.spent) < times*c.tasks }
 
 // judge takes the time of a delivery whose tasks still count as spent.
 func (c *credit) judge(tasks int, took, prompt time.Duration, now Moment) {

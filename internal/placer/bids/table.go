@@ -2,6 +2,7 @@ package bids
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +14,8 @@ const (
 	// A placer offers bids for overOffer times its share of a shard's cards, since other placers may have none to offer.
 	// Each that is handed back adds as many, so the search for a machine that may take a last card widens with every round.
 	overOffer = 3
-	// sharesWithin is how far a shard may be over its share of the fleet and still keep the machines that report to it.
-	sharesWithin = 1.1
+	// sharesWithin is how far shards may be from their shares of the fleet before machines are moved.
+	sharesWithin = 1.05
 	// A bid rests at a shard for as long as the shard says, within these. One whose owner is spent there rests for the longest.
 	shortestRest, longestRest = 100 * time.Millisecond, 30 * time.Second
 )
@@ -32,6 +33,8 @@ type table struct {
 	// seats counts the cores that work for the shard.
 	seats int
 
+	// turns has the end of the last rest of each enrollment that has several machines here.
+	turns map[ident.Enrollment]Moment
 	calls map[ident.Enrollment]*call
 }
 
@@ -48,7 +51,8 @@ func (k *Book) Post(id ident.Shard, offer wire.Offer, now Moment) {
 	}
 	at := *slot
 	if offer.Epoch != at.offer.Epoch {
-		at.endRests(now + longestRest)
+		at.endRests(math.MaxInt64)
+		at.turns = nil
 	}
 	if offer.Cards == 0 {
 		at.extra = 0
@@ -71,7 +75,7 @@ func (k *Book) serve(now Moment) {
 	for !k.held {
 		var neediest *table
 		for _, at := range k.tables {
-			if at != nil && k.takes(at) && (neediest == nil || at.load() < neediest.load()) && at.first() != nil {
+			if at != nil && k.wants(at) && at.credit.left(1) && (neediest == nil || at.load() < neediest.load()) && at.first() != nil {
 				neediest = at
 			}
 		}
@@ -88,12 +92,12 @@ func (k *Book) share(at *table) int {
 	return overOffer * ((int(min(at.offer.Cards, 1<<24)) + k.placers - 1) / k.placers)
 }
 
-func (k *Book) takes(at *table) bool {
-	return at.offer.Cards > 0 && at.asked < k.share(at)+at.extra && at.credit.left()
-}
+func (k *Book) wants(at *table) bool { return at.offer.Cards > 0 && at.asked < k.share(at)+at.extra }
 
 // load is the shard's part of this placer's cores, over its weight.
-func (at *table) load() float64 { return float64(1+at.seats+at.asked) / max(at.offer.Weight, 1e-6) }
+func (at *table) load() float64 { return float64(1+at.seats+at.asked) / at.weight() }
+
+func (at *table) weight() float64 { return max(at.offer.Weight, 1e-6) }
 
 func (at *table) seat(b *Bidder, cores uint16) {
 	p := b.place(at.id)
@@ -133,24 +137,40 @@ func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, now Moment) {
 	if o.NoFresh || verdict.Again {
 		return
 	}
-	rest := min(max(verdict.Rest, shortestRest), longestRest)
-	switch {
-	case verdict.Grants > 0 || verdict.Dry == wire.Empty:
+	p, until := b.place(at.id), now+min(max(verdict.Rest, shortestRest), longestRest)
+	if p.refused = verdict.Grants == 0; !p.refused {
+		b.last = at.id
+	}
+	if verdict.Grants > 0 || verdict.Dry == wire.Empty {
 		at.extra /= 2
-	case verdict.Dry == wire.Spent:
-		rest = longestRest
-		fallthrough
-	case verdict.Dry == wire.Resting:
+	} else if verdict.Dry != wire.NotDry {
 		at.extra = min(at.extra+overOffer, 1<<16)
 	}
-	// A rest is reckoned from the jobs that were on offer, so one from before they changed is void.
-	if o.epoch != at.offer.Epoch {
-		rest = shortestRest
+	switch {
+	case p.resting || verdict.Dry == wire.NotDry && (verdict.Grants > 0 || b.fresh() == 0):
+		return
+	case o.epoch != at.offer.Epoch: // The rest was reckoned from jobs that have changed since.
+		until = now + shortestRest
+	case verdict.Dry == wire.Spent:
+		until = b.home.nextTurn(at, longestRest, now)
+	case verdict.Dry == wire.Earning:
+		until = b.home.nextTurn(at, until-now, now)
 	}
-	if p := b.place(at.id); !p.resting && (verdict.Dry != wire.NotDry || verdict.Grants == 0 && b.fresh() > 0) {
-		p.resting = true
-		heap.Push(&at.rests, resting{now + rest, b})
+	p.resting = true
+	heap.Push(&at.rests, resting{until, b})
+}
+
+// nextTurn spaces an owner's machines by a gap, since what one of them is told holds for all.
+func (h *household) nextTurn(at *table, gap time.Duration, now Moment) Moment {
+	if len(h.members) == 1 {
+		return now + gap
 	}
+	if at.turns == nil {
+		at.turns = map[ident.Enrollment]Moment{}
+	}
+	// No more turns lie ahead than there are machines, whatever became of those that had the others.
+	at.turns[h.enrollment] = min(max(at.turns[h.enrollment], now)+gap, now+gap*time.Duration(len(h.members)))
+	return at.turns[h.enrollment]
 }
 
 func (at *table) endRests(by Moment) {

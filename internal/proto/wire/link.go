@@ -101,6 +101,8 @@ const (
 	// Resting means that the machine is barred, or may take none of the present cards. Its bid may come again after Rest.
 	// Beside grants, it means that the machine may take no more than those.
 	Resting
+	// Earning means that the owner has drawn all of its allowance. One of its bids from this placer may come after each Rest.
+	Earning
 )
 
 // A Verdict answers a Forward. The fields after Status are sent only with Answered.
@@ -152,7 +154,7 @@ func (v *Verdict) Decode(body []byte) error {
 	if v.Status != Answered {
 		return r.Done()
 	}
-	v.Dry, v.Rest = readAtMost(&r, Resting), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
+	v.Dry, v.Rest = readAtMost(&r, Earning), time.Duration(codec.Uint[uint32](&r))*time.Millisecond
 	v.Again, v.Grants, v.Used, v.Cores = r.Bool(), codec.Uint[uint8](&r), codec.Uint[uint8](&r), codec.Uint[uint16](&r)
 	count := r.Len(exchange.MaxHeld)
 	v.Parts = slices.Grow(v.Parts, count)[:count]
