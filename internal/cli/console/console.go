@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"capline/internal/proto/api"
-	"capline/internal/proto/pki"
 )
 
 //go:embed assets templates
@@ -39,13 +38,15 @@ type Config struct {
 
 type server struct {
 	Config
-	client   *http.Client
+	// cluster has no secret. Every visitor's calls share its connections, and its knowledge of which placer works.
+	cluster  *api.Caller
 	sessions sessions
 }
 
 // New returns the console's handler. Serve it over TLS, or on loopback only.
 func New(config Config) http.Handler {
-	s := &server{Config: config, client: config.Cluster.CA.Client().HTTP(pki.Placer)}
+	s := &server{Config: config, cluster: api.NewCaller(api.Token{Cluster: config.Cluster, Addrs: config.Placers})}
+	s.cluster.Patience = callPatience
 	pages, logins := make(places, concurrentPages), make(places, concurrentLogins)
 
 	mux := http.NewServeMux()

@@ -83,10 +83,7 @@ func (s *server) userOf(text string) (user, error) {
 	case token.Role != api.Customer && token.Role != api.Operator:
 		return user{}, api.Errorf(api.Forbidden, "the console takes a customer's or an operator's token, not an invitation")
 	}
-	token.Addrs = s.Placers
-	u := user{Role: token.Role, caller: api.NewCallerWith(token, s.client)}
-	u.caller.Patience = callPatience
-	return u, nil
+	return user{Role: token.Role, caller: s.cluster.As(token)}, nil
 }
 
 // identify asks the cluster whose token this is. With no quorum nobody can say, but a ledger that knows

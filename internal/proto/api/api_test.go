@@ -121,7 +121,7 @@ func TestACallGetsPastPlacersThatLieOrFail(t *testing.T) {
 	electing := ledgerFor(t, func(Call) (any, error) { return nil, io.ErrUnexpectedEOF })
 	honest := ledgerFor(t, func(Call) (any, error) { return Who{Name: "acme"}, nil })
 	caller := NewCallerWith(testToken(addrOf(forger), addrOf(denier), addrOf(electing), addrOf(honest)), honest.Client())
-	caller.current.Store(0)
+	caller.route.turn = 0
 	if who, err := WhoAmI.Call(t.Context(), caller, None{}); err != nil || who.Name != "acme" {
 		t.Errorf("WhoAmI = %v, %v", who, err)
 	}

@@ -119,9 +119,7 @@ func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, er
 		_, err := Reissue.Call(ctx, c, request)
 		if CodeOf(err) == Unauthorized && role == Operator {
 			// An attempt that went unanswered may have replaced the caller's own token.
-			renewed := NewCallerWith(token, c.client)
-			renewed.Patience = c.Patience
-			_, err = Reissue.Call(ctx, renewed, request)
+			_, err = Reissue.Call(ctx, c.As(token), request)
 		}
 		return err
 	})

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A placer acknowledges each call as it arrives, so one that is frozen can be told from one that waits for the ledgers.
+const (
+	// A placer has ackMargin times as long to do so as the last one took, and at least leastAckWait.
+	leastAckWait = time.Second
+	ackMargin    = 4
+)
+
+var errSilent = errors.New("the placer does not answer")
+
+// A route is the placers that calls can go through. All calls stay with one for as long as it works.
+type route struct {
+	mu    sync.Mutex
+	addrs []string
+	// turn counts the addresses given up on.
+	turn    int
+	ackWait time.Duration
+	// silences counts the attempts since the last that was acknowledged.
+	silences int
+}
+
+func newRoute(addrs []string) *route {
+	return &route{addrs: addrs, turn: rand.N(1 << 16), ackWait: leastAckWait}
+}
+
+// A hop is one attempt's choice of placer.
+type hop struct {
+	addr    string
+	turn    int
+	ackWait time.Duration
+}
+
+func (r *route) next() hop {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return hop{r.addrs[r.turn%len(r.addrs)], r.turn, r.ackWait}
+}
+
+// awaitAck returns a context for a request, which ends with errSilent unless the placer sends something in time.
+func (r *route) awaitAck(ctx context.Context, h hop) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	began, alarm := time.Now(), time.AfterFunc(h.ackWait, func() { cancel(errSilent) })
+	heard := func() {
+		alarm.Stop()
+		r.acknowledged(time.Since(began))
+	}
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: heard}), func() {
+		alarm.Stop()
+		cancel(nil)
+	}
+}
+
+func (r *route) acknowledged(after time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silences, r.ackWait = 0, min(max(leastAckWait, ackMargin*after), firstTimeout)
+}
+
+// giveUp moves on from a hop, unless another call has. After two silent placers in a row the link is more likely to be slow.
+func (r *route) giveUp(h hop, silent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.turn != h.turn {
+		return
+	}
+	if r.turn++; silent {
+		if r.silences++; r.silences >= min(2, len(r.addrs)) {
+			r.ackWait = min(2*r.ackWait, maxTimeout)
+		}
+	}
+}
+
+// Placers returns the addresses that calls go through.
+func (c *Caller) Placers() []string {
+	c.route.mu.Lock()
+	defer c.route.mu.Unlock()
+	return slices.Clone(c.route.addrs)
+}

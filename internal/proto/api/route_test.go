@@ -1,0 +1,44 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestAFrozenPlacerFailsNoCallHoweverImpatient(t *testing.T) {
+	for name, acknowledges := range map[string]bool{"before the call": false, "during the call": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			frozen := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				if _, _ = io.ReadAll(r.Body); acknowledges {
+					w.WriteHeader(http.StatusProcessing)
+				}
+				<-r.Context().Done()
+			})
+			honest := ledgerFor(t, func(Call) (any, error) { return Who{Name: "acme"}, nil })
+			caller := NewCallerWith(testToken(addrOf(frozen), addrOf(honest)), honest.Client())
+			caller.route.turn, caller.Patience = 0, time.Second
+			if who, err := WhoAmI.Call(t.Context(), caller, None{}); err != nil || who.Name != "acme" {
+				t.Errorf("WhoAmI = %v, %v", who, err)
+			}
+		})
+	}
+}
+
+func TestACallThatIsAcknowledgedIsNotSentAgainForBeingSlow(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int32
+	ledger := ledgerFor(t, func(Call) (any, error) { return Who{}, nil })
+	slow := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		calls.Add(1)
+		w.WriteHeader(http.StatusProcessing)
+		time.Sleep(2 * leastAckWait)
+		ledger.Config.Handler.ServeHTTP(w, r)
+	})
+	if _, err := WhoAmI.Call(t.Context(), NewCallerWith(testToken(addrOf(slow)), slow.Client()), None{}); err != nil || calls.Load() != 1 {
+		t.Errorf("got %v after %d calls", err, calls.Load())
+	}
+}
