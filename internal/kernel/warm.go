@@ -15,17 +15,21 @@ const turnsAhead, drawsAhead = 16, 16
 type trail struct {
 	job  *Job
 	task ident.Task
+	at *task
 	next uint32
 }
 
 type trails []trail
 
 func (ts trails) add(j *Job, id ident.Task) trails {
-	return append(ts, trail{j, id, j.peek(id).latest})
+	return append(ts, trail{job: j, task: id, at: j.peek(id)})
 }
 
-// follow reads the two newest attempts of each task, which is all that most have.
+// follow reads each task and its two newest attempts, which is all that most have.
 func (ts trails) follow() {
+	for i := range ts {
+		ts[i].next = ts[i].at.latest
+	}
 	for range 2 {
 		for i := range ts {
 			if t := &ts[i]; t.next > 0 {
@@ -81,12 +85,16 @@ func (j *Job) warmDraws(from Deck) {
 	if j.warmed--; j.warmed > 0 {
 		return
 	}
-	var cards [drawsAhead]ident.Task
-	for n, growth := 0, 0; n < len(cards); n++ {
-		cards[n] = fresh.Forecast(n, growth)
+	var places [drawsAhead]*ident.Task
+	for n, growth := 0, 0; n < len(places); n++ {
+		places[n] = fresh.Forecast(n, growth)
 		if growth--; fresh.Len()+growth < int(j.window) && j.frontier < j.counts.Stored {
 			growth += j.terms().Quorum()
 		}
+	}
+	var cards [drawsAhead]ident.Task
+	for n, place := range places {
+		cards[n] = *place
 	}
 	ts := make(trails, 0, drawsAhead)
 	for _, id := range cards {

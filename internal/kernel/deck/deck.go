@@ -89,10 +89,11 @@ func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
 	return fit[d.random(d.draws, probes, len(fit))], true
 }
 
-// Forecast returns the card that a later draw will likely give, after so many others, if the deck has then grown by so much.
-func (d *Deck) Forecast(after, growth int) ident.Task {
+// Forecast returns where the card lies that a later draw will likely give, after so many others, if the deck has then grown by so much.
+// It does not read the card, so that the caller can read many together.
+func (d *Deck) Forecast(after, growth int) *ident.Task {
 	at := d.random(d.draws+uint64(after), 0, d.cards.Len()+growth)
-	return *d.cards.Peek(min(at, d.cards.Len()-1))
+	return d.cards.Peek(min(at, d.cards.Len()-1))
 }
 
 // Peek returns the card at a position, which wraps around. The deck must not be empty, and the card may have been withdrawn.
