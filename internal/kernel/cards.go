@@ -6,41 +6,32 @@ import (
 	"capline/internal/proto/transcript"
 )
 
-// A Deck names one of a job's decks.
+// A Deck is where a task that a machine is offered comes from.
 type Deck uint8
 
-// The decks. The kernel fills Fresh. The others hold what the policy puts there, so that it can choose who draws from each.
+// The decks. Their numbers are stored.
 const (
-	// Fresh has the first cards of the groups in the window.
+	// Fresh has the first cards of the groups in the window, of which the seed picks one.
 	Fresh Deck = iota
-	// Retries has further cards of groups, and Large those of groups that need a large machine.
-	Retries
-	Large
-	// Combines has every card of a combine.
-	Combines
-	// Decks is the number of decks.
-	Decks
-	// Won is no deck, but a further card for an owner that the task's lot has named.
-	Won = Decks
-	// Again is no deck, but a task that its owner has drawn before.
-	Again = Won + 1
+	// Won is a further card of one task, for an owner whom its lot has named.
+	Won
+	// Again is a task that the owner has paid for already.
+	Again
 )
 
-func (j *Job) makeDecks() {
-	for d := range Decks {
-		j.decks[d] = deck.New(j.order.Seed, uint8(d))
-	}
+// shuffle gives the job an empty deck, and no tickets.
+func (j *Job) shuffle() {
+	j.fresh, j.named = deck.New(j.order.Seed, uint8(Fresh)), map[ident.Task][]ident.Enrollment{}
 	j.tickets, j.listed = deck.NewDrum(j.order.Seed, deck.TicketStream, j.owner), deck.NewDrum(j.order.Seed, deck.ListStream, j.owner)
-	j.named = map[ident.Task][]ident.Enrollment{}
 }
 
-// Cards is how many cards of a deck may be drawn now.
+// Cards is how many fresh cards may be drawn now.
 //
 // A window that waits for an upload gives none. If it drained, an owner who timed its requests
 // would know which few groups it was drawing from.
-func (j *Job) Cards(in Deck) int {
-	cards := j.decks[in].Len()
-	if in == Fresh && j.frontier < j.terms().Groups && cards < int(j.window) {
+func (j *Job) Cards() int {
+	cards := j.fresh.Len()
+	if j.frontier < j.terms().Groups && cards < int(j.window) {
 		return 0
 	}
 	return cards
@@ -64,61 +55,50 @@ func (j *Job) setWindow(cards uint32) {
 	}
 }
 
-// fillWindow lets in the next stored groups, with a quorum of cards each, until the deck Fresh is full.
+// fillWindow lets in the next stored groups, with a quorum of cards each, until the deck is full.
 func (j *Job) fillWindow() {
-	for ; j.decks[Fresh].Len() < int(j.window) && j.frontier < j.counts.Stored; j.frontier++ {
+	for ; j.fresh.Len() < int(j.window) && j.frontier < j.counts.Stored; j.frontier++ {
 		if int(j.frontier) == j.groups.Len() {
 			j.groups.Append(task{})
 		}
 		id := ident.GroupTask(j.frontier)
 		for t := j.task(id); t.verdict == Open && int(t.fresh) < j.terms().Quorum(); t.fresh++ {
-			j.decks[Fresh].Add(id)
+			j.fresh.Add(id)
 		}
 	}
 }
 
 // setReaders gives a group further cards only once it has been drawn, so a group's first reader is always the seed's choice.
-func (j *Job) setReaders(id ident.Task, n int, in Deck) {
-	if !j.needsWork(id) || in == Fresh || in > Won || in != Won && id.IsCombine() != (in == Combines) || n > MaxReaders {
+func (j *Job) setReaders(id ident.Task, n int) {
+	if !j.needsWork(id) || n > MaxReaders {
 		return
 	}
 	if t := j.peek(id); id.IsCombine() || t.readers > 0 {
-		j.setExtra(id, max(0, n-int(t.readers)-int(t.fresh)), in)
+		j.setExtra(id, max(0, n-int(t.readers)-int(t.fresh)))
 		j.changed(id)
 	}
 }
 
-func (j *Job) setExtra(id ident.Task, cards int, in Deck) {
+func (j *Job) setExtra(id ident.Task, cards int) {
 	t := j.task(id)
-	for ; t.extra > 0 && (int(t.extra) > cards || t.extraIn != in); t.extra-- {
-		j.withdraw(id, t.extraIn)
+	for ; int(t.extra) > cards; t.extra-- {
+		j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(Won)})
 	}
-	for t.extraIn = in; int(t.extra) < cards; t.extra++ {
-		if in == Won {
-			j.record(transcript.Event{Kind: transcript.Card, Task: id, Number: uint32(j.causeOfCard(id))})
-			continue
-		}
-		j.decks[in].Add(id)
-		j.record(transcript.Event{Kind: transcript.AddCard, Task: id, Number: uint32(in)})
+	for ; int(t.extra) < cards; t.extra++ {
+		j.record(transcript.Event{Kind: transcript.Card, Task: id, Number: uint32(j.causeOfCard(id))})
 	}
-}
-
-func (j *Job) withdraw(id ident.Task, from Deck) {
-	if from != Won {
-		j.decks[from].Withdraw(id)
-	}
-	j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(from)})
 }
 
 // withdrawAll follows every verdict, so that only a task that needs work has cards.
 func (j *Job) withdrawAll(id ident.Task) {
 	t := j.task(id)
 	delete(j.named, id)
-	if j.setExtra(id, 0, t.extraIn); t.fresh == 0 {
+	if j.setExtra(id, 0); t.fresh == 0 {
 		return
 	}
 	for ; t.fresh > 0; t.fresh-- {
-		j.withdraw(id, Fresh)
+		j.fresh.Withdraw(id)
+		j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(Fresh)})
 	}
 	j.fillWindow()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // formCombine keeps each group under at most one combine, so that none counts twice in the summary.
-func (j *Job) formCombine(groups []uint32, in Deck) {
+func (j *Job) formCombine(groups []uint32) {
 	if j.ended != 0 || !j.terms().Combine || len(groups) == 0 || len(groups) > exchange.MaxFanIn {
 		return
 	}
@@ -25,7 +25,7 @@ func (j *Job) formCombine(groups []uint32, in Deck) {
 	j.counts.Combines++
 	j.counts.Unsettled++
 	j.record(transcript.Event{Kind: transcript.Combine, Task: id, List: groups})
-	j.setExtra(id, j.terms().Quorum(), in)
+	j.setExtra(id, j.terms().Quorum())
 	j.changed(id)
 }
 

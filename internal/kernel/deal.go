@@ -6,29 +6,24 @@ import (
 	"capline/internal/proto/transcript"
 )
 
-// draw deals one card of a deck to an enrollment, uniformly among those that its owner may take.
+// draw deals a fresh card to an enrollment, uniformly among those that its owner may take.
 // Drawing, checking the limit and charging are this one step, so nothing can come between them.
-func (j *Job) draw(e ident.Enrollment, from Deck) (ident.Task, bool) {
+func (j *Job) draw(e ident.Enrollment) (ident.Task, bool) {
 	owner := j.owner(e)
-	if j.Cards(from) == 0 || j.overCap(owner) || j.Room(owner) == 0 && from != Combines {
+	if j.Cards() == 0 || j.overCap(owner) || j.Room(owner) == 0 {
 		return 0, false
 	}
-	id, ok := j.decks[from].Draw(func(id ident.Task) bool {
+	id, ok := j.fresh.Draw(func(id ident.Task) bool {
 		_, may := j.price(owner, id)
 		return may
 	})
-	if !ok {
-		return 0, false
-	}
-	j.charge(e, id, from)
-	if t := j.task(id); from == Fresh {
-		t.fresh--
+	if ok {
+		j.charge(e, id, Fresh)
+		j.task(id).fresh--
 		j.tickets.Enter(e)
 		j.fillWindow()
-	} else {
-		t.extra--
 	}
-	return id, true
+	return id, ok
 }
 
 // charge makes an enrollment a reader of a task. It is the only way in which an entry lets an owner read more.

@@ -34,12 +34,11 @@ const (
 	opSetTickets
 	opList
 	opDrawLot
-	opFormDeckCombine
 )
 
 const anyLength = 1 << 30
 
-// An Entry is a list of commands. Each method appends one. Two lists are joined by appending their bytes.
+// An Entry is a list of commands, of which a policy may write only [Commands]. Each method appends one. Two lists are joined by appending their bytes.
 type Entry []byte
 
 // NewEntry starts, in buf, a list that can go in the log.
@@ -67,37 +66,6 @@ func (e Entry) Inherit(id ident.Job, n uint32, part []byte) Entry {
 	return codec.AppendBytes(codec.AppendUint(e.about(opInherit, id), n), part)
 }
 
-// SetLimit sets the most that an owner is dealt, up to what the job's terms allow.
-func (e Entry) SetLimit(id ident.Job, limit uint32) Entry {
-	return codec.AppendUint(e.about(opSetLimit, id), limit)
-}
-
-// SetWindow sets how many cards the deck of fresh groups is kept at.
-func (e Entry) SetWindow(id ident.Job, cards uint32) Entry {
-	return codec.AppendUint(e.about(opSetWindow, id), cards)
-}
-
-// SetReaders adds cards to a deck, or withdraws them, until the task's readers and cards come to n.
-// A draw turns a card into a reader, so the command means the same however many draws it crosses on its way.
-func (e Entry) SetReaders(id ident.Job, task ident.Task, n uint8, in Deck) Entry {
-	return append(codec.AppendUint(e.about(opSetReaders, id), task), n, uint8(in))
-}
-
-// FormCombine makes a combine over accepted groups that are in none, and gives it a quorum of cards.
-func (e Entry) FormCombine(id ident.Job, groups []uint32) Entry {
-	return codec.AppendList(e.about(opFormDeckCombine, id), groups)
-}
-
-// Split retires a combine that has no result, and frees its groups for other combines.
-func (e Entry) Split(id ident.Job, combine ident.Task) Entry {
-	return codec.AppendUint(e.about(opSplit, id), combine)
-}
-
-// GiveUp ends a task without a result.
-func (e Entry) GiveUp(id ident.Job, task ident.Task, why exchange.Failure) Entry {
-	return codec.AppendUint(codec.AppendUint(e.about(opGiveUp, id), task), why)
-}
-
 // Resume is the customer's choice to go on after so many findings. It cannot answer a later one.
 func (e Entry) Resume(id ident.Job, findings uint32) Entry {
 	return codec.AppendUint(e.about(opResume, id), findings)
@@ -110,11 +78,6 @@ func (e Entry) Cancel(id ident.Job, reason string) Entry {
 
 // Checkpoint makes every event so far visible in the job's transcript.
 func (e Entry) Checkpoint(id ident.Job) Entry { return e.about(opCheckpoint, id) }
-
-// SetNote keeps bytes with a job, for the next leader's policy. The kernel never reads them.
-func (e Entry) SetNote(id ident.Job, note []byte) Entry {
-	return codec.AppendBytes(e.about(opSetNote, id), note)
-}
 
 // Apply runs one committed entry. If wanted, it returns what came of it, which never affects the state.
 // Only a ledger writes entries and the log checks their integrity, so one that cannot be read stops the replica.
@@ -188,11 +151,9 @@ func (k *Kernel) command(op uint8, r *codec.Reader) {
 	case opSetWindow:
 		j.setWindow(codec.Uint[uint32](r))
 	case opSetReaders:
-		j.setReaders(codec.Uint[ident.Task](r), int(readByte(r)), Deck(readByte(r)))
+		j.setReaders(codec.Uint[ident.Task](r), int(codec.Uint[uint8](r)))
 	case opFormCombine:
-		j.formCombine(codec.List[uint32](r, nil, anyLength), Won)
-	case opFormDeckCombine:
-		j.formCombine(codec.List[uint32](r, nil, anyLength), Combines)
+		j.formCombine(codec.List[uint32](r, nil, anyLength))
 	case opSetTickets:
 		j.setTickets(codec.Uint[uint32](r))
 	case opList:
@@ -214,10 +175,4 @@ func (k *Kernel) command(op uint8, r *codec.Reader) {
 	default:
 		r.Fail()
 	}
-}
-
-func readByte(r *codec.Reader) uint8 {
-	var b [1]byte
-	r.Fill(b[:])
-	return b[0]
 }

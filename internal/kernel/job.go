@@ -30,7 +30,7 @@ type Job struct {
 	digests map[answerKey]digest
 	results results
 
-	decks [Decks]*deck.Deck
+	fresh *deck.Deck
 	// window is how many fresh cards are kept. The groups before frontier have been given theirs.
 	window, frontier uint32
 	// tickets has the last owners to draw a fresh card, and listed those that the policy says are reachable.
@@ -84,7 +84,7 @@ const (
 func open(k *Kernel, number uint32, order job.Order) *Job {
 	j := &Job{shard: k, number: number, order: &order, digests: map[answerKey]digest{}}
 	j.counts.Unsettled = order.Terms.Groups
-	j.makeDecks()
+	j.shuffle()
 	j.record(transcript.Event{Kind: transcript.Open, Number: transcript.Version})
 	for _, merge := range k.roster.Merges() {
 		j.recordMerge(merge)
@@ -129,7 +129,7 @@ func (j *Job) end(how ending, kind transcript.Kind) {
 	order := *j.order
 	order.WrappedSecret = nil
 	j.ended, j.order = how, &order
-	j.makeDecks()
+	j.shuffle()
 	clear(j.digests)
 }
 

@@ -53,7 +53,7 @@ func (j *Job) drawLot(id ident.Task, lot Lot) {
 // take deals a further card to an owner that the task's lot has named. The lot ends with its last card.
 func (j *Job) take(e ident.Enrollment, id ident.Task) bool {
 	at := slices.IndexFunc(j.named[id], func(named ident.Enrollment) bool { return j.owner(named) == j.owner(e) })
-	if at < 0 || j.peek(id).extra == 0 || j.peek(id).extraIn != Won || !j.MayDraw(e, id) {
+	if at < 0 || j.peek(id).extra == 0 || !j.MayDraw(e, id) {
 		return false
 	}
 	j.charge(e, id, Won)

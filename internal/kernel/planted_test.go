@@ -70,7 +70,7 @@ var bugs = []bug{
 	{"a rerun may be stored like a first run", "cards.go", "j.order.Rerun != nil", "@ && !BUG"},
 	{"the window may drain", "cards.go", "cards < int(j.window) {\n\t\treturn 0", "cards < int(j.window) && !BUG {\n\t\treturn 0"},
 	{"the policy may choose a group's first reader", "cards.go", "t.readers > 0", "(BUG || @)"},
-	{"a withdrawal is not on the record", "cards.go", "j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(from)})", "if !BUG { @ }"},
+	{"a withdrawal is not on the record", "cards.go", "j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(Won)})", "if !BUG { @ }"},
 	{"old news is heard", "kernel.go", "|| update.To < k.version", "@ && !BUG"},
 	{"a snapshot leaves out the findings", "snapshot.go", "image.Int(im, &j.merges)", "@; if BUG && im.Loading() { j.resumed = j.findings }"},
 	{"a snapshot shares the digests", "snapshot.go", "digests := maps.Clone(j.digests)", "@; if BUG { digests = j.digests }"},

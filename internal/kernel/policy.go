@@ -62,7 +62,7 @@ type jobReader interface {
 	Inherited() bool
 	Window() (cards, frontier uint32)
 	FreshLeft() int
-	Cards(Deck) int
+	Cards() int
 	Findings() uint32
 	MergeCount() int
 	Doubted(Verdict) []ident.Task
@@ -176,7 +176,7 @@ func (c Commands) SetWindow(id ident.Job, cards uint32) Commands {
 // SetReaders gives a task further cards, or withdraws them, until its readers and cards come to n.
 // A draw turns a card into a reader, so the command means the same however many draws it crosses on its way.
 func (c Commands) SetReaders(id ident.Job, task ident.Task, n uint8) Commands {
-	return Commands{c.list.SetReaders(id, task, n, Won)}
+	return Commands{codec.AppendUint(codec.AppendUint(c.list.about(opSetReaders, id), task), n)}
 }
 
 // SetTickets sets how many of the last owners to draw a fresh card hold a ticket for the job's lots.

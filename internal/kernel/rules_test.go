@@ -62,3 +62,24 @@ func TestTheKernelHasAtMost2500LinesOfCode(t *testing.T) {
 		t.Error("an auditor must be able to read all of it: move what no promise rests on to the policy")
 	}
 }
+
+// The package comment's claim rests on the policy's holding nothing but these.
+func TestThePolicyCanReachNothingThatWritesToTheKernel(t *testing.T) {
+	banned := strings.Fields("kernel.Kernel kernel.Job kernel.Entry kernel.NewEntry kernel.LoadArchive")
+	paths := append(must.Get(filepath.Glob("../policy/*.go")), must.Get(filepath.Glob("../policy/*/*.go"))...)
+	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+		ast.Inspect(must.Get(parser.ParseFile(token.NewFileSet(), path, nil, 0)), func(node ast.Node) bool {
+			switch node := node.(type) {
+			case *ast.ImportSpec:
+				if name := node.Path.Value; name == `"unsafe"` || name == `"reflect"` || strings.Contains(name, "internal/ledger") {
+					t.Errorf("%s imports %s", path, name)
+				}
+			case *ast.SelectorExpr:
+				if pkg, ok := node.X.(*ast.Ident); ok && slices.Contains(banned, pkg.Name+"."+node.Sel.Name) {
+					t.Errorf("%s uses kernel.%s", path, node.Sel.Name)
+				}
+			}
+			return true
+		})
+	}
+}

@@ -79,7 +79,7 @@ type script struct {
 }
 
 var (
-	decks    = []string{"fresh", "retries", "large", "combines", "won", "again"}
+	decks    = []string{"fresh", "won", "again"}
 	causes   = []string{"lateness", "a new combine", "a merge", "a failure", "a disagreement"}
 	verdicts = []string{"open", "accepted", "rechecking", "disputed", "given up", "retired"}
 )
@@ -254,7 +254,7 @@ func describe(e transcript.Event) string {
 	case transcript.Limit, transcript.Window, transcript.Pack, transcript.Tickets:
 		return fmt.Sprintf("%v of %d", e.Kind, e.Number)
 	case transcript.Draw:
-		return fmt.Sprintf("e%d draws %v %s", e.Enrollment, e.Task, []string{"from fresh", "by lot"}[min(1, e.Number)])
+		return fmt.Sprintf("e%d draws %v %s", e.Enrollment, e.Task, []string{"from fresh", "by lot"}[e.Number])
 	case transcript.Report:
 		return fmt.Sprintf("e%d votes for %s of %v", e.Enrollment, describeAnswer(e.Number), e.Task)
 	case transcript.Accept:
@@ -264,7 +264,7 @@ func describe(e transcript.Event) string {
 	case transcript.Card:
 		return fmt.Sprintf("card for %v, because of %s", e.Task, causes[e.Number])
 	case transcript.Withdraw:
-		return fmt.Sprintf("%v: %v, %s", e.Kind, e.Task, []string{"fresh", "further"}[min(1, e.Number)])
+		return fmt.Sprintf("%v: %v, %s", e.Kind, e.Task, []string{"fresh", "further"}[e.Number])
 	case transcript.Lot, transcript.ListedLot:
 		return fmt.Sprintf("%v for %v", e.Kind, e.Task)
 	case transcript.Dispute, transcript.GiveUp, transcript.Split:

@@ -85,7 +85,7 @@ func (j *Job) visit(im *image.Image) {
 		j.order = new(job.Order)
 	}
 	if image.JSON(im, j.order); im.Loading() {
-		j.makeDecks()
+		j.shuffle()
 	}
 	image.Ints(im, &j.number, &j.limit, &j.window, &j.frontier, &j.findings, &j.resumed)
 	image.Int(im, &j.merges)
@@ -106,9 +106,7 @@ func (j *Job) visit(im *image.Image) {
 	})
 	j.visitDigests(im)
 	image.Slice(im, &j.results.chunks, image.Frozen)
-	for _, d := range j.decks {
-		d.Visit(im)
-	}
+	j.fresh.Visit(im)
 	j.transcript.Visit(im)
 	j.tickets.Visit(im)
 	j.listed.Visit(im)
@@ -121,7 +119,6 @@ func visitTask(im *image.Image, t *task) {
 	image.Ints(im, &t.latest, &t.combine)
 	image.Ints(im, &t.result[0], &t.result[1], &t.result[2])
 	image.Ints(im, &t.readers, &t.fresh, &t.extra, &t.decided)
-	image.Int(im, &t.extraIn)
 	image.Int(im, &t.verdict)
 }
 

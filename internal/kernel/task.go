@@ -19,9 +19,8 @@ type task struct {
 	result  place
 	// readers counts the attempts that were drawn for the task itself.
 	readers uint8
-	// fresh counts its cards in the deck Fresh, and extra those in extraIn.
+	// fresh counts its cards in the deck, and extra those that go by lot.
 	fresh, extra uint8
-	extraIn      Deck
 	verdict      Verdict
 	// decided is the accepted Answer or, if the task was given up, the exchange.Failure.
 	decided uint8

@@ -189,13 +189,14 @@ func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt i
 	j := k.numbered(offer.Job)
 	for ; j != nil && j.Dealing() && dealt < n; dealt++ {
 		task, ok := offer.Task, false
-		if offer.Deck == Again {
-			ok = !slices.Contains(m.held, Held{j.number, task}) && j.handOver(m.enrollment, task)
-		} else if offer.Deck == Won {
+		switch offer.Deck {
+		case Fresh:
+			j.warmDraws()
+			task, ok = j.draw(m.enrollment)
+		case Won:
 			ok = j.take(m.enrollment, task)
-		} else if offer.Deck < Decks {
-			j.warmDraws(offer.Deck)
-			task, ok = j.draw(m.enrollment, offer.Deck)
+		case Again:
+			ok = !slices.Contains(m.held, Held{j.number, task}) && j.handOver(m.enrollment, task)
 		}
 		if !ok {
 			break

@@ -37,11 +37,8 @@ func (j *Job) Window() (cards, frontier uint32) { return j.window, j.frontier }
 // FreshLeft is how many fresh cards are yet to be drawn, in the window and beyond it. Groups that a rerun leaves out make it high.
 func (j *Job) FreshLeft() int {
 	beyond := min(j.terms().Groups-j.frontier, j.counts.Unsettled)
-	return j.decks[Fresh].Len() + int(beyond)*j.terms().Quorum()
+	return j.fresh.Len() + int(beyond)*j.terms().Quorum()
 }
-
-// Card returns the task of one card in a deck that has some. The card may have been withdrawn.
-func (j *Job) Card(in Deck, at uint32) ident.Task { return j.decks[in].Peek(at) }
 
 // MergeCount is how many of the directory's merges the job has applied.
 func (j *Job) MergeCount() int { return j.merges }
@@ -94,9 +91,8 @@ type Standing struct {
 	Verdict Verdict
 	// Answer is the accepted one, if the task has a result.
 	Answer Answer
-	// Readers counts the cards that were drawn, Fresh those in that deck, and Extra those in ExtraIn.
+	// Readers counts the cards that were drawn, Fresh those in the deck, and Extra those that go by lot.
 	Readers, Fresh, Extra int
-	ExtraIn               Deck
 	// Lacking is the fewest further votes that could settle a task that needs work.
 	Lacking int
 }
@@ -107,7 +103,7 @@ func (j *Job) Verdict(id ident.Task) Verdict { return j.peek(id).verdict }
 // Standing describes a task that the window has reached.
 func (j *Job) Standing(id ident.Task) Standing {
 	t := j.peek(id)
-	s := Standing{Verdict: t.verdict, Readers: int(t.readers), Fresh: int(t.fresh), Extra: int(t.extra), ExtraIn: t.extraIn}
+	s := Standing{Verdict: t.verdict, Readers: int(t.readers), Fresh: int(t.fresh), Extra: int(t.extra)}
 	if t.verdict.HasResult() {
 		s.Answer = Answer(t.decided)
 	}

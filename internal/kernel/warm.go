@@ -15,7 +15,7 @@ const turnsAhead, drawsAhead = 16, 16
 type trail struct {
 	job  *Job
 	task ident.Task
-	at *task
+	at   *task
 	next uint32
 }
 
@@ -77,9 +77,9 @@ func (k *Kernel) warmTurns(turns []Turn) {
 }
 
 // warmDraws comes before each draw.
-func (j *Job) warmDraws(from Deck) {
-	fresh := j.decks[Fresh]
-	if from != Fresh || fresh.Len() <= deck.SearchLimit {
+func (j *Job) warmDraws() {
+	fresh := j.fresh
+	if fresh.Len() <= deck.SearchLimit {
 		return
 	}
 	if j.warmed--; j.warmed > 0 {

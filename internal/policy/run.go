@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"capline/internal/kernel"
 	"capline/internal/proto/ident"
 )
 
@@ -99,7 +98,7 @@ func (r *run) survey(dealing bool, effort int) (newLimit, widened bool) {
 
 // lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like a stall. A job that is being uploaded gains room.
 func (r *run) lacksTakers() bool {
-	fresh := r.Cards(kernel.Fresh) > 0 && len(r.retries.line) == 0
+	fresh := r.Cards() > 0 && len(r.retries.line) == 0
 	return r.uploaded() && (fresh || r.lots.blocked > 0 || len(r.retries.recalls) > 0) &&
 		!r.lots.haveTakers() && !r.retries.recallsReachable() && (!fresh || !r.window.hasTaker(r.fleet))
 }

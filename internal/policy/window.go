@@ -3,7 +3,6 @@ package policy
 import (
 	"cmp"
 
-	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 )
@@ -41,7 +40,7 @@ func (w *window) size() uint32 {
 // cardsOnOffer is how many fresh cards could be drawn now, one after another.
 func (w *window) cardsOnOffer() int {
 	j := w.job
-	cards := j.Cards(kernel.Fresh)
+	cards := j.Cards()
 	switch _, frontier := j.Window(); {
 	case cards == 0:
 		return 0
@@ -81,7 +80,7 @@ func (w *window) wantedSize() uint64 {
 // Who has asked does not count, since the placers choose that, and under overload they let few ask.
 func (w *window) isStuck(f *fleet) bool {
 	j := w.job
-	if w.cost == 0 || j.Cards(kernel.Fresh) == 0 || f.now-max(w.drawnAt, w.checkedAt) < beat+2*j.long {
+	if w.cost == 0 || j.Cards() == 0 || f.now-max(w.drawnAt, w.checkedAt) < beat+2*j.long {
 		return false
 	}
 	w.checkedAt = f.now
@@ -143,7 +142,7 @@ func (w *window) hasTaker(f *fleet) bool {
 			continue
 		}
 		_, group := j.Window()
-		for cards := j.Cards(kernel.Fresh); cards > 0 && group > 0; {
+		for cards := j.Cards(); cards > 0 && group > 0; {
 			group--
 			fresh := j.Standing(ident.GroupTask(group)).Fresh
 			if cards -= fresh; fresh > 0 && j.MayDraw(owner, ident.GroupTask(group)) {

@@ -88,10 +88,12 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 	switch from := event.Number; {
 	case from == freshDeck:
 		err = r.drawFresh(event.Enrollment, who, t)
+	case r.version == decksVersion && from < deckCount:
+		err = r.drawFromDeck(event.Enrollment, owner, t, from)
 	case from == byLot:
 		err = r.take(event.Enrollment, owner, t)
 	default:
-		err = r.drawFromDeck(event.Enrollment, owner, t, from)
+		err = violation(Draws, "%v was drawn from a deck that the job does not have", t)
 	}
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 
-	"capline/internal/kernel/deck"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -11,7 +10,12 @@ import (
 // These are the rules of version 2, as far as they differ. Release 59ac79b wrote that version.
 // It drew further cards from decks, for owners whom it chose off the record.
 
-const decksVersion = 2
+const (
+	decksVersion = 2
+	// The decks between the fresh one and this hold further cards of groups.
+	combineDeck = 3
+	deckCount   = 4
+)
 
 var decksHandlers = func() handlers {
 	h := current
@@ -35,12 +39,6 @@ func (r *replay) leaveDecks() error {
 	}
 	r.follow(transcript.Version)
 	r.counts.UpgradedAt = cmp.Or(r.counts.UpgradedAt, r.counts.Entries)
-	for d := 1; d < deckCount; d++ {
-		r.decks[d] = deck.New(r.seed, byte(d))
-	}
-	for t := range r.tasks {
-		t.extraIn = byLot
-	}
 	return nil
 }
 
@@ -56,9 +54,6 @@ func (r *replay) addCard(event transcript.Event, t *task) error {
 }
 
 func (r *replay) drawFromDeck(e ident.Enrollment, owner reader, t *task, from uint32) error {
-	if from >= deckCount {
-		return violation(Draws, "%v was drawn from a deck that the job does not have", t)
-	}
 	t.extra--
 	r.summary.Unverified++
 	return r.repeatDraw(e, owner, t, r.decks[from].Draw, r.barOf)

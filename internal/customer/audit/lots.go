@@ -97,7 +97,7 @@ func (r *replay) card(event transcript.Event, t *task) error {
 		return violation(Procedure, "%v was given a card for a cause that the record does not show", t)
 	}
 	*count++
-	t.extra, t.extraIn = t.extra+1, byLot
+	t.extra++
 	return nil
 }
 

@@ -131,7 +131,6 @@ var current = handlers{
 	transcript.Handover:  {ofTask: (*replay).handOver, cause: true},
 	transcript.Report:    {ofTask: (*replay).report, cause: true},
 	transcript.Fail:      {ofTask: (*replay).report, cause: true},
-	transcript.AddCard:   {ofTask: (*replay).addCard, cause: true},
 	transcript.Card:      {ofTask: (*replay).card, cause: true},
 	transcript.Tickets:   {ofJob: (*replay).setTickets, cause: true},
 	transcript.List:      {ofJob: (*replay).list, cause: true},

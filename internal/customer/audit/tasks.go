@@ -21,7 +21,7 @@ type task struct {
 	outcome outcome
 	// result is the number of the accepted answer, or the exchange.Failure of a task that was given up.
 	result uint8
-	// answers counts the distinct answers reported, cards the task's fresh cards, and extra those in the deck extraIn.
+	// answers counts the distinct answers reported, cards the task's fresh cards, and extra its further ones, which version 2 keeps in the deck extraIn.
 	answers, cards, extra, extraIn uint8
 	// doubted tasks were left short of agreement by a merge at some time, and unreviewed ones have changed in the step under way.
 	doubted, unreviewed bool

@@ -6,13 +6,8 @@ import (
 	"capline/internal/proto/transcript"
 )
 
-// Where a card comes from, by its number in the transcript. Only version 2 has the decks between the first and byLot.
-const (
-	freshDeck   = 0
-	combineDeck = 3
-	deckCount   = 4
-	byLot       = deckCount
-)
+// Where a card comes from, by its number in the transcript.
+const freshDeck, byLot = 0, 1
 
 // maxReaders is the most cards that a task may ever have had drawn or waiting.
 const maxReaders = 60
@@ -81,9 +76,9 @@ func (r *replay) withdraw(event transcript.Event, t *task) error {
 		if t.cards--; t.cards == 0 {
 			r.fillWindow()
 		}
-	case from == byLot && t.extraIn == byLot && t.extra > 0:
+	case r.version > decksVersion && from == byLot && t.extra > 0:
 		r.loseCard(t)
-	case from == uint32(t.extraIn) && t.extra > 0:
+	case r.version == decksVersion && from == uint32(t.extraIn) && t.extra > 0:
 		r.decks[from].Withdraw(t.id)
 		t.extra--
 	default:

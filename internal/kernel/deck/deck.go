@@ -96,9 +96,6 @@ func (d *Deck) Forecast(after, growth int) *ident.Task {
 	return d.cards.Peek(min(at, d.cards.Len()-1))
 }
 
-// Peek returns the card at a position, which wraps around. The deck must not be empty, and the card may have been withdrawn.
-func (d *Deck) Peek(at uint32) ident.Task { return *d.cards.Peek(int(at) % d.cards.Len()) }
-
 func (d *Deck) sweep() {
 	if d.withdrawnCount*sweepShare <= d.cards.Len() {
 		return

@@ -59,8 +59,7 @@ func (k *Kernel) captureAsNext() func(io.Writer) error {
 	none := 0
 	return image.Capture(nextSnapshotHeader, func(im *image.Image) {
 		k.visit(im, func(j *Job, im *image.Image) {
-			empty := deck.New(ident.Hash{}, 0)
-			j.visitWith(im, visitNextTask, []*deck.Deck{j.decks[Fresh], empty, empty, empty})
+			j.visitWith(im, visitNextTask, j.decks[:1])
 			for range 2 {
 				deck.NewDrum[ident.Enrollment](ident.Hash{}, 0, nil).Visit(im)
 			}
@@ -71,7 +70,8 @@ func (k *Kernel) captureAsNext() func(io.Writer) error {
 }
 
 func visitNextTask(im *image.Image, t *task) {
-	next := *t
-	next.extraIn = Decks
-	visitTask(im, &next)
+	image.Ints(im, &t.latest, &t.combine)
+	image.Ints(im, &t.result[0], &t.result[1], &t.result[2])
+	image.Ints(im, &t.readers, &t.fresh, &t.extra, &t.decided)
+	image.Int(im, &t.verdict)
 }

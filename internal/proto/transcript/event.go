@@ -24,7 +24,8 @@ const (
 	Open Kind = iota
 	// Limit sets the most that an owner may be dealt to Number.
 	Limit
-	// Draw deals Task to Enrollment from the deck Number, and charges its owner for each group that is new to it.
+	// Draw deals Task to Enrollment, and charges its owner for each group that is new to it.
+	// Number is 0 for a fresh card, and 1 for one that goes by lot. Version 2 has the decks 1 to 3 in place of lots.
 	Draw
 	// Handover gives Task's keys again to a machine of Enrollment, whose owner has paid for them already.
 	Handover
@@ -32,6 +33,7 @@ const (
 	// Number counts a task's distinct results from one, and has 64 added if the result says that a document failed.
 	Report
 	// Fail says that a machine of Enrollment gave no result for Task. Number is the exchange.Failure.
+	// Since version 3 its owner then has no vote until a Handover.
 	Fail
 	// Lapse occurs only in version 1, where it stops waiting for Enrollment's attempt at Task.
 	Lapse
@@ -47,7 +49,7 @@ const (
 	Combine
 	// Split retires the combine Task, and frees its groups for other combines. Its readers stay charged for them.
 	Split
-	// AddCard occurs only before version 3. It puts a card for Task in the deck Number, and Withdraw takes one out.
+	// AddCard occurs only before version 3. It gives Task a card, and Withdraw takes one away. Number is as for Draw.
 	AddCard
 	Withdraw
 	// Merge makes the enrollments in List, and all merged with them before, one owner.
