@@ -24,15 +24,23 @@ func (s *Sizes) Add(documents int, bytes int64) {
 
 // Most returns the most documents, and the most bytes, that so many groups can hold.
 func (s Sizes) Most(groups uint32) Size {
-	largest := func(sizes []uint32) (sum int64) {
+	return s.Bounds()(min(groups, uint32(len(s.Documents))))
+}
+
+// Bounds returns Most, for a caller that asks many times.
+func (s Sizes) Bounds() func(groups uint32) Size {
+	largest := func(sizes []uint32) func(uint32) int64 {
 		sizes = slices.Clone(sizes)
 		slices.Sort(sizes)
-		for _, size := range sizes[max(0, len(sizes)-int(groups)):] {
-			sum += int64(size)
+		return func(groups uint32) (sum int64) {
+			for _, size := range sizes[max(0, len(sizes)-int(groups)):] {
+				sum += int64(size)
+			}
+			return sum
 		}
-		return sum
 	}
-	return Size{int64(min(int(groups), len(s.Documents))), largest(s.Documents), largest(s.Bytes)}
+	documents, bytes := largest(s.Documents), largest(s.Bytes)
+	return func(groups uint32) Size { return Size{int64(groups), documents(groups), bytes(groups)} }
 }
 
 // Whole returns the size of all groups together.

@@ -16,7 +16,6 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/spec"
 )
 
 const (
@@ -33,7 +32,7 @@ type RerunOptions struct {
 	Function *Function
 	Module   []byte
 	// Failed runs only the groups that have a document whose label is missing or in doubt. The rerun's labels and summary
-	// then include the job's for the rest, so its function must have the same fields and the same kind of summary.
+	// then include the job's for the rest, so its function must have the same fields.
 	Failed bool
 	// These are as in JobOptions.
 	MergeMargin, Checks uint32
@@ -57,8 +56,8 @@ var ErrNothingFailed = errors.New("every document that was sent has a sound labe
 //
 // The rerun's folder goes beside the job's, and needs it. Repeating the call returns the same run, unless that was cancelled.
 func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun Rerun, err error) {
-	if j.record.Terms.Function.Format != spec.Current {
-		return rerun, api.Errorf(Refused, "%s was sealed by an earlier capline, in a form that cannot be run again: `capline finish` runs what it lacks on this machine, and `capline try` all of it", j)
+	if err := j.checkRerunnable(); err != nil {
+		return rerun, err
 	}
 	record, module, err := j.rerunRecord(ctx, options)
 	if err != nil {

@@ -19,7 +19,9 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. Its holds are now [the policy's](policy.md). |
 | [lottery.md](lottery.md) | Idle machines wait at placers and are woken at random, with one chance for each enrollment. |
 | [reruns.md](reruns.md) | An upload's charges outlive its runs, so that all of them share one cap. |
-| [sent-documents.md](sent-documents.md) | A profile knows each document that it has sent by a keyed digest of its text. |
+| [sent-documents.md](sent-documents.md) | A document that was sent is known by a keyed digest of its text. |
+| [one-budget.md](one-budget.md) | The cluster keeps each customer's lists, sealed, and an upload opens by compare-and-swap on them. |
+| [all-runs.md](all-runs.md) | Every run's status has the exposure over all runs, and plans count the runs to come. |
 | [exposure-in-documents.md](exposure-in-documents.md) | The cap counts groups, so groups are kept even in bytes and exposure is also given in documents. |
 | [audit.md](audit.md) | The audit has its own copy of the rules, and a third verdict for merges. |
 

@@ -22,6 +22,8 @@ by IDs, and erring that way exposes nothing.
 
 ## The record
 
+This is the record as a profile kept it. [one-budget.md](one-budget.md) moved it into the cluster, and kept the digests.
+
 One file for each job, sorted, at 12 bytes a document: 8 of a keyed digest of the text and 4 of the ID. Comparing is a merge, so memory
 does not grow with the profile's history. The record is written before the upload, under a lock on the profile. A job that was never
 offered to a cluster does not count, and a later submit of its documents removes it, so that it cannot open afterwards.

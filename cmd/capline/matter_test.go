@@ -58,8 +58,8 @@ func TestAMatterIsRunRevisedMendedExtendedAndAuditedUnderOneCap(t *testing.T) {
 	if report.Verdict != audit.Verified || !report.Rerun.Whole || int(report.LargestExposure()) != largest {
 		t.Errorf("the largest owner was given %d groups, and the audit says %+v", largest, report.Recount)
 	}
-	if text := firm.ok("audit", "first"); !strings.Contains(text, "later runs") {
-		t.Errorf("the first run's audit passes for the whole:\n%s", text)
+	if text := firm.ok("audit", "first"); !strings.Contains(text, fmt.Sprintf("in all 3 runs together is %d groups", largest)) {
+		t.Errorf("the first run's audit does not count the others:\n%s", text)
 	}
 	bundle := func(job string) string {
 		path := filepath.Join(t.TempDir(), job)

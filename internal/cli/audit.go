@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +31,8 @@ type auditResult struct {
 	Given    *given    `json:"given,omitempty"`
 	Kept     string    `json:"kept,omitempty"`
 	Saved    string    `json:"saved,omitempty"`
+
+	shares shares
 }
 
 // given is all that one owner could read.
@@ -44,7 +48,7 @@ func givenTo(report *audit.Report, enrollment uint32) *given {
 	if enrollment == 0 || report.Recount == nil {
 		return nil
 	}
-	enrollments, groups := report.GivenTo(ident.Enrollment(enrollment))
+	enrollments, groups := wholeRecount(report).GivenTo(ident.Enrollment(enrollment))
 	return &given{Enrollments: enrollments, Groups: append([]uint32{}, groups...)}
 }
 
@@ -63,7 +67,7 @@ func (g *given) show(p *page) {
 func (a *app) auditCommand() *cobra.Command {
 	var flags auditFlags
 	cmd := &cobra.Command{
-		Use:   "audit JOB | --bundle FILE",
+		Use:   "audit JOB... | --bundle FILE",
 		Short: "Verify a job's draws, cap and checks from its signed record",
 		Long: "Check the cluster's signed record of a job: repeat every draw, recount what every owner could read,\n" +
 			"and confirm that independent owners agreed on every result.\n" + jobHelp + `
@@ -71,26 +75,30 @@ func (a *app) auditCommand() *cobra.Command {
 Each audit keeps a signed checkpoint in the job's folder, and fails if a later history contradicts it.
 --save writes a bundle that anyone can verify with --bundle, offline. It holds no document, document ID, result or key.
 
-The counts of a rerun include the earlier runs of its documents, which are audited too as far as the cluster still has
-them. Offline, or for a run that was deleted, pass their bundles with --earlier-run.
+The conclusion counts all runs of the job's documents, which are audited too as far as the cluster still has them.
+Offline, or for a run that was deleted, pass the earlier runs' bundles with --earlier-run.
+Several jobs, such as a matter's batches, give one figure: the most that one owner could read of them all.
 
 The exit code is 1 if the record is not genuine or shows a rule broken. If the rules were kept, but a merge has shown
 an owner to be over the cap or a check not to be independent, the verdict is "qualified". The exit code is then 8
 if the cap was exceeded, and otherwise 0.`,
 		Example: `  capline audit 3fa9
+  capline audit batch-1 batch-2
   capline audit 3fa9 --owner 17
   capline audit 3fa9 --save matter-17.bundle
   capline audit --bundle matter-17.bundle --cluster FINGERPRINT --against last-week.bundle`,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			known, err := flags.known()
 			switch {
 			case err != nil:
 				return err
-			case (len(args) == 1) == (flags.bundle != ""):
+			case (len(args) > 0) == (flags.bundle != ""):
 				return usageErrorf("name either a job, or a saved bundle with --bundle; see `capline audit --help`")
 			case len(args) == 1:
-				return a.auditJob(cmd.Context(), args[0], known, flags)
+				return a.auditOne(cmd.Context(), args[0], known, flags)
+			case len(args) > 1:
+				return a.auditMatter(cmd.Context(), args, known, flags)
 			}
 			return a.auditBundle(cmd.Context(), known, flags)
 		},
@@ -153,10 +161,10 @@ func (a *app) auditBundle(ctx context.Context, known audit.Known, flags auditFla
 	if err != nil {
 		return err
 	}
-	return a.showAudit(auditResult{Report: report, Given: givenTo(report, flags.owner)})
+	return a.showAudit(auditResult{Report: report, Opinion: report.Opinion(), Given: givenTo(report, flags.owner)})
 }
 
-func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, flags auditFlags) error {
+func (a *app) auditOne(ctx context.Context, arg string, known audit.Known, flags auditFlags) error {
 	c, id, err := a.connectToJob(ctx, arg, profile.Customer)
 	if err != nil {
 		return err
@@ -167,30 +175,52 @@ func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, flags
 			return err
 		}
 	}
-	folder, kept, err := a.recall(id, &known)
+	result, err := a.auditJob(ctx, c, id, known, flags)
 	if err != nil {
 		return err
+	}
+	return a.showAudit(result)
+}
+
+func (a *app) auditJob(ctx context.Context, c *client.Client, id client.JobID, known audit.Known, flags auditFlags) (result auditResult, _ error) {
+	folder, kept, err := a.recall(id, &known)
+	if err != nil {
+		return result, err
 	}
 	if known.Cluster == (ident.Hash{}) {
 		known.Cluster = c.Caller().Token().Cluster.Attest
 	}
 	report, bundle, err := audit.Job(ctx, c, known)
 	if err != nil {
-		return err
+		return result, err
 	}
-	result := auditResult{Report: report, Given: givenTo(report, flags.owner), Saved: flags.save}
+	result = auditResult{Report: report, Opinion: report.Opinion(), Given: givenTo(report, flags.owner), Saved: flags.save}
 	if result.Kept, err = folder.Keep(report, bundle, kept); err == nil && flags.save != "" {
 		err = safefile.Write(flags.save, bundle.Encode())
 	}
 	if err != nil {
-		return exitErrorf(exitFailed, "the audit's verdict is %q, but saving its record failed: %w", report.Verdict, err)
+		return result, exitErrorf(exitFailed, "the audit's verdict is %q, but saving its record failed: %w", report.Verdict, err)
 	}
-	// The verdict stands without the folder, and a record of other terms than the job's has failed.
-	if local, err := a.openJob(id); err == nil && report.Verdict != audit.Failed && report.Terms.Groups == local.Terms().Groups {
-		if sizes, err := local.Sizes(); err != nil {
+	if report.Verdict == audit.Failed {
+		return result, nil
+	}
+	if result.Given != nil && restsOnClustersWord(report) {
+		told, err := c.GivenTo(ctx, id, strconv.Itoa(int(flags.owner)))
+		if err != nil {
+			return result, err
+		}
+		result.Given.Groups = append([]uint32{}, told.Groups...)
+	}
+	return result, a.measure(ctx, c, &result)
+}
+
+// measure adds each owner's share to an audit, in documents too if this profile has the job's folder. The verdict stands without it.
+func (a *app) measure(ctx context.Context, c *client.Client, result *auditResult) (err error) {
+	var sizes client.Sizes
+	local, unread := a.openJob(result.Job)
+	if unread == nil && result.Terms.Groups == local.Terms().Groups {
+		if sizes, err = local.Sizes(); err != nil {
 			a.notef("The exposure cannot be given in documents: %v", err)
-		} else {
-			result.Exposure = actualExposure(local, sizes, report.Recount)
 		}
 		if result.Given != nil {
 			if result.Given.Documents, err = local.DocumentIDs(result.Given.Groups); err != nil {
@@ -198,7 +228,10 @@ func (a *app) auditJob(ctx context.Context, arg string, known audit.Known, flags
 			}
 		}
 	}
-	return a.showAudit(result)
+	if result.shares, err = sharesOf(ctx, c, result.Report, local, sizes); sizes.Documents != nil {
+		result.Exposure = result.shares.largest(sizes.Whole())
+	}
+	return err
 }
 
 func refuseToShareSeed(ctx context.Context, c *client.Client, id client.JobID) error {
@@ -231,7 +264,6 @@ func (a *app) recall(id client.JobID, known *audit.Known) (audit.Folder, []audit
 }
 
 func (a *app) showAudit(result auditResult) error {
-	result.Opinion = result.Report.Opinion()
 	err := a.emit(result, func(p *page) {
 		p.linef("%s", result.Opinion.Conclusion)
 		if result.Exposure != nil {
@@ -256,13 +288,17 @@ func (a *app) showAudit(result auditResult) error {
 			p.row("Bundle saved in", result.Saved)
 		}
 	})
-	if err == nil && result.Verdict == audit.Failed {
+	return cmp.Or(err, result.outcome())
+}
+
+func (result auditResult) outcome() error {
+	if result.Verdict == audit.Failed {
 		return exitErrorf(exitFailed, "the audit failed its %s check: keep the evidence, and put it to the cluster's operator", result.Violation.Rule)
 	}
-	if err == nil && len(result.Overruns) > 0 {
+	if _, overruns := result.Report.Exposure(); len(overruns) > 0 {
 		return exitErrorf(exitOverCap, "the cap was exceeded")
 	}
-	return err
+	return nil
 }
 
 func listUnder(p *page, heading string, items []string) {

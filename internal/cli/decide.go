@@ -12,6 +12,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/job"
 )
@@ -81,7 +82,7 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 	case err != nil:
 		return err
 	case status.State == client.Cancelled:
-		return exitErrorf(exitFailed, "a cancelled job cannot go on: `capline rerun %s --failed` runs what it lacks under the same cap, and `capline finish %[1]s PATH` does so on this machine", words.ShortID(id))
+		return exitErrorf(exitFailed, "a cancelled job cannot go on: %s", jobtext.Remedy(status))
 	case status.State != client.Held:
 		a.notef("The job is not waiting for your decision.")
 	case notice != 0 && notice != status.Notice:

@@ -70,10 +70,10 @@ func (r statusReport) print(p *page) {
 	}
 	p.row("Cap", capText(t))
 	p.row("Limit", r.limitText())
-	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all",
-		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read")))
+	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all%s",
+		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read"), jobtext.OverRuns(r.JobStatus)))
 	if r.LatestRun != (client.JobID{}) {
-		p.row("Run again", fmt.Sprintf("last as job %s; owners have read more of these documents than is counted here", words.ShortID(r.LatestRun)))
+		p.row("Run again", "last as job "+words.ShortID(r.LatestRun))
 	}
 	p.row("Function", fmt.Sprintf("%s; %s must agree", t.Function, words.Count(t.Quorum(), "owner")))
 	if r.EndedMs != 0 {
@@ -98,7 +98,7 @@ func (r statusReport) limitText() string {
 		text = words.Count(r.Limit, "group") + ", LIFTED above half the cap because the job could not finish otherwise"
 	}
 	if r.LargestExposure > r.Limit {
-		text += "; an owner who has read more, under an earlier limit or before a merge, gets nothing"
+		text += "; an owner who has read more, under another limit or before a merge, gets nothing"
 	}
 	return text
 }

@@ -11,6 +11,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/customer/audit"
 	"capline/internal/customer/intake"
+	"capline/internal/proto/ident"
 )
 
 // An exposure is the most that any one owner may read, or could read, of a job's input.
@@ -31,18 +32,57 @@ func worstExposure(sizes client.Sizes, groups uint32) *exposure {
 	return &exposure{sizes.Most(groups), sizes.Whole()}
 }
 
-// actualExposure has the most groups, the most documents and the most bytes that any owner could read.
-func actualExposure(local *client.Job, sizes client.Sizes, recount *audit.Recount) *exposure {
-	e := &exposure{Whole: sizes.Whole()}
-	for _, owner := range recount.Exposures {
-		_, groups := recount.GivenTo(owner.Owner)
-		size := local.SizeOf(sizes, groups)
+// shares has what each owner could read, by its lowest enrollment.
+type shares map[ident.Enrollment]client.Size
+
+func plus(a, b client.Size) client.Size {
+	return client.Size{Groups: a.Groups + b.Groups, Documents: a.Documents + b.Documents, Bytes: a.Bytes + b.Bytes}
+}
+
+// largest has the most groups, the most documents and the most bytes that any owner could read.
+func (s shares) largest(whole client.Size) *exposure {
+	e := &exposure{Whole: whole}
+	for _, size := range s {
 		e.Most = client.Size{Groups: max(e.Most.Groups, size.Groups), Documents: max(e.Most.Documents, size.Documents), Bytes: max(e.Most.Bytes, size.Bytes)}
 	}
 	return e
 }
 
-// auditedExposure is actualExposure for a job that has not been audited yet. sizes may be empty.
+// restsOnClustersWord reports whether the run that counts all others was deleted.
+func restsOnClustersWord(report *audit.Report) bool {
+	return report.AllRuns != nil && !report.AllRuns.Audited
+}
+
+// wholeRecount is the one that counts the most runs.
+func wholeRecount(report *audit.Report) *audit.Recount {
+	if report.AllRuns != nil && report.AllRuns.Audited {
+		return report.AllRuns.Recount
+	}
+	return report.Recount
+}
+
+// sharesOf counts all runs of an audited job's documents. With no sizes it counts only groups.
+func sharesOf(ctx context.Context, c *client.Client, report *audit.Report, local *client.Job, sizes client.Sizes) (shares, error) {
+	all, recount := shares{}, wholeRecount(report)
+	if restsOnClustersWord(report) {
+		// It tells how many groups and not which, so each owner is taken to have the largest.
+		list, err := c.Exposures(ctx, report.Job, 0)
+		most := sizes.Bounds()
+		for _, e := range list.Exposures {
+			all[e.Owner] = most(e.Groups)
+		}
+		return all, err
+	}
+	for _, e := range recount.Exposures {
+		if all[e.Owner] = (client.Size{Groups: int64(e.Groups)}); sizes.Documents != nil {
+			_, groups := recount.GivenTo(e.Owner)
+			all[e.Owner] = local.SizeOf(sizes, groups)
+		}
+	}
+	return all, nil
+}
+
+// auditedExposure audits a job, and returns the most that any owner could read of it. sizes may be empty.
 func auditedExposure(ctx context.Context, c *client.Client, local *client.Job, sizes client.Sizes) (*exposure, error) {
 	report, _, err := audit.Job(ctx, c, audit.Known{Job: local.ID(), Manifests: local.Manifests()})
 	if err == nil && report.Recount == nil {
@@ -54,7 +94,8 @@ func auditedExposure(ctx context.Context, c *client.Client, local *client.Job, s
 	if err != nil {
 		return nil, err
 	}
-	return actualExposure(local, sizes, report.Recount), nil
+	all, err := sharesOf(ctx, c, report, local, sizes)
+	return all.largest(sizes.Whole()), err
 }
 
 // String writes "30 of 6,046 documents (0.5%) and 1.1 MB of 32 MB (3.4%)".

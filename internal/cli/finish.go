@@ -78,7 +78,9 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		if err != nil {
 			return nil, usageErrorf("%w: give the input that was submitted", err)
 		}
-		if i := slices.IndexFunc(rows, func(row uint32) bool { return likeness != nil && likeness[row] != sent.Same && likeness[row] != sent.Namesake }); i >= 0 && group < local.Terms().Groups {
+		if i := slices.IndexFunc(rows, func(row uint32) bool {
+			return likeness != nil && likeness[row] != sent.Same && likeness[row] != sent.Namesake
+		}); i >= 0 && group < local.Terms().Groups {
 			return nil, usageErrorf("document %q is not as it was when the job was submitted: give that input, with the same flags for reading it", ids[i])
 		}
 		return docs, nil

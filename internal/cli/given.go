@@ -10,77 +10,103 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
-	"capline/internal/cli/profile"
 )
 
-// A givenReport is what given prints with --json.
+// A givenReport is what one owner was given of one upload.
 type givenReport struct {
+	Job client.JobID `json:"job"`
 	client.Given
 	Documents []string `json:"documents"`
+	terms     client.Terms
 }
 
 func (a *app) givenCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "given JOB OWNER",
+		Use:   "given JOB... OWNER",
 		Short: "List the documents that one owner was given, over all their runs",
 		Long: `List, as CSV, every document of a job that one owner got the key to, in any run, whether or not it did the work.
+Several jobs, such as a matter's batches, give one list, with a column for the job, and one figure.
 OWNER is the name or the number of any of its enrollments. "capline audit JOB --json" has the numbers of all who read any.
 ` + jobHelp,
-		Example: "  capline given mail alice > alice.csv\n  capline given mail 412 --json",
-		Args:    cobra.ExactArgs(2),
+		Example: "  capline given mail alice > alice.csv\n  capline given batch-1 batch-2 412 --json",
+		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
-			if err != nil {
-				return err
-			}
-			return a.given(cmd.Context(), c, id, args[1])
+			return a.given(cmd.Context(), args[:len(args)-1], args[len(args)-1])
 		},
 	}
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) given(ctx context.Context, c *client.Client, id client.JobID, owner string) error {
-	given, err := c.GivenTo(ctx, id, owner)
+func (a *app) given(ctx context.Context, names []string, owner string) error {
+	c, jobs, err := a.connectToUploads(ctx, names)
 	if err != nil {
 		return err
 	}
-	local, err := a.openJob(id)
-	if err != nil {
-		return err
+	reports := make([]givenReport, len(jobs))
+	var documents, groups, runs int
+	var allGroups, caps int64
+	for i, j := range jobs {
+		if reports[i], err = a.givenOf(ctx, c, j.ID, owner); err != nil {
+			return err
+		}
+		r := &reports[i]
+		documents, groups, runs = documents+len(r.Documents), groups+len(r.Groups), runs+r.Runs
+		allGroups, caps = allGroups+int64(r.terms.Groups), caps+int64(r.terms.Cap)
 	}
-	ids, err := local.DocumentIDs(given.Groups)
-	if err != nil {
-		return err
-	}
-	report := givenReport{given, []string{}}
-	for _, group := range given.Groups {
-		report.Documents = append(report.Documents, ids[group]...)
-	}
-	slices.Sort(report.Documents)
-	if a.json {
-		err = writeJSON(a.stdout, report)
-	} else {
-		err = writeIDs(a.stdout, report.Documents)
-		a.notef("Owner %s was given %s, in %s of the %s, over %s. The cap is %s.", owner, words.Count(len(report.Documents), "document"), words.Number(len(given.Groups)),
-			words.Count(local.Terms().Groups, "group"), words.Count(given.Runs, "run"), words.Count(local.Terms().Cap, "group"))
+	switch several := len(names) > 1; {
+	case a.json && several:
+		err = writeJSON(a.stdout, map[string]any{"document_count": documents, "group_count": groups, "cap_groups": caps, "uploads": reports})
+	case a.json:
+		err = writeJSON(a.stdout, reports[0])
+	default:
+		err = writeIDs(a.stdout, reports, several)
+		capIs := "The cap is"
+		if len(reports) > 1 {
+			capIs = "The caps add up to"
+		}
+		a.notef("Owner %s was given %s, in %s of the %s, over %s. %s %s.", owner, words.Count(documents, "document"), words.Number(groups),
+			words.Count(allGroups, "group"), words.Count(runs, "run"), capIs, words.Count(caps, "group"))
 	}
 	switch {
 	case err != nil:
 		return err
-	case len(given.Groups) > int(local.Terms().Cap):
+	case slices.ContainsFunc(reports, func(r givenReport) bool { return len(r.Groups) > int(r.terms.Cap) }):
 		return exitErrorf(exitOverCap, "a merge has shown that this owner read more than the cap")
-	case given.Partial:
+	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.Partial }):
 		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap")
 	}
 	return nil
 }
 
-func writeIDs(w io.Writer, ids []string) error {
+func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, owner string) (report givenReport, err error) {
+	if report.Given, err = c.GivenTo(ctx, id, owner); err != nil {
+		return report, err
+	}
+	local, err := a.openJob(id)
+	if err != nil {
+		return report, err
+	}
+	ids, err := local.DocumentIDs(report.Groups)
+	report.Job, report.terms, report.Documents = id, local.Terms(), []string{}
+	for _, group := range report.Groups {
+		report.Documents = append(report.Documents, ids[group]...)
+	}
+	slices.Sort(report.Documents)
+	return report, err
+}
+
+func writeIDs(w io.Writer, reports []givenReport, withJob bool) error {
+	columns := 1
+	if withJob {
+		columns++
+	}
 	table := csvTable{out: csv.NewWriter(w), onTerminal: isTerminal(w)}
-	rows := [][]string{{"id"}}
-	for _, id := range ids {
-		rows = append(rows, []string{table.cell(id)})
+	rows := [][]string{[]string{"id", "job"}[:columns]}
+	for _, report := range reports {
+		for _, id := range report.Documents {
+			rows = append(rows, []string{table.cell(id), report.Job.String()}[:columns])
+		}
 	}
 	return table.out.WriteAll(rows)
 }

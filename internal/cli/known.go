@@ -218,8 +218,8 @@ func (job earlierJob) advice(status client.JobStatus) string {
 		return fmt.Sprintf("No owner has been given any yet, so after `capline cancel %s` they can be submitted on other terms", id)
 	case !status.State.Ended():
 		return "Once it has ended, " + rerun
-	case !jobtext.CanRerun(status.Status):
-		return fmt.Sprintf("`capline finish %s PATH` runs what it lacks on this machine", id)
+	case !jobtext.CanRerun(status):
+		return jobtext.Remedy(status)
 	}
 	return rerun
 }

@@ -9,6 +9,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
+	"capline/internal/proto/job"
 )
 
 // A planReport is what plan prints.
@@ -19,18 +20,22 @@ type planReport struct {
 	SmallestCap share `json:"smallest_cap,omitempty"`
 	// Exposure is the most that the cap lets one owner read, if there is an input.
 	Exposure *exposure `json:"exposure,omitempty"`
+	// AllRuns weighs the runs that were asked about together.
+	AllRuns *job.RunsPlan `json:"all_runs,omitempty"`
 }
 
 func (a *app) planCommand() *cobra.Command {
 	var (
 		flags          jobFlags
 		groups, owners int
+		runs           = positive(1)
 	)
 	cmd := &cobra.Command{
 		Use:   "plan [PATH]",
 		Short: "Say whether the fleet can run a job under its cap, before anything is uploaded",
 		Long:  "Say whether the owners seen in the last day are enough for a job. Only its size and terms are sent.\n\n" + inputHelp,
 		Example: `  capline plan ./mail
+  capline plan ./mail --runs 5
   capline plan --groups 600000 --cap 0.5% --owners 1000`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -49,13 +54,14 @@ func (a *app) planCommand() *cobra.Command {
 				groups = len(sizes.Documents)
 			}
 			if !cmd.Flags().Changed("owners") {
-				return a.plan(cmd.Context(), options, groups, sizes, nil)
+				return a.plan(cmd.Context(), options, groups, sizes, int(runs), nil)
 			}
-			return a.plan(cmd.Context(), options, groups, sizes, &owners)
+			return a.plan(cmd.Context(), options, groups, sizes, int(runs), &owners)
 		},
 	}
 	cmd.Flags().IntVar(&groups, "groups", 0, "plan for this many groups, in place of a PATH")
 	cmd.Flags().IntVar(&owners, "owners", 0, "plan for this many owners, with no cluster")
+	cmd.Flags().Var(&runs, "runs", "plan for this many whole runs of the documents, which share their cap")
 	flags.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
@@ -75,7 +81,7 @@ func (a *app) sizesAt(ctx context.Context, path string, flags jobFlags, options 
 	return sizesOf(arranged.sent), nil
 }
 
-func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, sizes client.Sizes, owners *int) error {
+func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, sizes client.Sizes, runs int, owners *int) error {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return err
@@ -92,6 +98,9 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, s
 	if sizes.Documents != nil {
 		report.Exposure = worstExposure(sizes, terms.Cap)
 	}
+	if plan.Refusal == "" {
+		report.AllRuns = new(terms.PlanRuns(runs, plan.Owners))
+	}
 	if err := a.emit(report, report.print); err != nil {
 		return err
 	}
@@ -100,6 +109,8 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, s
 		return exitErrorf(exitHeld, "the job would be refused")
 	case plan.OwnersMissing > 0:
 		return exitErrorf(exitHeld, "the job would be held")
+	case report.AllRuns.OwnersMissing > 0:
+		return exitErrorf(exitHeld, "a rerun could be held")
 	}
 	return nil
 }
@@ -118,7 +129,9 @@ func (r planReport) print(p *page) {
 		p.row("Reads", words.Number(r.Reads)+", by "+words.Count(t.ReadsPerGroup(), "different owner")+" for each group")
 		p.row("Owners", words.Number(r.Owners)+"; the job takes at least "+words.Number(r.OwnersNeeded))
 	}
-	r.printVerdict(p)
+	if r.printVerdict(p); r.AllRuns != nil {
+		printRuns(p, *r.AllRuns)
+	}
 }
 
 func (r planReport) printVerdict(p *page) {

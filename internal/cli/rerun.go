@@ -14,11 +14,11 @@ import (
 )
 
 type rerunFlags struct {
-	options            client.RerunOptions
-	run                functionFlags
-	builtIn, noCombine bool
-	wait               waitFlag
-	given              func(flag string) bool
+	options                    client.RerunOptions
+	run                        functionFlags
+	builtIn, noCombine, dryRun bool
+	wait                       waitFlag
+	given                      func(flag string) bool
 }
 
 func (a *app) rerunCommand() *cobra.Command {
@@ -33,6 +33,7 @@ The function and the terms are JOB's, but for those that you give. With --failed
 label are run, and the rerun's results include JOB's for the rest.
 ` + jobHelp,
 		Example: `  capline rerun mail --function second.wasm --name mail-2 --wait
+  capline rerun mail --dry-run
   capline rerun mail-2 --failed --function mended.wasm
   capline rerun mail-2 --failed --function-memory 1024`,
 		Args: cobra.ExactArgs(1),
@@ -42,8 +43,13 @@ label are run, and the rerun's results include JOB's for the rest.
 				return err
 			}
 			flags.given = cmd.Flags().Changed
+			if flags.dryRun {
+				return a.planRerun(cmd.Context(), c, id, flags)
+			}
 			report, err := a.rerun(cmd.Context(), c, id, flags)
-			if err != nil {
+			if errors.Is(err, client.ErrNothingFailed) {
+				return a.printNothingRun(report, flags.wait)
+			} else if err != nil {
 				return err
 			}
 			return a.afterSubmit(cmd.Context(), c, report, flags.wait)
@@ -58,7 +64,9 @@ label are run, and the rerun's results include JOB's for the rest.
 	set.BoolVar(&flags.noCombine, "no-combine", false, "sum the results up on this machine, which halves what volunteers read")
 	set.Float64Var(&o.Weight, "weight", 0, "the job's share of the fleet, relative to your other jobs")
 	flags.wait.addTo(cmd, "wait", "", "follow the job until it ends or needs your decision")
+	set.BoolVar(&flags.dryRun, "dry-run", false, "only say whether the owners have room for it")
 	flags.run.addTo(cmd)
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	cmd.MarkFlagsMutuallyExclusive("function", "built-in")
 	a.addTokenFlag(cmd)
 	return cmd
@@ -81,7 +89,7 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 	case errors.Is(err, client.ErrNothingFailed):
 		a.notef("Nothing was run: in job %s, %v.", words.ShortID(id), err)
 		report.Folder, report.Existing = local.Dir(), true
-		return report, nil
+		return report, err
 	case err != nil:
 		return report, err
 	case rerun.Existing:
@@ -91,6 +99,14 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 		a.notef("The rerun's secret is in %s\nBack that folder up, with those of the earlier runs.", rerun.Job.Dir())
 	}
 	return submitReport{JobStatus: rerun.Status, Folder: rerun.Job.Dir(), Existing: rerun.Existing}, nil
+}
+
+// printNothingRun has no job to wait for. One that was waited for would have told of an overrun, and so does this.
+func (a *app) printNothingRun(report submitReport, wait waitFlag) error {
+	if err := a.printJobID(report); err != nil || !wait.on || len(report.Overruns) == 0 {
+		return err
+	}
+	return overCap(report.ID)
 }
 
 // optionsFor keeps of the job's own function whatever the flags do not change.

@@ -9,6 +9,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 )
 
@@ -117,16 +118,19 @@ func (a *app) writeResults(ctx context.Context, c *client.Client, flags labelFla
 	if err != nil {
 		return err
 	}
+	var remedy string
 	for _, local := range jobs {
 		if status, err := c.Status(ctx, local.ID()); err != nil {
 			return err
 		} else if len(status.Overruns) > 0 {
 			return overCap(local.ID())
+		} else if remedy == "" || local.ID() == report.unsound {
+			remedy = jobtext.Remedy(status)
 		}
 	}
 	if report.Problems > 0 && !partial {
-		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. `capline rerun %s --failed` runs them again under the same cap, and `capline finish %[2]s PATH` on this machine. Both take --function for a mended one",
-			words.Count(report.Problems, "document"), words.ShortID(report.unsound))
+		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. %s. Add --function for a mended one",
+			words.Count(report.Problems, "document"), remedy)
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (a *app) followStatus(ctx context.Context, c *client.Client, id client.JobI
 	if err != nil {
 		return err
 	}
-	return outcome(status)
+	return a.outcomeHere(ctx, c, status)
 }
 
 // follow shows a job's progress until it ends or needs its customer. Once the cluster has answered,
@@ -216,6 +216,9 @@ func printJobs(p *page, jobs []client.JobStatus) {
 			continue
 		}
 		exposure := fmt.Sprintf("%s/%s", words.Number(j.LargestExposure), words.Number(j.Terms.Cap))
+		if j.ExposureIncomplete {
+			exposure = "at least " + exposure
+		}
 		if len(j.Overruns) > 0 {
 			exposure += " OVER"
 		}

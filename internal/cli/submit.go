@@ -146,6 +146,9 @@ func (s *submission) prepare(ctx context.Context, scanned *intake.Input) error {
 	if err != nil {
 		return err
 	}
+	if book.MadeKey {
+		s.notef("This profile now has the key to your record of sent documents. Colleagues need it to submit: `capline login --share` prints a login for them.")
+	}
 	fates := make([]fate, scanned.Documents)
 	switch existing, exists := past.jobWithAll(request); {
 	case past.known == 0:
@@ -276,7 +279,7 @@ func (a *app) afterSubmit(ctx context.Context, c *client.Client, report submitRe
 		report.JobStatus = status
 	}
 	if waitErr == nil {
-		waitErr = outcome(status)
+		waitErr = a.outcomeHere(ctx, c, status)
 		a.notePage(a.describe(status, false).print)
 	}
 	if a.json {

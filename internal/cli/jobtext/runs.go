@@ -1,8 +1,34 @@
 package jobtext
 
-import "capline/internal/proto/job"
+import (
+	"fmt"
 
-// CanRerun reports whether an upload that has ended is whole, and has a record of who read it.
-func CanRerun(s job.Status) bool {
-	return s.Terms.Documents > 0 && s.Stored == s.Terms.Groups && !job.EndedByRestore(s.Reason)
+	"capline/internal/base/words"
+	"capline/internal/proto/api"
+)
+
+// CanRerun reports whether a job's documents were uploaded whole, by a release that has reruns, and still have their record of who read them.
+func CanRerun(s api.JobStatus) bool {
+	return s.Terms.Documents > 0 && (s.Rerun != nil || s.Stored == s.Terms.Groups) && !s.ExposureIncomplete && !s.Released
+}
+
+// Remedy names the commands that can give a job the labels that it lacks.
+func Remedy(s api.JobStatus) string {
+	id := words.ShortID(s.ID)
+	finish := fmt.Sprintf("`capline finish %s PATH` runs what it lacks on this machine", id)
+	if !CanRerun(s) || !s.State.Ended() {
+		return finish
+	}
+	return fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", finish, id)
+}
+
+// OverRuns ends a sentence on exposure with what it counts, unless that is all of a single run.
+func OverRuns(s api.JobStatus) (text string) {
+	if s.Runs > 1 {
+		text = fmt.Sprintf(", over all %d runs", s.Runs)
+	}
+	if s.ExposureIncomplete {
+		text += "; part of the record is lost, so an owner may have read more, up to the cap"
+	}
+	return text
 }

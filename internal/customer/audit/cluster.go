@@ -61,29 +61,36 @@ func fetchRuns(ctx context.Context, cluster Cluster, known Known, bundle *Bundle
 }
 
 // Job fetches and verifies the bundle of known.Job, and compares it with the status and results that the cluster shows.
-// It fetches too the earlier runs of a rerun that known.Runs lacks.
+// It fetches too the earlier runs of a rerun that known.Runs lacks, and the run that has the exposure over all of them.
 func Job(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundle, error) {
+	report, bundle, status, err := oneRun(ctx, cluster, known)
+	if err == nil && report.Violation == nil {
+		err = report.conclude(report.countAllRuns(ctx, cluster, known, status))
+	}
+	return report, bundle, err
+}
+
+func oneRun(ctx context.Context, cluster Cluster, known Known) (_ *Report, _ *Bundle, status client.JobStatus, _ error) {
 	bundle, err := Fetch(ctx, cluster, known.Job)
 	if err == nil {
 		known.Runs, err = fetchRuns(ctx, cluster, known, bundle)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, status, err
 	}
 	groups, stop := gatherGroups(ctx, cluster, known.Job)
 	defer stop()
 	report, replayed, err := verify(ctx, bundle, known)
-	if replayed != nil {
-		err = report.conclude(report.compareShown(ctx, cluster, replayed, groups))
+	if replayed == nil {
+		return report, bundle, status, err
 	}
-	return report, bundle, err
+	if status, err = cluster.Status(ctx, report.Job); err == nil {
+		err = report.conclude(report.compareShown(ctx, cluster, status, replayed, groups))
+	}
+	return report, bundle, status, err
 }
 
-func (report *Report) compareShown(ctx context.Context, cluster Cluster, replayed *replay, groups iter.Seq2[job.Result, error]) error {
-	status, err := cluster.Status(ctx, report.Job)
-	if err != nil {
-		return err
-	}
+func (report *Report) compareShown(ctx context.Context, cluster Cluster, status client.JobStatus, replayed *replay, groups iter.Seq2[job.Result, error]) error {
 	report.LatestRun = status.LatestRun
 	if err := report.compareStatus(status.Status); err != nil {
 		return err

@@ -44,19 +44,14 @@ func (report *Report) share(groups uint32) string {
 }
 
 func (report *Report) conclusion() string {
-	var over string
-	if rerun := report.Rerun; rerun != nil && rerun.Whole {
-		over = fmt.Sprintf(" in all %d runs together", len(rerun.Audited)+1)
-	} else if rerun != nil {
-		over = " in this run and all earlier ones together"
-	}
+	largest, overruns := report.Exposure()
 	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read%s is %s. The cap is %s.",
-		words.Count(report.Terms.Groups, "group"), over, report.share(report.LargestExposure()), report.share(report.Terms.Cap))
+		words.Count(report.Terms.Groups, "group"), report.over(), report.share(largest), report.share(report.Terms.Cap))
 	if report.Verdict == Verified {
 		return "VERIFIED. The cluster followed every rule. " + exposure
 	}
 	shortfall := "some results lack an independent check"
-	if len(report.Overruns) > 0 {
+	if len(overruns) > 0 {
 		shortfall = "THE CAP WAS EXCEEDED"
 	}
 	return fmt.Sprintf("QUALIFIED. The cluster followed every rule, but volunteers who enrolled separately were later found to be one owner, and so %s. %s",
@@ -65,10 +60,9 @@ func (report *Report) conclusion() string {
 
 func (report *Report) findings() (findings []string) {
 	add := func(format string, args ...any) { findings = append(findings, fmt.Sprintf(format, args...)) }
-	if report.LatestRun != (ident.Job{}) {
-		add("Run again: these documents have had later runs, which this audit does not count. The audit of the last, job %v, covers them all.", report.LatestRun)
-	}
-	for _, overrun := range report.Overruns {
+	findings, _ = report.aboutOtherRuns()
+	_, overruns := report.Exposure()
+	for _, overrun := range overruns {
 		decision := "No decision by the customer to go on is recorded."
 		if overrun.Acknowledged {
 			decision = "The record shows that the job was resumed without this owner."
@@ -144,6 +138,7 @@ func (report *Report) checked() []string {
 }
 
 func (report *Report) limits() (limits []string) {
+	_, limits = report.aboutOtherRuns()
 	if !report.ClusterPinned {
 		limits = append(limits, "Who signed was not checked, and anyone can sign a record of their own. Compare the cluster's fingerprint with one from a source that you trust.")
 	}

@@ -39,6 +39,10 @@ type Report struct {
 	Records            int    `json:"records"`
 	EarlierCheckpoints int    `json:"earlier_checkpoints"`
 
+	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
+	AllRuns    *AllRuns `json:"all_runs,omitempty"`
+	Incomplete bool     `json:"exposure_incomplete,omitempty"`
+
 	// Recount is nil if the transcript could not be replayed to its end.
 	*Recount
 }

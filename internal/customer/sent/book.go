@@ -34,6 +34,9 @@ const (
 
 // A Book is a folder of lists, and what the cluster said of them when it was opened. Many processes may share the folder.
 type Book struct {
+	// MadeKey tells that the account got its key from this book.
+	MadeKey bool
+
 	dir    string
 	caller *api.Caller
 	keys   *Keyring

@@ -89,7 +89,9 @@ func (b *Book) EnsureKey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return b.findKey()
+	err = b.findKey()
+	b.MadeKey = b.key == key
+	return err
 }
 
 // ensureKeyFile returns the key in a file, which is fresh if there was none.

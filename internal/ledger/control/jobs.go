@@ -45,12 +45,18 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		ID: id, Name: bound.Name, Shard: bound.Shard, Manifest: bound.Order.Manifest,
 		Archived: bound.Place == directory.Archived, Status: found.Status, Rerun: bound.Order.Rerun,
 	}
+	if err == nil {
+		var all count
+		all, err = c.countAllRuns(ctx, &bound, query{}, found)
+		all.show(&status)
+	}
 	var overrun []ident.Enrollment
 	for _, o := range status.Overruns {
 		overrun = append(overrun, o.Enrollments...)
 	}
 	c.directory.inspect(func(state *directory.State) {
 		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, overrun)
+		status.Released = status.State.Ended() && status.Reads == 0 && state.Released(bound.Order.Input())
 		if runs := state.Runs(bound.Order.Input()); runs[len(runs)-1].Order.ID != id {
 			status.LatestRun = runs[len(runs)-1].Order.ID
 		}
@@ -120,15 +126,14 @@ func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList
 }
 
 func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (api.ExposureList, error) {
-	_, found, err := c.ask(ctx, request.Job, query{Exposures: true})
+	status, all, err := c.exposuresOf(ctx, request.Job)
 	if err != nil {
 		return api.ExposureList{}, err
 	}
-	all := found.Exposures
 	slices.SortFunc(all, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
 	})
-	list := api.ExposureList{Cap: found.Status.Terms.Cap, Limit: found.Status.Limit, Owners: len(all), Exposures: all}
+	list := api.ExposureList{Cap: status.Terms.Cap, Limit: status.Limit, Owners: len(all), Exposures: all}
 	if request.Top > 0 {
 		list.Exposures = all[:min(request.Top, len(all))]
 	}

@@ -76,13 +76,8 @@ func unknownCharges(run ident.Job) error {
 // following ties a rerun to the latest run of its input.
 func (c *caller) following(ctx context.Context, latest *directory.Job, manifest *pack.Manifest) (*job.Rerun, error) {
 	id, input := latest.Order.ID, manifest.Rerun.Job
-	if latest.Place == directory.Live {
-		// One that waits for the register is not found.
-		if _, found, err := c.ask(ctx, id, query{}); err != nil && api.CodeOf(err) != api.NotFound {
-			return nil, err
-		} else if !found.Status.State.Ended() {
-			return nil, api.Errorf(api.Refused, "documents have one run at a time, and job %s has not ended: wait for it, or cancel it, which keeps its results", id)
-		}
+	if err := c.checkEnded(ctx, latest); err != nil {
+		return nil, err
 	}
 	after, err := c.keepCharges(ctx, input, id)
 	if err == nil {
@@ -102,6 +97,19 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 	return &job.Rerun{
 		Input: input, After: after, Charges: read.Sum, Readers: read.Readers, Earlier: latest.Order.EarlierRuns() + 1, Completes: manifest.Completes,
 	}, err
+}
+
+func (c *caller) checkEnded(ctx context.Context, run *directory.Job) error {
+	if run.Place != directory.Live {
+		return nil
+	}
+	// One that waits for the register is not found.
+	if _, found, err := c.ask(ctx, run.Order.ID, query{}); err != nil && api.CodeOf(err) != api.NotFound {
+		return err
+	} else if !found.Status.State.Ended() {
+		return api.Errorf(api.Refused, "documents have one run at a time, and job %s has not ended: wait for it, or cancel it, which keeps its results", run.Order.ID)
+	}
+	return nil
 }
 
 // chargesFor shows visit each part of what a rerun inherits from a run.

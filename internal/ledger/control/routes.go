@@ -62,6 +62,7 @@ func routes() map[string]handler {
 	handle(h, api.Leave, quick, (*caller).leave)
 
 	handle(h, api.Plan, quick, (*caller).plan)
+	handle(h, api.PlanRerun, slowPaged, (*caller).planRerun)
 	handle(h, api.Prepare, quick, (*caller).prepare)
 	handle(h, api.Submit, slow, (*caller).submit)
 	handle(h, api.Store, quick, (*caller).store)

@@ -77,6 +77,7 @@ type Server struct {
 	numbers  atomic.Pointer[directory.Numbers]
 	room     *room
 	archives *archiveCache
+	counted  countedCharges
 	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
 	checking *semaphore.Weighted
 	// archiving has a channel for each job that is being archived here, which closes when that ends.

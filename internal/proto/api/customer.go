@@ -19,6 +19,8 @@ var (
 	WhoAmI = Method[None, Who]{Name: "whoami", Roles: []Role{Owner, Customer, Operator}}
 	// Plan weighs the terms against the owners seen in the last day.
 	Plan = Method[job.Terms, job.Plan]{Name: "plan", Roles: watchers}
+	// PlanRerun weighs a further run against what those owners may still read.
+	PlanRerun = Method[PlanRerunRequest, job.RerunPlan]{Name: "plan-rerun", Roles: customers}
 	// Prepare gives a ticket to upload under, and changes nothing.
 	Prepare = Method[PrepareRequest, Prepared]{Name: "prepare", Roles: customers}
 	// Submit answers once the job is open. A repeat gives the same job.
@@ -48,6 +50,13 @@ type Who struct {
 	Now  Moment `json:"now"`
 	// Attest is the cluster's attest.Public, whose AttestPin is in the token.
 	Attest json.RawMessage `json:"attest"`
+}
+
+// A PlanRerunRequest names any run of the documents. Groups counts those that would be run on the Terms.
+type PlanRerunRequest struct {
+	Job    ident.Job `json:"job"`
+	Terms  job.Terms `json:"terms"`
+	Groups uint32    `json:"groups"`
 }
 
 // A PrepareRequest shows the job's secret, so that nobody can get a ticket for another's job.
@@ -100,6 +109,7 @@ type JobRef struct {
 }
 
 // A JobStatus is where a job stands, counting every merge acknowledged before the call, even if the job had ended.
+// Its Reads, Owners, LargestExposure and Overruns count all runs of its documents, later and deleted ones too.
 type JobStatus struct {
 	ID       ident.Job   `json:"id"`
 	Name     string      `json:"name,omitempty"`
@@ -108,10 +118,17 @@ type JobStatus struct {
 	Manifest ident.Hash  `json:"manifest"`
 	Archived bool        `json:"archived,omitempty"`
 	job.Status
-	// Rerun is set if the job runs an earlier one's documents. Its exposures then count those runs too.
+	// Rerun is set if the job runs an earlier one's documents.
 	Rerun *job.Rerun `json:"rerun,omitempty"`
 	// LatestRun is set if the documents have been run again since, even by a job that is deleted.
 	LatestRun ident.Job `json:"latest_run,omitzero"`
+	// Runs counts all runs of the documents. CountedIn is the one whose record has their exposure, if that is not this job's.
+	Runs      int       `json:"runs,omitempty"`
+	CountedIn ident.Job `json:"counted_in,omitzero"`
+	// ExposureIncomplete tells that the cluster has lost part of its record, so that owners may have read more, up to the cap.
+	ExposureIncomplete bool `json:"exposure_incomplete,omitempty"`
+	// Released tells that nobody read the documents, and that they may be submitted again, but not rerun.
+	Released bool `json:"released,omitempty"`
 	// Names has the name of every enrollment in Overruns.
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
 	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.

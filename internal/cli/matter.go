@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/cli/profile"
+	"capline/internal/customer/audit"
+)
+
+// connectToUploads finds the jobs that some arguments name. Of several runs of one upload it takes the latest.
+func (a *app) connectToUploads(ctx context.Context, args []string) (c *client.Client, jobs []client.JobStatus, _ error) {
+	inputOf := func(s client.JobStatus) (client.JobID, uint32) {
+		if s.Rerun != nil {
+			return s.Rerun.Input, s.Rerun.Earlier
+		}
+		return s.ID, 0
+	}
+	for _, arg := range args {
+		connected, id, err := a.connectToJob(ctx, arg, profile.Customer)
+		if err != nil {
+			return nil, nil, err
+		}
+		c = connected
+		status, err := c.Status(ctx, id)
+		if err != nil {
+			return nil, nil, err
+		}
+		input, run := inputOf(status)
+		if i := slices.IndexFunc(jobs, func(j client.JobStatus) bool { other, _ := inputOf(j); return other == input }); i < 0 {
+			jobs = append(jobs, status)
+		} else if _, other := inputOf(jobs[i]); run > other {
+			jobs[i] = status
+		}
+	}
+	return c, jobs, nil
+}
+
+// A matterAudit is the audit of several uploads, such as a matter's batches.
+type matterAudit struct {
+	Verdict    audit.Verdict `json:"verdict"`
+	Conclusion string        `json:"conclusion"`
+	// Exposure is the most that one owner could read of all the uploads together. It is left out if an audit failed,
+	// and has no documents unless this profile has every job's folder.
+	Exposure  *exposure     `json:"exposure,omitempty"`
+	CapGroups int64         `json:"cap_groups"`
+	Audits    []auditResult `json:"audits"`
+}
+
+func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known, flags auditFlags) error {
+	if flags.save != "" || flags.manifest != "" || flags.owner != 0 || len(flags.against)+len(flags.runs) > 0 {
+		return usageErrorf("with several jobs only --cluster applies: audit each by itself for the other flags, and use `capline given` for one owner")
+	}
+	c, jobs, err := a.connectToUploads(ctx, args)
+	if err != nil {
+		return err
+	}
+	matter, total := matterAudit{Verdict: audit.Verified}, shares{}
+	var whole client.Size
+	var failures, overruns error
+	inDocuments := true
+	for _, j := range jobs {
+		result, err := a.auditJob(ctx, c, j.ID, known, flags)
+		if err != nil {
+			return fmt.Errorf("job %s: %w", words.ShortID(j.ID), err)
+		}
+		if err := result.outcome(); exitCode(err) == exitOverCap {
+			overruns = cmp.Or(overruns, fmt.Errorf("job %s: %w", words.ShortID(j.ID), err))
+		} else if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("job %s: %w", words.ShortID(j.ID), err))
+		}
+		if result.Verdict != audit.Verified && matter.Verdict != audit.Failed {
+			matter.Verdict = result.Verdict
+		}
+		for owner, size := range result.shares {
+			total[owner] = plus(total[owner], size)
+		}
+		if inDocuments = inDocuments && result.Exposure != nil; inDocuments {
+			whole = plus(whole, client.Size{Documents: result.Exposure.Whole.Documents, Bytes: result.Exposure.Whole.Bytes})
+		}
+		whole.Groups, matter.CapGroups = whole.Groups+int64(j.Terms.Groups), matter.CapGroups+int64(j.Terms.Cap)
+		result.shares, matter.Audits = nil, append(matter.Audits, result)
+	}
+	if matter.Exposure = total.largest(whole); !inDocuments {
+		matter.Exposure = &exposure{client.Size{Groups: matter.Exposure.Most.Groups}, client.Size{Groups: whole.Groups}}
+	}
+	matter.conclude(overruns != nil)
+	return cmp.Or(a.emit(matter, matter.print), failures, overruns)
+}
+
+func (m *matterAudit) conclude(overCap bool) {
+	if m.Verdict == audit.Failed {
+		m.Conclusion, m.Exposure = "FAILED. Do not rely on these records.", nil
+		return
+	}
+	switch m.Conclusion = "VERIFIED. The cluster followed every rule."; {
+	case overCap:
+		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that A CAP WAS EXCEEDED."
+	case m.Verdict == audit.Qualified:
+		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has left some results without an independent check."
+	}
+	most, whole := m.Exposure.Most.Groups, m.Exposure.Whole.Groups
+	m.Conclusion += fmt.Sprintf(" Of the %s in %s, the most that any one owner of machines could read in all their runs together is %s (%s). The caps add up to %s (%s).",
+		words.Count(whole, "group"), words.Count(len(m.Audits), "upload"), words.Count(most, "group"), words.Percent(most, whole),
+		words.Count(m.CapGroups, "group"), words.Percent(m.CapGroups, whole))
+}
+
+func (m matterAudit) print(p *page) {
+	p.linef("%s", m.Conclusion)
+	if m.Exposure != nil && m.Exposure.Whole.Documents > 0 {
+		p.linef("No owner could read more than %s.", m.Exposure)
+	}
+	for _, result := range m.Audits {
+		p.linef("")
+		p.linef("Job %s: %s", words.ShortID(result.Job), result.Opinion.Conclusion)
+		for _, finding := range result.Opinion.Findings {
+			p.linef("  - %s", finding)
+		}
+	}
+	p.linef("")
+	p.linef("`capline audit JOB` says what was checked of each, and what an audit cannot show.")
+}

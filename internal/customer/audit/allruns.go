@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// AllRuns is the exposure over every run of a job's documents, where the job's own record does not have all of it.
+type AllRuns struct {
+	Runs int `json:"runs"`
+	// CountedIn is the run whose record has it all. Recount is nil if that was deleted, and then the rest is the cluster's word.
+	CountedIn       ident.Job     `json:"counted_in"`
+	Audited         bool          `json:"audited"`
+	LargestExposure uint32        `json:"largest_exposure"`
+	Overruns        []job.Overrun `json:"overruns,omitempty"`
+	Recount         *Recount      `json:"-"`
+}
+
+// countAllRuns audits the run that the status names as having the whole exposure.
+func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known Known, status client.JobStatus) error {
+	if report.Incomplete = status.ExposureIncomplete; status.CountedIn == (ident.Job{}) {
+		return nil
+	}
+	all := &AllRuns{Runs: status.Runs, CountedIn: status.CountedIn, LargestExposure: status.LargestExposure, Overruns: status.Overruns}
+	other, _, _, err := oneRun(ctx, cluster, Known{Job: all.CountedIn, Cluster: known.Cluster})
+	switch {
+	case client.CodeOf(err) == client.NotFound:
+	case err != nil:
+		return err
+	case other.Violation != nil:
+		return violation(other.Violation.Rule, "in job %v, another run of these documents: %v", other.Job, other.Violation)
+	case other.input() != report.input() || other.LargestExposure() < report.LargestExposure():
+		return violation(Results, "job %v is shown as counting all runs of these documents, and does not count this one", other.Job)
+	default:
+		all.Audited, all.Recount, all.LargestExposure, all.Overruns = true, other.Recount, other.LargestExposure(), other.Overruns
+	}
+	if report.AllRuns = all; len(all.Overruns) > 0 {
+		report.Verdict = Qualified
+	}
+	return nil
+}
+
+// input is the job that uploaded the documents.
+func (report *Report) input() ident.Job {
+	if report.Rerun != nil {
+		return report.Rerun.Input
+	}
+	return report.Job
+}
+
+// Exposure returns the most groups that one owner could read, and the owners over the cap, in all runs that are known.
+func (report *Report) Exposure() (largest uint32, overruns []job.Overrun) {
+	if all := report.AllRuns; all != nil {
+		return all.LargestExposure, all.Overruns
+	} else if report.Recount == nil {
+		return 0, nil
+	}
+	return report.LargestExposure(), report.Overruns
+}
+
+// over says which runs Exposure counts.
+func (report *Report) over() string {
+	switch all, rerun := report.AllRuns, report.Rerun; {
+	case all != nil:
+		return fmt.Sprintf(" in all %d runs together", all.Runs)
+	case rerun != nil && rerun.Whole:
+		return fmt.Sprintf(" in all %d runs together", len(rerun.Audited)+1)
+	case rerun != nil:
+		return " in this run and all earlier ones together"
+	case !report.ResultsCompared:
+		return " in this run"
+	}
+	return ""
+}
+
+// aboutOtherRuns returns the findings and the limits that come of runs outside the record.
+func (report *Report) aboutOtherRuns() (findings, limits []string) {
+	if all := report.AllRuns; all != nil && all.Audited {
+		findings = append(findings, fmt.Sprintf("Other runs: the conclusion counts them all, from the record of job %v, which was audited too. This run's own record gives %s.",
+			all.CountedIn, words.Count(report.LargestExposure(), "group")))
+	} else if all != nil {
+		findings = append(findings, fmt.Sprintf("Other runs: job %v, whose record counted them all, was deleted. The conclusion gives the cluster's own count, which is not signed. This run's record gives %s.",
+			all.CountedIn, words.Count(report.LargestExposure(), "group")))
+	}
+	if report.Incomplete {
+		findings = append(findings, "Record lost: the cluster lacks part of what was given out, as after a restore. An owner may have been given more, up to the cap.")
+	}
+	if !report.ResultsCompared {
+		limits = append(limits, "The documents may have been run again since, under the same cap. Only the record of their last run counts every run.")
+	}
+	return findings, limits
+}

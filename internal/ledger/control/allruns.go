@@ -1,0 +1,195 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// A count is what owners have read of an upload, over all its runs.
+type count struct {
+	// run is the one whose record it comes from. Of its finding, only what is about exposure holds for the other runs.
+	run ident.Job
+	finding
+	runs int
+	// partial tells that the cluster has lost part of the record.
+	partial bool
+}
+
+// countAllRuns goes to the latest run that has a record, since each inherits all that was given out before it.
+// own is what the job itself gave for the query.
+func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query, own finding) (all count, err error) {
+	var runs []directory.Job
+	c.directory.inspect(func(state *directory.State) { runs = state.Runs(bound.Order.Input()) })
+	all.runs = len(runs)
+	for _, run := range slices.Backward(runs) {
+		switch all.run = run.Order.ID; {
+		case run.Bound == 0 || run.Bound > c.seen: // It began after this call.
+			continue
+		case all.run == bound.Order.ID:
+			all.finding, err = own, nil
+		case run.Place == directory.Live || run.Place == directory.Archived:
+			_, all.finding, err = c.ask(ctx, all.run, q)
+		default:
+			all.finding, err = c.countCharges(ctx, &run, bound.Order.Terms.Cap)
+		}
+		all.partial = all.partial || job.EndedByRestore(all.Status.Reason)
+		switch {
+		case errors.Is(err, errUnknownCharges) || api.CodeOf(err) == api.Damaged:
+			all.partial = true
+		case api.CodeOf(err) == api.NotFound:
+			return all, api.Errorf(api.Unavailable, "a run of the job's documents is just being deleted")
+		case err != nil || all.Status.Stored > 0:
+			return all, err
+		}
+	}
+	all.run, all.finding = bound.Order.ID, own
+	return all, nil
+}
+
+// show puts the exposure over all runs in the place of a job's own.
+func (all *count) show(status *api.JobStatus) {
+	status.Runs, status.ExposureIncomplete = all.runs, all.partial
+	if s := &all.Status; all.run != status.ID {
+		status.CountedIn = all.run
+		status.Reads, status.Owners, status.LargestExposure, status.Overruns = s.Reads, s.Owners, s.LargestExposure, s.Overruns
+	}
+}
+
+// maxCounted is how many deleted runs have their counts kept, so that listing jobs does not read their charges again.
+const maxCounted = 256
+
+type countedCharges struct {
+	mu    sync.Mutex
+	byRun map[ident.Job]countedRun
+}
+
+type countedRun struct {
+	merges int
+	finding
+}
+
+func (k *countedCharges) get(run ident.Job, merges int) (finding, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	counted, found := k.byRun[run]
+	return counted.finding, found && counted.merges == merges
+}
+
+func (k *countedCharges) put(run ident.Job, merges int, found finding) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.byRun == nil || len(k.byRun) >= maxCounted {
+		k.byRun = map[ident.Job]countedRun{}
+	}
+	k.byRun[run] = countedRun{merges, found}
+}
+
+// countCharges counts, for owners as they are known now, what a deleted run left. Callers share the result, and must not change it.
+func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups uint32) (found finding, _ error) {
+	var merges []roster.Merge
+	c.directory.inspect(func(state *directory.State) { merges = state.Merges() })
+	if found, known := c.counted.get(run.Order.ID, len(merges)); known {
+		return found, nil
+	}
+	under, err := c.keepCharges(ctx, run.Order.Input(), run.Order.ID)
+	if err != nil {
+		return found, err
+	}
+	var owners roster.Roster
+	for _, merge := range merges {
+		owners.Merge(merge)
+	}
+	groups := map[ident.Enrollment][]uint32{}
+	var read kernel.ChargeReader
+	_, err = c.readCharges(ctx, chargesOf(run.Order.Input(), under), func(part []byte) error {
+		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
+			for _, e := range readers {
+				owner := owners.Owner(e)
+				if given := groups[owner]; len(given) == 0 || given[len(given)-1] != group {
+					groups[owner] = append(given, group)
+				}
+			}
+			return false
+		})
+		return nil
+	})
+	if err != nil {
+		return found, err
+	}
+	s := &found.Status
+	s.Stored, s.Owners = read.Groups, uint32(len(groups))
+	for owner, given := range groups {
+		exposure := uint32(len(given))
+		found.Exposures = append(found.Exposures, job.Exposure{Owner: owner, Groups: exposure})
+		if s.Reads, s.LargestExposure = s.Reads+uint64(exposure), max(s.LargestExposure, exposure); exposure > capGroups {
+			s.Overruns = append(s.Overruns, job.Overrun{Owner: owner, Enrollments: owners.Members(owner), Groups: given})
+		}
+	}
+	slices.SortFunc(s.Overruns, func(a, b job.Overrun) int { return cmp.Compare(a.Owner, b.Owner) })
+	c.counted.put(run.Order.ID, len(merges), found)
+	return found, nil
+}
+
+// exposuresOf returns a job's status, and what each owner has read over all runs of its documents.
+func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []job.Exposure, error) {
+	bound, own, err := c.ask(ctx, id, query{Exposures: true})
+	if err != nil {
+		return own.Status, nil, err
+	}
+	all, err := c.countAllRuns(ctx, &bound, query{Exposures: true}, own)
+	return own.Status, slices.Clone(all.Exposures), err
+}
+
+// planRerun weighs a further run against the room that the owners seen in the last day have left.
+func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (job.RerunPlan, error) {
+	if err := request.Terms.Validate(); err != nil {
+		return job.RerunPlan{}, api.Errorf(api.Invalid, "%v", err)
+	}
+	if err := c.checkRunsEnded(ctx, request.Job); err != nil {
+		return job.RerunPlan{}, err
+	}
+	_, exposures, err := c.exposuresOf(ctx, request.Job)
+	if err != nil {
+		return job.RerunPlan{}, err
+	}
+	var seen int
+	c.directory.inspect(func(state *directory.State) {
+		_, seen, _ = state.Census()
+		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) })
+	})
+	return request.Terms.PlanRerun(request.Groups, seen, exposures), nil
+}
+
+// checkRunsEnded refuses to plan a rerun that would be refused, or whose room is still shrinking.
+func (c *caller) checkRunsEnded(ctx context.Context, id ident.Job) error {
+	bound, _, err := c.find(id)
+	if err != nil {
+		return err
+	}
+	input, err := c.status(ctx, api.JobRef{Job: bound.Order.Input()})
+	if err != nil {
+		return err
+	}
+	var runs []directory.Job
+	var barred bool
+	c.directory.inspect(func(state *directory.State) {
+		runs, barred = state.Runs(input.ID), input.Released || !state.KnowsEveryRun(input.ID)
+	})
+	if err := c.checkEnded(ctx, &runs[len(runs)-1]); err != nil {
+		return err
+	}
+	if barred || input.ExposureIncomplete || input.Stored < input.Terms.Groups {
+		return api.Errorf(api.Refused, "the documents of job %s cannot be run again, since they were not uploaded whole, were sent again, or lost their record in a restore: "+finishLocally, input.ID)
+	}
+	return nil
+}
