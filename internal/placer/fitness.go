@@ -20,43 +20,52 @@ const (
 	judgeEvery = 250 * time.Millisecond
 )
 
-// A placer is unfit for overloadedFor after its own clock has been as late as overloadDelay, and crowded for as long after an answer has.
-const overloadDelay, overloadedFor = time.Second, 2 * time.Second
+const (
+	// A placer is behind for behindFor after its clock, or its reading of machines, has been as late as behindAfter.
+	// That is well before any machine would doubt it, so in a shortage that all placers share, no machine finds one to move to.
+	behindAfter, behindFor = 500 * time.Millisecond, 5 * time.Second
+	// It is crowded then too, and for crowdedFor after an answer has taken lateAnswer.
+	lateAnswer, crowdedFor = time.Second, 2 * time.Second
+)
 
 // fitness says whether a machine would lose nothing by moving to this placer.
 type fitness struct {
 	// All are a bids.Moment. fitUntil runs out by itself, since a placer that is short of processor time cannot say so.
-	fitUntil, stalledUntil, crowdedUntil atomic.Int64
+	fitUntil, behindUntil, crowdedUntil atomic.Int64
+	// readingSince is when the present round of reading began, or zero.
+	readingSince atomic.Int64
 	// The placer's clock owns this.
 	judgedAt bids.Moment
 }
 
 // judge is called at every tick, with whether the ledgers and the store are there.
 func (f *fitness) judge(supplied bool, now bids.Moment) {
-	if now-f.judgedAt >= overloadDelay {
-		f.stalledUntil.Store(int64(now + overloadedFor))
+	if reading := bids.Moment(f.readingSince.Load()); now-f.judgedAt >= behindAfter || reading != 0 && now-reading >= behindAfter {
+		f.behindUntil.Store(int64(now + behindFor))
 	}
 	if f.judgedAt = now; supplied {
-		now += overloadDelay / 4
+		now += behindAfter / 2
 	}
 	f.fitUntil.Store(int64(now))
 }
 
 func (f *fitness) noteAnswer(delay time.Duration, now bids.Moment) {
-	f.noteCrowding(delay >= overloadDelay, now)
+	f.noteCrowding(delay >= lateAnswer, now)
 }
 
 func (f *fitness) noteCrowding(crowded bool, now bids.Moment) {
 	if crowded {
-		f.crowdedUntil.Store(int64(now + overloadedFor))
+		f.crowdedUntil.Store(int64(now + crowdedFor))
 	}
 }
 
 func (f *fitness) holds(now bids.Moment) bool {
-	return int64(now) < f.fitUntil.Load() && int64(now) >= f.stalledUntil.Load()
+	return int64(now) < f.fitUntil.Load() && int64(now) >= f.behindUntil.Load()
 }
 
-func (f *fitness) crowded(now bids.Moment) bool { return int64(now) < f.crowdedUntil.Load() }
+func (f *fitness) crowded(now bids.Moment) bool {
+	return int64(now) < max(f.crowdedUntil.Load(), f.behindUntil.Load())
+}
 
 // A worstDelay is about the longest of those noted lately.
 type worstDelay struct{ nanos atomic.Int64 }

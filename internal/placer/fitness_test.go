@@ -23,15 +23,20 @@ func TestAPlacerIsUnfitWhileItsClockIsLateAndCrowdedWhileItsAnswersAre(t *testin
 	}
 	run(time.Second)
 	expect(true, "with all well")
-	now += overloadDelay
+	now += behindAfter
 	expect(false, "before a late tick")
-	run(overloadedFor / 2)
+	run(behindFor / 2)
 	expect(false, "after a late tick")
-	run(overloadedFor)
+	run(behindFor)
 	expect(true, "once it has caught up")
+	f.readingSince.Store(int64(now))
+	run(behindAfter)
+	expect(false, "in a long round of reading")
+	f.readingSince.Store(0)
+	run(behindFor)
 	before := f.crowded(now)
-	f.noteAnswer(overloadDelay, now)
-	if expect(true, "after a late answer"); before || !f.crowded(now) || f.crowded(now+overloadedFor) {
+	f.noteAnswer(lateAnswer, now)
+	if expect(true, "after a late answer"); before || !f.crowded(now) || f.crowded(now+crowdedFor) {
 		t.Error("it is crowded other than for a while after a late answer")
 	}
 }

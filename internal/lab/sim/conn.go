@@ -106,7 +106,8 @@ func (c *conn) send(s segment) {
 	if c.sentLast || c.peer.closed {
 		return
 	}
-	s.at = time.Now().Add(c.process.network.journey(c.process.host, c.peer.process.host))
+	from, to := c.process.host, c.peer.process.host
+	s.at = time.Now().Add(c.process.network.journey(from, to) + from.backlog(len(s.data)) + to.backlog(len(s.data)))
 	if c.peer.inbox = append(c.peer.inbox, s); len(c.peer.inbox) == 1 {
 		c.peer.nudge()
 	}

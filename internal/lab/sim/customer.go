@@ -46,6 +46,8 @@ type job struct {
 
 	mu  sync.Mutex
 	log history.Log
+	// keys counts the tasks whose keys reached machines, repeats included, and groupKeys those that were no combines.
+	keys, groupKeys atomic.Int64
 }
 
 func (j *job) record(records history.Log) {

@@ -91,4 +91,7 @@ func (w *world) demandVerdict(j *job, evidence check.Case) {
 	if len(verdict.Breaches) > 0 {
 		w.failf("%s: %v", j.Name, verdict.Breaches)
 	}
+	if w.plan.overload {
+		w.judgeWaste(j, verdict)
+	}
 }

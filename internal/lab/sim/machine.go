@@ -148,8 +148,10 @@ func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Gr
 	var keys strings.Builder
 	for _, key := range reply.Keys {
 		fmt.Fprint(&keys, " ", key.Task)
-		if key.Task.IsCombine() {
+		if j.keys.Add(1); key.Task.IsCombine() {
 			fmt.Fprint(&keys, key.Inputs)
+		} else {
+			j.groupKeys.Add(1)
 		}
 	}
 	m.world.count("keys", len(grants))

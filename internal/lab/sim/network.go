@@ -40,6 +40,8 @@ type host struct {
 	delay                  time.Duration
 	isolated, congested    int
 	stalledDisk            int
+	overloaded             int
+	busyUntil              time.Time
 	storeFails, storeHangs int
 	storeFlaky             int
 	listener               *listener

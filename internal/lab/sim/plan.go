@@ -36,7 +36,9 @@ type plan struct {
 	// frail is how many ledgers, the first, may lose their data. They are a minority of every group.
 	frail int
 	// reforms says that machines stop lying, failing and hoarding when the storm ends.
-	reforms                        bool
+	reforms bool
+	// overload says that the storm is nothing else.
+	overload                       bool
 	serverDelay, fsync, storeDelay time.Duration
 	// dreamer is the ledger whose clock may be wrong, and clockOff how wrong it is from the start until the jobs have ended.
 	dreamer  int
@@ -51,6 +53,7 @@ const (
 	streamCustomers
 	streamNetwork
 	streamRestores
+	streamOverload
 )
 
 var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}
@@ -86,6 +89,9 @@ func newPlan(seed uint64) plan {
 	}
 	if p.dreamer = dice.IntN(size[0]); dice.IntN(5) == 0 {
 		p.clockOff = pick(dice, clockErrors...)
+	}
+	if p.dice(streamOverload).IntN(20) == 0 {
+		p.onlyOverload()
 	}
 	return p
 }

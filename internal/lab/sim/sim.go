@@ -111,7 +111,9 @@ func (w *world) run() {
 	following, stopFollowing := context.WithCancel(w.ctx)
 	defer stopFollowing()
 	var operator, customers sync.WaitGroup
-	operator.Go(w.operate)
+	if !w.plan.overload {
+		operator.Go(w.operate)
+	}
 	for _, j := range w.jobs {
 		if !j.after || w.plan.ending != allRestored {
 			customers.Go(func() { w.follow(following, j) })

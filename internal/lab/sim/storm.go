@@ -41,6 +41,10 @@ func (s *storm) run() {
 
 func (w *world) newStorm() *storm {
 	s := &storm{world: w, dice: w.plan.dice(streamFaults)}
+	if w.plan.overload {
+		s.overloadPlacers()
+		return s
+	}
 	// Each run leaves out some kinds, so that the others are not always masked by them.
 	kinds := slices.DeleteFunc(s.kinds(), func(func(time.Duration)) bool { return s.dice.IntN(3) == 0 })
 	gap := pick(s.dice, time.Second, 2*time.Second, 4*time.Second)

@@ -13,12 +13,12 @@ import (
 )
 
 // A bid is refused once it is between one and two of these old.
-const bidLifePulses = uint64(5 * time.Minute / wire.PulseEvery)
+const bidLifePulses = uint64(10 * time.Minute / wire.PulseEvery)
 
 // dates keeps a placer from spending an owner's budget with the bids of a machine that left long ago.
 //
 // The directory's leader dates each heartbeat with its term and a count of its own pulses, and a machine copies the last
-// date into its bids. A shard's leader refuses those that are older than one which it saw five minutes ago.
+// date into its bids. A shard's leader refuses those that are older than one which it saw ten minutes ago.
 // No two clocks are compared, so a wrong one does no harm.
 type dates struct {
 	key          [32]byte

@@ -9,6 +9,7 @@
 package bids
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -165,6 +166,11 @@ func (k *Book) Join(b *Bidder, enrollment ident.Enrollment) {
 	if b.home = k.households[enrollment]; b.home == nil {
 		b.home = &household{enrollment: enrollment}
 		k.households[enrollment] = b.home
+		for _, at := range k.tables {
+			if at != nil && slices.Contains(at.offer.Called, enrollment) {
+				k.setCalls(at)
+			}
+		}
 	}
 	b.position, b.home.members = len(b.home.members), append(b.home.members, b)
 	k.bidders++

@@ -293,8 +293,8 @@ func TestACallReachesABusyMachineWithoutCreditOrCards(t *testing.T) {
 func TestACallInVainTriesEveryMachineAndThenEverLessOften(t *testing.T) {
 	w := newWorld()
 	w.verdict = func(*machine, Offer) wire.Verdict { return wire.Verdict{} }
-	w.add(10, 1, func(int) int { return 1 })
 	w.Post(1, wire.Offer{Called: []ident.Enrollment{1}}, w.now)
+	w.add(10, 1, func(int) int { return 1 }) // after the call
 	if w.run(time.Second); slices.ContainsFunc(w.machines, func(m *machine) bool { return m.offers == 0 }) {
 		t.Error("a machine was left out")
 	}

@@ -6,8 +6,8 @@ import (
 	"capline/internal/base/codec"
 )
 
-// BeatEvery is about the longest that a machine goes without telling the directory, as shard 0, that it is there.
-const BeatEvery = 45 * time.Second
+// BeatEvery is the longest that a machine goes without telling the directory, as shard 0, that it is there.
+const BeatEvery = 90 * time.Second
 
 // A Beat is a machine's heartbeat.
 type Beat struct {

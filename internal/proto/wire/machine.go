@@ -87,7 +87,7 @@ type Notice struct {
 // The bounds of Notice.Quiet.
 const (
 	LeastQuiet = 5 * time.Second
-	MostQuiet  = time.Minute
+	MostQuiet  = exchange.BeatEvery
 )
 
 // Append implements Message.

@@ -12,16 +12,14 @@ import (
 // or for one that says that it would do better.
 const (
 	// A placer that owes an answer is pinged once it has been silent for probeWhenOwed, or twice that if it is crowded,
-	// and again each time that the wait has doubled. A machine whose cores are all busy will find out with its next report.
-	probeWhenOwed, probeWhenBusy = 3 * time.Second / 2, time.Minute
+	// and again each time that the wait has doubled.
+	probeWhenOwed = 3 * time.Second / 2
 	// longestUnheard is well within the time after which a placer hangs up on a machine that sends nothing.
-	longestUnheard = time.Minute
+	longestUnheard = exchange.BeatEvery
 	// Others are tried once a placer has said for so long that it is cut off. The time doubles between these.
 	shortestStay, longestStay = 200 * time.Millisecond, 30 * time.Second
 	// answerPatiences bounds how long a lively placer may sit on a letter, in case it alone cannot reach that leader.
 	answerPatiences = 4
-	// longestCrowded is how long an idle machine waits at a crowded placer before it looks for another.
-	longestCrowded = time.Minute
 	// storeGrace is further time for records. A machine that is still here has found no placer whose store does better,
 	// and starting over would add to the load.
 	storeGrace = 30 * time.Second
@@ -47,7 +45,7 @@ func (a *Agent) keepAlive(n need, now moment) (due moment, beat bool) {
 	probeAt := min(l.quietSince+a.probeAfter(n, owedSince), l.wroteAt+longestUnheard)
 	if l.pingedAt == 0 && now >= probeAt && !beat {
 		// A heartbeat that would soon be due shows as much as a ping.
-		if beat = owedSince == never && due < now+l.quiet && l.beatEvery() < 2*l.quiet; !beat {
+		if beat = owedSince == never && due < now+l.beatEvery()/3; !beat {
 			l.out, l.pingedAt = wire.KindPing.Append(l.out), now
 		}
 	}
@@ -83,8 +81,8 @@ func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 		return min(max(2*probeWhenOwed, l.quietSince-owedSince), l.quiet)
 	case owedSince != never:
 		return min(max(probeWhenOwed, l.quietSince-owedSince), l.quiet)
-	case n.idle == 0 && a.busy > 0:
-		return probeWhenBusy
+	case n.idle == 0 && a.busy > 0: // its next report will tell
+		return wire.MostQuiet
 	}
 	return a.link.quiet
 }
@@ -158,7 +156,7 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 		l.patience = max(leastPatience, l.patience/2)
 	}
 	if l.beat, l.beatAt, a.beatToken = nil, now, reply.Token; !reply.Again {
-		l.beatAt += l.beatEvery()/2 + jitter(l.beatEvery()/2)
+		l.beatAt += l.beatEvery() - jitter(l.beatEvery()/5)
 		a.noteOnline()
 	}
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter

@@ -13,7 +13,7 @@ const (
 	// listPatience is how long a machine waits to hear what it holds before it bids all the same.
 	listPatience = 2 * time.Second
 	// redateAfter is well within the age at which a shard refuses a bid.
-	redateAfter = 3 * exchange.BeatEvery
+	redateAfter = 3 * exchange.BeatEvery / 2
 	// forgetPaceAfter is the time without work after which the next tasks are probably another job's.
 	forgetPaceAfter = 2 * time.Second
 )

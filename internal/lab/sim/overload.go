@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"time"
+
+	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/scenario"
+)
+
+// An overloaded host gets through overloadedRate bytes a second, which is a fraction of what the fleet asks of a placer.
+const overloadedRate = 6 << 10
+
+// backlog is how long a message of so many bytes waits behind the others of an overloaded host.
+func (h *host) backlog(bytes int) time.Duration {
+	if h.overloaded == 0 {
+		return 0
+	}
+	h.busyUntil = time.Now().Add(max(0, time.Until(h.busyUntil)) + time.Duration(bytes)*time.Second/overloadedRate)
+	return time.Until(h.busyUntil)
+}
+
+// onlyOverload makes a plan in which sound machines meet no fault but overloaded placers, so that any waste is the overload's.
+func (p *plan) onlyOverload() {
+	p.overload, p.storm, p.ending, p.clockOff = true, 30*time.Second, allReturn, 0
+	sound := p.file.Fleet[0]
+	sound.Replay, sound.Owners = 0, 24
+	p.file.Fleet = []scenario.OwnerClass{sound}
+	for i := range p.file.Jobs {
+		p.file.Jobs[i].Cap = 1
+	}
+	p.file.Jobs[0].Groups = scenario.Exactly(300)
+}
+
+func (s *storm) overloadPlacers() {
+	var undo []func()
+	s.at(time.Second, func() {
+		s.note("overloaded", namesOf(s.placers))
+		for _, p := range s.placers {
+			undo = append(undo, s.raise(func(h *host) []*int { return []*int{&h.overloaded} })(p))
+		}
+	})
+	s.at(s.plan.storm, func() { inTurn(undo...)() })
+}
+
+// judgeWaste holds an overload to costing only time.
+func (w *world) judgeWaste(j *job, verdict check.Verdict) {
+	w.count("jobs that met an overload", 1)
+	if keys := j.keys.Load(); keys*100 > int64(verdict.Grants)*105 {
+		w.failf("%s: overload: %d grants took %d keys", j.Name, verdict.Grants, keys)
+	}
+	if needed := int64(j.Terms.Groups) * int64(j.Terms.Quorum()); j.groupKeys.Load() > needed+needed/20+int64(j.Terms.Quorum()) {
+		w.failf("%s: overload: %d groups were dealt, where %d would do", j.Name, j.groupKeys.Load(), needed)
+	}
+}
