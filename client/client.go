@@ -29,7 +29,7 @@ import (
 
 // Options adjust a Client. The zero value suits most uses.
 type Options struct {
-	// Placers, as host:port, replace the addresses in the token.
+	// Placers, as host:port, replace the addresses in the token, and any that the operator adds.
 	Placers []string
 	// Patience is how long a call or an upload keeps trying while the cluster does not answer. The default is a minute.
 	Patience time.Duration
@@ -62,6 +62,9 @@ func New(token string, options Options) (*Client, error) {
 		parsed.Addrs = slices.Clone(options.Placers)
 	}
 	caller := api.NewCallerVia(parsed, options.Dial)
+	if len(options.Placers) == 0 {
+		caller.FollowPlacers(nil, func([]string) {})
+	}
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
 	return &Client{caller: caller, loader: modules, sentDir: options.SentDir, keys: sent.NewKeyring(parsed.Key)}, nil
 }

@@ -47,7 +47,7 @@ type uploader struct {
 }
 
 func (c *Client) newUploader(j *Job, ticket string) *uploader {
-	addrs := c.caller.Token().Addrs
+	addrs := c.caller.Placers()
 	return &uploader{
 		client: c, job: j, addrs: addrs, lanes: newLanes(),
 		ticket: ticket, turn: rand.N(len(addrs)), failedAt: make([]time.Time, len(addrs)), stall: firstStall,

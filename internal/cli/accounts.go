@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -62,9 +64,9 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 		case len(accounts) == 0:
 			p.linef("There are no %ss yet. Add one with `capline invite --role %[1]s NAME`.", role)
 		case role == api.Owner:
-			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "PRESENCE", "MERGED INTO")
+			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "RESULTS", "PRESENCE", "MERGED INTO")
 			for _, o := range accounts {
-				p.row(o.ID, o.Name, o.Standing, o.Machines, o.Presence, o.MergedInto)
+				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), o.Presence, o.MergedInto)
 			}
 		case role == api.Customer:
 			p.row("NAME", "STANDING", "LEDGER MEMORY", "STORED")
@@ -122,11 +124,18 @@ func (a *app) listMachines(ctx context.Context, owner string) error {
 			p.linef("No machine has joined. An owner joins with `capline worker INVITATION`.")
 			return
 		}
-		p.row("NUMBER", "OWNER", "STANDING", "ONLINE")
+		p.row("NUMBER", "OWNER", "STANDING", "ONLINE", "VERSION")
 		for _, m := range machines {
-			p.row(m.ID, m.Owner, m.Standing, map[bool]string{true: "yes", false: "no"}[m.Online])
+			p.row(m.ID, m.Owner, m.Standing, map[bool]string{true: "yes", false: "no"}[m.Online], versionText(m))
 		}
 	})
+}
+
+func versionText(m api.Machine) string {
+	if m.Outdated {
+		return "outdated, and turned away"
+	}
+	return cmp.Or(m.Version, "-")
 }
 
 // standingCommands makes suspend, unsuspend and revoke for one kind of thing.

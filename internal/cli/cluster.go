@@ -22,11 +22,12 @@ import (
 func (a *app) clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cluster",
-		Short: "See the servers' health, change the ledgers, or try a blob store",
+		Short: "See the servers' health, change the ledgers and placers, or try a blob store",
 		Example: `  capline cluster status --config /var/lib/capline-ledger
   capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
-	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterForgetCommand(), a.clusterTryStoreCommand())
+	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(),
+		a.clusterAddPlacerCommand(), a.clusterRemovePlacerCommand(), a.clusterForgetCommand(), a.clusterTryStoreCommand())
 	return cmd
 }
 
@@ -116,14 +117,19 @@ func (a *app) showHealth(health layout.Health) error {
 	err := a.emit(struct {
 		layout.Health
 		Placers  []layout.Placer `json:"placers"`
+		Outdated int             `json:"outdated_machines"`
 		Problems []string        `json:"problems"`
-	}{health, health.Placers(), problems}, func(p *page) {
+	}{health, health.Placers(), health.Outdated(), problems}, func(p *page) {
 		showNodes(p, health)
 		p.linef("")
 		showPlacers(p, health)
+		showAddedPlacers(p, health.Layout)
 		p.linef("")
 		showGroups(p, health)
 		p.linef("")
+		if n := health.Outdated(); n > 0 {
+			p.linef("Turned away, for the worker of an earlier release: %s. `capline machines list` shows whose to upgrade.", words.Count(n, "machine"))
+		}
 		for _, problem := range problems {
 			p.linef("- %s", problem)
 		}

@@ -86,6 +86,7 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 		return err
 	}
 	go credential.KeepFresh(ctx, log)
+	registry.MustRegister(monitor.Certificate("placer", credential.Expires))
 	if err := await(ctx, log, "the blob store", func() error { return strangeStore(ctx, store) }); err != nil {
 		return err
 	}

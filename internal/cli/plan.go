@@ -148,6 +148,9 @@ func (r planReport) printVerdict(p *page) {
 	default:
 		p.linef("The fleet is enough. An owner is dealt at most %s%s.", words.Count(r.Limit, "group"), r.riseText())
 	}
+	if r.OwnersOutdated > 0 {
+		p.linef("That leaves out %s whose workers are of an earlier release, and are turned away until they upgrade.", words.Count(r.OwnersOutdated, "owner"))
+	}
 	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan) {
 		p.linef("%s", advice)
 	}

@@ -10,17 +10,14 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/build"
 	"capline/internal/cli/profile"
 )
-
-// version is set by scripts/release.
-var version string
 
 // An app is one run of the command: its streams and its global flags.
 type app struct {
@@ -76,7 +73,7 @@ func (a *app) rootCommand() *cobra.Command {
 		Example: `  capline demo                      see a whole cluster run a job
   capline up                        start a cluster on this machine
   capline submit ./mail --wait      seal, upload and run a job`,
-		Version:       buildVersion(),
+		Version:       build.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -110,10 +107,3 @@ func (a *app) logger() *slog.Logger {
 
 // profile returns the folder that keeps this user's tokens and job secrets.
 func (a *app) profile() (profile.Profile, error) { return profile.Locate(a.home) }
-
-func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
-}

@@ -13,7 +13,11 @@ import (
 // clientFor returns a client that keeps its record of sent documents in the profile.
 func (a *app) clientFor(token api.Token) (*client.Client, error) {
 	dir, _ := a.sentDir() // Commands that need a profile say so themselves.
-	return client.New(token.Encode(), client.Options{Patience: max(a.patience, 1), SentDir: dir})
+	c, err := client.New(token.Encode(), client.Options{Patience: max(a.patience, 1), SentDir: dir})
+	if err == nil {
+		a.followPlacers(c.Caller())
+	}
+	return c, err
 }
 
 func (a *app) sentDir() (string, error) {

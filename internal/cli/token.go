@@ -72,6 +72,7 @@ func (a *app) caller(roles ...profile.Role) (*api.Caller, error) {
 func (a *app) callerFor(token api.Token) *api.Caller {
 	caller := api.NewCaller(token)
 	caller.Patience = a.patience
+	a.followPlacers(caller)
 	return caller
 }
 

@@ -18,6 +18,7 @@ func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.writes.problem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
+		Outdated: n.control.Outdated(),
 	}
 	if s := n.host.Slowness(); s.Span > 0 {
 		health.Slow = fmt.Sprintf("it has waited for its processor or disk for %.1f s of the last %.0f", s.Lost.Seconds(), s.Span.Seconds())

@@ -113,7 +113,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 			log.Warn("cannot save the list of placers", "error", err)
 		}
 	})
-	registry.MustRegister(healthCollector{n})
+	registry.MustRegister(healthCollector{n}, overviewCollector{n}, monitor.Certificate("ledger", n.credential.Expires))
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
 		Unfit: func() bool { return n.clock.Problem() != "" },
@@ -169,6 +169,7 @@ func (n *node) server() *pki.Server {
 	n.mountPeerCalls(mux)
 	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.config.PlacerTokens))
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
+	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
 	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{
 		replicaProtocol:   {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
@@ -28,6 +29,9 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 			n.attendance.Forget(placer)
 		}
 		return nil, err
+	}))
+	mux.Handle("POST "+mesh.BackedUpPath, mesh.Handle(func(context.Context, []byte) ([]byte, error) {
+		return nil, n.config.RememberBackup(time.Now().Unix())
 	}))
 	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))

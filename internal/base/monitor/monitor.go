@@ -22,6 +22,13 @@ func NewRegistry() *prometheus.Registry {
 	return registry
 }
 
+// Certificate reports when a server's certificate expires.
+func Certificate(role string, expires func() time.Time) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "capline_" + role + "_certificate_expiry_timestamp_seconds", Help: "When the server's certificate expires, unless it is renewed.",
+	}, func() float64 { return float64(expires().Unix()) })
+}
+
 // Start serves /metrics, /healthz, /readyz and /debug/pprof/ at addr until stop is called.
 // ready says why the server is not ready. An empty addr serves nothing.
 func Start(addr string, registry *prometheus.Registry, ready func() error) (stop func(), err error) {

@@ -31,7 +31,7 @@ const (
 // Config names the one cluster that a console shows. It holds no secret.
 type Config struct {
 	Cluster api.Identity
-	// Placers are the only addresses that the console dials. Those in a visitor's token are ignored.
+	// Placers, and those that the operator adds, are the only addresses that the console dials. Those in a visitor's token are ignored.
 	Placers []string
 	Logger  *slog.Logger
 }
@@ -47,6 +47,7 @@ type server struct {
 func New(config Config) http.Handler {
 	s := &server{Config: config, cluster: api.NewCaller(api.Token{Cluster: config.Cluster, Addrs: config.Placers})}
 	s.cluster.Patience = callPatience
+	s.cluster.FollowPlacers(nil, func([]string) {})
 	pages, logins := make(places, concurrentPages), make(places, concurrentLogins)
 
 	mux := http.NewServeMux()

@@ -59,7 +59,11 @@ func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, er
 		return Label{}, err
 	}
 	defer ledgers.Close()
-	return TakeVia(ctx, dir, config.Vault(), ledgers)
+	label, err := TakeVia(ctx, dir, config.Vault(), ledgers)
+	if err == nil {
+		ledgers.NoteBackup(ctx)
+	}
+	return label, err
 }
 
 // TakeVia is Take over the given connections.

@@ -87,7 +87,9 @@ func nextLayout(before layout.Layout, addrs []string, replicas int) (layout.Layo
 			}
 		}
 	}
-	return layout.Spread(addrs, cmp.Or(replicas, before.Replicas), len(before.Groups)-1)
+	next, err := layout.Spread(addrs, cmp.Or(replicas, before.Replicas), len(before.Groups)-1)
+	next.AddedPlacers = before.AddedPlacers
+	return next, err
 }
 
 type restorer struct {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"capline/internal/base/words"
 	"capline/internal/kernel"
@@ -70,10 +72,11 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 	if len(request.Search) > directory.MaxName {
 		return list, api.Errorf(api.Invalid, "the search has %d bytes, and no name has more than %d", len(request.Search), directory.MaxName)
 	}
+	number, _ := strconv.Atoi(strings.TrimPrefix(strings.ToLower(request.Search), "owner ")) // No account has the number 0.
 	c.directory.inspect(func(state *directory.State) {
 		all := state.Accounts(role)
 		for i := int(request.After); i < len(all); i++ {
-			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) {
+			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) && i+1 != number {
 				continue
 			}
 			if len(list.Accounts) == api.MaxPage {
@@ -83,6 +86,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 			account := api.Account{ID: uint32(i + 1), Name: all[i].Name, Standing: apiStandings[all[i].Standing]}
 			if role == directory.Owner {
 				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
+				account.Results = state.ResultsOf(ident.Enrollment(account.ID))
 				if owner := state.OwnerOf(ident.Enrollment(account.ID)); uint32(owner) != account.ID {
 					account.MergedInto = all[owner-1].Name
 				}
@@ -114,22 +118,29 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 				list.Next = id - 1
 				return
 			}
-			list.Machines = append(list.Machines, api.Machine{
+			machine := api.Machine{
 				ID: id, Owner: state.Account(directory.Owner, owner).Name, Standing: apiStandings[all[i].Standing],
 				Online: all[i].Standing == directory.Active && online(sightings, id, now),
-			})
+			}
+			if int(id) < len(sightings) {
+				if machine.Outdated = sightings[id].outdated(now); sightings[id].spent != 0 && !machine.Outdated {
+					machine.Version = sightings[id].version.Value()
+				}
+			}
+			list.Machines = append(list.Machines, machine)
 		}
 	})
 	return list, err
 }
 
 func online(sightings []sighting, id ident.Machine, now tick) bool {
-	return int(id) < len(sightings) && sightings[id].heard.within(policy.LostAfter, now)
+	return int(id) < len(sightings) && sightings[id].heard.within(policy.LostAfter, now) && !sightings[id].outdated(now)
 }
 
 func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummary, _ error) {
 	c.directory.awaitFirstSave(ctx)
 	sightings, now := c.directory.sightings()
+	summary.MachinesOutdated, _ = c.directory.outdated()
 	c.directory.inspect(func(state *directory.State) {
 		summary.Owners, summary.OwnersSeen, summary.OwnersReachable = state.Census()
 		summary.Enrollments, summary.Customers = state.Enrollments(), len(state.Accounts(directory.Customer))

@@ -136,9 +136,10 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	archive := &directory.Archive{Job: id, Key: archivePrefix(id) + "/" + rand.Text()}
 	var write func(io.Writer) error
 	var status job.Status
+	var transcript [][]byte
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
-			write, status, archive.Merges = j.Snapshot(), jobstatus.Of(j), state.MergeCount()
+			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
 		}
 	})
 	if err != nil || write == nil {
@@ -158,6 +159,7 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 		s.discard(ctx, archive)
 		return err
 	}
+	archive.Tally = tallyResults(transcript)
 	_, err = recordRPC.call(ctx, s.Mesh, layout.Directory, *archive)
 	if api.CodeOf(err) == api.Conflict {
 		// An earlier leader archived the job, or its customer deleted it.

@@ -150,3 +150,16 @@ func TestHintsNameSharedAddressesAndClonesButNotRestarts(t *testing.T) {
 	w.hello(1, 10, "192.0.2.1")
 	expect(nil, api.ClonedIdentity)
 }
+
+func TestTheAddedPlacersAreSentOnlyToAMachineThatLacksThem(t *testing.T) {
+	p, added := newPresence(time.Now()), exchange.Placers("c.example:443 d.example:443")
+	for _, now := range []exchange.Placers{"", added} {
+		p.placers, p.placersDigest = now, now.Digest()
+		for _, has := range []exchange.Placers{"", "c.example:443", added} {
+			reply := p.beat(1, 1, exchange.Beat{Placers: has.Digest()}, netip.Addr{}, time.Now())
+			if want := map[bool]exchange.Placers{true: now}[has != now]; reply.Relisted != (has != now) || reply.Placers != want {
+				t.Errorf("with %q added, a machine that has %q is told %+v", now, has, reply)
+			}
+		}
+	}
+}

@@ -24,7 +24,10 @@ func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
 	}
 	var seen int
 	c.directory.inspect(func(state *directory.State) { _, seen, _ = state.Census() })
-	return terms.Plan(seen), nil
+	_, outdated := c.directory.outdated()
+	plan := terms.Plan(max(0, seen-outdated))
+	plan.OwnersOutdated = outdated
+	return plan, nil
 }
 
 // bindingOf finds the job of a secret. Whoever shows the secret has more than this lookup could reveal.
@@ -46,7 +49,7 @@ func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.P
 	if err != nil {
 		return api.Prepared{}, err
 	}
-	prepared := api.Prepared{Job: id, Incarnation: c.Vault.Incarnation()}
+	prepared := api.Prepared{Job: id, Incarnation: c.Vault.Incarnation(), News: c.news()}
 	if bound != nil {
 		prepared.Submitted = bound.Order.Manifest
 		if err := bound.Reusable(c.id); err != nil || bound.Place != directory.Live {

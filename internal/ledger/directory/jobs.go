@@ -227,6 +227,8 @@ type Archive struct {
 	Merges int         `json:"merges"`
 	// Work is the job's, and zero in earlier releases' records.
 	Work uint64 `json:"work,omitempty"`
+	// Tally is added to the owners' results, and is not kept.
+	Tally Tally `json:"tally,omitempty"`
 }
 
 func (s *State) archive(c *Archive) Outcome {
@@ -236,7 +238,9 @@ func (s *State) archive(c *Archive) Outcome {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	case j.Place == Live:
 		s.move(j, Archived)
-		if j.Archive = c; c.Work > 0 { // an earlier release's command must replay as it ran
+		s.addResults(c.Tally)
+		j.Archive = new(*c)
+		if j.Archive.Tally = nil; c.Work > 0 { // an earlier release's command must replay as it ran
 			s.note(j, j.Dropped)
 		}
 	case j.Archive == nil || j.Archive.Key != c.Key:

@@ -22,7 +22,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	frozen := State{header: s.header, machines: slices.Clone(s.machines)}
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
 	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
-	frozen.Lists = slices.Clone(s.Lists)
+	frozen.Lists, frozen.Results = slices.Clone(s.Lists), slices.Clone(s.Results)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])
 	}

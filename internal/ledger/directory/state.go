@@ -68,6 +68,8 @@ type header struct {
 	Unsaved []Job `json:"unsaved,omitempty"`
 	// Quotas is by customer, with the default at zero.
 	Quotas []QuotaRuling `json:"quotas,omitempty"`
+	// Results is by enrollment: see ResultsOf.
+	Results []uint64 `json:"results,omitempty"`
 	// Lists are in the order in which they were added.
 	Lists []List `json:"lists,omitempty"`
 }

@@ -50,6 +50,7 @@ type Who struct {
 	Now  Moment `json:"now"`
 	// Attest is the cluster's attest.Public, whose AttestPin is in the token.
 	Attest json.RawMessage `json:"attest"`
+	News
 }
 
 // A PlanRerunRequest names any run of the documents. Groups counts those that would be run on the Terms.
@@ -73,6 +74,7 @@ type Prepared struct {
 	// Submitted is the hash of the job's manifest if the job exists already. Only then does the ticket let packs in,
 	// and there is none once the job has left the ledgers.
 	Submitted ident.Hash `json:"submitted,omitzero"`
+	News
 }
 
 // A SubmitRequest opens a job whose module and manifest are uploaded.

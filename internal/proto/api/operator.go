@@ -78,13 +78,16 @@ func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 	for batch := range slices.Chunk(names, MaxBatch) {
 		request, invitations := InviteRequest{Role: role}, make([]Invitation, len(batch))
 		for i, name := range batch {
-			token := Token{Role: role, Secret: NewSecret(), Cluster: c.token.Cluster, Addrs: c.token.Addrs}
+			token := Token{Role: role, Secret: NewSecret(), Cluster: c.token.Cluster}
 			invitations[i] = Invitation{Name: name, Token: token}
 			request.Invitees = append(request.Invitees, Invitee{Name: name, Hash: token.Secret.Hash()})
 		}
 		reply, err := Invite.Call(ctx, c, request)
 		if err != nil {
 			return made, err
+		}
+		for i := range invitations {
+			invitations[i].Token.Addrs = c.Placers() // The call has brought any news of them.
 		}
 		if role == Owner {
 			for i, id := range reply.IDs {
@@ -129,7 +132,7 @@ func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, er
 type AccountsRequest struct {
 	Role  Role   `json:"role"`
 	After uint32 `json:"after,omitempty"`
-	// Search keeps only the accounts with this in their names, in upper or lower case.
+	// Search keeps only the accounts with this in their names, in upper or lower case, or with this number, as in "7" or "Owner 7".
 	Search string `json:"search,omitempty"`
 }
 
@@ -139,12 +142,14 @@ type AccountList struct {
 	Next     uint32    `json:"next,omitempty"`
 }
 
-// An Account is the holder of one token. Machines, Presence and MergedInto are for owners, and the rest for customers.
+// An Account is the holder of one token. Machines, Results, Presence and MergedInto are for owners, and the rest for customers.
 type Account struct {
 	ID       uint32   `json:"id"`
 	Name     string   `json:"name"`
 	Standing Standing `json:"standing"`
 	Machines int      `json:"machines,omitempty"`
+	// Results counts those that it reported, in the jobs that have ended and left the ledgers.
+	Results uint64 `json:"results,omitempty"`
 	// Presence is "reachable", "seen" (in the last day) or "absent".
 	Presence string `json:"presence,omitempty"`
 	// MergedInto names the first enrollment of this one's owner, if that is another.
@@ -187,6 +192,9 @@ type Machine struct {
 	Standing Standing      `json:"standing"`
 	// Online tells that the directory's present leader has heard from it within lost_after.
 	Online bool `json:"online"`
+	// Version is what its worker has told that leader, if anything. An Outdated worker is of an earlier release, and is turned away.
+	Version  string `json:"version,omitempty"`
+	Outdated bool   `json:"outdated,omitempty"`
 }
 
 // A StandingRequest changes the named accounts of a role, or else machines: all of them or none.
@@ -267,10 +275,11 @@ type FleetSummary struct {
 	OwnersSeen      int `json:"owners_seen"`
 	OwnersReachable int `json:"owners_reachable"`
 	// Barred counts enrollments that are suspended or revoked.
-	Barred         int `json:"barred"`
-	Machines       int `json:"machines"`
-	MachinesOnline int `json:"machines_online"`
-	Customers      int `json:"customers"`
-	Merges         int `json:"merges"`
-	MergesPending  int `json:"merges_pending"`
+	Barred           int `json:"barred"`
+	Machines         int `json:"machines"`
+	MachinesOnline   int `json:"machines_online"`
+	MachinesOutdated int `json:"machines_outdated"`
+	Customers        int `json:"customers"`
+	Merges           int `json:"merges"`
+	MergesPending    int `json:"merges_pending"`
 }

@@ -21,8 +21,13 @@ var errSilent = errors.New("the placer does not answer")
 
 // A route is the placers that calls can go through. All calls stay with one for as long as it works.
 type route struct {
-	mu    sync.Mutex
-	addrs []string
+	// given are the token's addresses.
+	given []string
+
+	mu sync.Mutex
+	// addrs are the given ones and the added. changed is nil unless the route follows the news.
+	addrs, added []string
+	changed      func(added []string)
 	// turn counts the addresses given up on.
 	turn    int
 	ackWait time.Duration
@@ -31,7 +36,7 @@ type route struct {
 }
 
 func newRoute(addrs []string) *route {
-	return &route{addrs: addrs, turn: rand.N(1 << 16), ackWait: leastAckWait}
+	return &route{given: addrs, addrs: addrs, turn: rand.N(1 << 16), ackWait: leastAckWait}
 }
 
 // A hop is one attempt's choice of placer.
@@ -77,6 +82,43 @@ func (r *route) giveUp(h hop, silent bool) {
 	if r.turn++; silent {
 		if r.silences++; r.silences >= min(2, len(r.addrs)) {
 			r.ackWait = min(2*r.ackWait, maxTimeout)
+		}
+	}
+}
+
+// News comes sealed in the replies that begin a login, a change or an upload.
+type News struct {
+	// AddedPlacers are addresses that the operator has added to those in every token.
+	AddedPlacers []string `json:"added_placers,omitempty"`
+}
+
+func (n News) added() []string { return n.AddedPlacers }
+
+// FollowPlacers has the caller use the placers that the operator adds, starting from those known. It tells changed of any other list.
+func (c *Caller) FollowPlacers(known []string, changed func(added []string)) {
+	c.route.mu.Lock()
+	defer c.route.mu.Unlock()
+	c.route.changed = changed
+	c.route.add(known)
+}
+
+func (r *route) learn(added []string) {
+	r.mu.Lock()
+	changed := r.changed
+	if changed == nil || slices.Equal(added, r.added) {
+		r.mu.Unlock()
+		return
+	}
+	r.add(added)
+	r.mu.Unlock()
+	changed(added)
+}
+
+func (r *route) add(added []string) {
+	r.addrs, r.added = slices.Clone(r.given), added
+	for _, addr := range added {
+		if !slices.Contains(r.addrs, addr) && len(r.addrs) < MaxAddrs {
+			r.addrs = append(r.addrs, addr)
 		}
 	}
 }

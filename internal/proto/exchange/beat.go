@@ -15,17 +15,25 @@ type Beat struct {
 	Token uint64
 	// Instance is drawn at random when the agent starts. Two that alternate reveal a cloned identity.
 	Instance uint64
+	// Placers is the digest of those that the machine has.
+	Placers uint32
+	// Version is the worker's, in its own words.
+	Version string
 }
+
+// maxVersion bounds a Beat's Version, which is cut short to fit.
+const maxVersion = 64
 
 // Append appends the beat's encoding to dst.
 func (b Beat) Append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(dst, b.Token), b.Instance)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, b.Token), b.Instance), b.Placers)
+	return codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)]))
 }
 
 // Decode reads what Append wrote.
 func (b *Beat) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	*b = Beat{Token: codec.Uint[uint64](&r), Instance: codec.Uint[uint64](&r)}
+	*b = Beat{Token: codec.Uint[uint64](&r), Instance: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r), Version: string(r.Bytes(maxVersion))}
 	return r.Done()
 }
 
@@ -46,6 +54,9 @@ type BeatReply struct {
 	Again bool
 	Bar   Bar
 	Date  Date
+	// Relisted tells that the machine lacks the present Placers, which are left out otherwise.
+	Relisted bool
+	Placers  Placers
 }
 
 // A Date shows that a bid was made lately. Only the directory's leader can make one, and each is later than the last.
@@ -62,13 +73,15 @@ func readDate(r *codec.Reader) Date { return Date{codec.Uint[uint64](r), codec.U
 
 // Append appends the reply's encoding to dst.
 func (p BeatReply) Append(dst []byte) []byte {
-	return p.Date.Append(codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar))
+	dst = p.Date.Append(codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar))
+	return codec.AppendBytes(codec.AppendBool(dst, p.Relisted), []byte(p.Placers))
 }
 
 // Decode reads what Append wrote.
 func (p *BeatReply) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*p = BeatReply{Token: codec.Uint[uint64](&r), Again: r.Bool(), Bar: codec.Uint[Bar](&r), Date: readDate(&r)}
+	p.Relisted, p.Placers = r.Bool(), Placers(r.Bytes(maxPlacers))
 	if p.Bar > Revoked {
 		r.Fail()
 	}

@@ -9,6 +9,8 @@ type Plan struct {
 	// Reads is how many groups all owners read together in a clean run.
 	Reads  uint64 `json:"reads"`
 	Owners int    `json:"owners"`
+	// OwnersOutdated are not among the Owners, since their machines are turned away until they upgrade.
+	OwnersOutdated int `json:"owners_outdated,omitempty"`
 	// OwnersNeeded is the least that is enough, and OwnersMissing how far the fleet is from that.
 	OwnersNeeded  int `json:"owners_needed"`
 	OwnersMissing int `json:"owners_missing"`

@@ -21,6 +21,8 @@ type NodeHealth struct {
 	Error string `json:"error,omitempty"`
 	// UploadError says why the blob store did not take the last upload of which a placer has told it.
 	UploadError string `json:"upload_error,omitempty"`
+	// Outdated counts the machines that are turned away until their workers are upgraded. Only the directory's leader knows of any.
+	Outdated int `json:"outdated_machines,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
 	// Clock says how its clock is wrong.
@@ -100,6 +102,14 @@ func (h Health) Halted(group ident.Shard) (gravest Replica, halted bool) {
 		}
 	}
 	return gravest, gravest.Halt != ""
+}
+
+// Outdated counts the machines that are turned away until their workers are upgraded.
+func (h Health) Outdated() (machines int) {
+	for _, node := range h.Nodes {
+		machines = max(machines, node.Outdated)
+	}
+	return machines
 }
 
 // Replica returns a node's copy of a group.

@@ -56,6 +56,8 @@ type Layout struct {
 	Nodes    []Node `json:"nodes"`
 	// Groups is indexed by ID.
 	Groups []Group `json:"groups"`
+	// AddedPlacers are addresses that machines and customers use beside those in their tokens.
+	AddedPlacers []string `json:"added_placers,omitempty"`
 }
 
 // New lays out a new cluster.

@@ -56,6 +56,9 @@ func newCredential(ctx context.Context, root Root, issue issuer) (*Credential, e
 // Root returns the authority that the credential's holder trusts.
 func (c *Credential) Root() Root { return c.root }
 
+// Expires is when the present certificate does.
+func (c *Credential) Expires() time.Time { return c.current.Load().Leaf.NotAfter }
+
 // DialVia sets the network of the clients that the credential will make.
 func (c *Credential) DialVia(dial Dialer) { c.dial = dial }
 

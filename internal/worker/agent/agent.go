@@ -45,12 +45,12 @@ type Config struct {
 	Memory int64
 	// DownloadRate, unless it is zero, limits the input to so many bytes a second. It is at least LeastDownloadRate.
 	DownloadRate int64
-	// Save keeps an identity that has changed, as it does when the cluster is restored from a backup.
+	// Save keeps an identity that has changed, as it does when the cluster is restored from a backup or gains a placer.
 	Save func(Identity) error
 	// Loader may be shared by many agents, which then compile each module once.
 	Loader *function.Loader
 	Logger *slog.Logger
-	// Placers replaces the addresses in the invitation.
+	// Placers replaces the addresses in the invitation, and any that the operator adds.
 	Placers []string
 	// Dial, if set, replaces the host's network.
 	Dial pki.Dialer
@@ -129,7 +129,8 @@ type Stats struct {
 type Agent struct {
 	config Config
 	token  api.Token
-	// placers are the token's addresses in this machine's own random order. The first is its home.
+	// placers are the token's addresses and the added ones, in this machine's own random order. The first is its home.
+	// Only the goroutine that reads the connection changes them, under the lock.
 	placers  []string
 	log      *slog.Logger
 	born     time.Time
@@ -212,9 +213,8 @@ func New(identity Identity, config Config) (*Agent, error) {
 		config.Loader = new(function.Loader)
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), born: time.Now(), instance: rand.Uint64()}
-	a.placers = slices.Clone(token.Addrs)
-	rand.Shuffle(len(a.placers), func(i, j int) { a.placers[i], a.placers[j] = a.placers[j], a.placers[i] })
 	a.adopt(identity)
+	a.orderPlacers()
 	if config.Fresh {
 		a.searched = wire.MaxShard
 	}

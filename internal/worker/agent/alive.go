@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"capline/internal/base/build"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
@@ -135,7 +136,8 @@ func (a *Agent) owedSince() moment {
 
 func (a *Agent) sealBeat(now moment) wire.Letter {
 	l := a.link
-	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, exchange.Beat{Token: a.beatToken, Instance: a.instance}.Append(nil)), now
+	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version()}
+	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, beat.Append(nil)), now
 	return wire.Letter{Sealed: l.beat}
 }
 
@@ -161,6 +163,9 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	}
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter
 	a.date, l.dated, l.datedAt = reply.Date, true, now
+	if reply.Relisted {
+		a.learnPlacers(reply.Placers, now)
+	}
 	if reply.Bar == exchange.Revoked {
 		a.finish(ErrRevoked)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/pki"
 )
 
@@ -19,6 +20,8 @@ type Identity struct {
 	Seed api.Secret `json:"seed"`
 	// Enrolled is zero until Enroll has succeeded.
 	api.Enrolled
+	// Placers are those that the operator has added, as the machine last heard.
+	Placers exchange.Placers `json:"added_placers,omitempty"`
 }
 
 // NewIdentity makes a key pair for a machine. Save it before Enroll, so that a retry is the same machine.
@@ -73,7 +76,7 @@ func (id Identity) call(dial pki.Dialer, placers []string, use func(*api.Caller)
 	if err != nil {
 		return err
 	}
-	if len(placers) > 0 {
+	if token.Addrs = append(token.Addrs, id.Placers.Addrs()...); len(placers) > 0 {
 		token.Addrs = placers
 	}
 	if err := token.Cluster.CA.Client().CheckProxy(); err != nil {
@@ -90,7 +93,7 @@ func (a *Agent) enrollAgain(ctx context.Context) error {
 	a.mu.Lock()
 	before := a.identity
 	a.mu.Unlock()
-	after, err := EnrollVia(ctx, a.config.Dial, before, a.token.Addrs...)
+	after, err := EnrollVia(ctx, a.config.Dial, before, a.placers...)
 	switch {
 	case api.CodeOf(err) == api.Unauthorized:
 		return fmt.Errorf("%w (%w)", ErrRevoked, err)
@@ -103,9 +106,7 @@ func (a *Agent) enrollAgain(ctx context.Context) error {
 	a.log.Info("the cluster was restored, and this machine has enrolled again", "machine", after.Machine)
 	a.change(func() { a.adopt(after) })
 	if a.config.Save != nil {
-		if err := a.config.Save(after); err != nil {
-			a.log.Warn("cannot save the identity, so the next start will enroll again", "error", err)
-		}
+		a.saveIdentity()
 	}
 	return nil
 }

@@ -1,0 +1,90 @@
+package control
+
+import (
+	"time"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/policy"
+	"capline/internal/proto/ident"
+)
+
+// A machine is outdated from when a placer turns its worker away until its next heartbeat, or for a day.
+// Only the placer's word shows that, so it changes what the operator and `plan` are told, and nothing that is dealt.
+
+// NoteOutdated takes a placer's word that these machines have come with the worker of an earlier release.
+func (s *Server) NoteOutdated(machines []ident.Machine) {
+	d, p := s.presenceHere()
+	if p == nil {
+		return
+	}
+	var enrolled int
+	d.inspect(func(state *directory.State) { enrolled = len(state.Machines()) })
+	now := p.tickAt(time.Now())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range machines {
+		if id == 0 || int(id) > enrolled {
+			continue
+		}
+		if p.machines = roster.Grow(p.machines, id); !p.machines[id].spent.within(policy.LostAfter, now) {
+			p.machines[id].turnedAway, p.turnedAway = now, now
+		}
+	}
+}
+
+func (s *Server) presenceHere() (*localDirectory, *presence) {
+	if d := s.directory.Load(); d != nil {
+		return d, d.presence.Load()
+	}
+	return nil, nil
+}
+
+func (m *sighting) outdated(now tick) bool { return m.turnedAway.within(seenFor, now) }
+
+// Outdated counts the machines that need a new worker. Only the directory's leader knows of any.
+func (s *Server) Outdated() int {
+	d, _ := s.presenceHere()
+	if d == nil {
+		return 0
+	}
+	machines, _ := d.outdated()
+	return machines
+}
+
+// outdated counts the active machines that are outdated, and the owners seen in the last day of whom no other is known to work.
+func (d *localDirectory) outdated() (machines, owners int) {
+	p := d.presence.Load()
+	if p == nil {
+		return 0, 0
+	}
+	now := p.tickAt(time.Now())
+	d.inspect(func(state *directory.State) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.turnedAway.within(seenFor, now) {
+			return
+		}
+		type known struct{ outdated, working, seen bool }
+		byOwner, accounts := make([]known, len(state.Accounts(directory.Owner))+1), state.Accounts(directory.Owner)
+		for i, machine := range state.Machines() {
+			account := &accounts[machine.Enrollment-1]
+			if i+1 >= len(p.machines) || machine.Standing != directory.Active || account.Standing != directory.Active {
+				continue
+			}
+			owner := &byOwner[state.OwnerOf(machine.Enrollment)]
+			owner.seen = owner.seen || account.Presence != roster.Absent
+			if m := &p.machines[i+1]; m.outdated(now) {
+				machines, owner.outdated = machines+1, true
+			} else if m.spent.within(seenFor, now) {
+				owner.working = true
+			}
+		}
+		for _, owner := range byOwner {
+			if owner.outdated && owner.seen && !owner.working {
+				owners++
+			}
+		}
+	})
+	return machines, owners
+}

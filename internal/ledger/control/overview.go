@@ -1,0 +1,60 @@
+package control
+
+import (
+	"context"
+	"math"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// An Overview is what an operator who is not watching should be told of.
+type Overview struct {
+	// These count jobs. Unread ones could not be read in time, and are in no other count.
+	Running, Held, Stalled, OverCap, Unread int
+	// Customers are the active ones, with their quotas.
+	Customers []api.Account
+}
+
+// Overview reads every job's status, as an operator's list of jobs does. It returns false unless this node leads the directory.
+func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
+	d, err := s.leadingDirectory()
+	if err != nil {
+		return o, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	c := &caller{Server: s, directory: d, role: directory.Operator, seen: math.MaxUint64}
+	ids := c.jobIDs(func(j *directory.Job) bool { return !j.Place.Gone() })
+	type brief struct {
+		state            job.State
+		stalled, overCap bool
+	}
+	jobs, _ := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (brief, error) {
+		_, found, _ := c.ask(ctx, id, query{}) // A failure leaves no state.
+		return brief{found.Status.State, found.Status.Stalled, len(found.Status.Overruns) > 0}, nil
+	})
+	count := func(n *int, is bool) {
+		if is {
+			*n++
+		}
+	}
+	for _, j := range jobs {
+		count(&o.Running, j.state == job.Running)
+		count(&o.Held, j.state == job.Held)
+		count(&o.Stalled, j.stalled)
+		count(&o.OverCap, j.overCap)
+		count(&o.Unread, j.state == "")
+	}
+	d.inspect(func(state *directory.State) {
+		for i, account := range state.Accounts(directory.Customer) {
+			if !account.Vacant() && account.Standing == directory.Active {
+				o.Customers = append(o.Customers, api.Account{ID: uint32(i + 1), Name: account.Name})
+			}
+		}
+	})
+	c.withQuotas(o.Customers)
+	return o, true
+}

@@ -1,0 +1,20 @@
+package mesh
+
+import (
+	"context"
+	"sync"
+)
+
+// BackedUpPath is where a ledger hears that a backup is whole.
+const BackedUpPath = "/v1/node/backed-up"
+
+// NoteBackup tells every ledger that answers. Alerts go by the latest that any has heard of.
+func (m *Mesh) NoteBackup(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, addr := range m.Layout().Addrs() {
+		wg.Go(func() { _, _ = m.PostTo(ctx, addr, BackedUpPath, nil) })
+	}
+	wg.Wait()
+}

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"capline/internal/proto/api"
+)
+
+var (
+	jobsDesc     = prometheus.NewDesc("capline_ledger_jobs", "Jobs in each condition, at the directory's leader. Those over the cap count until they are deleted.", []string{"condition"}, nil)
+	quotaDesc    = prometheus.NewDesc("capline_ledger_quota_used_ratio", "How much of a customer's quota is taken, at the directory's leader.", []string{"customer", "quota"}, nil)
+	outdatedDesc = prometheus.NewDesc("capline_ledger_machines_outdated", "Machines that were turned away for an earlier release's worker, at the directory's leader.", nil, nil)
+	backupDesc   = prometheus.NewDesc("capline_ledger_last_backup_timestamp_seconds", "When the last backup that this ledger heard of was taken, or 0.", nil, nil)
+)
+
+// overviewCollector reads at each scrape what the operator should be alerted to, so a cluster that nobody scrapes pays nothing.
+type overviewCollector struct{ node *node }
+
+func (overviewCollector) Describe(descs chan<- *prometheus.Desc) {
+	for _, desc := range []*prometheus.Desc{jobsDesc, quotaDesc, outdatedDesc, backupDesc} {
+		descs <- desc
+	}
+}
+
+func (c overviewCollector) Collect(metrics chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+	}
+	gauge(backupDesc, float64(c.node.config.LastBackup()))
+	o, leading := c.node.control.Overview(context.Background())
+	if !leading {
+		return
+	}
+	gauge(outdatedDesc, float64(c.node.control.Outdated()))
+	for condition, n := range map[string]int{"running": o.Running, "held": o.Held, "stalled": o.Stalled, "over_cap": o.OverCap, "unread": o.Unread} {
+		gauge(jobsDesc, float64(n), condition)
+	}
+	for _, customer := range o.Customers {
+		for name, usage := range map[string]*api.Usage{"memory": customer.Memory, "stored": customer.Stored} {
+			gauge(quotaDesc, float64(usage.Used)/float64(max(1, usage.Quota)), customer.Name, name)
+		}
+	}
+}

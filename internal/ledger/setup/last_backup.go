@@ -1,0 +1,30 @@
+package setup
+
+import (
+	"os"
+	"path/filepath"
+)
+
+const lastBackupFormat = "capline-last-backup/1"
+
+// A lastBackup serves only a metric, so losing it costs a false alarm at most.
+type lastBackup struct {
+	Format string `json:"format"`
+	Taken  int64  `json:"taken"`
+}
+
+func (c LedgerConfig) lastBackupPath() string { return filepath.Join(c.Data, "last-backup.json") }
+
+// LastBackup returns what RememberBackup kept, or zero.
+func (c LedgerConfig) LastBackup() int64 {
+	var last lastBackup
+	if data, err := os.ReadFile(c.lastBackupPath()); err != nil || decode(data, lastBackupFormat, &last) != nil {
+		return 0
+	}
+	return last.Taken
+}
+
+// RememberBackup keeps in the data folder when a backup was taken, in Unix seconds.
+func (c LedgerConfig) RememberBackup(taken int64) error {
+	return save(c.lastBackupPath(), lastBackup{lastBackupFormat, taken})
+}

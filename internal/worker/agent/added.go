@@ -1,0 +1,56 @@
+package agent
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"capline/internal/proto/exchange"
+)
+
+var errWithdrawn = errors.New("the operator has withdrawn this placer")
+
+// orderPlacers brings the machine's order up to date with the placers that the operator has added.
+// A new one takes a random place, so it becomes home to its share of the machines, and no others move.
+func (a *Agent) orderPlacers() {
+	all := a.token.Addrs
+	if len(a.config.Placers) == 0 {
+		all = slices.Concat(all, a.identity.Placers.Addrs())
+	}
+	order := slices.DeleteFunc(slices.Clone(a.placers), func(addr string) bool { return !slices.Contains(all, addr) })
+	for _, addr := range all {
+		if !slices.Contains(order, addr) {
+			order = slices.Insert(order, rand.N(len(order)+1), addr)
+		}
+	}
+	a.placers = order
+}
+
+// learnPlacers takes a new list from the directory. During a move it waits for the next heartbeat, since a move holds a rank.
+func (a *Agent) learnPlacers(added exchange.Placers, now moment) {
+	l := a.link
+	if l.scouting || l.move != nil {
+		return
+	}
+	a.identity.Placers = added
+	a.orderPlacers()
+	a.log.Info("the operator has changed the added placers", "placers", added)
+	l.home = errand{}
+	l.home.putOff(now, a.shortestAway(), longestAway)
+	if l.rank = slices.Index(a.placers, l.address); l.rank < 0 {
+		l.rank = len(a.placers) - 1 // so that its home comes next
+		l.fail(errWithdrawn)
+	}
+	if a.config.Save != nil {
+		a.workers.Go(a.saveIdentity)
+	}
+}
+
+func (a *Agent) saveIdentity() {
+	a.mu.Lock()
+	identity := a.identity
+	a.mu.Unlock()
+	if err := a.config.Save(identity); err != nil {
+		a.log.Warn("cannot save the identity, so the next start will have to learn it again", "error", err)
+	}
+}
