@@ -147,7 +147,7 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 	case api.Lists.Name: // The lists are tested against real ledgers. Here every submit is its account's first.
 		return api.ListIndex{}, nil
 	case api.SetListKey.Name:
-		return json.RawMessage(body), nil
+		return body, nil
 	case api.PutList.Name:
 		return api.None{}, nil
 	case api.Prepare.Name:

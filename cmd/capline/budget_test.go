@@ -237,9 +237,13 @@ func (k keepsake) checkOneBudget() {
 	colleague.ok("login", customer.ok(advised(t, refusal, "login --share")...))
 	colleague.refusesAgain("already has all of these documents", folderOf(t, texts), "--cap", "50%")
 
-	// New texts under the old IDs are sent, or else refused if the release kept only IDs. None is left out.
-	e := colleague.run("submit", folderOf(t, numbered(1000, keptGroups+10)), "--cap", "1%", "--only-new", "--json", "--checks", "4")
-	if !strings.Contains(e.stderr, "have the IDs of earlier ones") && !strings.Contains(e.stderr, "rounds down to 0 of the job's 70 groups") || e.code != 6 {
-		t.Errorf("new texts under old IDs gave %+v", e)
+	// New texts under the old IDs are all sent, or else refused if the release kept only IDs.
+	grown := []string{"submit", folderOf(t, numbered(1000, keptGroups+10)), "--cap", "10%", "--docs-per-group", "1", "--only-new"}
+	if ask[jobStatus](customer, "status", "halfway").Terms.Function.Format == 0 {
+		colleague.exits(6, "60 of these 70 documents have the IDs of earlier ones", grown...)
+	} else if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10 {
+		t.Errorf("new texts under old IDs gave %+v", added)
+	} else {
+		colleague.ok("cancel", added.ID.String())
 	}
 }

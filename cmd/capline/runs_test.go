@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -62,7 +63,11 @@ func TestEveryRunShowsTheExposureOverAllRunsEvenOnceTheLastIsDeleted(t *testing.
 	if documents := strings.Count(exposed, "exhibit-"); documents != p.givenTo(owners[:1], first)[0] {
 		t.Errorf("the status names %d documents:\n%s", documents, exposed)
 	}
+	preview := p.run("owners", "merge", owners[0].name, owners[19].name, "--dry-run", "--json").stdout
 	p.ok("owners", "merge", owners[0].name, owners[19].name)
+	if given := p.givenTo(owners[:1], first)[0]; len(regexp.MustCompile(fmt.Sprintf(`"exposure": ?%d,`, given)).FindAllString(preview, -1)) != 3 {
+		t.Errorf("the merged owner was given %d groups, and the preview was\n%s", given, preview)
+	}
 	check(8, "THE CAP WAS EXCEEDED")
 }
 

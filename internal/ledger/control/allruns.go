@@ -150,6 +150,21 @@ func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []j
 	return own.Status, slices.Clone(all.Exposures), err
 }
 
+// exposureInLaterRuns returns what the owner of a merge would have read by the last run, given that by this one.
+func (c *caller) exposureInLaterRuns(ctx context.Context, bound *directory.Job, merge roster.Merge, own uint32) (uint32, error) {
+	var runs []directory.Job
+	var given api.Given
+	c.directory.inspect(func(state *directory.State) { runs, given.Enrollments = state.Runs(bound.Order.Input()), state.Union(merge) })
+	for _, run := range slices.Backward(runs) {
+		if run.Order.ID == bound.Order.ID {
+			break
+		} else if found, err := c.givenBy(ctx, &run, &given); found || err != nil {
+			return max(own, uint32(len(given.Groups))), err
+		}
+	}
+	return own, nil
+}
+
 // planRerun weighs a further run against the room that the owners seen in the last day have left.
 func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (job.RerunPlan, error) {
 	if err := request.Terms.Validate(); err != nil {
