@@ -59,12 +59,14 @@ func (f *fitness) noteCrowding(crowded bool, now bids.Moment) {
 	}
 }
 
+func (f *fitness) behind(now bids.Moment) bool { return int64(now) < f.behindUntil.Load() }
+
 func (f *fitness) holds(now bids.Moment) bool {
-	return int64(now) < f.fitUntil.Load() && int64(now) >= f.behindUntil.Load()
+	return int64(now) < f.fitUntil.Load() && !f.behind(now)
 }
 
 func (f *fitness) crowded(now bids.Moment) bool {
-	return int64(now) < max(f.crowdedUntil.Load(), f.behindUntil.Load())
+	return int64(now) < f.crowdedUntil.Load() || f.behind(now)
 }
 
 // A worstDelay is about the longest of those noted lately.

@@ -10,7 +10,6 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/lab/edgetest"
-	"capline/internal/placer/poll"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
@@ -24,7 +23,7 @@ type raggedConn struct {
 }
 
 func (c *raggedConn) Write(p []byte) (int, error) {
-	for rest := p; len(rest) > 0; time.Sleep(time.Duration(c.dice.IntN(3)) * poll.RoundEvery) {
+	for rest := p; len(rest) > 0; time.Sleep(time.Duration(c.dice.IntN(3)) * 2 * time.Millisecond) {
 		n := 1 + c.dice.IntN(len(rest))
 		if c.dying && n == len(rest) {
 			break

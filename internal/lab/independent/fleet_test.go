@@ -160,7 +160,7 @@ type numbers struct {
 
 func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *numbers, dice *rand.Rand) {
 	n.Lock()
-	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxGrants, Idle: exchange.MaxGrants, Cores: exchange.MaxGrants}
+	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxGrants, Idle: exchange.MaxGrants, Drained: true, Cores: exchange.MaxGrants}
 	n.Unlock()
 	for range 3 {
 		sent, forward := f.now(), bidtest.Forward(channelOf(machine), machine.Machine, machine.Enrollment, shard, request)

@@ -127,10 +127,14 @@ func (s *Shard) Run(ctx context.Context) {
 	}
 }
 
+func (s *Shard) round() time.Duration {
+	return min(max(time.Duration(s.turnaround.Load())/roundsPerTask, shortestRound), longestRound)
+}
+
 // untilDue is how long the next entry can wait, unless something wakes Run first.
 func (s *Shard) untilDue() time.Duration {
-	pressure, turnaround, inFlight := s.queue.peek(), time.Duration(s.turnaround.Load()), s.inFlight.Load()
-	spacing, round := idleTick, min(max(turnaround/roundsPerTask, shortestRound), longestRound)
+	pressure, inFlight := s.queue.peek(), s.inFlight.Load()
+	spacing, round := idleTick, s.round()
 	switch {
 	case inFlight >= maxInFlight || pressure == full && inFlight >= maxFullInFlight || pressure == empty && !s.IsLeader():
 		return idleTick

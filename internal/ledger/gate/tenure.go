@@ -190,8 +190,11 @@ func (s *Shard) observe(now time.Time, called bool) {
 	s.busy.Store(busy)
 
 	offer, since := p.Offer(), now.Sub(t.announced)
+	if busy {
+		offer.Round = s.round()
+	}
 	switch {
-	case first || offer.Epoch != t.offer.Epoch || (offer.Cards == 0) != (t.offer.Cards == 0):
+	case first || offer.Round > 2*t.offer.Round || 2*offer.Round < t.offer.Round || offer.Epoch != t.offer.Epoch || (offer.Cards == 0) != (t.offer.Cards == 0):
 	case since < bulletinEvery:
 		return
 	case offer.Weight != t.offer.Weight || !slices.Equal(offer.Called, t.offer.Called):

@@ -346,6 +346,16 @@ func (k *Book) Tick(now Moment) {
 	k.serve(now)
 }
 
+// Round is the shortest of the rounds of the shards that have jobs, or zero.
+func (k *Book) Round() (shortest time.Duration) {
+	for _, at := range k.tables {
+		if at != nil && at.offer.Round > 0 && (shortest == 0 || at.offer.Round < shortest) {
+			shortest = at.offer.Round
+		}
+	}
+	return shortest
+}
+
 // Crowded reports whether bids have lately waited for credit that lateness had cut.
 func (k *Book) Crowded(now Moment) bool {
 	for _, at := range k.tables {

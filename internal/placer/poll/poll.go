@@ -1,7 +1,7 @@
 // Package poll serves many connections that are seldom heard from.
 //
 // Go's usual goroutine for each connection costs a stack, a wake-up for each message, and a second read that finds
-// nothing. On Linux a Poller instead goes round the connections that have bytes, at most once in RoundEvery,
+// nothing. On Linux a Poller instead goes round the connections that have bytes, as often as its caller says,
 // so that one wake-up serves them all. Elsewhere it falls back on a goroutine for each.
 package poll
 
@@ -9,9 +9,6 @@ import (
 	"net"
 	"time"
 )
-
-// RoundEvery is the least time from one round to the next. A message that comes alone waits for nothing.
-const RoundEvery = 2 * time.Millisecond
 
 // ErrDrained is what a Conn's Read returns in place of waiting. It is temporary, so crypto/tls can read on after it.
 var ErrDrained error = drained{}

@@ -59,7 +59,7 @@ func bothWays(t *testing.T, test func(*testing.T, *rig)) {
 			r := &rig{t: t, poller: must.Get(poll.New()), listener: must.Get(net.Listen("tcp", "127.0.0.1:0")), plain: plain}
 			ctx, cancel := context.WithCancel(t.Context())
 			var running sync.WaitGroup
-			running.Go(func() { r.poller.Run(ctx, func(round func()) { round() }) })
+			running.Go(func() { r.poller.Run(ctx, func(round func()) time.Duration { round(); return 2 * time.Millisecond }) })
 			r.stop = func() {
 				cancel()
 				running.Wait()
@@ -124,7 +124,7 @@ func TestNoMessageIsMissedAsThePollerFallsAsleep(t *testing.T) {
 		for i := range 300 {
 			must.Get(far.Write([]byte{1}))
 			<-c.reads
-			time.Sleep(poll.RoundEvery * time.Duration(i) / 150)
+			time.Sleep(2 * time.Millisecond * time.Duration(i) / 150)
 		}
 	})
 }

@@ -49,8 +49,9 @@ func New() (*Poller, error) {
 	return &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), "epoll"), bellFD: bell, adopted: make(chan struct{})}, nil
 }
 
-// Run serves until ctx ends, and then closes every connection. It passes each round to around, which must run it.
-func (p *Poller) Run(ctx context.Context, around func(round func())) {
+// Run serves until ctx ends, and then closes every connection. It passes each round to around, which must run it,
+// and returns the least time from its start to the next. A message that comes alone waits for nothing.
+func (p *Poller) Run(ctx context.Context, around func(round func()) time.Duration) {
 	defer p.stop()
 	select {
 	case <-p.adopted:
@@ -67,8 +68,8 @@ func (p *Poller) Run(ctx context.Context, around func(round func())) {
 			continue
 		}
 		ready = p.lookUp(ready[:0], events[:n])
-		if around(round); n < mostEvents {
-			time.Sleep(RoundEvery - time.Since(began))
+		if every := around(round); n < mostEvents {
+			time.Sleep(every - time.Since(began))
 		}
 	}
 }

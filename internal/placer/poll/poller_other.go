@@ -5,6 +5,7 @@ package poll
 import (
 	"context"
 	"net"
+	"time"
 )
 
 // A Poller has nothing to do on this system.
@@ -14,7 +15,7 @@ type Poller struct{}
 func New() (*Poller, error) { return new(Poller), nil }
 
 // Run returns at once.
-func (*Poller) Run(context.Context, func(round func())) {}
+func (*Poller) Run(context.Context, func(round func()) time.Duration) {}
 
 // Adopt takes over a connection.
 func (*Poller) Adopt(conn net.Conn) Conn { return plainConn{conn} }

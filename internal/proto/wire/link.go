@@ -225,6 +225,8 @@ type Offer struct {
 	Weight float64
 	// Epoch changes when a Spent owner or a Resting machine may have something to take again.
 	Epoch uint64
+	// Round is the time between the shard's entries, or zero while it has no job. A placer's own rounds are a small part of it.
+	Round time.Duration
 	// Called lists enrollments that the shard has chosen for a retry or a combine, even if Spent or with no Cards.
 	// Placers offer the bid of one machine of each, busy or not.
 	Called []ident.Enrollment
@@ -246,7 +248,7 @@ func (b *Bulletin) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindBulletin)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, b.Shard), b.Term), b.Leading)
 	dst = codec.AppendUint(codec.AppendUint(dst, b.Offer.Cards), b.Offer.Epoch)
-	dst = codec.AppendUint(dst, uint64(b.Offer.Weight*weightUnits))
+	dst = codec.AppendUint(codec.AppendUint(dst, uint64(b.Offer.Weight*weightUnits)), uint8(b.Offer.Round.Milliseconds()))
 	return finish(codec.AppendList(dst, b.Offer.Called[:min(len(b.Offer.Called), MaxCalled)]), start)
 }
 
@@ -259,6 +261,7 @@ func (b *Bulletin) Decode(body []byte) error {
 	*b = Bulletin{Shard: readShard(&r), Term: codec.Uint[uint64](&r), Leading: r.Bool()}
 	b.Offer.Cards, b.Offer.Epoch = codec.Uint[uint64](&r), codec.Uint[uint64](&r)
 	b.Offer.Weight = float64(codec.Uint[uint64](&r)) / weightUnits
+	b.Offer.Round = time.Duration(codec.Uint[uint8](&r)) * time.Millisecond
 	b.Offer.Called = codec.List[ident.Enrollment](&r, nil, MaxCalled)
 	return r.Done()
 }

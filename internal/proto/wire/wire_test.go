@@ -36,7 +36,7 @@ var samples = []message{
 	&Verdict{ID: 9, Grants: 1, Again: true, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Dry: Resting, Rest: time.Second, Sealed: []byte("sealed")},
 	&Verdict{ID: 9, Status: Retry},
-	&Bulletin{Shard: 3, Term: 4, Leading: true, Offer: Offer{Cards: 5, Weight: 1.5, Epoch: 6, Called: []ident.Enrollment{7}}},
+	&Bulletin{Shard: 3, Term: 4, Leading: true, Offer: Offer{Cards: 5, Weight: 1.5, Epoch: 6, Round: 200 * time.Millisecond, Called: []ident.Enrollment{7}}},
 	&Gone{Shard: 3, Machine: 70_000},
 	&Borrow{ID: 7, Job: ident.Job{1}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}},
 	&Loan{ID: 7, Records: []byte("records")},

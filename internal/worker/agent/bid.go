@@ -33,7 +33,7 @@ func (a *Agent) need(now moment) need {
 		return need{}
 	}
 	held := a.busy + a.tally.queued()
-	if held == 0 && a.tally[missing] == 0 && now-a.workedAt > forgetPaceAfter+2*a.pace.roundTrip {
+	if held == 0 && a.tally[missing] == 0 && !a.link.crowded && now-a.workedAt > forgetPaceAfter+2*a.pace.roundTrip {
 		a.pace.task, a.pace.record = 0, 0
 	}
 	cores := a.usableCores(held)
@@ -98,6 +98,7 @@ func (a *Agent) bidDue(n need, now moment) moment {
 		return from
 	case n.want == 0 && b.want > 0 && a.tally[missing]+a.tally[deferred] > 0:
 		return now
+	case a.link.crowded && 2*n.idle < a.config.Cores: // The servers are short, not cores, so a request should carry all that it can.
 	case n.idle > 0 && b.idle == 0 && b.want > 0 && !b.answered:
 		return b.sentAt + 2*a.pace.roundTrip // The deal may be on its way. If not, the shards give it nothing to hold ahead.
 	case n.idle > 0 && b.idle == 0:
