@@ -21,6 +21,9 @@ const (
 	Packs     Kind = "packs"
 	Manifests Kind = "manifests"
 	Modules   Kind = "modules"
+	// A function's data is an Index, and the parts that it lists.
+	DataIndexes Kind = "data-indexes"
+	DataParts   Kind = "data-parts"
 )
 
 // MaxSize is the size of the largest blob of this kind, or zero if there is no such kind.
@@ -32,6 +35,10 @@ func (k Kind) MaxSize() int64 {
 		return MaxManifestBytes
 	case Modules:
 		return spec.MaxModuleBytes
+	case DataIndexes:
+		return maxIndexBytes
+	case DataParts:
+		return spec.DataPartBytes
 	}
 	return 0
 }

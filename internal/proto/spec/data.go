@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,8 +26,11 @@ type Data struct {
 // A DataID is short for a file of data, where a machine tells which it has.
 type DataID uint64
 
-// ID is the start of the file's hash.
-func (d Data) ID() DataID { return DataID(binary.BigEndian.Uint64(d.SHA256[:])) }
+// ID covers all of d, so that one job cannot give another's data a false size or index.
+func (d Data) ID() DataID {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint32(append(d.SHA256[:], d.Index[:]...), d.Bytes))
+	return DataID(binary.BigEndian.Uint64(sum[:]))
+}
 
 // IsZero reports whether there is no data.
 func (d Data) IsZero() bool { return d == Data{} }

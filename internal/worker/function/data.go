@@ -1,0 +1,36 @@
+package function
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/dustin/go-humanize"
+
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+)
+
+// A DataFile is a module's data on this machine. The zero value is none.
+type DataFile struct {
+	Path string
+	spec.Data
+}
+
+// OpenData reads a file of data, to learn its hashes. It must not change while it is in use.
+func OpenData(path string) (DataFile, error) {
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return DataFile{}, err
+	case !info.Mode().IsRegular() || info.Size() > spec.MaxDataBytes:
+		return DataFile{}, fmt.Errorf("%s is not a file of at most %s", path, humanize.IBytes(spec.MaxDataBytes))
+	case info.Size() == 0:
+		return DataFile{}, fmt.Errorf("%s is empty", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return DataFile{}, err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	data, _, err := pack.IndexData(file)
+	return DataFile{path, data}, err
+}
