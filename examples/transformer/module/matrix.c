@@ -24,40 +24,12 @@ void quantize(Matrix *to, int tile, const float *from, int rows, int width, int 
   }
 }
 
-// sum_lanes returns the totals of four vectors.
-static Floats sum_lanes(v128_t a, v128_t b, v128_t c, v128_t d) {
-  v128_t ab = wasm_i32x4_add(wasm_i32x4_shuffle(a, b, 0, 4, 1, 5), wasm_i32x4_shuffle(a, b, 2, 6, 3, 7));
-  v128_t cd = wasm_i32x4_add(wasm_i32x4_shuffle(c, d, 0, 4, 1, 5), wasm_i32x4_shuffle(c, d, 2, 6, 3, 7));
-  return (Floats)wasm_f32x4_convert_i32x4(wasm_i32x4_add(wasm_i64x2_shuffle(ab, cd, 0, 2), wasm_i64x2_shuffle(ab, cd, 1, 3)));
-}
-
-enum { STEPS = STRIDE / 8 };
+// multiply_tiles, in tiles.s, multiplies each tile of left by one of right. Its pitch is in bytes.
+void multiply_tiles(float *to, int pitch, const v128_t *left, const float *left_scales, int left_tiles,
+                    const v128_t *right, int strides, Floats right_scales, Floats bias);
 
 void multiply(float *to, int pitch, const Matrix *left, const Matrix *right, const float *bias) {
-  const int eights = left->width / 8;
-  for (int j = 0; j < right->rows; j += RIGHT_TILE) {
-    for (int i = 0; i < left->rows; i += LEFT_TILE) {
-      // The sandbox checks a load's bounds unless it has checked a higher offset from the same pointer. So each stride
-      // is read backwards, and volatile keeps the compiler to that order.
-      const volatile v128_t *a = left->elements + i * eights, *b = right->elements + j * eights;
-      v128_t sums[LEFT_TILE][RIGHT_TILE] = {0};
-      for (int k = 0; k < eights; k += STEPS, a += STEPS * LEFT_TILE, b += STEPS * RIGHT_TILE) {
-#pragma unroll
-        for (int step = STEPS - 1; step >= 0; step--) {
-          v128_t second = a[step * LEFT_TILE + 1], first = a[step * LEFT_TILE];
-#pragma unroll
-          for (int n = RIGHT_TILE - 1; n >= 0; n--) {
-            v128_t other = b[step * RIGHT_TILE + n];
-            sums[0][n] = wasm_i32x4_add(sums[0][n], wasm_i32x4_dot_i16x8(first, other));
-            sums[1][n] = wasm_i32x4_add(sums[1][n], wasm_i32x4_dot_i16x8(second, other));
-          }
-        }
-      }
-#pragma unroll
-      for (int m = 0; m < LEFT_TILE; m++) {
-        Floats dots = sum_lanes(sums[m][0], sums[m][1], sums[m][2], sums[m][3]);
-        *(Floats *)(to + (i + m) * pitch + j) = dots * *(Floats *)(right->scales + j) * left->scales[i + m] + *(const Floats *)(bias + j);
-      }
-    }
-  }
+  for (int j = 0; j < right->rows; j += RIGHT_TILE)
+    multiply_tiles(to + j, pitch * sizeof(float), left->elements, left->scales, left->rows / LEFT_TILE,
+                   right->elements + j * (right->width / 8), right->width / STRIDE, *(Floats *)(right->scales + j), *(const Floats *)(bias + j));
 }
