@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -26,6 +27,8 @@ type FinishOptions struct {
 	// It must have the same fields.
 	Function *Function
 	Module   []byte
+	// Data is what Module reads, if it reads any.
+	Data Data
 	// Progress, if set, is told how many groups have been run. It is never called concurrently.
 	Progress func(groups int)
 }
@@ -78,12 +81,13 @@ func (c *Client) finishingProgram(ctx context.Context, j *Job, options FinishOpt
 	if err != nil || options.Function == nil {
 		return own, err
 	}
-	chosen, module := *options.Function, j.module
+	module, data := j.module, options.Data
 	if len(options.Module) > 0 {
-		chosen.Module = function.ModuleSpec(options.Module).Module
 		module = func(context.Context) ([]byte, error) { return options.Module, nil }
+	} else if data, err = j.data(); err != nil {
+		return nil, err
 	}
-	other, err := c.loader.Load(ctx, chosen, module)
+	other, err := c.loader.LoadWithData(ctx, options.function(j), module, data.Path)
 	if err != nil {
 		return nil, api.Errorf(Invalid, "%v", err)
 	}
@@ -113,7 +117,8 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result.Group, result.Module = before.group, f.module()
+	ran := f.options.function(f.job)
+	result.Group, result.Module, result.Data = before.group, Hash(ran.Module), Hash(ran.Data.SHA256)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -144,14 +149,15 @@ func (f *finisher) compute(ctx context.Context, docs []Document) (result localRe
 	return result, err
 }
 
-func (f *finisher) module() Hash {
-	switch {
-	case f.options.Function == nil:
-		return Hash(f.job.record.Terms.Function.Module)
-	case len(f.options.Module) > 0:
-		return Hash(function.ModuleSpec(f.options.Module).Module)
+// function names what will run.
+func (o FinishOptions) function(j *Job) Function {
+	chosen := *cmp.Or(o.Function, &j.record.Terms.Function)
+	if o.Function != nil && len(o.Module) > 0 {
+		chosen.Module, chosen.Data = function.ModuleSpec(o.Module).Module, o.Data.Data
+	} else if !chosen.IsBuiltIn() {
+		chosen.Data = j.record.Terms.Function.Data
 	}
-	return Hash(f.options.Function.Module)
+	return chosen
 }
 
 func (f *finisher) save() error {

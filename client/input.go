@@ -57,7 +57,9 @@ type JobOptions struct {
 	Weight float64
 	// Module is a WASI module to run in place of the built-in classifier.
 	Module []byte
-	// Function sets the classifier's cost, or the module's limits and sizes. Its Module and Format are filled in.
+	// Data, from OpenData, is the file that the module reads, if it reads one.
+	Data Data
+	// Function sets the classifier's cost, or the module's limits and sizes. Its Module, Data and Format are filled in.
 	Function Function
 	// DiscardIDs keeps no document IDs, for a caller that reads results by group.
 	DiscardIDs bool
@@ -89,7 +91,7 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 		return Terms{}, api.Errorf(Invalid, "the function names a module, but the options do not hold it")
 	}
 	var err error
-	if terms.Function, _, err = modules.LoadNew(context.Background(), terms.Function, o.Module); errors.Is(err, function.ErrSandbox) {
+	if terms.Function, _, err = modules.LoadNew(context.Background(), terms.Function, o.Module, o.Data); errors.Is(err, function.ErrSandbox) {
 		return Terms{}, err
 	} else if err != nil {
 		return Terms{}, api.Errorf(Invalid, "%v", err)

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/gofrs/flock"
 
@@ -26,6 +27,7 @@ const (
 	recordFile  = "job.json"
 	outlineFile = "outline"
 	moduleFile  = "module.wasm"
+	dataFile    = "data"
 	lockFile    = "lock"
 	partsDir    = "parts"
 	spoolDir    = "spool"
@@ -47,6 +49,7 @@ type Job struct {
 
 	shuffleOnce sync.Once
 	places      []uint32
+	dataChecked atomic.Bool
 
 	// mu guards course, which only the holder of the folder's lock changes.
 	mu     sync.Mutex
@@ -97,11 +100,12 @@ func NewJob(root string, in Input, options JobOptions) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newJob(root, jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, Listed: true}, options.Module)
+	record := jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, Listed: true}
+	return newJob(root, record, options.Module, options.Data, nil)
 }
 
-// newJob gives a record its secrets, and saves it.
-func newJob(root string, record jobRecord, module []byte) (*Job, error) {
+// newJob gives a record its secrets, and saves it. A rerun names the run before it.
+func newJob(root string, record jobRecord, module []byte, data Data, before *Job) (*Job, error) {
 	secret := keys.NewJobSecret()
 	record.Format, record.Version = recordFormat, recordVersion
 	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
@@ -110,6 +114,9 @@ func newJob(root string, record jobRecord, module []byte) (*Job, error) {
 		if err := safefile.Write(j.path(moduleFile), module); err != nil {
 			return nil, fmt.Errorf("saving the job's module: %w", err)
 		}
+	}
+	if err := j.keepData(data, before); err != nil {
+		return nil, errors.Join(fmt.Errorf("saving the job's data: %w", err), os.RemoveAll(j.dir))
 	}
 	if err := j.save(jobCourse{}); err != nil {
 		return nil, err

@@ -39,9 +39,9 @@ type Label struct {
 	State   LabelState
 	Failure Failure
 	// Run is the job that made the label, which is an earlier one if a rerun left the document out. Module is the hash
-	// of the module that it ran, and is zero for the built-in classifier.
-	Run    JobID
-	Module Hash
+	// of the module that it ran, and is zero for the built-in classifier. Data is that of the module's data, if it has any.
+	Run          JobID
+	Module, Data Hash
 }
 
 // Fields names the values that a job's function gives a document besides its label.
@@ -54,7 +54,11 @@ func (c *Client) Fields(ctx context.Context, j *Job) ([]string, error) {
 }
 
 func (c *Client) program(ctx context.Context, j *Job) (function.Program, error) {
-	return c.loader.Load(ctx, j.record.Terms.Function, j.module)
+	data, err := j.data()
+	if err != nil {
+		return nil, err
+	}
+	return c.loader.LoadWithData(ctx, j.record.Terms.Function, j.module, data.Path)
 }
 
 var errEnough = errors.New("the caller wants no more labels")
@@ -84,9 +88,9 @@ type outcome struct {
 	failure Failure
 	// records are nil if the group has no result.
 	records []function.Record
-	// They were made in this run, by this module.
-	run    JobID
-	module Hash
+	// They were made in this run, by this module and data.
+	run          JobID
+	module, data Hash
 	// combined is the job's own sound result, which is what its combines were given.
 	combined []byte
 }
@@ -112,7 +116,7 @@ func (o outcome) eachLabel(visit func(Label) error) error {
 			if label.Label, label.Fields = record.Label, record.Fields; record.Failure != exchange.NoFailure {
 				label.State, label.Failure = Failed, record.Failure
 			}
-			label.Run, label.Module = o.run, o.module
+			label.Run, label.Module, label.Data = o.run, o.module, o.data
 		}
 		if err := visit(label); err != nil {
 			return err
@@ -153,7 +157,7 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 		if resultErr != nil {
 			return resultErr
 		}
-		o := outcome{groupIDs: g, state: Pending, run: j.id, module: Hash(j.record.Terms.Function.Module)}
+		o := outcome{groupIDs: g, state: Pending, run: j.id, module: Hash(j.record.Terms.Function.Module), data: Hash(j.record.Terms.Function.Data.SHA256)}
 		if more && result.Task.Index() == g.group {
 			if g.unsealed {
 				return j.errUnsealed()

@@ -71,6 +71,7 @@ type localResult struct {
 	Records []function.Record `json:"records"`
 	// Module is zero for the built-in classifier, and in what release 59ac79b or an earlier one saved.
 	Module Hash `json:"module,omitzero"`
+	Data   Hash `json:"data,omitzero"`
 }
 
 type localResults map[uint32]localResult
@@ -81,7 +82,7 @@ func (l localResults) improve(o outcome) outcome {
 	if !found || len(result.Records) != len(o.ids) {
 		return o
 	}
-	local := outcome{groupIDs: o.groupIDs, state: Local, records: result.Records, combined: o.combined, run: o.run, module: result.Module}
+	local := outcome{groupIDs: o.groupIDs, state: Local, records: result.Records, combined: o.combined, run: o.run, module: result.Module, data: result.Data}
 	if o.records == nil || local.unlabelled() < o.unlabelled() {
 		return local
 	}

@@ -31,6 +31,8 @@ type RerunOptions struct {
 	// Function takes the place of the job's. With Module it is that module's limits and sizes.
 	Function *Function
 	Module   []byte
+	// Data is what the module reads. With no Module it takes the place of the job's data, for the job's module.
+	Data Data
 	// Failed runs only the groups that have a document whose label is missing or in doubt. The rerun's labels and summary
 	// then include the job's for the rest, so its function must have the same fields.
 	Failed bool
@@ -59,7 +61,7 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 	if err := j.checkRerunnable(); err != nil {
 		return rerun, err
 	}
-	record, module, err := j.rerunRecord(ctx, options)
+	record, err := j.rerunRecord(ctx, &options)
 	if err != nil {
 		return rerun, err
 	}
@@ -72,12 +74,12 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 	if rerun, err = c.findRerun(ctx, j, record); err != nil || rerun.Existing {
 		return rerun, err
 	}
-	manifest, err := c.rerunManifest(ctx, j, record, module)
+	manifest, err := c.rerunManifest(ctx, j, record, options)
 	if err != nil {
 		return Rerun{}, err
 	}
 	if rerun.Job == nil {
-		if rerun.Job, err = newJob(filepath.Dir(j.dir), record, module); err != nil {
+		if rerun.Job, err = newJob(filepath.Dir(j.dir), record, options.Module, options.Data, j); err != nil {
 			return Rerun{}, err
 		}
 	}
@@ -85,19 +87,24 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 	return rerun, err
 }
 
-// rerunRecord returns all of a rerun's record but its secrets, and its module.
-func (j *Job) rerunRecord(ctx context.Context, options RerunOptions) (record jobRecord, module []byte, err error) {
+// rerunRecord returns all of a rerun's record but its secrets. It gives the options the job's module and data, if they keep those.
+func (j *Job) rerunRecord(ctx context.Context, options *RerunOptions) (record jobRecord, err error) {
 	before := j.record.Terms
 	chosen := *cmp.Or(options.Function, &before.Function)
-	if module = options.Module; len(module) == 0 && !chosen.IsBuiltIn() {
-		if module, err = j.module(ctx); err != nil {
-			return record, nil, err
+	if len(options.Module) == 0 && !chosen.IsBuiltIn() {
+		if options.Module, err = j.module(ctx); err == nil && options.Data.IsZero() {
+			options.Data, err = j.data()
+		} else if options.Function == nil { // The sizes that a module declares may follow from its data.
+			chosen.ResultBytes, chosen.SummaryBytes = 0, 0
 		}
-	} else if options.Function == nil && len(module) > 0 {
+		if err != nil {
+			return record, err
+		}
+	} else if options.Function == nil && len(options.Module) > 0 {
 		chosen = Function{}
 	}
 	terms, err := JobOptions{
-		Name: options.Name, Cap: Percent(100), Function: chosen, Module: module, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
+		Name: options.Name, Cap: Percent(100), Function: chosen, Module: options.Module, Data: options.Data, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
 		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
 	}.Terms(int(before.Groups))
 	terms.Cap = before.Cap
@@ -105,7 +112,7 @@ func (j *Job) rerunRecord(ctx context.Context, options RerunOptions) (record job
 	if options.Failed {
 		record.Completes = j.id
 	}
-	return record, module, err
+	return record, err
 }
 
 // findRerun returns the run that was made for this record, or just its folder if it has yet to open, or nothing.
@@ -130,7 +137,7 @@ func (c *Client) findRerun(ctx context.Context, of *Job, record jobRecord) (foun
 }
 
 // rerunManifest returns all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation.
-func (c *Client) rerunManifest(ctx context.Context, j *Job, record jobRecord, module []byte) (*pack.Manifest, error) {
+func (c *Client) rerunManifest(ctx context.Context, j *Job, record jobRecord, options RerunOptions) (*pack.Manifest, error) {
 	input := j.Input()
 	uploaded, err := c.Status(ctx, input.id)
 	if err != nil {
@@ -151,7 +158,7 @@ func (c *Client) rerunManifest(ctx context.Context, j *Job, record jobRecord, mo
 	} else if !status.State.Ended() {
 		return nil, api.Errorf(Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
 	}
-	if _, err := c.finishingProgram(ctx, j, FinishOptions{Function: &record.Terms.Function, Module: module}); err != nil {
+	if _, err := c.finishingProgram(ctx, j, FinishOptions{Function: &record.Terms.Function, Module: options.Module, Data: options.Data}); err != nil {
 		return nil, err
 	}
 	m.Skipped, err = c.soundGroups(ctx, j)

@@ -146,15 +146,18 @@ func (j *Job) noteOffer(incarnation, manifest ident.Hash) error {
 	return j.save(course)
 }
 
-// uploadModule first makes sure that the module loads, so that no budget is spent on one that cannot.
+// uploadModule sends its data too. It first makes sure that the module loads, so that no budget is spent on one that cannot.
 func (c *Client) uploadModule(ctx context.Context, j *Job, u *uploader) error {
 	wasm, err := j.module(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := c.loader.Load(ctx, j.record.Terms.Function, j.module); errors.Is(err, function.ErrBadModule) {
+	if _, err := c.program(ctx, j); errors.Is(err, function.ErrBadModule) {
 		return api.Errorf(Invalid, "%v", err)
 	} else if err != nil {
+		return err
+	}
+	if err := u.uploadData(ctx); err != nil {
 		return err
 	}
 	return u.put(ctx, pack.Modules, ident.Hash(j.record.Terms.Function.Module), wasm)

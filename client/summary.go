@@ -116,10 +116,10 @@ func (c *Client) JoinTexts(ctx context.Context, jobs []*Job, texts []string) (st
 	if all := strings.Join(texts, ""); len(jobs) == 1 || all == "" {
 		return all, nil
 	}
-	parts := make([]function.Summary, len(jobs))
+	parts, first := make([]function.Summary, len(jobs)), jobs[0].Terms().Function
 	for i, j := range jobs {
-		if parts[i].Text = texts[i]; j.record.Terms.Function.Module != jobs[0].record.Terms.Function.Module {
-			return "", api.Errorf(Invalid, "the jobs ran different modules")
+		if parts[i].Text = texts[i]; j.Terms().Function.Module != first.Module || j.Terms().Function.Data != first.Data {
+			return "", api.Errorf(Invalid, "the jobs ran different modules or data")
 		}
 	}
 	program, err := c.program(ctx, jobs[0])

@@ -99,7 +99,7 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 }
 
 func (a *app) finishOptions(ctx context.Context, local *client.Job, flags finishFlags) (options client.FinishOptions, err error) {
-	chosen, err := flags.run.load(ctx, terminalSafe{a.stderr})
+	chosen, err := flags.run.over(local).load(ctx, terminalSafe{a.stderr})
 	if err != nil {
 		return options, err
 	}
@@ -107,7 +107,7 @@ func (a *app) finishOptions(ctx context.Context, local *client.Job, flags finish
 		return options, usageErrorf("--cost would change the labels: finish uses the job's")
 	}
 	own := flags.run.revise(local.Terms().Function, chosen, flags.given)
-	return client.FinishOptions{Function: &own, Module: chosen.module}, nil
+	return client.FinishOptions{Function: &own, Module: chosen.module, Data: chosen.data}, nil
 }
 
 // likenessTo compares an input with what a job sent. It returns nil if this profile has no record of that.

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
 	"capline/internal/proto/spec"
@@ -110,7 +111,7 @@ func columnsText(c intake.Columns) string {
 
 // functionFlags choose the function that a job runs.
 type functionFlags struct {
-	path            string
+	path, data      string
 	cost, memoryMiB uint32
 	timeLimit       time.Duration
 	// resultBytes and summaryBytes are zero unless given.
@@ -121,18 +122,21 @@ func (f *functionFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	f.cost, f.memoryMiB = spec.DefaultCost, spec.DefaultMemoryMiB
 	flags.StringVar(&f.path, "function", "", "a WASI module (`FILE.wasm`) to run in place of the built-in classifier")
+	flags.StringVar(&f.data, "data", "", "a `FILE` of up to 1 GiB that the module reads, such as weights; every volunteer can read it, and it is not under the cap")
 	flags.Var((*positive)(&f.cost), "cost", "multiplies the built-in classifier's work")
 	flags.Var((*positive)(&f.memoryMiB), "function-memory", "`MiB` of memory that the module may use on one group")
 	flags.DurationVar(&f.timeLimit, "function-time", spec.DefaultSeconds*time.Second, "time that the module may take on one group")
 	flags.Var((*positive)(&f.resultBytes), "result-bytes", "`bytes` in the longest line that the module prints for a document (default: as it declares, or 255)")
 	flags.Var((*positive)(&f.summaryBytes), "summary-bytes", "`bytes` in the module's longest summary of a group (default: as it declares, or 4096)")
 	cmd.MarkFlagsMutuallyExclusive("function", "cost")
+	cmd.MarkFlagsMutuallyExclusive("data", "cost")
 }
 
 // A chosenFunction is a function that is known to load. The built-in has no module.
 type chosenFunction struct {
 	spec    spec.Spec
 	module  []byte
+	data    client.Data
 	program function.Program
 }
 
@@ -144,6 +148,13 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 	if f.path == "" && (f.resultBytes > 0 || f.summaryBytes > 0) {
 		return chosen, usageErrorf("--result-bytes and --summary-bytes need --function: the built-in classifier's results have a fixed size")
 	}
+	if f.data != "" {
+		if f.path == "" {
+			return chosen, usageErrorf("--data needs --function: the built-in classifier reads none")
+		} else if chosen.data, err = client.OpenData(f.data); err != nil {
+			return chosen, usageErrorf("--data: %w", err)
+		}
+	}
 	chosen.spec = spec.Spec{Cost: f.cost}
 	if f.path != "" {
 		if chosen.module, err = readModule(f.path); err != nil {
@@ -154,10 +165,18 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 		chosen.spec.ResultBytes, chosen.spec.SummaryBytes = f.resultBytes, f.summaryBytes
 	}
 	loader := &function.Loader{Stderr: stderr, MayInterpret: true}
-	if chosen.spec, chosen.program, err = loader.LoadNew(ctx, chosen.spec, chosen.module); err != nil && !errors.Is(err, function.ErrSandbox) {
+	if chosen.spec, chosen.program, err = loader.LoadNew(ctx, chosen.spec, chosen.module, chosen.data); err != nil && !errors.Is(err, function.ErrSandbox) {
 		err = exitError{exitUsage, err}
 	}
 	return chosen, err
+}
+
+// over lets --data alone stand for the job's own module with that data.
+func (f functionFlags) over(job *client.Job) functionFlags {
+	if f.data != "" && f.path == "" && !job.Terms().Function.IsBuiltIn() {
+		f.path = job.ModuleFile()
+	}
+	return f
 }
 
 // revise gives a job's own function the module and the limits that the flags name, and keeps the rest.

@@ -50,6 +50,8 @@ func runOf(label client.Label) string {
 // functionOf is empty for a label that an earlier release made on this machine, since it did not note the module.
 func functionOf(label client.Label, own client.Function) string {
 	switch {
+	case label.Data != client.Hash{}:
+		return label.Module.String() + "+" + label.Data.String()
 	case label.Module != client.Hash{}:
 		return label.Module.String()
 	case label.Label == "" || label.State == client.Local && !own.IsBuiltIn():

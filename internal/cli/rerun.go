@@ -68,6 +68,7 @@ label are run, and the rerun's results include JOB's for the rest.
 	flags.run.addTo(cmd)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	cmd.MarkFlagsMutuallyExclusive("function", "built-in")
+	cmd.MarkFlagsMutuallyExclusive("data", "built-in")
 	a.addTokenFlag(cmd)
 	return cmd
 }
@@ -80,7 +81,7 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 	if err != nil {
 		return report, err
 	}
-	options, err := flags.optionsFor(ctx, local.Terms().Function)
+	options, err := flags.optionsFor(ctx, local)
 	if err != nil {
 		return report, err
 	}
@@ -110,12 +111,12 @@ func (a *app) printNothingRun(report submitReport, wait waitFlag) error {
 }
 
 // optionsFor keeps of the job's own function whatever the flags do not change.
-func (f rerunFlags) optionsFor(ctx context.Context, own client.Function) (client.RerunOptions, error) {
-	options := f.options
+func (f rerunFlags) optionsFor(ctx context.Context, job *client.Job) (client.RerunOptions, error) {
+	options, own := f.options, job.Terms().Function
 	if f.given("no-combine") {
 		options.NoCombine = &f.noCombine
 	}
-	chosen, err := f.run.load(ctx, io.Discard)
+	chosen, err := f.run.over(job).load(ctx, io.Discard)
 	if err != nil {
 		return options, err
 	}
@@ -127,6 +128,6 @@ func (f rerunFlags) optionsFor(ctx context.Context, own client.Function) (client
 	default:
 		own = f.run.revise(own, chosen, f.given)
 	}
-	options.Function, options.Module = &own, chosen.module
+	options.Function, options.Module, options.Data = &own, chosen.module, chosen.data
 	return options, nil
 }

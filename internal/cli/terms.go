@@ -85,7 +85,7 @@ func (f termsFlags) jobOptions(ctx context.Context) (client.JobOptions, error) {
 	if err != nil {
 		return options, err
 	}
-	options.Function, options.Module = chosen.spec, chosen.module
+	options.Function, options.Module, options.Data = chosen.spec, chosen.module, chosen.data
 	_, err = options.Terms(1)
 	return options, err
 }

@@ -46,7 +46,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 			defer func() { _ = in.Close() }() // It was only read.
 			source := labelSource{fields: chosen.program.Fields(), idColumn: idColumnOf(in)}
 			source.functionOf = func(label client.Label) string {
-				label.Module = client.Hash(chosen.spec.Module)
+				label.Module, label.Data = client.Hash(chosen.spec.Module), client.Hash(chosen.data.SHA256)
 				return functionOf(label, chosen.spec)
 			}
 			if labels.wants(withFamily) {

@@ -1,15 +1,20 @@
-// Package safefile writes small private files so that a crash leaves the old contents or the new, never a part.
+// Package safefile writes private files so that a crash leaves the old contents or the new, never a part.
 package safefile
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 )
 
 // Write replaces the file at path with data, durably. Only the user can read the file and any folder made for it.
-func Write(path string, data []byte) error {
+func Write(path string, data []byte) error { return WriteFrom(path, bytes.NewReader(data)) }
+
+// WriteFrom is Write for all that a reader has.
+func WriteFrom(path string, from io.Reader) error {
 	dir := filepath.Dir(path)
 	if err := MkdirAll(dir); err != nil {
 		return err
@@ -18,7 +23,7 @@ func Write(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = staged.Write(data); err == nil {
+	if _, err = io.Copy(staged, from); err == nil {
 		err = staged.Sync()
 	}
 	if err = errors.Join(err, staged.Close()); err == nil {

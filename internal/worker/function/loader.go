@@ -103,11 +103,11 @@ func (l *Loader) LoadWithData(ctx context.Context, s spec.Spec, fetch Fetch, dat
 }
 
 // LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the
-// current format, with the sizes that it leaves open as the module declares them.
-func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte) (spec.Spec, Program, error) {
+// current format, with this data, and the sizes that it leaves open as the module declares them.
+func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data DataFile) (spec.Spec, Program, error) {
 	s = s.WithDefaults()
-	s.Format = spec.Current
-	program, err := l.Load(ctx, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil })
+	s.Format, s.Data = spec.Current, data.Data
+	program, err := l.LoadWithData(ctx, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path)
 	if module, ok := program.(moduleProgram); ok {
 		module.spec = module.description.size(s)
 		return module.spec, module, nil
