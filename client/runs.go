@@ -17,11 +17,11 @@ func (c *Client) PlanRerun(ctx context.Context, j *Job, options RerunOptions) (R
 	if err := j.checkRerunnable(); err != nil {
 		return RerunPlan{}, err
 	}
-	record, module, err := j.rerunRecord(ctx, options)
+	record, err := j.rerunRecord(ctx, &options)
 	if err != nil {
 		return RerunPlan{}, err
 	}
-	manifest, err := c.rerunManifest(ctx, j, record, module)
+	manifest, err := c.rerunManifest(ctx, j, record, options)
 	if err != nil {
 		return RerunPlan{}, err
 	}

@@ -11,7 +11,7 @@ import struct
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,7 +19,7 @@ from safetensors import SafetensorError
 from safetensors.numpy import load_file
 from tokenizers import Tokenizer
 
-Floats = NDArray[np.floating[Any]]
+Floats: TypeAlias = NDArray[np.floating[Any]]
 Config = dict[str, Any]
 
 # These are as in module/: matrix.h, matrix.c and data.c.
@@ -90,7 +90,7 @@ def spelling(tokenizer: Tokenizer, point: int) -> bytes:
 
 def vocabulary(tokenizer: Tokenizer) -> Iterator[bytes]:
     pieces = sorted(((word[2:] if word.startswith("##") else " " + word).encode(), id) for word, id in tokenizer.get_vocab().items())
-    yield numbers([tokenizer.token_to_id(mark) for mark in ("[CLS]", "[SEP]", "[UNK]")])
+    yield numbers([tokenizer.get_vocab()[mark] for mark in ("[CLS]", "[SEP]", "[UNK]")])
     yield from strings([spelling(tokenizer, point) for point in range(CODE_POINTS)])
     yield from strings([piece for piece, _ in pieces])
     yield numbers([id for _, id in pieces])

@@ -35,7 +35,7 @@ func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, 
 	if err != nil {
 		return err
 	}
-	options, err := flags.optionsFor(ctx, local.Terms().Function)
+	options, err := flags.optionsFor(ctx, local)
 	if err != nil {
 		return err
 	}

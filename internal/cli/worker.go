@@ -152,6 +152,9 @@ func printWorker(p *page, status volunteer.Status) {
 
 func givingText(status volunteer.Status) string {
 	text := words.Count(status.Cores, "core") + " and " + humanize.IBytes(uint64(status.Memory))
+	if status.Disk != nil {
+		text += ", with " + humanize.IBytes(uint64(*status.Disk)) + " of disk"
+	}
 	if status.DownloadRate > 0 {
 		text += ", downloading at most " + humanize.Bytes(uint64(status.DownloadRate)) + "/s"
 	}

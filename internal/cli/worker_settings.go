@@ -8,18 +8,20 @@ import (
 	"github.com/spf13/pflag"
 
 	"capline/internal/worker/agent"
+	"capline/internal/worker/datacache"
 	"capline/internal/worker/volunteer"
 )
 
 // chosenSettings are the worker's flags. One that is not given keeps its value from the last start.
 type chosenSettings struct {
 	volunteer.Settings
-	memory, downloadRate string
+	memory, disk, downloadRate string
 }
 
 func (c *chosenSettings) declare(flags *pflag.FlagSet) {
 	flags.IntVar(&c.Cores, "cores", 0, "tasks to run at once (default: half of the cores)")
 	flags.StringVar(&c.memory, "memory", "", "`size` of memory for tasks (default: half of the memory, up to "+humanize.IBytes(agent.DefaultMemory)+")")
+	flags.StringVar(&c.disk, "disk", humanize.IBytes(datacache.DefaultLimit), "`size` of disk for the data of jobs, such as models; 0 takes no job that has any")
 	flags.TextVar(&c.Hours, "hours", volunteer.Hours(""), "local `times` at which to take work, such as 18:00-08:00,12:00-13:00")
 	flags.StringVar(&c.downloadRate, "download-rate", "0", "most `bytes` to download a second, such as 500KB; 0 is no limit")
 	flags.BoolVar(&c.OnBattery, "on-battery", false, "work on battery too")
@@ -34,6 +36,10 @@ func (c *chosenSettings) parse(flags *pflag.FlagSet) (func(*volunteer.Settings),
 	if flags.Changed("memory") && (err != nil || memory < volunteer.LeastMemory || memory > math.MaxInt64) {
 		return nil, usageErrorf("--memory must be a size of at least %s, such as 2GiB", humanize.IBytes(volunteer.LeastMemory))
 	}
+	disk, err := humanize.ParseBytes(c.disk)
+	if err != nil || disk > math.MaxInt64 {
+		return nil, usageErrorf("--disk must be a size, such as 5GB, or 0")
+	}
 	rate, err := humanize.ParseBytes(strings.TrimSuffix(c.downloadRate, "/s"))
 	if err != nil || rate != 0 && rate < agent.LeastDownloadRate || rate > math.MaxInt64 {
 		return nil, usageErrorf("--download-rate is in bytes a second: at least %s, such as 500KB, or 0 for no limit", humanize.IBytes(agent.LeastDownloadRate))
@@ -45,6 +51,8 @@ func (c *chosenSettings) parse(flags *pflag.FlagSet) (func(*volunteer.Settings),
 				s.Cores = c.Cores
 			case "memory":
 				s.Memory = int64(memory)
+			case "disk":
+				s.Disk = new(int64(disk))
 			case "hours":
 				s.Hours = c.Hours
 			case "download-rate":

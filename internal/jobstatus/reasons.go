@@ -96,6 +96,8 @@ func whyStill(j *kernel.Job, p *policy.Progress) string {
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
+	case p.ExpectData > 0:
+		return fmt.Sprintf("volunteers are fetching the function's data: %d of %d owners have it, and nothing is dealt until more than half do", p.HaveData, p.ExpectData)
 	case p.SinceGrant < stillAfter:
 		return ""
 	case p.NoInput:

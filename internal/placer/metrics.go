@@ -11,7 +11,7 @@ import (
 // counters count from the placer's start.
 type counters struct {
 	requests, pings, forwarded, resent, grants, bidAgain atomic.Uint64
-	inputBytes, missing, calls                           atomic.Uint64
+	inputBytes, dataBytes, missing, calls                atomic.Uint64
 	slowed, dropped, turnedAway                          atomic.Uint64
 	// dealt counts the offers that got work, and dry the others, by the ledger's reason.
 	dealt atomic.Uint64
@@ -74,6 +74,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	count("bids_earning", "Offers for owners that had drawn all of their allowance.", n.dry[wire.Earning].Load())
 	count("bids_renewed", "Times that a machine was told to bid again.", n.bidAgain.Load())
 	count("input_bytes", "Bytes of records and modules sent to machines.", n.inputBytes.Load())
+	count("data_bytes", "Bytes of functions' data sent to machines.", n.dataBytes.Load())
 	count("inputs_missing", "Records and modules that the blob store did not give.", n.missing.Load())
 	count("calls", "Sealed calls relayed.", n.calls.Load())
 	count("frames_slowed", "Frames delayed because their machine was flooding.", n.slowed.Load())

@@ -59,12 +59,12 @@ var stranger = machine{cores: 1, pace: 1}
 
 // suits reports whether an owner has a machine that can run a job's tasks.
 func (f *fleet) suits(owner ident.Enrollment, j *liveJob) bool {
-	return f.anyMachine(owner, func(m *machine) bool { return m.fits(j) })
+	return f.anyMachine(owner, func(m *machine) bool { return m.willFit(j) })
 }
 
 // isUseful reports whether an owner has a machine that can run a job's tasks, and whose score is not far from good standing.
 func (f *fleet) isUseful(owner ident.Enrollment, j *liveJob) bool {
-	return f.anyMachine(owner, func(m *machine) bool { return m.fits(j) && f.excess(m) < 2*tolerance })
+	return f.anyMachine(owner, func(m *machine) bool { return m.willFit(j) && f.excess(m) < 2*tolerance })
 }
 
 // countTakers counts, up to most, those of some owners who could take a card of a task.

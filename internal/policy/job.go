@@ -4,6 +4,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 // A liveJob is what every rule may know of a job that has not ended: the kernel's record, its times, and the policy's note.
@@ -14,6 +15,7 @@ type liveJob struct {
 	terms *job.Terms
 	// memoryMiB is what a machine needs for the function and a group of the usual size.
 	memoryMiB uint64
+	dataID    spec.DataID
 	note      job.Note
 	// commands go into the next entry.
 	commands *kernel.Commands
@@ -23,7 +25,7 @@ type liveJob struct {
 
 func newLiveJob(view kernel.JobView, commands *kernel.Commands) *liveJob {
 	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), commands: commands}
-	j.terms = &j.order.Terms
+	j.terms, j.dataID = &j.order.Terms, j.order.Terms.Function.Data.ID()
 	j.memoryMiB = (uint64(j.terms.Function.ModuleMemory()) + j.order.InputBytes/uint64(j.terms.Groups)) >> 20
 	return j
 }

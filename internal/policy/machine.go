@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
 )
 
 const (
@@ -21,6 +22,8 @@ type machine struct {
 	cores      int
 	memoryMiB  uint32
 	noModules  bool
+	// data lists what it has of jobs' data, and declined what it will not fetch.
+	data, declined []spec.DataID
 	// pace is its time for a task over the mean of the task's job.
 	pace float32
 
@@ -75,6 +78,7 @@ func (h *holding) moveTo(to stage) {
 // declare takes a machine's word on what it lends.
 func (m *machine) declare(q *exchange.Request) {
 	m.cores, m.memoryMiB, m.noModules = max(1, int(q.Cores)), q.MemoryMiB, q.NoModules
+	m.data, m.declined = q.Data, q.Declined
 }
 
 // believe takes a machine's word on its pace. That it is quick counts only once a result of its has been confirmed here,
@@ -87,8 +91,11 @@ func (m *machine) believe(pace exchange.Pace) {
 }
 
 // fits reports whether a machine can run a job's tasks. Every way of dealing asks this.
-func (m *machine) fits(j *liveJob) bool {
-	return (!m.noModules || j.terms.Function.IsBuiltIn()) && (m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB)
+func (m *machine) fits(j *liveJob) bool { return m.willFit(j) && m.hasDataOf(j) }
+
+// willFit reports whether it can once it has fetched the job's data.
+func (m *machine) willFit(j *liveJob) bool {
+	return (!m.noModules || j.terms.Function.IsBuiltIn()) && (m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB) && !slices.Contains(m.declined, j.dataID)
 }
 
 // mostHeld is how many tasks a machine may hold, since its cores are only a claim.

@@ -158,7 +158,7 @@ func (p *Policy) Offer() (offer wire.Offer) {
 		offer = p.market.advertise(p.runs)
 		offer.Called = p.board.listCalled()
 	}
-	offer.Epoch = p.market.epoch
+	offer.Epoch, offer.Needs = p.market.epoch, needsOf(p.runs)
 	return offer
 }
 

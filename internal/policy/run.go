@@ -17,6 +17,7 @@ type run struct {
 	retries  retries
 	copies   copies
 	supply   supply
+	dataWait dataWait
 
 	// admitted is set once the ledger can make the job's keys, and surveyed once this leader has held it against the whole fleet.
 	admitted, surveyed bool
@@ -38,7 +39,7 @@ type run struct {
 }
 
 func newRun(j *liveJob, f *fleet, board *switchboard) *run {
-	r := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight}
+	r := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}
 	r.tasks = tasks{job: j, laterVotes: map[ident.Task][]vote{}}
 	r.window = window{job: j, drawnAt: f.now}
 	r.budget = budget{job: j, fleet: f}
@@ -82,7 +83,7 @@ func (r *run) survey(dealing bool, effort int) (newLimit, widened bool) {
 	r.budget.countShortage(r.stalled)
 	newLimit = r.budget.weigh(r.stalled)
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.room)
-	widened = r.window.resize(r.fleet)
+	widened = r.window.resize(r.fleet) || r.dataWait.count(r.fleet, r.liveJob)
 	r.retries.advance()
 	if r.stalled {
 		effort = ownersPerSurvey // it may be so for days

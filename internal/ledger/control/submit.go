@@ -136,5 +136,8 @@ func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash)
 	if reason := manifest.Terms.Refusal(); reason != "" {
 		return nil, api.Errorf(api.Refused, "%s", reason)
 	}
-	return manifest, manifest.CheckModule(ctx, c.Blobs)
+	if err := manifest.CheckModule(ctx, c.Blobs); err != nil {
+		return nil, err
+	}
+	return manifest, manifest.CheckData(ctx, c.Blobs)
 }

@@ -197,7 +197,7 @@ func (s *Shard) observe(now time.Time, called bool) {
 	case first || offer.Round > 2*t.offer.Round || 2*offer.Round < t.offer.Round || offer.Epoch != t.offer.Epoch || (offer.Cards == 0) != (t.offer.Cards == 0):
 	case since < bulletinEvery:
 		return
-	case offer.Weight != t.offer.Weight || !slices.Equal(offer.Called, t.offer.Called):
+	case offer.Weight != t.offer.Weight || !slices.Equal(offer.Called, t.offer.Called) || !slices.Equal(offer.Needs, t.offer.Needs):
 	case offer.Cards == t.offer.Cards || since < countEvery && offer.Cards > t.offer.Cards/8*7 && offer.Cards < t.offer.Cards:
 		return
 	}

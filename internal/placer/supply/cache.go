@@ -124,6 +124,7 @@ func (s *Supply) tend() {
 			return
 		case <-ticker.C:
 		}
+		s.data.dropUnused()
 		now := s.cache.tendings.Add(1)
 		for _, f := range s.cache.shelves() {
 			freed, empty, err := f.thin()

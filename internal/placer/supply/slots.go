@@ -12,14 +12,21 @@ import (
 
 // slotsFor is how many different blobs of a kind one job may upload. They are named by their hashes, so nothing else
 // would bound them. A job that was refused may be offered again with other input, and so with another manifest.
-var slotsFor = map[pack.Kind]int{pack.Modules: 1, pack.Manifests: 4}
+var slotsFor = map[pack.Kind]int{pack.Modules: 1, pack.DataIndexes: 1, pack.Manifests: 4}
 
-var errNoSlot = errors.New("the job has uploaded as many different modules or manifests as it may")
+var errNoSlot = errors.New("the job has uploaded as many different modules, manifests or data as it may")
+
+func slotKey(job ident.Job, kind pack.Kind, slot int) string {
+	return fmt.Sprintf("%s/slots/%s-%d", pack.Prefix(job), kind, slot)
+}
 
 // takeSlot writes a blob's hash in the first of its job's slots that no other blob has, through any placer.
 func (u *uploads) takeSlot(ctx context.Context, t target) error {
+	if t.kind == pack.DataParts {
+		return u.checkIndexed(ctx, t)
+	}
 	for slot := range slotsFor[t.kind] {
-		key := fmt.Sprintf("%s/slots/%s-%d", pack.Prefix(t.job), t.kind, slot)
+		key := slotKey(t.job, t.kind, slot)
 		err := u.store.Create(ctx, key, t.hash[:])
 		if !errors.Is(err, blob.ErrExists) {
 			return err

@@ -65,6 +65,8 @@ type Supply struct {
 	ranges, singles, loads line
 	detours                quota
 	modules                moduleCache
+	data                   dataCache
+	dataReads              line
 	auditedAt              atomic.Int64
 
 	probeFailed atomic.Bool
@@ -89,6 +91,7 @@ func New(store blob.Store, options Options) *Supply {
 	s.cache.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
 	s.ranges, s.singles, s.loads = make(line, rangesAtOnce), make(line, singlesAtOnce), make(line, loadsAtOnce)
 	s.detours.limit = detoursAtOnce
+	s.dataReads = make(line, singlesAtOnce)
 	s.inputs.Store(&map[Job]*input{})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.background.Go(s.tend)

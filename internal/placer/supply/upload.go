@@ -73,7 +73,7 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 		return t, http.StatusBadRequest, err
 	}
 	if t.kind.MaxSize() == 0 {
-		return t, http.StatusBadRequest, errors.New("an upload is one of packs, manifests and modules")
+		return t, http.StatusBadRequest, errors.New("an upload is one of packs, manifests, modules and data")
 	}
 	claim, err := u.authorize(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 	switch t.manifest = claim.Manifest; {
@@ -90,6 +90,9 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 }
 
 func (u *uploads) find(w http.ResponseWriter, r *http.Request, t target) (int, error) {
+	if t.kind == pack.DataParts {
+		return u.findPart(w, r, t)
+	}
 	l := pack.Layout{Job: t.job}
 	if _, err := fmt.Sscanf(r.PathValue("name"), "from-%d", &l.First); err != nil || t.kind != pack.Packs {
 		return http.StatusBadRequest, errors.New("only a pack can be asked for, by its first group")

@@ -23,3 +23,6 @@ func ReadData(r *codec.Reader) (d spec.Data) {
 	}
 	return d
 }
+
+// readDataIDs makes a new list, which the policy may keep.
+func readDataIDs(r *codec.Reader) []spec.DataID { return codec.List[spec.DataID](r, nil, MaxData) }

@@ -27,6 +27,8 @@ const (
 	MaxHeld = 128
 	// StillEvery is the longest that a machine which holds work at a shard goes without sending it a request.
 	StillEvery = 10 * time.Second
+	// MaxData is the most files of data that machines are asked to have at once.
+	MaxData = 64
 	// MaxFanIn is the most inputs of a combine.
 	MaxFanIn = 64
 	// MaxSealedResult is the largest result with its SIV.
@@ -51,6 +53,8 @@ type Request struct {
 	MemoryMiB uint32
 	// NoModules tells that the machine's sandbox does not work, so that it can run only the built-in function.
 	NoModules bool
+	// Of the data that jobs need, Data lists what the machine has, and Declined what it will not fetch.
+	Data, Declined []spec.DataID
 	// Pace is that of the machine's last reply.
 	Pace    Pace
 	Reports []Report
@@ -101,7 +105,7 @@ func (q *Request) Append(dst []byte) []byte {
 	for _, name := range q.Kept {
 		dst = codec.AppendUint(append(dst, name.Job[:]...), name.Task)
 	}
-	return q.Date.Append(dst)
+	return q.Date.Append(codec.AppendList(codec.AppendList(dst, q.Data), q.Declined))
 }
 
 // append gives Faulty and WorkedMicros a fixed width, since placers see a request's length.
@@ -134,6 +138,7 @@ func (q *Request) Decode(data []byte) error {
 		r.Fill(job[:])
 		q.Kept = append(q.Kept, Name{job, codec.Uint[ident.Task](&r)})
 	}
+	q.Data, q.Declined = readDataIDs(&r), readDataIDs(&r)
 	q.Date = readDate(&r)
 	return r.Done()
 }

@@ -107,7 +107,7 @@ type Order struct {
 	Seed     ident.Hash `json:"seed"`
 	// InputBytes bounds the size of all the job's records. The larger its groups, the narrower its window.
 	InputBytes uint64 `json:"input_bytes"`
-	// HeaderBytes is the size of what was stored for the job before it was submitted: its manifests and its module.
+	// HeaderBytes is the size of what was stored for the job before it was submitted: its manifests, module and data.
 	HeaderBytes uint64 `json:"header_bytes,omitempty"`
 	// WrappedSecret is the job secret under a key in the blob store, which is destroyed when the job ends.
 	WrappedSecret []byte `json:"wrapped_secret,omitempty"`

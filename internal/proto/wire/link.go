@@ -230,6 +230,8 @@ type Offer struct {
 	// Called lists enrollments that the shard has chosen for a retry or a combine, even if Spent or with no Cards.
 	// Placers offer the bid of one machine of each, busy or not.
 	Called []ident.Enrollment
+	// Needs names the data of the shard's jobs.
+	Needs Needs
 }
 
 // A Bulletin is a node's word on one shard, or with Shard 0 on the directory. A node sends one for each group
@@ -249,6 +251,7 @@ func (b *Bulletin) Append(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, b.Shard), b.Term), b.Leading)
 	dst = codec.AppendUint(codec.AppendUint(dst, b.Offer.Cards), b.Offer.Epoch)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(b.Offer.Weight*weightUnits)), uint8(b.Offer.Round.Milliseconds()))
+	dst = b.Offer.Needs.append(dst)
 	return finish(codec.AppendList(dst, b.Offer.Called[:min(len(b.Offer.Called), MaxCalled)]), start)
 }
 
@@ -262,6 +265,7 @@ func (b *Bulletin) Decode(body []byte) error {
 	b.Offer.Cards, b.Offer.Epoch = codec.Uint[uint64](&r), codec.Uint[uint64](&r)
 	b.Offer.Weight = float64(codec.Uint[uint64](&r)) / weightUnits
 	b.Offer.Round = time.Duration(codec.Uint[uint8](&r)) * time.Millisecond
+	b.Offer.Needs = readNeeds(&r)
 	b.Offer.Called = codec.List[ident.Enrollment](&r, nil, MaxCalled)
 	return r.Done()
 }

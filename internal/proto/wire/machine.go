@@ -21,6 +21,7 @@ const (
 	KindCredit
 	// KindElsewhere has no body. The machine has another connection, so no bid stands on this one, and its end is no news to any shard.
 	KindElsewhere
+	KindWantSpan
 )
 
 // The frames that a placer sends to a machine.
@@ -30,10 +31,14 @@ const (
 	KindPiece
 	// KindBidAgain has no body. The machine's bid is used up, and a shard may have more for it.
 	KindBidAgain
+	KindNeeds
 )
 
 // KindUpgrade has no body. A worker of any release that gets it tells its volunteer to upgrade, so its number is fixed.
 const KindUpgrade Kind = 21
+
+// KindSpan is one more that a placer sends.
+const KindSpan = KindUpgrade + 1
 
 // Limits on frames.
 const (

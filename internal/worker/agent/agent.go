@@ -1,7 +1,7 @@
 // Package agent is the volunteer's side of Capline. It keeps a queue of tasks from all shards and jobs, decrypts and
 // computes each in memory as soon as a core is free, and reports results in the same message that tops the queue up.
 //
-// It writes nothing to disk. After a restart the ledger gives it the tasks that it held again, at no new charge.
+// It writes nothing to disk but functions' data. After a restart the ledger gives it the tasks that it held again, at no new charge.
 // It reads only the monotonic clock. An idle agent is one goroutine, whose read deadline is its only timer,
 // so that one process can hold thousands.
 package agent
@@ -24,7 +24,9 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/pki"
+	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
+	"capline/internal/worker/datacache"
 	"capline/internal/worker/function"
 )
 
@@ -45,6 +47,8 @@ type Config struct {
 	Memory int64
 	// DownloadRate, unless it is zero, limits the input to so many bytes a second. It is at least LeastDownloadRate.
 	DownloadRate int64
+	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
+	Data DataStore
 	// Save keeps an identity that has changed, as it does when the cluster is restored from a backup or gains a placer.
 	Save func(Identity) error
 	// Loader may be shared by many agents, which then compile each module once.
@@ -99,6 +103,7 @@ type State string
 const (
 	Connecting State = "connecting"
 	Idle       State = "idle"
+	Fetching   State = "fetching"
 	Working    State = "working"
 	Paused     State = "paused"
 	Suspended  State = "suspended"
@@ -164,6 +169,8 @@ type Agent struct {
 	tally   tally
 	queue   []*task
 	modules []*download
+	data    []*dataFile
+	parts   []*partDownload
 	// busy counts the cores that have a task, and shownBusy is what Hooks.Busy was last told.
 	busy, shownBusy int
 	workedAt        moment
@@ -172,6 +179,9 @@ type Agent struct {
 	unfit bool
 	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.
 	recordBytes, workspaceBytes, taskBytes int64
+	// dataReaders counts the running tasks that read each file, and dataBytes is the size of those files.
+	dataReaders map[spec.Data]int
+	dataBytes   int64
 
 	pace pace
 	// downloadAt is when Config.DownloadRate next allows input.
@@ -208,6 +218,9 @@ func New(identity Identity, config Config) (*Agent, error) {
 	}
 	if config.sandboxReady == nil {
 		config.sandboxReady = function.SandboxReady
+	}
+	if config.Data == nil {
+		config.Data = new(datacache.Cache)
 	}
 	if config.Loader == nil {
 		config.Loader = new(function.Loader)
@@ -321,6 +334,8 @@ func (a *Agent) state() State {
 		return Suspended
 	case a.stats.Trouble != "":
 		return Unable
+	case a.isFetching():
+		return Fetching
 	}
 	return Idle
 }

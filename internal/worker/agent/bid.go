@@ -47,7 +47,7 @@ func (a *Agent) usableCores(held int) int {
 	if held == 0 && a.pace.task == 0 {
 		return a.config.Cores
 	}
-	return int(max(1, min(int64(a.config.Cores), a.config.Memory/max(a.taskBytes, 1))))
+	return int(max(1, min(int64(a.config.Cores), (a.config.Memory-a.dataBytes)/max(a.taskBytes, 1))))
 }
 
 // A bid is the one that stands on a connection.

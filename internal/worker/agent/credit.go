@@ -60,7 +60,7 @@ func (a *Agent) pull(now moment) (due moment) {
 	next := max(leastCredit, int64(min(a.pace.rate*(creditTime+2*a.pace.roundTrip).Seconds(), float64(min(creditGrowth*size, mostCredit)))))
 	if limit := a.config.DownloadRate; limit > 0 {
 		next = min(next, limit)
-		a.downloadAt = now + time.Duration(max(0, w.received+next-w.allowed))*time.Second/time.Duration(limit)
+		a.spendDownload(max(0, w.received+next-w.allowed), now)
 	}
 	w.allowed, w.sampled, w.waited = max(w.allowed, w.received+next), w.received, 0
 	a.link.out = (&wire.Credit{Bytes: uint64(w.allowed)}).Append(a.link.out)

@@ -31,6 +31,7 @@ func (a *Agent) noteFault(fault error, now moment) {
 	ctx, rest := a.ctx, backOff(shortestFaultRest>>a.config.haste, longestFaultRest, a.faults)
 	a.stats.Trouble, a.faults = fault.Error(), a.faults+1
 	a.rebid()
+	a.recheckData()
 	a.workers.Go(func() { a.awaitRepair(ctx, rest) })
 }
 

@@ -4,16 +4,52 @@ import (
 	"slices"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
-// Config.Memory covers the records that are held, and the workspaces of the tasks that run.
+// Config.Memory covers the records that are held, and the workspaces and data of the tasks that run.
 // A task that fits in it alone waits its turn, however full it is. Only one that never could is given back.
 
-func (a *Agent) freeMemory() int64 { return a.config.Memory - a.recordBytes - a.workspaceBytes }
+func (a *Agent) freeMemory() int64 {
+	return a.config.Memory - a.recordBytes - a.workspaceBytes - a.dataBytes
+}
+
+// sharedBytes is the size of a task's data, if all tasks that read it share one copy.
+func (t *task) sharedBytes() int64 {
+	if !function.SharesData {
+		return 0
+	}
+	return int64(t.function.Data.Bytes)
+}
+
+// toStart is the further memory that starting a task would take.
+func (a *Agent) toStart(t *task) int64 {
+	if t.sharedBytes() == 0 || a.dataReaders[t.function.Data] > 0 {
+		return t.workspace()
+	}
+	return t.workspace() + t.sharedBytes()
+}
+
+// countReader notes that a task has started, with 1, or ended, with -1.
+func (a *Agent) countReader(t *task, change int) {
+	if t.sharedBytes() == 0 {
+		return
+	} else if a.dataReaders == nil {
+		a.dataReaders = map[spec.Data]int{}
+	}
+	data := t.function.Data
+	if a.dataReaders[data] += change; a.dataReaders[data] == 0 {
+		a.dataBytes -= t.sharedBytes()
+		delete(a.dataReaders, data)
+	} else if a.dataReaders[data] == change {
+		a.dataBytes += t.sharedBytes()
+	}
+}
 
 // checkFit gives back a task that is too large for this machine, and reports whether it is kept.
 func (a *Agent) checkFit(t *task, now moment) (fits bool) {
-	if fits = t.size+t.workspace() <= a.config.Memory; !fits {
+	if fits = t.size+t.workspace()+t.sharedBytes() <= a.config.Memory; !fits {
 		a.giveBack(t, exchange.NoRoom, now)
 	}
 	return fits
@@ -21,7 +57,7 @@ func (a *Agent) checkFit(t *task, now moment) (fits bool) {
 
 // hasRoomFor reports whether a task's record fits now, and leaves room to run it beside the other records.
 func (a *Agent) hasRoomFor(t *task) bool {
-	return t.size <= a.freeMemory() && a.recordBytes+t.size+t.workspace() <= a.config.Memory
+	return t.size <= a.freeMemory() && a.recordBytes+t.size+t.workspace()+t.sharedBytes() <= a.config.Memory
 }
 
 // reserveRecord sets memory aside for a record whose size is known, if there is room.
@@ -44,7 +80,7 @@ func (a *Agent) freeRecord(t *task) {
 func (a *Agent) makeRoom(first *task) {
 	for _, l := range a.lanes {
 		for _, t := range slices.Backward(l.tasks) {
-			if t != first && t.record != nil && first.workspace() > a.freeMemory() {
+			if t != first && t.record != nil && a.toStart(first) > a.freeMemory() {
 				a.move(t, deferred)
 			}
 		}

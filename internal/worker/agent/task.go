@@ -75,7 +75,7 @@ func (t *task) workspace() int64 {
 	if t.function.IsBuiltIn() {
 		return plaintext
 	}
-	return plaintext + int64(t.function.WithDefaults().MemoryMiB)<<20
+	return plaintext + t.function.ModuleMemory() - t.sharedBytes()
 }
 
 // urgency orders the queue. A job waits on its combines, and on whatever it deals last.

@@ -51,7 +51,7 @@ func (a *Agent) nextRun() *run {
 	}
 	t := a.queue[0]
 	workspace := t.workspace()
-	if a.taskBytes = t.size + workspace; workspace > a.freeMemory() {
+	if a.taskBytes = t.size + workspace; a.toStart(t) > a.freeMemory() {
 		if a.busy > 0 {
 			return nil
 		}
@@ -60,6 +60,7 @@ func (a *Agent) nextRun() *run {
 	r := &run{agent: a, task: t, record: t.record, size: t.size, workspace: workspace}
 	r.ctx, r.stop = context.WithCancel(a.ctx)
 	t.run, t.record, a.busy, a.workspaceBytes = r, nil, a.busy+1, a.workspaceBytes+workspace
+	a.countReader(t, 1)
 	a.move(t, running)
 	return r
 }
@@ -84,6 +85,7 @@ func (a *Agent) work(r *run) {
 func (a *Agent) conclude(r *run, err error, now moment) {
 	t := r.task
 	a.busy, a.workspaceBytes, a.workedAt = a.busy-1, a.workspaceBytes-r.workspace, now
+	a.countReader(t, -1)
 	a.stats.Busy += r.took
 	damaged := errors.Is(err, keys.ErrDamaged)
 	if a.link != nil && (damaged || errors.Is(err, function.ErrWrongModule)) {
@@ -154,7 +156,11 @@ func (r *run) attempt(space *scratch) error {
 
 func (r *run) load() error {
 	a, t := r.agent, r.task
-	program, err := a.config.Loader.Load(r.ctx, t.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, t) })
+	var program function.Program
+	data, err := a.awaitData(r.ctx, t)
+	if err == nil {
+		program, err = a.config.Loader.LoadWithData(r.ctx, t.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, t) }, data)
+	}
 	switch {
 	case r.ctx.Err() != nil:
 		return r.ctx.Err()
@@ -193,6 +199,8 @@ func (r *run) compute(space *scratch) (result []byte, _ exchange.Failure) {
 	failure := function.FailureOf(err)
 	if failure == exchange.Disowned {
 		r.fault = err
+	} else if failure == exchange.NoRoom {
+		r.agent.log.Warn("giving a task back", "job", r.task.job, "reason", err)
 	}
 	return result, failure
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -30,52 +31,86 @@ var ErrNoRoom = errors.New("it does not fit in the worker's --disk")
 // Get returns one of a job's blobs, which it has checked against the hash.
 type Get func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error)
 
-// A Cache is a folder that only it uses. One goroutine may use it at a time.
+// A Cache is a folder that only it uses. It is safe for concurrent use, and the zero value has room for nothing.
 type Cache struct {
 	Dir string
 	// Limit is the most bytes of files.
 	Limit int64
+
+	mu    sync.Mutex
+	holds []hold
 }
 
-// Path is where data lies once it has been fetched.
-func (c Cache) Path(d spec.Data) string { return filepath.Join(c.Dir, d.Index.String()) }
+// A hold keeps a file's room until its context ends.
+type hold struct {
+	ctx  context.Context
+	data spec.Data
+}
 
-// MakeRoom deletes the files that were fetched longest ago until d, which may be zero, fits. It spares those in use.
-func (c Cache) MakeRoom(d spec.Data, inUse []spec.Data) error {
+func nameOf(d spec.Data) string { return d.Index.String() }
+
+// Hold returns the path of a whole and right copy of the data, which stays until ctx ends. It gets only the parts that it lacks.
+func (c *Cache) Hold(ctx context.Context, d spec.Data, get Get) (path string, err error) {
+	ctx, release := context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			release()
+		}
+	}()
+	if err := c.makeRoom(hold{ctx, d}); err != nil {
+		return "", err
+	}
+	path = filepath.Join(c.Dir, nameOf(d))
+	if err := fetch(ctx, path, d, get); err != nil {
+		return "", err
+	}
+	return path, nil
+}
+
+// Trim brings the folder within a limit that has been lowered.
+func (c *Cache) Trim() error { return c.makeRoom() }
+
+// Clear deletes the folder.
+func (c *Cache) Clear() error { return os.RemoveAll(c.Dir) }
+
+// makeRoom takes further holds if they fit beside the others. Of the files that nobody holds, it deletes those that were used longest ago.
+func (c *Cache) makeRoom(further ...hold) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holds = slices.DeleteFunc(c.holds, func(h hold) bool { return h.ctx.Err() != nil })
+	holds, held, over := slices.Concat(c.holds, further), map[string]int64{}, -c.Limit
+	for _, h := range holds {
+		more := max(0, int64(h.data.Bytes)-held[nameOf(h.data)])
+		held[nameOf(h.data)] += more
+		over += more
+	}
+	if over > 0 {
+		return ErrNoRoom
+	}
 	entries, err := os.ReadDir(c.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var spare []fs.FileInfo
-	needed, over := int64(d.Bytes), -c.Limit
 	for _, entry := range entries {
-		switch info, err := entry.Info(); {
-		case err != nil:
+		info, err := entry.Info()
+		if err != nil {
 			return err
-		case info.Name() == d.Index.String():
-		case slices.ContainsFunc(inUse, func(used spec.Data) bool { return used.Index.String() == info.Name() }):
-			needed += info.Size()
-		default:
+		} else if held[info.Name()] == 0 {
 			spare, over = append(spare, info), over+info.Size()
 		}
 	}
-	if needed > c.Limit {
-		return ErrNoRoom
-	}
 	slices.SortFunc(spare, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
-	for over += needed; over > 0; over, spare = over-spare[0].Size(), spare[1:] {
+	for ; over > 0; over, spare = over-spare[0].Size(), spare[1:] {
 		if err := os.Remove(filepath.Join(c.Dir, spare[0].Name())); err != nil {
 			return err
 		}
 	}
+	c.holds = holds
 	return nil
 }
 
-// Fetch makes the file at Path whole and right, with only the parts that it lacks. It spares the data in use.
-func (c Cache) Fetch(ctx context.Context, d spec.Data, inUse []spec.Data, get Get) (err error) {
-	if err := c.MakeRoom(d, inUse); err != nil {
-		return err
-	}
+func fetch(ctx context.Context, path string, d spec.Data, get Get) (err error) {
 	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(d.Index))
 	if err != nil {
 		return err
@@ -84,10 +119,10 @@ func (c Cache) Fetch(ctx context.Context, d spec.Data, inUse []spec.Data, get Ge
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(c.Path(d), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

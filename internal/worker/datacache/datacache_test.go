@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -53,11 +54,18 @@ func (s *source) get(_ context.Context, kind pack.Kind, hash ident.Hash) ([]byte
 	return s.blobs[hash], nil
 }
 
+func use(cache *Cache, d spec.Data, get Get) error {
+	ctx, release := context.WithCancel(context.Background())
+	defer release()
+	_, err := cache.Hold(ctx, d, get)
+	return err
+}
+
 func TestOnlyWhatIsLackingOrDamagedIsFetched(t *testing.T) {
 	for _, size := range []int{3 * spec.DataPartBytes, 2*spec.DataPartBytes + 5} {
-		cache, s := Cache{t.TempDir(), DefaultLimit}, newSource(1, size)
+		cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, size)
 		s.cutAt = 2
-		if err := cache.Fetch(t.Context(), s.Data, nil, s.get); !errors.Is(err, errCut) {
+		if err := use(cache, s.Data, s.get); !errors.Is(err, errCut) {
 			t.Fatal(err)
 		}
 		s.cutAt = -1
@@ -71,10 +79,10 @@ func TestOnlyWhatIsLackingOrDamagedIsFetched(t *testing.T) {
 			{func(f *os.File) { must(f.WriteAt([]byte("more"), int64(size))) }, 4},
 			{func(f *os.File) { must(0, f.Truncate(int64(size-1))) }, 5},
 		} {
-			file := must(os.OpenFile(cache.Path(s.Data), os.O_RDWR, 0))
+			file := must(os.OpenFile(filepath.Join(cache.Dir, nameOf(s.Data)), os.O_RDWR, 0))
 			step.damage(file)
-			must(0, errors.Join(file.Close(), cache.Fetch(t.Context(), s.Data, nil, s.get)))
-			if s.sent != step.sent || !bytes.Equal(must(os.ReadFile(cache.Path(s.Data))), s.content) {
+			must(0, errors.Join(file.Close(), use(cache, s.Data, s.get)))
+			if s.sent != step.sent || !bytes.Equal(must(os.ReadFile(filepath.Join(cache.Dir, nameOf(s.Data)))), s.content) {
 				t.Fatalf("step %d: %d parts were sent, or the file is wrong", i, s.sent)
 			}
 		}
@@ -82,22 +90,22 @@ func TestOnlyWhatIsLackingOrDamagedIsFetched(t *testing.T) {
 }
 
 func TestAFalseNameCannotSpoilAnotherJobsData(t *testing.T) {
-	cache, s := Cache{t.TempDir(), DefaultLimit}, newSource(1, 1000)
-	must(0, cache.Fetch(t.Context(), s.Data, nil, s.get))
+	cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, 1000)
+	must(0, use(cache, s.Data, s.get))
 	for _, lie := range []spec.Data{{SHA256: s.SHA256, Bytes: 999, Index: s.Index}, {Bytes: 1000, Index: s.Index}} {
-		if err := cache.Fetch(t.Context(), lie, nil, s.get); !errors.Is(err, pack.ErrWrongData) || !bytes.Equal(must(os.ReadFile(cache.Path(s.Data))), s.content) {
+		if err := use(cache, lie, s.get); !errors.Is(err, pack.ErrWrongData) || !bytes.Equal(must(os.ReadFile(filepath.Join(cache.Dir, nameOf(s.Data)))), s.content) {
 			t.Errorf("%d bytes: %v", lie.Bytes, err)
 		}
 	}
 }
 
 func TestTheOldestDataThatIsNotInUseMakesRoom(t *testing.T) {
-	cache, a, b, c, d := Cache{t.TempDir(), 3000}, newSource(1, 1000), newSource(2, 1000), newSource(3, 1000), newSource(4, 1000)
+	cache, a, b, c, d := &Cache{Dir: t.TempDir(), Limit: 3000}, newSource(1, 1000), newSource(2, 1000), newSource(3, 1000), newSource(4, 1000)
 	expect := func(want string) {
 		t.Helper()
 		got := ""
 		for i, s := range []*source{a, b, c, d} {
-			if _, err := os.Stat(cache.Path(s.Data)); err == nil {
+			if _, err := os.Stat(filepath.Join(cache.Dir, nameOf(s.Data))); err == nil {
 				got += string(rune('a' + i))
 			}
 		}
@@ -106,15 +114,18 @@ func TestTheOldestDataThatIsNotInUseMakesRoom(t *testing.T) {
 		}
 	}
 	for i, s := range []*source{a, b, c} {
-		must(0, errors.Join(cache.Fetch(t.Context(), s.Data, nil, s.get), os.Chtimes(cache.Path(s.Data), time.Time{}, time.Unix(int64(i+1), 0))))
+		must(0, errors.Join(use(cache, s.Data, s.get), os.Chtimes(filepath.Join(cache.Dir, nameOf(s.Data)), time.Time{}, time.Unix(int64(i+1), 0))))
 	}
-	must(0, cache.Fetch(t.Context(), d.Data, []spec.Data{a.Data}, d.get))
+	holding, release := context.WithCancel(t.Context())
+	must(0, os.Chtimes(must(cache.Hold(holding, a.Data, a.get)), time.Time{}, time.Unix(1, 0)))
+	must(0, use(cache, d.Data, d.get))
 	expect("acd")
-	if large := newSource(5, 2001); !errors.Is(cache.Fetch(t.Context(), large.Data, []spec.Data{a.Data}, large.get), ErrNoRoom) {
+	if large := newSource(5, 2001); !errors.Is(use(cache, large.Data, large.get), ErrNoRoom) {
 		t.Error("it passed its limit")
 	}
 	expect("acd")
+	release()
 	cache.Limit = 1000
-	must(0, cache.MakeRoom(spec.Data{}, nil))
+	must(0, cache.Trim())
 	expect("d")
 }

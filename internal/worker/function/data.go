@@ -8,7 +8,11 @@ import (
 
 	"capline/internal/proto/pack"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
 )
+
+// SharesData tells that all calls of a module on this machine read one copy of its data in memory.
+const SharesData = sandbox.SharesData
 
 // A DataFile is a module's data on this machine. The zero value is none.
 type DataFile struct {

@@ -38,9 +38,9 @@ type settings struct {
 	// MachineMemory is the pool's. If set, it bounds the process's memory while it compiles.
 	MachineMemory uint64
 	// CodeDir, if set, has the module's machine code or is to receive it.
-	CodeDir      string
-	MayInterpret bool
-	WantStderr   bool
+	CodeDir                     string
+	MayInterpret, MustInterpret bool
+	WantStderr                  bool
 	// OneCall spares the memory of an image. Trial says that no module will follow.
 	OneCall, Trial bool
 }

@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/experimental"
 	wasi "github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 	"github.com/tetratelabs/wazero/sys"
-	"golang.org/x/sys/cpu"
 
 	"capline/internal/proto/spec"
 )
@@ -41,13 +39,6 @@ type savedGlobal struct {
 var background = context.Background()
 
 func newMachine(s settings, stderr io.Writer) (m *machine, err error) {
-	if !s.MayInterpret {
-		if runtime.GOARCH == "amd64" && !cpu.X86.HasSSE41 {
-			return nil, fmt.Errorf("%w: this processor has no SSE4.1, without which modules fail that pass on other machines", ErrBroken)
-		} else if runtime.GOARCH != "amd64" && runtime.GOARCH != "arm64" {
-			return nil, fmt.Errorf("%w: modules run only on amd64 and arm64 processors, and this is %s", ErrBroken, runtime.GOARCH)
-		}
-	}
 	defer func() {
 		if reason := recover(); reason != nil {
 			err = fmt.Errorf("%w: the system lets it make no machine code: %s", ErrBroken, firstLine(reason))
@@ -66,7 +57,9 @@ func newMachine(s settings, stderr io.Writer) (m *machine, err error) {
 
 func (m *machine) newRuntime(codeDir string) error {
 	config := wazero.NewRuntimeConfigCompiler()
-	if m.settings.MayInterpret {
+	if m.settings.MustInterpret {
+		config = wazero.NewRuntimeConfigInterpreter()
+	} else if m.settings.MayInterpret {
 		config = wazero.NewRuntimeConfig()
 	}
 	if codeDir != "" {

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 // A process is the parent's hold on one sandbox. One goroutine uses it at a time.
@@ -32,11 +34,22 @@ type process struct {
 	crowdedOut           atomic.Bool
 }
 
-// environment is all that a sandbox inherits. A worker's own may hold its invitation.
-var environment = []string{}
+// checkProcessor reports why wazero has no compiler for it.
+func checkProcessor() error {
+	if runtime.GOARCH == "amd64" && !cpu.X86.HasSSE41 {
+		return fmt.Errorf("%w: this processor has no SSE4.1, without which modules fail that pass on other machines", ErrBroken)
+	} else if runtime.GOARCH != "amd64" && runtime.GOARCH != "arm64" {
+		return fmt.Errorf("%w: modules run only on amd64 and arm64 processors, and this is %s", ErrBroken, runtime.GOARCH)
+	}
+	return nil
+}
 
 // startProcess returns a process that has accepted its settings.
 func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, error) {
+	unfit := checkProcessor()
+	if s.MustInterpret = unfit != nil; s.MustInterpret && !s.MayInterpret {
+		return nil, unfit
+	}
 	p, err := spawn(stderr)
 	if err != nil {
 		return nil, fmt.Errorf("%w: it cannot start: %w", ErrBroken, err)
@@ -78,9 +91,9 @@ func spawn(stderr io.Writer) (*process, error) {
 		return nil, err
 	}
 	defer closeAll(theirOut)
-	// Standard error must be a pipe to this process: see endWithParent.
+	// Standard error must be a pipe to this process: see endWithParent. A worker's environment may hold its invitation.
 	command := &exec.Cmd{
-		Path: path, Args: []string{processName}, Env: environment,
+		Path: path, Args: []string{processName}, Env: []string{},
 		Stdin: theirIn, Stdout: theirOut, Stderr: io.Discard, SysProcAttr: processAttributes(),
 	}
 	started, exited := make(chan error), make(chan struct{})

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"capline/internal/lab/functiontest"
 )
 
@@ -223,8 +225,8 @@ func TestAProcessorThatWouldInterpretTakesNoModules(t *testing.T) {
 	if err := Check(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	defer func(usual []string) { environment = usual }(environment)
-	environment = []string{"GODEBUG=cpu.sse41=off"}
+	cpu.X86.HasSSE41 = false
+	defer func() { cpu.X86.HasSSE41 = true }()
 	wasm := functiontest.Tiny{Text: "a"}.Assemble()
 	_, openErr := new(Pool).Open(t.Context(), wasm, usual, patience)
 	for _, err := range []error{Check(t.Context()), openErr} {

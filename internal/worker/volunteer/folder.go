@@ -19,10 +19,12 @@ import (
 	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
 	"capline/internal/worker/agent"
+	"capline/internal/worker/datacache"
 )
 
 const (
 	recordFile    = "worker.json"
+	dataDir       = "function-data"
 	lockFile      = "lock"
 	recordVersion = 1
 
@@ -120,6 +122,10 @@ func (f *folder) write(r record) error {
 		return err
 	}
 	return safefile.Write(filepath.Join(f.dir, recordFile), append(data, '\n'))
+}
+
+func (f *folder) dataCache() *datacache.Cache {
+	return &datacache.Cache{Dir: filepath.Join(f.dir, dataDir), Limit: f.Settings.DiskLimit()}
 }
 
 func (f *folder) close() error { return f.lock.Unlock() }

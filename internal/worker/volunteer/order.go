@@ -85,5 +85,5 @@ func (f *folder) retire(ctx context.Context) error {
 	if err := agent.Retire(ctx, f.Identity); api.CodeOf(err) == api.Unavailable || api.CodeOf(err) == api.RolledBack || ctx.Err() != nil {
 		return fmt.Errorf("the worker has stopped, but the cluster has not heard that it left: %w\nTry again later, or just delete %s", err, path)
 	}
-	return os.Remove(path)
+	return errors.Join(os.Remove(path), f.dataCache().Clear())
 }

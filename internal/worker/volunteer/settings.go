@@ -7,6 +7,7 @@ import (
 	"capline/internal/base/hostmemory"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
+	"capline/internal/worker/datacache"
 )
 
 // LeastMemory fits the largest group beside a module at its default limit. A worker with less would be
@@ -24,7 +25,12 @@ type Settings struct {
 	DownloadRate   int64 `json:"download_rate,omitempty"`
 	OnBattery      bool  `json:"on_battery,omitempty"`
 	NormalPriority bool  `json:"normal_priority,omitempty"`
+	// Disk is nil unless it was chosen.
+	Disk *int64 `json:"disk_bytes,omitempty"`
 }
+
+// DiskLimit is the most bytes of functions' data that the worker keeps.
+func (s Settings) DiskLimit() int64 { return *cmp.Or(s.Disk, new(int64(datacache.DefaultLimit))) }
 
 // here fits the settings to what this process may use. Both figures follow a cgroup's limits.
 func (s Settings) here() Settings { return s.within(runtime.GOMAXPROCS(0), hostmemory.Total()) }

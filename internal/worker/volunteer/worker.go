@@ -105,8 +105,12 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	if err := f.join(ctx, options.Invitation); err != nil {
 		return err
 	}
+	data := f.dataCache()
+	if err := data.Trim(); err != nil {
+		w.log.Warn("cannot bring the data of jobs within --disk", "error", err)
+	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
-		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate,
+		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data,
 		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: &function.Loader{Memory: w.giving.Memory}, CheckSandbox: true,
 	})
 	if err != nil {

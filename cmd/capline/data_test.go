@@ -1,0 +1,109 @@
+package main
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/internal/lab/functiontest"
+	"capline/internal/proto/spec"
+)
+
+func weightsFile(t *testing.T, seed byte, size int) (path string, content []byte) {
+	content = make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
+	return fileOf(t, "weights", string(content)), content
+}
+
+func (w worker) dataFiles() (paths []string, bytes int64) {
+	paths, _ = filepath.Glob(filepath.Join(w.home, "worker", "function-data", "*"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return paths, bytes
+}
+
+func (w *worker) crashAndStart(flags ...string) {
+	w.kill()
+	w.wait()
+	w.process = w.start(append([]string{"worker"}, flags...)...)
+	w.awaitOutput()
+}
+
+func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) {
+	t.Parallel()
+	const size = 2*spec.DataPartBytes + 12345
+	p := newCluster(t)
+	workers, mail := p.addWorkers("owner", 5), folderOf(t, documents(40))
+	module := fileOf(t, "reader.wasm", string(functiontest.Reactor(t, functiontest.Reader)))
+	first, firstContent := weightsFile(t, 1, size)
+	second, secondContent := weightsFile(t, 2, size)
+	matches := func(job, data string, content []byte) {
+		t.Helper()
+		got := p.ok("results", job, "--with", "function")
+		if want := p.ok("try", mail, "--function", module, "--data", data, "--with", "function"); got != want ||
+			strings.Count(got, fmt.Sprintf(" %d,", crc32.ChecksumIEEE(content))) != 40 || !strings.Contains(got, fmt.Sprintf("+%x", sha256.Sum256(content))) {
+			t.Errorf("job %s gave\n%.500s\nand this machine\n%.500s", job, got, want)
+		}
+	}
+	workers[0].crashAndStart("--disk", "0")
+	workers[1].crashAndStart("--download-rate", "8KiB")
+	workers[2].crashAndStart("--download-rate", "8KiB")
+	workers[3].crashAndStart("--disk", "10MiB")
+
+	p.ok("submit", mail, "--name", "first", "--function", module, "--data", first, "--cap", "100%", "--no-combine")
+	waiting := p.awaitJob("first", func(s jobStatus) bool { return strings.Contains(s.Reason, "2 of 4 owners have it") })
+	if workers[1].awaitState("fetching"); waiting.Reads > 0 || waiting.Terms.Function.Data.SHA256 != sha256.Sum256(firstContent) {
+		t.Errorf("while it waits: %+v", waiting)
+	}
+	// A worker that crashed in the last part has only that left, which is little enough even at its rate.
+	whole, _ := workers[3].dataFiles()
+	var begun []string
+	eventually(t, func() (bool, any) { begun, _ = workers[1].dataFiles(); return len(begun) == 1, begun })
+	must(t, os.WriteFile(begun[0], firstContent[:size-100], 0o600))
+	workers[1].crashAndStart()
+	p.awaitJob("first", func(s jobStatus) bool { return s.Reads > 0 })
+	workers[1].crashAndStart("--download-rate", "0")
+	p.ok("results", "first", "--wait")
+	matches("first", first, firstContent)
+	if _, bytes := workers[0].dataFiles(); bytes > 0 || workers[0].status().Contributed.Tasks+workers[2].status().Contributed.Tasks > 0 {
+		t.Error("a worker that lacks the data has some, or has worked")
+	}
+
+	workers[2].crashAndStart("--download-rate", "0")
+	p.ok("rerun", "first", "--name", "second", "--data", second, "--wait")
+	matches("second", second, secondContent)
+	eventually(t, func() (bool, any) {
+		now, bytes := workers[3].dataFiles()
+		return len(now) == 1 && now[0] != whole[0] && bytes == size, now
+	})
+	must(t, os.Remove(second))
+	p.ok("rerun", "second", "--name", "third", "--checks", "2", "--wait")
+	if p.ok("results", "third") != p.ok("results", "second") {
+		t.Error("a rerun did not keep the data")
+	}
+	workers[3].ok("worker", "leave")
+	if left, _ := workers[3].dataFiles(); len(left) > 0 {
+		t.Errorf("%q is left", left)
+	}
+}
+
+func TestDataThatCannotBeUsedIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	p, mail := newPerson(t), folderOf(t, documents(2))
+	unread := fileOf(t, "unread.wasm", string(functiontest.Tiny{Text: `{"abi": 1}`}.Assemble()))
+	huge := fileOf(t, "huge", "")
+	p.exits(2, "is empty", "try", mail, "--function", unread, "--data", huge)
+	must(t, os.Truncate(huge, spec.MaxDataBytes+1))
+	p.exits(2, "at most 1.0 GiB", "try", mail, "--function", unread, "--data", huge)
+	p.exits(2, "at most 1.0 GiB", "try", mail, "--function", unread, "--data", mail)
+	p.exits(2, "--data needs --function", "try", mail, "--data", unread)
+	p.exits(2, "calls read_data", "try", mail, "--function", unread, "--data", unread)
+}

@@ -1,0 +1,122 @@
+package placer
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/base/sleep"
+	"capline/internal/placer/bids"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/wire"
+)
+
+// Data is sent with what input leaves over, since a wait for it costs no budget. journal/function-data.md has the measurements.
+const (
+	// Spans are written by one core in so many.
+	coresPerDataTurn = 4
+	// crowdedSpanEvery spaces full spans while input is late, so that a job with data still starts on a placer that is always busy.
+	crowdedSpanEvery = 50 * time.Millisecond
+	// No span is written while so much waits for slow readers. It is well below where bids would be held.
+	dataBacklog = outboundBytes / 8
+	// needsEvery bounds how often the whole fleet is written to.
+	needsEvery = time.Second
+)
+
+func newDataTurns() *semaphore.Weighted {
+	return semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerDataTurn)))
+}
+
+// needs are those of all shards, each file once. The switchboard's lock guards them.
+type needs struct {
+	told   wire.Needs
+	toldAt bids.Moment
+	stale  bool
+}
+
+// noteNeeds keeps a shard's until its next leader has spoken, so that no download stops for an election.
+func (b *switchboard) noteNeeds(r *route, posted wire.Needs) {
+	if !slices.Equal(r.needs, posted) {
+		r.needs, b.needs.stale = posted, true
+	}
+}
+
+func (b *switchboard) spreadNeeds(now bids.Moment) {
+	if !b.needs.stale || now-b.needs.toldAt < needsEvery {
+		return
+	}
+	var all wire.Needs
+	for _, r := range b.routes {
+		for _, need := range r.needs {
+			if at := slices.IndexFunc(all, func(other wire.Need) bool { return other.Data == need.Data }); at < 0 {
+				all = append(all, need)
+			} else {
+				all[at].MemoryMiB = min(all[at].MemoryMiB, need.MemoryMiB)
+			}
+		}
+	}
+	if b.needs.stale = false; slices.Equal(all, b.needs.told) {
+		return
+	}
+	b.needs.told, b.needs.toldAt = all, now
+	for s := range b.sessions {
+		if s.proven.Load() {
+			b.tell(s, all)
+		}
+	}
+}
+
+// greetWithNeeds follows the proof of a session. A machine takes a new connection to have none until it is told.
+func (b *switchboard) greetWithNeeds(s *session, now bids.Moment) {
+	if len(b.needs.told) > 0 {
+		b.tellSoon(s, b.needs.told, now)
+	}
+}
+
+func (s *session) wantSpan(body []byte, now bids.Moment) error {
+	var want wire.WantSpan
+	if err := want.Decode(body); err != nil {
+		return err
+	}
+	if !s.proven.Load() || s.owedSpan.Swap(true) {
+		return errors.New("a machine asked for data before it was known, or twice at once")
+	}
+	s.startTransfer(func() { s.sendSpan(&want, now) })
+	return nil
+}
+
+func (s *session) sendSpan(want *wire.WantSpan, asked bids.Moment) {
+	p, kind := s.placer, pack.DataParts
+	if want.Index {
+		kind = pack.DataIndexes
+	}
+	s.socket.flush()
+	// The read comes before the turn, so that a slow store holds up nobody else, and again in it, so that no waiter holds a part.
+	_, err := p.supply.Data(s.ctx, kind, want.Job, want.Hash)
+	if p.dataTurns.Acquire(s.ctx, 1) != nil {
+		return
+	}
+	defer p.dataTurns.Release(1)
+	for p.outbound.used.Load() > dataBacklog && sleep.For(s.ctx, bids.TickEvery) {
+	}
+	var whole []byte
+	if err == nil {
+		whole, _ = p.supply.Data(s.ctx, kind, want.Job, want.Hash) // A failure leaves it empty, which the machine is told.
+	}
+	rest := whole[min(len(whole), int(want.Offset)):]
+	span := wire.Span{Whole: uint32(len(whole)), Waited: p.now() - asked, Data: rest[:min(len(rest), int(want.Size))]}
+	if len(span.Data) == 0 {
+		s.pacer.charge(moduleCost)
+	}
+	frame := newBuffer()
+	defer frame.release()
+	frame.bytes = span.Append(frame.bytes)
+	s.owedSpan.Store(false)
+	s.send(frame.bytes)
+	if p.counters.dataBytes.Add(uint64(len(span.Data))); p.fitness.crowded(p.now()) {
+		sleep.For(p.ctx, crowdedSpanEvery*time.Duration(len(span.Data))/wire.MaxSpan)
+	}
+}

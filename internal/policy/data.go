@@ -1,0 +1,59 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/wire"
+)
+
+// A dataWait keeps a job from dealing until most owners have its data, or the first to have it would draw all the
+// first cards, and check each other.
+type dataWait struct {
+	// lasts is cleared for good once the job may deal.
+	lasts            bool
+	since, countedAt Moment
+	// ready counts the reachable owners who have the data, of those expected to.
+	ready, expected int
+}
+
+func newDataWait(j *liveJob, now Moment) dataWait {
+	drawn, _ := j.Tickets()
+	return dataWait{lasts: !j.terms.Function.Data.IsZero() && drawn == 0, since: now}
+}
+
+// pause is how long to leave a machine that waits, or the count. It grows, so that a long download makes little work.
+func (w *dataWait) pause(now Moment) Moment {
+	return min(max((now-w.since)/farOff, beat), exchange.StillEvery)
+}
+
+// count reports whether the wait has just ended. Owners who never fetch the data only delay that, since each hour halves the share that is needed.
+func (w *dataWait) count(f *fleet, j *liveJob) (ended bool) {
+	if !w.lasts || f.now < w.countedAt+w.pause(f.now)/farOff {
+		return false
+	}
+	w.ready, w.expected, w.countedAt = 0, 0, f.now
+	for _, owner := range f.reachable {
+		if j.Room(owner) > 0 && f.suits(owner, j) {
+			if w.expected++; f.anyMachine(owner, func(m *machine) bool { return m.fits(j) }) {
+				w.ready++
+			}
+		}
+	}
+	w.lasts = w.ready <= w.expected>>(1+(f.now-w.since)/time.Hour)
+	return !w.lasts
+}
+
+func (m *machine) hasDataOf(j *liveJob) bool {
+	return j.terms.Function.Data.Bytes == 0 || slices.Contains(m.data, j.dataID)
+}
+
+func needsOf(runs []*run) (needs wire.Needs) {
+	for _, r := range runs {
+		if !r.over && r.terms.Function.Data.Bytes > 0 {
+			needs = append(needs, wire.Need{Job: r.order.ID, Data: r.terms.Function.Data, MemoryMiB: uint32(r.memoryMiB)})
+		}
+	}
+	return needs
+}

@@ -1,0 +1,89 @@
+package policy_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
+)
+
+var weights = spec.Data{SHA256: spec.Hash{1}, Bytes: 100e6, Index: spec.Hash{2}}
+
+func withData(t job.Terms) job.Terms {
+	t.Function = spec.Spec{Module: spec.Hash{3}, Data: weights}
+	return t
+}
+
+func fetched(machines ...*machine) {
+	for _, m := range machines {
+		m.data = []spec.DataID{weights.ID()}
+	}
+}
+
+// The others get it one by one over ten minutes, in which the leader changes.
+func TestTwoOwnersWhoHaveTheDataFirstShareNoMoreGroupsForIt(t *testing.T) {
+	t.Parallel()
+	const groups, limit = 8000, 400
+	var shared, jobs float64
+	for seed := range uint64(3) {
+		f := newFleet(t, seed)
+		f.takes(time.Second, 4*time.Second)
+		others, pair := f.enroll(200, 1), haste(f.enroll(2, 8))
+		f.vary(pair, [2]int{32, 32}, [2]float64{1, 1})
+		fetched(pair...)
+		have, readers := 0, map[ident.Task]int{}
+		f.granted = func(m *machine, g *kernel.Grant) {
+			if m.data == nil || have < 100 {
+				t.Fatalf("a grant with %d of the others ready, to a machine that has %v", have, m.data)
+			}
+			if task := g.Held().Task; m.hasty && !task.IsCombine() {
+				if readers[task]++; readers[task] == 2 {
+					shared++
+				}
+			}
+		}
+		j := f.submit(withData(terms(groups, 2*limit)))
+		for ; have < len(others) && !j.Ended(); f.runFor(3 * time.Second) {
+			if have == 50 {
+				if s := f.status(j); s.State != job.Running || !strings.Contains(s.Reason, " of 202 owners have it") {
+					t.Errorf("it is %s: %s", s.State, s.Reason)
+				}
+				f.failOver()
+			}
+			fetched(others[have])
+			have++
+		}
+		f.finish(j, time.Hour)
+		jobs++
+	}
+	fair := jobs * limit * limit / groups / 2
+	if t.Logf("they shared %.0f groups, where a whole deck gives %.0f", shared, fair); shared > 2*fair+2*math.Sqrt(2*fair) {
+		t.Fail()
+	}
+}
+
+func TestOwnersWhoDeclineDataAreNotWaitedForAndThoseWhoNeverFetchItOnlyForAWhile(t *testing.T) {
+	t.Parallel()
+	for name, within := range map[string]time.Duration{"decline": time.Minute, "never fetch": 62 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1)
+			f.step = 100 * time.Millisecond
+			fetched(f.enroll(12, 1)...)
+			for _, m := range f.enroll(20, 1) {
+				if name == "decline" {
+					m.declined = []spec.DataID{weights.ID()}
+				}
+			}
+			j := f.submit(withData(terms(100, 100)))
+			if f.finish(j, within); name != "decline" && f.now < time.Hour {
+				t.Errorf("it ended after %v", f.now)
+			}
+		})
+	}
+}
