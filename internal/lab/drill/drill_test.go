@@ -92,12 +92,23 @@ func TestOnRealProcesses(t *testing.T) {
 		"links, cores and the store take effect": realismTakesEffect,
 		"keys that were never read are recorded": unreadKeysAreRecorded,
 		"starved servers are slowed":             starvingSlows,
+		"machines fetch data through faults":     dataIsFetched,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(user{T: t, binary: binary})
 		})
+	}
+}
+
+func dataIsFetched(u user) {
+	summary, _ := u.drill(0, u.file("data.json", `{
+		"fleet": [{"name": "home", "owners": 20, "down_mbit": [20, 40]}],
+		"jobs": [{"name": "model", "groups": 100, "cap": 0.5, "data_mb": 9, "max_reads_per_group": 4.5}],
+		"events": [{"at": "1.5s", "do": "kill", "target": "placer", "for_s": 0.5}, {"at": "2s", "do": "kill", "target": "leader", "for_s": 0.5}]}`))
+	if each := summary.BytesDelivered / 20; each < 9e6/2 || each > 11e6 {
+		u.Errorf("each machine read %d bytes", each)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/worker/function"
 )
 
 // glanceTimeout gives up on one look at a running job, so that the next can try another placer.
@@ -74,17 +75,25 @@ type Options struct {
 func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, plan *scenario.Job, options Options) (*Job, error) {
 	docs, class := newDocuments(corpus, plan), cast.Jobs[plan.Class]
 	in := docs.input()
-	sealed, err := client.NewJob(options.Dir, in, client.JobOptions{
+	terms := client.JobOptions{
 		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight,
 		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true,
-	})
+	}
+	var program function.Function = classifier
+	if class.DataMB > 0 {
+		var err error
+		if program, err = giveData(ctx, &terms, plan, int64(class.DataMB*1e6), options.Dir); err != nil {
+			return nil, err
+		}
+	}
+	sealed, err := client.NewJob(options.Dir, in, terms)
 	if err != nil {
 		return nil, err
 	}
 	docs.arrangeFor(sealed)
 	j := &Job{
 		Job: plan, client: options.Client, rolledBack: options.RolledBack, view: View{State: scenario.Unsubmitted},
-		reader: reader{job: sealed, record: options.Record, wrong: map[uint32][]byte{}},
+		reader: reader{job: sealed, program: program, record: options.Record, wrong: map[uint32][]byte{}},
 	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return sealed.Seal(ctx, in, nil) })
@@ -92,7 +101,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 		var texts [][]byte
 		for group := range plan.Terms.Groups {
 			texts = corpus.AppendDocs(texts[:0], plan, group)
-			result, err := classifier.Run(ctx, texts)
+			result, err := program.Run(ctx, texts)
 			if err != nil {
 				return err
 			}

@@ -50,9 +50,10 @@ func (t *truth) of(group uint32) []byte {
 
 // A reader reads one job's results, one page at a time, and records what each showed.
 type reader struct {
-	job    *client.Job
-	truth  truth
-	record func(history.Log)
+	job     *client.Job
+	program function.Function
+	truth   truth
+	record  func(history.Log)
 	// wrong holds the accepted results that differ from the truth.
 	wrong  map[uint32][]byte
 	recent []ident.Task
@@ -163,6 +164,6 @@ func (r *reader) isRight(ctx context.Context, result client.Result) bool {
 			inputs[i] = r.truth.of(group)
 		}
 	}
-	want, err := classifier.Combine(ctx, inputs)
+	want, err := r.program.Combine(ctx, inputs)
 	return err == nil && bytes.Equal(result.Plain, want)
 }

@@ -34,6 +34,8 @@ type machine struct {
 	frozen, gone latch.Latch
 	link         *link.Link
 	cores        cores
+	// downloads has a download for each spec.Data.
+	downloads sync.Map
 
 	// mu guards the dice and all below.
 	mu     sync.Mutex
@@ -132,7 +134,7 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 
 	var err error
 	connected := make(chan struct{})
-	s.agent, err = agent.New(identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Fresh: fresh, Hooks: agent.Hooks{
+	s.agent, err = agent.New(identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Data: m, Fresh: fresh, Hooks: agent.Hooks{
 		WrapConn: func(conn net.Conn) net.Conn { return &freezable{m.link.Carry(conn), s} },
 		Online: func() {
 			if !s.wasOnline {

@@ -16,6 +16,7 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/link"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -28,6 +29,7 @@ type slice struct {
 	machines map[uint32]*machine
 	jobs     atomic.Pointer[map[ident.Job]*jobLog]
 	loader   function.Loader
+	data     dataFiles
 	arriving chan struct{}
 	// throttle, if not nil, bounds the tasks that compute at one time.
 	throttle chan struct{}
@@ -94,6 +96,7 @@ func dialFleet(ctx context.Context, addr string) (net.Conn, error) {
 func newSlice(setup setup) *slice {
 	s := &slice{setup: setup, machines: map[uint32]*machine{}, lies: map[liedOn]uint64{}, arriving: make(chan struct{}, setup.Arrivals)}
 	s.jobs.Store(&map[ident.Job]*jobLog{})
+	s.data.files = map[spec.Data]*dataFile{}
 	if setup.Throttle {
 		s.throttle = make(chan struct{}, runtime.GOMAXPROCS(0))
 	}
@@ -118,6 +121,7 @@ func (s *slice) serve(ctx context.Context, in *gob.Decoder, out *gob.Encoder) er
 	}
 	stop()
 	running.Wait()
+	s.data.remove()
 	if err != nil {
 		return fmt.Errorf("the drill went away: %w", err)
 	}

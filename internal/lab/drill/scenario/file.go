@@ -84,6 +84,7 @@ type JobClass struct {
 	WorkMsPerKB  float64 `json:"work_ms_per_kb,omitempty"`
 	SlowShare    float64 `json:"slow_share,omitempty"`
 	SlowMs       Range   `json:"slow_ms,omitzero"`
+	DataMB       float64 `json:"data_mb,omitempty"`
 	Checks       uint32  `json:"checks"`
 	Weight       float64 `json:"weight"`
 	SubmitAt     Moment  `json:"submit_at"`

@@ -122,6 +122,9 @@ func (j JobClass) validate(c *complaints) {
 	c.unless(j.SlowShare == 0 || j.SlowMs.High > 0, "slow_share needs slow_ms")
 	c.between("checks", Exactly(float64(j.Checks)), 1, job.MaxChecks)
 	c.unless(j.Text == "" || j.Text == Mail, `text is %q, but can only be "mail"`, j.Text)
+	if j.DataMB != 0 {
+		c.between("data_mb", Exactly(j.DataMB), 0.001, spec.MaxDataBytes/1e6)
+	}
 	if j.UploadMbit != nil {
 		c.between("upload_mbit", Exactly(*j.UploadMbit), leastMbit, mostMbit)
 	}
