@@ -19,18 +19,20 @@ const (
 	// entryBytes closes an entry. With the largest command after it, it is still under replica.MaxCommand.
 	entryBytes = 1 << 20
 	// Each entry costs a write to the blob store. So the next begins later by spacingPerCommand for each command that
-	// shared the last: a lone call waits for nothing, and a flood makes five entries a second.
-	spacingPerCommand, mostSpacing = 2 * time.Millisecond, 200 * time.Millisecond
+	// shared the last, up to five entries a second. Placers send only so many calls at once, so this also bounds their
+	// rate, and must stay below what a call costs the leader anyway.
+	spacingPerCommand, mostSpacing = 50 * time.Microsecond, 200 * time.Millisecond
 )
 
 // A localDirectory is this node's replica of the directory. It keeps one entry in flight, and whatever
 // arrives meanwhile shares the next, so a thousand enrollments cost one fsync.
 type localDirectory struct {
-	group    *replica.Group[[]directory.Outcome]
-	state    *directory.State
-	waiting  chan *proposal
-	view     atomic.Pointer[view]
-	presence atomic.Pointer[presence]
+	group *replica.Group[[]directory.Outcome]
+	state *directory.State
+	// urgent has what the shards' feed and the register wait for, which goes before any caller's command.
+	urgent, waiting chan *proposal
+	view            atomic.Pointer[view]
+	presence        atomic.Pointer[presence]
 	// registerFault says why this node, as leader, last failed to read or write the register.
 	registerFault atomic.Pointer[error]
 	// purges has the api.Deletion of each job that this node, as leader, is removing. deleted tells it of a new one.
@@ -49,6 +51,7 @@ type view struct {
 type proposal struct {
 	// entry holds the one command, if there is one.
 	entry   []byte
+	urgent  bool
 	done    chan struct{}
 	outcome directory.Outcome
 	err     error
@@ -59,14 +62,14 @@ type proposal struct {
 }
 
 func newLocalDirectory(group *replica.Group[[]directory.Outcome], state *directory.State) *localDirectory {
-	d := &localDirectory{group: group, state: state, waiting: make(chan *proposal, maxWaiting), deleted: make(chan struct{}, 1)}
+	d := &localDirectory{group: group, state: state, urgent: make(chan *proposal, maxWaiting), waiting: make(chan *proposal, maxWaiting), deleted: make(chan struct{}, 1)}
 	d.view.Store(&view{stale: make(chan struct{})})
 	return d
 }
 
 // commit applies a command. If it is not refused, then runs right after its entry, on the apply goroutine.
 func (d *localDirectory) commit(ctx context.Context, c directory.Command, then func(*directory.State, directory.Outcome)) (directory.Outcome, error) {
-	return d.propose(ctx, &proposal{entry: directory.Encode(c), read: then})
+	return d.propose(ctx, &proposal{entry: directory.Encode(c), urgent: c.Progress != nil || c.Saved != nil, read: then})
 }
 
 // barrier proves that this node leads, and runs read on a state that is therefore current. It writes nothing.
@@ -94,8 +97,12 @@ func (d *localDirectory) propose(ctx context.Context, p *proposal) (directory.Ou
 		return directory.Outcome{}, fmt.Errorf("the call ran out of time before the directory had it: %w", err)
 	}
 	p.done = make(chan struct{})
+	line := d.waiting
+	if p.urgent {
+		line = d.urgent
+	}
 	select {
-	case d.waiting <- p:
+	case line <- p:
 	default:
 		return directory.Outcome{}, replica.ErrOverloaded
 	}
@@ -134,23 +141,36 @@ func (d *localDirectory) await(ctx context.Context, reached func(*view) bool) er
 	}
 }
 
+// gather waits for a command, and returns the next entry's. It returns none once ctx ends.
+func (d *localDirectory) gather(ctx context.Context) (batch []*proposal, entry []byte) {
+	entry = directory.Encode()
+	add := func(p *proposal) {
+		if batch = append(batch, p); p.entry != nil {
+			entry = directory.Join(entry, p.entry)
+		}
+	}
+	select {
+	case <-ctx.Done():
+		return nil, nil
+	case p := <-d.urgent:
+		add(p)
+	case p := <-d.waiting:
+		add(p)
+	}
+	for len(d.urgent) > 0 {
+		add(<-d.urgent)
+	}
+	for len(d.waiting) > 0 && len(entry) < entryBytes && len(batch) < maxWaiting {
+		add(<-d.waiting)
+	}
+	return batch, entry
+}
+
 func (d *localDirectory) run(ctx context.Context) {
 	for {
-		var batch []*proposal
-		entry := directory.Encode()
-		add := func(p *proposal) {
-			if batch = append(batch, p); p.entry != nil {
-				entry = directory.Join(entry, p.entry)
-			}
-		}
-		select {
-		case <-ctx.Done():
+		batch, entry := d.gather(ctx)
+		if batch == nil {
 			return
-		case p := <-d.waiting:
-			add(p)
-		}
-		for len(d.waiting) > 0 && len(entry) < entryBytes && len(batch) < maxWaiting {
-			add(<-d.waiting)
 		}
 		settled, next := make(chan struct{}), time.Now().Add(min(time.Duration(len(batch)-1)*spacingPerCommand, mostSpacing))
 		d.group.Propose(entry, func(applied replica.Applied[[]directory.Outcome], err error) {

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -72,6 +73,9 @@ type Server struct {
 	// These bound the memory of the calls that came in here, of their bulky replies, and of the manifests being checked.
 	callRoom, pageRoom, manifestRoom *semaphore.Weighted
 
+	// desks are where calls have their cryptography done: see atDesk.
+	desks *semaphore.Weighted
+
 	register *register.Register
 	// numbers are the owners' numbers that this node last saw set aside for its incarnation.
 	numbers  atomic.Pointer[directory.Numbers]
@@ -94,6 +98,7 @@ func New(config Config) *Server {
 	s := &Server{Config: config, envelope: config.Vault.EnvelopeKey(), signer: attest.NewSigner(config.Vault.AttestSeed())}
 	s.callRoom, s.pageRoom = semaphore.NewWeighted(maxCalls*smallCall), semaphore.NewWeighted(maxPages)
 	s.manifestRoom = semaphore.NewWeighted(maxManifests)
+	s.desks = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	s.attested = publicJSON(s.signer)
 	s.room = newRoom(config.Memory)
 	s.archives = newArchiveCache(s.loadArchive, min(archiveCacheBytes, config.Memory/100*archivesPercent))
