@@ -45,6 +45,10 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [archives.md](archives.md) | Ended jobs move to the blob store once a second ledger has read them there. |
 | [cluster-operations.md](cluster-operations.md) | A change of membership is a stored goal, and a restore starts a new incarnation. |
 | [register.md](register.md) | Decisions and jobs are also saved in the blob store, and a restored cluster reads them when it starts. |
+| [lasting.md](lasting.md) | Nothing that outlasts the ledgers depends on a decision that a restore can lose: numbers, merges, and the way back. |
+| [clocks.md](clocks.md) | What ages by the date goes by the middle of the ledgers' clocks. |
+| [late-writes.md](late-writes.md) | A deletion waits out the packs and archives that are on their way. |
+| [signpost.md](signpost.md) | The blob store lists the ledgers, for servers whose configs are out of date. |
 
 ## Through untrusted placers
 
@@ -60,6 +64,7 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [compression.md](compression.md) | Each group is compressed at zstd's fastest level, and padded to one of eight lengths a doubling. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |
 | [calls.md](calls.md) | Calls are sealed to the cluster and safe to replay, and share log entries. |
+| [call-floods.md](call-floods.md) | Calls wait in line for their cryptography, and the shards' feed goes first. |
 | [certificates.md](certificates.md) | Certificates derive from the cluster's secret, name a role and renew themselves. |
 | [blob-store.md](blob-store.md) | What a durable, atomic upload takes on a folder and on S3. |
 

@@ -1,0 +1,58 @@
+# Nothing that lasts depends on what a restore can lose
+
+## The problem
+With a store that refused only `register/`, release `59ac79b` archived a job with an owner and a merge that the register lacked. A restore then
+gave her number to somebody else, and a rerun gave her 531 groups against a cap of 500. The archive with the merge would not load at all,
+since it knew merges only by their count. After another merge it loaded, with the wrong one.
+
+The kind is wider than those two. Archives, charges and customers' checkpoints outlast the ledgers, and name owners and merges by *position*.
+Positions also move when a newer backup has decisions that the register never got, or when a dead leader's piece reaches the store late.
+
+## Owners' numbers
+| option | verdict |
+|---|---|
+| `invite` waits for the register | A failed call has used up the name and lost the token. A salvaged disk can still hold a number that a later life gave to another |
+| an owner gets no key until the register has it | The same salvage breaks it, and one refused prefix would keep new owners from working |
+| name owners by hash in archives | Every table of the kernel is indexed by the number |
+| **set numbers aside in the store before they are given** | Built. One cell, swapped once for each 100 invitations or each sixteenth of the fleet |
+
+The cell is outside `register/`, so it holds after `--register-lost`, and between incarnations that run side by side. A restore leaves vacant rows.
+Facts carry the number, so the order in which they are read no longer matters.
+
+A vacant number alone does not keep the cap: invited again, the lost owner has a new number and a new budget. So an archive also waits until the
+register has all that the directory had decided. If two invitations of one name both come back, they are merged.
+
+## Merges
+An archive's transcript already lists its merges. It is now loaded by those, and takes each of the directory's that they do not imply.
+When the lists agree, that gives the same bytes as before. It also opens what `59ac79b` wrote ahead of its register.
+
+Later merges must still come in one order for ever, or a signed checkpoint stops matching. That order is the register's, the latest life first.
+Shards keep the order of their backup, so a restored directory has both.
+
+Three things went wrong on the way.
+- The first version showed archives only the merges that were saved. An existing test demands that a pending merge binds at once, and is right: it may show an overrun.
+  Now all reads take it, and only a checkpoint waits.
+- A property test with late pieces found, at its sixth seed, a life that showed an order and died before saving it. A restored cluster now saves before it opens.
+- The cache reloaded an earlier release's archive when the directory had *more* merges than the job. With one lost and one new, the counts were equal. The test with the real `59ac79b` found it.
+
+## What `59ac79b` has already done
+Its archives may have numbers that it gave again. Each job from before a restore keeps the highest number that its own life's register knew, and a rerun is refused if a reader is above that, or vacant.
+Refusing all reruns from before such a restore would have been simpler, and wrong for nearly every job.
+
+Reading that code showed one more of the kind. `--register-lost` forbids reruns, but only the directory remembered it. A second restore from the same
+backup found the second life's register whole, and allowed them. The register now keeps it with each job.
+
+## The way back
+`59ac79b` promised a way back by the backup, and rewrote the register in a format that the release before refused. A copy of the store would do, but is terabytes.
+Instead new pieces have names that `59ac79b` passes over, and its own are never pruned. So it does not matter what any new format holds.
+
+That alone is unsafe: `59ac79b` would take its part for the whole, and rerun documents without the charges since. So each leader leaves one empty
+piece in the old format, after a gap. `59ac79b` then stays closed until it is given `--register-lost`, which forbids those reruns.
+
+## Tested
+The simulator restores one run in six. With the reservation switched off it failed at seed 58, and without the archive's wait at seed 25.
+Its older check that no key leaves after a rollback counted keys from *before* the disks were copied. That had been harmless while idle logs kept growing.
+
+## What is left
+- A job that ends while the register is refused stays in the ledgers, and a restore then cancels it.
+- Archives of `84cb0bb` and earlier still go by position, in frozen code. A restore takes one only if the register has as many merges.
