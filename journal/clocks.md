@@ -28,6 +28,8 @@ Giving way is the same mechanism as for a slow ledger, with a second cause.
 
 ## Tested
 In the simulator one ledger's clock is 2 or 30 days off. With the sweep put back on the leader's own clock, seed 37 lost an upload.
+Real processes were tried once, with Go's `time.Now` patched by `-overlay`. A ledger that restarted 30 or 2 days ahead, or 2 behind, led nothing
+and was named, while a job ran and an upload was kept. One that is behind gets its placers back within 10 s, when it renews its certificate.
 
 ## What is left
 Most clocks wrong together are believed. A placer's own clock still judges tickets.

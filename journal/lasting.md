@@ -20,7 +20,7 @@ The cell is outside `register/`, so it holds after `--register-lost`, and betwee
 Facts carry the number, so the order in which they are read no longer matters.
 
 A vacant number alone does not keep the cap: invited again, the lost owner has a new number and a new budget. So an archive also waits until the
-register has all that the directory had decided. If two invitations of one name both come back, they are merged.
+register has every owner that it names. If two invitations of one name both come back, they are merged.
 
 ## Merges
 An archive's transcript already lists its merges. It is now loaded by those, and takes each of the directory's that they do not imply.
@@ -29,7 +29,8 @@ When the lists agree, that gives the same bytes as before. It also opens what `5
 Later merges must still come in one order for ever, or a signed checkpoint stops matching. That order is the register's, the latest life first.
 Shards keep the order of their backup, so a restored directory has both.
 
-Three things went wrong on the way.
+Four things went wrong on the way.
+- Archives at first waited for their merges too. That was safe, but the same fault then cost a finished job all its results, where it now costs nothing.
 - The first version showed archives only the merges that were saved. An existing test demands that a pending merge binds at once, and is right: it may show an overrun.
   Now all reads take it, and only a checkpoint waits.
 - A property test with late pieces found, at its sixth seed, a life that showed an order and died before saving it. A restored cluster now saves before it opens.
@@ -54,5 +55,5 @@ The simulator restores one run in six. With the reservation switched off it fail
 Its older check that no key leaves after a rollback counted keys from *before* the disks were copied. That had been harmless while idle logs kept growing.
 
 ## What is left
-- A job that ends while the register is refused stays in the ledgers, and a restore then cancels it.
+- A job with an owner whom the register lacks stays in the ledgers, and a restore then cancels it.
 - Archives of `84cb0bb` and earlier still go by position, in frozen code. A restore takes one only if the register has as many merges.

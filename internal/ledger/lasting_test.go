@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -49,7 +50,7 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 
 	mend := r.block("register")
 	lost := r.numberOf("xena")
-	r.mergeInVain("owner-2", "owner-3")
+	r.mergeInVain("owner-2", "xena")
 	r.holdCombines.Store(false)
 	r.await("the job's end", func() bool { return r.status(running).State.Ended() })
 	if _, err := impatient.Transcript(t.Context(), earlier.ID()); client.CodeOf(err) != client.Unavailable {
@@ -57,7 +58,7 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 	}
 	// That has waited for seconds, in which an archive would have been written.
 	if archives := r.stored("archives", running.ID().String()); len(archives) > 0 {
-		t.Errorf("%q has a merge that the register lacks", archives)
+		t.Errorf("%q has an owner whom the register lacks", archives)
 	}
 	for _, p := range r.Ledgers {
 		p.Kill()
@@ -80,7 +81,20 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 	}
 }
 
-func TestAJobIsArchivedOnceTheRegisterIsBack(t *testing.T) {
+func TestAJobIsArchivedOnceTheRegisterHasItsOwners(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	job, _ := r.halfRun()
+	mend := r.block("register")
+	r.numberOf("xena")
+	r.mergeInVain("owner-2", "xena")
+	r.holdCombines.Store(false)
+	r.await("the job's end", func() bool { return r.status(job).State.Ended() })
+	mend()
+	r.await("an archive", func() bool { return r.status(job).Archived })
+}
+
+func TestAnArchiveWithALostMergeOpensWholeAndTakesLaterOnes(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	backup := r.backUp()
@@ -88,9 +102,22 @@ func TestAJobIsArchivedOnceTheRegisterIsBack(t *testing.T) {
 	mend := r.block("register")
 	r.mergeInVain("owner-2", "owner-3")
 	r.holdCombines.Store(false)
-	r.await("the job's end", func() bool { return r.status(job).State.Ended() })
-	mend()
 	r.await("an archive", func() bool { return r.status(job).Archived })
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	mend()
+
 	r.restore(backup)
 	r.checkEndedWith(job, seen, client.Finished)
+	everyone := make([]string, rigOwners)
+	for i := range everyone {
+		everyone[i] = fmt.Sprint("owner-", i)
+	}
+	_, err := r.operator.Merge(t.Context(), everyone...)
+	check(t, err)
+	r.restore(backup)
+	if status := r.status(job); status.Owners != 1 || len(status.Dependent) < rigGroups {
+		t.Errorf("with all its owners merged, the job has %d, and %d results that lack independent agreement", status.Owners, len(status.Dependent))
+	}
 }

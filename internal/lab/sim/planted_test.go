@@ -70,7 +70,7 @@ var bugs = []bug{
 		{"ledger/register/numbers.go", "if last.Incarnation != next.Incarnation {", "if !BUG && last.Incarnation != next.Incarnation {"},
 	}},
 	{"an archive does not wait for the register", "lasting:", []change{
-		{"ledger/control/lasting.go", "func (s *Server) awaitRegister(ctx context.Context) error {", "@ if BUG { return nil }"},
+		{"ledger/control/lasting.go", "func (s *Server) awaitRegister(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},
 	}},
 	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
 		{"ledger/control/uploads.go", "if now, agreed := s.Clock.Now(); agreed {", "@ if BUG { now.Earliest = s.Clock.Own() }"},

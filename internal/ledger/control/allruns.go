@@ -154,7 +154,9 @@ func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []j
 func (c *caller) exposureInLaterRuns(ctx context.Context, bound *directory.Job, merge roster.Merge, own uint32) (uint32, error) {
 	var runs []directory.Job
 	var given api.Given
-	c.directory.inspect(func(state *directory.State) { runs, given.Enrollments = state.Runs(bound.Order.Input()), state.Union(merge) })
+	c.directory.inspect(func(state *directory.State) {
+		runs, given.Enrollments = state.Runs(bound.Order.Input()), state.Union(merge)
+	})
 	for _, run := range slices.Backward(runs) {
 		if run.Order.ID == bound.Order.ID {
 			break

@@ -137,15 +137,17 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	var write func(io.Writer) error
 	var status job.Status
 	var transcript [][]byte
+	var highest ident.Enrollment
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
 			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
+			highest = highestOwner(j)
 		}
 	})
 	if err != nil || write == nil {
 		return err
 	}
-	if err = s.awaitRegister(ctx); err != nil {
+	if err = s.awaitRegister(ctx, highest); err != nil {
 		return errors.Join(err, write(io.Discard)) // the job keeps a capture until it is written
 	}
 	describe(archive, &status)

@@ -36,29 +36,28 @@ func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (dir
 	}
 }
 
-// registeredRPC returns once the register has all that the directory had decided when it was called.
-var registeredRPC = rpc[api.None, api.None]("/v1/control/registered")
+// registeredRPC returns once the directory is open, and the register has every owner up to a number.
+var registeredRPC = rpc[ident.Enrollment, api.None]("/v1/control/registered")
 
-func (s *Server) serveRegistered(ctx context.Context, _ api.None) (api.None, error) {
+func (s *Server) serveRegistered(ctx context.Context, highest ident.Enrollment) (api.None, error) {
 	d, err := s.leadingDirectory()
-	var lastFact uint64
 	if err == nil {
-		err = d.barrier(ctx, func(state *directory.State) { lastFact = state.LastFact() })
+		err = d.barrier(ctx, func(*directory.State) {})
 	}
 	if err == nil {
-		err = d.await(ctx, func(v *view) bool {
-			var closed bool
-			d.inspect(func(state *directory.State) { closed = state.Closed() })
-			return !closed && v.saved >= lastFact
+		err = d.await(ctx, func(*view) (has bool) {
+			d.inspect(func(state *directory.State) { has = state.RegisterHasOwners(highest) })
+			return has
 		})
 	}
 	return api.None{}, err
 }
 
-// awaitRegister comes before an archive is written, since a restore takes in any that it finds.
-func (s *Server) awaitRegister(ctx context.Context) error {
-	if _, err := registeredRPC.call(ctx, s.Mesh, layout.Directory, api.None{}); err != nil {
-		return fmt.Errorf("the register may lack the job's owners or merges: %w", err)
+// awaitRegister comes before an archive is written, since a restore takes in any that it finds. An archive
+// has only the numbers of its owners. It need not wait for its merges, which it has whole.
+func (s *Server) awaitRegister(ctx context.Context, highest ident.Enrollment) error {
+	if _, err := registeredRPC.call(ctx, s.Mesh, layout.Directory, highest); err != nil {
+		return fmt.Errorf("the register may lack the job's owners: %w", err)
 	}
 	return nil
 }

@@ -38,6 +38,12 @@ func (s *State) addOwnerAt(number uint32, account Account) (added bool) {
 	return true
 }
 
+// RegisterHasOwners reports whether the directory is open, and no restore can lose an owner up to a number.
+func (s *State) RegisterHasOwners(upTo ident.Enrollment) bool {
+	owner := s.account(Owner, uint32(upTo))
+	return !s.Closed() && (owner == nil || owner.Made <= s.Registered)
+}
+
 // Enrollments counts the owners' accounts.
 func (s *State) Enrollments() int { return len(s.byName[Owner]) }
 
