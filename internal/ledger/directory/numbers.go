@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"sort"
 
 	"capline/internal/proto/ident"
 )
@@ -54,10 +55,7 @@ func (s *State) ownersKnownTo(j *Job) uint32 {
 		return j.Owners
 	}
 	owners := s.accounts[Owner]
-	for len(owners) > 1 && owners[len(owners)-1].Made > s.Inherited {
-		owners = owners[:len(owners)-1]
-	}
-	return uint32(max(1, len(owners)))
+	return uint32(max(1, sort.Search(len(owners), func(i int) bool { return owners[i].Made > s.Inherited })))
 }
 
 // PredatesRestore reports whether a job is from an earlier incarnation.
