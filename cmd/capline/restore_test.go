@@ -186,7 +186,11 @@ func TestADecisionBindsAtOnceAndIsAcknowledgedOnlyWhenTheBlobStoreHasIt(t *testi
 		return strings.Contains(merges, "acknowledged"), merges
 	})
 	e.ok("customers", "revoke", "firm")
-	must(t, os.CopyFS(e.register(), os.DirFS(e.register()+"-away")))
+	earlier, err := filepath.Glob(filepath.Join(e.register()+"-away", "*", "*", "*"))
+	must(t, err)
+	for _, piece := range earlier { // A new leader may have written some of them again.
+		must(t, os.Rename(piece, e.register()+strings.TrimPrefix(piece, e.register()+"-away")))
+	}
 	e.restoreAndWait(backup)
 	e.expectOwners("w0:active w1:active>w0 spare:suspended")
 	firm.exits(3, "revoked", "jobs")
