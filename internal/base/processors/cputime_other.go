@@ -4,4 +4,5 @@ package processors
 
 import "time"
 
-func cpuTime() (time.Duration, bool) { return 0, false }
+// CPUTime is all that the process has used, which this system does not say.
+func CPUTime() (time.Duration, bool) { return 0, false }

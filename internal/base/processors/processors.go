@@ -26,14 +26,14 @@ func Fit(ctx context.Context) {
 		return
 	}
 	most, then := runtime.GOMAXPROCS(0), time.Now()
-	before, measurable := cpuTime()
+	before, measurable := CPUTime()
 	for tick, g := time.Tick(sampleEvery), (governor{most: most, count: most}); measurable; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		used, _ := cpuTime()
+		used, _ := CPUTime()
 		runtime.GOMAXPROCS(g.sample(float64(used-before) / float64(time.Since(then))))
 		before, then = used, time.Now()
 	}

@@ -59,9 +59,14 @@ func (g *Group[T]) writeOverdue() bool {
 	return since != nil && time.Since(*since) > slowWrite
 }
 
-func (g *Group[T]) tick(count int64, handicap wire.Handicap) {
+func (g *Group[T]) leadsForAnother() bool {
+	preferred := NodeID(g.preferred.Load())
+	return g.IsLeader() && preferred != 0 && preferred != g.host.config.Node
+}
+
+func (g *Group[T]) tick(count int64, standing wire.Standing) {
 	g.locked(func() {
-		g.replica.SetHandicap(handicap)
+		g.replica.SetStanding(standing)
 		g.replica.Tick(count)
 	})
 }

@@ -32,6 +32,7 @@ type Group[T any] struct {
 	receiving sync.Mutex
 
 	leadership atomic.Pointer[leadership]
+	preferred  atomic.Uint32
 	// writingSince is set while a job of the log's lane runs.
 	writingSince atomic.Pointer[time.Time]
 }
@@ -136,7 +137,10 @@ func (g *Group[T]) Status() (status Status) {
 
 // PreferLeader names the node that should lead whenever it is fit to and keeps up, or none if
 // node is zero. Call it on every replica.
-func (g *Group[T]) PreferLeader(node NodeID) { g.locked(func() { g.replica.PreferLeader(node) }) }
+func (g *Group[T]) PreferLeader(node NodeID) {
+	g.preferred.Store(uint32(node))
+	g.locked(func() { g.replica.PreferLeader(node) })
+}
 
 // RequestSnapshot asks for a snapshot soon, as after the state has shrunk.
 func (g *Group[T]) RequestSnapshot() { g.locked(g.replica.RequestSnapshot) }

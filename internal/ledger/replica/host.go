@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"capline/internal/base/processors"
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
 	"capline/internal/ledger/replica/internal/wire"
@@ -70,7 +71,8 @@ type Host struct {
 
 // hosted is a Group of any outcome type.
 type hosted interface {
-	tick(count int64, handicap wire.Handicap)
+	tick(count int64, standing wire.Standing)
+	leadsForAnother() bool
 	writeOverdue() bool
 	receive(m *wire.Message)
 	receiveSnapshot(m *wire.Message, stream io.Reader) error
@@ -112,15 +114,24 @@ func (h *Host) tickGroups() {
 	for count := int64(0); h.ctx.Err() == nil; count++ {
 		due := <-ticker.C
 		now, groups := time.Now(), h.openGroups()
-		handicap := h.pace.tick(now, now.Sub(due), slices.ContainsFunc(groups, hosted.writeOverdue))
+		used, _ := processors.CPUTime()
+		// A snapshot is the ledger's own load on its disk.
+		diskLate := !h.snapshotTurn.Load() && slices.ContainsFunc(groups, hosted.writeOverdue)
+		handicap := h.pace.tick(beat{now, now.Sub(due), used, diskLate})
 		if slow := handicap == wire.Slow; slow && !wasSlow {
-			h.config.Logger.Warn("this ledger fell behind, waiting for its processor or disk, and gives way to any that keeps up", "for", probation)
+			h.config.Logger.Warn("this ledger keeps waiting for its processor or disk, and gives way if most others do not", "for", probation)
 		}
 		if wasSlow = handicap == wire.Slow; h.config.Unfit != nil && h.config.Unfit() {
 			handicap = wire.Unfit
 		}
+		standing := wire.Standing{Handicap: handicap}
 		for _, g := range groups {
-			g.tick(count, handicap)
+			if g.leadsForAnother() {
+				standing.Surplus++
+			}
+		}
+		for _, g := range groups {
+			g.tick(count, standing)
 		}
 	}
 }

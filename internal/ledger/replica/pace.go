@@ -21,44 +21,57 @@ const (
 	oneStall = 2 * time.Second
 )
 
-// A pace watches whether a host keeps up. It counts only the time that the host loses waiting for a processor or a disk,
-// and not the length of its queues: work that makes one leader late would do the same to the next. See journal/slow-ledgers.md.
+// A pace watches whether a host keeps up. It counts only the time in which the host ran none of this process, or kept a log waiting.
+// Lateness that the ledger's own work causes is no reason to move: it would do the same to the next leader. See journal/slow-ledgers.md.
 type pace struct {
-	mu       sync.Mutex
-	tickedAt time.Time
-	owed     time.Duration
+	mu   sync.Mutex
+	last beat
+	owed time.Duration
 	// firstFall and lastFall bound the present spell of falling behind, in which it lost this much time.
 	firstFall, lastFall time.Time
 	lost                time.Duration
 }
 
-// tick is given how late a tick came, and whether a log's write was overdue at it.
-func (p *pace) tick(now time.Time, late time.Duration, diskLate bool) wire.Handicap {
+// A beat is what a host sees at one tick.
+type beat struct {
+	at   time.Time
+	late time.Duration
+	// used is all the processor time that the process has had.
+	used     time.Duration
+	diskLate bool
+}
+
+func (p *pace) tick(b beat) wire.Handicap {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	elapsed := min(now.Sub(p.tickedAt), late+core.TickInterval)
-	p.tickedAt = now
-	switch {
-	case diskLate:
-		late = elapsed
-	case late < core.TickInterval: // a busy process is this late
-		late = 0
+	elapsed := min(b.at.Sub(p.last.at), b.late+core.TickInterval)
+	lost := max(0, min(b.late, elapsed-(b.used-p.last.used)))
+	switch p.last = b; {
+	case b.diskLate:
+		lost = elapsed
+	case lost < core.TickInterval:
+		lost = 0
 	}
-	if !p.onProbation(now) {
-		p.firstFall, p.lost = now, 0
+	if p.onProbation(b.at) {
+		p.lost += lost
 	} else {
-		p.lost += late
+		p.firstFall, p.lost = b.at, 0
 	}
-	if p.owed = max(0, p.owed+late-elapsed/forgivenOneIn); p.owed > mostOwed {
-		p.owed, p.lastFall = 0, now
+	if p.owed = max(0, p.owed+lost-elapsed/forgivenOneIn); p.owed > mostOwed {
+		p.owed, p.lastFall = 0, b.at
 	}
+	return p.handicap(b.at)
+}
+
+// handicap is Slow only from a second stall, since a handover costs about as much as one.
+func (p *pace) handicap(now time.Time) wire.Handicap {
 	switch {
-	case p.onProbation(now):
-		return wire.Slow
-	case p.owed > mostOwed/4:
+	case !p.onProbation(now):
+		return wire.Well
+	case p.lastFall.Sub(p.firstFall) < oneStall:
 		return wire.Strained
 	}
-	return wire.Well
+	return wire.Slow
 }
 
 func (p *pace) onProbation(now time.Time) bool { return now.Sub(p.lastFall) < probation }
@@ -69,11 +82,10 @@ type Slowness struct {
 	Lost, Span time.Duration
 }
 
-// slowness is zero until a second stall, since one alone says little to an operator.
 func (p *pace) slowness(now time.Time) Slowness {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.onProbation(now) || p.lastFall.Sub(p.firstFall) < oneStall {
+	if p.handicap(now) != wire.Slow {
 		return Slowness{}
 	}
 	return Slowness{p.lost, now.Sub(p.firstFall)}

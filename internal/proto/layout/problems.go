@@ -26,7 +26,7 @@ func (h Health) Problems() []string {
 		case node.BlobError != "":
 			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
 		case node.Slow != "":
-			problems = append(problems, fmt.Sprintf("ledger %d is slow, and leaves the lead to any that keeps up: %s", node.ID, node.Slow))
+			problems = append(problems, fmt.Sprintf("ledger %d is slow, and gives way if most others keep up: %s", node.ID, node.Slow))
 		}
 	}
 	if i := slices.IndexFunc(h.Nodes, func(n NodeHealth) bool { return n.UploadError != "" }); i >= 0 {

@@ -24,7 +24,7 @@ func newPreferring(t *testing.T, seed uint64) *fixture {
 
 func (f *fixture) handicap(all ...wire.Handicap) {
 	for i, h := range all {
-		f.replicas[replica.NodeID(i+1)].replica.SetHandicap(h)
+		f.replicas[replica.NodeID(i+1)].replica.SetStanding(wire.Standing{Handicap: h})
 	}
 }
 
@@ -34,7 +34,7 @@ func TestALeaderGivesWayOnlyToANodeThatIsClearlyBetter(t *testing.T) {
 		leader    replica.NodeID
 	}{
 		{[]wire.Handicap{wire.Strained, wire.Well, wire.Well}, 1},
-		{[]wire.Handicap{wire.Slow, wire.Slow, wire.Well}, 3},
+		{[]wire.Handicap{wire.Slow, wire.Slow, wire.Well}, 1},
 		{[]wire.Handicap{wire.Slow, wire.Well, wire.Strained}, 2},
 		{[]wire.Handicap{wire.Slow, wire.Strained, wire.Slow}, 1},
 		{[]wire.Handicap{wire.Slow, wire.Slow, wire.Slow}, 1},
@@ -57,6 +57,18 @@ func TestALeaderGivesWayOnlyToANodeThatIsClearlyBetter(t *testing.T) {
 			if f.Run(2 * time.Second); f.Leader() != 1 || f.Err() != nil {
 				t.Fatalf("after %v the lead did not go home: %v\n%s", c.handicaps, f.Err(), f.Describe())
 			}
+		}
+	}
+}
+
+func TestASlowLeaderPilesNothingOnANodeThatHasTakenOthersLeads(t *testing.T) {
+	for surplus, leader := range map[[2]uint16]replica.NodeID{{0, 1}: 2, {1, 0}: 3, {2, 1}: 3, {2, 2}: 1} {
+		f := newPreferring(t, 1)
+		f.replicas[2].replica.SetStanding(wire.Standing{Surplus: surplus[0]})
+		f.replicas[3].replica.SetStanding(wire.Standing{Surplus: surplus[1]})
+		f.handicap(wire.Slow)
+		if f.Run(5 * time.Second); f.Leader() != leader {
+			t.Errorf("with surpluses of %v, node %d leads", surplus, f.Leader())
 		}
 	}
 }

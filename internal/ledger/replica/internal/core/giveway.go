@@ -11,8 +11,8 @@ import (
 // so it never costs a group its leader and has no part in safety.
 type succession struct {
 	preferred wire.NodeID
-	// handicap is this node's, since handicapAt.
-	handicap   wire.Handicap
+	// Standing is this node's. It has had that handicap since handicapAt.
+	wire.Standing
 	handicapAt ticks
 	// triedAt is when the last handover of this kind began. It may be zero.
 	triedAt ticks
@@ -21,23 +21,24 @@ type succession struct {
 // PreferLeader names the node that should lead whenever it is fit to, and has no handicap.
 func (r *Replica[T]) PreferLeader(node wire.NodeID) { r.succession.preferred = node }
 
-// SetHandicap tells the replica how its node is doing.
-func (r *Replica[T]) SetHandicap(h wire.Handicap) {
-	if s := &r.succession; h != s.handicap {
-		s.handicap, s.handicapAt = h, r.now
+// SetStanding tells the replica how its node is doing.
+func (r *Replica[T]) SetStanding(standing wire.Standing) {
+	if standing.Handicap != r.succession.Handicap {
+		r.succession.handicapAt = r.now
 	}
+	r.succession.Standing = standing
 }
 
 // tickSuccession hands the lead to a better node, if there is one.
 func (r *Replica[T]) tickSuccession() {
 	s, heir, pause := &r.succession, r.succession.preferred, handBackAgainAfter
 	// The wait lets the peers say whether they have the same trouble.
-	givesWay := s.handicap >= wire.Slow && r.now-max(s.handicapAt, r.election.changedAt) >= giveWayAfter
+	givesWay := s.Handicap >= wire.Slow && r.now-max(s.handicapAt, r.election.changedAt) >= giveWayAfter
 	switch {
 	case r.handingOver():
 		return
 	case givesWay:
-		if heir, pause = r.heir(), giveWayAgainAfter; heir == 0 || !s.handicap.GivesWayTo(r.peer(heir).handicap) {
+		if heir, pause = r.heir(), giveWayAgainAfter; heir == 0 || !r.givesWayTo(r.peer(heir).Standing) {
 			return
 		}
 	case heir == r.config.Node || !r.active.IsVoter(heir) || !r.settled(heir):
@@ -50,12 +51,22 @@ func (r *Replica[T]) tickSuccession() {
 	}
 }
 
-func (r *Replica[T]) settled(node wire.NodeID) bool {
-	p := r.peer(node)
-	return p.handicap == wire.Well && r.now-max(p.steadySince, r.election.changedAt) >= settleFor && r.caughtUp(node)
+// givesWayTo lets a slow leader go only if it is the exception, and the heir has room. Otherwise the leads would pile
+// up on whichever node looked best, and make it the next to be slow.
+func (r *Replica[T]) givesWayTo(heir wire.Standing) bool {
+	if r.succession.Handicap == wire.Unfit {
+		return heir.Handicap < wire.Unfit
+	}
+	keepsUp := func(node wire.NodeID) bool { return node != r.config.Node && r.peer(node).Handicap < wire.Slow }
+	return heir.Handicap == wire.Well && heir.Surplus < mostSurplus && quorum(r.active.Voters, keepsUp)
 }
 
-// heir returns the voter with the least handicap of those that could take the lead now, or zero.
+func (r *Replica[T]) settled(node wire.NodeID) bool {
+	p := r.peer(node)
+	return p.Handicap == wire.Well && r.now-max(p.steadySince, r.election.changedAt) >= settleFor && r.caughtUp(node)
+}
+
+// heir returns the voter with the least handicap, and then the least surplus, of those that could take the lead now, or zero.
 func (r *Replica[T]) heir() wire.NodeID {
 	voters := r.active.Without(r.config.Node).Voters
 	if len(voters) == 0 {
@@ -67,5 +78,8 @@ func (r *Replica[T]) heir() wire.NodeID {
 	if len(able) == 0 {
 		return 0
 	}
-	return slices.MinFunc(able, func(a, b wire.Member) int { return cmp.Compare(r.peer(a.Node).handicap, r.peer(b.Node).handicap) }).Node
+	return slices.MinFunc(able, func(a, b wire.Member) int {
+		p, q := r.peer(a.Node), r.peer(b.Node)
+		return cmp.Or(cmp.Compare(p.Handicap, q.Handicap), cmp.Compare(p.Surplus, q.Surplus))
+	}).Node
 }

@@ -70,6 +70,8 @@ const (
 	maxWriteBytes       = 4 << 20
 	// nearBytes is how far behind a replica may be and still count as caught up.
 	nearBytes = 4 << 20
+	// mostSurplus is how many leads beyond its own a node may be handed by slow ones. Two let one of three nodes give way whole.
+	mostSurplus = 2
 	// logPerSnapshot is how many times the snapshot's size the log may grow.
 	logPerSnapshot = 2
 )

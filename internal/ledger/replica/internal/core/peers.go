@@ -18,7 +18,7 @@ type peer struct {
 	heardAt         ticks
 	membershipIndex uint64
 	fit             bool
-	handicap        wire.Handicap
+	wire.Standing
 	// steadySince is when it last became fit, or ended a silence.
 	steadySince ticks
 	// buriedUntil keeps a dead leader's last messages, which may arrive after the
@@ -78,7 +78,7 @@ func (r *Replica[T]) notePeer(m *wire.Message) bool {
 	if m.Fit && !p.fit || r.now-p.heardAt > answersWithin {
 		p.steadySince = r.now
 	}
-	p.fit, p.handicap, p.membershipIndex = m.Fit, m.Handicap, m.MembershipIndex
+	p.fit, p.Standing, p.membershipIndex = m.Fit, m.Standing, m.MembershipIndex
 	return true
 }
 
@@ -158,7 +158,7 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 func (r *Replica[T]) envelope(toBoot uint64) *wire.Message {
 	return &wire.Message{
 		Group: r.config.Group, From: r.config.Node, FromBoot: r.boot, ToBoot: toBoot,
-		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Handicap: r.succession.handicap,
+		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Standing: r.succession.Standing,
 		Fit: r.recovery.cleared && !r.retiring && r.storeWorks(unwritableUnfit) &&
 			r.applied >= r.snapshots.current.Index && r.log.WeightAfter(r.applied) < 2*nearBytes,
 	}

@@ -28,7 +28,7 @@ func (r *Replica[T]) Status() Status {
 	}
 	for _, m := range r.known.All() {
 		s.Members = append(s.Members, MemberStatus{
-			Member: m, Learner: !r.known.IsVoter(m.Node), Match: r.match(m.Node), Handicap: r.peer(m.Node).handicap,
+			Member: m, Learner: !r.known.IsVoter(m.Node), Match: r.match(m.Node), Handicap: r.peer(m.Node).Handicap,
 			Active: r.leads() && r.heardLately(m.Node) && (m.Node == r.config.Node || r.peer(m.Node).fit),
 		})
 	}

@@ -13,7 +13,9 @@ const (
 	Unfit
 )
 
-// GivesWayTo reports whether a leader with this handicap should hand over to a node with the other.
-func (h Handicap) GivesWayTo(other Handicap) bool {
-	return h == Slow && other == Well || h == Unfit && other < Unfit
+// A Standing is what a node says of how well it could take more.
+type Standing struct {
+	Handicap Handicap
+	// Surplus counts the groups that it leads in place of their preferred leaders.
+	Surplus uint16
 }

@@ -18,8 +18,8 @@ type Message struct {
 	// Lineage and MembershipIndex identify the newest membership the sender knows.
 	Lineage, MembershipIndex uint64
 	// Fit says that the sender is cleared and has applied nearly all it holds.
-	Fit      bool
-	Handicap Handicap
+	Fit bool
+	Standing
 
 	Raft *pb.Message
 	// Digest is that of the entry before an append's first, of the one that a heartbeat commits, or of the one acknowledged.
@@ -58,8 +58,8 @@ const (
 	flagLost
 	flagReject
 	flagFencing
-	// handicapUnit is the lower of the handicap's two bits.
-	handicapUnit
+	// standingUnit is the lower of the handicap's two bits. The surplus is above them.
+	standingUnit
 )
 
 func flagIf(set bool, flag uint64) uint64 {
@@ -75,7 +75,7 @@ func (m *Message) Bulk() bool { return m.Raft.GetType() == pb.MsgApp }
 // Append appends the encoding of m. A snapshot travels apart from its message.
 func (m *Message) Append(b []byte) []byte {
 	b = AppendUints(b, uint64(m.Group), m.FromBoot, m.ToBoot, m.Lineage, m.MembershipIndex)
-	flags := flagIf(m.Fit, flagFit) | uint64(m.Handicap)*handicapUnit
+	flags := flagIf(m.Fit, flagFit) | (uint64(m.Handicap)+4*uint64(m.Surplus))*standingUnit
 	if r := m.Report; r != nil {
 		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost) | flagIf(r.Fencing, flagFencing)
 		b = AppendUints(b, flags, r.Round, r.Answers, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
@@ -95,7 +95,7 @@ func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
 		FromBoot: d.Uint(), ToBoot: d.Uint(), Lineage: d.Uint(), MembershipIndex: d.Uint(),
 	}
 	flags := d.Uint()
-	m.Fit, m.Handicap = flags&flagFit != 0, Handicap(flags/handicapUnit%4)
+	m.Fit, m.Standing = flags&flagFit != 0, Standing{Handicap(flags / standingUnit % 4), uint16(flags / standingUnit / 4)}
 	if flags&flagReport != 0 {
 		m.Report = &Report{
 			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0, Fencing: flags&flagFencing != 0,
