@@ -72,7 +72,7 @@ func shortage(j *kernel.Job, s *policy.Shortage) (reason string, missing int) {
 	missing = missingOwners(terms, s)
 	reason += fmt.Sprintf("; %d more owners would be enough", missing)
 	if s.Unfit > 0 {
-		reason += fmt.Sprintf(" (the machines of %d others keep failing, or lack the memory: see --function-memory)", s.Unfit)
+		reason += fmt.Sprintf(" (the machines of %d others keep failing, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
 	}
 	if s.Limit < terms.HighestLimit() {
 		reason += fmt.Sprintf("; resume the job to let each read up to %d", terms.HighestLimit())
@@ -96,8 +96,8 @@ func whyStill(j *kernel.Job, p *policy.Progress) string {
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
-	case p.ExpectData > 0:
-		return fmt.Sprintf("volunteers are fetching the function's data: %d of %d owners have it, and nothing is dealt until more than half do", p.HaveData, p.ExpectData)
+	case p.NeedData > 0:
+		return fmt.Sprintf("volunteers with room for the function's data are fetching it: %d owners have it, and dealing starts at %d", p.HaveData, p.NeedData)
 	case p.SinceGrant < stillAfter:
 		return ""
 	case p.NoInput:

@@ -51,11 +51,7 @@ func (b *switchboard) spreadNeeds(now bids.Moment) {
 	var all wire.Needs
 	for _, r := range b.routes {
 		for _, need := range r.needs {
-			if at := slices.IndexFunc(all, func(other wire.Need) bool { return other.Data == need.Data }); at < 0 {
-				all = append(all, need)
-			} else {
-				all[at].MemoryMiB = min(all[at].MemoryMiB, need.MemoryMiB)
-			}
+			all = all.With(need)
 		}
 	}
 	if b.needs.stale = false; slices.Equal(all, b.needs.told) {

@@ -14,8 +14,8 @@ type dataWait struct {
 	// lasts is cleared for good once the job may deal.
 	lasts            bool
 	since, countedAt Moment
-	// ready counts the reachable owners who have the data, of those expected to.
-	ready, expected int
+	// ready counts the reachable owners who have the data, and needed is how many must.
+	ready, needed int
 }
 
 func newDataWait(j *liveJob, now Moment) dataWait {
@@ -33,15 +33,19 @@ func (w *dataWait) count(f *fleet, j *liveJob) (ended bool) {
 	if !w.lasts || f.now < w.countedAt+w.pause(f.now)/farOff {
 		return false
 	}
-	w.ready, w.expected, w.countedAt = 0, 0, f.now
+	var expected int
+	w.ready, w.countedAt = 0, f.now
 	for _, owner := range f.reachable {
 		if j.Room(owner) > 0 && f.suits(owner, j) {
-			if w.expected++; f.anyMachine(owner, func(m *machine) bool { return m.fits(j) }) {
+			if expected++; f.anyMachine(owner, func(m *machine) bool { return m.fits(j) }) {
 				w.ready++
 			}
 		}
 	}
-	w.lasts = w.ready <= w.expected>>(1+(f.now-w.since)/time.Hour)
+	// When most decline it, as while their disks hold other jobs' data, the rest are not the fleet unless they could finish the job.
+	expected = min(max(expected, 2*j.terms.EnoughOwners(j.terms.HighestLimit())-1), len(f.reachable))
+	w.needed = 1 + expected>>(1+(f.now-w.since)/time.Hour)
+	w.lasts = w.ready < w.needed
 	return !w.lasts
 }
 
@@ -49,10 +53,11 @@ func (m *machine) hasDataOf(j *liveJob) bool {
 	return j.terms.Function.Data.Bytes == 0 || slices.Contains(m.data, j.dataID)
 }
 
+// needsOf leaves out jobs that are held, which may be for days, so that volunteers' disks are free for others.
 func needsOf(runs []*run) (needs wire.Needs) {
 	for _, r := range runs {
-		if !r.over && r.terms.Function.Data.Bytes > 0 {
-			needs = append(needs, wire.Need{Job: r.order.ID, Data: r.terms.Function.Data, MemoryMiB: uint32(r.memoryMiB)})
+		if !r.over && r.terms.Function.Data.Bytes > 0 && r.Dealing() && !r.budget.hopeless && !r.retries.failing() {
+			needs = needs.With(wire.Need{Job: r.order.ID, Data: r.terms.Function.Data, MemoryMiB: uint32(r.memoryMiB)})
 		}
 	}
 	return needs

@@ -50,7 +50,7 @@ func TestTwoOwnersWhoHaveTheDataFirstShareNoMoreGroupsForIt(t *testing.T) {
 		j := f.submit(withData(terms(groups, 2*limit)))
 		for ; have < len(others) && !j.Ended(); f.runFor(3 * time.Second) {
 			if have == 50 {
-				if s := f.status(j); s.State != job.Running || !strings.Contains(s.Reason, " of 202 owners have it") {
+				if s := f.status(j); s.State != job.Running || !strings.Contains(s.Reason, " owners have it, and dealing starts at 102") {
 					t.Errorf("it is %s: %s", s.State, s.Reason)
 				}
 				f.failOver()
@@ -85,5 +85,30 @@ func TestOwnersWhoDeclineDataAreNotWaitedForAndThoseWhoNeverFetchItOnlyForAWhile
 				t.Errorf("it ended after %v", f.now)
 			}
 		})
+	}
+}
+
+func TestAJobWhoseDataMostDeclineIsNotLeftToAFewAndRunsOnceOthersHaveRoom(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	fetched(f.enroll(2, 1)...)
+	others := f.enroll(60, 1)
+	for _, m := range others {
+		m.declined = []spec.DataID{weights.ID()}
+	}
+	j := f.submit(withData(terms(400, 100)))
+	if f.runFor(5 * time.Minute); j.Counts().Grants > 0 || len(f.p.Offer().Needs) != 1 {
+		t.Fatalf("%d grants, and the needs %v", j.Counts().Grants, f.p.Offer().Needs)
+	}
+	for _, m := range others {
+		m.declined = nil
+		fetched(m)
+	}
+	if f.finish(j, time.Minute); f.largestExposure(j) > 50 {
+		t.Errorf("an owner read %d groups", f.largestExposure(j))
+	}
+	f.held(f.submit(withData(terms(4000, 100))), job.HoldOwners, time.Minute)
+	if needs := f.p.Offer().Needs; len(needs) > 0 {
+		t.Errorf("a job that is held needs %v", needs)
 	}
 }

@@ -26,8 +26,8 @@ type Progress struct {
 
 	// These each keep it from dealing.
 	NoStore, NoDirectory, NoKey, NoInput bool
-	// While it waits for owners to fetch its data, so many have it, of those expected to.
-	HaveData, ExpectData int
+	// While it waits for owners to fetch its data, so many have it, and so many must.
+	HaveData, NeedData int
 	// SinceGrant is how long ago a task was given out.
 	SinceGrant time.Duration
 	// Awaited counts the attempts that are waited for, and Late those that are overdue. Recalled counts the tasks that wait for one owner.
@@ -74,7 +74,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ Progress, live bool) {
 	}
 	g.Note.OpenedMs, g.Flow.Timed = cmp.Or(g.Note.OpenedMs, p.wallMs), g.Flow.Timed && g.Flow.FreshFor != never
 	if r.dataWait.lasts {
-		g.HaveData, g.ExpectData = r.dataWait.ready, r.dataWait.expected
+		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}
 	if g.Hold == job.HoldOwners {
 		g.Shortage = r.budget.describeShortage()

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/base/codec"
@@ -22,6 +23,16 @@ type Need struct {
 
 // Needs go from each shard to the placers in its Offer. A placer sends its machines all of them whenever they change.
 type Needs []Need
+
+// With adds a need, unless another job has the same data.
+func (n Needs) With(need Need) Needs {
+	at := slices.IndexFunc(n, func(other Need) bool { return other.Data == need.Data })
+	if at < 0 {
+		return append(n, need)
+	}
+	n[at].MemoryMiB = min(n[at].MemoryMiB, need.MemoryMiB)
+	return n
+}
 
 // Append implements Message.
 func (n Needs) Append(dst []byte) []byte {

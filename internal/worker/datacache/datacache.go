@@ -84,24 +84,27 @@ func (c *Cache) makeRoom(further ...hold) error {
 		held[nameOf(h.data)] += more
 		over += more
 	}
-	if over > 0 {
-		return ErrNoRoom
-	}
 	entries, err := os.ReadDir(c.Dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var spare []fs.FileInfo
+	var spareBytes int64
 	for _, entry := range entries {
 		info, err := entry.Info()
 		if err != nil {
 			return err
 		} else if held[info.Name()] == 0 {
-			spare, over = append(spare, info), over+info.Size()
+			spare, spareBytes = append(spare, info), spareBytes+info.Size()
+		} else {
+			over += max(0, info.Size()-held[info.Name()]) // A placer may understate a size.
 		}
 	}
+	if over > 0 {
+		return ErrNoRoom
+	}
 	slices.SortFunc(spare, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
-	for ; over > 0; over, spare = over-spare[0].Size(), spare[1:] {
+	for over += spareBytes; over > 0; over, spare = over-spare[0].Size(), spare[1:] {
 		if err := os.Remove(filepath.Join(c.Dir, spare[0].Name())); err != nil {
 			return err
 		}
