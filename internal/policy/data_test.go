@@ -67,6 +67,32 @@ func TestTwoOwnersWhoHaveTheDataFirstShareNoMoreGroupsForIt(t *testing.T) {
 	}
 }
 
+// Under a wide cap the allowance is no bound, and left alone the two would draw their whole limits.
+func TestTwoOwnersWhoHaveTheDataFirstDrawAtMostTwiceTheirShare(t *testing.T) {
+	t.Parallel()
+	const groups, owners = 1000, 40
+	f := newFleet(t, 1)
+	f.takes(time.Second, 4*time.Second)
+	machines, drawn := f.enroll(owners, 1), 0
+	f.granted = func(m *machine, g *kernel.Grant) {
+		if m.enrollment <= 2 && !g.Held().Task.IsCombine() {
+			drawn++
+		}
+	}
+	fetched(machines[:2]...)
+	j := f.submit(withData(terms(groups, groups/2)))
+	f.runFor(10 * time.Minute)
+	for _, m := range machines[2:] {
+		fetched(m)
+		f.runFor(10 * time.Second)
+	}
+	f.finish(j, time.Hour)
+	fair := 2 * 2 * groups / owners
+	if t.Logf("they drew %d cards, where their share is %d", drawn, fair); drawn > 2*fair {
+		t.Fail()
+	}
+}
+
 func TestOwnersWhoDeclineDataAreNotWaitedForAndThoseWhoNeverFetchItOnlyForAWhile(t *testing.T) {
 	t.Parallel()
 	for name, within := range map[string]time.Duration{"decline": time.Minute, "never fetch": 62 * time.Minute} {
