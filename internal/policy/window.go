@@ -10,9 +10,10 @@ import (
 const (
 	// A window lets an owner draw usualBurst cards at once, and has at least leastWindow.
 	usualBurst, leastWindow = 16, 2048
-	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to these.
-	leastBurst, narrowestWindow = 4, 256
-	windowBytes                 = 128 << 20
+	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to narrowestWindow or one card for each owner.
+	narrowestWindow, windowBytes = 256, 32 << 20
+	// An owner that waits for its allowance gets leastBurst cards at once, if the window lets it save so many.
+	leastBurst = 4
 )
 
 // A window is the part of a job whose fresh cards are in the deck, and the allowance that spreads each owner's limit over the job.
@@ -31,6 +32,9 @@ type window struct {
 	// drawnAt is when a fresh card was last drawn, and checkedAt when the owners' allowances were last looked over.
 	drawnAt, checkedAt Moment
 }
+
+// lump is the least that an owner who wants more is given at once.
+func (w *window) lump() int { return int(min(leastBurst, max(1, w.saved/max(1, w.cost)))) }
 
 func (w *window) size() uint32 {
 	cards, _ := w.job.Window()
@@ -73,7 +77,7 @@ func (w *window) resize(f *fleet) (widened bool) {
 func (w *window) wantedSize() uint64 {
 	whole := w.job.freshCards()
 	fitting := windowBytes * whole / max(1, w.job.order.InputBytes)
-	return min(whole, max(min(max(usualBurst*w.cardCost(), leastWindow), fitting), leastBurst*w.cardCost(), narrowestWindow))
+	return min(whole, max(min(max(usualBurst*w.cardCost(), leastWindow), fitting), w.cardCost(), narrowestWindow))
 }
 
 // isStuck reports whether nothing is drawn because most of the owners who could draw have used their allowance.
