@@ -37,14 +37,15 @@ The reads cost about $50 a month on Amazon, where the release's 27 a second cost
 and the rest are the polls of the layout and the feed. A poll that brings no news could do with the quorum alone, and a follower could look less often. Neither was worth a second kind of read.
 
 ## The directory under a flood
-A mark has no spacing of its own, since a lone call must not wait, and a second spacing under the gate's would add to it. The directory begins its next entry 2 ms later for each
+A mark has no spacing of its own, since a lone call must not wait, and a second spacing under the gate's would add to it. The directory begins its next entry a little later for each
 command that shared the last, up to 200 ms. A bucket of tokens was ruled out on paper: callers that wait in a short line would get five entries a second however few they were.
-Enrollments through eight placers, on a folder and a shared host, one run each:
+Enrollments a second through eight placers, and the directory's entries a second, on a folder and a shared host. One run each:
 
-| at once | `59ac79b`: enrollments a second, and entries | now |
-|---|---|---|
-| 1 | 102, 218 | 80, 81 |
-| 16 | 896, 345 | 465, 43 |
-| 512 | 2,026, 142 | 924, 6.7 |
+| at once | `59ac79b` | 2 ms a command | 50 µs a command |
+|---|---|---|---|
+| 1 | 102, 218 | 80, 81 | 145, 145 |
+| 16 | 896, 345 | 465, 43 | 1,291, 410 |
+| 512 | 2,026, 142 | 924, 6.7 | 3,426, 200 |
 
-The last figure is the placers' lines of 24 calls, over 200 ms, so it grows with the placers. The release had no such lines.
+Five marks a second and quick enrollment do not go together, since each placer sends only 24 such calls at once: 2 ms met the first and more than halved the second.
+50 µs was kept. A flood ends, and it costs one mark for about 17 enrollments on a folder, and fewer on a slower store. For 400,000 machines that is at most about 12 cents on Amazon.

@@ -19,7 +19,7 @@ type Piece struct {
 	// Size is the length of the whole item, or zero if the placer could not get it. Data lies at Offset in it.
 	Size, Offset uint32
 	Data         []byte
-	// Refused, with no Size, tells that the blob store refuses the job for now, and that the placer is telling the ledgers so.
+	// Refused, with no Size, tells that the blob store refuses, lacks or has damaged the job's input, and that the placer is telling the ledgers so.
 	Refused bool
 }
 
