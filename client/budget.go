@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -137,11 +138,7 @@ type opening struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (c *Client) openUpload(ctx context.Context, j *Job, in Input, manifest Hash, offer func() error) (JobStatus, error) {
-	digests, err := j.digests(ctx, in)
-	if err != nil {
-		return JobStatus{}, err
-	}
+func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest], manifest Hash, offer func() error) (JobStatus, error) {
 	k := &opening{Client: c, job: j, index: sent.NewIndex(digests), clear: map[JobID]bool{j.id: true}}
 	j.mu.Lock()
 	for _, id := range j.clear {

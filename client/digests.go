@@ -25,20 +25,20 @@ const (
 	digestBytes = 16
 )
 
-// digests returns those that the input has, or that Seal kept, or else reads the input for them.
-func (j *Job) digests(ctx context.Context, in Input) (iter.Seq[Digest], error) {
+// digests returns those that the input has, or that were taken as it was staged or sealed, or else reads its index for them.
+func (k *packing) digests(ctx context.Context, in Input) (iter.Seq[Digest], error) {
 	var packed []byte
 	var err error
 	switch {
 	case in.Digests != nil:
-		return in.Digests, nil
+		return in.Digests, checkRepeatable(in.Digests)
 	case in.Index != nil:
 		packed, err = digestIndexed(ctx, in)
 	case in.All != nil:
-		packed, err = digestInOrder(ctx, in)
+		packed = k.source.digests
 	default:
-		if err = j.loadValue(&packed, digestsFile); err == nil && packed == nil {
-			err = api.Errorf(Incomplete, "%s was sealed by an earlier capline, and needs its input to be compared with what was sent before", j)
+		if err = k.job.loadValue(&packed, digestsFile); err == nil && packed == nil {
+			err = api.Errorf(Incomplete, "%s was sealed by an earlier capline, and needs its input to be compared with what was sent before", k.job)
 		}
 	}
 	return func(yield func(Digest) bool) {
@@ -50,8 +50,22 @@ func (j *Job) digests(ctx context.Context, in Input) (iter.Seq[Digest], error) {
 	}, err
 }
 
-func (j *Job) saveDigests(ctx context.Context, in Input) error {
-	digests, err := j.digests(ctx, in)
+// checkRepeatable refuses digests that run dry, as a cursor's do. Their documents would match no list, and be on none.
+func checkRepeatable(digests iter.Seq[Digest]) error {
+	var counts [2]int
+	for pass := range counts {
+		for range digests {
+			counts[pass]++
+		}
+	}
+	if counts[0] == 0 || counts[0] != counts[1] {
+		return api.Errorf(Invalid, "the input gave %d digests and then %d, and must give each document's as often as it is asked", counts[0], counts[1])
+	}
+	return nil
+}
+
+func (k *packing) saveDigests(ctx context.Context, in Input) error {
+	digests, err := k.digests(ctx, in)
 	if err != nil {
 		return err
 	}
@@ -59,7 +73,7 @@ func (j *Job) saveDigests(ctx context.Context, in Input) error {
 	for d := range digests {
 		packed = appendDigest(packed, d)
 	}
-	return j.saveValue(packed, digestsFile)
+	return k.job.saveValue(packed, digestsFile)
 }
 
 func appendDigest(dst []byte, d Digest) []byte {
@@ -74,18 +88,6 @@ func appendDigests(dst []byte, docs []Document) []byte {
 		}
 	}
 	return dst
-}
-
-func digestInOrder(ctx context.Context, in Input) (packed []byte, _ error) {
-	for docs, err := range in.All {
-		if err != nil {
-			return nil, err
-		} else if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		packed = appendDigests(packed, docs)
-	}
-	return packed, nil
 }
 
 func digestIndexed(ctx context.Context, in Input) ([]byte, error) {

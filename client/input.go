@@ -24,7 +24,7 @@ type Input struct {
 	Index Index
 	// Fingerprint, if set, identifies the documents, their IDs and their grouping, for FindUnsubmitted.
 	Fingerprint [32]byte
-	// Digests, if set, yields the DigestOf each document, in any order and as often as asked. Without it the input
+	// Digests, if set, yields the DigestOf each document, in any order and as often as asked. Without it an Index
 	// is read once more, before the job opens, to be compared with what was sent before.
 	Digests iter.Seq[Digest]
 }

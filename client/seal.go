@@ -41,7 +41,7 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 		return err
 	}
 	defer k.close()
-	if err := j.saveDigests(ctx, in); err != nil {
+	if err := k.saveDigests(ctx, in); err != nil {
 		return err
 	}
 	var mu sync.Mutex

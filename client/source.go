@@ -31,6 +31,8 @@ type source struct {
 	// sealer returns a function for one goroutine, which appends a group's record to dst and tells the part of it.
 	sealer func(context.Context) func(dst []byte, group uint32, p *part) ([]byte, error)
 	close  func()
+	// digests are those of a staged input that brought none. They come from the read that was sealed, since it may allow no other.
+	digests []byte
 }
 
 func (j *Job) openSource(ctx context.Context, in Input) (*source, error) {
@@ -100,7 +102,11 @@ func (j *Job) stage(ctx context.Context, in Input) (*source, error) {
 	}
 	documents, sizes := make([]uint16, in.Groups), make([]uint32, in.Groups)
 	numbers, whole := j.clusterGroups(), sha256.New()
-	batches := j.batches(in, func(place int, d *draft) {
+	var digests []byte
+	batches := j.batches(in, func(place int, docs []Document, d *draft) {
+		if in.Digests == nil {
+			digests = appendDigests(digests, docs)
+		}
 		documents[place], sizes[place] = uint16(d.documents), uint32(d.bytes)
 		whole.Write(d.digest[:])
 	})
@@ -123,7 +129,7 @@ func (j *Job) stage(ctx context.Context, in Input) (*source, error) {
 		staged.discard()
 		return nil, err
 	}
-	s := &source{digest: in.Fingerprint, sealer: staged.unstager, close: staged.discard}
+	s := &source{digest: in.Fingerprint, sealer: staged.unstager, close: staged.discard, digests: digests}
 	s.measure = func(place int) (int, int64) { return int(documents[place]), int64(sizes[place]) }
 	if s.digest == [32]byte{} {
 		whole.Sum(s.digest[:0])
@@ -153,7 +159,7 @@ type batch struct {
 }
 
 // batches copies the input, whose buffers last only until its next group, and shows each group to seen in turn.
-func (j *Job) batches(in Input, seen func(place int, d *draft)) iter.Seq2[batch, error] {
+func (j *Job) batches(in Input, seen func(place int, docs []Document, d *draft)) iter.Seq2[batch, error] {
 	const batchBytes = 1 << 20
 	return func(yield func(batch, error) bool) {
 		var b batch
@@ -171,7 +177,7 @@ func (j *Job) batches(in Input, seen func(place int, d *draft)) iter.Seq2[batch,
 				yield(batch{}, err)
 				return
 			}
-			seen(place, &d)
+			seen(place, docs, &d)
 			start = codec.AppendBytes(append(start[:0], d.digest[:]...), d.ids)
 			b.drafts = codec.AppendBytes(codec.AppendBytes(b.drafts, start), d.plaintext)
 			if place++; len(b.drafts) >= batchBytes {

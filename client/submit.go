@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"iter"
 	"os"
 	"slices"
 
@@ -113,7 +114,10 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	case hash:
 		u.resuming = true
 	case ident.Hash{}:
-		status, err = c.openUpload(ctx, j, in, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+		var digests iter.Seq[Digest]
+		if digests, err = k.digests(ctx, in); err == nil {
+			status, err = c.openUpload(ctx, j, digests, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.renewTicket(ctx)
 		}

@@ -22,6 +22,7 @@ func TestWithTheLastRelease(t *testing.T) {
 		"TheChangelogsWayBackWorks":                 theWayBackWorks,
 		"AnArchiveAheadOfTheRegisterOpensWhole":     anArchiveAheadOfTheRegisterOpensWhole,
 		"ANumberThatItGaveTwiceOpensNoSecondBudget": aNumberGivenTwiceOpensNoSecondBudget,
+		"ItsJobIsKnownToColleaguesOnceItIsDeleted":  itsJobIsKnownToColleaguesOnceItIsDeleted,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -147,8 +147,7 @@ If the blob store or a shard is away, the command says what is pending and exits
 
 // delete deletes the reruns and then the job. A deletion that is pending keeps none of the others back.
 func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID, reruns []client.JobID) error {
-	// That enters a job whose documents only its folder knows.
-	if _, err := a.localBook(ctx, id); err != nil {
+	if err := a.handIn(ctx, c, id); err != nil {
 		return err
 	}
 	report := map[string]any{"id": id, "deleted": true, "reruns": append([]client.JobID{}, reruns...)}

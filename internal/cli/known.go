@@ -69,14 +69,13 @@ func (s *submission) historyOf(ctx context.Context, book *sent.Book, index *sent
 			return nil
 		}
 		local, _ := s.openJob(m.Job) // Without its folder, a job counts as sent.
-		if local != nil && !local.Settled() && m.SameSet {
-			h.interrupted = append(h.interrupted, m.Job)
-			return nil
-		}
 		released, err := book.Release(ctx, m.Job)
-		if released {
+		switch {
+		case released:
 			s.notef("Job %s had %s of these documents, and ended before any owner was given one.", words.ShortID(m.Job), words.Number(m.Known))
-		} else {
+		case local != nil && !local.Settled() && m.SameSet:
+			h.interrupted = append(h.interrupted, m.Job)
+		default:
 			h.add(earlierJob{m, local})
 		}
 		return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"capline/client"
@@ -36,6 +37,26 @@ func (a *app) localBook(ctx context.Context, id client.JobID) (*sent.Book, error
 		err = local.EnterIn(ctx, book)
 	}
 	return book, err
+}
+
+// handIn gives the cluster the list of an earlier release's job. While the job exists, the lack of its list stops
+// every colleague's submit. Once it is deleted nothing would.
+func (a *app) handIn(ctx context.Context, c *client.Client, id client.JobID) error {
+	book, err := a.localBook(ctx, id)
+	if err != nil {
+		return err
+	}
+	if list, found, _ := book.Find(id); !found || !list.IsEarlier() { // A damaged list must not keep a job from being deleted.
+		return nil
+	}
+	root, err := a.jobsRoot()
+	if err == nil {
+		_, err = c.SharedLogin(ctx, root)
+	}
+	if errors.Is(err, client.ErrNoKey) { // Adding a list takes none.
+		return nil
+	}
+	return err
 }
 
 // shareLogin prints the customer's token with the key that colleagues need in order to submit.

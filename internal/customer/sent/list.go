@@ -46,6 +46,9 @@ type List struct {
 	Gone bool
 }
 
+// IsEarlier reports whether the list is of a job that an earlier release sent, which the cluster may not have.
+func (e Entry) IsEarlier() bool { return e.Version == profileVersion || e.ByID }
+
 func damaged(path string) error {
 	return api.Errorf(api.Damaged, "%s is missing or damaged, and without it nobody can tell which documents were sent: restore it from a backup", path)
 }

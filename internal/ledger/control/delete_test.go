@@ -3,6 +3,7 @@ package control_test
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -12,7 +13,7 @@ import (
 
 func aJobDeletedDuringItsUploadLeavesNoPack(s *site) {
 	gate := &gatedInput{open: make(chan struct{})}
-	input := client.Input{Groups: gatedGroups, Index: gate, Fingerprint: [32]byte{1}, Digests: slices.Values([]client.Digest{})}
+	input := client.Input{Groups: gatedGroups, Index: gate, Fingerprint: [32]byte{1}, Digests: slices.Values([]client.Digest{{Text: rand.Uint64()}})}
 	gate.job = must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(50), NoCombine: true}))
 	stalled, submitted := make(chan struct{}), make(chan error)
 	stall := sync.OnceFunc(func() { close(stalled) })

@@ -28,13 +28,14 @@ const sealingBytes = 256
 type shelf string
 
 func (s *Server) shelfOf(d *localDirectory, customer uint32) shelf {
-	return shelf("archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/" + accountOf(d, customer).String() + "/")
+	return shelf("archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/" + s.accountOf(d, customer).String() + "/")
 }
 
-// accountOf hashes the directory's name for a customer, which would tell a guess at its first token from a wrong one.
-func accountOf(d *localDirectory, customer uint32) (account ident.Hash) {
-	d.inspect(func(state *directory.State) { account = api.Secret(state.CustomerHash(customer)).Hash() })
-	return account
+// accountOf goes by a customer's name, so that one whom a restore has lost finds its lists when it is invited again.
+func (s *Server) accountOf(d *localDirectory, customer uint32) ident.Hash {
+	var name string
+	d.inspect(func(state *directory.State) { name = state.InvitedAs(customer) })
+	return api.Secret(s.Vault.Derive("lists of " + name)).Hash()
 }
 
 func (c *caller) shelf() shelf { return c.shelfOf(c.directory, c.id) }
@@ -55,7 +56,7 @@ func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string 
 
 // lists reads the directory before the store, so that it finds the list of every job that it shows.
 func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
-	index := api.ListIndex{Account: accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
+	index := api.ListIndex{Account: c.accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
 	c.directory.inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
 	stored, err := c.storedLists(ctx)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -40,7 +41,7 @@ func (g *gatedInput) Reader(ctx context.Context) func(int) ([]client.Document, e
 func (s *site) breakOff() (*client.Job, client.Input) {
 	gate := &gatedInput{open: make(chan struct{})}
 	defer close(gate.open)
-	input := client.Input{Groups: gatedGroups, Digests: slices.Values([]client.Digest{}), Index: gate, Fingerprint: [32]byte{1}}
+	input := client.Input{Groups: gatedGroups, Digests: slices.Values([]client.Digest{{Text: rand.Uint64()}}), Index: gate, Fingerprint: [32]byte{1}}
 	gate.job = must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(50), NoCombine: true, FreshBudget: true}))
 	ctx, interrupt := context.WithCancel(s.ctx)
 	defer interrupt()

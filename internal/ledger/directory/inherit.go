@@ -76,7 +76,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
 		s.Barring, s.Superseded = s.Inherited, c.Superseded
 		for i := range s.Bindings {
-			s.Bindings[i].Copied = 0
+			// No job opens before the register has it. One that lacks it is another life's, begun after a loss, and may lack its reruns too.
+			j := &s.Bindings[i]
+			j.RunsForgotten, j.Unheard, j.Copied = j.RunsForgotten || j.Unheard, false, 0
 		}
 		merges = append(merges, s.Merges()...)
 	}
@@ -113,7 +115,7 @@ func (s *State) addInherited(fact *AccountFact) accountRef {
 	account, namesake := Account{Name: fact.Name, Hash: fact.First, Made: s.nextVersion()}, s.byName[fact.Role][fact.Name]
 	if namesake != 0 {
 		// An invitation was lost, and its name given out again. They are two accounts.
-		account.Name = fmt.Sprintf("%.40s (%.12s)", fact.Name, fact.First)
+		account.Name = fmt.Sprintf("%.40s%s", fact.Name, namesakeMark(fact.First))
 	}
 	id, numbered := fact.Number, fact.Role == Owner && fact.Number > 0
 	if !numbered || !s.addOwnerAt(id, account) {
@@ -126,6 +128,8 @@ func (s *State) addInherited(fact *AccountFact) accountRef {
 	}
 	return accountRef{fact.Role, id}
 }
+
+func namesakeMark(first ident.Hash) string { return fmt.Sprintf(" (%.12s)", first) }
 
 func (s *State) inheritMachine(fact *MachineFact) {
 	key := machineKey{s.enrollmentOf(fact.Owner), fact.Key}

@@ -42,6 +42,7 @@ func (s *State) inheritJob(fact *JobFact) {
 		}
 		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion()})
 	}
+	j.Unheard = j.Unheard && fact.Customer == (ident.Hash{}) // An archive that was found says nothing of later runs.
 	j.RunsForgotten = j.RunsForgotten || fact.RunsForgotten
 	j.Owners = min(cmp.Or(j.Owners, fact.Owners), cmp.Or(fact.Owners, j.Owners))
 	switch {

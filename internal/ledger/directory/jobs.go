@@ -48,6 +48,8 @@ type Job struct {
 	Noted uint64 `json:"noted,omitempty"`
 	// Copied is the Work of the job's copy in a backup, until the restored directory opens.
 	Copied uint64 `json:"copied,omitempty"`
+	// Unheard is set, until a restored directory opens, for a job of its backup that the register has not mentioned.
+	Unheard bool `json:"unheard,omitempty"`
 	// Uploading is set if the job was deleted while packs of it may have been on their way to the blob store.
 	Uploading bool `json:"uploading,omitempty"`
 	Provenance

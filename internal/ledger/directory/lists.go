@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"capline/internal/proto/ident"
 )
@@ -48,6 +49,12 @@ func (s *State) ListsOf(customer uint32) (lists []List) {
 // CustomerHash names a customer in every incarnation of the cluster, whatever its number or its present token.
 func (s *State) CustomerHash(customer uint32) ident.Hash {
 	return s.account(Customer, customer).first()
+}
+
+// InvitedAs returns the name that the operator gave a customer, and would give it again if a restore lost its account.
+func (s *State) InvitedAs(customer uint32) string {
+	account := s.account(Customer, customer)
+	return strings.TrimSuffix(account.Name, namesakeMark(account.first()))
 }
 
 func (s *State) list(job ident.Job) *List {

@@ -20,7 +20,7 @@ type Copy struct {
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 	s.Placement, s.Inheriting = l, true
 	for i := range s.Bindings {
-		s.Bindings[i].Provenance = s.provenance(&s.Bindings[i])
+		s.Bindings[i].Provenance, s.Bindings[i].Unheard = s.provenance(&s.Bindings[i]), true
 	}
 	s.Followers.Applied = make([]uint64, len(l.Groups))
 	for shard := range s.Followers.Applied {

@@ -26,16 +26,16 @@ func (s *State) Runs(input ident.Job) (runs []Job) {
 	return runs
 }
 
-// KnowsEveryRun reports whether Runs is the whole of an input's history. It is not after a restore that gave up on the
-// register, nor if two incarnations of the cluster ran side by side and each followed the same run.
+// KnowsEveryRun reports whether Runs is the whole of an input's history. It is not after a restore from a register that
+// had been lost, nor if two incarnations of the cluster ran side by side and each followed the same run.
 func (s *State) KnowsEveryRun(input ident.Job) bool {
 	runs := s.Runs(input)
 	for i := range runs {
-		if runs[i].Order.EarlierRuns() != uint32(i) {
+		if runs[i].Order.EarlierRuns() != uint32(i) || s.provenance(&runs[i]).RunsForgotten {
 			return false
 		}
 	}
-	return len(runs) > 0 && !s.provenance(&runs[0]).RunsForgotten
+	return len(runs) > 0
 }
 
 // A Provenance is what restores have cost the record of a job. The register keeps it, so a later restore cannot hide that.
