@@ -86,10 +86,7 @@ func (r statusReport) print(p *page) {
 	}
 	r.printTasks(p, "Since a merge, these tasks lack independent agreement", r.Dependent)
 	r.printTasks(p, "Independent owners agreed on a different result for these tasks", r.Disputed)
-	if next := r.nextStep(); next != "" {
-		p.linef("")
-		p.linef("%s", next)
-	}
+	r.printNextSteps(p)
 }
 
 func (r statusReport) limitText() string {
@@ -171,17 +168,17 @@ func (r statusReport) printTasks(p *page, heading string, tasks []client.Task) {
 	p.linef("%s (g is a group, c a combine): %s", heading, text)
 }
 
-func (r statusReport) nextStep() string {
-	id := words.ShortID(r.ID)
-	switch {
-	case r.Hold == job.HoldParked:
-		return fmt.Sprintf("Run them on this machine with `capline finish %s PATH`, try them again with `capline resume %[1]s`, or end them with `capline resume %[1]s --give-up`.", id)
-	case needsCustomer(r.JobStatus):
-		return fmt.Sprintf("Go on with `capline resume %s --notice %d`, or stop with `capline cancel %[1]s`.", id, r.Notice)
-	case r.State == client.Held:
-		return fmt.Sprintf("The job goes on by itself when the owners appear. `capline finish %s PATH` runs what it lacks on this machine.", id)
+func (r statusReport) printNextSteps(p *page) {
+	switch choices := jobtext.Choices(r.JobStatus); {
 	case r.State == client.Finished:
-		return fmt.Sprintf("Get the labels with `capline results %s -o labels.csv`.", id)
+		p.linef("")
+		p.linef("Get the labels with `capline results %s -o labels.csv`.", words.ShortID(r.ID))
+	case len(choices) > 0:
+		if p.linef(""); r.Hold == job.HoldOwners {
+			p.linef("The job goes on by itself when the owners appear.")
+		}
+		for _, choice := range choices {
+			p.linef("`%s` %s.", choice.Command, choice.Effect)
+		}
 	}
-	return ""
 }

@@ -161,7 +161,7 @@ func pagesWorkInChromium(t *testing.T, s *scene) {
 	}
 
 	b.follow(`a[href="/jobs/` + s.held.String() + `"]`)
-	b.shows("held", "This job is held", "Nobody has read anything", "The smallest cap that works with 4 owners is --cap 100%.", "--no-combine")
+	b.shows("held", "This job is held", "Nobody has read anything", "capline invite", "capline finish", "capline cancel", "The smallest cap that works with 4 owners is --cap 100%.", "--no-combine")
 	b.do(chromedp.Navigate(s.url + "/jobs/" + s.finished.String()))
 	b.shows("finished", "200 of 200 groups", "cap 180", "Most exposed owners")
 	if within, over := b.count(".chart rect.within"), b.count(".chart rect.over"); within < 3 || over != 0 {

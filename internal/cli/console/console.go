@@ -56,11 +56,11 @@ func New(config Config) http.Handler {
 	mux.HandleFunc("POST /login", func(w http.ResponseWriter, r *http.Request) { s.logIn(w, r, logins) })
 	mux.HandleFunc("POST /logout", s.logOut)
 	for pattern, load := range map[string]loader{
-		"GET /{$}":       loadJobs,
-		"GET /jobs/{id}": loadJob,
-		"GET /fleet":     loadFleet,
-		"GET /cluster":   loadCluster,
-		"GET /":          loadMissing,
+		"GET /{$}":          loadJobs,
+		"GET /jobs/{id...}": loadJob,
+		"GET /fleet":        loadFleet,
+		"GET /cluster":      loadCluster,
+		"GET /":             loadMissing,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.showPage(w, r, load, pages) })
 	}

@@ -135,6 +135,7 @@ func TestConsoleOnARealCluster(t *testing.T) {
 		{"APhoneShowsEverythingOverTLS", aPhoneShowsEverythingOverTLS},
 		{"AnUpdateDisturbsNothing", anUpdateDisturbsNothing},
 		{"PagesWorkInChromium", pagesWorkInChromium},
+		{"TheRunsOfAnUploadStandTogether", theRunsOfAnUploadStandTogether},
 		{"WhatCannotBeReadIsUnknown", whatCannotBeReadIsUnknown},
 		{"AnOutageIsExplained", anOutageIsExplained},
 	} {
@@ -247,7 +248,9 @@ func aSearchFindsOneOfThousands(t *testing.T, s *scene) {
 		"/fleet?q=HOLD-2987":              {"Household-2987", "Household-2986"},
 		"/fleet?q=hold-2":                 {"after=2104&amp;q=hold-2", "Household-1999"},
 		"/fleet?q=hold-2&after=2104":      {"Household-2100", "Household-2099"},
-		"/fleet?q=nobody":                 {"No enrollment's name matches", "Household"},
+		"/fleet?q=Owner+2":                {"<bdi>east", "Household"},
+		"/?show=held":                     {s.held.String(), s.finished.String()},
+		"/fleet?q=nobody":                 {"No enrollment's name or number matches", "Household"},
 		"/fleet?q=" + longName + "x":      {"no name has more than 200", "Household"},
 		"/?q=TIGHT":                       {s.held.String(), s.finished.String()},
 		"/?q=alice":                       {s.held.String(), "No job"},

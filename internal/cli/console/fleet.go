@@ -35,6 +35,18 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 	}
 	var page fleetPage
 	search := searchOf(r)
+	list, err := api.Accounts.Call(ctx, caller, api.AccountsRequest{Role: api.Owner, After: uint32(after), Search: search})
+	if err != nil {
+		return view{}, err
+	}
+	owners := headOf(list.Accounts, ownersPerPage)
+	if page.Owners = owners.Items; owners.More > 0 {
+		page.Next = owners.Items[ownersPerPage-1].ID
+	}
+	// A search by number finds an owner whose name it does not mention.
+	missed := func(names []string) bool {
+		return !words.Mentions(search, names...) && !slices.ContainsFunc(page.Owners, func(o api.Account) bool { return slices.Contains(names, o.Name) })
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.Go(func() (err error) {
 		page.Summary, err = api.Fleet.Call(ctx, caller, api.None{})
@@ -42,23 +54,15 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 	})
 	calls.Go(func() error {
 		list, err := api.Hints.Call(ctx, caller, api.None{})
-		list.Hints = slices.DeleteFunc(list.Hints, func(h api.Hint) bool { return !words.Mentions(search, h.Names...) })
+		list.Hints = slices.DeleteFunc(list.Hints, func(h api.Hint) bool { return missed(h.Names) })
 		page.Hints = headOf(list.Hints, shownHints)
 		return err
 	})
 	calls.Go(func() error {
 		list, err := api.Merges.Call(ctx, caller, api.None{})
-		list.Merges = slices.DeleteFunc(list.Merges, func(m api.MergeRecord) bool { return !words.Mentions(search, m.Names...) })
+		list.Merges = slices.DeleteFunc(list.Merges, func(m api.MergeRecord) bool { return missed(m.Names) })
 		slices.Reverse(list.Merges)
 		page.Merges = headOf(list.Merges, shownHints)
-		return err
-	})
-	calls.Go(func() error {
-		list, err := api.Accounts.Call(ctx, caller, api.AccountsRequest{Role: api.Owner, After: uint32(after), Search: search})
-		owners := headOf(list.Accounts, ownersPerPage)
-		if page.Owners = owners.Items; owners.More > 0 {
-			page.Next = owners.Items[ownersPerPage-1].ID
-		}
 		return err
 	})
 	err = calls.Wait()

@@ -36,6 +36,7 @@ type jobPage struct {
 func (p jobPage) RunAgain() bool { return p.LatestRun != ident.Job{} }
 
 type ownerExposure struct {
+	Number      ident.Enrollment
 	Name, Class string
 	Groups      uint32
 }
@@ -103,7 +104,7 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 	}
 	page.Chart = newChart(groups, list.Limit, list.Cap)
 	for _, e := range headOf(list.Exposures, shownOwners).Items {
-		page.Largest = append(page.Largest, ownerExposure{name(e.Owner), classOf(e.Groups, list.Limit, list.Cap), e.Groups})
+		page.Largest = append(page.Largest, ownerExposure{e.Owner, name(e.Owner), classOf(e.Groups, list.Limit, list.Cap), e.Groups})
 	}
 
 	var overruns []overrun

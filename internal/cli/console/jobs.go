@@ -11,21 +11,28 @@ import (
 	"capline/internal/proto/job"
 )
 
-const shownJobs = 1000
+const shownUploads = 1000
 
 type jobsPage struct {
-	Jobs    head[api.JobStatus]
+	Uploads head[*upload]
 	Tallies []tally
+	// Shown, if set, is the tally whose jobs alone are listed.
+	Shown *tally
 	// Unread counts the jobs whose status could not be read.
 	Unread int
 }
 
 // A tally counts some of the jobs. It is Unknown if a job that could not be read might be one of them.
 type tally struct {
-	Title, Tone string
-	Count       int
-	Unknown     bool
+	Key, Title, Tone string
+	Count            int
+	Unknown          bool
+	counts           func(api.JobStatus) bool
+	// live tallies count no archived job.
+	live bool
 }
+
+func (t *tally) mightCount(j api.JobStatus) bool { return j.Problem != "" && !(t.live && j.Archived) }
 
 func listJobs(ctx context.Context, caller *api.Caller) (jobs []api.JobStatus, err error) {
 	for request := (api.JobsRequest{}); ; {
@@ -42,39 +49,44 @@ func listJobs(ctx context.Context, caller *api.Caller) (jobs []api.JobStatus, er
 
 func loadJobs(ctx context.Context, caller *api.Caller, r *http.Request) (view, error) {
 	jobs, err := listJobs(ctx, caller)
-	return jobsView(jobs, searchOf(r)), err
+	return jobsView(jobs, searchOf(r), r.URL.Query().Get("show")), err
 }
 
-// jobsView counts all the jobs, and lists those that the search finds: what needs attention first, and otherwise the newest.
-func jobsView(jobs []api.JobStatus, search string) view {
-	count := func(is func(api.JobStatus) bool) (n int) {
+// jobsView counts all the jobs, and lists those that the search finds among the ones that a tally counts, if show names one.
+func jobsView(jobs []api.JobStatus, search, show string) view {
+	page := jobsPage{Tallies: []tally{
+		{Key: "running", Title: "Running", live: true, counts: func(j api.JobStatus) bool { return j.State == job.Running }},
+		{Key: "held", Title: "Held", Tone: "warn", live: true, counts: func(j api.JobStatus) bool { return j.State == job.Held }},
+		{Key: "finished", Title: "Finished", counts: func(j api.JobStatus) bool { return j.State == job.Finished }},
+		{Key: "in-doubt", Title: "In doubt", Tone: "warn", counts: func(j api.JobStatus) bool { return jobtext.InDoubt(j.Status) }},
+		{Key: "over-the-cap", Title: "Over the cap", Tone: "bad", counts: func(j api.JobStatus) bool { return len(j.Overruns) > 0 }},
+	}}
+	for _, j := range jobs {
+		if j.Problem != "" {
+			page.Unread++
+		}
+	}
+	for i := range page.Tallies {
+		t := &page.Tallies[i]
 		for _, j := range jobs {
-			if is(j) {
-				n++
+			if t.Unknown = t.Unknown || t.mightCount(j); t.counts(j) {
+				t.Count++
 			}
 		}
-		return n
+		if t.Key == show {
+			page.Shown = t
+		}
 	}
-	in := func(state job.State) int { return count(func(j api.JobStatus) bool { return j.State == state }) }
-	unread := count(func(j api.JobStatus) bool { return j.Problem != "" })
-	unreadLive := count(func(j api.JobStatus) bool { return j.Problem != "" && !j.Archived })
-	page := jobsPage{Unread: unread, Tallies: []tally{
-		{"Running", "", in(job.Running), unreadLive > 0},
-		{"Held", "warn", in(job.Held), unreadLive > 0},
-		{"Finished", "", in(job.Finished), unread > 0},
-		{"In doubt", "warn", count(func(j api.JobStatus) bool { return jobtext.InDoubt(j.Status) }), unread > 0},
-		{"Over the cap", "bad", count(func(j api.JobStatus) bool { return len(j.Overruns) > 0 }), unread > 0},
-	}}
 
-	jobs = slices.DeleteFunc(jobs, func(j api.JobStatus) bool {
-		return !words.Mentions(search, j.Name, j.Customer) && !jobtext.Names(search, j)
+	uploads := slices.DeleteFunc(uploadsOf(jobs), func(u *upload) bool {
+		u.Runs = slices.DeleteFunc(u.Runs, func(r run) bool {
+			found := words.Mentions(search, r.Name, r.Customer) || u.Several && words.Mentions(search, u.Name) || jobtext.Names(search, r.JobStatus)
+			return !found || page.Shown != nil && !page.Shown.counts(r.JobStatus) && !page.Shown.mightCount(r.JobStatus)
+		})
+		return len(u.Runs) == 0
 	})
-	urgency := func(j api.JobStatus) int {
-		return slices.Index([]bool{j.State == job.Held || j.Stalled, !j.State.Ended(), len(j.Overruns) > 0, jobtext.InDoubt(j.Status), true}, true)
-	}
-	slices.Reverse(jobs)
-	slices.SortStableFunc(jobs, func(a, b api.JobStatus) int { return urgency(a) - urgency(b) })
-	page.Jobs = headOf(jobs, shownJobs)
+	slices.SortStableFunc(uploads, func(a, b *upload) int { return a.urgency() - b.urgency() })
+	page.Uploads = headOf(uploads, shownUploads)
 	return view{Template: "jobs", Title: "Jobs", Section: "jobs", Live: true, Body: page}
 }
 

@@ -45,7 +45,11 @@ func pageHere(text string) string {
 	if err != nil {
 		return "/"
 	}
-	return (&url.URL{Path: path.Clean("/" + given.Path), RawQuery: given.Query().Encode()}).String()
+	page := path.Clean("/" + given.EscapedPath()) // A slash in a job's name stays escaped.
+	if query := given.Query().Encode(); query != "" {
+		page += "?" + query
+	}
+	return page
 }
 
 func (s *server) showLogin(w http.ResponseWriter, r *http.Request) {
@@ -61,7 +65,7 @@ func (s *server) logIn(w http.ResponseWriter, r *http.Request, logins places) {
 	}
 	if err != nil {
 		s.Logger.Info("login refused", "from", r.RemoteAddr, "code", api.CodeOf(err))
-		s.render(w, httpStatus(err), view{Template: "login", Title: "Log in", Body: loginPage{next, new(problemOf(err, u.Role))}})
+		s.render(w, httpStatus(err), view{Template: "login", Title: "Log in", Body: loginPage{next, new(problemOf(err, u.Role, false))}})
 		return
 	}
 	if u.Name == "" {

@@ -53,6 +53,12 @@ func whatCannotBeReadIsUnknown(t *testing.T, s *scene) {
 	b.do(chromedp.Navigate(s.url))
 	b.logIn(s.alice.Encode())
 	b.shows("unknown", "Over the cap\nunknown", "In doubt\nunknown", "Held\n2", "1 job cannot be read")
+	v := s.visit(t)
+	for _, got := range []answer{v.logIn(s.alice.Encode()), v.get("/jobs/" + s.finished.String())} {
+		if strings.Contains(got.body, "archives/") || !strings.Contains(got.body, "tell the cluster's operator") {
+			t.Errorf("at %s a customer is told:\n%s", got.path, got.body)
+		}
+	}
 }
 
 func anOutageIsExplained(t *testing.T, s *scene) {
@@ -99,7 +105,7 @@ func anOutageIsExplained(t *testing.T, s *scene) {
 	}
 	until(t, "a ledger halts", func() bool { return s.cluster.Health(t.Context()).Nodes[0].State() == "halted" })
 	arrives("halted", "halted", "mark")
-	if got := s.visit(t).logIn(s.alice.Encode()).body; !strings.Contains(got, "The cluster is halted") || !strings.Contains(got, "tell the cluster's operator") {
+	if got := s.visit(t).logIn(s.alice.Encode()).body; !strings.Contains(got, "The cluster is halted") || !strings.Contains(got, "tell the cluster's operator") || strings.Contains(got, "mark") {
 		t.Errorf("a customer is told:\n%s", got)
 	}
 }

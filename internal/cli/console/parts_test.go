@@ -114,6 +114,7 @@ func TestALoginLeadsOnlyToThisConsole(t *testing.T) {
 	for given, want := range map[string]string{
 		"/fleet?q=a+b": "/fleet?q=a+b", "": "/", "https://site.invalid/x": "/x", "//site.invalid": "/", "///site.invalid": "/site.invalid",
 		`/\site.invalid`: "/%5Csite.invalid", "/\t/site.invalid": "/", "/%09/site.invalid": "/%09/site.invalid", "javascript:alert(1)": "/",
+		"/jobs/2026%2F%2F17": "/jobs/2026%2F%2F17", "/%2Fsite.invalid": "/%2Fsite.invalid",
 	} {
 		if got := pageHere(given); got != want {
 			t.Errorf("%q leads to %q, want %q", given, got, want)
@@ -136,7 +137,7 @@ func TestBothPagesSayHowAJobIsGoing(t *testing.T) {
 	} {
 		c.status.Terms = terms
 		status := api.JobStatus{Status: c.status}
-		for _, v := range []view{jobsView([]api.JobStatus{status}, ""), jobView(status, api.ExposureList{Limit: c.status.Limit}, job.Plan{})} {
+		for _, v := range []view{jobsView([]api.JobStatus{status}, "", ""), jobView(status, api.ExposureList{Limit: c.status.Limit}, job.Plan{})} {
 			var html strings.Builder
 			v.User = &user{}
 			ok(0, templates.ExecuteTemplate(&html, v.Template+".html", v))(t)

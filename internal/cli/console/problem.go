@@ -13,12 +13,16 @@ type problem struct {
 	Outage, Operator bool
 }
 
-func problemOf(err error, role api.Role) problem {
+// problemOf keeps an outage's cause, which may name the servers' paths and addresses, for an operator who has logged in.
+func problemOf(err error, role api.Role, trusted bool) problem {
 	p := problem{Title: http.StatusText(httpStatus(err)), Detail: err.Error(), Outage: isOutage(err), Operator: role == api.Operator}
 	if api.CodeOf(err) == api.RolledBack {
 		p.Title = "The cluster is halted"
 	} else if p.Outage {
 		p.Title = "The cluster cannot answer"
+	}
+	if p.Outage && !trusted {
+		p.Detail = ""
 	}
 	return p
 }

@@ -53,7 +53,7 @@ func (s *server) showPage(w http.ResponseWriter, r *http.Request, load loader, p
 		return
 	}
 	if err != nil {
-		p := problemOf(err, u.Role)
+		p := problemOf(err, u.Role, u.IsOperator())
 		v = view{Template: "problem", Title: p.Title, Live: p.Outage, Body: p}
 	} else if v.Redirect != "" {
 		http.Redirect(w, r, v.Redirect, http.StatusSeeOther)
@@ -92,6 +92,8 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"list":     words.List[layout.NodeID],
 	"tone":     toneOf,
 	"warnings": jobtext.Warnings,
+	"choices":  jobtext.Choices,
+	"now":      func() string { return time.Now().UTC().Format("2 Jan 15:04:05 MST") },
 	"pace":     jobtext.Pace,
 	"toRun":    jobtext.GroupsToRun,
 	"spaced":   func(s string) string { return strings.ReplaceAll(s, "_", " ") },

@@ -20,7 +20,11 @@ func (s *Server) NoteOutdated(machines []ident.Machine) {
 	}
 	var enrolled int
 	d.inspect(func(state *directory.State) { enrolled = len(state.Machines()) })
-	now := p.tickAt(time.Now())
+	p.turnAway(machines, enrolled, time.Now())
+}
+
+func (p *presence) turnAway(machines []ident.Machine, enrolled int, at time.Time) {
+	now := p.tickAt(at)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, id := range machines {
@@ -52,39 +56,39 @@ func (s *Server) Outdated() int {
 	return machines
 }
 
-// outdated counts the active machines that are outdated, and the owners seen in the last day of whom no other is known to work.
 func (d *localDirectory) outdated() (machines, owners int) {
-	p := d.presence.Load()
-	if p == nil {
+	if p := d.presence.Load(); p != nil {
+		d.inspect(func(state *directory.State) { machines, owners = p.outdated(state, time.Now()) })
+	}
+	return machines, owners
+}
+
+// outdated counts the active machines that are outdated, and those of their owners, seen in the last day, who have none that works.
+func (p *presence) outdated(state *directory.State, at time.Time) (machines, owners int) {
+	now, accounts := p.tickAt(at), state.Accounts(directory.Owner)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.turnedAway.within(seenFor, now) {
 		return 0, 0
 	}
-	now := p.tickAt(time.Now())
-	d.inspect(func(state *directory.State) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if !p.turnedAway.within(seenFor, now) {
-			return
+	byOwner := make([]struct{ outdated, working, seen bool }, len(accounts)+1)
+	for i, machine := range state.Machines() {
+		account := &accounts[machine.Enrollment-1]
+		if i+1 >= len(p.machines) || machine.Standing != directory.Active || account.Standing != directory.Active {
+			continue
 		}
-		type known struct{ outdated, working, seen bool }
-		byOwner, accounts := make([]known, len(state.Accounts(directory.Owner))+1), state.Accounts(directory.Owner)
-		for i, machine := range state.Machines() {
-			account := &accounts[machine.Enrollment-1]
-			if i+1 >= len(p.machines) || machine.Standing != directory.Active || account.Standing != directory.Active {
-				continue
-			}
-			owner := &byOwner[state.OwnerOf(machine.Enrollment)]
-			owner.seen = owner.seen || account.Presence != roster.Absent
-			if m := &p.machines[i+1]; m.outdated(now) {
-				machines, owner.outdated = machines+1, true
-			} else if m.spent.within(seenFor, now) {
-				owner.working = true
-			}
+		owner := &byOwner[state.OwnerOf(machine.Enrollment)]
+		owner.seen = owner.seen || account.Presence != roster.Absent
+		if m := &p.machines[i+1]; m.outdated(now) {
+			machines, owner.outdated = machines+1, true
+		} else if m.spent.within(seenFor, now) {
+			owner.working = true
 		}
-		for _, owner := range byOwner {
-			if owner.outdated && owner.seen && !owner.working {
-				owners++
-			}
+	}
+	for _, owner := range byOwner {
+		if owner.outdated && owner.seen && !owner.working {
+			owners++
 		}
-	})
+	}
 	return machines, owners
 }

@@ -1,4 +1,5 @@
 // Keeps a page current by changing only what differs, so that scrolling, focus, selection and typing stay as they are.
+// A page that is not live says how old it is.
 const everyMs = 5000, patienceMs = 30000;
 let updated = new Date();
 
@@ -44,6 +45,14 @@ function markStale(why) {
   banner.textContent = `Not updated since ${updated.toLocaleTimeString()}.\n${why}`;
   banner.hidden = false;
 }
+
+// showAge goes by this machine's clock alone, which need not agree with the console's.
+function showAge() {
+  const minutes = Math.floor((Date.now() - updated) / 60000), age = document.querySelector("#age span");
+  const [count, unit] = minutes < 120 ? [minutes, "minute"] : [Math.floor(minutes / 60), "hour"];
+  if (age && minutes > 0) age.textContent = `, ${new Intl.RelativeTimeFormat("en").format(-count, unit)}`;
+}
+setInterval(showAge, 1000);
 
 while (document.body.hasAttribute("data-live")) {
   await new Promise(resume => setTimeout(resume, everyMs));
