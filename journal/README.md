@@ -44,6 +44,7 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [job-secrets.md](job-secrets.md) | A job's secret is wrapped under a key in the blob store, which is destroyed when the job ends. |
 | [archives.md](archives.md) | Ended jobs move to the blob store once a second ledger has read them there. |
 | [cluster-operations.md](cluster-operations.md) | A change of membership is a stored goal, and a restore starts a new incarnation. |
+| [unwatched.md](unwatched.md) | How outdated workers are counted, where the alerts' metrics come from, and how an owner's work is summed. |
 | [register.md](register.md) | Decisions and jobs are also saved in the blob store, and a restored cluster reads them when it starts. |
 | [lasting.md](lasting.md) | Nothing that outlasts the ledgers depends on a decision that a restore can lose: numbers, merges, and the way back. |
 | [clocks.md](clocks.md) | What ages by the date goes by the middle of the ledgers' clocks. |
@@ -58,6 +59,8 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [even-placers.md](even-placers.md) | Why machines gathered on some placers, and how they move now. |
 | [overload.md](overload.md) | A machine keeps its connection until a fit placer gives it another, since leaving kept an overload going. |
 | [missing-placers.md](missing-placers.md) | How ledgers know that a placer is down. |
+| [added-placers.md](added-placers.md) | The operator names added placers, and a heartbeat's reply carries the list only when it has changed. |
+| [frozen-placers.md](frozen-placers.md) | A placer acknowledges each call, so a frozen one is passed over and a slow ledger causes no repeat. |
 | [upload-while-dealing.md](upload-while-dealing.md) | A job opens from a header, and packs are named by their first group. |
 | [window-caches.md](window-caches.md) | Placers share the packs in the window, and drop records that are spent. |
 | [refused-input.md](refused-input.md) | A job whose input the store refuses or has damaged is dealt no further, and says so. |

@@ -105,7 +105,7 @@ func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 	stopAll(workers)
 	e.upgrade()
 	for i := range workers {
-		workers[i].process = workers[i].person.start("worker")
+		workers[i].process = workers[i].start("worker")
 	}
 	e.awaitMetric("capline_ledger_machines_outdated", 4)
 	for said, want := range map[string]string{
@@ -122,7 +122,7 @@ func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 	stopAll(workers)
 	for _, w := range workers {
 		w.program = ""
-		w.person.start("worker")
+		w.start("worker")
 	}
 	e.awaitMetric("capline_ledger_machines_outdated", 0)
 	e.ok(plan...)
@@ -166,7 +166,7 @@ func TestMachinesAndCustomersOutliveThePlacerInTheirTokens(t *testing.T) {
 	// One worker loses its placer while it runs, and the other while it is stopped.
 	workers[0].interrupt()
 	first.allowance.Store(0)
-	workers[0].person.start("worker")
+	workers[0].start("worker")
 	customer.ok("rerun", id, "--wait")
 
 	first.allowance.Store(math.MaxInt64)

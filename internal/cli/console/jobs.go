@@ -32,7 +32,7 @@ type tally struct {
 	live bool
 }
 
-func (t *tally) mightCount(j api.JobStatus) bool { return j.Problem != "" && !(t.live && j.Archived) }
+func (t *tally) mightCount(j api.JobStatus) bool { return j.Problem != "" && (!t.live || !j.Archived) }
 
 func listJobs(ctx context.Context, caller *api.Caller) (jobs []api.JobStatus, err error) {
 	for request := (api.JobsRequest{}); ; {
