@@ -4,8 +4,10 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/placer/supply"
 	"capline/internal/proto/wire"
 )
@@ -15,6 +17,8 @@ const (
 	maxFrame = supply.MaxLent + 4<<10
 	// fullWrite is how many bytes of loans are written without waiting for the rest of their round.
 	fullWrite = 256 << 10
+	// pulseAfter is longer than an idle link's pings are apart, and well within the time after which a keeper is gone.
+	pulseAfter = 5 * spell / 2
 	// writePatience ends the link of a borrower that has stopped reading.
 	writePatience = time.Minute
 )
@@ -25,6 +29,7 @@ func Serve(ctx context.Context, conn net.Conn, own *supply.Supply) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	out, waiting := &outbox{conn: conn, writing: make(chan struct{}, 1)}, make(chan struct{}, loansAtOnce)
+	go out.pulse(ctx)
 	var records []byte
 	var groups []uint32
 	for in := wire.NewReader(conn, wire.LinkBuffer, wire.LinkBuffer); ; out.flush() {
@@ -64,9 +69,24 @@ type outbox struct {
 	// writing is held by the one who writes, and who owns spare.
 	writing chan struct{}
 	spare   []byte
+	wroteAt atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	queued []byte
+}
+
+// pulse says that the keeper is alive when it is too busy to get to a ping. Go runs a goroutine that a timer has woken
+// ahead of those that the network has, and on a starved placer those wait for seconds.
+func (o *outbox) pulse(ctx context.Context) {
+	for wait := pulseAfter; sleep.For(ctx, wait); {
+		if last := o.wroteAt.Load(); last != nil && time.Since(*last) < pulseAfter {
+			wait = pulseAfter - time.Since(*last)
+			continue
+		}
+		o.add(pulseID, nil)
+		o.flush()
+		wait = pulseAfter
+	}
 }
 
 // add returns how many bytes are queued.
@@ -87,7 +107,9 @@ func (o *outbox) flush() {
 	if len(o.spare) == 0 {
 		return
 	}
-	_ = o.conn.SetWriteDeadline(time.Now().Add(writePatience)) // the write reports a closed connection
+	now := time.Now()
+	o.wroteAt.Store(&now)
+	_ = o.conn.SetWriteDeadline(now.Add(writePatience)) // the write reports a closed connection
 	if _, err := o.conn.Write(o.spare); err != nil {
 		_ = o.conn.Close()
 	}

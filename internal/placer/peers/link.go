@@ -26,8 +26,16 @@ const (
 	// the keeper is not just behind.
 	passedOverBy = 2 * time.Second
 
+	// pulseID is that of a loan that nobody asked for, by which a keeper shows that it is alive.
+	pulseID = 0
+
 	// A link has at most loansAtOnce open, and at most about lentAtOnce bytes.
 	loansAtOnce, lentAtOnce = 4096, 64 << 20
+)
+
+var (
+	errSilent    = errors.New("it has gone silent")
+	errMalformed = errors.New("it sent something that is no loan")
 )
 
 // A link is a connection on which this placer borrows.
@@ -79,27 +87,27 @@ func (r *countingReader) Read(p []byte) (int, error) {
 }
 
 // read hands out loans until the link closes or the keeper is gone. It calls alive at the keeper's first answer.
-func (l *link) read(alive func()) {
+func (l *link) read(alive func()) error {
 	defer l.close()
 	alive = sync.OnceFunc(alive)
 	source := &countingReader{Reader: l.conn}
 	in := wire.NewReader(source, wire.LinkBuffer, maxFrame)
 	l.ping()
 	for silences := 0; silences < goneAfter; source.count = 0 {
-		if l.conn.SetReadDeadline(time.Now().Add(spell)) != nil {
-			return
+		if err := l.conn.SetReadDeadline(time.Now().Add(spell)); err != nil {
+			return err
 		}
 		answered := false
 		batch, err := in.Next()
 		for ; err == nil; batch, err = in.Next() {
 			if answered = true; !l.settle(batch) {
-				return
+				return errMalformed
 			}
 			alive()
 		}
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
-			return
+			return err
 		case answered || source.count >= trickle:
 			silences = 0
 		default:
@@ -108,6 +116,7 @@ func (l *link) read(alive func()) {
 			}
 		}
 	}
+	return errSilent
 }
 
 func (l *link) ping() {

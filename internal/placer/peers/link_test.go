@@ -33,7 +33,7 @@ func startKeeper(t *testing.T, script func(wire.Borrow) time.Duration) *scripted
 	t.Cleanup(out.Close)
 	go rounds.run(t.Context())
 	go func() {
-		l.read(func() {})
+		_ = l.read(func() {})
 		k.link.Store(nil)
 	}()
 	asks := make(chan wire.Borrow, 2*loansAtOnce)
@@ -151,6 +151,29 @@ func TestALoneLoanLeavesAtOnceAndManyShareAWrite(t *testing.T) {
 		}
 		if loans.Wait(); k.writes.Load() > count/15 {
 			t.Errorf("%d loans took %d writes", count, k.writes.Load())
+		}
+	})
+}
+
+// A deafConn is that of a keeper that is too busy to read.
+type deafConn struct {
+	net.Conn
+	ctx context.Context
+}
+
+func (c deafConn) Read([]byte) (int, error) {
+	<-c.ctx.Done()
+	return 0, net.ErrClosed
+}
+
+func TestAKeeperThatIsTooBusyToReadItsPingsIsNotGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		busy, stop := context.WithTimeout(t.Context(), 8*time.Second)
+		defer stop()
+		go Serve(t.Context(), deafConn{far, busy}, nil)
+		if err := newLink(near, nil).read(func() {}); busy.Err() == nil {
+			t.Errorf("its link was closed: %v", err)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -39,6 +40,8 @@ type receiver struct {
 	memory  *semaphore.Weighted
 	buffers sync.Pool
 	spooled quota
+	// waiting counts the uploads that wait for memory. With none, spooling would only add to the work of a placer that is slow itself.
+	waiting atomic.Int64
 }
 
 func newReceiver() *receiver {
@@ -55,7 +58,7 @@ func (r *receiver) receive(ctx context.Context, body io.Reader, size int64) (dat
 		return nil, nil, err
 	}
 	got := 0
-	for start := time.Now(); got < len(data) && err == nil && time.Since(start) < slowAfter; {
+	for start := time.Now(); got < len(data) && err == nil && (time.Since(start) < slowAfter || r.waiting.Load() == 0); {
 		var n int
 		n, err = io.ReadAtLeast(body, data[got:], 1)
 		got += n
@@ -103,6 +106,8 @@ func (r *receiver) allocate(ctx context.Context, size int64) (data []byte, relea
 	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
 	defer cancel()
 	weight := max(size, uploadBytes/usualUploads)
+	r.waiting.Add(1)
+	defer r.waiting.Add(-1)
 	if r.memory.Acquire(ctx, weight) != nil {
 		return nil, nil, errUploadsBusy
 	}
