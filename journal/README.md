@@ -63,6 +63,8 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [frozen-placers.md](frozen-placers.md) | A placer acknowledges each call, so a frozen one is passed over and a slow ledger causes no repeat. |
 | [upload-while-dealing.md](upload-while-dealing.md) | A job opens from a header, and packs are named by their first group. |
 | [window-caches.md](window-caches.md) | Placers share the packs in the window, and drop records that are spent. |
+| [large-groups.md](large-groups.md) | A large group is kept from its first reader to its last, and its job's window is narrow. |
+| [late-keepers.md](late-keepers.md) | A late keeper is waited for, only one that is gone is replaced, and loans go in rounds. |
 | [refused-input.md](refused-input.md) | A job whose input the store refuses or has damaged is dealt no further, and says so. |
 | [compression.md](compression.md) | Each group is compressed at zstd's fastest level, and padded to one of eight lengths a doubling. |
 | [input-stamps.md](input-stamps.md) | The customer's MAC proves an input genuine, so the ledger keeps no hash for each group. |

@@ -64,3 +64,7 @@ pruned while the kill waited. It showed only because the summary records what ea
 ## Following jobs through a random placer
 Status calls first went through a placer drawn at random, like reads of results. With one of two placers paused for good, a job's end
 was seen 5.6 s late, and any moment in percent would have been as late. Status calls now stay with a placer that answers.
+
+## The fleet's own processor time
+A profile of a slice with 4,500 machines, at 233 µs a grant on a busy host, showed no cheap gain. Go's scheduler took 22%, system calls 15% and the collector 7%, and most of the rest was the real agent.
+The drill's own code was under a tenth, of which the largest part, 4%, is the timer that stands in for a task's work. So the fleet gets cheaper only as machines send fewer messages.

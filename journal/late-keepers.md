@@ -33,6 +33,10 @@ In the independent check, the longest time from a key to its report was 6 s with
 ## What failed
 - With no time-out on waiting, a job whose readers had all waited a minute counted as idle, and was dropped under them. A test's 2,000 readers found it.
 - A load that the store refused used to send the pack's next 64 readers to ranged reads. They now get the refusal, and the next reader tries the load again.
+- Pings were not enough. On `starved-placers`, only 26 of the 56 links were up at the worst moment, since a keeper took seconds to get to a ping. A keeper now also sends a pulse from a timer
+  when it has written nothing for 1.25 s. The worst was then 32, in one noisy run. In another, the only keepers that were replaced were two that stopped wholly for over 3 s, during the uploads.
+  One or two honest keepers in such a run are also relieved, for loads that their lack of processor time made slow. All this cost little: the placers loaded 23 packs in 33 s, of 29 uploaded.
+- An upload that took a second was moved to a file, to leave its memory to others. A starved placer did that to every upload. It now does so only if another is waiting.
 
 ## Rounds
 Each loan had its own write and read at both ends. A placer now sends what it wants of all keepers together, and then pauses in proportion to the writes that it made.

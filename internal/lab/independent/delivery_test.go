@@ -165,15 +165,17 @@ func TestUploadsOverThinLinksArriveWhole(t *testing.T) {
 	r, finish := calm(t, clustertest.Binary(t), store)
 	r.paddings = []int{10_000}
 	placer := r.cluster.Placers[0]
+	login, err := r.connect(r.cluster.CustomerToken, patience).SharedLogin(r.ctx, t.TempDir())
+	must(t, err)
 	var customers sync.WaitGroup
 	for actor := range uint64(6) {
-		thin := r.connect(r.cluster.CustomerToken, time.Minute, tap(t, placer.Addr, throttle(1_200_000)))
+		thin := r.connect(login, time.Minute, tap(t, placer.Addr, throttle(1_200_000)))
 		customers.Go(func() { r.runJob(thin, actor, 260) })
 	}
 	sleep(r.ctx, 3*time.Second)
 	placer.Kill()
 	must(t, placer.Start())
-	r.runJob(r.connect(r.cluster.CustomerToken, time.Minute, placer.Addr), 6, 260)
+	r.runJob(r.connect(login, time.Minute, placer.Addr), 6, 260)
 	customers.Wait()
 	finish()
 }

@@ -317,3 +317,15 @@ func TestALoadMayOutlastTheStoresTimeoutWhileItMoves(t *testing.T) {
 		}
 	})
 }
+
+func TestACustomerWhoLeavesIsNoFailureOfTheStore(t *testing.T) {
+	f := newFixture(t, false, 0)
+	f.remote.hung.Store(true)
+	left, leave := context.WithCancel(t.Context())
+	leave()
+	u := &uploads{Supply: f.Supply}
+	_, err := u.putPack(left, target{}, pack.Layout{}, nil)
+	if _, _ = u.storeFailed(target{}, err); err == nil || u.lastUpload.Load() != nil {
+		t.Errorf("%v was recorded as %+v", err, u.lastUpload.Load())
+	}
+}
