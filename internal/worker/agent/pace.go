@@ -16,6 +16,8 @@ const (
 	// But no task is taken that would wait for a core for longer than longestQueue.
 	leastBatch              = 8
 	batchTime, longestQueue = 500 * time.Millisecond, 2 * reportWithin
+	// mostHeld is for each core. More saves few requests, and on a machine that is short of time makes every task late.
+	mostHeld = 32
 	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.
 	worthHiding = 50
 	// firstRecords is how many tasks a machine takes before it has seen how large their records are.
@@ -69,7 +71,8 @@ func (p *pace) ahead(cores int) (most, low int) {
 		return 0, -1
 	}
 	low = int(2 * delay / gap)
-	return low + max(batch, 1), low
+	most = min(low+max(batch, 1), (mostHeld-1)*cores)
+	return most, min(low, most/2)
 }
 
 // soonDone reports whether so many tasks take too little of a round trip to hide it. Their results then go in one request.
