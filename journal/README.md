@@ -17,7 +17,6 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [job-endings.md](job-endings.md) | Who gets a job's last cards, and when late work is copied. |
 | [one-writer.md](one-writer.md) | Every grant goes through one log. Escrow at placers waits less, but would put keys there. |
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. Its holds are now [the policy's](policy.md). |
-| [lottery.md](lottery.md) | Idle machines wait at placers and are woken at random, with one chance for each enrollment. |
 | [reruns.md](reruns.md) | An upload's charges outlive its runs, so that all of them share one cap. |
 | [sent-documents.md](sent-documents.md) | A document that was sent is known by a keyed digest of its text. |
 | [one-budget.md](one-budget.md) | The cluster keeps each customer's lists, sealed, and an upload opens by compare-and-swap on them. |
@@ -57,6 +56,8 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 |---|---|
 | [machine-connections.md](machine-connections.md) | Bare frames, not gRPC streams. |
 | [even-placers.md](even-placers.md) | Why machines gathered on some placers, and how they move now. |
+| [bids.md](bids.md) | A machine leaves a sealed bid at its placer, which any shard can fill or hand back. |
+| [flow-control.md](flow-control.md) | A placer offers bids only as fast as it delivers, waiting machines are silent, and servers move in rounds. |
 | [overload.md](overload.md) | A machine keeps its connection until a fit placer gives it another, since leaving kept an overload going. |
 | [missing-placers.md](missing-placers.md) | How ledgers know that a placer is down. |
 | [added-placers.md](added-placers.md) | The operator names added placers, and a heartbeat's reply carries the list only when it has changed. |
@@ -113,6 +114,7 @@ These describe release `84cb0bb` and before. Their problems and measurements sti
 
 | file | it decided | replaced by |
 |---|---|---|
+| [lottery.md](lottery.md) | Idle machines wait at placers and are woken at random, with one chance for each enrollment. This lasted until `59ac79b`. | [bids.md](bids.md) |
 | [shard-time-and-hands.md](shard-time-and-hands.md) | Time is in the log, deadlines belong to hands, and benching starts at once. | [kernel.md](kernel.md), [policy.md](policy.md) |
 | [hand-size.md](hand-size.md) | Hands and deadlines go by trusted timings, and a step in the log turns on new rules. | [holding-ahead.md](holding-ahead.md), [kernel.md](kernel.md) |
 | [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function or a task. | [policy.md](policy.md): retries go by lot |
