@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"capline/internal/kernel"
-	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/job"
 )
@@ -24,7 +23,7 @@ func finding(s *job.Status) (job.Hold, string) {
 	return job.HoldDisputed, fmt.Sprintf("after a merge, independent owners did not confirm %d accepted results; cancel the job, or resume it with those marked as disputed", len(s.Disputed))
 }
 
-func whyHeld(j *kernel.Job, p *policy.Progress) (reason string, ownersMissing int) {
+func whyHeld(j *kernel.Job, p *job.Progress) (reason string, ownersMissing int) {
 	counts, cause := j.Counts(), "their readers failed, disagreed or never answered"
 	if p.Cause != exchange.NoFailure {
 		cause = p.Cause.String()
@@ -50,7 +49,7 @@ func whyHeld(j *kernel.Job, p *policy.Progress) (reason string, ownersMissing in
 	return shortage(j, &p.Shortage)
 }
 
-func shortage(j *kernel.Job, s *policy.Shortage) (reason string, missing int) {
+func shortage(j *kernel.Job, s *job.Shortage) (reason string, missing int) {
 	terms, which := &j.Order().Terms, "reachable now"
 	if plan := terms.Plan(s.Known); s.Hopeless && j.Counts().Reads == 0 && plan.OwnersMissing > 0 {
 		return plan.Shortfall(), plan.OwnersMissing
@@ -80,7 +79,7 @@ func shortage(j *kernel.Job, s *policy.Shortage) (reason string, missing int) {
 	return reason, missing
 }
 
-func missingOwners(terms *job.Terms, s *policy.Shortage) int {
+func missingOwners(terms *job.Terms, s *job.Shortage) int {
 	missing := terms.ReadsPerGroup()
 	if terms.HighestLimit() < terms.Groups {
 		missing += job.OwnersFor(max(0, s.Reads-s.Room), terms.HighestLimit()) - 1
@@ -89,7 +88,7 @@ func missingOwners(terms *job.Terms, s *policy.Shortage) int {
 }
 
 // whyStill says why a running job is not moving, if it is not.
-func whyStill(j *kernel.Job, p *policy.Progress) string {
+func whyStill(j *kernel.Job, p *job.Progress) string {
 	stored, groups := j.Counts().Stored, j.Order().Terms.Groups
 	switch {
 	case p.NoStore:

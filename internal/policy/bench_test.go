@@ -36,6 +36,10 @@ func BenchmarkRealFleet(b *testing.B) {
 		clear(f.read)
 		f.runUntil(time.Hour, func() bool { return !slices.ContainsFunc(all, func(j *kernel.Job) bool { return j.FreshLeft() > 0 }) })
 		dealt := f.now
+		f.runUntil(time.Hour, func() bool {
+			return !slices.ContainsFunc(all, func(j *kernel.Job) bool { return j.Counts().Accepted < groups })
+		})
+		labelled := f.now
 		f.runUntil(time.Hour, func() bool { return !slices.ContainsFunc(all, func(j *kernel.Job) bool { return !j.Ended() }) })
 
 		meanTask, floor := 14/math.Log(15), 0.0
@@ -54,7 +58,9 @@ func BenchmarkRealFleet(b *testing.B) {
 			grants, reads = grants+j.Counts().Grants, reads+j.Counts().Reads
 		}
 		b.ReportMetric(f.now.Seconds()/floor, "floors")
-		b.ReportMetric((f.now - dealt).Seconds(), "tail-s")
+		b.ReportMetric(dealt.Seconds()-floor, "dealing-over-s")
+		b.ReportMetric((labelled - dealt).Seconds(), "last-groups-s")
+		b.ReportMetric((f.now - labelled).Seconds(), "last-combines-s")
 		b.ReportMetric(float64(reads)/jobs/groups, "reads/group")
 		b.ReportMetric(float64(grants)/float64(f.requests), "grants/request")
 	}

@@ -5,27 +5,36 @@ import (
 	"time"
 
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
-// patienceMinutes is how long a job lacks reachable owners before its limit rises to what those need.
-const patienceMinutes = 60
+const (
+	// patienceMinutes is how long a job lacks reachable owners before its limit rises to what those need.
+	patienceMinutes = 60
+	// A job has one read for each kind of copy to each groupsPerCopy of its groups.
+	groupsPerCopy = 100
+)
 
 // A budget is how a job's needs compare with what its owners may still read. It sets the limit.
 type budget struct {
-	job   *liveJob
-	fleet *fleet
+	setting
 	// owed is the reads that the cards of retries and combines will take.
 	owed int64
 	// So many reachable owners have room, and this is their room in all. spare is the part beyond what guarantees the finish.
 	readers, room, spare int64
+	// These are the reads that copies have taken, of attempts that were overdue and far overdue. A copy of the second kind
+	// that decides its task is repaid twice, so that budget grows while machines really keep their tasks for good.
+	overdueCopies, farCopies int
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool
 	// It is next weighed at countAt or, if hopeless, after this count of the owners.
-	countAt Moment
-	census  int
-	// shortSince is when the minute began that the job has been stalled for.
-	shortSince Moment
+	countAt   Moment
+	weighedIn int
+	// The limit last changed at limitAt, and shortSince is when the minute began that the job has been stalled for.
+	limitAt, shortSince Moment
 }
+
+func (b *budget) usualRoom() int64 { return b.room / max(1, b.readers) }
 
 // spend takes another reader of a task out of the spare budget, if it is there.
 func (b *budget) spend(id ident.Task) bool {
@@ -34,6 +43,16 @@ func (b *budget) spend(id ident.Task) bool {
 		return false
 	}
 	b.spare -= reads
+	return true
+}
+
+// copyAgainst takes a copy of a task out of the spare budget, and out of one of the two for copies. Those are small,
+// so that when the servers make everyone late they are soon spent.
+func (b *budget) copyAgainst(used *int, id ident.Task) bool {
+	if *used > int(b.job.terms.Groups)/groupsPerCopy || !b.spend(id) {
+		return false
+	}
+	*used += b.job.FanIn(id)
 	return true
 }
 
@@ -56,7 +75,7 @@ type headroom []uint32
 func (b *budget) headroomOf(owners []ident.Enrollment, allCount bool) headroom {
 	h := make(headroom, 0, len(owners))
 	for _, e := range owners {
-		if allCount || b.fleet.isUseful(e, b.job) {
+		if allCount || b.isUseful(e) {
 			h = append(h, b.job.Exposure(e))
 		}
 	}
@@ -91,24 +110,24 @@ func (b *budget) limitFor(h headroom, reads int64) uint32 {
 	}))
 }
 
-// weigh holds the job's needs against the fleet, and reports whether that changed its limit.
-func (b *budget) weigh(stalled bool) (changed bool) {
+// weigh holds the job's needs against the fleet.
+func (b *budget) weigh(stalled bool) {
 	j, f, limit := b.job, b.fleet, b.job.Limit()
 	reads, certain := b.needs()
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
 	all, read := int64(len(f.reachable))*int64(limit), int64(j.Counts().Reads)
 	if spare := all/2 - read - b.keptBack(limit) - reads; limit == j.terms.FirstLimit() && spare > reads && !stalled {
 		b.readers, b.room, b.spare, b.hopeless = int64(len(f.reachable)), all-read, spare, false
-		return false
+		return
 	}
 	// While its only jobs are hopeless a shard's clock all but stands still, so news of owners cannot wait for it.
-	if b.hopeless && b.census == f.counts || !b.hopeless && f.now < b.countAt {
-		return false
+	if b.hopeless && b.weighedIn == f.counts || !b.hopeless && f.now < b.countAt {
+		return
 	}
-	b.census = f.counts
+	b.weighedIn = f.counts
 	b.countAt = f.now + surveyEvery + surveyEvery*time.Duration(len(f.known))/ownersPerSurvey
 	if b.hopeless = b.isHopeless(certain); b.hopeless {
-		return false
+		return
 	}
 	// The limit follows the owners who are known, and not those who are connected, so that no outage moves it.
 	known, reachable := b.headroomOf(f.known, false), b.headroomOf(f.reachable, false)
@@ -125,17 +144,13 @@ func (b *budget) weigh(stalled bool) (changed bool) {
 	b.room, b.readers = reachable.under(limit)
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
 	b.spare = b.room - b.keptBack(limit) - (2*reads - certain)
-	return b.setLimit(limit)
+	b.setLimit(limit)
 }
 
-// ownersPerSurvey spaces a job's passes over the owners, so that they take the same small share of a core in any fleet.
-const ownersPerSurvey = 1000
-
-func (b *budget) setLimit(limit uint32) (changed bool) {
-	if changed = limit != b.job.Limit(); changed {
-		*b.job.commands, b.countAt = b.job.commands.SetLimit(b.job.order.ID, limit), b.fleet.now
+func (b *budget) setLimit(limit uint32) {
+	if limit != b.job.Limit() {
+		*b.job.commands, b.countAt, b.limitAt = b.job.commands.SetLimit(b.job.order.ID, limit), b.fleet.now, b.fleet.now
 	}
-	return changed
 }
 
 // isHopeless asks for enough owners in any order of asking before a job starts, and afterwards only for enough room.
@@ -174,19 +189,8 @@ func (b *budget) stopWaiting() {
 	b.setLimit(max(b.job.Limit(), b.limitFor(b.headroomOf(b.fleet.reachable, false), reads)))
 }
 
-// A Shortage is why a job lacks owners.
-type Shortage struct {
-	// Hopeless tells that even all the Known owners are too few. The figures are then theirs, at the highest limit.
-	// Otherwise they are the reachable owners', at the present one, less those who are Unfit.
-	Hopeless     bool
-	Known, Unfit int
-	Limit        uint32
-	// The job needs Reads. The owners have Room, of which KeptBack is so that every group finds different readers.
-	Reads, Room, KeptBack int64
-}
-
-func (b *budget) describeShortage() Shortage {
-	s, among := Shortage{Hopeless: b.hopeless, Known: len(b.fleet.known), Limit: b.job.Limit()}, b.fleet.reachable
+func (b *budget) describeShortage() job.Shortage {
+	s, among := job.Shortage{Hopeless: b.hopeless, Known: len(b.fleet.known), Limit: b.job.Limit()}, b.fleet.reachable
 	if b.hopeless {
 		s.Limit, among = b.job.terms.HighestLimit(), b.fleet.known
 	}

@@ -15,8 +15,11 @@ type call struct {
 	task  ident.Task
 	owner ident.Enrollment
 	// deck is Won for a lot's card, or Again for a task that the owner has paid for.
-	deck  kernel.Deck
-	until Moment
+	deck kernel.Deck
+	// Whoever ends it early sets until to zero.
+	placedAt, until Moment
+	// A lot judges an owner by one of its machines, which has this pace and drawback.
+	pace, drawback float32
 	// answered is set once it is in a machine's turn. It then stands until that has applied.
 	answered bool
 }
@@ -25,16 +28,12 @@ func (c *call) stands(now Moment) bool { return now < c.until && !c.job.over }
 
 func (c *call) isOpen(now Moment) bool { return c.stands(now) && !c.answered }
 
-func (c *call) hangUp() { c.until = 0 }
-
 // A switchboard keeps the open calls.
 type switchboard struct {
 	fleet *fleet
 	// lines is indexed by enrollment, and ringing lists those that have calls.
 	lines   []line
 	ringing []ident.Enrollment
-	// called is the part of ringing that the placers were last told of.
-	called []ident.Enrollment
 }
 
 type line struct {
@@ -44,11 +43,26 @@ type line struct {
 	busyUntil Moment
 }
 
+func (s *switchboard) lineOf(e ident.Enrollment) *line {
+	s.lines = roster.Grow(s.lines, e)
+	return &s.lines[e]
+}
+
+// keep ends those of some calls that fail a test, and returns those that stand.
+func (s *switchboard) keep(calls []*call, test func(*call) bool) []*call {
+	return slices.DeleteFunc(calls, func(c *call) bool {
+		if !test(c) {
+			c.until = 0
+		}
+		return !c.stands(s.fleet.now)
+	})
+}
+
 // place offers a call to each enrollment of its owner.
 func (s *switchboard) place(c *call) *call {
+	c.placedAt = s.fleet.now
 	s.fleet.anyEnrollment(c.owner, func(e ident.Enrollment) bool {
-		s.lines = roster.Grow(s.lines, e)
-		l := &s.lines[e]
+		l := s.lineOf(e)
 		if l.calls = append(l.calls, c); !l.listed {
 			l.listed, s.ringing = true, append(s.ringing, e)
 		}
@@ -59,10 +73,7 @@ func (s *switchboard) place(c *call) *call {
 
 // pickUp hands an enrollment's open calls, oldest first, to a machine that says whether it takes each.
 func (s *switchboard) pickUp(e ident.Enrollment, takes func(*call) bool) {
-	if int(e) >= len(s.lines) {
-		return
-	}
-	l, now := &s.lines[e], s.fleet.now
+	l, now := s.lineOf(e), s.fleet.now
 	l.calls = slices.DeleteFunc(l.calls, func(c *call) bool {
 		if c.isOpen(now) && takes(c) {
 			c.answered, c.until, l.busyUntil = true, never, now+slack+c.job.long
@@ -71,22 +82,19 @@ func (s *switchboard) pickUp(e ident.Enrollment, takes func(*call) bool) {
 	})
 }
 
+// hopesForBetter reports whether a lot's card should not go to a machine yet, while the lot calls others. That is if it would hold up
+// the job where the one that its owner was judged by would not or, for as long as the reads at stake are worth, if it is in poor standing.
+func (s *switchboard) hopesForBetter(c *call, m *machine) bool {
+	waited := s.fleet.now - c.placedAt
+	return waited < slack && c.job.holdsUp(m.pace, max(1, c.pace)) > 0 || waited < surveyEvery*Moment(c.job.FanIn(c.task)) && s.fleet.excess(m) > tolerance
+}
+
 // isAnswering reports whether an owner is taking up its calls, so that one which waits is only queued behind others.
 func (s *switchboard) isAnswering(owner ident.Enrollment) bool {
-	return s.fleet.anyEnrollment(owner, func(e ident.Enrollment) bool {
-		return int(e) < len(s.lines) && s.fleet.now < s.lines[e].busyUntil
-	})
+	return s.fleet.anyEnrollment(owner, func(e ident.Enrollment) bool { return s.fleet.now < s.lineOf(e).busyUntil })
 }
 
-// waitingFor counts an owner's calls, some of which may have closed.
-func (s *switchboard) waitingFor(owner ident.Enrollment) int {
-	if int(owner) >= len(s.lines) {
-		return 0
-	}
-	return len(s.lines[owner].calls)
-}
-
-// listCalled returns the enrollments that the placers should call. The list is never changed afterwards.
+// listCalled returns the enrollments that the placers should call.
 func (s *switchboard) listCalled() []ident.Enrollment {
 	s.ringing = slices.DeleteFunc(s.ringing, func(e ident.Enrollment) bool {
 		l := &s.lines[e]
@@ -96,8 +104,5 @@ func (s *switchboard) listCalled() []ident.Enrollment {
 		l.listed = len(l.calls) > 0
 		return !l.listed
 	})
-	if first := s.ringing[:min(len(s.ringing), wire.MaxCalled)]; !slices.Equal(first, s.called) {
-		s.called = slices.Clone(first)
-	}
-	return s.called
+	return slices.Clone(s.ringing[:min(len(s.ringing), wire.MaxCalled)])
 }

@@ -27,6 +27,10 @@ const (
 	LostAfter = 120 * time.Second
 )
 
+// A rule looks at up to mostEffort tasks or owners before it lets dealing go on, which takes a few milliseconds.
+// One that goes on for as long as its job does looks at about ownersPerSurvey, in any fleet.
+const mostEffort, ownersPerSurvey = 1 << 17, 1000
+
 const never = time.Duration(math.MaxInt64 / 4)
 
 func seconds(s float64) time.Duration {

@@ -10,14 +10,14 @@ import (
 
 const (
 	// The usual owner has room for combinesAfforded, so that most have room for one.
-	combinesAfforded = 3
+	combinesAfforded = 2
 	// At most one in readersOneIn of the owners has read some group of a combine, so that most may take it.
 	readersOneIn = 8
 )
 
 // A combiner gathers a job's results into combines.
 type combiner struct {
-	job   *liveJob
+	setting
 	tasks *tasks
 	// pool has the accepted groups that are in no combine, nor in a command to form one.
 	pool  []uint32
@@ -33,10 +33,10 @@ func (c *combiner) collect(group uint32) {
 	}
 }
 
-// chooseFanIn goes by the owners who have any room, and their room in all.
-func (c *combiner) chooseFanIn(owners, room int64) {
+// chooseFanIn goes by the owners who have any room, and the usual room of one.
+func (c *combiner) chooseFanIn(owners, usualRoom int64) {
 	terms := c.job.terms
-	fanIn := min(room/max(1, owners)/combinesAfforded, owners/int64(readersOneIn*terms.Quorum()))
+	fanIn := min(usualRoom/combinesAfforded, owners/int64(readersOneIn*terms.Quorum()))
 	// Smaller ones would outgrow the memory that the job has reserved.
 	if counts, most := c.job.Counts(), terms.MaxCombines(); counts.Combines < most {
 		fanIn = max(fanIn, int64((terms.Groups-counts.Skipped-counts.Covered)/(most-counts.Combines)))
@@ -44,21 +44,18 @@ func (c *combiner) chooseFanIn(owners, room int64) {
 	c.fanIn = int(max(1, min(exchange.MaxFanIn, fanIn)))
 }
 
-// form makes up to most combines. The last may be small, and does not wait for the tasks that are stuck.
-func (c *combiner) form(stuck, most int) {
-	for ; most > 0 && c.fanIn > 0 && len(c.pool) > 0 && (len(c.pool) >= c.fanIn || c.job.unfinishedGroups() <= stuck); most-- {
+// form makes combines, as many as an entry can well take. The last may be small, and does not wait for so many tasks that are stuck.
+func (c *combiner) form(stuck int) {
+	for most := mostEffort / exchange.MaxFanIn; most > 0 && c.fanIn > 0 && len(c.pool) > 0 && (len(c.pool) >= c.fanIn || c.job.unfinishedGroups() <= stuck); most-- {
 		n := min(c.fanIn, len(c.pool))
 		*c.job.commands, c.pool = c.job.commands.FormCombine(c.job.order.ID, c.pool[:n]), c.pool[n:]
 	}
 }
 
 // canSplit reports whether a task is a combine that could be cut up, and anyone has room for a part.
-func (c *combiner) canSplit(f *fleet, id ident.Task) bool {
-	return c.job.FanIn(id) > 1 && c.job.Verdict(id) == kernel.Open &&
-		slices.ContainsFunc(f.reachable, func(e ident.Enrollment) bool { return c.job.Room(e) > 0 })
+func (c *combiner) canSplit(id ident.Task) bool {
+	return c.job.FanIn(id) > 1 && c.job.Verdict(id) == kernel.Open && slices.ContainsFunc(c.fleet.reachable, c.hasRoom)
 }
-
-func (c *combiner) split(id ident.Task) { *c.job.commands = c.job.commands.Split(c.job.order.ID, id) }
 
 // regroup forms the parts of a combine that was split: halves, or less if owners now have room only for less.
 func (c *combiner) regroup(id ident.Task) {

@@ -36,7 +36,7 @@ func (w *dataWait) count(f *fleet, j *liveJob) (ended bool) {
 	var expected int
 	w.ready, w.countedAt = 0, f.now
 	for _, owner := range f.reachable {
-		if j.Room(owner) > 0 && f.suits(owner, j) {
+		if j.Room(owner) > 0 && f.anyMachine(owner, func(m *machine) bool { return m.willFit(j) }) {
 			if expected++; f.anyMachine(owner, func(m *machine) bool { return m.fits(j) }) {
 				w.ready++
 			}

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A machine is compared with the one that one in bestOneIn of the fleet beat. That is found in a sample of sampleSize,
-	// in which each machine counts once, since bad machines ask most.
-	bestOneIn  = 4
-	sampleSize = 256
+	// A machine is compared with the score that one in soundOneIn of the fleet beat, and the pace that one in quickOneIn do.
+	// Those are found in a sample of sampleSize, in which each machine counts once, since bad machines ask most.
+	soundOneIn, quickOneIn = 4, 8
+	sampleSize             = 256
 )
 
 // A fleet is what the shard knows of owners and their machines, and the time by which they are judged.
@@ -22,8 +22,7 @@ type fleet struct {
 	random *rand.Rand
 
 	machines []machine
-	// met lists the machines that have come to this shard, and enrolled does so by enrollment.
-	met      []ident.Machine
+	// enrolled lists, by enrollment, the machines that have come to this shard.
 	enrolled [][]ident.Machine
 
 	sampledAt             Moment
@@ -34,9 +33,6 @@ func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
 	f.machines = roster.Grow(f.machines, id)
 	m := &f.machines[id]
 	if m.enrollment != e {
-		if m.enrollment == 0 {
-			f.met = append(f.met, id)
-		}
 		m.enrollment, m.cores, m.pace, m.heardAt = e, 1, 1, f.now
 		f.enrolled = roster.Grow(f.enrolled, e)
 		f.enrolled[e] = append(f.enrolled[e], id)
@@ -55,30 +51,14 @@ func (f *fleet) anyMachine(owner ident.Enrollment, test func(*machine) bool) boo
 	}) || !met && test(&stranger)
 }
 
-var stranger = machine{cores: 1, pace: 1}
-
-// suits reports whether an owner has a machine that can run a job's tasks.
-func (f *fleet) suits(owner ident.Enrollment, j *liveJob) bool {
-	return f.anyMachine(owner, func(m *machine) bool { return m.willFit(j) })
-}
-
-// isUseful reports whether an owner has a machine that can run a job's tasks, and whose score is not far from good standing.
-func (f *fleet) isUseful(owner ident.Enrollment, j *liveJob) bool {
-	return f.anyMachine(owner, func(m *machine) bool { return m.willFit(j) && f.excess(m) < 2*tolerance })
-}
-
-// countTakers counts, up to most, those of some owners who could take a card of a task.
-func (f *fleet) countTakers(among []ident.Enrollment, j *liveJob, task ident.Task, most int) (takers int) {
-	for _, owner := range among {
-		if takers >= most {
-			break
-		}
-		if j.MayDraw(owner, task) && f.suits(owner, j) {
-			takers++
-		}
+func (f *fleet) someMachine(e ident.Enrollment) *machine {
+	if int(e) >= len(f.enrolled) || len(f.enrolled[e]) == 0 {
+		return &stranger
 	}
-	return takers
+	return &f.machines[f.enrolled[e][f.random.IntN(len(f.enrolled[e]))]]
 }
+
+var stranger = machine{cores: 1, pace: 1}
 
 // excess is how much worse a machine scores than the better part of the fleet.
 // A broken function, or a fleet that all slips, moves that part too, and so counts against nobody.
@@ -91,12 +71,7 @@ func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > s
 
 // isReady reports whether, for all that the shard knows, a machine would take up a task of a job now.
 func (f *fleet) isReady(m *machine, j *liveJob) bool {
-	return m.fits(j) && !m.gone && f.restLeft(m) == 0 && !m.isBehind() && !f.isStuck(m)
-}
-
-// holdsUp is how much later a machine would finish a long task of a job than a quick one would finish the job's last fresh card.
-func (f *fleet) holdsUp(m *machine, j *liveJob) Moment {
-	return j.longTask(m.pace) - j.longTask(f.quickPace) - j.freshFor - beat
+	return m.fits(j) && !m.gone && f.restLeft(m) == 0 && m.doubtful() < m.cores && !f.isStuck(m)
 }
 
 // isStuck reports whether a further task might wait long on a machine, because all its cores have one and its next report is overdue.
@@ -116,11 +91,11 @@ func (f *fleet) sample() {
 	}
 	f.sampledAt = f.now
 	var scores, paces []float32
-	for i := range min(sampleSize, len(f.met)) {
-		if len(f.met) > sampleSize {
-			i = f.random.IntN(len(f.met))
+	for i := range min(sampleSize, len(f.machines)) {
+		if len(f.machines) > sampleSize {
+			i = f.random.IntN(len(f.machines))
 		}
-		m := &f.machines[f.met[i]]
+		m := &f.machines[i]
 		if m.confirmed > 0 || m.score.faults > 0 {
 			scores = append(scores, m.score.at(f.now))
 		}
@@ -128,13 +103,13 @@ func (f *fleet) sample() {
 			paces = append(paces, m.pace)
 		}
 	}
-	f.usualScore, f.quickPace = amongBest(scores, 0), amongBest(paces, 1)
+	f.usualScore, f.quickPace = amongBest(scores, soundOneIn, 0), amongBest(paces, quickOneIn, 1)
 }
 
-func amongBest(values []float32, ifNone float32) float32 {
+func amongBest(values []float32, oneIn int, ifNone float32) float32 {
 	if len(values) == 0 {
 		return ifNone
 	}
 	slices.Sort(values)
-	return values[len(values)/bestOneIn]
+	return values[len(values)/oneIn]
 }

@@ -83,6 +83,8 @@ type machine struct {
 	// leaving is for how long it is about to lose its connection and its work.
 	leaving time.Duration
 
+	// nextTurn spaces the machines of an owner that is earning its allowance. Its first machine keeps it.
+	nextTurn                      time.Duration
 	seq                           uint64
 	queue, running                []task
 	reports                       []exchange.Report
@@ -421,6 +423,10 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 		m.spentIn = f.p.Offer().Epoch
 	case wire.Resting:
 		m.restUntil = f.now + a.Rest
+	case wire.Earning:
+		fellows := f.owners[m.enrollment]
+		fellows[0].nextTurn = min(max(fellows[0].nextTurn, f.now)+a.Rest, f.now+a.Rest*time.Duration(len(fellows)))
+		m.restUntil = fellows[0].nextTurn
 	}
 	for i := range reply.Grants {
 		grant := &reply.Grants[i]

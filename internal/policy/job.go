@@ -2,7 +2,6 @@ package policy
 
 import (
 	"capline/internal/kernel"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
@@ -19,6 +18,8 @@ type liveJob struct {
 	note      job.Note
 	// commands go into the next entry.
 	commands *kernel.Commands
+	// refusedUntil is set whenever a placer says that it cannot read the job, and flowingUntil whenever a result shows that one can.
+	refusedUntil, flowingUntil Moment
 	// over is set once the policy has seen the job end.
 	over bool
 }
@@ -32,10 +33,6 @@ func newLiveJob(view kernel.JobView, commands *kernel.Commands) *liveJob {
 
 func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
 
-func (j *liveJob) nameOf(task ident.Task) kernel.Held {
-	return kernel.Held{Job: j.Number(), Task: task}
-}
-
 // freshCards is how many the whole job has.
 func (j *liveJob) freshCards() uint64 { return uint64(j.terms.Groups) * uint64(j.terms.Quorum()) }
 
@@ -46,3 +43,5 @@ func (j *liveJob) unfinishedGroups() int {
 	counts := j.Counts()
 	return int(j.terms.Groups - counts.Skipped - counts.Accepted - counts.GivenUp)
 }
+
+func (j *liveJob) lacksInput(now Moment) bool { return now < j.refusedUntil && now >= j.flowingUntil }

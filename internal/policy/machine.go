@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has delivered.
+	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has delivered, up to firstHold a core.
 	firstHold, holdGrowth = 16, 4
 	// A machine's pace is taken as if it had also run paceDoubt tasks at an even one, or the quickest would be the luckiest.
 	paceDoubt = 3
@@ -99,7 +99,9 @@ func (m *machine) willFit(j *liveJob) bool {
 }
 
 // mostHeld is how many tasks a machine may hold, since its cores are only a claim.
-func (m *machine) mostHeld() int { return min(exchange.MaxHeld, firstHold+holdGrowth*m.delivered) }
+func (m *machine) mostHeld() int {
+	return min(exchange.MaxHeld, firstHold*m.cores, firstHold+holdGrowth*m.delivered)
+}
 
 func (m *machine) find(j *liveJob, task ident.Task) *holding {
 	for i := range m.held {
@@ -110,9 +112,14 @@ func (m *machine) find(j *liveJob, task ident.Task) *holding {
 	return nil
 }
 
-// isBehind reports whether a machine holds a task that it should have reported on by now, or that another was late with.
-func (m *machine) isBehind() bool {
-	return slices.ContainsFunc(m.held, func(h holding) bool { return (h.stage != onTime || h.copies > 0) && !h.reported && !h.job.over })
+// doubtful counts the tasks that a machine should have reported on by now, or that another was late with.
+func (m *machine) doubtful() (n int) {
+	for i := range m.held {
+		if h := &m.held[i]; (h.stage != onTime || h.copies > 0) && !h.reported && !h.job.over {
+			n++
+		}
+	}
+	return n
 }
 
 // load returns how many tasks a machine holds and has not reported on, and their core time.

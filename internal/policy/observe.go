@@ -2,7 +2,6 @@ package policy
 
 import (
 	"slices"
-	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
@@ -27,7 +26,7 @@ func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 	p.touched = p.touched[:0]
 	p.followJobs()
 	for _, r := range p.runs {
-		p.advance(r)
+		r.formCombines()
 	}
 }
 
@@ -49,8 +48,8 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 		}
 	}
 	for _, c := range a.calls {
-		if c.hangUp(); !c.job.over {
-			p.touched = append(p.touched, c.job.nameOf(c.task))
+		if c.until = 0; !c.job.over {
+			p.touched = append(p.touched, kernel.Held{Job: c.job.Number(), Task: c.task})
 		}
 	}
 	a.Prompt = p.wantsPrompt(m)
@@ -82,11 +81,13 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 		}
 	default:
 		m.delivered++
-		if p.observeResult(r, closed, vote{id, h.workedMicros, closed.Answer}); closed.Accepted && awaited {
-			r.copies.noteDecided(h.task)
+		p.observeResult(r, closed, vote{id, h.workedMicros, closed.Answer})
+		s := r.tasks.state(h.task)
+		if closed.Accepted && awaited {
+			r.budget.farCopies -= 2 * int(s.farCopies) * r.FanIn(h.task)
 		}
-		// Most results are of a task that has gone as planned.
-		if s := r.tasks.state(h.task); !s.tracked && !s.troubled && closed.Answer != 0 && !closed.Answer.Faulty() && awaited {
+		// Most tasks go as planned, and need no review while another attempt is awaited.
+		if !s.tracked && !s.troubled && (closed.Accepted || s.awaited > 0 && !closed.Answer.Faulty()) {
 			return
 		}
 	}
@@ -94,10 +95,10 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 }
 
 func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
-	if r.supply.noteResult(p.fleet.now); closed.Task.IsCombine() {
-		r.combineResults.total++
+	if r.flowingUntil = p.fleet.now + slack; closed.Task.IsCombine() {
+		r.combineResults.Total++
 	} else {
-		r.results.total, r.claimed = r.results.total+1, time.Duration(v.workedMicros)*time.Microsecond
+		r.results.Total++
 	}
 	switch {
 	case closed.Answer == 0:
@@ -122,9 +123,9 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		}
 		switch r.grantedAt = now; grants[i].From() {
 		case kernel.Fresh:
-			r.window.drawnAt, r.draws.total = now, r.draws.total+1
+			r.drawnAt = now
 		case kernel.Won:
-			r.lots.noteTaken()
+			r.lots.redrawn = max(0, r.lots.redrawn-1)
 		default: // an owner has one vote, so a machine that it had on the task is no longer waited for
 			p.fleet.anyMachine(a.Enrollment, func(sibling *machine) bool {
 				if h := sibling.find(r.liveJob, held.Task); h != nil && h.stage != writtenOff {
@@ -133,7 +134,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 				return false
 			})
 		}
-		h := p.hold(a.Machine, r, held.Task)
+		h := p.hold(a.Machine, m, r, held.Task)
 		h.inputDelay, h.queuedFor = min(a.InputDelay, LostAfter), m.waitForCore(tasks, work)
 		if tasks, work = tasks+1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)
@@ -146,7 +147,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 func (p *Policy) wantsPrompt(m *machine) bool {
 	_, work := m.load()
 	return slices.ContainsFunc(m.held, func(h holding) bool {
-		if j := h.job; j.over || j.groupTime.samples > 0 && work < surveyEvery*Moment(m.cores) {
+		if j := h.job; j.over || j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores) {
 			return false
 		} else if j.timed() {
 			return j.freshFor <= j.long+resultsWait

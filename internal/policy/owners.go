@@ -79,6 +79,4 @@ func (c *census) presenceOf(owner ident.Enrollment) roster.Presence {
 	return most
 }
 
-func (c *census) isReachable(owner ident.Enrollment) bool {
-	return c.presenceOf(owner) == roster.Reachable
-}
+func (c *census) isThere(owner ident.Enrollment) bool { return c.presenceOf(owner) == roster.Reachable }

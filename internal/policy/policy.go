@@ -21,12 +21,8 @@ import (
 	"capline/internal/proto/wire"
 )
 
-const (
-	// directorySilence is how long a shard goes on dealing without news from the directory.
-	directorySilence = 10 * time.Second
-	// mostEffort is how many tasks or owners a rule looks at before it lets dealing go on, which takes a few milliseconds.
-	mostEffort = 1 << 17
-)
+// directorySilence is how long a shard goes on dealing without news from the directory.
+const directorySilence = 10 * time.Second
 
 // A Policy is one leader's, for one tenure.
 type Policy struct {
@@ -58,34 +54,18 @@ func New(k kernel.View, random *rand.Rand) *Policy {
 	p.fleet = fleet{census: census{kernel: k}, random: random}
 	p.board, p.market, p.watch = switchboard{fleet: &p.fleet}, market{fleet: &p.fleet}, watch{fleet: &p.fleet, board: &p.board}
 	p.followJobs()
-	// An owner has one vote on a task, so of its machines that have taken that over from each other only one is waited for.
-	type attempt struct {
-		ident.Enrollment
-		kernel.Held
-	}
-	awaited := map[attempt]bool{}
 	for id := range ident.Machine(k.Machines()) {
 		enrollment, holdings := k.Holdings(id)
-		if enrollment == 0 {
-			continue
-		}
-		m := p.fleet.meet(id, enrollment)
 		for _, held := range holdings {
 			if r := p.numbered[held.Job]; r != nil {
-				if h := p.hold(id, r, held.Task); awaited[attempt{enrollment, held}] {
-					r.writeOff(h)
-				} else if len(m.held) > 1 {
-					h.queuedFor = aheadTime // the machine's cores are not known yet
-				}
-				awaited[attempt{enrollment, held}] = true
+				p.hold(id, p.fleet.meet(id, enrollment), r, held.Task).queuedFor = aheadTime // its cores are not known yet
 			}
 		}
 	}
 	return p
 }
 
-func (p *Policy) hold(id ident.Machine, r *run, task ident.Task) *holding {
-	m := &p.fleet.machines[id]
+func (p *Policy) hold(id ident.Machine, m *machine, r *run, task ident.Task) *holding {
 	m.held = append(m.held, holding{job: r.liveJob, task: task, dealtAt: p.fleet.now, copies: r.tasks.state(task).copies})
 	r.tasks.await(task)
 	p.watch.keepEyeOn(id, m)
@@ -99,7 +79,7 @@ func (p *Policy) followJobs() {
 		for _, j := range p.kernel.Jobs() {
 			if p.numbered[j.Number()] == nil && (!j.Ended() || job.ReadNote(j.Note()).EndedMs == 0) {
 				r := newRun(newLiveJob(j, &p.commands), &p.fleet, &p.board)
-				r.pass, r.measuredAt = p.market.served, p.fleet.now
+				r.pass = p.market.served
 				p.runs, p.numbered[j.Number()], p.surveyAt = append(p.runs, r), r, p.fleet.now
 			}
 		}
@@ -199,17 +179,9 @@ func (p *Policy) tick() {
 	for _, r := range p.runs {
 		// To review a task takes knowing who could read it.
 		if r.surveyed {
-			r.scan(mostEffort)
+			r.scan()
 		}
-		p.advance(r)
-	}
-}
-
-// advance forms combines and draws lots, as soon as there is something to form or draw.
-func (p *Policy) advance(r *run) {
-	r.combiner.form(len(r.retries.parked)+r.late, r.lots.mostDrawn())
-	if p.mayDeal() && r.isWilling() {
-		r.drawLots(&r.lots.queue)
+		r.formCombines()
 	}
 }
 
@@ -222,15 +194,14 @@ func (p *Policy) survey(r *run) {
 	if r.terms.Function.Format != 0 && r.LeastResultBytes() > r.terms.Reservation() {
 		p.commands = p.commands.Cancel(r.order.ID, job.UnderstatedDocuments)
 	}
-	p.market.expectEnd(r)
+	r.freshFor = seconds(p.market.lastsFor(r).Seconds() / lastSpurt)
 	if r.surveyed = p.Informed(); !r.surveyed || !r.Inherited() {
 		return
 	}
-	newLimit, widened := r.survey(p.mayDeal(), mostEffort/len(p.runs))
-	if newLimit {
-		p.surveyAt = p.fleet.now
-	}
-	if widened {
+	if r.survey(p.mayDeal(), mostEffort/len(p.runs)) {
 		p.market.epoch++
+	}
+	if r.budget.limitAt == p.fleet.now {
+		p.surveyAt = p.fleet.now // its window follows from that
 	}
 }

@@ -4,51 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
-
-// Progress is what the policy knows of a job that has not ended, beyond the kernel's record. Package jobstatus puts it into words.
-type Progress struct {
-	Note job.Note
-	// Hold is the policy's own, if any. A job that the kernel has stopped has none.
-	Hold job.Hold
-	// Shortage is set with HoldOwners.
-	Shortage Shortage
-	// Parked counts those tasks, and ParkedLack the most owners that one of them has cards for.
-	Parked, ParkedLack int
-	// Cause is what has most often gone wrong under this leader.
-	Cause exchange.Failure
-
-	// These each keep it from dealing.
-	NoStore, NoDirectory, NoKey, NoInput bool
-	// While it waits for owners to fetch its data, so many have it, and so many must.
-	HaveData, NeedData int
-	// SinceGrant is how long ago a task was given out.
-	SinceGrant time.Duration
-	// Awaited counts the attempts that are waited for, and Late those that are overdue. Recalled counts the tasks that wait for one owner.
-	Awaited, Late, Recalled int
-
-	Flow Flow
-}
-
-// Flow is how fast a job moves, and what it has left.
-type Flow struct {
-	// Timed tells that most attempts have come back, so that these figures are not just those of the quickest.
-	Timed bool
-	// The rates are results a second, of late.
-	GroupRate, CombineRate float64
-	// CombineTime is zero until a combine has been accepted.
-	GroupTime, LongGroupTime, CombineTime time.Duration
-	// FreshFor is how long the fresh cards will last, and SinceFresh how long ago one was drawn.
-	FreshFor, SinceFresh time.Duration
-	// FanIn is the size of the next combines.
-	FanIn int
-}
 
 // Knows reports whether the policy can tell yet if a job is held. A new leader must first hear from the directory.
 func (p *Policy) Knows(j kernel.JobView) bool {
@@ -57,19 +18,19 @@ func (p *Policy) Knows(j kernel.JobView) bool {
 }
 
 // Progress describes a job, unless it has ended.
-func (p *Policy) Progress(j kernel.JobView) (_ Progress, live bool) {
+func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	r, now := p.numbered[j.Number()], p.fleet.now
 	if r == nil || j.Ended() {
-		return Progress{}, false
+		return job.Progress{}, false
 	}
-	g := Progress{
+	g := job.Progress{
 		Note: r.note, Hold: holdOf(r), Parked: len(r.retries.parked), Cause: commonestCause(r),
-		NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.supply.isCutOff(now),
+		NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
 		SinceGrant: now - r.grantedAt, Awaited: r.awaited, Late: r.late, Recalled: len(r.retries.recalls),
-		Flow: Flow{
-			Timed: r.timed(), GroupRate: r.results.rate, CombineRate: r.combineResults.rate,
-			GroupTime: r.meanTask(), LongGroupTime: r.long, CombineTime: seconds(r.combineTime.mean),
-			FreshFor: p.market.lastsFor(r, func(r *run) float64 { return r.results.rate }), SinceFresh: now - r.window.drawnAt, FanIn: r.combiner.fanIn,
+		Flow: job.Flow{
+			Timed: r.timed(), GroupRate: r.results.PerSecond, CombineRate: r.combineResults.PerSecond,
+			GroupTime: r.meanTask(), LongGroupTime: r.long, CombineTime: seconds(r.combineTime.Value),
+			FreshFor: p.market.lastsFor(r), SinceFresh: now - r.drawnAt, FanIn: r.combiner.fanIn,
 		},
 	}
 	g.Note.OpenedMs, g.Flow.Timed = cmp.Or(g.Note.OpenedMs, p.wallMs), g.Flow.Timed && g.Flow.FreshFor != never

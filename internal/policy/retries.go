@@ -21,18 +21,15 @@ const (
 
 // retries finds a task the votes that it lacks: from new readers, or from the owners who have paid for it and left it undone.
 type retries struct {
-	job      *liveJob
-	fleet    *fleet
-	board    *switchboard
+	setting
 	tasks    *tasks
 	budget   *budget
 	combiner *combiner
 	lots     *lots
 
-	// retrying has the tasks that have been given further cards (true), or wait in line for them (false).
+	// retrying has the tasks that have been given further cards, and waiting those that wait for a place among them.
 	retrying map[ident.Task]bool
-	line     []ident.Task
-	active   int
+	waiting  []ident.Task
 	// parked has the tasks that have used their tries, or have gone wrong for every owner who could try them.
 	parked map[ident.Task]bool
 	// recalls has the calls that ask an owner to take a task up again.
@@ -71,7 +68,12 @@ func (r *retries) recall(id ident.Task, e ident.Enrollment) {
 func (r *retries) review(id ident.Task) {
 	j, s, state := r.job, r.job.Standing(id), r.tasks.state(id)
 	r.lots.follow(id, s.Extra)
-	if r.pruneRecalls(id); !s.Verdict.NeedsWork() {
+	if calls := r.board.keep(r.recalls[id], func(c *call) bool { return j.Awaits(c.owner, id) }); len(calls) > 0 {
+		r.recalls[id] = calls
+	} else {
+		delete(r.recalls, id)
+	}
+	if !s.Verdict.NeedsWork() {
 		r.settle(id, s.Verdict)
 		return
 	}
@@ -105,29 +107,24 @@ func (r *retries) unmanned(id ident.Task, s *kernel.Standing) int {
 	return s.Lacking - int(r.tasks.state(id).awaited) - s.Fresh - len(r.recalls[id])
 }
 
-func (r *retries) pruneRecalls(id ident.Task) {
-	calls := slices.DeleteFunc(r.recalls[id], func(c *call) bool {
-		if !r.job.Awaits(c.owner, id) {
-			c.hangUp()
-		}
-		return !c.stands(r.fleet.now)
-	})
-	if r.recalls[id] = calls; len(calls) == 0 {
-		delete(r.recalls, id)
-	}
-}
-
 // newReaders counts, up to most, the further readers that a task could have. A group must leave enough owners who have not read it
 // to combine it, and a combine that can be cut up finds readers for its parts.
 func (r *retries) newReaders(id ident.Task, s *kernel.Standing, most int) int {
-	if r.combiner.canSplit(r.fleet, id) {
+	if r.combiner.canSplit(id) {
 		return most
 	}
 	spokenFor := s.Fresh
 	if r.job.terms.Combine && !id.IsCombine() && s.Verdict == kernel.Open {
 		spokenFor += r.job.terms.Quorum()
 	}
-	return max(0, r.fleet.countTakers(r.fleet.reachable, r.job, id, spokenFor+most)-spokenFor)
+	return max(0, r.countTakers(r.fleet.reachable, id, spokenFor+most)-spokenFor)
+}
+
+// canSpareReader reports whether a task could have a copy. Copies must not use up its readers, which would park it while machines still work on it.
+func (r *retries) canSpareReader(id ident.Task) bool {
+	s := r.job.Standing(id)
+	wanted := max(1, r.unmanned(id, &s)+1)
+	return s.Readers+wanted+r.job.terms.Quorum() <= r.mostReaders() && r.newReaders(id, &s, wanted) == wanted
 }
 
 // recallNeeded is the rule for few owners: one that a task cannot do without is called for as long as it is known,
@@ -159,36 +156,30 @@ func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) i
 
 // hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room.
 func (r *retries) hasRunOutOfOwners(id ident.Task) bool {
-	j, f, s := r.job, r.fleet, r.tasks.state(id)
-	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(f, id) && f.countTakers(f.known, j, id, 1) == 0 &&
-		slices.ContainsFunc(f.reachable, func(e ident.Enrollment) bool { return j.Room(e) > 0 })
+	f, s := r.fleet, r.tasks.state(id)
+	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && r.countTakers(f.known, id, 1) == 0 &&
+		slices.ContainsFunc(f.reachable, r.hasRoom)
 }
 
 // admit lets a few tasks at a time go through their readers, so that a broken function shows before it has burnt the budget.
 func (r *retries) admit(id ident.Task) bool {
-	active, known := r.retrying[id]
-	switch {
-	case active:
-	case r.hasPlace():
-		r.retrying[id], active = true, true
-		r.active++
-	case !known:
-		r.retrying[id], r.line = false, append(r.line, id)
+	if s := r.tasks.state(id); r.retrying[id] || r.hasPlace() {
+		r.retrying[id] = true
+	} else if !s.queued {
+		s.queued, r.waiting = true, append(r.waiting, id)
 	}
-	return active
+	return r.retrying[id]
 }
 
-func (r *retries) hasPlace() bool { return r.active < firstRetries+r.sound() || r.job.note.Tolerated }
+func (r *retries) hasPlace() bool {
+	return len(r.retrying) < firstRetries+r.sound() || r.job.note.Tolerated
+}
 
-// advance lets in those that wait in line, and looks again at the tasks whose recalls have run out.
-func (r *retries) advance() {
-	for len(r.line) > 0 && r.hasPlace() {
-		id := r.line[0]
-		r.line = r.line[1:]
-		if active, known := r.retrying[id]; known && !active {
-			delete(r.retrying, id)
-			r.review(id)
-		}
+// reviewWaiting lets in those that wait, and looks again at the tasks whose recalls have run out.
+func (r *retries) reviewWaiting() {
+	for ; len(r.waiting) > 0 && r.hasPlace(); r.waiting = r.waiting[1:] {
+		r.tasks.state(r.waiting[0]).queued = false
+		r.review(r.waiting[0])
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.recalls)) {
 		if slices.ContainsFunc(r.recalls[id], func(c *call) bool { return !c.stands(r.fleet.now) }) {
@@ -200,7 +191,7 @@ func (r *retries) advance() {
 // recallsReachable reports whether any owner that is asked to try again is there.
 func (r *retries) recallsReachable() bool {
 	for _, calls := range r.recalls {
-		if slices.ContainsFunc(calls, func(c *call) bool { return r.fleet.isReachable(c.owner) }) {
+		if slices.ContainsFunc(calls, func(c *call) bool { return r.fleet.isThere(c.owner) }) {
 			return true
 		}
 	}
@@ -208,20 +199,13 @@ func (r *retries) recallsReachable() bool {
 }
 
 func (r *retries) park(id ident.Task) {
-	r.leave(id)
-	r.parked[id] = true
-}
-
-func (r *retries) leave(id ident.Task) {
-	if r.retrying[id] {
-		r.active--
-	}
 	delete(r.retrying, id)
+	r.parked[id] = true
 }
 
 // settle forgets a task that needs no more work.
 func (r *retries) settle(id ident.Task, verdict kernel.Verdict) {
-	r.leave(id)
+	delete(r.retrying, id)
 	delete(r.parked, id)
 	delete(r.tasks.laterVotes, id)
 	if verdict == kernel.Retired && id.IsCombine() {

@@ -15,8 +15,6 @@ type run struct {
 	combiner combiner
 	lots     lots
 	retries  retries
-	copies   copies
-	supply   supply
 	dataWait dataWait
 
 	// admitted is set once the ledger can make the job's keys, and surveyed once this leader has held it against the whole fleet.
@@ -24,8 +22,6 @@ type run struct {
 	// stalled jobs have work that no reachable owner may take. grantedAt is when a task was last given out.
 	stalled   bool
 	grantedAt Moment
-	// effort is how many more owners its lots may look at before the next survey.
-	effort int
 	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.
 	scanned, scanEnd ident.Task
 
@@ -39,20 +35,15 @@ type run struct {
 }
 
 func newRun(j *liveJob, f *fleet, board *switchboard) *run {
-	r := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}
-	r.tasks = tasks{job: j, laterVotes: map[ident.Task][]vote{}}
-	r.window = window{job: j, drawnAt: f.now}
-	r.budget = budget{job: j, fleet: f}
-	r.combiner = combiner{job: j, tasks: &r.tasks}
-	r.lots = lots{
-		job: j, fleet: f, board: board, window: &r.window, budget: &r.budget, combiner: &r.combiner,
-		entrants: entrants{job: j, fleet: f}, byTask: map[ident.Task]*lot{},
-	}
+	r, s := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}, setting{j, f, board}
+	r.drawnAt, r.measuredAt = f.now, f.now
+	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}}, window{setting: s}, budget{setting: s}
+	r.combiner = combiner{setting: s, tasks: &r.tasks}
+	r.lots = lots{entrants: entrants{setting: s}, budget: &r.budget, combiner: &r.combiner, byTask: map[ident.Task]*lot{}}
 	r.retries = retries{
-		job: j, fleet: f, board: board, tasks: &r.tasks, budget: &r.budget, combiner: &r.combiner, lots: &r.lots,
+		setting: s, tasks: &r.tasks, budget: &r.budget, combiner: &r.combiner, lots: &r.lots,
 		retrying: map[ident.Task]bool{}, parked: map[ident.Task]bool{}, recalls: map[ident.Task][]*call{},
 	}
-	r.copies = copies{job: j, tasks: &r.tasks, budget: &r.budget, retries: &r.retries}
 	_, frontier := j.Window()
 	r.scanEnd = ident.GroupTask(max(frontier, j.Counts().Combines))
 	if _, most := j.Tickets(); most != tickets {
@@ -68,52 +59,48 @@ func (r *run) isWilling() bool {
 
 // freshOnOffer is none while tasks wait in line to be retried, since the function may be broken.
 func (r *run) freshOnOffer() int {
-	if !r.isWilling() || len(r.retries.line) > 0 {
+	if !r.isWilling() || len(r.retries.waiting) > 0 {
 		return 0
 	}
 	return r.window.cardsOnOffer()
 }
 
-// survey applies the rules that go by time and by the fleet. It reports whether the job's limit has changed, or its allowances grown.
-func (r *run) survey(dealing bool, effort int) (newLimit, widened bool) {
+// survey applies the rules that go by time and by the fleet. It reports whether the owners' allowances have grown.
+func (r *run) survey(dealing bool, effort int) (widened bool) {
 	now := r.fleet.now
 	dealing = dealing && r.isWilling()
-	// Only a grant ends a stall, which spares a job that is held a pass over the owners.
-	r.stalled = dealing && now-r.grantedAt >= slack && !r.supply.isCutOff(now) && (r.stalled || r.lacksTakers())
+	r.stalled = dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && r.lacksTakers()
 	r.budget.countShortage(r.stalled)
-	newLimit = r.budget.weigh(r.stalled)
-	r.combiner.chooseFanIn(r.budget.readers, r.budget.room)
-	widened = r.window.resize(r.fleet) || r.dataWait.count(r.fleet, r.liveJob)
-	r.retries.advance()
-	if r.stalled {
-		effort = ownersPerSurvey // it may be so for days
+	r.budget.weigh(r.stalled)
+	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
+	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
+	switch {
+	case !dealing:
+		effort = 0
+	case r.stalled:
+		effort = ownersPerSurvey
 	}
-	r.effort = min(r.effort, 0) + effort
-	if r.lots.forgetCounts(); dealing {
-		r.lots.chase(len(r.retries.line) > 0)
-		r.drawLots(&r.lots.queue)
-		r.drawLots(&r.lots.putOff)
-	}
-	return newLimit, widened
-}
-
-// lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like a stall. A job that is being uploaded gains room.
-func (r *run) lacksTakers() bool {
-	fresh := r.Cards() > 0 && len(r.retries.line) == 0
-	return r.uploaded() && (fresh || r.lots.blocked > 0 || len(r.retries.recalls) > 0) &&
-		!r.lots.haveTakers() && !r.retries.recallsReachable() && (!fresh || !r.window.hasTaker(r.fleet))
-}
-
-func (r *run) drawLots(list *[]*lot) {
-	for _, task := range r.lots.drawFrom(list, &r.effort) {
+	for _, task := range r.lots.tend(effort, r.ending() || len(r.retries.waiting) > 0) {
 		r.retries.review(task)
 	}
+	r.retries.reviewWaiting()
+	return widened
 }
 
-// scan takes up so many of an earlier leader's tasks, a part at a time so that dealing need not wait for it.
-func (r *run) scan(most int) {
+func (r *run) formCombines() { r.combiner.form(len(r.retries.parked) + r.late) }
+
+// lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like a stall.
+// For fresh cards only a grant or a new limit ends one, which spares a pass over the owners. A job that is being uploaded gains room.
+func (r *run) lacksTakers() bool {
+	fresh := r.Cards() > 0 && len(r.retries.waiting) == 0
+	return r.uploaded() && (fresh || len(r.lots.byTask) > 0 || len(r.retries.recalls) > 0) &&
+		r.lots.inStage[untakeable] == len(r.lots.byTask) && !r.retries.recallsReachable() && (!fresh || r.stalled || !r.window.hasTaker())
+}
+
+// scan takes up an earlier leader's tasks, a part at a time so that dealing need not wait for it.
+func (r *run) scan() {
 	_, frontier := r.Window()
-	for end := min(r.scanEnd, r.scanned+ident.Task(most)); r.scanned < end; r.scanned++ {
+	for end := min(r.scanEnd, r.scanned+mostEffort); r.scanned < end; r.scanned++ {
 		id := r.scanned
 		if id.IsCombine() && id.Index() >= r.Counts().Combines || !id.IsCombine() && id.Index() >= frontier {
 			continue

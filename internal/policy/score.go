@@ -24,9 +24,6 @@ type score struct {
 }
 
 func (s *score) at(now Moment) float32 {
-	if s.faults == 0 {
-		return 0
-	}
 	return s.faults * float32(math.Exp2(-float64(now-s.faultAt)/float64(scoreHalfLife)))
 }
 

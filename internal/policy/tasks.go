@@ -22,11 +22,12 @@ type tasks struct {
 type taskState struct {
 	firstVote vote
 	// awaited counts the attempts that are waited for, failures those that failed, and copies those that were dealt again for being late.
-	awaited, failures, copies uint8
+	// Of those, farCopies were charged to that budget.
+	awaited, failures, copies, farCopies uint8
 	// pooled groups have been put with others for a combine, and pooled combines have had their groups put back.
 	pooled bool
-	// troubled is set once an attempt has failed, or two have disagreed.
-	troubled bool
+	// troubled is set once an attempt has failed, or two have disagreed, and queued while it waits to be retried.
+	troubled, queued bool
 	// tracked is set once a rule has the task on record, and so must hear of its every change.
 	tracked bool
 }
@@ -86,7 +87,7 @@ func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
 			m.confirmed++
 			m.score.credit()
 			if worked := time.Duration(v.workedMicros) * time.Microsecond; id.IsCombine() {
-				t.job.combineTime.add(worked.Seconds())
+				t.job.combineTime.Add(worked.Seconds())
 			} else {
 				t.job.timeGroup(worked, m.pace)
 			}

@@ -17,12 +17,15 @@ type Conditions struct {
 	Wall time.Time
 	// Serving is false while machines cannot get their input. Reports are taken, but nothing is dealt.
 	Serving bool
+	// Placers counts those that are connected.
+	Placers int
 }
 
 // Plan returns the commands that begin an entry, which are valid until the next call, and decides each ask's turn.
 // If the entry then fails to commit, the policy is spent, and a new one must take its place.
 func (p *Policy) Plan(c Conditions, asks []*Ask) kernel.Commands {
 	p.fleet.now, p.wallMs, p.serving = p.fleet.now+c.Elapsed, c.Wall.UnixMilli(), c.Serving
+	p.market.placers = max(1, c.Placers)
 	p.tick()
 	p.given, p.commands = p.commands, p.given.Reset()
 	if p.mayDeal() {
@@ -83,9 +86,12 @@ func (p *Policy) hearReports(a *Ask, m *machine) {
 
 // hearOfDelays takes the placer's word on input, and the machine's on whether it has reported on all that it knows of.
 func (p *Policy) hearOfDelays(a *Ask, m *machine, drained bool) {
+	if a.InputDelay > slack {
+		p.watch.crowdedUntil = p.fleet.now + silentAfter
+	}
 	for _, id := range a.Unserved {
 		if r := p.runOf(id); r != nil {
-			r.supply.noteRefusal(p.fleet.now)
+			r.refusedUntil = p.fleet.now + silentAfter
 		}
 	}
 	for i := range m.held {
@@ -105,11 +111,11 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || h != nil && !h.reported {
 			return false
 		}
-		if c.deck == kernel.Won && a.Request.Idle == 0 && p.fleet.isStuck(m) {
+		if c.deck == kernel.Won && (a.Request.Idle == 0 && p.fleet.isStuck(m) || p.board.hopesForBetter(c, m)) {
 			return false
 		}
 		if c.deck == kernel.Won && !r.MayDraw(a.Enrollment, c.task) {
-			c.hangUp()
+			c.until = 0
 			return false
 		}
 		a.offer(kernel.Offer{Job: r.Number(), Deck: c.deck, N: 1, Task: c.task})

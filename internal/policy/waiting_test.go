@@ -233,3 +233,17 @@ func TestTheForecastCoversTheCombines(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoteThatDisagreesWithOneUnderAnEarlierLeaderIsRetried(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	all := f.enroll(8, 1)
+	away(f, all[2:], true)
+	all[1].speed = 0.02
+	f.misbehave(all[:1], 1, lie)
+	j := f.submit(terms(1, 1))
+	f.runFor(2 * time.Second)
+	away(f, all[2:], false)
+	f.failOver()
+	f.finish(j, time.Minute)
+}

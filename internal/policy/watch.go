@@ -16,6 +16,8 @@ type watch struct {
 	board *switchboard
 	// due has each such machine once, in the order in which they are next looked at.
 	due []watched
+	// Until crowdedUntil the placers have lately said that input waits, so no delay is far off.
+	crowdedUntil Moment
 }
 
 type watched struct {
@@ -42,15 +44,16 @@ func (w *watch) lookAround(runs map[uint32]*run) {
 			if h.job.over || h.stage == writtenOff {
 				continue
 			}
-			switch w.keepEyeOn(id, m); {
+			w.keepEyeOn(id, m)
+			switch late := w.lateness(m, h); {
 			case h.reported:
 			case dead:
 				w.giveUpOn(runs[h.job.Number()], h)
 			case w.isKeptTooLong(m, h):
 				m.score.fault(f.now)
 				w.giveUpOn(runs[h.job.Number()], h)
-			case w.isLate(m, h):
-				w.relieve(runs[h.job.Number()], m, h)
+			case late > 0 && h.job.Verdict(h.task).NeedsWork():
+				w.relieve(runs[h.job.Number()], m, h, late >= farOff && f.now >= w.crowdedUntil)
 			default:
 				h.moveTo(onTime)
 			}
@@ -74,40 +77,45 @@ func (w *watch) isKeptTooLong(m *machine, h *holding) bool {
 	return h.neglected || age > 2*limit+h.queuedFor+h.job.longTask(m.pace)
 }
 
-// isAbandoned allows for a machine's saying that it has no work before the task has reached it.
-func (w *watch) isAbandoned(m *machine, h *holding) bool {
-	return h.neglected && w.fleet.now-h.dealtAt > h.inputDelay+slack || w.fleet.isSilent(m)
-}
-
-// isLate judges by the job's times only once most attempts have come back, since the quickest come back first.
-func (w *watch) isLate(m *machine, h *holding) bool {
-	j := h.job
+// lateness is how many times over an attempt has had the time that it may take. One that is abandoned is far off at once.
+// The job's times count only once most attempts have come back, since the quickest come back first.
+func (w *watch) lateness(m *machine, h *holding) int {
+	j, age := h.job, w.fleet.now-h.dealtAt-h.inputDelay
+	// A machine may say that it has no work before the task has reached it.
+	if w.fleet.isSilent(m) || h.neglected && age > beat {
+		return farOff
+	}
+	if !j.timed() {
+		return 0
+	}
 	allowed := j.long + slack
 	if !j.ending() {
-		allowed += exchange.StillEvery // its result may be waiting to share a request
+		allowed += exchange.StillEvery // its result may be waiting to share a message
 	}
 	// After a round of copies the cause is likely the task.
 	for range int(h.copies) / j.terms.Quorum() {
 		allowed = min(allowed*farOff, never/farOff)
 	}
-	slow := j.timed() && w.fleet.now-h.dealtAt-h.inputDelay-h.queuedFor >= allowed
-	return (slow || w.isAbandoned(m, h)) && j.Verdict(h.task).NeedsWork() // last, since it is a miss in the cache
+	return int((age - h.queuedFor) / allowed)
 }
 
-// relieve acts on a late attempt only once its job has little else to do. One that is abandoned goes first to its owner's
+// relieve acts on a late attempt only once its job has little else to do. If its machine is away it goes first to its owner's
 // other machines, which is free. Otherwise it is copied, which spends budget for good.
-func (w *watch) relieve(r *run, m *machine, h *holding) {
-	f, abandoned := w.fleet, w.isAbandoned(m, h)
-	if h.stage == onTime {
-		h.moveTo(overdue)
-	}
+func (w *watch) relieve(r *run, m *machine, h *holding, farOverdue bool) {
+	f, state := w.fleet, r.tasks.state(h.task)
 	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
-	switch {
-	case !r.ending() || !abandoned && r.freshFor > slack || f.now < h.relayedUntil:
-	case abandoned && h.relayedUntil == 0 && f.anyMachine(m.enrollment, sibling):
+	switch h.moveTo(overdue); {
+	case !r.ending() || !farOverdue && r.freshFor > slack || f.now < h.relayedUntil:
+	case farOverdue && (h.neglected || f.isSilent(m)) && h.relayedUntil == 0 && f.anyMachine(m.enrollment, sibling):
 		h.relayedUntil = f.now + slack
 		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.relayedUntil})
-	case r.copies.afford(h.task):
+	case r.budget.spare <= 0 || !r.retries.canSpareReader(h.task):
+	case farOverdue && (m.gone || h.neglected) && r.budget.spend(h.task), // these are no guess from a delay
+		!farOverdue && r.budget.copyAgainst(&r.budget.overdueCopies, h.task):
+		state.copies++
+		w.giveUpOn(r, h)
+	case farOverdue && r.budget.copyAgainst(&r.budget.farCopies, h.task):
+		state.copies, state.farCopies = state.copies+1, state.farCopies+1
 		w.giveUpOn(r, h)
 	}
 }

@@ -22,15 +22,15 @@ const (
 // while one chosen group was in the window. With it, that group is in the window for one window's accrual,
 // on top of at most one saved up: twice the owner's fair chance, in whatever order machines ask.
 type window struct {
-	job *liveJob
+	setting
 	// paidUntil is indexed by owner. It is the count of cards drawn by which the owner will have earned all that it has taken.
 	paidUntil []uint32
 	// These are as of the start of the entry. cost is zero if the window is the whole job.
 	drawn, cost, saved, advance uint32
 	// promised counts the fresh cards that are offered in entries on their way.
 	promised int
-	// drawnAt is when a fresh card was last drawn, and checkedAt when the owners' allowances were last looked over.
-	drawnAt, checkedAt Moment
+	// checkedAt is when the owners' allowances were last looked over.
+	checkedAt Moment
 }
 
 // lump is the least that an owner who wants more is given at once.
@@ -56,17 +56,17 @@ func (w *window) cardsOnOffer() int {
 }
 
 // resize keeps the window as narrow as lets the owners draw, and reports whether it gave them more allowance.
-func (w *window) resize(f *fleet) (widened bool) {
-	j, cards := w.job, uint64(w.size())
+func (w *window) resize() (widened bool) {
+	j, f, cards := w.job, w.fleet, uint64(w.size())
 	switch wanted := w.wantedSize(); {
 	case j.Limit() == 0:
-		w.drawnAt = f.now
+		j.drawnAt = f.now
 		return false
 	case cards < wanted:
 		cards = wanted
-	case w.isStuck(f):
+	case w.isExhausted():
 		cards, widened = min(2*cards, j.freshCards()), true
-		w.saved, w.drawnAt = uint32(cards), f.now
+		w.saved, j.drawnAt = uint32(cards), f.now
 	default:
 		return false
 	}
@@ -80,17 +80,17 @@ func (w *window) wantedSize() uint64 {
 	return min(whole, max(min(max(usualBurst*w.cardCost(), leastWindow), fitting), w.cardCost(), narrowestWindow))
 }
 
-// isStuck reports whether nothing is drawn because most of the owners who could draw have used their allowance.
+// isExhausted reports whether nothing is drawn because most of the owners who could draw have used their allowance.
 // Who has asked does not count, since the placers choose that, and under overload they let few ask.
-func (w *window) isStuck(f *fleet) bool {
-	j := w.job
-	if w.cost == 0 || j.Cards() == 0 || f.now-max(w.drawnAt, w.checkedAt) < beat+2*j.long {
+func (w *window) isExhausted() bool {
+	j, f := w.job, w.fleet
+	if w.cost == 0 || j.Cards() == 0 || f.now-max(j.drawnAt, w.checkedAt) < beat+2*j.long {
 		return false
 	}
 	w.checkedAt = f.now
 	var able, spent int
 	for _, owner := range f.reachable {
-		if j.Room(owner) > 0 && f.isUseful(owner, j) {
+		if j.Room(owner) > 0 && w.isUseful(owner) {
 			if able++; w.allowance(owner) == 0 {
 				spent++
 			}
@@ -139,10 +139,10 @@ func (w *window) promise(owner ident.Enrollment, cards int) {
 }
 
 // hasTaker reports whether a reachable owner could take a fresh card, if it had the allowance.
-func (w *window) hasTaker(f *fleet) bool {
+func (w *window) hasTaker() bool {
 	j := w.job
-	for _, owner := range f.reachable {
-		if j.Room(owner) == 0 || !f.isUseful(owner, j) {
+	for _, owner := range w.fleet.reachable {
+		if j.Room(owner) == 0 || !w.isUseful(owner) {
 			continue
 		}
 		_, group := j.Window()

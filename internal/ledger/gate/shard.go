@@ -159,8 +159,8 @@ type flight struct {
 
 func (s *Shard) propose() {
 	f := &flight{load: s.queue.take(), began: time.Now()}
-	conditions := policy.Conditions{Wall: f.began, Serving: s.gate.config.BlobsUp()}
-	if conditions.Serving && s.gate.Placers() > 0 {
+	conditions := policy.Conditions{Wall: f.began, Serving: s.gate.config.BlobsUp(), Placers: s.gate.Placers()}
+	if conditions.Serving && conditions.Placers > 0 {
 		conditions.Elapsed = min(f.began.Sub(s.proposed), maxElapsed)
 	}
 	for _, b := range f.batches {

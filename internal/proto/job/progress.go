@@ -1,0 +1,56 @@
+package job
+
+import (
+	"time"
+
+	"capline/internal/proto/exchange"
+)
+
+// Progress is what a shard's policy knows of a job that has not ended, beyond the kernel's record. Package jobstatus puts it into words.
+type Progress struct {
+	Note Note
+	// Hold is the policy's own, if any. A job that the kernel has stopped has none.
+	Hold Hold
+	// Shortage is set with HoldOwners.
+	Shortage Shortage
+	// Parked counts those tasks, and ParkedLack the most owners that one of them has cards for.
+	Parked, ParkedLack int
+	// Cause is what has most often gone wrong under this leader.
+	Cause exchange.Failure
+
+	// These each keep it from dealing.
+	NoStore, NoDirectory, NoKey, NoInput bool
+	// While it waits for owners to fetch its data, so many have it, and so many must.
+	HaveData, NeedData int
+	// SinceGrant is how long ago a task was given out.
+	SinceGrant time.Duration
+	// Awaited counts the attempts that are waited for, and Late those that are overdue. Recalled counts the tasks that wait for one owner.
+	Awaited, Late, Recalled int
+
+	Flow Flow
+}
+
+// Flow is how fast a job moves, and what it has left.
+type Flow struct {
+	// Timed tells that most attempts have come back, so that these figures are not just those of the quickest.
+	Timed bool
+	// The rates are results a second, of late.
+	GroupRate, CombineRate float64
+	// CombineTime is zero until a combine has been accepted.
+	GroupTime, LongGroupTime, CombineTime time.Duration
+	// FreshFor is how long the fresh cards will last, and SinceFresh how long ago one was drawn.
+	FreshFor, SinceFresh time.Duration
+	// FanIn is the size of the next combines.
+	FanIn int
+}
+
+// A Shortage is why a job lacks owners.
+type Shortage struct {
+	// Hopeless tells that even all the Known owners are too few. The figures are then theirs, at the highest limit.
+	// Otherwise they are the reachable owners', at the present one, less those who are Unfit.
+	Hopeless     bool
+	Known, Unfit int
+	Limit        uint32
+	// The job needs Reads. The owners have Room, of which KeptBack is so that every group finds different readers.
+	Reads, Room, KeptBack int64
+}
