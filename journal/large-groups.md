@@ -48,4 +48,4 @@ Groups under about 5 KB have the window that they had.
 
 ## What is left
 The jobs still take 1.7 and 2.7 times the floor. The floor leaves out the uploads: the two small jobs of `mixed-bytes` share 20 Mbit/s, and by estimate need about 70 s to upload, against a floor of 63.
-Kept records are on Go's heap, so a placer's peak is above its cache: 299 MiB with 128 on `mixed-bytes`, where it was 456.
+Kept records are on Go's heap, so a placer's peak is above its cache: 299 MiB with 128 on `mixed-bytes`, and 502 with the wide window.

@@ -123,9 +123,9 @@ func TestReliefDoublesAndIsShortAgainOnceTheKeeperHasLongDoneWell(t *testing.T) 
 			didWell, want := step[0]*time.Second, step[1]*time.Second
 			time.Sleep(didWell)
 			p.Relieve()
-			time.Sleep(want - 1)
+			time.Sleep(want - time.Nanosecond)
 			wasOut := p.isOut()
-			if time.Sleep(1); !wasOut || p.isOut() {
+			if time.Sleep(time.Nanosecond); !wasOut || p.isOut() {
 				t.Errorf("after %v of loans the relief is %v, not %v", didWell, p.relief, want)
 			}
 		}
