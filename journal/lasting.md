@@ -51,7 +51,8 @@ That alone is unsafe: `59ac79b` would take its part for the whole, and rerun doc
 piece in the old format, after a gap. `59ac79b` then stays closed until it is given `--register-lost`, which forbids those reruns.
 
 ## Tested
-The simulator restores one run in six. With the reservation switched off it failed at seed 58, and without the archive's wait at seed 25.
+The simulator restores one run in six. With the reservation switched off it failed at seed 56, and without the archive's wait at seed 74.
+That second bug needs a newly invited owner to work on a job that then ends, which 300 seeds once missed. So such runs now submit a job just before the restore.
 Its older check that no key leaves after a rollback counted keys from *before* the disks were copied. That had been harmless while idle logs kept growing.
 
 ## What is left

@@ -68,6 +68,8 @@ func (w *world) sealJobs() {
 		j := &job{submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
 		if w.cast.Jobs[i].Name == afterClass {
 			j.after, j.submitAt = true, w.plan.storm
+		} else if w.cast.Jobs[i].Name == eveClass {
+			j.submitAt = w.plan.storm
 		} else if dice.IntN(10) == 0 {
 			j.cancelAfter = between(dice, time.Second, w.plan.storm/2)
 		}

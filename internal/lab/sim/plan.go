@@ -27,6 +27,9 @@ const reserveClass = "reserve"
 // afterClass is the job that is submitted once the storm is over.
 const afterClass = "after"
 
+// eveClass is the job that is submitted just before a restore, for the last owners who are invited to work on.
+const eveClass = "eve"
+
 // A plan is the part of a run that its seed fixes, beside the faults and the operator's acts.
 type plan struct {
 	seed   uint64
@@ -82,6 +85,12 @@ func newPlan(seed uint64) plan {
 		class.WorkMs = scenario.Range{Low: 50, High: pick[float64](dice, 100, 600, 1500)}
 		p.file.Jobs = append(p.file.Jobs, class)
 	}
+	overload := p.dice(streamOverload).IntN(20) == 0
+	if p.ending == allRestored && !overload {
+		eve := scenario.NewJobClass(eveClass, scenario.Exactly(24))
+		eve.Cap, eve.WorkMs = 1, scenario.Range{Low: 200, High: 600}
+		p.file.Jobs = append(p.file.Jobs, eve)
+	}
 	if p.ending != allRolledBack {
 		last := scenario.NewJobClass(afterClass, scenario.Exactly(4))
 		last.Cap = 1
@@ -90,7 +99,7 @@ func newPlan(seed uint64) plan {
 	if p.dreamer = dice.IntN(size[0]); dice.IntN(5) == 0 {
 		p.clockOff = pick(dice, clockErrors...)
 	}
-	if p.dice(streamOverload).IntN(20) == 0 {
+	if overload {
 		p.onlyOverload()
 	}
 	return p

@@ -20,6 +20,9 @@ type change struct{ file, sound, planted string }
 
 const core = "ledger/replica/internal/core/"
 
+// unguarded leaves a bug to the checker, where the kernel would stop at it first.
+var unguarded = change{"kernel/kernel.go", "if !holds {", "@ if BUG { return };"}
+
 var bugs = []bug{
 	// The early answer is just what the entry will give if it commits, so only a fault can show it up.
 	{"keys leave before their entry commits", "charged first:|cap:", []change{
@@ -76,13 +79,13 @@ var bugs = []bug{
 		{"ledger/control/uploads.go", "if now, agreed := s.Clock.Now(); agreed {", "@ if BUG { now.Earliest = s.Clock.Own() }"},
 	}},
 	{"retries are not charged", "cap:|audit:", []change{
-		{"kernel/deal.go", "j.accounts[owner] += charge", "if !BUG || from != Retries { @ }"},
+		{"kernel/deal.go", "j.accounts[owner] += charge", "if !BUG || from != Won { @ }"}, unguarded,
 	}},
 	{"a result is accepted unchecked", "independence:", []change{
-		{"kernel/judge.go", "lacking := j.terms().Quorum()", "@; if BUG { lacking-- }"},
+		{"kernel/judge.go", "lacking := j.terms().Quorum()", "@; if BUG { lacking-- }"}, unguarded,
 	}},
 	{"a task that went wrong is never dealt again", "progress:", []change{
-		{"policy/retries.go", "if cards == 0 && s.Extra == 0 {", "if BUG || cards == 0 && s.Extra == 0 {"},
+		{"policy/retries.go", "if delete(r.parked, id); cards == 0 && s.Extra == 0 {", "if delete(r.parked, id); BUG || cards == 0 && s.Extra == 0 {"},
 	}},
 }
 

@@ -40,7 +40,7 @@ func (w *world) restoreAll(stopFollowing func()) {
 	dice := w.plan.dice(streamRestores)
 	w.backingUp.Wait()
 	for range pick(dice, 1, 1, 2) {
-		time.Sleep(between(dice, 0, 6*time.Second))
+		time.Sleep(between(dice, 0, pick(dice, time.Second, time.Second, 6*time.Second)))
 		undo := []func(){}
 		if dice.IntN(4) > 0 {
 			w.note("registers refused before a restore", "")
