@@ -56,19 +56,20 @@ func (j *Job) keepData(data Data, before *Job) error {
 
 // data returns the file that the job's terms pin, if they pin one. It reads that once.
 func (j *Job) data() (Data, error) {
-	pinned := Data{Path: j.path(dataFile), Data: j.record.Terms.Function.Data}
+	pinned := j.record.Terms.Function.Data
 	if pinned.IsZero() {
 		return Data{}, nil
+	} else if checked := j.checkedData.Load(); checked != nil {
+		return *checked, nil
 	}
-	if !j.dataChecked.Load() {
-		if found, err := function.OpenData(pinned.Path); errors.Is(err, fs.ErrPermission) {
-			return Data{}, err
-		} else if found != pinned {
-			return Data{}, damagedFile(pinned.Path)
-		}
-		j.dataChecked.Store(true)
+	found, err := function.OpenData(j.path(dataFile))
+	if errors.Is(err, fs.ErrPermission) {
+		return Data{}, err
+	} else if err != nil || found.Data != pinned {
+		return Data{}, damagedFile(j.path(dataFile))
 	}
-	return pinned, nil
+	j.checkedData.Store(&found)
+	return found, nil
 }
 
 // uploadData sends the parts that the store lacks, so an upload that broke off carries on.
@@ -82,16 +83,12 @@ func (u *uploader) uploadData(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	_, index, err := pack.IndexData(file)
-	if err != nil {
-		return err
-	}
-	if err := u.put(ctx, pack.DataIndexes, ident.Hash(data.Index), index.Encode()); err != nil {
+	if err := u.put(ctx, pack.DataIndexes, ident.Hash(data.Index), data.PartHashes.Encode()); err != nil {
 		return err
 	}
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.SetLimit(partsAtOnce)
-	for number, hash := range index {
+	for number, hash := range data.PartHashes {
 		parts.Go(func() error {
 			if stored, err := u.send(ctx, pack.DataParts.Key(u.job.id, hash), nil); err != nil || stored == hash {
 				return err

@@ -49,7 +49,7 @@ type Job struct {
 
 	shuffleOnce sync.Once
 	places      []uint32
-	dataChecked atomic.Bool
+	checkedData atomic.Pointer[Data]
 
 	// mu guards course, which only the holder of the folder's lock changes.
 	mu     sync.Mutex

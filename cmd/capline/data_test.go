@@ -89,6 +89,14 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	if p.ok("results", "third") != p.ok("results", "second") {
 		t.Error("a rerun did not keep the data")
 	}
+	stored := func() int {
+		parts, _ := filepath.Glob(filepath.Join(p.home, "cluster", "blobs", "jobs", "*", "data-parts", "*"))
+		return len(parts)
+	}
+	before := stored()
+	if p.ok("delete", "first", "--with-reruns", "--yes"); before != 3*3 || stored() > 0 {
+		t.Errorf("the store had %d parts, and %d after the jobs were deleted", before, stored())
+	}
 	workers[3].ok("worker", "leave")
 	if left, _ := workers[3].dataFiles(); len(left) > 0 {
 		t.Errorf("%q is left", left)

@@ -18,6 +18,8 @@ const SharesData = sandbox.SharesData
 type DataFile struct {
 	Path string
 	spec.Data
+	// PartHashes is what Index is the hash of.
+	PartHashes pack.Index
 }
 
 // OpenData reads a file of data, to learn its hashes. It must not change while it is in use.
@@ -35,6 +37,6 @@ func OpenData(path string) (DataFile, error) {
 		return DataFile{}, err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	data, _, err := pack.IndexData(file)
-	return DataFile{path, data}, err
+	data, index, err := pack.IndexData(file)
+	return DataFile{path, data, index}, err
 }
