@@ -13,7 +13,7 @@ On a tenth of `real-fleet` only 27% of turns both reported and drew, and 24% did
 | A bid that stands at one shard's leader | Not built. A large owner's allowance spreads it over every job, and a small job needs owners who stand elsewhere. |
 | **A bid that stands at the placer, and that any shard can open** | Chosen. |
 
-The plan was to land flow control on the old protocol first, and bids after. They were built together, since credit is one line in a queue of bids and was seven changes to the lottery.
+The plan was to land flow control on the old protocol first, and bids after. They were built together, since credit is one test at the head of a line of bids, where the prototype had to thread it through the whole lottery.
 So the comparison is with the release and the prototype, and not with a finished first step. The lottery is in the history at `59ac79b`, and [lottery.md](lottery.md) describes it.
 
 ## What was decided on the way

@@ -25,7 +25,7 @@ The credit moves as FAST TCP's window does, by `1 - took / prompt` for each task
 
 | | load 1 | 2 | 4 |
 |---|---|---|---|
-| bids and credit | 3,462 | 3,350 | about 500 |
+| bids and credit | 3,462 | 3,350 | about 630 |
 | a placer that is behind with its reading takes no machine, and asks for 90 s of quiet | | 4,369 | 2,176 |
 | crowded machines gather results and keep their pace; fewer pings and tries elsewhere; reading in rounds; accepting yields | 3,648 | 5,706 | 4,905 |
 
@@ -40,7 +40,7 @@ TCP's own keep-alive, which Go turns on, was sending four probes a minute each w
 
 ## A restart of every placer
 
-Ten thousand handshakes are about 10 s of processor time, or 25 s at 0.4 of a core, so little may be wasted.
+At an estimated millisecond each, ten thousand connections are 10 s of processor time, or 25 s at 0.4 of a core, so little may be wasted.
 
 | | seconds to be back at 90% |
 |---|---|
