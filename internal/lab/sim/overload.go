@@ -45,7 +45,7 @@ func (s *storm) overloadPlacers() {
 // judgeWaste holds an overload to costing only time.
 func (w *world) judgeWaste(j *job, verdict check.Verdict) {
 	w.count("jobs that met an overload", 1)
-	if keys := j.keys.Load(); keys*100 > int64(verdict.Grants)*105 {
+	if keys := j.keys.Load(); keys*100 > verdict.Grants*105 {
 		w.failf("%s: overload: %d grants took %d keys", j.Name, verdict.Grants, keys)
 	}
 	if needed := int64(j.Terms.Groups) * int64(j.Terms.Quorum()); j.groupKeys.Load() > needed+needed/20+int64(j.Terms.Quorum()) {

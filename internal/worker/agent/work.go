@@ -197,9 +197,10 @@ func (r *run) compute(space *scratch) (result []byte, _ exchange.Failure) {
 		result, err = r.program.Run(r.ctx, space.docs)
 	}
 	failure := function.FailureOf(err)
-	if failure == exchange.Disowned {
+	switch failure {
+	case exchange.Disowned:
 		r.fault = err
-	} else if failure == exchange.NoRoom {
+	case exchange.NoRoom:
 		r.agent.log.Warn("giving a task back", "job", r.task.job, "reason", err)
 	}
 	return result, failure
