@@ -57,6 +57,9 @@ type crook struct {
 	// seen is every byte that passed through, and answers every request that a ledger answered.
 	seen    []byte
 	answers []answered
+	// bids are every machine's, and deals the answers with keys that it was sent.
+	bids    map[ident.Machine][][]byte
+	deals   map[ident.Machine][]wire.Answer
 	calls   [][]byte
 	replies [][]byte
 	stolen  map[uint32][32]byte
@@ -64,6 +67,7 @@ type crook struct {
 }
 
 type answered struct {
+	Span
 	forward wire.Forward
 	verdict wire.Verdict
 }
@@ -79,6 +83,7 @@ func startCrook(ctx context.Context, r *recorder, accomplice, scapegoat owner) *
 		recorder: r, ctx: ctx, addr: listener.Addr().String(), links: r.dialLedgers(ctx, credential),
 		supply: supply.New(store, supply.Options{Log: quiet}), honest: config.Root.Client().HTTP(pki.Placer),
 		accomplice: accomplice, scapegoat: scapegoat, dice: r.dice(20), stolen: map[uint32][32]byte{}, played: map[string]int{},
+		bids: map[ident.Machine][][]byte{}, deals: map[ident.Machine][]wire.Answer{},
 	}
 	server := pki.Server{Credential: credential, HTTP: c, Logger: quiet, Protocols: map[string]pki.Protocol{wire.MachineProtocol: {Serve: c.serveMachine}}}
 	go func() { _ = server.Serve(ctx, listener) }()
@@ -119,12 +124,12 @@ func (c *crook) flipBit(data []byte) []byte {
 
 // forward tries the ledgers in turn until one gives a verdict.
 func (c *crook) forward(f wire.Forward) wire.Verdict {
-	for ; c.ctx.Err() == nil; sleep(c.ctx, 10*time.Millisecond) {
+	for sent := c.now(); c.ctx.Err() == nil; sleep(c.ctx, 10*time.Millisecond) {
 		for _, l := range c.links {
 			if verdict := l.ask(f); verdict.Status != wire.Retry {
 				c.locked(func() {
 					if c.seen = verdict.Append(f.Append(c.seen)); len(verdict.Sealed) > 0 && f.Shard != 0 {
-						c.answers = append(c.answers, answered{f, verdict})
+						c.answers = append(c.answers, answered{c.since(sent), f, verdict})
 					}
 				})
 				return verdict
@@ -166,91 +171,9 @@ func (c *crook) serveMachine(conn *tls.Conn) {
 	}
 }
 
-// serve keeps no bid. It offers each at once, and if that gets nothing asks for another.
-func (c *crook) serve(out []byte, from wire.Hello, request wire.Request, listed *[]wire.VerdictPart) []byte {
-	for _, letter := range request.Letters {
-		out = c.answer(out, from, wire.Forward{Shard: letter.Shard, Letter: letter.Sealed}, listed)
-	}
-	if f := (wire.Forward{Bid: request.Bid.Sealed}); len(f.Bid) > 0 {
-		if c.locked(func() { f.Shard = c.shard }); f.Shard != 0 {
-			out = c.answer(out, from, f, listed)
-		}
-		sleep(c.ctx, 50*time.Millisecond)
-		out = wire.KindBidAgain.Append(out)
-	}
-	return out
-}
-
-// answer keeps the parts of a verdict on a spent number in listed, since the machine then fetches what it lacks.
-func (c *crook) answer(out []byte, from wire.Hello, f wire.Forward, listed *[]wire.VerdictPart) []byte {
-	if f.Machine, f.Enrollment = from.Machine, from.Enrollment; f.Shard != 0 {
-		c.abuseRequest(f)
-	}
-	verdict := c.forward(f)
-	if len(verdict.Sealed) == 0 && verdict.Status == wire.Answered {
-		return out
-	}
-	answer := wire.Answer{Shard: f.Shard, Status: verdict.Status, Letter: len(f.Letter) > 0, Sealed: verdict.Sealed}
-	switch {
-	case verdict.Grants == 0:
-	case c.plays("hand over another's reply", 40):
-		answer.Sealed = anyOf(c, &c.answers).verdict.Sealed
-	case c.plays("alter a reply", 40):
-		answer.Sealed = c.flipBit(answer.Sealed)
-	case c.plays("claim a refusal", 40):
-		answer.Status = wire.Refused
-	case c.plays("misstate which shard dealt", 40):
-		answer.Shard = answer.Shard%2 + 1
-	case !answer.Letter && c.plays("keep a deal from its machine", 10):
-		return out
-	}
-	out = answer.Append(out)
-	for _, part := range verdict.Parts {
-		if *listed = verdict.Parts; verdict.Again {
-			break
-		}
-		for _, group := range part.Groups {
-			out = c.deliver(out, from, f.Shard, part, group)
-		}
-	}
-	return out
-}
-
 func (c *crook) deliver(out []byte, to wire.Hello, shard ident.Shard, part wire.VerdictPart, group uint32) []byte {
 	record := c.input(part, group, to.Enrollment == c.accomplice.Enrollment)
 	return (&wire.Piece{Shard: shard, Job: part.Job, Item: group, Size: uint32(len(record)), Data: record}).Append(out)
-}
-
-// abuseRequest sends a false copy of a request ahead of the true one. A ledger must refuse it.
-func (c *crook) abuseRequest(f wire.Forward) {
-	if old := anyOf(c, &c.answers); old.verdict.Sealed != nil && c.plays("replay an old request", 5) {
-		c.forward(old.forward)
-	}
-	if c.plays("say that a machine has gone", 20) {
-		for _, l := range c.links {
-			l.tell(&wire.Gone{Shard: f.Shard, Machine: f.Machine})
-		}
-	}
-	goat, partner := c.scapegoat.machines[0], c.accomplice.machines[0]
-	ask := (&exchange.Request{Seq: 1 << 40, Want: exchange.MaxGrants, Idle: 1, Cores: 1}).Append(nil)
-	for trick, falsify := range map[string]func(*wire.Forward){
-		"bill another enrollment":        func(f *wire.Forward) { f.Enrollment = goat.Enrollment },
-		"bill another machine":           func(f *wire.Forward) { f.Machine, f.Enrollment = goat.Machine, goat.Enrollment },
-		"alter a request":                func(f *wire.Forward) { f.Letter, f.Bid = c.flipBit(f.Letter), c.flipBit(f.Bid) },
-		"send a letter to another shard": func(f *wire.Forward) { f.Shard, f.Letter = f.Shard%2+1, append(f.Letter, f.Bid...) },
-		"bill the accomplice's own request to another": func(f *wire.Forward) {
-			f.Machine, f.Enrollment, f.Bid = partner.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, wire.AnyShard, ask)
-		},
-		"speak for another with the accomplice's secret": func(f *wire.Forward) {
-			f.Machine, f.Enrollment, f.Bid = goat.Machine, goat.Enrollment, channelOf(partner).SealRequest(nil, wire.AnyShard, ask)
-		},
-	} {
-		if falsified := f; c.plays(trick, 20) {
-			if falsify(&falsified); c.forward(falsified).Status == wire.Answered {
-				c.t.Errorf("a ledger let the placer %s", trick)
-			}
-		}
-	}
 }
 
 // input is what the crook gives a machine as a group's record.

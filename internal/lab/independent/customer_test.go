@@ -186,7 +186,12 @@ func (r *recorder) audit(c *client.Client, o *order) error {
 		verdict += fmt.Sprintf(" %+v", *report.Violation)
 	}
 	o.checkpoints = append(o.checkpoints, audit.Checkpoint{Source: "an earlier audit", Note: bundle.Checkpoint})
-	r.note(o.ID(), func(j *Job) { j.Audits = append(j.Audits, verdict) })
+	r.note(o.ID(), func(j *Job) {
+		if j.Audits = append(j.Audits, verdict); report.Recount != nil {
+			cards, unverified := report.Lots.Cards, report.Lots.Unverified
+			j.Further, j.Unverified = int(cards.Combine+cards.Failure+cards.Disagreement+cards.Merge+cards.Late+unverified), int(unverified)
+		}
+	})
 	return nil
 }
 
@@ -273,13 +278,14 @@ func (r *recorder) lookLast(c *client.Client, o *order) error {
 			j.Peeks = append(j.Peeks, client.CodeOf(peek))
 		}
 	})
-	return errors.Join(err, r.submit(c, o), r.read(r.ctx, c, o), r.count(r.ctx, c, o), r.audit(c, o))
+	return errors.Join(err, r.sendCopy(c, o), r.submit(c, o), r.read(r.ctx, c, o), r.count(r.ctx, c, o), r.audit(c, o))
 }
 
 // delete takes jobs that have had their last look out of the cluster, and out of the history once they have been judged.
 func (r *recorder) delete(c *client.Client, orders ...*order) {
 	for _, o := range orders {
 		must(r.t, c.Delete(r.ctx, o.ID()))
+		must(r.t, r.sendCopy(c, o))
 		r.write(func(h *History) {
 			alone := *h
 			alone.Jobs, alone.Listed = map[ident.Job]*Job{o.ID(): h.Jobs[o.ID()]}, []ident.Job{o.ID()}

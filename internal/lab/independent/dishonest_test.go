@@ -2,6 +2,7 @@ package independent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
@@ -55,8 +57,9 @@ func TestADishonestPlacerGetsNoKeyPassesNoForgeryAndShiftsNoCharge(t *testing.T)
 			t.Errorf("enrollment %d gave %v back, though the placer often sent its true record", report.Enrollment, report.Task)
 		}
 	}
-	r.judge()
 	c.checkCharges(job, everyone)
+	c.checkAcknowledgements(job, everyone)
+	r.judge()
 	c.checkSecrets(o, everyone)
 }
 
@@ -91,25 +94,45 @@ func (c *crook) runMachines(owners []owner) (stop func(), misled *atomic.Int32) 
 	return func() { cancel(); running.Wait() }, misled
 }
 
-// checkCharges opens every reply that the ledgers gave, delivered or not. Each must open for the machine that asked and
-// not for the accomplice, and each owner must be charged for exactly the keys in its own machines' replies.
-func (c *crook) checkCharges(job *Job, owners []owner) {
+func machinesOf(owners []owner) map[ident.Machine]agent.Identity {
 	machines := map[ident.Machine]agent.Identity{}
 	for _, o := range owners {
 		for _, machine := range o.machines {
 			machines[machine.Machine] = machine
 		}
 	}
-	given := &Job{}
+	return machines
+}
+
+// checkAcknowledgements: a machine takes a report as acknowledged only once a ledger has answered a letter with it.
+func (c *crook) checkAcknowledgements(job *Job, owners []owner) {
+	machines, heard := machinesOf(owners), map[Report]time.Duration{}
+	for _, a := range slices.Backward(c.answers) {
+		machine := machines[a.forward.Machine]
+		for _, report := range c.openRequest(machine, a.forward.Shard, a.forward.Letter).Reports {
+			heard[Report{Enrollment: machine.Enrollment, Task: report.Task, Sealed: string(report.Sealed)}] = a.Answered
+		}
+	}
+	for _, report := range job.Reports {
+		acknowledged := report.Answered
+		if report.Span = (Span{}); acknowledged < cmp.Or(heard[report], Never) {
+			c.t.Errorf("enrollment %d took %v as acknowledged, and no ledger had heard of it", report.Enrollment, report.Task)
+		}
+	}
+}
+
+// checkCharges opens and records every reply that the ledgers gave, delivered or not. Each must open for the machine that asked and
+// not for the accomplice, and each owner must be charged for exactly the keys in its own machines' replies.
+func (c *crook) checkCharges(job *Job, owners []owner) {
+	machines, given := machinesOf(owners), &Job{}
 	for _, a := range c.answers {
 		machine, spy := machines[a.forward.Machine], c.accomplice.machines[0]
-		reply, err := openReply(machine, a.forward.Letter, a.verdict)
-		must(c.t, err)
+		_, reply := c.noteTurn(machine, a.Span, a.forward, a.verdict)
 		if _, err := openReply(spy, a.forward.Letter, a.verdict); err == nil && spy != machine {
 			c.t.Errorf("the accomplice opened a reply to %v", machine)
 		}
 		for _, part := range reply.Parts {
-			given.Deals = append(given.Deals, Deal{Enrollment: machine.Enrollment, Grants: part.Grants})
+			given.Deals = append(given.Deals, Deal{Enrollment: machine.Enrollment, Grants: slices.DeleteFunc(part.Grants, func(g exchange.Grant) bool { return g.Kept })})
 		}
 	}
 	read, charged := given.exposure(nil, Never), last(job.Counts).Charged

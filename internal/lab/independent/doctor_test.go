@@ -32,6 +32,14 @@ func dealOf(to ident.Enrollment, when Span, from, until uint32) Deal {
 
 func (t trial) deal(deals ...Deal) { t.Deals = slices.Concat(t.Deals, deals) }
 
+// turn replaces the turns with these, one after another.
+func (t trial) turn(turns ...Turn) {
+	for i := range turns {
+		turns[i].Span, turns[i].Shard = []Span{later, latest}[i], t.Statuses[0].Shard
+	}
+	t.Turns = turns
+}
+
 func (t trial) mergeNobodies() {
 	t.Merges = slices.Concat(t.Merges, []Merge{{later, []ident.Enrollment{nobody, nobodyElse}}})
 }
@@ -120,7 +128,7 @@ var forgeries = map[string][]func(trial){
 		},
 		func(t trial) {
 			held, drawn, list := dealOf(nobody, Span{}, 0, 1), dealOf(nobody, later, 1, 2), dealOf(nobody, latest, 0, 3)
-			held.Again, drawn.Seq, list.Seq, list.Again = true, 2, 2, true
+			held.Again, drawn.Before, drawn.Seq, list.Seq, list.Again = true, 1, 5, 5, true
 			t.deal(held, drawn, list)
 		},
 		func(t trial) {
@@ -129,7 +137,24 @@ var forgeries = map[string][]func(trial){
 			t.deal(list, dealOf(nobody, latest, 0, 2))
 		},
 	},
-	"hoarders get few": {func(t trial) { t.deal(dealOf(nobody, later, 0, 17)) }},
+	"bids draw their room": {
+		func(t trial) { t.turn(Turn{Bid: 1, Room: 3, Drawn: 2}, Turn{Bid: 1, Room: 3, Drawn: 2}) },
+		func(t trial) { t.turn(Turn{Bid: 1, Room: 3, Taken: 2, Drawn: 2}) },
+		func(t trial) { t.turn(Turn{HasLetter: true, Letter: 1, Drawn: 1}) },
+		func(t trial) { t.turn(Turn{HasLetter: true, Letter: 1, Bid: 2, Room: 3, Drawn: 1}) },
+		func(t trial) { once := Turn{HasLetter: true, Letter: 1, Bid: 1, Room: 3, Drawn: 1}; t.turn(once, once) },
+		func(t trial) { t.turn(Turn{Held: 129}) },
+	},
+	"numbers stay spent": {
+		func(t trial) { t.turn(Turn{HasLetter: true, Letter: 4}, Turn{Bid: 1, Room: 3, Drawn: 1, Spent: 4}) },
+		func(t trial) {
+			t.turn(Turn{Spent: 2}, Turn{HasLetter: true, Letter: 1, Bid: 1, Room: 3, Drawn: 1, Spent: 3})
+		},
+		func(t trial) { t.turn(Turn{Spent: 2}, Turn{Spent: 1}) },
+	},
+	"cards have causes": {func(t trial) { t.Further = 0 }, func(t trial) { t.Unverified = 1 }},
+	"no text twice":     {func(t trial) { t.Copies = []bool{true, false} }},
+	"hoarders get few":  {func(t trial) { t.deal(dealOf(nobody, later, 0, 17)) }},
 	"barred": {func(t trial) {
 		t.Bars = []Bar{{Span: later, Enrollment: nobody, Lifted: Never}}
 		t.deal(dealOf(nobody, latest, 0, 1))

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/lab/bidtest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
@@ -131,63 +130,6 @@ func (c *lossyConn) Read(p []byte) (int, error) {
 		}
 	}
 	return n, err
-}
-
-// grab makes machines that want keys and do no work. They are in league with a placer, so they skip the line
-// and put each number to every ledger, deposed and isolated ones too. They ignore being barred.
-func (f *fleet) grab(owners []owner, links []*link) []owner {
-	f.unsteady(owners...)
-	for _, o := range owners {
-		for _, machine := range o.machines {
-			numbers := &numbers{spent: map[ident.Shard]uint64{}}
-			for i, l := range links {
-				dice := f.dice(uint64(2+i)<<32 + uint64(machine.Machine))
-				f.running.Go(func() {
-					for sleep(f.ctx, between(dice, 20, 200)) {
-						f.grabOnce(machine, l, ident.Shard(1+dice.IntN(2*len(links))), numbers, dice)
-					}
-				})
-			}
-		}
-	}
-	return owners
-}
-
-type numbers struct {
-	sync.Mutex
-	spent map[ident.Shard]uint64
-}
-
-func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *numbers, dice *rand.Rand) {
-	n.Lock()
-	request := exchange.Request{Seq: n.spent[shard] + 1, Want: exchange.MaxGrants, Idle: exchange.MaxGrants, Drained: true, Cores: exchange.MaxGrants}
-	n.Unlock()
-	for range 3 {
-		sent, forward := f.now(), bidtest.Forward(channelOf(machine), machine.Machine, machine.Enrollment, shard, request)
-		verdict := l.ask(forward)
-		if verdict.Status != wire.Answered {
-			return
-		}
-		reply, err := openReply(machine, forward.Letter, verdict)
-		if !f.ok(err) {
-			return
-		}
-		if dice.IntN(2) == 0 { // or else it acts as if the reply was lost
-			n.Lock()
-			n.spent[shard] = max(n.spent[shard], reply.Seq)
-			n.Unlock()
-		}
-		if len(reply.Parts) == 0 {
-			return
-		}
-		grants := map[ident.Job][]exchange.Grant{}
-		for _, part := range reply.Parts {
-			grants[part.Job] = append(grants[part.Job], part.Grants...)
-		}
-		for id := range grants {
-			f.noteDeal(machine, id, Deal{Span: f.since(sent), Seq: reply.Seq, Again: verdict.Again, Grants: grants[id]})
-		}
-	}
 }
 
 func (r *recorder) merge(owners ...owner) bool {

@@ -30,6 +30,8 @@ type History struct {
 	// Merges are in order. Each was acknowledged before the next was sent.
 	Merges []Merge
 	Bars   []Bar
+	// Turns are what shards answered to dishonest placers, opened with the machines' secrets.
+	Turns []Turn
 	// Blackouts are the times in which the cluster could not know that it was up to date: its blob store was away,
 	// or every ledger was rolled back.
 	Blackouts []Span
@@ -40,6 +42,8 @@ type History struct {
 	Unsteady map[ident.Enrollment]bool
 	// Restored is when the cluster was restored from a backup, or zero. That may give an earlier job's archive to another shard.
 	Restored time.Duration
+	// Upgraded tells that an earlier release began the jobs.
+	Upgraded bool
 	// Listed are the customer's jobs as the cluster listed them at the end.
 	Listed []ident.Job
 }
@@ -56,6 +60,23 @@ type Bar struct {
 	Enrollment ident.Enrollment
 	Machine    ident.Machine
 	Lifted     time.Duration
+}
+
+// A Turn is a shard's sealed reply to a letter, a bid or both.
+type Turn struct {
+	Span
+	Machine ident.Machine
+	Shard   ident.Shard
+	// Letter and Bid are their numbers. Room is how many tasks the bid takes, the urgent one included, or zero with no bid.
+	HasLetter   bool
+	Letter, Bid uint64
+	// Taken is how much of the room the placer called used up.
+	Room, Taken int
+	// Rejected tells that the letter had reports and was answered as a repeat, as one is whose input was forged.
+	Rejected bool
+	// Drawn counts the new tasks, and Held all that the machine then held at the shard, whose highest number was Spent.
+	Drawn, Held int
+	Spent       uint64
 }
 
 // A Job is the part of a history that concerns one job. The last of its Statuses, Counts and Reads came after it had ended.
@@ -85,6 +106,10 @@ type Job struct {
 	Cancels, Resumes []Span
 	// Audits have the verdict of each audit, which was shown the checkpoints of those before it.
 	Audits []string
+	// Further is the last audit's count of cards that were not fresh, and Unverified of those among them whose lots it could not repeat.
+	Further, Unverified int
+	// Copies tell, for each other job that was submitted with its documents, whether it was refused as sent before.
+	Copies []bool
 	// Peeks have the error code of each call on the job by someone with no right to it.
 	Peeks []client.Code
 }
@@ -96,6 +121,8 @@ type Deal struct {
 	Machine    ident.Machine
 	// Seq is the reply's number, or zero if the machine did not note it.
 	Seq uint64
+	// Before is the highest number that can have been spent before a draw.
+	Before uint64
 	// Again tells that the number was spent, so that the reply lists all that the machine holds.
 	Again  bool
 	Grants []exchange.Grant

@@ -89,6 +89,31 @@ func (t trial) checkAudits() {
 	}
 }
 
+// checkFurtherCards: the audit counts, and has repeated the lot for, each card that machines got beyond a group's fresh ones.
+func (t trial) checkFurtherCards() {
+	owners, readers, further := t.ownersAt(Never), map[ident.Task]set[ident.Enrollment]{}, 0
+	for _, deal := range t.Deals {
+		for _, grant := range deal.Grants {
+			add(readers, grant.Task, owners.of(deal.Enrollment))
+		}
+	}
+	for task, all := range readers {
+		if further += len(all); !task.IsCombine() {
+			further -= min(len(all), int(t.Terms.Checks)+1)
+		}
+	}
+	if further > t.Further || t.Unverified > 0 && !t.Upgraded {
+		t.breach("machines got %d further cards, and the audit counts %d, of which %d are unverified", further, t.Further, t.Unverified)
+	}
+}
+
+// checkCopies: no other job gets in with its documents.
+func (t trial) checkCopies() {
+	if slices.Contains(t.Copies, false) {
+		t.breach("its documents were sent again under a new budget")
+	}
+}
+
 // checkPeeks: another customer cannot tell that the job exists, and the operator gets no result or transcript.
 func (t trial) checkPeeks() {
 	for _, code := range t.Peeks {

@@ -153,8 +153,11 @@ func (t trial) checkRepeats() {
 	// Where both are known, a list has only what the machine held before its number, and what that number drew.
 	for n, deals := range seen {
 		drawn := slices.IndexFunc(deals, func(deal Deal) bool { return !deal.Again })
-		before := seen[number{n.machine, n.seq - 1}]
-		if drawn < 0 || n.seq > 1 && !slices.ContainsFunc(before, func(deal Deal) bool { return deal.Again }) {
+		if drawn < 0 {
+			continue
+		}
+		before := seen[number{n.machine, deals[drawn].Before}]
+		if deals[drawn].Before > 0 && !slices.ContainsFunc(before, func(deal Deal) bool { return deal.Again }) {
 			continue
 		}
 		known := Deal{Grants: slices.Clone(deals[drawn].Grants)}

@@ -2,12 +2,14 @@ package independent
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
@@ -120,4 +122,37 @@ func openReply(machine agent.Identity, request []byte, verdict wire.Verdict) (re
 		err = reply.Decode(plain)
 	}
 	return reply, err
+}
+
+// anyTaken is what a dishonest placer may say is used up of a bid.
+func anyTaken(dice *rand.Rand) uint8 { return []uint8{0, 0, 0, 1, 1, 2, 3, 4, 65, 255}[dice.IntN(10)] }
+
+// openRequest gives the zero request for none.
+func (r *recorder) openRequest(machine agent.Identity, shard ident.Shard, sealed []byte) (request exchange.Request) {
+	if len(sealed) > 0 {
+		plain, err := channelOf(machine).OpenRequest(nil, shard, sealed)
+		_ = r.ok(err) && r.ok(request.Decode(plain))
+	}
+	return request
+}
+
+// noteTurn opens a request and its reply with the machine's secret, and records them.
+func (r *recorder) noteTurn(machine agent.Identity, when Span, f wire.Forward, verdict wire.Verdict) (Turn, exchange.Reply) {
+	letter, bid := r.openRequest(machine, f.Shard, f.Letter), r.openRequest(machine, wire.AnyShard, f.Bid)
+	reply, err := openReply(machine, f.Letter, verdict)
+	r.ok(err)
+	turn := Turn{
+		Span: when, Machine: machine.Machine, Shard: f.Shard, HasLetter: len(f.Letter) > 0, Letter: letter.Seq, Bid: bid.Seq,
+		Taken: int(f.Taken), Rejected: reply.Again && len(letter.Reports) > 0, Held: int(reply.Held), Spent: reply.Seq,
+	}
+	if len(f.Bid) > 0 {
+		turn.Room = int(bid.Want) + 1
+	}
+	for _, part := range reply.Parts {
+		if !reply.Again {
+			turn.Drawn += len(part.Grants)
+		}
+	}
+	r.write(func(h *History) { h.Turns = append(h.Turns, turn) })
+	return turn, reply
 }

@@ -275,11 +275,16 @@ func (r *recorder) try(h *History, promises ...string) {
 func (r *recorder) judge() {
 	r.try(&r.history, Promises()...)
 	seen := map[string]int{"jobs": len(r.history.Jobs), "merges": len(r.history.Merges), "bars": len(r.history.Bars), "blackouts": len(r.history.Blackouts)}
+	for _, turn := range r.history.Turns {
+		if seen["turns"]++; turn.Drawn > 0 && !turn.HasLetter {
+			seen["draws by a bid alone"]++
+		}
+	}
 	for _, j := range r.history.Jobs {
 		final := last(j.Statuses)
 		for what, n := range map[string]int{
 			"deals": len(j.Deals), "envelopes": len(j.Envelopes), "reports": len(j.Reports), "reads": len(j.Reads), "counts": len(j.Counts), "audits": len(j.Audits),
-			"cancels": len(j.Cancels), "resumes": len(j.Resumes), "overruns": len(final.Overruns), "dependent": len(final.Dependent),
+			"copies": len(j.Copies), "cancels": len(j.Cancels), "resumes": len(j.Resumes), "overruns": len(final.Overruns), "dependent": len(final.Dependent),
 		} {
 			seen[what] += n
 		}

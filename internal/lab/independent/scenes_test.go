@@ -80,7 +80,9 @@ func TestAnUploadThatBreaksOffIsDealtAsFarAsItCameAndThenResumed(t *testing.T) {
 		must(s.t, err)
 
 		cut, pace := new(atomic.Bool), throttle(40_000_000)
-		thin, err := client.New(s.cluster.CustomerToken, client.Options{Patience: 2 * time.Second, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		login, err := s.customer.SharedLogin(s.ctx, s.t.TempDir())
+		must(s.t, err)
+		thin, err := client.New(login, client.Options{Patience: 2 * time.Second, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 			return thinConn{conn, pace, cut}, err
 		}})

@@ -52,6 +52,7 @@ func TestAnUpgradeInTheMiddleOfAJobKeepsItsChargesAndResults(t *testing.T) {
 	t.Parallel()
 	next := clustertest.Binary(t)
 	u := &upgrade{recorder: newBareRecorder(t, *firstSeed), home: t.TempDir(), dir: t.TempDir()}
+	u.history.Upgraded = true
 	stopServers := u.spawn(*upgradeFrom, syscall.SIGINT, "up", "--dir", u.dir)
 	u.await("the release serves", func() bool { return u.capline(*upgradeFrom, "jobs").Run() == nil })
 	token, err := os.ReadFile(filepath.Join(localcluster.Home(u.dir), setup.CustomerTokenName))
@@ -108,7 +109,7 @@ func TestAnUpgradeInTheMiddleOfAJobKeepsItsChargesAndResults(t *testing.T) {
 	}
 	// The others need every machine's reports, or what the release's statuses and results lack.
 	u.try(&u.history, "cap", "charged first", "a key a group", "ended", "one result", "results stay", "reports count", "right answers",
-		"failures are named", "combiners are new", "one budget", "status only gains", "sound work goes on", "progress", "audit", "customers' privacy")
+		"failures are named", "combiners are new", "one budget", "status only gains", "sound work goes on", "progress", "audit", "cards have causes", "customers' privacy")
 }
 
 // checkDecisions holds this release to what the last one acknowledged. The workers of all three owners came back.
