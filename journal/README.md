@@ -20,6 +20,8 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [reruns.md](reruns.md) | An upload's charges outlive its runs, so that all of them share one cap. |
 | [sent-documents.md](sent-documents.md) | A document that was sent is known by a keyed digest of its text. |
 | [one-budget.md](one-budget.md) | The cluster keeps each customer's lists, sealed, and an upload opens by compare-and-swap on them. |
+| [second-budgets.md](second-budgets.md) | A second try at passing the cap by restores, reruns and profiles: the four ways that worked, and those that did not. |
+| [release-faults.md](release-faults.md) | Each known fault of `59ac79b`, its test, and whether that release was seen to fail it. |
 | [all-runs.md](all-runs.md) | Every run's status has the exposure over all runs, and plans count the runs to come. |
 | [exposure-in-documents.md](exposure-in-documents.md) | The cap counts groups, so groups are kept even in bytes and exposure is also given in documents. |
 | [audit.md](audit.md) | The audit has its own copy of the rules, and a third verdict for merges. |

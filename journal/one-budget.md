@@ -24,7 +24,7 @@ A job's list is written once to its folder, since a second try under another key
 ## The key
 
 The key cannot follow from the token: the operator made that, and every call shows it. So the first submit makes one, and the store keeps its public half by `Create`.
-Of two first submits one gets the key, and the other is told how to ask for it. It is filed under the account and not the token, so a reissue keeps it.
+Of two first submits one gets the key, and the other is told how to ask for it. It is filed under the account's [name](second-budgets.md#a-customer-that-a-restore-lost) and not the token, so a reissue keeps it.
 
 A symmetric key was the first plan, and left a hole: someone without it who passes `--fresh-budget` could record nothing, and a colleague would then send
 the same documents unwarned. Letting them start a second key would lock everyone else out. So lists are sealed with HPKE to the public half, and each carries the key of its own digests.

@@ -30,7 +30,8 @@ func TestTheLargestDocumentsAreSubmittedWithin512MiB(t *testing.T) {
 	if said, err := submit.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	if peak := submit.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; peak > 512 {
+	// A peak depends on when the collector runs, so one run shows that the limit holds only if it leaves room.
+	if peak := submit.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; peak > 512-96 {
 		t.Errorf("submit took %d MiB", peak)
 	}
 }

@@ -1,0 +1,72 @@
+# The faults of 59ac79b, and their tests
+
+A test that passes today shows little unless the release fails it. So the tests that drive only the command were also run with that release's program in place of today's.
+
+In the last column, **yes** means that it failed on the fault itself, and *earlier* that it failed before reaching the fault, for want of a command or message.
+A dash means that it was not run, mostly because the test calls code that the release lacks. Tests are in `cmd/capline` unless a package is named, and `Test` is left off their names.
+
+## The cap, results and secrets
+
+| fault | test | the release fails it |
+|---|---|---|
+| an owner's number is given twice | `ledger`: `NothingThatLastsDependsOnWhatTheRegisterLacks`; `WithTheLastRelease` | that release makes the second's data |
+| an archive has a merge that the register lacks | `ledger`: `AnArchiveWithALostMergeOpensWholeAndTakesLaterOnes`; `WithTheLastRelease` | the same |
+| three profiles have three budgets | `EveryProfileAndProgramOfACustomerHasOneBudget`, `OfSubmitsThatRaceOneSendsEachDocument` | **yes** |
+| false memory or speed chooses the checker | `policy`: `TwoOwnersCannotChooseTheirCheckerByLyingAboutMemory`, `FalseSpeedAtMostDoublesAnOwnersShareOfLots` | - |
+| one owner parks tasks; a worker under `ulimit -v` says nothing | `policy`: `OneOwnerWhoGivesEverythingBackHoldsNoJob`; `sandbox`: `AMachineWithFewAddressesSaysSoBeforeAnyModule` | - |
+| a forged summary | `client`: `AGroupsForgedSummaryIsNeverShown` | - |
+| a policy refunds, skips a merge or changes the cap | `kernel`: `AHostilePolicyBreaksNoPromiseAndPassesTheAudit`, `ThePolicyCanReachNothingThatWritesToTheKernel` | - |
+| a headline gives one run's exposure; a deleted rerun hides an overrun | `EveryRunShowsTheExposureOverAllRunsEvenOnceTheLastIsDeleted` | **yes** for the first, *earlier* for the second |
+| overwritten packs spend the budget | `DamagedInputStopsItsJobByNameUntilItIsPutBack` | **yes** |
+| placers can replace blobs | `TryStoreNamesWhatAStoreOrItsCredentialsLack` | *earlier* |
+| a deletion leaves packs, or a key | `control`: `Cluster/AJobDeletedDuringItsUploadLeavesNoPack`; `ledger`: `ARestoreKeepsDeletionsAndQuotasAndDestroysTheKeysOfTheJobsThatItEnds` | - |
+| a wrong clock cancels uploads; a wrong leader is not named | `sim`: `Seeds` and `PlantedBugsAreCaught`; `clock`: `OneWrongClockNeverMakesAnythingSeemOlder`. None sets a real process's clock | - |
+| `--only-new` leaves out new texts under old IDs | `checkOneBudget`, on each release's recorded profile | - |
+| a sandbox passes `--memory`, and has the environment | `sandbox`: `ALargeImageStaysWithinTheMachinesMemoryWhateverACallWrites`, `ASandboxHasNoEnvironmentAndEveryThreadIsFiltered` | - |
+
+## Jobs that stop
+
+| fault | test | the release fails it |
+|---|---|---|
+| four owners are held | `policy`: the `FourOwners` tests | - |
+| a cancelled job cannot take the advised terms | `AJobThatNobodyReadGivesWayToTheTermsThatItAdvises`; `cli`: `EveryCommandThatAMessageAdvisesExistsAndIsRunByATest` | **yes** |
+| `rerun --failed` exits with 7 after `finish` | `WhatIsAdvisedForMissingLabelsGivesThem` | *earlier* |
+| replaced ledgers are not found | `ledger`: `ServersWhoseConfigsNameOnlyReplacedLedgersFindTheCluster` | - |
+| a frozen placer fails logins | `console`: `TheOtherPlacerServesEveryLoginWhileOneIsFrozen` | - |
+| a full store is "whole" | `TheStatusNamesAStoreThatTakesNoUploads` | **yes** |
+
+## The store
+
+| fault | test | the release fails it |
+|---|---|---|
+| idle writes | `ledger`: `AClusterThatOnlyAnswersQuestionsWritesNothing` | - |
+| versions pile up; a quoted `If-Match` | `AClusterWorksOnAStoreThatKeepsVersionsAndWantsBareETags`; `blob`: `SwapsLeaveNoVersionBehind` | **yes** for the second, *earlier* for the first |
+| one write a second to a key | `TheStatusNamesAStoreThatCannotKeepMarks` | **yes** |
+| the way back does not work | `WithTheLastRelease/TheChangelogsWayBackWorks` | it runs that release |
+| the manual says that any one disk is enough | None: the manual was mended. `ledger`: `OneSurvivingDiskCanBeSalvagedAndRestored` follows its remedy | - |
+
+## Files
+
+| fault | test | the release fails it |
+|---|---|---|
+| the eight exports and folders that were misread | `intake`: `AnExportInDoubtIsRefusedAndThenReadWithTheFlagThatWasNamed` | by `try`, it reads all eight with exit 0. Today two give the right rows, and six are refused with the flag to pass |
+| a formula after `;` or a tab | `cli`: `OnlyFormulasAreChangedForSpreadsheets` | by `try`, it leaves four live |
+| CSV under another extension | `AFileIsNeverWrittenInAFormatThatItsNameBelies` | **yes** |
+| a header or a second spelling becomes an owner | `NoHeaderAndNoSecondSpellingBecomesAnOwner` | **yes** |
+| invitations are lost on a full disk | `InvitationsThatCouldNotBeWrittenAreReissuedUntilTheyAreUsed` | **yes** |
+| documents of 64 MB pass 512 MiB | `TheLargestDocumentsAreSubmittedWithin512MiB` | **yes**, now |
+
+The release passed that last test in three runs of four, with peaks from 450 to 529 MiB. With six documents it still passed one of five. Today's peak is 267 MiB, so the test now demands 416.
+
+## The first reproductions, run again
+
+| case | today |
+|---|---|
+| a lost invitation | The new owners get numbers 111 and 112, and nobody gets 11. The rerun is refused. |
+| a lost merge | The job opens whole after each restore, and the 35 results that the later merge made dependent are marked. |
+| a deletion during an upload | It is pending, and then no pack is left. The upload's sealed list stays, as it must. |
+| one lagging disk | The cluster stops and says why. A salvage gives all 6,000 results. |
+| four owners, three ways | All finish, in 8 to 28 s. |
+
+In the first the job finished, but was not archived while the register lacked one of its owners. The restore, from a backup older than the job, therefore lost its results, as it does those of a running job.
+That is the price of letting no archive refer to an owner that the register lacks.
