@@ -34,6 +34,8 @@ type recorder struct {
 	loader             function.Loader
 	began              time.Time
 	seed               uint64
+	// profile keeps the customer's key for all of its clients.
+	profile string
 	// sharing is set if the placers share their caches.
 	sharing bool
 	// paddings, if any, are the bytes that a job may add to each of its documents.
@@ -63,7 +65,7 @@ func newBareRecorder(t *testing.T, seed uint64) *recorder {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	history := History{Jobs: map[ident.Job]*Job{}, Unsteady: map[ident.Enrollment]bool{}, Enrolled: map[ident.Enrollment]time.Duration{}}
-	return &recorder{t: t, ctx: ctx, began: time.Now(), seed: seed, history: history, deleted: map[ident.Job]*Job{}}
+	return &recorder{t: t, ctx: ctx, began: time.Now(), seed: seed, profile: t.TempDir(), history: history, deleted: map[ident.Job]*Job{}}
 }
 
 func (r *recorder) attach(cluster *localcluster.Cluster) {
@@ -95,7 +97,7 @@ func (r *recorder) ok(err error) bool {
 }
 
 func (r *recorder) connect(token string, patience time.Duration, placers ...string) *client.Client {
-	c, err := client.New(token, client.Options{Placers: placers, Patience: patience})
+	c, err := client.New(token, client.Options{Placers: placers, Patience: patience, SentDir: r.profile})
 	must(r.t, err)
 	r.t.Cleanup(c.Close)
 	return c
