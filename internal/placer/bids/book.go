@@ -312,10 +312,11 @@ func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
 }
 
 // Delivered gives back an offer's credit, now that the input of its tasks is in hand, and judges how promptly that came.
-func (k *Book) Delivered(o *Offer, now Moment) {
-	took := now - o.since
+func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
+	took = now - o.since
 	o.at.credit.judge(o.tasks, took, k.baseline.prompt(took, k.offers <= len(k.tables)), now)
 	k.Release(o)
+	return took
 }
 
 // Release gives back the credit of an offer that was dealt nothing, or whose machine has gone.

@@ -190,7 +190,7 @@ func (g *Gone) Decode(body []byte) error {
 
 // A Ping is a placer's KindPing.
 type Ping struct {
-	// Delay is how long input now waits at the placer, from its verdict until it leaves.
+	// Delay is about the longest that the servers now take over a request, until its input can leave the placer.
 	Delay time.Duration
 	// Unserved lists the jobs whose input the blob store refuses this placer.
 	Unserved []ident.Job
