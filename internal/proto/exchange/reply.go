@@ -41,7 +41,7 @@ type Part struct {
 // A Grant is one task and the keys for it.
 type Grant struct {
 	Task ident.Task
-	// Kept tells that the request named the task, so that its keys are left out.
+	// Kept tells that the machine should have the task's keys already, so that they are left out.
 	Kept bool
 	// Key is a keys.GroupKey, or for a combine the keys.ResultKey of its output.
 	Key [32]byte

@@ -77,12 +77,16 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, closes bool, now momen
 	if a.tally[awaited] == 0 && len(a.modules) == 0 {
 		a.link.inputAt = now
 	}
-	granted := 0
+	granted, lacking := 0, false
 	for i := range reply.Parts {
 		part := &reply.Parts[i]
 		granted += len(part.Grants)
 		for _, grant := range part.Grants {
-			if !grant.Kept && l.find(part.Job, grant.Task) == nil {
+			switch {
+			case l.find(part.Job, grant.Task) != nil:
+			case grant.Kept:
+				lacking = true
+			default:
 				a.hold(&task{Grant: grant, lane: l, job: part.Job, input: part.Input, function: part.Function, prompt: reply.Prompt}, reply.Again, now)
 			}
 		}
@@ -94,7 +98,7 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, closes bool, now momen
 		a.link.dealtAt = now
 	}
 	// A deal that a lost connection took with it shows here. So does a task that the shard has taken back.
-	if l.unlisted = !reply.Again && (l.unlisted || len(l.tasks) != int(reply.Held)); !l.unlisted {
+	if l.unlisted = lacking || !reply.Again && (l.unlisted || len(l.tasks) != int(reply.Held)); !l.unlisted {
 		l.unlistedAt = 0
 	}
 	if reply.Prompt {
