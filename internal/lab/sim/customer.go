@@ -48,6 +48,8 @@ type job struct {
 	log history.Log
 	// keys counts the tasks whose keys reached machines, repeats included, and groupKeys those that were no combines.
 	keys, groupKeys atomic.Int64
+	// grants is the checker's count.
+	grants int64
 }
 
 func (j *job) record(records history.Log) {

@@ -91,7 +91,5 @@ func (w *world) demandVerdict(j *job, evidence check.Case) {
 	if len(verdict.Breaches) > 0 {
 		w.failf("%s: %v", j.Name, verdict.Breaches)
 	}
-	if w.plan.overload {
-		w.judgeWaste(j, verdict)
-	}
+	j.grants = verdict.Grants
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/scenario"
 )
 
@@ -42,13 +41,18 @@ func (s *storm) overloadPlacers() {
 	s.at(s.plan.storm, func() { inTurn(undo...)() })
 }
 
-// judgeWaste holds an overload to costing only time.
-func (w *world) judgeWaste(j *job, verdict check.Verdict) {
-	w.count("jobs that met an overload", 1)
-	if keys := j.keys.Load(); keys*100 > verdict.Grants*105 {
-		w.failf("%s: overload: %d grants took %d keys", j.Name, verdict.Grants, keys)
+// judgeWaste holds an overload to costing only time. It counts over all jobs, since in the smallest one key is a twentieth.
+func (w *world) judgeWaste() {
+	var keys, grants, dealt, needed int64
+	for _, j := range w.jobs {
+		keys, grants, dealt = keys+j.keys.Load(), grants+j.grants, dealt+j.groupKeys.Load()
+		needed += int64(j.Terms.Groups) * int64(j.Terms.Quorum())
 	}
-	if needed := int64(j.Terms.Groups) * int64(j.Terms.Quorum()); j.groupKeys.Load() > needed+needed/20+int64(j.Terms.Quorum()) {
-		w.failf("%s: overload: %d groups were dealt, where %d would do", j.Name, j.groupKeys.Load(), needed)
+	w.count("runs that met only an overload", 1)
+	if keys*100 > grants*105 {
+		w.failf("overload: %d grants took %d keys", grants, keys)
+	}
+	if dealt*100 > needed*105 {
+		w.failf("overload: %d groups were dealt, where %d would do", dealt, needed)
 	}
 }

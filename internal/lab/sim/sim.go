@@ -153,6 +153,9 @@ func (w *world) run() {
 	for _, j := range w.jobs {
 		w.judge(j)
 	}
+	if w.plan.overload {
+		w.judgeWaste()
+	}
 	w.end("")
 }
 
