@@ -87,6 +87,9 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [summary-from-rows.md](summary-from-rows.md) | The summary is made from the rows, a module's own too, and combines are only compared with it. |
 | [result-sizes.md](result-sizes.md) | Results have a known size, and a function's failure is a result for one document. |
 | [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
+| [sandbox-memory.md](sandbox-memory.md) | Sandboxes are measured against the worker's memory, and confined by seccomp. |
+| [function-data.md](function-data.md) | A model's weights are fetched before any charge, with what input leaves over, and mapped once for all cores. |
+| [transformer.md](transformer.md) | The example transformer multiplies 16-bit integers, in twice its native time. |
 | [holding-ahead.md](holding-ahead.md) | How much work a machine holds beyond one task a core. |
 | [slow-links.md](slow-links.md) | A machine allows its placer a second of input at a time. |
 | [command-line.md](command-line.md) | Partial results cannot pass for whole, `--cap 0.5` is refused, and a worker is steered over loopback. |

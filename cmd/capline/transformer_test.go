@@ -14,7 +14,8 @@ import (
 	"testing"
 )
 
-// The model and PyTorch's labels are from examples/transformer/reference.py: `make --tiny`, and then `run`.
+// The model and PyTorch's labels are from examples/transformer/reference.py: `make --tiny`, and then `run`. planes.txt
+// came between the two, so that its characters are not in the vocabulary.
 func TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped(t *testing.T) {
 	t.Parallel()
 	const example, given = "../../examples/transformer/", "testdata/transformer/"
@@ -35,7 +36,7 @@ func TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped(t *testing.T)
 	}
 	try := []string{"try", given + "mail", "--encoding", "raw", "--function", module, "--data"}
 	alone := p.ok(append(try, data, "--docs-per-group", "1")...)
-	if together := p.ok(append(try, data, "--docs-per-group", "12")...); together != alone {
+	if together := p.ok(append(try, data, "--docs-per-group", "20")...); together != alone {
 		t.Errorf("one by one it gave\n%s\nand together\n%s", alone, together)
 	}
 	reference, err := os.ReadFile(given + "pytorch.csv")

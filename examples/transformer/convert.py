@@ -24,7 +24,7 @@ Config = dict[str, Any]
 
 # These are as in module/: matrix.h, matrix.c and data.c.
 TILE, STRIDE, ROW_LENGTH, HEADER = 4, 32, 32760, 16
-# The module drops later code points, which are nearly all private or unassigned.
+# Later code points are nearly all private or unassigned, and the module needs no table for those.
 CODE_POINTS = 0x30000
 SURROGATES = range(0xD800, 0xE000)
 

@@ -19,6 +19,8 @@ static const struct { uint32_t first, last, unknown; } *marks;
 
 // A word of more characters is unknown.
 enum { LONGEST_WORD = 100 };
+// Code points from here on are tags or private, which BERT drops. Those between the last spelling and these are unknown letters, as that is.
+enum { PRIVATE_PLANES = 0xe0000 };
 
 static List next_list(void) {
   Bytes starts = next_bytes();
@@ -86,7 +88,8 @@ static uint32_t next_point(Bytes *text) {
   uint32_t point = size == 1 ? lead : lead & (0xff >> size), taken = 1;
   while (taken < size && taken < text->size && continues(text->at[taken])) point = point << 6 | (text->at[taken++] & 0x3f);
   *text = (Bytes){text->at + taken, text->size - taken};
-  return taken == size && !continues(lead) && point >= least[size] && point < spellings.count ? point : 0;
+  if (taken < size || continues(lead) || point < least[size] || point >= PRIVATE_PLANES) return 0;
+  return point < spellings.count ? point : spellings.count - 1;
 }
 
 static void add_text(Tokens *tokens, Bytes text) {
