@@ -103,6 +103,27 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	}
 }
 
+func TestDamagedDataStopsAJobByNameUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	workers := p.addWorkers("owner", 2)
+	for i := range workers {
+		workers[i].crashAndStart("--disk", "0")
+	}
+	weights, content := weightsFile(t, 1, 1000)
+	id := p.ok("submit", folderOf(t, documents(10)), "--function", "../../internal/lab/drill/customer/lookup.wasm", "--data", weights, "--cap", "100%", "--no-combine")
+	stored := filepath.Join(p.home, "cluster", "blobs", "jobs", id, "data-parts", fmt.Sprintf("%x", sha256.Sum256(content)))
+	must(t, os.WriteFile(stored, content[1:], 0o600))
+	for i := range workers {
+		workers[i].crashAndStart("--disk", "1MB")
+	}
+	if s := p.awaitJob(id, func(s jobStatus) bool { return strings.Contains(s.Reason, "data from the blob store") }); s.Reads > 0 {
+		t.Errorf("%d reads were spent", s.Reads)
+	}
+	must(t, os.WriteFile(stored, content, 0o600))
+	p.ok("results", id, "--wait")
+}
+
 func TestDataThatCannotBeUsedIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	p, mail := newPerson(t), folderOf(t, documents(2))

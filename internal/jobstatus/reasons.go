@@ -95,12 +95,12 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
-	case p.NeedData > 0:
+	case p.NeedData > 0 && !p.NoInput:
 		return fmt.Sprintf("volunteers with room for the function's data are fetching it: %d owners have it, and dealing starts at %d", p.HaveData, p.NeedData)
 	case p.SinceGrant < stillAfter:
 		return ""
 	case p.NoInput:
-		return "a placer cannot read the job's documents or module from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
+		return "a placer cannot read the job's documents, module or data from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
 	case p.NoKey:
 		return "the ledger cannot read the job's key from the blob store"
 	case !j.Inherited():

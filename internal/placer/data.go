@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/placer/bids"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/wire"
 )
@@ -84,6 +85,22 @@ func (s *session) wantSpan(body []byte, now bids.Moment) error {
 	return nil
 }
 
+// isNeeded tells data that the store has lost from data that a machine made up.
+func (s *session) isNeeded(want *wire.WantSpan) bool {
+	b := s.placer.board
+	b.mu.Lock()
+	told := b.needs.told
+	b.mu.Unlock()
+	at := slices.IndexFunc(told, func(need wire.Need) bool { return need.Job == want.Job })
+	if at < 0 {
+		return false
+	} else if want.Index {
+		return want.Hash == ident.Hash(told[at].Data.Index)
+	}
+	index, _ := s.placer.supply.Data(s.ctx, pack.DataIndexes, want.Job, ident.Hash(told[at].Data.Index)) // Machines ask for that too.
+	return slices.Contains(pack.DecodeIndex(index), want.Hash)
+}
+
 func (s *session) sendSpan(want *wire.WantSpan, asked bids.Moment) {
 	p, kind := s.placer, pack.DataParts
 	if want.Index {
@@ -92,6 +109,12 @@ func (s *session) sendSpan(want *wire.WantSpan, asked bids.Moment) {
 	s.socket.flush()
 	// The read comes before the turn, so that a slow store holds up nobody else, and again in it, so that no waiter holds a part.
 	_, err := p.supply.Data(s.ctx, kind, want.Job, want.Hash)
+	if err != nil && s.isNeeded(want) {
+		p.noteFailure(s.ctx, want.Job, err, func() error {
+			_, err := p.supply.Data(p.ctx, kind, want.Job, want.Hash)
+			return err
+		})
+	}
 	if p.dataTurns.Acquire(s.ctx, 1) != nil {
 		return
 	}

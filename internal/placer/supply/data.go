@@ -49,7 +49,7 @@ func (s *Supply) Data(ctx context.Context, kind pack.Kind, job ident.Job, hash i
 	}
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, errLeft
 	case read := <-s.data.reading.DoChan(key, func() (any, error) { return s.readData(kind, job, hash) }):
 		return read.Val.([]byte), read.Err
 	}
@@ -64,8 +64,7 @@ func (s *Supply) readData(kind pack.Kind, job ident.Job, hash ident.Hash) (part 
 		return err
 	})
 	if err != nil {
-		s.warn("cannot read a function's data", "blob", key, "error", err)
-		return nil, err
+		return nil, fmt.Errorf("blob %s: %w", key, err)
 	}
 	part = bytes.Clone(part) // without the room that reading left
 	s.data.keep(key, part, min(max(s.cache.limit/dataShare, leastDataBytes), mostDataBytes))
