@@ -287,7 +287,7 @@ func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict
 		}
 		o.at.asked, o.cards = o.at.asked-o.cards, 0
 		b.settle(o, verdict)
-		o.at.learn(b, o, verdict, now)
+		o.at.learn(b, o, verdict, k.bidders, now)
 	}
 	k.enter(b)
 }
@@ -345,6 +345,13 @@ func (k *Book) Tick(now Moment) {
 		}
 	}
 	k.serve(now)
+}
+
+// Busy reports whether any shard has a job. Otherwise Tick is in no hurry.
+func (k *Book) Busy() bool {
+	return slices.ContainsFunc(k.tables, func(at *table) bool {
+		return at != nil && (at.offer.Round > 0 || at.offer.Cards > 0 || len(at.calls) > 0)
+	})
 }
 
 // Round is the shortest of the rounds of the shards that have jobs, or zero.

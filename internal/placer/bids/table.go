@@ -16,6 +16,8 @@ const (
 	overOffer = 3
 	// sharesWithin is how far shards may be from their shares of the fleet before machines are moved.
 	sharesWithin = 1.05
+	// Bids that a shard keeps handing back come again at about retriesPerSecond, however many they are.
+	retriesPerSecond = 1000
 	// A bid rests at a shard for as long as the shard says, within these. One whose owner is spent there rests for the longest.
 	shortestRest, longestRest = 100 * time.Millisecond, 30 * time.Second
 )
@@ -130,7 +132,7 @@ func (at *table) sweep(bidders int) {
 }
 
 // learn follows the verdict on an offer.
-func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, now Moment) {
+func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, bidders int, now Moment) {
 	if verdict.Grants > 0 && !verdict.Again {
 		at.answered(b.home, now)
 	}
@@ -138,6 +140,7 @@ func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, now Moment) {
 		return
 	}
 	p, until := b.place(at.id), now+min(max(verdict.Rest, shortestRest), longestRest)
+	again := p.refused
 	if p.refused = verdict.Grants == 0; !p.refused {
 		b.last = at.id
 	}
@@ -155,6 +158,8 @@ func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, now Moment) {
 		until = b.home.nextTurn(at, longestRest, now)
 	case verdict.Dry == wire.Earning:
 		until = b.home.nextTurn(at, until-now, now)
+	case verdict.Dry == wire.Resting && again && p.refused:
+		until = max(until, now+min(time.Duration(bidders)*time.Second/retriesPerSecond, longestRest))
 	}
 	p.resting = true
 	heap.Push(&at.rests, resting{until, b})
