@@ -190,6 +190,5 @@ func (u *upgrade) submitToRelease() *order {
 	o.Job, err = client.OpenJob(filepath.Join(u.home, "jobs", u.ask("submit", input, "--cap", "64%", "--docs-per-group", "1", "--cost", "60000")))
 	must(u.t, err)
 	must(u.t, u.foresee(o, nil))
-	u.note(o.ID(), func(j *Job) { j.Terms.Documents = 0 }) // which the release does not count
 	return o
 }
