@@ -123,7 +123,7 @@ type Deal struct {
 	Seq uint64
 	// Before is the highest number that can have been spent before a draw.
 	Before uint64
-	// Again tells that the number was spent, so that the reply lists all that the machine holds.
+	// Again tells that the number was spent, so that the reply lists all that the machine holds, some of it only by name.
 	Again  bool
 	Grants []exchange.Grant
 }

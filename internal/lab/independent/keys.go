@@ -116,7 +116,9 @@ func (t trial) checkKeys() {
 	}
 	for _, deal := range t.Deals {
 		for _, grant := range deal.Grants {
-			note(grant.Key, purpose{task: grant.Task})
+			if !grant.Kept {
+				note(grant.Key, purpose{task: grant.Task})
+			}
 			for _, input := range grant.Inputs {
 				note(input.Key, purpose{ident.GroupTask(input.Group), true})
 			}
