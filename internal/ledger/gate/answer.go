@@ -98,13 +98,21 @@ func (box *outbox) send() {
 	}
 }
 
-// kept names the tasks whose keys a list leaves out. A repeated request may have missed only what was dealt under its own
-// number or a later one, which is at most one task for each. A machine that lacks any other asks again, and says what it has.
-func kept(request *exchange.Request, reply *kernel.Reply) []exchange.Name {
-	for i := 0; reply.Again && request.Seq != 0 && i < len(reply.Grants) && uint64(len(reply.Grants)-1-i) > reply.Seq-request.Seq; i++ {
-		request.Kept = append(request.Kept, exchange.Name{Job: reply.Grants[i].Order().ID, Task: reply.Grants[i].Held().Task})
+// kept names the tasks whose keys a list leaves out. A repeated request may have missed only what was dealt under its bid's
+// numbers or later ones, which is at most one task for each. A machine that lacks any other asks again, and says what it has.
+func (t *turn) kept(reply *kernel.Reply) []exchange.Name {
+	q := &t.Request
+	if !reply.Again || q.Seq == 0 {
+		return q.Kept
 	}
-	return request.Kept
+	missed := reply.Seq - q.Seq
+	if t.OnlyBid { // A letter's own number draws nothing, but a bid's first does.
+		missed++
+	}
+	for i := 0; uint64(len(reply.Grants)-i) > missed; i++ {
+		q.Kept = append(q.Kept, exchange.Name{Job: reply.Grants[i].Order().ID, Task: reply.Grants[i].Held().Task})
+	}
+	return q.Kept
 }
 
 // release fills in a verdict, whose slices are valid until the next call.
@@ -113,7 +121,7 @@ func (a *answerer) release(verdict *wire.Verdict, shard ident.Shard, cleared *cu
 		a.sealed = append(a.sealed, t.receipt[:]...)
 	}
 	head := exchange.Reply{Shard: shard, Held: uint8(t.held), Advice: t.Advice}
-	if a.sealed, err = a.releaser.Release(a.sealed, cleared, i, t.receipt, head, kept(&t.Request, &cleared.Replies()[i])); err != nil {
+	if a.sealed, err = a.releaser.Release(a.sealed, cleared, i, t.receipt, head, t.kept(&cleared.Replies()[i])); err != nil {
 		return err
 	}
 	reply := &cleared.Replies()[i]

@@ -82,12 +82,14 @@ func TestAListCarriesOnlyTheKeysThatAMachineLacks(t *testing.T) {
 
 func TestARepeatCarriesOnlyTheKeysThatItMayHaveMissed(t *testing.T) {
 	r := newRig(t)
-	r.send(r.bid(1, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 4}))
-	second := r.bid(1, exchange.Request{Seq: 2, Want: 2, Idle: 2, Cores: 4})
-	r.send(second)
-	_, list := r.send(second)
-	if got := list.Parts[0].Grants; len(got) != 4 || !got[0].Kept || !got[1].Kept || got[2].Kept || got[3].Kept {
-		t.Errorf("the list is %+v", got)
+	for machine, request := range map[ident.Machine]func(ident.Machine, exchange.Request) *wire.Forward{1: r.bid, 2: r.forward} {
+		r.send(request(machine, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 4}))
+		second := request(machine, exchange.Request{Seq: 2, Want: 2, Idle: 2, Cores: 4})
+		r.send(second)
+		_, list := r.send(second)
+		if got := list.Parts[0].Grants; len(got) != 4 || !got[0].Kept || !got[1].Kept || got[2].Kept || got[3].Kept {
+			t.Errorf("the list of machine %d is %+v", machine, got)
+		}
 	}
 }
 
