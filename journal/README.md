@@ -12,9 +12,11 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [kernel.md](kernel.md) | A small replicated kernel keeps the promises, whatever the scheduler does. [Lots](lots.md) have replaced its further decks. |
 | [policy-view.md](policy-view.md) | The policy gets a view that it cannot change, and writes neither news nor reports. The last release's kernel is frozen for its logs. |
 | [lots.md](lots.md) | The kernel draws by the seed who may take a retry or a combine, and the audit counts the passes. |
-| [policy.md](policy.md) | Five rules on the leader, outside the log, in place of benching. |
+| [policy.md](policy.md) | Five rules on the leader, outside the log, in place of benching. The next two have changed most of them. |
+| [policy-rules.md](policy-rules.md) | Each rule has its own type, no claim of a machine decides who else draws, and an owner who is needed is waited for. |
+| [copies.md](copies.md) | The servers' delay makes no task late, and copies have small budgets by the kind of evidence. |
 | [window.md](window.md) | Cards are drawn from a moving window, and an owner's limit accrues as it moves. |
-| [job-endings.md](job-endings.md) | Who gets a job's last cards, and when late work is copied. |
+| [job-endings.md](job-endings.md) | Who gets a job's last cards, and when late work is copied. [Copies](copies.md) and [the calling of lots](policy-rules.md) have since changed. |
 | [one-writer.md](one-writer.md) | Every grant goes through one log. Escrow at placers waits less, but would put keys there. |
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. Its holds are now [the policy's](policy.md). |
 | [reruns.md](reruns.md) | An upload's charges outlive its runs, so that all of them share one cap. |
@@ -124,7 +126,7 @@ These describe release `84cb0bb` and before. Their problems and measurements sti
 | [hand-size.md](hand-size.md) | Hands and deadlines go by trusted timings, and a step in the log turns on new rules. | [holding-ahead.md](holding-ahead.md), [kernel.md](kernel.md) |
 | [quick-liars.md](quick-liars.md) | Hasty reports are no evidence about a function or a task. | [policy.md](policy.md): retries go by lot |
 | [idle-machines.md](idle-machines.md) | A job waits for the fleet before it believes the idle machines. | [policy.md](policy.md), likewise |
-| [given-back.md](given-back.md) | Machines that give tasks back are benched for that job. | [policy.md](policy.md): machines declare their memory, and tasks are parked |
+| [given-back.md](given-back.md) | Machines that give tasks back are benched for that job. | [policy-rules.md](policy-rules.md): giving a task back is a failure like any other |
 | [placement.md](placement.md) | Which owners get combines and last cards, and when slow work is dealt again. | [job-endings.md](job-endings.md) |
 | [steering.md](steering.md) | A card that is put back into a small deck goes by invitation. | [policy.md](policy.md): every retry and combine does |
 | [ciphertext-delivery.md](ciphertext-delivery.md) | Placers read ranges until a pack has earned its place in the cache. | [window-caches.md](window-caches.md) |

@@ -83,10 +83,14 @@ func (s *switchboard) pickUp(e ident.Enrollment, takes func(*call) bool) {
 }
 
 // hopesForBetter reports whether a lot's card should not go to a machine yet, while the lot calls others. That is if it would hold up
-// the job where the one that its owner was judged by would not or, for as long as the reads at stake are worth, if it is in poor standing.
+// the job where the one that its owner was judged by would not. Or it is in poor standing, and then for longer the more reads
+// are at stake and the nearer the task is to being parked.
 func (s *switchboard) hopesForBetter(c *call, m *machine) bool {
-	waited := s.fleet.now - c.placedAt
-	return waited < slack && c.job.holdsUp(m.pace, max(1, c.pace)) > 0 || waited < surveyEvery*Moment(c.job.FanIn(c.task)) && s.fleet.excess(m) > tolerance
+	j, waited := c.job, s.fleet.now-c.placedAt
+	if s.fleet.excess(m) > tolerance {
+		return waited < surveyEvery*Moment(j.FanIn(c.task))+beat*Moment(max(0, j.Standing(c.task).Readers-j.terms.Quorum()))
+	}
+	return waited < slack && j.holdsUp(m.pace, max(1, c.pace)) > 0
 }
 
 // isAnswering reports whether an owner is taking up its calls, so that one which waits is only queued behind others.

@@ -121,3 +121,44 @@ func TestFalseSpeedAtMostDoublesAnOwnersShareOfLots(t *testing.T) {
 		}
 	}
 }
+
+// An owner can take only a card for which it is named, so this bounds its chance whatever it claims, times or fails. The spies do what
+// gets them named most: each draws one card for its ticket, keeps the rest of its room, claims to be instant, and waits for the task that it wants.
+func TestAnOwnerIsNamedForAChosenRetryOrCombineNoMoreOftenThanItCouldDrawAChosenGroup(t *testing.T) {
+	t.Parallel()
+	const owners, spies, groups, limit = 2000, 40, 40_000, 100
+	type stretch struct{ combine, last bool }
+	tasks, named := map[stretch]float64{}, map[stretch]float64{}
+	for seed := range uint64(3) {
+		f, crowd := newCrowd(t, seed, owners-spies)
+		f.step = 50 * time.Millisecond
+		f.misbehave(crowd, 0.03, fail)
+		them := f.enroll(spies, 1)
+		for _, m := range them {
+			m.cores, m.pace = 1, exchange.Pace{Time: 1, Tasks: 96}
+		}
+		f.offers = func(m *machine) bool { return m.enrollment <= owners-spies || m.dealt == 0 }
+		j, seen := f.submit(terms(groups, 2*limit)), map[kernel.Held]map[ident.Enrollment]bool{}
+		f.changed = func(task kernel.Held) {
+			for _, e := range j.View().Named(task.Task) {
+				in := stretch{task.Task.IsCombine(), j.Counts().Accepted > groups*9/10}
+				if seen[task] == nil {
+					seen[task] = map[ident.Enrollment]bool{}
+					tasks[in]++
+				}
+				if e > owners-spies && !seen[task][e] {
+					seen[task][e] = true
+					named[in]++
+				}
+			}
+		}
+		f.finish(j, 10*time.Minute)
+	}
+	for in, n := range tasks {
+		chance := named[in] / n / spies
+		t.Logf("%+v: an owner was named for %.2f%% of %.0f tasks", in, 100*chance, n)
+		if chance == 0 || chance > 2.0*limit/groups {
+			t.Errorf("%+v: the bound is %.2f%%", in, 200.0*limit/groups)
+		}
+	}
+}

@@ -19,8 +19,6 @@ const (
 	beat = 500 * time.Millisecond
 	// slack is how long a machine that is there may take to answer: the longest round trip, twice.
 	slack = 1500 * time.Millisecond
-	// resultsWait is the longest that a machine keeps a result, to share a message.
-	resultsWait = exchange.StillEvery / 2
 	// silentAfter is two of the messages that a machine sends while it holds work, and half of one to spare.
 	silentAfter = 5 * exchange.StillEvery / 2
 	// LostAfter is how long a silent machine's work is waited for, and how long a silent owner counts as reachable.

@@ -1,11 +1,9 @@
 package policy
 
 import (
-	"slices"
 	"time"
 
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/wire"
 )
 
 // A dataWait keeps a job from dealing until most owners have its data, or the first to have it would draw all the
@@ -47,18 +45,4 @@ func (w *dataWait) count(f *fleet, j *liveJob) (ended bool) {
 	w.needed = 1 + expected>>(1+(f.now-w.since)/time.Hour)
 	w.lasts = w.ready < w.needed
 	return !w.lasts
-}
-
-func (m *machine) hasDataOf(j *liveJob) bool {
-	return j.terms.Function.Data.Bytes == 0 || slices.Contains(m.data, j.dataID)
-}
-
-// needsOf leaves out jobs that are held, which may be for days, so that volunteers' disks are free for others.
-func needsOf(runs []*run) (needs wire.Needs) {
-	for _, r := range runs {
-		if !r.over && r.terms.Function.Data.Bytes > 0 && r.Dealing() && !r.budget.hopeless && !r.retries.failing() {
-			needs = needs.With(wire.Need{Job: r.order.ID, Data: r.terms.Function.Data, MemoryMiB: uint32(r.memoryMiB)})
-		}
-	}
-	return needs
 }

@@ -31,6 +31,12 @@ func (n *entrants) enough(fanIn int) int {
 	return min(names*int(terms.Groups)/int(2*max(1, n.job.Limit()))+readers, tickets/2)
 }
 
+// names is how many a lot for so many cards names. Where few owners have room it passes over fewer, to keep to the same bound.
+func (n *entrants) names(cards int, withRoom int64) uint8 {
+	affording := withRoom - withRoom/farOff
+	return uint8(min(cards+freePasses, max(cards+1, int(affording*2*int64(n.job.Limit())/int64(n.job.terms.Groups)))))
+}
+
 // holdersAreEnough also asks that they are not just the first to have come, since bad machines stand idle and come first.
 func (n *entrants) holdersAreEnough(fanIn, room int) bool {
 	if held, _ := n.job.Tickets(); held < tickets/2 && n.mostLackTickets() {
@@ -50,7 +56,8 @@ func (n *entrants) mostLackTickets() bool {
 
 // fewAfford reports whether a smaller combine would have many more entrants, where it needs them.
 func (n *entrants) fewAfford(fanIn int) bool {
-	return n.countListed(fanIn) < min(n.enough(fanIn), n.countListed(1)/2)
+	withRoom := n.countListed(1)
+	return n.countListed(fanIn) < min(n.enough(fanIn), withRoom-withRoom/farOff)
 }
 
 func (n *entrants) countListed(room int) (there int) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -81,7 +82,7 @@ func (f *fleet) isStuck(m *machine) bool {
 	if len(m.held) < m.cores || at < 0 {
 		return false
 	}
-	h, gathering := &m.held[at], min(m.waitForCore(m.load()), resultsWait)
+	h, gathering := &m.held[at], min(m.waitForCore(m.load()), exchange.ResultsWait)
 	return h.job.timed() && f.now-max(m.reportedAt, h.dealtAt+h.inputDelay) > gathering+h.job.longTask(m.pace)+beat
 }
 

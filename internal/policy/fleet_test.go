@@ -52,6 +52,8 @@ type fleet struct {
 	read map[ident.Job]map[[2]uint32]bool
 	// granted is called for each new grant.
 	granted func(*machine, *kernel.Grant)
+	// changed is called for each task that a command has changed.
+	changed func(kernel.Held)
 	// replica, if set, applies every entry too.
 	replica  *kernel.Kernel
 	requests int
@@ -305,6 +307,11 @@ func (f *fleet) land() {
 	outcome := f.k.Apply(f.flying, true)
 	if f.p.Observe(outcome.WithoutKeys(), f.asks); f.replica != nil {
 		f.replica.Apply(f.flying, false)
+	}
+	for _, task := range outcome.Changed {
+		if f.changed != nil {
+			f.changed(task)
+		}
 	}
 	for _, a := range f.asks {
 		var reply kernel.Reply

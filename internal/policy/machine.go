@@ -29,7 +29,7 @@ type machine struct {
 
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt     Moment
-	gone, inFlight, watched bool
+	gone, inFlight, inSight bool
 	held                    []holding
 
 	// delivered counts its results, and confirmed those that were accepted.
@@ -84,8 +84,8 @@ func (m *machine) declare(q *exchange.Request) {
 // believe takes a machine's word on its pace. That it is quick counts only once a result of its has been confirmed here,
 // since a lie takes no time.
 func (m *machine) believe(pace exchange.Pace) {
-	tasks := float32(pace.Tasks)
-	if m.pace = (float32(pace.Time)/exchange.EvenPace*tasks + paceDoubt) / (tasks + paceDoubt); m.confirmed == 0 {
+	n := float32(pace.Tasks)
+	if m.pace = (float32(pace.Time)/exchange.EvenPace*n + paceDoubt) / (n + paceDoubt); m.confirmed == 0 {
 		m.pace = max(m.pace, 1)
 	}
 }
@@ -96,6 +96,10 @@ func (m *machine) fits(j *liveJob) bool { return m.willFit(j) && m.hasDataOf(j) 
 // willFit reports whether it can once it has fetched the job's data.
 func (m *machine) willFit(j *liveJob) bool {
 	return (!m.noModules || j.terms.Function.IsBuiltIn()) && (m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB) && !slices.Contains(m.declined, j.dataID)
+}
+
+func (m *machine) hasDataOf(j *liveJob) bool {
+	return j.terms.Function.Data.Bytes == 0 || slices.Contains(m.data, j.dataID)
 }
 
 // mostHeld is how many tasks a machine may hold, since its cores are only a claim.
@@ -123,18 +127,18 @@ func (m *machine) doubtful() (n int) {
 }
 
 // load returns how many tasks a machine holds and has not reported on, and their core time.
-func (m *machine) load() (tasks int, work time.Duration) {
+func (m *machine) load() (n int, work time.Duration) {
 	for i := range m.held {
 		if h := &m.held[i]; !h.reported && !h.job.over {
-			tasks, work = tasks+1, work+h.job.usualTask(m.pace)
+			n, work = n+1, work+h.job.usualTask(m.pace)
 		}
 	}
-	return tasks, work
+	return n, work
 }
 
 // waitForCore is about how long a further task would wait on a machine that has such a load.
-func (m *machine) waitForCore(tasks int, work time.Duration) time.Duration {
-	if tasks < m.cores {
+func (m *machine) waitForCore(n int, work time.Duration) time.Duration {
+	if n < m.cores {
 		return 0
 	}
 	return work / time.Duration(m.cores)

@@ -150,7 +150,7 @@ func (p *Policy) wantsPrompt(m *machine) bool {
 		if j := h.job; j.over || j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores) {
 			return false
 		} else if j.timed() {
-			return j.freshFor <= j.long+resultsWait
+			return j.freshFor <= j.long+exchange.ResultsWait
 		}
 		return h.job.FreshLeft() <= leastBurst*len(p.fleet.reachable) || h.job.ending()
 	})

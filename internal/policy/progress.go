@@ -33,7 +33,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 			FreshFor: p.market.lastsFor(r), SinceFresh: now - r.drawnAt, FanIn: r.combiner.fanIn,
 		},
 	}
-	g.Note.OpenedMs, g.Flow.Timed = cmp.Or(g.Note.OpenedMs, p.wallMs), g.Flow.Timed && g.Flow.FreshFor != never
+	g.Note.OpenedMs, g.Flow.Timed = cmp.Or(g.Note.OpenedMs, p.wallMs), g.Flow.Timed && g.SinceGrant < LostAfter+r.long && g.Flow.FreshFor != never
 	if r.dataWait.lasts {
 		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}

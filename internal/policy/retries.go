@@ -54,7 +54,7 @@ func (r *retries) mostReaders() int {
 
 // noteFailure lets the owner try again at once, which is free, if the job has no reads to spare.
 func (r *retries) noteFailure(id ident.Task, e ident.Enrollment) {
-	if int(r.tasks.state(id).failures) <= r.job.terms.Quorum() && r.job.Awaits(e, id) && !r.budget.spend(id) {
+	if int(r.tasks.state(id).failures) <= r.mostTries() && r.job.Awaits(e, id) && !r.budget.spend(id) {
 		r.recall(id, e)
 	}
 }
@@ -107,17 +107,24 @@ func (r *retries) unmanned(id ident.Task, s *kernel.Standing) int {
 	return s.Lacking - int(r.tasks.state(id).awaited) - s.Fresh - len(r.recalls[id])
 }
 
-// newReaders counts, up to most, the further readers that a task could have. A group must leave enough owners who have not read it
-// to combine it, and a combine that can be cut up finds readers for its parts.
+// newReaders counts, up to most, the further readers that a task could have, now or once those who are full have room. A group must
+// leave enough owners who have not read it to combine it, and a combine that can be cut up finds readers for its parts.
 func (r *retries) newReaders(id ident.Task, s *kernel.Standing, most int) int {
+	spare := -s.Fresh
+	if r.job.terms.Combine && !id.IsCombine() && s.Verdict == kernel.Open {
+		spare -= r.job.terms.Quorum()
+	}
+	for _, e := range r.fleet.reachable {
+		if !r.hasRoom(e) || r.couldTake(e, id) {
+			if spare++; spare == most {
+				return most
+			}
+		}
+	}
 	if r.combiner.canSplit(id) {
 		return most
 	}
-	spokenFor := s.Fresh
-	if r.job.terms.Combine && !id.IsCombine() && s.Verdict == kernel.Open {
-		spokenFor += r.job.terms.Quorum()
-	}
-	return max(0, r.countTakers(r.fleet.reachable, id, spokenFor+most)-spokenFor)
+	return max(0, spare)
 }
 
 // canSpareReader reports whether a task could have a copy. Copies must not use up its readers, which would park it while machines still work on it.
@@ -157,7 +164,7 @@ func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) i
 // hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room.
 func (r *retries) hasRunOutOfOwners(id ident.Task) bool {
 	f, s := r.fleet, r.tasks.state(id)
-	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && r.countTakers(f.known, id, 1) == 0 &&
+	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && !r.anyCouldTake(f.known, id) &&
 		slices.ContainsFunc(f.reachable, r.hasRoom)
 }
 
@@ -188,10 +195,12 @@ func (r *retries) reviewWaiting() {
 	}
 }
 
-// recallsReachable reports whether any owner that is asked to try again is there.
-func (r *retries) recallsReachable() bool {
-	for _, calls := range r.recalls {
-		if slices.ContainsFunc(calls, func(c *call) bool { return r.fleet.isThere(c.owner) }) {
+// mayBeAnswered reports whether any owner that is asked to try again is there, with a machine that has not kept the task in silence.
+func (r *retries) mayBeAnswered() bool {
+	f := r.fleet
+	for id, calls := range r.recalls {
+		alive := func(m *machine) bool { return f.now-m.heardAt <= LostAfter || m.find(r.job, id) == nil }
+		if slices.ContainsFunc(calls, func(c *call) bool { return f.isThere(c.owner) && f.anyMachine(c.owner, alive) }) {
 			return true
 		}
 	}

@@ -94,7 +94,7 @@ func (r *run) formCombines() { r.combiner.form(len(r.retries.parked) + r.late) }
 func (r *run) lacksTakers() bool {
 	fresh := r.Cards() > 0 && len(r.retries.waiting) == 0
 	return r.uploaded() && (fresh || len(r.lots.byTask) > 0 || len(r.retries.recalls) > 0) &&
-		r.lots.inStage[untakeable] == len(r.lots.byTask) && !r.retries.recallsReachable() && (!fresh || r.stalled || !r.window.hasTaker())
+		r.lots.inStage[untakeable] == len(r.lots.byTask) && !r.retries.mayBeAnswered() && (!fresh || r.stalled || !r.window.hasTaker())
 }
 
 // scan takes up an earlier leader's tasks, a part at a time so that dealing need not wait for it.

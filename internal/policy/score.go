@@ -11,9 +11,6 @@ const (
 	scoreHalfLife = 10 * time.Minute
 	// A machine is in good standing while its score is within tolerance of the fleet's usual one.
 	tolerance = 0.25
-	// Beyond that it rests after each fault, twice as long for each restStep of score.
-	restStep    = 1.0 / 16
-	longestRest = 4 * time.Minute
 )
 
 // A score is a machine's record. A fault is a failure, or a result that others refuted.
@@ -34,11 +31,12 @@ func (s *score) fault(now Moment) {
 	s.faults, s.faultAt = before+(1-before)/scoreWindow, now
 }
 
-// restsUntil follows the score as it is now, so results that are confirmed after a fault shorten the rest.
+// restsUntil is when a machine in poor standing may work again after its last fault: from a beat later, growing geometrically with its score, to LostAfter.
+// It follows the score as it is now, so results that are confirmed after a fault shorten the rest.
 func (s *score) restsUntil(usual float32) Moment {
 	excess := float64(s.faults - usual - tolerance)
 	if excess <= 0 {
 		return 0
 	}
-	return s.faultAt + min(longestRest, seconds(beat.Seconds()*math.Exp2(excess/restStep)))
+	return s.faultAt + seconds(beat.Seconds()*math.Pow(float64(LostAfter/beat), min(1, excess/(2*tolerance))))
 }

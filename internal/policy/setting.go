@@ -1,6 +1,10 @@
 package policy
 
-import "capline/internal/proto/ident"
+import (
+	"slices"
+
+	"capline/internal/proto/ident"
+)
 
 // A setting is what each of a job's rules works in. A rule keeps its own state beside it.
 type setting struct {
@@ -18,14 +22,8 @@ func (s setting) couldTake(owner ident.Enrollment, task ident.Task) bool {
 	return s.job.MayDraw(owner, task) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) })
 }
 
-// countTakers counts, up to most, those of some owners who could take a card of a task.
-func (s setting) countTakers(among []ident.Enrollment, task ident.Task, most int) (takers int) {
-	for i := 0; i < len(among) && takers < most; i++ {
-		if s.couldTake(among[i], task) {
-			takers++
-		}
-	}
-	return takers
+func (s setting) anyCouldTake(among []ident.Enrollment, task ident.Task) bool {
+	return slices.ContainsFunc(among, func(e ident.Enrollment) bool { return s.couldTake(e, task) })
 }
 
 func (s setting) hasRoom(owner ident.Enrollment) bool { return s.job.Room(owner) > 0 }

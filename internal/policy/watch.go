@@ -26,8 +26,8 @@ type watched struct {
 }
 
 func (w *watch) keepEyeOn(id ident.Machine, m *machine) {
-	if !m.watched {
-		m.watched, w.due = true, append(w.due, watched{id, w.fleet.now + beat})
+	if !m.inSight {
+		m.inSight, w.due = true, append(w.due, watched{id, w.fleet.now + beat})
 	}
 }
 
@@ -36,7 +36,7 @@ func (w *watch) lookAround(runs map[uint32]*run) {
 	for ; len(w.due) > 0 && w.due[0].at <= f.now; w.due = w.due[1:] {
 		id := w.due[0].machine
 		m := &f.machines[id]
-		m.watched = false
+		m.inSight = false
 		_, barred := f.kernel.Seq(id)
 		dead := barred || f.kernel.Barred(m.enrollment) || f.now-m.heardAt > LostAfter
 		for i := range m.held {
@@ -104,8 +104,10 @@ func (w *watch) lateness(m *machine, h *holding) int {
 func (w *watch) relieve(r *run, m *machine, h *holding, farOverdue bool) {
 	f, state := w.fleet, r.tasks.state(h.task)
 	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
+	// A slow combine holds nothing up while groups are still running.
+	holdsUp := r.freshFor <= slack && (!h.task.IsCombine() || r.unfinishedGroups() <= r.late)
 	switch h.moveTo(overdue); {
-	case !r.ending() || !farOverdue && r.freshFor > slack || f.now < h.relayedUntil:
+	case !r.ending() || !farOverdue && !holdsUp || f.now < h.relayedUntil:
 	case farOverdue && (h.neglected || f.isSilent(m)) && h.relayedUntil == 0 && f.anyMachine(m.enrollment, sibling):
 		h.relayedUntil = f.now + slack
 		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.relayedUntil})

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A window lets an owner draw usualBurst cards at once, and has at least leastWindow.
-	usualBurst, leastWindow = 16, 2048
+	// A window lets an owner draw at once what a core may hold, and has at least leastWindow cards.
+	leastWindow = 2048
 	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to narrowestWindow or one card for each owner.
 	narrowestWindow, windowBytes = 256, 32 << 20
 	// An owner that waits for its allowance gets leastBurst cards at once, if the window lets it save so many.
@@ -77,7 +77,7 @@ func (w *window) resize() (widened bool) {
 func (w *window) wantedSize() uint64 {
 	whole := w.job.freshCards()
 	fitting := windowBytes * whole / max(1, w.job.order.InputBytes)
-	return min(whole, max(min(max(usualBurst*w.cardCost(), leastWindow), fitting), w.cardCost(), narrowestWindow))
+	return min(whole, max(min(max(firstHold*w.cardCost(), leastWindow), fitting), w.cardCost(), narrowestWindow))
 }
 
 // isExhausted reports whether nothing is drawn because most of the owners who could draw have used their allowance.

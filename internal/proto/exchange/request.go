@@ -27,6 +27,8 @@ const (
 	MaxHeld = 128
 	// StillEvery is the longest that a machine which holds work at a shard goes without sending it a request.
 	StillEvery = 10 * time.Second
+	// ResultsWait is the longest that it keeps a result, to share a request.
+	ResultsWait = 5 * time.Second
 	// MaxData is the most files of data that machines are asked to have at once.
 	MaxData = 64
 	// MaxFanIn is the most inputs of a combine.

@@ -32,7 +32,7 @@ type Progress struct {
 
 // Flow is how fast a job moves, and what it has left.
 type Flow struct {
-	// Timed tells that most attempts have come back, so that these figures are not just those of the quickest.
+	// Timed tells that the job moves and most attempts have come back, so that these figures are not just those of the quickest.
 	Timed bool
 	// The rates are results a second, of late.
 	GroupRate, CombineRate float64

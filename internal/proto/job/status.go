@@ -35,7 +35,7 @@ const (
 	HoldOverrun  Hold = "overrun"
 	HoldFailing  Hold = "failing"
 	HoldDisputed Hold = "disputed"
-	// HoldParked is a job of which only tasks are left that fit no machine, or have used their readers without a verdict.
+	// HoldParked is a job of which only tasks are left that have used their tries without a verdict.
 	HoldParked Hold = "parked"
 )
 
@@ -59,7 +59,7 @@ type Status struct {
 	// Stored counts the groups that have been uploaded, and Skipped those that a rerun leaves out.
 	Stored  uint32 `json:"stored"`
 	Skipped uint32 `json:"skipped,omitempty"`
-	// Parked counts the tasks that wait for the customer, or for a machine that fits.
+	// Parked counts the tasks that wait for the customer.
 	Parked uint32 `json:"parked,omitempty"`
 	// Faulty counts the accepted groups in which the function failed on a document.
 	Faulty uint32 `json:"faulty,omitempty"`

@@ -11,7 +11,7 @@ import (
 // journal/holding-ahead.md has the measurements behind these.
 const (
 	// reportWithin is the longest that a result waits for others to share its request.
-	reportWithin = 5 * time.Second
+	reportWithin = exchange.ResultsWait
 	// A request is worth leastBatch tasks, or one for every second core, or batchTime of work if that is more.
 	// But no task is taken that would wait for a core for longer than longestQueue.
 	leastBatch              = 8
