@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Founds a cluster for host.sh, in build/run:
-#   plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS
+#   plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS [FLAGS OF INIT]
 # Hosts are named PREFIX and a number. From host FIRST on come the coordinator, the stores, the ledgers, the placers and then slices.
 set -euo pipefail
-if (($# != 7)) || (($5 < 2)); then
-  echo "usage: plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS, with at least 2 stores" >&2
+if (($# < 7)) || (($5 < 2)); then
+  echo "usage: plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS [FLAGS OF INIT], with at least 2 stores" >&2
   exit 2
 fi
 binary=$(realpath "$1") prefix=$2 run=$3 coordinator=$4 stores=$5 ledgers=$6 placers=$7
@@ -19,7 +19,7 @@ addresses() { seq -s, -f "$prefix%g:$3" "$1" $(($1 + $2 - 1)); }
 mkdir -p build/run
 cd build/run
 "$binary" init "$run" --ledgers "$(addresses $first_ledger "$ledgers" 7400)" --placers "$(addresses $first_placer "$placers" 7443)" \
-  --blobs "s3://capline/$run?endpoint=http://$prefix$first_store:5334" >/dev/null
+  --blobs "s3://capline/$run?endpoint=http://$prefix$first_store:5334" "${@:8}" >/dev/null
 tar cf cluster.tar "$run"
 rm -r "$run"
 zstd -qf -9 -T0 "$binary" -o capline.zst
