@@ -55,9 +55,13 @@ While such a job exists, the lack of its list stops every colleague. `delete` re
 |---|---|
 | one prefix refused (`register/`, `archives/`, its `charges/` and `sent/`, `keys/`, `clusters/`, `jobs/`, `uploads/`) during an invitation, a rerun, its deletion and two colleagues' submits. Then one or two restores from the first backup, begun while it was still refused, and reruns until held | 10 rounds, 15 restores, 38,400 keys. At most 192 of a cap of 200, and no documents in two uploads |
 | cancel or delete within 0.7 s of opening, while the sender reruns and two colleagues resubmit, with a ledger killed now and then | 40 rounds, in 6 of which the first job had given no key. One upload got keys in each |
-| random walks of whole and `--failed` reruns, deletions, backups, restores from any backup, refused prefixes, invitations and merges in flight, and colleagues' submits | 73 rounds, 162 restores, 43 acknowledged merges, 217,756 keys. No enrollment passed the cap, and no merged owner who was over it got a further key |
+| random walks of whole and `--failed` reruns, deletions, backups, restores from any backup, refused prefixes, invitations and merges in flight, and colleagues' submits | 98 rounds, 212 restores, 64 acknowledged merges, 284,303 keys. No enrollment passed the cap, and no merged owner who was over it got a further key |
 | three profiles, with a shared login, copied job folders and a copy with no key: racing reruns, a reissued token, a restore, deletion, and `--register-lost` | 454 of 500. One rerun won each race, and every submit was refused |
 | three merges in flight while the register is refused, the job archived with them, and then two restores, another merge and reruns | 344 of 500 for an enrollment. The later merge showed 551, and held the job |
+
+Three storms of 180 s added kills, freezes, old disks and a store that fails, lags or writes late, under load: 180 faults, 9 restores and 520,586 keys. None broke the cap, a result or independence.
+In the first a job hung, with two groups whose two votes disagreed and which got no third card. That build lacked the policy's mend for votes that fall under two leaders, and the two storms with it had no hang.
+The third left a job waiting for its upload, which the storm itself had given up after a deletion that was never acknowledged.
 
 One dead end turned up: an upload that had broken off and was then cancelled, unread, could not be submitted on other terms. It can now.
 

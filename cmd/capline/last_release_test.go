@@ -81,7 +81,8 @@ func theWayBackWorks(e *estate) {
 	}
 	e.exits(6, "could take an owner past the cap", "rerun", ended, "--name", "once more")
 	back := e.addWorkers("back", 4)
-	fresh := e.ok("submit", folderOf(t, numbered(60, 20)), "--cap", "100%", "--no-combine")
+	// At half the cap these four have no read to spare, and that release may wait an hour for the four who are away.
+	fresh := e.ok("submit", folderOf(t, numbered(60, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
 	e.awaitJob(fresh, archived)
 	stopAll(back)
 

@@ -109,7 +109,7 @@ func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 	}
 	e.awaitMetric("capline_ledger_machines_outdated", 4)
 	for said, want := range map[string]string{
-		e.ok("cluster", "status"):                                         "earlier release: 4 machines",
+		e.ok("cluster", "status", "--wait", "1m"):                         "earlier release: 4 machines",
 		e.ok("machines", "list", "--owner", "w2"):                         "outdated, and turned away",
 		e.exits(6, "would be held", plan...).stdout:                       "leaves out 4 owners",
 		strconv.Itoa(workers[0].interrupt()) + workers[0].stderr.String(): "upgrade capline",
