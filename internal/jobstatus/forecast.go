@@ -39,7 +39,7 @@ func withCombines(groupsFor float64, j *kernel.Job, f *job.Flow, groups float64)
 	combines := float64(j.Counts().Unsettled) - groups + (groups+float64(j.Uncovered()))/float64(max(1, f.FanIn))
 	left := combines*float64(j.Order().Terms.Quorum()) - f.CombineRate*groupsFor
 	if rate := f.CombineRate + f.GroupRate*f.GroupTime.Seconds()/each; rate > 0 {
-		return groupsFor + max(each, left/rate)
+		return groupsFor + max(each, min(left/rate, left*each)) // The rates of a job that waits fade to nothing.
 	}
 	return groupsFor + each
 }
