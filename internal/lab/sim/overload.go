@@ -41,12 +41,16 @@ func (s *storm) overloadPlacers() {
 	s.at(s.plan.storm, func() { inTurn(undo...)() })
 }
 
-// judgeWaste holds an overload to costing only time. It counts over all jobs, since in the smallest one key is a twentieth.
+// judgeWaste holds an overload to costing only time. Keys sent again count over all jobs, since in the smallest one is a twentieth.
 func (w *world) judgeWaste() {
 	var keys, grants, dealt, needed int64
 	for _, j := range w.jobs {
-		keys, grants, dealt = keys+j.keys.Load(), grants+j.grants, dealt+j.groupKeys.Load()
-		needed += int64(j.Terms.Groups) * int64(j.Terms.Quorum())
+		quorum := int64(j.Terms.Quorum())
+		cards := int64(j.Terms.Groups) * quorum
+		if distinct := j.groupKeys.Load() - (j.keys.Load() - j.grants); distinct > cards+cards/20+quorum {
+			w.failf("%s: overload: %d groups were dealt, where %d would do", j.Name, distinct, cards)
+		}
+		keys, grants, dealt, needed = keys+j.keys.Load(), grants+j.grants, dealt+j.groupKeys.Load(), needed+cards
 	}
 	w.count("runs that met only an overload", 1)
 	if keys*100 > grants*105 {
