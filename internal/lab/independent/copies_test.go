@@ -3,6 +3,7 @@ package independent
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -43,10 +44,10 @@ func (r *recorder) colleague(c *client.Client) *client.Client {
 	return other
 }
 
-// keepRacing has two colleagues submit the same documents at once, again and again.
-func (r *recorder) keepRacing(ctx context.Context, rivals [2]*client.Client) {
-	for dice := r.dice(60); ctx.Err() == nil; {
-		first, err1 := r.prepare(dice, 100, client.JobOptions{Cap: client.Percent(20)})
+// keepRacing has two colleagues submit the same documents at once, again and again. Each job that gets in runs for a few seconds.
+func (r *recorder) keepRacing(ctx context.Context, rivals [2]*client.Client, dice *rand.Rand) {
+	for ctx.Err() == nil {
+		first, err1 := r.prepare(dice, 1000, client.JobOptions{Cap: client.Percent(20)})
 		if !r.ok(err1) {
 			return
 		}
@@ -64,7 +65,9 @@ func (r *recorder) keepRacing(ctx context.Context, rivals [2]*client.Client) {
 		if errs[1-won] != nil {
 			r.forget(orders[1-won])
 		}
-		if !r.ok(errs[won]) || !r.ok(r.noteCopy(orders[won], errs[1-won])) || !r.ok(r.follow(rivals[won], orders[won], dice, nil)) {
+		life, end := context.WithTimeout(ctx, between(dice, 2000, 6000))
+		sound := r.ok(errs[won]) && r.ok(r.noteCopy(orders[won], errs[1-won])) && r.ok(r.follow(rivals[won], orders[won], dice, life.Done()))
+		if end(); !sound {
 			return
 		}
 	}

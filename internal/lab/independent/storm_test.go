@@ -44,7 +44,7 @@ func storms(t *testing.T, newStore func() string, trouble func(*saboteur)) {
 	}
 }
 
-// The fleet has 176 owners, of which 135 work steadily. On these terms a job needs 83 to 99.
+// The fleet has 173 owners, of which 135 work steadily. On these terms a job needs 83 to 99.
 var mixedTerms = []client.JobOptions{
 	{Cap: client.Percent(10)},
 	{Cap: client.Percent(5), MergeMargin: 1}, // any merge of two giants is an overrun
@@ -64,7 +64,6 @@ func storm(t *testing.T, options localcluster.Options, seed uint64, trouble func
 func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 	t, cluster := r.t, r.cluster
 	customer := r.connect(cluster.CustomerToken, patience)
-	rivals := [2]*client.Client{customer, r.colleague(customer)}
 
 	working, stopWork := context.WithCancel(r.ctx)
 	f := &fleet{recorder: r, ctx: working}
@@ -87,7 +86,6 @@ func (r *recorder) underLoad(network *network, trouble func(*saboteur)) {
 	}
 	people.Go(func() { r.keepCancelling(raging, customer, cancel) })
 	people.Go(func() { r.keepRerunning(raging, customer) })
-	people.Go(func() { r.keepRacing(raging, rivals) })
 	people.Go(func() { r.starve(raging, customer) })
 	people.Go(func() { r.keepMerging(raging, toMerge) })
 	people.Go(func() {
@@ -123,8 +121,6 @@ func (f *fleet) muster() (toMerge, toBar []owner) {
 	f.grab(f.enroll("grabber", 1, 24), links)
 	toMerge = slices.Concat(f.start(f.enroll("alias", 13, 6), honest), f.grab(f.enroll("grabbing-alias", 2, 8), links))
 	toBar = slices.Concat(f.start(f.enroll("outcast", 3, 4), honest), f.grab(f.enroll("grabbing-outcast", 3, 6), links))
-	hawkers := f.hawk(f.enroll("hawker", 3, 6), links)
-	toMerge, toBar = append(toMerge, hawkers[0]), append(toBar, hawkers[1])
 	for i, owners := range [][]owner{toMerge, toBar} {
 		f.dice(uint64(8+i)).Shuffle(len(owners), func(a, b int) { owners[a], owners[b] = owners[b], owners[a] })
 	}
