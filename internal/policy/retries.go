@@ -196,10 +196,11 @@ func (r *retries) reviewWaiting() {
 }
 
 // mayBeAnswered reports whether any owner that is asked to try again is there, with a machine that has not kept the task in silence.
+// Once that has lost the task, machines that this leader has not met get as long again to answer the call.
 func (r *retries) mayBeAnswered() bool {
 	f := r.fleet
 	for id, calls := range r.recalls {
-		alive := func(m *machine) bool { return f.now-m.heardAt <= LostAfter || m.find(r.job, id) == nil }
+		alive := func(m *machine) bool { return f.now-m.heardAt <= 2*LostAfter || m.find(r.job, id) == nil }
 		if slices.ContainsFunc(calls, func(c *call) bool { return f.isThere(c.owner) && f.anyMachine(c.owner, alive) }) {
 			return true
 		}
