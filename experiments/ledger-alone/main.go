@@ -50,22 +50,26 @@ func main() {
 		log.Printf("%s has its profiles at http://%s/debug/pprof", ledger.Name, ledger.MetricsAddr)
 	}
 
-	before := cpuSeconds(cluster)
+	var ledgers []int
+	for _, ledger := range cluster.Ledgers {
+		ledgers = append(ledgers, ledger.PID())
+	}
+	before, ownBefore := cpuSeconds(ledgers...), cpuSeconds(os.Getpid())
 	total := run(ctx, work)
 	time.Sleep(300 * time.Millisecond) // followers apply a little later, and that is part of the cost
-	cpu := cpuSeconds(cluster) - before
+	cpu, own := cpuSeconds(ledgers...)-before, cpuSeconds(os.Getpid())-ownBefore
 
 	slices.Sort(total.waits)
 	wait := func(percent int) float64 { return total.waits[len(total.waits)*percent/100].Seconds() * 1e3 }
-	fmt.Printf("RESULT capline lanes=%d clients=%d k=%d | %.0f attempts/s | p50 %.2f p99 %.2f ms | %.1f us CPU | %.2f tasks a hand | %s\n",
+	fmt.Printf("RESULT capline lanes=%d clients=%d k=%d | %.0f attempts/s | p50 %.2f p99 %.2f ms | %.1f us CPU, and %.1f in this program | %.2f tasks a hand | %s\n",
 		*lanes, *inFlight, *tasks, float64(total.timed)/duration.Seconds(), wait(50), wait(99),
-		cpu*1e6/float64(len(total.charges)), float64(len(total.charges))/float64(total.hands), work.audit(ctx, total.charges))
+		cpu*1e6/float64(len(total.charges)), own*1e6/float64(len(total.charges)), float64(len(total.charges))/float64(total.hands), work.audit(ctx, total.charges))
 }
 
-// cpuSeconds sums the ledgers' user and system time (Linux only).
-func cpuSeconds(cluster *localcluster.Cluster) (sum float64) {
-	for _, ledger := range cluster.Ledgers {
-		stat := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", ledger.PID()))))
+// cpuSeconds sums processes' user and system time (Linux only).
+func cpuSeconds(pids ...int) (sum float64) {
+	for _, pid := range pids {
+		stat := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))))
 		for _, ticks := range strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])[11:13] {
 			sum += float64(must(strconv.Atoi(ticks))) / 100
 		}
