@@ -28,3 +28,7 @@ So no attempt counts as abandoned while placers say that input waits.
 | copying a slow combine at any time near the end | 1.156, 1.144, 1.184 | 4.003 |
 | **only once the groups are done** | 1.158, 1.149, 1.171 | 4.001 |
 | late after two thirds of a long task | 1.169, 1.149, 1.165 | 4.008 |
+
+## What failed
+A hundredth of a small job is one copy. When that went to a machine that also kept its tasks, nothing was repaid, and the job waited for twice the function's time limit.
+The budget for abandoned attempts now starts 16 reads higher.

@@ -24,6 +24,7 @@ type budget struct {
 	readers, room, spare int64
 	// These are the reads that copies have taken, of attempts that were overdue and far overdue. A copy of the second kind
 	// that decides its task is repaid twice, so that budget grows while machines really keep their tasks for good.
+	// It starts with what one machine may hold on top, or a few copies that were kept too would use up a small job's.
 	overdueCopies, farCopies int
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool

@@ -247,3 +247,14 @@ func TestAVoteThatDisagreesWithOneUnderAnEarlierLeaderIsRetried(t *testing.T) {
 	f.failOver()
 	f.finish(j, time.Minute)
 }
+
+// A tenth of the machines keep every task and say that they are at work, so some copies go to them too.
+func TestASmallJobOutlastsMachinesThatKeepTheirTasksAndSayThatTheyWork(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		f := newFleet(t, seed)
+		f.enroll(54, 1)
+		f.vary(f.enroll(6, 1), [2]int{4, 4}, [2]float64{1e-5, 1e-5})
+		f.finish(f.submit(terms(60, 60)), time.Minute)
+	}
+}
