@@ -46,6 +46,11 @@ Figures are from `BenchmarkRealFleet`, in which seeds differ by about 0.015 and 
 
 The last step was for fairness, and cost nothing. An owner who claims to be instant gets 1.9 times an even share of retries in a short job. It got 10 times in the release, and 2.3 before that step.
 
+As it stands the model takes 1.149 to 1.171. On real processes, at commit `decdfdc` on an idle host of 32 cores, `real-fleet` took 1.171 times the floor at 4.009 reads and 0.42 requests a grant,
+so **the aim of 1.15 is missed**. Of the 32 s over the floor, dealing took about 11, and the last groups and their combines 21. Jobs ended up to 28 s apart. The likely cause is that a shard cannot see
+that machines are about to come over, so it expects its end too late, and gives slow ones its last cards. A higher `lastSpurt` may help there, and has not been tried on real processes. In the model's one shard 1.1 is better than 1.4, by 0.01.
+`churn` took 36.6 and 38.6 s at 4.23 reads, and the small jobs of `small-beside-large` 4.6 to 6.1 s.
+
 An owner can take only a card that it is named for, so the test counts how often 40 spies among 2,000 owners are named, at a bound of 0.5%.
 
 | | retries | combines | combines in the job's last tenth |
