@@ -112,6 +112,7 @@ Files whose mechanism is gone are [listed last](#replaced), and those that are p
 | [baseline.md](baseline.md) | The first complete version and its figures. |
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
 | [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
+| [ledger-alone.md](ledger-alone.md) | Why the ledger misses 8 times PostgreSQL at one task a request, and the trials that did not change that. |
 | [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |
 | [many-machines.md](many-machines.md) | What runs on separate machines showed, and what limits the next tenfold. |
 

@@ -35,6 +35,17 @@ One 32-core EPYC host, at a load of about 130, so times are high and rough.
 The audit's extra time is the count of each lot's entrants, which goes through every ticket. It applies the whole rule of the draw only to those who know something
 of the task, and for the rest compares room.
 
+With the real policy, on real processes, the customer's audit passed every job of these drills, and found this. Each is one run.
+
+| drill | lots | among a list | smallest | passes | cards with more than three | transcript, bytes a group |
+|---|---|---|---|---|---|---|
+| `merge` | 2,174 | 0 | 1,367 | 70 | 0 | not recorded |
+| `laptops` | 17,023 | 142 | 1,073 | 17,814 | 135 | 26 |
+| `everyone-slips` | 19,604 | 3,941 | 223 | 26,487 | 22 | 50 |
+| `churn` | 130,789 | all | 922 | 352,281 | 32,274 | 76 |
+
+So a fleet with no budget to spare has lots too small for the bound: 223 owners give each 1.8%, against 0.55%. And where half the fleet is away, the finding is too common to point at a placer.
+
 ## Counting passes
 The first rule, a taker's place among the names, was wrong both ways. With two cards, the second name may come first, which is no pass. And a leader could
 add ten cards, let the tenth name take one, and withdraw the rest. So an owner who was overtaken is passed over once no card is left for it.
