@@ -7,8 +7,8 @@ apart from the product, from the design and the manuals, without reading `intern
 It uses the product's clients and message formats, and has its own recorder, faults and rules.
 
 ```sh
-go test -count=1 ./internal/lab/independent                                                  # 90 s on a busy host
-go test -count=1 ./internal/lab/independent -v -timeout 0 -parallel 4 -seed 1 -rounds 8      # about 80 s a round
+go test -count=1 ./internal/lab/independent                                                  # 3 minutes on a busy host
+go test -count=1 ./internal/lab/independent -v -timeout 0 -parallel 4 -seed 1 -rounds 8      # 2 to 4 minutes a round
 go test -count=1 ./internal/lab/independent -v -timeout 0 -parallel 4 -large -s3 -from /path/to/release
 ```
 
@@ -22,7 +22,7 @@ A round runs a cluster of 3 replicas and one of 5, each with 3 placers, 173 owne
 | who | does |
 |---|---|
 | real agents | work honestly, lose replies, replay through other placers, reboot, run as clones, lie in step with their owner's other machines, or crash |
-| grabbers | have a placer's certificate, skip the lottery, and put every number to every ledger, deposed ones too. They never work, and ignore a revocation |
+| grabbers | have a placer's certificate, skip the line, and put every number to every ledger, deposed ones too. They never work, and ignore a revocation |
 | customers | keep six jobs open, on default, strict, lifted and impossible terms. They submit again, rerun, audit against earlier checkpoints, resume, and cancel during the partition |
 | a reader at each placer | reads status, results and charges of live and archived jobs |
 | the operator | merges owners in chains, suspends and revokes |
@@ -51,6 +51,10 @@ record that has just passed (`doctor_test.go`), on every run.
 | overrun reported | The job waits for the customer and names the groups. Ended jobs report it too. |
 | a key a group | No key opens another group, and a combiner gets result keys only. |
 | repeats are free | A number draws once. A spent one lists what the machine holds. |
+| bids draw their room | However often a shard is shown a bid, and whatever is said to be used up, it deals at most what the bid asked for and one more. A letter draws once, and only with its own bid. No machine holds over 128. |
+| numbers stay spent | Under any later leader a bid draws only on unspent numbers, so a newer letter voids it. |
+| cards have causes | The audit counts every card that machines got beyond a group's fresh ones, and has repeated its lot. |
+| no text twice | A job with a known document is refused: after the end, a deletion or a restore, and when two colleagues race. |
 | hoarders get few | A machine with no confirmed result holds at most 16 tasks. |
 | barred, ended | No key follows an acknowledged suspension, revocation or cancel. An ended job stays ended. |
 | silent in the dark | While the store is away, or all ledgers are rolled back, no key, acknowledgement, status or result leaves. |
@@ -70,7 +74,7 @@ record that has just passed (`doctor_test.go`), on every run.
 
 A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
 
-It does not check: that draws are unpredictable, disputes, changes of membership, quotas, `rerun --failed`, the profile's record of sent documents, or speed.
+It does not check: that draws are unpredictable, whom a lot names beyond the audit's word, a bid's age, functions' data, disputes, changes of membership, quotas, `rerun --failed`, or speed.
 It does not check how far a limit rises, only that it stays within the cap. It rolls back disks, and not running machines.
 It sees that a job's key is gone, and not that old backups or recordings no longer open. SIGKILL keeps unsynced writes, so it cannot see a missing fsync.
 
@@ -84,6 +88,8 @@ Each is held to all the checks too.
 | three backups of a busy job of 50,000 groups | Each restores with all that was answered before it |
 | an upload that breaks off | It is dealt as far as it came, says so after all ledgers have crashed, and finishes when resumed |
 | documents that crash a real module | Each fails alone, and is shown to at most 4 owners |
+| hawked bids | Machines whose placer shows each small bid to every shard at every ledger: old ones too, with any count used up, and with any of their letters. Colleagues race to submit. All of a round's faults, a merge and a suspension come meanwhile |
+| an overload | Placers, or ledgers, have one core each for 4 ms in every 100, until a placer says that it is crowded. Then a placer dies, a ledger dies and one is cut off. At most 4.1 reads a group are charged, and 1.05 keys sent a task |
 | reruns | They go on through crashes, a merge and a deleted run, until one is held unread |
 | one long task on a machine of four cores | The others are reported one by one, and it is neither lost nor run again when every server crashes |
 | most of the fleet away for 160 s (`-large`) | The limit stays, though the owners who are left could finish at the cap |
@@ -92,10 +98,37 @@ Each is held to all the checks too.
 | shared caches (`-s3`) | A storm; keepers that stop, freeze, lag, babble or forge; each pack read once; a slow store; uploads over thin links |
 
 `crook_test.go` is a dishonest placer on real ledgers, and the only one that the machines and the customer know. An owner with 40
-machines hands it every key and reports the result of a forged input. It plays 19 tricks: it relabels, alters, redirects and replays requests,
-swaps and alters replies, calls and inputs, fakes refusals, bounces and departures, and seals false input under a group's true key with the true stamp.
-In one run honest machines computed the forged result 310 times, and none was accepted. Each owner's charge equalled the keys in its
+machines hands it every key and reports the result of a forged input. It relabels, alters, redirects and replays requests, offers old bids and pairs letters with the wrong ones,
+swaps and alters replies, calls and inputs, keeps deals back and replays them, fakes refusals, acknowledgements and departures, and seals false input under a group's true key with the true stamp.
+In one run honest machines computed the forged result 229 times, and none was accepted. Each owner's charge equalled the keys in its
 own machines' replies, and no key, token or document was in anything that the placer saw.
+
+## What it found when bids replaced wakes
+
+Ported line by line, the check passed and had gone blind in two places. It told draws apart by the reply's number, which a bid that draws twice
+changes. And the dishonest placer never sent a bid with its letter, so it hardly touched a reply that acknowledged results. Turns are now recorded whole.
+
+| bug planted in the real servers | the dishonest placer | hawked bids |
+|---|---|---|
+| a deal spends one number, however large | passed | caught |
+| a bid is fresh while its last number is | passed | caught |
+| a letter draws with any bid of its machine | caught | not run |
+
+Real agents with tiny tasks bid for 32 and are dealt a few, so only small bids test the bound.
+
+Storms of seeds 1 to 4 on both sizes of cluster, the storm on S3, the large snapshots and the upgrade from `59ac79b` ran at load averages of 100 to 500. **No promise was broken.**
+Overloads of seeds 1 to 4, with either role starved, took 4.000 to 4.019 reads a group and at most 1.001 keys a task.
+
+| fault | now |
+|---|---|
+| A repeated letter was sent one key that it could not have missed | it gets none |
+| A job that waited for its last combine forecast 10³⁷ seconds, since its rates fade to nothing | one core's time bounds it |
+| The manual said that a shard refuses any bid over 20 minutes old. A ledger that has just begun to deal has no date to compare | the manual says so |
+| Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | BADKEEPER |
+
+Two guesses were wrong. The slow ends were first put down to the hawkers, who were then in every storm; they stayed when the hawkers had left. And a repeated request makes the policy
+forget that a machine said it had no work, but mending that gained nothing, in the model or on real processes. Ignoring the placers' word on delay brought a job to 36 and 47 s.
+The check itself was wrong once: a letter that reports on forged input spends no number.
 
 ## What it found in the kernel's first release
 
@@ -173,3 +206,20 @@ These are looser on purpose:
 | a keeper with no room now lends from the store | The test demands that, no whole pack, and a read for each reader |
 
 The race of conditional writes caught a store that checks and then writes in 9 of 10 runs.
+
+## Tests that were changed with bids and lots
+
+| test | verdict |
+|---|---|
+| the placer's lottery | Its tests of fairness have no successor, since no promise rests on the order of bids. Two rules of rests had lost theirs, and have them again: a verdict that a new epoch overtook, and a call to an owner who is spent |
+| the simulator's overload | Keys sent again are rightly counted over the whole run. The bound on each job's dealing went with that, and is back |
+| keepers that are late or hang | Looser on purpose: a late keeper is waited for, so a batch may take 7 s and not 3, and one with a broken store is asked four times and not once. In return they demand that the store is left alone |
+| groups that machines give back for lack of memory | Looser on purpose, at 16 readers and not 2: a machine's word may no longer narrow who else draws |
+| a task whose input the store has lost | It is now kept, like one that the store refuses. Giving back is tested with a missing module |
+| the drills' waits | A further card counts as a wait of zero, which lowers the percentiles. No verdict rests on them |
+| the drills' and the simulator's closures | They date a key by its bid, so they miss one dealt after a suspension to a bid that stood before it. Hawked bids are dated by each offer |
+| the simulator's rollback | Right: a shard that was idle since the copy has lost nothing |
+| `WaitReady` | It ignores only two states that are new |
+| the way back to the last release | Its new job has a margin of 1, which avoids a wait of that release's own |
+
+The rest were ported with their limits unchanged, or became stricter.
