@@ -16,7 +16,7 @@ type watch struct {
 	board *switchboard
 	// due has each such machine once, in the order in which they are next looked at.
 	due []watched
-	// Until crowdedUntil the placers have lately said that input waits, so no delay is far off.
+	// Until crowdedUntil the placers have lately said that input waits, so no delay is far off. The word of a machine whose placer is prompt still counts.
 	crowdedUntil Moment
 }
 
@@ -53,7 +53,7 @@ func (w *watch) lookAround(runs map[uint32]*run) {
 				m.score.fault(f.now)
 				w.giveUpOn(runs[h.job.Number()], h)
 			case late > 0 && h.job.Verdict(h.task).NeedsWork():
-				w.relieve(runs[h.job.Number()], m, h, late >= farOff && f.now >= w.crowdedUntil)
+				w.relieve(runs[h.job.Number()], m, h, late >= farOff && (f.now >= w.crowdedUntil || h.neglected && h.inputDelay <= slack))
 			default:
 				h.moveTo(onTime)
 			}
