@@ -116,15 +116,15 @@ changes. And the dishonest placer never sent a bid with its letter, so it hardly
 
 Real agents with tiny tasks bid for 32 and are dealt a few, so only small bids test the bound.
 
-Storms of seeds 1 to 4 on both sizes of cluster, the storm on S3, the large snapshots and the upgrade from `59ac79b` ran at load averages of 100 to 500. **No promise was broken,** though some jobs were too slow, as below.
-Overloads of seeds 1 to 4, with either role starved, took 4.000 to 4.019 reads a group and at most 1.001 keys a task.
+Storms of seeds 1 to 5 on both sizes of cluster, the storm on S3, the large snapshots and the upgrade from `59ac79b` ran at load averages of 50 to 500. **No promise was broken,** though some jobs were too slow, as below.
+Overloads of seeds 1 to 5, with either role starved, took 4.000 to 4.019 reads a group and at most 1.001 keys a task.
 
 | fault | now |
 |---|---|
 | A repeated letter was sent one key that it could not have missed | it gets none |
 | A job that waited for its last combine forecast 10³⁷ seconds, since its rates fade to nothing | one core's time bounds it |
 | The manual said that a shard refuses any bid over 20 minutes old. A ledger that has just begun to deal has no date to compare | the manual says so |
-| Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | **Partly mended.** One slow delivery at any placer stopped all copies of abandoned tasks for 25 s. The word of a machine whose own placer is prompt now counts meanwhile. Of four scenes with bad keepers, two still miss their minute, where all did. The large run was not explained, and passed when run again |
+| Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | **Partly mended.** One slow delivery at any placer stopped all copies of abandoned tasks for 25 s. The word of a machine whose own placer is prompt now counts meanwhile. Four of the eleven scenes with bad keepers still miss their minute: none can be reached, it babbles, it forges some, and its store hangs. In the last a key also waited over 25 s for its report. The large run was not explained, and passed when run again |
 | In a simulated overload a job of 30 groups is dealt up to 77 times, where 60 would do: seed 567, in 7 runs of 150 | **Open.** Its placers lose the ledgers, so perhaps no word of delay arrives |
 
 Two guesses were wrong. The slow ends were first put down to the hawkers, who were then in every storm; they stayed when the hawkers had left. And a repeated request makes the policy
