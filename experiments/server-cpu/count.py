@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a drill, and prints what its servers counted and spent, in thousands and in seconds of CPU.
+"""Runs a drill that kills no server, and prints what its servers counted and spent, in thousands and in seconds of CPU.
 
     count.py CAPLINE DRILL OUT [--every SECONDS] [--profile SECONDS]
 
@@ -64,7 +64,7 @@ def main():
     drill = subprocess.Popen([args.capline, "drill", args.drill, "--out", out], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
     if not any("the clock starts" in line for line in drill.stderr):
         raise SystemExit("the drill did not start")
-    servers = {log.stem: re.search(r"metrics=(\S+)", log.read_text()).group(1) for log in out.glob("[lp]*.log")}
+    servers = {log.stem: re.search(r"metrics=(\S+)", log.read_text()).group(1) for log in out.rglob("[lp]*.log")}
     stopped = threading.Event()
     threading.Thread(target=lambda: [stopped.set() for line in drill.stderr if "the clock stops" in line], daemon=True).start()
     if args.profile:
@@ -76,7 +76,10 @@ def main():
     first = last = scrape(servers)
     while not stopped.is_set() and drill.poll() is None:
         stopped.wait(args.every)
-        last, before = scrape(servers), last
+        try:
+            last, before = scrape(servers), last
+        except OSError:
+            break  # the drill has stopped its servers
         row(last, before)
     print("all", end=" ")
     row(last, first)
