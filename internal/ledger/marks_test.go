@@ -153,6 +153,43 @@ func TestLedgersThatAreAllRolledBackServeNothingUntilARestore(t *testing.T) {
 	}
 }
 
+func TestOneDiskThatLaggedServesNothingUntilItIsSalvaged(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	running, early := r.halfRun()
+	laggard := r.Ledger(r.Health(t.Context()).Leader(r.status(running).Shard)) // whose disk surely has those results
+	laggard.Kill()
+	finished, err := r.submit(t.Context())
+	check(t, err)
+	r.holdCombines.Store(false)
+	r.await("an archive", func() bool { return r.status(finished).Archived })
+	seen, err := r.results(t.Context(), finished)
+	check(t, err)
+
+	r.whileDown(func() {
+		for _, p := range r.Ledgers {
+			if p != laggard {
+				check(t, errors.Join(os.RemoveAll(p.DataDir), os.Mkdir(p.DataDir, 0o700)))
+			}
+		}
+	})
+	since := time.Now()
+	r.checkHalted(running, since, "was rolled back")
+
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	r.capline("backup", backup, "--salvage", laggard.Config)
+	r.restore(backup)
+	r.checkEndedWith(finished, seen, client.Finished)
+	state := r.status(running).State // It may have been archived too.
+	r.checkEndedWith(running, early, state)
+	if _, err = r.runJob(); err != nil || !state.Ended() || r.grantedSince(running.ID(), since) {
+		t.Errorf("the next job failed, or the old one is %s or dealt again: %v", state, err)
+	}
+}
+
 // Ledgers that are resumed from snapshots run on, with no boot, and meet marks from a future that they never had.
 // Here that future is run first, and its marks are laid under ledgers that are frozen in the past.
 func TestRunningLedgersThatAreBehindTheMarksReleaseNoKey(t *testing.T) {
