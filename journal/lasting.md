@@ -19,8 +19,16 @@ Positions also move when a newer backup has decisions that the register never go
 The cell is outside `register/`, so it holds after `--register-lost`, and between incarnations that run side by side. A restore leaves vacant rows.
 Facts carry the number, so the order in which they are read no longer matters.
 
-A vacant number alone does not keep the cap: invited again, the lost owner has a new number and a new budget. So an archive also waits until the
-register has every owner that it names. If two invitations of one name both come back, they are merged.
+A vacant number alone does not keep the cap: invited again, the lost owner has a new number and a new budget. If two invitations of one name both come back, they are merged.
+
+| when a job ends and the register lacks one of its owners | verdict |
+|---|---|
+| the archive waits for the register | Built first. It kept the cap, but the job stayed in the ledgers, and a restore lost results that the customer had seen |
+| archive it with the bare number | The results last, but the documents can never be run again, and no later merge of hers shows in the job |
+| put the accounts in the archive | A new format of archive for a rare case, and a restore would have to open each to know who may call |
+| **store the missing accounts beside the archives first** | Built. It is a piece of the register in all but its place, so a restore needs one more listing. If it is lost too, reruns are refused |
+
+These *annexes* are never pruned. One is written only when an owner finishes work before the register has her.
 
 ## Merges
 An archive's transcript already lists its merges. It is now loaded by those, and takes each of the directory's that they do not imply.
@@ -35,6 +43,10 @@ Four things went wrong on the way.
   Now all reads take it, and only a checkpoint waits.
 - A property test with late pieces found, at its sixth seed, a life that showed an order and died before saving it. A restored cluster now saves before it opens.
 - The cache reloaded an earlier release's archive when the directory had *more* merges than the job. With one lost and one new, the counts were equal. The test with the real `59ac79b` found it.
+
+## An archive against the backup's copy
+A restore keeps whichever has more grants and results, and a tie went to the copy. A job that its customer cancelled just after a backup ties with it.
+So it was cancelled again, by the restore: its transcript changed, and its documents could not be run again. The simulator's seed 307 showed that in 7 runs of 60. A tie now goes to the archive.
 
 ## What `59ac79b` has already done
 Its archives may have numbers that it gave again. Each job from before a restore keeps the highest number that its own life's register knew, and a rerun is refused if a reader is above that, or vacant.
@@ -51,10 +63,10 @@ That alone is unsafe: `59ac79b` would take its part for the whole, and rerun doc
 piece in the old format, after a gap. `59ac79b` then stays closed until it is given `--register-lost`, which forbids those reruns.
 
 ## Tested
-The simulator restores one run in six. With the reservation switched off it failed at seed 56, and without the archive's wait at seed 74.
+The simulator restores one run in six. With the reservation switched off it failed at seed 56, and with archives that lacked their owners at seed 74.
 That second bug needs a newly invited owner to work on a job that then ends, which 300 seeds once missed. So such runs now submit a job just before the restore.
 Its older check that no key leaves after a rollback counted keys from *before* the disks were copied. That had been harmless while idle logs kept growing.
 
 ## What is left
-- A job with an owner whom the register lacks stays in the ledgers, and a restore then cancels it.
+- While the store refuses `archives/`, an ended job is only in the ledgers. If they are all lost then, a restore cancels it.
 - Archives of `84cb0bb` and earlier still go by position, in frozen code. A restore takes one only if the register has as many merges.

@@ -9,7 +9,7 @@ A dash means that it was not run, mostly because the test calls code that the re
 
 | fault | test | the release fails it |
 |---|---|---|
-| an owner's number is given twice | `ledger`: `NothingThatLastsDependsOnWhatTheRegisterLacks`; `WithTheLastRelease` | that release makes the second's data |
+| an owner's number is given twice | `ledger`: `NothingThatLastsDependsOnWhatTheRegisterLacks`, `AJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBudget`; `WithTheLastRelease` | that release makes the second's data |
 | an archive has a merge that the register lacks | `ledger`: `AnArchiveWithALostMergeOpensWholeAndTakesLaterOnes`; `WithTheLastRelease` | the same |
 | three profiles have three budgets | `EveryProfileAndProgramOfACustomerHasOneBudget`, `OfSubmitsThatRaceOneSendsEachDocument` | **yes** |
 | false memory or speed chooses the checker | `policy`: `TwoOwnersCannotChooseTheirCheckerByLyingAboutMemory`, `FalseSpeedAtMostDoublesAnOwnersShareOfLots` | - |
@@ -43,7 +43,7 @@ A dash means that it was not run, mostly because the test calls code that the re
 | versions pile up; a quoted `If-Match` | `AClusterWorksOnAStoreThatKeepsVersionsAndWantsBareETags`; `blob`: `SwapsLeaveNoVersionBehind` | **yes** for the second, *earlier* for the first |
 | one write a second to a key | `TheStatusNamesAStoreThatCannotKeepMarks` | **yes** |
 | the way back does not work | `WithTheLastRelease/TheChangelogsWayBackWorks` | it runs that release |
-| the manual says that any one disk is enough | None: the manual was mended. `ledger`: `OneSurvivingDiskCanBeSalvagedAndRestored` follows its remedy | - |
+| the manual says that any one disk is enough | The manual was mended. `ledger`: `OneDiskThatLaggedServesNothingUntilItIsSalvaged` holds it to that | - |
 
 ## Files
 
@@ -62,11 +62,8 @@ The release passed that last test in three runs of four, with peaks from 450 to 
 
 | case | today |
 |---|---|
-| a lost invitation | The new owners get numbers 111 and 112, and nobody gets 11. The rerun is refused. |
+| a lost invitation | The job is archived, and opens whole after the restore. Its new owner keeps her number, and a rerun counts what she read. This row is from the test above. |
 | a lost merge | The job opens whole after each restore, and the 35 results that the later merge made dependent are marked. |
 | a deletion during an upload | It is pending, and then no pack is left. The upload's sealed list stays, as it must. |
 | one lagging disk | The cluster stops and says why. A salvage gives all 6,000 results. |
 | four owners, three ways | All finish, in 8 to 28 s. |
-
-In the first the job finished, but was not archived while the register lacked one of its owners. The restore, from a backup older than the job, therefore lost its results, as it does those of a running job.
-That is the price of letting no archive refer to an owner that the register lacks.

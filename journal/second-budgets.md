@@ -67,6 +67,8 @@ One dead end turned up: an upload that had broken off and was then cancelled, un
 
 ## What is still open
 
+None is a way past the cap by default: each takes an operator who departs from the manual, a program that misstates its input, or an earlier release's job that is lost. [The guarantees](../docs/guarantees.md#one-budget-for-a-set-of-documents) state the first three.
+
 - A lost customer who is invited under another name has a new record.
 - A job of an earlier release that a restore has forgotten altogether is known only to the profile that sent it. So is one that a colleague deletes in order to go on.
 - A program whose `Digests` repeat, but leave documents out, is believed.

@@ -57,7 +57,7 @@ func (r *rig) block(folder string) (mend func()) {
 	path, aside := r.inStore(folder), r.inStore(folder+"-aside")
 	check(r.t, os.MkdirAll(path, 0o700))
 	check(r.t, os.Rename(path, aside))
-	check(r.t, os.Symlink(folder, path)) // a loop, which fails for root too
+	check(r.t, os.Symlink(filepath.Base(folder), path)) // a loop, which fails for root too
 	return func() {
 		check(r.t, os.Remove(path))
 		check(r.t, os.Rename(aside, path))

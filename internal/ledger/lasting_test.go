@@ -48,7 +48,7 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 	check(t, err)
 	defer impatient.Close()
 
-	mend := r.block("register")
+	mend, mendAnnex := r.block("register"), r.block("archives/owners")
 	lost := r.numberOf("xena")
 	r.mergeInVain("owner-2", "xena")
 	r.holdCombines.Store(false)
@@ -64,6 +64,7 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 		p.Kill()
 	}
 	mend()
+	mendAnnex()
 
 	r.restore(backup)
 	if next := r.numberOf("yuri"); next <= lost {
@@ -86,12 +87,52 @@ func TestAJobIsArchivedOnceTheRegisterHasItsOwners(t *testing.T) {
 	r.startFleet()
 	job, _ := r.halfRun()
 	mend := r.block("register")
+	r.block("archives/owners")
 	r.numberOf("xena")
 	r.mergeInVain("owner-2", "xena")
 	r.holdCombines.Store(false)
 	r.await("the job's end", func() bool { return r.status(job).State.Ended() })
 	mend()
 	r.await("an archive", func() bool { return r.status(job).Archived })
+}
+
+func TestAJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBudget(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startMachines(invite(t, r.operator, 3))
+	backup := r.backUp()
+	job, err := client.NewJob(t.TempDir(), documents(rigGroups/10), client.JobOptions{Cap: client.Percent(100)})
+	check(t, err)
+	_, err = r.customer.Submit(t.Context(), job, documents(rigGroups/10), nil)
+	check(t, err)
+
+	mend := r.block("register")
+	xena, err := r.operator.Invite(t.Context(), client.Owner, "xena") // the fourth, without whom it cannot finish
+	check(t, err)
+	r.startMachines(xena)
+	r.await("an archive", func() bool { return r.status(job).Archived })
+	seen, err := r.results(t.Context(), job)
+	check(t, err)
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	mend()
+
+	for range 2 {
+		r.restore(backup)
+		r.checkEndedWith(job, seen, client.Finished)
+		if given, err := r.customer.GivenTo(t.Context(), job.ID(), "xena"); len(seen) != rigGroups/10 || len(given.Groups) != len(seen) || given.Partial {
+			t.Errorf("of %d groups, xena was given %+v: %v", len(seen), given, err)
+		}
+		if _, err := r.operator.Invite(t.Context(), client.Owner, "xena"); client.CodeOf(err) != client.Conflict {
+			t.Errorf("inviting her again gave: %v", err)
+		}
+	}
+	rerun, err := r.customer.Rerun(t.Context(), job, client.RerunOptions{})
+	check(t, err)
+	// That takes her machine again.
+	if status, err := r.customer.Wait(t.Context(), rerun.Job.ID()); status.State != client.Finished || status.Owners != 4 {
+		t.Errorf("the rerun is %s, with %d owners: %v", status.State, status.Owners, err)
+	}
 }
 
 func TestAnArchiveWithALostMergeOpensWholeAndTakesLaterOnes(t *testing.T) {
@@ -119,5 +160,23 @@ func TestAnArchiveWithALostMergeOpensWholeAndTakesLaterOnes(t *testing.T) {
 	r.restore(backup)
 	if status := r.status(job); status.Owners != 1 || len(status.Dependent) < rigGroups {
 		t.Errorf("with all its owners merged, the job has %d, and %d results that lack independent agreement", status.Owners, len(status.Dependent))
+	}
+}
+
+func TestAnArchiveStandsAgainstABackupThatHasAsMuchOfItsJob(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	job := r.waitingJob()
+	backup := r.backUp()
+	_, err := r.customer.Cancel(t.Context(), job.ID())
+	check(t, err)
+	r.await("an archive", func() bool { return r.status(job).Archived })
+	before := r.status(job)
+
+	r.restore(backup)
+	if after := r.status(job); after.Reason != before.Reason {
+		t.Errorf("it was archived with %q, and now has %q", before.Reason, after.Reason)
+	}
+	if _, err = r.customer.Rerun(t.Context(), job, client.RerunOptions{}); err != nil {
+		t.Errorf("running its documents again gave: %v", err)
 	}
 }

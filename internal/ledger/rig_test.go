@@ -91,11 +91,13 @@ func invite(t testing.TB, operator *client.Client, owners int) []client.Invitati
 	return invitations
 }
 
-func (r *rig) startFleet() {
+func (r *rig) startFleet() { r.startMachines(invite(r.t, r.operator, rigOwners)) }
+
+func (r *rig) startMachines(invitations []client.Invitation) {
 	var loader function.Loader
 	var running sync.WaitGroup
 	r.t.Cleanup(running.Wait)
-	for _, invitation := range invite(r.t, r.operator, rigOwners) {
+	for _, invitation := range invitations {
 		identity, err := agent.NewIdentity(invitation.Token.Encode())
 		check(r.t, err)
 		identity, err = agent.Enroll(r.t.Context(), identity)

@@ -72,8 +72,8 @@ var bugs = []bug{
 	{"a restore gives a lost number again", "lasting:", []change{
 		{"ledger/register/numbers.go", "if last.Incarnation != next.Incarnation {", "if !BUG && last.Incarnation != next.Incarnation {"},
 	}},
-	{"an archive does not wait for the register", "lasting:", []change{
-		{"ledger/control/lasting.go", "func (s *Server) awaitRegister(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},
+	{"an archive is stored without its owners", "lasting:", []change{
+		{"ledger/control/lasting.go", "func (s *Server) keepOwners(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},
 	}},
 	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
 		{"ledger/control/uploads.go", "if now, agreed := s.Clock.Now(); agreed {", "@ if BUG { now.Earliest = s.Clock.Own() }"},
@@ -91,9 +91,9 @@ var bugs = []bug{
 
 // needs saves running the seeds whose plans cannot show a bug.
 var needs = map[string]func(plan) bool{
-	"a restore gives a lost number again":       func(p plan) bool { return p.ending == allRestored },
-	"an archive does not wait for the register": func(p plan) bool { return p.ending == allRestored },
-	"uploads age by the leader's own clock":     func(p plan) bool { return p.clockOff == 30*day },
+	"a restore gives a lost number again":     func(p plan) bool { return p.ending == allRestored },
+	"an archive is stored without its owners": func(p plan) bool { return p.ending == allRestored },
+	"uploads age by the leader's own clock":   func(p plan) bool { return p.clockOff == 30*day },
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -147,7 +147,7 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	if err != nil || write == nil {
 		return err
 	}
-	if err = s.awaitRegister(ctx, highest); err != nil {
+	if err = s.keepOwners(ctx, highest); err != nil {
 		return errors.Join(err, write(io.Discard)) // the job keeps a capture until it is written
 	}
 	describe(archive, &status)

@@ -36,28 +36,33 @@ func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (dir
 	}
 }
 
-// registeredRPC returns once the directory is open, and the register has every owner up to a number.
-var registeredRPC = rpc[ident.Enrollment, api.None]("/v1/control/registered")
+// keepOwnersRPC returns once the directory is open, and the blob store has every owner up to a number.
+var keepOwnersRPC = rpc[ident.Enrollment, api.None]("/v1/control/registered")
 
-func (s *Server) serveRegistered(ctx context.Context, highest ident.Enrollment) (api.None, error) {
+func (s *Server) serveKeepOwners(ctx context.Context, highest ident.Enrollment) (api.None, error) {
 	d, err := s.leadingDirectory()
 	if err == nil {
 		err = d.barrier(ctx, func(*directory.State) {})
 	}
+	var unsaved []directory.Fact
 	if err == nil {
-		err = d.await(ctx, func(*view) (has bool) {
-			d.inspect(func(state *directory.State) { has = state.RegisterHasOwners(highest) })
-			return has
+		err = d.await(ctx, func(*view) (open bool) {
+			d.inspect(func(state *directory.State) { open, unsaved = !state.Closed(), state.UnsavedOwners(highest) })
+			return open
 		})
+	}
+	if err == nil && len(unsaved) > 0 {
+		// Waiting for the register would leave a finished job's results only in the ledgers, for a restore to lose.
+		err = s.register.Annex(ctx, uint32(highest), unsaved)
 	}
 	return api.None{}, err
 }
 
-// awaitRegister comes before an archive is written, since a restore takes in any that it finds. An archive
-// has only the numbers of its owners. It need not wait for its merges, which it has whole.
-func (s *Server) awaitRegister(ctx context.Context, highest ident.Enrollment) error {
-	if _, err := registeredRPC.call(ctx, s.Mesh, layout.Directory, highest); err != nil {
-		return fmt.Errorf("the register may lack the job's owners: %w", err)
+// keepOwners comes before an archive is written, since a restore takes in any that it finds. An archive
+// has only the numbers of its owners. Its merges need no keeping, as it has them whole.
+func (s *Server) keepOwners(ctx context.Context, highest ident.Enrollment) error {
+	if _, err := keepOwnersRPC.call(ctx, s.Mesh, layout.Directory, highest); err != nil {
+		return fmt.Errorf("the blob store may lack the job's owners: %w", err)
 	}
 	return nil
 }
@@ -77,7 +82,7 @@ func (d *localDirectory) awaitMergesSaved(ctx context.Context) error {
 }
 
 // checkReaders gives errUnknownCharges if a restore has lost any owner who read a run's documents. Invited again,
-// she would have a new budget. Only an archive that did not wait for the register, as 59ac79b's did not, can have one.
+// she would have a new budget. An archive of 59ac79b can have one, as can one whose annex to the register is gone.
 func (c *caller) checkReaders(ctx context.Context, run *directory.Job) error {
 	var knows func(ident.Enrollment) bool
 	c.directory.inspect(func(state *directory.State) {

@@ -131,7 +131,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	forwardRPC.mount(mux, s.serveForwarded)
 	pollRPC.mount(mux, s.servePoll)
 	recordRPC.mount(mux, s.serveRecord)
-	registeredRPC.mount(mux, s.serveRegistered)
+	keepOwnersRPC.mount(mux, s.serveKeepOwners)
 	archivedRPC.mount(mux, s.serveArchived)
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)

@@ -49,17 +49,19 @@ func (s *State) inheritJob(fact *JobFact) {
 	case j.Place.Gone():
 	case fact.Place.Gone():
 		s.forget(j)
-	case fact.Archive != nil && fact.Archive.Merges <= len(s.MergeLog) && fact.Archive.work() > j.work():
+	case fact.Archive != nil && fact.Archive.Merges <= len(s.MergeLog) && s.supersedes(fact.Archive, j):
 		s.move(j, Archived)
 		j.Archive = fact.Archive
 	}
 }
 
-func (j *Job) work() uint64 {
+// supersedes reports whether an archive takes the place of what the directory has of its job. It wins a tie with the
+// backup's copy, since Work counts neither a cancellation nor a merge, and customers may have seen those in the archive.
+func (s *State) supersedes(archive *Archive, j *Job) bool {
 	if j.Archive != nil {
-		return j.Archive.work()
+		return archive.work() > j.Archive.work()
 	}
-	return j.Copied
+	return archive.work() > j.Copied || archive.work() == j.Copied && s.Life > 0 // an earlier release's command must replay as it ran
 }
 
 // readerOf spreads the reading of archives that no shard of this incarnation wrote.

@@ -39,10 +39,15 @@ func (s *State) addOwnerAt(number uint32, account Account) (added bool) {
 	return true
 }
 
-// RegisterHasOwners reports whether the directory is open, and no restore can lose an owner up to a number.
-func (s *State) RegisterHasOwners(upTo ident.Enrollment) bool {
-	owner := s.account(Owner, uint32(upTo))
-	return !s.Closed() && (owner == nil || owner.Made <= s.Registered)
+// UnsavedOwners returns the accounts, up to a number, that the register lacks. It shares no memory with the state.
+func (s *State) UnsavedOwners(upTo ident.Enrollment) (facts []Fact) {
+	owners := s.accounts[Owner]
+	for i := range min(int(upTo), len(owners)) {
+		if a := &owners[i]; a.Made > s.Registered {
+			facts = append(facts, a.fact(Owner, uint32(i+1)))
+		}
+	}
+	return facts
 }
 
 // Enrollments counts the owners' accounts.

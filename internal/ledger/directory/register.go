@@ -69,14 +69,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued) <= since {
 				continue
 			}
-			fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}}
-			if role == Owner {
-				fact.Number = uint32(i + 1)
-			}
-			if a.Reissued > 0 {
-				fact.Token, fact.Reissued = a.Hash, a.Reissued
-			}
-			facts = append(facts, Fact{Account: fact})
+			facts = append(facts, a.fact(role, uint32(i+1)))
 		}
 	}
 	for i := range s.machines {
@@ -108,6 +101,17 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 		}
 	}
 	return append(facts, s.listFacts(since)...)
+}
+
+func (a *Account) fact(role Role, id uint32) Fact {
+	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}}
+	if role == Owner {
+		fact.Number = id
+	}
+	if a.Reissued > 0 {
+		fact.Token, fact.Reissued = a.Hash, a.Reissued
+	}
+	return Fact{Account: fact}
 }
 
 // LastFact returns the last version that gave the register something to keep.

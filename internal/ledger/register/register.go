@@ -48,6 +48,7 @@ type Register struct {
 	vault *custody.Vault
 	// all is the prefix of every incarnation's pieces, and own that of this one's.
 	all, own string
+	annexes  string
 	life     uint32
 }
 
@@ -58,8 +59,9 @@ type piece struct {
 
 // New returns the register of the vault's cluster. Clusters may share a store.
 func New(store blob.Store, vault *custody.Vault) *Register {
-	all := "register/" + ident.Hash(vault.Root()).String() + "/"
-	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/"}
+	cluster := ident.Hash(vault.Root()).String() + "/"
+	all := "register/" + cluster
+	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: "archives/owners/" + cluster}
 }
 
 // Begin returns the register to write to, for a directory that is in that life.
@@ -154,6 +156,7 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 				return
 			}
 		}
+		r.annexed(ctx, yield)
 	}
 }
 
