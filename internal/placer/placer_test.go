@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/lab/edgetest"
@@ -199,6 +200,17 @@ func TestAShardHearsOfAClosedConnectionUnlessTheMachineHasAnother(t *testing.T) 
 	if gone := c.Ledger.Gone(); len(gone) != 1 {
 		t.Errorf("it heard of %v", gone)
 	}
+}
+
+func TestAPlacerThatHadNoLedgerTellsOfThatWaitThoughNoRequestOutlastedIt(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") == 2 })
+	thaw := c.Ledger.Freeze()
+	c.Await("the placer is cut off", func() bool { return p.Metric("ledgers_linked") == 0 })
+	time.Sleep(2 * time.Second)
+	thaw()
+	c.Await("the ledger hears of the wait", func() bool { return c.Ledger.LongestDelay() > time.Second })
 }
 
 func TestAWorkerOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {

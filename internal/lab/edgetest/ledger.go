@@ -53,6 +53,8 @@ type Ledger struct {
 	requests int
 	// pause is a time.Duration.
 	pause atomic.Int64
+	// longestDelay is the most that any placer has said that input waits.
+	longestDelay time.Duration
 }
 
 type account struct {
@@ -152,6 +154,15 @@ func (l *Ledger) Requests() int {
 	return l.requests
 }
 
+// Freeze makes every node silent, until thaw.
+func (l *Ledger) Freeze() (thaw func()) { return l.lock() }
+
+// LongestDelay returns the most that any placer has said that input waits.
+func (l *Ledger) LongestDelay() time.Duration {
+	defer l.lock()()
+	return l.longestDelay
+}
+
 func (l *Ledger) leads(node int) bool { return node == int(l.term%2) }
 
 func (l *Ledger) cards() (cards uint64) {
@@ -203,6 +214,11 @@ func (l *Ledger) serve(conn *tls.Conn, node int) {
 			if kind == wire.KindForward && forward.Decode(body) == nil {
 				time.Sleep(time.Duration(l.pause.Load()))
 				link.Send(l.judge(&forward, node))
+			}
+			if ping := new(wire.Ping); kind == wire.KindPing && ping.Decode(body) == nil {
+				l.mu.Lock()
+				l.longestDelay = max(l.longestDelay, ping.Delay)
+				l.mu.Unlock()
 			}
 			if gone := new(wire.Gone); kind == wire.KindGone && gone.Decode(body) == nil {
 				l.mu.Lock()
