@@ -3,6 +3,8 @@ package policy_test
 import (
 	"testing"
 	"time"
+
+	"capline/internal/kernel"
 )
 
 func TestTasksOfMachinesThatSayTheyHaveNoWorkAreCopiedThoughOthersInputIsLate(t *testing.T) {
@@ -19,4 +21,37 @@ func TestTasksOfMachinesThatSayTheyHaveNoWorkAreCopiedThoughOthersInputIsLate(t 
 		f.runFor(10 * time.Second)
 	}
 	f.finish(j, time.Second)
+}
+
+// Each of an owner's machines takes a task over as soon as it is asked to, and then says that it has no work.
+func TestAnOwnerCannotKeepATaskByPassingItAmongItsMachines(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 2 * time.Second} {
+		f := newFleet(t, 1)
+		f.step, f.inputDelay = 50*time.Millisecond, delay
+		f.enroll(150, 1)
+		hoarders := haste(f.enroll(1, 200))
+		f.misbehave(hoarders, 1, hoard)
+		for _, m := range hoarders {
+			m.cores, m.insistent = 32, true
+		}
+		f.finish(f.submit(terms(500, 100)), 15*time.Second+30*delay)
+	}
+}
+
+// With no reads to spare the task cannot be copied, so a second machine's leaving must not cost the wait for a lost attempt.
+func TestATaskThatCannotBeCopiedGoesOnToAThirdMachineOfItsOwner(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(4, 3)
+	dropped := 0
+	f.granted = func(m *machine, g *kernel.Grant) {
+		if m.enrollment == 1 && dropped < 2 && (dropped == 0 || g.From() == kernel.Again) {
+			dropped++
+			f.drop(m, time.Hour)
+		}
+	}
+	if f.finish(f.submit(terms(20, 20)), 15*time.Second); dropped != 2 {
+		t.Errorf("%d machines left", dropped)
+	}
 }

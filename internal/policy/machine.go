@@ -44,8 +44,9 @@ type holding struct {
 	// Its input waited at the placer for inputDelay, and then it waited for the tasks before it for up to queuedFor.
 	inputDelay, queuedFor time.Duration
 	// relayedUntil is set once its owner's other machines have been asked to take it over.
-	relayedUntil Moment
-	task         ident.Task
+	// firstRelayAt is set if it was itself taken over, to when its owner's attempt first changed machines.
+	relayedUntil, firstRelayAt Moment
+	task                       ident.Task
 	// workedMicros is what the report says that is on its way, if reported.
 	workedMicros uint32
 	reported     bool

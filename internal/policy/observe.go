@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"capline/internal/kernel"
@@ -121,6 +122,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		if r == nil {
 			continue
 		}
+		var firstRelayAt Moment
 		switch r.grantedAt = now; grants[i].From() {
 		case kernel.Fresh:
 			r.drawnAt = now
@@ -129,13 +131,14 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		default: // an owner has one vote, so a machine that it had on the task is no longer waited for
 			p.fleet.anyMachine(a.Enrollment, func(sibling *machine) bool {
 				if h := sibling.find(r.liveJob, held.Task); h != nil && h.stage != writtenOff {
+					firstRelayAt = cmp.Or(h.firstRelayAt, now)
 					r.writeOff(h)
 				}
 				return false
 			})
 		}
 		h := p.hold(a.Machine, m, r, held.Task)
-		h.inputDelay, h.queuedFor = min(a.InputDelay, LostAfter), m.waitForCore(tasks, work)
+		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(tasks, work), firstRelayAt
 		if tasks, work = tasks+1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)
 		}

@@ -16,7 +16,8 @@ type watch struct {
 	board *switchboard
 	// due has each such machine once, in the order in which they are next looked at.
 	due []watched
-	// Until crowdedUntil the placers have lately said that input waits, so no delay is far off. The word of a machine whose placer is prompt still counts.
+	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
+	// since the word of the placer that is worst off waits in the same queue as their letters.
 	crowdedUntil Moment
 }
 
@@ -53,7 +54,7 @@ func (w *watch) lookAround(runs map[uint32]*run) {
 				m.score.fault(f.now)
 				w.giveUpOn(runs[h.job.Number()], h)
 			case late > 0 && h.job.Verdict(h.task).NeedsWork():
-				w.relieve(runs[h.job.Number()], m, h, late >= farOff && (f.now >= w.crowdedUntil || h.neglected && h.inputDelay <= slack))
+				w.relieve(runs[h.job.Number()], m, h, w.isDisowned(h) || late >= farOff && f.now >= w.crowdedUntil)
 			default:
 				h.moveTo(onTime)
 			}
@@ -77,12 +78,16 @@ func (w *watch) isKeptTooLong(m *machine, h *holding) bool {
 	return h.neglected || age > 2*limit+h.queuedFor+h.job.longTask(m.pace)
 }
 
+// isDisowned reports whether a machine says that it has no work, though the task has had ample time to reach it.
+func (w *watch) isDisowned(h *holding) bool {
+	return h.neglected && w.fleet.now-h.dealtAt > beat+farOff*h.inputDelay
+}
+
 // lateness is how many times over an attempt has had the time that it may take. One that is abandoned is far off at once.
 // The job's times count only once most attempts have come back, since the quickest come back first.
 func (w *watch) lateness(m *machine, h *holding) int {
 	j, age := h.job, w.fleet.now-h.dealtAt-h.inputDelay
-	// A machine may say that it has no work before the task has reached it.
-	if w.fleet.isSilent(m) || h.neglected && age > beat {
+	if w.fleet.isSilent(m) || w.isDisowned(h) {
 		return farOff
 	}
 	if !j.timed() {
@@ -99,25 +104,48 @@ func (w *watch) lateness(m *machine, h *holding) int {
 	return int((age - h.queuedFor) / allowed)
 }
 
-// relieve acts on a late attempt only once its job has little else to do. If its machine is away it goes first to its owner's
-// other machines, which is free. Otherwise it is copied, which spends budget for good.
+// relieve acts on a late attempt only once its job has little else to do. If its machine is away it goes first to another of its owner's,
+// which is free, and otherwise it is copied, which spends budget for good. An owner with many machines could pass it on and on,
+// so it changes machines again only if it cannot be copied, and for no longer than one machine could have kept it.
 func (w *watch) relieve(r *run, m *machine, h *holding, farOverdue bool) {
-	f, state := w.fleet, r.tasks.state(h.task)
-	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
+	now := w.fleet.now
 	// A slow combine holds nothing up while groups are still running.
 	holdsUp := r.freshFor <= slack && (!h.task.IsCombine() || r.unfinishedGroups() <= r.late)
 	switch h.moveTo(overdue); {
-	case !r.ending() || !farOverdue && !holdsUp || f.now < h.relayedUntil:
-	case farOverdue && (h.neglected || f.isSilent(m)) && h.relayedUntil == 0 && f.anyMachine(m.enrollment, sibling):
-		h.relayedUntil = f.now + slack
-		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.relayedUntil})
-	case r.budget.spare <= 0 || !r.retries.canSpareReader(h.task):
-	case farOverdue && (m.gone || h.neglected) && r.budget.spend(h.task), // these are no guess from a delay
-		!farOverdue && r.budget.copyAgainst(&r.budget.overdueCopies, h.task):
-		state.copies++
+	case !r.ending() || !farOverdue && !holdsUp || now < h.relayedUntil:
+	case farOverdue && h.firstRelayAt == 0 && w.relay(r, m, h):
+	case w.payForCopy(r, m, h, farOverdue):
+		r.tasks.state(h.task).copies++
 		w.giveUpOn(r, h)
-	case farOverdue && r.budget.copyAgainst(&r.budget.farCopies, h.task):
-		state.copies, state.farCopies = state.copies+1, state.farCopies+1
-		w.giveUpOn(r, h)
+	case farOverdue && h.firstRelayAt != 0 && now-h.firstRelayAt < LostAfter:
+		w.relay(r, m, h)
 	}
+}
+
+// relay offers the attempt of a machine that is away to its owner's others, once, and reports whether any is ready for it.
+func (w *watch) relay(r *run, m *machine, h *holding) bool {
+	f := w.fleet
+	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
+	if !h.neglected && !f.isSilent(m) || h.relayedUntil != 0 || !f.anyMachine(m.enrollment, sibling) {
+		return false
+	}
+	h.relayedUntil = f.now + slack
+	w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.relayedUntil})
+	return true
+}
+
+// payForCopy takes a copy out of the budget for its kind of evidence, if that has one.
+func (w *watch) payForCopy(r *run, m *machine, h *holding, farOverdue bool) bool {
+	switch {
+	case r.budget.spare <= 0 || !r.retries.canSpareReader(h.task):
+		return false
+	case !farOverdue:
+		return r.budget.copyAgainst(&r.budget.overdueCopies, h.task)
+	case m.gone || h.neglected: // these are no guess from a delay
+		return r.budget.spend(h.task)
+	case r.budget.copyAgainst(&r.budget.farCopies, h.task):
+		r.tasks.state(h.task).farCopies++
+		return true
+	}
+	return false
 }
