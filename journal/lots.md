@@ -44,7 +44,15 @@ With the real policy, on real processes, the customer's audit passed every job o
 | `everyone-slips` | 19,604 | 3,941 | 223 | 26,487 | 22 | 50 |
 | `churn` | 130,789 | all | 922 | 352,281 | 32,274 | 76 |
 
-So a fleet with no budget to spare has lots too small for the bound: 223 owners give each 1.8%, against 0.55%. And where half the fleet is away, the finding is too common to point at a placer.
+So a fleet with no budget to spare has lots too small for the bound: 223 owners give each 1.8%, against 0.55%. And where half the fleet is away, a quarter of all lots have more than three passes.
+
+## Telling absence from steering
+One finding for all those cards named the first ten, so a card that was steered was lost among them. To reach a chosen accomplice takes hundreds of passes, where absence takes about 15 at most.
+The audit now names the cards that the job's own rate does not explain, and gives the rest as a count and a maximum. In a run of `churn`, each of the 200 jobs had the second finding, and none had the first.
+The rate is the share of the *other* lots with over three passes. A mean would let one steered card in a small job excuse itself.
+
+Listing only those who are connected was not built. A shard does not hear when an idle machine leaves, such a list would be stale in seconds,
+and it would turn passes that the audit counts into a list that it cannot check.
 
 ## Counting passes
 The first rule, a taker's place among the names, was wrong both ways. With two cards, the second name may come first, which is no pass. And a leader could

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"capline/internal/kernel/deck"
@@ -42,6 +43,23 @@ type Passed struct {
 }
 
 func (p Passed) String() string { return fmt.Sprintf("%d for %v", p.Owners, p.Task) }
+
+// byPasses sorts the cards with more than FreePasses, the most passes first, into those that stand out and those that are usual for the job.
+//
+// Where owners are often away, many cards have so many. If a share s of the job's other cards do, about s² have twice as many, and so on.
+// A card stands out if at that rate fewer than one job in a hundred would have its like. The share counts as at most a half,
+// so that passing over on every card cannot make any number usual.
+func (l Lots) byPasses() (unusual, usual []Passed) {
+	cards := slices.SortedStableFunc(slices.Values(l.Excessive), func(a, b Passed) int { return b.Owners - a.Owners })
+	share := min(float64(len(cards)-1)/float64(l.Drawn), 0.5)
+	at := slices.IndexFunc(cards, func(p Passed) bool {
+		return float64(l.Drawn)*math.Pow(share, float64(p.Owners)/(FreePasses+1)) >= 0.01
+	})
+	if at < 0 {
+		return cards, nil
+	}
+	return cards[:at], cards[at:]
+}
 
 // A lottery is a job's tickets, and the lots that are under way.
 type lottery struct {

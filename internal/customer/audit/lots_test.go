@@ -103,3 +103,25 @@ func TestTheAuditGivesTheSmallestLotAndCountsEveryWayOfPassingOwnersOver(t *test
 		})
 	}
 }
+
+func TestACardWithManyPassesStandsOutAmongThoseOfAFleetThatComesAndGoes(t *testing.T) {
+	r := newRaffle()
+	report := r.pass(t, r.run)
+	report.Lots = audit.Lots{Drawn: 640}
+	// A quarter of the lots have over three passes, a sixteenth over seven, and so on.
+	for i, cards := range []int{120, 30, 8, 2} {
+		for range cards {
+			report.Lots.Excessive = append(report.Lots.Excessive, audit.Passed{Task: retried, Owners: 4 * (i + 1)})
+		}
+	}
+	const usual = "Often passed over: in 160 of 640 lots, the cluster passed over more than 3 owners, and at most 16."
+	if wantWords(t, report, audit.Verified, usual); len(report.Opinion().Findings) != 2 {
+		t.Errorf("want that finding and the job's not having ended, have %q", report.Opinion().Findings)
+	}
+	report.Lots.Excessive = append(report.Lots.Excessive, audit.Passed{Task: ident.GroupTask(7), Owners: 40}, audit.Passed{Task: ident.GroupTask(9), Owners: 300})
+	wantWords(t, report, audit.Verified, usual, "Passed over: for 2 cards,", "(300 for g9, 40 for g7)")
+
+	// A cluster that steers every card cannot make that usual.
+	report.Lots = audit.Lots{Drawn: 640, Excessive: slices.Repeat([]audit.Passed{{Task: retried, Owners: 100}}, 640)}
+	wantWords(t, report, audit.Verified, "Passed over: for 640 cards,")
+}

@@ -86,9 +86,15 @@ func (report *Report) findings() (findings []string) {
 	if report.Faulty > 0 {
 		add("Failed documents: in %s, %d owners agreed that the function fails on a document.", words.Count(report.Faulty, "group"), 2+report.Terms.Checks)
 	}
-	if passed := report.Lots.Excessive; len(passed) > 0 {
+	unusual, usual := report.Lots.byPasses()
+	if len(unusual) > 0 {
 		add("Passed over: for %s, the cluster passed over more than %d owners who were ahead in the lot (%s). They may have been away. "+
-			"But a placer that hid them, or the cluster, could so have chosen who got the task.", words.Count(len(passed), "card"), FreePasses, some(passed))
+			"But a placer that hid them, or the cluster, could so have chosen who got the task.", words.Count(len(unusual), "card"), FreePasses, some(unusual))
+	}
+	if len(usual) > 0 {
+		add("Often passed over: in %s of %s, the cluster passed over more than %d owners, and at most %d. None of these stands out from the job's other lots, "+
+			"as when owners come and go. But a placer that hid owners throughout would leave the same record, and had that many more to choose from.",
+			words.Number(len(usual)), words.Count(report.Lots.Drawn, "lot"), FreePasses, usual[0].Owners)
 	}
 	if report.LiftedAfter != nil {
 		add("Margin lifted: an owner is normally given at most half the cap, in case two turn out to be one. After %s the cluster raised that, to at most %s, as the job's terms allow when owners are few.",
