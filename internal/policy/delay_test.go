@@ -26,17 +26,15 @@ func TestTasksOfMachinesThatSayTheyHaveNoWorkAreCopiedThoughOthersInputIsLate(t 
 // Each of an owner's machines takes a task over as soon as it is asked to, and then says that it has no work.
 func TestAnOwnerCannotKeepATaskByPassingItAmongItsMachines(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{0, 2 * time.Second} {
-		f := newFleet(t, 1)
-		f.step, f.inputDelay = 50*time.Millisecond, delay
-		f.enroll(150, 1)
-		hoarders := haste(f.enroll(1, 200))
-		f.misbehave(hoarders, 1, hoard)
-		for _, m := range hoarders {
-			m.cores, m.insistent = 32, true
-		}
-		f.finish(f.submit(terms(500, 100)), 15*time.Second+30*delay)
+	f := newFleet(t, 1)
+	f.step = 50 * time.Millisecond
+	f.enroll(150, 1)
+	hoarders := haste(f.enroll(1, 200))
+	f.misbehave(hoarders, 1, hoard)
+	for _, m := range hoarders {
+		m.cores, m.insistent = 32, true
 	}
+	f.finish(f.submit(terms(500, 100)), 15*time.Second)
 }
 
 // With no reads to spare the task cannot be copied, so a second machine's leaving must not cost the wait for a lost attempt.

@@ -54,7 +54,7 @@ func (w *watch) lookAround(runs map[uint32]*run) {
 				m.score.fault(f.now)
 				w.giveUpOn(runs[h.job.Number()], h)
 			case late > 0 && h.job.Verdict(h.task).NeedsWork():
-				w.relieve(runs[h.job.Number()], m, h, w.isDisowned(h) || late >= farOff && f.now >= w.crowdedUntil)
+				w.relieve(runs[h.job.Number()], m, h, late >= farOff && !w.isExcused(h))
 			default:
 				h.moveTo(onTime)
 			}
@@ -78,16 +78,18 @@ func (w *watch) isKeptTooLong(m *machine, h *holding) bool {
 	return h.neglected || age > 2*limit+h.queuedFor+h.job.longTask(m.pace)
 }
 
-// isDisowned reports whether a machine says that it has no work, though the task has had ample time to reach it.
-func (w *watch) isDisowned(h *holding) bool {
-	return h.neglected && w.fleet.now-h.dealtAt > beat+farOff*h.inputDelay
+// isExcused reports whether an overload could explain an attempt's lateness. A machine's word that it has no work stands
+// unless its own input waited, since the deal may then be behind that word by far more than the placer knows.
+func (w *watch) isExcused(h *holding) bool {
+	return w.fleet.now < w.crowdedUntil && (!h.neglected || h.inputDelay > slack)
 }
 
 // lateness is how many times over an attempt has had the time that it may take. One that is abandoned is far off at once.
 // The job's times count only once most attempts have come back, since the quickest come back first.
 func (w *watch) lateness(m *machine, h *holding) int {
 	j, age := h.job, w.fleet.now-h.dealtAt-h.inputDelay
-	if w.fleet.isSilent(m) || w.isDisowned(h) {
+	// A machine may say that it has no work before the task has reached it.
+	if w.fleet.isSilent(m) || h.neglected && age > beat {
 		return farOff
 	}
 	if !j.timed() {
