@@ -23,6 +23,9 @@ type pacing struct {
 	groupTime, combineTime, variance running.Mean
 	// long is the time of a long task at that pace.
 	long time.Duration
+	// turnaround is how long the latest tasks were out, from the deal to the report. All that a machine holds ahead,
+	// its link and any overload add to that.
+	turnaround time.Duration
 
 	// awaited counts the attempts that are waited for, and late those of them that are overdue.
 	awaited, late int
@@ -51,6 +54,10 @@ func (p *pacing) timeGroup(worked time.Duration, pace float32) {
 	off := worked.Seconds()/float64(pace) - p.groupTime.Value
 	p.variance.Add(off * off)
 	p.long = seconds(p.groupTime.Value + longDeviations*math.Sqrt(p.variance.Value))
+}
+
+func (p *pacing) timeTurnaround(out time.Duration) {
+	p.turnaround += (out - p.turnaround) / enoughTasks
 }
 
 // updatePace adds a task to the pace that a machine carries from shard to shard.

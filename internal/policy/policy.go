@@ -152,10 +152,10 @@ func (p *Policy) Busy() bool {
 // Pressing reports whether commands wait for the next entry.
 func (p *Policy) Pressing() bool { return !p.commands.Empty() }
 
-// Turnaround is the mean time of a task of the quickest job.
+// Turnaround is how long a task of the quickest job is out. A delay that is a small part of that holds up no job.
 func (p *Policy) Turnaround() (quickest time.Duration) {
 	for i, r := range p.runs {
-		if takes := p.market.costOfCard(r); i == 0 || takes < quickest {
+		if takes := max(p.market.costOfCard(r), r.turnaround); i == 0 || takes < quickest {
 			quickest = takes
 		}
 	}

@@ -116,6 +116,9 @@ func (r *run) scan() {
 
 // writeOff stops waiting for an attempt. The caller has its task reviewed.
 func (r *run) writeOff(h *holding) {
+	if h.reported {
+		r.timeTurnaround(r.fleet.now - h.dealtAt)
+	}
 	h.moveTo(writtenOff)
 	r.tasks.stopAwaiting(h.task)
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A shard moves in rounds, of one entry each. An entry costs an fsync on every replica and a write to the blob store however
-	// small it is, and a machine holds a task's time of work. So a round is a small part of that. A lone request waits for nothing.
+	// small it is. So a round is a small part of the time that a task is out anyway. A lone request waits for nothing.
 	shortestRound, longestRound = 2 * time.Millisecond, 200 * time.Millisecond
 	roundsPerTask               = 24
 	// maxInFlight lets entries overlap on a slow disk, a long link or a slow store.
