@@ -227,7 +227,7 @@ func (k *Book) Stand(b *Bidder, now Moment) {
 	if at := k.table(b.last); k.keeps(at, b) {
 		b.Holder.Forward(k.offer(b, at, false, now))
 	} else if k.enter(b) {
-		k.serve(now)
+		k.Serve(now)
 	}
 }
 
@@ -274,7 +274,7 @@ func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 	return o
 }
 
-// Settle takes a shard's verdict on a letter, an offer or both, and puts what is left of the bid back in line for the next Tick.
+// Settle takes a shard's verdict on a letter, an offer or both, and puts what is left of the bid back in line for the next Serve or Tick.
 // The offer's credit stays spent until Delivered or Release.
 func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict, now Moment) {
 	b.place(id).occupied = false
@@ -344,7 +344,7 @@ func (k *Book) Tick(now Moment) {
 			k.call(at, now)
 		}
 	}
-	k.serve(now)
+	k.Serve(now)
 }
 
 // Busy reports whether any shard has a job. Otherwise Tick is in no hurry.

@@ -1,6 +1,7 @@
 package bids
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -15,10 +16,19 @@ type household struct {
 	members    []*Bidder
 	// next is where the search for a machine to answer a call goes on.
 	next int
+	// calls is indexed by shard.
+	calls []*call
 }
 
 // A call paces the offering of the bids of one enrollment that a shard has chosen for a task.
 type call struct {
+	home *household
+	// listed is set only within setCalls.
+	listed bool
+	callPace
+}
+
+type callPace struct {
 	due Moment
 	gap time.Duration
 	// made counts the offers since one was dealt to.
@@ -29,27 +39,32 @@ type call struct {
 
 // setCalls keeps only the calls of enrollments that have a machine here, which are few of them.
 func (k *Book) setCalls(at *table) {
-	previous := at.calls
-	at.calls = nil
 	for _, enrollment := range at.offer.Called {
-		if k.households[enrollment] == nil {
+		home := k.households[enrollment]
+		if home == nil {
 			continue
 		}
-		if at.calls == nil {
-			at.calls = map[ident.Enrollment]*call{}
+		slot := grow(&home.calls, at.id)
+		if *slot == nil {
+			*slot = &call{home: home}
+			at.calls = append(at.calls, *slot)
 		}
-		if at.calls[enrollment] = previous[enrollment]; at.calls[enrollment] == nil {
-			at.calls[enrollment] = new(call)
-		}
+		(*slot).listed = true
 	}
+	at.calls = slices.DeleteFunc(at.calls, func(c *call) (ended bool) {
+		if ended, c.listed = !c.listed, false; ended {
+			c.home.calls[at.id] = nil
+		}
+		return ended
+	})
 }
 
 // call offers a bid of each called enrollment. It needs no credit, since a call follows from work that is finished,
 // and a winner who was kept waiting would be passed over.
 func (k *Book) call(at *table, now Moment) {
-	for enrollment, c := range at.calls {
-		home := k.households[enrollment]
-		if c.due > now || home == nil || c.out != nil && c.out.out == at {
+	for _, c := range at.calls {
+		home := c.home
+		if c.due > now || c.out != nil && c.out.out == at {
 			continue
 		}
 		b := home.toCall(at, c.made == 0)
@@ -93,8 +108,8 @@ func (h *household) toCall(at *table, idleFirst bool) (chosen *Bidder) {
 }
 
 // answered starts an enrollment's calls afresh, for any further task. It leaves time for the offer to drop the enrollment.
-func (at *table) answered(home *household, now Moment) {
-	if c := at.calls[home.enrollment]; c != nil {
-		*c = call{due: now + 2*TickEvery}
+func (h *household) answered(at *table, now Moment) {
+	if int(at.id) < len(h.calls) && h.calls[at.id] != nil {
+		h.calls[at.id].callPace = callPace{due: now + 2*TickEvery}
 	}
 }

@@ -37,7 +37,8 @@ type table struct {
 
 	// turns has the end of the last rest of each enrollment that has several machines here.
 	turns map[ident.Enrollment]Moment
-	calls map[ident.Enrollment]*call
+	// calls has those of the shard's calls that are for a household here.
+	calls []*call
 }
 
 // Post takes a shard's bulletin.
@@ -62,7 +63,7 @@ func (k *Book) Post(id ident.Shard, offer wire.Offer, now Moment) {
 	at.offer = offer
 	k.setCalls(at)
 	k.call(at, now)
-	k.serve(now)
+	k.Serve(now)
 }
 
 // Vacate records that a shard has no leader. The next one knows nothing of why bids were handed back.
@@ -72,8 +73,8 @@ func (k *Book) Vacate(id ident.Shard, now Moment) {
 	}
 }
 
-// serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
-func (k *Book) serve(now Moment) {
+// Serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
+func (k *Book) Serve(now Moment) {
 	for !k.held {
 		var neediest *table
 		for _, at := range k.tables {
@@ -134,7 +135,7 @@ func (at *table) sweep(bidders int) {
 // learn follows the verdict on an offer.
 func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, bidders int, now Moment) {
 	if verdict.Grants > 0 && !verdict.Again {
-		at.answered(b.home, now)
+		b.home.answered(at, now)
 	}
 	if o.NoFresh || verdict.Again {
 		return
