@@ -65,9 +65,11 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 func newBuffer() *buffer { return buffers.Get().(*buffer) }
 
-func (b *buffer) release() {
+func (b *buffer) release() { b.releaseTo(&buffers) }
+
+func (b *buffer) releaseTo(pool *sync.Pool) {
 	if cap(b.bytes) <= largestPooled {
 		b.bytes = b.bytes[:0]
-		buffers.Put(b)
+		pool.Put(b)
 	}
 }

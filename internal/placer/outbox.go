@@ -21,12 +21,16 @@ type outbox struct {
 	since  bids.Moment
 }
 
+// Thousands of outboxes wait at once, with a few hundred bytes each. They have a pool of their own, so that the large buffers
+// which carry records stay few, and in the processor's cache.
+var outboxBuffers = sync.Pool{New: func() any { return new(buffer) }}
+
 // add reports whether the outbox was empty.
 func (o *outbox) add(message wire.Message, now bids.Moment) (first bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if first = o.frames == nil; first {
-		o.frames, o.since = newBuffer(), now
+		o.frames, o.since = outboxBuffers.Get().(*buffer), now
 	}
 	o.frames.bytes = message.Append(o.frames.bytes)
 	return first
@@ -44,9 +48,11 @@ func (s *session) send(frames []byte) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if first := o.frames; first != nil {
-		defer first.release()
-		first.bytes = append(first.bytes, frames...)
-		o.frames, frames = nil, first.bytes
+		all := newBuffer()
+		defer all.release()
+		all.bytes = append(append(all.bytes, first.bytes...), frames...)
+		o.frames, frames = nil, all.bytes
+		first.releaseTo(&outboxBuffers)
 	}
 	if len(frames) == 0 {
 		return true
