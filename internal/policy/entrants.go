@@ -21,6 +21,8 @@ type entrants struct {
 	// holding counts the holders of tickets by the room that they have, and relisted tells that the list has been looked over. Each survey clears them.
 	holding  map[int]int
 	relisted bool
+	// listedWith counts the listed owners who are there by the room that they have, as of when the list was last looked over.
+	listedWith map[int]int
 }
 
 // enough is how many must be able to take a task for none to have a better chance of it than of a chosen fresh card,
@@ -60,12 +62,17 @@ func (n *entrants) fewAfford(fanIn int) bool {
 	return n.countListed(fanIn) < min(n.enough(fanIn), withRoom-withRoom/farOff)
 }
 
-func (n *entrants) countListed(room int) (there int) {
+func (n *entrants) countListed(room int) int {
+	there, counted := n.listedWith[room]
+	if counted {
+		return there
+	}
 	for _, e := range n.listed {
 		if int(n.job.Room(e)) >= room && n.fleet.isThere(e) {
 			there++
 		}
 	}
+	n.listedWith[room] = there
 	return there
 }
 
@@ -76,7 +83,7 @@ func (n *entrants) relist(useless bool) {
 	if n.relisted && !useless {
 		return
 	}
-	n.relisted = true
+	n.relisted, n.listedWith = true, map[int]int{}
 	full := func(e ident.Enrollment) bool { return !n.hasRoom(e) }
 	n.listed = slices.DeleteFunc(n.listed, full)
 	owners := slices.DeleteFunc(slices.Clone(f.reachable), full)
@@ -91,5 +98,6 @@ func (n *entrants) relist(useless bool) {
 	if all := len(owners); all > 2*tickets {
 		owners = slices.DeleteFunc(owners, func(e ident.Enrollment) bool { return !j.HasTicket(e) && f.random.IntN(all) >= tickets })
 	}
+	clear(n.listedWith)
 	n.listed, *j.commands = owners, j.commands.List(j.order.ID, owners)
 }

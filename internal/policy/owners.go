@@ -57,9 +57,9 @@ func (c *census) recount() {
 
 // anyEnrollment reports whether one of those that make up an enrollment's owner passes a test. Barred ones do not count.
 func (c *census) anyEnrollment(e ident.Enrollment, test func(ident.Enrollment) bool) bool {
-	all := c.merged[c.kernel.Owner(e)]
-	if all == nil {
-		all = []ident.Enrollment{e}
+	all := []ident.Enrollment{e}
+	if c.kernel.Merged(e) && c.merged[c.kernel.Owner(e)] != nil {
+		all = c.merged[c.kernel.Owner(e)]
 	}
 	for _, e := range all {
 		if int(e) < len(c.presence) && !c.kernel.Barred(e) && test(e) {
