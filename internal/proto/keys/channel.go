@@ -3,6 +3,7 @@ package keys
 import (
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
 
 	"capline/internal/base/fleeting"
 	"capline/internal/proto/ident"
@@ -85,7 +86,8 @@ func (c Channel) OpenReply(dst []byte, request Receipt, sealed []byte) ([]byte, 
 }
 
 func openMessage(aead cipher.AEAD, dst, sealed, bound []byte) ([]byte, error) {
-	plaintext, err := aead.Open(dst, nil, sealed, bound)
+	// Left to itself the cipher grows dst by no more than it needs, and so copies a whole batch for each message that is added.
+	plaintext, err := aead.Open(slices.Grow(dst, len(sealed)), nil, sealed, bound)
 	if err != nil {
 		return nil, ErrDamaged
 	}
