@@ -35,9 +35,12 @@ func TestMembersChangeInTheSafestOrder(t *testing.T) {
 
 func TestTheCollectorGivesASmallHeapRoomAndALargeOneLittle(t *testing.T) {
 	for _, live := range []uint64{0, 10 << 20, 500 << 20, 2400 << 20} {
-		headroom := live * uint64(collectorPercent(live)) / 100
-		if live+headroom > 3100<<20 || live >= 100<<20 && headroom < 250<<20 {
+		headroom := live * uint64(collectorPercent(live, live/20)) / 100
+		if live+headroom > 2700<<20 || live >= 100<<20 && headroom < 250<<20 {
 			t.Errorf("%d MiB live gets %d MiB of headroom", live>>20, headroom>>20)
 		}
+	}
+	if percent := collectorPercent(4<<30, 1<<30); percent != 25 {
+		t.Errorf("a heap of which a quarter has pointers may grow by %d%%", percent)
 	}
 }

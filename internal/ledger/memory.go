@@ -13,7 +13,7 @@ import (
 
 const (
 	leastHeadroom = 256 << 20
-	leastPercent  = 25
+	leastPercent  = 5
 	mostPercent   = 1600
 )
 
@@ -28,18 +28,22 @@ func usableMemory() int64 {
 // PaceCollector sets the garbage collector for a ledger's heap, until ctx ends. GOGC in the environment overrides it.
 //
 // That heap is mostly tables without pointers, which cost nothing to mark, so Go's default of doubling it
-// would waste gigabytes to save little. A small heap, on the other hand, would be collected many times a second.
+// would waste gigabytes to save little. So it doubles only the part that has pointers. A small heap, on the other hand, would be collected many times a second.
 // Only near the end of its memory does a ledger collect more often, so that garbage cannot get it killed.
 func PaceCollector(ctx context.Context) {
 	debug.SetMemoryLimit(usableMemory())
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	var live, marked uint64
 	for tick, percent := time.Tick(100*time.Millisecond), 0; ; {
-		metrics.Read(live)
+		// Between collections the second figure counts garbage too.
+		if metrics.Read(heap); heap[0].Value.Uint64() != live {
+			live, marked = heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		}
 		// Setting it stops the world, so small changes are not worth it.
-		if wanted := collectorPercent(live[0].Value.Uint64()); wanted < percent*9/10 || wanted > percent*11/10 {
+		if wanted := collectorPercent(live, marked); wanted < percent*9/10 || wanted > percent*11/10 {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
@@ -51,6 +55,7 @@ func PaceCollector(ctx context.Context) {
 	}
 }
 
-func collectorPercent(live uint64) int {
-	return int(min(max(100*leastHeadroom/max(live, 1), leastPercent), mostPercent))
+func collectorPercent(live, marked uint64) int {
+	percent := math.Ceil(100 * float64(max(leastHeadroom, marked)) / float64(max(live, 1)))
+	return int(min(max(percent, leastPercent), mostPercent))
 }
