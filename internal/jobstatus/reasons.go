@@ -71,7 +71,7 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string, missing int) {
 	missing = missingOwners(terms, s)
 	reason += fmt.Sprintf("; %d more owners would be enough", missing)
 	if s.Unfit > 0 {
-		reason += fmt.Sprintf(" (the machines of %d others keep failing, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
+		reason += fmt.Sprintf(" (the machines of %d others keep failing, take no work, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
 	}
 	if s.Limit < terms.HighestLimit() {
 		reason += fmt.Sprintf("; resume the job to let each read up to %d", terms.HighestLimit())

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -28,11 +29,22 @@ type budget struct {
 	overdueCopies, farCopies int
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool
+	// spent counts the reachable owners who have no room. A job is deserted if the others have long taken nothing.
+	spent     int64
+	deserted  bool
+	desertion desertion
 	// It is next weighed at countAt or, if hopeless, after this count of the owners.
 	countAt   Moment
 	weighedIn int
 	// The limit last changed at limitAt, and shortSince is when the minute began that the job has been stalled for.
 	limitAt, shortSince Moment
+}
+
+// A desertion is how long a job has stood idle since its count of reads last grew. Tasks that spent owners may still take for nothing do not end it.
+type desertion struct {
+	reads     uint64
+	idleFor   time.Duration
+	checkedAt Moment
 }
 
 func (b *budget) usualRoom() int64 { return b.room / max(1, b.readers) }
@@ -83,6 +95,15 @@ func (b *budget) headroomOf(owners []ident.Enrollment, allCount bool) headroom {
 	return h
 }
 
+// headroomAtHand is that of the owners whom a stalled job can count on. Those who left it with room to spare are not among them.
+func (b *budget) headroomAtHand() headroom {
+	h := b.headroomOf(b.fleet.reachable, false)
+	if b.deserted {
+		h = slices.DeleteFunc(h, func(read uint32) bool { return read < b.job.Limit() })
+	}
+	return h
+}
+
 // under returns how many more groups the owners could read under a limit, and how many of them could read any.
 func (h headroom) under(limit uint32) (room, owners int64) {
 	for _, read := range h {
@@ -118,7 +139,7 @@ func (b *budget) weigh(stalled bool) {
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
 	all, read := int64(len(f.reachable))*int64(limit), int64(j.Counts().Reads)
 	if spare := all/2 - read - b.keptBack(limit) - reads; limit == j.terms.FirstLimit() && spare > reads && !stalled {
-		b.readers, b.room, b.spare, b.hopeless = int64(len(f.reachable)), all-read, spare, false
+		b.readers, b.spent, b.room, b.spare, b.hopeless = int64(len(f.reachable)), 0, all-read, spare, false
 		return
 	}
 	// While its only jobs are hopeless a shard's clock all but stands still, so news of owners cannot wait for it.
@@ -142,7 +163,9 @@ func (b *budget) weigh(stalled bool) {
 	default:
 		limit = min(limit, wanted)
 	}
+	limit = max(limit, j.note.LeastLimit)
 	b.room, b.readers = reachable.under(limit)
+	b.spent = int64(len(reachable)) - b.readers
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
 	b.spare = b.room - b.keptBack(limit) - (2*reads - certain)
 	b.setLimit(limit)
@@ -168,6 +191,19 @@ func (b *budget) isHopeless(certain int64) bool {
 	return room-b.keptBack(highest) < certain
 }
 
+// checkDeserted is told whether the job has work on offer and none out. An owner can be reachable and never work, and its room would keep
+// the job waiting for ever. That most owners are spent tells this from a fleet that is busy, or from an overload.
+func (b *budget) checkDeserted(idle bool) bool {
+	d, reads := &b.desertion, b.job.Counts().Reads
+	if reads != d.reads {
+		d.reads, d.idleFor = reads, 0
+	} else if idle {
+		d.idleFor += b.fleet.now - d.checkedAt
+	}
+	d.checkedAt, b.deserted = b.fleet.now, idle && d.idleFor > LostAfter && b.spent > b.readers
+	return b.deserted
+}
+
 // countShortage raises the limit after a long stall. Time in which most of the fleet is unreachable is an outage, and does not count.
 func (b *budget) countShortage(stalled bool) {
 	f, note := b.fleet, &b.job.note
@@ -187,15 +223,18 @@ func (b *budget) countShortage(stalled bool) {
 func (b *budget) stopWaiting() {
 	reads, _ := b.needs()
 	b.job.note.Impatient, b.job.note.ShortMinutes = true, 0
-	b.setLimit(max(b.job.Limit(), b.limitFor(b.headroomOf(b.fleet.reachable, false), reads)))
+	limit := max(b.job.Limit(), b.limitFor(b.headroomAtHand(), reads))
+	if b.setLimit(limit); b.deserted {
+		b.job.note.LeastLimit = limit
+	}
 }
 
 func (b *budget) describeShortage() job.Shortage {
 	s, among := job.Shortage{Hopeless: b.hopeless, Known: len(b.fleet.known), Limit: b.job.Limit()}, b.fleet.reachable
+	owners := b.headroomAtHand()
 	if b.hopeless {
-		s.Limit, among = b.job.terms.HighestLimit(), b.fleet.known
+		s.Limit, among, owners = b.job.terms.HighestLimit(), b.fleet.known, b.headroomOf(b.fleet.known, true)
 	}
-	owners := b.headroomOf(among, b.hopeless)
 	s.Reads, _ = b.needs()
 	s.Room, _ = owners.under(s.Limit)
 	s.Unfit, s.KeptBack = len(among)-len(owners), b.keptBack(s.Limit)

@@ -72,7 +72,7 @@ func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > s
 
 // isReady reports whether, for all that the shard knows, a machine would take up a task of a job now.
 func (f *fleet) isReady(m *machine, j *liveJob) bool {
-	return m.fits(j) && !m.gone && f.restLeft(m) == 0 && m.doubtful() < m.cores && !f.isStuck(m)
+	return m.fits(j) && !m.gone && f.restLeft(m) == 0 && m.doubtful() < m.cores && !m.hasDisowned() && !f.isStuck(m)
 }
 
 // isStuck reports whether a further task might wait long on a machine, because all its cores have one and its next report is overdue.

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"capline/internal/kernel"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
@@ -32,6 +34,23 @@ func newLiveJob(view kernel.JobView, commands *kernel.Commands) *liveJob {
 }
 
 func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
+
+// noteLongTask leaves the job's times for the next leader, whenever they have moved by a quarter and by more than is worth acting on.
+func (j *liveJob) noteLongTask() {
+	noted := time.Duration(j.note.LongTaskMs) * time.Millisecond
+	if j.timed() && (noted == 0 || (j.long-noted).Abs() > max(noted/farOff, beat)) {
+		j.note.LongTaskMs = j.long.Milliseconds() + 1
+		j.saveNote()
+	}
+}
+
+// knownLongTask is by this leader's own timing or, until that counts, by an earlier one's.
+func (j *liveJob) knownLongTask() (long time.Duration, known bool) {
+	if j.timed() {
+		return j.long, true
+	}
+	return time.Duration(j.note.LongTaskMs) * time.Millisecond, j.note.LongTaskMs > 0
+}
 
 // freshCards is how many the whole job has.
 func (j *liveJob) freshCards() uint64 { return uint64(j.terms.Groups) * uint64(j.terms.Quorum()) }

@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -163,6 +164,48 @@ func TestCopiesLeaveAGroupEnoughOwnersForItsCombine(t *testing.T) {
 		}
 		if j := f.submit(terms(12, 12)); !f.runUntil(5*time.Minute, j.Ended) {
 			t.Errorf("seed %d, with %d owners: %s", seed, len(machines), f.status(j).Reason)
+		}
+	}
+}
+
+// The owners who work are enough at the cap, but not at the limit that counts on the others too.
+func TestOwnersWhoAreReachableAndNeverWorkHoldAJobOnlyUntilTheLimitRises(t *testing.T) {
+	t.Parallel()
+	for name, shirk := range map[string]func(*fleet, []*machine){
+		"they never ask": func(_ *fleet, machines []*machine) {
+			for _, m := range machines {
+				m.awayUntil = 100 * time.Hour
+			}
+		},
+		"they keep all tasks": func(f *fleet, machines []*machine) { f.misbehave(machines, 1, hoard) },
+	} {
+		for _, word := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", resumed ", word), func(t *testing.T) {
+				t.Parallel()
+				f := newFleet(t, 1)
+				f.step = 100 * time.Millisecond
+				f.enroll(135, 1)
+				shirk(f, f.enroll(30, 1))
+				j := f.submit(terms(2000, 84))
+				s := f.held(j, job.HoldOwners, 6*time.Minute)
+				if s.Limit != j.Order().Terms.Plan(165).Limit || !strings.Contains(s.Reason, "take no work") {
+					t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
+				}
+				if word {
+					f.resume(j, false)
+				} else {
+					f.step = time.Second
+					if f.runFor(55 * time.Minute); j.Limit() != s.Limit {
+						t.Fatalf("the limit rose to %d within the hour", j.Limit())
+					}
+					f.runUntil(10*time.Minute, func() bool { return j.Limit() > s.Limit })
+					f.step = 100 * time.Millisecond
+				}
+				f.failOver()
+				if f.finish(j, 5*time.Minute); j.Limit() > 75 {
+					t.Errorf("the limit is %d", j.Limit())
+				}
+			})
 		}
 	}
 }

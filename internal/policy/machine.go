@@ -127,6 +127,11 @@ func (m *machine) doubtful() (n int) {
 	return n
 }
 
+// hasDisowned reports whether a machine says that it has no work, though a task of its is late. Its cores, a mere claim, would hide that.
+func (m *machine) hasDisowned() bool {
+	return slices.ContainsFunc(m.held, func(h holding) bool { return h.neglected && h.stage != onTime && !h.job.over })
+}
+
 // load returns how many tasks a machine holds and has not reported on, and their core time.
 func (m *machine) load() (n int, work time.Duration) {
 	for i := range m.held {

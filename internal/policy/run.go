@@ -69,7 +69,8 @@ func (r *run) freshOnOffer() int {
 func (r *run) survey(dealing bool, effort int) (widened bool) {
 	now := r.fleet.now
 	dealing = dealing && r.isWilling()
-	r.stalled = dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && r.lacksTakers()
+	still := dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && r.hasWorkToGive()
+	r.stalled = r.budget.checkDeserted(still && r.awaited == 0 && !r.dataWait.lasts) || still && r.lacksTakers()
 	r.budget.countShortage(r.stalled)
 	r.budget.weigh(r.stalled)
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
@@ -89,12 +90,17 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 
 func (r *run) formCombines() { r.combiner.form(len(r.retries.parked) + r.late) }
 
+func (r *run) hasFreshToGive() bool { return r.Cards() > 0 && len(r.retries.waiting) == 0 }
+
+// hasWorkToGive leaves out a job that is being uploaded, since its owners gain room.
+func (r *run) hasWorkToGive() bool {
+	return r.uploaded() && (r.hasFreshToGive() || len(r.lots.byTask) > 0 || len(r.retries.recalls) > 0)
+}
+
 // lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like a stall.
-// For fresh cards only a grant or a new limit ends one, which spares a pass over the owners. A job that is being uploaded gains room.
+// For fresh cards only a grant or a new limit ends one, which spares a pass over the owners.
 func (r *run) lacksTakers() bool {
-	fresh := r.Cards() > 0 && len(r.retries.waiting) == 0
-	return r.uploaded() && (fresh || len(r.lots.byTask) > 0 || len(r.retries.recalls) > 0) &&
-		r.lots.inStage[untakeable] == len(r.lots.byTask) && !r.retries.mayBeAnswered() && (!fresh || r.stalled || !r.window.hasTaker())
+	return r.lots.inStage[untakeable] == len(r.lots.byTask) && !r.retries.mayBeAnswered() && (!r.hasFreshToGive() || r.stalled || !r.window.hasTaker())
 }
 
 // scan takes up an earlier leader's tasks, a part at a time so that dealing need not wait for it.

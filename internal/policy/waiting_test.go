@@ -258,3 +258,15 @@ func TestASmallJobOutlastsMachinesThatKeepTheirTasksAndSayThatTheyWork(t *testin
 		f.finish(f.submit(terms(60, 60)), time.Minute)
 	}
 }
+
+// The new leader sees no result, since all that is left is on machines that keep their tasks and say that they work.
+func TestALeaderWhoComesAtAJobsEndKnowsWhatIsLate(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(135, 1)
+	f.vary(f.enroll(3, 1), [2]int{2, 2}, [2]float64{1e-6, 1e-6})
+	j := f.submit(terms(200, 50))
+	f.runFor(1500 * time.Millisecond)
+	f.failOver()
+	f.finish(j, time.Minute)
+}

@@ -92,10 +92,11 @@ func (w *watch) lateness(m *machine, h *holding) int {
 	if w.fleet.isSilent(m) || h.neglected && age > beat {
 		return farOff
 	}
-	if !j.timed() {
+	long, known := j.knownLongTask()
+	if !known {
 		return 0
 	}
-	allowed := j.long + slack
+	allowed := long + slack
 	if !j.ending() {
 		allowed += exchange.StillEvery // its result may be waiting to share a message
 	}

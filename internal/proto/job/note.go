@@ -22,6 +22,10 @@ type Note struct {
 	Impatient bool `json:"impatient,omitempty"`
 	// ShortMinutes is how long the job has lacked reachable owners.
 	ShortMinutes uint32 `json:"short_minutes,omitempty"`
+	// LeastLimit is what the limit was raised to because reachable owners who had room took no work.
+	LeastLimit uint32 `json:"least_limit,omitempty"`
+	// LongTaskMs is about how long a long task takes, for a leader who comes too late to time any.
+	LongTaskMs int64 `json:"long_task_ms,omitempty"`
 }
 
 // Encode returns the note as the kernel keeps it.
