@@ -99,15 +99,19 @@ func (box *outbox) send() {
 }
 
 // kept names the tasks whose keys a list leaves out. A repeated request may have missed only what was dealt under its bid's
-// numbers or later ones, which is at most one task for each. A machine that lacks any other asks again, and says what it has.
+// numbers, which is at most one task for each. A machine that lacks any other asks again, and says what it has.
 func (t *turn) kept(reply *kernel.Reply) []exchange.Name {
 	q := &t.Request
-	if !reply.Again || q.Seq == 0 {
+	if !reply.Again || q.Seq == 0 && !q.NoKeys {
 		return q.Kept
 	}
 	missed := reply.Seq - q.Seq
 	if t.OnlyBid { // A letter's own number draws nothing, but a bid's first does.
 		missed++
+	}
+	// Past its bid's numbers the last tasks are another bid's, and had their own answer.
+	if q.NoKeys || reply.Seq > t.bidSeq+uint64(q.Want)+uint64(t.Urgent) {
+		missed = 0
 	}
 	for i := 0; uint64(len(reply.Grants)-i) > missed; i++ {
 		q.Kept = append(q.Kept, exchange.Name{Job: reply.Grants[i].Order().ID, Task: reply.Grants[i].Held().Task})

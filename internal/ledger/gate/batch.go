@@ -23,7 +23,7 @@ const (
 // A turn is one request, and where its verdict must go.
 type turn struct {
 	policy.Ask
-	// bidSeq is the last of the bid's numbers that is used up.
+	// bidSeq is the last of the bid's numbers that is used up, or zero if there is no bid.
 	bidSeq  uint64
 	id      uint64
 	receipt keys.Receipt
@@ -50,6 +50,7 @@ func (b *batch) next() *turn {
 	}
 	t := &b.turns[len(b.turns)-1]
 	t.Reset()
+	t.bidSeq = 0
 	return t
 }
 

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"capline/internal/proto/exchange"
@@ -77,6 +78,31 @@ func TestAListCarriesOnlyTheKeysThatAMachineLacks(t *testing.T) {
 	_, list := r.send(r.forward(1, exchange.Request{Kept: []exchange.Name{{Job: secret.ID(), Task: kept.Task}}}))
 	if got := list.Parts[0].Grants; len(got) != 2 || !got[0].Kept || got[0].Key != [32]byte{} || got[1].Kept || got[1].Key != lacked.Key {
 		t.Errorf("the list is %+v", got)
+	}
+}
+
+func TestALetterThatMissesNoKeyGetsNoneOfADealThatCrossedIt(t *testing.T) {
+	r := newRig(t)
+	r.send(r.bid(1, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 4}))
+	_, list := r.send(r.forward(1, exchange.Request{NoKeys: true}))
+	if got := list.Parts[0].Grants; len(got) != 2 || !got[0].Kept || !got[1].Kept {
+		t.Errorf("the list is %+v", got)
+	}
+}
+
+func TestARepeatCarriesNoKeyThatAnotherBidDrew(t *testing.T) {
+	r := newRig(t)
+	first := r.forward(1, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 4})
+	alone := r.forward(1, exchange.Request{Seq: 2, Cores: 4})
+	alone.Bid = nil
+	r.send(first)
+	r.send(alone)
+	r.send(r.bid(1, exchange.Request{Seq: 3, Want: 2, Idle: 2, Cores: 4}))
+	for _, repeated := range []*wire.Forward{first, alone} {
+		_, list := r.send(repeated)
+		if got := list.Parts[0].Grants; len(got) != 4 || slices.ContainsFunc(got, func(g exchange.Grant) bool { return !g.Kept }) {
+			t.Errorf("the list is %+v", got)
+		}
 	}
 }
 

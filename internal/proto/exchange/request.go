@@ -62,6 +62,8 @@ type Request struct {
 	Reports []Report
 	// Kept names the tasks whose keys the machine has, so that a list need not repeat those.
 	Kept []Name
+	// NoKeys asks for a list with no key at all. The machine misses none, and any that it has yet to get may be on their way.
+	NoKeys bool
 	// Date is a bid's, from the machine's last heartbeat.
 	Date Date
 }
@@ -103,7 +105,7 @@ func (q *Request) Append(dst []byte) []byte {
 		}
 		dst = report.append(dst)
 	}
-	dst = codec.AppendLen(dst, len(q.Kept))
+	dst = codec.AppendLen(codec.AppendBool(dst, q.NoKeys), len(q.Kept))
 	for _, name := range q.Kept {
 		dst = codec.AppendUint(append(dst, name.Job[:]...), name.Task)
 	}
@@ -136,6 +138,7 @@ func (q *Request) Decode(data []byte) error {
 		}
 		q.Reports = append(q.Reports, readReport(&r, job))
 	}
+	q.NoKeys = r.Bool()
 	for range r.Len(MaxHeld) {
 		r.Fill(job[:])
 		q.Kept = append(q.Kept, Name{job, codec.Uint[ident.Task](&r)})

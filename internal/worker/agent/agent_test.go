@@ -178,6 +178,24 @@ func TestABusyMachineSaysSoWithoutPollingAndDropsACancelledTask(t *testing.T) {
 	}
 }
 
+func TestAMachineThatOnlySaysThatItStillWorksAsksForNoKey(t *testing.T) {
+	c, job := startJob(t, 40)
+	g := newGate(0)
+	c.AddMachine(1, g.config())
+	g.awaitHolding(c, job, 1)
+	var asked atomic.Pointer[exchange.Request]
+	c.Ledger.SetFate(func(_ ident.Machine, request *exchange.Request) edgetest.Fate {
+		if request.Seq == 0 {
+			asked.Store(new(*request))
+		}
+		return edgetest.Answer
+	})
+	c.Await("it has said so", func() bool { return asked.Load() != nil })
+	if request := asked.Load(); !request.NoKeys || len(request.Kept) > 0 {
+		t.Errorf("it sent %+v", request)
+	}
+}
+
 func TestABusyMachineAnswersACall(t *testing.T) {
 	c, job := startJob(t, 1)
 	g := newGate(0)
