@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -25,14 +26,21 @@ const (
 )
 
 // folder keeps each blob in a file named by its key.
-type folder struct{ root string }
+type folder struct {
+	root string
+	// found is set once the root is known to have been there. It is then never made again: a write that was under way
+	// when the store was moved would leave a folder in its place.
+	found *atomic.Bool
+}
 
 func openFolder(path string) (Store, error) {
 	root, err := filepath.Abs(path)
 	if err != nil {
 		return nil, fmt.Errorf("opening the blob folder: %w", err)
 	}
-	f := folder{root}
+	f := folder{root, new(atomic.Bool)}
+	_, err = os.Stat(root)
+	f.found.Store(err == nil)
 	f.sweepStaging()
 	return f, nil
 }
@@ -50,7 +58,27 @@ func (f folder) sweepStaging() {
 func (f folder) file(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
 
 func (f folder) staging() (string, error) {
-	return f.file(stagingName), makeFolderDurably(f.file(stagingName))
+	if !f.found.Load() {
+		if err := makeFolderDurably(f.root); err != nil {
+			return "", err
+		}
+		f.found.Store(true)
+	}
+	return f.file(stagingName), f.makeInside(f.file(stagingName))
+}
+
+// makeInside makes a folder and its missing parents, and fails if the root is missing.
+func (f folder) makeInside(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == f.root {
+		return err
+	}
+	if err := f.makeInside(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 func (f folder) Put(ctx context.Context, key string, r io.Reader, size int64) error {
@@ -103,7 +131,7 @@ func (f folder) write(ctx context.Context, key string, r io.Reader, size int64, 
 // publish syncs every folder above the blob, not just those it creates: a
 // concurrent Put may have made one and not yet synced it.
 func (f folder) publish(staged, path string, move func(staged, path string) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := f.makeInside(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if err := move(staged, path); err != nil {
@@ -157,7 +185,7 @@ func (f folder) Stat(ctx context.Context, key string) (Info, error) {
 	if err != nil {
 		return Info{}, fileError(key, err)
 	}
-	if info.IsDir() {
+	if f.found.Store(true); info.IsDir() {
 		return Info{}, blobError(key, ErrNotFound)
 	}
 	return Info{key, info.Size()}, nil

@@ -1,6 +1,7 @@
 package blob_test
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,4 +53,34 @@ func TestBadLocationsAreExplainedWithoutTheirSecrets(t *testing.T) {
 			t.Errorf("%q: got %v, want %q", location, err, want)
 		}
 	}
+}
+
+// movingReader moves a folder away while its blob is being written.
+type movingReader struct{ dir string }
+
+func (r movingReader) Read(p []byte) (int, error) {
+	if err := os.Rename(r.dir, r.dir+"-away"); err != nil {
+		return 0, io.EOF
+	}
+	return copy(p, "x"), nil
+}
+
+func TestAFolderThatHasGoneIsNeverMadeAgain(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "blobs")
+	reader, maker := open(t, dir), open(t, dir)
+	put(t, maker, "a/b", "first")
+	get(t, reader, "a/b")
+	latecomer := open(t, dir)
+	if err := maker.Put(t.Context(), "a/c", movingReader{dir}, 1); err == nil {
+		t.Error("a write that was under way succeeded")
+	}
+	for _, s := range []blob.Store{maker, reader, latecomer} {
+		if _, err := s.Swap(t.Context(), "cell", "", []byte("x")); err == nil || s.Create(t.Context(), "a/d", nil) == nil {
+			t.Error("a later write succeeded")
+		}
+	}
+	_, err := os.Stat(dir)
+	expect(t, err, os.ErrNotExist)
+	expect(t, os.Rename(dir+"-away", dir), nil)
+	put(t, maker, "a/c", "back")
 }
