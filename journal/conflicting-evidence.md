@@ -28,6 +28,7 @@ Each rule had to leave alone a good file that resembles the bad one.
 | a quote swallows rows | an email with a table in it | every line must read as a row, in most of the fields that have line breaks |
 | a row is a header | a chat export with the cells `id` (a language) and `text` (a type) | a digit in its ID |
 | parents go by another column | families numbered 1, 2, 3 beside a row number | the column is unique, and bare numbers count only for parents and BegAttach |
+| a column with an unknown name holds families | duplicates, row numbers, dates, types and volumes | most runs of one value name their first row or the one above; or they are short, and have codes that never come back |
 | a file is a list | one message with its recipients; an article's paragraphs | the items are most of its bytes, and have prose and structure |
 
 **Wrong guesses.** The quote rule first looked only at the lines after the break. Re-saving a sample with its columns in another order
@@ -40,8 +41,9 @@ it applies only to files that are not UTF-8.
 Of 148 re-saved variants of three samples, that was the one new refusal, and none was misread. Of four folders of 4,800 ordinary files, three
 files were newly refused: two JSON lists of people and a WADL description.
 
-A family column with an unknown name is still missed, and every run says "no families". Refusing any column that holds other rows' IDs would
-catch it, and would also refuse every export with "Duplicate Of" or "In-Reply-To".
+A family column with an unknown name was at first missed. Refusing any column that holds other rows' IDs would refuse every export with "Duplicate Of" or "In-Reply-To",
+so the rule asks for what those lack: attachments stand right under their parent. A thread's ID or its replies are refused too if the export is sorted by thread, which costs a flag.
+Two kinds are still missed, and every run says "no families": families that are scattered through the file, and those under bare numbers that are no document's.
 
 `--family-key` is a flag of its own because `--id-column BegBates` would mend the families and change the IDs that the overlay is loaded by.
 

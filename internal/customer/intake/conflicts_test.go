@@ -79,6 +79,13 @@ func TestConflictingEvidenceIsRefused(t *testing.T) {
 		"numbered parents":   {files{"load": `{"id": "a", "n": 7, "text": "a"}` + "\n" + `{"id": "b", "n": 8, "parent": 7, "text": "b"}`}, `--family-key "n"`},
 		"padded parents":     {files{"load": "id,parent,text\n17,,a\n18,00017,b\n"}, "no parent in column"},
 
+		"parents by another name":  {files{"load": "id,Haupt,text\nA1,,a\nA2,A1,b\nA3,,c\n"}, `--family-column "Haupt"`},
+		"a parent's own number":    {files{"load": "id,Lead,text\nA1,A1,a\nA2,A1,b\nA3,A3,c\n"}, `--family-column "Lead"`},
+		"unnamed parents by Bates": {files{"load": "id,Bates,Lead,text\n1,N1,,a\n2,N2,N1,b\n"}, `--family-column "Lead"`},
+		"unnamed bare numbers":     {files{"load": "id,of,text\n1,,a\n2,1,a\n3,,a\n4,3,a\n5,,a\n6,5,a\n7,5,a\n"}, `--family-column "of"`},
+		"unnamed codes":            {files{"load": "id,Sippe,text\n1,F1,a\n2,F1,a\n3,F2,a\n4,F3,a\n5,F3,a\n6,F4,a\n7,F4,a\n"}, `--family-column "Sippe"`},
+		"beside a blank column":    {files{"load": `{"id": "a", "family": null, "text": "a"}` + "\n" + `{"id": "b", "attached_to": "a", "text": "b"}`}, `--family-column "attached_to"`},
+
 		"wrapped JSON":  {files{"a.json": `{"name": "x", "data": {"items": [{"m": "` + sentence + `"}, {"m": "` + sentence + `"}]}}`}, "in JSON"},
 		"JSON texts":    {files{"a.json": `["` + sentence + `", "` + sentence + `"]`}, "in JSON"},
 		"a JSON log":    {files{"chat.log": `{"m": "a"}` + "\n" + `{"m": "b"}`}, "in JSON"},
@@ -109,6 +116,9 @@ func TestOrdinaryExportsAreNotInDoubt(t *testing.T) {
 		"names as cells":       {files{"load": "id,lang,type,text\n1,id,text,a\n"}, "1=a"},
 		"other names later":    {files{"load": "id,text\n1,a\nBody,Custom1,DocID\nb,x,2\nid,text\n3,c\n"}, "1=a 2=b 3=c"},
 		"numbered families":    {files{"load": "id,row,family,text\na,1,,a\nb,2,,b\nc,3,1,c\n"}, "a=a b=b c=c"},
+		"duplicates":           {files{"load": "id,Duplicate Of,text\nA,,a\nB,,b\nC,A,a\nD,C,a\nE,B,b\n"}, "A=a B=b C=a D=a E=b"},
+		"an index and counts":  {files{"load": "n,id,pages,text\n0,1,1,a\n1,2,1,b\n2,3,1,c\n3,4,1,d\n"}, "1=a 2=b 3=c 4=d"},
+		"dates and types":      {files{"load": "id,day,type,text\na,2024-01,mp3,a\nb,2024-01,mp3,b\nc,2024-02,mp4,c\nd,2024-02,mp4,d\ne,2024-03,mp3,e\nf,2024-03,mp3,f\n"}, "a=a b=b c=c d=d e=e f=f"},
 		"one JSON message":     {files{"a.json": "{\n" + `"to": [{"n": "Ann Lee"}, {"n": "Bob Ray"}]}`}, "a.json={\n" + `"to": [{"n": "Ann Lee"}, {"n": "Bob Ray"}]}`},
 		"an article":           {files{"a.xml": "<a><p>" + sentence + "</p><p>" + sentence + "</p></a>"}, "a.xml=<a><p>" + sentence + "</p><p>" + sentence + "</p></a>"},
 		"mail in Latin-1":      {files{"a.eml": "caf\xe9"}, "a.eml=caf\xe9"},
@@ -151,5 +161,18 @@ func TestParentsByAnotherNumberAreFoundInALargeExportAndFollowed(t *testing.T) {
 	}
 	if in.Families != 3*sampledParents/4 {
 		t.Errorf("%d families", in.Families)
+	}
+}
+
+func TestEitherFlagSettlesAColumnThatLooksLikeFamilies(t *testing.T) {
+	var csv strings.Builder
+	csv.WriteString("id,Volume,Lead,text\n")
+	for i := range 300 {
+		fmt.Fprintf(&csv, "C%d,VOL%d,C%d,x\n", i, i/50, i-i%3)
+	}
+	path := loadFile(t, csv.String())
+	expectError(t, path, Options{}, `--family-column "Lead", or --no-families`)
+	if with, without := scan(t, path, Options{FamilyColumn: "Lead"}), scan(t, path, Options{NoFamilies: true}); with.Families != 100 || without.Families != 0 {
+		t.Errorf("%d families with the column, and %d without", with.Families, without.Families)
 	}
 }

@@ -77,6 +77,9 @@ func (s *scanner) scan(ctx context.Context) error {
 		}
 	}
 	if len(s.problems) == 0 {
+		if err := s.checkUnnamedFamilies(); err != nil {
+			return err
+		}
 		s.followParents(rows)
 	}
 	if len(s.problems) == 0 {
