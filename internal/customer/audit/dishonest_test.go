@@ -76,15 +76,19 @@ func TestEachForgeryOfTheKernelsRecordIsNamedForTheRuleThatItBreaks(t *testing.T
 		"a draw after the end":              {audit.Procedure, insert(len(clean), event{Kind: transcript.Draw, Enrollment: 999})},
 		"a group counted twice":             {audit.Procedure, edit(func(all events) { all[combine].List = append(all[combine].List, all[combine].List[0]) })},
 		"a failed document combined":        {audit.Procedure, edit(func(all events) { all[combine].List = []uint32{clean[faulty].Task.Index()} })},
-		"charges in a first run":            {audit.Procedure, insert(1, event{Kind: transcript.Prior, List: []uint32{1}})},
-		"an entry of the first version":     {audit.Procedure, insert(draw+1, event{Kind: transcript.Lapse, Enrollment: clean[draw].Enrollment, Task: clean[draw].Task})},
-		"the first version's rules":         {audit.Procedure, edit(func(all events) { all[0].Number = 1 })},
-		"a second opening":                  {audit.Procedure, insert(draw, clean[0])},
+		"a finish that lacks one combine": {audit.Independence, slices.DeleteFunc(slices.Clone(clean), func(e event) bool {
+			return e.Task == clean[combine].Task && (e.Kind == transcript.Report || e.Kind == transcript.Accept)
+		})},
+		"charges in a first run":        {audit.Procedure, insert(1, event{Kind: transcript.Prior, List: []uint32{1}})},
+		"an entry of the first version": {audit.Procedure, insert(draw+1, event{Kind: transcript.Lapse, Enrollment: clean[draw].Enrollment, Task: clean[draw].Task})},
+		"the first version's rules":     {audit.Procedure, edit(func(all events) { all[0].Number = 1 })},
+		"a second opening":              {audit.Procedure, insert(draw, clean[0])},
 	} {
 		t.Run(name, func(t *testing.T) { wantViolation(t, verify(t, forge(run, forged.events), audit.Known{}), forged.rule) })
 	}
 }
 
+// The job is tiny, since in a larger one the lots that are cut out would change whom the later ones name.
 func TestAFinishWithNoCombinesIsCaught(t *testing.T) {
 	c := finished(hostile.Terms(1, 1), 1)
 	run := c.Runs[0]

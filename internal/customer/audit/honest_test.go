@@ -173,6 +173,9 @@ func TestFailedDocumentsAndTheWindowAreInTheOpinion(t *testing.T) {
 	c := finished(hostile.Terms(200, 20), 1)
 	report := c.pass(t, c.Runs[0])
 	wantWords(t, report, audit.Verified, "Failed documents: in 18 groups, 3 owners agreed", "The cluster decides when an attempt is late (which was the cause of 0 further cards)")
+	if report.Retries != 18 || report.Lots.Cards.Disagreement != 18 {
+		t.Errorf("each of 18 groups had one further card, and the audit counts %d drawn, of %+v", report.Retries, report.Lots.Cards)
+	}
 	if report.NarrowestWindow != 51 {
 		t.Fatalf("the window was kept at 51 cards, and the audit finds %d", report.NarrowestWindow)
 	}

@@ -15,6 +15,7 @@ import (
 	"capline/internal/lab/hostile"
 	"capline/internal/migrate"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
 )
 
 // A stopped shard is one that release 59ac79b's own hostile policy left with a job that had retries and combines in its decks.
@@ -90,4 +91,42 @@ func TestAnArchiveOfRelease59ac79bTakesLaterMergesAsThatReleaseDid(t *testing.T)
 			}
 		}
 	})
+}
+
+// Customers still audit that release's transcripts, whose further cards came from decks.
+func TestForgeriesOfRelease59ac79bsDecksAreNamed(t *testing.T) {
+	const retries, large, combines = 1, 2, 3
+	tried := map[string]bool{}
+	eachStoppedShard(t, func(t *testing.T, _ uint64, shard stopped) {
+		j := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), nil))
+		clean := eventsOf(sign(j.Order().ID, shard.Manifest, shard.Proof, j.Transcript()))
+		for name, forgery := range map[string]struct {
+			rule         audit.Rule
+			kind         transcript.Kind
+			deck, forged uint32
+		}{
+			"a fresh card from another deck": {audit.Draws, transcript.Draw, 0, large},
+			"a retry from another deck":      {audit.Draws, transcript.Draw, retries, combines},
+			"a draw from no deck":            {audit.Draws, transcript.Draw, retries, combines + 1},
+			"a fresh card added":             {audit.Procedure, transcript.AddCard, retries, 0},
+			"a retry among the combines":     {audit.Procedure, transcript.AddCard, retries, combines},
+			"a combine among the retries":    {audit.Procedure, transcript.AddCard, combines, retries},
+		} {
+			all := slices.Clone(clean)
+			at := slices.IndexFunc(all, func(e transcript.Event) bool { return e.Kind == forgery.kind && e.Number == forgery.deck })
+			if tried[name] = tried[name] || at >= 0; at >= 0 {
+				all[at].Number = forgery.forged
+				t.Run(name, func(t *testing.T) {
+					wantViolation(t, verify(t, sign(j.Order().ID, shard.Manifest, shard.Proof, encode(all)), audit.Known{}), forgery.rule)
+				})
+			}
+		}
+		chosen := slices.Insert(clean, nth(clean, transcript.Draw, 0), transcript.Event{Kind: transcript.AddCard, Number: retries})
+		wantViolation(t, verify(t, sign(j.Order().ID, shard.Manifest, shard.Proof, encode(chosen)), audit.Known{}), audit.Procedure)
+	})
+	for name, once := range tried {
+		if !once {
+			t.Errorf("no recorded job allows %s", name)
+		}
+	}
 }
