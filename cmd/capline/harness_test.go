@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/base/words"
 	"capline/internal/worker/volunteer"
 )
 
@@ -125,6 +126,18 @@ func (p person) awaitJob(id string, done func(jobStatus) bool) (status jobStatus
 		return done(status), status
 	})
 	return status
+}
+
+// wholeStatus returns what `cluster status` prints once it exits with 0, or blames only the slowness of a busy machine.
+func (p person) wholeStatus(flags ...string) (text string) {
+	p.t.Helper()
+	eventually(p.t, func() (bool, any) {
+		status := p.run(append([]string{"cluster", "status"}, flags...)...)
+		text = status.stdout
+		onlySlow := "the cluster has " + words.Count(strings.Count(text, " is slow, "), "problem")
+		return status.code == 0 || status.code == 1 && strings.Contains(status.stderr, onlySlow), status
+	})
+	return text
 }
 
 func eventually(t *testing.T, check func() (ok bool, saw any)) {

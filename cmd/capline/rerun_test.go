@@ -44,6 +44,9 @@ func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) 
 	if last.Rerun.Earlier < 3 || last.Hold != job.HoldOwners || !strings.Contains(last.Reason, "more reads") || !strings.Contains(last.Reason, "earlier runs") {
 		t.Errorf("the last run is %+v", last)
 	}
+	if said := p.ok("status", last.ID.String()); last.Grants == 0 && strings.Contains(said, "capline resume") {
+		t.Errorf("a run that could not start even at the cap is told to give up its margin:\n%s", said)
+	}
 	fleet.checkExposure(p, first, pair)
 	p.exits(6, "one run at a time", "rerun", first, "--cost", "2")
 
@@ -95,7 +98,7 @@ func TestARunThatIsDeletedMidwayAndLeadersThatDieLoseNoCharge(t *testing.T) {
 	waiting := p.start("rerun", first, "--checks", "4", "--wait")
 	id := strings.TrimSpace(waiting.awaitOutput())
 	shard := p.awaitJob(id, func(s jobStatus) bool { return s.Grants > 0 }).Shard
-	leader := fmt.Sprint("ledger-", ask[layout.Health](p, "cluster", "status").Leader(shard))
+	leader := fmt.Sprint("ledger-", decode[layout.Health](t, p.wholeStatus("--json")).Leader(shard))
 	process, err := os.FindProcess(servers[slices.IndexFunc(servers, func(s server) bool { return s.Name == leader })].PID)
 	must(t, err)
 	must(t, process.Kill())

@@ -16,6 +16,7 @@ import (
 	"capline/client"
 	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
 // metrics scrapes every server, and returns the largest value of each series.
@@ -109,7 +110,7 @@ func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 	}
 	e.awaitMetric("capline_ledger_machines_outdated", 4)
 	for said, want := range map[string]string{
-		e.ok("cluster", "status", "--wait", "1m"):                         "earlier release: 4 machines",
+		e.wholeStatus(): "earlier release: 4 machines",
 		e.ok("machines", "list", "--owner", "w2"):                         "outdated, and turned away",
 		e.exits(6, "would be held", plan...).stdout:                       "leaves out 4 owners",
 		strconv.Itoa(workers[0].interrupt()) + workers[0].stderr.String(): "upgrade capline",
@@ -149,7 +150,7 @@ func TestMachinesAndCustomersOutliveThePlacerInTheirTokens(t *testing.T) {
 		workers[len(workers)-1].awaitState("idle")
 	}
 
-	ledger := ask[struct{ Nodes []struct{ Addr string } }](e.person, "cluster", "status", "--wait", "1m").Nodes[0].Addr
+	ledger := decode[layout.Health](t, e.wholeStatus("--json")).Nodes[0].Addr
 	e.exits(5, "no placer of this cluster", "cluster", "add-placer", ledger, "--config", e.config())
 	e.ok("cluster", "add-placer", added, "--config", e.config())
 	id := customer.ok("submit", folderOf(t, numbered(0, 10)), "--cap", "100%", "--no-combine", "--wait")

@@ -110,13 +110,13 @@ func (k keepsake) checkRestart() {
 	var early []worker
 	for _, name := range strings.Fields(k.said("volunteers")) {
 		owner := k.person(name)
-		w := worker{owner, owner.start("worker"), name}
+		w := worker{owner, owner.start("worker", "--normal-priority"), name}
 		w.awaitOutput()
 		w.awaitState("idle")
 		early = append(early, w)
 	}
 	for _, invitation := range strings.Fields(k.said("invitations")) {
-		newPerson(t).start("worker", invitation, "--cores", "1").awaitOutput()
+		newPerson(t).start("worker", invitation, "--cores", "1", "--normal-priority").awaitOutput()
 	}
 	k.same("all-labels", customer.ok("results", "halfway", "--wait"))
 	// One read more would mean that today's function or sealing disagrees with a report made before the upgrade.

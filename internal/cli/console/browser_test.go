@@ -193,7 +193,10 @@ func pagesWorkInChromium(t *testing.T, s *scene) {
 	b.follow(`a[href="/fleet"]`)
 	b.shows("fleet", "north, east, south, west", "acknowledged", "reachable")
 	b.follow(`a[href="/cluster"]`)
-	b.shows("cluster", "healthy", "Directory", "Shard 1", "leader", "Ledger 3", "Placer\n"+s.cluster.Placers[1].Addr)
+	// On a busy machine a ledger is rightly called slow, and hands its leads over. Nothing else may be wrong.
+	b.await(`(problems => problems.every(p => p.innerText.includes(" is slow")) &&
+		document.querySelector(".badge").innerText == (problems.length ? "needs attention" : "healthy"))([...document.querySelectorAll("#problems p")])`)
+	b.shows("cluster", "Directory", "Shard 1", "leader", "Ledger 3", "Placer\n"+s.cluster.Placers[1].Addr)
 	s.cluster.Placers[1].Kill()
 	b.await(`document.body.innerText.includes("placer ` + s.cluster.Placers[1].Addr + ` is down")`)
 	s.cluster.Ledgers[2].Kill()

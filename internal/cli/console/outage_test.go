@@ -4,12 +4,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"capline/client"
 	"capline/internal/proto/layout"
 )
 
@@ -42,7 +44,10 @@ func takeAway(t *testing.T, folder string) func() {
 }
 
 func whatCannotBeReadIsUnknown(t *testing.T, s *scene) {
-	until(t, "the job is archived", func() bool { return ok(s.operator.Status(t.Context(), s.finished))(t).Archived })
+	// A job that was archived later would make a new folder in place of the one that is taken away.
+	until(t, "every job that has ended is archived", func() bool {
+		return !slices.ContainsFunc(ok(s.operator.Jobs(t.Context()))(t), func(j client.JobStatus) bool { return j.State.Ended() && !j.Archived })
+	})
 	// What a merge does to an archived job is known only from the archive.
 	ok(s.operator.Merge(t.Context(), "north", "Household-0001"))(t)
 	s.killLedgers()

@@ -3,7 +3,6 @@ package control_test
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -13,7 +12,7 @@ import (
 
 func aJobDeletedDuringItsUploadLeavesNoPack(s *site) {
 	gate := &gatedInput{open: make(chan struct{})}
-	input := client.Input{Groups: gatedGroups, Index: gate, Fingerprint: [32]byte{1}, Digests: slices.Values([]client.Digest{{Text: rand.Uint64()}})}
+	input := gate.input()
 	gate.job = must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(50), NoCombine: true}))
 	stalled, submitted := make(chan struct{}), make(chan error)
 	stall := sync.OnceFunc(func() { close(stalled) })
@@ -24,7 +23,11 @@ func aJobDeletedDuringItsUploadLeavesNoPack(s *site) {
 			}
 		}))
 	}()
-	<-stalled
+	select {
+	case <-stalled:
+	case err := <-submitted:
+		s.t.Fatalf("the submit ended before its last pack, with %v", err)
+	}
 	deletion := must(api.Delete.Call(s.ctx, s.customer.Caller(), api.JobRef{Job: gate.job.ID()}))
 	if !slices.Contains(deletion.Pending, api.Documents) {
 		s.t.Errorf("while a pack may be on its way, the deletion is %+v", deletion)

@@ -23,6 +23,11 @@ type gatedInput struct {
 // gatedGroups fill two packs, and leave a few for a third.
 const gatedGroups = 2*16384 + 10
 
+// input has digests, since Submit would otherwise read every group before it opens the job, and wait at the gate for good.
+func (g *gatedInput) input() client.Input {
+	return client.Input{Groups: gatedGroups, Index: g, Fingerprint: [32]byte{1}, Digests: slices.Values([]client.Digest{{Text: rand.Uint64()}})}
+}
+
 func (g *gatedInput) Measure(int) (int, int64) { return 1, 6 }
 
 func (g *gatedInput) Reader(ctx context.Context) func(int) ([]client.Document, error) {
@@ -41,7 +46,7 @@ func (g *gatedInput) Reader(ctx context.Context) func(int) ([]client.Document, e
 func (s *site) breakOff() (*client.Job, client.Input) {
 	gate := &gatedInput{open: make(chan struct{})}
 	defer close(gate.open)
-	input := client.Input{Groups: gatedGroups, Digests: slices.Values([]client.Digest{{Text: rand.Uint64()}}), Index: gate, Fingerprint: [32]byte{1}}
+	input := gate.input()
 	gate.job = must(client.NewJob(s.t.TempDir(), input, client.JobOptions{Cap: client.Percent(50), NoCombine: true, FreshBudget: true}))
 	ctx, interrupt := context.WithCancel(s.ctx)
 	defer interrupt()

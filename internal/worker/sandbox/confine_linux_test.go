@@ -17,7 +17,7 @@ import (
 	"capline/internal/lab/functiontest"
 )
 
-func pidOf(m *Module) int { return m.pool.idle[0].command.Process.Pid }
+func pidOf(m *Module) int { return m.pool.idleNow()[0].command.Process.Pid }
 
 func TestASandboxHasNoEnvironmentAndEveryThreadIsFiltered(t *testing.T) {
 	t.Setenv("CAPLINE_INVITATION", "secret")
@@ -100,6 +100,7 @@ func peakOf(pool *Pool, work func()) (peak int64) {
 }
 
 func TestALargeImageStaysWithinTheMachinesMemoryWhateverACallWrites(t *testing.T) {
+	skipIfRaced(t)
 	const pages = (235_000_000 + 4095) / 4096
 	wasm, pool := functiontest.Reactor(t, functiontest.Model), &Pool{Memory: 384 << 20}
 	peak := peakOf(pool, func() {
@@ -124,11 +125,12 @@ func TestALargeImageStaysWithinTheMachinesMemoryWhateverACallWrites(t *testing.T
 }
 
 func TestProcessesShareOneCopyOfData(t *testing.T) {
+	skipIfRaced(t)
 	t.Parallel()
 	options, _ := withData(t, "", 100<<20)
 	m := open(t, functiontest.Reactor(t, functiontest.Reader), options)
 	must(run(t.Context(), m, "read"))
-	if own := m.pool.idle[0].memory(); own > options.DataBytes/2 {
+	if own := m.pool.idleNow()[0].memory(); own > options.DataBytes/2 {
 		t.Errorf("a process has %d MiB for itself", own>>20)
 	}
 }

@@ -38,7 +38,7 @@ func beParent() {
 	options := usual
 	options.Stderr = writerFunc(func([]byte) (int, error) { return fmt.Println(pid) })
 	m := must(new(Pool).Open(context.Background(), functiontest.Tiny{Text: "a", Code: code}.Assemble(), options, patience))
-	pid = m.pool.idle[0].command.Process.Pid
+	pid = m.pool.idleNow()[0].command.Process.Pid
 	must(run(context.Background(), m))
 }
 
