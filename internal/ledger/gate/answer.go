@@ -105,13 +105,10 @@ func (t *turn) kept(reply *kernel.Reply) []exchange.Name {
 	if !reply.Again || q.Seq == 0 && !q.NoKeys {
 		return q.Kept
 	}
-	missed := reply.Seq - q.Seq
-	if t.OnlyBid { // A letter's own number draws nothing, but a bid's first does.
-		missed++
-	}
-	// Past its bid's numbers the last tasks are another bid's, and had their own answer.
-	if q.NoKeys || reply.Seq > t.bidSeq+uint64(q.Want)+uint64(t.Urgent) {
-		missed = 0
+	var missed uint64
+	// Past the numbers that were left of its bid, the last tasks are another bid's, and had their own answer.
+	if !q.NoKeys && reply.Seq > t.bidSeq && reply.Seq <= t.bidSeq+uint64(q.Want)+uint64(t.Urgent) {
+		missed = reply.Seq - t.bidSeq
 	}
 	for i := 0; uint64(len(reply.Grants)-i) > missed; i++ {
 		q.Kept = append(q.Kept, exchange.Name{Job: reply.Grants[i].Order().ID, Task: reply.Grants[i].Held().Task})

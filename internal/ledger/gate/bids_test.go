@@ -81,6 +81,18 @@ func TestAListCarriesOnlyTheKeysThatAMachineLacks(t *testing.T) {
 	}
 }
 
+func TestARepeatCarriesNoKeyOfADealThatCrossedItsBid(t *testing.T) {
+	r := newRig(t)
+	r.send(r.bid(1, exchange.Request{Seq: 1, Want: 3, Idle: 3, Cores: 4}))
+	crossed := r.forward(1, exchange.Request{Seq: 2, Want: 4, Idle: 4, Cores: 4})
+	crossed.Taken = 3
+	r.send(crossed)
+	_, list := r.send(crossed)
+	if got := list.Parts[0].Grants; len(got) != 4 || !got[0].Kept || !got[1].Kept || !got[2].Kept || got[3].Kept {
+		t.Errorf("the list is %+v", got)
+	}
+}
+
 func TestALetterThatMissesNoKeyGetsNoneOfADealThatCrossedIt(t *testing.T) {
 	r := newRig(t)
 	r.send(r.bid(1, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 4}))
