@@ -194,13 +194,9 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 // watch pings a link until it ends or falls silent. It counts ticks and not time,
 // so that a placer that was itself paused does not blame the ledger.
 func (ls *linkSet) watch(l *link) {
-	ticker := time.NewTicker(wire.PulseEvery)
-	defer ticker.Stop()
 	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.ping()); silence += wire.PulseEvery {
-		select {
-		case <-l.ctx.Done():
+		if !sleep.For(l.ctx, sleep.ToBeat(wire.PulseEvery)) {
 			return
-		case <-ticker.C:
 		}
 		if heard := l.heard.Load(); heard != last || l.occupied.Load() {
 			last, silence = heard, 0

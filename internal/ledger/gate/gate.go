@@ -15,10 +15,10 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -85,15 +85,10 @@ func (g *Gate) Placers() int { return int(g.placers.Load()) }
 
 // Run pulses the links until ctx ends, and then closes them.
 func (g *Gate) Run(ctx context.Context) {
-	for tick := time.Tick(wire.PulseEvery); ; {
-		select {
-		case <-tick:
-			g.pulse()
-			g.dates.pulse()
-		case <-ctx.Done():
-			g.closeLinks()
-			return
-		}
+	defer g.closeLinks()
+	for sleep.For(ctx, sleep.ToBeat(wire.PulseEvery)) {
+		g.pulse()
+		g.dates.pulse()
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -17,8 +16,8 @@ const (
 	maxFrame = supply.MaxLent + 4<<10
 	// fullWrite is how many bytes of loans are written without waiting for the rest of their round.
 	fullWrite = 256 << 10
-	// pulseAfter is longer than an idle link's pings are apart, and well within the time after which a keeper is gone.
-	pulseAfter = 5 * spell / 2
+	// pulseEvery is well within the time after which a keeper is gone.
+	pulseEvery = 2 * spell
 	// writePatience ends the link of a borrower that has stopped reading.
 	writePatience = time.Minute
 )
@@ -69,23 +68,17 @@ type outbox struct {
 	// writing is held by the one who writes, and who owns spare.
 	writing chan struct{}
 	spare   []byte
-	wroteAt atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	queued []byte
 }
 
-// pulse says that the keeper is alive when it is too busy to get to a ping. Go runs a goroutine that a timer has woken
+// pulse says that the keeper is alive, even when it is too busy to get to a ping. Go runs a goroutine that a timer has woken
 // ahead of those that the network has, and on a starved placer those wait for seconds.
 func (o *outbox) pulse(ctx context.Context) {
-	for wait := pulseAfter; sleep.For(ctx, wait); {
-		if last := o.wroteAt.Load(); last != nil && time.Since(*last) < pulseAfter {
-			wait = pulseAfter - time.Since(*last)
-			continue
-		}
+	for sleep.For(ctx, sleep.ToBeat(pulseEvery)) {
 		o.add(pulseID, nil)
 		o.flush()
-		wait = pulseAfter
 	}
 }
 
@@ -107,9 +100,7 @@ func (o *outbox) flush() {
 	if len(o.spare) == 0 {
 		return
 	}
-	now := time.Now()
-	o.wroteAt.Store(&now)
-	_ = o.conn.SetWriteDeadline(now.Add(writePatience)) // the write reports a closed connection
+	_ = o.conn.SetWriteDeadline(time.Now().Add(writePatience)) // the write reports a closed connection
 	if _, err := o.conn.Write(o.spare); err != nil {
 		_ = o.conn.Close()
 	}

@@ -11,13 +11,14 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"capline/internal/base/sleep"
 	"capline/internal/placer/supply"
 	"capline/internal/proto/wire"
 )
 
 const (
-	// A keeper is pinged after one silent spell, and is gone after goneAfter in a row. The link's reader counts them,
-	// each time having found its socket empty, so a borrower that is itself slow or paused blames nobody.
+	// A keeper that owes a loan is pinged after one silent spell, and any is gone after goneAfter in a row. The link's reader
+	// counts them, each time having found its socket empty, so a borrower that is itself slow or paused blames nobody.
 	spell     = 500 * time.Millisecond
 	goneAfter = 6
 	// trickle is how much of an unfinished frame must come in a spell to break the silence.
@@ -94,7 +95,7 @@ func (l *link) read(alive func()) error {
 	in := wire.NewReader(source, wire.LinkBuffer, maxFrame)
 	l.ping()
 	for silences := 0; silences < goneAfter; source.count = 0 {
-		if err := l.conn.SetReadDeadline(time.Now().Add(spell)); err != nil {
+		if err := l.conn.SetReadDeadline(time.Now().Add(sleep.ToBeat(spell))); err != nil {
 			return err
 		}
 		answered := false
@@ -111,12 +112,22 @@ func (l *link) read(alive func()) error {
 		case answered || source.count >= trickle:
 			silences = 0
 		default:
-			if silences++; silences == 1 {
+			if silences++; silences == l.spellsToPing() {
 				l.ping()
 			}
 		}
 	}
 	return errSilent
+}
+
+// spellsToPing leaves a keeper that owes nothing to its pulses.
+func (l *link) spellsToPing() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.open) > 0 {
+		return 1
+	}
+	return int(pulseEvery/spell) + 1
 }
 
 func (l *link) ping() {
