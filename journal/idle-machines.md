@@ -67,3 +67,15 @@ The first came back for [the rare fleet that it does move](simulator.md#twenty-t
 - After a lie, a task's producer and checker run one after the other. Dealing both at once would save one task's time, and change the audit's count of cards.
 - A job whose whole first wave vanishes has no times to go by, and waits 90 s plus the function's limit.
 - Owners who vanish count as reachable for 120 s, so a job that needs their half of the cap waits that long for its lift.
+
+## A cluster with no machines
+
+With 400,000 idle machines, 32 placers used 2.8 cores, and 1.7 of that with no machine at all. A profile showed next to no code of ours, since the cost is in waking:
+each placer has 31 links to keepers and 12 to ledgers, and each link had timers of its own.
+
+| 32 placers and 12 ledgers on one busy host, one run each | placers' cores | switches of thread a second, each | ledgers' cores |
+|---|---|---|---|
+| a timer for each link, and an idle keeper pinged every second | 0.90 | 796 | 1.26 |
+| timers that keep to one beat of the wall clock, and an idle keeper left to its pulses | 0.40 | 278 | 0.64 |
+
+Letting an idle link fall silent altogether would save more. But a starved keeper cannot know that a ping waits for it, so it would be dropped at a job's first loan, and lateness would make work.
