@@ -10,15 +10,18 @@ import (
 
 func TestInputThatWaitsAtThePlacersIsNotLateAndMakesFewCopiesIfTheyHideIt(t *testing.T) {
 	t.Parallel()
-	for coy, mostReads := range map[bool]float64{false: 4.02, true: 4.1} {
+	reads := func(delay time.Duration, coy bool) float64 {
 		f, _ := newCrowd(t, 1, 1000)
 		f.step = 50 * time.Millisecond
 		j := f.submit(terms(20_000, 400))
 		f.runUntil(time.Hour, func() bool { return j.FreshLeft() < 10_000 })
-		f.inputDelay, f.coy = 40*time.Second, coy
-		if f.finish(j, 10*time.Minute); f.readsPerGroup(j) > mostReads {
-			t.Errorf("coy %v: %.3f reads a group", coy, f.readsPerGroup(j))
-		}
+		f.inputDelay, f.coy = delay, coy
+		f.finish(j, 10*time.Minute)
+		return f.readsPerGroup(j)
+	}
+	// Even with no delay a few slow machines are copied at the end.
+	if prompt, told, hidden := reads(0, false), reads(40*time.Second, false), reads(40*time.Second, true); told > min(prompt, 4.01) || hidden > 4.05 {
+		t.Errorf("%.4f reads a group with no delay, %.4f with one that placers tell of, and %.4f with one that they hide", prompt, told, hidden)
 	}
 }
 
