@@ -16,6 +16,11 @@ Syncing only the folders that a Put creates is not enough: a second Put can find
 and confirm a blob that a power cut then takes. Every Put syncs each folder up to the root. `strace` shows the order: file, rename,
 folder, parent.
 
+## A write made the folder again
+Servers check the cluster's identity before each write, so that they make no store of their own. A write that had passed that check still made its folders from the top.
+When a storm moved the store away at that moment, a new folder stood in its place, and the true one could not be put back. It took a load of 400 to hit that gap.
+Checking again would only narrow it. A process that has once seen the root now makes only folders inside it, one at a time, which fails if the root has gone.
+
 ## SeaweedFS does not sync
 Under `strace`, SeaweedFS 4.18 made no `fsync` or `fdatasync` call for 20 acknowledged uploads of 100 KB. One attempt with
 `fs.configure -fsync` on the bucket showed none either. The S3 protocol has no way to ask, so the docs say that durability there is

@@ -47,8 +47,10 @@ It stops while 128 MiB waits for slow readers, and slows to 10 MB/s a turn while
 |---|---|---|---|---|
 | first | 713 | 91% | 61%, as all began | 238 s |
 | second | 708 | 97% | 89% | 218 s |
+| third, at a load of 100 to 290 | 711 | 97%, until its cards ran out | 84% | 426 s |
 
-That is about 1 GB a second for a placer's core, which is TLS and the socket. Every promise held, at 4.00 to 4.01 reads a group.
+That is about 1 GB a second for a placer's core, which is TLS and the socket. In the third it was under half of that, and the fetching took over seven minutes.
+Every promise held. The running job took 4.00 to 4.01 reads a group, and the third run's job with data 4.04.
 
 ## Not done
 Every machine with room fetches the data, however small the job. For 40,000 machines and 1 GiB that is 43 TB. The seed could name a sample of owners, several times as many as the job needs.

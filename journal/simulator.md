@@ -46,9 +46,9 @@ So a hold that gives the wrong reason is a failure of progress.
 **Only a minority of ledgers, fixed for the run, may lose data**, since no progress is promised otherwise. The exception is the rollback of all, which must stop the cluster.
 
 ## What it cannot see
-- A paused server loses its network, store and fsyncs, but its timers run on. All hosts share one clock. Drills freeze real processes, and `replicasim` resumes images.
+- A paused server loses its network, store and fsyncs, but its timers run on. Clocks may be wrong, but all run at one rate. Drills freeze real processes, and `replicasim` resumes images.
 - Connections have no back-pressure, and the placer reads them as it does off Linux, without epoll.
-- The function is the built-in one. There are no modules, reruns, deletions, restores or changes of layout.
+- The function is the built-in one. There are no modules, reruns, deletions or changes of layout.
 - Jobs have at most 90 groups, so nothing here speaks of scale, or of a window that moves.
 
 ## Planted bugs

@@ -67,7 +67,7 @@ func (r *run) play(ctx context.Context) error {
 		pacer.set(standing.open, slices.ContainsFunc(cues, func(c *cue) bool { return c.byPercent && !c.begun }))
 		meter.sample()
 		r.noteAccepted(elapsed)
-		r.progressf("%5.1f%% accepted, %d jobs open, %d held, %d tasks out", standing.percent(), standing.open, standing.held, r.stage.Fleet.Tally().Tasks)
+		r.progressf("%5.1f%% accepted, %d jobs open, %d held, %d keys received", standing.percent(), standing.open, standing.held, r.stage.Fleet.Tally().Tasks)
 
 		end, waiting := r.ending(cues)
 		if len(waiting) > 0 && elapsed < r.cast.Deadline.Duration() {
