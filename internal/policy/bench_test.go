@@ -16,7 +16,7 @@ var benchSeed = flag.Uint64("seed", 1, "the seed of BenchmarkRealFleet")
 func BenchmarkRealFleet(b *testing.B) {
 	for b.Loop() {
 		f := newFleet(b, *benchSeed)
-		f.step = 50 * time.Millisecond
+		f.step, f.batches = 100*time.Millisecond, true
 		f.takes(time.Second, 15*time.Second)
 		const jobs, groups, limit = 17, 60_000, 150
 		class := func(owners int, machines, cores [2]int, speed [2]float64) {
@@ -34,6 +34,13 @@ func BenchmarkRealFleet(b *testing.B) {
 			all = append(all, f.submit(terms(groups, 2*limit)))
 		}
 		clear(f.read)
+		// requests has the count so far, every 5 s.
+		var requests []int
+		f.granted = func(*machine, *kernel.Grant) {
+			if f.now >= time.Duration(len(requests))*5*time.Second {
+				requests = append(requests, f.requests)
+			}
+		}
 		f.runUntil(time.Hour, func() bool { return !slices.ContainsFunc(all, func(j *kernel.Job) bool { return j.FreshLeft() > 0 }) })
 		dealt := f.now
 		f.runUntil(time.Hour, func() bool {
@@ -62,6 +69,11 @@ func BenchmarkRealFleet(b *testing.B) {
 		b.ReportMetric((labelled - dealt).Seconds(), "last-groups-s")
 		b.ReportMetric((f.now - labelled).Seconds(), "last-combines-s")
 		b.ReportMetric(float64(reads)/jobs/groups, "reads/group")
-		b.ReportMetric(float64(grants)/float64(f.requests), "grants/request")
+		b.ReportMetric(float64(f.requests)/float64(grants), "requests/grant")
+		middle, most := len(requests)/2, 0
+		for i := middle; i < len(requests); i++ {
+			most = max(most, requests[i]-requests[i-1])
+		}
+		b.ReportMetric(float64(most)/float64(requests[middle]-requests[middle-1]), "peak/steady")
 	}
 }

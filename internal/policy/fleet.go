@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A machine is compared with the score that one in soundOneIn of the fleet beat, and the pace that one in quickOneIn do.
+	// A machine is compared with the score, and the pace, that one in bestOneIn of the fleet beat.
 	// Those are found in a sample of sampleSize, in which each machine counts once, since bad machines ask most.
-	soundOneIn, quickOneIn = 4, 8
-	sampleSize             = 256
+	bestOneIn  = 4
+	sampleSize = 256
 )
 
 // A fleet is what the shard knows of owners and their machines, and the time by which they are judged.
@@ -104,13 +104,13 @@ func (f *fleet) sample() {
 			paces = append(paces, m.pace)
 		}
 	}
-	f.usualScore, f.quickPace = amongBest(scores, soundOneIn, 0), amongBest(paces, quickOneIn, 1)
+	f.usualScore, f.quickPace = amongBest(scores, 0), amongBest(paces, 1)
 }
 
-func amongBest(values []float32, oneIn int, ifNone float32) float32 {
+func amongBest(values []float32, ifNone float32) float32 {
 	if len(values) == 0 {
 		return ifNone
 	}
 	slices.Sort(values)
-	return values[len(values)/oneIn]
+	return values[len(values)/bestOneIn]
 }

@@ -33,6 +33,8 @@ type fleet struct {
 	step   time.Duration
 	// gatherFor is how long a busy machine lets its results wait for each other, and holdFor the work that it asks to hold ahead.
 	gatherFor, holdFor time.Duration
+	// batches has machines ask and report as the agent does when tasks take seconds, in place of those two.
+	batches bool
 	// inputDelay is how long input waits at the placers, who say so unless they are coy.
 	inputDelay time.Duration
 	coy        bool
@@ -95,9 +97,11 @@ type machine struct {
 	restarted                     bool
 	askedAt, offeredAt, restUntil time.Duration
 	spentIn                       uint64
-	taskTime                      time.Duration
-	dealt                         int
-	pace                          exchange.Pace
+	taskTime, finishedAt          time.Duration
+	// leftIdle is set while its bid stands for an idle core.
+	leftIdle bool
+	dealt    int
+	pace     exchange.Pace
 }
 
 type task struct {
@@ -143,6 +147,7 @@ func (f *fleet) failOver() {
 // tell passes news from the directory, with the presence of the enrollments from first on.
 func (f *fleet) tell(update feed.Update, first int) {
 	update.From, update.To, update.Whole = f.k.Version(), f.version, first == 0
+	update.Backlogs = []feed.Backlog{f.p.Backlog()}
 	for e := max(1, first); e < len(f.presence); e++ {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(e), Presence: f.presence[e]})
 	}
@@ -332,7 +337,7 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 		}
 		switch f.runTasks(m); {
 		case m.asking:
-		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || len(m.queue) < m.cores/2+1 || f.now-m.askedAt > f.gatherFor),
+		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || f.reportsAreDue(m)),
 			len(m.running)+len(m.hoarded) > 0 && f.now-m.askedAt >= exchange.StillEvery:
 			asks = append(asks, f.ask(m))
 		case !m.onlyLots && len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:
@@ -352,6 +357,13 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 	return asks
 }
 
+func (f *fleet) reportsAreDue(m *machine) bool {
+	if !f.batches {
+		return len(m.queue) < m.cores/2+1 || f.now-m.askedAt > f.gatherFor
+	}
+	return f.now-m.finishedAt >= exchange.ResultsWait || len(m.running) == 0 || len(m.queue) == 0 && !m.leftIdle
+}
+
 func answer(id ident.Task) []byte { return fmt.Appendf(nil, "the result of %v", id) }
 
 func (f *fleet) runTasks(m *machine) {
@@ -365,7 +377,9 @@ func (f *fleet) runTasks(m *machine) {
 		}
 		report := exchange.Report{Job: t.job, Task: t.id, Sealed: answer(t.id), WorkedMicros: uint32(t.work.Microseconds())}
 		if m.taskTime += (t.work - m.taskTime) / 4; m.behave == nil || m.behave(&report) {
-			m.reports = append(m.reports, report)
+			if m.reports = append(m.reports, report); len(m.reports) == 1 {
+				m.finishedAt = f.now
+			}
 		} else {
 			m.hoarded, m.askedAt = append(m.hoarded, t), -time.Hour // a core that comes free asks
 		}
@@ -387,6 +401,9 @@ func (m *machine) start(at time.Duration) {
 func (f *fleet) ask(m *machine) *policy.Ask {
 	idle := max(0, m.cores-len(m.running)-len(m.queue))
 	ahead := m.cores * int(min(32, 1+f.holdFor/max(m.taskTime, time.Millisecond)))
+	if f.batches && m.taskTime > 0 {
+		ahead = min(max(8, m.cores/2), int(2*exchange.ResultsWait*time.Duration(m.cores)/m.taskTime))
+	}
 	if m.taskTime == 0 {
 		ahead = 0
 	}
@@ -423,8 +440,11 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	m := f.machines[a.Machine-1]
 	if m.asking = false; a.Planned {
 		m.prompt, m.seq, m.restarted, m.pace = a.Prompt, reply.Seq, m.restarted && !reply.Again, a.Pace
+	}
+	if !a.OnlyBid {
 		f.requests++
 	}
+	m.leftIdle = len(reply.Grants) < int(a.Request.Idle)
 	switch a.Dry {
 	case wire.Spent:
 		m.spentIn = f.p.Offer().Epoch

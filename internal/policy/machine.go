@@ -32,6 +32,9 @@ type machine struct {
 	gone, inFlight, inSight bool
 	held                    []holding
 
+	// prompt is set if it was last told to report each result at once.
+	prompt bool
+
 	// delivered counts its results, and confirmed those that were accepted.
 	delivered, confirmed int
 	score                score

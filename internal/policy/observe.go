@@ -53,7 +53,8 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 			p.touched = append(p.touched, kernel.Held{Job: c.job.Number(), Task: c.task})
 		}
 	}
-	a.Prompt = p.wantsPrompt(m)
+	m.prompt = p.wantsPrompt(m)
+	a.Prompt = m.prompt
 	if len(reply.Grants) == 0 && len(a.Offers) > 0 {
 		a.Dry, a.Rest = wire.Resting, surveyEvery
 	}
@@ -146,15 +147,15 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 	}
 }
 
-// wantsPrompt reports whether a machine holds a task of a job that is near its end, and has so much work that the result would wait.
-// Until a job's times are known, it is near its end if it has only a few cards for each owner.
+// wantsPrompt reports whether a machine has so much work that a result would wait, and that could be until after its job's last group is due.
+// Until a job's times are known, that is so if it has only a few cards for each owner.
 func (p *Policy) wantsPrompt(m *machine) bool {
 	_, work := m.load()
 	return slices.ContainsFunc(m.held, func(h holding) bool {
 		if j := h.job; j.over || j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores) {
 			return false
 		} else if j.timed() {
-			return j.freshFor <= j.long+exchange.ResultsWait
+			return j.freshFor+j.longTask(p.fleet.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
 		}
 		return h.job.FreshLeft() <= leastBurst*len(p.fleet.reachable) || h.job.ending()
 	})

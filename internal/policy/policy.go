@@ -111,10 +111,21 @@ func (p *Policy) Admit(id ident.Job) {
 
 // Follow takes the directory's word on who is there, and on the jobs' shares.
 func (p *Policy) Follow(update feed.Update) {
-	if p.fleet.hear(&update); update.Shares != nil {
+	p.fleet.hear(&update)
+	if p.market.backlogs = update.Backlogs; update.Shares != nil {
 		p.market.shares = update.Shares
 	}
 	p.followedAt, p.surveyAt = p.fleet.now, p.fleet.now
+}
+
+// Backlog is for the directory to pass on to all shards.
+func (p *Policy) Backlog() (b feed.Backlog) {
+	for _, r := range p.runs {
+		if b.Cores += r.results.PerSecond * r.groupTime.Value; r.onOffer > 0 {
+			b.Work, b.Share = b.Work+float64(r.FreshLeft())*r.groupTime.Value, b.Share+r.share
+		}
+	}
+	return b
 }
 
 // Informed reports whether the policy has had an update that was Whole.
@@ -194,7 +205,7 @@ func (p *Policy) survey(r *run) {
 	if r.terms.Function.Format != 0 && r.LeastResultBytes() > r.terms.Reservation() {
 		p.commands = p.commands.Cancel(r.order.ID, job.UnderstatedDocuments)
 	}
-	r.freshFor = seconds(p.market.lastsFor(r).Seconds() / lastSpurt)
+	r.freshFor = p.market.lastsFor(r)
 	if r.surveyed = p.Informed(); !r.surveyed || !r.Inherited() {
 		return
 	}

@@ -99,6 +99,9 @@ func (w *watch) lateness(m *machine, h *holding) int {
 	allowed := long + slack
 	if !j.ending() {
 		allowed += exchange.StillEvery // its result may be waiting to share a message
+	} else if !m.prompt {
+		_, work := m.load()
+		age -= min(exchange.ResultsWait, w.fleet.now-m.reportedAt, max(0, work-j.usualTask(m.pace))) // or for the machine's other tasks
 	}
 	// After a round of copies the cause is likely the task.
 	for range int(h.copies) / j.terms.Quorum() {

@@ -38,6 +38,8 @@ type localDirectory struct {
 	// purges has the api.Deletion of each job that this node, as leader, is removing. deleted tells it of a new one.
 	purges  sync.Map
 	deleted chan struct{}
+
+	backlogs backlogs
 }
 
 // A view is how far the directory and its followers were after one of this node's entries.

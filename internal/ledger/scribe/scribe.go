@@ -26,7 +26,7 @@ func News(k *kernel.Kernel, update feed.Update) kernel.Entry {
 	if update.To <= k.Version() && len(bars)+len(update.Machines) == 0 {
 		return nil
 	}
-	update.Enrollments, update.Whole, update.Shares = bars, false, nil
+	update.Enrollments, update.Whole, update.Shares, update.Backlogs = bars, false, nil, nil
 	return kernel.Entry(nil).Follow(&update)
 }
 

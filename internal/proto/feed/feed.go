@@ -29,6 +29,17 @@ type Update struct {
 	Whole bool `json:"whole,omitempty"`
 	// Shares has, if any may have changed, the part of its customer's share of the fleet that each of the shard's jobs should get.
 	Shares map[ident.Job]float64 `json:"shares,omitempty"`
+	// Backlogs has the latest word of each shard that is at work, this one too.
+	Backlogs []Backlog `json:"backlogs,omitempty"`
+}
+
+// A Backlog is what one shard has left to deal. Machines go over to the others as its jobs end, so they need it to foresee their own ends.
+type Backlog struct {
+	// Work is the core time, in seconds, of the fresh cards of the jobs that are on offer, and Share those jobs' share of the fleet.
+	Work  float64 `json:"work,omitempty"`
+	Share float64 `json:"share,omitempty"`
+	// Cores counts those that work for the shard, as if all were of even pace.
+	Cores float64 `json:"cores,omitempty"`
 }
 
 // An Enrollment is the standing of one enrollment.
