@@ -329,3 +329,15 @@ func TestACustomerWhoLeavesIsNoFailureOfTheStore(t *testing.T) {
 		t.Errorf("%v was recorded as %+v", err, u.lastUpload.Load())
 	}
 }
+
+func TestAPackFromAFolderLeavesNoIndexOnTheHeap(t *testing.T) {
+	f := newFixture(t, true, 0)
+	j := f.storeJob(1, 100, 100, pack.TargetBytes)
+	f.sweep(j)
+	mapped := &f.known(j.name).shelves[0]
+	if !f.isResident(j, 5) || mapped.head.Load() != nil {
+		t.Errorf("the pack is not resident, or its index is kept beside it: %+v", f.Stats())
+	}
+	f.cache.drop(mapped)
+	f.deliver(j, 5, 99)
+}
