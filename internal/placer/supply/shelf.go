@@ -8,8 +8,12 @@ import (
 	"sync/atomic"
 
 	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/pack"
 )
+
+// Past warmBytes of an entry the processor reads ahead by itself.
+const cacheLine, warmBytes = 64, 256
 
 var errNotHeld = errors.New("the record is not in the cache")
 
@@ -38,6 +42,8 @@ type shelf struct {
 	spent uint32
 	// reading has the groups that are being read by range, with what is closed afterwards.
 	reading map[uint32]chan struct{}
+	// warmSum takes what warm reads, which would otherwise not be read.
+	warmSum byte
 }
 
 // usualRecord bounds the size of the pack's average record.
@@ -107,6 +113,28 @@ func (f *shelf) appendHeld(dst []byte, group uint32, room int) (_ []byte, err er
 	dst = append(dst, entry...)
 	_, err = f.Record(group, dst[start:])
 	return dst[:start+size], err
+}
+
+// warm reads a little of the entries of those groups that are in this pack. Each is two misses in the processor's cache,
+// which overlap in a tight loop, and which appendHeld would take one after another.
+func (f *shelf) warm(groups []uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer faultsAreDamage(debug.SetPanicOnFault(true), new(error)) // appendHeld will meet the fault again
+	if f.data == nil {
+		return
+	}
+	starts := make([]uint32, 0, exchange.MaxGrants)
+	for _, group := range groups {
+		if group-f.First < f.Groups {
+			starts = append(starts, f.Start(f.Offsets(group).Of(f.data)))
+		}
+	}
+	for _, start := range starts {
+		for at := int(start); at < min(int(start)+warmBytes, len(f.data)); at += cacheLine {
+			f.warmSum += f.data[at]
+		}
+	}
 }
 
 func (f *shelf) entry(group uint32) ([]byte, error) {

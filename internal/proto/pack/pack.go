@@ -84,6 +84,9 @@ func (l Layout) Offsets(group uint32) Range {
 	return Range{start, start + 2*offsetSize}
 }
 
+// Start is where the bytes at Offsets say that an entry starts. Only Entry checks that.
+func (l Layout) Start(offsets []byte) uint32 { return order.Uint32(offsets) }
+
 // Entry turns the bytes at Offsets into the range of a group's entry.
 func (l Layout) Entry(offsets []byte) (Range, error) {
 	entry := Range{order.Uint32(offsets), order.Uint32(offsets[offsetSize:])}
