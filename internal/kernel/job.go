@@ -55,8 +55,9 @@ type Job struct {
 	reason, note []byte
 	transcript   transcript.Writer
 
-	// warmed is how many of the next fresh cards are in the cache. It is no part of the state.
-	warmed int
+	// warmed is how many of the next fresh cards are in the cache, and warmedCombine whose inputs are. They are no part of the state.
+	warmed        int
+	warmedCombine ident.Task
 }
 
 // Counts sum a job up.

@@ -114,7 +114,12 @@ func (k *Kernel) warmHeld(held []Held) {
 	ts.follow()
 }
 
+// warmInputs skips a repeat, since a lot or a deal prices one combine several times in a row.
 func (j *Job) warmInputs(combine ident.Task) {
+	if j.warmedCombine == combine {
+		return
+	}
+	j.warmedCombine = combine
 	ts := make(trails, 0, exchange.MaxFanIn)
 	for _, group := range j.Inputs(combine) {
 		ts = ts.add(j, ident.GroupTask(group))
