@@ -48,6 +48,8 @@ type task struct {
 	function   spec.Spec
 
 	stage stage
+	// readyAt is when it last joined the queue.
+	readyAt moment
 	// prompt tasks belong to a job that is near its end.
 	prompt bool
 	// record holds what has come of its size bytes, which are counted in Agent.recordBytes. A core takes it away while the task runs.
@@ -89,6 +91,17 @@ func (t *task) urgency() int {
 	return 0
 }
 
+// enqueue lets a task pass the less urgent ones, unless they have waited long. Otherwise one job's stream of combines
+// could hold up another's groups until their shard gave them to others too.
+func enqueue(queue []*task, t *task, now moment) []*task {
+	i := len(queue)
+	for i > 0 && queue[i-1].urgency() < t.urgency() && now-queue[i-1].readyAt < longestQueue {
+		i--
+	}
+	t.readyAt = now
+	return slices.Insert(queue, i, t)
+}
+
 // move is the only way in which a task's stage changes, so that the tallies and the queue agree with it.
 func (a *Agent) move(t *task, to stage) {
 	switch t.stage {
@@ -104,11 +117,7 @@ func (a *Agent) move(t *task, to stage) {
 	a.tally[to]++
 	t.lane.tally[to]++
 	if t.stage = to; to == ready {
-		i := len(a.queue)
-		for i > 0 && a.queue[i-1].urgency() < t.urgency() {
-			i--
-		}
-		a.queue = slices.Insert(a.queue, i, t)
+		a.queue = enqueue(a.queue, t, a.now())
 	} else if to == gone || to == deferred || to >= finished {
 		a.freeRecord(t)
 	}
