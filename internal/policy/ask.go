@@ -45,7 +45,7 @@ type Ask struct {
 func (a *Ask) Reset() {
 	clear(a.Request.Reports)
 	clear(a.calls)
-	*a = Ask{Request: exchange.Request{Reports: a.Request.Reports[:0], Kept: a.Request.Kept[:0]}, Offers: a.Offers[:0], calls: a.calls[:0]}
+	*a = Ask{Request: exchange.Request{Reports: a.Request.Reports[:0], Missed: a.Request.Missed[:0]}, Offers: a.Offers[:0], calls: a.calls[:0]}
 }
 
 func (a *Ask) offer(o kernel.Offer) { a.Offers, a.Offered = append(a.Offers, o), a.Offered+o.N }

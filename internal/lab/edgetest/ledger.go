@@ -355,7 +355,7 @@ func (m *account) reply(granted []holding, request *exchange.Request, verdict *w
 			verdict.Parts = append(verdict.Parts, wire.VerdictPart{Job: j.ID, Input: j.ID, Manifest: j.manifest})
 		}
 		grant := exchange.Grant{Task: ident.GroupTask(h.group), Key: j.keys.Group(h.group)}
-		grant.Kept = request.NoKeys || slices.Contains(request.Kept, exchange.Name{Job: j.ID, Task: grant.Task})
+		grant.Kept = verdict.Again && !slices.Contains(request.Missed, exchange.Name{Job: j.ID, Task: grant.Task})
 		reply.Parts[i].Grants = append(reply.Parts[i].Grants, grant)
 		verdict.Parts[i].Groups = append(verdict.Parts[i].Groups, h.group)
 	}

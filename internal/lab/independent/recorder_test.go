@@ -253,7 +253,7 @@ func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
 func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Letter) {
 	var inner exchange.Request
 	plain, err := channelOf(machine).OpenRequest(nil, request.Shard, request.Sealed)
-	if err != nil || !r.ok(inner.Decode(plain)) || len(inner.Reports) != 1 || len(inner.Kept) > 0 { // A restore may give the machine a new secret.
+	if err != nil || !r.ok(inner.Decode(plain)) || len(inner.Reports) != 1 || len(inner.Missed) > 0 { // A restore may give the machine a new secret.
 		return
 	}
 	if report := inner.Reports[0]; report.Failure == exchange.NoFailure && !report.Task.IsCombine() {

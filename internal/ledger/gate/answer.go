@@ -20,6 +20,7 @@ const (
 // An answerer is the scratch space for one entry's verdicts.
 type answerer struct {
 	releaser *custody.Releaser
+	kept     []exchange.Name
 	sealed   []byte
 	groups   []uint32
 	parts    []wire.VerdictPart
@@ -98,22 +99,23 @@ func (box *outbox) send() {
 	}
 }
 
-// kept names the tasks whose keys a list leaves out. A repeated request may have missed only what was dealt under its bid's
-// numbers, which is at most one task for each. A machine that lacks any other asks again, and says what it has.
-func (t *turn) kept(reply *kernel.Reply) []exchange.Name {
-	q := &t.Request
-	if !reply.Again || q.Seq == 0 && !q.NoKeys {
-		return q.Kept
+// appendKept names the tasks whose keys a list leaves out. It has those that the machine misses by name, and for a repeat
+// what may have been dealt under its own bid's numbers, which is at most one task for each.
+func (t *turn) appendKept(kept []exchange.Name, reply *kernel.Reply) []exchange.Name {
+	if !reply.Again {
+		return kept
 	}
-	var missed uint64
+	q, own := &t.Request, 0
 	// Past the numbers that were left of its bid, the last tasks are another bid's, and had their own answer.
-	if !q.NoKeys && reply.Seq > t.bidSeq && reply.Seq <= t.bidSeq+uint64(q.Want)+uint64(t.Urgent) {
-		missed = reply.Seq - t.bidSeq
+	if q.Seq != 0 && reply.Seq > t.bidSeq && reply.Seq <= t.bidSeq+uint64(q.Want)+uint64(t.Urgent) {
+		own = int(reply.Seq - t.bidSeq)
 	}
-	for i := 0; uint64(len(reply.Grants)-i) > missed; i++ {
-		q.Kept = append(q.Kept, exchange.Name{Job: reply.Grants[i].Order().ID, Task: reply.Grants[i].Held().Task})
+	for i := range len(reply.Grants) - own {
+		if name := (exchange.Name{Job: reply.Grants[i].Order().ID, Task: reply.Grants[i].Held().Task}); !slices.Contains(q.Missed, name) {
+			kept = append(kept, name)
+		}
 	}
-	return q.Kept
+	return kept
 }
 
 // release fills in a verdict, whose slices are valid until the next call.
@@ -122,7 +124,8 @@ func (a *answerer) release(verdict *wire.Verdict, shard ident.Shard, cleared *cu
 		a.sealed = append(a.sealed, t.receipt[:]...)
 	}
 	head := exchange.Reply{Shard: shard, Held: uint8(t.held), Advice: t.Advice}
-	if a.sealed, err = a.releaser.Release(a.sealed, cleared, i, t.receipt, head, t.kept(&cleared.Replies()[i])); err != nil {
+	a.kept = t.appendKept(a.kept[:0], &cleared.Replies()[i])
+	if a.sealed, err = a.releaser.Release(a.sealed, cleared, i, t.receipt, head, a.kept); err != nil {
 		return err
 	}
 	reply := &cleared.Replies()[i]

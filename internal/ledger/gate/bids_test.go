@@ -74,8 +74,8 @@ func TestABidThatGetsNothingIsNotWrittenAndStillStands(t *testing.T) {
 func TestAListCarriesOnlyTheKeysThatAMachineLacks(t *testing.T) {
 	r := newRig(t)
 	_, dealt := r.send(r.bid(1, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 2}))
-	kept, lacked := dealt.Parts[0].Grants[0], dealt.Parts[0].Grants[1]
-	_, list := r.send(r.forward(1, exchange.Request{Kept: []exchange.Name{{Job: secret.ID(), Task: kept.Task}}}))
+	lacked := dealt.Parts[0].Grants[1]
+	_, list := r.send(r.forward(1, exchange.Request{Missed: []exchange.Name{{Job: secret.ID(), Task: lacked.Task}}}))
 	if got := list.Parts[0].Grants; len(got) != 2 || !got[0].Kept || got[0].Key != [32]byte{} || got[1].Kept || got[1].Key != lacked.Key {
 		t.Errorf("the list is %+v", got)
 	}
@@ -96,7 +96,7 @@ func TestARepeatCarriesNoKeyOfADealThatCrossedItsBid(t *testing.T) {
 func TestALetterThatMissesNoKeyGetsNoneOfADealThatCrossedIt(t *testing.T) {
 	r := newRig(t)
 	r.send(r.bid(1, exchange.Request{Seq: 1, Want: 2, Idle: 2, Cores: 4}))
-	_, list := r.send(r.forward(1, exchange.Request{NoKeys: true}))
+	_, list := r.send(r.forward(1, exchange.Request{}))
 	if got := list.Parts[0].Grants; len(got) != 2 || !got[0].Kept || !got[1].Kept {
 		t.Errorf("the list is %+v", got)
 	}

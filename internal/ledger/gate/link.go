@@ -153,9 +153,9 @@ func (l *link) takeBid(t *turn) wire.Status {
 		return wire.Refused
 	}
 	if t.bidSeq, t.NoFresh = bid.Seq+uint64(f.Taken), f.NoFresh; t.OnlyBid {
-		reports, kept := q.Reports, q.Kept
+		reports, missed := q.Reports, q.Missed
 		*q, t.receipt = *bid, keys.ReceiptOf(f.Bid)
-		q.Seq, q.Reports, q.Kept = t.bidSeq+1, reports, kept
+		q.Seq, q.Reports, q.Missed = t.bidSeq+1, reports, missed
 	} else if q.Seq != bid.Seq {
 		return wire.Answered
 	}

@@ -21,7 +21,7 @@ type message[T any] interface {
 
 func sampleRequest() *exchange.Request {
 	first, second := ident.Job{1}, ident.Job{2}
-	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, NoModules: true, NoKeys: true, Reports: []exchange.Report{
+	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, NoModules: true, Reports: []exchange.Report{
 		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e6, Witness: [32]byte{1}},
 		{Job: first, Task: ident.GroupTask(8), Failure: exchange.Crashed, Witness: [32]byte{2}},
 		{Job: second, Task: ident.GroupTask(9), Failure: exchange.Disowned},

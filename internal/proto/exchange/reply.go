@@ -41,7 +41,7 @@ type Part struct {
 // A Grant is one task and the keys for it.
 type Grant struct {
 	Task ident.Task
-	// Kept tells that the machine should have the task's keys already, so that they are left out.
+	// Kept tells that the task's keys were sent before, and are left out. A machine that lacks them names it as Missed.
 	Kept bool
 	// Key is a keys.GroupKey, or for a combine the keys.ResultKey of its output.
 	Key [32]byte

@@ -60,10 +60,8 @@ type Request struct {
 	// Pace is that of the machine's last reply.
 	Pace    Pace
 	Reports []Report
-	// Kept names the tasks whose keys the machine has, so that a list need not repeat those.
-	Kept []Name
-	// NoKeys asks for a list with no key at all. The machine misses none, and any that it has yet to get may be on their way.
-	NoKeys bool
+	// Missed names the tasks whose keys the machine has found that it lacks. A list has no others, since they may be on their way.
+	Missed []Name
 	// Date is a bid's, from the machine's last heartbeat.
 	Date Date
 }
@@ -105,8 +103,8 @@ func (q *Request) Append(dst []byte) []byte {
 		}
 		dst = report.append(dst)
 	}
-	dst = codec.AppendLen(codec.AppendBool(dst, q.NoKeys), len(q.Kept))
-	for _, name := range q.Kept {
+	dst = codec.AppendLen(dst, len(q.Missed))
+	for _, name := range q.Missed {
 		dst = codec.AppendUint(append(dst, name.Job[:]...), name.Task)
 	}
 	return q.Date.Append(codec.AppendList(codec.AppendList(dst, q.Data), q.Declined))
@@ -129,7 +127,7 @@ func (q *Request) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*q = Request{
 		Seq: codec.Uint[uint64](&r), Want: codec.Uint[uint8](&r), Idle: codec.Uint[uint8](&r), Drained: r.Bool(),
-		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Pace: readPace(&r), Reports: q.Reports[:0], Kept: q.Kept[:0],
+		Cores: codec.Uint[uint16](&r), MemoryMiB: codec.Uint[uint32](&r), NoModules: r.Bool(), Pace: readPace(&r), Reports: q.Reports[:0], Missed: q.Missed[:0],
 	}
 	var job ident.Job
 	for range r.Len(MaxGrants) {
@@ -138,10 +136,9 @@ func (q *Request) Decode(data []byte) error {
 		}
 		q.Reports = append(q.Reports, readReport(&r, job))
 	}
-	q.NoKeys = r.Bool()
 	for range r.Len(MaxHeld) {
 		r.Fill(job[:])
-		q.Kept = append(q.Kept, Name{job, codec.Uint[ident.Task](&r)})
+		q.Missed = append(q.Missed, Name{job, codec.Uint[ident.Task](&r)})
 	}
 	q.Data, q.Declined = readDataIDs(&r), readDataIDs(&r)
 	q.Date = readDate(&r)

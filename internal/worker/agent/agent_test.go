@@ -191,7 +191,7 @@ func TestAMachineThatOnlySaysThatItStillWorksAsksForNoKey(t *testing.T) {
 		return edgetest.Answer
 	})
 	c.Await("it has said so", func() bool { return asked.Load() != nil })
-	if request := asked.Load(); !request.NoKeys || len(request.Kept) > 0 {
+	if request := asked.Load(); len(request.Missed) > 0 {
 		t.Errorf("it sent %+v", request)
 	}
 }

@@ -77,7 +77,10 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, closes bool, now momen
 	if a.tally[awaited] == 0 && len(a.modules) == 0 {
 		a.link.inputAt = now
 	}
-	granted, lacking := 0, false
+	granted := 0
+	if reply.Again {
+		l.missed = nil
+	}
 	for i := range reply.Parts {
 		part := &reply.Parts[i]
 		granted += len(part.Grants)
@@ -85,7 +88,7 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, closes bool, now momen
 			switch {
 			case l.find(part.Job, grant.Task) != nil:
 			case grant.Kept:
-				lacking = true
+				l.missed = append(l.missed, exchange.Name{Job: part.Job, Task: grant.Task})
 			default:
 				a.hold(&task{Grant: grant, lane: l, job: part.Job, input: part.Input, function: part.Function, prompt: reply.Prompt}, reply.Again, now)
 			}
@@ -98,7 +101,7 @@ func (a *Agent) takeReply(l *lane, reply *exchange.Reply, closes bool, now momen
 		a.link.dealtAt = now
 	}
 	// A deal that a lost connection took with it shows here. So does a task that the shard has taken back.
-	if l.unlisted = lacking || !reply.Again && (l.unlisted || len(l.tasks) != int(reply.Held)); !l.unlisted {
+	if l.unlisted = len(l.missed) > 0 || !reply.Again && (l.unlisted || len(l.tasks) != int(reply.Held)); !l.unlisted {
 		l.unlistedAt = 0
 	}
 	if reply.Prompt {
