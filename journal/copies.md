@@ -22,6 +22,34 @@ In the policy's model, input waits 40 s from when a quarter of the fresh cards a
 In the simulator's overloads, where machines' letters are delayed too, silence looked like abandonment, the copies decided their tasks, and the budget grew: 657 groups were dealt for 600.
 So no attempt counts as abandoned while placers say that input waits.
 
+## Whose delay excuses an attempt
+One placer's word of delay excuses the attempts of all machines for 25 s. Narrower rules were tried on the simulator's overloads, one run a seed:
+
+| an attempt is excused | runs that dealt too much |
+|---|---|
+| never | 5 of 27 |
+| until it is four times as old as its own input's wait | 2 of 27 |
+| for 25 s after its own placer's word | 2 of 51 |
+| for 25 s after any placer's, but a machine's word that it has no work counts after four times its own input's wait | 1 of 80 |
+| **the same, but that word counts only if its own input was prompt** | 0 of 27 |
+
+A choked placer's word waits in the same queue as its machines' letters: it said 3 s where a deal took 18. So the others' word is the better evidence.
+
+## An attempt changes machines once
+Jobs of 500 groups took over a minute among hoarders, which was put down to the rule above. A dump of each stuck job's attempts showed that none was over 6 s old.
+Each had just been handed to another machine of the same owner, which is free and started its clocks again. An owner with 24 machines could keep a task for over two minutes, and a larger one for longer.
+
+| in the policy's model, with six hoarding owners | 500 groups | the same, if a placer is late every 10 s |
+|---|---|---|
+| handed on for as long as the owner has machines | 19 to 21 s | 130 to 132 s |
+| **handed on once, and again only if it cannot be copied** | 3 to 4 s | 3 to 4 s |
+
+A strict "once" was not built: on a tight budget or with four owners, a second machine's leaving would cost the 120 s of a lost attempt.
+
+## A leader who comes at the end
+No attempt is late until the job has been timed, and a new leader timed it afresh. If only stuck attempts were left it never could, and they stood for twice the function's time limit.
+In the model 8 of 10 such jobs were unfinished after 10 minutes. With the long task in the job's note they take at most 39 s.
+
 ## What did not help the end of a job
 | | time over the floor in the model, by seed | reads |
 |---|---|---|

@@ -45,3 +45,15 @@ disowned task in a four-owner fleet made the need exceed the headroom by one, an
 A draw from more than 1,024 cards tries 64 and gives up, and a failed draw changes nothing, so the same 64 were tried for ever. The survey looked at the first 1,024 cards,
 found one that somebody could take, and saw no stall. With 100,000 groups and five owners, one of whom left, a job stayed "running" at 96% with no lift and no hold.
 Under edition 2 the survey judges by the cards that the next draw will try. Making a failed draw move on was not built: failed draws would have to go on the record, and the audit would change.
+
+## Owners who are reachable and never work
+Their room counts toward the limit, and a stall went only by who is reachable. In the policy's model, with 135 owners who work and 30 who keep their tasks or never ask,
+a job whose limit had a tenth to spare stood still as `running`, for as long as it was watched. `resume` did nothing, since there was no hold.
+
+| rule | verdict |
+|---|---|
+| leave out a machine that is full of tasks which it disowns | Not built. It misses those who never ask, and a machine's word would raise the limit at once |
+| hold the job after 120 s without a grant | Spent owners still take free parts of split combines now and then, so most jobs were not held in 10 minutes |
+| **hold it after 120 idle seconds without a new read, if most owners are spent** | Held after 128 to 261 s. The limit then rises as for any shortage, from 55 to 67 under a cap of 84 |
+
+That most owners are spent tells this from a busy fleet or an overload. So it does not help where half of the reachable owners never work.

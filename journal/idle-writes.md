@@ -36,6 +36,17 @@ Three ledgers with six shards, on the S3 mock, over 20 s:
 The reads cost about $50 a month on Amazon, where the release's 27 a second cost $28. Of them 6 are probes of the store, about 14 are followers' looks at their marks,
 and the rest are the polls of the layout and the feed. A poll that brings no news could do with the quorum alone, and a follower could look less often. Neither was worth a second kind of read.
 
+## Busy shards, and those with no job
+Writes of each shard's mark, counted at the drill's store with `store_ms` 20, on a shared host:
+
+| drill | a busy shard, a second | a shard with no job |
+|---|---|---|
+| a quarter of `real-fleet` | 4.9 to 5.0, but 13 in the first 10 s, before any task is timed | up to 30, as the jobs end |
+| one job on 3,000 laptops, of which about 33 reconnect each second | 5.0 | 19 to 27 |
+| the same, with the longest round for a shard that has nothing to deal | 5.0 | 5.3 |
+
+A machine that reconnects writes to every shard, and a shard with no job had the shortest round. Calls still do not wait, so a new job opens as soon as before.
+
 ## The directory under a flood
 A mark has no spacing of its own, since a lone call must not wait, and a second spacing under the gate's would add to it. The directory begins its next entry a little later for each
 command that shared the last, up to 200 ms. A bucket of tokens was ruled out on paper: callers that wait in a short line would get five entries a second however few they were.

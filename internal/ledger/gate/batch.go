@@ -125,6 +125,8 @@ type pressure uint8
 
 const (
 	empty pressure = iota
+	// asked queues hold only machines' requests.
+	asked
 	waiting
 	full
 )
@@ -133,8 +135,10 @@ func (q *queue) pressure() pressure {
 	switch {
 	case q.turns >= fullTurns || q.bytes >= fullBytes:
 		return full
-	case len(q.calls)+len(q.admitted)+len(q.batches) > 0:
+	case len(q.calls)+len(q.admitted) > 0:
 		return waiting
+	case len(q.batches) > 0:
+		return asked
 	}
 	return empty
 }

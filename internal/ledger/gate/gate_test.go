@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
@@ -276,5 +277,20 @@ func TestANewLeaderDropsNoReportWhileItFetchesTheJobsSecret(t *testing.T) {
 	report := exchange.Request{Seq: 1, Reports: []exchange.Report{{Job: secret.ID(), Task: ident.CombineTask(0), Sealed: make([]byte, 100)}}}
 	if verdict, _ := r.send(r.forward(1, report)); verdict.Status != wire.Retry {
 		t.Errorf("the verdict has status %d", verdict.Status)
+	}
+}
+
+func TestAShardWithNothingToDealGathersRequestsForItsLongestRound(t *testing.T) {
+	r := newRig(t)
+	check(t, r.shard.Do(t.Context(), kernel.Entry(nil).Decided(kernel.Commands{}.Cancel(secret.ID(), "")), nil))
+	r.reads()
+	began := time.Now()
+	for machine := range ident.Machine(3) {
+		if verdict, _ := r.send(r.forward(machine+1, exchange.Request{Seq: 1, Cores: 1})); verdict.Status != wire.Answered {
+			t.Fatalf("got %+v", verdict)
+		}
+	}
+	if took := time.Since(began); took < 2*longestRound {
+		t.Errorf("three entries took %v", took)
 	}
 }

@@ -140,7 +140,9 @@ func (s *Shard) untilDue() time.Duration {
 		return idleTick
 	case pressure == full:
 		return 0
-	case pressure == waiting || s.pressing.Load():
+	case pressure == asked && s.open.Load() && !s.busy.Load():
+		spacing = longestRound // No job gains by haste, and every machine that reconnects writes to every shard.
+	case pressure != empty || s.pressing.Load():
 		spacing = round
 	case inFlight == 0 && (s.busy.Load() || !s.open.Load()):
 		spacing = max(round, busyTick)
