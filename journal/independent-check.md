@@ -224,3 +224,24 @@ The race of conditional writes caught a store that checks and then writes in 9 o
 | the way back to the last release | Its new job has a margin of 1, which avoids a wait of that release's own |
 
 The rest were ported with their limits unchanged, or became stricter.
+
+## Tests that were changed with lots and one budget
+
+| test | verdict |
+|---|---|
+| the kernel's scripts, from decks to lots | Two were weaker. `siblings.txt` had been rewritten to its new outcome, and stopped short of its claim; it again ends with a result, for no further read. And those whom a combine refuses were now merely not named, so `lots.txt` refuses an owner who is named and then merged or full. Every planted bug is still there |
+| the audit's forgeries | Weaker in three ways, all mended. The rules for decks, which `59ac79b`'s transcripts need, had lost their forgeries. A finish with no combines had shrunk to one group, so a job of 200 now lacks one. The count of 18 further cards had become a count of 0 |
+| the policy's delayed input | Moved from 4.0 and 4.05 to 4.02 and 4.1 after it failed. The 4.05 holds, at 4.046, and is back. The 4.0 was wrong, since the same fleet reads 4.005 with no delay. A delay that placers tell of may now add nothing to that |
+| the largest documents | Stricter, at 416 MiB, and only so does the release fail it reliably |
+| `cluster status --wait 1m` | Looser, and right to wait for a handover. But it still failed wherever a busy host made a ledger slow. It now waits for exit code 0, or for slowness as the only problem, and so does the console's test |
+| control's uploads that break off | As strict. Their one made-up digest only keeps `Submit` from reading past the gate, and no claim is about the budget |
+
+## Tests that failed on a busy host
+
+| test | cause |
+|---|---|
+| hawked bids, with the store away | The product: [a write made the store's folder again](blob-store.md#a-write-made-the-folder-again) |
+| the console | Three by reading, and none in stress: that same write; a job that was archived late, into a folder that the test had moved; and a slow ledger where it demanded "healthy" |
+| a deletion during an upload | For half an hour of commits `Submit` read every group for its digests, and waited at the test's gate. A failed submit would have hung it too. 125 runs on crowded cores passed |
+| the sandbox under `-race` | A sandbox runs the test's binary, so three tests measured the detector's memory. They also read the pool without its lock, beside a timer of 30 s |
+| the restart on `84cb0bb`'s data | **Not found.** It passed 360 runs on crowded cores, and 144 on three earlier commits. Its workers ran at nice 10, and no longer do. It also waits, without limit, for any other run on the host that has its ports |
