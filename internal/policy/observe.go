@@ -85,7 +85,9 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 		m.delivered++
 		p.observeResult(r, closed, vote{id, h.workedMicros, closed.Answer})
 		s := r.tasks.state(h.task)
-		if closed.Accepted && awaited {
+		if !awaited {
+			s.farCopies = 0 // it was only slow, so a copy has shown nothing
+		} else if closed.Accepted {
 			r.budget.farCopies -= 2 * int(s.farCopies) * r.FanIn(h.task)
 		}
 		// Most tasks go as planned, and need no review while another attempt is awaited.
