@@ -26,11 +26,12 @@ type entrants struct {
 }
 
 // enough is how many must be able to take a task for none to have a better chance of it than of a chosen fresh card,
-// 2 × limit / groups, even if all who are named before it are passed over.
+// 2 × limit / groups, even if all who are named before it are passed over. A quarter of them are spare, since some tasks have several lots.
 func (n *entrants) enough(fanIn int) int {
 	terms := n.job.terms
 	names, readers := terms.Quorum()+freePasses, fanIn*terms.Quorum()
-	return min(names*int(terms.Groups)/int(2*max(1, n.job.Limit()))+readers, tickets/2)
+	least := names * int(terms.Groups) / int(2*max(1, n.job.Limit()))
+	return min(least*farOff/(farOff-1)+readers, tickets/2)
 }
 
 // names is how many a lot for so many cards names. Where few owners have room it passes over fewer, to keep to the same bound.
