@@ -205,12 +205,13 @@ func (b *budget) checkDeserted(idle bool) bool {
 }
 
 // countShortage raises the limit after a long stall. Time in which most of the fleet is unreachable is an outage, and does not count.
+// A task that costs no read does not start a deserted job's minute again.
 func (b *budget) countShortage(stalled bool) {
 	f, note := b.fleet, &b.job.note
 	switch {
-	case !stalled || 2*len(f.reachable) < len(f.known):
+	case !stalled && b.desertion.idleFor <= LostAfter, 2*len(f.reachable) < len(f.known):
 		b.shortSince = f.now
-	case f.now-b.shortSince >= time.Minute:
+	case stalled && f.now-b.shortSince >= time.Minute:
 		b.shortSince = f.now
 		if note.ShortMinutes++; note.ShortMinutes >= patienceMinutes {
 			b.stopWaiting()
