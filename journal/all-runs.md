@@ -18,6 +18,9 @@ Each run inherits all earlier charges, so the whole count is that of the latest 
 saved charges under today's merges, and keeps the result until the next merge. If the record is lost, the status says so.
 The price is that an earlier run's status waits for the latest run's shard. Answering with the smaller figure meanwhile would be a wrong answer.
 
+A rerun shows the last run's count until it has inherited it. The independent check once saw it so, `running` with an overrun, just before the kernel held it.
+It is now shown as held from the start. To make the call wait instead would block every list of jobs on a rerun whose charges cannot be read.
+
 An audit must not take that figure on trust, so it audits the run that the status names too. For a deleted run there is no transcript. The headline then has the
 cluster's word, says so, and bounds documents by the largest groups. Refusing to delete the last run would keep the proof, but a customer must be able to delete results.
 

@@ -36,7 +36,7 @@ One placer's word of delay excuses the attempts of all machines for 25 s. Narrow
 A choked placer's word waits in the same queue as its machines' letters: it said 3 s where a deal took 18. So the others' word is the better evidence.
 
 ## An attempt changes machines once
-Jobs of 500 groups took over a minute among hoarders, which was put down to the rule above. A dump of each stuck job's attempts showed that none was over 6 s old.
+Jobs of 500 groups took over a minute among hoarders, which was put down to the rule above. A dump of each stuck job's attempts showed that hardly any was over 6 s old.
 Each had just been handed to another machine of the same owner, which is free and started its clocks again. An owner with 24 machines could keep a task for over two minutes, and a larger one for longer.
 
 | in the policy's model, with six hoarding owners | 500 groups | the same, if a placer is late every 10 s |

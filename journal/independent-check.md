@@ -125,10 +125,11 @@ Overloads of seeds 1 to 5, with either role starved, took 4.000 to 4.019 reads a
 | A job that waited for its last combine forecast 10³⁷ seconds, since its rates fade to nothing | one core's time bounds it |
 | The manual said that a shard refuses any bid over 20 minutes old. A ledger that has just begun to deal has no date to compare | the manual says so |
 | Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | A grabber with 24 machines took each task over on one after another, and every handover started its clocks again. The last combines of a large run were seen to go round so. [An attempt now changes machines once](copies.md#an-attempt-changes-machines-once). All eleven scenes with bad keepers keep their minute, where four missed it |
+| A rerun was shown as running with an overrun, in the moment before it inherited the charges and was held | it is shown as held |
 | In a simulated overload a job of 30 groups is dealt up to 77 times, where 60 would do: seed 567, in 7 runs of 150 | **Open.** Its placers lose the ledgers, so perhaps no word of delay arrives |
 
 Three guesses were wrong. The slow ends were first put down to the hawkers, who were then in every storm; they stayed when the hawkers had left. And a repeated request makes the policy
-forget that a machine said it had no work, but mending that gained nothing, in the model or on real processes. In over 95% of looks at a late attempt the shard was crowded, but that was the lesser cause: the count left out attempts that were handed on before they were late.
+forget that a machine said it had no work, but mending that gained nothing, in the model or on real processes. In over 95% of looks at a late attempt the shard was crowded, but that was the lesser cause.
 The check itself was wrong once: a letter that reports on forged input spends no number.
 
 ## What it found in the kernel's first release

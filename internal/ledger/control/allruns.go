@@ -62,6 +62,11 @@ func (all *count) show(status *api.JobStatus) {
 	if s := &all.Status; all.run != status.ID {
 		status.CountedIn = all.run
 		status.Reads, status.Owners, status.LargestExposure, status.Overruns = s.Reads, s.Owners, s.LargestExposure, s.Overruns
+		// A rerun deals nothing until it has inherited the charges, and these will then hold it.
+		if status.State == job.Running && len(s.Overruns) > 0 {
+			status.State, status.Hold = job.Held, job.HoldOverrun
+			status.Reason = "earlier runs gave one owner more than the cap; the job can be resumed without that owner once the ledger has read their charges"
+		}
 	}
 }
 

@@ -10,9 +10,11 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/codec"
 	"capline/internal/base/must"
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/ledger/custody"
 	"capline/internal/policy"
+	"capline/internal/proto/api"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -91,6 +93,17 @@ func TestARerunWhoseChargesWereSwappedNeverDeals(t *testing.T) {
 	must.Get(0, s.writeCharges(t.Context(), chargesOf(order.Input(), order.Input()), chargesHead{order.Input()}, [][]byte{nobody}))
 	if err := s.feed(t.Context(), sh, order.ID); err == nil || sh.k.Job(order.ID).Inherited() {
 		t.Errorf("the rerun took them, with %v", err)
+	}
+}
+
+func TestARerunThatHasYetToInheritAnOverrunIsNotShownAsRunning(t *testing.T) {
+	_, sh, order := awaitingRerun(t, 1000)
+	for want, overruns := range map[job.State][]job.Overrun{job.Running: nil, job.Held: {{Owner: 1}}} {
+		status := api.JobStatus{ID: order.ID, Status: jobstatus.Of(sh.k.Job(order.ID))}
+		earlier := count{run: order.Input(), finding: finding{Status: job.Status{Overruns: overruns}}}
+		if earlier.show(&status); status.State != want || (status.Hold == job.HoldOverrun) != (want == job.Held) {
+			t.Errorf("with %d overruns it is %s (%q)", len(overruns), status.State, status.Hold)
+		}
 	}
 }
 
