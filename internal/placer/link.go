@@ -106,10 +106,12 @@ func (ls *linkSet) lively(now bids.Moment) (links []*link) {
 	return links
 }
 
-// together sends all that a round forwards to each ledger node in one write.
-func (ls *linkSet) together(round func()) {
+// together sends all that a round forwards to each ledger node in one write. Offers that are made between rounds
+// keep the same gap, since a shard would not look at them sooner.
+func (ls *linkSet) together(round func(), gap time.Duration) {
 	links := ls.lively(ls.placer.now())
 	for _, l := range links {
+		l.sender.Space(gap)
 		l.sender.Cork()
 	}
 	round()

@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"context"
 	"net"
 	"sync"
 	"time"
+
+	"capline/internal/base/sleep"
 )
 
 const (
@@ -20,16 +23,23 @@ const (
 // and a lone frame waits for nothing.
 type Sender struct {
 	conn net.Conn
+	// open ends when the Sender is closed.
+	open context.Context
+	end  context.CancelFunc
 
 	mu             sync.Mutex
 	queued         sync.Cond
 	buf            []byte
 	corked, closed bool
+	// gap is the least time from the start of one write, at wroteAt, to the next.
+	gap     time.Duration
+	wroteAt time.Time
 }
 
 // NewSender starts a Sender that owns the writing side of conn. It closes conn when a write fails.
 func NewSender(conn net.Conn) *Sender {
 	s := &Sender{conn: conn}
+	s.open, s.end = context.WithCancel(context.Background())
 	s.queued.L = &s.mu
 	go s.run()
 	return s
@@ -68,6 +78,13 @@ func (s *Sender) Uncork() {
 	}
 }
 
+// Space keeps writes so far apart. Each costs both ends a system call and a wake-up, which is waste if the peer acts only now and then.
+func (s *Sender) Space(gap time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gap = gap
+}
+
 // Close drops what is queued, and closes the connection soon after.
 func (s *Sender) Close() {
 	s.mu.Lock()
@@ -77,6 +94,7 @@ func (s *Sender) Close() {
 
 func (s *Sender) closeLocked() {
 	s.closed, s.buf = true, nil
+	s.end()
 	_ = s.conn.SetWriteDeadline(time.Now()) // ends a blocked write; fails only if already closed
 	s.queued.Signal()
 }
@@ -105,10 +123,16 @@ func (s *Sender) swap(spare []byte) []byte {
 	for len(s.buf) == 0 && !s.closed {
 		s.queued.Wait()
 	}
+	if early := s.gap - time.Since(s.wroteAt); early > 0 {
+		s.mu.Unlock()
+		sleep.For(s.open, early)
+		s.mu.Lock()
+	}
 	if s.closed {
 		return nil
 	}
-	_ = s.conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // the write reports a closed connection
+	s.wroteAt = time.Now()
+	_ = s.conn.SetWriteDeadline(s.wroteAt.Add(sendTimeout)) // the write reports a closed connection
 	batch := s.buf
 	s.buf = spare[:0]
 	return batch

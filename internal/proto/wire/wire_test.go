@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -214,4 +215,30 @@ func TestFramesLeaveAfterAnUncorkEvenIfACorkFollowsAtOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestSpacedWritesGatherFramesAndALoneFrameWaitsForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gap = 20 * time.Millisecond
+		near, far := net.Pipe()
+		sender, ping, began := NewSender(near), KindPing.Append(nil), time.Now()
+		defer sender.Close()
+		expect := func(frames int, at time.Duration) {
+			t.Helper()
+			if n, err := far.Read(make([]byte, 1024)); err != nil || n != frames*len(ping) || time.Since(began) != at {
+				t.Fatalf("read %d bytes after %v (%v), and not %d frames after %v", n, time.Since(began), err, frames, at)
+			}
+		}
+		sender.Space(gap)
+		sender.Send(ping)
+		expect(1, 0)
+		for range 3 {
+			time.Sleep(gap / 4)
+			sender.Send(ping)
+		}
+		expect(3, gap)
+		time.Sleep(gap)
+		sender.Send(ping)
+		expect(1, 2*gap)
+	})
 }
