@@ -16,6 +16,8 @@ type watch struct {
 	board *switchboard
 	// due has each such machine once, in the order in which they are next looked at.
 	due []watched
+	// warmSum takes what warm reads, which would otherwise not be read.
+	warmSum Moment
 	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
 	// since the word of the placer that is worst off waits in the same queue as their letters.
 	crowdedUntil Moment
@@ -33,8 +35,12 @@ func (w *watch) keepEyeOn(id ident.Machine, m *machine) {
 }
 
 func (w *watch) lookAround(runs map[uint32]*run) {
+	const warmAtOnce = 32
 	f := w.fleet
-	for ; len(w.due) > 0 && w.due[0].at <= f.now; w.due = w.due[1:] {
+	for looked := 0; len(w.due) > 0 && w.due[0].at <= f.now; looked, w.due = looked+1, w.due[1:] {
+		if looked%warmAtOnce == 0 {
+			w.warm(w.due[:min(len(w.due), warmAtOnce)])
+		}
 		id := w.due[0].machine
 		m := &f.machines[id]
 		m.inSight = false
@@ -154,4 +160,19 @@ func (w *watch) payForCopy(r *run, m *machine, h *holding, farOverdue bool) bool
 		return true
 	}
 	return false
+}
+
+// warm reads some machines and what they hold in tight loops, in which the misses in the processor's cache overlap.
+func (w *watch) warm(some []watched) {
+	for _, next := range some {
+		seq, _ := w.fleet.kernel.Seq(next.machine)
+		m := &w.fleet.machines[next.machine]
+		w.warmSum += Moment(seq) + m.heardAt + Moment(len(m.held))
+	}
+	for _, next := range some {
+		held := w.fleet.machines[next.machine].held
+		for i := range held {
+			w.warmSum += held[i].dealtAt
+		}
+	}
 }
