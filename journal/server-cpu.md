@@ -1,4 +1,6 @@
-# Server CPU a grant, after the kernel and the policy
+# Server CPU a grant
+
+The first part is from before bids. [The second](#after-bids) has today's costs, and [the third](#memory-on-brackwater-fifty) today's memory.
 
 The new protocol cost three times the release's CPU at saturation: `capacity` took 20.3 s at 52.8 µs a grant at `3c88fe2`, and 5.9 s at 16.7 µs at `84cb0bb`.
 The aim is 22. This entry says where the time went and what won part of it back. [performance.md](../docs/performance.md) has the final, alternating runs.
@@ -64,15 +66,89 @@ In its middle `real-fleet` makes 32,000 grants a second in 11,000 requests, hear
 and 125 over a whole run, at 1.7 grants a request. **The aim of 60 is missed.** A home's five cores finish about three tasks in the 5 s that a result may wait, so
 the middle cannot do much better without longer waits or cheaper requests.
 
-- **Failed: results wait 8 s.** It gave 1.8 grants a request for 1.7, took 231 s for 224, and broke the limit of 4.02 reads.
+- **Failed: [results wait 8 s](../experiments/server-cpu/longer-waits.patch).** It gave 1.8 grants a request for 1.7, took 231 s for 224, and broke the limit of 4.02 reads.
 - **Most of the rest is the end of the jobs.** With 12 jobs in place of 50, 0.8 million of 2.1 million requests were idle machines' asks that got nothing, at each shard in turn:
   slow machines every 2 s, and large owners who wait for their allowance. Another 0.4 million carried one result and got one task. Longer rests on a large fleet are untried.
 - **A result that waited to share a request was judged late.** On `brackwater-tenth` that offered it to the owner's other machines, and left its own with nothing ahead.
   With 10 s of grace before a job's end, calls fell from 109,000 to 25,000 in 30 s, and requests from 429,000 to 329,000.
 
+## After bids
+
+Bids raised `capacity-mix` to 1.4 times the CPU of `59ac79b`. The aim is about 0.83 times, which is 1.1 times that of `84cb0bb`.
+[`count.py`](../experiments/server-cpu/count.py) prints a drill's counters second by second. Three runs of each in turn, on an idle host of 32 EPYC threads:
+
+| for 3.4 million grants | `59ac79b` | `0bf2721` |
+|---|---|---|
+| µs a grant | 40.2, 30.0, 33.0 | 48.3, 43.5, 45.7 |
+| requests, thousands | 631, 563, 504 | 548, 390, 486 |
+| turns in the log, thousands | 614, 551, 491 | 974, 736, 849 |
+| bids handed back, thousands | | 408, 373, 364 |
+| entries, thousands | 7.5, 6.5, 7.3 | 21.9, 20.0, 20.2 |
+
+**The largest waste was entries.** A round was a 24th of a task's own time, so short tasks got 2 ms, though each was out for about a second.
+An entry costs the servers about 2 ms of CPU, with the reads, writes and wake-ups around it.
+
+The other suspects were small. By the profiles a bid that is handed back costs about 6 µs at both servers together, of which 1.5 is opening it, so all were under 2% of the run.
+Two thirds of them met a call that had no task for that machine. A request carries 6 to 9 grants, against the release's 5 to 7. A folder store makes no loans.
+
+### What each change gave
+
+*Idle* is that host. *Shared* is one at a load of 70 to 370, where only large differences and shares of one profile mean much.
+
+| change | measured on | before | after |
+|---|---|---|---|
+| 1. A round is a 24th of the time that the quickest job's latest tasks were out | `capacity-mix`, idle, µs a grant | 52.8, 49.6 | 46.4, 39.0, 35.1 |
+| | its entries, thousands | 23.1, 22.0 | 2.2, 2.2, 2.1 |
+| | `small-beside-large`, shared, side by side, µs | 117 | 73 |
+| | `leader-dies`, likewise | 96 | 60 |
+| 2 to 6 together | `capacity-mix`, idle, in turn, µs | 46.4, 39.0, 35.1 | 37.4, 37.1, 34.2 |
+| 2. A bid that was handed back is offered again at once, so its letter's answer shares a write with the deal | not by itself | | |
+| 3. A placer finds its calls without maps | share of the placers' profile, with 1 | 3.9% | 2.6% |
+| 4. Outboxes have a pool of their own, apart from the buffers that carry records | MB that `send` allocated at three placers | 310 | 17 |
+| 5. A job's listed owners are counted once a survey, and not for each lot | share of the ledgers' profile | 3.0% | under 0.5% |
+| 6. A batch of opened requests grows by doubling. The cipher had copied it whole for each request | MB that this copied | 467 | not measured |
+| 7. A deal's records are read ahead | `BenchmarkResident`, eight of 256 bytes, ns each | 534, 600, 620 | 316, 347, 403 |
+| | of 1,200 bytes | 784, 882, 951 | 854, 855, 856 |
+| 8. A combine's inputs are read ahead once for a lot, and not for each owner | `BenchmarkLot`, shared, µs | 6.5, 8.1, 14.7 | 5.6, 6.1, 6.8 |
+| 9. A placer writes to a ledger at most ten times in a round | a minute of `real-fleet`, shared: seconds in placers' links | 4.6 | 1.3 |
+| | in ledgers' links, and in both servers' schedulers | 10.3 and 9.6 | 5.2 and 3.8 |
+| 10. The watch reads machines ahead | the same minute, seconds in the watch | 4.8 | 2.8 |
+
+With 9 and 10 that minute's profiles fell from 111 s to 90, while the kernel's part, which neither touches, rose from 13.8 to 15.1.
+
+Longer rounds cost a job's end a little. In the runs side by side the slowest small job took 5.6 s for 5.3, `leader-dies` 24.0 s for 23.2 with a stall of 0.22 s for 0.17, and `churn` 48.4 s for 46.8.
+
+### What did not work, or was left
+
+| idea | what came of it |
+|---|---|
+| Huge pages for the heap, by collapsing its mappings as it grows, or by advising a large range at the start | A miss over 1 GiB falls from 545 ns to 300. But with one ledger of each kind in one run, the kernel took 6.1 and 5.8 s against 5.6 with neither, and no placer gained |
+| Reading ahead 2 KiB of each record, and not 256 bytes | Slower than none: 750 ns for a record of 256 bytes, and 1,100 for one of 1,200 |
+| X25519 from a library with assembly | Not built. It could save at most 2% of `capacity-mix`, and would put a second implementation in the path of every key |
+| Fewer retries of bids that a shard keeps handing back | Not built. They are bounded at 1,000 a second for each placer and shard, so 32 placers and 24 shards can make 770,000, or about 5 cores among all servers. The same bound sets how fast a last card finds a machine |
+
+### The roofline now
+
+From one profile of `capacity-mix` on the shared host, after changes 1 to 5, in µs a grant:
+
+| ledgers | | placers | |
+|---|---|---|---|
+| the kernel, on three replicas | 5.6 | writes to machines, of which TCP is 3.3 | 4.4 |
+| the policy | 4.0 | reading and forwarding requests | 1.7 |
+| keys, and sealing replies | 1.2 | the upload of 1.3 GB, and mapping it | 1.9 |
+| X25519, for each machine and ledger | 1.6 | copying and checking records | 1.2 |
+| opening requests, and stamps | 1.3 | settling verdicts, and calls | 1.4 |
+| the rest: the log, links, archives, customers, the collector, the scheduler | 7.0 | the rest: links, the collector, the scheduler | 4.6 |
+
+That is 36 µs, where the aim comes to 27. The named lines alone are 24, so the aim is out of reach without less work in the kernel and the policy, or fewer writes.
+A machine gets only 85 tasks in this drill, so its first small deals and its agreements show,
+and so do the upload and the archives. The steady middle costs 27 µs. What is left in the kernel and the policy is chiefly misses in the cache.
+Combines are under 5% of the grants, but each takes a lot, a call, a deal and a request of its own. Dealing several at once was the largest gain before bids, but the seed now draws a lot for each.
+
 ## Memory on `brackwater-fifty`
 
-At `cd55877` a ledger peaked at 4,461 MiB, against the release's 3,222 and an aim of 4,096. No heap profile was taken. Letting a large heap grow by 8% between collections,
-and not 25%, gave 4,014 MiB, 126 s and 24.1 µs a grant at `2216759`, against 121 s and 22.2. That is one run each, on different hosts, and leaves only 2% to spare.
-It is not in the product: [experiments/server-cpu](../experiments/server-cpu) has the patch, and the one for longer waits.
-A placer peaked at 48 KiB a machine against 29, which is unexplained.
+**A ledger** peaked at 4,461 MiB at `cd55877`, against an aim of 4,096. About 3,500 of that is the jobs' tables, and the collector let the heap grow by a quarter. But a collection costs only what it marks,
+and those tables have no pointers. The headroom is now the size of the part that has them, and at least 256 MiB or 5%. That gave 3,817 MiB at `3f14f16`.
+
+**A placer** took 48 KiB a machine at `cd55877` and 58 at `3f14f16`, and machines were not the cause. With a folder store every placer maps every pack, and it kept a copy of each one's index for good:
+4 bytes a group, or 120 MB here. It now keeps none of a pack that it maps.
