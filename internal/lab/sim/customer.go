@@ -48,6 +48,8 @@ type job struct {
 	log history.Log
 	// keys counts the tasks whose keys reached machines, repeats included, and groupKeys those that were no combines.
 	keys, groupKeys atomic.Int64
+	// taken counts how often each machine's agent has read each task's key. It reads none from a connection that it has left.
+	taken map[taking]int64
 	// grants is the checker's count.
 	grants int64
 }
@@ -56,6 +58,17 @@ func (j *job) record(records history.Log) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.log = append(j.log, records...)
+}
+
+type taking struct {
+	machine uint32
+	task    ident.Task
+}
+
+func (j *job) take(machine uint32, task ident.Task) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.taken[taking{machine, task}]++
 }
 
 func (j *job) recorded() history.Log {
@@ -67,7 +80,7 @@ func (j *job) recorded() history.Log {
 func (w *world) sealJobs() {
 	corpus, dice := w.cast.Corpus(), w.plan.dice(streamCustomers)
 	for i := range w.cast.Work {
-		j := &job{submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
+		j := &job{taken: map[taking]int64{}, submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
 		if w.cast.Jobs[i].Name == afterClass {
 			j.after, j.submitAt = true, w.plan.storm
 		} else if w.cast.Jobs[i].Name == eveClass {

@@ -58,7 +58,7 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	if err == nil {
 		var running *agent.Agent
 		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Hooks: agent.Hooks{
-			WrapConn: link.New(link.Shape{}).Carry, Granted: m.recordKeys, Unread: m.recordKeys, Reporting: m.recordReports, Attempt: m.attempt,
+			WrapConn: link.New(link.Shape{}).Carry, Granted: m.takeKeys, Unread: m.recordKeys, Reporting: m.recordReports, Attempt: m.attempt,
 			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },
 		}}))
 		err = running.Run(ctx)
@@ -135,6 +135,13 @@ func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, ru
 		return fleet.SharedLie(result, j.Pace.Dice.Stream(uint64(task))), failure, true
 	}
 	return fleet.OwnLie(len(result), uint64(m.Index)), failure, true
+}
+
+func (m *machine) takeKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {
+	for _, grant := range grants {
+		m.world.job(id).take(m.Index, grant.Task)
+	}
+	m.recordKeys(asked, id, grants)
 }
 
 func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {

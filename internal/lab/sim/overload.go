@@ -41,20 +41,33 @@ func (s *storm) overloadPlacers() {
 	s.at(s.plan.storm, func() { inTurn(undo...)() })
 }
 
-// judgeWaste holds an overload to costing only time. Keys sent again count over all jobs, since in the smallest one is a twentieth.
+// The counts of all keys and grants in runs that met only an overload. TestSeeds holds their sums to a twentieth more keys than grants.
+// One run is too small for that: a machine that rightly leaves its placer may miss one deal, which is that much by itself.
+const overloadKeys, overloadGrants = "keys in overloads", "grants in overloads"
+
+// judgeWaste holds an overload to costing only time: few copies, and next to no key again for a machine that had it.
 func (w *world) judgeWaste() {
-	var keys, grants, dealt, needed int64
+	var keys, grants, needless, dealt, needed int64
 	for _, j := range w.jobs {
 		quorum := int64(j.Terms.Quorum())
 		cards := int64(j.Terms.Groups) * quorum
 		if distinct := j.groupKeys.Load() - (j.keys.Load() - j.grants); distinct > cards+cards/20+quorum {
 			w.failf("%s: overload: %d groups were dealt, where %d would do", j.Name, distinct, cards)
 		}
-		keys, grants, dealt, needed = keys+j.keys.Load(), grants+j.grants, dealt+j.groupKeys.Load(), needed+cards
+		keys, grants, needed = keys+j.keys.Load(), grants+j.grants, needed+cards
+		j.mu.Lock()
+		for key, times := range j.taken {
+			if needless += times - 1; !key.task.IsCombine() {
+				dealt += times
+			}
+		}
+		j.mu.Unlock()
 	}
 	w.count("runs that met only an overload", 1)
-	if keys*100 > grants*105 {
-		w.failf("overload: %d grants took %d keys", grants, keys)
+	w.count(overloadKeys, int(keys))
+	w.count(overloadGrants, int(grants))
+	if needless*100 > grants {
+		w.failf("overload: in %d grants, machines got %d keys that they had", grants, needless)
 	}
 	if dealt*100 > needed*105 {
 		w.failf("overload: %d groups were dealt, where %d would do", dealt, needed)
