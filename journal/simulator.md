@@ -25,7 +25,7 @@ because it drives `replica/internal/core`, which nothing under `internal/lab` ma
 ## How far a seed repeats
 It fixes the cluster, the fleet, the jobs, each fault with its victims and time, and the operator's acts. It does not fix the order of
 goroutines, of maps or of a `select`, nor keys, lots and who leads. So the history that is printed is that of the run that failed, and `-runs` tries a seed many times.
-The one product failure so far came back in 6 of 12 runs of its seed.
+Failures have come back in half of their seed's runs, and in as few as 3 of 100.
 
 ## Decisions
 **A process for each seed.** A panic in any goroutine is then one more failure, package-level state cannot pass from one fake clock to the next,
@@ -49,7 +49,7 @@ So a hold that gives the wrong reason is a failure of progress.
 - A paused server loses its network, store and fsyncs, but its timers run on. Clocks may be wrong, but all run at one rate. Drills freeze real processes, and `replicasim` resumes images.
 - Connections have no back-pressure, and the placer reads them as it does off Linux, without epoll.
 - The function is the built-in one. There are no modules, reruns, deletions or changes of layout.
-- Jobs have at most 90 groups, so nothing here speaks of scale, or of a window that moves.
+- Jobs have at most 300 groups, so nothing here speaks of scale, or of a window that moves.
 
 ## Planted bugs
 `go build -overlay` puts them in a test binary, so the product has no switch for them. The first seed is that of one run.
@@ -74,6 +74,23 @@ Of the first 354 seeds, two failed, and none broke the cap, one result, independ
 - **Seed 439: a shortage of owners, told as a fault of the function.** Two combines had gone to liars and broken machines, and no other owner could take them.
   They were parked, the status blamed the function and named no missing owners, and resuming did nothing. With a status that names the owners missing, 0 of 12 runs failed, against 6 of 12.
 - **Seed 307 was the simulator's own mistake.** A machine enrolled after every ledger had been rolled back, and was rightly refused.
+
+### Ten thousand seeds, with restores and overloads
+No run broke the cap, one result, independence or the audit. One fault undid an archive, and the rest were waste in an overload.
+Those are rare in any one seed, so the 505 seeds with an overload were run after each mend, and the runs that came nearest to a bound were read too.
+
+| seeds | what happened | mend |
+|---|---|---|
+| 307, 1451, 1606 | A restore cancelled an archived job again | [An archive wins a tie](lasting.md#an-archive-against-the-backups-copy) |
+| 567, 821 | Placers were so overloaded that no request was answered, so they told of no delay. When they came back, machines that were catching up seemed to have left, and up to 17 of 60 cards were copied | A placer tells of the time for which it had no ledger |
+| 8122 | Combines always went first on a machine, so one job's kept another's groups waiting for 25 s, until they were copied | Nothing passes a task that has been queued for 10 s |
+| 7370, 7441 | A repeated letter got the keys of a deal that had crossed its bid, or that a later bid drew | It gets only what its own bid's unused numbers drew |
+| 7370 | "Still working", and any other request for the list, named the tasks that the machine had. So it got again the keys of a deal that was on its way | A machine names the keys that it misses. Getting back a lost deal takes one more round trip |
+
+For the copies, taking back the 16 reads that a small job has for them was the other way. It was not tried: copies that decide their tasks refill that budget, and small jobs need it among hoarders.
+
+**One check was wrong.** It allowed each run a twentieth more keys than grants, and counted those on a connection that the machine had left. In seed 8013 four machines left a placer that had no ledger,
+as they should, and missed 100 keys of 1,819. One deal can be 46. That bound now holds for the sum of the runs. In each run, keys that a machine had already read may be only a hundredth, and in 505 runs they were under a thousandth.
 
 ## What the first simulator found
 This is of the state machine that is now frozen in `internal/migrate`.
