@@ -232,7 +232,7 @@ The rest were ported with their limits unchanged, or became stricter.
 |---|---|
 | the kernel's scripts, from decks to lots | Two were weaker. `siblings.txt` had been rewritten to its new outcome, and stopped short of its claim; it again ends with a result, for no further read. And those whom a combine refuses were now merely not named, so `lots.txt` refuses an owner who is named and then merged or full. Every planted bug is still there |
 | the audit's forgeries | Weaker in three ways, all mended. The rules for decks, which `59ac79b`'s transcripts need, had lost their forgeries. A finish with no combines had shrunk to one group, so a job of 200 now lacks one. The count of 18 further cards had become a count of 0 |
-| the policy's delayed input | Moved from 4.0 and 4.05 to 4.02 and 4.1 after it failed. The 4.05 holds, at 4.046, and is back. The 4.0 was wrong, since the same fleet reads 4.005 with no delay. A delay that placers tell of may now add nothing to that |
+| the policy's delayed input | Moved from 4.0 and 4.05 to 4.02 and 4.1 after it failed. The 4.05 is back. It then failed at 4.063, and passes at 4.023 since a slow attempt's copy is no longer repaid. The 4.0 was wrong, since the fleet reads 4.003 to 4.006 with no delay. Comparing with such a run was wrong too: that is noise, and 8 seeds of 12 failed. The test now allows the manual's 4.01, and no copy at all of a task whose input is waiting. A policy that ignores the placers' word fails that with 56, and would have passed at 4.02 |
 | the largest documents | Stricter, at 416 MiB, and only so does the release fail it reliably |
 | `cluster status --wait 1m` | Looser, and right to wait for a handover. But it still failed wherever a busy host made a ledger slow. It now waits for exit code 0, or for slowness as the only problem, and so does the console's test |
 | control's uploads that break off | As strict. Their one made-up digest only keeps `Submit` from reading past the gate, and no claim is about the budget |
@@ -245,4 +245,4 @@ The rest were ported with their limits unchanged, or became stricter.
 | the console | Three by reading, and none in stress: that same write; a job that was archived late, into a folder that the test had moved; and a slow ledger where it demanded "healthy" |
 | a deletion during an upload | For half an hour of commits `Submit` read every group for its digests, and waited at the test's gate. A failed submit would have hung it too. 125 runs on crowded cores passed |
 | the sandbox under `-race` | A sandbox runs the test's binary, so three tests measured the detector's memory. They also read the pool without its lock, beside a timer of 30 s |
-| the restart on `84cb0bb`'s data | **Not found.** It passed 360 runs on crowded cores, and 144 on three earlier commits. Its workers ran at nice 10, and no longer do. It also waits, without limit, for any other run on the host that has its ports |
+| the restart on `84cb0bb`'s data | **Not found.** It passed 360 runs on crowded cores, and 144 on three earlier commits. Its workers ran at nice 10, and no longer do: beside 40 busy loops on two cores that took it from 135 to 160 s down to 81 to 85. It also waits, without limit, for any other run on the host that has its ports |

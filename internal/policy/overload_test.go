@@ -4,24 +4,33 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
 func TestInputThatWaitsAtThePlacersIsNotLateAndMakesFewCopiesIfTheyHideIt(t *testing.T) {
 	t.Parallel()
-	reads := func(delay time.Duration, coy bool) float64 {
+	// A few slow machines are copied at the end even with no delay, so copies of tasks that nobody has received are counted apart.
+	for coy, mostReads := range map[bool]float64{false: 4.01, true: 4.05} {
 		f, _ := newCrowd(t, 1, 1000)
 		f.step = 50 * time.Millisecond
 		j := f.submit(terms(20_000, 400))
+		readers, arrives, premature := map[ident.Task]int{}, map[ident.Task]time.Duration{}, 0
+		f.granted = func(_ *machine, g *kernel.Grant) {
+			task := g.Held().Task
+			if readers[task]++; readers[task] == 1 {
+				arrives[task] = f.now + f.inputDelay
+			} else if readers[task] > 2 && f.now < arrives[task] {
+				premature++
+			}
+		}
 		f.runUntil(time.Hour, func() bool { return j.FreshLeft() < 10_000 })
-		f.inputDelay, f.coy = delay, coy
-		f.finish(j, 10*time.Minute)
-		return f.readsPerGroup(j)
-	}
-	// Even with no delay a few slow machines are copied at the end.
-	if prompt, told, hidden := reads(0, false), reads(40*time.Second, false), reads(40*time.Second, true); told > min(prompt, 4.01) || hidden > 4.05 {
-		t.Errorf("%.4f reads a group with no delay, %.4f with one that placers tell of, and %.4f with one that they hide", prompt, told, hidden)
+		f.inputDelay, f.coy = 40*time.Second, coy
+		if f.finish(j, 10*time.Minute); f.readsPerGroup(j) > mostReads || premature > 0 && !coy {
+			t.Errorf("coy %v: %.3f reads a group, and %d copies of tasks whose input was waiting", coy, f.readsPerGroup(j), premature)
+		}
 	}
 }
 
