@@ -14,8 +14,21 @@ A job's rules share a `setting`, and refer only to those before them. Wording an
 What went: the deck for large machines, shared lots, hold limits and windows for tiny tasks, the estimate of the links' delay, the warming of caches, and a second meter for draws.
 The rules now share four scales of time, where most had their own. That leaves 36 named constants, and no reference between files runs back up.
 
-It is no shorter: about 2,950 lines against 2,817, of which some 85 are the wait for a job's data. Seeded lots make the policy follow each task's names,
+It is no shorter: about 3,130 lines against 2,817, of which some 85 are the wait for a job's data. Seeded lots make the policy follow each task's names,
 ticket holders and lists, which a lot of its own drawing did not.
+
+To find rules to delete, each of these was switched off in the model: of `real-fleet`, and for three seeds of six unlike fleets. Those that showed nothing come to about 30 lines,
+and some guard against what the model lacks. So **the aim of a smaller policy is missed**.
+
+| switched off | effect |
+|---|---|
+| a job's share among its shard's jobs, in foreseeing its end | none. All shards' shares replaced it |
+| a machine with late tasks holds nothing ahead | 5 s more on laptops, and 0.02 reads more where a few tasks are long |
+| a machine whose report is overdue is called last | 0.006 reads more there |
+| allowances come in lumps; a lot waits for an owner who is answering, and counts a machine's queue | 0.45 requests a grant on uneven speeds, against 0.35 |
+| a paused machine's time is clipped, and little is held until a job is timed | 0.02 reads more on uneven speeds |
+| a much slower machine may not stand in for its owner | 1 s more on `real-fleet` |
+| owners who wait for their allowance are spaced out | none, but the model's offers are free |
 
 ## Memory
 What a task needs follows from the manifest, and giving it back is a failure like any other. The price is that a group which fits only a few machines is read by up to 14 others
@@ -46,9 +59,7 @@ Figures are from `BenchmarkRealFleet`, in which seeds differ by about 0.015 and 
 
 The last step was for fairness, and cost nothing. An owner who claims to be instant gets 1.9 times an even share of retries in a short job. It got 10 times in the release, and 2.3 before that step.
 
-As it stands the model takes 1.149 to 1.171. On real processes, at commit `decdfdc` on an idle host of 32 cores, `real-fleet` took 1.171 times the floor at 4.009 reads and 0.42 requests a grant,
-so **the aim of 1.15 is missed**. Of the 32 s over the floor, dealing took about 11, and the last groups and their combines 21. Jobs ended up to 28 s apart. The likely cause is that a shard cannot see
-that machines are about to come over, so it expects its end too late, and gives slow ones its last cards. A higher `lastSpurt` may help there, and has not been tried on real processes. In the model's one shard 1.1 is better than 1.4, by 0.01.
+With these steps `real-fleet` took 1.171 times the floor on real processes, at commit `decdfdc`. [What is left](job-endings.md#all-shards-ends-and-batches-to-the-last) is mostly a last task and its combine.
 `churn` took 36.6 and 38.6 s at 4.23 reads, and the small jobs of `small-beside-large` 4.6 to 6.1 s.
 
 An owner can take only a card that it is named for, so the test counts how often 40 spies among 2,000 owners are named, at a bound of 0.5%.
@@ -58,6 +69,8 @@ An owner can take only a card that it is named for, so the test counts how often
 | cutting up a combine that under half of those with room can afford | 0.30% | 0.43% | 0.66% |
 | under three quarters | 0.30% | 0.41% | 0.52% |
 | and naming fewer where few have room | 0.30% | 0.41% | 0.46% |
+
+Some tasks have several lots, and over 16 seeds a retry in the last tenth came to 0.46%. With a quarter more entrants than one lot needs, it is 0.42%, and other retries 0.25%.
 
 Where under about 800 owners have room at the default limit, even the fewest names pass the bound for a combine.
 

@@ -40,6 +40,8 @@ type fleet struct {
 	coy        bool
 	// offers, if set, is the placers' choice of the machines whose bids a shard sees. Reports always pass.
 	offers func(*machine) bool
+	// otherShards is what the directory says that those have left.
+	otherShards []feed.Backlog
 	// down stands for an outage of the placers.
 	down bool
 
@@ -147,7 +149,7 @@ func (f *fleet) failOver() {
 // tell passes news from the directory, with the presence of the enrollments from first on.
 func (f *fleet) tell(update feed.Update, first int) {
 	update.From, update.To, update.Whole = f.k.Version(), f.version, first == 0
-	update.Backlogs = []feed.Backlog{f.p.Backlog()}
+	update.Backlogs = append([]feed.Backlog{f.p.Backlog()}, f.otherShards...)
 	for e := max(1, first); e < len(f.presence); e++ {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(e), Presence: f.presence[e]})
 	}
