@@ -199,6 +199,11 @@ func everyEventTakesEffect(u user) {
 	if len(summary.Events) != 10 || len(u.rows(filepath.Join(out, "merges*.csv"))) != 1 {
 		u.Errorf("got the events %+v", summary.Events)
 	}
+	for _, job := range summary.Jobs {
+		if job.State != "finished" && !strings.HasPrefix(job.Reason, "after a merge, independent owners did not confirm") {
+			u.Errorf("only a dispute may hold a job, and %s is %s: %s", job.Name, job.State, job.Reason)
+		}
+	}
 	reporters, wrong := map[string]bool{}, 0
 	for _, report := range u.rows(filepath.Join(out, "reports*.csv")) {
 		class, _, _ := strings.Cut(report[2], "-")

@@ -182,24 +182,45 @@ func (c closeCounter) Close() error {
 	return c.Conn.Close()
 }
 
+// An endCounter tells a connection that was used from one that never got through its handshake, as a first may not on a busy host.
+type endCounter struct {
+	net.Conn
+	hungUp, refused *atomic.Int32
+	writes          atomic.Int32
+}
+
+func (c *endCounter) Write(p []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(p)
+}
+
+func (c *endCounter) Close() error {
+	const handshakeWrites = 2
+	if c.writes.Load() > handshakeWrites {
+		c.hungUp.Add(1)
+	} else {
+		c.refused.Add(1)
+	}
+	return c.Conn.Close()
+}
+
 func TestMachinesKeepTheirConnectionsWhileNoPlacerIsAnyBetter(t *testing.T) {
 	t.Parallel()
 	c, nobody := edgetest.Start(t), edgetest.Listen()
 	defer func() { _ = nobody.Close() }()
 	placers := []*edgetest.Placer{c.AddPlacer(nobody.Addr().String()), c.AddPlacer(nobody.Addr().String())}
 	const machines = 20
-	var firstsClosed, othersClosed atomic.Int32
+	var hungUp, refused atomic.Int32
 	for m := range ident.Machine(machines) {
-		var dialled atomic.Bool
 		c.AddMachine(m+1, agent.Config{Hooks: agent.Hooks{WrapConn: func(conn net.Conn) net.Conn {
-			if dialled.Swap(true) {
-				return closeCounter{conn, &othersClosed}
-			}
-			return closeCounter{conn, &firstsClosed}
+			return &endCounter{Conn: conn, hungUp: &hungUp, refused: &refused}
 		}}})
 	}
-	c.Await("they have looked elsewhere", func() bool { return othersClosed.Load()+firstsClosed.Load() >= 2*machines })
-	if held := placers[0].Metric("machines") + placers[1].Metric("machines"); firstsClosed.Load() > 0 || held != machines {
-		t.Errorf("%d machines hung up, and the placers hold %v", firstsClosed.Load(), held)
+	held := func() float64 { return placers[0].Metric("machines") + placers[1].Metric("machines") }
+	c.Await("all have a placer", func() bool { return held() == machines || hungUp.Load() > 0 })
+	before := refused.Load()
+	c.Await("they have looked elsewhere", func() bool { return refused.Load()+hungUp.Load() >= before+2*machines })
+	if held := held(); hungUp.Load() > 0 || held != machines {
+		t.Errorf("%d machines hung up, and the placers hold %v", hungUp.Load(), held)
 	}
 }
