@@ -118,6 +118,21 @@ With 9 and 10 that minute's profiles fell from 111 s to 90, while the kernel's p
 
 Longer rounds cost a job's end a little. In the runs side by side the slowest small job took 5.6 s for 5.3, `leader-dies` 24.0 s for 23.2 with a stall of 0.22 s for 0.17, and `churn` 48.4 s for 46.8.
 
+### Where it stands
+
+In turn on the idle host, with every run given. **The aim of 0.83 times the release on `capacity-mix` is missed, at 1.00.**
+
+| | `59ac79b` | `b163a0a` |
+|---|---|---|
+| `capacity-mix`, µs a grant | 32.2, 33.2, 32.3 | 32.7, 32.3, 30.2 |
+| `capacity`, µs a grant | 34.7, 29.2 | 29.3, 30.7 |
+| `churn`, s | 31.6 | 37.7 |
+| `brackwater-fifty`, s and µs a grant | not run | 128.9 and 23.2. At `3f14f16`, on another host, 151.8 and 27.3 |
+| the ledger alone with one task a request, thousand attempts a second | not run | 559, 541, 550, at 21.7 µs. It was 549 at 24.6 |
+
+On the shared host `real-fleet` cost 78.7 µs before changes 9 and 10, and 72.9 and 69.1 after. Those runs took 224, 243 and 233 s.
+The host's load and other changes to the policy both came between them, so whether 9 delays a job's end is not known. It adds at most 20 ms to a request.
+
 ### What did not work, or was left
 
 | idea | what came of it |
@@ -140,7 +155,7 @@ From one profile of `capacity-mix` on the shared host, after changes 1 to 5, in 
 | opening requests, and stamps | 1.3 | settling verdicts, and calls | 1.4 |
 | the rest: the log, links, archives, customers, the collector, the scheduler | 7.0 | the rest: links, the collector, the scheduler | 4.6 |
 
-That is 36 µs, where the aim comes to 27. The named lines alone are 24, so the aim is out of reach without less work in the kernel and the policy, or fewer writes.
+That is 36 µs, of which changes 6 to 10 have since taken about 4, where the aim comes to 27. The named lines alone were 24, so the aim is out of reach without less work in the kernel and the policy, or fewer writes.
 A machine gets only 85 tasks in this drill, so its first small deals and its agreements show,
 and so do the upload and the archives. The steady middle costs 27 µs. What is left in the kernel and the policy is chiefly misses in the cache.
 Combines are under 5% of the grants, but each takes a lot, a call, a deal and a request of its own. Dealing several at once was the largest gain before bids, but the seed now draws a lot for each.
@@ -148,7 +163,7 @@ Combines are under 5% of the grants, but each takes a lot, a call, a deal and a 
 ## Memory on `brackwater-fifty`
 
 **A ledger** peaked at 4,461 MiB at `cd55877`, against an aim of 4,096. About 3,500 of that is the jobs' tables, and the collector let the heap grow by a quarter. But a collection costs only what it marks,
-and those tables have no pointers. The headroom is now the size of the part that has them, and at least 256 MiB or 5%. That gave 3,817 MiB at `3f14f16`.
+and those tables have no pointers. The headroom is now the size of the part that has them, and at least 256 MiB or 5%. That gave 3,817 MiB at `3f14f16`, and 3,768 at `b163a0a`.
 
 **A placer** took 48 KiB a machine at `cd55877` and 58 at `3f14f16`, and machines were not the cause. With a folder store every placer maps every pack, and it kept a copy of each one's index for good:
-4 bytes a group, or 120 MB here. It now keeps none of a pack that it maps.
+4 bytes a group, or 120 MB here. It now keeps none of a pack that it maps, and took 140 MiB, or 29 KiB a machine, at `b163a0a`.
