@@ -18,6 +18,9 @@ shows this leader's fence and nothing beyond its log. A write of the mark that b
 
 Only the chosen rule was built.
 
+Raft numbers a leader's reads, and its followers echo the number. A leader that was resumed from a snapshot got a quorum's answers to reads that it had forgotten,
+and the library panicked. The simulator met that once, in a seed that passed 20 more times. An answer now confirms only the last round that was asked.
+
 A read also waits for the entries that were appended before it. The gate needs that order: what a caller tells the policy is in the log by the end of its next call.
 An entry that the policy leaves empty becomes a read, or nothing at all if nobody waits for it. A leader's first entry is still written, since it ends the migration of an older state.
 

@@ -245,6 +245,7 @@ The rest were ported with their limits unchanged, or became stricter.
 | the console | Three by reading, and none in stress: that same write; a job that was archived late, into a folder that the test had moved; and a slow ledger where it demanded "healthy" |
 | a deletion during an upload | For half an hour of commits `Submit` read every group for its digests, and waited at the test's gate. A failed submit would have hung it too. 125 runs on crowded cores passed |
 | the sandbox under `-race` | A sandbox runs the test's binary, so three tests measured the detector's memory. They also read the pool without its lock, beside a timer of 30 s |
+| reads under random faults | The product: [a resumed leader panicked](idle-writes.md#the-rule) at answers to reads that it had forgotten |
 | `every-event` | The drill was wrong. Its gang can win both cards of a result that its merge put in doubt, and the job is then rightly held as disputed. That hold, and no other, is now allowed. Its fleet, faults and seed are the same |
 | machines keep their connections | By reading: it took a first dial that a busy placer turned away for a hang-up. It now counts the end of any connection that was used |
 | the restart on `84cb0bb`'s data | **Not found.** It passed 360 runs on crowded cores, and 144 on three earlier commits. Its workers ran at nice 10, and no longer do: beside 40 busy loops on two cores that took it from 135 to 160 s down to 81 to 85. It also waits, without limit, for any other run on the host that has its ports |

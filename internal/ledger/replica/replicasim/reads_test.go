@@ -101,3 +101,23 @@ func TestADeposedLeaderAnswersNoReadEvenIfTheStoreIsOld(t *testing.T) {
 		t.Error("the read was answered")
 	}
 }
+
+// Raft numbers a leader's reads, and panics if a quorum confirms one that it has not begun.
+func TestAResumedLeaderIgnoresAnswersToReadsThatItHasForgotten(t *testing.T) {
+	const latency = 10 * time.Millisecond
+	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
+	f.timeToConfirm(t)
+	f.mustSettle(t)
+	leader, answers := f.Leader(), 0
+	image := f.image(t, leader)
+	f.Conditions = Conditions{Latency: latency}
+	f.read(leader, &answers)
+	f.Run(3 * latency / 2)
+	f.ResumeImage(image)
+	f.Run(2 * latency)
+	answers = 0
+	f.read(f.Leader(), &answers)
+	if f.Run(time.Second); answers != 1 || f.Err() != nil {
+		t.Errorf("%d answers to the next read: %v", answers, f.Err())
+	}
+}

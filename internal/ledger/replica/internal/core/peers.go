@@ -147,6 +147,10 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 			r.heardLeader(m.From)
 		}
 		r.step(message)
+	case pb.MsgHeartbeatResp:
+		r.writes.acknowledged = false
+		r.reads.screen(message)
+		r.step(message)
 	default:
 		// A resumed leader may still get acknowledgements of the entries that it has forgotten.
 		if r.writes.acknowledged = isAcknowledgement(message); !r.writes.acknowledged || r.shares(namedEntry(message), m.Digest) {

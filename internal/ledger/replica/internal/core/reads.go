@@ -1,9 +1,11 @@
 package core
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // reads are the callers that need the present state and change nothing. They write neither the log nor the mark.
@@ -20,6 +22,22 @@ type reads struct {
 	after uint64
 	// These are set once the witness has answered for this round.
 	quorum, mark bool
+	// asked is the last heartbeat that asked for a quorum.
+	asked *pb.Message
+}
+
+func (s *reads) noteSent(m *pb.Message) {
+	if m.GetType() == pb.MsgHeartbeat && len(m.GetContext()) > 0 {
+		s.asked = &pb.Message{Term: new(m.GetTerm()), Context: m.GetContext()}
+	}
+}
+
+// screen lets a heartbeat's answer confirm only the last round that was asked. A resumed leader may get answers to rounds
+// that it has forgotten, at which Raft would panic.
+func (s *reads) screen(answer *pb.Message) {
+	if answer.GetTerm() != s.asked.GetTerm() || !bytes.Equal(answer.GetContext(), s.asked.GetContext()) {
+		answer.Context = nil
+	}
 }
 
 // Read calls done once, in the machine's lane, if it returns nil. Unless done gets an error, the machine then has
@@ -44,7 +62,7 @@ func (r *Replica[T]) advanceReads() bool {
 		s.round = nil
 	// Held proposals came first.
 	case len(s.round) == 0 && len(s.next) > 0 && r.leads() && len(r.proposals.held) == 0:
-		*s = reads{round: s.next, number: s.number + 1, after: r.log.Last().Index}
+		*s = reads{round: s.next, number: s.number + 1, after: r.log.Last().Index, asked: s.asked}
 		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, s.number))
 	default:
 		return false

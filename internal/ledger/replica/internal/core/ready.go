@@ -61,6 +61,7 @@ func (r *Replica[T]) flushRaft() {
 			case pb.MsgSnap:
 				r.sendSnapshot(m)
 			default:
+				r.reads.noteSent(m)
 				r.sendOrGather(m)
 			}
 		}
