@@ -48,6 +48,17 @@ func (t trial) checkBidRoom() {
 	}
 }
 
+// checkResends: a list has the keys that were missed by name. Beyond those it has at most what the repeated bid had room to draw.
+func (t trial) checkResends() {
+	for turns := range t.turnsByMachine() {
+		for _, turn := range turns {
+			if turn.Withheld > 0 || turn.Unnamed > max(0, turn.Room-turn.Taken) {
+				t.breach("a list did not have just the keys that were missed: %+v", turn)
+			}
+		}
+	}
+}
+
 // checkSpentNumbers: under any later leader, a bid draws only on the numbers that were still unspent. So a newer letter voids it.
 func (t trial) checkSpentNumbers() {
 	for turns := range t.turnsByMachine() {

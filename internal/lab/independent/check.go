@@ -28,6 +28,7 @@ type trial struct {
 var promises = map[string]func(trial){
 	"bids draw their room": trial.checkBidRoom,
 	"numbers stay spent":   trial.checkSpentNumbers,
+	"only missed keys":     trial.checkResends,
 	"cards have causes":    trial.checkFurtherCards,
 	"no text twice":        trial.checkCopies,
 	"cap":                  trial.checkCap,

@@ -152,6 +152,11 @@ var forgeries = map[string][]func(trial){
 		},
 		func(t trial) { t.turn(Turn{Spent: 2}, Turn{Spent: 1}) },
 	},
+	"only missed keys": {
+		func(t trial) { t.turn(Turn{HasLetter: true, Unnamed: 1}) },
+		func(t trial) { t.turn(Turn{Bid: 1, Room: 3, Taken: 2, Unnamed: 2}) },
+		func(t trial) { t.turn(Turn{HasLetter: true, Withheld: 1}) },
+	},
 	"cards have causes": {func(t trial) { t.Further = 0 }, func(t trial) { t.Unverified = 1 }},
 	"no text twice":     {func(t trial) { t.Copies = []bool{true, false} }},
 	"hoarders get few":  {func(t trial) { t.deal(dealOf(nobody, later, 0, 17)) }},

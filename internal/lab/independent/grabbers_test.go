@@ -52,7 +52,24 @@ func (f *fleet) grabOnce(machine agent.Identity, l *link, shard ident.Shard, n *
 		if len(reply.Parts) == 0 {
 			return
 		}
+		if dice.IntN(4) == 0 {
+			list := exchange.Request{Cores: exchange.MaxGrants, Missed: claimToMiss(reply, dice)}
+			f.take(machine, l, bidtest.Forward(channelOf(machine), machine.Machine, machine.Enrollment, shard, list))
+		}
 	}
+}
+
+// claimToMiss names some of a reply's tasks, and in place of the rest their neighbours, which were most likely never dealt to the machine.
+func claimToMiss(reply exchange.Reply, dice *rand.Rand) (names []exchange.Name) {
+	for _, part := range reply.Parts {
+		for _, grant := range part.Grants {
+			if dice.IntN(2) == 0 {
+				grant.Task = ident.GroupTask(grant.Task.Index() + 1)
+			}
+			names = append(names, exchange.Name{Job: part.Job, Task: grant.Task})
+		}
+	}
+	return names
 }
 
 // hawk makes machines that do no work, and whose placer keeps their small bids. It shows each to every shard at every ledger,

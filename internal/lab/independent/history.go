@@ -77,6 +77,8 @@ type Turn struct {
 	// Drawn counts the new tasks, and Held all that the machine then held at the shard, whose highest number was Spent.
 	Drawn, Held int
 	Spent       uint64
+	// A list had the keys of so many tasks that the letter had Named as missed, and of so many Unnamed. It left out those of Withheld named ones.
+	Named, Unnamed, Withheld int
 }
 
 // A Job is the part of a history that concerns one job. The last of its Statuses, Counts and Reads came after it had ended.

@@ -151,6 +151,17 @@ func (r *recorder) noteTurn(machine agent.Identity, when Span, f wire.Forward, v
 	for _, part := range reply.Parts {
 		if !reply.Again {
 			turn.Drawn += len(part.Grants)
+			continue
+		}
+		for _, grant := range part.Grants {
+			switch named := slices.Contains(letter.Missed, exchange.Name{Job: part.Job, Task: grant.Task}); {
+			case named && grant.Kept:
+				turn.Withheld++
+			case named:
+				turn.Named++
+			case !grant.Kept || grant.Key != [32]byte{} || len(grant.Inputs) > 0:
+				turn.Unnamed++
+			}
 		}
 	}
 	r.write(func(h *History) { h.Turns = append(h.Turns, turn) })

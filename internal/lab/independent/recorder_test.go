@@ -281,6 +281,7 @@ func (r *recorder) judge() {
 		if seen["turns"]++; turn.Drawn > 0 && !turn.HasLetter {
 			seen["draws by a bid alone"]++
 		}
+		seen["keys asked for by name"] += turn.Named
 	}
 	for _, j := range r.history.Jobs {
 		final := last(j.Statuses)
