@@ -209,3 +209,55 @@ func TestOwnersWhoAreReachableAndNeverWorkHoldAJobOnlyUntilTheLimitRises(t *test
 		}
 	}
 }
+
+// Once most owners are spent, a job that stands idle looks like one that the others have deserted.
+func TestNoOutageMovesTheLimitOfAJobWhoseOwnersAreMostlySpent(t *testing.T) {
+	t.Parallel()
+	for name, outage := range map[string]func(f *fleet, spent, others []*machine){
+		"the placers are down": func(f *fleet, _, _ []*machine) { f.down = true },
+		"most of the fleet is away": func(f *fleet, spent, others []*machine) {
+			f.setPresence(spent[:len(spent)/2], roster.Seen)
+			f.setPresence(others[1:], roster.Seen)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1)
+			f.step = 100 * time.Millisecond
+			spent, others := f.enroll(135, 1), f.enroll(100, 1)
+			for _, m := range others {
+				m.awayUntil = 3 * time.Hour
+			}
+			j := f.submit(terms(2000, 84))
+			limit := f.held(j, job.HoldOwners, 6*time.Minute).Limit
+			outage(f, spent, others)
+			f.step = time.Second
+			f.runFor(3*time.Hour - f.now)
+			f.step, f.down = 100*time.Millisecond, false
+			f.setPresence(f.machines, roster.Reachable)
+			if f.runUntil(10*time.Minute, j.Ended); !j.Ended() || limit != 42 || f.largestExposure(j) > 42 {
+				t.Errorf("the job is %s, the limit was %d, and an owner read %d groups", f.status(j).State, limit, f.largestExposure(j))
+			}
+		})
+	}
+}
+
+func TestOwnersWhoNeverWorkLiftNoStatedMargin(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.enroll(135, 1)
+	for _, m := range f.enroll(100, 1) {
+		m.awayUntil = 100 * time.Hour
+	}
+	asked := terms(2000, 84)
+	asked.MergeMargin = 2
+	j := f.submit(asked)
+	f.held(j, job.HoldOwners, 6*time.Minute)
+	f.resume(j, false)
+	f.step = time.Second
+	f.runFor(2 * time.Hour)
+	if f.held(j, job.HoldOwners, 6*time.Minute); j.Limit() != 42 || f.largestExposure(j) > 42 {
+		t.Errorf("the limit is %d, and an owner read %d groups", j.Limit(), f.largestExposure(j))
+	}
+}
