@@ -50,6 +50,8 @@ type job struct {
 	keys, groupKeys atomic.Int64
 	// taken counts how often each machine's agent has read each task's key. It reads none from a connection that it has left.
 	taken map[taking]int64
+	// missed counts those likewise.
+	missed map[taking]int64
 	// grants is the checker's count.
 	grants int64
 }
@@ -71,6 +73,12 @@ func (j *job) take(machine uint32, task ident.Task) {
 	j.taken[taking{machine, task}]++
 }
 
+func (j *job) miss(machine uint32, task ident.Task) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.missed[taking{machine, task}]++
+}
+
 func (j *job) recorded() history.Log {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -80,7 +88,7 @@ func (j *job) recorded() history.Log {
 func (w *world) sealJobs() {
 	corpus, dice := w.cast.Corpus(), w.plan.dice(streamCustomers)
 	for i := range w.cast.Work {
-		j := &job{taken: map[taking]int64{}, submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
+		j := &job{taken: map[taking]int64{}, missed: map[taking]int64{}, submitAt: between(dice, 0, w.plan.storm*time.Duration(i)/3)}
 		if w.cast.Jobs[i].Name == afterClass {
 			j.after, j.submitAt = true, w.plan.storm
 		} else if w.cast.Jobs[i].Name == eveClass {

@@ -58,7 +58,7 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	if err == nil {
 		var running *agent.Agent
 		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Hooks: agent.Hooks{
-			WrapConn: link.New(link.Shape{}).Carry, Granted: m.takeKeys, Unread: m.recordKeys, Reporting: m.recordReports, Attempt: m.attempt,
+			WrapConn: link.New(link.Shape{}).Carry, Granted: m.takeKeys, Unread: m.missKeys, Reporting: m.recordReports, Attempt: m.attempt,
 			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },
 		}}))
 		err = running.Run(ctx)
@@ -140,6 +140,13 @@ func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, ru
 func (m *machine) takeKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {
 	for _, grant := range grants {
 		m.world.job(id).take(m.Index, grant.Task)
+	}
+	m.recordKeys(asked, id, grants)
+}
+
+func (m *machine) missKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {
+	for _, grant := range grants {
+		m.world.job(id).miss(m.Index, grant.Task)
 	}
 	m.recordKeys(asked, id, grants)
 }

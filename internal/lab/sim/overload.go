@@ -43,9 +43,10 @@ func (s *storm) overloadPlacers() {
 
 // The counts of all keys and grants in runs that met only an overload. TestSeeds holds their sums to a twentieth more keys than grants.
 // One run is too small for that: a machine that rightly leaves its placer may miss one deal, which is that much by itself.
+// So each run is held to a tenth, which keeps the sum from hiding one that is far off.
 const overloadKeys, overloadGrants = "keys in overloads", "grants in overloads"
 
-// judgeWaste holds an overload to costing only time: few copies, and next to no key again for a machine that had it.
+// judgeWaste holds an overload to costing only time: few copies, and next to no key again for a machine that had it, or that keeps missing it.
 func (w *world) judgeWaste() {
 	var keys, grants, needless, dealt, needed int64
 	for _, j := range w.jobs {
@@ -61,13 +62,19 @@ func (w *world) judgeWaste() {
 				dealt += times
 			}
 		}
+		for _, times := range j.missed {
+			needless += times - 1
+		}
 		j.mu.Unlock()
 	}
 	w.count("runs that met only an overload", 1)
 	w.count(overloadKeys, int(keys))
 	w.count(overloadGrants, int(grants))
 	if needless*100 > grants {
-		w.failf("overload: in %d grants, machines got %d keys that they had", grants, needless)
+		w.failf("overload: in %d grants, machines got %d keys that they had, or missed a second time", grants, needless)
+	}
+	if keys*100 > grants*110 {
+		w.failf("overload: %d grants took %d keys", grants, keys)
 	}
 	if dealt*100 > needed*105 {
 		w.failf("overload: %d groups were dealt, where %d would do", dealt, needed)

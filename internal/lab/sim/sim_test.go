@@ -87,6 +87,17 @@ func TestASeedFixesTheFaults(t *testing.T) {
 	}
 }
 
+// None of the seeds that TestSeeds runs by default has an overload.
+func TestAnOverloadCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{51, 76} {
+		r := simulate(t.Context(), must.Get(os.Executable()), seed)
+		if r.Failure != "" || r.Counts[overloadGrants] == 0 {
+			t.Errorf("seed %d had %d grants in an overload: %s\n%s", seed, r.Counts[overloadGrants], r.Failure, r.history)
+		}
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	from, to, isRange := strings.Cut(*seedsFlag, "-")
 	if !isRange {
