@@ -69,6 +69,13 @@ func (f *fleet) run(machine agent.Identity, h habit) {
 			if _, endless := f.endless.Load(id); endless && task == ident.GroupTask(0) {
 				return nil, exchange.NoFailure, false
 			}
+			if until, kept := f.keptOpen.Load(id); kept && task == ident.GroupTask(0) {
+				select {
+				case <-until.(chan struct{}):
+				case <-ctx.Done():
+					return nil, exchange.NoFailure, false
+				}
+			}
 			if h == crashes {
 				return nil, exchange.Crashed, true
 			}

@@ -75,7 +75,11 @@ func (r *recorder) reviveLargeJobs(network *network) {
 	defer people.Wait()
 	defer calm()
 	people.Go(func() { r.keepSubmitting(raging, customer, 0) })
+	revived := make(chan struct{})
+	letFinish := sync.OnceFunc(func() { close(revived) })
+	defer letFinish()
 	for i, o := range large {
+		r.keptOpen.Store(o.ID(), revived) // On a quiet host it could end before the snapshots.
 		must(r.t, r.submit(customer, o))
 		people.Go(func() { r.ok(r.follow(customer, o, r.dice(uint64(30+i)), nil)) })
 		people.Go(func() {
@@ -89,6 +93,7 @@ func (r *recorder) reviveLargeJobs(network *network) {
 	sleep(r.ctx, firstSnapshot-3*time.Second-r.now())
 	people.Go(func() { r.keepMerging(raging, toMerge[1:]) }) // before, during and after the snapshots
 	s.reviveFromSnapshots(customer, large)
+	letFinish()
 	s.inflictAll()
 	calm()
 	r.t.Logf("%v: healed", r.now())
