@@ -22,7 +22,7 @@ A round runs a cluster of 3 replicas and one of 5, each with 3 placers, 173 owne
 | who | does |
 |---|---|
 | real agents | work honestly, lose replies, replay through other placers, reboot, run as clones, lie in step with their owner's other machines, or crash |
-| grabbers | have a placer's certificate, skip the line, and put every number to every ledger, deposed ones too. They never work, and ignore a revocation |
+| grabbers | have a placer's certificate, skip the line, and put every number to every ledger, deposed ones too. They never work, ignore a revocation, and name as missed both their own tasks and others |
 | customers | keep six jobs open, on default, strict, lifted and impossible terms. They submit again, rerun, audit against earlier checkpoints, resume, and cancel during the partition |
 | a reader at each placer | reads status, results and charges of live and archived jobs |
 | the operator | merges owners in chains, suspends and revokes |
@@ -53,6 +53,7 @@ record that has just passed (`doctor_test.go`), on every run.
 | repeats are free | A number draws once. A spent one lists what the machine holds. |
 | bids draw their room | However often a shard is shown a bid, and whatever is said to be used up, it deals at most what the bid asked for and one more. A letter draws once, and only with its own bid. No machine holds over 128. |
 | numbers stay spent | Under any later leader a bid draws only on unspent numbers, so a newer letter voids it. |
+| only missed keys | A list has the keys that the machine names, if it holds those tasks, and otherwise at most what a repeated bid had room to draw. |
 | cards have causes | The audit counts every card that machines got beyond a group's fresh ones, and has repeated its lot. |
 | no text twice | A job with a known document is refused: after the end, a deletion or a restore, and when two colleagues race. |
 | hoarders get few | A machine with no confirmed result holds at most 16 tasks. |
@@ -75,7 +76,8 @@ record that has just passed (`doctor_test.go`), on every run.
 A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
 
 It does not check: that draws are unpredictable, whom a lot names beyond the audit's word, a bid's age, functions' data, disputes, changes of membership, quotas, `rerun --failed`, or speed.
-It does not check how far a limit rises, only that it stays within the cap. It rolls back disks, and not running machines.
+It does not check how far a limit rises, only that it stays within the cap. No scene lasts the hour after which one rises for want of owners, or makes owners desert a job; the policy's tests do both.
+Nor does it check the rules of credit, rounds and pings, or the budgets for copies, except by what an overload wastes. It rolls back disks, and not running machines.
 It sees that a job's key is gone, and not that old backups or recordings no longer open. SIGKILL keeps unsynced writes, so it cannot see a missing fsync.
 
 ## Scenes that a storm does not reach
@@ -103,6 +105,24 @@ swaps and alters replies, calls and inputs, keeps deals back and replays them, f
 In one run honest machines computed the forged result 229 times, and none was accepted. Each owner's charge equalled the keys in its
 own machines' replies, and no key, token or document was in anything that the placer saw.
 
+## The last full run
+
+Commit `7b0dc13` ran everything with `-large -s3 -from` on seed 1, upgrading from `59ac79b`. Storms on both sizes of cluster, hawked bids, both overloads and the restore also ran on seeds 101 to 106.
+The host had 32 cores, and load averages of up to about 20. **No test failed, and no promise was broken.**
+
+| judged | count |
+|---|---|
+| histories, and their jobs | 75, 684 |
+| replies with keys, and keys asked for by name | 870,424, 109,646 |
+| reports, reads and audits | 2,513,540, 16,112, 3,760 |
+| merges, overruns, and rollbacks or outages of the store | 237, 532, 73 |
+| owners who stood exactly at the limit | 19,551 |
+
+The 14 overloads took 4.000 to 4.003 reads a group, and 1.000 keys a task.
+A full run on seed 11, of the same servers, had failed once: the scene of large snapshots, [by its own fault](#tests-that-were-changed-with-missed-keys-and-deserted-jobs).
+
+The check knows of no open fault in the product. One failure of another test has no known cause: [the restart on `84cb0bb`'s data](#tests-that-failed-on-a-busy-host).
+
 ## What it found when bids replaced wakes
 
 Ported line by line, the check passed and had gone blind in two places. It told draws apart by the reply's number, which a bid that draws twice
@@ -126,7 +146,7 @@ Overloads of seeds 1 to 5, with either role starved, took 4.000 to 4.019 reads a
 | The manual said that a shard refuses any bid over 20 minutes old. A ledger that has just begun to deal has no date to compare | the manual says so |
 | Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | A grabber with 24 machines took each task over on one after another, and every handover started its clocks again. The last combines of a large run were seen to go round so. [An attempt now changes machines once](copies.md#an-attempt-changes-machines-once). All eleven scenes with bad keepers keep their minute, where four missed it |
 | A rerun was shown as running with an overrun, in the moment before it inherited the charges and was held | it is shown as held |
-| In a simulated overload a job of 30 groups is dealt up to 77 times, where 60 would do: seed 567, in 7 runs of 150 | **Open.** Its placers lose the ledgers, so perhaps no word of delay arrives |
+| In a simulated overload a job of 30 groups is dealt up to 77 times, where 60 would do: seed 567, in 7 runs of 150 | [A placer tells of the time for which it had no ledger](simulator.md#ten-thousand-seeds-with-restores-and-overloads). That seed now passes 150 runs of 150 |
 
 Three guesses were wrong. The slow ends were first put down to the hawkers, who were then in every storm; they stayed when the hawkers had left. And a repeated request makes the policy
 forget that a machine said it had no work, but mending that gained nothing, in the model or on real processes. In over 95% of looks at a late attempt the shard was crowded, but that was the lesser cause.
@@ -249,3 +269,21 @@ The rest were ported with their limits unchanged, or became stricter.
 | `every-event` | The drill was wrong. Its gang can win both cards of a result that its merge put in doubt, and the job is then rightly held as disputed. That hold, and no other, is now allowed. Its fleet, faults and seed are the same |
 | machines keep their connections | By reading: it took a first dial that a busy placer turned away for a hang-up. It now counts the end of any connection that was used |
 | the restart on `84cb0bb`'s data | **Not found.** It passed 360 runs on crowded cores, and 144 on three earlier commits. Its workers ran at nice 10, and no longer do: beside 40 busy loops on two cores that took it from 135 to 160 s down to 81 to 85. It also waits, without limit, for any other run on the host that has its ports |
+
+## Tests that were changed with missed keys and deserted jobs
+
+| test | verdict |
+|---|---|
+| the simulator's overload | The old bound was wrong: it counted keys that a machine had missed, which the design lets it ask for. Its successor was weaker in two ways, both mended. A sum over runs could hide one that was far off, so each is held to 1.1 keys a grant; the worst of 374 seeds had 1.025. And a key that a machine kept missing was counted nowhere. No default seed had an overload, so two now always run |
+| this check's grabbers | Unchanged, and gone blind: once a list had only the keys that are named, no dishonest machine named any. They now do, some 3,000 times in a storm. A gate that puts every key in a list fails "only missed keys", and no other check |
+| the policy's delayed input | Stricter than before, at 4.01 and 4.05 for 4.02 and 4.1, and with an exact count of early copies |
+| `every-event` | Looser, and right: the manual holds a job whose doubted result is disputed. Any other hold fails it. It does not show that such a dispute was the gang's |
+| machines keep their connections | As strict. All 20 connections in use pass its count of writes, and it now sees the end of any of them, not only of the first |
+| the checks of health | Looser only in allowing a ledger that is slow. Any further problem fails them |
+| the sandbox under `-race` | As strict without the detector, which is how CI runs it |
+| the register's blocked folder | Two tests also block `archives/owners/`, and so keep their claims. A new one covers an archive that is written while only the register is blocked |
+| the gate's lists, the mock ledger, the audit's forgeries, the collector | Ported with their limits, or stricter |
+| snapshots of large jobs | The scene was wrong. On a quiet host one job of seed 11 ended 3 s before the first snapshot, and the scene failed for having nothing to show. Each job's first group now waits until the ledgers are back. Its seeds, faults and demands are the same. **No second reader has checked this change** |
+
+A deserted job's limit had no test against outages or a stated margin. It has both now, and passed them unchanged: three hours with no placer, or with most of the fleet away, move nothing.
+The policy cannot tell owners who take no work from placers that offer none of their bids. So if most owners are spent, and a job has no new read for about an hour while the fleet is reachable, its default limit rises for either cause.
