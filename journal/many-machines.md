@@ -1,8 +1,44 @@
 # Many machines: faults, scaling out and 400,000 volunteers
 
-Nothing was measured on a thousand machines. The largest runs had about a hundred: first [today's scheduler](#three-sites-and-real-cores), and below it [that of release 84cb0bb](#the-first-release).
+Three protocols have run on separate machines: [bids](#bids-and-400000-machines), which is today's, [the wakes and calls of `59ac79b`](#three-sites-and-real-cores), and [the hands of `84cb0bb`](#the-first-release).
+`docs/performance.md` has the current figures, and `59ac79b`'s run on 1,000 hosts.
+
+## Bids and 400,000 machines
+89 rented virtual machines (AMD EPYC), set up by `scripts/many-hosts`: 12 ledgers with five replicas, 32 placers, 40 slices and 4 for SeaweedFS, all of four cores, and a coordinator of eight.
+The slices were 80 ms from the rest. Traffic went through tunnels on the hosts' own cores. The drill is `many-hosts-real-tenfold`, whose floor is 188.2 s. Every row is one run.
+
+| commit | faults | seconds | over the floor | thousand grants a second | what it showed |
+|---|---|---|---|---|---|
+| `59ac79b` | none | | | | Collapse, at half of this load. |
+| that, with the prototype of flow control | one host slow by chance | 714; 290 for 46 jobs | 3.8; 1.54 | 310 | |
+| `50a7528`, the first with bids | none | 285 | 1.51 | 330 | [Slow ledgers passed the lead round](slow-ledgers.md#what-failed). Machines spread over all shards, and large owners' bids [took the credit](bids.md#what-was-decided-on-the-way). |
+| `decdfdc` | none | 246 | 1.307 | 314 to 320 | The jobs' ends took 3.4 times the steady requests, and idle placers 2.8 cores. |
+| `10b6233` | a slow ledger, a placer's power cut, a tenth paused | 250 | 1.33 | | The slow ledger's two shards moved once, in 0.34 and 0.98 s, and were not handed back. |
+@@RUNS@@
+
+### Scaling out
+`many-hosts-3-ledgers-stream` and `many-hosts-12-ledgers-stream` at `b9aeb55`, with three replicas, one after the other on the same hosts. Each ledger was kept to one core of two.
+For each there was a placer and a slice of four cores, and both runs had the same two hosts for the store. Every promise held.
+
+| | 3 ledgers | 12 | of linear |
+|---|---|---|---|
+| thousand grants a second, whole run | 166 | 552 | **83%** |
+| the same, from 10 to 100 s | 178 | 637 | 89% |
+| the same, in the first 10 s | 141 | 399 | 71% |
+| ledgers' CPU a grant from 10 to 100 s, µs | 14.4 | 15.6 | |
+| the share of their profile that is the kernel's `Apply`, and the policy's `Plan` and `Observe` | 39%, 17% | 40%, 18% | |
+| seconds from 90% accepted to the end | about 14 | about 23 | |
+| how busy the hosts of placers, slices and the store were | 40%, 54%, 20% | 46%, 62%, 55% | |
+
+The profiles are alike, so no part of a ledger grows with the cluster. A grant costs 8% more, which is most of the steady loss. Requests carried 13 grants in both, but made 2.1 forwards against 1.8, since a machine's results are due at more shards.
+The other six points go at the two ends. One store takes four times the upload. And a job never moves, so the run ends with the ledger that has most left: over 100 s the twelve led from 27,000 to 73,000 grants a second.
+Moving a running job would mend that, and was not built: it is a hand-over of a cap between two logs, for a gain only while ledgers are the limit.
+
+@@MILLION@@
 
 ## Three sites and real cores
+These runs are of the protocol that `59ac79b` released.
+
 98 rented virtual machines (AMD EPYC, 4 GiB a core, 20,000 open files a process), for 35 minutes. Traffic went through tunnels on their own cores, and an fsync took under a millisecond.
 
 | hosts | cores each | ran |
@@ -76,7 +112,7 @@ Every promise held. It took 128.4 s against a floor of 109.7, at 4.004 reads a g
 From 60 to 110 s ledgers' hosts were 41% busy, placers' 35% and slices' 41%. The store's own reads were not counted.
 
 ### The tenfold fleet collapsed
-`many-hosts-real-tenfold` at a2f5fd8: 403,764 machines, and groups of one document of 16 to 32 bytes. It was stopped at 150 s with 5.6% accepted, so no promise was checked. **This is not mended.**
+`many-hosts-real-tenfold` at a2f5fd8: 403,764 machines, and groups of one document of 16 to 32 bytes. It was stopped at 150 s with 5.6% accepted, so no promise was checked. [Flow control](flow-control.md) has since mended this.
 
 | seconds | thousand keys sent a second | MB/s of input delivered | thousand wakes and calls a second |
 |---|---|---|---|
@@ -120,7 +156,7 @@ ledger. Processors can differ twofold between machines, and an fsync took under 
 time are from placers' counters, which include resends. Each row is one run.
 
 The first runs had at most 31 machines. Of 932 more that were asked for, 781 came, after 24 minutes, and no time or budget was left to use them.
-So **the largest runs had [a hundred machines](#a-hundred-machines), and nothing was measured on a thousand.**
+So the largest runs of this release had [a hundred machines](#a-hundred-machines).
 
 ### Faults
 `outside-faults.json` at 70fac13: 5,915 volunteers' machines, 3 million grants, an ideal of 147.6 s, and 19,000 grants a second when
