@@ -55,3 +55,6 @@ Each counted for 30 or more tasks against the credit, and so kept out bids that 
 
 A machine that is frozen or unplugged is dealt its standing bid in vain. The design would have a shard take only recent bids on a tight budget. That was not built.
 `docs/performance.md` has `laptops`, `churn` and `pause-storm` beside the release's.
+
+The end of `pause-storm` has another cause: a machine of one core takes several of its owner's combines while its siblings stand idle. Counting its wait for a core against it gave 154 and 140 s, against 160 and 143,
+on a busy host, and made a fleet that slips miss its time in the policy's tests. It was not kept.

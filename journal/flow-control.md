@@ -47,7 +47,8 @@ At an estimated millisecond each, ten thousand connections are 10 s of processor
 | as above, first row | 45 |
 | second row | 40 |
 | accepting yields to connected machines | **53, worse** |
-| and a connection that has waited a second is closed unread | see `docs/performance.md` |
+| and a connection that has waited a second is closed unread | 34, 28, 33 |
+| that, and a machine that is turned away waits up to 8 s and not 16; not kept | 13, 47, 39 |
 
 Yielding left connections in the kernel's queue for longer than machines wait, so each handshake was done for a machine that had gone. Two placers held 14 and 113 machines for 40 s.
 `TCP_INFO` gives a connection's age in that queue for one system call. Machines that are turned away also wait up to 16 s, where they once tried again within 2.

@@ -14,7 +14,20 @@ The slices were 80 ms from the rest. Traffic went through tunnels on the hosts' 
 | `50a7528`, the first with bids | none | 285 | 1.51 | 330 | [Slow ledgers passed the lead round](slow-ledgers.md#what-failed). Machines spread over all shards, and large owners' bids [took the credit](bids.md#what-was-decided-on-the-way). |
 | `decdfdc` | none | 246 | 1.307 | 314 to 320 | The jobs' ends took 3.4 times the steady requests, and idle placers 2.8 cores. |
 | `10b6233` | a slow ledger, a placer's power cut, a tenth paused | 250 | 1.33 | | The slow ledger's two shards moved once, in 0.34 and 0.98 s, and were not handed back. |
-@@RUNS@@
+| `9a31be0` | none | 229 | 1.216 | 316 | [Shards that know each other's backlog, and batches to the last](job-endings.md) took 17 s off. Its hosts' samples and its summary were not kept. |
+
+At `decdfdc`, in the steady middle:
+
+| role | cores that its processes used | µs a grant | hosts busy |
+|---|---|---|---|
+| ledgers | 14.5 of 48 | 46 | 53% |
+| placers | 14.2 of 128 | 45 | 42% |
+| slices | 38.5 of 160 | 122 | 49% |
+| the store | 2.9 of 16 | 9 | 25% |
+
+So the simulated volunteers' cores set the pace, and not the servers. Most of a placer's host went to tunnels and the kernel.
+At the jobs' ends machines held nothing ahead and reported each result at once, so each task cost a request. Shards then handed back up to 960,000 bids a second, and the ledgers' hosts were 72% busy.
+Of the idle placers' 2.8 cores, 1.7 were spent with no machine at all, [on waking](idle-machines.md#a-cluster-with-no-machines). Both have been worked on since, and neither has been measured again at this size.
 
 ### Scaling out
 `many-hosts-3-ledgers-stream` and `many-hosts-12-ledgers-stream` at `b9aeb55`, with three replicas, one after the other on the same hosts. Each ledger was kept to one core of two.
@@ -34,7 +47,13 @@ The profiles are alike, so no part of a ledger grows with the cluster. A grant c
 The other six points go at the two ends. One store takes four times the upload. And a job never moves, so the run ends with the ledger that has most left: over 100 s the twelve led from 27,000 to 73,000 grants a second.
 Moving a running job would mend that, and was not built: it is a hand-over of a cap between two logs, for a gain only while ledgers are the limit.
 
-@@MILLION@@
+### What a million machines would need
+This is inference from the runs above, for about 800,000 grants a second.
+
+1. **About 30 ledgers and 80 placers of four cores**, to be as busy as these. At 20,000 open files a placer, 57 placers are the least.
+2. **Fewer bids handed back at the jobs' ends.** Their bound is for each pair of a placer and a shard, so it grows sixfold while the ledgers grow 2.5-fold. This would bind first.
+3. **Patience at the first enrollment.** The directory's one leader takes about 3,600 machines a second, so a million need five minutes.
+4. **Loans that do not go to every placer.** With 80, a round's write to each keeper carries few records, and a write costs as much as a dozen loans.
 
 ## Three sites and real cores
 These runs are of the protocol that `59ac79b` released.
