@@ -20,6 +20,7 @@ import (
 	"capline/client"
 	"capline/internal/base/blob"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/blobtest"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
@@ -53,16 +54,7 @@ func filesUnder(dir string) (files []string) {
 }
 
 // block makes every use of one folder of the blob store fail, until mend.
-func (r *rig) block(folder string) (mend func()) {
-	path, aside := r.inStore(folder), r.inStore(folder+"-aside")
-	check(r.t, os.MkdirAll(path, 0o700))
-	check(r.t, os.Rename(path, aside))
-	check(r.t, os.Symlink(filepath.Base(folder), path)) // a loop, which fails for root too
-	return func() {
-		check(r.t, os.Remove(path))
-		check(r.t, os.Rename(aside, path))
-	}
-}
+func (r *rig) block(folder string) (mend func()) { return blobtest.Block(r.t, r.inStore(folder)) }
 
 func TestWhatALedgersDiskKeepsOfAJobsSecretStopsOpeningWhenTheJobEnds(t *testing.T) {
 	r := newRig(t, localcluster.Options{})

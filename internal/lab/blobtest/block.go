@@ -1,0 +1,24 @@
+package blobtest
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// Block makes every use of a folder fail, until mend. Its name is never free, for a running server would make the folder anew.
+func Block(t testing.TB, folder string) (mend func()) {
+	t.Helper()
+	aside := folder + "-aside"
+	// Under the folder's name the link is a loop, which fails for root too.
+	if err := errors.Join(os.MkdirAll(folder, 0o700), os.Symlink(filepath.Base(folder), aside), exchange(folder, aside)); err != nil {
+		t.Fatal(err)
+	}
+	return func() {
+		t.Helper()
+		if err := errors.Join(exchange(folder, aside), os.Remove(aside)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

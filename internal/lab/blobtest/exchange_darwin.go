@@ -1,0 +1,12 @@
+package blobtest
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// exchange swaps two names in one step.
+func exchange(a, b string) error {
+	return os.NewSyscallError("renamex_np", unix.RenamexNp(a, b, unix.RENAME_SWAP))
+}
