@@ -151,7 +151,12 @@ func TestSuspensionCanBeUndoneAndRevocationCannot(t *testing.T) {
 	if len(machines) != 1 || machines[0].Standing != client.Revoked {
 		t.Errorf("the machines are %+v", machines)
 	}
-	if hints := p.ok("owners", "hints"); !strings.Contains(hints, "hidden addresses") || !strings.Contains(hints, "127.0.0.1") || strings.Contains(hints, workers[5].name) {
+	var hints string
+	eventually(t, func() (bool, any) { // A busy machine moves the directory's lead, and a new leader has yet to hear from the workers.
+		hints = p.ok("owners", "hints")
+		return !strings.Contains(hints, "not heard from"), hints
+	})
+	if !strings.Contains(hints, "hidden addresses") || !strings.Contains(hints, "127.0.0.1") || strings.Contains(hints, workers[5].name) {
 		t.Errorf("all workers come from one private address, as through a balancer, but the hints are:\n%s", hints)
 	}
 	workers[1].interrupt()

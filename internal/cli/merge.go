@@ -134,6 +134,9 @@ Ask the owners, and then use "capline owners merge".`,
 					p.linef("  %s", strings.Join(hint.Names, ", "))
 				}
 			}
+			if list.Unheard > 0 {
+				p.linef("This leaves out %s not heard from in the last day, or since the directory's leader last changed.", words.Count(list.Unheard, "machine"))
+			}
 		}),
 	}
 }

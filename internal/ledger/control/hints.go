@@ -32,12 +32,24 @@ func (c *caller) hints(context.Context, api.None) (list api.HintList, _ error) {
 	sightings, now := c.directory.sightings()
 	signs := findSigns(machines, sightings, merges, now)
 	c.directory.inspect(func(state *directory.State) {
+		list.Unheard = countUnheard(state, sightings, now)
 		for _, s := range signs[:min(len(signs), api.MaxPage)] {
 			names := state.Names(s.enrollments[:min(len(s.enrollments), maxHintNames)])
 			list.Hints = append(list.Hints, api.Hint{Kind: s.kind, Detail: s.detail, Names: names})
 		}
 	})
 	return list, nil
+}
+
+// countUnheard leaves out barred machines, whose heartbeats never count.
+func countUnheard(state *directory.State, sightings []sighting, now tick) (unheard int) {
+	for i, machine := range state.Machines() {
+		barred := machine.Standing != directory.Active || state.Account(directory.Owner, uint32(machine.Enrollment)).Standing != directory.Active
+		if !barred && (i+1 >= len(sightings) || !sightings[i+1].heard.within(seenFor, now)) {
+			unheard++
+		}
+	}
+	return unheard
 }
 
 // findSigns finds what different owners have in common, strongest first. Owners that are merged no longer count as different.

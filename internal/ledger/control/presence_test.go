@@ -151,6 +151,23 @@ func TestHintsNameSharedAddressesAndClonesButNotRestarts(t *testing.T) {
 	expect(nil, api.ClonedIdentity)
 }
 
+func TestHintsCountTheMachinesThatANewLeaderHasNotHeardFrom(t *testing.T) {
+	w := newWatch()
+	expect := func(want int) {
+		t.Helper()
+		if unheard := countUnheard(w.state, w.machines, w.tickAt(w.now)); unheard != want {
+			t.Errorf("%d machines are unheard, and not %d", unheard, want)
+		}
+	}
+	expect(2)
+	w.hello(1, 10, "192.0.2.1")
+	expect(1)
+	w.state.Do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: w.state.Version(), Standing: directory.Suspended, Machines: []ident.Machine{2}}})
+	expect(0)
+	w.pass(seenFor + time.Second)
+	expect(1)
+}
+
 func TestTheAddedPlacersAreSentOnlyToAMachineThatLacksThem(t *testing.T) {
 	p, added := newPresence(time.Now()), exchange.Placers("c.example:443 d.example:443")
 	for _, now := range []exchange.Placers{"", added} {

@@ -250,6 +250,8 @@ type MergeRecord struct {
 // A HintList has what the directory's present leader has noticed.
 type HintList struct {
 	Hints []Hint `json:"hints"`
+	// Unheard counts the machines in good standing whose addresses it lacks, as a new leader does until their next heartbeats.
+	Unheard int `json:"unheard_machines"`
 }
 
 // The kinds of hint.
