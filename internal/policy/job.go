@@ -55,6 +55,9 @@ func (j *liveJob) knownLongTask() (long time.Duration, known bool) {
 // freshCards is how many the whole job has.
 func (j *liveJob) freshCards() uint64 { return uint64(j.terms.Groups) * uint64(j.terms.Quorum()) }
 
+// combineReads is how many owners read a group to combine it, if any do.
+func (j *liveJob) combineReads() int { return j.terms.ReadsPerGroup() - j.terms.Quorum() }
+
 func (j *liveJob) uploaded() bool { return j.Counts().Stored == j.terms.Groups }
 
 // unfinishedGroups counts those that have no verdict yet.

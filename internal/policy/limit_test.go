@@ -261,3 +261,66 @@ func TestOwnersWhoNeverWorkLiftNoStatedMargin(t *testing.T) {
 		t.Errorf("the limit is %d, and an owner read %d groups", j.Limit(), f.largestExposure(j))
 	}
 }
+
+// Those who work are enough at the cap. They run out of room, or of allowance while the window still has far to go.
+func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.T) {
+	t.Parallel()
+	labels := terms(20_000, 400)
+	labels.Combine = false
+	for name, asked := range map[string]job.Terms{"room": terms(2000, 84), "allowance": labels} {
+		for _, idlers := range []int{135, 600} {
+			for _, word := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, ", ", idlers, " idle, resumed ", word), func(t *testing.T) {
+					t.Parallel()
+					f := newFleet(t, 1)
+					f.step = 100 * time.Millisecond
+					f.enroll(135, 1)
+					for _, m := range f.enroll(idlers, 1) {
+						m.awayUntil = 100 * time.Hour
+					}
+					j := f.submit(asked)
+					s := f.held(j, job.HoldOwners, 6*time.Minute)
+					if s.Limit != asked.FirstLimit() || !strings.Contains(s.Reason, fmt.Sprint(idlers, " others keep failing, take no work")) {
+						t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
+					}
+					if word {
+						f.resume(j, false)
+					} else {
+						f.step = time.Second
+						f.runUntil(65*time.Minute, func() bool { return j.Limit() > s.Limit })
+						f.step = 100 * time.Millisecond
+					}
+					// Lots name the idle owners too, so the job may be held again for a while.
+					if need := asked.Plan(135).Limit; !f.runUntil(30*time.Minute, j.Ended) || j.Limit() > need+need/10 {
+						t.Errorf("those who work need a limit of %d: %+v", need, f.status(j))
+					}
+				})
+			}
+		}
+	}
+}
+
+// With two of four owners no limit would help. Nor would it where the placers offer the bids of only a few large owners.
+func TestAJobThatThoseWhoWorkCouldNotFinishStaysHeldAtItsLimitUntilTheOthersWork(t *testing.T) {
+	t.Parallel()
+	for owners, asked := range map[int]job.Terms{4: terms(50, 50), 300: terms(2000, 84)} {
+		f := newFleet(t, 1)
+		f.enroll(2, 20)
+		idlers := f.enroll(owners-2, 1)
+		for _, m := range idlers {
+			m.awayUntil = 100 * time.Hour
+		}
+		j := f.submit(asked)
+		limit := f.held(j, job.HoldOwners, 6*time.Minute).Limit
+		f.step = time.Second
+		f.runFor(2 * time.Hour)
+		if f.held(j, job.HoldOwners, time.Second); j.Limit() != limit {
+			t.Errorf("with %d owners the limit rose from %d to %d", owners, limit, j.Limit())
+		}
+		f.step = 100 * time.Millisecond
+		away(f, idlers, false)
+		if !f.runUntil(5*time.Minute, j.Ended) {
+			t.Errorf("with %d owners: %+v", owners, f.status(j))
+		}
+	}
+}

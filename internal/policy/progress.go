@@ -38,7 +38,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}
 	if g.Hold == job.HoldOwners {
-		g.Shortage = r.budget.describeShortage()
+		g.Shortage = r.stall.describe()
 	}
 	for id := range r.retries.parked {
 		g.ParkedLack = max(g.ParkedLack, r.Standing(id).Extra)
@@ -59,12 +59,12 @@ func holdOf(r *run) job.Hold {
 		return job.HoldFailing
 	case r.budget.hopeless:
 		return job.HoldOwners
-	case !r.stalled && (r.awaited > 0 || r.Uncovered() > 0):
+	case !r.stall.stands && (r.awaited > 0 || r.Uncovered() > 0):
 	case parked > 0 && parked >= int(r.Counts().Unsettled):
 		if r.awaited == 0 {
 			return job.HoldParked
 		}
-	case r.stalled && r.awaited <= r.late:
+	case r.stall.stands && r.awaited <= r.late:
 		return job.HoldOwners
 	}
 	return ""
@@ -87,7 +87,7 @@ func (p *Policy) Resume(id ident.Job, notice uint32, giveUp bool) (answersFindin
 	r.note.Answers++
 	r.note.Tolerated = r.note.Tolerated || hold == job.HoldFailing
 	stuck := slices.Collect(maps.Keys(r.retries.parked))
-	if r.stalled {
+	if r.stall.stands {
 		stuck = slices.AppendSeq(slices.AppendSeq(stuck, maps.Keys(r.retries.retrying)), maps.Keys(r.retries.recalls))
 	}
 	switch slices.Sort(stuck); {
@@ -96,14 +96,14 @@ func (p *Policy) Resume(id ident.Job, notice uint32, giveUp bool) (answersFindin
 			p.commands = p.commands.GiveUp(id, task, cmp.Or(commonestCause(r), exchange.Disowned))
 		}
 	case hold == job.HoldOwners:
-		r.budget.stopWaiting()
+		r.stall.raiseLimit()
 	case hold == job.HoldParked:
 		r.note.Retries++
 		for _, task := range stuck {
 			r.retries.review(task)
 		}
 	}
-	r.stalled = false
+	r.stall.stands = false
 	r.saveNote()
 	return false
 }

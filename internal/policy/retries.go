@@ -111,8 +111,8 @@ func (r *retries) unmanned(id ident.Task, s *kernel.Standing) int {
 // leave enough owners who have not read it to combine it, and a combine that can be cut up finds readers for its parts.
 func (r *retries) newReaders(id ident.Task, s *kernel.Standing, most int) int {
 	spare := -s.Fresh
-	if r.job.terms.Combine && !id.IsCombine() && s.Verdict == kernel.Open {
-		spare -= r.job.terms.Quorum()
+	if !id.IsCombine() && s.Verdict == kernel.Open {
+		spare -= r.job.combineReads()
 	}
 	for _, e := range r.fleet.reachable {
 		if !r.hasRoom(e) || r.couldTake(e, id) {
@@ -195,13 +195,10 @@ func (r *retries) reviewWaiting() {
 	}
 }
 
-// mayBeAnswered reports whether any owner that is asked to try again is there, with a machine that has not kept the task in silence.
-// Once that has lost the task, machines that this leader has not met get as long again to answer the call.
+// mayBeAnswered reports whether any owner that is asked to try again is there.
 func (r *retries) mayBeAnswered() bool {
-	f := r.fleet
-	for id, calls := range r.recalls {
-		alive := func(m *machine) bool { return f.now-m.heardAt <= 2*LostAfter || m.find(r.job, id) == nil }
-		if slices.ContainsFunc(calls, func(c *call) bool { return f.isThere(c.owner) && f.anyMachine(c.owner, alive) }) {
+	for _, calls := range r.recalls {
+		if slices.ContainsFunc(calls, func(c *call) bool { return r.fleet.isThere(c.owner) }) {
 			return true
 		}
 	}

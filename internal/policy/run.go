@@ -15,12 +15,12 @@ type run struct {
 	combiner combiner
 	lots     lots
 	retries  retries
+	stall    stall
 	dataWait dataWait
 
 	// admitted is set once the ledger can make the job's keys, and surveyed once this leader has held it against the whole fleet.
 	admitted, surveyed bool
-	// stalled jobs have work that no reachable owner may take. grantedAt is when a task was last given out.
-	stalled   bool
+	// grantedAt is when a task was last given out.
 	grantedAt Moment
 	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.
 	scanned, scanEnd ident.Task
@@ -44,6 +44,7 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 		setting: s, tasks: &r.tasks, budget: &r.budget, combiner: &r.combiner, lots: &r.lots,
 		retrying: map[ident.Task]bool{}, parked: map[ident.Task]bool{}, recalls: map[ident.Task][]*call{},
 	}
+	r.stall = stall{setting: s, checkedAt: f.now, window: &r.window, budget: &r.budget, lots: &r.lots, retries: &r.retries}
 	_, frontier := j.Window()
 	r.scanEnd = ident.GroupTask(max(frontier, j.Counts().Combines))
 	if _, most := j.Tickets(); most != tickets {
@@ -69,16 +70,14 @@ func (r *run) freshOnOffer() int {
 func (r *run) survey(dealing bool, effort int) (widened bool) {
 	now := r.fleet.now
 	dealing = dealing && r.isWilling()
-	still := dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && r.hasWorkToGive()
-	r.stalled = r.budget.checkDeserted(still && r.awaited == 0 && !r.dataWait.lasts) || still && r.lacksTakers()
-	r.budget.countShortage(r.stalled)
-	r.budget.weigh(r.stalled)
+	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts)
+	r.budget.weigh(r.stall.stands)
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
 	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
 	switch {
 	case !dealing:
 		effort = 0
-	case r.stalled:
+	case r.stall.stands:
 		effort = ownersPerSurvey
 	}
 	for _, task := range r.lots.tend(effort, r.ending() || len(r.retries.waiting) > 0) {
@@ -89,19 +88,6 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 }
 
 func (r *run) formCombines() { r.combiner.form(len(r.retries.parked) + r.late) }
-
-func (r *run) hasFreshToGive() bool { return r.Cards() > 0 && len(r.retries.waiting) == 0 }
-
-// hasWorkToGive leaves out a job that is being uploaded, since its owners gain room.
-func (r *run) hasWorkToGive() bool {
-	return r.uploaded() && (r.hasFreshToGive() || len(r.lots.byTask) > 0 || len(r.retries.recalls) > 0)
-}
-
-// lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like a stall.
-// For fresh cards only a grant or a new limit ends one, which spares a pass over the owners.
-func (r *run) lacksTakers() bool {
-	return r.lots.inStage[untakeable] == len(r.lots.byTask) && !r.retries.mayBeAnswered() && (!r.hasFreshToGive() || r.stalled || !r.window.hasTaker())
-}
 
 // scan takes up an earlier leader's tasks, a part at a time so that dealing need not wait for it.
 func (r *run) scan() {

@@ -117,28 +117,26 @@ func (w *watch) lateness(m *machine, h *holding) int {
 }
 
 // relieve acts on a late attempt only once its job has little else to do. If its machine is away it goes first to another of its owner's,
-// which is free, and otherwise it is copied, which spends budget for good. An owner with many machines could pass it on and on,
-// so it changes machines again only if it cannot be copied, and for no longer than one machine could have kept it.
+// which is free, and otherwise it is copied, which spends budget for good.
 func (w *watch) relieve(r *run, m *machine, h *holding, farOverdue bool) {
-	now := w.fleet.now
 	// A slow combine holds nothing up while groups are still running.
 	holdsUp := r.freshFor <= slack && (!h.task.IsCombine() || r.unfinishedGroups() <= r.late)
 	switch h.moveTo(overdue); {
-	case !r.ending() || !farOverdue && !holdsUp || now < h.relayedUntil:
-	case farOverdue && h.firstRelayAt == 0 && w.relay(r, m, h):
+	case !r.ending() || !farOverdue && !holdsUp || w.fleet.now < h.relayedUntil:
+	case farOverdue && w.relay(r, m, h):
 	case w.payForCopy(r, m, h, farOverdue):
 		r.tasks.state(h.task).copies++
 		w.giveUpOn(r, h)
-	case farOverdue && h.firstRelayAt != 0 && now-h.firstRelayAt < LostAfter:
-		w.relay(r, m, h)
 	}
 }
 
 // relay offers the attempt of a machine that is away to its owner's others, once, and reports whether any is ready for it.
+// An owner with many machines could pass it on and on, so they have one task's time between them, from the first that takes it over.
 func (w *watch) relay(r *run, m *machine, h *holding) bool {
 	f := w.fleet
 	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
-	if !h.neglected && !f.isSilent(m) || h.relayedUntil != 0 || !f.anyMachine(m.enrollment, sibling) {
+	hadItsTime := h.firstRelayAt != 0 && f.now-h.firstRelayAt > r.long+slack
+	if !h.neglected && !f.isSilent(m) || h.relayedUntil != 0 || hadItsTime || !f.anyMachine(m.enrollment, sibling) {
 		return false
 	}
 	h.relayedUntil = f.now + slack

@@ -138,20 +138,18 @@ func (w *window) promise(owner ident.Enrollment, cards int) {
 	}
 }
 
-// hasTaker reports whether a reachable owner could take a fresh card, if it had the allowance.
-func (w *window) hasTaker() bool {
+// hasCardFor reports whether an owner could take a fresh card, if it had the allowance.
+func (w *window) hasCardFor(owner ident.Enrollment) bool {
 	j := w.job
-	for _, owner := range w.fleet.reachable {
-		if j.Room(owner) == 0 || !w.isUseful(owner) {
-			continue
-		}
-		_, group := j.Window()
-		for cards := j.Cards(); cards > 0 && group > 0; {
-			group--
-			fresh := j.Standing(ident.GroupTask(group)).Fresh
-			if cards -= fresh; fresh > 0 && j.MayDraw(owner, ident.GroupTask(group)) {
-				return true
-			}
+	if j.Room(owner) == 0 || !w.isUseful(owner) {
+		return false
+	}
+	_, group := j.Window()
+	for cards := j.Cards(); cards > 0 && group > 0; {
+		group--
+		fresh := j.Standing(ident.GroupTask(group)).Fresh
+		if cards -= fresh; fresh > 0 && j.MayDraw(owner, ident.GroupTask(group)) {
+			return true
 		}
 	}
 	return false

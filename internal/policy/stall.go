@@ -1,0 +1,87 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// patienceMinutes is how long a job is stalled before its limit rises.
+const patienceMinutes = 60
+
+// A stall is a job's having work that nobody takes: because no reachable owner may, or because those who may have left it for LostAfter.
+// It holds the job for owners, and in the end raises the limit to what the others need.
+type stall struct {
+	setting
+	window  *window
+	budget  *budget
+	lots    *lots
+	retries *retries
+
+	stands    bool
+	checkedAt Moment
+	// The job has stood idle for idleFor since it had so many reads. A task that costs none brings it no nearer to its end.
+	idleFor time.Duration
+	reads   uint64
+}
+
+// check is told whether the job could deal, and has lately given out nothing.
+func (s *stall) check(quiet bool) {
+	j, f, elapsed := s.job, s.fleet, s.fleet.now-s.checkedAt
+	if s.checkedAt = f.now; s.reads != j.Counts().Reads {
+		s.reads, s.idleFor = j.Counts().Reads, 0
+	}
+	// While a job is being uploaded its owners gain room.
+	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
+	nobodyMay := quiet && s.lacksTakers()
+	if s.stands = false; !nobodyMay && !(quiet && j.awaited == 0) {
+		return
+	}
+	s.idleFor += elapsed
+	s.stands = nobodyMay || s.idleFor > LostAfter
+	// Time in which most of the fleet is unreachable is an outage, and does not count.
+	if s.stands && s.idleFor%time.Minute < elapsed && 2*len(f.reachable) >= len(f.known) {
+		j.note.ShortMinutes++
+		// Unless those who work could finish the job, a higher limit would be exposure for nothing.
+		if room, _ := s.headroom().under(j.terms.HighestLimit()); j.note.ShortMinutes >= patienceMinutes && room >= s.budget.needs() {
+			s.raiseLimit()
+		}
+		j.saveNote()
+	}
+}
+
+func (s *stall) hasFreshToGive() bool { return s.job.Cards() > 0 && len(s.retries.waiting) == 0 }
+
+// lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like it.
+func (s *stall) lacksTakers() bool {
+	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.mayBeAnswered() &&
+		!(s.hasFreshToGive() && slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
+}
+
+// headroom is that of the owners whom a stalled job can count on, which leaves out any who could take some of its work now.
+func (s *stall) headroom() headroom {
+	return s.budget.headroomOf(s.fleet.reachable, func(e ident.Enrollment) bool {
+		mayWin := func(l *lot) bool { return l.stage == calling && s.couldTake(e, l.task) }
+		return s.isUseful(e) && !(s.hasRoom(e) && (s.window.allowance(e) > 0 && s.window.hasCardFor(e) || slices.ContainsFunc(s.lots.all, mayWin)))
+	})
+}
+
+// raiseLimit also starts the allowances afresh, since only a draw earns more.
+func (s *stall) raiseLimit() {
+	s.budget.setLimit(max(s.job.Limit(), s.budget.limitFor(s.headroom(), s.budget.needs())))
+	s.job.note.Impatient, s.job.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
+}
+
+func (s *stall) describe() job.Shortage {
+	b := s.budget
+	short := job.Shortage{Hopeless: b.hopeless, Known: len(s.fleet.known), Limit: s.job.Limit(), Reads: b.needs()}
+	owners := s.headroom()
+	if short.Unfit = len(s.fleet.reachable) - len(owners); b.hopeless {
+		short.Limit, short.Unfit, owners = s.job.terms.HighestLimit(), 0, b.headroomOf(s.fleet.known, anyone)
+	}
+	short.Room, _ = owners.under(short.Limit)
+	short.KeptBack = b.keptBack(short.Limit)
+	return short
+}
