@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,7 +57,13 @@ func TestAThirdPartyVerifiesOfflineWhatTheCustomerAudited(t *testing.T) {
 	thirdParty.exits(2, "not a later run", "audit", "--bundle", bundle, "--earlier-run", bundle)
 
 	// A merge reaches a finished job, and then the first bundle no longer tells the whole story.
-	p.ok("owners", "merge", workers[0].name, workers[1].name, workers[2].name, workers[3].name)
+	// One owner may have read every group, but not the one who read fewest. So some group had both readers among the others.
+	given, merge := p.givenTo(workers, id), []string{"owners", "merge"}
+	fewest := slices.Index(given, slices.Min(given))
+	for _, w := range slices.Delete(workers, fewest, fewest+1) {
+		merge = append(merge, w.name)
+	}
+	p.ok(merge...)
 	later := ask[auditReport](p, "audit", id)
 	if later.Verdict != audit.Qualified || len(later.Dependent) == 0 {
 		t.Fatalf("after the merge the audit gives %+v, %+v", later, later.Recount)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"capline/client"
+	"capline/internal/lab/blobtest"
 	"capline/internal/lab/porttest"
 	"capline/internal/proto/api"
 )
@@ -28,11 +29,7 @@ func (p person) foundEstate() *estate {
 	t, dir := p.t, p.t.TempDir()
 	e := &estate{person: p, founded: dir, running: dir}
 	// Ports that `capline up` picked could go to another test while the cluster is stopped.
-	var addrs [5]string
-	first := porttest.Clusters.Reserve(t, 0, len(addrs))
-	for i := range addrs {
-		addrs[i] = porttest.Loopback(first + i)
-	}
+	addrs := porttest.Clusters.Addrs(t, 5)
 	e.ok("init", filepath.Join(e.founded, "servers"), "--blobs", filepath.Join(e.founded, "blobs"),
 		"--ledgers", strings.Join(addrs[:3], ","), "--placers", strings.Join(addrs[3:], ","))
 	e.up = e.start("up", "--dir", e.founded)
@@ -161,8 +158,7 @@ func TestADecisionBindsAtOnceAndIsAcknowledgedOnlyWhenTheBlobStoreHasIt(t *testi
 	e.ok("invite", "spare")
 	id := e.ok("submit", folderOf(t, documents(10)), "--group-size", "1", "--cap", "100%", "--no-combine", "--wait")
 	e.ok("owners", "suspend", "spare") // Once this is saved, no piece is on its way.
-	must(t, os.Rename(e.register(), e.register()+"-away"))
-	must(t, os.WriteFile(e.register(), nil, 0o600))
+	blobtest.Displace(t, e.register(), e.register()+"-away")
 
 	operator, err := client.New(token, client.Options{})
 	must(t, err)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -46,6 +47,22 @@ func (e *estate) awaitMetric(series string, want float64) {
 	eventually(e.t, func() (bool, any) {
 		got, exported := e.metrics()[series]
 		return exported && got == want, fmt.Sprint(series, " ", got)
+	})
+}
+
+// underOneLeader looks again if the directory's lead has moved meanwhile, as it does on a busy machine.
+// What a leader has heard from machines is not passed on to the next.
+func (p person) underOneLeader(look func()) {
+	p.t.Helper()
+	term := func() uint64 {
+		health := decode[layout.Health](p.t, p.wholeStatus("--json"))
+		leading, _ := health.Replica(health.Leader(layout.Directory), layout.Directory)
+		return leading.Term
+	}
+	eventually(p.t, func() (bool, any) {
+		before := term()
+		look()
+		return term() == before, "another leader"
 	})
 }
 
@@ -108,11 +125,19 @@ func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 	for i := range workers {
 		workers[i].process = workers[i].start("worker")
 	}
-	e.awaitMetric("capline_ledger_machines_outdated", 4)
+	var status, listed string
+	var planned exit
+	e.underOneLeader(func() {
+		e.awaitMetric("capline_ledger_machines_outdated", 4)
+		status, listed, planned = e.wholeStatus(), e.ok("machines", "list", "--owner", "w2"), e.run(plan...)
+	})
+	if planned.code != 6 || !strings.Contains(planned.stderr, "would be held") {
+		t.Errorf("the plan is %+v", planned)
+	}
 	for said, want := range map[string]string{
-		e.wholeStatus(): "earlier release: 4 machines",
-		e.ok("machines", "list", "--owner", "w2"):                         "outdated, and turned away",
-		e.exits(6, "would be held", plan...).stdout:                       "leaves out 4 owners",
+		status:         "earlier release: 4 machines",
+		listed:         "outdated, and turned away",
+		planned.stdout: "leaves out 4 owners",
 		strconv.Itoa(workers[0].interrupt()) + workers[0].stderr.String(): "upgrade capline",
 	} {
 		if !strings.Contains(said, want) {
@@ -125,10 +150,18 @@ func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 		w.program = ""
 		w.start("worker")
 	}
-	e.awaitMetric("capline_ledger_machines_outdated", 0)
+	// A new leader counts no machine as outdated before it has heard from any, so the count cannot be what is waited for.
+	var machines []client.Machine
+	eventually(t, func() (bool, any) {
+		machines = ask[struct{ Machines []client.Machine }](e.person, "machines", "list").Machines
+		return !slices.ContainsFunc(machines, func(m client.Machine) bool { return !m.Online }), machines
+	})
+	if outdated, exported := e.metrics()["capline_ledger_machines_outdated"]; outdated != 0 || !exported {
+		t.Errorf("every machine is online, and %v are counted as outdated", outdated)
+	}
 	e.ok(plan...)
-	for _, m := range ask[struct{ Machines []client.Machine }](e.person, "machines", "list").Machines {
-		if !m.Online || m.Version == "" || !strings.Contains(e.ok("--version"), m.Version) {
+	for _, m := range machines {
+		if m.Version == "" || !strings.Contains(e.ok("--version"), m.Version) {
 			t.Errorf("an upgraded machine is listed as %+v", m)
 		}
 	}

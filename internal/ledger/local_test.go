@@ -15,6 +15,8 @@ import (
 	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/blobtest"
+	"capline/internal/lab/porttest"
+	"capline/internal/ledger/setup"
 )
 
 func get(addr, path string) (status int, body string) {
@@ -28,7 +30,9 @@ func get(addr, path string) (status int, body string) {
 }
 
 func TestUpCarriesOnFromItsFolderAndItsServersEndWithIt(t *testing.T) {
-	dir := t.TempDir()
+	// Ports that the cluster picked could go to another test while it is stopped.
+	dir, addrs := t.TempDir(), porttest.Clusters.Addrs(t, 5)
+	check(t, setup.Init(localcluster.Home(dir), setup.Plan{Ledgers: addrs[:3], Placers: addrs[3:], Blobs: filepath.Join(dir, "blobs")}))
 	r := newRig(t, localcluster.Options{Dir: dir})
 	invite(t, r.operator, 3)
 	if out, code := r.try("up", "--dir", dir); code == 0 || !strings.Contains(out, "may be running already") {
@@ -82,8 +86,7 @@ func TestNoKeyLeavesWhileTheBlobStoreIsDown(t *testing.T) {
 		status, err := r.customer.Status(t.Context(), job.ID())
 		return err == nil && status.State == client.Running
 	})
-	check(t, os.Rename(blobs, blobs+"-away"))
-	r.await("the store to be blocked", func() bool { return os.RemoveAll(blobs) == nil && os.WriteFile(blobs, nil, 0o600) == nil })
+	blobtest.Displace(t, blobs, blobs+"-away")
 	for _, p := range r.Ledgers {
 		r.await("the ledgers to notice", func() bool {
 			_, metrics := get(p.MetricsAddr, "/metrics")
@@ -100,7 +103,7 @@ func TestNoKeyLeavesWhileTheBlobStoreIsDown(t *testing.T) {
 		t.Errorf("%d keys left", seen)
 	}
 
-	r.await("the store to be back", func() bool { return os.RemoveAll(blobs) == nil && os.Rename(blobs+"-away", blobs) == nil })
+	check(t, blobtest.Exchange(blobs, blobs+"-away"))
 	if status, err := r.customer.Wait(t.Context(), job.ID()); status.State != client.Finished {
 		t.Errorf("the job is %s: %v", status.State, err)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -157,7 +158,7 @@ func TestOneDiskThatLaggedServesNothingUntilItIsSalvaged(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	running, early := r.halfRun()
-	laggard := r.Ledger(r.Health(t.Context()).Leader(r.status(running).Shard)) // whose disk surely has those results
+	laggard := clustertest.Leader(t, r.Cluster, r.status(running).Shard) // whose disk surely has those results
 	laggard.Kill()
 	finished, err := r.submit(t.Context())
 	check(t, err)
@@ -288,12 +289,12 @@ func TestLostMarksDoNotPassForANewClusterEvenOnDisksThatNeverSawThem(t *testing.
 func TestAMajorityRestartsUnderLoadWithoutTheLedgerThatIsGone(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.underLoad(func() {
-		gone := r.Health(t.Context()).Leader(layout.Directory)
+		gone := clustertest.Leader(t, r.Cluster, layout.Directory)
 		for _, p := range r.Ledgers {
 			p.Kill()
 		}
 		for _, p := range r.Ledgers {
-			if p.Node != gone {
+			if p != gone {
 				check(t, p.Start())
 			}
 		}

@@ -13,6 +13,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -258,7 +259,7 @@ func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
 	status, err := r.customer.Status(t.Context(), running.ID())
 	check(t, err)
 	// A follower may lack the last entries, so keep the disk that has surely applied what the customer saw.
-	survivor := r.Ledger(r.Health(t.Context()).Leader(status.Shard))
+	survivor := clustertest.Leader(t, r.Cluster, status.Shard)
 	for _, p := range r.Ledgers {
 		if p.Kill(); p != survivor {
 			check(t, os.RemoveAll(p.DataDir))

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// exchange swaps two names in one step.
-func exchange(a, b string) error {
+// Exchange swaps two names in one step.
+func Exchange(a, b string) error {
 	return os.NewSyscallError("renamex_np", unix.RenamexNp(a, b, unix.RENAME_SWAP))
 }

@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/internal/cli/localcluster"
+	"capline/internal/proto/ident"
 )
 
 // Binary builds capline for a test. The build cache makes all but the link free.
@@ -64,4 +66,18 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 		}
 	})
 	return cluster
+}
+
+// Leader returns the ledger that leads a group. It waits for one, since a busy machine moves leads at any time.
+func Leader(t testing.TB, cluster *localcluster.Cluster, group ident.Shard) *localcluster.Process {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		health := cluster.Health(t.Context())
+		if leader := cluster.Ledger(health.Leader(group)); leader != nil {
+			return leader
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("group %d has no leader: %q", group, health.Problems())
+		}
+	}
 }

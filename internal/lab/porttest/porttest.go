@@ -17,7 +17,7 @@ var (
 	// Stores is for blob stores.
 	Stores = Range{First: 10300, Blocks: 70}
 	// Clusters is for servers, which also use the ports one and two thousand above their own.
-	Clusters = Range{First: 4700, Blocks: 20}
+	Clusters = Range{First: 4700, Blocks: 70}
 )
 
 // Reserve returns the first of n free ports in a row, from block number from or a later one. n is less than ten.
@@ -36,6 +36,15 @@ func (r Range) Reserve(t testing.TB, from, n int) (first int) {
 	}
 	t.Fatalf("no block of ports is free between %d and %d", r.First, r.First+r.Blocks*blockPorts)
 	return 0
+}
+
+// Addrs reserves n ports, and returns their addresses.
+func (r Range) Addrs(t testing.TB, n int) []string {
+	addrs, first := make([]string, n), r.Reserve(t, 0, n)
+	for i := range addrs {
+		addrs[i] = Loopback(first + i)
+	}
+	return addrs
 }
 
 // areFree notices other programs, and a server that has outlived its test.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
@@ -28,7 +29,7 @@ func resultsNeverFlicker(s *site) {
 		readers.Go(func() { s.readThroughout(job, groups) })
 	}
 	s.await(jobs[0], func(status client.JobStatus) bool { return status.Accepted > 0 })
-	leader := s.Ledger(s.Health(s.ctx).Leader(layout.Directory))
+	leader := clustertest.Leader(s.t, s.Cluster, layout.Directory)
 	leader.Kill()
 	for _, job := range jobs {
 		s.await(job, archived)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"capline/client"
+	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pack"
@@ -81,7 +82,7 @@ func aJobIsDealtAsFarAsItIsUploaded(s *site) {
 		s.t.Errorf("a repeat took the job from %d groups to %d", status.Stored, again.Stored)
 	}
 
-	s.Ledger(s.Health(s.ctx).Leader(status.Shard)).Kill()
+	clustertest.Leader(s.t, s.Cluster, status.Shard).Kill()
 	if resumed := must(s.customer.Submit(s.ctx, job, input, nil)); resumed.Stored != gatedGroups || resumed.Manifest != status.Manifest {
 		s.t.Errorf("the same submit left %d groups stored", resumed.Stored)
 	}
@@ -104,7 +105,7 @@ func anUploadThatStaysBrokenOffEndsItsJob(s *site) {
 	recent, _ := s.breakOff()
 	s.backdate(stale, 8)
 	s.backdate(recent, 6)
-	s.Ledger(s.Health(s.ctx).Leader(layout.Directory)).Kill() // A new leader sweeps at once.
+	clustertest.Leader(s.t, s.Cluster, layout.Directory).Kill() // A new leader sweeps at once.
 	if status := s.await(stale, archived); status.State != client.Cancelled || !strings.Contains(status.Reason, "upload broke off") {
 		s.t.Errorf("the job is %s: %s", status.State, status.Reason)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 )
@@ -44,7 +45,7 @@ func onlyUploadsLongGivenUpAreRemoved(s *site) {
 	s.backdate(recent, 6)
 	s.backdate(submitted, 8)
 
-	s.Ledger(s.Health(s.ctx).Leader(layout.Directory)).Kill() // A new leader sweeps at once.
+	clustertest.Leader(s.t, s.Cluster, layout.Directory).Kill() // A new leader sweeps at once.
 	s.await(submitted, func(client.JobStatus) bool { return len(s.notesOf(stale))+len(s.notesOf(submitted)) == 0 })
 	for job, kept := range map[*client.Job]bool{stale: false, recent: true, submitted: true} {
 		if uploads, _ := s.blobsOf(job); (len(uploads) > 0) != kept {
