@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,9 +59,17 @@ func TestAClusterWorksOnAStoreThatKeepsVersionsAndWantsBareETags(t *testing.T) {
 	a.enforce(func(r *s3front.Rules) { r.BareETags = true })
 	a.restartLedgers()
 	a.addWorkers("owner", 4)
-	before := a.front.OldVersions()
+	const register = "capline/register/"
+	firstTerm := a.directoryTerm()
+	piecesBefore, othersBefore := a.front.OldVersions(register)
 	a.ok("submit", folderOf(t, documents(200)), "--cap", "100%", "--wait")
-	eventually(t, func() (bool, any) { return a.front.OldVersions() <= before+2, a.front.OldVersions() - before })
+	eventually(t, func() (bool, any) {
+		// Each leader of the directory starts by writing two of the register's blobs again, and a busy machine moves the lead.
+		pieces, others := a.front.OldVersions(register)
+		pieces, others = pieces-piecesBefore, others-othersBefore
+		leaders := int(a.directoryTerm()-firstTerm) + 1
+		return others <= 2 && pieces <= 2*leaders, fmt.Sprintf("%d old versions in the register under %d leaders, and %d others", pieces, leaders, others)
+	})
 }
 
 func TestTheStatusNamesAStoreThatCannotKeepMarks(t *testing.T) {

@@ -50,19 +50,21 @@ func (e *estate) awaitMetric(series string, want float64) {
 	})
 }
 
+func (p person) directoryTerm() uint64 {
+	p.t.Helper()
+	health := decode[layout.Health](p.t, p.wholeStatus("--json"))
+	leading, _ := health.Replica(health.Leader(layout.Directory), layout.Directory)
+	return leading.Term
+}
+
 // underOneLeader looks again if the directory's lead has moved meanwhile, as it does on a busy machine.
 // What a leader has heard from machines is not passed on to the next.
 func (p person) underOneLeader(look func()) {
 	p.t.Helper()
-	term := func() uint64 {
-		health := decode[layout.Health](p.t, p.wholeStatus("--json"))
-		leading, _ := health.Replica(health.Leader(layout.Directory), layout.Directory)
-		return leading.Term
-	}
 	eventually(p.t, func() (bool, any) {
-		before := term()
+		before := p.directoryTerm()
 		look()
-		return term() == before, "another leader"
+		return p.directoryTerm() == before, "another leader"
 	})
 }
 

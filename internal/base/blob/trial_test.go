@@ -43,7 +43,8 @@ func TestAStoreThatCannotKeepCellsIsRefusedByName(t *testing.T) {
 
 func TestSwapsLeaveNoVersionBehind(t *testing.T) {
 	front := startFront(t, s3front.Rules{ObjectLock: true})
-	if passesItsTrials(t, open(t, front.URL())); front.OldVersions() > 0 {
-		t.Errorf("%d versions are left", front.OldVersions())
+	passesItsTrials(t, open(t, front.URL()))
+	if left, _ := front.OldVersions(""); left > 0 {
+		t.Errorf("%d versions are left", left)
 	}
 }

@@ -29,11 +29,16 @@ func (s *Store) identify(w http.ResponseWriter, o object) {
 	}
 }
 
-// OldVersions counts the versions that have been replaced, and not deleted.
-func (s *Store) OldVersions() int {
+// OldVersions counts the versions that have been replaced, and not deleted: of the keys with a prefix, and of all others.
+func (s *Store) OldVersions(prefix string) (under, others int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.replaced)
+	for _, key := range s.replaced {
+		if strings.HasPrefix(key, prefix) {
+			under++
+		}
+	}
+	return under, len(s.replaced) - under
 }
 
 func (s *Store) path(o object) string { return filepath.Join(s.options.Dir, o.name) }
@@ -92,7 +97,7 @@ func (s *Store) commit(r *http.Request, key string, o object) error {
 		return errCondition
 	}
 	if s.objects[key], unwanted = o, old; exists && s.rules.Load().ObjectLock {
-		s.replaced[old.name] = true
+		s.replaced[old.name] = key
 	}
 	return nil
 }
