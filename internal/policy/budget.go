@@ -2,7 +2,6 @@ package policy
 
 import (
 	"sort"
-	"time"
 
 	"capline/internal/proto/ident"
 )
@@ -120,7 +119,7 @@ func (b *budget) weigh(stalled bool) {
 		return
 	}
 	b.weighedIn = f.counts
-	b.countAt = f.now + surveyEvery + surveyEvery*time.Duration(len(f.known))/ownersPerSurvey
+	b.countAt = f.now + f.passEvery()
 	if b.hopeless = b.isHopeless(certain); b.hopeless {
 		return
 	}

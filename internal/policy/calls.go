@@ -19,7 +19,8 @@ type call struct {
 	// Whoever ends it early sets until to zero.
 	placedAt, until Moment
 	// A lot judges an owner by one of its machines, which has this pace and drawback.
-	pace, drawback float32
+	pace     float32
+	drawback Moment
 	// answered is set once it is in a machine's turn. It then stands until that has applied.
 	answered bool
 }

@@ -1,10 +1,6 @@
 package policy
 
-import (
-	"time"
-
-	"capline/internal/proto/exchange"
-)
+import "time"
 
 // A dataWait keeps a job from dealing until most owners have its data, or the first to have it would draw all the
 // first cards, and check each other.
@@ -21,14 +17,9 @@ func newDataWait(j *liveJob, now Moment) dataWait {
 	return dataWait{lasts: !j.terms.Function.Data.IsZero() && drawn == 0, since: now}
 }
 
-// pause is how long to leave a machine that waits, or the count. It grows, so that a long download makes little work.
-func (w *dataWait) pause(now Moment) Moment {
-	return min(max((now-w.since)/farOff, beat), exchange.StillEvery)
-}
-
 // count reports whether the wait has just ended. Owners who never fetch the data only delay that, since each hour halves the share that is needed.
 func (w *dataWait) count(f *fleet, j *liveJob) (ended bool) {
-	if !w.lasts || f.now < w.countedAt+w.pause(f.now)/farOff {
+	if !w.lasts || f.now < w.countedAt+f.passEvery() {
 		return false
 	}
 	var expected int

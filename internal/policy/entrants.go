@@ -11,6 +11,10 @@ const (
 	tickets = 4096
 	// freePasses is how many of those whom a lot names may be passed over before the audit takes note.
 	freePasses = 3
+	// A combine is cut up until at most one in unableOneIn of the owners with room cannot afford it.
+	unableOneIn = 4
+	// One in spareOneIn of a lot's entrants is spare, since some tasks have several lots.
+	spareOneIn = 4
 )
 
 // entrants is who a job's lots are drawn among: the holders of tickets or, where those are too few, a list of the reachable owners.
@@ -26,17 +30,17 @@ type entrants struct {
 }
 
 // enough is how many must be able to take a task for none to have a better chance of it than of a chosen fresh card,
-// 2 × limit / groups, even if all who are named before it are passed over. A quarter of them are spare, since some tasks have several lots.
+// 2 × limit / groups, even if all who are named before it are passed over.
 func (n *entrants) enough(fanIn int) int {
 	terms := n.job.terms
 	names, readers := terms.Quorum()+freePasses, fanIn*terms.Quorum()
 	least := names * int(terms.Groups) / int(2*max(1, n.job.Limit()))
-	return min(least*farOff/(farOff-1)+readers, tickets/2)
+	return min(least*spareOneIn/(spareOneIn-1)+readers, tickets/2)
 }
 
 // names is how many a lot for so many cards names. Where few owners have room it passes over fewer, to keep to the same bound.
 func (n *entrants) names(cards int, withRoom int64) uint8 {
-	affording := withRoom - withRoom/farOff
+	affording := withRoom - withRoom/unableOneIn
 	return uint8(min(cards+freePasses, max(cards+1, int(affording*2*int64(n.job.Limit())/int64(n.job.terms.Groups)))))
 }
 
@@ -60,7 +64,7 @@ func (n *entrants) mostLackTickets() bool {
 // fewAfford reports whether a smaller combine would have many more entrants, where it needs them.
 func (n *entrants) fewAfford(fanIn int) bool {
 	withRoom := n.countListed(1)
-	return n.countListed(fanIn) < min(n.enough(fanIn), withRoom-withRoom/farOff)
+	return n.countListed(fanIn) < min(n.enough(fanIn), withRoom-withRoom/unableOneIn)
 }
 
 func (n *entrants) countListed(room int) int {

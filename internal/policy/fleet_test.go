@@ -59,8 +59,10 @@ type fleet struct {
 	// changed is called for each task that a command has changed.
 	changed func(kernel.Held)
 	// replica, if set, applies every entry too.
-	replica  *kernel.Kernel
-	requests int
+	replica *kernel.Kernel
+	// eachStep, if set, is called before the machines work.
+	eachStep             func()
+	requests, handedBack int
 
 	steps  kernel.Entry
 	flying kernel.Entry
@@ -283,7 +285,9 @@ func (f *fleet) readersOf(j *kernel.Job, group uint32) (readers int) {
 }
 
 func (f *fleet) tick() {
-	f.now += f.step
+	if f.now += f.step; f.eachStep != nil {
+		f.eachStep()
+	}
 	if f.now%(500*time.Millisecond) == 0 && f.k.Version() == f.version {
 		f.tell(feed.Update{}, len(f.presence))
 	}
@@ -445,6 +449,8 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	}
 	if !a.OnlyBid {
 		f.requests++
+	} else if a.HandedBack {
+		f.handedBack++
 	}
 	m.leftIdle = len(reply.Grants) < int(a.Request.Idle)
 	switch a.Dry {

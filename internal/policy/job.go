@@ -15,9 +15,10 @@ type liveJob struct {
 	order job.Order
 	terms *job.Terms
 	// memoryMiB is what a machine needs for the function and a group of the usual size.
-	memoryMiB uint64
-	dataID    spec.DataID
-	note      job.Note
+	memoryMiB    uint64
+	dataID       spec.DataID
+	note         job.Note
+	notedSamples int
 	// commands go into the next entry.
 	commands *kernel.Commands
 	// refusedUntil is set whenever a placer says that it cannot read the job, and flowingUntil whenever a result shows that one can.
@@ -35,11 +36,10 @@ func newLiveJob(view kernel.JobView, commands *kernel.Commands) *liveJob {
 
 func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
 
-// noteLongTask leaves the job's times for the next leader, whenever they have moved by a quarter and by more than is worth acting on.
+// noteLongTask leaves the job's times for the next leader, whenever they rest on twice as many tasks.
 func (j *liveJob) noteLongTask() {
-	noted := time.Duration(j.note.LongTaskMs) * time.Millisecond
-	if j.timed() && (noted == 0 || (j.long-noted).Abs() > max(noted/farOff, beat)) {
-		j.note.LongTaskMs = j.long.Milliseconds() + 1
+	if j.timed() && j.groupTime.Samples >= 2*j.notedSamples {
+		j.note.LongTaskMs, j.notedSamples = j.long.Milliseconds()+1, j.groupTime.Samples
 		j.saveNote()
 	}
 }

@@ -280,7 +280,9 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 					}
 					j := f.submit(asked)
 					s := f.held(j, job.HoldOwners, 6*time.Minute)
-					if s.Limit != asked.FirstLimit() || !strings.Contains(s.Reason, fmt.Sprint(idlers, " others keep failing, take no work")) {
+					// The few who work and have room for a combine whose lot has not named them look like the idle ones.
+					progress, _ := f.p.Progress(j.View())
+					if extra := progress.Shortage.Unfit - idlers; s.Limit != asked.FirstLimit() || extra < 0 || extra > 5 || !strings.Contains(s.Reason, "take no work") {
 						t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
 					}
 					if word {

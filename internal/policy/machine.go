@@ -28,9 +28,9 @@ type machine struct {
 	pace float32
 
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
-	heardAt, reportedAt     Moment
-	gone, inFlight, inSight bool
-	held                    []holding
+	heardAt, reportedAt Moment
+	gone, inFlight      bool
+	held                []holding
 
 	// prompt is set if it was last told to report each result at once.
 	prompt bool
@@ -55,8 +55,8 @@ type holding struct {
 	reported     bool
 	// neglected is set while the machine says that it has no work left.
 	neglected bool
-	// copies is its task's count when it was dealt.
-	copies uint8
+	// copied is set if another machine was late with its task.
+	copied bool
 	stage  stage
 }
 
@@ -120,19 +120,26 @@ func (m *machine) find(j *liveJob, task ident.Task) *holding {
 	return nil
 }
 
-// doubtful counts the tasks that a machine should have reported on by now, or that another was late with.
-func (m *machine) doubtful() (n int) {
+// count is how many of the tasks that a machine has yet to report on pass a test.
+func (m *machine) count(test func(*holding) bool) (n int) {
 	for i := range m.held {
-		if h := &m.held[i]; (h.stage != onTime || h.copies > 0) && !h.reported && !h.job.over {
+		if h := &m.held[i]; !h.reported && !h.job.over && test(h) {
 			n++
 		}
 	}
 	return n
 }
 
+func (m *machine) holds(j *liveJob) int { return m.count(func(h *holding) bool { return h.job == j }) }
+
+// doubtful counts the tasks that a machine should have reported on by now, or that another was late with.
+func (m *machine) doubtful() int {
+	return m.count(func(h *holding) bool { return h.stage != onTime || h.copied })
+}
+
 // hasDisowned reports whether a machine says that it has no work, though a task of its is late. Its cores, a mere claim, would hide that.
 func (m *machine) hasDisowned() bool {
-	return slices.ContainsFunc(m.held, func(h holding) bool { return h.neglected && h.stage != onTime && !h.job.over })
+	return m.count(func(h *holding) bool { return h.neglected && h.stage != onTime }) > 0
 }
 
 // load returns how many tasks a machine holds and has not reported on, and their core time.

@@ -141,7 +141,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 				return false
 			})
 		}
-		h := p.hold(a.Machine, m, r, held.Task)
+		h := p.hold(m, r, held.Task)
 		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(tasks, work), firstRelayAt
 		if tasks, work = tasks+1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)

@@ -33,6 +33,11 @@ func (c *census) hear(update *feed.Update) {
 	}
 }
 
+// passEvery is how often a rule may go over all owners.
+func (c *census) passEvery() Moment {
+	return surveyEvery + surveyEvery*Moment(len(c.known))/ownersPerSurvey
+}
+
 func (c *census) isStale() bool { return c.stale || c.version != c.kernel.Version() }
 
 func (c *census) recount() {

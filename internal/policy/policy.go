@@ -58,17 +58,16 @@ func New(k kernel.View, random *rand.Rand) *Policy {
 		enrollment, holdings := k.Holdings(id)
 		for _, held := range holdings {
 			if r := p.numbered[held.Job]; r != nil {
-				p.hold(id, p.fleet.meet(id, enrollment), r, held.Task).queuedFor = aheadTime // its cores are not known yet
+				p.hold(p.fleet.meet(id, enrollment), r, held.Task).queuedFor = aheadTime // its cores are not known yet
 			}
 		}
 	}
 	return p
 }
 
-func (p *Policy) hold(id ident.Machine, m *machine, r *run, task ident.Task) *holding {
-	m.held = append(m.held, holding{job: r.liveJob, task: task, dealtAt: p.fleet.now, copies: r.tasks.state(task).copies})
+func (p *Policy) hold(m *machine, r *run, task ident.Task) *holding {
+	m.held = append(m.held, holding{job: r.liveJob, task: task, dealtAt: p.fleet.now, copied: r.tasks.state(task).copies > 0})
 	r.tasks.await(task)
-	p.watch.keepEyeOn(id, m)
 	return &m.held[len(m.held)-1]
 }
 

@@ -36,7 +36,8 @@ func (s *stall) check(quiet bool) {
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
 	nobodyMay := quiet && s.lacksTakers()
-	if s.stands = false; !nobodyMay && !(quiet && j.awaited == 0) {
+	idle := nobodyMay || quiet && j.awaited == 0
+	if s.stands = false; !idle {
 		return
 	}
 	s.idleFor += elapsed
@@ -57,14 +58,15 @@ func (s *stall) hasFreshToGive() bool { return s.job.Cards() > 0 && len(s.retrie
 // lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like it.
 func (s *stall) lacksTakers() bool {
 	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.mayBeAnswered() &&
-		!(s.hasFreshToGive() && slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
+		(!s.hasFreshToGive() || !slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
 }
 
 // headroom is that of the owners whom a stalled job can count on, which leaves out any who could take some of its work now.
 func (s *stall) headroom() headroom {
 	return s.budget.headroomOf(s.fleet.reachable, func(e ident.Enrollment) bool {
 		mayWin := func(l *lot) bool { return l.stage == calling && s.couldTake(e, l.task) }
-		return s.isUseful(e) && !(s.hasRoom(e) && (s.window.allowance(e) > 0 && s.window.hasCardFor(e) || slices.ContainsFunc(s.lots.all, mayWin)))
+		could := s.window.allowance(e) > 0 && s.window.hasCardFor(e) || s.hasRoom(e) && slices.ContainsFunc(s.lots.all, mayWin)
+		return s.isUseful(e) && !could
 	})
 }
 

@@ -270,3 +270,27 @@ func TestALeaderWhoComesAtAJobsEndKnowsWhatIsLate(t *testing.T) {
 	f.failOver()
 	f.finish(j, time.Minute)
 }
+
+// Combines come to wait behind the long tasks, when owners have too little room left for a copy that is not cut up.
+func TestAFewVeryLongTasksCostATightFleetFewReads(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		f := newFleet(t, seed)
+		f.step, f.batches = 50*time.Millisecond, true
+		j := unlikeFleets["rare-long-tasks"](f)[0]
+		if f.finish(j, 400*time.Second); f.readsPerGroup(j) > 6.02 {
+			t.Errorf("seed %d: %.3f reads a group", seed, f.readsPerGroup(j))
+		}
+	}
+}
+
+func TestASmallJobGetsItsShareOfAFleetWhoseCoresAreNeverIdle(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step, f.batches = 50*time.Millisecond, true
+	f.takes(100*time.Millisecond, 400*time.Millisecond)
+	f.enroll(2000, 1)
+	f.submit(terms(400_000, 2000))
+	f.runFor(8 * time.Second)
+	f.finish(f.submit(terms(1000, 10)), 10*time.Second)
+}

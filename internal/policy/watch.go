@@ -10,60 +10,44 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// A watch finds the attempts that are late or lost. It looks at each machine that holds work once a beat, so idle ones cost nothing.
+// A watch finds the attempts that are late or lost. It goes round the machines once a beat, in the order in which they lie in memory.
 type watch struct {
 	fleet *fleet
 	board *switchboard
-	// due has each such machine once, in the order in which they are next looked at.
-	due []watched
-	// warmSum takes what warm reads, which would otherwise not be read.
-	warmSum Moment
+	// next is the machine to look at next. owed is the time that has passed for all machines together, less a beat for each look.
+	next           int
+	owed, lookedAt Moment
 	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
 	// since the word of the placer that is worst off waits in the same queue as their letters.
 	crowdedUntil Moment
 }
 
-type watched struct {
-	machine ident.Machine
-	at      Moment
-}
-
-func (w *watch) keepEyeOn(id ident.Machine, m *machine) {
-	if !m.inSight {
-		m.inSight, w.due = true, append(w.due, watched{id, w.fleet.now + beat})
+func (w *watch) lookAround(runs map[uint32]*run) {
+	f := w.fleet
+	w.owed, w.lookedAt = w.owed+min(f.now-w.lookedAt, beat)*Moment(len(f.machines)), f.now
+	for ; w.owed >= beat; w.owed, w.next = w.owed-beat, (w.next+1)%len(f.machines) {
+		if m := &f.machines[w.next]; len(m.held) > 0 {
+			w.lookAt(ident.Machine(w.next), m, runs)
+		}
 	}
 }
 
-func (w *watch) lookAround(runs map[uint32]*run) {
-	const warmAtOnce = 32
+func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	f := w.fleet
-	for looked := 0; len(w.due) > 0 && w.due[0].at <= f.now; looked, w.due = looked+1, w.due[1:] {
-		if looked%warmAtOnce == 0 {
-			w.warm(w.due[:min(len(w.due), warmAtOnce)])
-		}
-		id := w.due[0].machine
-		m := &f.machines[id]
-		m.inSight = false
-		_, barred := f.kernel.Seq(id)
-		dead := barred || f.kernel.Barred(m.enrollment) || f.now-m.heardAt > LostAfter
-		for i := range m.held {
-			h := &m.held[i]
-			if h.job.over || h.stage == writtenOff {
-				continue
-			}
-			w.keepEyeOn(id, m)
-			switch late := w.lateness(m, h); {
-			case h.reported:
-			case dead:
-				w.giveUpOn(runs[h.job.Number()], h)
-			case w.isKeptTooLong(m, h):
-				m.score.fault(f.now)
-				w.giveUpOn(runs[h.job.Number()], h)
-			case late > 0 && h.job.Verdict(h.task).NeedsWork():
-				w.relieve(runs[h.job.Number()], m, h, late >= farOff && !w.isExcused(h))
-			default:
-				h.moveTo(onTime)
-			}
+	_, barred := f.kernel.Seq(id)
+	dead := barred || f.kernel.Barred(m.enrollment) || f.now-m.heardAt > LostAfter
+	for i := range m.held {
+		switch h := &m.held[i]; {
+		case h.job.over || h.stage == writtenOff || h.reported:
+		case dead:
+			w.giveUpOn(runs[h.job.Number()], h)
+		case w.isKeptTooLong(m, h):
+			m.score.fault(f.now)
+			w.giveUpOn(runs[h.job.Number()], h)
+		case w.lateness(m, h) > 0 && h.job.Verdict(h.task).NeedsWork():
+			w.relieve(runs[h.job.Number()], m, h)
+		default:
+			h.moveTo(onTime)
 		}
 	}
 }
@@ -90,12 +74,16 @@ func (w *watch) isExcused(h *holding) bool {
 	return w.fleet.now < w.crowdedUntil && (!h.neglected || h.inputDelay > slack)
 }
 
-// lateness is how many times over an attempt has had the time that it may take. One that is abandoned is far off at once.
+// isAway reports whether an attempt's machine is silent, or says that it has no work. It may say so before the task has reached it.
+func (w *watch) isAway(m *machine, h *holding) bool {
+	return w.fleet.isSilent(m) || h.neglected && w.fleet.now-h.dealtAt-h.inputDelay > beat
+}
+
+// lateness is how many times over an attempt has had the time that it may take. One whose machine is away is far off at once.
 // The job's times count only once most attempts have come back, since the quickest come back first.
 func (w *watch) lateness(m *machine, h *holding) int {
-	j, age := h.job, w.fleet.now-h.dealtAt-h.inputDelay
-	// A machine may say that it has no work before the task has reached it.
-	if w.fleet.isSilent(m) || h.neglected && age > beat {
+	j, age := h.job, w.fleet.now-h.dealtAt-h.inputDelay-h.queuedFor
+	if w.isAway(m, h) {
 		return farOff
 	}
 	long, known := j.knownLongTask()
@@ -109,23 +97,23 @@ func (w *watch) lateness(m *machine, h *holding) int {
 		_, work := m.load()
 		age -= min(exchange.ResultsWait, w.fleet.now-m.reportedAt, max(0, work-j.usualTask(m.pace))) // or for the machine's other tasks
 	}
-	// After a round of copies the cause is likely the task.
-	for range int(h.copies) / j.terms.Quorum() {
-		allowed = min(allowed*farOff, never/farOff)
-	}
-	return int((age - h.queuedFor) / allowed)
+	return int(age / allowed)
 }
 
 // relieve acts on a late attempt only once its job has little else to do. If its machine is away it goes first to another of its owner's,
 // which is free, and otherwise it is copied, which spends budget for good.
-func (w *watch) relieve(r *run, m *machine, h *holding, farOverdue bool) {
-	// A slow combine holds nothing up while groups are still running.
-	holdsUp := r.freshFor <= slack && (!h.task.IsCombine() || r.unfinishedGroups() <= r.late)
+func (w *watch) relieve(r *run, m *machine, h *holding) {
+	late, away, task := w.lateness(m, h), w.isAway(m, h), r.tasks.state(h.task)
+	// With each copy the cause is more likely the task. And a slow combine holds nothing up until the groups are done.
+	for i := uint8(0); i < task.copies && !away; i++ {
+		late /= farOff
+	}
+	abandoned, needed := late >= farOff && !w.isExcused(h), away || !h.task.IsCombine() || r.unfinishedGroups() <= len(r.retries.parked)
 	switch h.moveTo(overdue); {
-	case !r.ending() || !farOverdue && !holdsUp || w.fleet.now < h.relayedUntil:
-	case farOverdue && w.relay(r, m, h):
-	case w.payForCopy(r, m, h, farOverdue):
-		r.tasks.state(h.task).copies++
+	case !r.ending() || late == 0 || !abandoned && r.freshFor > slack || w.fleet.now < h.relayedUntil:
+	case abandoned && away && w.relay(r, m, h):
+	case needed && w.payForCopy(r, m, h, abandoned):
+		task.copies++
 		w.giveUpOn(r, h)
 	}
 }
@@ -136,7 +124,7 @@ func (w *watch) relay(r *run, m *machine, h *holding) bool {
 	f := w.fleet
 	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
 	hadItsTime := h.firstRelayAt != 0 && f.now-h.firstRelayAt > r.long+slack
-	if !h.neglected && !f.isSilent(m) || h.relayedUntil != 0 || hadItsTime || !f.anyMachine(m.enrollment, sibling) {
+	if h.relayedUntil != 0 || hadItsTime || !f.anyMachine(m.enrollment, sibling) {
 		return false
 	}
 	h.relayedUntil = f.now + slack
@@ -145,11 +133,11 @@ func (w *watch) relay(r *run, m *machine, h *holding) bool {
 }
 
 // payForCopy takes a copy out of the budget for its kind of evidence, if that has one.
-func (w *watch) payForCopy(r *run, m *machine, h *holding, farOverdue bool) bool {
+func (w *watch) payForCopy(r *run, m *machine, h *holding, abandoned bool) bool {
 	switch {
 	case r.budget.spare <= 0 || !r.retries.canSpareReader(h.task):
 		return false
-	case !farOverdue:
+	case !abandoned:
 		return r.budget.copyAgainst(&r.budget.overdueCopies, h.task)
 	case m.gone || h.neglected: // these are no guess from a delay
 		return r.budget.spend(h.task)
@@ -158,19 +146,4 @@ func (w *watch) payForCopy(r *run, m *machine, h *holding, farOverdue bool) bool
 		return true
 	}
 	return false
-}
-
-// warm reads some machines and what they hold in tight loops, in which the misses in the processor's cache overlap.
-func (w *watch) warm(some []watched) {
-	for _, next := range some {
-		seq, _ := w.fleet.kernel.Seq(next.machine)
-		m := &w.fleet.machines[next.machine]
-		w.warmSum += Moment(seq) + m.heardAt + Moment(len(m.held))
-	}
-	for _, next := range some {
-		held := w.fleet.machines[next.machine].held
-		for i := range held {
-			w.warmSum += held[i].dealtAt
-		}
-	}
 }

@@ -12,7 +12,7 @@ const (
 	leastWindow = 2048
 	// Where groups are large it is narrower, so as to fit in windowBytes of cache, down to narrowestWindow or one card for each owner.
 	narrowestWindow, windowBytes = 256, 32 << 20
-	// An owner that waits for its allowance gets leastBurst cards at once, if the window lets it save so many.
+	// A request is worth leastBurst cards. An owner that waits for its allowance gets so many at once, if the window lets it save them.
 	leastBurst = 4
 )
 
