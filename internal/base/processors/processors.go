@@ -9,6 +9,8 @@ import (
 	"os"
 	"runtime"
 	"time"
+
+	"capline/internal/base/sleep"
 )
 
 const (
@@ -25,17 +27,20 @@ func Fit(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
-	most, then := runtime.GOMAXPROCS(0), time.Now()
-	before, measurable := CPUTime()
-	for tick, g := time.Tick(sampleEvery), (governor{most: most, count: most}); measurable; {
-		select {
-		case <-ctx.Done():
+	if _, measurable := CPUTime(); measurable {
+		fit(ctx, runtime.GOMAXPROCS(0), func() time.Duration { used, _ := CPUTime(); return used }, func(n int) { runtime.GOMAXPROCS(n) })
+	}
+}
+
+// fit begins each sample once the last change is made. A change stops the world, which is slow in a starved process,
+// and a sample that it had cut short or been charged to would show many cores in use.
+func fit(ctx context.Context, most int, used func() time.Duration, set func(int)) {
+	for g := (governor{most: most, count: most}); ; {
+		then, before := time.Now(), used()
+		if !sleep.For(ctx, sampleEvery) {
 			return
-		case <-tick:
 		}
-		used, _ := CPUTime()
-		runtime.GOMAXPROCS(g.sample(float64(used-before) / float64(time.Since(then))))
-		before, then = used, time.Now()
+		set(g.sample(float64(used()-before) / float64(time.Since(then))))
 	}
 }
 

@@ -1,6 +1,11 @@
 package processors
 
-import "testing"
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestProcessorsSettleAtEnoughForAnySteadyLoadAndNoLongerChange(t *testing.T) {
 	for _, start := range []int{1, 32} {
@@ -21,4 +26,21 @@ func TestProcessorsSettleAtEnoughForAnySteadyLoadAndNoLongerChange(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestAStarvedProcessRunsOnOneProcessorThoughChangesAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		began, count, changes := time.Now(), 8, 0
+		fit(ctx, count, func() time.Duration { return time.Since(began) / 20 }, func(n int) {
+			if n != count {
+				count, changes = n, changes+1
+				time.Sleep(5 * sampleEvery)
+			}
+		})
+		if count != 1 || changes > 4 {
+			t.Errorf("a twentieth of a core has %d processors after %d changes", count, changes)
+		}
+	})
 }
