@@ -77,7 +77,7 @@ func (s *scanner) scan(ctx context.Context) error {
 		}
 	}
 	if len(s.problems) == 0 {
-		if err := s.checkUnnamedFamilies(); err != nil {
+		if err := s.checkUnnamedFamilies(rows); err != nil {
 			return err
 		}
 		s.followParents(rows)
