@@ -77,7 +77,7 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 	var loops []func(context.Context)
 	if id == layout.Directory {
 		state := directory.New()
-		g, err := replica.Open(n.host, replica.GroupID(id), state, seeds)
+		g, err := replica.Open(n.host, replica.GroupID(id), migrate.Directory{State: state}, seeds)
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			return Label{}, err
 		}
 	}
-	found, err := furthest(survivors, layout.Directory, directory.New, func(s *directory.State) []uint64 { return []uint64{s.Version()} })
+	found, err := furthest(survivors, layout.Directory, migrate.NewDirectory, func(s migrate.Directory) []uint64 { return []uint64{s.Version()} })
 	if err != nil {
 		return Label{}, err
 	}
@@ -37,7 +37,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			return f.save(group, found.Snapshot())
 		}
 		state, err := furthest(survivors, group, newShardCopy, func(s shardCopy) []uint64 {
-			if s.Convert(); s.aheadOf(found) {
+			if s.Convert(); s.aheadOf(found.State) {
 				return []uint64{0} // behind any other
 			}
 			return s.progress()
@@ -45,7 +45,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		if err != nil {
 			return err
 		}
-		if state.aheadOf(found) {
+		if state.aheadOf(found.State) {
 			state, leftOut = newShardCopy(), append(leftOut, group)
 			state.Convert()
 		}

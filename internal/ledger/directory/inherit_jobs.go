@@ -61,7 +61,7 @@ func (s *State) supersedes(archive *Archive, j *Job) bool {
 	if j.Archive != nil {
 		return archive.work() > j.Archive.work()
 	}
-	return archive.work() > j.Copied || archive.work() == j.Copied && s.Life > 0 // an earlier release's command must replay as it ran
+	return archive.work() >= j.Copied
 }
 
 // readerOf spreads the reading of archives that no shard of this incarnation wrote.

@@ -58,7 +58,8 @@ func TestARestoreKeepsTheLatestCopyOfAJobOrItsDeletionInAnyOrder(t *testing.T) {
 		place Place
 		key   string
 	}{
-		"one that another restore cut short": {[]Fact{archived(copied - 1), archived(copied)}, Live, ""},
+		"one that another restore cut short": {[]Fact{archived(copied - 1)}, Live, ""},
+		"one that ties with the copy":        {[]Fact{archived(copied - 1), archived(copied)}, Archived, "50"},
 		"the later of two":                   {[]Fact{archived(60), archived(70)}, Archived, "70"},
 		"an earlier release's":               {[]Fact{archived(0), archived(70)}, Archived, "0"},
 		"one that could not be read":         {[]Fact{afterLostMerge}, Live, ""},

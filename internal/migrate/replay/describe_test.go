@@ -141,9 +141,9 @@ func (m kernelMachine) summary() (text string) {
 	return text
 }
 
-type directoryMachine struct{ *directory.State }
+type directoryMachine struct{ migrate.Directory }
 
-func newDirectory() directoryMachine { return directoryMachine{directory.New()} }
+func newDirectory() directoryMachine { return directoryMachine{migrate.NewDirectory()} }
 
 func (d directoryMachine) apply(entry []byte) (text string) {
 	for _, o := range d.Apply(entry, true) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/migrate"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
@@ -15,7 +16,7 @@ import (
 func founded(t *testing.T) directoryMachine {
 	l, err := layout.New([]string{"a:1", "b:1", "c:1"}, 3)
 	must(t, err)
-	return directoryMachine{directory.Found(l, ident.Hash{200}, ident.Hash{201})}
+	return directoryMachine{migrate.Directory{State: directory.Found(l, ident.Hash{200}, ident.Hash{201})}}
 }
 
 // directoryLog draws from few names and numbers, so that commands collide and many are refused.
