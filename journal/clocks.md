@@ -28,7 +28,13 @@ Giving way is the same mechanism as for a slow ledger, with a second cause.
 
 ## Tested
 In the simulator one ledger's clock is 2 or 30 days off. With the sweep put back on the leader's own clock, seed 37 lost an upload.
-Real processes were tried once, with Go's `time.Now` patched by `-overlay`. A ledger that restarted 30 or 2 days ahead, or 2 behind, led nothing
+
+`TestOneLedgerWithAWrongClock` sets a real ledger's clock while it runs. It builds the program with `time.Now` patched by `-overlay`, so TLS sees the wrong date too,
+and servers need no switch. That build takes about 50 s on four cores, and is then cached. Setting only the ledger's own `Wall` would miss whatever reads the date elsewhere.
+Freezing the leader while its clock was set showed nothing on `59ac79b`: it could not reconnect, so it never led. The test stops the leader, and lets it hand over.
+Today's leader passes over a ledger with a wrong clock, so it is the simulator that makes one sweep.
+
+Restarts were tried once. A ledger that restarted 30 or 2 days ahead, or 2 behind, led nothing
 and was named, while a job ran and an upload was kept. One that is behind gets its placers back within 10 s, when it renews its certificate.
 
 ## What is left
