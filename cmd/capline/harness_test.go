@@ -40,6 +40,8 @@ type person struct {
 	home string
 	// program is another capline than today's, if it is set.
 	program string
+	// env has further variables for their commands.
+	env []string
 }
 
 func newPerson(t *testing.T) person { return person{t: t, home: t.TempDir()} }
@@ -61,6 +63,7 @@ func (p person) newCustomer(name string, flags ...string) person {
 func (p person) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, cmp.Or(p.program, os.Args[0]), args...)
 	cmd.Env = append(os.Environ(), asCapline+"=1", "CAPLINE_HOME="+p.home, "CAPLINE_TOKEN=", "CAPLINE_INVITATION=", "GOMAXPROCS=4")
+	cmd.Env = append(cmd.Env, p.env...)
 	return cmd
 }
 

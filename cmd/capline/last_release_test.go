@@ -31,6 +31,10 @@ func TestWithTheLastRelease(t *testing.T) {
 			claim(operator.foundEstate())
 		})
 	}
+	t.Run("TheChangelogsWayBackWorksOnABucket", func(t *testing.T) {
+		t.Parallel()
+		theWayBackWorksOnABucket(t, old)
+	})
 }
 
 func archived(s jobStatus) bool { return s.Archived }

@@ -27,16 +27,25 @@ type amazon struct {
 	rules    s3front.Rules
 }
 
-func newAmazon(t *testing.T) *amazon {
-	dir := t.TempDir()
-	front, err := s3front.Start(s3front.Options{Dir: filepath.Join(dir, "objects"), Counted: func(string) bool { return false }})
+// newBucket returns one that has no keys and no cluster yet.
+func newBucket(t *testing.T) *amazon {
+	front, err := s3front.Start(s3front.Options{Dir: filepath.Join(t.TempDir(), "objects"), Counted: func(string) bool { return false }})
 	must(t, err)
 	t.Cleanup(front.Close)
-	a := &amazon{person: newPerson(t), front: front, location: strings.Replace(front.URL(), "?", "/capline?", 1)}
+	return &amazon{person: newPerson(t), front: front, location: strings.Replace(front.URL(), "?", "/capline?", 1)}
+}
+
+func (a *amazon) credentialsOf(role string) []string {
+	return []string{"AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_SHARED_CREDENTIALS_FILE=" + filepath.Join(a.home, role)}
+}
+
+func newAmazon(t *testing.T) *amazon {
+	a := newBucket(t)
 	a.issueKeys("1")
-	a.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Dir: dir, Blobs: a.location, Env: func(name string) []string {
+	var err error
+	a.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Dir: t.TempDir(), Blobs: a.location, Env: func(name string) []string {
 		role, _, _ := strings.Cut(name, "-")
-		return []string{asCapline + "=1", "GOMAXPROCS=4", "AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_SHARED_CREDENTIALS_FILE=" + filepath.Join(a.home, role)}
+		return append(a.credentialsOf(role), asCapline+"=1", "GOMAXPROCS=4")
 	}})
 	must(t, err)
 	t.Cleanup(a.cluster.Stop)
@@ -49,6 +58,11 @@ func newAmazon(t *testing.T) *amazon {
 func (a *amazon) issueKeys(number string) {
 	page, err := os.ReadFile("../../docs/blob-stores.md")
 	must(a.t, err)
+	a.issueKeysAfter(page, number)
+}
+
+// issueKeysAfter gives the keys the policies in some release's page on blob stores.
+func (a *amazon) issueKeysAfter(page []byte, number string) {
 	accounts := map[string]s3front.Account{}
 	for key := range a.rules.Accounts {
 		accounts[key] = s3front.Account{Expired: true}
