@@ -28,7 +28,7 @@ Each rule had to leave alone a good file that resembles the bad one.
 | a quote swallows rows | an email with a table in it | every line must read as a row, in most of the fields that have line breaks |
 | a row is a header | a chat export with the cells `id` (a language) and `text` (a type) | a digit in its ID |
 | parents go by another column | families numbered 1, 2, 3 beside a row number | the column is unique, and bare numbers count only for parents and BegAttach |
-| a column with an unknown name holds families | duplicates, row numbers, dates, types and volumes | most runs of one value name their first row or the one above; or they are short, and have codes that never come back |
+| a column with an unknown name holds families | duplicates, row numbers, sizes, dates, types and volumes | its identifiers tie documents into small sets, and its name does not say that it holds something else |
 | a file is a list | one message with its recipients; an article's paragraphs | the items are most of its bytes, and have prose and structure |
 
 **Wrong guesses.** The quote rule first looked only at the lines after the break. Re-saving a sample with its columns in another order
@@ -41,9 +41,13 @@ it applies only to files that are not UTF-8.
 Of 148 re-saved variants of three samples, that was the one new refusal, and none was misread. Of four folders of 4,800 ordinary files, three
 files were newly refused: two JSON lists of people and a WADL description.
 
-A family column with an unknown name was at first missed. Refusing any column that holds other rows' IDs would refuse every export with "Duplicate Of" or "In-Reply-To",
-so the rule asks for what those lack: attachments stand right under their parent. A thread's ID or its replies are refused too if the export is sorted by thread, which costs a flag.
-Two kinds are still missed, and every run says "no families": families that are scattered through the file, and those under bare numbers that are no document's.
+A family column with an unknown name was at first missed. The first rule asked that attachments stand right under their parent, which spared "Duplicate Of" and "In-Reply-To".
+It missed every export that was sorted by date, and bare numbers. Without the order, no values tell families from threads, duplicates or users. So names now excuse a column, and
+values accuse it: a name that the list lacks costs a flag, where a gap in the list of families' names split them in silence.
+
+The first 2,000 rows of a million shuffled ones hold about four pairs from families of three. A sample of 40 times the root of the rows holds 1,600 at any size, and the IDs pick it, so that sorting changes nothing.
+It added about 0.7 s to the 4.9 s of `try` on a million rows with three unused columns, on four cores. All 123 re-saved variants of two ordinary samples were read as before.
+Bare numbers with a long tail, or few ties, pass for sizes, and [the manual](../docs/inputs.md#a-family-column-with-an-unknown-name) says so. Evenly spread measures under an unknown name are refused.
 
 `--family-key` is a flag of its own because `--id-column BegBates` would mend the families and change the IDs that the overlay is loaded by.
 

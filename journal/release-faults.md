@@ -2,9 +2,10 @@
 
 A test that passes today shows little unless the release fails it. So the tests that drive only the command were also run with that release's program in place of today's.
 
-In the last column, **yes** means that it failed on the fault itself, and *earlier* that it failed before reaching the fault, for want of a command or message.
+In the last column, **yes** means that it failed on the fault itself.
 **Ported** means that the test was copied into that release's source, changed only where it names what the release lacks, and failed there on the fault itself.
-A dash means that it was not run, because it rests on code that the release lacks. Tests are in `cmd/capline` unless a package is named, and `Test` is left off their names.
+**Cut down** means that the whole test stops earlier there, for want of a command or message. So its steps up to the fault were made a test of their own, which failed on that release and passed on today's. Those copies are not kept.
+Tests are in `cmd/capline` unless a package is named, and `Test` is left off their names.
 
 ## The cap, results and secrets
 
@@ -16,14 +17,14 @@ A dash means that it was not run, because it rests on code that the release lack
 | false memory or speed chooses the checker | `policy`: `TwoOwnersCannotChooseTheirCheckerByLyingAboutMemory`, `FalseSpeedAtMostDoublesAnOwnersShareOfLots` | **ported**: 59 of 60 forgeries, and 3.4 times its share |
 | one owner parks tasks; a worker under `ulimit -v` says nothing | `policy`: `OneOwnerWhoGivesEverythingBackHoldsNoJob`; `sandbox`: `AMachineWithFewAddressesSaysSoBeforeAnyModule`; `AWorkerWithFewAddressesSaysThatItIsUnableAndIsDealtNoModule` | **ported**, the first and the last |
 | a forged summary | `client`: `AGroupsForgedSummaryIsNeverShown` | **ported** |
-| a policy refunds, skips a merge or changes the cap | `kernel`: `AHostilePolicyBreaksNoPromiseAndPassesTheAudit`, `ThePolicyCanReachNothingThatWritesToTheKernel` | - |
-| a headline gives one run's exposure; a deleted rerun hides an overrun | `EveryRunShowsTheExposureOverAllRunsEvenOnceTheLastIsDeleted` | **yes** for the first, *earlier* for the second |
+| a policy refunds, skips a merge or changes the cap | `kernel`: `AHostilePolicyBreaksNoPromiseAndPassesTheAudit`, `Scripts/news`, `ThePolicyCanReachNothingThatWritesToTheKernel` | **ported**, the last. The others need today's kernel, so the three probes ran there, with assertions: 10 groups under a cap of 2, a lie accepted from two owners whose merge was skipped, and 9 groups once the cap was overwritten |
+| a headline gives one run's exposure; a deleted rerun hides an overrun | `EveryRunShowsTheExposureOverAllRunsEvenOnceTheLastIsDeleted` | **yes** for the first. **Cut down** for the second: an owner had 110 groups under a cap of 100, and after the deletion no job listed an overrun |
 | overwritten packs spend the budget | `DamagedInputStopsItsJobByNameUntilItIsPutBack` | **yes** |
-| placers can replace blobs | `TryStoreNamesWhatAStoreOrItsCredentialsLack` | *earlier* |
+| placers can replace blobs | `TheDocumentedPoliciesRunAClusterAndKeepPlacersToJobs`, `TryStoreNamesWhatAStoreOrItsCredentialsLack` | **cut down**, the first: under that release's policy a placer replaced a pack, a manifest and a slot |
 | a deletion leaves packs, or a key | `control`: `Cluster/AJobDeletedDuringItsUploadLeavesNoPack`; `ledger`: `ARestoreKeepsDeletionsAndQuotasAndDestroysTheKeysOfTheJobsThatItEnds` | **ported** |
-| a wrong clock cancels uploads; a wrong leader is not named | `sim`: `Seeds` and `PlantedBugsAreCaught`; `clock`: `OneWrongClockNeverMakesAnythingSeemOlder`. None sets a real process's clock | - |
+| a wrong clock cancels uploads; a wrong leader is not named | `OneLedgerWithAWrongClock`; `sim`: `Seeds` and `PlantedBugsAreCaught`; `clock`: `OneWrongClockNeverMakesAnythingSeemOlder` | **ported**, the first. The upload was cancelled in 8 runs of 8. A leader two days off kept the lead, submits exited with 5, and the status said that it did not answer |
 | `--only-new` leaves out new texts under old IDs | `checkOneBudget`, on each release's recorded profile | **ported**, for that one step |
-| a sandbox passes `--memory`, and has the environment | `sandbox`: `ALargeImageStaysWithinTheMachinesMemoryWhateverACallWrites`, `ASandboxHasNoEnvironmentAndEveryThreadIsFiltered` | **ported**, the second |
+| a sandbox passes `--memory`, and has the environment | `sandbox`: `ALargeImageStaysWithinTheMachinesMemoryWhateverACallWrites`, `ASandboxHasNoEnvironmentAndEveryThreadIsFiltered` | **ported**, the second. The first needs today's pool, so its module ran on real workers with `--memory 384MiB`: that release's sandbox took 497 MiB, and today's 273 |
 
 ## Jobs that stop
 
@@ -31,7 +32,7 @@ A dash means that it was not run, because it rests on code that the release lack
 |---|---|---|
 | four owners are held | `policy`: the `FourOwners` tests | **ported**, three of them |
 | a cancelled job cannot take the advised terms | `AJobThatNobodyReadGivesWayToTheTermsThatItAdvises`; `cli`: `EveryCommandThatAMessageAdvisesExistsAndIsRunByATest` | **yes** |
-| `rerun --failed` exits with 7 after `finish` | `WhatIsAdvisedForMissingLabelsGivesThem` | *earlier* |
+| `rerun --failed` exits with 7 after `finish` | `WhatIsAdvisedForMissingLabelsGivesThem` | **cut down**: "every document that was sent has a sound label", and exit 7 |
 | replaced ledgers are not found | `ledger`: `ServersWhoseConfigsNameOnlyReplacedLedgersFindTheCluster` | **ported** |
 | a frozen placer fails logins | `console`: `TheOtherPlacerServesEveryLoginWhileOneIsFrozen` | **ported** |
 | a full store is "whole" | `TheStatusNamesAStoreThatTakesNoUploads` | **yes** |
@@ -41,10 +42,10 @@ A dash means that it was not run, because it rests on code that the release lack
 | fault | test | the release fails it |
 |---|---|---|
 | idle writes | `ledger`: `AClusterThatOnlyAnswersQuestionsWritesNothing` | **ported** |
-| versions pile up; a quoted `If-Match` | `AClusterWorksOnAStoreThatKeepsVersionsAndWantsBareETags`; `blob`: `SwapsLeaveNoVersionBehind` | **yes** for the second, *earlier* for the first |
+| versions pile up; a quoted `If-Match` | `AClusterWorksOnAStoreThatKeepsVersionsAndWantsBareETags`; `blob`: `SwapsLeaveNoVersionBehind` | **yes** for the second. **Cut down** for the first, on today's mock: one job left 127 old versions, and three idle minutes made them 5,369 |
 | one write a second to a key | `TheStatusNamesAStoreThatCannotKeepMarks` | **yes** |
-| the way back does not work | `WithTheLastRelease/TheChangelogsWayBackWorks` | it runs that release |
-| the manual says that any one disk is enough | The manual was mended. `ledger`: `OneDiskThatLaggedServesNothingUntilItIsSalvaged` holds it to that | - |
+| the way back does not work | `WithTheLastRelease/TheChangelogsWayBackWorks`, and `TheChangelogsWayBackWorksOnABucket` beside it | they run that release. The second enforces each release's policies, and fails at the next upload if that step is left out |
+| the manual says that any one disk is enough | `ledger`: `OneDiskThatLaggedServesNothingUntilItIsSalvaged` holds the product to the new words | no test fails there. That release stopped safely too, and only `docs/guarantees.md` was wrong |
 
 ## Files
 

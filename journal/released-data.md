@@ -43,6 +43,10 @@ converting first would have forked the history. The frozen code applies every me
 
 **A job that was bound and not yet opened** would have waited for ever for packs that were uploaded before the upgrade. It is marked as stored when it opens.
 
+**The directory has no frozen copy.** Its old commands do what they did, but for a restore's `Inherit`. Earlier releases kept a backup's copy of a job when an archive tied with it,
+so `migrate.Directory` drops such archives from their commands, and the directory has one rule. Two differences are still in the directory, for a command that begins no life: it merges no namesakes, and retells no merges.
+Neither can be put as one of today's commands without repeating how the directory finds accounts and orders merges.
+
 ## By hand, once
 Three ledgers and two placers of the release were killed one by one during a job of 600,000 groups on 22 of its workers, and each came back as the new code.
 The job read each group twice, gave the labels of a local run, and passed both versions' audits. The largest count in the workers' own records was the ledger's, 56,961.
