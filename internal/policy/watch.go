@@ -104,15 +104,15 @@ func (w *watch) lateness(m *machine, h *holding) int {
 // which is free, and otherwise it is copied, which spends budget for good.
 func (w *watch) relieve(r *run, m *machine, h *holding) {
 	late, away, task := w.lateness(m, h), w.isAway(m, h), r.tasks.state(h.task)
-	// With each copy the cause is more likely the task. And a slow combine holds nothing up until the groups are done.
 	for i := uint8(0); i < task.copies && !away; i++ {
-		late /= farOff
+		late /= farOff // with each copy the cause is more likely the task
 	}
-	abandoned, needed := late >= farOff && !w.isExcused(h), away || !h.task.IsCombine() || r.unfinishedGroups() <= len(r.retries.parked)
+	abandoned := late >= farOff && !w.isExcused(h)
 	switch h.moveTo(overdue); {
 	case !r.ending() || late == 0 || !abandoned && r.freshFor > slack || w.fleet.now < h.relayedUntil:
-	case abandoned && away && w.relay(r, m, h):
-	case needed && w.payForCopy(r, m, h, abandoned):
+	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked): // it holds nothing up yet
+	case away && abandoned && w.relay(r, m, h):
+	case w.payForCopy(r, m, h, abandoned):
 		task.copies++
 		w.giveUpOn(r, h)
 	}
