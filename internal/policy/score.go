@@ -21,6 +21,9 @@ type score struct {
 }
 
 func (s *score) at(now Moment) float32 {
+	if s.faults == 0 { // as for most machines, of which a rule may go over all
+		return 0
+	}
 	return s.faults * float32(math.Exp2(-float64(now-s.faultAt)/float64(scoreHalfLife)))
 }
 
