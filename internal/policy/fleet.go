@@ -75,15 +75,14 @@ func (f *fleet) isReady(m *machine, j *liveJob) bool {
 	return m.fits(j) && !m.gone && f.restLeft(m) == 0 && m.doubtful() < m.cores && !m.hasDisowned() && !f.isStuck(m)
 }
 
-// isStuck reports whether a further task might wait long on a machine, because all its cores have one and its next report is overdue.
-// That is due when it runs out of work, or a result has waited its longest.
+// isStuck reports whether a further task might wait long on a machine, because each of its cores has one that it should have reported on.
+// A report is due when the machine runs out of work, or a result has waited its longest.
 func (f *fleet) isStuck(m *machine) bool {
-	at := slices.IndexFunc(m.held, func(h holding) bool { return !h.job.over && !h.reported && !h.neglected })
-	if len(m.held) < m.cores || at < 0 {
-		return false
-	}
-	h, gathering := &m.held[at], min(m.waitForCore(m.load()), exchange.ResultsWait)
-	return h.job.timed() && f.now-max(m.reportedAt, h.dealtAt+h.inputDelay) > gathering+h.job.longTask(m.pace)+beat
+	gathering := min(m.waitForCore(m.load()), exchange.ResultsWait)
+	return m.cores <= m.count(func(h *holding) bool {
+		due := h.dealtAt + h.inputDelay + h.queuedFor + h.job.longTask(m.pace) + gathering
+		return h.stage != writtenOff && !h.neglected && h.job.timed() && f.now > due+beat
+	})
 }
 
 func (f *fleet) sample() {

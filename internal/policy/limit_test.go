@@ -279,7 +279,12 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 						m.awayUntil = 100 * time.Hour
 					}
 					j := f.submit(asked)
-					s := f.held(j, job.HoldOwners, 6*time.Minute)
+					// Now and then a lot names one who works and still has room, so the two minutes count from the last read.
+					for reads := ^uint64(0); reads != j.Counts().Reads && f.now < time.Hour; {
+						reads = j.Counts().Reads
+						f.runUntil(130*time.Second, func() bool { return j.Counts().Reads != reads })
+					}
+					s := f.held(j, job.HoldOwners, time.Second)
 					// The few who work and have room for a combine whose lot has not named them look like the idle ones.
 					progress, _ := f.p.Progress(j.View())
 					if extra := progress.Shortage.Unfit - idlers; s.Limit != asked.FirstLimit() || extra < 0 || extra > 5 || !strings.Contains(s.Reason, "take no work") {
@@ -292,9 +297,17 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 						f.runUntil(65*time.Minute, func() bool { return j.Limit() > s.Limit })
 						f.step = 100 * time.Millisecond
 					}
-					// Lots name the idle owners too, so the job may be held again for a while.
-					if need := asked.Plan(135).Limit; !f.runUntil(30*time.Minute, j.Ended) || j.Limit() > need+need/10 {
-						t.Errorf("those who work need a limit of %d: %+v", need, f.status(j))
+					if need := asked.Plan(135).Limit; j.Limit() == s.Limit || j.Limit() > need+need/10 {
+						t.Errorf("the limit is %d, and those who work need %d", j.Limit(), need)
+					}
+					// Lots name the idle owners too, so the last combines may be held again. Each answer to that must help.
+					if !f.runUntil(30*time.Minute, func() bool {
+						if f.now%time.Minute == 0 && f.status(j).State == job.Held {
+							f.resume(j, false)
+						}
+						return j.Ended()
+					}) {
+						t.Errorf("%+v", f.status(j))
 					}
 				})
 			}

@@ -55,7 +55,7 @@ type holding struct {
 	reported     bool
 	// neglected is set while the machine says that it has no work left.
 	neglected bool
-	// copied is set if another machine was late with its task.
+	// copied is set if another machine was slow with its task.
 	copied bool
 	stage  stage
 }

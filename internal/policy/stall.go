@@ -70,10 +70,15 @@ func (s *stall) headroom() headroom {
 	})
 }
 
-// raiseLimit also starts the allowances afresh, since only a draw earns more.
+// raiseLimit goes at least so far that any owner can afford any task that waits. It starts the allowances afresh, since only a draw earns more.
 func (s *stall) raiseLimit() {
-	s.budget.setLimit(max(s.job.Limit(), s.budget.limitFor(s.headroom(), s.budget.needs())))
-	s.job.note.Impatient, s.job.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
+	j := s.job
+	limit := max(j.Limit(), s.budget.limitFor(s.headroom(), s.budget.needs()))
+	for task := range s.lots.byTask {
+		limit = max(limit, j.Limit()+uint32(j.FanIn(task)))
+	}
+	s.budget.setLimit(min(limit, j.terms.HighestLimit()))
+	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
 }
 
 func (s *stall) describe() job.Shortage {

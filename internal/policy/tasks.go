@@ -21,8 +21,8 @@ type tasks struct {
 
 type taskState struct {
 	firstVote vote
-	// awaited counts the attempts that are waited for, failures those that failed, and copies those that were dealt again for being late.
-	// Of those, farCopies were charged to that budget.
+	// awaited counts the attempts that are waited for, failures those that failed, and copies those that were dealt again for being slow.
+	// Of all its copies, farCopies were charged to that budget.
 	awaited, failures, copies, farCopies uint8
 	// pooled groups have been put with others for a combine, and pooled combines have had their groups put back.
 	pooled bool

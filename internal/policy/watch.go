@@ -105,7 +105,7 @@ func (w *watch) lateness(m *machine, h *holding) int {
 func (w *watch) relieve(r *run, m *machine, h *holding) {
 	late, away, task := w.lateness(m, h), w.isAway(m, h), r.tasks.state(h.task)
 	for i := uint8(0); i < task.copies && !away; i++ {
-		late /= farOff // with each copy the cause is more likely the task
+		late /= farOff // with each machine that was slow, the cause is more likely the task
 	}
 	abandoned := late >= farOff && !w.isExcused(h)
 	switch h.moveTo(overdue); {
@@ -113,7 +113,9 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked): // it holds nothing up yet
 	case away && abandoned && w.relay(r, m, h):
 	case w.payForCopy(r, m, h, abandoned):
-		task.copies++
+		if !away {
+			task.copies++
+		}
 		w.giveUpOn(r, h)
 	}
 }
