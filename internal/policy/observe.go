@@ -45,7 +45,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	}
 	for _, offer := range a.Offers {
 		if r := p.numbered[offer.Job]; r != nil && offer.Deck == kernel.Fresh {
-			r.window.promised -= int(offer.N)
+			r.window.promised, r.window.promisedInVain = r.window.promised-int(offer.N), len(reply.Grants) == 0
 		}
 	}
 	for _, c := range a.calls {

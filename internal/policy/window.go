@@ -29,6 +29,8 @@ type window struct {
 	drawn, cost, saved, advance uint32
 	// promised counts the fresh cards that are offered in entries on their way.
 	promised int
+	// promisedInVain is set while the last turn that was offered fresh cards drew nothing.
+	promisedInVain bool
 	// checkedAt is when the owners' allowances were last looked over.
 	checkedAt Moment
 }
@@ -140,10 +142,11 @@ func (w *window) promise(owner ident.Enrollment, cards int) {
 
 // hasCardFor reports whether an owner could take a fresh card, if it had the allowance.
 func (w *window) hasCardFor(owner ident.Enrollment) bool {
+	return w.job.Room(owner) > 0 && w.isUseful(owner) && w.mayDrawAny(owner)
+}
+
+func (w *window) mayDrawAny(owner ident.Enrollment) bool {
 	j := w.job
-	if j.Room(owner) == 0 || !w.isUseful(owner) {
-		return false
-	}
 	_, group := j.Window()
 	for cards := j.Cards(); cards > 0 && group > 0; {
 		group--
