@@ -65,8 +65,7 @@ type Bidder struct {
 // A place is a bidder's standing at one shard.
 type place struct {
 	// occupied is set while the shard has something of the machine's to answer.
-	occupied, resting bool
-	inLine            [ranks]bool
+	occupied, inLine, resting bool
 	// refused is set while its last offer there got nothing.
 	refused bool
 	// seats is how many of its cores work for the shard.
@@ -340,7 +339,6 @@ func (k *Book) Tick(now Moment) {
 	}
 	for _, at := range k.tables {
 		if at != nil {
-			at.crowded = now < at.credit.crowdedUntil
 			at.endRests(now)
 			at.sweep(k.bidders)
 			k.call(at, now)

@@ -150,24 +150,6 @@ func TestAnOverloadedServerIsKeptBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
-func TestMachinesThatHaveHadWorkComeFirstOnlyInAnOverload(t *testing.T) {
-	for _, crowded := range []bool{true, false} {
-		w := newWorld()
-		w.add(1, 4, each)
-		w.Post(1, plenty, w.now)
-		w.run(w.task / 2)
-		w.Hold(true)
-		w.add(1, 4, each)
-		if crowded {
-			w.table(1).credit.crowdedUntil = w.now + crowdedFor
-		}
-		w.run(w.task) // in which the first machine finishes, and bids after the second
-		if first := w.table(1).first(); (first == &w.machines[0].Bidder) != crowded || first == nil {
-			t.Errorf("where crowded is %v, the first in line is %+v", crowded, first)
-		}
-	}
-}
-
 func TestDistanceIsNotTakenForAQueue(t *testing.T) {
 	w := newWorld()
 	w.task = 10 * time.Second

@@ -22,24 +22,14 @@ const (
 	shortestRest, longestRest = 100 * time.Millisecond, 30 * time.Second
 )
 
-// While lateness holds the credit down, machines that have had work come first. Any other takes only two tasks until it has seen
-// how large they are, and so costs twice as much for each. In a single line a larger fleet would get less done.
-const (
-	seasoned = iota
-	ordinary
-	ranks
-)
-
 // A table is one shard's line.
 type table struct {
 	id    ident.Shard
 	offer wire.Offer
-	// lines hold the bidders that have come, in order. One that no longer wants anything is dropped when its turn comes.
-	lines  [ranks][]*Bidder
+	// line holds the bidders that have come, in order. One that no longer wants anything is dropped when its turn comes.
+	line   []*Bidder
 	rests  rests
 	credit credit
-	// crowded is the credit's word, as of the last tick.
-	crowded bool
 	// asked counts the cards for which bids are on their way, and extra those that may be asked for beyond the placer's share.
 	asked, extra int
 	// seats counts the cores that work for the shard.
@@ -118,35 +108,27 @@ func (at *table) seat(b *Bidder, cores uint16) {
 }
 
 func (at *table) enter(b *Bidder) {
-	rank := ordinary
-	if at.crowded && b.dealt > 0 {
-		rank = seasoned
-	}
-	if p := b.place(at.id); !p.inLine[rank] && !p.resting {
-		p.inLine[rank], at.lines[rank] = true, append(at.lines[rank], b)
+	if p := b.place(at.id); !p.inLine && !p.resting {
+		p.inLine, at.line = true, append(at.line, b)
 	}
 }
 
 // first returns the first in line whose bid can be offered, or nil.
 func (at *table) first() *Bidder {
-	for rank := range at.lines {
-		for line := &at.lines[rank]; len(*line) > 0; (*line)[0], *line = nil, (*line)[1:] {
-			b := (*line)[0]
-			if b.fresh() > 0 && b.freeFor(at) && !b.place(at.id).resting {
-				return b
-			}
-			b.place(at.id).inLine[rank] = false
+	for ; len(at.line) > 0; at.line[0], at.line = nil, at.line[1:] {
+		b := at.line[0]
+		if b.fresh() > 0 && b.freeFor(at) && !b.place(at.id).resting {
+			return b
 		}
+		b.place(at.id).inLine = false
 	}
 	return nil
 }
 
-// sweep keeps the lines of a shard that deals nothing from filling with machines that have gone.
+// sweep keeps the line of a shard that deals nothing from filling with machines that have gone.
 func (at *table) sweep(bidders int) {
-	for rank, line := range at.lines {
-		if len(line) > 2*bidders {
-			at.lines[rank] = slices.DeleteFunc(line, func(b *Bidder) bool { return b.home == nil })
-		}
+	if len(at.line) > 2*bidders {
+		at.line = slices.DeleteFunc(at.line, func(b *Bidder) bool { return b.home == nil })
 	}
 }
 
