@@ -86,6 +86,8 @@ const fadeTicks = 200
 // A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.
 type watchedSupply struct {
 	*supply.Supply
+	// keepersKnown is closed once other placers can be borrowed from. It is nil if placers share no cache.
+	keepersKnown <-chan struct{}
 	// late counts the reads that are overdue, and failed those that have failed since the last judgement.
 	late, failed atomic.Int64
 
@@ -99,6 +101,12 @@ type watchedSupply struct {
 func (w *watchedSupply) Append(ctx context.Context, dst []byte, job supply.Job, groups []uint32, history *supply.History) ([]byte, error) {
 	if full, ok := w.TryAppend(dst, job, groups); ok {
 		return full, nil
+	}
+	if w.keepersKnown != nil {
+		select {
+		case <-w.keepersKnown:
+		case <-ctx.Done():
+		}
 	}
 	batch := supply.NewBatch(job, groups)
 	w.Borrow(ctx, batch, history)

@@ -29,6 +29,8 @@ const (
 	rollEvery, rollPatience = time.Second, 2 * time.Second
 	// forgetAfter outlasts a change of ledger, whose roll starts empty.
 	forgetAfter = time.Minute
+	// A circle that has just started looks every formEvery for its first roll and links, and for at most formWithin.
+	formEvery, formWithin = 50 * time.Millisecond, 5 * time.Second
 )
 
 // Config is what a Circle needs.
@@ -45,6 +47,7 @@ type Circle struct {
 	config Config
 	rounds *rounds
 	roster atomic.Pointer[roster]
+	formed chan struct{}
 
 	// Run owns these.
 	known     map[netip.AddrPort]*peer
@@ -55,11 +58,13 @@ type Circle struct {
 type roster struct {
 	self   uint64
 	others []*peer
+	// called is set once there has been a roll.
+	called bool
 }
 
 // New returns a Circle of one, which grows once it runs.
 func New(config Config) *Circle {
-	c := &Circle{config: config, rounds: newRounds(), known: map[netip.AddrPort]*peer{}}
+	c := &Circle{config: config, rounds: newRounds(), formed: make(chan struct{}), known: map[netip.AddrPort]*peer{}}
 	c.roster.Store(new(roster))
 	return c
 }
@@ -67,19 +72,37 @@ func New(config Config) *Circle {
 // Run follows the other placers until ctx ends.
 func (c *Circle) Run(ctx context.Context) {
 	c.following.Go(func() { c.rounds.run(ctx) })
-	for sleep.For(ctx, rollEvery) {
-		c.callRoll(ctx)
+	c.following.Go(func() { c.form(ctx) })
+	for gap := formEvery; sleep.For(ctx, gap); gap = min(2*gap, rollEvery) {
+		if c.callRoll(ctx) {
+			gap = rollEvery
+		}
 	}
 	c.following.Wait()
 }
 
-func (c *Circle) callRoll(ctx context.Context) {
+// Formed is closed once a Circle that runs has linked to the placers on its first roll, or has waited long enough.
+// Until then it would take their packs for its own.
+func (c *Circle) Formed() <-chan struct{} { return c.formed }
+
+func (c *Circle) form(ctx context.Context) {
+	defer close(c.formed)
+	ctx, cancel := context.WithTimeout(ctx, formWithin)
+	defer cancel()
+	for sleep.For(ctx, formEvery) {
+		if r := c.roster.Load(); r.called && c.Others() == len(r.others) {
+			return
+		}
+	}
+}
+
+func (c *Circle) callRoll(ctx context.Context) (answered bool) {
 	calling, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
 	roll, err := c.config.Roll(calling)
 	if err != nil {
 		c.config.Log.Debug("cannot learn of other placers", "error", err)
-		return
+		return false
 	}
 	for _, address := range roll.Placers {
 		if c.known[address] == nil && address != roll.Caller {
@@ -99,7 +122,8 @@ func (c *Circle) callRoll(ctx context.Context) {
 		}
 		return gone
 	})
-	c.roster.Store(&roster{seedOf(roll.Caller), slices.Collect(maps.Values(c.known))})
+	c.roster.Store(&roster{seedOf(roll.Caller), slices.Collect(maps.Values(c.known)), true})
+	return true
 }
 
 // Others counts the other placers that keep packs.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"capline/internal/base/must"
 	"capline/internal/placer/supply"
@@ -86,5 +88,29 @@ func TestPacksAreSpreadEvenlyAndOnlyALeaversMove(t *testing.T) {
 func TestAKeeperThatAnswersKeepsItsStripes(t *testing.T) {
 	if runRounds(t, 2, answer, func(*peer) {}) != 1 {
 		t.Error("it lost them")
+	}
+}
+
+func TestACircleIsFormedOnceItKnowsItsKeepersOrHasWaitedLongEnough(t *testing.T) {
+	credential := must.Get(pki.NewAuthority([32]byte{1}).Credential(pki.Placer))
+	down := credential.Client().Via(func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed })
+	for name, c := range map[string]struct {
+		roll  rollcall.Roll
+		err   error
+		waits bool
+	}{
+		"alone":            {},
+		"with no roll":     {err: net.ErrClosed, waits: true},
+		"with a peer down": {roll: rollcall.Roll{Placers: []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), 1)}}, waits: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			roll := func(context.Context) (rollcall.Roll, error) { return c.roll, c.err }
+			circle, began := New(Config{Client: down, Roll: roll, Log: slog.New(slog.DiscardHandler)}), time.Now()
+			go circle.Run(t.Context())
+			<-circle.Formed()
+			if took := time.Since(began); c.waits && took != formWithin || !c.waits && took > 2*formEvery {
+				t.Errorf("%s it took %v", name, took)
+			}
+		})
 	}
 }

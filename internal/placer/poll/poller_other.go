@@ -25,3 +25,6 @@ func Direct(conn net.Conn) net.Conn { return conn }
 
 // Waited is not known on this system.
 func Waited(net.Conn) time.Duration { return 0 }
+
+// Peek shows nothing on this system.
+func Peek(net.Conn, []byte) []byte { return nil }

@@ -23,3 +23,12 @@ func Waited(conn net.Conn) (waited time.Duration) {
 	}
 	return waited
 }
+
+// Peek returns the start of what has come on a connection, and leaves it to be read. It does not wait.
+func Peek(conn net.Conn, space []byte) []byte {
+	n := 0
+	if raw, err := rawConn(conn); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _ = transfer(unix.SYS_RECVFROM, int(fd), space, unix.MSG_PEEK) }) // a failure shows nothing
+	}
+	return space[:n]
+}
