@@ -35,16 +35,32 @@ One placer's word of delay excuses the attempts of all machines for 25 s. Narrow
 
 A choked placer's word waits in the same queue as its machines' letters: it said 3 s where a deal took 18. So the others' word is the better evidence.
 
-## An attempt changes machines once
+## An attempt changes machines for one task's time
 Jobs of 500 groups took over a minute among hoarders, which was put down to the rule above. A dump of each stuck job's attempts showed that hardly any was over 6 s old.
 Each had just been handed to another machine of the same owner, which is free and started its clocks again. An owner with 24 machines could keep a task for over two minutes, and a larger one for longer.
 
 | in the policy's model, with six hoarding owners | 500 groups | the same, if a placer is late every 10 s |
 |---|---|---|
 | handed on for as long as the owner has machines | 19 to 21 s | 130 to 132 s |
-| **handed on once, and again only if it cannot be copied** | 3 to 4 s | 3 to 4 s |
+| handed on once, and again only if it cannot be copied | 3 to 4 s | 3 to 4 s |
 
 A strict "once" was not built: on a tight budget or with four owners, a second machine's leaving would cost the 120 s of a lost attempt.
+One rule now serves for both cases. From the first hand-over, the owner's machines have a long task's time and 1.5 s in which to pass it on. A second machine that closes its connection does so within that.
+One that falls silent is noticed too late, and its attempt is copied or lost.
+
+## A few very long tasks on a tight budget
+`rare-long-tasks` read 6.046 times a group, where 6.02 are allowed, and its model 6.050. Half of the excess was copies. The rest was combines that were cut up after someone had read them,
+which wastes those reads: by the end few owners can afford a whole one.
+
+| in the model | reads a group |
+|---|---|
+| a task waits four times as long after each copy for slowness, and not after each round | 6.042 |
+| a slow combine is copied only once the groups are done | 6.026 |
+| both | 6.018 |
+| **and a combine with a reader is cut up only if an attempt went wrong** | 6.008, and 6.006 on real processes |
+| and never, unless nobody can take it | 6.006. But then an owner could fail a combine to get a lot among the few who kept their room |
+
+Making abandoned combines wait for the groups too took `everyone-slips` from 22 to 31 s.
 
 ## A leader who comes at the end
 No attempt is late until the job has been timed, and a new leader timed it afresh. If only stuck attempts were left it never could, and they stood for twice the function's time limit.

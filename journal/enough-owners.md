@@ -54,6 +54,12 @@ a job whose limit had a tenth to spare stood still as `running`, for as long as 
 |---|---|
 | leave out a machine that is full of tasks which it disowns | Not built. It misses those who never ask, and a machine's word would raise the limit at once |
 | hold the job after 120 s without a grant | Spent owners still take free parts of split combines now and then, so most jobs were not held in 10 minutes |
-| **hold it after 120 idle seconds without a new read, if most owners are spent** | Held after 128 to 261 s. The limit then rises as for any shortage, from 55 to 67 under a cap of 84 |
+| hold it after 120 idle seconds without a new read, if most owners are spent | Held after 128 to 261 s. But where half of the reachable owners never work, most are never spent, and it ran for ever |
+| **hold any job after 120 idle seconds without a new read** | Held after 129 to 530 s with 135 or 600 idle owners beside 135 who work. The limit then rises from 42 to about 67, under a cap of 84 |
 
-That most owners are spent tells this from a busy fleet or an overload. So it does not help where half of the reachable owners never work.
+A hold for owners lifts by itself and `wait` goes on through it, so a job that only waits for a busy fleet loses nothing by one. What needs care is the limit.
+It rises for the owners who can take nothing more, and the hour raises it only if they could finish the job. So placers that offer only a few large owners' bids move nothing.
+
+- **A limit that a stall has raised stays there.** To let it fall when owners return took a floor for one kind of stall and not for the other.
+- **It rises at least by the largest task that waits.** Otherwise those who work had room enough in all, but none could afford the last combines, and `resume` did nothing.
+- **Lots still name the idle owners**, since only the directory says who is listed. Where four in five are idle, the last combines took from 4 minutes to over 2 hours, unless the job was resumed again.

@@ -98,6 +98,8 @@ On real processes, three drills at a time on one host of 32 cores, one run each:
 No job took over 4.010 reads a group. So batches to the end cost no time that these runs can show, but **the aims of 1.15 for the time and 1.5 for the peak are missed**.
 Results that wait are lost with their machine: a model of `laptops` takes 4.19 reads a group and 59 s, where it took 4.16 and 57 s.
 
+The rules that have changed since, for [copies](copies.md#a-few-very-long-tasks-on-a-tight-budget) and [lots](policy-rules.md#calling-a-lots-winners), leave the model at 1.157 over eight seeds, from 1.162 over five. That is within its noise.
+
 ## What failed
 - **Counting the tasks that machines hold ahead as cards that are left.** The model liked it. On real processes a burst of combines made the end seem far, and a quarter of the fleet took 1.335 times its floor, against 1.212.
 - **A larger factor on the job's speed.** With the shards' word, 1.3 took 1.199 against 1.185. In the model, 1.4 took 1.180 against 1.145.
@@ -105,4 +107,4 @@ Results that wait are lost with their machine: a model of `laptops` takes 4.19 r
 - **A deadline for each job, fixed when its end came into sight**, with everything after it overdue. The tail grew to 44 s.
 - **Offering a late task to any other machine of its owner.** That is free, but the sibling was often as slow, and the copy to another owner waited for it. A sibling must now be quick, unless the first machine is silent.
 - **Using more of the 4.02 reads that are allowed.** Calling a task late after three quarters or half of a long task's time gave 1.158 and 1.166 in the model, against 1.144, and up to 4.020 reads.
-- **Copying whatever is late, at any time.** It spends budget for good, and gains nothing until the job has no fresh cards. Copies wait for the end, and each round of them makes the next wait four times as long.
+- **Copying whatever is late, at any time.** It spends budget for good, and gains nothing until the job has no fresh cards. Copies wait for the end, and each makes the next wait four times as long.

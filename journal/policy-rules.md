@@ -12,23 +12,48 @@ Each rule is a type with its own state: `window`, `budget`, `combiner`, `lots`, 
 A job's rules share a `setting`, and refer only to those before them. Wording and forecasts are in `jobstatus`, which reads a plain struct.
 
 What went: the deck for large machines, shared lots, hold limits and windows for tiny tasks, the estimate of the links' delay, the warming of caches, and a second meter for draws.
-The rules now share four scales of time, where most had their own. That leaves 36 named constants, and no reference between files runs back up.
+The rules now share four scales of time, where most had their own. No reference between files runs back up.
 
-It is no shorter: about 3,130 lines against 2,817, of which some 85 are the wait for a job's data. Seeded lots make the policy follow each task's names,
-ticket holders and lists, which a lot of its own drawing did not.
+## Its size
+There are 37 named constants. A ratio of lateness, `farOff`, had also served as a plain 4 in ten other places. Three of those now have names, and the rest are gone or follow from something else.
+Halves and doubles in the code are not counted.
 
-To find rules to delete, each of these was switched off in the model: of `real-fleet`, and for three seeds of six unlike fleets. Those that showed nothing come to about 30 lines,
-and some guard against what the model lacks. So **the aim of a smaller policy is missed**.
+| without tests | release | now |
+|---|---|---|
+| lines | 2,817 | 3,116 |
+| those that are neither blank nor a comment | 2,239 | 2,400 |
+
+So **the aim of a smaller policy is missed**. Some 75 lines are the wait for a job's data, and seeded lots make the policy follow each task's names, ticket holders and lists, which a lot of its own drawing did not.
+
+To find rules to delete, each was switched off in `BenchmarkUnlikeFleets`: models of nine drills, three seeds each. Times differ by about 2 s between sets of seeds. These stay:
 
 | switched off | effect |
 |---|---|
-| a job's share among its shard's jobs, in foreseeing its end | none. All shards' shares replaced it |
-| a machine with late tasks holds nothing ahead | 5 s more on laptops, and 0.02 reads more where a few tasks are long |
-| a machine whose report is overdue is called last | 0.006 reads more there |
-| allowances come in lumps; a lot waits for an owner who is answering, and counts a machine's queue | 0.45 requests a grant on uneven speeds, against 0.35 |
-| a paused machine's time is clipped, and little is held until a job is timed | 0.02 reads more on uneven speeds |
-| a much slower machine may not stand in for its owner | 1 s more on `real-fleet` |
-| owners who wait for their allowance are spaced out | none, but the model's offers are free |
+| a copy that decides its task is repaid | `uneven-speeds` takes 115 s for 74 |
+| an owner tries again first on a tight budget | 0.16 reads more on `everyone-slips` |
+| a machine in poor standing waits for a lot's card | 0.24 reads more where half of the fleet fails |
+| the wait for a core makes no task late | 0.05 reads more on `uneven-speeds` |
+| allowances come in lumps | 0.46 requests a grant there, for 0.38 |
+| a stuck machine gets no further card | 5 s more on `laptops` |
+| a lot counts a machine's queue | small jobs beside large ones take 9.7 s for 7.6 |
+| a lot leaves out owners who need their room | 2 s more on a small `real-fleet` |
+| a much slower machine may not stand in for its owner | nothing on these, but `BenchmarkRealFleet` takes 1.172 times the floor for 1.159 |
+| a lot waits for an owner who is answering; a disowned task puts its machine last; little is held ahead on a tight budget; a paused machine's time is clipped; a result's wait for a request is not lateness; a job far under its share is foreseen by its own rate | next to none. They come to about 25 lines, and guard against what the model lacks: passes that the audit reports, false claims of cores, pauses, and other shards |
+
+These went:
+
+| removed | cost |
+|---|---|
+| the watch's queue, and its reading ahead. It goes round all machines in order | a look at each idle machine twice a second |
+| a second clock and a floor for deserted jobs, and a third clock for recalls | [a limit that a stall has raised stays there](enough-owners.md#owners-who-are-reachable-and-never-work) |
+| a second case for handing an attempt on | [see there](copies.md#an-attempt-changes-machines-for-one-tasks-time) |
+| a growing pause while a job's data is fetched, and a longer one for unfit machines | more bids are handed back, up to the rate that the placers allow |
+| larger hands of tiny tasks before a job is timed | none on these models, which have no task under 20 ms |
+| a long task's part in when cards count as undealt | none |
+
+## A new job in a fleet with no idle core
+Until a result had been accepted a job got only idle cores, and machines that hold work ahead have none. In the model three small jobs took 74 s beside two large ones, which is until those ended.
+Real machines are idle often enough that `small-beside-large` passed. A job that is not yet timed now gets a task a core, and up to four once it has results: 8 s in the model.
 
 ## Memory
 What a task needs follows from the manifest, and giving it back is a failure like any other. The price is that a group which fits only a few machines is read by up to 14 others
@@ -60,7 +85,17 @@ Figures are from `BenchmarkRealFleet`, in which seeds differ by about 0.015 and 
 The last step was for fairness, and cost nothing. An owner who claims to be instant gets 1.9 times an even share of retries in a short job. It got 10 times in the release, and 2.3 before that step.
 
 With these steps `real-fleet` took 1.171 times the floor on real processes, at commit `decdfdc`. [What is left](job-endings.md#all-shards-ends-and-batches-to-the-last) is mostly a last task and its combine.
-`churn` took 36.6 and 38.6 s at 4.23 reads, and the small jobs of `small-beside-large` 4.6 to 6.1 s.
+
+`churn` ends with lots whose owners are all away, and with groups that wait on slow machines behind combines from several shards. On eight cores of a busy host:
+
+| | seconds, by run |
+|---|---|
+| a lot is drawn again 1.5 s after its last call | 44.0, 43.7 |
+| half a second after | 41.7, 43.2, 41.7 |
+| and a machine is stuck if each core has an overdue task, though it reports on others | 41.0, 38.7, 40.1, 37.1, 40.0 |
+
+`slow-tasks-fast-few` takes three tasks' time, 511 s, where two would do. Its 800 combines go by lot among 1,000 owners with one core, so some lots name only owners who already run one.
+To avoid that takes further passes, which the audit reports.
 
 An owner can take only a card that it is named for, so the test counts how often 40 spies among 2,000 owners are named, at a bound of 0.5%.
 
