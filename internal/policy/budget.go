@@ -130,7 +130,9 @@ func (b *budget) weigh(stalled bool) {
 	switch {
 	case limit == 0 || room-b.keptBack(limit) < reads:
 		limit = max(limit, wanted)
-	case !j.note.Impatient:
+	case j.note.Impatient:
+		limit = min(limit, max(b.limitFor(reachable, reads), j.terms.Plan(len(reachable)).Limit, j.note.LeastLimit))
+	default:
 		limit = min(limit, wanted)
 	}
 	b.room, b.readers = reachable.under(limit)

@@ -26,9 +26,15 @@ type fleet struct {
 	// enrolled lists, by enrollment, the machines that have come to this shard.
 	enrolled [][]ident.Machine
 
+	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
+	// since the word of the placer that is worst off waits in the same queue as their letters.
+	crowdedUntil Moment
+
 	sampledAt             Moment
 	usualScore, quickPace float32
 }
+
+func (f *fleet) isCrowded() bool { return f.now < f.crowdedUntil }
 
 func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
 	f.machines = roster.Grow(f.machines, id)

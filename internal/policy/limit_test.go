@@ -300,14 +300,21 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 					if need := asked.Plan(135).Limit; j.Limit() == s.Limit || j.Limit() > need+need/10 {
 						t.Errorf("the limit is %d, and those who work need %d", j.Limit(), need)
 					}
-					// Lots name the idle owners too, so the last combines may be held again. Each answer to that must help.
-					if !f.runUntil(30*time.Minute, func() bool {
-						if f.now%time.Minute == 0 && f.status(j).State == job.Held {
+					// Lots name the idle owners too, so the last combines may be held again. Each answer to that must help, and so must each hour.
+					patience := 30 * time.Minute
+					if !word {
+						f.step, patience = time.Second, 6*time.Hour
+					}
+					if !f.runUntil(patience, func() bool {
+						if word && f.now%time.Minute == 0 && f.status(j).State == job.Held {
 							f.resume(j, false)
 						}
 						return j.Ended()
 					}) {
 						t.Errorf("%+v", f.status(j))
+					}
+					if need := asked.Plan(135).Limit; !word && j.Limit() > need+need/10 {
+						t.Errorf("the limit came to %d by itself, and those who work need %d", j.Limit(), need)
 					}
 				})
 			}
@@ -337,5 +344,51 @@ func TestAJobThatThoseWhoWorkCouldNotFinishStaysHeldAtItsLimitUntilTheOthersWork
 		if !f.runUntil(5*time.Minute, j.Ended) {
 			t.Errorf("with %d owners: %+v", owners, f.status(j))
 		}
+	}
+}
+
+func TestResumingAJobThatHasTooFewOwnersCostsNoMarginOnceThereAreEnough(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(100, 1)
+	j := f.submit(terms(10_000, 50))
+	f.held(j, job.HoldOwners, 2*time.Second)
+	f.resume(j, false)
+	f.runFor(5 * time.Second)
+	f.vary(f.enroll(4000, 1), [2]int{1, 16}, [2]float64{0.3, 3})
+	f.runFor(time.Second)
+	if f.finish(j, 2*time.Minute); f.largestExposure(j) > 25 {
+		t.Errorf("an owner read %d groups", f.largestExposure(j))
+	}
+}
+
+func TestAJobIsNotHeldWhileTheFleetIsBusyWithLongTasks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.takes(4*time.Minute, 4*time.Minute)
+	f.enroll(400, 1)
+	f.submit(terms(2000, 84))
+	f.runFor(10 * time.Second)
+	j := f.submit(terms(2000, 84))
+	if f.runUntil(3*time.Minute, func() bool { return f.status(j).State == job.Held }) {
+		t.Errorf("it is held: %s", f.status(j).Reason)
+	}
+}
+
+// Crowded placers offer the bids of the same third of the owners, whom another job keeps at work.
+func TestAnOverloadMovesNoLimit(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step, f.inputDelay = 500*time.Millisecond, 2*time.Second
+	f.takes(5*time.Second, 5*time.Second)
+	f.enroll(400, 1)
+	f.offers = func(m *machine) bool { return m.id <= 135 }
+	endless, tight := terms(400_000, 400_000), terms(4000, 84)
+	endless.Combine, tight.Combine = false, false
+	f.submit(endless)
+	j := f.submit(tight)
+	if f.runFor(2 * time.Hour); j.Limit() != tight.FirstLimit() {
+		t.Errorf("the limit rose to %d", j.Limit())
 	}
 }

@@ -36,17 +36,17 @@ func (s *stall) check(quiet bool) {
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
 	nobodyMay := quiet && s.lacksTakers()
-	idle := nobodyMay || quiet && j.awaited == 0
+	idle := nobodyMay || quiet && j.awaited == 0 && !f.isCrowded()
 	if s.stands = false; !idle {
 		return
 	}
-	s.idleFor += elapsed
+	if s.idleFor += elapsed; !nobodyMay && s.idleFor > LostAfter && slices.ContainsFunc(f.reachable, s.isOnlyBusy) {
+		s.idleFor = 0
+	}
 	s.stands = nobodyMay || s.idleFor > LostAfter
 	// Time in which most of the fleet is unreachable is an outage, and does not count.
 	if s.stands && s.idleFor%time.Minute < elapsed && 2*len(f.reachable) >= len(f.known) {
-		j.note.ShortMinutes++
-		// Unless those who work could finish the job, a higher limit would be exposure for nothing.
-		if room, _ := s.headroom().under(j.terms.HighestLimit()); j.note.ShortMinutes >= patienceMinutes && room >= s.budget.needs() {
+		if j.note.ShortMinutes++; j.note.ShortMinutes >= patienceMinutes {
 			s.raiseLimit()
 		}
 		j.saveNote()
@@ -61,23 +61,45 @@ func (s *stall) lacksTakers() bool {
 		(!s.hasFreshToGive() || !slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
 }
 
-// headroom is that of the owners whom a stalled job can count on, which leaves out any who could take some of its work now.
+// couldHelp reports whether an owner could take some of the job's work now.
+func (s *stall) couldHelp(e ident.Enrollment) bool {
+	mayWin := func(l *lot) bool { return l.stage == calling && s.couldTake(e, l.task) }
+	return s.window.allowance(e) > 0 && s.window.hasCardFor(e) || s.hasRoom(e) && slices.ContainsFunc(s.lots.all, mayWin)
+}
+
+func (s *stall) isOnlyBusy(e ident.Enrollment) bool {
+	awaited := func(h holding) bool { return h.stage != writtenOff && !h.job.over }
+	return s.fleet.anyMachine(e, func(m *machine) bool { return slices.ContainsFunc(m.held, awaited) }) && s.couldHelp(e)
+}
+
+// headroom is that of the owners whom a stalled job can count on, which leaves out any who could help and do not.
 func (s *stall) headroom() headroom {
-	return s.budget.headroomOf(s.fleet.reachable, func(e ident.Enrollment) bool {
-		mayWin := func(l *lot) bool { return l.stage == calling && s.couldTake(e, l.task) }
-		could := s.window.allowance(e) > 0 && s.window.hasCardFor(e) || s.hasRoom(e) && slices.ContainsFunc(s.lots.all, mayWin)
-		return s.isUseful(e) && !could
-	})
+	return s.budget.headroomOf(s.fleet.reachable, func(e ident.Enrollment) bool { return s.isUseful(e) && !s.couldHelp(e) })
+}
+
+// isLeft reports whether an owner who could help does not.
+func (s *stall) isLeft() bool { return slices.ContainsFunc(s.fleet.reachable, s.couldHelp) }
+
+// isPastHelp reports whether a higher limit would be exposure for nothing, since those who work could not finish under any.
+func (s *stall) isPastHelp() bool {
+	room, _ := s.headroom().under(s.job.terms.HighestLimit())
+	return s.budget.hopeless || room < s.budget.needs() && s.isLeft()
 }
 
 // raiseLimit goes at least so far that any owner can afford any task that waits. It starts the allowances afresh, since only a draw earns more.
 func (s *stall) raiseLimit() {
+	if s.isPastHelp() {
+		return
+	}
 	j := s.job
 	limit := max(j.Limit(), s.budget.limitFor(s.headroom(), s.budget.needs()))
 	for task := range s.lots.byTask {
 		limit = max(limit, j.Limit()+uint32(j.FanIn(task)))
 	}
-	s.budget.setLimit(min(limit, j.terms.HighestLimit()))
+	if limit = min(limit, j.terms.HighestLimit()); s.isLeft() {
+		j.note.LeastLimit = limit
+	}
+	s.budget.setLimit(limit)
 	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
 }
 
@@ -86,7 +108,10 @@ func (s *stall) describe() job.Shortage {
 	short := job.Shortage{Hopeless: b.hopeless, Known: len(s.fleet.known), Limit: s.job.Limit(), Reads: b.needs()}
 	owners := s.headroom()
 	if short.Unfit = len(s.fleet.reachable) - len(owners); b.hopeless {
-		short.Limit, short.Unfit, owners = s.job.terms.HighestLimit(), 0, b.headroomOf(s.fleet.known, anyone)
+		short.Unfit, owners = 0, b.headroomOf(s.fleet.known, anyone)
+	}
+	if s.isPastHelp() {
+		short.Limit = s.job.terms.HighestLimit()
 	}
 	short.Room, _ = owners.under(short.Limit)
 	short.KeptBack = b.keptBack(short.Limit)

@@ -87,7 +87,7 @@ func (p *Policy) hearReports(a *Ask, m *machine) {
 // hearOfDelays takes the placer's word on input, and the machine's on whether it has reported on all that it knows of.
 func (p *Policy) hearOfDelays(a *Ask, m *machine, drained bool) {
 	if a.InputDelay > slack {
-		p.watch.crowdedUntil = p.fleet.now + silentAfter
+		p.fleet.crowdedUntil = p.fleet.now + silentAfter
 	}
 	for _, id := range a.Unserved {
 		if r := p.runOf(id); r != nil {

@@ -17,9 +17,6 @@ type watch struct {
 	// next is the machine to look at next. owed is the time that has passed for all machines together, less a beat for each look.
 	next           int
 	owed, lookedAt Moment
-	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
-	// since the word of the placer that is worst off waits in the same queue as their letters.
-	crowdedUntil Moment
 }
 
 func (w *watch) lookAround(runs map[uint32]*run) {
@@ -71,7 +68,7 @@ func (w *watch) isKeptTooLong(m *machine, h *holding) bool {
 // isExcused reports whether an overload could explain an attempt's lateness. A machine's word that it has no work stands
 // unless its own input waited, since the deal may then be behind that word by far more than the placer knows.
 func (w *watch) isExcused(h *holding) bool {
-	return w.fleet.now < w.crowdedUntil && (!h.neglected || h.inputDelay > slack)
+	return w.fleet.isCrowded() && (!h.neglected || h.inputDelay > slack)
 }
 
 // isAway reports whether an attempt's machine is silent, or says that it has no work. It may say so before the task has reached it.
@@ -90,22 +87,21 @@ func (w *watch) lateness(m *machine, h *holding) int {
 	if !known {
 		return 0
 	}
-	allowed := long + slack
-	if !j.ending() {
-		allowed += exchange.StillEvery // its result may be waiting to share a message
+	if age -= slack; !j.ending() {
+		age -= exchange.StillEvery // its result may be waiting to share a message
 	} else if !m.prompt {
 		_, work := m.load()
 		age -= min(exchange.ResultsWait, w.fleet.now-m.reportedAt, max(0, work-j.usualTask(m.pace))) // or for the machine's other tasks
 	}
-	return int(age / allowed)
+	return int(max(0, age) / max(long, beat))
 }
 
 // relieve acts on a late attempt only once its job has little else to do. If its machine is away it goes first to another of its owner's,
 // which is free, and otherwise it is copied, which spends budget for good.
 func (w *watch) relieve(r *run, m *machine, h *holding) {
 	late, away, task := w.lateness(m, h), w.isAway(m, h), r.tasks.state(h.task)
-	for i := uint8(0); i < task.copies && !away; i++ {
-		late /= farOff // with each machine that was slow, the cause is more likely the task
+	for i := uint8(0); i < task.copies && !away && task.firstVote.answer == 0; i++ {
+		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
 	abandoned := late >= farOff && !w.isExcused(h)
 	switch h.moveTo(overdue); {

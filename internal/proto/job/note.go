@@ -18,9 +18,11 @@ type Note struct {
 	Failing string `json:"failing,omitempty"`
 	// Tolerated is set once the customer has chosen to go on with a function that mostly fails.
 	Tolerated bool `json:"tolerated,omitempty"`
-	// Impatient is set once the limit has risen for want of owners who work. It then comes down no more.
+	// Impatient is set once the limit may follow the owners who are reachable, and not all who are known.
 	Impatient bool `json:"impatient,omitempty"`
-	// ShortMinutes is how long the job has been held for such owners.
+	// LeastLimit is what the limit was raised to because reachable owners took no work. Their room must not bring it down again.
+	LeastLimit uint32 `json:"least_limit,omitempty"`
+	// ShortMinutes is how long the job has been held for owners.
 	ShortMinutes uint32 `json:"short_minutes,omitempty"`
 	// LongTaskMs is about how long a long task takes, for a leader who comes too late to time any.
 	LongTaskMs int64 `json:"long_task_ms,omitempty"`
