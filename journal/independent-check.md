@@ -269,6 +269,14 @@ The rest were ported with their limits unchanged, or became stricter.
 | `every-event` | The drill was wrong. Its gang can win both cards of a result that its merge put in doubt, and the job is then rightly held as disputed. That hold, and no other, is now allowed. Its fleet, faults and seed are the same |
 | machines keep their connections | By reading: it took a first dial that a busy placer turned away for a hang-up. It now counts the end of any connection that was used |
 | the restart on `84cb0bb`'s data | **Not found.** It passed 360 runs on crowded cores, and 144 on three earlier commits. Its workers ran at nice 10, and no longer do: beside 40 busy loops on two cores that took it from 135 to 160 s down to 81 to 85. It also waits, without limit, for any other run on the host that has its ports |
+| `owners hints` said that there were none | The product: a new leader of the directory knows no addresses until the next heartbeats, and did not say so. It now counts the machines that it leaves out, and the test judges the first answer that leaves out none |
+| a blocked folder of the store | The test: a ledger made the folder anew between two renames. Names are now exchanged in one step |
+| a third party's audit | The test: it merged four owners of five, and the fifth had read every group. It now leaves out the one who read fewest |
+| a store that keeps versions | The test: each new leader of the directory writes two of the register's blobs again, and its bound had no room for that. Those are now bounded by the count of leaders, and all others as before |
+| a worker that can save nothing, which passed in 32 to 63 s | The product: a job's last cards were promised to an owner who had read those groups, and the one who could take them was told to rest for 30 s. Half of all jobs of 10 groups on 3 owners stalled so. With a short rest alone 4 of 60 still took over 20 s, since the first owner asked first in every round. The last cards now go only to an owner who may take one, and 180 of 180 took under 2 s. This may be what hung the restart above, whose fleet is also only just enough |
+
+A busy host moves leads at any time. To find the tests that count on one leader, these packages were run with a patch by which each leader hands over about every 4 s.
+That found the count of versions. Five more tests failed only as they should, since a leader sweeps the keys that no job owns after 5 s or more in the lead.
 
 ## Tests that were changed with missed keys and deserted jobs
 
