@@ -273,6 +273,7 @@ The rest were ported with their limits unchanged, or became stricter.
 | a blocked folder of the store | The test: a ledger made the folder anew between two renames. Names are now exchanged in one step |
 | a third party's audit | The test: it merged four owners of five, and the fifth had read every group. It now leaves out the one who read fewest |
 | a store that keeps versions | The test: each new leader of the directory writes two of the register's blobs again, and its bound had no room for that. Those are now bounded by the count of leaders, and all others as before |
+| a worker with few addresses | The test: it took any 17th read of 8 groups for that worker's, though a slow compile may rightly cause a copy. It now asks what that worker was given |
 | a worker that can save nothing, which passed in 32 to 63 s | The product: a job's last cards were promised to an owner who had read those groups, and the one who could take them was told to rest for 30 s. Half of all jobs of 10 groups on 3 owners stalled so. With a short rest alone 4 of 60 still took over 20 s, since the first owner asked first in every round. The last cards now go only to an owner who may take one, and 180 of 180 took under 2 s. This may be what hung the restart above, whose fleet is also only just enough |
 
 A busy host moves leads at any time. To find the tests that count on one leader, these packages were run with a patch by which each leader hands over about every 4 s.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"capline/client"
 	"capline/internal/lab/functiontest"
 )
 
@@ -22,7 +23,9 @@ func TestAWorkerWithFewAddressesSaysThatItIsUnableAndIsDealtNoModule(t *testing.
 	module := fileOf(t, "probe.wasm", string(functiontest.Reactor(t, functiontest.Probe)))
 	id := p.ok("submit", folderOf(t, documents(40)), "--function", module, "--function-memory", "1024", "--cap", "100%", "--no-combine")
 	p.ok("results", id, "--wait")
-	if job := ask[jobStatus](p, "status", id); job.Reads != 2*uint64(job.Terms.Groups) || !strings.Contains(w.status().Trouble, "ulimit -v") {
-		t.Errorf("%d reads of %d groups, and the worker says %q", job.Reads, job.Terms.Groups, w.status().Trouble)
+	// The job's count of reads cannot show this: a worker that is slow to compile the module may rightly have its task copied.
+	given, job := ask[client.Given](p, "given", id, w.name), ask[jobStatus](p, "status", id)
+	if len(given.Groups) > 0 || job.Owners != 3 || !strings.Contains(w.status().Trouble, "ulimit -v") {
+		t.Errorf("%d owners read the job, and the worker was given the groups %v and says %q", job.Owners, given.Groups, w.status().Trouble)
 	}
 }
