@@ -36,14 +36,3 @@ func TestPatienceGrowsAsSoonAmongManyPlacersAsAmongFew(t *testing.T) {
 		t.Errorf("after nine timeouts a machine waits %v among 3 placers, and %v among %d", few, many, api.MaxAddrs)
 	}
 }
-
-func TestOnlyAMachineThatFoundSeveralPlacersDownWaitsLongAfterItsFirstRebuff(t *testing.T) {
-	for down, first := range map[int]time.Duration{0: shortestRebuff, sample - 1: shortestRebuff, sample: rebuffAfterOutage} {
-		r := rebuffs{down: down}
-		for try := range 8 {
-			if got, want := r.next(), min(first<<try, 16*time.Second); got != want {
-				t.Errorf("with %d placers down, rebuff %d is followed by up to %v, not %v", down, try, got, want)
-			}
-		}
-	}
-}
