@@ -60,6 +60,7 @@ which wastes those reads: by the end few owners can afford a whole one.
 | **and a combine with a reader is cut up only if an attempt went wrong** | 6.008, and 6.006 on real processes |
 | and never, unless nobody can take it | 6.006. But then an owner could fail a combine to get a lot among the few who kept their room |
 
+On real processes the growing wait made `everyone-slips` take 69 to 117 s, so it no longer applies to a task that somebody has done.
 Making abandoned combines wait for the groups too took `everyone-slips` from 22 to 31 s.
 
 ## A leader who comes at the end

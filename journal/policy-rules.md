@@ -20,8 +20,8 @@ Halves and doubles in the code are not counted.
 
 | without tests | release | now |
 |---|---|---|
-| lines | 2,817 | 3,116 |
-| those that are neither blank nor a comment | 2,239 | 2,400 |
+| lines | 2,817 | 3,145 |
+| those that are neither blank nor a comment | 2,239 | 2,421 |
 
 So **the aim of a smaller policy is missed**. Some 75 lines are the wait for a job's data, and seeded lots make the policy follow each task's names, ticket holders and lists, which a lot of its own drawing did not.
 
@@ -45,7 +45,7 @@ These went:
 | removed | cost |
 |---|---|
 | the watch's queue, and its reading ahead. It goes round all machines in order | a look at each idle machine twice a second |
-| a second clock and a floor for deserted jobs, and a third clock for recalls | [a limit that a stall has raised stays there](enough-owners.md#owners-who-are-reachable-and-never-work) |
+| a second clock for deserted jobs, and a third for recalls | [the floor of the limit had to stay](enough-owners.md#owners-who-are-reachable-and-never-work) |
 | a second case for handing an attempt on | [see there](copies.md#an-attempt-changes-machines-for-one-tasks-time) |
 | a growing pause while a job's data is fetched, and a longer one for unfit machines | more bids are handed back, up to the rate that the placers allow |
 | larger hands of tiny tasks before a job is timed | none on these models, which have no task under 20 ms |
