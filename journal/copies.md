@@ -60,7 +60,22 @@ which wastes those reads: by the end few owners can afford a whole one.
 | **and a combine with a reader is cut up only if an attempt went wrong** | 6.008, and 6.006 on real processes |
 | and never, unless nobody can take it | 6.006. But then an owner could fail a combine to get a lot among the few who kept their room |
 
-On real processes the growing wait made `everyone-slips` take 69 to 117 s, so it no longer applies to a task that somebody has done.
+
+## Hoarders who do not say so
+The model took 22 s for `everyone-slips`, and real processes two to five times that. A dump of the late attempts showed why. A machine's word that it has no work travels in its bid,
+and a shard with no cards is offered none. So at a job's end a kept task is found only by time. The model still sends that word with every request.
+
+| on real processes, four to twelve cores of a busy host | seconds, by run |
+|---|---|
+| `59ac79b`, whose idle machines asked every shard | 20 |
+| the wait grows with each round of copies | 49 |
+| with each copy, and combines wait for the groups | 74, 97, 117 |
+| that, and only the task's time is multiplied, not the 1.5 s for the links | 56, 106, 119 |
+| the wait grows only until somebody has done the task | 48, 57 |
+| **both** | 30, 34, 36, 37, 38, 54 |
+
+`uneven-speeds` read 4.06 to 4.09 times a group with or without the first of those. Putting the word in a letter was not built: an honest machine has no task left to disown,
+so it would only make the drill's hoarders confess, which real ones need not do.
 Making abandoned combines wait for the groups too took `everyone-slips` from 22 to 31 s.
 
 ## A leader who comes at the end
