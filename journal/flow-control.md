@@ -38,6 +38,41 @@ Fitness now follows the length of a round of reading.
 **A packet a minute, or flight within 10 s?** An idle machine cannot have both. The placer now has a budget of about 200 pings a second, and tells machines how long to be quiet. Small fleets keep 5 s.
 TCP's own keep-alive, which Go turns on, was sending four probes a minute each way on top.
 
+## A starved placer ran on eight processors
+
+With rounds of 200 ms, load 6 (59,500 machines) got half the rate of load 3. Its placers turned away 1,000 connections a second, from machines whose pings had gone unanswered.
+Rounds of reading took over 8 s, and `gctrace` showed collections of 10 to 18 s, most of them with `GOMAXPROCS` at 5 to 8, on a twentieth of a core.
+
+`processors.Fit` read the processor time before it changed `GOMAXPROCS`, and the clock after. A change stops the world, which is slow in a starved process, so the next tick was already due.
+That sample had the change's cost and almost no length, and so doubled the processors. Each sample now starts after the change, and lasts 50 ms.
+
+Groups a second from 25 to 80 s, as medians of three, with their ranges. Four drills ran side by side on a quiet host, on eight cores each:
+
+| | load 1.5 | 3 | 6 |
+|---|---|---|---|
+| the prototype | about 3,650 | 2,748 (2,511 to 3,175) | 1,356 (888 to 2,051) |
+| before | 5,206 (5,112 to 5,239) | 5,587 (4,560 to 5,657) | 3,014 (2,568 to 3,393) |
+| **whole samples** | | **6,860** (6,383 to 6,919) | **4,428** (3,241 to 5,149) |
+| and, while credit is short, machines that have had work come first; not kept | | | 4,557 (2,990 to 5,340) |
+| and all machines of a large placer wait as long as a crowded one's; not kept | 5,306 (5,297 to 5,311) | 6,758 (6,546 to 6,853) | 4,489 (4,433 to 4,876) |
+| and an overdraft of 3 in place of 1.5; not kept | | 6,900 (6,895 to 7,463) | 4,873 (4,290 to 5,006) |
+
+The last three rows are within the noise of the third. Load 1.5 now gets all that its fleet asks for, so the placers can carry about load 2.
+Every run but the prototype's sent 1.000 keys a grant. Those of the second row ran to their end, and took at most 4.01 reads a group.
+
+**Load 6 still misses, with 65% of the best where 85% is the aim.** Shares of the placers' time, from `perf` on a busy host:
+
+| | before, at load 6 | with whole samples and the longer waits, at load 5 |
+|---|---|---|
+| accepting, handshakes and turning away | 22% | under 3% |
+| writing to machines, nearly all in the kernel | 20% | 34% |
+| reading from them, with pongs | 13% | 15% |
+| Go's futexes and monitor thread, with the drill's stopping of each thread | 13% | 13% |
+| collection | 8% | 5% |
+
+At load 3 the placers serve about 4,300 requests and heartbeats a second. Twice the fleet adds about 400 heartbeats, so the roofline is an estimated 90%. From 60 to 80 s load 6 had 88%.
+The rest is lost on the way up, which takes 50 to 60 s there and 30 s at load 3. The uploads share the placers then, and idle machines ping until they hear that their placer is crowded.
+
 ## A restart of every placer
 
 At an estimated millisecond each, ten thousand connections are 10 s of processor time, or 25 s at 0.4 of a core, so little may be wasted.
@@ -52,6 +87,32 @@ At an estimated millisecond each, ten thousand connections are 10 s of processor
 
 Yielding left connections in the kernel's queue for longer than machines wait, so each handshake was done for a machine that had gone. Two placers held 14 and 113 machines for 40 s.
 `TCP_INFO` gives a connection's age in that queue for one system call. Machines that are turned away also wait up to 16 s, where they once tried again within 2.
+
+A shorter drill restarts the placers at 40 s, with no shortage before. Twelve runs each, on the quiet host:
+
+| | seconds to be back at 90% | what the store served, over the stored bytes |
+|---|---|---|
+| whole samples | 26 (16 to 27) | 6.3 (5.4 to 7.0) |
+| and placers wait for their keepers (kept), and a machine that found three placers down pauses up to 8 s after its first rebuff (not kept) | 22 (14 to 32) | 3.7 (2.5 to 4.2) |
+
+The longer pause halved the tries that failed, but three runs of twelve took over 30 s. The two changes were not timed apart on that host.
+In most runs the rate first passes 90% within 20 s. What counts is a dip about 10 s later, which follows the peak of catching up.
+
+On a busy host, with the wait and without the pause, handshakes were 20% of the placers' time, accepting and closing 22%, collection 11%, and loading packs 4%.
+A restarted placer has no key with which to resume a session. A busy host takes much longer: one run there, with both changes, took 49 s.
+
+## What the store serves
+
+Counts of each load of a pack, by its cause:
+
+| drill | cause | done |
+|---|---|---|
+| `overload-steady` | Keepers stalled for 3 s in a collection, and were taken for gone. Their new links were then closed at the door as stale, and only 35 to 45 of 56 were up. | Whole samples ended most stalls, and the door spares placers. |
+| `overload-recovery` | A restarted placer took every pack for its own until it had links, which took 20 to 30 s. | It waits up to 5 s for them. In one run each, the loads after the restart fell from 119 to 58. |
+| `laptops` | Not lateness. Machines that leave cause retries, and 64 ranged reads of a pack load it again: 55 loads of 112. | Nothing. That rule spends bytes to save requests. |
+
+**Lateness still makes some reads.** A starved keeper that is slow to load a pack looks like one that withholds it, and a run had up to eight of those relieved. Some still go silent for 3 s.
+`starved-placers` had its input served 1.9 to 3.1 times before these changes, and 2.15 times in one run after.
 
 ## Enrollments
 
