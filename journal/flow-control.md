@@ -99,7 +99,8 @@ The longer pause halved the tries that failed, but three runs of twelve took ove
 In most runs the rate first passes 90% within 20 s. What counts is a dip about 10 s later, which follows the peak of catching up.
 
 On a busy host, with the wait and without the pause, handshakes were 20% of the placers' time, accepting and closing 22%, collection 11%, and loading packs 4%.
-A restarted placer has no key with which to resume a session. A busy host takes much longer: one run there, with both changes, took 49 s.
+A restarted placer has no key with which to resume a session. **On a busy host the whole drill misses:** one run took 49 s with both changes, and one 52 s without the pause.
+That one also took 44 s after the shortage, for a late dip, though it had been back at 90% after about 20 s.
 
 ## What the store serves
 
