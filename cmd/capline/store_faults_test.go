@@ -58,17 +58,22 @@ func TestAClusterWorksOnAStoreThatKeepsVersionsAndWantsBareETags(t *testing.T) {
 	a := newAmazon(t)
 	a.enforce(func(r *s3front.Rules) { r.BareETags = true })
 	a.restartLedgers()
-	a.addWorkers("owner", 4)
 	const register = "capline/register/"
 	firstTerm := a.directoryTerm()
+	// A quota is acknowledged only once the register has it, and so after this leader's first writes.
+	eventually(t, func() (bool, any) {
+		set := a.run("customers", "quota", "--default", "--stored", "1TiB")
+		return set.code == 0, set
+	})
+	a.addWorkers("owner", 4)
 	piecesBefore, othersBefore := a.front.OldVersions(register)
 	a.ok("submit", folderOf(t, documents(200)), "--cap", "100%", "--wait")
 	eventually(t, func() (bool, any) {
 		// Each leader of the directory starts by writing two of the register's blobs again, and a busy machine moves the lead.
 		pieces, others := a.front.OldVersions(register)
 		pieces, others = pieces-piecesBefore, others-othersBefore
-		leaders := int(a.directoryTerm()-firstTerm) + 1
-		return others <= 2 && pieces <= 2*leaders, fmt.Sprintf("%d old versions in the register under %d leaders, and %d others", pieces, leaders, others)
+		newLeaders := int(a.directoryTerm() - firstTerm)
+		return others <= 2 && pieces+others <= 2+2*newLeaders, fmt.Sprintf("%d old versions in the register after %d new leaders, and %d others", pieces, newLeaders, others)
 	})
 }
 

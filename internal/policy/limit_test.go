@@ -269,8 +269,8 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 	labels.Combine = false
 	for name, asked := range map[string]job.Terms{"room": terms(2000, 84), "allowance": labels} {
 		for _, idlers := range []int{135, 600} {
-			for _, word := range []bool{false, true} {
-				t.Run(fmt.Sprint(name, ", ", idlers, " idle, resumed ", word), func(t *testing.T) {
+			for _, resumed := range []string{"never", "once", "at each hold"} {
+				t.Run(fmt.Sprint(name, ", ", idlers, " idle, resumed ", resumed), func(t *testing.T) {
 					t.Parallel()
 					f := newFleet(t, 1)
 					f.step = 100 * time.Millisecond
@@ -290,7 +290,7 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 					if extra := progress.Shortage.Unfit - idlers; s.Limit != asked.FirstLimit() || extra < 0 || extra > 5 || !strings.Contains(s.Reason, "take no work") {
 						t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
 					}
-					if word {
+					if resumed != "never" {
 						f.resume(j, false)
 					} else {
 						f.step = time.Second
@@ -300,20 +300,17 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 					if need := asked.Plan(135).Limit; j.Limit() == s.Limit || j.Limit() > need+need/10 {
 						t.Errorf("the limit is %d, and those who work need %d", j.Limit(), need)
 					}
-					// Lots name the idle owners too, so the last combines may be held again. Each answer to that must help, and so must each hour.
-					patience := 30 * time.Minute
-					if !word {
-						f.step, patience = time.Second, 6*time.Hour
-					}
-					if !f.runUntil(patience, func() bool {
-						if word && f.now%time.Minute == 0 && f.status(j).State == job.Held {
+					// Lots name the idle owners too, so the last combines may be held again. The job must finish whether or not that is answered.
+					answers := resumed == "at each hold"
+					if !f.runUntil(30*time.Minute, func() bool {
+						if answers && f.now%time.Minute == 0 && f.status(j).State == job.Held {
 							f.resume(j, false)
 						}
 						return j.Ended()
 					}) {
 						t.Errorf("%+v", f.status(j))
 					}
-					if need := asked.Plan(135).Limit; !word && j.Limit() > need+need/10 {
+					if need := asked.Plan(135).Limit; !answers && j.Limit() > need+need/10 {
 						t.Errorf("the limit came to %d by itself, and those who work need %d", j.Limit(), need)
 					}
 				})

@@ -69,9 +69,10 @@ func (f *fleet) run(machine agent.Identity, h habit) {
 			if _, endless := f.endless.Load(id); endless && task == ident.GroupTask(0) {
 				return nil, exchange.NoFailure, false
 			}
-			if until, kept := f.keptOpen.Load(id); kept && task == ident.GroupTask(0) {
+			kept, _ := f.keptOpen.Load(id)
+			if until, _ := kept.(map[ident.Task]<-chan struct{}); until[task] != nil {
 				select {
-				case <-until.(chan struct{}):
+				case <-until[task]:
 				case <-ctx.Done():
 					return nil, exchange.NoFailure, false
 				}

@@ -43,7 +43,7 @@ type recorder struct {
 
 	// endless has the IDs of jobs that must not finish, so no machine reports on their first group.
 	endless sync.Map
-	// keptOpen has, for jobs that must not finish yet, a channel that is closed when their first group may be run.
+	// keptOpen has, for jobs that must not finish yet, a map from some of their tasks to channels that are closed when those may be run.
 	keptOpen sync.Map
 	// refusals counts the calls that were told of a rollback.
 	refusals atomic.Int64

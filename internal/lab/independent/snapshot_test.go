@@ -75,11 +75,19 @@ func (r *recorder) reviveLargeJobs(network *network) {
 	defer people.Wait()
 	defer calm()
 	people.Go(func() { r.keepSubmitting(raging, customer, 0) })
-	revived := make(chan struct{})
-	letFinish := sync.OnceFunc(func() { close(revived) })
+	// On a quiet host a job could end before the snapshots. So one group waits for the restart, one for the wipes, and one for the scene's end.
+	kept := map[ident.Task]<-chan struct{}{}
+	keep := func(group uint32) (release func()) {
+		released := make(chan struct{})
+		kept[ident.GroupTask(group)] = released
+		return sync.OnceFunc(func() { close(released) })
+	}
+	letFinish, restarted, wiped := keep(0), keep(1), keep(2)
 	defer letFinish()
+	defer restarted()
+	defer wiped()
 	for i, o := range large {
-		r.keptOpen.Store(o.ID(), revived) // On a quiet host it could end before the snapshots.
+		r.keptOpen.Store(o.ID(), kept)
 		must(r.t, r.submit(customer, o))
 		people.Go(func() { r.ok(r.follow(customer, o, r.dice(uint64(30+i)), nil)) })
 		people.Go(func() {
@@ -92,7 +100,7 @@ func (r *recorder) reviveLargeJobs(network *network) {
 	r.merge(toMerge[:2]...)
 	sleep(r.ctx, firstSnapshot-3*time.Second-r.now())
 	people.Go(func() { r.keepMerging(raging, toMerge[1:]) }) // before, during and after the snapshots
-	s.reviveFromSnapshots(customer, large)
+	s.reviveFromSnapshots(customer, large, restarted, wiped)
 	letFinish()
 	s.inflictAll()
 	calm()
@@ -113,19 +121,34 @@ func (r *recorder) look(c *client.Client, o *order) error {
 }
 
 // reviveFromSnapshots leaves no ledger with state that has not been through a snapshot of the running jobs:
-// all start again from their own, and then each is wiped and is sent another's.
-func (s *saboteur) reviveFromSnapshots(c *client.Client, large []*order) {
+// all start again from their own, and then each is wiped and is sent another's. After each of those, every job must accept a further group.
+func (s *saboteur) reviveFromSnapshots(c *client.Client, large []*order, restarted, wiped func()) {
 	var shards []ident.Shard
-	stillRunning := func(when string) {
+	stillRunning := func(when string) (statuses []client.JobStatus) {
 		shards = nil
 		for _, o := range large {
 			status, err := s.status(s.ctx, c, o)
 			must(s.t, err)
 			s.t.Logf("%v: %s, shard %d has accepted %d groups and %d combines", s.now(), when, status.Shard, status.Accepted, status.CombinesAccepted)
-			if shards = append(shards, status.Shard); status.State.Ended() || status.Accepted == 0 {
+			if statuses, shards = append(statuses, status), append(shards, status.Shard); status.State.Ended() || status.Accepted == 0 {
 				s.t.Errorf("%s the job is not under way, so it shows nothing: %+v", when, status)
 			}
 		}
+		return statuses
+	}
+	// This waits as long as the scene may last, since a last group can rightly take minutes among grabbers.
+	movesOn := func(when string, release func()) {
+		before := stillRunning(when)
+		release()
+		for i, o := range large {
+			for status := before[i]; status.Accepted <= before[i].Accepted; {
+				var err error
+				if status, err = s.status(s.ctx, c, o); err != nil || status.State.Ended() || !sleep(s.ctx, 50*time.Millisecond) {
+					s.t.Fatalf("%s job %v did not go on from %d groups: %v, %+v", when, o.ID(), before[i].Accepted, err, status)
+				}
+			}
+		}
+		s.t.Logf("%v: %s, every job has moved on", s.now(), when)
 	}
 	stillRunning("before the snapshots")
 	s.await("no ledger has a snapshot from before the jobs", func() bool {
@@ -134,7 +157,7 @@ func (s *saboteur) reviveFromSnapshots(c *client.Client, large []*order) {
 		})
 	})
 	s.copyDisks()
-	stillRunning("after the restart")
+	movesOn("after the restart", restarted)
 	for _, p := range s.cluster.Ledgers {
 		s.kill(servers{p})
 		s.wipe(p)
@@ -148,7 +171,7 @@ func (s *saboteur) reviveFromSnapshots(c *client.Client, large []*order) {
 			}
 		}
 	}
-	stillRunning("after the wipes")
+	movesOn("after the wipes", wiped)
 }
 
 // oldestSnapshotBytes is the size of the earliest state from which a ledger could start a shard, or 0.
