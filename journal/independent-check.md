@@ -75,7 +75,7 @@ record that has just passed (`doctor_test.go`), on every run.
 
 A result is written once, so "one result" and "results stay" amount to linearizability, and porcupine's search was not needed.
 
-It does not check: that draws are unpredictable, whom a lot names beyond the audit's word, a bid's age, functions' data, disputes, changes of membership, quotas, `rerun --failed`, or speed.
+It does not check: that draws are unpredictable, whom a lot names beyond the audit's word, a bid's age, functions' data, disputes, changes of membership, quotas, `rerun --failed`, a ledger's wrong clock, a placer's first 5 s, or speed.
 It does not check how far a limit rises, only that it stays within the cap. No scene lasts the hour after which one rises for want of owners, or makes owners desert a job; the policy's tests do both.
 Nor does it check the rules of credit, rounds and pings, or the budgets for copies, except by what an overload wastes. It rolls back disks, and not running machines.
 It sees that a job's key is gone, and not that old backups or recordings no longer open. SIGKILL keeps unsynced writes, so it cannot see a missing fsync.
@@ -95,7 +95,7 @@ Each is held to all the checks too.
 | reruns | They go on through crashes, a merge and a deleted run, until one is held unread |
 | one long task on a machine of four cores | The others are reported one by one, and it is neither lost nor run again when every server crashes |
 | most of the fleet away for 160 s (`-large`) | The limit stays, though the owners who are left could finish at the cap |
-| snapshots of three large jobs (`-large`) | Every ledger comes back from its own snapshot, and then from another's, before a round's faults |
+| snapshots of three large jobs (`-large`) | Every ledger comes back from its own snapshot, and then from another's, and each job moves on after both. A round's faults follow |
 | the upgrade (`-from`) | The released binary founds the cluster, submits, works, and merges, suspends and revokes owners. All stop in the middle of the job, and start on this release. Only the ledgers' word shows what the released workers were given |
 | shared caches (`-s3`) | A storm; keepers that stop, freeze, lag, babble or forge; each pack read once; a slow store; uploads over thin links |
 
@@ -107,21 +107,40 @@ own machines' replies, and no key, token or document was in anything that the pl
 
 ## The last full run
 
-Commit `7b0dc13` ran everything with `-large -s3 -from` on seed 1, upgrading from `59ac79b`. Storms on both sizes of cluster, hawked bids, both overloads and the restore also ran on seeds 101 to 106.
-The host had 32 cores, and load averages of up to about 20. **No test failed, and no promise was broken.**
+Commit `23c00a0` ran everything with `-large -s3 -from` on seed 201, upgrading from `59ac79b`. Storms on both sizes of cluster, hawked bids, both overloads and the restore also ran on seeds 202 to 209.
+They had 12 cores of a shared host of 32, whose load average reached about 140. **No test failed, and no promise was broken.**
 
 | judged | count |
 |---|---|
-| histories, and their jobs | 75, 684 |
-| replies with keys, and keys asked for by name | 870,424, 109,646 |
-| reports, reads and audits | 2,513,540, 16,112, 3,760 |
-| merges, overruns, and rollbacks or outages of the store | 237, 532, 73 |
-| owners who stood exactly at the limit | 19,551 |
+| histories, and their jobs | 87, 700 |
+| replies with keys, and keys asked for by name | 974,580, 151,641 |
+| reports, reads and audits | 2,723,102, 11,557, 3,315 |
+| merges, overruns, and rollbacks or outages of the store | 293, 526, 91 |
+| owners who stood exactly at the limit | 17,175 |
 
-The 14 overloads took 4.000 to 4.003 reads a group, and 1.000 keys a task.
-A full run on seed 11, of the same servers, had failed once: the scene of large snapshots, [by its own fault](#tests-that-were-changed-with-missed-keys-and-deserted-jobs).
+The 18 overloads took 4.000 to 4.001 reads a group, and 1.000 keys a task.
 
-The check knows of no open fault in the product. One failure of another test has no known cause: [the restart on `84cb0bb`'s data](#tests-that-failed-on-a-busy-host).
+One failure of another test has no known cause: [the restart on `84cb0bb`'s data](#tests-that-failed-on-a-busy-host).
+
+### The limit of a stalled job
+
+No scene lasts an hour, so these ran in the models of the policy and of the placer's book. The cap held in each.
+
+| case | at `c0f3cd4` | at `23c00a0` |
+|---|---|---|
+| a job with too few owners is resumed, and 4,000 more enroll | an owner read 50 groups, where 25 would do | 25 |
+| the fleet is busy with tasks of four minutes | held, and a resume doubled the limit | not held |
+| for two hours only a third of the owners' bids are offered, and input waits 2 s | the limit rose from 42 to 66 | it stays |
+| **the same, and input waits 0.7 or 1.4 s** | not run | **it rises from 42 to 66** |
+| **70 of 150 owners are away for two hours, and the rest cannot finish at any limit** | the limit stayed at 60 | **it rises to the cap of 84, and the job is held again** |
+| 50 machines join an overload of 20 minutes, on six shards | no bid of theirs was offered | all are |
+| the same on one shard | none | none, as before there were two lines of bids |
+
+The two in bold are open. The policy takes the placers for crowded only when input waits over 1.5 s, but credit holds a steady overload at 0.4 to 0.8 s in the book's model.
+With one shard the same 403 machines of 4,000 then get all the work. A tight job that has spent their owners looks deserted, and after an hour loses margin. That has not been tried on real processes.
+And since `d7bd669` a rise must be enough to finish the job only if reachable owners leave work that they could take. When nobody reachable may take any, it need not be.
+
+`9a8d8f1` only refuses bids and shortens rests, so it cannot widen a limit or an allowance.
 
 ## What it found when bids replaced wakes
 
@@ -292,7 +311,20 @@ That found the count of versions. Five more tests failed only as they should, si
 | the sandbox under `-race` | As strict without the detector, which is how CI runs it |
 | the register's blocked folder | Two tests also block `archives/owners/`, and so keep their claims. A new one covers an archive that is written while only the register is blocked |
 | the gate's lists, the mock ledger, the audit's forgeries, the collector | Ported with their limits, or stricter |
-| snapshots of large jobs | The scene was wrong. On a quiet host one job of seed 11 ended 3 s before the first snapshot, and the scene failed for having nothing to show. Each job's first group now waits until the ledgers are back. Its seeds, faults and demands are the same. **No second reader has checked this change** |
+| snapshots of large jobs | The scene was wrong. On a quiet host one job of seed 11 ended 3 s before the first snapshot, and the scene failed for having nothing to show. Each job's first group now waits until the ledgers are back. Its seeds, faults and demands are the same. A second reader found it [weaker in one way](#tests-that-were-changed-with-the-rule-for-stalls) |
 
 A deserted job's limit had no test against outages or a stated margin. It has both now, and passed them unchanged: three hours with no placer, or with most of the fleet away, move nothing.
-The policy cannot tell owners who take no work from placers that offer none of their bids. So if most owners are spent, and a job has no new read for about an hour while the fleet is reachable, its default limit rises for either cause.
+The policy cannot tell owners who take no work from placers that offer none of their bids. So a default limit [can rise](#the-limit-of-a-stalled-job) for either cause.
+
+## Tests that were changed with the rule for stalls
+
+| test | verdict |
+|---|---|
+| a job whose reachable owners mostly never work: when it is held | Right. The manual counts 120 s from the last read, so a hold within 6 minutes of the start was never promised, and one case takes 9. It now allows 130 s from the last read. It also lets up to five who work be counted among the idle, since a lot that has not named them cannot tell |
+| the same: how it ends | Weaker, and mended. Left alone it had 6 hours and not 30 minutes. Resumed, it was resumed again at every hold, with no bound on its final limit, which reached the cap. Both cases again finish within 30 minutes of one rise, at most a tenth over the limit that is needed. Resuming at every hold is a third case. The model repeats exactly, but those bounds are not promises: with 600 idle owners, one of ten runs on five seeds took 80 minutes and reached the cap |
+| a store that keeps versions | Weaker, and mended. It allowed 4 old versions under one leader, where it had allowed 2. It now waits for that leader's first writes, and allows 2, and 2 more for each new leader. It passed 52 runs at load averages over 100 |
+| snapshots of large jobs | Weaker, and mended. With its first group kept back, a job that had stood still would have passed as under way. Each must now accept a further group after the restart, and another after the wipes. Two more groups are kept back for that, so it also passes with jobs of 4,000 groups, which are otherwise done by then. It does not demand that a job moves while a snapshot is being written |
+| a worker with few addresses | As strict about that worker, since it asks the ledger what it was given. It no longer bounds the others' copies, which was never its claim |
+| machines that have had work come first | Removed with the rule that it tested |
+
+All other tests that changed since `7b0dc13` are as strict as before.
