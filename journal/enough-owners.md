@@ -57,9 +57,10 @@ a job whose limit had a tenth to spare stood still as `running`, for as long as 
 | hold it after 120 idle seconds without a new read, if most owners are spent | Held after 128 to 261 s. But where half of the reachable owners never work, most are never spent, and it ran for ever |
 | **hold any job after 120 idle seconds without a new read** | Held after 129 to 530 s with 135 or 600 idle owners beside 135 who work. The limit then rises from 42 to about 67, under a cap of 84 |
 
-Such a hold can raise the limit, so time does not count while the placers are crowded, or an owner who could help is busy at the shard.
-The limit rises for the owners who can take nothing more. While others leave the work lying, it does so only if those could finish the job. So placers that offer only a few large owners' bids move nothing.
+Time does not count while input waits long, or an owner who could help is busy at the shard. The limit rises for the owners who can take nothing more, and only if they could finish the job.
 
+- **Raising it after an hour of such a hold failed.** Credit keeps an overload's delay at 0.4 to 0.8 s, which no shard takes for crowding. With a third of the owners' bids offered, the model's limit went from 42 to 66.
+  A dishonest placer could do the same on purpose. So only the customer's `resume` raises it, and a job that nobody watches stays held.
 - **Letting every raised limit stay was simpler, and failed.** A job that was resumed with too few owners lost its margin for good. Only one that rose because owners left the work lying has a floor.
 - **It rises at least by the largest task that waits.** Otherwise those who work had room enough in all, but none could afford the last combines, and `resume` did nothing.
-- **Lots still name the idle owners**, since only the directory says who is listed. Where four in five are idle, the last combines took from 4 minutes to over 2 hours, unless the job was resumed again.
+- **Lots still name the idle owners**, since only the directory says who is listed. Where four in five are idle, the last combines took from 4 minutes to over 2 hours, and may need another `resume`.

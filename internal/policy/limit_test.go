@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -169,7 +170,19 @@ func TestCopiesLeaveAGroupEnoughOwnersForItsCombine(t *testing.T) {
 }
 
 // The owners who work are enough at the cap, but not at the limit that counts on the others too.
-func TestOwnersWhoAreReachableAndNeverWorkHoldAJobOnlyUntilTheLimitRises(t *testing.T) {
+// waitHeld lets a job that is held for owners stand unanswered, which must not move its limit.
+func (f *fleet) waitHeld(j *kernel.Job, lasting time.Duration) {
+	f.t.Helper()
+	limit, step := j.Limit(), f.step
+	f.step = time.Second
+	f.runFor(lasting)
+	if f.step = step; j.Limit() != limit {
+		f.t.Fatalf("the limit went from %d to %d by itself", limit, j.Limit())
+	}
+	f.held(j, job.HoldOwners, 6*time.Minute)
+}
+
+func TestOwnersWhoAreReachableAndNeverWorkHoldAJobUntilItIsResumed(t *testing.T) {
 	t.Parallel()
 	for name, shirk := range map[string]func(*fleet, []*machine){
 		"they never ask": func(_ *fleet, machines []*machine) {
@@ -179,8 +192,8 @@ func TestOwnersWhoAreReachableAndNeverWorkHoldAJobOnlyUntilTheLimitRises(t *test
 		},
 		"they keep all tasks": func(f *fleet, machines []*machine) { f.misbehave(machines, 1, hoard) },
 	} {
-		for _, word := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", resumed ", word), func(t *testing.T) {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", resumed late ", late), func(t *testing.T) {
 				t.Parallel()
 				f := newFleet(t, 1)
 				f.step = 100 * time.Millisecond
@@ -191,16 +204,10 @@ func TestOwnersWhoAreReachableAndNeverWorkHoldAJobOnlyUntilTheLimitRises(t *test
 				if s.Limit != j.Order().Terms.Plan(165).Limit || !strings.Contains(s.Reason, "take no work") {
 					t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
 				}
-				if word {
-					f.resume(j, false)
-				} else {
-					f.step = time.Second
-					if f.runFor(55 * time.Minute); j.Limit() != s.Limit {
-						t.Fatalf("the limit rose to %d within the hour", j.Limit())
-					}
-					f.runUntil(10*time.Minute, func() bool { return j.Limit() > s.Limit })
-					f.step = 100 * time.Millisecond
+				if late {
+					f.waitHeld(j, 2*time.Hour)
 				}
+				f.resume(j, false)
 				f.failOver()
 				if f.finish(j, 5*time.Minute); j.Limit() > 75 {
 					t.Errorf("the limit is %d", j.Limit())
@@ -269,7 +276,7 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 	labels.Combine = false
 	for name, asked := range map[string]job.Terms{"room": terms(2000, 84), "allowance": labels} {
 		for _, idlers := range []int{135, 600} {
-			for _, resumed := range []string{"never", "once", "at each hold"} {
+			for _, resumed := range []string{"late", "once", "at each hold"} {
 				t.Run(fmt.Sprint(name, ", ", idlers, " idle, resumed ", resumed), func(t *testing.T) {
 					t.Parallel()
 					f := newFleet(t, 1)
@@ -290,13 +297,10 @@ func TestAJobIsHeldAndThenFinishesThoughMostReachableOwnersNeverWork(t *testing.
 					if extra := progress.Shortage.Unfit - idlers; s.Limit != asked.FirstLimit() || extra < 0 || extra > 5 || !strings.Contains(s.Reason, "take no work") {
 						t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
 					}
-					if resumed != "never" {
-						f.resume(j, false)
-					} else {
-						f.step = time.Second
-						f.runUntil(65*time.Minute, func() bool { return j.Limit() > s.Limit })
-						f.step = 100 * time.Millisecond
+					if resumed == "late" {
+						f.waitHeld(j, 65*time.Minute)
 					}
+					f.resume(j, false)
 					if need := asked.Plan(135).Limit; j.Limit() == s.Limit || j.Limit() > need+need/10 {
 						t.Errorf("the limit is %d, and those who work need %d", j.Limit(), need)
 					}
@@ -373,11 +377,11 @@ func TestAJobIsNotHeldWhileTheFleetIsBusyWithLongTasks(t *testing.T) {
 	}
 }
 
-// Crowded placers offer the bids of the same third of the owners, whom another job keeps at work.
+// Placers offer the bids of the same third of the owners, whom another job keeps at work. Their credit keeps the delay too short to show.
 func TestAnOverloadMovesNoLimit(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
-	f.step, f.inputDelay = 500*time.Millisecond, 2*time.Second
+	f.step, f.inputDelay = 500*time.Millisecond, 700*time.Millisecond
 	f.takes(5*time.Second, 5*time.Second)
 	f.enroll(400, 1)
 	f.offers = func(m *machine) bool { return m.id <= 135 }
@@ -388,4 +392,20 @@ func TestAnOverloadMovesNoLimit(t *testing.T) {
 	if f.runFor(2 * time.Hour); j.Limit() != tight.FirstLimit() {
 		t.Errorf("the limit rose to %d", j.Limit())
 	}
+}
+
+func TestAnHourRaisesNoLimitUnderWhichTheReachableOwnersCouldNotFinish(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.enroll(80, 1)
+	gone := f.enroll(70, 1)
+	f.runFor(5 * time.Second)
+	for _, m := range gone {
+		m.awayUntil = 100 * time.Hour
+	}
+	f.setPresence(gone, roster.Seen)
+	j := f.submit(terms(2000, 84))
+	f.held(j, job.HoldOwners, 6*time.Minute)
+	f.waitHeld(j, 2*time.Hour)
 }

@@ -8,11 +8,12 @@ import (
 	"capline/internal/proto/job"
 )
 
-// patienceMinutes is how long a job is stalled before its limit rises.
+// patienceMinutes is how long no reachable owner may take a job's work before its limit rises by itself.
 const patienceMinutes = 60
 
 // A stall is a job's having work that nobody takes: because no reachable owner may, or because those who may have left it for LostAfter.
-// It holds the job for owners, and in the end raises the limit to what the others need.
+// It holds the job for owners. Only the customer can raise the limit for the second cause, since owners who leave work lying
+// cannot be told from placers that offer none of their bids.
 type stall struct {
 	setting
 	window  *window
@@ -45,8 +46,8 @@ func (s *stall) check(quiet bool) {
 	}
 	s.stands = nobodyMay || s.idleFor > LostAfter
 	// Time in which most of the fleet is unreachable is an outage, and does not count.
-	if s.stands && s.idleFor%time.Minute < elapsed && 2*len(f.reachable) >= len(f.known) {
-		if j.note.ShortMinutes++; j.note.ShortMinutes >= patienceMinutes {
+	if nobodyMay && s.idleFor%time.Minute < elapsed && 2*len(f.reachable) >= len(f.known) {
+		if j.note.ShortMinutes++; j.note.ShortMinutes >= patienceMinutes && s.restCouldFinish() {
 			s.raiseLimit()
 		}
 		j.saveNote()
@@ -80,11 +81,14 @@ func (s *stall) headroom() headroom {
 // isLeft reports whether an owner who could help does not.
 func (s *stall) isLeft() bool { return slices.ContainsFunc(s.fleet.reachable, s.couldHelp) }
 
-// isPastHelp reports whether a higher limit would be exposure for nothing, since those who work could not finish under any.
-func (s *stall) isPastHelp() bool {
+// restCouldFinish reports whether the owners whom the job can count on are enough under its highest limit.
+func (s *stall) restCouldFinish() bool {
 	room, _ := s.headroom().under(s.job.terms.HighestLimit())
-	return s.budget.hopeless || room < s.budget.needs() && s.isLeft()
+	return room >= s.budget.needs()
 }
+
+// isPastHelp reports whether a higher limit would be exposure for nothing, and would not come down again.
+func (s *stall) isPastHelp() bool { return s.budget.hopeless || !s.restCouldFinish() && s.isLeft() }
 
 // raiseLimit goes at least so far that any owner can afford any task that waits. It starts the allowances afresh, since only a draw earns more.
 func (s *stall) raiseLimit() {
