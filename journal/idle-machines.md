@@ -79,3 +79,12 @@ each placer has 31 links to keepers and 12 to ledgers, and each link had timers 
 | timers that keep to one beat of the wall clock, and an idle keeper left to its pulses | 0.40 | 278 | 0.64 |
 
 Letting an idle link fall silent altogether would save more. But a starved keeper cannot know that a ping waits for it, so it would be dropped at a job's first loan, and lateness would make work.
+
+## 400,000 idle machines
+
+The fleet of `many-hosts-real-tenfold`, its 12 ledgers and 32 placers and an S3 store ran on one host of 32 cores, with one small job at the start and one after 300 s.
+From about a minute after the first, and for 90 s, the placers used 2.06 cores at `23c00a0`, and the ledgers 3.3. An earlier run, on a host at a load of 235, gave 2.17 and 2.6.
+**The aim of 2 is missed, by little.** Loopback costs less than the tunnels that gave 2.8, so that is no measure of a gain.
+
+A profile of the next 20 s had only 1.2 cores, and system calls were 47% of it. Reading machines took 22%, the ledgers' answers 20%, writing to ledgers 16% and Go's scheduler 21%. Links between placers were under 4%.
+So what is left is an estimated 6,700 heartbeats a second, each of which is two reads and two writes: with no job there are no rounds in which to gather them.

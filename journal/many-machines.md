@@ -27,7 +27,7 @@ At `decdfdc`, in the steady middle:
 
 So the simulated volunteers' cores set the pace, and not the servers. Most of a placer's host went to tunnels and the kernel.
 At the jobs' ends machines held nothing ahead and reported each result at once, so each task cost a request. Shards then handed back up to 960,000 bids a second, and the ledgers' hosts were 72% busy.
-Of the idle placers' 2.8 cores, 1.7 were spent with no machine at all, [on waking](idle-machines.md#a-cluster-with-no-machines). Both have been worked on since, and neither has been measured again at this size.
+Of the idle placers' 2.8 cores, 1.7 were spent with no machine at all, [on waking](idle-machines.md#a-cluster-with-no-machines). Both have been worked on since. The ends have not been measured again at this size, and the idle fleet only [on one host](idle-machines.md#400000-idle-machines).
 
 ### Scaling out
 `many-hosts-3-ledgers-stream` and `many-hosts-12-ledgers-stream` at `b9aeb55`, with three replicas, one after the other on the same hosts. Each ledger was kept to one core of two.

@@ -130,6 +130,10 @@ In turn on the idle host, with every run given. **The aim of 0.83 times the rele
 | `brackwater-fifty`, s and µs a grant | not run | 128.9 and 23.2. At `3f14f16`, on another host, 151.8 and 27.3 |
 | the ledger alone with one task a request, thousand attempts a second | not run | 559, 541, 550, at 21.7 µs. It was 549 at 24.6 |
 
+At `23c00a0`, three runs of each in turn, `real-fleet` cost 74.0, 63.3 and 64.4 µs against the release's 175.9, 157.0 and 154.3: 0.41 times by the medians, where the aim is half.
+`capacity-mix` cost 43.5, 36.6 and 33.0 against 32.2, 35.4 and 32.4. The host's processors were contended in the first pair, and the candidate's run of it took 18.9 s for the others' 11 to 14.
+Since `b163a0a` the policy has lost its larger first hands for tiny tasks and the watch's queue. Neither was timed alone.
+
 On the shared host `real-fleet` cost 78.7 µs before changes 9 and 10, and 72.9 and 69.1 after. Those runs took 224, 243 and 233 s.
 The host's load and other changes to the policy both came between them, so whether 9 delays a job's end is not known. It adds at most 20 ms to a request.
 
