@@ -54,3 +54,8 @@ Every promise held. The running job took 4.00 to 4.01 reads a group, and the thi
 
 ## Not done
 Every machine with room fetches the data, however small the job. For 40,000 machines and 1 GiB that is 43 TB. The seed could name a sample of owners, several times as many as the job needs.
+
+## An owner who is still fetching counts toward the limit
+
+A test with three owners at work and a fourth on a link of 8 KiB/s stood still once, on a busy host. The limit had risen to what four owners need, 6 groups of 8, and two had drawn all theirs.
+The job rightly waited for the fourth, as it does for any known owner. The test now states a margin of 1, under which three finish in any order.

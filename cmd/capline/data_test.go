@@ -58,7 +58,8 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	workers[2].crashAndStart("--download-rate", "8KiB")
 	workers[3].crashAndStart("--disk", "10MiB")
 
-	p.ok("submit", mail, "--name", "first", "--function", module, "--data", first, "--cap", "100%", "--no-combine")
+	// A lower limit would count on the owner who is still fetching, and three finish under it only if they draw evenly.
+	p.ok("submit", mail, "--name", "first", "--function", module, "--data", first, "--cap", "100%", "--merge-margin", "1", "--no-combine")
 	waiting := p.awaitJob("first", func(s jobStatus) bool { return strings.Contains(s.Reason, "2 owners have it, and dealing starts at 3") })
 	if workers[1].awaitState("fetching"); waiting.Reads > 0 || waiting.Terms.Function.Data.SHA256 != sha256.Sum256(firstContent) {
 		t.Errorf("while it waits: %+v", waiting)
