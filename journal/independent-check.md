@@ -107,18 +107,19 @@ own machines' replies, and no key, token or document was in anything that the pl
 
 ## The last full run
 
-Commit `23c00a0` ran everything with `-large -s3 -from` on seed 201, upgrading from `59ac79b`. Storms on both sizes of cluster, hawked bids, both overloads and the restore also ran on seeds 202 to 209.
-They had 12 cores of a shared host of 32, whose load average reached about 140. **No test failed, and no promise was broken.**
+Commit `77d029c` ran everything with `-large -s3 -from` on seed 301, upgrading from `59ac79b`. It ran once, as two processes with `-parallel 4`, in 9 minutes.
+They had 12 cores of a shared host of 32, whose load average reached about 230. **No test failed or was skipped, and no promise was broken.**
 
 | judged | count |
 |---|---|
-| histories, and their jobs | 87, 700 |
-| replies with keys, and keys asked for by name | 974,580, 151,641 |
-| reports, reads and audits | 2,723,102, 11,557, 3,315 |
-| merges, overruns, and rollbacks or outages of the store | 293, 526, 91 |
-| owners who stood exactly at the limit | 17,175 |
+| histories, and their jobs | 39, 266 |
+| replies with keys, and keys asked for by name | 520,470, 82,636 |
+| reports, reads and audits | 1,417,869, 4,651, 1,533 |
+| merges, overruns, and rollbacks or outages of the store | 101, 231, 19 |
+| owners who stood exactly at the limit | 8,664 |
 
-The 18 overloads took 4.000 to 4.001 reads a group, and 1.000 keys a task.
+The two overloads took 4.000 and 4.002 reads a group, and 1.000 keys a task.
+`23c00a0`, whose product differs only in the rule for stalls, passed everything on seed 201, and the storms, hawked bids, overloads and restore on seeds 202 to 209: 87 histories in all.
 
 One failure of another test has no known cause: [the restart on `84cb0bb`'s data](#tests-that-failed-on-a-busy-host).
 
@@ -126,19 +127,25 @@ One failure of another test has no known cause: [the restart on `84cb0bb`'s data
 
 No scene lasts an hour, so these ran in the models of the policy and of the placer's book. The cap held in each.
 
-| case | at `c0f3cd4` | at `23c00a0` |
-|---|---|---|
-| a job with too few owners is resumed, and 4,000 more enroll | an owner read 50 groups, where 25 would do | 25 |
-| the fleet is busy with tasks of four minutes | held, and a resume doubled the limit | not held |
-| for two hours only a third of the owners' bids are offered, and input waits 2 s | the limit rose from 42 to 66 | it stays |
-| **the same, and input waits 0.7 or 1.4 s** | not run | **it rises from 42 to 66** |
-| **70 of 150 owners are away for two hours, and the rest cannot finish at any limit** | the limit stayed at 60 | **it rises to the cap of 84, and the job is held again** |
-| 50 machines join an overload of 20 minutes, on six shards | no bid of theirs was offered | all are |
-| the same on one shard | none | none, as before there were two lines of bids |
+| case | at `c0f3cd4` | at `23c00a0` | at `77d029c` |
+|---|---|---|---|
+| a job with too few owners is resumed, and 4,000 more enroll | an owner read 50 groups, where 25 would do | 25 | 25 |
+| the fleet is busy with tasks of four minutes | held, and a resume doubled the limit | not held | not held |
+| for two hours only a third of the owners' bids are offered, and input waits 2 s | the limit rose from 42 to 66 | it stays | not held, in a run of 30 minutes |
+| the same, and input waits 0.7 or 1.4 s | not run | it rose from 42 to 66 | held, and it stays at 42 |
+| 70 of 150 owners are away for two hours, and the rest cannot finish at any limit | the limit stayed at 60 | it rose to the cap of 84 | held, and it stays at 60 |
+| 50 machines join an overload of 20 minutes, on six shards | no bid of theirs was offered | all are | not run |
+| the same on one shard | none | none, as before there were two lines of bids | not run |
 
-The two in bold are open. The policy takes the placers for crowded only when input waits over 1.5 s, but credit holds a steady overload at 0.4 to 0.8 s in the book's model.
-With one shard the same 403 machines of 4,000 then get all the work. A tight job that has spent their owners looks deserted, and after an hour loses margin. That has not been tried on real processes.
-And since `d7bd669` a rise must be enough to finish the job only if reachable owners leave work that they could take. When nobody reachable may take any, it need not be.
+`77d029c` closes both ways in which the limit rose for nothing. In 24 more runs, on fleets of 106 to 363 owners, the placers chose bids for up to 150 minutes:
+a fixed two thirds or nine tenths, one more owner every 20 s, or a seventh in turn. The limit stayed at 42 in each, and each job finished, at the latest within 30 s of all bids being offered.
+
+What remains:
+
+- **A mild overload can hold a tight job.** Credit keeps input's wait at 0.4 to 0.8 s in the book's model, and the policy takes the placers for crowded only over 1.5 s.
+  The status then says that owners take no work, and suggests `resume`, which can raise the limit for good. That has not been tried on real processes.
+- **The hour is a sum, and need not be one stretch.** After 50 minutes with no taker, and three hours in which reachable owners left the work, 10 more minutes raised the limit from 42 to 67.
+- **Three guards have [no test](#tests-that-were-changed-when-bids-stopped-raising-the-limit).** Each worked when it was tried.
 
 `9a8d8f1` only refuses bids and shortens rests, so it cannot widen a limit or an allowance.
 
@@ -314,17 +321,49 @@ That found the count of versions. Five more tests failed only as they should, si
 | snapshots of large jobs | The scene was wrong. On a quiet host one job of seed 11 ended 3 s before the first snapshot, and the scene failed for having nothing to show. Each job's first group now waits until the ledgers are back. Its seeds, faults and demands are the same. A second reader found it [weaker in one way](#tests-that-were-changed-with-the-rule-for-stalls) |
 
 A deserted job's limit had no test against outages or a stated margin. It has both now, and passed them unchanged: three hours with no placer, or with most of the fleet away, move nothing.
-The policy cannot tell owners who take no work from placers that offer none of their bids. So a default limit [can rise](#the-limit-of-a-stalled-job) for either cause.
+The policy cannot tell owners who take no work from placers that offer none of their bids. So either cause holds a job, and [neither raises its limit](#the-limit-of-a-stalled-job) unless the customer resumes it.
 
 ## Tests that were changed with the rule for stalls
 
 | test | verdict |
 |---|---|
 | a job whose reachable owners mostly never work: when it is held | Right. The manual counts 120 s from the last read, so a hold within 6 minutes of the start was never promised, and one case takes 9. It now allows 130 s from the last read. It also lets up to five who work be counted among the idle, since a lot that has not named them cannot tell |
-| the same: how it ends | Weaker, and mended. Left alone it had 6 hours and not 30 minutes. Resumed, it was resumed again at every hold, with no bound on its final limit, which reached the cap. Both cases again finish within 30 minutes of one rise, at most a tenth over the limit that is needed. Resuming at every hold is a third case. The model repeats exactly, but those bounds are not promises: with 600 idle owners, one of ten runs on five seeds took 80 minutes and reached the cap |
+| the same: how it ends | Weaker, and mended. Left alone it had 6 hours and not 30 minutes. Resumed, it was resumed again at every hold, with no bound on its final limit, which reached the cap. Resumed at once or after an hour, it again finishes within 30 minutes of one rise, at most a tenth over the limit that is needed. Resuming at every hold is a third case. The model repeats exactly, but those bounds are not promises: with 600 idle owners, one of ten runs on five seeds took 80 minutes and reached the cap |
 | a store that keeps versions | Weaker, and mended. It allowed 4 old versions under one leader, where it had allowed 2. It now waits for that leader's first writes, and allows 2, and 2 more for each new leader. It passed 52 runs at load averages over 100 |
 | snapshots of large jobs | Weaker, and mended. With its first group kept back, a job that had stood still would have passed as under way. Each must now accept a further group after the restart, and another after the wipes. Two more groups are kept back for that, so it also passes with jobs of 4,000 groups, which are otherwise done by then. It does not demand that a job moves while a snapshot is being written |
 | a worker with few addresses | As strict about that worker, since it asks the ledger what it was given. It no longer bounds the others' copies, which was never its claim |
 | machines that have had work come first | Removed with the rule that it tested |
 
-All other tests that changed since `7b0dc13` are as strict as before.
+All other tests that changed from `7b0dc13` to `23c00a0` are as strict as before.
+
+The three mends, in `8f0cb7b`, had a second reader. Each is stricter than what it replaced, and none failed.
+
+| test | could it flake? |
+|---|---|
+| a job whose reachable owners mostly never work | No: the model has one seed and simulated time. A change to the policy's draws could break its bounds with no fault in the product |
+| a store that keeps versions | No way was found. The term is read before the quota is set, so any later leader adds to the allowance. It passed 30 runs of 30 at a load average of about 200 |
+| snapshots of large jobs | In principle. If only the kept groups are left, one may wait on a grabber, or behind another kept group on a machine of one core, and both waits come out of the scene's 6 minutes. With jobs of 4,000 groups, which had 2 to 6 left, all 8 waits on seeds 302 and 303 took about a second or less. At full size the scene ended within 3 minutes |
+
+## Tests that were changed when bids stopped raising the limit
+
+The edits in `77d029c` keep every bound, and four tests now fail the earlier code. A job whose owners leave its work must keep its limit for 65 or 120 minutes,
+and then meet the same bounds after a `resume`. The hour's rise for unreachable owners is still tested, across a change of leader.
+
+**But the suite is weaker in three ways.** Three tests reached a guard only through the rise that was removed, and now pass without that guard. Each row is one bug planted in `internal/policy/stall.go`.
+
+| planted bug | the policy's tests before | at `77d029c` |
+|---|---|---|
+| the hour never raises the limit, or half an hour does | not run | caught |
+| the hour raises it though the reachable owners could not finish | not run | caught |
+| a limit that rose because owners left the work has no floor | not run | caught |
+| the hour counts while most of the fleet is away | caught | **missed** |
+| a job is held though placers say that input waits 2 s | caught | **missed** |
+| the limit rises though others leave the work and the rest could not finish, which now takes a `resume` | caught | **missed** |
+
+These cases would close the gaps. Each passes on `77d029c` and fails with its bug, and none is in the suite yet.
+
+| fleet | demand |
+|---|---|
+| 135 owners work and 200 are unreachable, on 2,000 groups at a cap of 84 | the limit stays for three hours |
+| `TestAnOverloadMovesNoLimit`'s, with input that waits 2 s | the job is not held in 30 minutes |
+| 2 owners work and 298 are reachable and idle, on 2,000 groups at a cap of 84 | a `resume` leaves the limit as it is |
