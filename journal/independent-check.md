@@ -145,7 +145,6 @@ What remains:
 - **A mild overload can hold a tight job.** Credit keeps input's wait at 0.4 to 0.8 s in the book's model, and the policy takes the placers for crowded only over 1.5 s.
   The status then says that owners take no work, and suggests `resume`, which can raise the limit for good. That has not been tried on real processes.
 - **The hour is a sum, and need not be one stretch.** After 50 minutes with no taker, and three hours in which reachable owners left the work, 10 more minutes raised the limit from 42 to 67.
-- **Three guards have [no test](#tests-that-were-changed-when-bids-stopped-raising-the-limit).** Each worked when it was tried.
 
 `9a8d8f1` only refuses bids and shortens rests, so it cannot widen a limit or an allowance.
 
@@ -349,7 +348,7 @@ The three mends, in `8f0cb7b`, had a second reader. Each is stricter than what i
 The edits in `77d029c` keep every bound, and four tests now fail the earlier code. A job whose owners leave its work must keep its limit for 65 or 120 minutes,
 and then meet the same bounds after a `resume`. The hour's rise for unreachable owners is still tested, across a change of leader.
 
-**But the suite is weaker in three ways.** Three tests reached a guard only through the rise that was removed, and now pass without that guard. Each row is one bug planted in `internal/policy/stall.go`.
+**But the suite was weaker in three ways.** Three tests reached a guard only through the rise that was removed, and passed without that guard. Each row is one bug planted in `internal/policy/stall.go`.
 
 | planted bug | the policy's tests before | at `77d029c` |
 |---|---|---|
@@ -360,7 +359,7 @@ and then meet the same bounds after a `resume`. The hour's rise for unreachable 
 | a job is held though placers say that input waits 2 s | caught | **missed** |
 | the limit rises though others leave the work and the rest could not finish, which now takes a `resume` | caught | **missed** |
 
-These cases would close the gaps. Each passes on `77d029c` and fails with its bug, and none is in the suite yet.
+These cases close the gaps. Each passes on `77d029c` and fails with its bug.
 
 | fleet | demand |
 |---|---|

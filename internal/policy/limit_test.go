@@ -169,7 +169,6 @@ func TestCopiesLeaveAGroupEnoughOwnersForItsCombine(t *testing.T) {
 	}
 }
 
-// The owners who work are enough at the cap, but not at the limit that counts on the others too.
 // waitHeld lets a job that is held for owners stand unanswered, which must not move its limit.
 func (f *fleet) waitHeld(j *kernel.Job, lasting time.Duration) {
 	f.t.Helper()
@@ -182,6 +181,7 @@ func (f *fleet) waitHeld(j *kernel.Job, lasting time.Duration) {
 	f.held(j, job.HoldOwners, 6*time.Minute)
 }
 
+// The owners who work are enough at the cap, but not at the limit that counts on the others too.
 func TestOwnersWhoAreReachableAndNeverWorkHoldAJobUntilItIsResumed(t *testing.T) {
 	t.Parallel()
 	for name, shirk := range map[string]func(*fleet, []*machine){
@@ -377,35 +377,71 @@ func TestAJobIsNotHeldWhileTheFleetIsBusyWithLongTasks(t *testing.T) {
 	}
 }
 
-// Placers offer the bids of the same third of the owners, whom another job keeps at work. Their credit keeps the delay too short to show.
-func TestAnOverloadMovesNoLimit(t *testing.T) {
-	t.Parallel()
+// overloadedBy has placers offer the bids of the same third of the owners, whom another job keeps at work. It returns a job that needs more.
+func overloadedBy(t *testing.T, inputDelay time.Duration) (*fleet, *kernel.Job) {
 	f := newFleet(t, 1)
-	f.step, f.inputDelay = 500*time.Millisecond, 700*time.Millisecond
+	f.step, f.inputDelay = 500*time.Millisecond, inputDelay
 	f.takes(5*time.Second, 5*time.Second)
 	f.enroll(400, 1)
 	f.offers = func(m *machine) bool { return m.id <= 135 }
 	endless, tight := terms(400_000, 400_000), terms(4000, 84)
 	endless.Combine, tight.Combine = false, false
 	f.submit(endless)
-	j := f.submit(tight)
-	if f.runFor(2 * time.Hour); j.Limit() != tight.FirstLimit() {
+	return f, f.submit(tight)
+}
+
+func TestAnOverloadMovesNoLimitThoughCreditKeepsItsDelayTooShortToShow(t *testing.T) {
+	t.Parallel()
+	f, j := overloadedBy(t, 700*time.Millisecond)
+	if f.runFor(2 * time.Hour); j.Limit() != 42 {
 		t.Errorf("the limit rose to %d", j.Limit())
 	}
 }
 
-func TestAnHourRaisesNoLimitUnderWhichTheReachableOwnersCouldNotFinish(t *testing.T) {
+func TestAnOverloadThatPlacersTellOfHoldsNoJob(t *testing.T) {
+	t.Parallel()
+	f, j := overloadedBy(t, 2*time.Second)
+	if f.runUntil(30*time.Minute, func() bool { return f.now%(10*time.Second) == 0 && f.status(j).State == job.Held }) {
+		t.Errorf("it is held at %v", f.now)
+	}
+}
+
+func TestNoHourRaisesALimitWhileOwnersAreAway(t *testing.T) {
+	t.Parallel()
+	for name, owners := range map[string]struct{ there, away int }{
+		"the rest could not finish at any limit": {80, 70},
+		"most of the fleet is away":              {135, 200},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1)
+			f.step = 100 * time.Millisecond
+			f.enroll(owners.there, 1)
+			gone := f.enroll(owners.away, 1)
+			f.runFor(5 * time.Second)
+			for _, m := range gone {
+				m.awayUntil = 100 * time.Hour
+			}
+			f.setPresence(gone, roster.Seen)
+			j := f.submit(terms(2000, 84))
+			f.held(j, job.HoldOwners, 6*time.Minute)
+			f.waitHeld(j, 3*time.Hour)
+		})
+	}
+}
+
+func TestAResumeRaisesNoLimitUnderWhichThoseWhoWorkCouldNotFinish(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.step = 100 * time.Millisecond
-	f.enroll(80, 1)
-	gone := f.enroll(70, 1)
-	f.runFor(5 * time.Second)
-	for _, m := range gone {
+	f.enroll(2, 20)
+	for _, m := range f.enroll(298, 1) {
 		m.awayUntil = 100 * time.Hour
 	}
-	f.setPresence(gone, roster.Seen)
 	j := f.submit(terms(2000, 84))
-	f.held(j, job.HoldOwners, 6*time.Minute)
-	f.waitHeld(j, 2*time.Hour)
+	limit := f.held(j, job.HoldOwners, 6*time.Minute).Limit
+	f.resume(j, false)
+	if f.runFor(10 * time.Minute); j.Limit() != limit {
+		t.Errorf("the limit rose from %d to %d", limit, j.Limit())
+	}
 }
