@@ -88,6 +88,9 @@ At an estimated millisecond each, ten thousand connections are 10 s of processor
 Yielding left connections in the kernel's queue for longer than machines wait, so each handshake was done for a machine that had gone. Two placers held 14 and 113 machines for 40 s.
 `TCP_INFO` gives a connection's age in that queue for one system call. Machines that are turned away also wait up to 16 s, where they once tried again within 2.
 
+At `23c00a0`, loads 2, 4 and 8 had 100%, 97% and 57% of the best, by medians of four. Load 8 had 64% from 60 to 80 s, so there it is not only the way up.
+It was not profiled, and its 79,000 simulated machines share eight cores with the servers, so the drill's own limit may be part of it.
+
 A shorter drill restarts the placers at 40 s, with no shortage before. Twelve runs each, on the quiet host:
 
 | | seconds to be back at 90% | what the store served, over the stored bytes |
