@@ -58,4 +58,4 @@ Every machine with room fetches the data, however small the job. For 40,000 mach
 ## An owner who is still fetching counts toward the limit
 
 A test with three owners at work and a fourth on a link of 8 KiB/s stood still once, on a busy host. The limit had risen to what four owners need, 6 groups of 8, and two had drawn all theirs.
-The job rightly waited for the fourth, as it does for any known owner. The test now states a margin of 1, under which three finish in any order.
+The job rightly waited for the fourth, as it does for any known owner. The test's jobs now need every owner who has the data on every group. A margin of 1 also ended the wait, but let two owners finish alone.

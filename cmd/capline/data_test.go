@@ -58,8 +58,8 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	workers[2].crashAndStart("--download-rate", "8KiB")
 	workers[3].crashAndStart("--disk", "10MiB")
 
-	// A lower limit would count on the owner who is still fetching, and three finish under it only if they draw evenly.
-	p.ok("submit", mail, "--name", "first", "--function", module, "--data", first, "--cap", "100%", "--merge-margin", "1", "--no-combine")
+	// Each run needs every owner who can get its data in time, on every group.
+	p.ok("submit", mail, "--name", "first", "--function", module, "--data", first, "--cap", "100%", "--checks", "2", "--no-combine")
 	waiting := p.awaitJob("first", func(s jobStatus) bool { return strings.Contains(s.Reason, "2 owners have it, and dealing starts at 3") })
 	if workers[1].awaitState("fetching"); waiting.Reads > 0 || waiting.Terms.Function.Data.SHA256 != sha256.Sum256(firstContent) {
 		t.Errorf("while it waits: %+v", waiting)
@@ -79,7 +79,7 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	}
 
 	workers[2].crashAndStart("--download-rate", "0")
-	p.ok("rerun", "first", "--name", "second", "--data", second, "--wait")
+	p.ok("rerun", "first", "--name", "second", "--data", second, "--checks", "3", "--wait")
 	matches("second", second, secondContent)
 	eventually(t, func() (bool, any) {
 		now, bytes := workers[3].dataFiles()
