@@ -92,7 +92,7 @@ func TestAMachineGetsItsInputElsewhereWhenOnlyItsPlacersStoreIsSlow(t *testing.T
 	c.Blobs = stuckStore{Store: c.Blobs}
 	slow := c.AddPlacer()
 	awaitFit(c, 1, good, slow)
-	fleetOn(c, slow.Address, good.Address)
+	fleetOn(c, slow.Address, good)
 	c.Ledger.Open(job)
 	awaitFit(c, 0, slow)
 	c.Await("the machine has moved", func() bool { return good.Metric("grants_total") > 0 })

@@ -46,10 +46,10 @@ func meddle(c *edgetest.Cluster, real string, change func(kind wire.Kind, frame 
 }
 
 // fleetOn starts machines one after another, until one has picked the bad placer first.
-func fleetOn(c *edgetest.Cluster, bad, good string) {
+func fleetOn(c *edgetest.Cluster, bad string, good *edgetest.Placer) {
 	for machine := ident.Machine(1); ; machine++ {
 		var first string
-		m := c.AddMachine(machine, agent.Config{Placers: []string{bad, good}})
+		m := c.AddMachine(machine, agent.Config{Placers: []string{bad, good.Address}})
 		c.Await("it has connected", func() bool {
 			first = m.Stats().Placer
 			return first != ""
@@ -57,7 +57,9 @@ func fleetOn(c *edgetest.Cluster, bad, good string) {
 		if first == bad {
 			return
 		}
+		// Until the placer has noticed, the machine's bid could be dealt to, and this ledger deals no task twice.
 		m.Stop()
+		c.Await("its bid is withdrawn", func() bool { return good.Metric("machines") == 0 })
 	}
 }
 
@@ -96,7 +98,7 @@ func TestAMachineLeavesAPlacerThatMisbehaves(t *testing.T) {
 					return change(kind, frame)
 				}
 				return frame
-			}), real.Address)
+			}), real)
 			job := c.Upload(20, 100, nil)
 			open.Store(true)
 			c.Ledger.Open(job)
@@ -109,7 +111,7 @@ func TestAMachineLeavesAPlacerThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	c, nobody := edgetest.Start(t), edgetest.Listen()
 	defer func() { _ = nobody.Close() }()
-	fleetOn(c, c.AddPlacer(nobody.Addr().String()).Address, c.AddPlacer().Address)
+	fleetOn(c, c.AddPlacer(nobody.Addr().String()).Address, c.AddPlacer())
 	job := c.Upload(20, 100, nil)
 	c.Ledger.Open(job)
 	job.AwaitResults(builtIn)
