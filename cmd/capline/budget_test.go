@@ -233,7 +233,11 @@ func (k keepsake) checkOneBudget() {
 	token, err := os.ReadFile(filepath.Join(customer.home, "customer.token"))
 	must(t, err)
 	colleague := loggedIn(t, strings.TrimSpace(string(token)))
-	refusal := colleague.exits(6, "earlier capline", "submit", folderOf(t, texts), "--cap", "50%").stderr
+	reason := "earlier capline"
+	if k.release == "7781b03.zip" { // the first whose cluster has the lists
+		reason = "lacks the key"
+	}
+	refusal := colleague.exits(6, reason, "submit", folderOf(t, texts), "--cap", "50%").stderr
 	colleague.ok("login", customer.ok(advised(t, refusal, "login --share")...))
 	colleague.refusesAgain("already has all of these documents", folderOf(t, texts), "--cap", "50%")
 
