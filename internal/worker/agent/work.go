@@ -159,7 +159,7 @@ func (r *run) load() error {
 	var program function.Program
 	data, err := a.awaitData(r.ctx, t)
 	if err == nil {
-		program, err = a.config.Loader.LoadWithData(r.ctx, t.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, t) }, data)
+		program, err = a.config.Loader.LoadFor(r.ctx, t.job, t.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, t) }, data)
 	}
 	switch {
 	case r.ctx.Err() != nil:

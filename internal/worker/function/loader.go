@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
@@ -72,6 +73,11 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 // LoadWithData is Load for a function that may have data. The caller has checked the file at dataPath against the
 // spec, and it must not change while the program is in use.
 func (l *Loader) LoadWithData(ctx context.Context, s spec.Spec, fetch Fetch, dataPath string) (Program, error) {
+	return l.LoadFor(ctx, ident.Job{}, s, fetch, dataPath)
+}
+
+// LoadFor is LoadWithData for a machine that serves many customers. The job's calls have processes of their own.
+func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch Fetch, dataPath string) (Program, error) {
 	if s.Data.IsZero() {
 		dataPath = ""
 	} else if dataPath == "" {
@@ -99,7 +105,7 @@ func (l *Loader) LoadWithData(ctx context.Context, s spec.Spec, fetch Fetch, dat
 			return nil, err
 		}
 	}
-	return moduleProgram{s, slot.description, slot.module, l.Stderr}, nil
+	return moduleProgram{job, s, slot.description, slot.module, l.Stderr}, nil
 }
 
 // LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the
@@ -129,7 +135,7 @@ func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath st
 	if err != nil {
 		return nil, d, err
 	}
-	output, err := module.Call(ctx, timeLimit(s), sandbox.Describe, nil)
+	output, err := module.Call(ctx, ident.Job{}, timeLimit(s), sandbox.Describe, nil)
 	if err != nil {
 		return nil, d, fmt.Errorf("asking the module to describe itself: %w", err)
 	}

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
 
 // moduleProgram is a customer's module, under one job's spec.
 type moduleProgram struct {
+	job         ident.Job
 	spec        spec.Spec
 	description description
 	module      *sandbox.Module
@@ -71,7 +73,7 @@ func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(er
 // runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
 func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
 	var result moduleResult
-	output, err := p.module.Call(ctx, timeLimit(p.spec), sandbox.Run, docs)
+	output, err := p.module.Call(ctx, p.job, timeLimit(p.spec), sandbox.Run, docs)
 	if err != nil {
 		return result, err
 	}

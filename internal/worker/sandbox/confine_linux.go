@@ -15,7 +15,7 @@ var allowedCalls = []string{
 	"mmap", "munmap", "mprotect", "madvise", "brk",
 	"clone", "exit", "exit_group", "futex", "rseq", "set_robust_list", "sched_yield", "sched_getaffinity",
 	"rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack", "tgkill", "restart_syscall",
-	"getpid", "gettid", "getrusage", "getrandom", "clock_gettime", "nanosleep", "clock_nanosleep",
+	"getpid", "gettid", "getrandom", "clock_gettime", "nanosleep", "clock_nanosleep",
 	"epoll_create1", "epoll_ctl", "epoll_pwait", "eventfd2",
 }
 

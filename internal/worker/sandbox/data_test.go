@@ -42,7 +42,6 @@ func TestDataIsApartFromTheLimitAndNoWriteToItLasts(t *testing.T) {
 
 func TestImagesUndoWritesToData(t *testing.T) {
 	const limit, size, start = 8 << 20, 6 << 20, 3 * wasmPage
-	prepareImages()
 	options, _ := withData(t, "", 3<<20+100)
 	for name, makeImage := range map[string]func([]byte, int, placedData) image{"this system's": newImage, "copied": newCopiedImage} {
 		space, data := must(reserve(limit)), must(openData(options.DataPath, int(options.DataBytes)))

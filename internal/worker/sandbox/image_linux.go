@@ -2,10 +2,7 @@ package sandbox
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,48 +10,21 @@ import (
 // imagesAreCopies tells that an image takes as much memory again as the module has, whatever its calls write.
 const imagesAreCopies = false
 
-const (
-	// maxKeptBytes bounds the written pages that stay in place. Copying a page back costs far less than the fault
-	// that would bring it back, but is paid after every call, also for a page that few calls write.
-	maxKeptBytes = 8 << 20
-
-	// A page's entry in /proc/self/pagemap, and its flags.
-	entryBytes  = 8
-	pagePresent = 1 << 63
-	pageSwapped = 1 << 62
-	pageOfFile  = 1 << 61
-)
-
 var pageBytes = os.Getpagesize()
 
-// pagemap is nil in the containers that have none.
-var pagemap *os.File
-
-// prepareImages opens what images need, while the process still may.
-func prepareImages() { pagemap, _ = os.Open("/proc/self/pagemap") }
-
-// A mappedImage is a file in memory, of which the module has a copy-on-write mapping. The pages that it has written
-// are those that are no longer the file's, so a call costs what it writes and not the size of its model.
+// A mappedImage is a file in memory, of which the module has a copy-on-write mapping. So a call costs the pages that it
+// touches, and not the size of its model.
 type mappedImage struct {
 	space []byte
 	data  placedData
 	// file holds the first size bytes of the space. Those that are not zero take filled bytes of memory.
 	file, size, filled int
-	// written lists the offsets of the pages that were the module's own when the process had taken so many faults.
-	// No other page can be written without another fault.
-	written []int
-	faults  int64
-	// originals has what those of them that lie in the file held, one after another.
-	originals []byte
-	// reach is the most bytes that the module has had since its pages were last dropped.
-	reach   int
-	entries []byte
 }
 
-// newImage maps the image if it can. Some containers have no page map, or forbid files in memory.
+// newImage maps the image if it can. Some containers forbid files in memory.
 func newImage(space []byte, size int, data placedData) image {
-	m := &mappedImage{space: space, data: data, size: size, faults: -1}
-	if size == 0 || pagemap == nil || m.open() != nil {
+	m := &mappedImage{space: space, data: data, size: size}
+	if size == 0 || m.open() != nil {
 		return newCopiedImage(space, size, data)
 	}
 	return m
@@ -75,9 +45,6 @@ func (m *mappedImage) open() (err error) {
 			err = m.move(start, window[:end-start])
 		}
 	}
-	// Past the file, the kernel would merge pages into huge ones by itself, which makes their neighbours writable with
-	// no fault. One that refuses the advice has no huge pages.
-	_ = unix.Madvise(m.space[m.size:], unix.MADV_NOHUGEPAGE)
 	return err
 }
 
@@ -103,63 +70,26 @@ func (m *mappedImage) move(start int, window []byte) error {
 
 func (m *mappedImage) sharedBytes() int { return m.filled }
 
-func (m *mappedImage) restore(used int) error {
-	m.reach = max(m.reach, used)
-	var usage unix.Rusage
-	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+// restore replaces every mapping, and asks nothing about which pages were written. The system's word on that, and its
+// advice to drop pages, depend on whether they are huge, locked or swapped. A new mapping's content depends on nothing.
+func (m *mappedImage) restore(int) error {
+	if err := mapOver(m.space[:m.size], m.file, 0, unix.MAP_PRIVATE); err != nil {
 		return err
 	}
-	if faults := int64(usage.Minflt + usage.Majflt); faults != m.faults { //nolint:unconvert // They are 32 bits on some systems.
-		written, err := m.findWritten()
-		if err != nil {
-			return err
-		}
-		if m.faults = faults; len(written)*pageBytes > maxKeptBytes || slices.ContainsFunc(written, m.data.covers) {
-			reach := m.reach
-			m.written, m.reach = nil, 0
-			return unix.Madvise(m.space[:reach], unix.MADV_DONTNEED)
-		}
-		if err := m.readOriginals(written); err != nil {
-			return err
-		}
+	if err := m.data.renew(m.space); err != nil {
+		return err
 	}
-	for i, at := range m.written {
-		if page := m.space[at : at+pageBytes]; at < m.size {
-			copy(page, m.originals[i*pageBytes:])
-		} else if at < used {
-			clear(page)
-		}
-	}
-	return nil
+	return mapZeros(m.space[m.size:])
 }
 
-func (m *mappedImage) findWritten() (written []int, _ error) {
-	size := m.reach / pageBytes * entryBytes
-	m.entries = slices.Grow(m.entries[:0], size)[:size]
-	first := int64(address(m.space)) / int64(pageBytes)
-	if _, err := pagemap.ReadAt(m.entries, first*entryBytes); err != nil {
-		return nil, errors.Join(ErrBroken, err)
+func mapZeros(space []byte) error {
+	if len(space) == 0 {
+		return nil
 	}
-	for page := range len(m.entries) / entryBytes {
-		if entry := binary.NativeEndian.Uint64(m.entries[page*entryBytes:]); entry&(pagePresent|pageSwapped) != 0 && entry&pageOfFile == 0 {
-			written = append(written, page*pageBytes)
-		}
+	if err := mapOver(space, -1, 0, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE); err != nil {
+		return err
 	}
-	return written, nil
-}
-
-// readOriginals copies from the file. A second mapping of it would show as twice the memory in the system's figures.
-func (m *mappedImage) readOriginals(written []int) error {
-	inFile, _ := slices.BinarySearch(written, m.size)
-	m.originals = slices.Grow(m.originals, max(0, inFile*pageBytes-len(m.originals)))[:inFile*pageBytes]
-	for i, at := range written[:inFile] {
-		if i < len(m.written) && m.written[i] == at {
-			continue
-		}
-		if _, err := unix.Pread(m.file, m.originals[i*pageBytes:][:pageBytes], int64(at)); err != nil {
-			return err
-		}
-	}
-	m.written = written
+	// A call that wrote one byte would otherwise have 2 MiB cleared for it. A kernel that refuses has no huge pages.
+	_ = unix.Madvise(space, unix.MADV_NOHUGEPAGE)
 	return nil
 }

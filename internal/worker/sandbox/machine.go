@@ -139,7 +139,6 @@ func (m *machine) interfaceVersion() int {
 
 // start brings the module to the state from which every call begins.
 func (m *machine) start() (err error) {
-	prepareImages()
 	if err := m.confine(); err != nil {
 		return err
 	}

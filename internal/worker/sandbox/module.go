@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"capline/internal/proto/ident"
 )
 
 // Options are a machine's terms for a module.
@@ -49,7 +51,7 @@ func Check(ctx context.Context) error {
 // Open compiles a module and runs its start-up code, which may take as long as limit. It keeps wasm.
 func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit time.Duration) (*Module, error) {
 	m := &Module{pool: pool, wasm: wasm, options: options}
-	pool.take(m)
+	pool.take(m, ident.Job{})
 	p, err := m.start(ctx, limit, false, func(s started, codeDir string) { m.started, m.code = s, readMachineCode(codeDir) })
 	pool.put(m, p)
 	if err != nil {
@@ -62,7 +64,8 @@ func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit 
 func (m *Module) Interface() int { return m.started.Interface }
 
 // Call runs one operation on the items, and returns what the module printed. Nothing of one call reaches another.
-func (m *Module) Call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
+// Should that ever fail, no process serves two jobs. A worker may pass a zero job only for a call that has no items.
+func (m *Module) Call(ctx context.Context, job ident.Job, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -73,9 +76,10 @@ func (m *Module) Call(ctx context.Context, limit time.Duration, operation Operat
 		} else if p, err = m.start(ctx, limit, oneCall, func(started, string) {}); err != nil {
 			return nil, m.blameMachine(ctx, err)
 		}
+		p.job = job
 		return p.call(ctx, limit, operation, items)
 	}
-	output, err := call(m.pool.take(m), false)
+	output, err := call(m.pool.take(m, job), false)
 	if errors.Is(err, errCrowdedOut) {
 		// A call that writes much of a large image needs both in memory. A process that serves no other needs no image.
 		return call(nil, true)
@@ -109,7 +113,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	var s started
 	compileLimit := cmp.Or(o.compileTime, compileTime)
 	switch _, err = p.ask(ctx, compileLimit, func() error { return writeFrame(p.in, kindSetup, m.wasm) }); {
-	case errors.Is(err, ErrTimeLimit):
+	case ranOut(ctx, err):
 		err = fmt.Errorf("%w: compiling it takes more than %s", ErrTimeLimit, compileLimit)
 	case errors.Is(err, ErrBroken) && p.diedOfItself():
 		err = fmt.Errorf("%w: the compiler ran out of it", ErrNoRoom)

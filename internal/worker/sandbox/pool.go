@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"capline/internal/proto/ident"
 )
 
 const (
@@ -32,14 +34,14 @@ type idleProcess struct {
 	since  time.Time
 }
 
-// take returns an idle process of the module. If there is none, it makes room for a new one.
-func (pool *Pool) take(m *Module) *process {
+// take returns an idle process of the module that has served no other job. If there is none, it makes room for a new one.
+func (pool *Pool) take(m *Module, job ident.Job) *process {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	pool.endIf(func(p idleProcess) bool { return !p.isUsable() })
 	var held int64
 	for i, p := range slices.Backward(pool.idle) {
-		if p.module == m {
+		if p.module == m && (p.job == job || p.job == ident.Job{}) {
 			pool.idle = slices.Delete(pool.idle, i, i+1)
 			return p.process
 		}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/cpu"
+
+	"capline/internal/proto/ident"
 )
 
 // A process is the parent's hold on one sandbox. One goroutine uses it at a time.
@@ -26,6 +28,8 @@ type process struct {
 	stderr  io.Writer
 	// exited is closed once the process has been waited for.
 	exited chan struct{}
+	// job is the only one whose input it may see. It is zero until the process has been given to one.
+	job ident.Job
 	// spent is set once it can take no more calls.
 	spent bool
 
@@ -64,7 +68,7 @@ func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, 
 		body, _ := json.Marshal(s) // It has only strings, numbers and booleans.
 		return writeFrame(p.in, kindSetup, body)
 	})
-	if errors.Is(err, ErrTimeLimit) {
+	if ranOut(ctx, err) {
 		err = fmt.Errorf("%w: it did not start within %s", ErrBroken, compileTime)
 	}
 	if err != nil {
@@ -183,6 +187,11 @@ func (p *process) ask(ctx context.Context, limit time.Duration, send func() erro
 		return nil, errCrowdedOut
 	}
 	return nil, fmt.Errorf("%w: its process ended (%s)", ErrBroken, strings.TrimPrefix(p.command.ProcessState.String(), "signal: "))
+}
+
+// ranOut reports whether an ask passed its own limit. A context may end with a time limit too, which is its caller's.
+func ranOut(ctx context.Context, err error) bool {
+	return ctx.Err() == nil && errors.Is(err, ErrTimeLimit)
 }
 
 func (p *process) readAnswer() (kind byte, body []byte, err error) {

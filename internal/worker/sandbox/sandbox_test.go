@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"capline/internal/lab/functiontest"
+	"capline/internal/proto/ident"
 )
 
 const patience = 2 * time.Minute
@@ -59,7 +60,7 @@ func run(ctx context.Context, m *Module, docs ...string) (string, error) {
 	for _, doc := range docs {
 		items = append(items, []byte(doc))
 	}
-	output, err := m.Call(ctx, patience, Run, items)
+	output, err := m.Call(ctx, ident.Job{}, patience, Run, items)
 	return string(output), err
 }
 
@@ -85,7 +86,7 @@ func TestNoCallDependsOnThoseBeforeIt(t *testing.T) {
 		first := map[string]string{}
 		for _, command := range commands {
 			first[command] = outcome(command)
-			m.pool.take(m).end() // The next command has a new process.
+			m.pool.take(m, ident.Job{}).end() // The next command has a new process.
 		}
 		if first["runs"] != "1\n2\n" || !strings.HasSuffix(first["grow 5000000"], " 5000000\n1\n") || !strings.Contains(first["hoard"], "memory limit of 64 MiB") {
 			t.Fatalf("%.80q", first)
@@ -122,6 +123,35 @@ func TestAReactorsGlobalsAndSizeGoBackToo(t *testing.T) {
 	}
 }
 
+func TestNoProcessServesTwoJobs(t *testing.T) {
+	t.Parallel()
+	m := open(t, functiontest.Tiny{Export: "run", Text: "?"}.Assemble(), usual)
+	served := map[*process]ident.Job{}
+	for _, job := range []ident.Job{{1}, {2}, {1}, {2}} {
+		must(m.Call(t.Context(), job, patience, Run, nil))
+		idle := m.pool.idleNow()
+		p := idle[len(idle)-1].process
+		if before, used := served[p]; used && before != job {
+			t.Fatalf("a process of job %s served job %s", before, job)
+		}
+		served[p] = job
+	}
+	if len(served) != 2 {
+		t.Errorf("two jobs took %d processes", len(served))
+	}
+}
+
+func TestACallersTimeLimitThatEndsWhileAProcessStartsIsNotTheMachinesFault(t *testing.T) {
+	t.Parallel()
+	m := open(t, functiontest.Tiny{Export: "run", Text: "?"}.Assemble(), usual)
+	ctx, stop := context.WithCancelCause(t.Context())
+	cause := TimeError(time.Second)
+	stop(cause)
+	if _, err := m.start(ctx, patience, false, func(started, string) {}); !errors.Is(err, cause) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
 // The release gave modules wazero's own fake clock and random bytes, and results may depend on them.
 func TestTheWorldNeverChanges(t *testing.T) {
 	w, drawn := new(world), make([]byte, 4)
@@ -134,7 +164,6 @@ func TestTheWorldNeverChanges(t *testing.T) {
 
 func TestImagesUndoEveryWrite(t *testing.T) {
 	const limit, size = 32 << 20, 12 << 20
-	prepareImages()
 	for name, makeImage := range map[string]func([]byte, int, placedData) image{"this system's": newImage, "copied": newCopiedImage} {
 		space, random := must(reserve(limit)), rand.New(rand.NewPCG(1, 2))
 		for range 1000 {
@@ -190,7 +219,7 @@ func TestLimitsHoldOutsideLoopsAndLinearMemory(t *testing.T) {
 		}
 		m, err := (&Pool{Memory: 384 << 20}).Open(t.Context(), test.wasm, Options{MemoryLimit: 1 << 20}, patience)
 		if err == nil {
-			_, err = m.Call(t.Context(), limit, Run, nil)
+			_, err = m.Call(t.Context(), ident.Job{}, limit, Run, nil)
 		}
 		if crowdedOut := isRaced() && errors.Is(err, errCrowdedOut); !errors.Is(err, test.want) && !crowdedOut {
 			t.Errorf("%s: got %v, want %v", name, err, test.want)
@@ -265,7 +294,7 @@ func TestModulesRunWithNoTemporaryFolder(t *testing.T) {
 		t.Setenv(name, filepath.Join(os.DevNull, "none"))
 	}
 	m := open(t, functiontest.Tiny{Text: "a"}.Assemble(), usual)
-	m.pool.take(m).end()
+	m.pool.take(m, ident.Job{}).end()
 	if got := must(run(t.Context(), m)); got != "a" || len(m.code) != 0 {
 		t.Errorf("got %q", got)
 	}
