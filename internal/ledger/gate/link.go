@@ -159,7 +159,7 @@ func (l *link) takeBid(t *turn) wire.Status {
 	} else if q.Seq != bid.Seq {
 		return wire.Answered
 	}
-	q.Want, q.Idle, q.Drained = 0, 0, bid.Drained && f.Taken == 0
+	q.Want, q.Idle, q.Drained, q.Shunned = 0, 0, bid.Drained && f.Taken == 0, bid.Shunned
 	if int(f.Taken) < int(bid.Want)+exchange.UrgentRoom && l.gate.dates.admit(bid.Date) {
 		q.Want, q.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken)
 		t.Urgent = int(bid.Want) + exchange.UrgentRoom - int(f.Taken) - int(q.Want)

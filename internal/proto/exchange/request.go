@@ -31,6 +31,8 @@ const (
 	ResultsWait = 5 * time.Second
 	// MaxData is the most files of data that machines are asked to have at once.
 	MaxData = 64
+	// MaxShunned is the most jobs that a bid names.
+	MaxShunned = 64
 	// MaxFanIn is the most inputs of a combine.
 	MaxFanIn = 64
 	// MaxSealedResult is the largest result with its SIV.
@@ -64,6 +66,8 @@ type Request struct {
 	Missed []Name
 	// Date is a bid's, from the machine's last heartbeat.
 	Date Date
+	// Shunned lists the jobs of which a bid wants no more for now, since the machine cannot read or run what it was given of them.
+	Shunned []ident.Job
 }
 
 // A Name is a task of a job.
@@ -107,7 +111,11 @@ func (q *Request) Append(dst []byte) []byte {
 	for _, name := range q.Missed {
 		dst = codec.AppendUint(append(dst, name.Job[:]...), name.Task)
 	}
-	return q.Date.Append(codec.AppendList(codec.AppendList(dst, q.Data), q.Declined))
+	dst = q.Date.Append(codec.AppendList(codec.AppendList(dst, q.Data), q.Declined))
+	for _, job := range q.Shunned {
+		dst = append(dst, job[:]...)
+	}
+	return dst
 }
 
 // append gives Faulty and WorkedMicros a fixed width, since placers see a request's length.
@@ -141,7 +149,9 @@ func (q *Request) Decode(data []byte) error {
 		q.Missed = append(q.Missed, Name{job, codec.Uint[ident.Task](&r)})
 	}
 	q.Data, q.Declined = readDataIDs(&r), readDataIDs(&r)
-	q.Date = readDate(&r)
+	for q.Date = readDate(&r); r.More() && len(q.Shunned) < MaxShunned; q.Shunned = append(q.Shunned, job) {
+		r.Fill(job[:])
+	}
 	return r.Done()
 }
 

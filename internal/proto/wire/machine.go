@@ -138,7 +138,7 @@ type Bid struct {
 }
 
 // maxBid bounds a sealed bid.
-const maxBid = 1 << 10
+const maxBid = 2 << 10
 
 // Append implements Message.
 func (q *Request) Append(dst []byte) []byte {
