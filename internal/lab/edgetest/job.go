@@ -73,6 +73,9 @@ func (c *Cluster) UploadDocuments(groups uint32, module []byte, document func(gr
 	return j
 }
 
+// MistakeSecret has the ledger deal keys that do not open the job's groups.
+func (j *Job) MistakeSecret() { j.keys = keys.NewJobSecret().Keys() }
+
 // Documents returns a group's plaintext.
 func (j *Job) Documents(group uint32) [][]byte { return [][]byte{j.document(group)} }
 

@@ -290,6 +290,7 @@ func (m *account) open(f *wire.Forward) (request exchange.Request, bidSeq uint64
 		request = bid
 		request.Seq = bidSeq + 1
 	}
+	request.Shunned = bid.Shunned
 	if request.Want, request.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken); f.NoFresh {
 		request.Want, request.Idle = exchange.UrgentRoom, 0
 	}
@@ -335,7 +336,7 @@ func (l *Ledger) apply(m *account, request *exchange.Request, bidSeq uint64, let
 // deal gives the machine a group of the first job that has one for it, which then goes last.
 func (l *Ledger) deal(m *account, request *exchange.Request) {
 	may := func(j *Job) bool {
-		return j.dealt < j.groups && len(m.held) < j.Held && (j.Function.IsBuiltIn() || !request.NoModules)
+		return j.dealt < j.groups && len(m.held) < j.Held && (j.Function.IsBuiltIn() || !request.NoModules) && !slices.Contains(request.Shunned, j.ID)
 	}
 	if i := slices.IndexFunc(l.jobs, may); i >= 0 {
 		j := l.jobs[i]

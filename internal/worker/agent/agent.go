@@ -174,7 +174,13 @@ type Agent struct {
 	// busy counts the cores that have a task, and shownBusy is what Hooks.Busy was last told.
 	busy, shownBusy int
 	workedAt        moment
-	faults          int
+	// faults counts the machine's own since it last did such work well.
+	faults int
+	// shunned lists the jobs that its bids leave out, and setbacks has those that it rests from or lately did.
+	// missed is set while a task whose input has failed may be held.
+	shunned  []ident.Job
+	setbacks []*setback
+	missed   bool
 	// unfit is set, beside Stats.Trouble, if not even the built-in function works.
 	unfit bool
 	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.

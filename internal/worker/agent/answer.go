@@ -141,7 +141,7 @@ func (a *Agent) reconcile(l *lane, reply *exchange.Reply, closes bool, now momen
 		switch listed := lists(reply, t); {
 		case listed && t.stage == reported && closes:
 			if a.miss(t, now); t.report.Witnessed() {
-				a.link.fail(errBadInput)
+				a.doubtInput()
 			}
 		case !listed && t.stage != reported:
 			a.move(t, gone)

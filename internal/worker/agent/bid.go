@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -29,7 +28,7 @@ type need struct {
 func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && !a.unfit }
 
 func (a *Agent) need(now moment) need {
-	if !a.willing() || a.tally[deferred] > 0 || a.tally[missing] > 0 && slices.ContainsFunc(a.lanes, func(l *lane) bool { return l.starved(a.config.Cores) }) {
+	if !a.willing() || a.tally[deferred] > 0 || len(a.shunned) > exchange.MaxShunned {
 		return need{}
 	}
 	held := a.busy + a.tally.queued()
@@ -119,17 +118,12 @@ func (a *Agent) sealBid(n need, now moment) wire.Bid {
 	b.standing, b.want, b.idle = true, n.want, n.idle
 	asked := a.newRequest(a.number)
 	asked.Want, asked.Idle, asked.Date = uint8(n.want), uint8(n.idle), a.date
+	asked.Shunned = a.shunned[:min(len(a.shunned), exchange.MaxShunned)]
 	asked.Drained = a.tally.owed() == a.tally[reported]
 	a.number += uint64(n.want) + exchange.UrgentRoom
 	sealed := a.seal(wire.AnyShard, &asked)
 	a.link.bids.note(sealed, a.born.Add(now))
 	return wire.Bid{Want: asked.Want, Idle: asked.Idle, Seen: b.seen, Sealed: sealed}
-}
-
-// starved reports that a shard's input keeps failing. The machine then bids for nothing, or it would be charged for one task after another.
-// The shard itself holds back a job that the store refuses, so its other jobs go on.
-func (l *lane) starved(cores int) bool {
-	return l.tally[missing] >= cores && slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage == missing && !t.refused })
 }
 
 // receiptOf returns the receipt that an answer to a bid starts with, and the reply.

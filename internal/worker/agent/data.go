@@ -92,13 +92,13 @@ func (a *Agent) holdData(need wire.Need) *dataFile {
 	return f
 }
 
-// recheckData follows a fault of the sandbox, which may have found a file gone.
-func (a *Agent) recheckData() {
-	for _, f := range a.data {
-		f.cancel()
+// recheckData follows a fault of a sandbox, which may have found its file gone.
+func (a *Agent) recheckData(data spec.Data) {
+	if at := slices.IndexFunc(a.data, func(f *dataFile) bool { return f.Data == data }); at >= 0 {
+		a.data[at].cancel()
+		a.data = slices.Delete(a.data, at, at+1)
+		a.reviewData()
 	}
-	a.data = nil
-	a.reviewData()
 }
 
 func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data) {

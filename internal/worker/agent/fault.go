@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/proto/exchange"
 )
 
 // After a fault of its own a machine rests for a time that doubles between these.
@@ -13,6 +14,31 @@ const shortestFaultRest, longestFaultRest = 15 * time.Second, 4 * time.Hour
 func (a *Agent) checkSandbox(ctx context.Context) {
 	if err := a.config.sandboxReady(ctx); err != nil && ctx.Err() == nil {
 		a.change(func() { a.noteFault(err, a.now()) })
+	}
+}
+
+// blame follows a task that ended with no result. A module can end its own sandbox, so that is the job's fault
+// until a trial that needs no job fails too. The built-in function and the terms run nothing of the customer's.
+func (a *Agent) blame(t *task, fault error, now moment) {
+	if t.function.IsBuiltIn() || t.function.Validate() != nil {
+		a.unfit = a.unfit || t.function.IsBuiltIn()
+		a.noteFault(fault, now)
+		return
+	}
+	a.giveBack(t, exchange.Disowned, now)
+	if ctx := a.ctx; a.restFrom(t.job, fault) {
+		a.recheckData(t.function.Data)
+		a.workers.Go(func() { a.checkSandbox(ctx) })
+	}
+}
+
+// noteGoodWork brings the next rests back to the shortest.
+func (a *Agent) noteGoodWork(t *task) {
+	if !t.function.IsBuiltIn() {
+		a.faults = 0
+	}
+	if s := a.setbackOf(t.job); s != nil {
+		s.faults = 0
 	}
 }
 
@@ -31,7 +57,6 @@ func (a *Agent) noteFault(fault error, now moment) {
 	ctx, rest := a.ctx, backOff(shortestFaultRest>>a.config.haste, longestFaultRest, a.faults)
 	a.stats.Trouble, a.faults = fault.Error(), a.faults+1
 	a.rebid()
-	a.recheckData()
 	a.workers.Go(func() { a.awaitRepair(ctx, rest) })
 }
 

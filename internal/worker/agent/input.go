@@ -87,7 +87,7 @@ func appendPiece(item []byte, piece *wire.Piece) []byte {
 
 // miss notes that a task's input has failed.
 func (a *Agent) miss(t *task, now moment) {
-	if t.missingSince == 0 || t.refused && a.wish == "" {
+	if a.missed = true; t.missingSince == 0 || t.refused && a.wish == "" {
 		t.missingSince = now
 	} else if now-t.missingSince > longestMissing>>a.config.haste {
 		a.giveBack(t, exchange.Disowned, now)
@@ -96,11 +96,19 @@ func (a *Agent) miss(t *task, now moment) {
 	if l := t.lane; l.tally[missing] == 0 {
 		l.refetchAt = now + jitter(backOff(shortestRefetch, longestRefetch, l.refetches))
 		// One failure is most likely the blob store's, but a placer that keeps failing may be the only one that does.
-		if l.refetches++; l.refetches%4 == 0 && a.link != nil {
-			a.link.fail(errBadInput)
+		if l.refetches++; l.refetches%4 == 0 {
+			a.doubtInput()
 		}
 	}
 	a.move(t, missing)
+}
+
+// doubtInput has the machine look for another placer. It keeps this one meanwhile, since the fault may be one job's,
+// and a connection that closes has the tasks of every job copied.
+func (a *Agent) doubtInput() {
+	if a.link != nil {
+		a.link.badInput = true
+	}
 }
 
 // refetchDue reports whether a lane should get the shard's list, which is what lets a placer send records a second time.

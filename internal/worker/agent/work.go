@@ -29,7 +29,7 @@ type run struct {
 	report   exchange.Report
 	withheld bool
 	took     time.Duration
-	// fault is an error that is the machine's own.
+	// fault is an error that is not the function's result.
 	fault error
 }
 
@@ -88,8 +88,8 @@ func (a *Agent) conclude(r *run, err error, now moment) {
 	a.countReader(t, -1)
 	a.stats.Busy += r.took
 	damaged := errors.Is(err, keys.ErrDamaged)
-	if a.link != nil && (damaged || errors.Is(err, function.ErrWrongModule)) {
-		a.link.fail(errBadInput)
+	if damaged || errors.Is(err, function.ErrWrongModule) {
+		a.doubtInput()
 	}
 	if damaged || t.run != r {
 		r.record.release()
@@ -106,13 +106,13 @@ func (a *Agent) conclude(r *run, err error, now moment) {
 	case err != nil:
 		a.miss(t, now)
 	case r.fault != nil:
-		a.unfit = a.unfit || t.function.IsBuiltIn()
-		a.noteFault(r.fault, now)
+		a.blame(t, r.fault, now)
 	case r.withheld:
 		a.move(t, withheld)
 	default:
 		if a.stats.Bytes += uint64(r.opened); !r.report.Failure.Untried() {
 			learn(&a.pace.task, r.took)
+			a.noteGoodWork(t)
 		}
 		if t.missingSince != 0 {
 			t.lane.refetches = 0

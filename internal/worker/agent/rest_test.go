@@ -1,0 +1,19 @@
+package agent
+
+import (
+	"testing"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+)
+
+func TestGoodWorkBringsTheRestsBackToTheShortest(t *testing.T) {
+	mine, other := &setback{job: ident.Job{1}, faults: 5}, &setback{job: ident.Job{2}, faults: 5}
+	a := &Agent{faults: 10, setbacks: []*setback{mine, other}}
+	if a.noteGoodWork(&task{job: ident.Job{3}}); a.faults != 10 {
+		t.Error("the built-in function spoke for the sandbox")
+	}
+	if a.noteGoodWork(&task{job: mine.job, function: spec.Spec{Module: spec.Hash{1}}}); a.faults != 0 || mine.faults != 0 || other.faults != 5 {
+		t.Errorf("the machine has %d faults, the job %d and another %d", a.faults, mine.faults, other.faults)
+	}
+}

@@ -1,0 +1,86 @@
+package agent_test
+
+import (
+	"context"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"capline/internal/lab/edgetest"
+	"capline/internal/lab/functiontest"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/agent"
+	"capline/internal/worker/datacache"
+	"capline/internal/worker/function"
+)
+
+// vanishing says that it has any data, at a path where a sandbox finds none.
+type vanishing string
+
+func (v vanishing) Hold(context.Context, spec.Data, datacache.Get) (string, error) {
+	return filepath.Join(string(v), "gone"), nil
+}
+
+func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {
+	t.Parallel()
+	sound := functiontest.Example(t)
+	for name, upload := range map[string]func(c *edgetest.Cluster) *edgetest.Job{
+		"groups that do not open": func(c *edgetest.Cluster) *edgetest.Job {
+			job := c.Upload(200, 100, nil)
+			job.MistakeSecret()
+			return job
+		},
+		"a module that is missing": func(c *edgetest.Cluster) *edgetest.Job {
+			job := c.Upload(200, 100, nil)
+			job.Function.Module = spec.Hash{1}
+			return job
+		},
+		"a sandbox that cannot start": func(c *edgetest.Cluster) *edgetest.Job {
+			job := c.Upload(200, 100, sound)
+			job.Function.Data = spec.Data{SHA256: spec.Hash{1}, Bytes: 100, Index: spec.Hash{2}}
+			return job
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := edgetest.Start(t)
+			c.AddPlacer()
+			bad := upload(c)
+			bad.Held = 16
+			c.Ledger.Open(bad)
+			var unable atomic.Bool
+			c.Ledger.SetFate(func(_ ident.Machine, request *exchange.Request) edgetest.Fate {
+				if request.NoModules {
+					unable.Store(true)
+				}
+				return edgetest.Answer
+			})
+			c.AddMachine(1, agent.Config{Data: vanishing(t.TempDir())})
+			c.Await("the bad job is dealt", func() bool { return bad.Dealt() > 0 })
+
+			good := c.Upload(20, 100, sound)
+			good.Held = 16
+			c.Ledger.Open(good)
+			c.Await("the sound job is done", func() bool { return good.Reported(exchange.NoFailure) == 20 })
+			if unable.Load() || len(c.Ledger.Gone()) > 0 {
+				t.Errorf("the machine said that it was unable: %v. Its connection was lost %d times", unable.Load(), len(c.Ledger.Gone()))
+			}
+			if dealt := bad.Dealt(); dealt > 5 {
+				t.Errorf("the bad job was charged %d times", dealt)
+			}
+		})
+	}
+}
+
+func TestAJobsFaultIsTheMachinesOnceATrialFailsToo(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	c.AddPlacer()
+	job := c.Upload(40, 100, functiontest.Example(t))
+	job.Function.Data = spec.Data{SHA256: spec.Hash{1}, Bytes: 100, Index: spec.Hash{2}}
+	c.Ledger.Open(job)
+	m := c.AddMachine(1, agent.CheckingWith(agent.Config{Data: vanishing(t.TempDir())}, func(context.Context) error { return function.ErrSandbox }))
+	c.Await("it says that it is unable", func() bool { return m.Stats().State == agent.Unable })
+}
