@@ -51,3 +51,6 @@ func (a *Ask) Reset() {
 func (a *Ask) offer(o kernel.Offer) { a.Offers, a.Offered = append(a.Offers, o), a.Offered+o.N }
 
 func (a *Ask) cannotRead(j *liveJob) bool { return slices.Contains(a.Unserved, j.order.ID) }
+
+// shuns takes the machine's word for this ask alone, so that it changes nothing for any other.
+func (a *Ask) shuns(j *liveJob) bool { return slices.Contains(a.Request.Shunned, j.order.ID) }

@@ -108,7 +108,7 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 	room := min(int(a.Request.Want)+a.Urgent, exchange.MaxGrants, m.mostHeld()-d.tasks)
 	p.board.pickUp(a.Enrollment, func(c *call) bool {
 		r, h := p.numbered[c.job.Number()], m.find(c.job, c.task)
-		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || h != nil && !h.reported {
+		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) || h != nil && !h.reported {
 			return false
 		}
 		if c.deck == kernel.Won && (a.Request.Idle == 0 && p.fleet.isStuck(m) || p.board.hopesForBetter(c, m)) {

@@ -38,8 +38,6 @@ type placedData struct {
 	start, end int
 }
 
-func (d placedData) covers(at int) bool { return at >= d.start && at < d.end }
-
 // renew undoes every write to the pages.
 func (d placedData) renew(space []byte) error {
 	if d.start == d.end {
