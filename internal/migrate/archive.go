@@ -54,7 +54,7 @@ func loadFirstArchive(r io.Reader, merges []roster.Merge) (*kernel1.Job, error) 
 		return nil, err
 	}
 	k := new(kernel1.Kernel)
-	k.Assemble(&kernel1.Draft{Merges: merges, Jobs: []kernel1.DraftJob{j.Draft()}})
+	k.Assemble(&kernel1.Draft{Merges: j.Merges(), Jobs: []kernel1.DraftJob{j.Draft()}})
 	return k.Jobs()[0], nil
 }
 

@@ -23,14 +23,6 @@ func (j *Job) ApplyMerge() {
 	j.survey()
 }
 
-// CatchUp applies to a loaded archive those of the directory's merges that it has not seen.
-func (j *Job) CatchUp(merges []roster.Merge) {
-	for _, merge := range merges[min(j.merges, len(merges)):] {
-		j.world.Roster.Merge(merge)
-		j.ApplyMerge()
-	}
-}
-
 func (j *Job) noteMerge(merge roster.Merge) {
 	list := make([]uint32, len(merge))
 	for i, e := range merge {

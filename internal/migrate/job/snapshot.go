@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"capline/internal/base/image"
+	present "capline/internal/kernel/roster"
 	"capline/internal/migrate/deck"
 	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
@@ -25,14 +26,30 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 	if err := image.Load(r, ArchiveHeader, func(im *image.Image) { Visit(im, world, &j) }); err != nil {
 		return nil, err
 	}
-	if !j.Ended() || j.merges < 0 || j.merges > len(merges) {
-		return nil, fmt.Errorf("job %v is not an ended job that follows from the directory's %d merges", j.order.ID, len(merges))
+	var known present.Roster
+	if !j.Ended() || !j.transcript.Recall(&known, j.merges) {
+		return nil, fmt.Errorf("job %v is not an ended job whose transcript has its %d merges", j.order.ID, j.merges)
 	}
-	for _, merge := range merges[:j.merges] {
-		world.Roster.Merge(merge)
+	for _, merge := range known.Merges() {
+		world.Roster.Merge(roster.Merge(merge))
 	}
-	j.CatchUp(merges)
+	// The release went by position, which comes to the same unless a restore has changed the list.
+	for _, merge := range merges {
+		if !known.Implies(present.Merge(merge)) {
+			known.Merge(present.Merge(merge))
+			world.Roster.Merge(merge)
+			j.ApplyMerge()
+		}
+	}
 	return j, nil
+}
+
+// Merges returns those that a job has applied since it was loaded from its archive, and before.
+func (j *Job) Merges() (merges []present.Merge) {
+	for _, merge := range j.world.Roster.Merges() {
+		merges = append(merges, present.Merge(merge))
+	}
+	return merges
 }
 
 // Visit saves a job, or loads one into a world.

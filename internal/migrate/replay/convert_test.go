@@ -237,6 +237,30 @@ func TestAnArchiveOfTheReleaseTakesLaterMergesAsTheReleaseDid(t *testing.T) {
 	})
 }
 
+func TestAnArchiveOfTheReleaseKeepsItsOwnMergesWhateverTheDirectoryHas(t *testing.T) {
+	eachShardLog(t, "84cb0bb", func(t *testing.T, r recording) {
+		released := shard.New()
+		must(t, released.Restore(bytes.NewReader(r.Snapshots[0])))
+		for _, command := range r.Commands {
+			released.Apply(command, false)
+		}
+		own, later := []roster.Merge{{1, 2, 3}}, roster.Merge{4, 5, 6, 7, 8, 9, 10, 11, 1}
+		for _, j := range released.Jobs() {
+			j.Cancel("archived")
+			j, err := job.LoadArchive(bytes.NewReader(snapshot(t, j)), []earlier.Merge{earlier.Merge(own[0])})
+			must(t, err)
+			for _, news := range [][]roster.Merge{nil, {later}} {
+				want, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), append(own, news...))
+				must(t, err)
+				got, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), news)
+				if must(t, err); !bytes.Equal(snapshot(t, got), snapshot(t, want)) {
+					t.Errorf("where the directory has only %v, the job has %v and not %v", news, got.Merges(), want.Merges())
+				}
+			}
+		}
+	})
+}
+
 func TestAJobThatTheReleaseTookButNeverOpenedIsWhollyStored(t *testing.T) {
 	k := new(kernel.Kernel)
 	uploaded, uploading := proto.Order{ID: ident.Job{1}, Terms: hostile.Terms(9, 3)}, proto.Order{ID: ident.Job{2}, Terms: hostile.Terms(9, 3)}
