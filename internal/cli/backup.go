@@ -9,6 +9,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/ledger/backup"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
 )
 
 func (a *app) backupCommand() *cobra.Command {
@@ -36,6 +37,12 @@ func (a *app) backupCommand() *cobra.Command {
 				if len(label.LeftOut) > 0 {
 					p.linef("Shards %v are newer than the directory on these disks, and are saved as empty. Their jobs that had not ended have no results here.", label.LeftOut)
 					p.linef("To keep those, salvage again with a disk that has a newer directory.")
+				}
+				for _, d := range label.Damaged {
+					p.linef("Ledger %d's copy of %s is damaged, and only what comes before the damage could be read: %s.", d.Ledger, layout.GroupName(d.Group), d.Problem)
+				}
+				if len(label.Damaged) > 0 {
+					p.linef("Unless another of these disks has a sound copy, the backup lacks what came after. To keep that, salvage again with one that does.")
 				}
 			})
 		},

@@ -43,6 +43,8 @@ type Label struct {
 	Groups  []ident.Shard `json:"groups"`
 	// LeftOut lists the shards that a salvage has just saved as empty. It is for its caller, and is not stored.
 	LeftOut []ident.Shard `json:"left_out,omitempty"`
+	// Damaged lists, likewise, the copies that a salvage could not read to their end.
+	Damaged []Damage `json:"damaged,omitempty"`
 }
 
 // A folder is a backup that is being written or read.

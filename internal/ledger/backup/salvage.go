@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"capline/internal/jobstatus"
@@ -14,6 +15,19 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
+
+// A Damage is what kept a salvage from reading the whole of one disk's copy of a group.
+type Damage struct {
+	Group   ident.Shard   `json:"group"`
+	Ledger  layout.NodeID `json:"ledger"`
+	Problem string        `json:"problem"`
+}
+
+// A salvage is the disks that are being read, and the damage found on them so far.
+type salvage struct {
+	survivors []setup.LedgerConfig
+	damaged   []Damage
+}
 
 // Salvage makes a backup in dir from the disks of stopped ledgers, for a cluster that can no longer form a quorum.
 // It takes each group from the disk that has got furthest. That may lack the last results that were acknowledged.
@@ -27,7 +41,8 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			return Label{}, err
 		}
 	}
-	found, err := furthest(survivors, layout.Directory, migrate.NewDirectory, func(s migrate.Directory) []uint64 { return []uint64{s.Version()} })
+	disks := &salvage{survivors: survivors}
+	found, err := furthest(disks, layout.Directory, migrate.NewDirectory, func(s migrate.Directory) []uint64 { return []uint64{s.Version()} })
 	if err != nil {
 		return Label{}, err
 	}
@@ -36,7 +51,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		if group == layout.Directory {
 			return f.save(group, found.Snapshot())
 		}
-		state, err := furthest(survivors, group, newShardCopy, func(s shardCopy) []uint64 {
+		state, err := furthest(disks, group, newShardCopy, func(s shardCopy) []uint64 {
 			if s.Convert(); s.aheadOf(found.State) {
 				return []uint64{0} // behind any other
 			}
@@ -51,7 +66,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		}
 		return f.save(group, state.Snapshot())
 	})
-	label.LeftOut = leftOut
+	label.LeftOut, label.Damaged = leftOut, disks.damaged
 	return label, err
 }
 
@@ -81,19 +96,31 @@ func (s shardCopy) progress() []uint64 {
 	return []uint64{s.kernel.Version(), work}
 }
 
-func furthest[T any, S replica.Machine[T]](survivors []setup.LedgerConfig, group ident.Shard, empty func() S, progress func(S) []uint64) (best S, err error) {
+func furthest[T any, S replica.Machine[T]](disks *salvage, group ident.Shard, empty func() S, progress func(S) []uint64) (best S, err error) {
 	var most []uint64
 	var failures []error
-	for _, config := range survivors {
+	for _, config := range disks.survivors {
 		state := empty()
-		if err := replica.Salvage(config.GroupsDir(), replica.GroupID(group), state); err != nil {
-			failures = append(failures, fmt.Errorf("ledger %d: %w", config.Node, err))
+		damage, err := replica.Salvage(config.GroupsDir(), replica.GroupID(group), state)
+		if err != nil {
+			if failures = append(failures, fmt.Errorf("ledger %d: %w", config.Node, err)); !neverHeld(config, group, err) {
+				damage = err.Error()
+			}
 		} else if got := progress(state); slices.Compare(got, most) > 0 {
 			best, most = state, got
+		}
+		if damage != "" {
+			disks.damaged = append(disks.damaged, Damage{group, config.Node, damage})
 		}
 	}
 	if most == nil {
 		return best, fmt.Errorf("none of these disks has %s: add the config of a ledger that held it\n%w", layout.GroupName(group), errors.Join(failures...))
 	}
 	return best, nil
+}
+
+// neverHeld tells a disk that has no business with a group from one that has lost its folder.
+func neverHeld(config setup.LedgerConfig, group ident.Shard, err error) bool {
+	isThis := func(node layout.Node) bool { return node.ID == config.Node }
+	return errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(config.LatestLayout().Members(group), isThis)
 }

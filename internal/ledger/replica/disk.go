@@ -60,10 +60,10 @@ func Groups(dir string) ([]GroupID, error) {
 
 // Salvage loads into machine all that a stopped node's disk holds. It is only for
 // restoring a group that has lost its majority: the state may be old, and may end
-// with commands that were never confirmed.
-func Salvage[T any](dir string, group GroupID, machine Machine[T]) error {
-	if err := core.Salvage(store.Dir(groupPath(dir, group)), machine); err != nil {
-		return fmt.Errorf("salvage group %d: %w", group, err)
+// with commands that were never confirmed. Of a damaged log it takes the sound part, and says what is wrong.
+func Salvage[T any](dir string, group GroupID, machine Machine[T]) (damage string, err error) {
+	if damage, err = core.Salvage(store.Dir(groupPath(dir, group)), machine); err != nil {
+		return "", fmt.Errorf("salvage group %d: %w", group, err)
 	}
-	return nil
+	return damage, nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,8 @@ type State struct {
 	Marked bool
 
 	unusable []string
+	// salvaging keeps the log up to its first damage, where a replica would get all of it from its peers.
+	salvaging bool
 }
 
 // Load reads a folder and readies it for writing. Damage is not an error: the
@@ -58,7 +61,15 @@ func Load(fs FS, sizes Sizes) (*State, error) {
 }
 
 // Read is Load without any change to the folder's contents.
-func Read(fs FS, sizes Sizes) (*State, error) {
+func Read(fs FS, sizes Sizes) (*State, error) { return read(fs, sizes, false) }
+
+// ReadSound is Read for a folder that no peer can mend. A damaged log ends at its last sound entry.
+func ReadSound(fs FS, sizes Sizes) (*State, error) { return read(fs, sizes, true) }
+
+// errCutOff ends the salvage of a log at entries that do not follow from those before.
+var errCutOff = errors.New("comes after entries that are damaged or missing")
+
+func read(fs FS, sizes Sizes, salvaging bool) (*State, error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
@@ -66,6 +77,8 @@ func Read(fs FS, sizes Sizes) (*State, error) {
 	s := &State{
 		Log:    &Log{fs: fs, cacheLimit: sizes.Cache},
 		Writer: &Writer{fs: fs, segmentSize: sizes.Segment},
+
+		salvaging: salvaging,
 	}
 	s.Log.Reset(wire.Position{})
 	s.Marked = slices.Contains(names, markedMarker)
@@ -80,9 +93,15 @@ func Read(fs FS, sizes Sizes) (*State, error) {
 	var broken string
 	for _, number := range segments {
 		s.Writer.number = number
-		if err := s.replay(fs, number, &broken); err != nil {
+		if err := s.replay(fs, number, &broken); errors.Is(err, errCutOff) {
+			broken = cmp.Or(broken, fmt.Sprintf("%s %v", segmentName(number), err))
+			break
+		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", segmentName(number), err)
 		}
+	}
+	if salvaging {
+		s.Lost, broken = cmp.Or(broken, s.Lost), ""
 	}
 	s.joinLogToSnapshot(segments, broken)
 	if len(snapshots) > 0 && slices.Max(snapshots) > s.Log.Last().Index {
@@ -153,6 +172,9 @@ func (s *State) replayFrame(frames *frameReader, number uint64) error {
 	}
 	for _, a := range appends {
 		if !s.Log.Has(a.Prev) {
+			if s.salvaging && a.Prev.Index > s.Snapshot.Index {
+				return errCutOff
+			}
 			s.Log.Reset(a.Prev)
 		}
 		s.Log.Append(a)
