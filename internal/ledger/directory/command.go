@@ -10,7 +10,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// A Command is one change. Exactly one field is set. It takes effect whole or not at all, and repeating it changes nothing.
+// A Command is one change. Exactly one field is set, apart from Token. It takes effect whole or not at all, and repeating it changes nothing.
 type Command struct {
 	Invite   *Invite        `json:"invite,omitempty"`
 	Enroll   *Enroll        `json:"enroll,omitempty"`
@@ -30,6 +30,10 @@ type Command struct {
 	Quota    *SetQuota      `json:"quota,omitempty"`
 	List     *AddList       `json:"list,omitempty"`
 	Release  *Release       `json:"release,omitempty"`
+
+	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
+	// The cluster's own commands lack it, and so do earlier releases'.
+	Token ident.Hash `json:"token,omitzero"`
 }
 
 // An Outcome is the answer to one Command.
@@ -54,6 +58,7 @@ var (
 	ErrConflict = errors.New("conflict")
 	ErrRefused  = errors.New("refused")
 	ErrBarred   = errors.New("barred")
+	ErrNoToken  = errors.New("no such token")
 )
 
 type refusal struct {
@@ -74,6 +79,11 @@ func refuse(kind error, format string, args ...any) Outcome {
 
 // Do applies one command.
 func (s *State) Do(c Command) Outcome {
+	if c.Token != (ident.Hash{}) {
+		if err := s.AdmitToken(c.Token); err != nil {
+			return Outcome{Err: err}
+		}
+	}
 	switch {
 	case c.Invite != nil:
 		return s.invite(c.Invite)
@@ -116,7 +126,7 @@ func (s *State) Do(c Command) Outcome {
 }
 
 // newestVersion is the version of the log entries and snapshots that this program writes.
-const newestVersion = 4
+const newestVersion = 5
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {
