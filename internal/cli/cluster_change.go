@@ -162,6 +162,9 @@ func (a *app) changeLayout(ctx context.Context, path string, change func(layout.
 		if err == nil {
 			return config, next, nil
 		}
+		if _, refused := errors.AsType[mesh.RemoteError](err); refused {
+			return config, next, exitErrorf(exitHeld, "%w", err)
+		}
 		if !errors.Is(err, mesh.ErrConflict) {
 			return config, next, exitErrorf(exitUnreachable, "%w; `capline cluster status` says why, and it is safe to run this again", err)
 		}

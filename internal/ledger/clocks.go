@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 )
 
@@ -46,21 +46,11 @@ func (n *node) compareClocks(ctx context.Context) {
 }
 
 func (n *node) askClocks(ctx context.Context, within time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	var wg sync.WaitGroup
-	ledgers := n.mesh.Layout().Nodes
-	n.clock.Keep(ledgers)
-	for _, peer := range ledgers {
-		if peer.ID == n.config.Node {
-			continue
+	n.clock.Keep(n.mesh.Layout().Nodes)
+	n.askPeers(ctx, within, clockPath, func(peer layout.NodeID, answer []byte) {
+		var said time.Time
+		if said.UnmarshalText(answer) == nil {
+			n.clock.Hear(peer, said)
 		}
-		wg.Go(func() {
-			var said time.Time
-			if text, err := n.mesh.PostTo(ctx, peer.Addr, clockPath, nil); err == nil && said.UnmarshalText(text) == nil {
-				n.clock.Hear(peer.ID, said)
-			}
-		})
-	}
-	wg.Wait()
+	})
 }

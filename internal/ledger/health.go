@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"capline/internal/ledger/control"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/layout"
 )
@@ -18,7 +19,10 @@ func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.writes.problem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
-		Outdated: n.control.Outdated(),
+		Outdated: n.control.Outdated(), Troubles: n.control.Troubles(),
+	}
+	if wait := n.host.DiskHung(); wait > 0 {
+		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
 	}
 	if s := n.host.Slowness(); s.Span > 0 {
 		health.Slow = fmt.Sprintf("it has waited for its processor or disk for %.1f s of the last %.0f", s.Lost.Seconds(), s.Span.Seconds())
@@ -41,12 +45,18 @@ func (n *node) health() layout.NodeHealth {
 	return health
 }
 
-// ready is nil once the blob store works, and every replica that this node should hold is cleared and has a leader.
+// ready is nil once the blob store and the disk work, the directory is open, and every replica that this node should hold is cleared and has a leader.
 // In a rolling restart, that is when the next node may go down.
 func (n *node) ready() error {
 	var problems []error
 	if problem := n.blobs.problem(); problem != "" {
 		problems = append(problems, fmt.Errorf("cannot use the blob store: %s", problem))
+	}
+	if n.host.DiskHung() > 0 {
+		problems = append(problems, errors.New("its disk does not answer"))
+	}
+	if n.control.Closed() {
+		problems = append(problems, errors.New(control.ClosedWords))
 	}
 	for _, group := range n.mesh.Layout().Groups {
 		if !slices.Contains(group.Members, n.config.Node) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/ledger/replica"
+	"capline/internal/proto/layout"
 )
 
 // stepTimeout is how long a leader pursues one goal before it looks for a newer. A learner keeps catching up meanwhile.
@@ -13,12 +14,15 @@ const stepTimeout = 2 * time.Second
 
 // pursueGoals moves a group's membership towards each goal that arrives, whenever this node leads it.
 func (n *node) pursueGoals(ctx context.Context, h *hosted) {
-	for {
+	for logged := ""; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case goal := <-h.goals:
-			if err := n.pursue(ctx, h, goal); err != nil && ctx.Err() == nil {
+			if err := n.pursue(ctx, h, goal); err == nil {
+				logged = ""
+			} else if ctx.Err() == nil && err.Error() != logged {
+				logged = err.Error()
 				n.log.Info("a change of members is not finished yet", "group", h.id, "reason", err)
 			}
 		}
@@ -29,8 +33,14 @@ func (n *node) pursue(ctx context.Context, h *hosted, goal []replica.Member) (er
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for err == nil && len(goal) > 0 && h.IsLeader() {
-		switch add, remove := nextStep(h.Status().Members, goal); {
+		present := h.Status().Members
+		switch add, remove := nextStep(present, goal); {
 		case add.Node != 0:
+			if h.shard != nil && !slices.ContainsFunc(present, func(m replica.MemberStatus) bool { return m.Node == add.Node }) {
+				if err := n.control.CheckRoom(ctx, layout.NodeID(add.Node)); err != nil {
+					return err
+				}
+			}
 			n.log.Info("adding a member", "group", h.id, "member", add.Node)
 			err = h.AddMember(ctx, add)
 		case remove != 0:
@@ -45,16 +55,15 @@ func (n *node) pursue(ctx context.Context, h *hosted, goal []replica.Member) (er
 
 // nextStep picks one change of membership, or none.
 //
-// A live voter leaves only after its successor has arrived, so a planned move never costs a copy.
-// A dead one leaves first, because a replica that restarts may have to wait for every voter.
-// The group never falls more than one voter short.
+// A voter leaves only once its successor has a vote, even if it is silent: it may only have paused, and the successor
+// may be days away. So a group never has fewer voters than its goal. Of those that are to leave, a silent one goes first.
 func nextStep(present []replica.MemberStatus, goal []replica.Member) (add replica.Member, remove replica.NodeID) {
 	voters := slices.DeleteFunc(slices.Clone(present), func(m replica.MemberStatus) bool { return m.Learner })
 	for _, m := range present {
 		if slices.Contains(goal, m.Member) {
 			continue
 		}
-		if m.Learner || !m.Active && len(voters) >= len(goal) {
+		if m.Learner || !m.Active && len(voters) > len(goal) {
 			return replica.Member{}, m.Node
 		}
 		remove = m.Node

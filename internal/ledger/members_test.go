@@ -23,8 +23,9 @@ func TestMembersChangeInTheSafestOrder(t *testing.T) {
 		"a live voter waits for its successor": {[]replica.MemberStatus{live(1), live(2), live(3)}, 4, 0},
 		"and for it to catch up":               {[]replica.MemberStatus{live(1), live(2), live(3), learner(4)}, 4, 0},
 		"and then leaves":                      {[]replica.MemberStatus{live(1), live(2), live(3), live(4)}, 0, 3},
-		"a dead voter leaves first":            {[]replica.MemberStatus{live(1), live(2), dead(3)}, 0, 3},
-		"but not from a group that is short":   {[]replica.MemberStatus{live(1), dead(3)}, 2, 0},
+		"a silent voter waits too":             {[]replica.MemberStatus{live(1), live(2), dead(3), learner(4)}, 4, 0},
+		"and then leaves before a live one":    {[]replica.MemberStatus{live(1), dead(3), live(4), live(5)}, 0, 3},
+		"a group that is short only grows":     {[]replica.MemberStatus{live(1), dead(3)}, 2, 0},
 		"an unwanted learner leaves at once":   {[]replica.MemberStatus{live(1), live(2), learner(5)}, 0, 5},
 	} {
 		if add, remove := nextStep(c.present, goal); add.Node != c.add || remove != c.remove {

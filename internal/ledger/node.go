@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,6 +50,8 @@ type node struct {
 	gate       *gate.Gate
 	control    *control.Server
 	attendance *rollcall.Attendance
+	// unreached is set while placers reach other ledgers and not this one.
+	unreached atomic.Bool
 
 	mu     sync.Mutex
 	hosted map[ident.Shard]*hosted
@@ -116,8 +119,8 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	registry.MustRegister(healthCollector{n}, overviewCollector{n}, monitor.Certificate("ledger", n.credential.Expires))
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
-		Unfit: func() bool { return n.clock.Problem() != "" },
-		Marks: replica.Marks{Store: &n.writes, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
+		Handicap: n.handicap,
+		Marks:    replica.Marks{Store: &n.writes, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
 	})
 	return n, err
 }
@@ -142,6 +145,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.credential.KeepFresh(serving, n.log) })
 	tasks.Go(func() { n.blobs.run(serving) })
 	tasks.Go(func() { n.compareClocks(serving) })
+	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"sync"
 	"time"
 
 	"capline/internal/kernel"
@@ -34,8 +35,27 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 		return nil, n.config.RememberBackup(time.Now().Unix())
 	}))
 	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
+	mux.Handle("POST "+reachPath, mesh.Handle(n.serveReach))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
+}
+
+// askPeers makes a call to all other ledgers at once, and passes on each answer as it comes.
+func (n *node) askPeers(ctx context.Context, within time.Duration, path string, hear func(layout.NodeID, []byte)) {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, peer := range n.mesh.Layout().Nodes {
+		if peer.ID == n.config.Node {
+			continue
+		}
+		wg.Go(func() {
+			if answer, err := n.mesh.PostTo(ctx, peer.Addr, path, nil); err == nil {
+				hear(peer.ID, answer)
+			}
+		})
+	}
+	wg.Wait()
 }
 
 // serveLayout offers the directory the layout in the body, if there is one, and answers with the layout after that.
@@ -51,6 +71,9 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 			return nil, err
 		}
 		if err := next.Validate(); err != nil {
+			return nil, err
+		}
+		if err := n.control.CheckLayout(ctx, *next); err != nil {
 			return nil, err
 		}
 		commands = append(commands, directory.Command{Layout: next})

@@ -122,6 +122,9 @@ func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) fun
 			_ = w.network.await(w.ctx, func() bool { return p.dead || p.host.stalledDisk == 0 }) // it fails only once the run is over
 		}),
 	}
+	if w.surround != nil {
+		w.surround(p.host, &around)
+	}
 	return func(ctx context.Context) error { return ledger.RunIn(ctx, config, around, w.logger(p)) }
 }
 

@@ -21,6 +21,7 @@ import (
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/ledger"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/function"
 )
@@ -49,6 +50,8 @@ type world struct {
 
 	network *network
 	bucket  *bucket
+	// surround, if set, alters each ledger's surroundings as it boots.
+	surround func(*host, *ledger.Surroundings)
 
 	ledgers, placers   []*program
 	machines           []*machine
@@ -82,15 +85,18 @@ type world struct {
 // Run simulates a seed, with a few small files in dir, and tells its history. The process must exit when it returns,
 // since the simulated world is left running, and package-level state of the product now belongs to that world's clock.
 func Run(t *testing.T, seed uint64, dir string, history io.Writer) Outcome {
+	return inWorld(t, newPlan(seed), dir, history, (*world).run)
+}
+
+func inWorld(t *testing.T, p plan, dir string, history io.Writer, run func(*world)) Outcome {
 	ended := make(chan Outcome)
 	go synctest.Test(t, func(t *testing.T) {
-		p := newPlan(seed)
 		w := &world{
 			story: &story{began: time.Now(), ended: ended, out: history, counts: map[string]int{}}, ctx: context.Background(), dir: dir, plan: p, cast: p.cast(),
 			network: newNetwork(p.dice(streamNetwork)), bucket: &bucket{delay: p.storeDelay, blobs: map[string][]byte{}},
 		}
 		w.firstLife, w.cutOff = context.WithCancel(w.ctx)
-		go w.run()
+		go run(w)
 		select {}
 	})
 	return <-ended

@@ -20,6 +20,9 @@ import (
 type bucket struct {
 	// delay is the most that a request, or its answer, takes.
 	delay time.Duration
+	// approached, if set, sees each request before it leaves, and may keep it waiting.
+	approached func(*host, access)
+
 	mu    sync.Mutex
 	blobs map[string][]byte
 }
@@ -72,6 +75,9 @@ func (s storeLine) request(ctx context.Context, a access, act func(blobs map[str
 		s.bucket.mu.Lock()
 		defer s.bucket.mu.Unlock()
 		return act(s.bucket.blobs)
+	}
+	if s.bucket.approached != nil {
+		s.bucket.approached(h, a)
 	}
 	if !sleep.For(ctx, time.Microsecond+n.upTo(s.bucket.delay)) {
 		return ctx.Err()

@@ -2,13 +2,11 @@ package control
 
 import (
 	"context"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"capline/internal/base/words"
-	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/policy"
@@ -176,11 +174,6 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 		return api.None{}, err
 	}
 	c.Logger.Info("standing set", "by", c.name, "standing", command.Standing, "role", command.Role, "names", command.Names, "machines", command.Machines)
-	if command.Role == directory.Customer && command.Standing == directory.Revoked {
-		if err := c.cancelJobsOf(ctx, command.Names); err != nil {
-			return api.None{}, err
-		}
-	}
 	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
 	switch {
 	case behind == nil:
@@ -204,23 +197,4 @@ func (c *caller) standingCommand(request api.StandingRequest) (command *director
 		}
 	}
 	return command, checkBatch(request.Names, len(request.Machines))
-}
-
-// cancelJobsOf ends revoked customers' jobs, which would otherwise go on giving out keys for results that nobody may read.
-func (c *caller) cancelJobsOf(ctx context.Context, names []string) error {
-	var customers []uint32
-	var err error
-	if c.directory.inspect(func(state *directory.State) { customers, err = state.Find(directory.Customer, names, c.seen) }); err != nil {
-		return err
-	}
-	// A job may have been submitted between the operator's look and the revocation.
-	now := *c
-	now.seen = math.MaxUint64
-	ids := now.jobIDs(func(j *directory.Job) bool {
-		return j.Place == directory.Live && slices.Contains(customers, j.Customer)
-	})
-	_, err = eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobStatus, error) {
-		return now.statusAfter(ctx, id, kernel.Entry(nil).Cancel(id, "the operator revoked the job's customer"))
-	})
-	return err
 }

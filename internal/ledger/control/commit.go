@@ -35,6 +35,8 @@ type localDirectory struct {
 	presence        atomic.Pointer[presence]
 	// registerFault says why this node, as leader, last failed to read or write the register.
 	registerFault atomic.Pointer[error]
+	// overfull names the ledgers that lack the memory for their shards, while this node leads.
+	overfull atomic.Pointer[[]string]
 	// purges has the api.Deletion of each job that this node, as leader, is removing. deleted tells it of a new one.
 	purges  sync.Map
 	deleted chan struct{}
@@ -71,6 +73,7 @@ func newLocalDirectory(group *replica.Group[[]directory.Outcome], state *directo
 
 // commit applies a command. If it is not refused, then runs right after its entry, on the apply goroutine.
 func (d *localDirectory) commit(ctx context.Context, c directory.Command, then func(*directory.State, directory.Outcome)) (directory.Outcome, error) {
+	c.Token = tokenOf(ctx)
 	return d.propose(ctx, &proposal{entry: directory.Encode(c), urgent: c.Progress != nil || c.Saved != nil, read: then})
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"capline/internal/jobstatus"
@@ -24,6 +25,8 @@ type query struct {
 	// Steps are committed first, and so is what Resume calls for, if the job is live.
 	Steps  []byte
 	Resume *api.ResumeRequest
+	// Checked is a version at which the caller's token worked.
+	Checked uint64
 
 	// At most one of these is set.
 	Exposures  bool
@@ -37,6 +40,8 @@ type query struct {
 type finding struct {
 	// Missing tells that the shard does not hold the job, which has moved since the directory was read.
 	Missing bool
+	// Unchecked tells that the shard has heard of a token that ended after the version Checked.
+	Unchecked bool
 	// Status comes with every answer but a page.
 	Status     job.Status
 	Exposures  []job.Exposure
@@ -83,8 +88,11 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		if err := c.directory.awaitShard(ctx, bound.Shard, bound.Bound); err != nil {
 			return bound, finding{}, err
 		}
+		if q.Checked, err = c.directory.admitted(ctx); err != nil {
+			return bound, finding{}, err
+		}
 		found, err := queryRPC.call(ctx, c.Mesh, bound.Shard, q)
-		if !found.Missing && api.CodeOf(err) != api.Damaged {
+		if !found.Missing && !found.Unchecked && api.CodeOf(err) != api.Damaged {
 			return bound, found, err
 		}
 		// A shard drops a job, and an archive is removed, only after the directory has recorded why.
@@ -95,7 +103,7 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		if found.Missing {
 			err = api.Errorf(api.Damaged, "shard %d should hold job %s and does not: tell the operator", bound.Shard, id)
 		}
-		if now.Place == bound.Place {
+		if now.Place == bound.Place && !found.Unchecked {
 			return bound, finding{}, err
 		}
 	}
@@ -127,6 +135,9 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 	if err != nil {
 		return found, err
 	}
+	if q.Steps != nil || q.Resume != nil {
+		sh = fencedShard{sh, s.fenceOf(q.Shard), q.Checked}
+	}
 	var transcript [][]byte
 	if q.Archive != nil {
 		if status, known := s.archives.status(q.Archive.Key, q.Merges); known && q.statusOnly() {
@@ -137,6 +148,8 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		found, transcript, err = q.readLive(ctx, sh)
 	}
 	switch {
+	case errors.Is(err, errEndedSince):
+		return finding{Unchecked: true}, nil
 	case err != nil || found.Missing:
 	case q.Checkpoint:
 		found.Covered = len(transcript)

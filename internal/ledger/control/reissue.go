@@ -56,6 +56,10 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 	c.Logger.Info("token reissued", "by", c.name, "role", role, "name", request.Name)
 	if err = c.directory.await(ctx, func(v *view) bool { return v.saved >= outcome.Version }); err != nil && !deposed(err) {
 		err = c.directory.errUnsaved()
+	} else if err == nil {
+		if err = c.directory.awaitFenced(ctx, role, request.Name, outcome.Version); err != nil && !deposed(err) {
+			err = api.Errorf(api.Unavailable, "the token is replaced, but a call that had begun with the old one may still change a job: %v", err)
+		}
 	}
 	return api.None{}, err
 }

@@ -28,8 +28,7 @@ const (
 const (
 	admitPause = 5 * time.Millisecond
 	// bindTimeout is how long a job's room is kept for an entry that does not settle.
-	bindTimeout    = 30 * time.Second
-	askMemoryEvery = 2 * time.Second
+	bindTimeout = 30 * time.Second
 )
 
 // A room is what the directory's leader knows of the ledgers' memory. None of it is in a log,
@@ -39,6 +38,8 @@ type room struct {
 	// memory is by node. One that has not been heard from is taken to be like this one, which has own.
 	memory map[layout.NodeID]int64
 	own    int64
+	// hosting has the shards that each node last said it holds. A shard that moves stays on its giver until the move is done.
+	hosting map[layout.NodeID][]ident.Shard
 	// binding sums, by customer, the admitted jobs that the directory may not show yet.
 	binding map[uint32]use
 	// crowdedOut has when each customer was last refused for want of room that others had taken.
@@ -49,7 +50,7 @@ type room struct {
 
 func newRoom(memory int64) *room {
 	return &room{
-		own: memory, memory: map[layout.NodeID]int64{}, binding: map[uint32]use{},
+		own: memory, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{},
 		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{},
 	}
 }
@@ -114,17 +115,13 @@ func (r *room) settle(order *job.Order) {
 
 // refusal counts each job that is being bound on every ledger, since it has no shard yet.
 func (r *room) refusal(state *directory.State, order *job.Order, now time.Time) error {
-	needed, promised := useOf(order), promised(state)
-	var binding int64
-	for _, u := range r.binding {
-		binding += u.memory
-	}
+	needed, promised, binding := useOf(order), r.promised(state, state.Layout()), r.bindingMemory()
 	var shortage error
-	members := state.Layout().Groups[state.NextShard()].Members
+	next := state.Layout().Groups[state.NextShard()]
 	for _, node := range state.Layout().Nodes {
 		taken, limit := promised[node.ID].plusJob(binding), r.limitOf(node.ID)
 		switch {
-		case binding == 0 && !slices.Contains(members, node.ID):
+		case binding == 0 && !r.holds(node.ID, next):
 		case 2*needed.memory > limit:
 			return tooLarge(order, limit)
 		case taken.plusJob(needed.memory).peak() > limit:
@@ -140,8 +137,19 @@ func (r *room) refusal(state *directory.State, order *job.Order, now time.Time) 
 	return shortage
 }
 
-// promised returns, for each node, what its jobs have reserved.
-func promised(state *directory.State) map[layout.NodeID]load {
+func (r *room) bindingMemory() (bytes int64) {
+	for _, u := range r.binding {
+		bytes += u.memory
+	}
+	return bytes
+}
+
+func (r *room) holds(node layout.NodeID, group layout.Group) bool {
+	return slices.Contains(group.Members, node) || slices.Contains(r.hosting[node], group.ID)
+}
+
+// promised returns, for each node, what its jobs have reserved under a layout and on the way there.
+func (r *room) promised(state *directory.State, l layout.Layout) map[layout.NodeID]load {
 	shards := map[ident.Shard]load{}
 	for j := range state.AllJobs() {
 		if j.Place == directory.Live {
@@ -149,9 +157,11 @@ func promised(state *directory.State) map[layout.NodeID]load {
 		}
 	}
 	nodes := map[layout.NodeID]load{}
-	for _, group := range state.Layout().Groups {
-		for _, node := range group.Members {
-			nodes[node] = nodes[node].plus(shards[group.ID])
+	for _, group := range l.Groups {
+		for _, node := range l.Nodes {
+			if r.holds(node.ID, group) {
+				nodes[node.ID] = nodes[node.ID].plus(shards[group.ID])
+			}
 		}
 	}
 	return nodes
@@ -173,26 +183,3 @@ func noRoom(needed int64, taken load, limit int64) error {
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
-
-var memoryRPC = rpc[api.None, int64]("/v1/control/memory")
-
-func (s *Server) serveMemory(context.Context, api.None) (int64, error) { return s.Memory, nil }
-
-// learnMemory keeps up with how much memory each ledger has, for as long as this node leads the directory.
-func (s *Server) learnMemory(ctx context.Context, _ *localDirectory) {
-	for wait := time.Duration(0); sleep.For(ctx, wait); wait = askMemoryEvery {
-		asking, cancel := context.WithTimeout(ctx, askMemoryEvery)
-		var wg sync.WaitGroup
-		for _, node := range s.Mesh.Layout().Nodes {
-			wg.Go(func() {
-				if memory, err := memoryRPC.callAt(asking, s.Mesh, node.Addr, api.None{}); err == nil {
-					s.room.mu.Lock()
-					defer s.room.mu.Unlock()
-					s.room.memory[node.ID] = memory
-				}
-			})
-		}
-		wg.Wait()
-		cancel()
-	}
-}

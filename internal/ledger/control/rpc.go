@@ -102,6 +102,8 @@ func coded(err error) error {
 		code = api.Refused
 	case errors.Is(err, directory.ErrBarred):
 		code = api.Barred
+	case errors.Is(err, directory.ErrNoToken):
+		code = api.Unauthorized
 	case errors.Is(err, directory.ErrOvertaken):
 		code = api.Overtaken
 	default:

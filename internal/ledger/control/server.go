@@ -91,6 +91,7 @@ type Server struct {
 
 	directory atomic.Pointer[localDirectory]
 	shards    sync.Map // ident.Shard → Shard
+	fences    sync.Map // ident.Shard → *fence
 }
 
 // New returns a Server that hosts no group yet.
@@ -136,6 +137,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	mergesRPC.mount(mux, s.serveMerges)
 	queryRPC.mount(mux, s.serveQuery)
 	memoryRPC.mount(mux, s.serveMemory)
+	checkRoomRPC.mount(mux, s.serveCheckRoom)
 	saveChargesRPC.mount(mux, s.serveSaveCharges)
 	readBackRPC.mount(mux, s.serveReadBack)
 	reissueRPC.mount(mux, s.serveReissue)

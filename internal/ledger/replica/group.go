@@ -33,8 +33,8 @@ type Group[T any] struct {
 
 	leadership atomic.Pointer[leadership]
 	preferred  atomic.Uint32
-	// writingSince is set while a job of the log's lane runs.
-	writingSince atomic.Pointer[time.Time]
+	// writingSince is set while a job of the log's lane runs, unless that is a probe, which sets probingSince.
+	writingSince, probingSince atomic.Pointer[time.Time]
 }
 
 type leadership struct {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -37,8 +38,8 @@ type Config struct {
 	Marks Marks
 	// WrapFolder, if set, stands between each replica and its folder.
 	WrapFolder func(GroupID, FS) FS
-	// Unfit, if set, is asked at every tick whether this node should hand over what it leads, as a slow one does.
-	Unfit func() bool
+	// Handicap, if set, is asked at every tick for a reason to hand over what this node leads, as a slow one does.
+	Handicap func() Handicap
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -74,6 +75,8 @@ type hosted interface {
 	tick(count int64, standing wire.Standing)
 	leadsForAnother() bool
 	writeOverdue() bool
+	diskWait() time.Duration
+	probeDisk()
 	receive(m *wire.Message)
 	receiveSnapshot(m *wire.Message, stream io.Reader) error
 	peerClosed(node NodeID)
@@ -115,14 +118,20 @@ func (h *Host) tickGroups() {
 		due := <-ticker.C
 		now, groups := time.Now(), h.openGroups()
 		used, _ := processors.CPUTime()
-		// A snapshot is the ledger's own load on its disk.
-		diskLate := !h.snapshotTurn.Load() && slices.ContainsFunc(groups, hosted.writeOverdue)
+		// A snapshot is the ledger's own load on its disk, which excuses a late write but not one that never ends.
+		hung := hungFor(groups) > 0
+		diskLate := hung || !h.snapshotTurn.Load() && slices.ContainsFunc(groups, hosted.writeOverdue)
+		if count%probeDiskEvery == 0 && len(groups) > 0 && !hung {
+			groups[rand.N(len(groups))].probeDisk()
+		}
 		handicap := h.pace.tick(beat{now, now.Sub(due), used, diskLate})
 		if slow := handicap == wire.Slow; slow && !wasSlow {
 			h.config.Logger.Warn("this ledger keeps waiting for its processor or disk, and gives way if most others do not", "for", probation)
 		}
-		if wasSlow = handicap == wire.Slow; h.config.Unfit != nil && h.config.Unfit() {
+		if wasSlow = handicap == wire.Slow; hung {
 			handicap = wire.Unfit
+		} else if h.config.Handicap != nil {
+			handicap = max(handicap, h.config.Handicap())
 		}
 		standing := wire.Standing{Handicap: handicap}
 		for _, g := range groups {

@@ -45,8 +45,12 @@ type (
 	Role = core.Role
 	// Halt is why the mark keeps a replica from leading.
 	Halt = core.Halt
+	// Handicap is how strong a reason a node has not to lead.
+	Handicap = wire.Handicap
 	// FS is a replica's folder.
 	FS = store.FS
+	// File is an open file of an FS.
+	File = store.File
 )
 
 // The roles of a replica.
@@ -59,6 +63,13 @@ const (
 	Leader     = core.Leader
 	Outside    = core.Outside
 	Stopped    = core.Stopped
+)
+
+// The handicaps that a host may be told of.
+const (
+	Well      = wire.Well
+	Unreached = wire.Unreached
+	Unfit     = wire.Unfit
 )
 
 // MaxCommand is the size of the largest command, in bytes.

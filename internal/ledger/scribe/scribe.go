@@ -15,19 +15,27 @@ import (
 // sealOverhead is how much longer a sealed result is than its plaintext.
 const sealOverhead = 16
 
-// News returns the command that tells the kernel what concerns it of an update, or nil if nothing does.
-func News(k *kernel.Kernel, update feed.Update) kernel.Entry {
+// News returns the commands that tell the kernel what concerns it of an update, or nil if nothing does.
+// A revoked customer's job ends in the entry that brings the revocation, or that opens the job, so no key can leave between the two.
+func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 	var bars []feed.Enrollment
 	for _, e := range update.Enrollments {
 		if e.Barred != k.Barred(e.ID) {
 			bars = append(bars, feed.Enrollment{ID: e.ID, Barred: e.Barred})
 		}
 	}
-	if update.To <= k.Version() && len(bars)+len(update.Machines) == 0 {
-		return nil
+	if update.To > k.Version() || len(bars)+len(update.Machines) > 0 {
+		news = news.Follow(&feed.Update{
+			From: update.From, To: update.To, Enrollments: bars, Machines: update.Machines,
+			FirstMerge: update.FirstMerge, Merges: update.Merges, Open: update.Open, Drop: update.Drop,
+		})
 	}
-	update.Enrollments, update.Whole, update.Shares, update.Backlogs = bars, false, nil, nil
-	return kernel.Entry(nil).Follow(&update)
+	for _, id := range update.Revoked {
+		if j := k.Job(id); j == nil || !j.Ended() {
+			news = news.Cancel(id, "the operator revoked the job's customer")
+		}
+	}
+	return news
 }
 
 // A Scribe keeps the requests of one entry while the policy decides what to offer them. The zero value has none.

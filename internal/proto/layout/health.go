@@ -25,6 +25,10 @@ type NodeHealth struct {
 	Outdated int `json:"outdated_machines,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
+	// Disk says how its disk hangs.
+	Disk string `json:"disk,omitempty"`
+	// Troubles are what it knows to be wrong with the cluster because it leads the directory, each in a sentence.
+	Troubles []string `json:"troubles,omitempty"`
 	// Clock says how its clock is wrong.
 	Clock string `json:"clock,omitempty"`
 	// BlobError says why it cannot reach the blob store.
@@ -44,6 +48,8 @@ func (n NodeHealth) State() string {
 		return "leaving"
 	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt == RolledBack || r.Halt == MarkLost }):
 		return "halted"
+	case n.Disk != "":
+		return "disk hangs"
 	case n.Clock != "":
 		return "wrong clock"
 	case n.BlobError != "":

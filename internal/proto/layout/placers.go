@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -31,4 +32,37 @@ func (h Health) Placers() []Placer {
 		placers = append(placers, Placer{addr, links[addr]})
 	}
 	return placers
+}
+
+// Linked counts the placers that have a link to the node now.
+func (n NodeHealth) Linked() (placers int) {
+	for _, present := range n.Attendance {
+		if present {
+			placers++
+		}
+	}
+	return placers
+}
+
+func (h Health) placerProblems() (problems []string) {
+	placers, most := h.Placers(), 0
+	for _, placer := range placers {
+		if len(placer.Ledgers) == 0 {
+			problems = append(problems, fmt.Sprintf("placer %s is down, or reaches no ledger; if it is gone for good, run `capline cluster forget %[1]s`", placer.Addr))
+		}
+	}
+	answered := slices.DeleteFunc(slices.Clone(h.Nodes), func(n NodeHealth) bool { return n.Error != "" })
+	if len(placers) == 0 && len(answered) > 0 {
+		return []string{"no placer has linked to a ledger, so no customer or machine can reach the cluster: start the placers, and see their logs"}
+	}
+	// Ledgers may see one placer at different addresses, so only their counts can be compared.
+	for _, node := range answered {
+		most = max(most, node.Linked())
+	}
+	for _, node := range answered {
+		if node.Linked() < most {
+			problems = append(problems, fmt.Sprintf("ledger %d is reached by only %d of %d placers: let every placer connect to %s", node.ID, node.Linked(), most, node.Addr))
+		}
+	}
+	return problems
 }

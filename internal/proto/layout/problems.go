@@ -21,6 +21,8 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d is being removed", node.ID))
 		case node.Error != "":
 			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
+		case node.Disk != "":
+			problems = append(problems, fmt.Sprintf("ledger %d has a disk that hangs, and leaves the lead to others: %s", node.ID, node.Disk))
 		case node.Clock != "":
 			problems = append(problems, fmt.Sprintf("ledger %d has a wrong clock, and leaves the lead to others until it is set: it is %s", node.ID, node.Clock))
 		case node.BlobError != "":
@@ -28,15 +30,12 @@ func (h Health) Problems() []string {
 		case node.Slow != "":
 			problems = append(problems, fmt.Sprintf("ledger %d is slow, and gives way if most others keep up: %s", node.ID, node.Slow))
 		}
+		problems = append(problems, node.Troubles...)
 	}
 	if i := slices.IndexFunc(h.Nodes, func(n NodeHealth) bool { return n.UploadError != "" }); i >= 0 {
 		problems = append(problems, "the blob store did not take the last upload: "+h.Nodes[i].UploadError)
 	}
-	for _, placer := range h.Placers() {
-		if len(placer.Ledgers) == 0 {
-			problems = append(problems, fmt.Sprintf("placer %s is down, or reaches no ledger; if it is gone for good, run `capline cluster forget %[1]s`", placer.Addr))
-		}
-	}
+	problems = append(problems, h.placerProblems()...)
 	var order []finding
 	groups := map[finding][]ident.Shard{}
 	for _, group := range h.Layout.Groups {

@@ -54,8 +54,8 @@ func (r *Replica[T]) tickSuccession() {
 // givesWayTo lets a slow leader go only if it is the exception, and the heir has room. Otherwise the leads would pile
 // up on whichever node looked best, and make it the next to be slow.
 func (r *Replica[T]) givesWayTo(heir wire.Standing) bool {
-	if r.succession.Handicap == wire.Unfit {
-		return heir.Handicap < wire.Unfit
+	if r.succession.Handicap > wire.Slow {
+		return heir.Handicap < r.succession.Handicap
 	}
 	keepsUp := func(node wire.NodeID) bool { return node != r.config.Node && r.peer(node).Handicap < wire.Slow }
 	return heir.Handicap == wire.Well && heir.Surplus < mostSurplus && quorum(r.active.Voters, keepsUp)

@@ -69,3 +69,13 @@ func MarkRepaired(fs FS) error {
 	}
 	return errors.Join(err, fs.Sync())
 }
+
+// Probe makes a small write durable, which shows that the disk answers.
+func Probe(fs FS) error {
+	file, err := fs.Create(partialPrefix + "probe")
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{0}, 0)
+	return errors.Join(err, file.Sync(), file.Close())
+}

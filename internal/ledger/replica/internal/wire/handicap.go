@@ -9,7 +9,9 @@ const (
 	// A Strained node keeps what it leads, and is handed no more. So nodes that slow down together pass nothing round.
 	Strained
 	Slow
-	// An Unfit node would lead wrongly, and not just slowly.
+	// An Unreached node would lead for few of the machines, or none.
+	Unreached
+	// An Unfit node would lead wrongly or not at all, and not just slowly.
 	Unfit
 )
 

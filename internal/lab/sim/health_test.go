@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"context"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/ledger"
+	"capline/internal/ledger/replica"
+	"capline/internal/ledger/replica/replicasim"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
+)
+
+// A freezingFolder makes no file while it is frozen, so a snapshot hangs in it too.
+type freezingFolder struct {
+	replica.FS
+	frozen *atomic.Bool
+}
+
+func (f freezingFolder) Create(name string) (replica.File, error) {
+	for f.frozen.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return f.FS.Create(name)
+}
+
+func TestALedgerWhoseDiskHangsInASnapshotGivesWayAndIsNamed(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var frozen atomic.Bool
+		w.surround = func(h *host, around *ledger.Surroundings) {
+			if mount := around.WrapFolder; h == w.ledgers[0].host {
+				around.WrapFolder = func(group replica.GroupID, fs replica.FS) replica.FS {
+					return freezingFolder{mount(group, fs), &frozen}
+				}
+			}
+		}
+		w.open()
+		w.volunteer(2)
+		w.finish(w.customer)
+		time.Sleep(50*time.Second - time.Since(w.began)) // the first snapshots are due after a minute
+		frozen.Store(true)
+		thaw := w.raise(func(h *host) []*int { return []*int{&h.stalledDisk} })(w.ledgers[0])
+		for _, idle := range []time.Duration{20 * time.Second, 2 * time.Minute} {
+			time.Sleep(idle)
+			w.expectProblem("ledger 1 has a disk that hangs")
+			w.expectLeadsNothing(1)
+			w.finish(w.customer)
+		}
+		frozen.Store(false)
+		thaw()
+		w.awaitWhole()
+	})
+}
+
+func TestALedgerThatPlacersDoNotReachGivesWayAndIsNamed(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		for cut, words := range []string{"ledger 2 is reached by only 1 of 2 placers", "ledger 2 is reached by only 0 of 2 placers"} {
+			defer w.network.cut([][2]*host{{w.placers[cut].host, w.ledgers[1].host}})()
+			time.Sleep(15 * time.Second)
+			w.expectProblem(words)
+			w.expectLeadsNothing(2)
+			w.finish(w.customer) // on shard 1, which ledger 2 would lead
+		}
+	})
+}
+
+func TestAClusterWithNoPlacerIsNotWhole(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.found()
+		for _, p := range w.placers {
+			kill(p)
+		}
+		time.Sleep(20 * time.Second)
+		w.expectProblem("no placer has linked")
+		if health := w.health(); health.Leader(1) != 2 {
+			w.failf("the lead of shard 1 has gone to ledger %d, which is no better off", health.Leader(1))
+		}
+	})
+}
+
+// changeLayout does what the cluster commands do.
+func (w *world) changeLayout(change func(layout.Layout) (layout.Layout, error)) (layout.Layout, error) {
+	ledgers := w.dialLedgers()
+	next := must.Get(change(must.Get(ledgers.ReadLayout(w.ctx))))
+	return next, ledgers.WriteLayout(w.ctx, next)
+}
+
+// join makes a change that brings in a ledger, which it returns, not started.
+func (w *world) join(change func(l layout.Layout, addr string) (layout.Layout, error)) *program {
+	p := &program{world: w, host: w.network.addHost(setup.LedgerName(layout.NodeID(len(w.ledgers)+1)), w.plan.serverDelay)}
+	next, err := w.changeLayout(func(l layout.Layout) (layout.Layout, error) { return change(l, p.addr.String()) })
+	w.demand(err, "changing the layout")
+	node, _ := next.NodeAt(p.addr.String())
+	folder := w.newFolder()
+	w.demand(setup.WriteJoiner(folder, w.ledgers[0].config, next, node), "writing a new ledger's folder")
+	p.config = must.Get(setup.LoadLedger(folder))
+	p.volume = &volume{replicasim.NewDisk(w.plan.seed), w.newFolder()}
+	p.boot = func(running *process) func(context.Context) error { return w.bootLedger(running, p.volume, p.config) }
+	w.ledgers = append(w.ledgers, p)
+	return p
+}
+
+func TestAPauseBeforeANewLedgerStartsCostsNoVote(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		added := w.join(layout.Layout.Add)
+		for _, p := range w.ledgers[:3] {
+			resume := w.raise(func(h *host) []*int { return []*int{&h.isolated} })(p)
+			time.Sleep(6 * time.Second)
+			resume()
+			time.Sleep(6 * time.Second)
+		}
+		for _, p := range w.ledgers[:3] {
+			revive := kill(p)
+			w.finish(w.customer)
+			revive()
+			time.Sleep(6 * time.Second)
+		}
+		added.start()
+		w.awaitWhole()
+	})
+}
+
+// withMemory gives the ledgers that start during boot so much memory.
+func withMemory(bytes int64, boot func()) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(bytes))
+	boot()
+	time.Sleep(time.Millisecond)
+}
+
+func TestNoChangeOfLayoutGivesALedgerMoreJobsThanItsMemoryHolds(t *testing.T) {
+	play(t, 4, func(w *world) {
+		withMemory(24<<20, w.found)
+		w.awaitWhole()
+		var jobs []*client.Job
+		for {
+			j, err := w.submit(w.ctx, w.customer)
+			if client.CodeOf(err) == client.Refused {
+				break
+			}
+			jobs = append(jobs, j)
+		}
+		_, err := w.changeLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(4) })
+		if err == nil || !strings.Contains(err.Error(), "of memory for its shards' jobs") {
+			w.failf("removing one of four full ledgers gave %v", err)
+		}
+
+		small := w.join(func(l layout.Layout, addr string) (layout.Layout, error) { return l.Replace(4, addr) })
+		withMemory(12<<20, small.start)
+		time.Sleep(20 * time.Second)
+		w.expectProblem("ledger 5 would need")
+		for _, r := range w.health().Nodes[4].Replicas {
+			if r.Group != layout.Directory && r.Applied > 0 {
+				w.failf("the small ledger has been sent shard %d", r.Group)
+			}
+		}
+		for _, j := range jobs {
+			must.Get(w.customer.Cancel(w.ctx, j.ID()))
+		}
+		w.awaitWhole()
+	})
+}
+
+func TestARestoredClusterIsNotWholeUntilItOpens(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var slow atomic.Bool
+		w.bucket.approached = func(_ *host, a access) {
+			for slow.Load() && strings.HasPrefix(a.key, "register/") {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		w.open()
+		w.backUp()
+		var revivals []func()
+		for _, p := range w.ledgers {
+			revivals = append(revivals, kill(p))
+		}
+		w.install(w.backups[0])
+		slow.Store(true)
+		inTurn(revivals...)()
+		time.Sleep(10 * time.Second)
+		w.expectProblem("takes no call until")
+		slow.Store(false)
+		w.awaitWhole()
+	})
+}

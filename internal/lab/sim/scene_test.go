@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
+	"capline/internal/worker/agent"
+)
+
+const sceneVariable = "CAPLINE_SIM_SCENE"
+
+// play runs a scripted story in place of a storm, with so many ledgers, and in a process of its own as a seed is.
+// The clock is the simulation's, so a busy machine changes nothing in it.
+func play(t *testing.T, ledgers int, script func(*world)) {
+	if os.Getenv(sceneVariable) == "" {
+		t.Parallel()
+		command := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+hangAfter.String())
+		command.Dir, command.Env = t.TempDir(), append(os.Environ(), sceneVariable+"=1", "GOMAXPROCS=1")
+		if history, err := command.CombinedOutput(); err != nil {
+			t.Errorf("%v, after:\n%s", err, history[max(0, len(history)-8000):])
+		}
+		return
+	}
+	p := newPlan(1)
+	p.file.Cluster = scenario.Cluster{Ledgers: ledgers, Replicas: 3, Placers: 2}
+	p.serverDelay, p.fsync, p.storeDelay, p.clockOff, p.dreamer = time.Millisecond, time.Millisecond, time.Millisecond, 0, 0
+	outcome := inWorld(t, p, ".", os.Stderr, func(w *world) {
+		time.AfterFunc(time.Hour, func() { w.failf("the scene does not end") })
+		script(w)
+		w.end("")
+	})
+	os.Exit(min(1, len(outcome.Failure)))
+}
+
+// open founds the cluster, and returns once each group has the leader that the layout prefers.
+func (w *world) open() {
+	w.found()
+	w.awaitWhole()
+	time.Sleep(3 * time.Second)
+}
+
+func (w *world) health() layout.Health {
+	ledgers := w.dialLedgers()
+	defer ledgers.Close()
+	return ledgers.Survey(w.ctx)
+}
+
+// expectProblem demands that the cluster's status says something.
+func (w *world) expectProblem(words string) {
+	if problems := w.health().Problems(); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, words) }) {
+		w.failf("the status does not say %q: %q", words, problems)
+	}
+}
+
+// expectLeadsNothing demands that other ledgers lead every group.
+func (w *world) expectLeadsNothing(node layout.NodeID) {
+	health := w.health()
+	for _, group := range health.Layout.Groups {
+		if leader := health.Leader(group.ID); leader == 0 || leader == node {
+			w.failf("the leader of group %d is %d", group.ID, leader)
+		}
+	}
+}
+
+// account invites one, and returns its token and a client with little patience.
+func (w *world) account(role client.Role, name string) (api.Token, *client.Client) {
+	token := must.Get(w.operator.Invite(w.ctx, role, name))[0].Token
+	if role == client.Owner {
+		return token, nil
+	}
+	return token, must.Get(client.New(token.Encode(), client.Options{Dial: w.visitor(name).dial, Patience: 20 * time.Second, SentDir: w.newFolder()}))
+}
+
+// volunteer starts a machine for each of so many new owners.
+func (w *world) volunteer(owners int) (fleet []*agent.Agent) {
+	for i := range owners {
+		token, _ := w.account(client.Owner, fmt.Sprint("volunteer-", i))
+		line := w.visitor("machine")
+		identity := must.Get(agent.EnrollVia(w.ctx, line.dial, must.Get(agent.NewIdentity(token.Encode()))))
+		machine := must.Get(agent.New(identity, agent.Config{Cores: 1, Loader: &w.loader, Dial: line.dial}))
+		go func() { _ = machine.Run(w.ctx) }()
+		fleet = append(fleet, machine)
+	}
+	return fleet
+}
+
+// submit sends a job of a few new documents.
+func (w *world) submit(ctx context.Context, customer *client.Client) (*client.Job, error) {
+	groups := make([][]client.Document, 4)
+	for i := range groups {
+		groups[i] = []client.Document{{ID: fmt.Sprint(i), Bytes: fmt.Append(nil, api.NewSecret().Hash())}}
+	}
+	input := client.InputOf(groups)
+	j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true}))
+	_, err := customer.Submit(ctx, j, input, nil)
+	return j, err
+}
+
+// finish demands that a new job finishes within a minute.
+func (w *world) finish(customer *client.Client) *client.Job {
+	ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+	defer cancel()
+	j, err := w.submit(ctx, customer)
+	w.demand(err, "submitting")
+	if status, err := customer.Wait(ctx, j.ID()); status.State != client.Finished {
+		w.failf("a job is %s (%s): %v", status.State, status.Reason, err)
+	}
+	return j
+}

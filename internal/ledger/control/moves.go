@@ -1,0 +1,155 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+const askMemoryEvery = 2 * time.Second
+
+// A footing is a ledger's word on how much memory it has, and which shards take it.
+type footing struct {
+	Memory int64
+	Shards []ident.Shard
+}
+
+var memoryRPC = rpc[api.None, footing]("/v1/control/memory")
+
+func (s *Server) serveMemory(context.Context, api.None) (footing, error) {
+	f := footing{Memory: s.Memory}
+	for id := range s.shards.Range {
+		f.Shards = append(f.Shards, id.(ident.Shard))
+	}
+	return f, nil
+}
+
+func (s *Server) askMemory(ctx context.Context, node layout.Node) error {
+	f, err := memoryRPC.callAt(ctx, s.Mesh, node.Addr, api.None{})
+	if err != nil {
+		return fmt.Errorf("ledger %d has not said how much memory it has: %s", node.ID, err.Error())
+	}
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	s.room.memory[node.ID], s.room.hosting[node.ID] = f.Memory, f.Shards
+	return nil
+}
+
+func (s *Server) askAllMemory(ctx context.Context, nodes []layout.Node) {
+	ctx, cancel := context.WithTimeout(ctx, askMemoryEvery)
+	defer cancel()
+	var wg sync.WaitGroup
+	for _, node := range nodes {
+		wg.Go(func() { _ = s.askMemory(ctx, node) }) // what it last said stands
+	}
+	wg.Wait()
+}
+
+// weigh runs look on the room and the directory as they are at one moment.
+func (r *room) weigh(d *localDirectory, look func(*directory.State)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d.inspect(look)
+}
+
+// learnMemory keeps up with how much memory each ledger has, for as long as this node leads the directory.
+func (s *Server) learnMemory(ctx context.Context, d *localDirectory) {
+	defer d.overfull.Store(nil)
+	for wait := time.Duration(0); sleep.For(ctx, wait); wait = askMemoryEvery {
+		s.askAllMemory(ctx, s.Mesh.Layout().Nodes)
+		var overfull []string
+		s.room.weigh(d, func(state *directory.State) {
+			promised := s.room.promised(state, state.Layout())
+			for _, node := range state.Layout().Nodes {
+				if err := s.room.overfills(node.ID, promised[node.ID]); err != nil {
+					overfull = append(overfull, err.Error()+", so no shard moves to it: give it more memory, or wait for jobs to end")
+				}
+			}
+		})
+		d.overfull.Store(&overfull)
+	}
+}
+
+// overfills reports a load that a ledger is known to lack the memory for.
+func (r *room) overfills(node layout.NodeID, l load) error {
+	if limit := r.limitOf(node); r.memory[node] != 0 && l.peak() > limit {
+		return fmt.Errorf("ledger %d would need %s of memory for its shards' jobs, and has %s for jobs", node, size(l.peak()), size(limit))
+	}
+	return nil
+}
+
+// gainers returns, in order, the ledgers to which a layout gives more jobs than they have, and their loads under it.
+func (r *room) gainers(state *directory.State, next layout.Layout) (nodes []layout.Node, after map[layout.NodeID]load) {
+	before, after := r.promised(state, state.Layout()), r.promised(state, next)
+	for _, node := range next.Nodes {
+		if after[node.ID].sum > before[node.ID].sum {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, after
+}
+
+func (r *room) checkLayout(state *directory.State, next layout.Layout) error {
+	nodes, after := r.gainers(state, next)
+	for _, node := range nodes {
+		if err := r.overfills(node.ID, after[node.ID].plusJob(r.bindingMemory())); err != nil {
+			return fmt.Errorf("%w: try again when jobs have ended, or add a ledger first", err)
+		}
+	}
+	return nil
+}
+
+// CheckLayout refuses, at the directory's leader, a layout that gives a ledger more jobs than it has memory for.
+// One that has not started cannot be asked, so each move asks CheckRoom too.
+func (s *Server) CheckLayout(ctx context.Context, next layout.Layout) error {
+	d, err := s.leadingDirectory()
+	if err == nil {
+		err = d.barrier(ctx, func(*directory.State) {})
+	}
+	if err != nil {
+		return err
+	}
+	var gainers []layout.Node
+	s.room.weigh(d, func(state *directory.State) {
+		if next.Version == state.Layout().Version+1 { // any other is refused for that
+			gainers, _ = s.room.gainers(state, next)
+		}
+	})
+	if len(gainers) > 0 {
+		s.askAllMemory(ctx, gainers)
+		s.room.weigh(d, func(state *directory.State) { err = s.room.checkLayout(state, next) })
+	}
+	return err
+}
+
+var checkRoomRPC = rpc[layout.NodeID, api.None]("/v1/control/room")
+
+// CheckRoom reports a ledger that has not shown the memory for all that the layout gives it.
+func (s *Server) CheckRoom(ctx context.Context, node layout.NodeID) error {
+	_, err := checkRoomRPC.call(ctx, s.Mesh, layout.Directory, node)
+	return err
+}
+
+func (s *Server) serveCheckRoom(ctx context.Context, id layout.NodeID) (_ api.None, err error) {
+	d, err := s.leadingDirectory()
+	var node layout.Node
+	if err == nil {
+		err = d.barrier(ctx, func(state *directory.State) { node, _ = state.Layout().Node(id) })
+	}
+	if err == nil {
+		err = s.askMemory(ctx, node)
+	}
+	if err == nil {
+		s.room.weigh(d, func(state *directory.State) {
+			err = s.room.overfills(id, s.room.promised(state, state.Layout())[id].plusJob(s.room.bindingMemory()))
+		})
+	}
+	return api.None{}, err
+}
