@@ -25,7 +25,7 @@ type query struct {
 	// Steps are committed first, and so is what Resume calls for, if the job is live.
 	Steps  []byte
 	Resume *api.ResumeRequest
-	// Checked is a version at which the caller's token worked.
+	// Checked is a version at which the caller's token worked. The cluster's own steps need none.
 	Checked uint64
 
 	// At most one of these is set.
@@ -135,7 +135,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 	if err != nil {
 		return found, err
 	}
-	if q.Steps != nil || q.Resume != nil {
+	if q.Checked != 0 && (q.Steps != nil || q.Resume != nil) {
 		sh = fencedShard{sh, s.fenceOf(q.Shard), q.Checked}
 	}
 	var transcript [][]byte
