@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +21,7 @@ func addrs(n int) (list []string) {
 func atRest(l Layout) Health {
 	h := Health{Layout: l}
 	for _, node := range l.Nodes {
-		report := NodeHealth{Node: node}
+		report := NodeHealth{Node: node, Attendance: map[netip.AddrPort]bool{{}: true}}
 		for _, g := range l.Groups {
 			if slices.Contains(g.Members, node.ID) {
 				report.Replicas = append(report.Replicas, Replica{Group: g.ID, Leading: g.Members[0] == node.ID, Cleared: true, Voters: g.Members})
