@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"capline/client"
 	"capline/internal/customer/intake"
@@ -34,10 +35,10 @@ type familyBatch struct {
 }
 
 func idColumnOf(in *intake.Input) string {
-	if len(in.Columns.ID) == 0 || in.Unheaded {
+	if in.Unheaded {
 		return ""
 	}
-	return in.Columns.ID[0]
+	return strings.Join(in.Columns.ID, idColumnSeparator)
 }
 
 func originOf(in *intake.Input) origin {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"capline/client"
 	"capline/internal/base/words"
@@ -17,12 +18,22 @@ const (
 	withFunction = "function"
 )
 
+// idColumnSeparator joins the names of all columns that gave an ID. No heading has it.
+const idColumnSeparator = "\x00"
+
 // layoutOf gives an overlay's ID column the input's name, by which a review platform matches it. Scripts read CSV
 // and JSON Lines, whose names stay the same for every input.
 func (f labelFlags) layoutOf(source labelSource, chosen format) (rowLayout, error) {
 	l := rowLayout{idName: "id", fields: source.fields}
-	if chosen == datFormat || chosen == tsvFormat {
-		l.idName = cmp.Or(source.idColumn, l.idName)
+	if (chosen == datFormat || chosen == tsvFormat) && f.idHeading == "" {
+		names := strings.Split(source.idColumn, idColumnSeparator)
+		for _, name := range names {
+			if !intake.IsSameName(cmp.Or(name, l.idName), cmp.Or(names[0], l.idName)) {
+				return l, usageErrorf("some IDs are from column %q and others from %q, and a review platform matches an overlay by one heading: write each apart, or name it with --id-heading",
+					cmp.Or(names[0], l.idName), cmp.Or(name, l.idName))
+			}
+		}
+		l.idName = cmp.Or(names[0], l.idName)
 	}
 	l.idName = cmp.Or(f.idHeading, l.idName)
 	names := append([]string{l.idName, "label", "problem"}, l.fields...)
@@ -62,7 +73,7 @@ func functionOf(label client.Label, own client.Function) string {
 
 // clusterLabels reads the labels of one job or of a matter's batches, and the summary of just those.
 func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs ...*client.Job) (source labelSource, err error) {
-	origins := make([]origin, len(jobs))
+	origins, idColumns := make([]origin, len(jobs)), []string{}
 	for i, local := range jobs {
 		fields, err := c.Fields(ctx, local)
 		if err != nil {
@@ -77,8 +88,9 @@ func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs
 		case flags.wants(withFamily) && origins[i].families == nil:
 			return source, usageErrorf("job %s kept no names of families, since a Go program or an earlier capline submitted it: leave %s out of --with", words.ShortID(local.ID()), withFamily)
 		}
-		source.fields, source.idColumn = fields, cmp.Or(source.idColumn, origins[i].idColumn)
+		source.fields, idColumns = fields, append(idColumns, origins[i].idColumn)
 	}
+	source.idColumn = strings.Join(idColumns, idColumnSeparator)
 	current := 0
 	source.familyOf = func(label client.Label) string { return origins[current].familyOf(label.ID) }
 	source.functionOf = func(label client.Label) string { return functionOf(label, jobs[current].Terms().Function) }

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"capline/client"
 )
@@ -40,7 +44,48 @@ type extra struct {
 }
 
 // start writes any header, and returns what writes a row.
-func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (write func(client.Label) error, err error) {
+func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (func(client.Label) error, error) {
+	write, err := l.writer(out, f, onTerminal)
+	return func(label client.Label) error {
+		if err := l.checkRow(f, label); err != nil {
+			return usageErrorf("the row of document %q %w", label.ID, err)
+		}
+		return write(label)
+	}, err
+}
+
+// checkRow refuses a row that would read back as something else.
+func (l rowLayout) checkRow(f format, label client.Label) error {
+	if f == datFormat && strings.Contains(label.ID, "\r") {
+		return errNotInDAT
+	}
+	err := cmp.Or(checkReadsBack(f, label.ID), checkReadsBack(f, label.Label))
+	for _, e := range l.extras {
+		err = cmp.Or(err, checkReadsBack(f, e.of(label)))
+	}
+	for i := 0; f == datFormat && i < len(label.Fields); i++ {
+		err = cmp.Or(err, checkReadsBack(f, label.Fields[i].Text()))
+	}
+	return err
+}
+
+// Review platforms differ on whether a doubled quote stands for one, so DAT has no escapes to rely on.
+var errNotInDAT = errors.New("has þ, ®, U+0014 or a carriage return, which a DAT file cannot carry: write TSV or CSV")
+
+func checkReadsBack(f format, text string) error {
+	switch {
+	case !utf8.ValidString(text):
+		return fmt.Errorf("has %q, which an earlier capline took from an input that was not UTF-8: leave that column out", text)
+	case f == datFormat && strings.ContainsAny(text, "þ®\x14"):
+		return errNotInDAT
+	}
+	return nil
+}
+
+func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (write func(client.Label) error, err error) {
+	if err := checkReadsBack(f, l.idName); err != nil {
+		return nil, usageErrorf("the ID's heading %w, or name another with --id-heading", err)
+	}
 	if f == jsonFormat {
 		return func(label client.Label) error { return writeJSON(out, jsonRow{l, label}) }, nil
 	}
@@ -79,8 +124,8 @@ func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (write fu
 	}, writeRow(cells)
 }
 
-// datCell keeps text within its field and its line. DAT has no escapes, so the separator becomes a space.
-var datCell = strings.NewReplacer("\r\n", "®", "\n", "®", "\r", "®", "\x14", " ").Replace
+// datCell keeps text within its line.
+var datCell = strings.NewReplacer("\r\n", "®", "\n", "®", "\r", "®").Replace
 
 // A jsonRow is one line of JSON Lines.
 type jsonRow struct {

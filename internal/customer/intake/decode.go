@@ -3,17 +3,17 @@ package intake
 import (
 	"bufio"
 	"bytes"
-	"compress/bzip2"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
 	"golang.org/x/text/transform"
@@ -21,30 +21,21 @@ import (
 
 var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its encoding, as in --encoding windows-1252 for Excel's plain CSV or Notepad's ANSI")
 
+// oneByteThorn is Concordance's quote in Windows-1252. No UTF-8 has that byte.
+const oneByteThorn = "\xfe"
+
 // asText unpacks a file of records and converts it to UTF-8. changed tells whether either was needed.
-func asText(file io.Reader, encodingName string) (text io.ReadCloser, changed bool, err error) {
-	packed := bufio.NewReader(file)
-	magic, _ := packed.Peek(10) // A read error recurs below.
-	unpacked, changed := io.NopCloser(packed), true
-	switch {
-	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		unpacked, err = gzip.NewReader(packed)
-	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
-		unpacked = io.NopCloser(bzip2.NewReader(packed))
-	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
-		var decoder *zstd.Decoder
-		if decoder, err = zstd.NewReader(packed); err == nil {
-			unpacked = decoder.IOReadCloser()
-		}
-	default:
-		changed = false
-	}
+func asText(file io.ReaderAt, encodingName string) (text io.ReadCloser, changed bool, err error) {
+	unpacked, changed, err := unpack(file)
 	if err != nil {
 		return nil, false, err
 	}
 	buffered := bufio.NewReader(unpacked)
 	head, _ := buffered.Peek(buffered.Size())
 	charset, err := encodingOf(head, encodingName)
+	if err == nil && charset != encoding.Nop && markedCharset(head) == nil && !isUTF16(charset) {
+		charset, err = confirm(charset, file)
+	}
 	if err != nil {
 		return nil, false, errors.Join(err, unpacked.Close())
 	}
@@ -78,13 +69,79 @@ func encodingOf(head []byte, name string) (encoding.Encoding, error) {
 			return nil, fmt.Errorf("unknown --encoding %q: try windows-1252, utf-16le or shift_jis", name)
 		}
 		// Any row in UTF-16 has a zero byte. Without one, the name is meant for the files that the rows point to.
-		isUTF16 := strings.HasPrefix(strings.ToLower(name), "utf-16")
-		if charset == unicode.UTF8 || isUTF16 && len(head) > 0 && bytes.IndexByte(head, 0) < 0 {
+		if charset == unicode.UTF8 || isUTF16(charset) && len(head) > 0 && bytes.IndexByte(head, 0) < 0 {
 			return encoding.Nop, nil
 		}
 		return charset, nil
-	case bytes.Contains(head, []byte("\xfe\x14\xfe")): // Concordance's þ, in one byte
+	case hasOneByteThorns(head):
 		return charmap.Windows1252, nil
 	}
 	return encoding.Nop, nil
+}
+
+// hasOneByteThorns reports whether Concordance's quote stands on both sides of a separator.
+func hasOneByteThorns(head []byte) bool {
+	return slices.ContainsFunc(separators, func(separator string) bool {
+		narrow, _ := charmap.Windows1252.NewEncoder().String(separator) // It has them all.
+		return bytes.Contains(head, []byte(oneByteThorn+narrow+oneByteThorn))
+	})
+}
+
+func nameOf(charset encoding.Encoding) string {
+	name, _ := htmlindex.Name(charset) // Any other has none.
+	return name
+}
+
+func isUTF16(charset encoding.Encoding) bool { return strings.HasPrefix(nameOf(charset), "utf-16") }
+
+func isASCII(text []byte) bool {
+	return !slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf })
+}
+
+// confirm returns the charset of a file that is said to be in a legacy one. One flag serves a whole export, whose files
+// often differ, so one that is valid UTF-8 is never converted. One that is partly in each has no right reading.
+func confirm(charset encoding.Encoding, file io.ReaderAt) (_ encoding.Encoding, err error) {
+	unpacked, _, err := unpack(file)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, unpacked.Close()) }()
+	lines, legacy, modern, onlyASCII := &lineReader{buffer: bufio.NewReader(unpacked)}, 0, 0, true
+	for number := 1; legacy == 0 || modern == 0; number++ {
+		line, err := lines.next()
+		switch {
+		case errors.Is(err, io.EOF) && (legacy > 0 || onlyASCII && charset == japanese.ISO2022JP): // That one is written in ASCII.
+			return charset, nil
+		case errors.Is(err, io.EOF):
+			return encoding.Nop, nil
+		case err != nil:
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		case isASCII(line):
+			continue
+		}
+		if onlyASCII = false; legacy == 0 && !utf8.Valid(line) {
+			legacy = number
+		}
+		for field := range bytes.SplitSeq(line, []byte(oneByteThorn)) {
+			if modern == 0 && isSurelyUTF8(field, charset) {
+				modern = number
+			}
+		}
+	}
+	return nil, fmt.Errorf("line %d has text in UTF-8, and line %d has text that is not, so either would be garbled as %s: pass each export by itself, or save the file as UTF-8",
+		modern, legacy, nameOf(charset))
+}
+
+// isSurelyUTF8 leaves out what a legacy charset spells by chance. "Spaß…" in Windows-1252 is valid UTF-8, for a letter that it lacks.
+func isSurelyUTF8(text []byte, charset encoding.Encoding) bool {
+	const beyondChance = 12 // further bytes, which take at least four characters
+	if !utf8.Valid(text) || isASCII(text) {
+		return false
+	}
+	if bytes.HasPrefix(text, byteOrderMark) || len(text)-utf8.RuneCount(text) >= beyondChance {
+		return true
+	}
+	_, isNarrow := charset.(*charmap.Charmap)
+	_, err := charset.NewEncoder().Bytes(text)
+	return isNarrow && err == nil
 }

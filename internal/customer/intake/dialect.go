@@ -2,7 +2,11 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
+	"math"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -71,10 +75,8 @@ func dialectsOf(line []byte, options Options) (all []dialect) {
 // caret, so a rare quote counts only around the first field, which is a name or an ID.
 func (d dialect) quoteShownBy(line []byte) []byte {
 	first, _, _ := bytes.Cut(line, d.separator)
-	for _, quote := range quotes {
-		if inner, opens := bytes.CutPrefix(first, []byte(quote)); opens && bytes.HasSuffix(inner, []byte(quote)) {
-			return []byte(quote)
-		}
+	if quote := quoteAround(first); quote != "" {
+		return []byte(quote)
 	}
 	for field := range bytes.SplitSeq(line, d.separator) {
 		for _, quote := range d.usualQuotes() {
@@ -86,6 +88,16 @@ func (d dialect) quoteShownBy(line []byte) []byte {
 	return nil
 }
 
+func quoteAround(field []byte) string {
+	for _, quote := range quotes {
+		if inner, opens := bytes.CutPrefix(field, []byte(quote)); opens && bytes.HasSuffix(inner, []byte(quote)) {
+			return quote
+		}
+	}
+	return ""
+}
+
+// usualQuotes starts with the one that a file has unless it shows another.
 func (d dialect) usualQuotes() []string {
 	switch string(d.separator) {
 	case "\x14", "¶":
@@ -96,19 +108,44 @@ func (d dialect) usualQuotes() []string {
 	return quotes[:2]
 }
 
-// learnQuote settles the quote of a file whose header has none, from the first row that shows one.
-func (d *dialect) learnQuote(rows *lineReader) {
-	for {
+// learnQuote settles the quote of a file whose header has none. A text may start with any character, so another than the usual one
+// must divide the rows from start on better, or as well and stand in most of them. width is the header's, if there is one.
+func (d *dialect) learnQuote(file io.ReaderAt, start int64, width int) {
+	d.quote = []byte(d.usualQuotes()[0])
+	usual := *d
+	for rows := newLineReader(file, start); ; {
 		line, _, err := rows.nextRecord()
 		if err != nil { // The scan meets the same error, and reports it with its line.
 			return
 		}
-		if shown := d.quoteShownBy(line); shown != nil {
-			d.quote = shown
+		other := usual
+		if other.quote = usual.quoteShownBy(line); other.quote != nil && !bytes.Equal(other.quote, usual.quote) {
+			misfits, _ := usual.try(file, start, width)
+			if fewer, quotesMost := other.try(file, start, width); fewer < misfits || fewer == misfits && quotesMost {
+				*d = other
+			}
 			return
 		}
-		if string(d.separator) != "|" { // Only with pipes are carets as usual as any other quote.
+		if other.quote != nil || string(d.separator) != "|" { // Only with pipes are carets as usual as any other quote.
 			return
+		}
+	}
+}
+
+// try counts the rows of another width than the first, and tells whether most rows have a field in quotes.
+func (d dialect) try(file io.ReaderAt, start int64, width int) (misfits int, quotesMost bool) {
+	row, lines, lead := splitter{dialect: d}, newLineReader(file, start), 0
+	for {
+		if _, err := row.read(lines); errors.Is(err, io.EOF) {
+			return misfits, lead > 0
+		} else if err != nil {
+			return math.MaxInt, lead > 0
+		}
+		if width = cmp.Or(width, len(row.fields)); len(row.fields) != width {
+			misfits++
+		}
+		if lead--; row.hasQuote {
+			lead += 2
 		}
 	}
 }

@@ -2,50 +2,60 @@ package intake
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
 	"strings"
-	"unicode/utf16"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 )
 
-var errNative = errors.New("is a native file or an image, and not its text: name the column of texts with --path-column or --text-column. To label these bytes, name this one")
+var (
+	errNative      = errors.New("is a native file or an image, and not its text: name the column of texts with --path-column or --text-column. To label these bytes, name this one")
+	errFileNotUTF8 = fmt.Errorf("%w (--encoding %s takes its bytes as they are)", errNotUTF8, RawEncoding)
+)
 
 // charsetOf tells how to convert a document in a file of its own, so that its label does not depend on how it was saved.
 // It goes by what the file or the user declares, and refuses text whose bytes say otherwise.
 func (s *source) charsetOf(r record, content []byte) (encoding.Encoding, error) {
-	switch {
-	case s.options.Encoding == RawEncoding:
+	if s.options.Encoding == RawEncoding {
 		return encoding.Nop, nil
-	case bytes.HasPrefix(content, byteOrderMark):
+	}
+	declared, isText, isUTF8 := s.documentCharset, isTextFileName(r.path), utf8.Valid(content)
+	switch marked := bytes.HasPrefix(content, byteOrderMark); {
+	case marked && !isUTF8:
+		return nil, fmt.Errorf("has UTF-8's byte-order mark, and bytes that are not UTF-8: save it again, or pass --encoding %s to take its bytes as they are", RawEncoding)
+	case marked:
 		return unicode.UTF8BOM, nil
 	case markedCharset(content) != nil:
 		return markedCharset(content), nil
 	}
-	isText := isTextFileName(r.path)
-	if name := unmarkedUTF16(content); name != "" {
-		if declared, _ := htmlindex.Name(s.documentCharset); declared != name {
-			return nil, fmt.Errorf("looks like UTF-16 with no byte-order mark: pass --encoding %s, or --encoding %s to take its bytes as they are", name, RawEncoding)
+	isNative := !isText && hasNativeMagic("", content)
+	if !isNative {
+		switch wide := unmarkedUnicode(content, isUTF8); {
+		case wide == nil:
+			isNative = !isText && !isUTF8 && bytes.IndexByte(headOf(content), 0) >= 0
+		case !isUTF16(wide):
+			return nil, fmt.Errorf("looks like UTF-32 with no byte-order mark: save it as UTF-8, or pass --encoding %s to take its bytes as they are", RawEncoding)
+		case nameOf(wide) != nameOf(declared):
+			return nil, fmt.Errorf("looks like UTF-16 with no byte-order mark: pass --encoding %s, or --encoding %s to take its bytes as they are", nameOf(wide), RawEncoding)
+		default:
+			return declared, nil
 		}
-		return s.documentCharset, nil
 	}
-	switch isNative := !isText && isNative(content); {
+	switch {
 	case isNative && !r.isListed && s.options.PathColumn == "":
 		return nil, errNative
-	case isNative, isPlainUTF8(content): // One export often has a load file in one encoding, and texts in another.
+	case isNative, isUTF8 && !isWrittenInASCII(declared, content): // One export often has a load file in one encoding, and texts in another.
 		return encoding.Nop, nil
+	case declared == encoding.Nop && isText: // Mail and web pages name their own encodings, and a text file cannot.
+		return nil, errFileNotUTF8
 	}
-	// Mail and web pages name their own encodings, and a text file cannot.
-	if s.documentCharset == encoding.Nop && isText && !utf8.Valid(content) {
-		return nil, fmt.Errorf("%w (--encoding %s takes its bytes as they are)", errNotUTF8, RawEncoding)
-	}
-	return s.documentCharset, nil
+	return declared, nil
 }
 
 func isTextFileName(name []byte) bool {
@@ -53,47 +63,51 @@ func isTextFileName(name []byte) bool {
 	return strings.EqualFold(extension, ".txt") || strings.EqualFold(extension, ".text")
 }
 
-// isControl matches the characters that no text has. Those of other encodings often look like them.
-func isControl(r rune) bool { return r < '\t' || r > '\r' && r < ' ' && r != '\x1a' }
+var hasNativeMagic = hasMagic("%PDF-", "PK\x03\x04", "\xd0\xcf\x11\xe0", "\xff\xd8\xff", "\x89PNG", "GIF8", "II*\x00", "MM\x00*")
 
-func isPlainUTF8(content []byte) bool {
-	for _, b := range content[:min(len(content), readAhead)] {
-		if isControl(rune(b)) {
-			return false
+func headOf(content []byte) []byte { return content[:min(len(content), readAhead)] }
+
+// isControl matches the characters that text has few of.
+func isControl(r rune) bool { return r < '\t' || r > '\r' && r < ' ' }
+
+func countRunes(text []byte, matches func(rune) bool) (n int) {
+	for _, r := range string(text) {
+		if matches(r) {
+			n++
 		}
 	}
-	return utf8.Valid(content)
+	return n
 }
 
-func isNative(content []byte) bool {
-	return hasMagic("%PDF-", "PK\x03\x04", "\xd0\xcf\x11\xe0", "\xff\xd8\xff", "\x89PNG", "GIF8", "II*\x00", "MM\x00*")("", content) ||
-		bytes.IndexByte(content[:min(len(content), readAhead)], 0) >= 0 && !utf8.Valid(content)
+// isWrittenInASCII reports whether valid UTF-8 is text in one of the charsets that spell their letters with control characters.
+func isWrittenInASCII(charset encoding.Encoding, content []byte) bool {
+	if charset == japanese.ISO2022JP {
+		return isASCII(content)
+	}
+	return isUTF16(charset) && len(content)%2 == 0 && 3*countRunes(headOf(content), isControl) > len(headOf(content))
 }
 
-// unmarkedUTF16 names the form of UTF-16 in which content is text with some ASCII in it, if any.
-func unmarkedUTF16(content []byte) (name string) {
-	if len(content)%2 != 0 || bytes.IndexByte(content[:min(len(content), readAhead)], 0) < 0 {
-		return ""
+var wideCharsets = []encoding.Encoding{
+	unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM), unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM),
+	utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM), utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM),
+}
+
+// unmarkedUnicode returns the form of UTF-16 or UTF-32 in which content is text with some ASCII in it, or nil.
+func unmarkedUnicode(content []byte, isUTF8 bool) (found encoding.Encoding) {
+	head := headOf(content)
+	// Text from PDFs has stray zeros, which are far fewer than those of the spaces in UTF-16.
+	if zeros := bytes.Count(bytes.TrimRight(head, "\x00"), []byte{0}); zeros == 0 || isUTF8 && 24*zeros < len(head) {
+		return nil
 	}
 	most := 1
-	for _, form := range []struct {
-		name  string
-		order binary.ByteOrder
-	}{{"utf-16le", binary.LittleEndian}, {"utf-16be", binary.BigEndian}} {
-		ascii := 0
-		for i := 0; i < min(len(content), readAhead) && ascii >= 0; i += 2 {
-			switch r := rune(form.order.Uint16(content[i:])); {
-			case utf16.IsSurrogate(r) && i+4 <= len(content) && utf16.DecodeRune(r, rune(form.order.Uint16(content[i+2:]))) != utf8.RuneError:
-				i += 2
-			case utf16.IsSurrogate(r), isControl(r):
-				ascii = -1
-			case r < utf8.RuneSelf:
-				ascii++
-			}
-		}
-		if ascii > most {
-			most, name = ascii, form.name
+	for _, charset := range wideCharsets {
+		text, _ := charset.NewDecoder().Bytes(head) // It replaces what it cannot read.
+		// The head may end in half a character, and a text in zeros.
+		text = bytes.TrimRight(text, "\x00\ufffd")
+		ascii := countRunes(text, func(r rune) bool { return r < utf8.RuneSelf && !isControl(r) })
+		if ascii > most && bytes.Count(text, []byte("\ufffd")) <= ascii/100 && 3*countRunes(text, isControl) <= utf8.RuneCount(text) {
+			most, found = ascii, charset
 		}
 	}
-	return name
+	return found
 }

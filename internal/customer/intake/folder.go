@@ -24,11 +24,14 @@ func (s *source) openFolder(ctx context.Context) error {
 		if err := s.checkShardsAreEvident(); err != nil {
 			return err
 		}
+		if err := s.listEmptyShards(w); err != nil {
+			return err
+		}
 		offset := s.listingEnd
 		for i := range s.shards {
 			s.shards[i].start = offset
 			err := s.readShard(s.shards[i].name, func(text io.Reader) error {
-				n, err := io.Copy(w, io.MultiReader(text, strings.NewReader("\n")))
+				n, err := s.shards[i].copyTo(w, text)
 				offset += n
 				return cmp.Or(err, ctx.Err())
 			})
@@ -49,17 +52,35 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 	for _, start := range entries.starts {
 		if path := prefix + string(entries.name(start)); strings.HasSuffix(path, "/") {
 			err = s.list(ctx, w, path)
-		} else if rows := s.rowsIn(path); rows != notRows {
-			s.shards = append(s.shards, shard{name: path, rows: rows})
+		} else if file := s.asShard(path); file.rows != notRows {
+			s.shards = append(s.shards, file)
 		} else {
-			_, err = io.WriteString(w, path+"\x00")
-			s.listingEnd += int64(len(path)) + 1
+			err = s.listFile(w, path)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *source) listFile(w io.Writer, path string) error {
+	s.listingEnd += int64(len(path)) + 1
+	_, err := io.WriteString(w, path+"\x00")
+	return err
+}
+
+// listEmptyShards takes an empty .json file as an empty document, unless it is one part of an export beside others.
+func (s *source) listEmptyShards(w io.Writer) (err error) {
+	if s.shardWith(manyRows) < 0 {
+		s.shards = slices.DeleteFunc(s.shards, func(file shard) bool {
+			if file.rows == noRow {
+				err = cmp.Or(err, s.listFile(w, file.name))
+			}
+			return file.rows == noRow
+		})
+	}
+	return err
 }
 
 // folderEntries packs names end to end, a folder's with a final slash. One

@@ -23,6 +23,8 @@ func madeOf(words string) *regexp.Regexp {
 	return regexp.MustCompile("^(" + strings.Join(strings.Fields(words), "|") + ")+$")
 }
 
+func (v vocabulary) has(name string) bool { return slices.Contains(v.usual, name) || v.spells(name) }
+
 func (v vocabulary) spells(name string) bool {
 	return v.words != nil && !slices.Contains(v.usual, name) && v.words.MatchString(name) && v.marks.MatchString(name)
 }
@@ -66,7 +68,9 @@ const (
 // header says which fields of a row may play each role. Of several, a row uses the first that it fills,
 // because exports keep the columns that they leave blank.
 type header struct {
-	names   []string
+	names []string
+	// width counts a load file's blank names at the end too.
+	width   int
 	columns [roles][]int
 	// namesParent tells for each column whether it names a document's own parent.
 	namesParent []bool
@@ -83,10 +87,13 @@ func plainName(name string) string {
 	}, name)
 }
 
+// IsSameName reports whether two headings name one column, as "Doc ID" and "doc_id" do.
+func IsSameName(a, b string) bool { return cmp.Or(plainName(a), a) == cmp.Or(plainName(b), b) }
+
 // readHeader finds the columns among names. It fails if the ID or the content
 // is not there, or if a column that it needs is there twice.
 func readHeader(names []string, options Options) (header, error) {
-	h := header{names: names, namesParent: make([]bool, len(names)), isName: map[string]bool{}}
+	h := header{names: names, width: len(names), namesParent: make([]bool, len(names)), isName: map[string]bool{}}
 	plain := make([]string, len(names))
 	for i, name := range names {
 		plain[i] = plainName(name)

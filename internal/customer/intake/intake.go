@@ -57,6 +57,8 @@ type Options struct {
 	NoHeader bool
 	// Separator, Quote and NewlineMark are a load file's delimiters, where they are not the usual ones (--separator, and so on).
 	Separator, Quote, NewlineMark string
+	// IrregularRows takes rows of other widths, and those that read as titles or as pieces of a text, as documents (--irregular-rows).
+	IrregularRows bool
 	// WholeFiles takes every file in a folder as one document, even one that holds many (--whole-files).
 	WholeFiles bool
 	// SplitOversized splits a family that no group can hold, which is otherwise an error.

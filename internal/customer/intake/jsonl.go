@@ -82,6 +82,10 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 	return p.header.record(p.fields), nil
 }
 
+func (p *jsonParser) isObject(text []byte) bool {
+	return p.split(text) == nil || p.split(withNulls(text)) == nil
+}
+
 // split fills object with slices of the line, where unmarshalling would copy them.
 func (p *jsonParser) split(line []byte) error {
 	if clear(p.object); p.object == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"io"
+	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -64,9 +65,12 @@ func membersOf(value jsontext.Value) (objects, texts int, largest jsontext.Value
 
 // isProse reports whether text has a sentence's worth of words.
 func isProse(text []byte) bool {
-	words := 0
+	// Some scripts have no spaces.
+	words := countRunes(headOf(text), func(r rune) bool {
+		return r > unicode.MaxLatin1 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
+	}) / 2
 	for range bytes.FieldsSeq(text) {
-		if words++; words == 4 {
+		if words++; words >= 4 {
 			return true
 		}
 	}

@@ -19,10 +19,21 @@ type roots struct {
 	named, real []string
 }
 
-func newRoots(input string, isFolder bool, extra string) (r roots, err error) {
-	if !isFolder {
-		input = filepath.Dir(input)
+// folderOf returns the folder that an input came with. A pipe has none, wherever its name lies, and nor has a name for an open file.
+func folderOf(input string, info fs.FileInfo) string {
+	if info.IsDir() {
+		return input
 	}
+	folder := filepath.Dir(input)
+	resolved, _ := filepath.Abs(folder) // newRoots meets the same errors.
+	resolved, _ = filepath.EvalSymlinks(resolved)
+	if !info.Mode().IsRegular() || resolved == "/dev" || within([]string{"/dev/fd", "/proc"}, resolved) {
+		return ""
+	}
+	return folder
+}
+
+func newRoots(input, extra string) (r roots, err error) {
 	for _, root := range []string{input, extra} {
 		if root == "" {
 			continue
@@ -47,6 +58,9 @@ func within(folders []string, path string) bool {
 }
 
 func (r roots) outside(what string) error {
+	if len(r.named) == 0 {
+		return fmt.Errorf("a piped input has no folder to find %s in: name one with --root", what)
+	}
 	return fmt.Errorf("%s lies outside %s: if it is meant to be sent, name a folder that holds it with --root", what, r.named[len(r.named)-1])
 }
 

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/transform"
@@ -32,8 +33,23 @@ type record struct {
 	isListed bool
 	// columns names the column that played each role, if any was filled.
 	columns [roles]string
+	// section is a load file's header for the row.
+	section *header
 	// problem is a fault in this record alone.
 	problem error
+}
+
+// nameThatIsNotUTF8 checks all that an overlay may give back.
+func (r *record) nameThatIsNotUTF8() string {
+	switch {
+	case !utf8.Valid(r.id):
+		return fmt.Sprintf("the ID %q", r.id)
+	case !utf8.Valid(r.family):
+		return fmt.Sprintf("the family %.100q", r.family)
+	case !utf8.ValidString(r.columns[idRole]):
+		return fmt.Sprintf("the heading %q", r.columns[idRole])
+	}
+	return ""
 }
 
 // parser reads one format.

@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -10,37 +11,50 @@ import (
 // A column's name is only a hint of what it holds. Where no flag has chosen the content, the rows must bear the choice
 // out: no column that was passed over may have a better claim to be the text.
 
-// sampledRows is how many rows from the start are weighed, and how many of the empty documents.
+// sampledRows is how many rows from the start of each kind are weighed, and how many of the empty documents.
 const sampledRows = 200
 
 // A rival is a column with such a claim, and the flag that would choose it.
 type rival struct{ column, flag string }
 
+// metadata is in the names of columns that hold words, and are still not the document.
+var metadata = regexp.MustCompile(`subject|title|^(e?mail)?(to|from|b?cc)$|recipient|participant|author|custodian|date|time|path|url|name|folder|header`)
+
 func (s *scanner) checkRivals() error {
 	if s.options.TextColumn+s.options.PathColumn != "" {
 		return nil
 	}
-	first, weighed, empty := uint32(s.in.Files), 0, 0 // A folder's own files come first, and have no columns.
-	sample := min(sampledRows, s.in.Documents-s.in.Files)
-	claims := map[rival]int{}
-	for row := first; row < s.in.Rows() && empty < sampledRows; row++ {
-		isEmpty := s.in.Digest(row).Text == 0
-		if s.in.places.at(row).size >= hugeBytes { // Whatever it is, it is no pointer or excerpt.
-			continue
-		} else if isEmpty {
-			empty++
-		} else if weighed >= sample {
-			continue
+	for _, k := range s.kinds.all {
+		if err := s.weigh(k.first, (len(k.first)+2)/2); err != nil {
+			return err
 		}
-		weighed++
+		if err := s.weigh(k.empty, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// weigh complains of the first claim that so many of the rows support.
+func (s *scanner) weigh(rows []uint32, enough int) error {
+	claims, pointers := map[rival]int{}, 0
+	for _, row := range rows {
+		if len(s.problems) > 0 {
+			break
+		}
 		record, rivals, err := s.rivalsAt(s.in.places.at(row).offset)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrChanged, err)
 		}
+		if isPointer(record.text) {
+			if pointers++; pointers == enough {
+				s.complain(record.offset, fmt.Errorf("column %q holds links such as %#.100q, and not the texts: give the texts' files in a column of paths, with --path-column, or label the links with --text-column %[1]q",
+					record.columns[textRole], bytes.TrimSpace(record.text)))
+			}
+		}
 		for _, r := range rivals {
-			if claims[r]++; isEmpty || claims[r] > sample/2 {
+			if claims[r]++; claims[r] == enough {
 				s.complain(record.offset, r.conflictWith(record))
-				return nil
 			}
 		}
 	}
@@ -82,11 +96,16 @@ func (s *scanner) rivalsAt(offset int64) (r record, rivals []rival, err error) {
 			if err != nil && len(r.path) > 0 && !isTextFileName(r.path) && bytes.ContainsAny(path, `/\`) || err == nil && s.differs(r, content) {
 				rivals = append(rivals, rival{column, "--path-column"})
 			}
-		} else if slices.Contains(textNames.usual, name) && len(r.text) > 0 && len(cell) > 2*len(r.text) {
+		} else if len(r.text) > 0 && len(cell) > 2*len(r.text) && (textNames.has(name) || isProse(cell) && !metadata.MatchString(name) && !holdsInMarkup(cell, r.text)) {
 			rivals = append(rivals, rival{column, "--text-column"})
 		}
 	}
 	return r, rivals, nil
+}
+
+// holdsInMarkup matches the HTML that an export gives beside a text.
+func holdsInMarkup(cell, text []byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(cell), []byte("<")) && isProse(text)
 }
 
 // differs reports whether a text has words, and other ones than a record's document.

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -41,6 +42,8 @@ type scanner struct {
 	// keys has a hash for each row, if there is an Options.FamilyKey.
 	keys     column[uint64]
 	spans    spans
+	kinds    kinds
+	above    regularity
 	digest   hash.Hash
 	scratch  []byte
 	problems []error
@@ -125,8 +128,11 @@ func (s *scanner) readRecords(ctx context.Context) error {
 		if s.in.Documents == MaxDocuments {
 			return fmt.Errorf("%s holds more than %d documents: divide it into several jobs", s.in.source.path, MaxDocuments)
 		}
-		if table, ok := inTurn.parser.(*tableParser); ok && !s.spans.isSettled() {
-			s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record), record.offset)
+		if table, ok := inTurn.parser.(*tableParser); ok {
+			if !s.spans.isSettled() {
+				s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record), record.offset)
+			}
+			record.problem = cmp.Or(s.above.check(table, record), record.problem)
 		}
 		if err := s.admit(record); errors.Is(err, errNative) {
 			s.complain(record.offset, s.explainNative(record.offset, err))
@@ -146,7 +152,7 @@ func (s *scanner) readRecords(ctx context.Context) error {
 }
 
 func (s *scanner) admit(record record) error {
-	switch {
+	switch notUTF8 := record.nameThatIsNotUTF8(); {
 	case record.problem != nil:
 		return record.problem
 	case len(record.id) == 0:
@@ -155,15 +161,15 @@ func (s *scanner) admit(record record) error {
 		return fmt.Errorf("the ID is longer than %d bytes", MaxIDBytes)
 	case !utf8.Valid(record.id) && record.isListed:
 		return fmt.Errorf("the name %q is not UTF-8: rename the file", record.id)
-	case !utf8.Valid(record.id):
-		return fmt.Errorf("the ID %q %w", record.id, errNotUTF8)
+	case notUTF8 != "":
+		return fmt.Errorf("%s %w", notUTF8, errNotUTF8)
 	case s.options.Encoding != RawEncoding && !utf8.Valid(record.text):
 		// Passed on, the same words would get another label than in a UTF-8 file.
-		return fmt.Errorf("the text %w (--encoding %s takes its bytes as they are)", errNotUTF8, RawEncoding)
+		return fmt.Errorf("the text %w", errFileNotUTF8)
 	case len(record.path) > 0 && !record.isListed && s.in.source.listingEnd > 0:
 		return errors.New("the row names a file, and the folder's files are documents too: pass this file in place of the folder")
-	case s.options.TextColumn == "" && asPath(record.text) != nil && s.reader.exists(asPath(record.text)):
-		return fmt.Errorf("the text %q is the path of a file, and other rows hold text: give paths a column of their own, or take it as text with --text-column", record.text)
+	case s.options.TextColumn == "" && s.reader.standsForAFile(record):
+		return fmt.Errorf("the text %q is the path of a file, and other rows hold text: give paths a column of their own, with --root if they start from another folder, or take it as text with --text-column", record.text)
 	}
 	content, err := s.reader.content(record)
 	if err == nil {
@@ -174,6 +180,7 @@ func (s *scanner) admit(record record) error {
 	}
 	sum := sha256.Sum256(content)
 	digest := digestOf(record.id, content, sum)
+	s.kinds.add(s.in.Rows(), record, len(content), digest.Text == 0)
 	s.in.places.add(place{record.offset, uint32(len(content)), checksum(record.id, content)})
 	s.in.digests.add(digest)
 	s.names.add(names{nameHash(record.id), nameHash(familyOf(record))})

@@ -9,7 +9,7 @@ import (
 	"unicode"
 )
 
-// maxNameBytes is longer than any column's name.
+// maxNameBytes is longer than the name of any column that Capline knows.
 const maxNameBytes = 100
 
 // sections are the exports that were joined end to end in one load file, each under its own header. The first pass
@@ -39,35 +39,51 @@ func (s *sections) at(offset int64, first *header) *header {
 }
 
 // next returns the header that a row is, or nil if it is a document. A header that cannot be read is an error.
-func (h *header) next(fields [][]byte, options Options) (*header, error) {
-	repeated := 0
+// above is the ID of the row before, if that is known.
+func (h *header) next(fields [][]byte, above []byte, options Options) (*header, error) {
+	repeated, namesAnID := 0, false
 	for _, field := range fields {
-		if len(field) > maxNameBytes {
-			return nil, nil
+		if field = bytes.TrimSpace(field); len(field) <= maxNameBytes {
+			if namesAnID = namesAnID || isIDName(field, options); h.isName[string(field)] {
+				repeated++
+			}
 		}
 	}
-	for _, field := range fields {
-		if h.isName[string(bytes.TrimSpace(field))] {
-			repeated++
-		}
-	}
-	// Cells such as "id" and "text" occur in documents' rows too, but those have a number in their ID.
-	id := h.columns[idRole][0]
-	if repeated <= len(fields)/2 && id < len(fields) && bytes.ContainsFunc(fields[id], unicode.IsDigit) {
+	if !namesAnID && repeated < 2 {
 		return nil, nil
 	}
-	names := trimmed(fields)
-	if slices.Equal(names, h.names) {
+	names, id := trimmed(fields), h.columns[idRole][0]
+	if names = names[:filled(fields)]; slices.Equal(names, h.names) && len(fields) == h.width {
 		return h, nil
 	}
+	// Cells such as "id" and "text" occur in documents' rows too, but their IDs go on from those above.
+	own := cellAt(fields, id)
+	if repeated <= len(names)/2 && len(fields) == h.width && bytes.ContainsFunc(own, unicode.IsDigit) && (above == nil || areAkin(own, above)) {
+		return nil, nil
+	}
 	next, err := readHeader(names, options)
-	switch {
+	switch next.width = len(fields); {
 	case err == nil:
 		return &next, nil
-	case repeated >= 2 || id < len(names) && plainName(names[id]) == plainName(h.names[id]):
+	case !areAkin(own, above) && above != nil && (repeated >= 2 || IsSameName(string(own), h.names[id])):
 		return nil, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, or pass each export by itself", err)
 	}
 	return nil, nil
+}
+
+// isIDName is quick to rule out a cell, since it is asked of all.
+func isIDName(cell []byte, options Options) bool {
+	if options.IDColumn != "" {
+		return IsSameName(string(cell), options.IDColumn)
+	}
+	return !bytes.ContainsAny(cell, "0123456789") && idNames.has(plainName(string(cell)))
+}
+
+func cellAt(fields [][]byte, i int) []byte {
+	if i >= len(fields) {
+		return nil
+	}
+	return bytes.TrimSpace(fields[i])
 }
 
 func trimmed(fields [][]byte) []string {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,11 @@ import (
 	"regexp"
 	"slices"
 	"sort"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
 )
 
 // A shard is one of a folder's files of JSON Lines. Its lines are copied to the source's file, from start on.
@@ -17,6 +23,8 @@ type shard struct {
 	name  string
 	start int64
 	rows  rowCount
+	// isIndented is set for one object that takes several lines.
+	isIndented bool
 }
 
 // shardName matches what may be a shard. Spark and its like call theirs .json, which may also be one document.
@@ -33,36 +41,63 @@ const (
 	manyRows
 )
 
-func (s *source) rowsIn(name string) (rows rowCount) {
+// asShard has no rows for a file that is one document.
+func (s *source) asShard(name string) shard {
+	file := shard{name: name}
 	match := shardName.FindStringSubmatch(name[max(0, len(name)-len(".jsonlines.zstd")):])
 	if match == nil || s.options.WholeFiles {
-		return notRows
+		return file
 	}
 	if match[2] == "" || match[3] != "" {
-		return manyRows
+		file.rows = manyRows
+		return file
 	}
 	// A file that cannot be read is reported when it is read as a document.
 	_ = s.readShard(name, func(text io.Reader) error {
-		lines := &lineReader{buffer: bufio.NewReader(text)}
-		if first, err := (&jsonParser{options: s.options}).next(lines); errors.Is(err, io.EOF) {
-			rows = noRow
-		} else if err == nil && first.problem == nil {
-			rows = manyRows
+		lines, parser := &lineReader{buffer: bufio.NewReader(text)}, &jsonParser{options: s.options}
+		line, _, err := lines.nextRecord()
+		if errors.Is(err, io.EOF) {
+			file.rows = noRow
+		}
+		if err != nil {
+			return err
+		}
+		object := bytes.Clone(line)
+		if file.isIndented = !parser.isObject(object); file.isIndented && bytes.HasPrefix(bytes.TrimSpace(object), []byte("{")) {
+			rest, _ := io.ReadAll(io.LimitReader(lines.buffer, maxRecordBytes)) // What is cut short is no object.
+			object = append(append(object, '\n'), rest...)
+		}
+		// Removing the line breaks would replace bytes that are not UTF-8, so those keep theirs, and are refused.
+		file.isIndented = file.isIndented && utf8.Valid(object)
+		// Once a flag names a key, an object that lacks it is a faulty row, and no document of its own.
+		if parser.isObject(object) && (s.options.namesColumns() || parser.recordOf(object, 0).problem == nil) {
+			file.rows = manyRows
 			if _, _, err := lines.nextRecord(); err != nil {
-				rows = oneRow
+				file.rows = oneRow
 			}
 		}
 		return nil
 	})
-	return rows
+	return file
+}
+
+func (o Options) namesColumns() bool { return o.IDColumn+o.TextColumn+o.PathColumn != "" }
+
+func (s *source) shardWith(rows rowCount) int {
+	return slices.IndexFunc(s.shards, func(file shard) bool { return file.rows == rows })
+}
+
+// copyTo writes a shard's rows, each on one line.
+func (file shard) copyTo(w io.Writer, text io.Reader) (int64, error) {
+	if file.isIndented { // JSON has no line break within a string.
+		text = transform.NewReader(text, runes.Remove(runes.Predicate(func(r rune) bool { return r == '\n' || r == '\r' })))
+	}
+	return io.Copy(w, io.MultiReader(text, strings.NewReader("\n")))
 }
 
 // checkShardsAreEvident refuses a folder of files with one object each, unless a flag says that they are rows.
 func (s *source) checkShardsAreEvident() error {
-	has := func(rows rowCount) int {
-		return slices.IndexFunc(s.shards, func(file shard) bool { return file.rows == rows })
-	}
-	if i := has(oneRow); i >= 0 && has(manyRows) < 0 && s.options.IDColumn+s.options.TextColumn+s.options.PathColumn == "" {
+	if i := s.shardWith(oneRow); i >= 0 && s.shardWith(manyRows) < 0 && !s.options.namesColumns() {
 		return fmt.Errorf("%s is one JSON object, which could be a document or a row that describes one: pass --whole-files to label all of each file under its name, or --text-column with a key to label just that under the object's ID",
 			filepath.Join(s.path, s.shards[i].name))
 	}

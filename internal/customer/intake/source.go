@@ -53,7 +53,7 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	if s.output, _ = os.Stat(options.Output); os.SameFile(info, s.output) { // What cannot be found is not overwritten.
 		return nil, fmt.Errorf("%s %w", path, errIsOutput)
 	}
-	if s.roots, err = newRoots(path, s.isFolder, options.Root); err != nil {
+	if s.roots, err = newRoots(folderOf(path, info), options.Root); err != nil {
 		return nil, err
 	}
 	if s.isFolder {
@@ -61,12 +61,10 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	} else {
 		err = s.openFile(info.Mode().IsRegular(), options)
 	}
-	if err == nil && options.TextColumn == "" && (!s.isFolder || len(s.shards) > 0) {
-		s.textIsPaths, err = s.newReader().textIsPaths()
-	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	s.textIsPaths = options.TextColumn == "" && (!s.isFolder || len(s.shards) > 0) && s.newReader().textIsPaths()
 	return s, nil
 }
 
@@ -74,24 +72,34 @@ func (s *source) openFile(seekable bool, options Options) (err error) {
 	if s.file, err = os.Open(s.path); err != nil {
 		return fmt.Errorf("cannot read the input: %w", err)
 	}
+	if !seekable {
+		if err := s.replaceWith(s.file); err != nil {
+			return err
+		}
+	}
 	text, changed, err := asText(s.file, options.Encoding)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	defer func() { err = errors.Join(err, text.Close()) }()
-	if changed || !seekable {
-		original := s.file
-		err := s.useScratch(func(w io.Writer) error {
-			if _, err := io.Copy(w, text); err != nil {
-				return fmt.Errorf("%s: %w", s.path, err)
-			}
-			return nil
-		})
-		if err = errors.Join(err, original.Close()); err != nil {
+	if changed {
+		if err := s.replaceWith(text); err != nil {
 			return err
 		}
 	}
 	return s.chooseParser(options)
+}
+
+// replaceWith makes a copy of content the source's file, and closes the one that it had.
+func (s *source) replaceWith(content io.Reader) error {
+	earlier := source{file: s.file, removeOnClose: s.removeOnClose}
+	err := s.useScratch(func(w io.Writer) error {
+		if _, err := io.Copy(w, content); err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+		return nil
+	})
+	return errors.Join(err, earlier.close())
 }
 
 func (s *source) chooseParser(options Options) error {
@@ -107,7 +115,7 @@ func (s *source) chooseParser(options Options) error {
 		return fmt.Errorf("%s is compressed: unpack it first", s.path)
 	case head[0] == '[' && bytes.HasPrefix(bytes.TrimSpace(head[1:]), []byte("{")):
 		return fmt.Errorf("%s is one JSON array: write one object on each line, as jq -c '.[]' does", s.path)
-	case head[0] == '{':
+	case head[0] == '{' && !options.NoHeader:
 		s.newParser = func() parser { return &jsonParser{options: options} }
 		return nil
 	}

@@ -17,10 +17,10 @@ type splitter struct {
 	dialect
 	// fields is the last row read.
 	fields [][]byte
-	// hasBreak tells that it has more than one line.
-	hasBreak bool
-	data     []byte
-	ends     []int
+	// hasBreak tells that it has more than one line, hasQuote that a field is in quotes, and hasSpacedField that a later one starts with a space.
+	hasBreak, hasQuote, hasSpacedField bool
+	data                               []byte
+	ends                               []int
 }
 
 // read reads the next row that is not a blank line, and returns its offset.
@@ -29,7 +29,7 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 	if err != nil {
 		return offset, err
 	}
-	s.data, s.ends, s.fields, s.hasBreak = s.data[:0], s.ends[:0], s.fields[:0], false
+	*s = splitter{dialect: s.dialect, data: s.data[:0], ends: s.ends[:0], fields: s.fields[:0]}
 	for more := true; more; {
 		if len(s.ends) == maxFields {
 			return offset, fmt.Errorf("the row has more than %d fields", maxFields)
@@ -43,8 +43,10 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 				return offset, err
 			}
 			line, more = bytes.CutPrefix(line, s.separator)
+			s.hasQuote = true
 		} else {
 			field, line, more = bytes.Cut(line, s.separator)
+			s.hasSpacedField = s.hasSpacedField || len(s.ends) > 0 && len(field) > 1 && field[0] == ' '
 		}
 		s.data = append(s.data, field...)
 		s.ends = append(s.ends, len(s.data))

@@ -3,7 +3,6 @@ package intake
 import (
 	"bytes"
 	"fmt"
-	"unicode"
 )
 
 // An export that never quotes may have a text that starts with a quote, and a later one that ends in one. That is sound
@@ -16,7 +15,7 @@ const (
 	oneLine span = iota
 	// severalLines have a line break in quotes.
 	severalLines
-	// severalRows do too, but each line would do as a row.
+	// severalRows do too, but most lines would do as a row.
 	severalRows
 )
 
@@ -25,25 +24,36 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
 	if !p.row.hasBreak {
 		return oneLine
 	}
+	lead := 0
 	for again.seek(r.offset); again.offset < lines.offset; {
-		if line, _, err := again.nextRecord(); err != nil || !p.readsAsRow(line, r.id) {
+		line, _, err := again.nextRecord()
+		if err != nil {
 			return severalLines
 		}
+		if lead--; p.readsAsRow(line, r.id) {
+			lead += 2
+		}
 	}
-	return severalRows
+	if lead > 0 {
+		return severalRows
+	}
+	return severalLines
 }
 
-// readsAsRow reports whether a line has the header's fields, and an ID of the same make as id.
+// readsAsRow reports whether a line has the header's fields and an ID, or lacks only its last cells and goes on from id.
 func (p *tableParser) readsAsRow(line, id []byte) bool {
-	fields := bytes.SplitN(line, p.dialect.separator, len(p.current.names)+1)
-	if filled(fields) > len(p.current.names) || len(fields) < max(2, len(p.current.names)) {
+	h := p.current
+	fields := bytes.SplitN(line, p.dialect.separator, h.width+1)
+	if filled(fields) > len(h.names) || len(fields) < 2 || !h.isReachedBy(len(fields)) {
 		return false
 	}
-	other := bytes.Trim(fields[p.current.columns[idRole][0]], " "+string(p.dialect.quote))
-	// Prose has a space after its commas and semicolons.
-	isProse := !p.dialect.padded && string(p.dialect.separator) != "\t" && bytes.HasPrefix(fields[1], []byte(" "))
-	return !isProse && len(other) > 0 && bytes.Count(other, []byte(" ")) <= bytes.Count(id, []byte(" ")) &&
-		bytes.ContainsFunc(other, unicode.IsDigit) == bytes.ContainsFunc(id, unicode.IsDigit)
+	other := bytes.Trim(cellAt(fields, h.columns[idRole][0]), " "+string(p.dialect.quote))
+	if areAkin(other, id) || len(fields) < len(h.names) {
+		return areAkin(other, id)
+	}
+	// Prose has a space after its commas and semicolons, and a colon after the heading of a line.
+	isProse := !p.dialect.padded && string(p.dialect.separator) != "\t" && bytes.HasPrefix(fields[1], []byte(" ")) || bytes.HasSuffix(other, []byte(":"))
+	return !isProse && len(other) > 0 && (bytes.Count(other, []byte(" ")) <= bytes.Count(id, []byte(" ")) || isTextFileName(other))
 }
 
 // spans weighs a whole file's evidence, since some text in any large export has a line that looks like a row.

@@ -34,6 +34,7 @@ type table struct {
 func findTable(lines *lineReader, options Options) (*table, error) {
 	// Should no row do, the complaint is about the one most like a header.
 	likeliest, complaint := -1, errors.New("found no header row")
+	var above [][]byte
 	for row := range maxTitleRows + 1 {
 		line, offset, err := lines.nextRecord()
 		if errors.Is(err, io.EOF) {
@@ -52,20 +53,36 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 			break
 		}
 		for _, dialect := range dialectsOf(line, options) {
-			t := &table{dialect: dialect}
-			if t.header, err = readHeader(namesIn(line, dialect), options); err == nil {
+			t, rest := &table{dialect: dialect}, newLineReader(io.NewSectionReader(lines.file, 0, offset+maxHeaderBytes), offset)
+			fields := fieldsOf(rest, dialect)
+			if t.header, err = readHeader(trimmed(fields[:filled(fields)]), options); err == nil {
+				t.header.width = len(fields)
 				if options.Quote == "" && dialect.quoteShownBy(line) == nil {
-					t.dialect.learnQuote(newLineReader(lines.file, lines.offset))
+					t.dialect.learnQuote(lines.file, rest.offset, len(fields))
 				}
 				t.newlineMark = t.dialect.newlineMark(options)
-				return t, nil
+				lines.seek(rest.offset)
+				return t, t.checkTitles(above, options)
 			}
 			if likeness := t.likeness(); likeness > likeliest {
 				likeliest, complaint = likeness, err
 			}
 		}
+		above = append(above, bytes.Clone(line))
 	}
 	return nil, fmt.Errorf("%w. If the file has no header, pass --no-header and the columns' numbers; if it has other delimiters, --separator and --quote", complaint)
+}
+
+// checkTitles refuses to pass over what may be a short export, with names that Capline does not know.
+func (t *table) checkTitles(titles [][]byte, options Options) error {
+	const fewestRows = 3
+	rows := slices.DeleteFunc(titles, func(line []byte) bool {
+		return filled(fieldsOf(newLineReader(bytes.NewReader(line), 0), t.dialect)) < len(t.header.names)
+	})
+	if len(rows) < fewestRows || options.IrregularRows {
+		return nil
+	}
+	return fmt.Errorf("%d rows above the header are as wide as it, starting with %.80q, and would be left out: give them a header that names the ID and the text, or pass --irregular-rows if they are titles", len(rows), rows[0])
 }
 
 // numberedTable finds the shape of a file with no header from its first row, and leaves lines at that row.
@@ -79,7 +96,7 @@ func numberedTable(lines *lineReader, line []byte, offset int64, options Options
 	widest, complaint := 0, errors.New("its first row cannot be divided: name its delimiters with --separator and --quote")
 	for _, dialect := range dialectsOf(line, options) {
 		if options.Quote == "" {
-			dialect.learnQuote(newLineReader(lines.file, offset))
+			dialect.learnQuote(lines.file, offset, 0)
 		}
 		row := splitter{dialect: dialect}
 		if _, err := row.read(newLineReader(lines.file, offset)); err != nil {
@@ -119,13 +136,13 @@ func checkIsText(line []byte) error {
 	return nil
 }
 
-// namesIn takes line as a header. It has no names if line is not in the dialect.
-func namesIn(line []byte, dialect dialect) (names []string) {
+// fieldsOf reads one row. It has no fields if it is not in the dialect.
+func fieldsOf(lines *lineReader, dialect dialect) [][]byte {
 	row := splitter{dialect: dialect}
-	if _, err := row.read(newLineReader(bytes.NewReader(line), 0)); err == nil {
-		names = trimmed(row.fields[:filled(row.fields)])
+	if _, err := row.read(lines); err != nil {
+		return nil
 	}
-	return names
+	return row.fields
 }
 
 // likeness ranks a row that has one of the needed columns above any other, and
@@ -147,9 +164,17 @@ type tableParser struct {
 	row     splitter
 	// current is the header of that row.
 	current *header
+	// sawHeader tells that a header stood just above it.
+	sawHeader bool
+	// id is that row's, and end where it ended.
+	id  []byte
+	end int64
 }
 
 func (p *tableParser) next(lines *lineReader) (record, error) {
+	if p.sawHeader = false; lines.offset != p.end {
+		p.id = nil
+	}
 	for {
 		offset, err := p.row.read(lines)
 		if err != nil {
@@ -161,22 +186,26 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 			continue
 		}
 		if p.current = p.later.at(offset, &p.header); !p.isNumbered {
-			next, err := p.current.next(fields[:width], p.options)
+			next, err := p.current.next(fields, p.id, p.options)
 			if err != nil {
 				return record{offset: offset}, err
 			} else if next != nil {
 				p.later.add(offset, next)
+				p.sawHeader, p.id = true, nil
 				continue
 			}
 		}
 		r := p.current.record(fields)
-		r.offset = offset
+		r.offset, r.section = offset, p.current
+		p.id, p.end = append(p.id[:0], r.id...), lines.offset
 		if len(p.newlineMark) > 0 && bytes.Contains(r.text, p.newlineMark) {
 			r.text = bytes.ReplaceAll(r.text, p.newlineMark, []byte("\n"))
 		}
 		if width > len(p.current.names) || !p.current.isReachedBy(len(fields)) {
 			r.problem = fmt.Errorf("the row has %s and the header has %d: text with a separator or a line break must be in quotes",
 				words.Count(len(fields), "field"), len(p.current.names))
+		} else if quote := quoteAround(r.id); quote != "" && p.options.Quote == "" && !p.row.hasQuote {
+			r.problem = fmt.Errorf("the ID %.40q is in other quotes than the first rows: pass each export by itself, or --quote with the file's own, or none", r.id)
 		}
 		return r, nil
 	}

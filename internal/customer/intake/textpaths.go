@@ -2,7 +2,6 @@ package intake
 
 import (
 	"bytes"
-	"fmt"
 	"net/url"
 	"regexp"
 )
@@ -41,17 +40,15 @@ func asPath(text []byte) []byte {
 }
 
 // textIsPaths reports whether most of the first texts are paths. Any that then name no file are reported.
-// If most point elsewhere in some other way, that is an error.
-func (r *reader) textIsPaths() (bool, error) {
-	texts, paths, pointers, evident := 0, 0, 0, false
-	var complaint error
+func (r *reader) textIsPaths() bool {
+	texts, paths, evident := 0, 0, false
 	for texts < sampledRows {
 		record, err := r.next()
 		if err != nil || len(record.path) > 0 && !record.isListed {
 			break
 		}
 		if len(record.text) >= hugeBytes {
-			return false, nil
+			return false
 		}
 		if isPlaceholder(record.text) {
 			continue
@@ -61,20 +58,30 @@ func (r *reader) textIsPaths() (bool, error) {
 			paths++
 			// One sentence that ends in a file's name proves nothing.
 			evident = evident || paths > 1 || bytes.ContainsAny(path, `/\`) || !bytes.Contains(path, []byte(" ")) || r.exists(path)
-		} else if text := bytes.TrimSpace(record.text); len(text) <= maxPathBytes && pointerPattern.Match(text) {
-			if pointers++; complaint == nil {
-				complaint = fmt.Errorf("%s: column %q holds links such as %#.100q, and not the texts: give the texts' files in a column of paths, with --path-column, or label the links with --text-column %[2]q",
-					r.source.locate(record.offset), record.columns[textRole], text)
-			}
 		}
 	}
-	if evident && paths > texts/2 {
-		return true, nil
+	return evident && paths > texts/2
+}
+
+// isPointer matches a text that is an address of any kind, or a file's name.
+func isPointer(text []byte) bool {
+	text = bytes.TrimSpace(text)
+	return len(text) <= maxPathBytes && pointerPattern.Match(text) || asPath(text) != nil && !bytes.Contains(text, []byte(" "))
+}
+
+// standsForAFile reports whether one text among others is a path, whether or not its file is found.
+// A message may be a file's name, but not the name of its own document, nor the whole way to one.
+func (r *reader) standsForAFile(record record) bool {
+	path := asPath(record.text)
+	if path == nil {
+		return false
 	}
-	if paths+pointers > texts/2 {
-		return false, complaint
-	}
-	return false, nil
+	plain := bytes.ReplaceAll(path, []byte(`\`), []byte("/"))
+	name := plain[bytes.LastIndexByte(plain, '/')+1:]
+	stem, _, hasExtension := bytes.Cut(name, []byte("."))
+	spaces, hasFolder := bytes.Count(path, []byte(" ")), len(name) < len(plain)
+	return bytes.EqualFold(stem, record.id) || bytes.EqualFold(name, record.id) || hasFolder && hasExtension && spaces == 0 ||
+		isTextFileName(name) && (spaces == 0 || hasFolder && (spaces == 1 || bytes.Contains(path, []byte(`\`)))) || r.exists(path)
 }
 
 func (r *reader) exists(path []byte) bool {

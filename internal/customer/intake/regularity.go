@@ -1,0 +1,97 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"unicode"
+
+	"capline/internal/base/words"
+)
+
+// The header settles how rows are read. A piece of a text, a title or a header in unknown words can be read that way too,
+// and would get a label. So each row must also be like those above it, unless Options.IrregularRows says that all are documents.
+
+const orIrregular = ", or pass --irregular-rows if every such row is a whole document"
+
+var (
+	// coded matches an ID that no word or sentence is: one with a digit, or a file's name.
+	coded      = regexp.MustCompile(`\d|\pL[._/\\@]\pL`)
+	columnName = regexp.MustCompile(`^\pL[\pL\d _#/()-]{0,39}\.?$`)
+	total      = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?$`)
+)
+
+// areAkin reports whether two IDs are of one numbering: they start alike, or are codes of one length.
+func areAkin(a, b []byte) bool {
+	i, j := bytes.IndexFunc(a, unicode.IsDigit), bytes.IndexFunc(b, unicode.IsDigit)
+	return i >= 0 && j >= 0 && bytes.Count(a, []byte(" ")) == bytes.Count(b, []byte(" ")) && (bytes.Equal(a[:i], b[:j]) || len(a) == len(b))
+}
+
+// A regularity is what the rows of one section have been like so far.
+type regularity struct {
+	section *header
+	rows    int
+	// anyPlain and anySpaced tell of their IDs.
+	anyPlain, anySpaced bool
+	// id and width are the last row's. isBare tells that it had nothing but its first cell, and was of another numbering.
+	id     []byte
+	width  int
+	isBare bool
+}
+
+// check takes each row in turn, just after the parser has read it.
+func (g *regularity) check(p *tableParser, r record) error {
+	h, fields := p.current, p.row.fields
+	followsTitle := g.isBare && p.sawHeader
+	if g.section != h || p.sawHeader {
+		*g = regularity{section: h, id: g.id[:0]}
+	}
+	isPlain, isSpaced := !bytes.ContainsAny(r.id, "0123456789") && !coded.Match(r.id), bytes.IndexByte(r.id, ' ') >= 0
+	isOdd := g.rows > 0 && (isPlain && !g.anyPlain || isSpaced && !g.anySpaced)
+	isAkin := areAkin(r.id, g.id)
+	width, above, named := len(fields), g.width, len(h.names)
+	g.isBare = g.rows > 0 && filled(fields) == 1 && !isAkin
+	g.rows, g.id, g.width = g.rows+1, append(g.id[:0], r.id...), width
+	g.anyPlain, g.anySpaced = g.anyPlain || isPlain, g.anySpaced || isSpaced
+
+	// Spreadsheets drop a row's last empty cells, and some programs end every row with a separator.
+	isShort, followsShort := width < named, above > 0 && above < named
+	switch {
+	case r.problem != nil || p.options.IrregularRows:
+		return nil
+	case followsTitle:
+		return errors.New("the row above this export's header reads as its title, and would get a label: remove it" + orIrregular)
+	case above > 0 && width != above && max(width, above) > h.width, width > h.width && p.row.hasProseBreak():
+		return fmt.Errorf("the row has %s, the one above %d and the header %d: text with a separator must be in quotes. Mend it%s", words.Count(width, "field"), above, h.width, orIrregular)
+	case isOdd && (isShort || followsShort || p.row.hasProseBreak()),
+		followsShort && above+width == named+1 && (!isAkin || h.columns[idRole][0] > 0):
+		return fmt.Errorf("the row reads as the rest of the one above, with the ID %.40q: text with a line break must be in quotes. Mend it%s", r.id, orIrregular)
+	case isBlank(r.text) && len(r.path) == 0 && isOdd, isOdd && total.Match(r.id), isRule(fields):
+		return fmt.Errorf("the row reads as a title, a rule or a total, with the ID %.40q: remove it%s", r.id, orIrregular)
+	case !isAkin && g.rows > 1 && !p.isNumbered && readsAsNames(fields[:filled(fields)], isOdd):
+		return fmt.Errorf("the row reads as the header of another export, with other names: rename its columns, pass each export by itself%s", orIrregular)
+	}
+	return nil
+}
+
+// hasProseBreak reports whether a separator is followed by a space, as a comma in a sentence is.
+func (s *splitter) hasProseBreak() bool { return s.hasSpacedField && string(s.separator) != "\t" }
+
+func isRule(fields [][]byte) bool {
+	return !slices.ContainsFunc(fields, func(field []byte) bool { return len(bytes.Trim(field, " -=_+")) > 0 })
+}
+
+// readsAsNames matches a row of nothing but short names, if it has an odd ID or a name that Capline knows.
+func readsAsNames(fields [][]byte, isOdd bool) bool {
+	isKnown := false
+	for _, field := range fields {
+		if field = bytes.TrimSpace(field); !columnName.Match(field) || bytes.Count(field, []byte(" ")) > 2 {
+			return false
+		}
+		name := plainName(string(field))
+		isKnown = isKnown || idNames.has(name) || textNames.has(name) || pathNames.has(name)
+	}
+	return len(fields) > 1 && (isOdd || isKnown)
+}
