@@ -181,9 +181,16 @@ func (h *header) record(fields [][]byte) (r record) {
 		}
 		return nil
 	}
-	r.id = bytes.TrimSpace(pick(idRole, isBlank))
-	r.path = bytes.TrimSpace(pick(pathRole, isBlank))
-	if r.text = pick(textRole, isBlank); r.text == nil && r.path == nil && h.has(textRole) && h.columns[textRole][0] < len(fields) {
+	// A cell that says NULL gives way to any that is filled. Alone, it may be a word that somebody wrote.
+	if r.id = bytes.TrimSpace(pick(idRole, isPlaceholder)); r.id == nil {
+		r.id = bytes.TrimSpace(pick(idRole, isBlank))
+	}
+	if r.path, r.text = bytes.TrimSpace(pick(pathRole, isPlaceholder)), pick(textRole, isPlaceholder); r.path == nil && r.text == nil {
+		if r.text = pick(textRole, isBlank); r.text == nil {
+			r.path = bytes.TrimSpace(pick(pathRole, isBlank))
+		}
+	}
+	if r.text == nil && r.path == nil && h.has(textRole) && h.columns[textRole][0] < len(fields) {
 		r.text = fields[h.columns[textRole][0]]
 	}
 	r.key = bytes.TrimSpace(pick(keyRole, isPlaceholder))

@@ -125,6 +125,8 @@ func TestOnlyTheTextIsLabelled(t *testing.T) {
 		"a long subject":           {files: load("id,Subject,text\n1," + sentence + ",ok\n"), want: "1=ok"},
 		"the text's own HTML":      {files: load("id,text,Rich\n1,a b c d,<html><body>a b c d</body></html>\n"), want: "1=a b c d"},
 
+		"NULL beside a text": {files: files{"load": "id,Bates,Text,OCR Text,Text Path\nNULL,B1,NULL,a,\\N\n2,B2,N/A,,2.txt\n3,B3,None,,\n", "2.txt": "b"}, want: "B1=a / 2=b / 3=None"},
+
 		"a path that is not found": {files: load(texts + "B1,TEXT\\0001\\B1.txt\n"), refusal: "is the path of a file"},
 		"a bare name":              {files: load(texts + "B1,0001.txt\n"), refusal: "is the path of a file"},
 		"links in a later export":  {files: load(texts + "DocID,Body\nB1,https://example.com/d?id=1\n"), refusal: "holds links"},
