@@ -18,7 +18,7 @@ func TestACallWhoseCallerHasLeftIsNeverOpened(t *testing.T) {
 	s := New(Config{Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1})})
 	// Only opening it can show that it is no call.
 	enter := func(ctx context.Context) error {
-		return s.enter(ctx, forwarded{attachment: attachment{make([]byte, 99)}}, nil)
+		return s.enter(ctx, forwarded{attachment: attachment{make([]byte, 99)}}, nil, nil)
 	}
 	if err := enter(t.Context()); !errors.Is(err, api.ErrEnvelope) {
 		t.Fatalf("with its caller waiting: %v", err)

@@ -17,17 +17,19 @@ const (
 	slowAnswerWithin = 2 * time.Minute
 )
 
-// A cost is how long a call may take, and whether its reply may be megabytes.
+// A cost is how long a call may take, and the room that its reply needs if that may be megabytes.
 type cost struct {
-	within time.Duration
-	bulky  bool
+	within     time.Duration
+	replyBytes int64
 }
 
 var (
 	quick     = cost{within: answerWithin}
-	paged     = cost{within: answerWithin, bulky: true}
+	paged     = cost{within: answerWithin, replyBytes: 2 * api.PageBytes}
 	slow      = cost{within: slowAnswerWithin}
-	slowPaged = cost{within: slowAnswerWithin, bulky: true}
+	slowPaged = cost{within: slowAnswerWithin, replyBytes: 2 * api.PageBytes}
+	// whole is for a reply that is not cut into pages.
+	whole = cost{within: slowAnswerWithin, replyBytes: api.MaxReply}
 )
 
 type handler struct {
@@ -74,7 +76,7 @@ func routes() map[string]handler {
 	handle(h, api.Cancel, quick, (*caller).cancel)
 	handle(h, api.Resume, quick, (*caller).resume)
 	handle(h, api.Delete, slow, (*caller).delete)
-	handle(h, api.Transcript, slowPaged, (*caller).transcript)
+	handle(h, api.Transcript, whole, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
 	handle(h, api.Lists, slowPaged, (*caller).lists)
 	handle(h, api.SetListKey, quick, (*caller).setListKey)

@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -70,8 +71,10 @@ type Server struct {
 	signer   *attest.Signer
 	attested json.RawMessage
 	handlers map[string]handler
-	// These bound the memory of the calls that came in here, of their bulky replies, and of the manifests being checked.
-	callRoom, pageRoom, manifestRoom *semaphore.Weighted
+	// These bound the memory of the calls that came in here, and of the manifests being checked.
+	callRoom, manifestRoom *semaphore.Weighted
+	// These divide among accounts the room for calls that have been opened, and for their bulky replies.
+	callShares, pageShares *shares
 
 	// desks are where calls have their cryptography done: see atDesk.
 	desks *semaphore.Weighted
@@ -97,7 +100,8 @@ type Server struct {
 // New returns a Server that hosts no group yet.
 func New(config Config) *Server {
 	s := &Server{Config: config, envelope: config.Vault.EnvelopeKey(), signer: attest.NewSigner(config.Vault.AttestSeed())}
-	s.callRoom, s.pageRoom = semaphore.NewWeighted(maxCalls*smallCall), semaphore.NewWeighted(maxPages)
+	s.callRoom, s.callShares = semaphore.NewWeighted(maxCalls*smallCall), newShares("calls", maxCalls*smallCall, callParts, 0)
+	s.pageShares = newShares("large replies", min(max(config.Memory/100*pagesPercent, leastPages), mostPages), pageParts, time.Second)
 	s.manifestRoom = semaphore.NewWeighted(maxManifests)
 	s.desks = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	s.attested = publicJSON(s.signer)

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
+)
+
+func TestOneCustomersCallsThatNeverEndHoldUpNoOtherCustomer(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var stuck atomic.Value
+		w.bucket.approached = func(h *host, a access) {
+			if job, _ := stuck.Load().(string); job != "" && strings.HasPrefix(h.name, "ledger") && strings.Contains(a.key, job+"/manifests") {
+				time.Sleep(2 * time.Minute)
+			}
+		}
+		w.open()
+		w.volunteer(2)
+		sound := w.finish(w.customer)
+		token, greedy := w.account(client.Customer, "greedy")
+		id := w.finish(greedy).ID()
+		stuck.Store(id.String())
+		call := api.Call{Token: token.Secret, Method: api.Transcript.Name, Body: must.Get(json.Marshal(api.JobRef{Job: id}))}
+		sealed, _, err := api.SealCall(token.Cluster.Envelope, call)
+		w.demand(err, "sealing a call")
+		for _, placer := range token.Addrs {
+			for range 400 {
+				go func() {
+					if reply, err := greedy.Caller().HTTP().Do(must.Get(http.NewRequest(http.MethodPost, "https://"+placer+api.CallPath, bytes.NewReader(sealed)))); err == nil {
+						_ = reply.Body.Close()
+					}
+				}()
+				time.Sleep(time.Millisecond)
+			}
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, 500*time.Millisecond)
+		defer cancel()
+		for _, err := range w.customer.SealedResults(ctx, sound.ID(), client.GroupTask(0)) {
+			w.demand(err, "reading another customer's results")
+		}
+	})
+}
+
+func TestLettersThatAreNeverAnsweredLeaveRoomForOthers(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		tls := w.ledgers[0].config.Vault().Root().Client().Via(w.visitor("stranger").dial)
+		// send returns a channel that closes with the connection.
+		send := func(first, shards ident.Shard, size int) chan struct{} {
+			conn, closed := must.Get(tls.Dial(w.ctx, w.placers[0].addr.String(), pki.Placer, wire.MachineProtocol)), make(chan struct{})
+			frames := (&wire.Hello{Machine: 1, Enrollment: 1}).Append(nil)
+			for i := range shards {
+				frames = (&wire.Request{Letters: []wire.Letter{{Shard: first + i, Sealed: make([]byte, size)}}}).Append(frames)
+			}
+			must.Get(conn.Write(frames))
+			go func() { _, _ = io.Copy(io.Discard, conn); close(closed) }()
+			time.Sleep(100 * time.Millisecond)
+			return closed
+		}
+		for range 9 {
+			send(1000, 14, exchange.MaxRequest)
+		}
+		for range 4 {
+			send(1000, 1, exchange.MaxRequest)
+		}
+		select {
+		case <-send(1, 1, exchange.MaxRequest):
+			w.failf("a letter to a shard that exists ended its connection")
+		case <-time.After(time.Second):
+		}
+	})
+}
