@@ -1,0 +1,16 @@
+// Package knownbugs has the tests that are expected to fail: one for each of the README's known issues.
+//
+// Most are scripts in testdata/AREA/NAME, which show a bug on real processes. They run only with -scripts, since they
+// need Python, and some need root. A test in Go calls Expect.
+package knownbugs
+
+import "testing"
+
+// Expect ends a test that looks for a known issue. Timing can hide a bug, so neither outcome fails it.
+func Expect(t testing.TB, name string, shown bool, evidence string) {
+	t.Helper()
+	if shown {
+		t.Skipf("fails as expected, for the known issue %s: %s", name, evidence)
+	}
+	t.Logf("the known issue %s did not show: %s. If it is fixed, make this an ordinary test, and take it out of the README", name, evidence)
+}

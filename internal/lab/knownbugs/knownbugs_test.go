@@ -1,0 +1,94 @@
+package knownbugs
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"capline/internal/base/must"
+	"capline/internal/lab/clustertest"
+)
+
+var withScripts = flag.Bool("scripts", false, "run the scripts that show the known issues")
+
+const (
+	root = "../../.."
+	// Each script takes a hundred ports, above those of other tests and below the ephemeral ones.
+	firstPort, atOnce = 17000, 12
+	longestScript     = 7 * time.Minute
+)
+
+func scripts() []string { return must.Get(filepath.Glob("testdata/*/*/repro.py")) }
+
+func nameOf(script string) string { return filepath.Base(filepath.Dir(script)) }
+
+func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
+	tested := map[string]bool{}
+	for _, script := range scripts() {
+		tested[nameOf(script)] = true
+	}
+	expectation := regexp.MustCompile(`knownbugs\.Expect\(t, "([^"]+)"`)
+	if err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, "_test.go") {
+			for _, match := range expectation.FindAllSubmatch(must.Get(os.ReadFile(path)), -1) {
+				tested[string(match[1])] = true
+			}
+		}
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(root, "README.md")))), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n#")
+	for _, match := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(issues, -1) {
+		if !tested[match[1]] {
+			t.Errorf("the README's known issue %s has no test", match[1])
+		}
+		delete(tested, match[1])
+	}
+	for name := range tested {
+		t.Errorf("the README's known issues lack %s", name)
+	}
+}
+
+func TestTheScriptsOfKnownIssues(t *testing.T) {
+	if !*withScripts {
+		t.Skip("they run with -scripts")
+	}
+	env := append(os.Environ(), "CAPLINE="+clustertest.Binary(t), "CAPLINE_SRC="+must.Get(filepath.Abs(root)))
+	ports := make(chan int, atOnce)
+	for slot := range atOnce {
+		ports <- firstPort + 100*slot
+	}
+	for _, script := range scripts() {
+		t.Run(nameOf(script), func(t *testing.T) {
+			t.Parallel()
+			port := <-ports
+			defer func() { ports <- port }()
+			own := []string{fmt.Sprint("PORT=", port)}
+			if release, err := os.ReadFile(filepath.Join(filepath.Dir(script), "needs-release")); err == nil {
+				own = append(own, "CAPLINE_OLD="+clustertest.Release(t, strings.TrimSpace(string(release))))
+			}
+			ctx, stop := context.WithTimeout(t.Context(), longestScript)
+			defer stop()
+			python := exec.CommandContext(ctx, "python3", script)
+			python.Env, python.WaitDelay = slices.Concat(env, own), time.Minute
+			python.Cancel = func() error { return python.Process.Signal(syscall.SIGTERM) } // It then ends its own servers.
+			said, err := python.CombinedOutput()
+			if python.ProcessState == nil {
+				t.Fatal(err)
+			}
+			Expect(t, nameOf(script), python.ProcessState.ExitCode() == 1, strings.TrimSpace(string(said[max(0, len(said)-500):])))
+		})
+	}
+}
