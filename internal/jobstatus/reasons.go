@@ -43,16 +43,17 @@ func whyHeld(j *kernel.Job, p *job.Progress) (reason string, ownersMissing int) 
 		return fmt.Sprintf("only %d parked tasks are left: %s; resume the job to try them again, or resume it with --give-up to finish without them",
 			counts.Unsettled, cause), p.ParkedLack
 	}
+	reason = shortage(j, &p.Shortage)
 	if p.Recalled > 0 && !p.Shortage.Hopeless {
-		return fmt.Sprintf("%d tasks wait for owners who have read them and are away; those owners, or one more, would be enough", p.Recalled), 1
+		reason = fmt.Sprintf("%d tasks wait for owners who have read them and are away; without those ", p.Recalled) + reason
 	}
-	return shortage(j, &p.Shortage)
+	return reason, p.Shortage.Missing
 }
 
-func shortage(j *kernel.Job, s *job.Shortage) (reason string, missing int) {
+func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 	terms, which := &j.Order().Terms, "reachable now"
-	if plan := terms.Plan(s.Known); s.Hopeless && j.Counts().Reads == 0 && plan.OwnersMissing > 0 {
-		return plan.Shortfall(), plan.OwnersMissing
+	if plan := terms.Plan(s.Known); s.Hopeless && j.Counts().Reads == 0 && s.Unfit == 0 && plan.OwnersMissing == s.Missing {
+		return plan.Shortfall()
 	}
 	if s.Hopeless {
 		which = "seen in the last day"
@@ -60,31 +61,27 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string, missing int) {
 	reason = fmt.Sprintf("the job needs %d more reads, and the owners %s have room for %d at no more than %d groups each", s.Reads, which, s.Room, s.Limit)
 	switch {
 	case s.Room < s.Reads:
-	case s.Hopeless:
+	case s.Hopeless && s.KeptBack > 0:
 		reason += fmt.Sprintf(", of which %d are kept so that every group finds different readers", s.KeptBack)
+	case j.Counts().Grants == 0:
+		reason += fmt.Sprintf(", but every group takes %d different readers", terms.ReadsPerGroup())
 	default:
 		reason += ", but have already read the groups that are left"
 	}
 	if j.Order().Rerun != nil {
 		reason += ", counting what they read in earlier runs"
 	}
-	missing = missingOwners(terms, s)
-	reason += fmt.Sprintf("; %d more owners would be enough", missing)
+	reason += fmt.Sprintf("; %d more owners would be enough", s.Missing)
 	if s.Unfit > 0 {
 		reason += fmt.Sprintf(" (the machines of %d others keep failing, take no work, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
 	}
-	if s.Limit < terms.HighestLimit() {
+	if s.Fetching > 0 {
+		reason += fmt.Sprintf("; %d owners are still fetching the function's data", s.Fetching)
+	}
+	if s.Liftable {
 		reason += fmt.Sprintf("; resume the job to let each read up to %d", terms.HighestLimit())
 	}
-	return reason, missing
-}
-
-func missingOwners(terms *job.Terms, s *job.Shortage) int {
-	missing := terms.ReadsPerGroup()
-	if terms.HighestLimit() < terms.Groups {
-		missing += job.OwnersFor(max(0, s.Reads-s.Room), terms.HighestLimit()) - 1
-	}
-	return int(max(1, min(int64(missing), s.Reads)))
+	return reason
 }
 
 // whyStill says why a running job is not moving, if it is not.

@@ -17,7 +17,7 @@ import (
 func Of(j *kernel.Job) job.Status {
 	counts, terms, note := j.Counts(), j.Order().Terms, job.ReadNote(j.Note())
 	s := job.Status{
-		State: job.Running, Notice: note.Notice(j.Findings(), ""),
+		State: job.Running, Notice: note.Notice(j.Findings()),
 		Terms: terms, Limit: cmp.Or(j.Limit(), terms.FirstLimit()), Lifted: j.Limit() > terms.FirstLimit(),
 		Stored: counts.Stored, Skipped: counts.Skipped, Accepted: counts.Accepted, Failed: counts.GivenUp, Faulty: counts.Faulty,
 		Combines: counts.Combines, CombinesAccepted: counts.CombinesAccepted, Grants: counts.Grants, Reads: counts.Reads,
@@ -53,7 +53,7 @@ func Live(p *policy.Policy, j *kernel.Job) job.Status {
 	if !live {
 		return s
 	}
-	s.Notice, s.OpenedMs, s.Parked = progress.Note.Notice(j.Findings(), progress.Hold), progress.Note.OpenedMs, uint32(progress.Parked)
+	s.Notice, s.OpenedMs, s.Parked = progress.Note.Notice(j.Findings()), progress.Note.OpenedMs, uint32(progress.Parked)
 	switch {
 	case s.State != job.Running:
 	case progress.Hold != "":

@@ -62,9 +62,17 @@ func (j *Job) fillWindow() {
 			j.groups.Append(task{})
 		}
 		id := ident.GroupTask(j.frontier)
+		j.pass(id)
 		for t := j.task(id); t.verdict == Open && int(t.fresh) < j.terms().Quorum(); t.fresh++ {
 			j.fresh.Add(id)
 		}
+	}
+}
+
+// pass counts a group behind the frontier, if a rerun leaves it out.
+func (j *Job) pass(id ident.Task) {
+	if j.peek(id).verdict == Retired {
+		j.passed++
 	}
 }
 

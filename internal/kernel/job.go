@@ -33,6 +33,8 @@ type Job struct {
 	fresh *deck.Deck
 	// window is how many fresh cards are kept. The groups before frontier have been given theirs.
 	window, frontier uint32
+	// passed counts those of them that a rerun leaves out. It follows from the rest of the state.
+	passed uint32
 	// tickets has the last owners to draw a fresh card, and listed those that the policy says are reachable.
 	tickets, listed *deck.Drum[ident.Enrollment]
 	// named has the owners who may take a task's further cards, in the seed's order.

@@ -160,6 +160,9 @@ func (e Entry) Decided(c Commands) Entry { return append(e, c.list...) }
 // Empty reports whether the list has no command.
 func (c Commands) Empty() bool { return len(c.list) == 0 }
 
+// Size is how many bytes the list adds to an entry.
+func (c Commands) Size() int { return len(c.list) }
+
 // Reset returns an empty list that reuses the memory.
 func (c Commands) Reset() Commands { return Commands{c.list[:0]} }
 

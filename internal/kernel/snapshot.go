@@ -113,6 +113,9 @@ func (j *Job) visit(im *image.Image) {
 	image.Map(im, &j.named, func(im *image.Image, named *[]ident.Enrollment) { image.Slice(im, named, image.Int) })
 	image.Table(im, &j.rechecks, image.Int)
 	im.Check(int(j.frontier) <= j.groups.Len() && j.groups.Len() <= int(j.terms().Groups) && len(j.inputs) == j.combines.Len())
+	for group := 0; im.Loading() && j.counts.Skipped > 0 && group < min(int(j.frontier), j.groups.Len()); group++ {
+		j.pass(ident.GroupTask(uint32(group)))
+	}
 }
 
 func visitTask(im *image.Image, t *task) {

@@ -34,9 +34,9 @@ func (j *Job) Transcript() [][]byte { return j.transcript.Records() }
 // Window returns how many fresh cards are kept, and the first group that has not been given its own.
 func (j *Job) Window() (cards, frontier uint32) { return j.window, j.frontier }
 
-// FreshLeft is how many fresh cards are yet to be drawn, in the window and beyond it. Groups that a rerun leaves out make it high.
+// FreshLeft is how many fresh cards are yet to be drawn, in the window and beyond it.
 func (j *Job) FreshLeft() int {
-	beyond := min(j.terms().Groups-j.frontier, j.counts.Unsettled)
+	beyond := j.terms().Groups - j.frontier - (j.counts.Skipped - j.passed)
 	return j.fresh.Len() + int(beyond)*j.terms().Quorum()
 }
 

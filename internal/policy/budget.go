@@ -1,9 +1,9 @@
 package policy
 
 import (
-	"sort"
-
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A job has one read for each kind of copy to each groupsPerCopy of its groups.
@@ -14,14 +14,22 @@ type budget struct {
 	setting
 	// owed is the reads that the cards of retries and combines will take.
 	owed int64
+	// recalled is the reads that it would take to do without the owners who are asked to take a task up again.
+	// wanted is the reads of the further cards that tasks are yet to get.
+	recalled, wanted int64
 	// So many reachable owners have room, and this is their room in all. spare is the part beyond what guarantees the finish.
 	readers, room, spare int64
+	// roomAt is how many reads the job had when those were worked out.
+	roomAt uint64
 	// These are the reads that copies have taken, of attempts that were overdue and far overdue. A copy of the second kind
 	// that decides its task is repaid twice, so that budget grows while machines really keep their tasks for good.
 	// It starts with what one machine may hold on top, or a few copies that were kept too would use up a small job's.
 	overdueCopies, farCopies int
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool
+	// lacking is set while the known owners are not sure to finish the job under its limit, which has been so since lackingSince.
+	lacking      bool
+	lackingSince Moment
 	// It is next weighed at countAt or, if hopeless, after this count of the owners.
 	countAt   Moment
 	weighedIn int
@@ -56,52 +64,42 @@ func (b *budget) needs() int64 {
 	return b.certain() + b.owed + int64(b.job.combineReads())*int64(b.job.Uncovered())
 }
 
+// mostNeeds is what it takes if also none of the owners who are recalled comes back.
+func (b *budget) mostNeeds() int64 { return b.needs() + b.recalled + b.wanted }
+
 // certain is the part of those that no owner can have paid for already.
 func (b *budget) certain() int64 {
 	return int64(b.job.FreshLeft() + b.job.combineReads()*b.job.unfinishedGroups())
 }
 
-// A headroom is how much each of some owners has read.
-type headroom []uint32
+// isShort reports whether the reachable owners are not sure to finish the job without those who are recalled, if it took so many more reads.
+func (b *budget) isShort(more int) bool {
+	room := b.room - (int64(b.job.Counts().Reads) - int64(b.roomAt))
+	return room-b.job.terms.KeptBack(b.job.Limit()) < b.mostNeeds()+int64(more)
+}
 
-func (b *budget) headroomOf(owners []ident.Enrollment, counts func(ident.Enrollment) bool) headroom {
-	h := make(headroom, 0, len(owners))
+func (b *budget) headroomOf(owners []ident.Enrollment, counts func(ident.Enrollment) bool) job.Headroom {
+	read := make([]uint32, 0, len(owners))
 	for _, e := range owners {
 		if counts(e) {
-			h = append(h, b.job.Exposure(e))
+			read = append(read, b.job.Exposure(e))
 		}
 	}
-	return h
+	return job.HeadroomOf(read)
 }
 
-func anyone(ident.Enrollment) bool { return true }
-
-// under returns how many more groups the owners could read under a limit, and how many of them could read any.
-func (h headroom) under(limit uint32) (room, owners int64) {
-	for _, read := range h {
-		if read < limit {
-			room, owners = room+int64(limit-read), owners+1
-		}
+// outlook goes by the directory, the accounts and the memory that machines lend. Scores, disks and sandboxes have no part in it,
+// since another job can spoil those for a while.
+func (b *budget) outlook() job.Outlook {
+	j, f := b.job, b.fleet
+	o := job.Outlook{
+		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
+		Known: b.headroomOf(f.known, b.mayBeLargeEnough), Outage: f.hasOutage(),
 	}
-	return room, owners
-}
-
-// keptBack is the room that may go unused, because every group needs different readers. See job.Terms.EnoughOwners.
-func (b *budget) keptBack(limit uint32) int64 {
-	if limit >= b.job.terms.Groups {
-		return 0
+	if o.Proven = o.Known; !j.fitsAny() {
+		o.Proven = b.headroomOf(f.known, b.isLargeEnough)
 	}
-	return int64(b.job.terms.ReadsPerGroup()-1) * int64(limit)
-}
-
-// limitFor is the lowest limit, from half the cap up, under which the owners can make so many reads with some to spare.
-func (b *budget) limitFor(h headroom, reads int64) uint32 {
-	terms := b.job.terms
-	lowest := max(1, terms.FirstLimit())
-	return lowest + uint32(sort.Search(int(terms.HighestLimit()-lowest), func(i int) bool {
-		room, _ := h.under(lowest + uint32(i))
-		return room-b.keptBack(lowest+uint32(i)) >= reads+terms.Slack()
-	}))
+	return o
 }
 
 // weigh holds the job's needs against the fleet.
@@ -110,8 +108,9 @@ func (b *budget) weigh(stalled bool) {
 	reads, certain := b.needs(), b.certain()
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
 	all, read := int64(len(f.reachable))*int64(limit), int64(j.Counts().Reads)
-	if spare := all/2 - read - b.keptBack(limit) - reads; limit == j.terms.FirstLimit() && spare > reads && !stalled {
-		b.readers, b.room, b.spare, b.hopeless = int64(len(f.reachable)), all-read, spare, false
+	if spare := all/2 - read - j.terms.KeptBack(limit) - reads; limit == j.terms.FirstLimit() && spare > reads && !stalled && j.fitsAny() {
+		b.readers, b.room, b.spare, b.hopeless, b.lacking = int64(len(f.reachable)), all-read, spare, false, false
+		b.roomAt = j.Counts().Reads
 		return
 	}
 	// While its only jobs are hopeless a shard's clock all but stands still, so news of owners cannot wait for it.
@@ -120,24 +119,25 @@ func (b *budget) weigh(stalled bool) {
 	}
 	b.weighedIn = f.counts
 	b.countAt = f.now + f.passEvery()
-	if b.hopeless = b.isHopeless(certain); b.hopeless {
+	outlook := b.outlook()
+	if !b.lacking {
+		b.lackingSince = f.now
+	}
+	if b.hopeless, b.lacking = outlook.Hopeless(), outlook.Lacks(); b.hopeless {
 		return
 	}
-	// The limit follows the owners who are known, and not those who are connected, so that no outage moves it.
-	known, reachable := b.headroomOf(f.known, b.isUseful), b.headroomOf(f.reachable, b.isUseful)
-	room, _ := known.under(limit)
-	wanted := max(b.limitFor(known, reads), j.terms.Plan(len(known)).Limit)
+	reachable, next := b.headroomOf(f.reachable, b.isUseful), outlook.NextLimit()
 	switch {
-	case limit == 0 || room-b.keptBack(limit) < reads:
-		limit = max(limit, wanted)
-	case j.note.Impatient:
-		limit = min(limit, max(b.limitFor(reachable, reads), j.terms.Plan(len(reachable)).Limit, j.note.LeastLimit))
+	case next > limit && limit > 0 && outlook.Known.Owners() < len(f.known) && f.now-b.lackingSince < exchange.StillEvery:
+		// Owners who seem too small are being called, and may have larger machines.
+	case j.note.Impatient && !b.lacking:
+		limit = min(limit, max(next, j.terms.LimitFor(reachable, b.mostNeeds()), j.terms.Plan(reachable.Owners()).Limit, j.note.LeastLimit))
 	default:
-		limit = min(limit, wanted)
+		limit = next
 	}
-	b.room, b.readers = reachable.under(limit)
+	b.room, b.readers, b.roomAt = reachable.Under(limit), int64(reachable.Below(limit)), j.Counts().Reads
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
-	b.spare = b.room - b.keptBack(limit) - (2*reads - certain)
+	b.spare = b.room - j.terms.KeptBack(limit) - (2*reads - certain)
 	b.setLimit(limit)
 }
 
@@ -145,18 +145,4 @@ func (b *budget) setLimit(limit uint32) {
 	if limit != b.job.Limit() {
 		*b.job.commands, b.countAt, b.limitAt = b.job.commands.SetLimit(b.job.order.ID, limit), b.fleet.now, b.fleet.now
 	}
-}
-
-// isHopeless asks for enough owners in any order of asking before a job starts, and afterwards only for enough room.
-func (b *budget) isHopeless(certain int64) bool {
-	terms, started := b.job.terms, b.job.Counts().Grants > 0
-	highest := terms.HighestLimit()
-	room, _ := b.headroomOf(b.fleet.known, anyone).under(highest)
-	switch {
-	case highest >= terms.Groups:
-		return !started && len(b.fleet.known) < terms.ReadsPerGroup()
-	case started:
-		return room < certain
-	}
-	return room-b.keptBack(highest) < certain
 }

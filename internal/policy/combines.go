@@ -57,13 +57,19 @@ func (c *combiner) canSplit(id ident.Task) bool {
 	return c.job.FanIn(id) > 1 && c.job.Verdict(id) == kernel.Open && slices.ContainsFunc(c.fleet.reachable, c.hasRoom)
 }
 
+func (c *combiner) split(id ident.Task) {
+	c.tasks.state(id).splitting, *c.job.commands = true, c.job.commands.Split(c.job.order.ID, id)
+}
+
 // regroup forms the parts of a combine that was split: halves, or less if owners now have room only for less.
+// The groups of one that an earlier leader split come to the pool by the scan. They must not be in two commands,
+// since the kernel would drop the second, and with it any other group that it names.
 func (c *combiner) regroup(id ident.Task) {
 	s := c.tasks.state(id)
-	if s.pooled {
+	if !s.splitting {
 		return
 	}
-	s.pooled = true
+	s.splitting = false
 	groups := c.job.Inputs(id)
 	for _, group := range groups {
 		c.tasks.state(ident.GroupTask(group)).pooled = true

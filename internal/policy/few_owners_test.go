@@ -161,3 +161,30 @@ func TestFourOwnersWhoFailAndStepAwayFinish(t *testing.T) {
 		}
 	}
 }
+
+func TestFourOwnersFinishThoughOneIsSuspendedForAMoment(t *testing.T) {
+	t.Parallel()
+	f, all := fourOwners(t, 1)
+	f.takes(time.Second, time.Second)
+	all[0].cores = 16
+	j := f.submit(terms(100, 100))
+	f.runFor(3 * time.Second)
+	f.suspend(all[:1], true)
+	f.runFor(2 * time.Second)
+	f.suspend(all[:1], false)
+	f.ends(j, 10*time.Minute)
+}
+
+func TestAMachineThatHasForgottenATaskIsToldThatItHoldsIt(t *testing.T) {
+	t.Parallel()
+	f, all := fourOwners(t, 1)
+	f.takes(5*time.Second, 5*time.Second)
+	away(f, all[1:], true)
+	j := f.submit(terms(1, 1))
+	f.runFor(time.Second)
+	f.suspend(all[:1], true)
+	away(f, all[1:], false)
+	f.runFor(20 * time.Second)
+	f.suspend(all[:1], false)
+	f.ends(j, time.Minute)
+}

@@ -92,7 +92,7 @@ func (f *fleet) isStuck(m *machine) bool {
 }
 
 func (f *fleet) sample() {
-	if f.recount(); f.now < f.sampledAt+beat {
+	if f.now < f.sampledAt+beat {
 		return
 	}
 	f.sampledAt = f.now

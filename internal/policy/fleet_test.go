@@ -42,14 +42,18 @@ type fleet struct {
 	offers func(*machine) bool
 	// otherShards is what the directory says that those have left.
 	otherShards []feed.Backlog
+	// groupBytes is the size of the next jobs' groups.
+	groupBytes uint64
 	// down stands for an outage of the placers.
 	down bool
 
 	machines []*machine
 	owners   [][]*machine
 	presence []roster.Presence
-	version  uint64
-	merges   int
+	// suspended enrollments are barred.
+	suspended map[ident.Enrollment]bool
+	version   uint64
+	merges    int
 	// work is how long a task takes at speed one.
 	work func(id ident.Job, task ident.Task) time.Duration
 	// read has, by the machines' own record, the groups that each enrollment got keys to.
@@ -98,7 +102,7 @@ type machine struct {
 	reports                       []exchange.Report
 	hoarded                       []task
 	asking, prompt                bool
-	restarted                     bool
+	restarted, forgot, relisting  bool
 	askedAt, offeredAt, restUntil time.Duration
 	spentIn                       uint64
 	taskTime, finishedAt          time.Duration
@@ -117,8 +121,9 @@ type task struct {
 func newFleet(t testing.TB, seed uint64) *fleet {
 	f := &fleet{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), k: new(kernel.Kernel), step: 20 * time.Millisecond,
-		gatherFor: 2 * time.Second, holdFor: time.Second,
+		gatherFor: 2 * time.Second, holdFor: time.Second, groupBytes: 1000,
 		owners: make([][]*machine, 1), presence: make([]roster.Presence, 1), read: map[ident.Job]map[[2]uint32]bool{},
+		suspended: map[ident.Enrollment]bool{},
 	}
 	f.takes(200*time.Millisecond, 200*time.Millisecond)
 	f.failOver()
@@ -153,7 +158,8 @@ func (f *fleet) tell(update feed.Update, first int) {
 	update.From, update.To, update.Whole = f.k.Version(), f.version, first == 0
 	update.Backlogs = append([]feed.Backlog{f.p.Backlog()}, f.otherShards...)
 	for e := max(1, first); e < len(f.presence); e++ {
-		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(e), Presence: f.presence[e]})
+		barred := f.suspended[ident.Enrollment(e)]
+		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(e), Presence: f.presence[e], Barred: barred, Suspended: barred})
 	}
 	f.p.Follow(update)
 	f.steps = append(f.steps, scribe.News(f.k, update)...)
@@ -180,6 +186,18 @@ func (f *fleet) setPresence(machines []*machine, presence roster.Presence) {
 	f.tell(feed.Update{}, 0)
 }
 
+// suspend bars some machines' owners, or lets them back in. A machine has then forgotten its tasks, until a reply shows that it holds some.
+func (f *fleet) suspend(machines []*machine, barred bool) {
+	for _, m := range machines {
+		if f.suspended[m.enrollment] = barred; !barred {
+			m.queue, m.running, m.reports, m.forgot = nil, nil, nil, true
+		}
+	}
+	f.version++
+	f.tell(feed.Update{}, 0)
+	f.runUntil(time.Second, func() bool { return f.k.Version() == f.version })
+}
+
 func terms(groups, most uint32) job.Terms {
 	return job.Terms{Groups: groups, Documents: uint64(groups), Cap: most, Checks: 1, Combine: true, Weight: 1}
 }
@@ -194,7 +212,7 @@ func (f *fleet) change(update feed.Update) {
 
 // open starts a job of which nothing is uploaded.
 func (f *fleet) open(terms job.Terms) *kernel.Job {
-	order := job.Order{Terms: terms, InputBytes: 1000 * uint64(terms.Groups)}
+	order := job.Order{Terms: terms, InputBytes: f.groupBytes * uint64(terms.Groups)}
 	binary.BigEndian.PutUint64(order.ID[:], f.random.Uint64())
 	binary.BigEndian.PutUint64(order.Seed[:], f.random.Uint64())
 	f.read[order.ID] = map[[2]uint32]bool{}
@@ -257,10 +275,23 @@ func (f *fleet) held(j *kernel.Job, hold job.Hold, within time.Duration) job.Sta
 }
 
 func (f *fleet) resume(j *kernel.Job, giveUp bool) {
-	if f.p.Resume(j.Order().ID, f.status(j).Notice, giveUp) {
-		f.steps = f.steps.Resume(j.Order().ID, j.Findings())
+	end := f.now + time.Second
+	f.answerHold(j, f.status(j).Notice, giveUp)
+	f.runFor(end - f.now)
+}
+
+// answerHold does as a ledger does for a customer's call.
+func (f *fleet) answerHold(j *kernel.Job, notice uint32, giveUp bool) {
+	for {
+		switch f.p.Resume(j.Order().ID, notice, giveUp) {
+		case policy.ForKernel:
+			f.steps = f.steps.Resume(j.Order().ID, j.Findings())
+			return
+		case policy.Answered:
+			return
+		}
+		f.tick()
 	}
-	f.runFor(time.Second)
 }
 
 func (f *fleet) readsPerGroup(j *kernel.Job) float64 {
@@ -343,7 +374,7 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 		}
 		switch f.runTasks(m); {
 		case m.asking:
-		case m.restarted, m.insistent, len(m.reports) > 0 && (m.prompt || f.reportsAreDue(m)),
+		case m.restarted, m.relisting, m.insistent, len(m.reports) > 0 && (m.prompt || f.reportsAreDue(m)),
 			len(m.running)+len(m.hoarded) > 0 && f.now-m.askedAt >= exchange.StillEvery:
 			asks = append(asks, f.ask(m))
 		case !m.onlyLots && len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:
@@ -419,7 +450,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 		Drained: len(m.running)+len(m.queue) == 0 && n == len(m.reports),
 		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Data: m.data, Declined: m.declined, Pace: m.pace, Reports: m.reports[:n:n],
 	}}
-	if m.restarted {
+	if m.restarted || m.relisting {
 		a.Request.Seq = 0
 	}
 	if !f.coy {
@@ -445,6 +476,9 @@ func (f *fleet) bid(m *machine) *policy.Ask {
 func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	m := f.machines[a.Machine-1]
 	if m.asking = false; a.Planned {
+		if !reply.Barred {
+			m.relisting, m.forgot = m.forgot || m.relisting && !reply.Again, false
+		}
 		m.prompt, m.seq, m.restarted, m.pace = a.Prompt, reply.Seq, m.restarted && !reply.Again, a.Pace
 	}
 	if !a.OnlyBid {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"capline/internal/kernel"
@@ -19,20 +20,30 @@ type liveJob struct {
 	dataID       spec.DataID
 	note         job.Note
 	notedSamples int
-	// commands go into the next entry.
-	commands *kernel.Commands
+	*outbox
 	// refusedUntil is set whenever a placer says that it cannot read the job, and flowingUntil whenever a result shows that one can.
 	refusedUntil, flowingUntil Moment
 	// over is set once the policy has seen the job end.
 	over bool
 }
 
-func newLiveJob(view kernel.JobView, commands *kernel.Commands) *liveJob {
-	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), commands: commands}
+func newLiveJob(view kernel.JobView, out *outbox) *liveJob {
+	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), outbox: out}
 	j.terms, j.dataID = &j.order.Terms, j.order.Terms.Function.Data.ID()
-	j.memoryMiB = (uint64(j.terms.Function.ModuleMemory()) + j.order.InputBytes/uint64(j.terms.Groups)) >> 20
+	j.reckonMemory()
 	return j
 }
+
+// reckonMemory counts as a machine does: it holds a group both as stored and opened, beside the function's memory.
+// A group whose stored size is not known is taken not to have been compressed. The manifest's sizes have up to an eighth of padding.
+func (j *liveJob) reckonMemory() {
+	padded := j.order.InputBytes / uint64(j.terms.Groups)
+	stored := min(padded, cmp.Or(j.note.RecordBytes, padded))
+	j.memoryMiB = (uint64(j.terms.Function.ModuleMemory()) + stored + max(stored, padded-padded/9) + 1<<20 - 1) >> 20
+}
+
+// fitsAny reports whether the least that a worker may lend is enough, so that the directory's word on owners is all that it takes.
+func (j *liveJob) fitsAny() bool { return j.memoryMiB <= spec.LeastMemory>>20 }
 
 func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
 
@@ -57,6 +68,14 @@ func (j *liveJob) freshCards() uint64 { return uint64(j.terms.Groups) * uint64(j
 
 // combineReads is how many owners read a group to combine it, if any do.
 func (j *liveJob) combineReads() int { return j.terms.ReadsPerGroup() - j.terms.Quorum() }
+
+// leastReaders is how many different owners the rest of the job takes, whatever their room.
+func (j *liveJob) leastReaders() int {
+	if j.FreshLeft() > 0 {
+		return j.terms.ReadsPerGroup()
+	}
+	return 1
+}
 
 func (j *liveJob) uploaded() bool { return j.Counts().Stored == j.terms.Groups }
 

@@ -30,7 +30,9 @@ type machine struct {
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt Moment
 	gone, inFlight      bool
-	held                []holding
+	// Until expectedUntil it may well come back to the tasks that it was lost with.
+	expectedUntil Moment
+	held          []holding
 
 	// prompt is set if it was last told to report each result at once.
 	prompt bool
@@ -49,7 +51,9 @@ type holding struct {
 	// relayedUntil is set once its owner's other machines have been asked to take it over.
 	// firstRelayAt is set if it was itself taken over, to when its owner's attempt first changed machines.
 	relayedUntil, firstRelayAt Moment
-	task                       ident.Task
+	// Before remindAt its machine is not told again that it holds the task.
+	remindAt Moment
+	task     ident.Task
 	// workedMicros is what the report says that is on its way, if reported.
 	workedMicros uint32
 	reported     bool
@@ -99,7 +103,11 @@ func (m *machine) fits(j *liveJob) bool { return m.willFit(j) && m.hasDataOf(j) 
 
 // willFit reports whether it can once it has fetched the job's data.
 func (m *machine) willFit(j *liveJob) bool {
-	return (!m.noModules || j.terms.Function.IsBuiltIn()) && (m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB) && !slices.Contains(m.declined, j.dataID)
+	return (!m.noModules || j.terms.Function.IsBuiltIn()) && m.hasMemoryFor(j) && !slices.Contains(m.declined, j.dataID)
+}
+
+func (m *machine) hasMemoryFor(j *liveJob) bool {
+	return m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB
 }
 
 func (m *machine) hasDataOf(j *liveJob) bool {

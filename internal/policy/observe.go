@@ -28,6 +28,7 @@ func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 	p.followJobs()
 	for _, r := range p.runs {
 		r.formCombines()
+		r.recordHold()
 	}
 }
 
@@ -127,7 +128,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 			continue
 		}
 		var firstRelayAt Moment
-		switch r.grantedAt = now; grants[i].From() {
+		switch r.grantedAt, r.holds.inherited = now, ""; grants[i].From() {
 		case kernel.Fresh:
 			r.drawnAt = now
 		case kernel.Won:

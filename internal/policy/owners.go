@@ -10,16 +10,17 @@ import (
 // A census is the owners that a job can count on, by the directory's word.
 type census struct {
 	kernel kernel.View
-	// presence is indexed by enrollment.
-	presence []roster.Presence
-	// known has the owners who were seen in the last day and are not barred, and reachable those who are there now. Both are in order.
-	known, reachable []ident.Enrollment
+	// standings is indexed by enrollment.
+	standings []feed.Enrollment
+	// known has the owners who were seen in the last day and are not revoked. Of those, reachable are there now, and suspended may not be.
+	// All are in order.
+	known, reachable, suspended []ident.Enrollment
 	// merged has the enrollments of each owner that has several.
 	merged map[ident.Enrollment][]ident.Enrollment
 
 	// informed is set once the directory has told of every enrollment.
 	informed bool
-	// stale is set by news, and version is the kernel's as of the last of so many counts.
+	// stale is set by news, and version is the kernel's as of the last count. counts rises with each, and with news of a machine's memory.
 	stale   bool
 	version uint64
 	counts  int
@@ -28,8 +29,8 @@ type census struct {
 func (c *census) hear(update *feed.Update) {
 	c.informed, c.stale = c.informed || update.Whole, c.stale || len(update.Enrollments) > 0
 	for _, e := range update.Enrollments {
-		c.presence = roster.Grow(c.presence, e.ID)
-		c.presence[e.ID] = e.Presence
+		c.standings = roster.Grow(c.standings, e.ID)
+		c.standings[e.ID] = e
 	}
 }
 
@@ -45,43 +46,59 @@ func (c *census) recount() {
 		return
 	}
 	c.stale, c.version, c.counts = false, c.kernel.Version(), c.counts+1
-	c.known, c.reachable, c.merged = c.known[:0], c.reachable[:0], map[ident.Enrollment][]ident.Enrollment{}
-	for e := range ident.Enrollment(len(c.presence)) {
+	c.known, c.reachable, c.suspended, c.merged = c.known[:0], c.reachable[:0], c.suspended[:0], map[ident.Enrollment][]ident.Enrollment{}
+	for e := range ident.Enrollment(len(c.standings)) {
 		if c.kernel.Merged(e) {
 			c.merged[c.kernel.Owner(e)] = append(c.merged[c.kernel.Owner(e)], e)
 		}
 	}
-	for e := range ident.Enrollment(len(c.presence)) {
+	for e := range ident.Enrollment(len(c.standings)) {
 		if presence := c.presenceOf(e); presence != roster.Absent && c.kernel.Owner(e) == e {
 			if c.known = append(c.known, e); presence == roster.Reachable {
 				c.reachable = append(c.reachable, e)
+			} else if c.isSuspended(e) {
+				c.suspended = append(c.suspended, e)
 			}
 		}
 	}
 }
 
-// anyEnrollment reports whether one of those that make up an enrollment's owner passes a test. Barred ones do not count.
+// anyEnrollment reports whether one of those that make up an enrollment's owner passes a test. Revoked ones do not count.
 func (c *census) anyEnrollment(e ident.Enrollment, test func(ident.Enrollment) bool) bool {
 	all := []ident.Enrollment{e}
 	if c.kernel.Merged(e) && c.merged[c.kernel.Owner(e)] != nil {
 		all = c.merged[c.kernel.Owner(e)]
 	}
 	for _, e := range all {
-		if int(e) < len(c.presence) && !c.kernel.Barred(e) && test(e) {
+		if int(e) < len(c.standings) && (!c.standings[e].Barred || c.standings[e].Suspended) && test(e) {
 			return true
 		}
 	}
 	return false
 }
 
-// presenceOf an owner is that of its most present enrollment.
+// isBarred goes by the directory's word and the kernel's, of which each is first to change in its turn.
+func (c *census) isBarred(e ident.Enrollment) bool {
+	return c.standings[e].Barred || c.kernel.Barred(e)
+}
+
+// presenceOf an owner is that of its most present enrollment. A suspension is for a time, so it counts as being away.
 func (c *census) presenceOf(owner ident.Enrollment) roster.Presence {
 	most := roster.Absent
 	c.anyEnrollment(owner, func(e ident.Enrollment) bool {
-		most = max(most, c.presence[e])
+		presence := c.standings[e].Presence
+		if c.isBarred(e) {
+			presence = min(presence, roster.Seen)
+		}
+		most = max(most, presence)
 		return most == roster.Reachable
 	})
 	return most
 }
 
 func (c *census) isThere(owner ident.Enrollment) bool { return c.presenceOf(owner) == roster.Reachable }
+
+func (c *census) isSuspended(owner ident.Enrollment) bool { return c.anyEnrollment(owner, c.isBarred) }
+
+// hasOutage reports whether most of the fleet is unreachable.
+func (c *census) hasOutage() bool { return 2*len(c.reachable) < len(c.known) }

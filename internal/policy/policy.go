@@ -27,8 +27,7 @@ const directorySilence = 10 * time.Second
 // A Policy is one leader's, for one tenure.
 type Policy struct {
 	kernel kernel.View
-	// commands go into the next entry, and given went into the last.
-	commands, given kernel.Commands
+	outbox
 
 	fleet  fleet
 	board  switchboard
@@ -50,7 +49,7 @@ type Policy struct {
 
 // New returns the policy of a new leader, whose kernel has applied every earlier entry.
 func New(k kernel.View, random *rand.Rand) *Policy {
-	p := &Policy{kernel: k, numbered: map[uint32]*run{}}
+	p := &Policy{kernel: k, outbox: outbox{commands: new(kernel.Commands)}, numbered: map[uint32]*run{}}
 	p.fleet = fleet{census: census{kernel: k}, random: random}
 	p.board, p.market, p.watch = switchboard{fleet: &p.fleet}, market{fleet: &p.fleet}, watch{fleet: &p.fleet, board: &p.board}
 	p.followJobs()
@@ -77,7 +76,7 @@ func (p *Policy) followJobs() {
 		p.version = p.kernel.Version()
 		for _, j := range p.kernel.Jobs() {
 			if p.numbered[j.Number()] == nil && (!j.Ended() || job.ReadNote(j.Note()).EndedMs == 0) {
-				r := newRun(newLiveJob(j, &p.commands), &p.fleet, &p.board)
+				r := newRun(newLiveJob(j, &p.outbox), &p.fleet, &p.board)
 				r.pass = p.market.served
 				p.runs, p.numbered[j.Number()], p.surveyAt = append(p.runs, r), r, p.fleet.now
 			}
@@ -105,6 +104,15 @@ func (p *Policy) runOf(id ident.Job) *run {
 func (p *Policy) Admit(id ident.Job) {
 	if r := p.runOf(id); r != nil && !r.admitted {
 		r.admitted, p.surveyAt = true, p.fleet.now
+	}
+}
+
+// NoteRecords tells the usual size of a job's groups as they are stored, or zero if that is not known.
+func (p *Policy) NoteRecords(id ident.Job, bytes uint64) {
+	if r := p.runOf(id); r != nil && bytes > 0 && r.note.RecordBytes == 0 {
+		r.note.RecordBytes, p.fleet.stale = bytes, true
+		r.reckonMemory()
+		r.saveNote()
 	}
 }
 
@@ -147,6 +155,9 @@ func (p *Policy) Offer() (offer wire.Offer) {
 	if p.mayDeal() {
 		offer = p.market.advertise(p.runs)
 		offer.Called = p.board.listCalled()
+		for _, r := range p.runs {
+			offer.Called = append(offer.Called, r.canvass.called[:min(len(r.canvass.called), wire.MaxCalled-len(offer.Called))]...)
+		}
 	}
 	offer.Epoch, offer.Needs = p.market.epoch, needsOf(p.runs)
 	return offer
@@ -155,12 +166,12 @@ func (p *Policy) Offer() (offer wire.Offer) {
 // Busy reports whether time should pass in small steps, because a job has work or a command is waiting.
 func (p *Policy) Busy() bool {
 	return p.Pressing() || slices.ContainsFunc(p.runs, func(r *run) bool {
-		return r.Dealing() && (!r.budget.hopeless || p.fleet.isStale())
+		return r.Dealing() && (!r.budget.hopeless || p.fleet.isStale() || r.budget.weighedIn != p.fleet.counts)
 	})
 }
 
 // Pressing reports whether commands wait for the next entry.
-func (p *Policy) Pressing() bool { return !p.commands.Empty() }
+func (p *Policy) Pressing() bool { return !p.commands.Empty() || len(p.full) > 0 }
 
 // Turnaround is how long a task of the quickest job is out. A delay that is a small part of that holds up no job.
 func (p *Policy) Turnaround() (quickest time.Duration) {
@@ -175,7 +186,10 @@ func (p *Policy) Turnaround() (quickest time.Duration) {
 // tick does whatever the passing of time calls for.
 func (p *Policy) tick() {
 	p.followJobs()
-	p.watch.lookAround(p.numbered)
+	// What becomes of a lost attempt depends on who its owner is, and who else is there.
+	if p.fleet.recount(); p.Informed() {
+		p.watch.lookAround(p.numbered)
+	}
 	if now := p.fleet.now; now >= p.surveyAt {
 		p.surveyAt = now + surveyEvery
 		p.fleet.sample()
@@ -192,6 +206,7 @@ func (p *Policy) tick() {
 			r.scan()
 		}
 		r.formCombines()
+		r.recordHold()
 	}
 }
 
@@ -202,7 +217,7 @@ func (p *Policy) survey(r *run) {
 	}
 	// A result's size follows from its group's stamp, so only a customer's own header can make this true.
 	if r.terms.Function.Format != 0 && r.LeastResultBytes() > r.terms.Reservation() {
-		p.commands = p.commands.Cancel(r.order.ID, job.UnderstatedDocuments)
+		*p.commands = p.commands.Cancel(r.order.ID, job.UnderstatedDocuments)
 	}
 	r.freshFor = p.market.lastsFor(r)
 	if r.surveyed = p.Informed(); !r.surveyed || !r.Inherited() {

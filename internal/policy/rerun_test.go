@@ -1,7 +1,10 @@
 package policy_test
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,4 +89,25 @@ func TestOneGroupIsRunAgainOnTheLeastFleetThatHasRoomForIt(t *testing.T) {
 		f.finish(first, time.Minute)
 		f.finish(f.rerun(first, func(group uint32) bool { return group != 3 }), time.Minute)
 	}
+}
+
+func TestARerunOfManyFailedGroupsFinishesOnTheFleetThatItsPlanAsksFor(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(10*time.Millisecond, 20*time.Millisecond)
+	asked := terms(16_000, 800)
+	asked.Combine = false
+	f.enroll(42, 1)
+	first := f.submit(asked)
+	f.finish(first, time.Minute)
+	f.enroll(asked.PlanRerun(2400, 42, slices.Collect(first.Exposures())).OwnersMissing, 1)
+	second := f.rerun(first, func(group uint32) bool { return group%20 >= 3 })
+	f.runUntil(time.Minute, func() bool { return second.Counts().Accepted > 500 })
+
+	var snapshot bytes.Buffer
+	loaded := new(kernel.Kernel)
+	if err := errors.Join(f.k.Snapshot()(&snapshot), loaded.Restore(&snapshot)); err != nil || loaded.Job(second.Order().ID).FreshLeft() != second.FreshLeft() {
+		t.Errorf("a snapshot changed the count of fresh cards, or failed: %v", err)
+	}
+	f.finish(second, time.Minute)
 }

@@ -7,6 +7,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -40,10 +41,10 @@ type retries struct {
 func (r *retries) sound() int { return int(r.job.Counts().Accepted - r.job.Counts().Faulty) }
 
 // failing reports whether most of the tasks that have come to an end have failed. The last readers of those were drawn by lot,
-// so this is the fleet's word on the function, and not that of the machines that ask most.
+// so this is the fleet's word on the function, and not that of the machines that ask most. Once it is on record only the customer ends it.
 func (r *retries) failing() bool {
-	failed := len(r.parked) + int(r.job.Counts().Faulty)
-	return (failed >= leastFailed && failed > r.sound() || r.job.note.Failing != "") && !r.job.note.Tolerated
+	failed, note := len(r.parked)+int(r.job.Counts().Faulty), &r.job.note
+	return (failed >= leastFailed && failed > r.sound() || note.Hold == job.HoldFailing || note.Failing != "") && !note.Tolerated
 }
 
 func (r *retries) mostTries() int { return extraTries * int(1+r.job.note.Retries) }
@@ -61,18 +62,30 @@ func (r *retries) noteFailure(id ident.Task, e ident.Enrollment) {
 
 func (r *retries) recall(id ident.Task, e ident.Enrollment) {
 	r.tasks.state(id).tracked = true
+	r.budget.recalled += int64(r.job.FanIn(id))
 	r.recalls[id] = append(r.recalls[id], r.board.place(&call{job: r.job, task: id, owner: e, deck: kernel.Again, until: r.fleet.now + slack}))
+}
+
+// keepRecalls drops those of a task that have ended, or are of no more use.
+func (r *retries) keepRecalls(id ident.Task) {
+	before := len(r.recalls[id])
+	if before == 0 {
+		return
+	}
+	calls := r.board.keep(r.recalls[id], func(c *call) bool { return r.job.Awaits(c.owner, id) })
+	r.budget.recalled -= int64((before - len(calls)) * r.job.FanIn(id))
+	if r.recalls[id] = calls; len(calls) == 0 {
+		delete(r.recalls, id)
+	}
 }
 
 // review sees to it that as many owners work on a task, or are asked to, as it lacks votes. Every change to a task ends here.
 func (r *retries) review(id ident.Task) {
 	j, s, state := r.job, r.job.Standing(id), r.tasks.state(id)
+	j.spill()
 	r.lots.follow(id, s.Extra)
-	if calls := r.board.keep(r.recalls[id], func(c *call) bool { return j.Awaits(c.owner, id) }); len(calls) > 0 {
-		r.recalls[id] = calls
-	} else {
-		delete(r.recalls, id)
-	}
+	r.keepRecalls(id)
+	r.noteWanted(id, 0)
 	if !s.Verdict.NeedsWork() {
 		r.settle(id, s.Verdict)
 		return
@@ -80,10 +93,12 @@ func (r *retries) review(id ident.Task) {
 	cards := max(0, r.unmanned(id, &s))
 	if cards > 0 {
 		cards -= r.recallNeeded(id, &s, cards)
+		cards -= r.recallExpected(id, &s, cards)
 	}
 	if delete(r.parked, id); cards == 0 && s.Extra == 0 {
 		return
 	}
+	r.noteWanted(id, max(0, cards-s.Extra))
 	// A further card waits for the fresh ones, which would otherwise wait for its place in the line.
 	if state.tracked = true; cards > 0 && s.Fresh > 0 {
 		return
@@ -100,6 +115,12 @@ func (r *retries) review(id ident.Task) {
 	if cards != s.Extra {
 		*j.commands = j.commands.SetReaders(j.order.ID, id, uint8(s.Readers+s.Fresh+cards))
 	}
+}
+
+func (r *retries) noteWanted(id ident.Task, cards int) {
+	s := r.tasks.state(id)
+	r.budget.wanted += int64((cards - int(s.wanted)) * r.job.FanIn(id))
+	s.wanted = uint8(cards)
 }
 
 // unmanned is how many of the votes that a task lacks nobody is working on, or will be by a fresh card or a recall.
@@ -140,7 +161,24 @@ func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) i
 	if s.Readers == 0 || int(r.tasks.state(id).failures) > r.mostTries() {
 		return 0
 	}
-	needed, f := lacking-r.newReaders(id, s, lacking), r.fleet
+	return r.recallSome(id, lacking-r.newReaders(id, s, lacking), func(ident.Enrollment) bool { return true })
+}
+
+// recallExpected waits for owners whom an outage or a suspension has kept from a task, if the job is short of reads.
+// New readers would spend those for good, and the limit would then have to rise. It returns how many it has called.
+func (r *retries) recallExpected(id ident.Task, s *kernel.Standing, lacking int) int {
+	// A task's own cards are among the job's needs already.
+	if s.Readers == 0 || r.job.note.Impatient || !r.budget.isShort(max(0, lacking-s.Extra)*r.job.FanIn(id)) {
+		return 0
+	}
+	return r.recallSome(id, lacking, func(e ident.Enrollment) bool {
+		return r.fleet.anyMachine(e, func(m *machine) bool { return r.fleet.now < m.expectedUntil && m.find(r.job, id) != nil })
+	})
+}
+
+// recallSome calls up to so many of the known owners who have left a task undone and pass a test, and returns how many.
+func (r *retries) recallSome(id ident.Task, needed int, test func(ident.Enrollment) bool) int {
+	f := r.fleet
 	if needed == 0 {
 		return 0
 	}
@@ -149,7 +187,7 @@ func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) i
 		return h != nil && h.stage != writtenOff
 	}
 	left := slices.DeleteFunc(slices.Collect(r.job.Pending(id)), func(e ident.Enrollment) bool {
-		return f.presenceOf(e) == roster.Absent || !r.job.Awaits(e, id) || f.anyMachine(e, atWork) ||
+		return f.presenceOf(e) == roster.Absent || !r.job.Awaits(e, id) || f.anyMachine(e, atWork) || !test(e) ||
 			slices.ContainsFunc(r.recalls[id], func(c *call) bool { return f.kernel.Owner(c.owner) == f.kernel.Owner(e) })
 	})
 	// If it can do without some of them, it is those who are away.
@@ -195,10 +233,10 @@ func (r *retries) reviewWaiting() {
 	}
 }
 
-// mayBeAnswered reports whether any owner that is asked to try again is there.
-func (r *retries) mayBeAnswered() bool {
+// recallsAny reports whether any owner that is asked to try again passes a test.
+func (r *retries) recallsAny(test func(ident.Enrollment) bool) bool {
 	for _, calls := range r.recalls {
-		if slices.ContainsFunc(calls, func(c *call) bool { return r.fleet.isThere(c.owner) }) {
+		if slices.ContainsFunc(calls, func(c *call) bool { return test(c.owner) }) {
 			return true
 		}
 	}
@@ -206,6 +244,7 @@ func (r *retries) mayBeAnswered() bool {
 }
 
 func (r *retries) park(id ident.Task) {
+	r.noteWanted(id, 0)
 	delete(r.retrying, id)
 	r.parked[id] = true
 }

@@ -17,6 +17,8 @@ type run struct {
 	retries  retries
 	stall    stall
 	dataWait dataWait
+	canvass  canvass
+	holds    holds
 
 	// admitted is set once the ledger can make the job's keys, and surveyed once this leader has held it against the whole fleet.
 	admitted, surveyed bool
@@ -44,7 +46,9 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 		setting: s, tasks: &r.tasks, budget: &r.budget, combiner: &r.combiner, lots: &r.lots,
 		retrying: map[ident.Task]bool{}, parked: map[ident.Task]bool{}, recalls: map[ident.Task][]*call{},
 	}
-	r.stall = stall{setting: s, checkedAt: f.now, window: &r.window, budget: &r.budget, lots: &r.lots, retries: &r.retries}
+	r.stall = stall{setting: s, checkedAt: f.now, reads: j.Counts().Reads, window: &r.window, budget: &r.budget, lots: &r.lots, retries: &r.retries}
+	r.canvass.setting = s
+	r.inheritHold()
 	_, frontier := j.Window()
 	r.scanEnd = ident.GroupTask(max(frontier, j.Counts().Combines))
 	if _, most := j.Tickets(); most != tickets {
@@ -72,12 +76,13 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	dealing = dealing && r.isWilling()
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts)
 	r.budget.weigh(r.stall.stands)
+	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.lots.inStage[untakeable] > 0))
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
 	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
 	switch {
 	case !dealing:
 		effort = 0
-	case r.stall.stands:
+	case r.stall.stands && r.holds.inherited == "": // A new leader has yet to go through the lots.
 		effort = ownersPerSurvey
 	}
 	for _, task := range r.lots.tend(effort, r.ending() || len(r.retries.waiting) > 0) {
@@ -98,6 +103,7 @@ func (r *run) scan() {
 			continue
 		}
 		if r.Verdict(id).NeedsWork() {
+			r.inheritTries(id)
 			r.retries.review(id)
 		}
 		if !id.IsCombine() {

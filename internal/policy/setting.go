@@ -13,13 +13,31 @@ type setting struct {
 	board *switchboard
 }
 
-// isUseful reports whether an owner has a machine that can run the job's tasks, and whose score is not far from good standing.
+// mayBeLargeEnough reports whether an owner has a machine with the memory for the job, for all that the shard knows.
+func (s setting) mayBeLargeEnough(owner ident.Enrollment) bool {
+	return s.job.fitsAny() || s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) })
+}
+
+// isLargeEnough reports whether it has shown one, to this leader or by drawing a card.
+func (s setting) isLargeEnough(owner ident.Enrollment) bool {
+	j := s.job
+	return s.fleet.anyMachine(owner, func(m *machine) bool {
+		return m.hasMemoryFor(j) && (m.memoryMiB > 0 || j.HasTicket(owner) || j.order.Rerun == nil && j.Exposure(owner) > 0)
+	})
+}
+
+// willFit reports whether an owner has a machine that can run the job's tasks now, or once it has fetched their data.
+func (s setting) willFit(owner ident.Enrollment) bool {
+	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) })
+}
+
+// isUseful asks also that its score is not far from good standing. That may save a job time and reads, and never raises its limit.
 func (s setting) isUseful(owner ident.Enrollment) bool {
 	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) && s.fleet.excess(m) < 2*tolerance })
 }
 
 func (s setting) couldTake(owner ident.Enrollment, task ident.Task) bool {
-	return s.job.MayDraw(owner, task) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) })
+	return s.job.MayDraw(owner, task) && s.willFit(owner)
 }
 
 func (s setting) anyCouldTake(among []ident.Enrollment, task ident.Task) bool {

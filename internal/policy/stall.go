@@ -33,6 +33,7 @@ func (s *stall) check(quiet bool) {
 	j, f, elapsed := s.job, s.fleet, s.fleet.now-s.checkedAt
 	if s.checkedAt = f.now; s.reads != j.Counts().Reads {
 		s.reads, s.idleFor = j.Counts().Reads, 0
+		s.countMinute(false)
 	}
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
@@ -45,26 +46,48 @@ func (s *stall) check(quiet bool) {
 		s.idleFor = 0
 	}
 	s.stands = nobodyMay || s.idleFor > LostAfter
-	// Time in which most of the fleet is unreachable is an outage, and does not count.
-	if nobodyMay && s.idleFor%time.Minute < elapsed && 2*len(f.reachable) >= len(f.known) {
-		if j.note.ShortMinutes++; j.note.ShortMinutes >= patienceMinutes && s.restCouldFinish() {
+	if f.hasOutage() || nobodyMay && s.idleFor%time.Minute < elapsed {
+		s.countMinute(!f.hasOutage() && !s.isPassing())
+	}
+}
+
+// countMinute adds one to the hour after which the limit rises by itself, or starts that afresh.
+func (s *stall) countMinute(counts bool) {
+	note := &s.job.note
+	switch {
+	case counts:
+		if note.ShortMinutes++; note.ShortMinutes >= patienceMinutes && s.restCouldFinish() {
 			s.raiseLimit()
 		}
-		j.saveNote()
+	case note.ShortMinutes == 0:
+		return
+	default:
+		note.ShortMinutes = 0
 	}
+	s.job.saveNote()
+}
+
+// isPassing reports whether the job would have the room that it needs, but for suspensions and for disks that hold other jobs' data.
+func (s *stall) isPassing() bool {
+	j, f := s.job, s.fleet
+	hindered := func(e ident.Enrollment) bool {
+		return !s.willFit(e) && f.anyMachine(e, func(m *machine) bool { return m.hasMemoryFor(j) && !m.noModules && len(m.data) > 0 })
+	}
+	room := s.budget.headroomOf(f.suspended, s.mayBeLargeEnough).Under(j.Limit()) + s.budget.headroomOf(f.reachable, hindered).Under(j.Limit())
+	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(f.isSuspended)
 }
 
 func (s *stall) hasFreshToGive() bool { return s.job.Cards() > 0 && len(s.retries.waiting) == 0 }
 
 // lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like it.
 func (s *stall) lacksTakers() bool {
-	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.mayBeAnswered() &&
+	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.recallsAny(s.fleet.isThere) &&
 		(!s.hasFreshToGive() || !slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
 }
 
 // couldHelp reports whether an owner could take some of the job's work now.
 func (s *stall) couldHelp(e ident.Enrollment) bool {
-	mayWin := func(l *lot) bool { return l.stage == calling && s.couldTake(e, l.task) }
+	mayWin := func(l *lot) bool { return l.stage != done && l.stage != untakeable && s.couldTake(e, l.task) }
 	return s.window.allowance(e) > 0 && s.window.hasCardFor(e) || s.hasRoom(e) && slices.ContainsFunc(s.lots.all, mayWin)
 }
 
@@ -73,22 +96,23 @@ func (s *stall) isOnlyBusy(e ident.Enrollment) bool {
 	return s.fleet.anyMachine(e, func(m *machine) bool { return slices.ContainsFunc(m.held, awaited) }) && s.couldHelp(e)
 }
 
-// headroom is that of the owners whom a stalled job can count on, which leaves out any who could help and do not.
-func (s *stall) headroom() headroom {
-	return s.budget.headroomOf(s.fleet.reachable, func(e ident.Enrollment) bool { return s.isUseful(e) && !s.couldHelp(e) })
-}
+// isCountedOn reports whether a stalled job can count on a reachable owner, which it cannot on one who could help and does not.
+func (s *stall) isCountedOn(e ident.Enrollment) bool { return s.willFit(e) && !s.couldHelp(e) }
+
+func (s *stall) headroom() job.Headroom { return s.budget.headroomOf(s.fleet.reachable, s.isCountedOn) }
 
 // isLeft reports whether an owner who could help does not.
 func (s *stall) isLeft() bool { return slices.ContainsFunc(s.fleet.reachable, s.couldHelp) }
 
 // restCouldFinish reports whether the owners whom the job can count on are enough under its highest limit.
 func (s *stall) restCouldFinish() bool {
-	room, _ := s.headroom().under(s.job.terms.HighestLimit())
-	return room >= s.budget.needs()
+	j, rest := s.job, s.headroom()
+	highest := j.terms.HighestLimit()
+	return rest.Owners() >= j.leastReaders() && (highest >= j.terms.Groups || rest.Under(highest) >= s.budget.mostNeeds())
 }
 
-// isPastHelp reports whether a higher limit would be exposure for nothing, and would not come down again.
-func (s *stall) isPastHelp() bool { return s.budget.hopeless || !s.restCouldFinish() && s.isLeft() }
+// isPastHelp reports whether a higher limit would be exposure for nothing.
+func (s *stall) isPastHelp() bool { return s.budget.hopeless || !s.restCouldFinish() }
 
 // raiseLimit goes at least so far that any owner can afford any task that waits. It starts the allowances afresh, since only a draw earns more.
 func (s *stall) raiseLimit() {
@@ -96,7 +120,7 @@ func (s *stall) raiseLimit() {
 		return
 	}
 	j := s.job
-	limit := max(j.Limit(), s.budget.limitFor(s.headroom(), s.budget.needs()))
+	limit := max(j.Limit(), j.terms.LimitFor(s.headroom(), s.budget.mostNeeds()))
 	for task := range s.lots.byTask {
 		limit = max(limit, j.Limit()+uint32(j.FanIn(task)))
 	}
@@ -105,19 +129,4 @@ func (s *stall) raiseLimit() {
 	}
 	s.budget.setLimit(limit)
 	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
-}
-
-func (s *stall) describe() job.Shortage {
-	b := s.budget
-	short := job.Shortage{Hopeless: b.hopeless, Known: len(s.fleet.known), Limit: s.job.Limit(), Reads: b.needs()}
-	owners := s.headroom()
-	if short.Unfit = len(s.fleet.reachable) - len(owners); b.hopeless {
-		short.Unfit, owners = 0, b.headroomOf(s.fleet.known, anyone)
-	}
-	if s.isPastHelp() {
-		short.Limit = s.job.terms.HighestLimit()
-	}
-	short.Room, _ = owners.under(short.Limit)
-	short.KeptBack = b.keptBack(short.Limit)
-	return short
 }

@@ -24,8 +24,10 @@ type taskState struct {
 	// awaited counts the attempts that are waited for, failures those that failed, and copies those that were dealt again for being slow.
 	// Of all its copies, farCopies were charged to that budget.
 	awaited, failures, copies, farCopies uint8
-	// pooled groups have been put with others for a combine, and pooled combines have had their groups put back.
-	pooled bool
+	// wanted counts the further cards that it waits for, in line or in a command on its way.
+	wanted uint8
+	// pooled groups have been put with others for a combine. splitting combines wait for this leader's command to cut them up.
+	pooled, splitting bool
 	// troubled is set once an attempt has failed, or two have disagreed, and queued while it waits to be retried.
 	troubled, queued bool
 	// tracked is set once a rule has the task on record, and so must hear of its every change.

@@ -27,7 +27,7 @@ func (p *Policy) Plan(c Conditions, asks []*Ask) kernel.Commands {
 	p.fleet.now, p.wallMs, p.serving = p.fleet.now+c.Elapsed, c.Wall.UnixMilli(), c.Serving
 	p.market.placers = max(1, c.Placers)
 	p.tick()
-	p.given, p.commands = p.commands, p.given.Reset()
+	commands := p.take()
 	if p.mayDeal() {
 		p.market.reopen(p.runs)
 	} else {
@@ -40,7 +40,7 @@ func (p *Policy) Plan(c Conditions, asks []*Ask) kernel.Commands {
 			m.inFlight, a.Planned = !a.HandedBack, !a.HandedBack
 		}
 	}
-	return p.given
+	return commands
 }
 
 func (p *Policy) planTurn(a *Ask, m *machine) {
@@ -48,7 +48,11 @@ func (p *Policy) planTurn(a *Ask, m *machine) {
 	spent, barred := p.kernel.Seq(a.Machine)
 	// Anyone can replay an old number, and a bid may have stood for long.
 	if q.Seq > spent || q.Seq == 0 {
-		if m.declare(q); !a.OnlyBid || len(m.held) == 0 {
+		if q.MemoryMiB != m.memoryMiB {
+			p.fleet.counts++
+		}
+		// What a barred machine says of its tasks is not heard.
+		if m.declare(q); !barred && (!a.OnlyBid || len(m.held) == 0) {
 			m.heardAt, m.gone = p.fleet.now, false
 		}
 	}
@@ -108,7 +112,11 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 	room := min(int(a.Request.Want)+a.Urgent, exchange.MaxGrants, m.mostHeld()-d.tasks)
 	p.board.pickUp(a.Enrollment, func(c *call) bool {
 		r, h := p.numbered[c.job.Number()], m.find(c.job, c.task)
-		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) || h != nil && !h.reported {
+		if h != nil && !h.reported {
+			p.remind(a, h)
+			return false
+		}
+		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) {
 			return false
 		}
 		if c.deck == kernel.Won && (a.Request.Idle == 0 && p.fleet.isStuck(m) || p.board.hopesForBetter(c, m)) {
@@ -124,5 +132,14 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 	})
 	if d.want = min(int(a.Request.Want), room) - int(a.Offered); !a.NoFresh {
 		p.market.fill(a, m, d, p.runs)
+	}
+}
+
+// remind offers a machine a task that it holds, is recalled for, and says that it has not got, as after a suspension.
+// That deals nothing, but the reply's count of what it holds has it ask for the list.
+func (p *Policy) remind(a *Ask, h *holding) {
+	if a.Offered == 0 && h.neglected && h.stage == writtenOff && p.fleet.now >= h.remindAt {
+		h.remindAt = p.fleet.now + exchange.StillEvery
+		a.offer(kernel.Offer{Job: h.job.Number(), Deck: kernel.Again, N: 1, Task: h.task})
 	}
 }

@@ -33,6 +33,13 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	f := w.fleet
 	_, barred := f.kernel.Seq(id)
 	dead := barred || f.kernel.Barred(m.enrollment) || f.now-m.heardAt > LostAfter
+	switch {
+	case !dead:
+	case f.hasOutage() || f.isSuspended(m.enrollment):
+		m.expectedUntil = f.now + LostAfter // It takes that long to hear that this is over.
+	default:
+		m.expectedUntil = max(m.expectedUntil, m.heardAt+LostAfter+silentAfter) // The directory may yet tell of an outage.
+	}
 	for i := range m.held {
 		switch h := &m.held[i]; {
 		case h.job.over || h.stage == writtenOff || h.reported:

@@ -142,7 +142,7 @@ func (w *window) promise(owner ident.Enrollment, cards int) {
 
 // hasCardFor reports whether an owner could take a fresh card, if it had the allowance.
 func (w *window) hasCardFor(owner ident.Enrollment) bool {
-	return w.job.Room(owner) > 0 && w.isUseful(owner) && w.mayDrawAny(owner)
+	return w.job.Room(owner) > 0 && w.willFit(owner) && w.mayDrawAny(owner)
 }
 
 func (w *window) mayDrawAny(owner ident.Enrollment) bool {

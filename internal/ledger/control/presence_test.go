@@ -93,6 +93,26 @@ func TestAnOutageOfTheWholeFleetCountsTowardNobodysDay(t *testing.T) {
 	}
 }
 
+func TestAnOutageEndsAfterAWeek(t *testing.T) {
+	w := newWatch()
+	w.pass(time.Hour)
+	if before, after := w.pass(6*24*time.Hour), w.pass(25*time.Hour); before != roster.Seen || after != roster.Absent {
+		t.Errorf("after six days the owner is %v, and after seven it is %v", before, after)
+	}
+}
+
+func TestRevokedOwnersMakeNoOutage(t *testing.T) {
+	w := newWatch()
+	w.state.Do(directory.Command{Invite: &directory.Invite{Invitees: []directory.Invitee{{Name: "c", Hash: ident.Hash{3}}}}})
+	w.state.Do(directory.Command{Enroll: &directory.Enroll{Enrollment: 3, Key: ident.Hash{3}}})
+	w.state.Do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: w.state.Version(), Standing: directory.Revoked, Names: []string{"c"}}})
+	w.others = true
+	w.pass(time.Hour)
+	if got := w.pass(25 * time.Hour); got != roster.Absent {
+		t.Errorf("after a day the owner is %v", got)
+	}
+}
+
 func TestANewLeaderBlamesNobodyForSilenceAtFirst(t *testing.T) {
 	w := newWatch()
 	if w.pass(policy.LostAfter) != roster.Reachable || w.pass(time.Second) != roster.Seen {

@@ -25,6 +25,8 @@ type query struct {
 	// Steps are committed first, and so is what Resume calls for, if the job is live.
 	Steps  []byte
 	Resume *api.ResumeRequest
+	// RecordBytes, if set, is the usual size of the groups that Steps store.
+	RecordBytes uint64
 	// Checked is a version at which the caller's token worked. The cluster's own steps need none.
 	Checked uint64
 
@@ -164,6 +166,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 func (q *query) readLive(ctx context.Context, sh Shard) (found finding, transcript [][]byte, err error) {
 	for steps, known := q.Steps, false; !known && err == nil; steps = nil {
 		err = sh.Do(ctx, steps, func(k *kernel.Kernel, p *policy.Policy) {
+			p.NoteRecords(q.Job, q.RecordBytes)
 			j := k.Job(q.Job)
 			if found.Missing, known = j == nil, j == nil || p.Knows(j.View()); known && j != nil {
 				found, transcript = q.read(j, func(j *kernel.Job) job.Status { return jobstatus.Live(p, j) })
@@ -173,18 +176,18 @@ func (q *query) readLive(ctx context.Context, sh Shard) (found finding, transcri
 	return found, transcript, err
 }
 
-func resume(ctx context.Context, sh Shard, r *api.ResumeRequest) error {
-	if r == nil {
-		return nil
+// resume returns once the answer is in the log, under whichever policy it came to.
+func resume(ctx context.Context, sh Shard, r *api.ResumeRequest) (err error) {
+	var steps kernel.Entry
+	for answer := policy.Repeat; r != nil && answer == policy.Repeat && err == nil; {
+		err = sh.Do(ctx, nil, func(k *kernel.Kernel, p *policy.Policy) {
+			if answer = p.Resume(r.Job, r.Notice, r.GiveUp); answer == policy.ForKernel {
+				steps = steps.Resume(r.Job, k.Job(r.Job).Findings())
+			}
+		})
 	}
-	var answer kernel.Entry
-	err := sh.Do(ctx, nil, func(k *kernel.Kernel, p *policy.Policy) {
-		if p.Resume(r.Job, r.Notice, r.GiveUp) {
-			answer = answer.Resume(r.Job, k.Job(r.Job).Findings())
-		}
-	})
-	if err == nil && answer != nil {
-		err = sh.Do(ctx, answer, nil)
+	if err == nil && steps != nil {
+		err = sh.Do(ctx, steps, nil)
 	}
 	return err
 }

@@ -51,7 +51,7 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 
 func (s *State) standingAt(i int) feed.Enrollment {
 	a := &s.accounts[Owner][i]
-	return feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active}
+	return feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active, Suspended: a.Standing == Suspended}
 }
 
 // Standings returns every enrollment's.

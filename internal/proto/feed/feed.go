@@ -50,8 +50,9 @@ type Backlog struct {
 type Enrollment struct {
 	ID       ident.Enrollment `json:"id"`
 	Presence roster.Presence  `json:"presence,omitempty"`
-	// Barred is true while it is suspended or revoked.
-	Barred bool `json:"barred,omitempty"`
+	// Barred is true while it is suspended or revoked, and Suspended tells which.
+	Barred    bool `json:"barred,omitempty"`
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // A Machine is the standing of a machine that has been suspended or revoked at some time.

@@ -4,16 +4,19 @@ import (
 	"encoding/json"
 
 	"capline/internal/base/must"
+	"capline/internal/proto/exchange"
 )
 
-// A Note is what a shard's policy leaves with a job for the next leader. It is advice: no promise rests on it.
+// A Note is what a shard's policy leaves with a job for the next leader. The kernel's promises do not rest on it.
 type Note struct {
 	// OpenedMs and EndedMs are Unix milliseconds.
 	OpenedMs int64 `json:"opened_ms,omitempty"`
 	EndedMs  int64 `json:"ended_ms,omitempty"`
-	// Answers counts the policy's holds that the customer has answered, and Retries those that gave parked tasks more readers.
-	Answers uint32 `json:"answers,omitempty"`
+	HoldRecord
+	// Retries counts the answers that gave parked tasks more readers.
 	Retries uint32 `json:"retries,omitempty"`
+	// RecordBytes is the usual size of a group as it is stored, if the ledger has seen that.
+	RecordBytes uint64 `json:"record_bytes,omitempty"`
 	// Failing is why the job was held for its function before an upgrade.
 	Failing string `json:"failing,omitempty"`
 	// Tolerated is set once the customer has chosen to go on with a function that mostly fails.
@@ -22,11 +25,34 @@ type Note struct {
 	Impatient bool `json:"impatient,omitempty"`
 	// LeastLimit is what the limit was raised to because reachable owners took no work. Their room must not bring it down again.
 	LeastLimit uint32 `json:"least_limit,omitempty"`
-	// ShortMinutes is how long the job has been held for owners.
+	// ShortMinutes is how long the job has been held for owners without a break.
 	ShortMinutes uint32 `json:"short_minutes,omitempty"`
 	// LongTaskMs is about how long a long task takes, for a leader who comes too late to time any.
 	LongTaskMs int64 `json:"long_task_ms,omitempty"`
 }
+
+// A HoldRecord is the policy's last word on whether it holds a job.
+type HoldRecord struct {
+	// Holds counts the policy's holds so far. Earlier releases counted one only when it was answered, whence its stored name.
+	Holds uint32 `json:"answers,omitempty"`
+	// Hold is the last of them, while that stands. It began after so many of the kernel's Findings, and a later one ends it.
+	Hold     Hold   `json:"hold,omitempty"`
+	Findings uint32 `json:"findings,omitempty"`
+	// Parked and Cause are as they were when it began, since a new leader cannot tell which attempts failed.
+	Parked int              `json:"parked,omitempty"`
+	Cause  exchange.Failure `json:"cause,omitempty"`
+}
+
+// Standing returns the hold of a job that has so many findings, if it has one.
+func (h HoldRecord) Standing(findings uint32) Hold {
+	if findings != h.Findings {
+		return ""
+	}
+	return h.Hold
+}
+
+// Notice is Status.Notice for a job with so many findings. Every finding and every hold raises it, so no number names two.
+func (h HoldRecord) Notice(findings uint32) uint32 { return findings + h.Holds }
 
 // Encode returns the note as the kernel keeps it.
 func (n Note) Encode() []byte { return must.Get(json.Marshal(n)) }
@@ -35,14 +61,6 @@ func (n Note) Encode() []byte { return must.Get(json.Marshal(n)) }
 func ReadNote(encoded []byte) (n Note) {
 	_ = json.Unmarshal(encoded, &n)
 	return n
-}
-
-// Notice is Status.Notice for a job with so many findings, and the policy's hold if it has one, which is answered by counting it.
-func (n Note) Notice(findings uint32, hold Hold) uint32 {
-	if hold != "" {
-		findings++
-	}
-	return findings + n.Answers
 }
 
 // UnderstatedDocuments is the reason of a job that was cancelled for outgrowing the memory that its terms reserve.

@@ -8,6 +8,7 @@ import (
 
 // Progress is what a shard's policy knows of a job that has not ended, beyond the kernel's record. Package jobstatus puts it into words.
 type Progress struct {
+	// Note has the record of holds as it is in the log.
 	Note Note
 	// Hold is the policy's own, if any. A job that the kernel has stopped has none.
 	Hold Hold
@@ -47,10 +48,13 @@ type Flow struct {
 // A Shortage is why a job lacks owners.
 type Shortage struct {
 	// Hopeless tells that even all the Known owners are too few. The figures are then theirs, at the highest limit.
-	// Otherwise they are the reachable owners', at the present one, less those who are Unfit.
-	Hopeless     bool
-	Known, Unfit int
-	Limit        uint32
+	// Otherwise they are the reachable owners', at the present one. Both leave out those who are Unfit, and the second those who are Fetching.
+	Hopeless               bool
+	Known, Unfit, Fetching int
+	Limit                  uint32
 	// The job needs Reads. The owners have Room, of which KeptBack is so that every group finds different readers.
 	Reads, Room, KeptBack int64
+	// Missing is how many more owners would be enough, and Liftable tells that a resume would raise the limit.
+	Missing  int
+	Liftable bool
 }

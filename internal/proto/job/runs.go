@@ -41,22 +41,22 @@ type RerunPlan struct {
 
 // PlanRerun weighs a run of some groups against so many owners, of which those in read have read before. See EnoughOwners.
 func (t Terms) PlanRerun(groups uint32, owners int, read []Exposure) RerunPlan {
-	limit := t.HighestLimit()
-	plan := RerunPlan{Groups: groups, Reads: t.readsOf(groups), Room: int64(owners) * int64(limit), Owners: owners}
-	for _, e := range read {
-		plan.Room -= int64(min(e.Groups, limit))
+	exposures := make([]uint32, len(read))
+	for i, e := range read {
+		exposures[i] = e.Groups
 	}
-	spare := plan.Room - plan.Reads - int64(t.ReadsPerGroup()-1)*int64(limit)
-	switch {
+	limit, reads, fleet := t.HighestLimit(), t.readsOf(groups), HeadroomOf(exposures).With(max(0, owners-len(read)))
+	plan := RerunPlan{Groups: groups, Reads: reads, Room: fleet.Under(limit), Owners: owners}
+	switch outlook := (Outlook{Terms: &t, Reads: reads, Certain: reads, Known: fleet, Proven: fleet}); {
 	case limit == 0 || groups == 0:
-	case limit >= t.Groups && owners >= t.ReadsPerGroup():
-		plan.RoomFor = Unlimited
-	case limit >= t.Groups:
+	case outlook.Hopeless() && limit >= t.Groups:
 		plan.OwnersMissing = t.ReadsPerGroup() - owners
-	case spare < 0:
-		plan.OwnersMissing = OwnersFor(-spare, limit)
+	case outlook.Hopeless():
+		plan.OwnersMissing = OwnersFor(reads-t.Assured(fleet, limit), limit)
+	case limit >= t.Groups:
+		plan.RoomFor = Unlimited
 	default:
-		plan.RoomFor = 1 + int(spare/(plan.Reads+plan.Reads/10))
+		plan.RoomFor = 1 + int((t.Assured(fleet, limit)-reads)/(reads+reads/10))
 	}
 	return plan
 }

@@ -48,7 +48,7 @@ type Status struct {
 	// Stalled tells that a running job is not moving.
 	Stalled       bool `json:"stalled,omitempty"`
 	OwnersMissing int  `json:"owners_missing,omitempty"`
-	// Notice counts the holds that have needed the customer. A resume quotes it, so it cannot answer a later one.
+	// Notice counts the job's holds so far. A resume quotes it, so it cannot answer a later one.
 	Notice uint32 `json:"notice,omitempty"`
 
 	Terms Terms `json:"terms"`

@@ -27,9 +27,11 @@ const (
 	DefaultCost      = 1
 	MaxCost          = 100_000
 	DefaultMemoryMiB = 256
-	MaxMemoryMiB     = 2048
-	DefaultSeconds   = 60
-	MaxSeconds       = 3600
+	// LeastMemory is the least that a worker lends. It fits the largest group beside a module at its default limit.
+	LeastMemory    = 2*MaxGroupBytes + DefaultMemoryMiB<<20
+	MaxMemoryMiB   = 2048
+	DefaultSeconds = 60
+	MaxSeconds     = 3600
 )
 
 // Spec says which function to run and under what limits. A zero setting means

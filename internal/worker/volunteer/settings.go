@@ -12,7 +12,7 @@ import (
 
 // LeastMemory fits the largest group beside a module at its default limit. A worker with less would be
 // charged for tasks that it must give back.
-const LeastMemory = 2*spec.MaxGroupBytes + spec.DefaultMemoryMiB<<20
+const LeastMemory = spec.LeastMemory
 
 // Settings are what the volunteer gives. They last from one start to the next.
 type Settings struct {

@@ -1,0 +1,193 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/policy"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/job"
+)
+
+// watchLimit fails the test if a job's limit ever passes a figure.
+func (f *fleet) watchLimit(j *kernel.Job, most uint32) {
+	f.eachStep = func() {
+		if j.Limit() > most {
+			f.t.Fatalf("at %v the limit is %d, and should be at most %d", f.now, j.Limit(), most)
+		}
+	}
+}
+
+func (f *fleet) ends(j *kernel.Job, within time.Duration) {
+	f.t.Helper()
+	if !f.runUntil(within, j.Ended) {
+		f.t.Fatalf("at %v the job has not ended: %+v", f.now, f.status(j))
+	}
+}
+
+// tightFleet just keeps a job of 400 groups at half of a cap of 200.
+func tightFleet(t *testing.T, seed uint64) (*fleet, []*machine) {
+	f := newFleet(t, seed)
+	f.step = 100 * time.Millisecond
+	f.takes(time.Second, 4*time.Second)
+	all := f.enroll(21+f.random.IntN(4), 1)
+	f.vary(all, [2]int{1, 32}, [2]float64{0.5, 2})
+	return f, all
+}
+
+func TestNoSuspensionRaisesALimit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		f, all := tightFleet(t, seed)
+		j := f.submit(terms(400, 200))
+		f.watchLimit(j, 100)
+		f.runFor(time.Duration(f.random.IntN(60)) * f.step)
+		some := all[:1+f.random.IntN(len(all)-1)]
+		f.suspend(some, true)
+		if f.runFor(time.Duration(f.random.IntN(4)) * time.Second); seed%3 == 0 {
+			f.failOver()
+		}
+		if seed%5 == 0 {
+			f.step = time.Second
+			f.runFor(70 * time.Minute)
+			f.step = 100 * time.Millisecond
+		}
+		f.suspend(some, false)
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+// The directory tells of an outage a little after the shard has found the first attempts lost.
+func TestNoOutageRaisesALimitForTheWorkThatWasInHand(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		f, all := tightFleet(t, seed)
+		j := f.submit(terms(400, 200))
+		f.watchLimit(j, 100)
+		f.runFor(time.Duration(10+f.random.IntN(40)) * f.step)
+		frozen := all[f.random.IntN(len(all)/2):]
+		for _, m := range frozen {
+			m.awayUntil = 100 * time.Hour
+		}
+		f.runFor(policy.LostAfter + time.Second)
+		f.setPresence(frozen, roster.Seen)
+		if f.runFor(time.Duration(f.random.IntN(300)) * time.Second); seed%3 == 0 {
+			f.failOver()
+			f.runFor(3 * time.Minute)
+		}
+		away(f, frozen, false)
+		f.setPresence(frozen, roster.Reachable)
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestNoOtherJobRaisesALimit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		f, all := tightFleet(t, seed)
+		small := all[:10+f.random.IntN(6)]
+		other := f.submit(terms(1000, 1000))
+		f.misbehave(small, 1, func(m *machine, r *exchange.Report) bool {
+			return r.Job != other.Order().ID || failWith(exchange.NoRoom)(m, r)
+		})
+		f.runFor(time.Duration(10+f.random.IntN(60)) * time.Second)
+		j := f.submit(terms(400, 200))
+		f.watchLimit(j, 100)
+		f.runUntil(3*time.Minute, j.Ended)
+		f.steps = f.steps.Cancel(other.Order().ID, "")
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestDisksThatHoldAnotherJobsDataRaiseNoLimit(t *testing.T) {
+	t.Parallel()
+	f, all := tightFleet(t, 1)
+	fetched(all[:14]...)
+	for _, m := range all[14:] {
+		m.data, m.declined = append(m.data, weights.ID()+1), append(m.declined, weights.ID())
+	}
+	j := f.submit(withData(terms(400, 200)))
+	f.watchLimit(j, 100)
+	f.step = time.Second
+	f.runFor(90 * time.Minute)
+	f.step = 100 * time.Millisecond
+	for _, m := range all {
+		m.declined = nil
+		fetched(m)
+	}
+	f.ends(j, 5*time.Minute)
+}
+
+func withMemory(t job.Terms, memoryMiB uint32) job.Terms {
+	t.Function.Module[0], t.Function.MemoryMiB = 1, memoryMiB
+	return t
+}
+
+func lend(machines []*machine, memoryMiB uint32) []*machine {
+	for _, m := range machines {
+		m.memoryMiB = memoryMiB
+	}
+	return machines
+}
+
+// The small machines come to the shard one by one, so for a while it could take the rest of them for enough.
+func TestALimitRisesForUnfitOwnersOnlyIfTheRestCanFinish(t *testing.T) {
+	t.Parallel()
+	for _, owners := range []int{12, 25} {
+		for fit, limit := range map[int]uint32{3: 100, 7: 100, 12: 200} {
+			f := newFleet(t, 1)
+			f.enroll(fit, 1)
+			for i, m := range lend(f.enroll(owners-fit, 1), 512) {
+				m.awayUntil = time.Duration(i) * 3 * time.Second
+			}
+			j := f.submit(withMemory(terms(400, 200), 1024))
+			if f.watchLimit(j, limit); fit == 12 {
+				f.ends(j, 5*time.Minute)
+				continue
+			}
+			f.runFor(2 * time.Minute)
+			if s := f.held(j, job.HoldOwners, time.Minute); f.largestExposure(j) > 100 || s.OwnersMissing == 0 {
+				t.Errorf("with %d of %d owners fit, one read %d groups: %s", fit, owners, f.largestExposure(j), s.Reason)
+			}
+		}
+	}
+}
+
+func TestAMachineWithOnlyTheFunctionsMemoryIsDealtNothing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		recordBytes uint64
+		memoryMiB   uint32
+		dealt       bool
+	}{{0, 1024, false}, {0, 1025, false}, {0, 1026, true}, {600_000, 1025, false}, {9000, 1025, true}, {9000, 1024, false}} {
+		f := newFleet(t, 1)
+		f.groupBytes = 900_000
+		lend(f.enroll(24, 1), c.memoryMiB)
+		j := f.submit(withMemory(terms(400, 200), 1024))
+		f.p.NoteRecords(j.Order().ID, c.recordBytes)
+		if f.runFor(2 * time.Second); j.Counts().Grants > 0 != c.dealt {
+			t.Errorf("%+v: %d grants", c, j.Counts().Grants)
+		}
+	}
+}
+
+func TestTheHourIsOneUnbrokenStretch(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = time.Second
+	all := f.enroll(22, 1)
+	for _, m := range all[14:] {
+		m.awayUntil = 100 * time.Hour
+	}
+	f.setPresence(all[14:], roster.Seen)
+	j := f.submit(terms(400, 200))
+	f.watchLimit(j, 100)
+	f.runFor(40 * time.Minute)
+	away(f, all[14:15], false)
+	f.setPresence(all[14:15], roster.Reachable)
+	f.runFor(40 * time.Minute)
+	f.eachStep = nil
+	f.ends(j, 30*time.Minute)
+}
