@@ -28,7 +28,11 @@ type site struct {
 }
 
 func newSite(t testing.TB, binary string) *site {
-	s := &site{t: t, ctx: t.Context(), blobs: filepath.Join(t.TempDir(), "blobs")}
+	return newSiteOn(t, binary, filepath.Join(t.TempDir(), "blobs"))
+}
+
+func newSiteOn(t testing.TB, binary, blobs string) *site {
+	s := &site{t: t, ctx: t.Context(), blobs: blobs}
 	s.Cluster = clustertest.Start(t, localcluster.Options{Binary: binary, Blobs: s.blobs})
 	s.operator, s.customer = s.connect(s.OperatorToken), s.connect(s.CustomerToken)
 	return s
@@ -163,6 +167,7 @@ func TestCluster(t *testing.T) {
 		"DeletingRemovesEveryBlobAndKeepsTheID":       deletingRemovesEveryBlob,
 		"AJobDeletedDuringItsUploadLeavesNoPack":      aJobDeletedDuringItsUploadLeavesNoPack,
 		"OnlyUploadsLongGivenUpAreRemoved":            onlyUploadsLongGivenUpAreRemoved,
+		"ASweepLeavesAnotherClustersJob":              func(s *site) { aSweepLeavesAnotherClustersJob(s, newSiteOn(s.t, binary, s.blobs)) },
 		"AJobIsDealtAsFarAsItIsUploaded":              aJobIsDealtAsFarAsItIsUploaded,
 		"AnUploadThatStaysBrokenOffEndsItsJob":        anUploadThatStaysBrokenOffEndsItsJob,
 		"ARevocationStopsKeysOnceAcknowledged":        aRevocationStopsKeys,

@@ -112,6 +112,13 @@ func (r *room) allowTicket(d *localDirectory, customer uint32, id ident.Job) (er
 	return err
 }
 
+// forgetTicket stops counting a job that the directory will never know.
+func (r *room) forgetTicket(customer uint32, id ident.Job) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.ticketed[customer], id)
+}
+
 func (r *room) ticket(state *directory.State, customer uint32, id ident.Job) error {
 	if r.ticketed[customer] == nil {
 		r.ticketed[customer] = map[ident.Job]bool{}

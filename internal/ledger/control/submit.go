@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
@@ -55,6 +56,8 @@ func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.P
 		if err := bound.Reusable(c.id); err != nil || bound.Place != directory.Live {
 			return prepared, err
 		}
+	} else if err := c.checkClaim(ctx, id, c.root()); err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return api.Prepared{}, err
 	}
 	now, err := c.agreedTime(ctx)
 	if err == nil {
@@ -94,6 +97,9 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	if errors.Is(err, pack.ErrInvalid) {
 		return api.Errorf(api.Incomplete, "%v", err)
 	} else if err != nil {
+		return err
+	}
+	if err := c.claim(ctx, id, c.root()); err != nil {
 		return err
 	}
 	seed, _ := c.signer.Seed(request.Manifest)

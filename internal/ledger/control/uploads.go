@@ -131,8 +131,15 @@ func (s *Server) closeUpload(ctx context.Context, id ident.Job, deleted bool) er
 	return s.Blobs.DeletePrefix(ctx, s.uploadNotes()+id.String())
 }
 
-// abandon touches no blob until the directory has ruled out a submit.
+// abandon touches no blob until the directory has ruled out a submit here, and its claim one anywhere else.
 func (s *Server) abandon(ctx context.Context, d *localDirectory, id ident.Job, customer uint32) error {
+	if err := s.claimToAbandon(ctx, id); errors.Is(err, errClaimed) {
+		s.Logger.Info("leaving an upload to the other cluster that it went to", "job", id)
+		s.room.forgetTicket(customer, id)
+		return errors.Join(s.dropList(ctx, d, customer, id), s.closeUpload(ctx, id, false))
+	} else if err != nil {
+		return err
+	}
 	if _, err := d.commit(ctx, directory.Command{Abandon: &directory.Abandon{Customer: customer, Job: id}}, nil); err != nil {
 		return err
 	}
