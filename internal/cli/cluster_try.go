@@ -52,7 +52,7 @@ func (a *app) clusterTryStoreCommand() *cobra.Command {
 
 // tryAsLedger keeps to keys that the documented policy allows, and that no cluster lists.
 func tryAsLedger(ctx context.Context, store blob.Store) error {
-	if err := blob.TryCells(ctx, store, "marks/trial"); err != nil {
+	if err := blob.TryCells(ctx, store, "marks/trial", blob.ManyRaces); err != nil {
 		return err
 	}
 	return blob.TryBlobs(ctx, store, "archives/trial-"+rand.Text())
@@ -77,5 +77,12 @@ func tryAsPlacer(ctx context.Context, store blob.Store) error {
 	if err := forbidden("replace", store.Put(ctx, key, strings.NewReader(text), int64(len(text)))); err != nil {
 		return err
 	}
-	return forbidden("delete", store.Delete(ctx, key))
+	// A deletion that worked may still be denied its look for old versions.
+	err := store.Delete(ctx, key)
+	if _, look := store.Stat(ctx, key); errors.Is(look, blob.ErrNotFound) {
+		err = nil
+	} else if look != nil {
+		return look
+	}
+	return forbidden("delete", err)
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"net/url"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -55,13 +56,12 @@ type Store interface {
 	ReadAt(ctx context.Context, key string, p []byte, off int64) error
 	// Stat describes a blob without reading it.
 	Stat(ctx context.Context, key string) (Info, error)
-	// Delete removes a blob. Removing an absent blob succeeds.
+	// Delete removes a blob, with its earlier versions and unfinished uploads. Removing an absent blob succeeds.
 	Delete(ctx context.Context, key string) error
 	// List yields the blobs under prefix in no set order, and stops after an
 	// error. The empty prefix covers the whole store.
 	List(ctx context.Context, prefix string) iter.Seq2[Info, error]
-	// DeletePrefix removes every blob under prefix, which must not be empty.
-	// It removes their earlier versions too, in a store that keeps those.
+	// DeletePrefix is Delete for every key under prefix, which must not be empty.
 	DeletePrefix(ctx context.Context, prefix string) error
 
 	// Load reads a cell: a value of up to MaxCell bytes that only Swap changes.
@@ -98,6 +98,10 @@ func Open(location string) (Store, error) {
 	if !strings.Contains(location, "://") {
 		return openFolder(location)
 	}
+	if strings.Contains(location, "#") {
+		// All after it would be dropped, and with the endpoint gone the requests would go to Amazon.
+		return nil, errors.New("the blob store's URL has a #, which would end it there: write that as %23")
+	}
 	u, err := url.Parse(location)
 	if err != nil {
 		// The parser's own error repeats the URL, which may hold a password.
@@ -113,6 +117,16 @@ func Open(location string) (Store, error) {
 		return openFolder(u.Path)
 	}
 	return nil, fmt.Errorf("unsupported blob store %q: expected a folder, file:///folder or s3://bucket/prefix", u.Redacted())
+}
+
+// CheckNew is Open's verdict on a location for a new cluster. It also refuses a prefix that some stores tidy when they
+// write and not when they list. Open takes those, since on other stores they work.
+func CheckNew(location string) error {
+	store, err := Open(location)
+	if b, ok := store.(bucket); ok && b.root != "" && (path.Clean("/"+b.root)+"/" != "/"+b.root || strings.Contains(b.root, `\`)) {
+		return fmt.Errorf(`the blob store's prefix %q has "//", ".", ".." or a backslash, which stores read in different ways: take that out`, b.root)
+	}
+	return err
 }
 
 const maxKeyBytes = 512

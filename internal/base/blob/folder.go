@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,8 @@ const (
 	// abandonedAfter is how long a staged file must lie untouched before it is
 	// taken for a crash's leftover: other processes share the folder.
 	abandonedAfter = 24 * time.Hour
+	// A staged file is named by its key, keyEnd and a number. maxStagedName leaves room for the number in 255 bytes.
+	keyEnd, maxStagedName = "~", 240
 )
 
 // folder keeps each blob in a file named by its key.
@@ -53,6 +56,25 @@ func (f folder) sweepStaging() {
 			_ = os.RemoveAll(filepath.Join(f.root, stagingName, entry.Name()))
 		}
 	}
+}
+
+// stagedName begins the name of each staged file whose key begins with start.
+func stagedName(start string) string {
+	return strings.ReplaceAll(start[:min(len(start), maxStagedName)], "/", "+")
+}
+
+// unstage removes the unfinished uploads of the keys that begin with start. One that is still under way then fails.
+func (f folder) unstage(start string) error {
+	entries, err := os.ReadDir(f.file(stagingName))
+	if isAbsent(err) {
+		return nil
+	}
+	for _, entry := range entries {
+		if err == nil && strings.HasPrefix(entry.Name(), stagedName(start)) {
+			err = removeDurably(filepath.Join(f.root, stagingName, entry.Name()))
+		}
+	}
+	return blobError(start, err)
 }
 
 func (f folder) file(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
@@ -95,7 +117,7 @@ func (f folder) Create(ctx context.Context, key string, data []byte) error {
 		} else if err != nil {
 			return err
 		}
-		return os.Remove(staged)
+		return os.RemoveAll(staged)
 	})
 	return cmp.Or(err, blobError(key, exists))
 }
@@ -112,7 +134,7 @@ func (f folder) write(ctx context.Context, key string, r io.Reader, size int64, 
 	if err != nil {
 		return blobError(key, err)
 	}
-	staged, err := os.CreateTemp(staging, "")
+	staged, err := os.CreateTemp(staging, stagedName(key+keyEnd))
 	if err != nil {
 		return blobError(key, err)
 	}
@@ -199,7 +221,13 @@ func (f folder) Path(key string) (string, error) {
 }
 
 func (f folder) Delete(ctx context.Context, key string) error {
-	_, err := f.Stat(ctx, key)
+	if err := cmp.Or(checkKey(key), ctx.Err()); err != nil {
+		return err
+	}
+	err := f.unstage(key + keyEnd)
+	if err == nil {
+		_, err = f.Stat(ctx, key)
+	}
 	if err == nil {
 		err = fileError(key, removeDurably(f.file(key)))
 	}
@@ -212,6 +240,9 @@ func (f folder) Delete(ctx context.Context, key string) error {
 func (f folder) DeletePrefix(ctx context.Context, prefix string) error {
 	prefix, err := folderOf(prefix)
 	if err = errors.Join(err, ctx.Err()); err != nil {
+		return err
+	}
+	if err := f.unstage(prefix); err != nil {
 		return err
 	}
 	info, err := os.Stat(f.file(prefix))

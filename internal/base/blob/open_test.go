@@ -84,3 +84,18 @@ func TestAFolderThatHasGoneIsNeverMadeAgain(t *testing.T) {
 	expect(t, os.Rename(dir+"-away", dir), nil)
 	put(t, maker, "a/c", "back")
 }
+
+// These locations are only parsed.
+func TestALocationThatStoresWouldMisreadIsRefused(t *testing.T) {
+	for prefix, sound := range map[string]bool{
+		"": true, "/team/capline/": true, "/a.b/..c": true, "/case%231": true,
+		"/team//capline": false, "/a/./b": false, "/./a": false, "/a/../b": false, "/..": false, `/a\b`: false, "/case#1": false,
+	} {
+		if err := blob.CheckNew("s3://bucket" + prefix + "?endpoint=http://127.0.0.1:1"); (err == nil) != sound {
+			t.Errorf("%q: %v", prefix, err)
+		}
+	}
+	if _, err := blob.Open("s3://bucket/case#1?endpoint=http://127.0.0.1:1"); err == nil {
+		t.Error("a location lost its endpoint")
+	}
+}

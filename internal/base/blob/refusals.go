@@ -31,6 +31,8 @@ func (b bucket) explain(key string, err error) error {
 		advice = "; check " + b.source
 	case minio.AccessDenied:
 		advice, code = "; check "+b.source+", and compare their policy with docs/blob-stores.md", ErrDenied
+	case minio.NotImplemented:
+		code = fmt.Errorf("%s, an %w", refusal.Code, errors.ErrUnsupported)
 	case "RequestTimeTooSkewed":
 		advice = "; correct this host's clock"
 	}
@@ -44,15 +46,14 @@ func (b bucket) explainRead(ctx context.Context, key string, err error) error {
 	if refusal.Code != minio.AccessDenied && refusal.StatusCode != http.StatusBadRequest {
 		return b.explain(key, err)
 	}
-	for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.root + key, Recursive: true}) {
-		if object.Err != nil {
-			return b.explain(key, object.Err)
-		} else if object.Key == b.root+key {
+	for object, listErr := range b.objects(ctx, key, false) {
+		if listErr != nil {
+			return listErr
+		} else if object.Key == key {
 			return b.explain(key, err)
 		}
 	}
-	// The library ends a cancelled listing as if it were complete.
-	if refusal.Code == minio.AccessDenied && ctx.Err() == nil {
+	if refusal.Code == minio.AccessDenied {
 		err = ErrNotFound
 	}
 	return b.explain(key, err)

@@ -23,7 +23,7 @@ func startAmazon(t *testing.T) *s3front.Store {
 	t.Cleanup(front.Close)
 	var policy s3front.Policy
 	expect(t, json.Unmarshal([]byte(`{"Statement": [{"Effect": "Allow", "Action": ["s3:*"], "Resource": ["arn:aws:s3:::drill/a/*"]},
-		{"Effect": "Allow", "Action": ["s3:ListBucket"], "Resource": ["arn:aws:s3:::drill"], "Condition": {"StringLike": {"s3:prefix": ["a/*"]}}}]}`), &policy), nil)
+		{"Effect": "Allow", "Action": ["s3:ListBucket*"], "Resource": ["arn:aws:s3:::drill"], "Condition": {"StringLike": {"s3:prefix": ["a/*"]}}}]}`), &policy), nil)
 	front.Enforce(s3front.Rules{ObjectLock: true, Accounts: map[string]s3front.Account{"good": {Policy: policy}, "old": {Expired: true}}})
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {

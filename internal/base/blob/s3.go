@@ -16,7 +16,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -26,8 +25,7 @@ const (
 	// idleConnections lets a placer's parallel reads reuse their connections.
 	idleConnections = 128
 	// attempts is small because callers know better how long to keep trying.
-	attempts        = 3
-	parallelDeletes = 16
+	attempts = 3
 )
 
 // bucket keeps each blob in the object named root + key.
@@ -66,7 +64,7 @@ func openS3(u *url.URL) (Store, error) {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = idleConnections
-	options := minio.Options{Creds: credentials.New(source), Secure: secure, Transport: transport, Region: b.region, MaxRetries: attempts}
+	options := minio.Options{Creds: credentials.New(source), Secure: secure, Transport: doubter{stallWatch{transport, stallAfter}}, Region: b.region, MaxRetries: attempts}
 	if b.core, err = minio.NewCore(endpoint.Host, &options); err == nil {
 		options.MaxRetries = 1
 		b.once, err = minio.New(endpoint.Host, &options)
@@ -110,8 +108,17 @@ func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) er
 	if err != nil {
 		return blobError(key, err)
 	}
+	inParts := size < 0 || size > partBytes
+	if inParts {
+		if err := b.noteUpload(ctx, key); err != nil {
+			return err
+		}
+	}
 	options := minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true} // Object Lock refuses an upload with no checksum.
 	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), options)
+	if err == nil && inParts {
+		_ = b.erase(ctx, remnant{key: key + noteSuffix}) // Otherwise it goes with the blob.
+	}
 	// The library blames the store for some failures of the source.
 	return b.explain(key, cmp.Or(source.err(), err))
 }
@@ -168,18 +175,16 @@ func (b bucket) Stat(ctx context.Context, key string) (Info, error) {
 	if err := checkKey(key); err != nil {
 		return Info{}, err
 	}
-	info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
+	info, err := b.head(ctx, key)
 	if err != nil {
-		return Info{}, b.explainRead(ctx, key, err)
+		return Info{}, err
 	}
 	return Info{key, info.Size}, nil
 }
 
-func (b bucket) Delete(ctx context.Context, key string) error {
-	if err := checkKey(key); err != nil {
-		return err
-	}
-	return b.erase(ctx, key)
+func (b bucket) head(ctx context.Context, key string) (minio.ObjectInfo, error) {
+	info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
+	return info, b.explainRead(ctx, key, err)
 }
 
 func (b bucket) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
@@ -189,51 +194,29 @@ func (b bucket) List(ctx context.Context, prefix string) iter.Seq2[Info, error] 
 			yield(Info{}, err)
 			return
 		}
-		for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.root + start, Recursive: true}) {
-			if object.Err != nil {
-				yield(Info{}, b.explain(start, object.Err))
+		for object, err := range b.objects(ctx, start, false) {
+			if (err != nil || checkKey(object.Key) == nil) && !yield(Info{object.Key, object.Size}, err) {
 				return
 			}
-			key := strings.TrimPrefix(object.Key, b.root)
-			if checkKey(key) == nil && !yield(Info{key, object.Size}, nil) {
+		}
+	}
+}
+
+// objects yields the objects, or all their versions, whose keys begin with start. It stops after an error.
+func (b bucket) objects(ctx context.Context, start string, versions bool) iter.Seq2[minio.ObjectInfo, error] {
+	return func(yield func(minio.ObjectInfo, error) bool) {
+		for object := range b.core.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.root + start, Recursive: true, WithVersions: versions}) {
+			if object.Err != nil {
+				yield(minio.ObjectInfo{}, b.explain(start, object.Err))
+				return
+			}
+			if object.Key = strings.TrimPrefix(object.Key, b.root); !yield(object, nil) {
 				return
 			}
 		}
 		// The library ends a cancelled listing as if it were complete.
 		if err := ctx.Err(); err != nil {
-			yield(Info{}, err)
-		}
-	}
-}
-
-// DeletePrefix deletes one object at a time, since not every S3-compatible
-// store has the bulk call.
-func (b bucket) DeletePrefix(ctx context.Context, prefix string) error {
-	if _, err := folderOf(prefix); err != nil {
-		return err
-	}
-	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(parallelDeletes)
-	for info, err := range b.List(ctx, prefix) {
-		if err != nil {
-			return cmp.Or(deletes.Wait(), err)
-		}
-		deletes.Go(func() error { return b.erase(ctx, info.Key) })
-	}
-	return deletes.Wait()
-}
-
-// erase deletes an object by its versions, if it has any. In a bucket that keeps them, a plain delete only hides it.
-func (b bucket) erase(ctx context.Context, key string) error {
-	for {
-		info, err := b.core.StatObject(ctx, b.name, b.root+key, minio.StatObjectOptions{})
-		if err = b.explainRead(ctx, key, err); err == nil {
-			err = b.explain(key, b.core.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: info.VersionID}))
-		}
-		if errors.Is(err, ErrNotFound) {
-			return nil
-		} else if err != nil || info.VersionID == "" {
-			return err
+			yield(minio.ObjectInfo{}, err)
 		}
 	}
 }

@@ -31,6 +31,9 @@ const (
 	bare
 )
 
+// errContended is the store's word that another write was under way. It says nothing of the condition.
+var errContended = fmt.Errorf("%w, or is changing it", ErrChanged)
+
 func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	if err := checkKey(key); err != nil {
 		return nil, "", err
@@ -50,7 +53,7 @@ func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte)
 	}
 	form := b.quotes.Load()
 	next, err := b.swap(ctx, key, old, value, form)
-	if errors.Is(err, ErrChanged) && old != "" && form == quotesUntried {
+	if errors.Is(err, ErrChanged) && !errors.Is(err, errContended) && old != "" && form == quotesUntried {
 		// No value recurs, so a cell that is still at that version was refused for the quotes alone.
 		if _, present, loadErr := b.Load(ctx, key); loadErr == nil && present.etag() == old.etag() {
 			form = bare
@@ -73,8 +76,10 @@ func (b bucket) swap(ctx context.Context, key string, old Version, value []byte,
 	}
 	info, err := b.once.PutObject(ctx, b.name, b.root+key, bytes.NewReader(value), int64(len(value)), options)
 	switch refusal := minio.ToErrorResponse(err); {
-	case refusal.Code == minio.PreconditionFailed || refusal.Code == minio.NoSuchKey || refusal.Code == "ConditionalRequestConflict":
+	case refusal.Code == minio.PreconditionFailed || refusal.Code == minio.NoSuchKey:
 		return "", blobError(key, ErrChanged)
+	case refusal.Code == "ConditionalRequestConflict":
+		return "", blobError(key, errContended)
 	case refusal.Code == "SlowDown" || refusal.StatusCode == http.StatusTooManyRequests:
 		return "", fmt.Errorf("%w: %w", ErrThrottled, b.explain(key, err))
 	}

@@ -1,56 +1,77 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
+	"time"
+
+	"capline/internal/base/sleep"
 )
 
 // ErrUnsuitable reports a store that answers, and is of a kind that cannot be relied on.
 var ErrUnsuitable = errors.New("this store is unsuitable")
 
-// quickSwaps is more writes to one key than a store that limits them takes in a row.
-const quickSwaps = 4
+// How many races a trial holds. A store that checks a condition and then writes, in two steps, loses most of them.
+const (
+	FewRaces  = 8
+	ManyRaces = 48
+)
+
+const (
+	// lockedFor is how long a race's loser must have been kept waiting to show that the store locks the key.
+	// That ends the races, of which SeaweedFS takes 2 s over each.
+	lockedFor = time.Second
+	// stepTimeout ends a step whose request was lost. A store that is slower could keep no mark.
+	stepTimeout = 3 * time.Second
+	// A step that fails is repeated after stepPause, until it has had leastTries and stepPatience.
+	stepPause, stepPatience, leastTries = 50 * time.Millisecond, 2 * time.Second, 3
+)
 
 func unsuitable(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrUnsuitable, fmt.Errorf(format, args...))
 }
 
-// TryCells proves that cells work as Store says, on one at key that nobody else uses. That cell stays.
-func TryCells(ctx context.Context, s Store, key string) error {
-	_, version, err := s.Load(ctx, key)
-	if err != nil && !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	var stale Version
-	var value []byte
-	for range quickSwaps {
-		stale, value = version, []byte(rand.Text())
-		switch version, err = s.Swap(ctx, key, stale, value); {
-		case errors.Is(err, ErrChanged):
-			return unsuitable("it refused a write whose condition was true; use one that has conditional writes (%w)", err)
-		case errors.Is(err, ErrThrottled):
-			return unsuitable("marks need several writes a second to one key, and R2 and Google Cloud Storage allow one (%w)", err)
-		case err != nil:
+// persist repeats a step of a trial until the store has answered it, since a broken connection or a moment's
+// throttling says nothing of what kind of store it is.
+func persist(ctx context.Context, step func(context.Context) error) error {
+	for tries, began := 1, time.Now(); ; tries++ {
+		limited, cancel := context.WithTimeout(ctx, stepTimeout)
+		err := step(limited)
+		cancel()
+		if err == nil || errors.Is(err, ErrUnsuitable) || errors.Is(err, ErrDenied) ||
+			tries >= leastTries && time.Since(began) >= stepPatience || !sleep.For(ctx, stepPause) {
 			return err
 		}
 	}
-	for i, old := range []Version{stale, ""} {
-		if _, err := s.Swap(ctx, key, old, []byte(rand.Text())); err == nil {
-			return unsuitable("it ignores %s on a write; use one that has conditional writes", []string{"If-Match", "If-None-Match"}[i])
-		} else if !errors.Is(err, ErrChanged) {
-			return err
+}
+
+// race makes two conditional writes at once, of which at most one may succeed. The other must fail with refusal.
+func race(condition string, refusal error, write func(racer int) error) (locks bool, _ error) {
+	var errs [2]error
+	var ended [2]time.Time
+	var writers sync.WaitGroup
+	for i := range errs {
+		writers.Go(func() {
+			errs[i] = write(i)
+			ended[i] = time.Now()
+		})
+	}
+	writers.Wait()
+	if errs == [2]error{} {
+		return false, unsuitable("two writes at once with the same %s both succeeded; use one whose conditional writes are atomic, as SeaweedFS's are in 4.18", condition)
+	}
+	for i, err := range errs {
+		if err != nil && !errors.Is(err, refusal) {
+			return false, err
 		}
+		locks = locks || errs[1-i] == nil && ended[i].Sub(ended[1-i]) >= lockedFor
 	}
-	found, _, err := s.Load(ctx, key)
-	if errors.Is(err, ErrNotFound) || err == nil && !bytes.Equal(found, value) {
-		return unsuitable("a read of %s did not give what had just been written; see that no cache stands before the store", key)
-	}
-	return err
+	return locks, nil
 }
 
 // TryBlobs proves that blobs work as Store says, under a prefix that nobody else uses. It removes what it writes.
@@ -61,7 +82,7 @@ func TryBlobs(ctx context.Context, s Store, prefix string) (err error) {
 		}
 	}()
 	key, text := prefix+"/whole", rand.Text()
-	if err := s.Create(ctx, key, []byte(text)); err != nil {
+	if err := s.Create(ctx, key, []byte(text)); err != nil && !errors.Is(err, ErrExists) { // as when a first answer was lost
 		return err
 	}
 	if err := s.Create(ctx, key, []byte("another")); err == nil {
@@ -87,5 +108,8 @@ func TryBlobs(ctx context.Context, s Store, prefix string) (err error) {
 	if listed != 2 {
 		return unsuitable("it listed %d blobs just after 2 were written", listed)
 	}
-	return nil
+	for i, locks := 0, false; i < FewRaces && !locks && err == nil; i++ {
+		locks, err = race("If-None-Match", ErrExists, func(racer int) error { return s.Create(ctx, fmt.Sprint(prefix, "/raced-", i), []byte{byte(racer)}) })
+	}
+	return err
 }

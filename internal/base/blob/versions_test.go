@@ -26,7 +26,7 @@ func deletingAPrefixLeavesNoVersion(t *testing.T, location string) {
 	put(t, s, "versioned/alone", "secret")
 	expect(t, s.Delete(t.Context(), "versioned/alone"), nil) // No later listing would find a version that this only hid.
 	expect(t, s.DeletePrefix(t.Context(), "versioned"), nil)
-	expect(t, blob.TryCells(t.Context(), s, "cells/versioned"), nil)
+	expect(t, blob.TryCells(t.Context(), s, "cells/versioned", blob.FewRaces), nil)
 	for object := range admin.ListObjectsIter(t.Context(), u.Host, minio.ListObjectsOptions{Prefix: "cells/", Recursive: true, WithVersions: true}) {
 		if expect(t, object.Err, nil); !object.IsLatest {
 			t.Errorf("a swap left version %q of %s", object.VersionID, object.Key)

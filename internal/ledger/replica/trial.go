@@ -35,7 +35,11 @@ func (h *Host) storeSuits(ctx context.Context) error {
 	t.mu.Lock()
 	if t.ended == nil || t.verdict != nil && !errors.Is(t.verdict, errTrying) && !time.Now().Before(t.retryAt) {
 		t.ended, t.verdict = make(chan struct{}), errTrying
-		go h.tryStore(t.ended)
+		races := blob.FewRaces
+		if t.pause > 0 { // A store that was found wanting must not pass by luck.
+			races = blob.ManyRaces
+		}
+		go h.tryStore(t.ended, races)
 	}
 	ended := t.ended
 	t.mu.Unlock()
@@ -48,12 +52,12 @@ func (h *Host) storeSuits(ctx context.Context) error {
 	return t.verdict
 }
 
-func (h *Host) tryStore(ended chan<- struct{}) {
+func (h *Host) tryStore(ended chan<- struct{}, races int) {
 	defer close(ended)
 	ctx, cancel := context.WithTimeout(h.ctx, trialTimeout)
 	defer cancel()
 	marks := h.config.Marks
-	h.judgeStore(blob.TryCells(ctx, marks.Store, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node)))
+	h.judgeStore(blob.TryCells(ctx, marks.Store, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node), races))
 }
 
 func (h *Host) judgeStore(verdict error) {

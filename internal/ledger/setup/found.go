@@ -133,8 +133,7 @@ func (p Plan) check() (blobs string, err error) {
 	if p.Blobs != "" && !strings.Contains(p.Blobs, "://") {
 		return filepath.Abs(p.Blobs)
 	}
-	_, err = blob.Open(p.Blobs)
-	return p.Blobs, err
+	return p.Blobs, blob.CheckNew(p.Blobs)
 }
 
 // serverAt listens on every interface, unless the address is loopback.

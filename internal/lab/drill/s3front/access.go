@@ -97,6 +97,10 @@ func (s *Store) screen(w http.ResponseWriter, r *http.Request, key string) error
 
 func actionOf(r *http.Request, key string) string {
 	switch query := r.URL.Query(); {
+	case key == "" && query.Has("versions"):
+		return "s3:ListBucketVersions"
+	case key == "" && query.Has("uploads"):
+		return "s3:ListBucketMultipartUploads"
 	case key == "":
 		return "s3:ListBucket"
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:

@@ -11,24 +11,30 @@ import (
 	"strconv"
 )
 
+// An upload has its parts by number.
+type upload struct {
+	key   string
+	parts map[int]object
+}
+
 // serveUpload answers the requests by which a large object arrives in parts.
 func (s *Store) serveUpload(w http.ResponseWriter, r *http.Request, key string) error {
 	id := r.URL.Query().Get("uploadId")
 	switch {
 	case r.Method == http.MethodPost && id == "":
-		return s.beginUpload(w)
+		return s.beginUpload(w, key)
 	case r.Method == http.MethodPut:
 		return s.putPart(w, r, id)
 	}
 	s.mu.Lock()
-	parts, exists := s.uploads[id]
+	ended, exists := s.uploads[id]
 	delete(s.uploads, id)
 	s.mu.Unlock()
 	if !exists {
 		return errNoUpload
 	}
 	defer func() {
-		for _, part := range parts {
+		for _, part := range ended.parts {
 			s.discard(part)
 		}
 	}()
@@ -36,13 +42,13 @@ func (s *Store) serveUpload(w http.ResponseWriter, r *http.Request, key string) 
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	return s.completeUpload(w, r, key, parts)
+	return s.completeUpload(w, r, key, ended.parts)
 }
 
-func (s *Store) beginUpload(w http.ResponseWriter) error {
+func (s *Store) beginUpload(w http.ResponseWriter, key string) error {
 	id := fmt.Sprint(s.serial.Add(1))
 	s.mu.Lock()
-	s.uploads[id] = map[int]object{}
+	s.uploads[id] = upload{key, map[int]object{}}
 	s.mu.Unlock()
 	return xml.NewEncoder(w).Encode(struct {
 		XMLName  xml.Name `xml:"InitiateMultipartUploadResult"`
@@ -61,12 +67,13 @@ func (s *Store) putPart(w http.ResponseWriter, r *http.Request, id string) error
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.uploads[id] == nil {
+	parts := s.uploads[id].parts
+	if parts == nil {
 		s.discard(part)
 		return errNoUpload
 	}
-	s.discard(s.uploads[id][number])
-	s.uploads[id][number] = part
+	s.discard(parts[number])
+	parts[number] = part
 	w.Header().Set("ETag", part.etag())
 	return nil
 }

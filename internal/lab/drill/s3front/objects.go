@@ -1,7 +1,6 @@
 package s3front
 
 import (
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -155,24 +154,4 @@ func (s *Store) delete(w http.ResponseWriter, key, version string) {
 		s.discard(old)
 	}
 	w.WriteHeader(http.StatusNoContent)
-}
-
-// list answers in one page.
-func (s *Store) list(w http.ResponseWriter, prefix string) error {
-	type entry struct {
-		Key  string
-		Size int64
-	}
-	var page struct {
-		XMLName  xml.Name `xml:"ListBucketResult"`
-		Contents []entry
-	}
-	s.mu.Lock()
-	for key, o := range s.objects {
-		if strings.HasPrefix(key, prefix) {
-			page.Contents = append(page.Contents, entry{key, o.size})
-		}
-	}
-	s.mu.Unlock()
-	return xml.NewEncoder(w).Encode(page)
 }

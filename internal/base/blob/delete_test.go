@@ -1,0 +1,131 @@
+package blob_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/lab/blobtest"
+	"capline/internal/lab/drill/s3front"
+)
+
+func adminOf(t *testing.T, location string) *minio.Core {
+	options := must.Get(url.Parse(location)).Query()
+	admin, err := minio.NewCore(must.Get(url.Parse(options.Get("endpoint"))).Host, &minio.Options{Creds: credentials.NewEnvAWS(), Region: options.Get("region")})
+	expect(t, err, nil)
+	return admin
+}
+
+// remains names every version and unfinished upload under a prefix of the front's bucket.
+func remains(ctx context.Context, admin *minio.Core, prefix string) (left []string) {
+	for object := range admin.ListObjectsIter(ctx, "drill", minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: true}) {
+		left = append(left, object.Key+" "+object.VersionID)
+	}
+	for upload := range admin.ListIncompleteUploads(ctx, "drill", prefix, true) {
+		left = append(left, "an upload of "+upload.Key)
+	}
+	return left
+}
+
+func TestADeletionRemovesVersionsThatNoReadShows(t *testing.T) {
+	front := startFront(t, s3front.Rules{ObjectLock: true})
+	s, admin := open(t, front.URL()), adminOf(t, front.URL())
+	for _, key := range []string{"job/a", "job/b", "job/bb", "job2/a"} {
+		put(t, s, key, "hidden")
+		put(t, s, key, "removed by hand")
+		expect(t, admin.RemoveObject(t.Context(), "drill", key, minio.RemoveObjectOptions{}), nil)
+	}
+	expect(t, s.Delete(t.Context(), "job/b"), nil)
+	if left := remains(t.Context(), admin, "job/"); len(left) != 2 {
+		t.Errorf("deleting one key left %q", left)
+	}
+	expect(t, s.DeletePrefix(t.Context(), "job"), nil)
+	if left := remains(t.Context(), admin, ""); len(left) != 1 || !strings.HasPrefix(left[0], "job2/a") {
+		t.Errorf("deleting the prefix left %q", left)
+	}
+}
+
+func TestADeletionAbortsAnUploadThatTheStoreFindsOnlyByItsWholeKey(t *testing.T) {
+	front := startFront(t, s3front.Rules{})
+	var down atomic.Bool
+	down.Store(true)
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		switch query := r.URL.Query(); {
+		case down.Load() && query.Has("uploadId") && r.Method != http.MethodPut:
+			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
+		case query.Has("uploads") && query.Get("prefix") == "job/":
+			_, _ = io.WriteString(w, "<ListMultipartUploadsResult/>")
+		default:
+			store.ServeHTTP(w, r)
+		}
+	}))
+	if s.Put(t.Context(), "job/archive", strings.NewReader("results"), blob.UnknownSize) == nil {
+		t.Fatal("the upload was completed")
+	}
+	for info, err := range s.List(t.Context(), "job") {
+		t.Errorf("the store lists %v, %v", info, err)
+	}
+	down.Store(false)
+	expect(t, s.DeletePrefix(t.Context(), "job"), nil)
+	if left := remains(t.Context(), adminOf(t, front.URL()), ""); len(left) > 0 {
+		t.Errorf("%q is left", left)
+	}
+}
+
+func TestADeletionThatMayNotLookRemovesWhatItSeesAndNamesTheRight(t *testing.T) {
+	front := startFront(t, s3front.Rules{})
+	for listing, right := range map[string]string{"versions": "s3:ListBucketVersions", "uploads": "s3:ListBucketMultipartUploads"} {
+		s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if r.URL.Query().Has(listing) {
+				blobtest.Refuse(w, http.StatusForbidden, "AccessDenied")
+			} else {
+				store.ServeHTTP(w, r)
+			}
+		}))
+		put(t, s, "job/key", "secret")
+		if err := s.DeletePrefix(t.Context(), "job"); err == nil || !strings.Contains(err.Error(), right) {
+			t.Errorf("without %s: %v", right, err)
+		}
+		_, err := s.Stat(t.Context(), "job/key")
+		expect(t, err, blob.ErrNotFound)
+	}
+}
+
+// A pausedReader tells that it has been read, and then waits.
+type pausedReader chan struct{}
+
+func (r pausedReader) Read([]byte) (int, error) {
+	r <- struct{}{}
+	<-r
+	return 0, io.EOF
+}
+
+func TestADeletionRemovesUnfinishedUploadsFromAFolder(t *testing.T) {
+	dir := t.TempDir()
+	s, paused, ended := open(t, dir), make(pausedReader), make(chan error)
+	go func() {
+		ended <- s.Put(t.Context(), "job/archive", io.MultiReader(strings.NewReader("results"), paused), blob.UnknownSize)
+	}()
+	<-paused
+	staged := func() int { return len(must.Get(os.ReadDir(filepath.Join(dir, ".staging")))) }
+	if expect(t, s.DeletePrefix(t.Context(), "jo"), nil); staged() != 1 {
+		t.Error("another prefix's deletion removed the upload")
+	}
+	if expect(t, s.DeletePrefix(t.Context(), "job"), nil); staged() != 0 {
+		t.Error("the upload is left")
+	}
+	if close(paused); <-ended == nil {
+		t.Error("the upload succeeded")
+	}
+}

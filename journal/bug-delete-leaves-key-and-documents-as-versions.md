@@ -1,0 +1,11 @@
+# `delete` left a job's key and documents as old versions
+
+**Found** by a model that tested the blob store on MinIO, where versioning was turned on after the submit.
+
+**Cause.** A deletion went by the version that `HEAD` names. MinIO names none for a blob from before versioning, and `HEAD` sees nothing under a delete marker.
+
+**Fix.** A deletion ends by listing versions and removing each. Delete markers, which hold nothing, stay.
+
+**Test.** `TestADeletionRemovesVersionsThatNoReadShows` and `TestADeletionThatMayNotLookRemovesWhatItSeesAndNamesTheRight`.
+
+**Cost.** Ledgers need `s3:ListBucketVersions`. Deleting one blob takes six requests, where it took two.

@@ -1,0 +1,13 @@
+# A deleted job's results stayed in an unfinished upload
+
+**Found** by a model that tested the blob store: it killed the ledgers during an archive, deleted the job, and completed the upload by hand.
+
+**Cause.** No deletion looked for uploads in parts, nor in a folder's `.staging`.
+
+**Fix.** A deletion lists and aborts the uploads under its prefix. In a folder, staged files are named by their keys and go too.
+
+**Test.** The tests of unfinished uploads in `blob/delete_test.go`.
+
+**Cost.** Ledgers need `s3:ListBucketMultipartUploads`, and an archive takes four more requests.
+
+**What failed.** MinIO finds no upload by a prefix. Listing the whole bucket's worked only until MinIO restarted. So each upload in parts now has a note beside it that gives its key.
