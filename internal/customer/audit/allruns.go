@@ -12,6 +12,7 @@ import (
 
 // AllRuns is the exposure over every run of a job's documents, where the job's own record does not have all of it.
 type AllRuns struct {
+	// Runs is zero if it is not known.
 	Runs int `json:"runs"`
 	// CountedIn is the run whose record has it all. Recount is nil if that was deleted, and then the rest is the cluster's word.
 	CountedIn       ident.Job     `json:"counted_in"`
@@ -45,6 +46,22 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 	return nil
 }
 
+// countIn takes the exposure from an earlier run, for a rerun that has yet to inherit its charges.
+func (report *Report) countIn(earlier *Report) {
+	report.AllRuns = &AllRuns{CountedIn: earlier.Job, Audited: true, LargestExposure: earlier.LargestExposure(), Overruns: earlier.Overruns, Recount: earlier.Recount}
+	if report.Rerun.Whole {
+		report.AllRuns.Runs = len(report.Rerun.Audited) + 1
+	}
+	if len(earlier.Overruns) > 0 {
+		report.Verdict = Qualified
+	}
+}
+
+// lacksCharges reports whether nothing at hand counts what the runs before a rerun gave out.
+func (report *Report) lacksCharges() bool {
+	return report.Rerun != nil && report.Stored == 0 && report.AllRuns == nil
+}
+
 // input is the job that uploaded the documents.
 func (report *Report) input() ident.Job {
 	if report.Rerun != nil {
@@ -66,7 +83,9 @@ func (report *Report) Exposure() (largest uint32, overruns []job.Overrun) {
 // over says which runs Exposure counts.
 func (report *Report) over() string {
 	switch all, rerun := report.AllRuns, report.Rerun; {
-	case all != nil:
+	case report.lacksCharges():
+		return " by this record alone, which does not count the earlier runs,"
+	case all != nil && all.Runs > 0:
 		return fmt.Sprintf(" in all %d runs together", all.Runs)
 	case rerun != nil && rerun.Whole:
 		return fmt.Sprintf(" in all %d runs together", len(rerun.Audited)+1)
@@ -86,6 +105,9 @@ func (report *Report) aboutOtherRuns() (findings, limits []string) {
 	} else if all != nil {
 		findings = append(findings, fmt.Sprintf("Other runs: job %v, whose record counted them all, was deleted. The conclusion gives the cluster's own count, which is not signed. This run's record gives %s.",
 			all.CountedIn, words.Count(report.LargestExposure(), "group")))
+	}
+	if report.lacksCharges() {
+		findings = append(findings, "Earlier runs not counted: this rerun had not taken over their charges, and gave nothing out. Only their own records show what owners could read.")
 	}
 	if report.Incomplete {
 		findings = append(findings, "Record lost: the cluster lacks part of what was given out, as after a restore. An owner may have been given more, up to the cap.")

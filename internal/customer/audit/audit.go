@@ -48,6 +48,8 @@ func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
 // verify also returns the replayed job, if the bundle passed.
 func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay, error) {
 	var before lineage
+	var counting *Report // the last run that had its charges
+	doubted := map[ident.Job][]ident.Task{}
 	for _, run := range known.Runs {
 		report, replayed, err := verifyRun(ctx, run, Known{Cluster: api.AttestPin(bundle.Keys)}, before)
 		if err != nil {
@@ -56,9 +58,18 @@ func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay,
 		if replayed == nil {
 			return failedEarlier(bundle, known, report)
 		}
+		if report.inheritDoubts(replayed.manifest, doubted); replayed.hasCharges() {
+			counting = report
+		}
 		before = replayed.passOn()
 	}
-	return verifyRun(ctx, bundle, known, before)
+	report, replayed, err := verifyRun(ctx, bundle, known, before)
+	if replayed != nil {
+		if report.inheritDoubts(replayed.manifest, doubted); !replayed.hasCharges() && counting != nil {
+			report.countIn(counting)
+		}
+	}
+	return report, replayed, err
 }
 
 // failedEarlier fails a job for the fault of a run before it, since the job's charges rest on that run's.

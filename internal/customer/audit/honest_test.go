@@ -188,3 +188,16 @@ func TestTheAuditSharesOnlyTheDeckWithTheKernel(t *testing.T) {
 		}
 	}
 }
+
+func TestARerunThatHasYetToInheritItsChargesCountsThoseOfTheRunBefore(t *testing.T) {
+	terms := hostile.Terms(40, 10)
+	c := finished(terms, 1)
+	first, rerun := c.bundle(c.Runs[0]), c.bundle(c.Rerun(c.Runs[0], terms, func(uint32) bool { return false }))
+	want := verify(t, first, audit.Known{}).LargestExposure()
+	if got, _ := verify(t, rerun, audit.Known{Runs: []*audit.Bundle{first}}).Exposure(); got != want || want == 0 {
+		t.Errorf("the largest exposure is %d, and was %d in the first run", got, want)
+	}
+	if said := verify(t, rerun, audit.Known{}).Opinion().Conclusion; !strings.Contains(said, "does not count the earlier runs") {
+		t.Errorf("alone, its audit says: %s", said)
+	}
+}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"capline/internal/base/words"
@@ -83,6 +84,10 @@ func (report *Report) findings() (findings []string) {
 			add(list.what, words.Count(len(list.tasks), "task"), some(list.tasks))
 		}
 	}
+	if rerun := report.Rerun; rerun != nil && len(rerun.Doubted) > 0 {
+		add("In doubt from an earlier run: for %s whose results this run takes from job %v, an owner was found to have checked or combined its own work, and independent owners have not confirmed the result (%s).",
+			words.Count(len(rerun.Doubted), "group"), rerun.Completes, some(rerun.Doubted))
+	}
 	if report.Faulty > 0 {
 		add("Failed documents: in %s, %d owners agreed that the function fails on a document.", words.Count(report.Faulty, "group"), 2+report.Terms.Checks)
 	}
@@ -153,6 +158,10 @@ func (report *Report) limits() (limits []string) {
 	}
 	if rerun := report.Rerun; rerun != nil && !rerun.Whole {
 		limits = append(limits, "Not every earlier run of these documents was at hand. What the missing ones gave out is counted as the cluster's signed record states it.")
+	}
+	if rerun := report.Rerun; rerun != nil && rerun.Skipped > 0 && !slices.Contains(rerun.Audited, rerun.Completes) {
+		limits = append(limits, fmt.Sprintf("The results of %s are those of job %v, whose record was not at hand. Whether independent owners agreed on them was not checked.",
+			words.Count(rerun.Skipped, "group"), rerun.Completes))
 	}
 	if n := report.Lots.Listed; n > 0 {
 		limits = append(limits, fmt.Sprintf("The cluster drew %s among the owners that it said were reachable. The record cannot show that its list was true.", words.Count(n, "lot")))

@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 // A Verdict is the conclusion of an audit.
@@ -98,6 +99,24 @@ type Rerun struct {
 	// Audited lists the earlier runs that were replayed and compared, oldest first. Whole tells that they start with Input.
 	Audited []ident.Job `json:"audited,omitempty"`
 	Whole   bool        `json:"whole"`
+	// Completes has the results of the groups that are left out, and Doubted lists those of them that lack independent agreement.
+	Completes ident.Job    `json:"completes,omitzero"`
+	Doubted   []ident.Task `json:"doubted,omitempty"`
+}
+
+// inheritDoubts takes over the doubts about the groups that a run leaves out. doubted has each earlier run's, and gains this one's.
+func (report *Report) inheritDoubts(manifest *pack.Manifest, doubted map[ident.Job][]ident.Task) {
+	all := slices.DeleteFunc(slices.Concat(report.Dependent, report.Disputed), ident.Task.IsCombine)
+	if rerun := report.Rerun; rerun != nil {
+		rerun.Completes = manifest.Completes
+		for _, task := range doubted[manifest.Completes] {
+			if manifest.Skipped.Has(task.Index()) {
+				rerun.Doubted, report.Verdict = append(rerun.Doubted, task), Qualified
+			}
+		}
+		all = append(all, rerun.Doubted...)
+	}
+	doubted[report.Job] = sorted(all)
 }
 
 // GivenTo returns the enrollments that are one owner with e, and the groups that it was given in this run or an earlier one, in order.

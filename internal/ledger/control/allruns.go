@@ -23,21 +23,33 @@ type count struct {
 	runs int
 	// partial tells that the cluster has lost part of the record.
 	partial bool
+	// inherited is for the status of a rerun that completes another job.
+	inherited doubts
 }
 
 // countAllRuns goes to the latest run that has a record, since each inherits all that was given out before it.
 // own is what the job itself gave for the query.
 func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query, own finding) (all count, err error) {
 	var runs []directory.Job
-	c.directory.inspect(func(state *directory.State) { runs = state.Runs(bound.Order.Input()) })
-	all.runs = len(runs)
+	var merged uint64
+	c.directory.inspect(func(state *directory.State) { runs, merged = state.Runs(bound.Order.Input()), state.LastMerging() })
+	if all.runs = len(runs); q.statusOnly() {
+		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
+			return all, err
+		}
+	}
 	for _, run := range slices.Backward(runs) {
 		switch all.run = run.Order.ID; {
 		case run.Bound == 0 || run.Bound > c.seen: // It began after this call.
 			continue
 		case all.run == bound.Order.ID:
 			all.finding, err = own, nil
-		case run.Place == directory.Live || run.Place == directory.Archived:
+		case run.Place == directory.Live:
+			// The job's own record may have a merge that this run's shard has yet to apply.
+			if err = c.directory.awaitShard(ctx, run.Shard, merged); err == nil {
+				_, all.finding, err = c.ask(ctx, all.run, q)
+			}
+		case run.Place == directory.Archived:
 			_, all.finding, err = c.ask(ctx, all.run, q)
 		default:
 			all.finding, err = c.countCharges(ctx, &run, bound.Order.Terms.Cap)
@@ -59,6 +71,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 // show puts the exposure over all runs in the place of a job's own.
 func (all *count) show(status *api.JobStatus) {
 	status.Runs, status.ExposureIncomplete = all.runs, all.partial
+	status.Dependent, status.Disputed = slices.Concat(status.Dependent, all.inherited.dependent), slices.Concat(status.Disputed, all.inherited.disputed)
 	if s := &all.Status; all.run != status.ID {
 		status.CountedIn = all.run
 		status.Reads, status.Owners, status.LargestExposure, status.Overruns = s.Reads, s.Owners, s.LargestExposure, s.Overruns

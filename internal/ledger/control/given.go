@@ -1,10 +1,12 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
@@ -23,12 +25,13 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	var runs []directory.Job
 	c.directory.inspect(func(state *directory.State) {
 		runs, given.Partial = state.Runs(bound.Order.Input()), !state.KnowsEveryRun(bound.Order.Input())
-		if e := ownerNamed(state, request.Owner, c.seen); e != 0 {
+		var e ident.Enrollment
+		if e, err = ownerNamed(state, request.Owner, c.seen); err == nil {
 			given.Enrollments = state.Union(roster.Merge{e})
 		}
 	})
-	if given.Enrollments == nil {
-		return given, api.Errorf(api.NotFound, "no owner has the name or number %.140q: ask the operator for it", request.Owner)
+	if err != nil {
+		return given, err
 	}
 	if err := c.checkReaders(ctx, &runs[len(runs)-1]); errors.Is(err, errUnknownCharges) {
 		given.Partial = true
@@ -44,15 +47,24 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	return given, nil
 }
 
-// ownerNamed takes a name before a number, and returns zero for neither.
-func ownerNamed(state *directory.State, owner string, seen uint64) ident.Enrollment {
-	if ids, err := state.Find(directory.Owner, []string{owner}, seen); err == nil {
-		return ident.Enrollment(ids[0])
+// ownerNamed refuses text that is one owner's name and another's number.
+func ownerNamed(state *directory.State, owner string, seen uint64) (ident.Enrollment, error) {
+	var named, numbered ident.Enrollment
+	digits, isNumber := strings.CutPrefix(owner, api.OwnerNumber)
+	if number, err := strconv.ParseUint(digits, 10, 32); err == nil && state.Names([]ident.Enrollment{ident.Enrollment(number)})[0] != "" {
+		numbered = ident.Enrollment(number)
 	}
-	if number, err := strconv.ParseUint(owner, 10, 32); err == nil && state.Names([]ident.Enrollment{ident.Enrollment(number)})[0] != "" {
-		return ident.Enrollment(number)
+	if ids, err := state.Find(directory.Owner, []string{owner}, seen); err == nil && (!isNumber || numbered == 0) {
+		named = ident.Enrollment(ids[0])
 	}
-	return 0
+	switch {
+	case named == 0 && numbered == 0:
+		return 0, api.Errorf(api.NotFound, "no owner has the name or number %.140q: ask the operator for it", owner)
+	case named != 0 && numbered != 0 && state.OwnerOf(named) != state.OwnerOf(numbered):
+		return 0, api.Errorf(api.Invalid, "%q is one owner's name and another's number: write %s%d for the owner of that name, or %[2]s%[4]d for the other",
+			owner, api.OwnerNumber, named, numbered)
+	}
+	return cmp.Or(named, numbered), nil
 }
 
 // givenBy fills in the groups as of the end of one run, unless that run has no record of them.
@@ -62,8 +74,7 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Giv
 		return false, nil
 	case run.Place == directory.Live || run.Place == directory.Archived:
 		_, answer, err := c.ask(ctx, run.Order.ID, query{GivenTo: given.Enrollments})
-		given.Groups, given.Partial = answer.Groups, given.Partial || job.EndedByRestore(answer.Status.Reason)
-		return answer.Status.Stored > 0, err
+		return answer.fill(given), err
 	}
 	under, err := c.keepCharges(ctx, run.Order.Input(), run.Order.ID)
 	if errors.Is(err, errUnknownCharges) {
@@ -87,4 +98,13 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Giv
 		return nil
 	})
 	return true, err
+}
+
+// fill reports whether a run has a record. Until a rerun has all of the earlier charges, those that it has count for nothing.
+func (f *finding) fill(given *api.Given) (found bool) {
+	if found = f.Status.Stored > 0; found {
+		given.Groups = f.Groups
+	}
+	given.Partial = given.Partial || job.EndedByRestore(f.Status.Reason)
+	return found
 }

@@ -117,3 +117,14 @@ func BenchmarkFeedingTheChargesOf600000Groups(b *testing.B) {
 		b.ReportMetric(float64(must.Get(s.Blobs.Stat(b.Context(), chargesOf(order.Input(), order.Input()).Key)).Size), "stored-B")
 	}
 }
+
+func TestARerunThatHasOnlySomeOfItsChargesAddsNothingToWhatWasGiven(t *testing.T) {
+	s, sh, order := awaitingRerun(t, 150_000)
+	sh.entriesLeft = 1
+	_ = s.feed(t.Context(), sh, order.ID) // Its leader dies midway.
+	answer, _ := (&query{GivenTo: []ident.Enrollment{1}}).read(sh.k.Job(order.ID), jobstatus.Of)
+	var given api.Given
+	if len(answer.Groups) == 0 || answer.fill(&given) || given.Groups != nil {
+		t.Errorf("of the %d groups that it has, it gave %v", len(answer.Groups), given.Groups)
+	}
+}

@@ -168,6 +168,9 @@ type ExposureList struct {
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
 }
 
+// OwnerNumber, before some digits, says that they are an owner's number and not its name.
+const OwnerNumber = "number:"
+
 // A GivenRequest names an owner by the name or the number of any of its enrollments.
 type GivenRequest struct {
 	Job   ident.Job `json:"job"`
