@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -111,13 +110,13 @@ func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
 }
 
 // List fixes what the record will say of a job that has yet to open, for Capline's own tools. A job that has a list keeps it.
-// None of the rows that isSent takes is in the jobs that are clear.
-func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, request Hash, isSent func(row uint32) bool, clear []JobID) (sent.List, error) {
+// None of the rows that it sends is in the jobs that are clear.
+func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, contents sent.Contents, clear []JobID) (sent.List, error) {
 	j.mu.Lock()
 	j.clear = append(j.clear, clear...)
 	j.mu.Unlock()
 	if _, err := os.Stat(j.path(listFile)); err != nil {
-		if err := book.WriteList(ctx, j.path(listFile), j.id, request, index, isSent); err != nil {
+		if err := book.WriteList(ctx, j.path(listFile), j.id, index, contents); err != nil {
 			return sent.List{}, err
 		}
 	}
@@ -138,8 +137,8 @@ type opening struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest], manifest Hash, offer func() error) (JobStatus, error) {
-	k := &opening{Client: c, job: j, index: sent.NewIndex(digests), clear: map[JobID]bool{j.id: true}}
+func (c *Client) openUpload(ctx context.Context, j *Job, index *sent.Index, manifest Hash, offer func() error) (JobStatus, error) {
+	k := &opening{Client: c, job: j, index: index, clear: map[JobID]bool{j.id: true}}
 	j.mu.Lock()
 	for _, id := range j.clear {
 		k.clear[id] = true
@@ -149,7 +148,10 @@ func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest
 	for offered := false; ; offered = true {
 		list, compared, err := k.check(ctx)
 		if err == nil && !offered {
-			if err = offer(); err == nil {
+			if err = j.update(func(course *jobCourse) { course.Account = k.book.Account() }); err == nil {
+				err = offer()
+			}
+			if err == nil {
 				err = k.book.Publish(ctx, list)
 			}
 		}
@@ -171,13 +173,17 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	if k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.dir)); err != nil {
 		return list, nil, err
 	}
+	// A copy of the folder that is older than the first offer does not remember it.
+	if k.book.IsGone(k.job.id) {
+		return list, nil, errors.Join(errOfferedBefore, k.job.settle())
+	}
 	if k.job.record.FreshBudget {
 		err = k.book.EnsureKey(ctx)
 	} else {
 		compared, err = &api.Compared{Version: k.book.Version()}, k.compare(ctx)
 	}
 	if err == nil {
-		list, err = k.job.List(ctx, k.book, k.index, Hash{}, sent.All, nil)
+		list, err = k.job.List(ctx, k.book, k.index, sent.Contents{}, nil)
 	}
 	if err == nil {
 		k.beingOpened.Store(k.job.id, list)

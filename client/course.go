@@ -11,8 +11,28 @@ import (
 // Offered reports whether a cluster was ever asked to open the job. Until then nobody can have read any of it.
 func (j *Job) Offered() bool { return len(j.Manifests()) > 0 }
 
-// Settled reports whether Submit has nothing left to do.
+// Settled reports whether Submit had nothing left to do when it last ran.
 func (j *Job) Settled() bool { return j.courseSoFar().Settled }
+
+// FreshBudget reports whether the job was made to send its documents even if they were sent before.
+func (j *Job) FreshBudget() bool { return j.record.FreshBudget }
+
+// Retire keeps FindUnsubmitted from taking up a job that has ended, for Capline's own tools.
+func (j *Job) Retire() error {
+	if j.Settled() {
+		return nil
+	}
+	return j.locked(j.settle)
+}
+
+func (j *Job) locked(work func() error) error {
+	unlock, err := j.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return work()
+}
 
 // Discard removes the folder of a job that was never offered, so that it never will be.
 func (j *Job) Discard() error {

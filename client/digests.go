@@ -10,25 +10,48 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/customer/intake"
+	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 )
 
 // A Digest stands for a document in the record of those that a customer has sent.
-type Digest = intake.Digest
+type Digest struct {
+	// Text stands for its text, whatever the line ends, and is zero if it is blank.
+	Text uint64
+	ID   uint64
+	// Earlier has what the record may know the text as, if an earlier release sent it.
+	Earlier [3]uint64
+}
 
 // DigestOf returns a document's, for [Input.Digests].
-func DigestOf(doc Document) Digest { return intake.DigestOf(doc) }
+func DigestOf(doc Document) Digest {
+	d := intake.DigestOf(doc)
+	return Digest{d.Text, d.ID, intake.EarlierTexts(doc.Bytes)}
+}
 
-// digestsFile is in the folder of a job that is sealed and has yet to open.
+// These are in the folder of a job that is sealed and has yet to open. Earlier releases wrote the second, with no Earlier.
 const (
-	digestsFile = "digests"
-	digestBytes = 16
+	digestsFile, digestBytes           = "texts", 40
+	exactDigestsFile, exactDigestBytes = "digests", 16
 )
+
+func indexOf(digests iter.Seq[Digest], scanned *Scanned) *sent.Index {
+	var earlier iter.Seq2[intake.Texts, error] = func(yield func(intake.Texts, error) bool) {
+		digests(func(d Digest) bool { return yield(d.Earlier, nil) })
+	}
+	if scanned != nil {
+		earlier = scanned.Earlier
+	}
+	return sent.NewIndex(func(yield func(intake.Digest) bool) {
+		digests(func(d Digest) bool { return yield(intake.Digest{Text: d.Text, ID: d.ID}) })
+	}, earlier)
+}
 
 // digests returns those that the input has, or that were taken as it was staged or sealed, or else reads its index for them.
 func (k *packing) digests(ctx context.Context, in Input) (iter.Seq[Digest], error) {
 	var packed []byte
 	var err error
+	size := digestBytes
 	switch {
 	case in.Digests != nil:
 		return in.Digests, checkRepeatable(in.Digests)
@@ -38,12 +61,19 @@ func (k *packing) digests(ctx context.Context, in Input) (iter.Seq[Digest], erro
 		packed = k.source.digests
 	default:
 		if err = k.job.loadValue(&packed, digestsFile); err == nil && packed == nil {
+			size, err = exactDigestBytes, k.job.loadValue(&packed, exactDigestsFile)
+		}
+		if err == nil && packed == nil {
 			err = api.Errorf(Incomplete, "%s was sealed by an earlier capline, and needs its input to be compared with what was sent before", k.job)
 		}
 	}
 	return func(yield func(Digest) bool) {
-		for d := range slices.Chunk(packed, digestBytes) {
-			if !yield(Digest{Text: binary.BigEndian.Uint64(d), ID: binary.BigEndian.Uint64(d[8:])}) {
+		for encoded := range slices.Chunk(packed, size) {
+			var n [digestBytes / 8]uint64
+			for i := range len(encoded) / 8 {
+				n[i] = binary.BigEndian.Uint64(encoded[8*i:])
+			}
+			if !yield(Digest{n[0], n[1], [3]uint64(n[2:])}) {
 				return
 			}
 		}
@@ -77,7 +107,10 @@ func (k *packing) saveDigests(ctx context.Context, in Input) error {
 }
 
 func appendDigest(dst []byte, d Digest) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, d.Text), d.ID)
+	for _, n := range [...]uint64{d.Text, d.ID, d.Earlier[0], d.Earlier[1], d.Earlier[2]} {
+		dst = binary.BigEndian.AppendUint64(dst, n)
+	}
+	return dst
 }
 
 // appendDigests leaves out a document with neither text nor ID, which has nothing to expose or to be known by.

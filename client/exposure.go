@@ -1,6 +1,10 @@
 package client
 
-import "slices"
+import (
+	"slices"
+
+	"capline/internal/customer/intake"
+)
 
 // A Size is an amount of a job's input.
 type Size struct {
@@ -15,6 +19,14 @@ type Size struct {
 type Sizes struct {
 	Documents []uint32 `json:"documents"`
 	Bytes     []uint32 `json:"bytes,omitempty"`
+}
+
+// SizesOf is for Capline's own tools.
+func SizesOf(in *intake.Input) (sizes Sizes) {
+	for group := range in.Groups {
+		sizes.Add(in.GroupSize(group))
+	}
+	return sizes
 }
 
 // Add appends a group.

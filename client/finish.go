@@ -1,9 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,44 +21,74 @@ const saveLocalEvery = 10 * time.Second
 
 // FinishOptions say how to finish a job on this machine. Only Documents is required.
 type FinishOptions struct {
-	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently.
+	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently. It is also asked
+	// for groups that were uploaded with one that is run, since they share the checksum that shows them to be unchanged.
 	Documents func(group uint32, ids []string) ([]Document, error)
-	// Function, if set, takes the place of the job's: to give its module other limits, or with Module a mended one.
-	// It must have the same fields.
+	// Function, Module and Data change the job's function, as in RerunOptions. It must keep the same fields.
 	Function *Function
 	Module   []byte
-	// Data is what Module reads, if it reads any.
-	Data Data
+	Data     Data
 	// Progress, if set, is told how many groups have been run. It is never called concurrently.
 	Progress func(groups int)
 }
 
 // Finish runs, on this machine, every group that has a document whose label is missing or in doubt. Nobody else
-// reads anything. The results are saved in the job's folder, and from then on are part of its labels and summary.
-// It returns how many groups it ran.
+// reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
+// and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
 func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int, error) {
-	return c.finish(ctx, j, options, func(visit func(outcome) error) error { return c.eachOutcome(ctx, j, j.groups(), visit) })
+	ahead, err := c.settledInLaterRuns(ctx, j)
+	if err != nil {
+		return 0, err
+	}
+	return c.finish(ctx, j, options, ahead, func(visit func(outcome) error) error { return c.eachOutcome(ctx, j, j.groups(), visit) })
 }
 
 // FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
 func (c *Client) FinishKept(ctx context.Context, j *Job, options FinishOptions) (int, error) {
-	return c.finish(ctx, j, options, func(visit func(outcome) error) error {
-		local, err := j.localResults()
-		if err != nil {
-			return err
-		}
-		return j.eachKept(local, visit)
-	})
+	return c.finish(ctx, j, options, nil, j.eachKept)
 }
 
-func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, each func(func(outcome) error) error) (int, error) {
+// settledInLaterRuns names, for each place in the input, the runs that complete a job and have a result for it.
+func (c *Client) settledInLaterRuns(ctx context.Context, j *Job) (map[uint32][]JobID, error) {
+	ahead := map[uint32][]JobID{}
+	for later, err := range jobsUnder(filepath.Dir(j.dir)) {
+		if err != nil {
+			return nil, err
+		}
+		completed := later.completes
+		for completed != nil && completed.id != j.id {
+			completed = completed.completes
+		}
+		if completed == nil {
+			continue
+		}
+		for result, err := range c.SealedResults(ctx, later.id, GroupTask(0)) {
+			if err == nil {
+				place := j.InputGroup(result.Task.Index())
+				ahead[place] = append(ahead[place], later.id)
+			} else if CodeOf(err) != NotFound {
+				return nil, err
+			}
+		}
+	}
+	return ahead, nil
+}
+
+func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, ahead map[uint32][]JobID, each func(func(outcome) error) error) (int, error) {
 	unlock, err := j.lock()
 	if err != nil {
 		return 0, err
 	}
 	defer unlock()
-	f := &finisher{job: j, options: options, saved: time.Now()}
-	if f.program, err = c.finishingProgram(ctx, j, options); err != nil {
+	revised, err := j.revise(ctx, options.Function, options.Module, options.Data)
+	if err != nil {
+		return 0, err
+	}
+	f := &finisher{job: j, options: options, function: revised.function, ahead: ahead, saved: time.Now()}
+	if f.program, err = c.fittingProgram(ctx, j, revised); err != nil {
+		return 0, err
+	}
+	if f.check, err = j.Input().newCheck(options.Documents); err != nil {
 		return 0, err
 	}
 	runs, running := errgroup.WithContext(ctx)
@@ -76,18 +106,13 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, each
 	return f.ran, errors.Join(err, f.save())
 }
 
-func (c *Client) finishingProgram(ctx context.Context, j *Job, options FinishOptions) (function.Program, error) {
+// fittingProgram loads a function whose results go beside the job's.
+func (c *Client) fittingProgram(ctx context.Context, j *Job, r revision) (function.Program, error) {
 	own, err := c.program(ctx, j)
-	if err != nil || options.Function == nil {
-		return own, err
-	}
-	module, data := j.module, options.Data
-	if len(options.Module) > 0 {
-		module = func(context.Context) ([]byte, error) { return options.Module, nil }
-	} else if data, err = j.data(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	other, err := c.loader.LoadWithData(ctx, options.function(j), module, data.Path)
+	other, err := c.loader.LoadWithData(ctx, r.function, func(context.Context) ([]byte, error) { return r.module, nil }, r.data.Path)
 	if err != nil {
 		return nil, api.Errorf(Invalid, "%v", err)
 	}
@@ -98,9 +123,12 @@ func (c *Client) finishingProgram(ctx context.Context, j *Job, options FinishOpt
 }
 
 type finisher struct {
-	job     *Job
-	options FinishOptions
-	program function.Program
+	job      *Job
+	options  FinishOptions
+	function Function
+	program  function.Program
+	check    check
+	ahead    map[uint32][]JobID
 
 	mu      sync.Mutex
 	ran     int
@@ -109,7 +137,7 @@ type finisher struct {
 }
 
 func (f *finisher) run(ctx context.Context, before outcome) error {
-	docs, err := f.options.Documents(before.group, before.ids)
+	docs, err := f.check(before.groupIDs)
 	if err != nil {
 		return err
 	}
@@ -117,15 +145,23 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	ran := f.options.function(f.job)
-	result.Group, result.Module, result.Data = before.group, Hash(ran.Module), Hash(ran.Data.SHA256)
+	result.Group, result.IDs, result.Behind = before.group, checksumOfIDs(before.ids), f.ahead[before.group]
+	result.Module, result.Data = Hash(f.function.Module), Hash(f.function.Data.SHA256)
+	better := false
+	for i, r := range result.rows(f.job.id) {
+		if r.worth() > before.rows[i].worth() {
+			better = true
+		} else if before.rows[i].isSound() {
+			result.Records[i] = function.Record{}
+		}
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ran++; f.options.Progress != nil {
 		f.options.Progress(f.ran)
 	}
-	if before.records == nil || (outcome{state: Local, records: result.Records}).unlabelled() < before.unlabelled() {
+	if better {
 		f.unsaved = append(f.unsaved, result)
 	}
 	if time.Since(f.saved) < saveLocalEvery {
@@ -147,17 +183,6 @@ func (f *finisher) compute(ctx context.Context, docs []Document) (result localRe
 	}
 	result.Records, err = f.program.Records(plain)
 	return result, err
-}
-
-// function names what will run.
-func (o FinishOptions) function(j *Job) Function {
-	chosen := *cmp.Or(o.Function, &j.record.Terms.Function)
-	if o.Function != nil && len(o.Module) > 0 {
-		chosen.Module, chosen.Data = function.ModuleSpec(o.Module).Module, o.Data.Data
-	} else if !chosen.IsBuiltIn() {
-		chosen.Data = j.record.Terms.Function.Data
-	}
-	return chosen
 }
 
 func (f *finisher) save() error {

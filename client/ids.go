@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"capline/internal/base/codec"
+	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
 	"capline/internal/proto/spec"
 )
@@ -14,6 +15,9 @@ type groupIDs struct {
 	ids   []string
 	// unsealed tells that the upload has not come to the group, so that its IDs are not known.
 	unsealed bool
+	kept     bool
+	// beside has the places in a kept group of documents that have no row, and are only read with their family.
+	beside []int
 }
 
 func appendIDs(dst []byte, docs []Document) []byte {
@@ -25,9 +29,12 @@ func appendIDs(dst []byte, docs []Document) []byte {
 }
 
 func readIDs(dst []string, encoded []byte) []string {
-	r := codec.NewReader(encoded)
+	return nextIDs(dst, new(codec.NewReader(encoded)))
+}
+
+func nextIDs(dst []string, r *codec.Reader) []string {
 	for range r.Len(spec.MaxGroupDocs) {
-		dst = append(dst, string(r.Bytes(len(encoded))))
+		dst = append(dst, string(r.Bytes(intake.MaxIDBytes)))
 	}
 	return dst
 }

@@ -27,6 +27,8 @@ type Input struct {
 	// Digests, if set, yields the DigestOf each document, in any order and as often as asked. Without it an Index
 	// is read once more, before the job opens, to be compared with what was sent before.
 	Digests iter.Seq[Digest]
+	// Scanned is for Capline's own tools.
+	Scanned *Scanned
 }
 
 // InputOf returns the Input of groups that are in memory.

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"iter"
 	"os"
@@ -28,12 +30,15 @@ const (
 	outlineFile = "outline"
 	moduleFile  = "module.wasm"
 	dataFile    = "data"
+	rollFile    = "roll"
 	lockFile    = "lock"
 	partsDir    = "parts"
 	spoolDir    = "spool"
 
 	recordFormat  = "capline-job"
-	recordVersion = 2
+	recordVersion = 3
+	// uncheckedVersion is the last whose record may have no checksum, and whose course does not say what the folder should hold.
+	uncheckedVersion = 2
 	// unshuffledVersion is that of a folder whose groups have the same numbers in the input and at the cluster.
 	unshuffledVersion = 1
 )
@@ -84,13 +89,34 @@ type jobCourse struct {
 	Incarnation ident.Hash `json:"incarnation,omitzero"`
 	// Manifests are the hashes of those offered to the cluster. Only a folder of the first version may have several.
 	Manifests []ident.Hash `json:"manifests,omitempty"`
-	// Settled tells that the job was uploaded in full, or never can be.
+	// Account stands for the customer and the cluster that it was offered to, and Opened tells that they took it.
+	Account ident.Hash `json:"account,omitzero"`
+	Opened  bool       `json:"opened,omitempty"`
+	// Settled tells that the job was uploaded in full, or was turned away. It only spares a search the asking.
 	Settled bool `json:"settled,omitempty"`
+	// Kept counts the groups that are never sent, and Rolled tells that the job has a roll. Without those files the folder is not whole.
+	Kept   int  `json:"kept_groups,omitempty"`
+	Rolled bool `json:"rolled,omitempty"`
 }
 
 type storedJob struct {
 	jobRecord
 	jobCourse
+	// Checksum comes last, and covers all before it.
+	Checksum string `json:"checksum"`
+}
+
+// checksumOf leaves out the white space, which an editor or a copy between systems may change.
+func checksumOf(record []byte) string {
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, record) // The caller has read or written it as JSON.
+	covered, _, _ := bytes.Cut(compact.Bytes(), []byte(`,"checksum":`))
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(covered))
+}
+
+func (s *storedJob) isSound(data []byte) bool {
+	return s.Format == recordFormat && keys.JobSecret(s.Secret).ID() == s.ID && s.Terms.Validate() == nil &&
+		(s.Checksum == checksumOf(data) || s.Checksum == "" && s.Version <= uncheckedVersion)
 }
 
 // NewJob makes a job's secret and saves it, durably and for this user alone, in a new folder under root
@@ -101,11 +127,15 @@ func NewJob(root string, in Input, options JobOptions) (*Job, error) {
 		return nil, err
 	}
 	record := jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, Listed: true}
-	return newJob(root, record, options.Module, options.Data, nil)
+	var course jobCourse
+	if in.Scanned != nil {
+		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true
+	}
+	return newJob(root, record, course, options.Module, options.Data, nil)
 }
 
 // newJob gives a record its secrets, and saves it. A rerun names the run before it.
-func newJob(root string, record jobRecord, module []byte, data Data, before *Job) (*Job, error) {
+func newJob(root string, record jobRecord, course jobCourse, module []byte, data Data, before *Job) (*Job, error) {
 	secret := keys.NewJobSecret()
 	record.Format, record.Version = recordFormat, recordVersion
 	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
@@ -118,7 +148,7 @@ func newJob(root string, record jobRecord, module []byte, data Data, before *Job
 	if err := j.keepData(data, before); err != nil {
 		return nil, errors.Join(fmt.Errorf("saving the job's data: %w", err), os.RemoveAll(j.dir))
 	}
-	if err := j.save(jobCourse{}); err != nil {
+	if err := j.save(course); err != nil {
 		return nil, err
 	}
 	return j, j.openEarlierRuns()
@@ -135,10 +165,10 @@ func OpenJob(dir string) (*Job, error) {
 	}
 	var stored storedJob
 	err = json.Unmarshal(data, &stored)
-	if stored.Format == recordFormat && stored.Version != recordVersion && stored.Version != unshuffledVersion {
+	if stored.Format == recordFormat && (stored.Version > recordVersion || stored.Version < unshuffledVersion) {
 		return nil, api.Errorf(Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, recordVersion)
 	}
-	if err != nil || stored.Format != recordFormat || keys.JobSecret(stored.Secret).ID() != stored.ID || stored.Terms.Validate() != nil {
+	if err != nil || !stored.isSound(data) {
 		return nil, damagedFile(path)
 	}
 	j := &Job{dir: dir, id: stored.ID, record: stored.jobRecord, course: stored.jobCourse}
@@ -154,18 +184,28 @@ func damagedFile(path string) error {
 
 // FindUnsubmitted returns a job under root that was made for the same input and options and whose submission
 // was interrupted, or nil. Only an input with a Fingerprint is ever found.
-func FindUnsubmitted(root string, in Input, options JobOptions) (*Job, error) {
+func FindUnsubmitted(root string, in Input, options JobOptions) (found *Job, _ error) {
 	terms, err := options.Terms(in.Groups)
 	if err != nil || in.Fingerprint == [32]byte{} {
 		return nil, err
 	}
 	for j, err := range jobsUnder(root) {
-		if err != nil || !j.course.Settled && j.record.Fingerprint == in.Fingerprint && j.record.Terms == terms &&
-			j.record.Name == options.Name && j.record.DiscardIDs == options.DiscardIDs && (j.Offered() || j.record.FreshBudget == options.FreshBudget) {
-			return j, err
+		if err != nil {
+			return nil, err
+		}
+		r := &j.record
+		switch {
+		case j.course.Settled || r.Fingerprint != in.Fingerprint || r.Terms != terms || r.Name != options.Name || r.DiscardIDs != options.DiscardIDs:
+		case j.course.Opened:
+			return j, nil
+		// One that has yet to open goes by its own word on the budget. Earlier releases did not note the opening.
+		case r.FreshBudget == options.FreshBudget || r.Version <= uncheckedVersion && j.Offered():
+			if found == nil || j.Offered() {
+				found = j
+			}
 		}
 	}
-	return nil, nil
+	return found, nil
 }
 
 func jobsUnder(root string) iter.Seq2[*Job, error] {
@@ -241,7 +281,12 @@ func (j *Job) keys() *keys.Job {
 }
 
 func (j *Job) save(course jobCourse) error {
-	data, err := json.MarshalIndent(storedJob{j.record, course}, "", "  ")
+	stored := storedJob{jobRecord: j.record, jobCourse: course}
+	data, err := json.Marshal(stored)
+	if err == nil {
+		stored.Checksum = checksumOf(data)
+		data, err = json.MarshalIndent(stored, "", "  ")
+	}
 	if err == nil {
 		err = safefile.Write(j.path(recordFile), append(data, '\n'))
 	}
@@ -250,6 +295,13 @@ func (j *Job) save(course jobCourse) error {
 	}
 	j.setCourse(course)
 	return nil
+}
+
+// update changes the job's course, and saves it. The folder must be locked.
+func (j *Job) update(change func(*jobCourse)) error {
+	course := j.courseSoFar()
+	change(&course)
+	return j.save(course)
 }
 
 // module returns the WASI module that the job's terms pin.

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
-	"capline/internal/proto/exchange"
+	"capline/internal/customer/roll"
 	"capline/internal/worker/function"
 )
 
@@ -34,8 +35,9 @@ type Label struct {
 	Label string
 	// Fields has a value for each of [Client.Fields], if the document has a label.
 	Fields []Field
-	// Group is a place in the input. Groups that were kept from the cluster follow all others.
+	// Group is a place in the input. Groups that were Kept from the cluster follow all others.
 	Group   uint32
+	Kept    bool
 	State   LabelState
 	Failure Failure
 	// Run is the job that made the label, which is an earlier one if a rerun left the document out. Module is the hash
@@ -67,127 +69,118 @@ var errEnough = errors.New("the caller wants no more labels")
 // It may be used while the job runs, but leaves out the documents that an unfinished upload has not come to.
 func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
 	return func(yield func(Label, error) bool) {
-		err := c.eachOutcome(ctx, j, j.groupsSoFar(), func(o outcome) error {
-			return o.eachLabel(func(label Label) error {
-				if !yield(label, nil) {
-					return errEnough
-				}
-				return nil
-			})
+		show, err := j.inRowOrder(func(label Label) error {
+			if !yield(label, nil) {
+				return errEnough
+			}
+			return nil
 		})
+		if err == nil {
+			err = c.eachOutcome(ctx, j, j.groupsSoFar(), show)
+		}
 		if err != nil && !errors.Is(err, errEnough) {
 			yield(Label{}, err)
 		}
 	}
 }
 
-// An outcome is what is known of one group.
-type outcome struct {
-	groupIDs
-	state   LabelState
-	failure Failure
-	// records are nil if the group has no result.
-	records []function.Record
-	// They were made in this run, by this module and data.
-	run          JobID
-	module, data Hash
-	// combined is the job's own sound result, which is what its combines were given.
-	combined []byte
-}
-
-// unlabelled counts the documents whose label is missing or in doubt.
-func (o outcome) unlabelled() (count int) {
-	if o.state != Accepted && o.state != Local {
-		return max(1, len(o.ids))
+// inRowOrder returns a function that takes each of the job's outcomes in turn, and shows their labels to visit as
+// the documents stand in the input. Those that were kept follow the others.
+func (j *Job) inRowOrder(visit func(Label) error) (func(outcome) error, error) {
+	groups, err := j.Roll()
+	if err != nil {
+		return nil, err
 	}
-	for _, record := range o.records {
-		if record.Failure != exchange.NoFailure {
-			count++
-		}
-	}
-	return count
-}
-
-func (o outcome) eachLabel(visit func(Label) error) error {
-	for i, id := range o.ids {
-		label := Label{ID: id, Group: o.group, State: o.state, Failure: o.failure}
-		if o.records != nil {
-			record := o.records[i]
-			if label.Label, label.Fields = record.Label, record.Fields; record.Failure != exchange.NoFailure {
-				label.State, label.Failure = Failed, record.Failure
+	sent := int(j.record.Terms.Groups)
+	var order *roll.Order[*outcome]
+	return func(o outcome) error {
+		number := int(o.group)
+		if number >= len(groups) {
+			for i := range o.ids {
+				if err := visit(o.label(i)); err != nil {
+					return err
+				}
 			}
-			label.Run, label.Module, label.Data = o.run, o.module, o.data
+			return nil
 		}
-		if err := visit(label); err != nil {
-			return err
+		switch number {
+		case 0:
+			order = roll.NewOrder[*outcome](groups, 0, sent)
+		case sent:
+			order = roll.NewOrder[*outcome](groups, sent, len(groups))
 		}
-	}
-	return nil
-}
-
-// eachOutcome visits the job's groups, and then those that it kept from the cluster.
-func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[groupIDs, error], visit func(outcome) error) error {
-	program, err := c.program(ctx, j)
-	if err != nil {
-		return err
-	}
-	local, err := j.localResults()
-	if err != nil {
-		return err
-	}
-	status, err := c.Status(ctx, j.id)
-	if err != nil {
-		return err
-	}
-	visit, stopCompleting := c.completing(ctx, j, groups, visit)
-	defer stopCompleting()
-	unchecked := map[uint32]bool{}
-	for _, task := range status.Dependent {
-		if !task.IsCombine() {
-			unchecked[j.InputGroup(task.Index())] = true
-		}
-	}
-	next, stop := iter.Pull2(c.Results(ctx, j, GroupTask(0)))
-	defer stop()
-	result, resultErr, more := next()
-	for g, err := range groups {
-		if err != nil {
-			return err
-		}
-		if resultErr != nil {
-			return resultErr
-		}
-		o := outcome{groupIDs: g, state: Pending, run: j.id, module: Hash(j.record.Terms.Function.Module), data: Hash(j.record.Terms.Function.Data.SHA256)}
-		if more && result.Task.Index() == g.group {
-			if g.unsealed {
-				return j.errUnsealed()
+		o.ids, o.combined = slices.Clone(o.ids), nil
+		return order.Add(number, &o, func(o *outcome, i int) error {
+			if i >= len(o.ids) || o.rows[i].state == elsewhere { // It has no ID until the upload has come to it.
+				return nil
 			}
-			o.judge(program, result, unchecked[g.group])
-			result, resultErr, more = next()
-		}
-		if err := visit(local.improve(o)); err != nil {
-			return err
-		}
-	}
-	return j.eachKept(local, visit)
+			return visit(o.label(i))
+		})
+	}, nil
 }
 
-func (o *outcome) judge(program function.Program, result Result, unchecked bool) {
-	if result.Failure != exchange.NoFailure {
-		o.state, o.failure = Failed, result.Failure
-		return
+func (o outcome) label(document int) Label {
+	r := o.rows[document]
+	label := Label{ID: o.ids[document], Label: r.Label, Fields: r.Fields, Group: o.group, Kept: o.kept, State: r.state, Failure: r.Failure}
+	if r.by != nil {
+		label.Run, label.Module, label.Data = r.by.run, r.by.module, r.by.data
 	}
-	records, err := program.Records(result.Plain)
-	switch {
-	case err != nil || o.ids != nil && len(records) != len(o.ids):
-		o.state, o.failure = Failed, exchange.BadOutput
+	return label
+}
+
+// A Tally counts the documents that lack a sound label.
+type Tally struct {
+	// Missing ones are Pending. Doubted ones are Unchecked or Disputed.
+	Missing, Failed, Doubted int
+	// Kept counts those of them that were never sent, which no rerun can label.
+	Kept int
+}
+
+// Add counts one document.
+func (t *Tally) Add(state LabelState, kept bool) {
+	switch state {
+	case Accepted, Local, elsewhere:
 		return
-	case result.Disputed:
-		o.state = Disputed
-	case unchecked:
-		o.state = Unchecked
+	case Pending:
+		t.Missing++
+	case Failed:
+		t.Failed++
 	default:
-		o.state = Accepted
+		t.Doubted++
 	}
-	o.records, o.combined = records, result.Plain
+	if kept {
+		t.Kept++
+	}
+}
+
+// Tally counts over all of a job's rows, wherever they were made. A group whose IDs are not known counts as one document.
+func (c *Client) Tally(ctx context.Context, j *Job) (t Tally, err error) {
+	err = c.eachOutcome(ctx, j, j.bareOrNamedGroups(), func(o outcome) error {
+		for _, r := range o.rows {
+			t.Add(r.state, o.kept)
+		}
+		return nil
+	})
+	return t, err
+}
+
+// TallyKept counts over the groups that the job kept. It needs no cluster.
+func (j *Job) TallyKept() (t Tally, err error) {
+	err = j.eachKept(func(o outcome) error {
+		for _, r := range o.rows {
+			t.Add(r.state, true)
+		}
+		return nil
+	})
+	return t, err
+}
+
+// HasOtherRows reports whether any of a job's rows come from this machine or an earlier run, so that its status does not tell how they stand.
+func (j *Job) HasOtherRows() (bool, error) {
+	local, err := j.HasLocalResults()
+	if err != nil || local || j.completes != nil {
+		return true, err
+	}
+	kept, err := j.keptGroups(nil)
+	return len(kept) > 0, err
 }

@@ -32,12 +32,13 @@ type packing struct {
 }
 
 // startPacking reads the input as far as its outline needs, and holds it to the outline of any earlier run.
-func (j *Job) startPacking(ctx context.Context, in Input) (*packing, error) {
+// A folder that has lost that is held to the job that the cluster has open, unless a fingerprint vouches for the input.
+func (j *Job) startPacking(ctx context.Context, in Input, prepared api.Prepared) (*packing, error) {
 	k := &packing{job: j, spares: make(spares, workingPacks)}
 	err := j.loadValue(&k.outline, outlineFile)
 	saved := len(k.Packs) > 0
 	switch {
-	case err != nil:
+	case err != nil && (CodeOf(err) != Damaged || in.All == nil && in.Index == nil):
 		return nil, err
 	case in.All == nil && in.Index == nil && saved:
 		return k, nil
@@ -51,7 +52,11 @@ func (j *Job) startPacking(ctx context.Context, in Input) (*packing, error) {
 	switch {
 	case err != nil:
 	case !saved:
-		k.outline, err = fresh, j.saveValue(fresh, outlineFile)
+		if k.outline = fresh; prepared.Submitted != (Hash{}) && in.Fingerprint == [32]byte{} && !k.isOpenAs(prepared) {
+			err = ErrInputChanged
+		} else {
+			err = j.saveValue(fresh, outlineFile)
+		}
 	case fresh.Digest != k.Digest || fresh.Documents != k.Documents || !slices.Equal(fresh.Packs, k.Packs):
 		err = ErrInputChanged
 	}
@@ -60,6 +65,11 @@ func (j *Job) startPacking(ctx context.Context, in Input) (*packing, error) {
 		return nil, err
 	}
 	return k, nil
+}
+
+func (k *packing) isOpenAs(prepared api.Prepared) bool {
+	_, hash, err := k.manifest(prepared.Incarnation).Encode()
+	return err == nil && hash == prepared.Submitted
 }
 
 func (k *packing) close() {

@@ -122,7 +122,3 @@ func (j *Job) parts() iter.Seq2[*part, error] {
 		}
 	}
 }
-
-func (j *Job) errUnsealed() error {
-	return api.Errorf(Incomplete, "the folder %s lacks some of the documents' IDs: submit the job again with its input, or restore the folder from a backup", j.Input().dir)
-}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +27,8 @@ const (
 type RerunOptions struct {
 	// Name is a label, which the operator can see.
 	Name string
-	// Function takes the place of the job's. With Module it is that module's limits and sizes.
+	// Function changes the limits and sizes that it sets, for Module or the job's own. With no Module, one that sets
+	// nothing but a Cost is the built-in classifier.
 	Function *Function
 	Module   []byte
 	// Data is what the module reads. With no Module it takes the place of the job's data, for the job's module.
@@ -79,7 +79,7 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 		return Rerun{}, err
 	}
 	if rerun.Job == nil {
-		if rerun.Job, err = newJob(filepath.Dir(j.dir), record, options.Module, options.Data, j); err != nil {
+		if rerun.Job, err = newJob(filepath.Dir(j.dir), record, jobCourse{}, options.Module, options.Data, j); err != nil {
 			return Rerun{}, err
 		}
 	}
@@ -90,21 +90,13 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 // rerunRecord returns all of a rerun's record but its secrets. It gives the options the job's module and data, if they keep those.
 func (j *Job) rerunRecord(ctx context.Context, options *RerunOptions) (record jobRecord, err error) {
 	before := j.record.Terms
-	chosen := *cmp.Or(options.Function, &before.Function)
-	if len(options.Module) == 0 && !chosen.IsBuiltIn() {
-		if options.Module, err = j.module(ctx); err == nil && options.Data.IsZero() {
-			options.Data, err = j.data()
-		} else if options.Function == nil { // The sizes that a module declares may follow from its data.
-			chosen.ResultBytes, chosen.SummaryBytes = 0, 0
-		}
-		if err != nil {
-			return record, err
-		}
-	} else if options.Function == nil && len(options.Module) > 0 {
-		chosen = Function{}
+	revised, err := j.revise(ctx, options.Function, options.Module, options.Data)
+	if err != nil {
+		return record, err
 	}
+	options.Module, options.Data = revised.module, revised.data
 	terms, err := JobOptions{
-		Name: options.Name, Cap: Percent(100), Function: chosen, Module: options.Module, Data: options.Data, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
+		Name: options.Name, Cap: Percent(100), Function: revised.function, Module: options.Module, Data: options.Data, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
 		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
 	}.Terms(int(before.Groups))
 	terms.Cap = before.Cap
@@ -158,7 +150,7 @@ func (c *Client) rerunManifest(ctx context.Context, j *Job, record jobRecord, op
 	} else if !status.State.Ended() {
 		return nil, api.Errorf(Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
 	}
-	if _, err := c.finishingProgram(ctx, j, FinishOptions{Function: &record.Terms.Function, Module: options.Module, Data: options.Data}); err != nil {
+	if _, err := c.fittingProgram(ctx, j, revision{record.Terms.Function, options.Module, options.Data}); err != nil {
 		return nil, err
 	}
 	m.Skipped, err = c.soundGroups(ctx, j)
@@ -228,37 +220,11 @@ func (j *Job) openEarlierRuns() (err error) {
 	return err
 }
 
-// completing wraps a visit of a job's outcomes, so that it sees those of the job that it completes wherever they are better.
-func (c *Client) completing(ctx context.Context, j *Job, groups iter.Seq2[groupIDs, error], visit func(outcome) error) (_ func(outcome) error, stop func()) {
-	if j.completes == nil {
-		return visit, func() {}
-	}
-	var failure error
-	next, stop := iter.Pull(func(yield func(outcome) bool) {
-		failure = c.eachOutcome(ctx, j.completes, groups, func(o outcome) error {
-			if !yield(o) {
-				return errEnough
-			}
-			return nil
-		})
-	})
-	return func(own outcome) error {
-		earlier, more := next()
-		switch {
-		case !more:
-			return cmp.Or(failure, j.errUnsealed())
-		case own.records != nil && own.unlabelled() <= earlier.unlabelled(), own.state == Failed && earlier.records == nil:
-			return visit(own)
-		}
-		earlier.combined = own.combined
-		return visit(earlier)
-	}, stop
-}
-
 // A Given is what one owner was given of a job's documents.
 type Given = api.Given
 
 // GivenTo returns the groups that an owner, by its name or number, was given in any run of a job's documents.
+// Digits that are one owner's name and another's number are Invalid, and "number:17" is always a number.
 // [Job.DocumentIDs] names their documents.
 func (c *Client) GivenTo(ctx context.Context, id JobID, owner string) (Given, error) {
 	return api.GivenTo.Call(ctx, c.caller, api.GivenRequest{Job: id, Owner: owner})

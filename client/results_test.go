@@ -215,7 +215,7 @@ func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing
 		return nil
 	}))
 	if got.Text != want.Text || !maps.Equal(got.Counts, want.Counts) || got.Groups != 5 || got.Failed != 0 ||
-		!maps.Equal(states, map[uint32]LabelState{0: Accepted, 1: Local, 2: Accepted, 3: Local, 4: Local}) {
+		!maps.Equal(states, map[uint32]LabelState{0: Accepted, 1: Local, 2: Local, 3: Local, 4: Local}) {
 		t.Errorf("got %+v with the states %v, want %+v", got, states, want)
 	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
@@ -41,19 +40,15 @@ func (j *Job) checkRerunnable() error {
 	return nil
 }
 
-// Mended reports whether groups that were run on this machine have left every document that was sent with a sound label.
+// Mended reports whether groups that were run on this machine have left every document with a sound label.
 func (c *Client) Mended(ctx context.Context, j *Job) (bool, error) {
 	for run := j; run != nil; run = run.completes {
 		if local, err := run.HasLocalResults(); err != nil {
 			return false, err
-		} else if !local {
-			continue
+		} else if local {
+			lacking, err := c.Tally(ctx, j)
+			return err == nil && lacking == Tally{}, err
 		}
-		_, err := c.soundGroups(ctx, j)
-		if errors.Is(err, ErrNothingFailed) {
-			return true, nil
-		}
-		return false, err
 	}
 	return false, nil
 }

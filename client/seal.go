@@ -36,7 +36,7 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 	if err := cmp.Or(j.checkSealable(), safefile.MkdirAll(j.path(spoolDir))); err != nil {
 		return err
 	}
-	k, err := j.startPacking(ctx, in)
+	k, err := j.startPacking(ctx, in, api.Prepared{})
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ type wanting func(context.Context, *part) (bool, error)
 func wants(all bool) wanting { return func(context.Context, *part) (bool, error) { return all, nil } }
 
 // eachPack calls use, in parallel and in about their order, with the packs that are wanted. The others are sealed
-// only if the folder lacks their parts. Each pack's part is saved before anyone sees it.
+// only if the folder lacks sound parts for them. Each pack's part is saved before anyone sees it.
 func (k *packing) eachPack(ctx context.Context, isWanted wanting, use func(ctx context.Context, p *part, data []byte) error) error {
 	layouts := k.manifest(ident.Hash{}).Layouts()
 	numbers := func(yield func(int, error) bool) {
@@ -82,7 +82,7 @@ func (k *packing) eachPack(ctx context.Context, isWanted wanting, use func(ctx c
 	return inParallel(ctx, numbers, func(number int) int { return int(layouts[number].Size) }, func(ctx context.Context, number int) error {
 		l := layouts[number]
 		p, err := k.job.loadPart(number)
-		if err != nil {
+		if err != nil && (CodeOf(err) != Damaged || k.source == nil) {
 			return err
 		}
 		return k.spares.lend(l.Size, func(buffer []byte) error {

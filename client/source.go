@@ -35,9 +35,14 @@ type source struct {
 	digests []byte
 }
 
+// mayBeOf compares what can be compared without reading an input.
+func (j *Job) mayBeOf(in Input) bool {
+	return in.Fingerprint == j.record.Fingerprint && in.Groups == int(j.record.Terms.Groups)
+}
+
 func (j *Job) openSource(ctx context.Context, in Input) (*source, error) {
 	switch {
-	case in.Fingerprint != j.record.Fingerprint || in.Groups != int(j.record.Terms.Groups):
+	case !j.mayBeOf(in):
 		return nil, ErrInputChanged
 	case in.Index == nil:
 		return j.stage(ctx, in)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"os"
 	"slices"
@@ -17,7 +18,8 @@ import (
 // have. After [Job.Seal] the input may be the zero Input.
 // progress may be nil. It is first called when the job is open, and never concurrently.
 //
-// Repeating Submit carries on an interrupted upload, or returns the job that is already there. A job that no fleet
+// Repeating Submit carries on an interrupted upload, or returns the job that is already there, which may have been cancelled.
+// It puts back any IDs that the folder lacks. Other documents than the job's give [ErrInputChanged]. A job that no fleet
 // could run, or that the ledgers have no memory for, is Refused before any group is uploaded.
 // So is one with documents that were sent before: see [AlreadySent] and [ErrNoKey]. One that lacks owners is opened and held.
 func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Progress)) (JobStatus, error) {
@@ -30,8 +32,8 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 		return JobStatus{}, errors.Join(api.Errorf(Refused, "%s", reason), j.settle())
 	}
 	prepared, err := c.prepare(ctx, j)
-	if CodeOf(err) == Conflict { // This secret will never open a job, so the next submit must start a new one.
-		return JobStatus{}, errors.Join(err, j.settle())
+	if CodeOf(err) == Conflict {
+		return JobStatus{}, c.turnedAway(ctx, j, err)
 	} else if err != nil {
 		return JobStatus{}, err
 	}
@@ -42,38 +44,62 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 			return JobStatus{}, err
 		}
 	} else if err := j.checkOfferable(prepared.Incarnation); err != nil {
-		return JobStatus{}, errors.Join(err, j.settle())
+		return JobStatus{}, c.turnedAway(ctx, j, err)
 	}
-	switch {
-	case isOpen && status.Stored == j.record.Terms.Groups, isOpen && j.record.Version == unshuffledVersion:
-	case status.State.Ended():
-		err = j.saveRemainingIDs(ctx, in)
-	default:
+	if isOpen && (status.Stored == j.record.Terms.Groups || status.State.Ended() || j.record.Version == unshuffledVersion) {
+		err = j.restoreParts(ctx, in, prepared)
+	} else {
 		status, err = c.upload(ctx, j, in, prepared, status, progress)
 	}
-	if err != nil {
+	if _, lost := errors.AsType[*AlreadySent](err); lost && j.Offered() { // Another job opened first.
+		return status, errors.Join(err, j.update(func(course *jobCourse) { course.Settled = true }))
+	} else if err != nil {
 		return status, err
 	}
 	return status, j.settle()
 }
 
-// saveRemainingIDs completes the folder of a job that ended during its upload, so that it can be finished here.
-func (j *Job) saveRemainingIDs(ctx context.Context, in Input) error {
-	if in.All == nil && in.Index == nil {
+// turnedAway settles a job whose secret will never open one, so that the next submit starts anew.
+// Another customer's or cluster's refusal shows no such thing.
+func (c *Client) turnedAway(ctx context.Context, j *Job, refusal error) error {
+	if own := j.courseSoFar().Account; own != (ident.Hash{}) {
+		lists, err := api.Lists.Call(ctx, c.caller, api.None{})
+		if err != nil {
+			return err
+		} else if lists.Account != own {
+			return fmt.Errorf("%w. Submit it with the login that it began under. Its folder is %s", refusal, j.dir)
+		}
+	}
+	return errors.Join(refusal, j.settle())
+}
+
+// restoreParts holds an input to a job that takes no more of it, and completes the folder.
+func (j *Job) restoreParts(ctx context.Context, in Input, prepared api.Prepared) error {
+	switch {
+	case in.All == nil && in.Index == nil:
+		return nil
+	case !j.mayBeOf(in):
+		return ErrInputChanged
+	case j.record.Version == unshuffledVersion, in.Fingerprint != [32]byte{} && j.checkParts() == nil:
 		return nil
 	}
-	k, err := j.startPacking(ctx, in)
+	k, err := j.startPacking(ctx, in, prepared)
 	if err != nil {
 		return err
 	}
 	defer k.close()
-	return k.eachPack(ctx, wants(false), nil)
+	if err := k.eachPack(ctx, wants(false), nil); err != nil || !k.isOpenAs(prepared) {
+		return err
+	}
+	return j.noteOffer(prepared.Incarnation, prepared.Submitted)
 }
+
+var errOfferedBefore = api.Errorf(Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
+	"and running it here could let an owner read past its cap")
 
 func (j *Job) checkOfferable(incarnation ident.Hash) error {
 	if offered := j.courseSoFar().Incarnation; offered != (ident.Hash{}) && offered != incarnation {
-		return api.Errorf(Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
-			"and running it here could let an owner read past its cap")
+		return errOfferedBefore
 	}
 	return j.checkSealable()
 }
@@ -93,14 +119,16 @@ func (c *Client) prepare(ctx context.Context, j *Job) (api.Prepared, error) {
 
 // settle records that there is nothing left to resume, and frees the spool.
 func (j *Job) settle() error {
-	course := j.courseSoFar()
-	course.Settled = true
-	return errors.Join(j.save(course), os.RemoveAll(j.path(spoolDir)), os.RemoveAll(j.path(listFile)), os.RemoveAll(j.path(digestsFile)))
+	err := j.update(func(course *jobCourse) { course.Settled = true })
+	for _, name := range []string{spoolDir, listFile, digestsFile, exactDigestsFile} {
+		err = errors.Join(err, os.RemoveAll(j.path(name)))
+	}
+	return err
 }
 
 // upload opens the job, unless status is its own already, and brings the rest of its packs into the store.
 func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prepared, status JobStatus, progress func(Progress)) (JobStatus, error) {
-	k, err := j.startPacking(ctx, in)
+	k, err := j.startPacking(ctx, in, prepared)
 	if err != nil {
 		return status, err
 	}
@@ -113,16 +141,20 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	switch prepared.Submitted {
 	case hash:
 		u.resuming = true
+		err = j.noteOffer(prepared.Incarnation, hash)
 	case ident.Hash{}:
 		var digests iter.Seq[Digest]
 		if digests, err = k.digests(ctx, in); err == nil {
-			status, err = c.openUpload(ctx, j, digests, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+			status, err = c.openUpload(ctx, j, indexOf(digests, in.Scanned), hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.renewTicket(ctx)
 		}
 	default:
 		err = ErrInputChanged
+	}
+	if err == nil {
+		err = j.update(func(course *jobCourse) { course.Opened, course.Settled = true, false })
 	}
 	if err != nil {
 		return status, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 
 	"capline/internal/proto/api"
@@ -56,9 +57,12 @@ func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Sum
 	if err != nil {
 		return Summary{}, err
 	}
-	groups := j.groupsSoFar()
-	if visit == nil {
-		groups = j.bareOrNamedGroups()
+	groups, show := j.bareOrNamedGroups(), func(outcome) error { return nil }
+	if visit != nil {
+		groups = j.groupsSoFar()
+		if show, err = j.inRowOrder(visit); err != nil {
+			return Summary{}, err
+		}
 	}
 	var summary Summary
 	err = c.eachOutcome(ctx, j, groups, func(o outcome) error {
@@ -69,13 +73,12 @@ func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Sum
 				covered.add(ctx, o.combined)
 			}
 		}
-		if program.SumsUpRecords() {
-			shown.add(ctx, o.records...)
+		for _, r := range o.rows {
+			if r.by != nil && program.SumsUpRecords() {
+				shown.add(ctx, r.Record)
+			}
 		}
-		if visit == nil {
-			return nil
-		}
-		return o.eachLabel(visit)
+		return show(o)
 	})
 	if err != nil {
 		return Summary{}, err
@@ -156,23 +159,25 @@ func (c *Client) ClaimedSummary(ctx context.Context, j *Job) (string, error) {
 
 func (s *Summary) count(o outcome) {
 	s.TotalGroups++
-	switch o.state {
-	case Failed:
-		s.Failed++
-	case Unchecked:
-		s.Unchecked++
-	case Disputed:
-		s.Disputed++
+	has := func(state LabelState) bool {
+		return slices.ContainsFunc(o.rows, func(r row) bool { return r.state == state })
 	}
-	if o.records != nil {
+	if slices.ContainsFunc(o.rows, func(r row) bool { return r.by != nil }) {
 		s.Groups++
+	} else if has(Failed) {
+		s.Failed++
 	}
-	for _, record := range o.records {
-		if record.Failure == exchange.NoFailure {
+	if has(Disputed) {
+		s.Disputed++
+	} else if has(Unchecked) {
+		s.Unchecked++
+	}
+	for _, r := range o.rows {
+		if r.by != nil && r.Failure == exchange.NoFailure {
 			if s.Counts == nil {
 				s.Counts = map[string]uint64{}
 			}
-			s.Counts[record.Label]++
+			s.Counts[r.Label]++
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"iter"
 	"os"
@@ -113,15 +112,10 @@ func TestACustomerWhomARestoreLostFindsWhatItSent(t *testing.T) {
 
 func TestAnUploadThatBrokeOffUnreadGivesWayToOtherTermsOnceItIsCancelled(t *testing.T) {
 	t.Parallel()
-	p, input := newCluster(t), folderOf(t, numbered(0, 10))
-	first := ask[submitted](p, "submit", input, "--cap", "100%")
-	record := filepath.Join(p.home, "jobs", first.ID.String(), "job.json")
-	settled, err := os.ReadFile(record)
-	must(t, err)
-	must(t, os.WriteFile(record, bytes.Replace(settled, []byte(`"settled": true`), []byte(`"settled": false`), 1), 0o600))
-	other := []string{"submit", input, "--cap", "100%", "--no-combine"}
+	p, submit, first := newCluster(t).interruptedSubmit("firm", 0)
+	other := append(submit, "--no-combine")
 	p.exits(6, "its upload has not ended", other...)
-	p.ok("cancel", first.ID.String())
+	p.ok("cancel", first)
 	p.ok(other...)
 }
 

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/sent"
 )
 
 // A treatment is what to do with a family that alone is over the cap's share of the documents.
@@ -51,34 +54,76 @@ func (f *jobFlags) addTo(cmd *cobra.Command) {
 	f.groupSizeGiven = func() bool { return cmd.Flags().Changed("docs-per-group") }
 }
 
-// A fate is what becomes of one document of an input.
-type fate uint8
-
-const (
-	toSend fate = iota
-	toKeep
-	toLeave
-)
-
 // An arrangement is an input in the groups that the cluster gets, and those that run on this machine.
 type arrangement struct {
-	sent, kept *intake.Input
-	fates      []fate
+	whole, sent, kept *intake.Input
+	fates             []sent.Fate
 }
 
-func (r *arrangement) isSent(row uint32) bool { return r.fates[row] == toSend }
+func (r *arrangement) isSent(row uint32) bool { return r.fates[row] == sent.Send }
+
+// input is what the client submits.
+func (r *arrangement) input(ctx context.Context) client.Input {
+	return client.Input{
+		Groups: r.sent.Groups, Index: r.sent, All: r.sent.All(ctx),
+		Fingerprint: sha256.Sum256(slices.Concat(r.sent.Fingerprint[:], r.kept.Fingerprint[:])),
+		Digests: func(yield func(client.Digest) bool) {
+			digestsOf(r.whole, r.isSent)(func(d intake.Digest) bool { return yield(client.Digest{Text: d.Text, ID: d.ID}) })
+		},
+		Scanned: &client.Scanned{Sent: r.sent, Kept: r.kept, Fates: r.fates, Earlier: r.whole.EarlierTexts(ctx, r.isSent)},
+	}
+}
+
+func (r *arrangement) count(fate sent.Fate) (documents int) {
+	for _, f := range r.fates {
+		if f == fate {
+			documents++
+		}
+	}
+	return documents
+}
+
+// keepFamiliesWhole keeps on this machine every family that needs a row and has a document that may not be sent.
+// It returns those of their documents that have rows already, which the function must still see.
+func keepFamiliesWhole(in *intake.Input, fates []sent.Fate) (beside map[uint32]bool) {
+	beside = map[uint32]bool{}
+	if !slices.ContainsFunc(fates, func(f sent.Fate) bool { return f != sent.Send }) {
+		return beside
+	}
+	for _, family := range in.LargeFamilies(1, nil) {
+		first := fates[family.Rows[0]]
+		if !family.FitsAGroup || !slices.ContainsFunc(family.Rows, func(row uint32) bool { return fates[row] != first }) {
+			continue
+		}
+		for _, row := range family.Rows {
+			if fates[row] == sent.Leave {
+				beside[row] = true
+			} else {
+				fates[row] = sent.Keep
+			}
+		}
+	}
+	return beside
+}
 
 // arrange groups an input so that the cap, which counts groups, also means something in documents.
-// It takes over fates, which has one for each row.
-func (a *app) arrange(in *intake.Input, fates []fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
-	r := &arrangement{fates: fates}
+// It takes over fates, which has one for each row. asEarlier gives the groups that release 7781b03 made, to carry on one of its jobs.
+func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, asEarlier bool) (*arrangement, error) {
+	r := &arrangement{whole: in, fates: fates}
+	var beside map[uint32]bool
+	if !asEarlier {
+		sending := r.count(sent.Send)
+		if beside = keepFamiliesWhole(in, fates); r.count(sent.Send) < sending {
+			a.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(sending-r.count(sent.Send), "new document"))
+		}
+	}
 	grouping := intake.Grouping{DocsPerGroup: flags.input.options.DocsPerGroup, Only: r.isSent}
 	if err := a.treatLargeFamilies(in, r, &grouping, flags.large, options.Cap); err != nil {
 		return nil, err
 	}
-	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == toKeep }})
+	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
 	if r.sent = in.Regroup(grouping); r.sent.Documents == 0 {
-		return nil, exitErrorf(exitHeld, "that leaves no document to send: `capline try` runs them all on this machine")
+		return nil, exitErrorf(exitHeld, "that leaves no document to send: `capline try PATH -o FILE` gives their rows, on this machine")
 	}
 	if terms, err := options.Terms(r.sent.Groups); err == nil && terms.Refusal() != "" && !flags.groupSizeGiven() && grouping.DocsPerGroup > 1 {
 		// Groups shrink until the usual limit, half the cap, allows an owner one.
@@ -97,12 +142,7 @@ func (a *app) arrange(in *intake.Input, fates []fate, flags jobFlags, options cl
 
 func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *intake.Grouping, chosen treatment, limit client.Share) error {
 	for {
-		documents := 0
-		for row := range in.Rows() {
-			if r.isSent(row) {
-				documents++
-			}
-		}
+		documents := r.count(sent.Send)
 		// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
 		allowed := max(int(limit.Fraction()*float64(documents)), intake.DefaultDocsPerGroup, grouping.DocsPerGroup)
 		large := in.LargeFamilies(allowed, r.isSent)
@@ -127,7 +167,7 @@ func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *int
 		a.notef("Keeping on this machine:\n%s", list)
 		for _, family := range large {
 			for _, row := range family.Rows {
-				r.fates[row] = toKeep
+				r.fates[row] = sent.Keep
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/audit"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
 
@@ -205,7 +206,7 @@ func (a *app) auditJob(ctx context.Context, c *client.Client, id client.JobID, k
 		return result, nil
 	}
 	if result.Given != nil && restsOnClustersWord(report) {
-		told, err := c.GivenTo(ctx, id, strconv.Itoa(int(flags.owner)))
+		told, err := c.GivenTo(ctx, id, api.OwnerNumber+strconv.Itoa(int(flags.owner)))
 		if err != nil {
 			return result, err
 		}

@@ -84,7 +84,7 @@ func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err err
 			return err
 		}
 		defer func() { _ = scanned.Close() }() // It was only read.
-		sizes = sizesOf(scanned)
+		sizes = client.SizesOf(scanned)
 		options.Input, documents = client.Input{Groups: scanned.Groups, Index: scanned, All: scanned.All(ctx), Fingerprint: scanned.Fingerprint}, scanned.Documents
 	}
 	terms, err := demoTerms(options.Job, options.Input.Groups)

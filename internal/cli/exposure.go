@@ -10,7 +10,6 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/audit"
-	"capline/internal/customer/intake"
 	"capline/internal/proto/ident"
 )
 
@@ -18,13 +17,6 @@ import (
 type exposure struct {
 	Most  client.Size `json:"most"`
 	Whole client.Size `json:"of"`
-}
-
-func sizesOf(in *intake.Input) (sizes client.Sizes) {
-	for group := range in.Groups {
-		sizes.Add(in.GroupSize(group))
-	}
-	return sizes
 }
 
 // worstExposure is that of an owner who draws the largest groups.

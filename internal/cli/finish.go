@@ -3,7 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
-	"slices"
+	"path/filepath"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,6 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/intake"
-	"capline/internal/customer/sent"
 )
 
 type finishFlags struct {
@@ -59,7 +59,18 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 	if err != nil {
 		return err
 	}
-	options, err := a.finishOptions(ctx, local, flags)
+	if flags.given("cost") {
+		return usageErrorf("--cost would change the labels: finish uses the job's")
+	} else if err := flags.run.checkBuiltIn(); err != nil && flags.run.path == "" && local.Terms().Function.IsBuiltIn() {
+		return err
+	}
+	options := client.FinishOptions{Function: flags.run.changes(flags.given)}
+	if options.Module, options.Data, err = flags.run.open(); err != nil {
+		return err
+	} else if options.Module == nil && local.Terms().Function.IsBuiltIn() { // It has no limits.
+		options.Function = nil
+	}
+	groups, err := local.Roll()
 	if err != nil {
 		return err
 	}
@@ -68,22 +79,15 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		return err
 	}
 	defer func() { _ = in.Close() }() // It was only read.
-	likeness, err := a.likenessTo(ctx, local.Input().ID(), in)
-	if err != nil {
-		return err
-	}
-	finder := in.Finder()
+	finder, checkWhole := in.Finder(), sync.OnceValue(func() error { return a.checkWholeInput(ctx, c, local.Input(), in) })
 	options.Documents = func(group uint32, ids []string) ([]client.Document, error) {
-		docs, rows, err := finder.Find(ctx, ids)
+		docs, err := finder.Find(ctx, ids)
 		if err != nil {
 			return nil, usageErrorf("%w: give the input that was submitted", err)
+		} else if groups == nil && group >= local.Terms().Groups {
+			err = checkWhole()
 		}
-		if i := slices.IndexFunc(rows, func(row uint32) bool {
-			return likeness != nil && likeness[row] != sent.Same && likeness[row] != sent.Namesake
-		}); i >= 0 && group < local.Terms().Groups {
-			return nil, usageErrorf("document %q is not as it was when the job was submitted: give that input, with the same flags for reading it", ids[i])
-		}
-		return docs, nil
+		return docs, err
 	}
 	if err := a.runHere(ctx, c.Finish, local, options); err != nil {
 		return err
@@ -98,30 +102,26 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 	return a.writeResults(ctx, c, flags.labels, false, local)
 }
 
-func (a *app) finishOptions(ctx context.Context, local *client.Job, flags finishFlags) (options client.FinishOptions, err error) {
-	chosen, err := flags.run.over(local).load(ctx, terminalSafe{a.stderr})
+// checkWholeInput is for the documents that an earlier release kept. Only the job's list covers them, with all the others.
+func (a *app) checkWholeInput(ctx context.Context, c *client.Client, local *client.Job, in *intake.Input) error {
+	book, err := c.OpenBook(ctx, filepath.Dir(local.Dir()))
+	if err == nil && !book.Has(local.ID()) {
+		err = book.CatchUp(ctx, func(id client.JobID) bool { return id != local.ID() })
+	}
 	if err != nil {
-		return options, err
+		return err
 	}
-	if flags.given("cost") {
-		return options, usageErrorf("--cost would change the labels: finish uses the job's")
-	}
-	own := flags.run.revise(local.Terms().Function, chosen, flags.given)
-	return client.FinishOptions{Function: &own, Module: chosen.module, Data: chosen.data}, nil
-}
-
-// likenessTo compares an input with what a job sent. It returns nil if this profile has no record of that.
-func (a *app) likenessTo(ctx context.Context, id client.JobID, in *intake.Input) ([]sent.Likeness, error) {
-	book, err := a.localBook(ctx, id)
+	list, found, err := book.Find(local.ID())
 	if err != nil {
-		return nil, err
+		return err
+	} else if !found {
+		return usageErrorf("this profile has nothing to check the documents against that were kept from the cluster: finish the job in the profile that submitted it")
 	}
-	list, found, err := book.Find(id)
-	if !found || list.Documents == 0 {
-		return nil, err
+	match, err := indexOf(ctx, in).Compare(list)
+	if err == nil && !match.SameSet {
+		return usageErrorf("the input is not as it was when the job was submitted: give that input, with the same flags for reading it")
 	}
-	match, err := sent.NewIndex(digestsOf(in, sent.All)).Compare(list)
-	return match.Likeness, err
+	return err
 }
 
 // runHere shows the progress of one of the client's ways to run groups on this machine.

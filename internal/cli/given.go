@@ -18,6 +18,7 @@ type givenReport struct {
 	client.Given
 	Documents []string `json:"documents"`
 	terms     client.Terms
+	local     *client.Job
 }
 
 func (a *app) givenCommand() *cobra.Command {
@@ -27,6 +28,7 @@ func (a *app) givenCommand() *cobra.Command {
 		Long: `List, as CSV, every document of a job that one owner got the key to, in any run, whether or not it did the work.
 Several jobs, such as a matter's batches, give one list, with a column for the job, and one figure.
 OWNER is the name or the number of any of its enrollments. "capline audit JOB --json" has the numbers of all who read any.
+Where owners have digits for names, write a number as number:412.
 ` + jobHelp,
 		Example: "  capline given mail alice > alice.csv\n  capline given batch-1 batch-2 412 --json",
 		Args:    cobra.MinimumNArgs(2),
@@ -54,6 +56,12 @@ func (a *app) given(ctx context.Context, names []string, owner string) error {
 		documents, groups, runs = documents+len(r.Documents), groups+len(r.Groups), runs+r.Runs
 		allGroups, caps = allGroups+int64(r.terms.Groups), caps+int64(r.terms.Cap)
 	}
+	if len(reports) > 1 {
+		repeats, err := a.repeatsIn(reports)
+		if documents -= repeats; err != nil {
+			return err
+		}
+	}
 	switch several := len(names) > 1; {
 	case a.json && several:
 		err = writeJSON(a.stdout, map[string]any{"document_count": documents, "group_count": groups, "cap_groups": caps, "uploads": reports})
@@ -79,6 +87,21 @@ func (a *app) given(ctx context.Context, names []string, owner string) error {
 	return nil
 }
 
+// repeatsIn counts the documents that an owner was given in more than one upload, for each further time.
+func (a *app) repeatsIn(reports []givenReport) (int, error) {
+	jobs, given := make([]*client.Job, len(reports)), make([][]uint32, len(reports))
+	for i, r := range reports {
+		jobs[i], given[i] = r.local, r.Groups
+	}
+	o, err := overlapOf(jobs)
+	if err != nil {
+		return 0, err
+	} else if o.unknown {
+		a.notef("The uploads may share documents, which then count once for each.")
+	}
+	return int(o.repeatsIn(given).Documents), nil
+}
+
 func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, owner string) (report givenReport, err error) {
 	if report.Given, err = c.GivenTo(ctx, id, owner); err != nil {
 		return report, err
@@ -88,7 +111,7 @@ func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, ow
 		return report, err
 	}
 	ids, err := local.DocumentIDs(report.Groups)
-	report.Job, report.terms, report.Documents = id, local.Terms(), []string{}
+	report.Job, report.local, report.terms, report.Documents = id, local, local.Terms(), []string{}
 	for _, group := range report.Groups {
 		report.Documents = append(report.Documents, ids[group]...)
 	}

@@ -41,6 +41,7 @@ func (f *inputFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&o.Separator, "separator", "", "`character` between a load file's fields, such as tab or \\x14 (default: as its header shows)")
 	flags.StringVar(&o.Quote, "quote", "", "`character` around a load file's fields, or none (default: as the file shows)")
 	flags.StringVar(&o.NewlineMark, "newline-mark", "", "`character` that stands for a line break in a load file's text, or none (default: ® in a DAT file)")
+	flags.BoolVar(&o.IrregularRows, "irregular-rows", false, "take a load file's rows as documents even if they are of another width, or read as titles or as pieces of a text")
 	flags.BoolVar(&o.WholeFiles, "whole-files", false, "take every file in a folder as one document, even a mailbox, an archive or JSON Lines")
 	flags.StringVar(&o.Root, "root", "", "a further `folder` that the input's paths and links may lead into")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
@@ -140,26 +141,44 @@ type chosenFunction struct {
 	program function.Program
 }
 
-// load checks the flags and compiles the module, whose own messages will go to stderr.
-func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chosenFunction, err error) {
+// open checks the flags, and reads the files that they name.
+func (f functionFlags) open() (module []byte, data client.Data, err error) {
 	if f.timeLimit < time.Second || f.timeLimit > spec.MaxSeconds*time.Second {
-		return chosen, usageErrorf("--function-time must be 1s to %ds", spec.MaxSeconds)
-	}
-	if f.path == "" && (f.resultBytes > 0 || f.summaryBytes > 0) {
-		return chosen, usageErrorf("--result-bytes and --summary-bytes need --function: the built-in classifier's results have a fixed size")
+		return nil, data, usageErrorf("--function-time must be 1s to %ds", spec.MaxSeconds)
 	}
 	if f.data != "" {
-		if f.path == "" {
-			return chosen, usageErrorf("--data needs --function: the built-in classifier reads none")
-		} else if chosen.data, err = client.OpenData(f.data); err != nil {
-			return chosen, usageErrorf("--data: %w", err)
+		if data, err = client.OpenData(f.data); err != nil {
+			return nil, data, usageErrorf("--data: %w", err)
 		}
+	}
+	if f.path != "" {
+		if module, err = readModule(f.path); err != nil {
+			return nil, data, usageErrorf("--function: %w", err)
+		}
+	}
+	return module, data, nil
+}
+
+// checkBuiltIn refuses what the built-in classifier would ignore.
+func (f functionFlags) checkBuiltIn() error {
+	if f.resultBytes > 0 || f.summaryBytes > 0 {
+		return usageErrorf("--result-bytes and --summary-bytes need --function: the built-in classifier's results have a fixed size")
+	} else if f.data != "" {
+		return usageErrorf("--data needs --function: the built-in classifier reads none")
+	}
+	return nil
+}
+
+// load checks the flags and compiles the module, whose own messages will go to stderr.
+func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chosenFunction, err error) {
+	if err := f.checkBuiltIn(); err != nil && f.path == "" {
+		return chosen, err
+	}
+	if chosen.module, chosen.data, err = f.open(); err != nil {
+		return chosen, err
 	}
 	chosen.spec = spec.Spec{Cost: f.cost}
 	if f.path != "" {
-		if chosen.module, err = readModule(f.path); err != nil {
-			return chosen, usageErrorf("--function: %w", err)
-		}
 		chosen.spec = function.ModuleSpec(chosen.module)
 		chosen.spec.MemoryMiB, chosen.spec.Seconds = f.memoryMiB, uint32(f.timeLimit.Seconds())
 		chosen.spec.ResultBytes, chosen.spec.SummaryBytes = f.resultBytes, f.summaryBytes
@@ -171,26 +190,19 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 	return chosen, err
 }
 
-// over lets --data alone stand for the job's own module with that data.
-func (f functionFlags) over(job *client.Job) functionFlags {
-	if f.data != "" && f.path == "" && !job.Terms().Function.IsBuiltIn() {
-		f.path = job.ModuleFile()
-	}
-	return f
-}
-
-// revise gives a job's own function the module and the limits that the flags name, and keeps the rest.
-func (f functionFlags) revise(own spec.Spec, chosen chosenFunction, given func(flag string) bool) spec.Spec {
-	if chosen.module != nil {
-		own.Module, own.ResultBytes, own.SummaryBytes, own.Format = chosen.spec.Module, chosen.spec.ResultBytes, chosen.spec.SummaryBytes, chosen.spec.Format
-	}
+// changes returns the limits and sizes that were given, or nil if none was. The client keeps the job's for the rest.
+func (f functionFlags) changes(given func(flag string) bool) *client.Function {
+	changed := client.Function{ResultBytes: f.resultBytes, SummaryBytes: f.summaryBytes}
 	if given("function-memory") {
-		own.MemoryMiB = f.memoryMiB
+		changed.MemoryMiB = f.memoryMiB
 	}
 	if given("function-time") {
-		own.Seconds = uint32(f.timeLimit.Seconds())
+		changed.Seconds = uint32(f.timeLimit.Seconds())
 	}
-	return own
+	if changed == (client.Function{}) {
+		return nil
+	}
+	return &changed
 }
 
 func readModule(path string) ([]byte, error) {

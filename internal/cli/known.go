@@ -37,11 +37,17 @@ func digestsOf(in *intake.Input, keep func(row uint32) bool) iter.Seq[intake.Dig
 	}
 }
 
+func indexOf(ctx context.Context, in *intake.Input) *sent.Index {
+	return sent.NewIndex(digestsOf(in, sent.All), in.EarlierTexts(ctx, sent.All))
+}
+
 // An earlierJob sent some of the documents at hand. Its Match has no Likeness.
 type earlierJob struct {
 	sent.Match
 	// local is nil if this profile lacks the job's folder.
 	local *client.Job
+	// lack is what the folder lacks, if this submit could not put that back.
+	lack error
 }
 
 // A history is what a customer has done with the documents at hand.
@@ -49,39 +55,58 @@ type history struct {
 	// likeness has each row's greatest to any of jobs, and known counts the rows that are not new.
 	likeness []sent.Likeness
 	known    int
-	// jobs are oldest first, and clear are those that have none of the documents.
-	jobs  []earlierJob
-	clear []client.JobID
-	// interrupted are jobs that this submit may carry on: they have just these documents, and their uploads have not ended.
-	interrupted []client.JobID
+	// jobs are oldest first. compared has them, and those that have none of the documents.
+	jobs     []earlierJob
+	compared []client.JobID
 }
 
 // historyOf leaves out a job that has ended with nothing read, since that has spent no budget.
-func (s *submission) historyOf(ctx context.Context, book *sent.Book, index *sent.Index, documents int) (*history, error) {
-	h, none := &history{likeness: make([]sent.Likeness, documents)}, func(client.JobID) bool { return false }
+func (s *submission) historyOf(ctx context.Context) (*history, error) {
+	book := s.book
+	h, none := &history{likeness: make([]sent.Likeness, s.scanned.Documents)}, func(client.JobID) bool { return false }
 	// With a fresh budget the history is only for the user to read, so whatever this profile has will do.
 	if err := book.CatchUp(ctx, none); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
 		return nil, err
 	}
-	err := book.Compare(ctx, index, none, func(m sent.Match) error {
-		if m.Known == 0 {
-			h.clear = append(h.clear, m.Job)
+	err := book.Compare(ctx, s.index, none, func(m sent.Match) error {
+		if h.compared = append(h.compared, m.Job); m.Known == 0 {
 			return nil
 		}
-		local, _ := s.openJob(m.Job) // Without its folder, a job counts as sent.
+		local, unread := s.openJob(m.Job) // Without its folder, a job counts as sent.
+		if client.CodeOf(unread) == client.NotFound {
+			unread = nil
+		}
 		released, err := book.Release(ctx, m.Job)
 		switch {
+		case err != nil:
+			return err
 		case released:
 			s.notef("Job %s had %s of these documents, and ended before any owner was given one.", words.ShortID(m.Job), words.Number(m.Known))
-		case local != nil && !local.Settled() && m.SameSet:
-			h.interrupted = append(h.interrupted, m.Job)
-		default:
-			h.add(earlierJob{m, local})
+			return nil
+		case local != nil && m.Related && !m.KnowsKept():
+			s.markKept(&m, local)
 		}
-		return err
+		h.add(earlierJob{m, local, unread})
+		return nil
 	})
 	slices.SortStableFunc(h.jobs, func(a, b earlierJob) int { return cmp.Compare(book.Age(a.Job), book.Age(b.Job)) })
 	return h, err
+}
+
+// markKept goes by IDs, since an earlier release listed only the documents that it sent.
+func (s *submission) markKept(m *sent.Match, local *client.Job) {
+	ids, _ := local.KeptIDs() // Then the list is all that there is to go by.
+	kept := make(map[uint64]bool, len(ids))
+	for _, id := range ids {
+		kept[intake.DigestOfID([]byte(id))] = true
+	}
+	for row, like := range m.Likeness {
+		if like < sent.Kept && kept[s.scanned.Digest(uint32(row)).ID] {
+			if m.Likeness[row] = sent.Kept; like == sent.New {
+				m.Known++
+			}
+		}
+	}
 }
 
 func (h *history) add(job earlierJob) {
@@ -95,10 +120,24 @@ func (h *history) add(job earlierJob) {
 	h.jobs = append(h.jobs, job)
 }
 
+// unsent counts the documents that are in no job. A job that was given them may have left them to one that was since released.
+func (h *history) unsent() int {
+	for _, job := range h.jobs {
+		if job.SameSet && !job.KnowsKept() && (job.local == nil || job.lack != nil) { // It may have kept the rest.
+			return 0
+		}
+	}
+	return len(h.likeness) - h.known
+}
+
 // jobWithAll returns the job that best stands for an input of which every document is known: one that was given
 // just these documents and the same request, or these documents, or that sent them all. Of equals it takes the latest.
-func (h *history) jobWithAll(request client.Hash) (earlierJob, bool) {
+func (h *history) jobWithAll(request client.Hash, kinship uint64) (earlierJob, bool) {
+	if h.unsent() > 0 {
+		return earlierJob{}, false
+	}
 	for _, fits := range []func(earlierJob) bool{
+		func(j earlierJob) bool { return j.SameSet && j.Request == request && j.Kinship == kinship },
 		func(j earlierJob) bool { return j.SameSet && j.Request == request },
 		func(j earlierJob) bool { return j.SameSet },
 		func(j earlierJob) bool { return j.Known == len(h.likeness) },
@@ -158,24 +197,26 @@ func (h *history) refusal() error {
 	return exitErrorf(exitHeld, "you have already sent all of these documents:\n%s\n%s", h.sources(), whyNotTwice)
 }
 
-// fatesOfNew leaves out what was sent. A known text under a new ID needs a row, which it gets on this machine.
-func (h *history) fatesOfNew() []fate {
-	fates := make([]fate, len(h.likeness))
+// fatesOfNew leaves out what has a row. A known text under a new ID needs a row, which it gets on this machine.
+func (h *history) fatesOfNew() []sent.Fate {
+	fates := make([]sent.Fate, len(h.likeness))
 	for row, like := range h.likeness {
-		fates[row] = [...]fate{sent.New: toSend, sent.Copy: toKeep, sent.Same: toLeave}[like]
+		fates[row] = [...]sent.Fate{sent.New: sent.Send, sent.Copy: sent.Keep, sent.Kept: sent.Leave, sent.Same: sent.Leave}[like]
 	}
 	return fates
 }
 
+const sameCommand = "The command that began it, with the same flags and the documents in the same order,"
+
 // returnExisting answers a submit with the job that already has its documents. If that job is not what was
 // asked for, the report still names it, and the error keeps a script from taking its results for others.
-func (a *app) returnExisting(ctx context.Context, c *client.Client, job earlierJob, h *history, request client.Hash) (submitReport, error) {
+func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *history) (submitReport, error) {
 	id := words.ShortID(job.Job)
 	if job.Gone {
 		return submitReport{}, exitErrorf(exitHeld, "you have already sent these documents, as job %s, which was deleted or is not this cluster's:\n%s\n"+
 			"Volunteers may have kept what they read. %s", id, h.sources(), whyNotTwice)
 	}
-	status, err := c.Status(ctx, job.Job)
+	status, err := s.client.Status(ctx, job.Job)
 	if client.CodeOf(err) == client.NotFound {
 		return submitReport{}, exitErrorf(exitHeld, "nothing was sent: job %s has these documents, and is just opening. %s", id, whyNotTwice)
 	} else if err != nil {
@@ -189,16 +230,26 @@ func (a *app) returnExisting(ctx context.Context, c *client.Client, job earlierJ
 	switch {
 	case job.ByID:
 		difference = byIDs
+	case job.local == nil && job.lack != nil:
+		return report, exitErrorf(exitHeld, "nothing was sent: job %s has these documents, and %v", id, job.lack)
 	case job.local == nil:
 		difference = "and was sent from another profile"
 	case !job.SameSet:
 		difference = "among others or under other IDs"
-	case job.Request != request:
+	case isUploading(status):
+		return report, exitErrorf(exitHeld, "job %s has these documents, and its upload has not ended. %s carries it on", id, sameCommand)
+	case job.Known < len(h.likeness) && job.lack == nil && !s.flags.onlyNew:
+		return report, h.refusal()
+	case job.Request != s.request || job.local.Terms().Weight != s.options.Weight:
 		difference = "with another function or other terms"
+	case job.Kinship != 0 && job.Kinship != s.scanned.Kinship():
+		difference = "in other families"
+	case job.lack != nil:
+		return report, exitErrorf(exitHeld, "nothing was sent: these documents are job %s, and %v. %s mends the folder", id, job.lack, sameCommand)
 	case status.State == client.Cancelled:
 		difference = "and was cancelled"
 	default:
-		a.notef("These documents are job %s already, so nothing was sent.", id)
+		s.notef("These documents are job %s already, so nothing was sent.", id)
 		return report, nil
 	}
 	return report, exitErrorf(exitHeld, "nothing was sent: job %s already has all of these documents, %s. %s. %s", id, difference, whyNotTwice, job.advice(status))
@@ -221,13 +272,4 @@ func (job earlierJob) advice(status client.JobStatus) string {
 		return jobtext.Remedy(status)
 	}
 	return rerun
-}
-
-// checkResumable stops a submit that would not carry on a job which has begun to upload its documents.
-func (h *history) checkResumable(resumed *client.Job) error {
-	if resumed != nil || len(h.interrupted) == 0 {
-		return nil
-	}
-	return exitErrorf(exitHeld, "job %s has these documents, and its upload has not ended. The command that began it, with the same flags and the documents in the same order, carries it on",
-		words.ShortID(h.interrupted[0]))
 }

@@ -3,10 +3,8 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -48,6 +46,7 @@ type labelReport struct {
 	Claimed        string      `json:"claimed_summary,omitempty"`
 	CombinesDiffer bool        `json:"combines_differ,omitempty"`
 	Input          inputReport `json:"input,omitzero"`
+	lacking        client.Tally
 	// unsound is the first job that has a row with a problem.
 	unsound client.JobID
 	File    string `json:"file,omitempty"`
@@ -160,7 +159,7 @@ func (r *labelReport) count(label client.Label) {
 		r.Labelled++
 		r.Summary.Counts[label.Label]++
 	}
-	if problemOf(label) != "" {
+	if r.lacking.Add(label.State, label.Kept); problemOf(label) != "" {
 		r.Problems++
 	}
 	switch label.State {
@@ -222,30 +221,4 @@ func printText(p *page, heading, text string) {
 	for line := range strings.Lines(text) {
 		p.linef("  %s", strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
 	}
-}
-
-// replaceFile writes a file beside path and renames it, so that a run that fails leaves no half a file that
-// could pass for the whole. A device or a pipe is written in place.
-func replaceFile(path string, fill func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		file, err := os.Create(path)
-		if err != nil {
-			return usageErrorf("cannot write the output: %w", err)
-		}
-		return errors.Join(fill(file), file.Close())
-	}
-	staged, err := os.CreateTemp(filepath.Dir(path), ".capline-*")
-	if err != nil {
-		return usageErrorf("cannot write %s: %w", path, errors.Unwrap(err))
-	}
-	if err = fill(staged); err == nil {
-		err = staged.Sync()
-	}
-	if err = errors.Join(err, staged.Close()); err == nil {
-		err = os.Rename(staged.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(staged.Name()))
-	}
-	return nil
 }

@@ -46,10 +46,14 @@ type matterAudit struct {
 	Verdict    audit.Verdict `json:"verdict"`
 	Conclusion string        `json:"conclusion"`
 	// Exposure is the most that one owner could read of all the uploads together. It is left out if an audit failed,
-	// and has no documents unless this profile has every job's folder.
-	Exposure  *exposure     `json:"exposure,omitempty"`
-	CapGroups int64         `json:"cap_groups"`
-	Audits    []auditResult `json:"audits"`
+	// and has no documents unless this profile has every job's folder, and those tell which documents the uploads share.
+	Exposure  *exposure `json:"exposure,omitempty"`
+	CapGroups int64     `json:"cap_groups"`
+	// Repeated counts the documents that were sent more than once, for each further time. Exposure counts them once.
+	Repeated int64 `json:"repeated_documents,omitempty"`
+	// MayShare tells that some may have been, and that the jobs' folders do not tell which.
+	MayShare bool          `json:"may_share_documents,omitempty"`
+	Audits   []auditResult `json:"audits"`
 }
 
 func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known, flags auditFlags) error {
@@ -86,11 +90,47 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 		whole.Groups, matter.CapGroups = whole.Groups+int64(j.Terms.Groups), matter.CapGroups+int64(j.Terms.Cap)
 		result.shares, matter.Audits = nil, append(matter.Audits, result)
 	}
-	if matter.Exposure = total.largest(whole); !inDocuments {
+	if matter.MayShare = !inDocuments; inDocuments {
+		if err := a.countOnce(&matter, total, &whole); err != nil {
+			return err
+		}
+	}
+	if matter.Exposure = total.largest(whole); matter.MayShare {
 		matter.Exposure = &exposure{client.Size{Groups: matter.Exposure.Most.Groups}, client.Size{Groups: whole.Groups}}
 	}
 	matter.conclude(overruns != nil)
 	return cmp.Or(a.emit(matter, matter.print), failures, overruns)
+}
+
+// countOnce takes out of the sums, for the whole and for each owner, the documents that they count more than once.
+func (a *app) countOnce(m *matterAudit, total shares, whole *client.Size) error {
+	jobs := make([]*client.Job, len(m.Audits))
+	for i, result := range m.Audits {
+		var err error
+		if jobs[i], err = a.openJob(result.Job); err != nil {
+			return err
+		}
+	}
+	o, err := overlapOf(jobs)
+	if err != nil {
+		a.notef("The exposure cannot be given in documents: %v", err)
+		m.MayShare = true
+		return nil
+	}
+	if m.Repeated, m.MayShare, *whole = o.repeats.Documents, o.unknown, minus(*whole, o.repeats); m.Repeated == 0 {
+		return nil
+	}
+	for owner, size := range total {
+		given := make([][]uint32, len(jobs))
+		for i, result := range m.Audits {
+			if !restsOnClustersWord(result.Report) { // Otherwise its groups are not known, and all count.
+				_, given[i] = wholeRecount(result.Report).GivenTo(owner)
+			}
+		}
+		size = minus(size, o.repeatsIn(given))
+		total[owner] = client.Size{Groups: size.Groups, Documents: min(size.Documents, whole.Documents), Bytes: min(size.Bytes, whole.Bytes)}
+	}
+	return nil
 }
 
 func (m *matterAudit) conclude(overCap bool) {
@@ -105,9 +145,19 @@ func (m *matterAudit) conclude(overCap bool) {
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has left some results without an independent check."
 	}
 	most, whole := m.Exposure.Most.Groups, m.Exposure.Whole.Groups
-	m.Conclusion += fmt.Sprintf(" Of the %s in %s, the most that any one owner of machines could read in all their runs together is %s (%s). The caps add up to %s (%s).",
-		words.Count(whole, "group"), words.Count(len(m.Audits), "upload"), words.Count(most, "group"), words.Percent(most, whole),
-		words.Count(m.CapGroups, "group"), words.Percent(m.CapGroups, whole))
+	share := func(groups int64) string {
+		if m.Repeated > 0 || m.MayShare { // It would be too low.
+			return words.Count(groups, "group")
+		}
+		return fmt.Sprintf("%s (%s)", words.Count(groups, "group"), words.Percent(groups, whole))
+	}
+	m.Conclusion += fmt.Sprintf(" Of the %s in %s, the most that any one owner of machines could read in all their runs together is %s. The caps add up to %s.",
+		words.Count(whole, "group"), words.Count(len(m.Audits), "upload"), share(most), share(m.CapGroups))
+	if m.Repeated > 0 {
+		m.Conclusion += fmt.Sprintf(" The uploads share documents: %s of those sent were repeats, each under a further cap.", words.Number(m.Repeated))
+	} else if m.MayShare {
+		m.Conclusion += " That is given as no share, since this profile cannot tell whether the uploads have documents in common."
+	}
 }
 
 func (m matterAudit) print(p *page) {

@@ -9,6 +9,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/sent"
 	"capline/internal/proto/job"
 )
 
@@ -74,11 +75,11 @@ func (a *app) sizesAt(ctx context.Context, path string, flags jobFlags, options 
 		return client.Sizes{}, err
 	}
 	defer func() { _ = in.Close() }() // It was only read.
-	arranged, err := a.arrange(in, make([]fate, in.Documents), flags, options)
+	arranged, err := a.arrange(in, make([]sent.Fate, in.Documents), flags, options, false)
 	if err != nil {
 		return client.Sizes{}, err
 	}
-	return sizesOf(arranged.sent), nil
+	return client.SizesOf(arranged.sent), nil
 }
 
 func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, sizes client.Sizes, runs int, owners *int) error {

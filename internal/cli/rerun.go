@@ -1,10 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -81,7 +80,7 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 	if err != nil {
 		return report, err
 	}
-	options, err := flags.optionsFor(ctx, local)
+	options, err := flags.optionsFor(local)
 	if err != nil {
 		return report, err
 	}
@@ -104,30 +103,35 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 
 // printNothingRun has no job to wait for. One that was waited for would have told of an overrun, and so does this.
 func (a *app) printNothingRun(report submitReport, wait waitFlag) error {
-	if err := a.printJobID(report); err != nil || !wait.on || len(report.Overruns) == 0 {
+	if err := a.printJobID(report); err != nil {
 		return err
 	}
-	return overCap(report.ID)
+	local, err := a.openJob(report.ID)
+	if err != nil {
+		return err
+	}
+	lacking, err := local.TallyKept()
+	if !wait.on {
+		report.Overruns = nil
+	}
+	return cmp.Or(err, judge(report.JobStatus, lacking, false))
 }
 
 // optionsFor keeps of the job's own function whatever the flags do not change.
-func (f rerunFlags) optionsFor(ctx context.Context, job *client.Job) (client.RerunOptions, error) {
-	options, own := f.options, job.Terms().Function
-	if f.given("no-combine") {
+func (f rerunFlags) optionsFor(job *client.Job) (options client.RerunOptions, err error) {
+	if options = f.options; f.given("no-combine") {
 		options.NoCombine = &f.noCombine
 	}
-	chosen, err := f.run.over(job).load(ctx, io.Discard)
-	if err != nil {
-		return options, err
+	options.Function = f.run.changes(f.given)
+	if switched := f.builtIn || f.given("cost"); switched || f.run.path == "" && job.Terms().Function.IsBuiltIn() {
+		if err := f.run.checkBuiltIn(); err != nil {
+			return options, err
+		} else if options.Function != nil {
+			return options, usageErrorf("--function-memory and --function-time are for a module, and this would run the built-in classifier")
+		} else if switched {
+			options.Function = &client.Function{Cost: f.run.cost}
+		}
 	}
-	switch {
-	case chosen.module == nil && (f.builtIn || f.given("cost") || own.IsBuiltIn()) && slices.ContainsFunc([]string{"function-memory", "function-time"}, f.given):
-		return options, usageErrorf("--function-memory and --function-time are for a module, and this would run the built-in classifier")
-	case f.builtIn || f.given("cost") || chosen.module != nil && own.IsBuiltIn():
-		own = chosen.spec
-	default:
-		own = f.run.revise(own, chosen, f.given)
-	}
-	options.Function, options.Module, options.Data = &own, chosen.module, chosen.data
-	return options, nil
+	options.Module, options.Data, err = f.run.open()
+	return options, err
 }

@@ -9,7 +9,6 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
-	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 )
 
@@ -93,22 +92,24 @@ func (a *app) awaitResults(ctx, waiting context.Context, c *client.Client, id cl
 	if status.State == client.Finished || partial {
 		return local, nil
 	}
-	// Finishing a job on this machine makes it whole, whatever its state at the cluster.
-	if finished, err := local.HasLocalResults(); err != nil {
+	// Rows from this machine or an earlier run can make a job whole, whatever its state at the cluster.
+	if others, err := local.HasOtherRows(); err != nil {
 		return nil, err
-	} else if finished {
-		if summary, err := c.Summary(ctx, local); err != nil || summary.Groups == summary.TotalGroups {
+	} else if others {
+		if lacking, err := c.Tally(ctx, local); err != nil || lacking.Missing == 0 {
 			return local, err
 		}
 	}
-	if wait || status.State.Ended() || needsCustomer(status) {
-		return local, outcome(status)
+	if status.State == client.Cancelled { // An overrun's exit code would say that the rows were written.
+		return nil, cancelled(status)
+	} else if needsCustomer(status) {
+		return nil, outcome(status)
 	}
 	return nil, exitErrorf(exitIncomplete, "the job is %s, with %s of its groups accepted: add --wait, or --partial for what there is",
 		status.State, words.Percent(status.Accepted, groupsToRun(status)))
 }
 
-// writeResults writes jobs' rows, and then fails if a cap was exceeded or, unless partial, if any row has a problem.
+// writeResults writes jobs' rows, and then judges them.
 func (a *app) writeResults(ctx context.Context, c *client.Client, flags labelFlags, partial bool, jobs ...*client.Job) error {
 	source, err := clusterLabels(ctx, c, flags, jobs...)
 	if err != nil {
@@ -118,19 +119,17 @@ func (a *app) writeResults(ctx context.Context, c *client.Client, flags labelFla
 	if err != nil {
 		return err
 	}
-	var remedy string
+	var worst error
 	for _, local := range jobs {
-		if status, err := c.Status(ctx, local.ID()); err != nil {
+		status, err := c.Status(ctx, local.ID())
+		if err != nil {
 			return err
-		} else if len(status.Overruns) > 0 {
-			return overCap(local.ID())
-		} else if remedy == "" || local.ID() == report.unsound {
-			remedy = jobtext.Remedy(status)
+		}
+		if err := judge(status, report.lacking, partial); exitCode(err) == exitOverCap {
+			return err
+		} else if local.ID() == report.unsound {
+			worst = err
 		}
 	}
-	if report.Problems > 0 && !partial {
-		return exitErrorf(exitIncomplete, "the label is missing or in doubt for %s, and the column \"problem\" says why. %s. Add --function for a mended one",
-			words.Count(report.Problems, "document"), remedy)
-	}
-	return nil
+	return worst
 }

@@ -35,7 +35,7 @@ func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, 
 	if err != nil {
 		return err
 	}
-	options, err := flags.optionsFor(ctx, local)
+	options, err := flags.optionsFor(local)
 	if err != nil {
 		return err
 	}
@@ -56,20 +56,6 @@ func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, 
 	})
 	if err == nil && plan.OwnersMissing > 0 {
 		return exitErrorf(exitHeld, "the rerun would be held")
-	}
-	return err
-}
-
-// outcomeHere is outcome, for a job whose missing labels may since have been made on this machine.
-func (a *app) outcomeHere(ctx context.Context, c *client.Client, status client.JobStatus) error {
-	err := outcome(status)
-	if exitCode(err) != exitIncomplete {
-		return err
-	}
-	if local, unread := a.openJob(status.ID); unread == nil {
-		if mended, unknown := c.Mended(ctx, local); mended || unknown != nil {
-			return unknown
-		}
 	}
 	return err
 }

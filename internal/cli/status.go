@@ -40,9 +40,7 @@ With --follow the exit code tells how the job came out, and --json prints a line
 				return err
 			}
 			if follow.on {
-				waiting, stop := follow.within(ctx)
-				defer stop()
-				return a.followStatus(waiting, c, id, exposed)
+				return a.followStatus(ctx, c, id, follow, exposed)
 			}
 			status, err := c.Status(ctx, id)
 			if err != nil {
@@ -63,12 +61,14 @@ func (a *app) showStatus(status client.JobStatus, everything bool) error {
 	return a.emit(report, report.print)
 }
 
-func (a *app) followStatus(ctx context.Context, c *client.Client, id client.JobID, exposed bool) error {
+func (a *app) followStatus(ctx context.Context, c *client.Client, id client.JobID, limit waitFlag, exposed bool) error {
+	waiting, stop := limit.within(ctx)
+	defer stop()
 	var onChange func(client.JobStatus) error
 	if a.json {
 		onChange = func(status client.JobStatus) error { return a.showStatus(status, exposed) }
 	}
-	status, err := a.follow(ctx, c, id, onChange)
+	status, err := a.follow(waiting, c, id, onChange)
 	if err == nil && !a.json {
 		err = a.showStatus(status, exposed)
 	}
@@ -155,29 +155,6 @@ func groupsToRun(s client.JobStatus) uint32 { return jobtext.GroupsToRun(s.Statu
 
 func needsCustomer(status client.JobStatus) bool {
 	return status.State == client.Held && status.Hold != job.HoldOwners
-}
-
-// outcome is the error that tells a script that a job it waited for did not come out whole.
-func outcome(status client.JobStatus) error {
-	switch {
-	case status.State == client.Held:
-		return exitErrorf(exitHeld, "the job is held: %s", status.Reason)
-	case len(status.Overruns) > 0:
-		return overCap(status.ID)
-	case status.State == client.Cancelled:
-		return exitErrorf(exitIncomplete, "the job was cancelled; `capline results %s --partial` gives what it had", words.ShortID(status.ID))
-	case status.Failed > 0:
-		return exitErrorf(exitIncomplete, "the job finished with no result for %s", words.Count(status.Failed, "group"))
-	case status.Faulty > 0:
-		return exitErrorf(exitIncomplete, "the function failed on documents in %s: `capline results %s` names them", words.Count(status.Faulty, "group"), words.ShortID(status.ID))
-	case jobtext.InDoubt(status.Status):
-		return exitErrorf(exitIncomplete, "since a merge, some results lack independent agreement: see `capline status %s`", words.ShortID(status.ID))
-	}
-	return nil
-}
-
-func overCap(id client.JobID) error {
-	return exitErrorf(exitOverCap, "a merge has shown that an owner read more than the cap: `capline status %s --exposed` lists the documents", words.ShortID(id))
 }
 
 func (a *app) jobsCommand() *cobra.Command {

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"sync"
 
 	"github.com/dustin/go-humanize"
@@ -14,6 +12,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
@@ -94,21 +93,31 @@ func (a *app) submit(ctx context.Context, c *client.Client, path string, flags s
 		return submitReport{}, err
 	}
 	defer func() { _ = scanned.Close() }() // It was only read.
-	s := &submission{app: a, client: c, flags: flags, options: options}
-	err = s.prepare(ctx, scanned)
+	s := &submission{app: a, client: c, flags: flags, options: options, scanned: scanned}
+	err = s.prepare(ctx)
 	if s.report.Input = reportOf(scanned); err != nil || s.report.Existing {
 		return s.report, err
 	}
+	s.index = nil // Its memory is needed for the upload.
 	a.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", s.local.Dir())
-	if err = errors.Join(saveOrigin(s.local, scanned), s.runKept(ctx)); err == nil {
+	if err = s.runKept(ctx, s.local, s.arranged); err == nil {
 		err = s.upload(ctx, sync.OnceFunc(scanned.Settle))
 	}
 	switch {
-	case err != nil && ctx.Err() != nil:
+	case err == nil && s.report.State == client.Cancelled:
+		s.report.Existing = true
+		err = exitErrorf(exitHeld, "job %s has these documents, and was cancelled: %s", words.ShortID(s.report.ID), jobtext.Remedy(s.report.JobStatus))
+	case err == nil && s.unsent > 0:
+		s.report.Existing = true
+		err = exitErrorf(exitHeld, "the upload of job %s is complete, but it leaves out %s of a job that has since ended unread: submit again with --only-new to send those",
+			words.ShortID(s.report.ID), words.Count(s.unsent, "document"))
+	case err == nil:
+		a.notef("The upload is complete. A copy of the job's folder from before now lacks some of the documents' IDs, so back it up again.")
+	case ctx.Err() != nil:
 		err = exitErrorf(exitInterrupted, "interrupted: the same command carries on from here")
 	case client.CodeOf(err) == client.Unavailable:
 		err = fmt.Errorf("%w\nThe same command carries on from here", err)
-	case client.CodeOf(err) == client.Refused && !s.local.Offered():
+	case client.CodeOf(err) == client.Refused && !s.local.Offered() && !s.book.Has(s.local.ID()):
 		err = errors.Join(err, s.local.Discard())
 	}
 	return s.report, err
@@ -120,67 +129,88 @@ type submission struct {
 	client  *client.Client
 	flags   submitFlags
 	options client.JobOptions
+	scanned *intake.Input
 
-	in     client.Input
-	kept   *intake.Input
-	local  *client.Job
+	request client.Hash
+	book    *sent.Book
+	index   *sent.Index
+
+	arranged *arrangement
+	in       client.Input
+	local    *client.Job
+	// unsent counts the documents that a job which is carried on leaves to no other.
+	unsent int
 	report submitReport
 }
 
 // prepare finds the job that has these documents, or makes one. Of two submits at once, the cluster opens one.
-func (s *submission) prepare(ctx context.Context, scanned *intake.Input) error {
-	request, err := requestOf(s.flags.jobFlags, s.options)
-	if err != nil {
+func (s *submission) prepare(ctx context.Context) (err error) {
+	if s.request, err = requestOf(s.flags.jobFlags, s.options); err != nil {
 		return err
 	}
 	root, err := s.jobsRoot()
 	if err != nil {
 		return err
 	}
-	book, err := s.client.OpenBook(ctx, root)
+	if s.book, err = s.client.OpenBook(ctx, root); err != nil {
+		return err
+	}
+	s.index = indexOf(ctx, s.scanned)
+	past, err := s.historyOf(ctx)
 	if err != nil {
 		return err
 	}
-	index := sent.NewIndex(digestsOf(scanned, sent.All))
-	past, err := s.historyOf(ctx, book, index, scanned.Documents)
-	if err != nil {
-		return err
-	}
-	if book.MadeKey {
+	if s.book.MadeKey {
 		s.notef("This profile now has the key to your record of sent documents. Colleagues need it to submit: `capline login --share` prints a login for them.")
 	}
-	fates := make([]fate, scanned.Documents)
-	switch existing, exists := past.jobWithAll(request); {
+	if found, err := s.carryOn(ctx, past); found || err != nil {
+		return err
+	}
+	contents := sent.Contents{Request: s.request, Kinship: s.scanned.Kinship(), Fates: make([]sent.Fate, s.scanned.Documents)}
+	switch existing, exists := past.jobWithAll(contents.Request, contents.Kinship); {
 	case past.known == 0:
 	case s.flags.freshBudget:
 		s.notef("Every owner may now read a further share of the %s that you have sent before:\n%s", words.Count(past.known, "document"), past.sources())
 	case exists:
-		s.report, err = s.returnExisting(ctx, s.client, existing, past, request)
+		s.report, err = s.returnExisting(ctx, existing, past)
 		return err
-	case !s.flags.onlyNew || past.known == scanned.Documents || past.namesakes() > 0:
+	case !s.flags.onlyNew || past.known == s.scanned.Documents || past.namesakes() > 0:
 		return past.refusal()
 	default:
 		s.notef("Not sending %s that you have sent before:\n%s", words.Count(past.known, "document"), past.sources())
-		fates = past.fatesOfNew()
+		contents.Fates = past.fatesOfNew()
 	}
-	arranged, err := s.arrange(scanned, fates, s.flags.jobFlags, s.options)
-	if err != nil {
+	arranged, err := s.arrange(s.scanned, contents.Fates, s.flags.jobFlags, s.options, false)
+	if err == nil {
+		err = s.adopt(ctx, arranged, nil)
+	}
+	if err == nil {
+		_, err = s.local.List(ctx, s.book, s.index, contents, past.compared)
+	}
+	return err
+}
+
+// adopt makes the submission that of a job, which it finds or makes if local is nil.
+func (s *submission) adopt(ctx context.Context, arranged *arrangement, local *client.Job) (err error) {
+	if s.report.Exposure, err = s.checkPlan(ctx, s.client, client.SizesOf(arranged.sent), s.options); err != nil {
 		return err
 	}
-	toSend, sizes := arranged.sent, sizesOf(arranged.sent)
-	if s.report.Exposure, err = s.checkPlan(ctx, s.client, sizes, s.options); err != nil {
+	if s.arranged, s.in, s.local = arranged, arranged.input(ctx), local; local == nil {
+		if err := s.findOrMakeJob(ctx); err != nil {
+			return err
+		}
+	}
+	s.report.Documents, s.report.Local, s.report.Known = arranged.sent.Documents, arranged.count(sent.Keep), arranged.count(sent.Leave)
+	s.report.Folder = s.local.Dir()
+	return s.furnish(ctx, s.local, s.in)
+}
+
+// furnish must come before the input is settled.
+func (s *submission) furnish(ctx context.Context, local *client.Job, in client.Input) error {
+	if err := local.Furnish(ctx, in, s.options); err != nil {
 		return err
 	}
-	fingerprint := sha256.Sum256(slices.Concat(toSend.Fingerprint[:], arranged.kept.Fingerprint[:]))
-	s.in = client.Input{Groups: toSend.Groups, Index: toSend, All: toSend.All(ctx), Fingerprint: fingerprint, Digests: digestsOf(scanned, arranged.isSent)}
-	s.kept = arranged.kept
-	if err := s.findOrMakeJob(root, past); err != nil {
-		return err
-	}
-	s.report.Documents, s.report.Local, s.report.Folder = toSend.Documents, s.kept.Documents, s.local.Dir()
-	s.report.Known = scanned.Documents - toSend.Documents - s.kept.Documents
-	_, err = s.local.List(ctx, book, index, request, arranged.isSent, past.clear)
-	return errors.Join(err, s.local.SaveSizes(sizes))
+	return saveOrigin(local, s.scanned)
 }
 
 // checkPlan says what the cap comes to, and stops a job that would be refused before a secret is made for it.
@@ -205,45 +235,42 @@ func (a *app) checkPlan(ctx context.Context, c *client.Client, sizes client.Size
 	return worst, nil
 }
 
-func (s *submission) findOrMakeJob(root string, past *history) (err error) {
-	if s.local, err = client.FindUnsubmitted(root, s.in, s.options); err != nil {
-		return err
+// findOrMakeJob passes over a folder whose job has ended unread, since its documents are to be sent again.
+func (s *submission) findOrMakeJob(ctx context.Context) error {
+	root, err := s.jobsRoot()
+	for err == nil {
+		if s.local, err = client.FindUnsubmitted(root, s.in, s.options); err != nil {
+			break
+		} else if s.local == nil {
+			s.local, err = client.NewJob(root, s.in, s.options)
+			break
+		}
+		var released bool
+		if released, err = s.book.Release(ctx, s.local.ID()); released {
+			err = s.local.Retire()
+		} else if err == nil {
+			s.noteCarryingOn(s.local)
+			break
+		}
 	}
-	if err := past.checkResumable(s.local); err != nil && !s.flags.freshBudget {
-		return err
-	}
-	if s.report.Resumed = s.local != nil; s.report.Resumed {
-		s.notef("Carrying on the interrupted upload of %s.", s.local)
-		return nil
-	}
-	s.local, err = client.NewJob(root, s.in, s.options)
 	return err
 }
 
 // runKept labels the documents that are not sent. It comes first, so that a job that is open has all of their rows.
-func (s *submission) runKept(ctx context.Context) error {
-	if s.kept.Groups == 0 {
-		return nil
-	}
-	var groups [][]string
-	for docs, err := range s.kept.All(ctx) {
-		if err != nil {
-			return err
-		}
-		ids := make([]string, len(docs))
-		for i, doc := range docs {
-			ids[i] = doc.ID
-		}
-		groups = append(groups, ids)
-	}
-	if err := s.local.Keep(groups); err != nil {
+func (s *submission) runKept(ctx context.Context, local *client.Job, arranged *arrangement) error {
+	lacking, err := local.TallyKept()
+	if err != nil || lacking.Missing == 0 {
 		return err
 	}
-	finder := s.kept.Finder()
-	return s.runHere(ctx, s.client.FinishKept, s.local, client.FinishOptions{Documents: func(_ uint32, ids []string) ([]client.Document, error) {
-		docs, _, err := finder.Find(ctx, ids)
-		return docs, err
-	}})
+	finder := arranged.kept.Finder()
+	documents := func(_ uint32, ids []string) ([]client.Document, error) { return finder.Find(ctx, ids) }
+	if err := s.runHere(ctx, s.client.FinishKept, local, client.FinishOptions{Documents: documents}); err != nil {
+		return err
+	}
+	if lacking, err = local.TallyKept(); lacking.Failed > 0 {
+		s.notef("The function failed on %s that ran on this machine.", words.Count(lacking.Failed, "document"))
+	}
+	return err
 }
 
 // upload calls opened once the documents' digests are needed no more.

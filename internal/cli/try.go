@@ -11,6 +11,7 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/roll"
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
@@ -128,6 +129,7 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 		return nil
 	})
 	group.Go(func() error {
+		order, number := roll.NewOrder[*localRun](in, 0, in.Groups), 0
 		for r := range queue {
 			if <-r.done; groupCtx.Err() != nil {
 				return groupCtx.Err()
@@ -138,11 +140,13 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 			if program.SumsUpRecords() {
 				records = append(records, r.records...)
 			}
-			for i := range r.docs {
-				if err := write(r.row(i)); err != nil {
-					return err
-				}
+			for i := range r.docs { // It may wait for the rest of its family.
+				r.docs[i].Bytes = nil
 			}
+			if err := order.Add(number, r, func(r *localRun, i int) error { return write(r.row(i)) }); err != nil {
+				return err
+			}
+			number++
 		}
 		return nil
 	})

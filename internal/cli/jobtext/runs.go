@@ -14,12 +14,15 @@ func CanRerun(s api.JobStatus) bool {
 
 // Remedy names the commands that can give a job the labels that it lacks.
 func Remedy(s api.JobStatus) string {
-	id := words.ShortID(s.ID)
-	finish := fmt.Sprintf("`capline finish %s PATH` runs what it lacks on this machine", id)
 	if !CanRerun(s) || !s.State.Ended() {
-		return finish
+		return RemedyHere(s)
 	}
-	return fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", finish, id)
+	return fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", RemedyHere(s), words.ShortID(s.ID))
+}
+
+// RemedyHere is the only one for documents that were never sent.
+func RemedyHere(s api.JobStatus) string {
+	return fmt.Sprintf("`capline finish %s PATH` runs what it lacks on this machine", words.ShortID(s.ID))
 }
 
 // OverRuns ends a sentence on exposure with what it counts, unless that is all of a single run.

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -12,9 +13,9 @@ import (
 )
 
 // A Digest stands for a document wherever it lies and whatever format it came in. Profiles keep keyed forms of
-// them, so how they are made never changes.
+// them, so any change in how they are made must keep the old way in EarlierTexts.
 type Digest struct {
-	// Text is the start of the content's SHA-256, or zero if the document is blank.
+	// Text is the start of the content's SHA-256, with every line break as LF, or zero if the document is blank.
 	Text uint64
 	ID   uint64
 }
@@ -31,7 +32,54 @@ func digestOf(id, content []byte, sum [32]byte) Digest {
 	if isBlank(content) {
 		return Digest{ID: DigestOfID(id)}
 	}
+	if bytes.IndexByte(content, '\r') >= 0 || bytes.Contains(content, datBreak) {
+		sum = sumWithLF(content)
+	}
 	return Digest{binary.BigEndian.Uint64(sum[:]), DigestOfID(id)}
+}
+
+var cr, lf, crlf, datBreak = []byte("\r"), []byte("\n"), []byte("\r\n"), []byte("®")
+
+// sumWithLF takes as LF all that some format reads or writes as a line break: CR, any CRs before an LF, and a DAT file's mark.
+func sumWithLF(content []byte) (sum [32]byte) {
+	h := sha256.New()
+	for marked := true; marked; {
+		var part []byte
+		part, content, marked = bytes.Cut(content, datBreak)
+		for len(part) > 0 {
+			line, _, _ := bytes.Cut(part, cr)
+			h.Write(line)
+			rest := bytes.TrimLeft(part[len(line):], "\r")
+			for n := len(part) - len(line) - len(rest); n > 0 && !bytes.HasPrefix(rest, lf); n-- {
+				h.Write(lf)
+			}
+			part = rest
+		}
+		if marked {
+			h.Write(lf)
+		}
+	}
+	h.Sum(sum[:0])
+	return sum
+}
+
+// Texts are what Digest.Text may have been for a document under release 7781b03 or earlier, which took its bytes as
+// they were read. The first is for the bytes at hand. A blank document's are zero, and so are those that repeat.
+type Texts [3]uint64
+
+// EarlierTexts has the content as it is, as a load file gives it, and as Windows saves it.
+func EarlierTexts(content []byte) (texts Texts) {
+	if isBlank(content) {
+		return texts
+	}
+	plain := bytes.ReplaceAll(content, crlf, lf)
+	for i, form := range [][]byte{content, plain, bytes.ReplaceAll(plain, lf, crlf)} {
+		if i == 0 || !bytes.Equal(form, content) {
+			sum := sha256.Sum256(form)
+			texts[i] = binary.BigEndian.Uint64(sum[:])
+		}
+	}
+	return texts
 }
 
 // Rows counts all documents that Scan read, whichever of them a Grouping takes.
@@ -56,8 +104,8 @@ func (in *Input) Finder() Finder {
 	return f
 }
 
-// Find returns the documents with some IDs, and their rows.
-func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, rows []uint32, err error) {
+// Find returns the documents with some IDs.
+func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, _ error) {
 	reader := f.in.source.newReader()
 	for n, id := range ids {
 		wanted := DigestOfID([]byte(id))
@@ -65,15 +113,15 @@ func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, rows [
 		for ; len(docs) == n && i < len(f.byID) && f.in.Digest(f.byID[i]).ID == wanted; i++ {
 			found, err := f.in.fetch(ctx, reader, f.byID[i:i+1])
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			if found[0].ID == id {
-				docs, rows = append(docs, found[0]), append(rows, f.byID[i])
+				docs = append(docs, found[0])
 			}
 		}
 		if len(docs) == n {
-			return nil, nil, fmt.Errorf("%s has no document %q", f.in.source.path, id)
+			return nil, fmt.Errorf("%s has no document %q", f.in.source.path, id)
 		}
 	}
-	return docs, rows, nil
+	return docs, nil
 }

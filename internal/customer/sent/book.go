@@ -98,6 +98,9 @@ func (b *Book) readFolder(dir string) error {
 // Version is that of the account's lists when the book was opened.
 func (b *Book) Version() uint64 { return b.index.Version }
 
+// Account stands for the customer and its cluster.
+func (b *Book) Account() ident.Hash { return b.index.Account }
+
 // Listed has the jobs whose lists Version covers.
 func (b *Book) Listed() map[ident.Job]bool {
 	listed := make(map[ident.Job]bool, len(b.index.Uploads))
@@ -170,26 +173,46 @@ func (b *Book) AddIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) 
 				return
 			}
 		}
-	})
-	entry := Entry{Job: job, Key: key, ByID: true}
-	x.sortFor(entry.kind())
-	return b.save(job, entry.encode(x.fingerprints, All))
+	}, nil)
+	entry := Entry{Version: version, Job: job, Key: key, ByID: true}
+	if err := x.sortFor(entry.kind()); err != nil {
+		return err
+	}
+	return b.save(job, entry.encode(x.fingerprints, Contents{}.fateOf))
 }
 
 // All takes every row.
 func All(uint32) bool { return true }
 
-// WriteList writes, to a file outside the book, a job's list of the rows that isSent takes.
-func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, request ident.Hash, x *Index, isSent func(row uint32) bool) (err error) {
-	entry := Entry{Job: job, Request: request, Key: b.fingerprintKey()}
+// Contents are what a job's list says of it, besides its input's documents.
+type Contents struct {
+	// Request and Kinship are as in an Entry.
+	Request ident.Hash
+	Kinship uint64
+	// Fates has each row's, or is nil if all are sent.
+	Fates []Fate
+}
+
+func (c Contents) fateOf(row uint32) Fate {
+	if c.Fates == nil {
+		return Send
+	}
+	return c.Fates[row]
+}
+
+// WriteList writes a job's list to a file outside the book.
+func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Index, c Contents) (err error) {
+	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, Key: b.fingerprintKey()}
 	if b.key == (api.Secret{}) {
 		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
 			return err
 		}
 	}
-	x.sortFor(entry.kind())
+	if err := x.sortFor(entry.kind()); err != nil {
+		return err
+	}
 	entry.Set = x.set
-	return safefile.Write(path, entry.encode(x.fingerprints, isSent))
+	return safefile.Write(path, entry.encode(x.fingerprints, c.fateOf))
 }
 
 // Compare shows visit how an input relates to each list that counts and that skip does not take. A list counts
@@ -233,6 +256,8 @@ func (b *Book) sortByKind(lists []List) {
 	own := b.fingerprintKey()
 	rank := func(l List) int {
 		switch {
+		case l.Key == own && !l.kind().exact:
+			return 3
 		case l.Key == own:
 			return 2
 		case l.ByID:
@@ -257,3 +282,6 @@ func (b *Book) uploads() map[ident.Job]api.Upload {
 	}
 	return uploads
 }
+
+// IsGone reports whether a job was opened once, and the cluster has it no more.
+func (b *Book) IsGone(job ident.Job) bool { return b.uploads()[job].Gone }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"crypto/ecdh"
 	"crypto/hpke"
-	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -81,9 +81,9 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 	}
 	var lacking []api.Upload
 	for _, upload := range b.index.Uploads {
-		_, found := b.lists[upload.Job]
+		l, found := b.lists[upload.Job]
 		switch {
-		case found || upload.Released || skip(upload.Job):
+		case found && (b.vouchesFor(l) || upload.StoredBy == ident.Hash{}) || upload.Released || skip(upload.Job):
 		case upload.StoredBy != (ident.Hash{}):
 			lacking = append(lacking, upload)
 		case upload.Listed || !upload.Gone: // One that an earlier release deleted cannot be told from one that never opened.
@@ -107,6 +107,15 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 		}
 	}
 	return b.BringIn(ctx)
+}
+
+// vouchesFor is false if damage to a list's key would go unseen. Under another key nothing matches.
+func (b *Book) vouchesFor(l List) bool {
+	if l.Version > exactVersion || l.Key == b.fingerprintKey() {
+		return true
+	}
+	own, err := readKey(filepath.Join(b.dir, ownKeyFile))
+	return err == nil && l.Version == exactVersion && l.Key == own
 }
 
 func errNoList(upload api.Upload) error {
@@ -147,12 +156,12 @@ func (b *Book) fetch(ctx context.Context, upload api.Upload) error {
 	if err != nil {
 		return err
 	}
-	var entry Entry
-	line, _, _ := bytes.Cut(first, []byte("\n"))
-	if json.Unmarshal(line, &entry) != nil || entry.Documents < 0 || entry.Documents > api.MaxListParts*api.ListPartBytes/fingerprintBytes {
+	line := first[:bytes.IndexByte(first, '\n')+1]
+	entry, ok := parseEntry(line)
+	if !ok {
 		return errDamaged
 	}
-	data := make([]byte, len(line)+1+entry.bodyBytes())
+	data := make([]byte, len(line)+entry.bodyBytes())
 	copy(data, first)
 	err = eachLaterPart(ctx, data, func(ctx context.Context, number int, into []byte) error {
 		part, err := get(ctx, number)

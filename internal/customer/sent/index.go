@@ -27,13 +27,18 @@ func (m fingerprint) compare(other fingerprint) int {
 	return cmp.Compare(m.id, other.id)
 }
 
+// isByID reports whether the ID stands in for the text.
+func (m fingerprint) isByID() bool { return uint32(m.text) == m.id }
+
 func (m fingerprint) appendTo(dst []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(dst, m.text), m.id)
 }
 
-// An Index is an input, sorted for comparing with lists. It takes 17 bytes a document, however many lists there are.
+// An Index is an input, sorted for comparing with lists. It takes 17 bytes a document, however many lists there are,
+// and up to 48 more while it is compared with those of earlier releases.
 type Index struct {
 	digests iter.Seq[intake.Digest]
+	earlier iter.Seq2[intake.Texts, error]
 	// The rest is for the kind of list that was last asked for.
 	kind         kind
 	fingerprints []fingerprint
@@ -45,17 +50,22 @@ type Index struct {
 type kind struct {
 	key  api.Secret
 	byID bool
+	// exact lists have a text under whatever line ends it was read with.
+	exact bool
 }
 
-func (e Entry) kind() kind { return kind{e.Key, e.ByID} }
+func (e Entry) kind() kind { return kind{e.Key, e.ByID, e.Version <= exactVersion && !e.ByID} }
 
-// NewIndex does not read the digests yet, and may read them more than once.
-func NewIndex(digests iter.Seq[intake.Digest]) *Index { return &Index{digests: digests} }
+// NewIndex does not read the digests yet, and may read them more than once. earlier has the same documents in the same
+// order, and is read only for a list of an earlier release.
+func NewIndex(digests iter.Seq[intake.Digest], earlier iter.Seq2[intake.Texts, error]) *Index {
+	return &Index{digests: digests, earlier: earlier}
+}
 
 // sortFor knows a digest with no text by its ID, so that one blank document does not stand for all.
-func (x *Index) sortFor(k kind) {
+func (x *Index) sortFor(k kind) error {
 	if x.fingerprints != nil && x.kind == k {
-		return
+		return nil
 	}
 	if x.fingerprints == nil {
 		rows := 0
@@ -70,24 +80,55 @@ func (x *Index) sortFor(k kind) {
 		mac.Write(binary.BigEndian.AppendUint64(append(buffer, part), value))
 		return binary.BigEndian.Uint64(mac.Sum(buffer))
 	}
-	x.kind, x.fingerprints = k, x.fingerprints[:0]
+	all := x.fingerprints[:0]
+	x.fingerprints = nil // until they are whole
 	for digest := range x.digests {
 		id := keyed('i', digest.ID)
-		m := fingerprint{id, uint32(id), uint32(len(x.fingerprints))}
+		m := fingerprint{id, uint32(id), uint32(len(all))}
 		if digest.Text != 0 && !k.byID {
 			m.text = keyed('t', digest.Text)
 		}
-		x.fingerprints = append(x.fingerprints, m)
+		all = append(all, m)
 	}
-	slices.SortFunc(x.fingerprints, fingerprint.compare)
+	var others []fingerprint
+	if k.exact {
+		row := 0
+		for texts, err := range x.earlier {
+			if err != nil {
+				return err
+			}
+			forms := []uint64{all[row].text}
+			for i, text := range texts {
+				if text == 0 {
+					continue
+				} else if text = keyed('t', text); i == 0 {
+					all[row].text = text
+				}
+				if !slices.Contains(forms, text) {
+					forms = append(forms, text)
+				}
+			}
+			for _, text := range forms {
+				if text != all[row].text {
+					others = append(others, fingerprint{text, all[row].id, all[row].row})
+				}
+			}
+			row++
+		}
+	}
+	slices.SortFunc(all, fingerprint.compare)
 	whole := sha256.New()
-	for _, m := range x.fingerprints {
+	for _, m := range all {
 		whole.Write(m.appendTo(buffer))
 	}
 	whole.Sum(x.set[:0])
+	if x.kind, x.fingerprints = k, append(all, others...); len(others) > 0 {
+		slices.SortFunc(x.fingerprints, fingerprint.compare)
+	}
+	return nil
 }
 
-// A Likeness is how a document relates to what a job sent.
+// A Likeness is how a document relates to those of a job.
 type Likeness uint8
 
 // The likenesses, from least to most.
@@ -95,8 +136,10 @@ const (
 	New Likeness = iota
 	// Namesake has the ID of a document whose text is not known.
 	Namesake
-	// Copy is a text that was sent under another ID.
+	// Copy is a text that the job has under another ID.
 	Copy
+	// Kept has a row in the job, and stayed on the customer's machine.
+	Kept
 	Same
 )
 
@@ -108,20 +151,33 @@ type Match struct {
 	Known    int
 	// SameSet tells that the job was given just these documents.
 	SameSet bool
+	// Related tells that the job has one of these texts under its ID, or has nothing but documents of this input.
+	Related bool
 }
 
 // Compare goes through a list once. It is quickest if lists of one kind follow each other.
 func (x *Index) Compare(l List) (Match, error) {
-	x.sortFor(l.kind())
+	if err := x.sortFor(l.kind()); err != nil {
+		return Match{}, err
+	}
 	clear(x.likeness)
 	m := Match{List: l, Likeness: x.likeness, SameSet: l.Set == x.set}
-	same := Same
+	mark := func(row uint32, like Likeness) {
+		if m.Likeness[row] == New {
+			m.Known++
+		}
+		m.Likeness[row] = max(m.Likeness[row], like)
+	}
+	same := [...]Likeness{Send: Same, Keep: Kept}
 	if l.ByID {
-		same = Namesake
+		same[Send] = Namesake
 	}
 	// Both are sorted. One cursor matches texts, and the other texts with their IDs.
-	byText, whole := x.fingerprints, x.fingerprints
-	err := l.eachChunk(func(chunk []byte) {
+	byText, whole, section, matched := x.fingerprints, x.fingerprints, Send, 0
+	err := l.eachChunk(func(fate Fate, chunk []byte) {
+		if fate != section {
+			byText, whole, section = x.fingerprints, x.fingerprints, fate
+		}
 		for ; len(chunk) > 0; chunk = chunk[fingerprintBytes:] {
 			sent := fingerprint{text: binary.BigEndian.Uint64(chunk), id: binary.BigEndian.Uint32(chunk[8:])}
 			for len(byText) > 0 && byText[0].text < sent.text {
@@ -131,15 +187,23 @@ func (x *Index) Compare(l List) (Match, error) {
 				whole = byText
 			}
 			for ; len(byText) > 0 && byText[0].text == sent.text; byText = byText[1:] {
-				m.Likeness[byText[0].row] = Copy
-				m.Known++
+				mark(byText[0].row, min(Copy, same[fate]))
 			}
 			for ; len(whole) > 0 && whole[0].text == sent.text && whole[0].id <= sent.id; whole = whole[1:] {
 				if whole[0].id == sent.id {
-					m.Likeness[whole[0].row] = same
+					mark(whole[0].row, same[fate])
+					m.Related, matched = m.Related || !whole[0].isByID(), matched+1
 				}
 			}
 		}
 	})
+	// Another matter may have a blank document under the same number.
+	if m.Related = m.Related || m.SameSet || matched >= l.Documents+l.Kept; !m.Related && !l.ByID {
+		for _, f := range x.fingerprints {
+			if f.isByID() && m.Likeness[f.row] != New {
+				m.Likeness[f.row], m.Known = New, m.Known-1
+			}
+		}
+	}
 	return m, err
 }

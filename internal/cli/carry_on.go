@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/customer/sent"
+)
+
+func isUploading(status client.JobStatus) bool {
+	return !status.State.Ended() && status.Stored < status.Terms.Groups
+}
+
+// carryOn looks among the jobs that were given just these documents for one that this command has yet to complete.
+// It goes by the cluster's status and by what each folder holds. It mends the folders of those that take no more
+// of an upload, and reports whether the submission now has its job.
+func (s *submission) carryOn(ctx context.Context, past *history) (bool, error) {
+	for i := range slices.Backward(past.jobs) {
+		job := &past.jobs[i]
+		if !job.SameSet || job.local == nil || job.Gone {
+			continue
+		}
+		status, err := s.client.Status(ctx, job.Job)
+		if client.CodeOf(err) == client.NotFound {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		job.lack = checkFolder(ctx, job.local)
+		unfinished := isUploading(status) || job.lack != nil || !job.local.Settled()
+		// A fresh budget asks for a new job, unless it repeats a command that has yet to complete.
+		isRepeat := isUploading(status) || unfinished && job.local.FreshBudget() && status.State != client.Cancelled
+		if s.flags.freshBudget && !isRepeat {
+			continue
+		}
+		if groups, _ := job.local.Roll(); !unfinished && groups != nil { // A job of an earlier release gets its roll.
+			continue
+		}
+		arranged, err := s.arrangeAs(ctx, *job)
+		if err != nil {
+			return false, err
+		} else if arranged == nil {
+			continue
+		}
+		if isUploading(status) {
+			s.noteCarryingOn(job.local)
+			s.unsent = past.unsent()
+			return true, s.adopt(ctx, arranged, job.local)
+		}
+		if err := s.mend(ctx, arranged, job); err != nil {
+			return false, err
+		}
+		if s.flags.freshBudget {
+			s.report, err = s.returnExisting(ctx, *job, past)
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (s *submission) noteCarryingOn(local *client.Job) {
+	s.report.Resumed = true
+	s.notef("Carrying on the interrupted upload of %s.", local)
+}
+
+func checkFolder(ctx context.Context, local *client.Job) error {
+	if err := local.Check(ctx); err != nil {
+		return err
+	}
+	o, err := loadOrigin(local, false)
+	if groups, _ := local.Roll(); err == nil && groups != nil && o.families == nil {
+		return exitErrorf(exitFailed, "the folder %s lacks the names of its families", local.Dir())
+	}
+	return err
+}
+
+func (s *submission) mend(ctx context.Context, arranged *arrangement, job *earlierJob) error {
+	in := arranged.input(ctx)
+	if err := s.furnish(ctx, job.local, in); err != nil {
+		return err
+	}
+	if err := s.runKept(ctx, job.local, arranged); err != nil {
+		return err
+	}
+	if _, err := s.client.Submit(ctx, job.local, in, nil); err != nil {
+		return err
+	}
+	if job.lack != nil {
+		s.notef("The folder of job %s now has all its documents' IDs. Back it up again.", words.ShortID(job.Job))
+	}
+	job.lack = nil
+	return nil
+}
+
+// arrangeAs returns the input as a job had it, or nil if this input and these flags do not give that job.
+func (s *submission) arrangeAs(ctx context.Context, job earlierJob) (*arrangement, error) {
+	fates, err := s.fatesIn(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	quiet := *s.app
+	quiet.stderr = io.Discard
+	arranged, err := quiet.arrange(s.scanned, fates, s.flags.jobFlags, s.options, !job.KnowsKept())
+	if exitCode(err) == exitHeld {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	terms, err := s.options.Terms(arranged.sent.Groups)
+	if err != nil || !job.local.IsFor(arranged.input(ctx), terms) {
+		return nil, err
+	}
+	return arranged, nil
+}
+
+// fatesIn goes by the job's own list, since other jobs may have come and gone.
+func (s *submission) fatesIn(ctx context.Context, job earlierJob) ([]sent.Fate, error) {
+	fates := slices.Repeat([]sent.Fate{sent.Leave}, s.scanned.Documents)
+	set := func(m sent.Match, like sent.Likeness, fate sent.Fate) {
+		for row := range fates {
+			if m.Likeness[row] == like {
+				fates[row] = fate
+			}
+		}
+	}
+	if !job.KnowsKept() { // An earlier release kept whatever neither it nor a job before it sent.
+		fates = slices.Repeat([]sent.Fate{sent.Keep}, len(fates))
+		isIgnored := func(id client.JobID) bool { return job.local.FreshBudget() || s.book.Age(id) >= s.book.Age(job.Job) }
+		if err := s.book.Compare(ctx, s.index, isIgnored, func(m sent.Match) error { set(m, sent.Same, sent.Leave); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	own, err := s.index.Compare(job.List)
+	if err != nil {
+		return nil, err
+	}
+	set(own, sent.Same, sent.Send)
+	set(own, sent.Kept, sent.Keep)
+	return fates, nil
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"cmp"
+	"slices"
+
+	"capline/client"
+	"capline/internal/customer/intake"
+	"capline/internal/customer/roll"
+)
+
+// An overlap is what some uploads have in common, as after --fresh-budget. A document that several have counts once.
+// Copies of a text in one upload are so many documents.
+type overlap struct {
+	jobs  []*client.Job
+	rolls []roll.Roll
+	// shared has the most copies of each text that any one upload has, if several have it.
+	shared map[uint64]int32
+	// repeats is what the sum of the uploads' sizes counts too often.
+	repeats client.Size
+	// unknown tells that the uploads may share documents, and that their folders do not tell which.
+	unknown bool
+}
+
+// identityOf knows a blank document by its ID.
+func identityOf(s intake.Stamp) uint64 { return cmp.Or(s.Text, uint64(s.Checksum)) }
+
+func overlapOf(jobs []*client.Job) (*overlap, error) {
+	o := &overlap{jobs: jobs, rolls: make([]roll.Roll, len(jobs)), shared: map[uint64]int32{}}
+	if len(jobs) < 2 {
+		return o, nil
+	}
+	type document struct {
+		identity     uint64
+		upload, size uint32
+	}
+	var all []document
+	var stamps []intake.Stamp
+	for i, j := range jobs {
+		groups, err := j.Roll()
+		if err != nil {
+			return nil, err
+		} else if o.rolls[i] = groups; groups == nil {
+			o.unknown, err = mayShare(jobs)
+			return o, err
+		}
+		for group := range int(j.Terms().Groups) {
+			stamps = groups.AppendStamps(stamps[:0], group)
+			for _, s := range stamps {
+				all = append(all, document{identityOf(s), uint32(i), s.Size})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b document) int { return cmp.Compare(a.identity, b.identity) })
+	copies := make([]int32, len(jobs))
+	for len(all) > 0 {
+		clear(copies)
+		n := 0
+		for ; n < len(all) && all[n].identity == all[0].identity; n++ {
+			copies[all[n].upload]++
+		}
+		if most := slices.Max(copies); int(most) < n {
+			extra := int64(n) - int64(most)
+			o.shared[all[0].identity], o.repeats = most, plus(o.repeats, client.Size{Documents: extra, Bytes: extra * int64(all[0].size)})
+		}
+		all = all[n:]
+	}
+	return o, nil
+}
+
+// mayShare is for uploads of which some have no roll.
+func mayShare(jobs []*client.Job) (bool, error) {
+	if slices.ContainsFunc(jobs, func(j *client.Job) bool { return j.Input().FreshBudget() }) {
+		return true, nil
+	}
+	seen := map[uint64]int32{}
+	for i, j := range jobs {
+		for id, err := range j.IDs() {
+			digest := intake.DigestOfID([]byte(id))
+			if earlier, found := seen[digest]; err != nil || found && int(earlier) != i {
+				return true, err
+			}
+			seen[digest] = int32(i)
+		}
+	}
+	return false, nil
+}
+
+// repeatsIn is what the sum counts too often for an owner who was given these groups of each upload, by the cluster's numbers.
+func (o *overlap) repeatsIn(given [][]uint32) (repeats client.Size) {
+	if len(o.shared) == 0 {
+		return repeats
+	}
+	copies := map[uint64]int32{}
+	var stamps []intake.Stamp
+	for i, groups := range given {
+		for _, group := range groups {
+			stamps = o.rolls[i].AppendStamps(stamps[:0], int(o.jobs[i].InputGroup(group)))
+			for _, s := range stamps {
+				if most, isShared := o.shared[identityOf(s)]; isShared {
+					if copies[identityOf(s)]++; copies[identityOf(s)] > most {
+						repeats = plus(repeats, client.Size{Documents: 1, Bytes: int64(s.Size)})
+					}
+				}
+			}
+		}
+	}
+	return repeats
+}
+
+func minus(a, b client.Size) client.Size {
+	return client.Size{Groups: a.Groups - b.Groups, Documents: a.Documents - b.Documents, Bytes: a.Bytes - b.Bytes}
+}
