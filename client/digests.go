@@ -26,7 +26,7 @@ type Digest struct {
 // DigestOf returns a document's, for [Input.Digests].
 func DigestOf(doc Document) Digest {
 	d := intake.DigestOf(doc)
-	return Digest{d.Text, d.ID, intake.EarlierTexts(doc.Bytes)}
+	return Digest{d.Text, d.ID, [3]uint64(intake.EarlierTexts(doc.Bytes))}
 }
 
 // These are in the folder of a job that is sealed and has yet to open. Earlier releases wrote the second, with no Earlier.
@@ -37,7 +37,7 @@ const (
 
 func indexOf(digests iter.Seq[Digest], scanned *Scanned) *sent.Index {
 	var earlier iter.Seq2[intake.Texts, error] = func(yield func(intake.Texts, error) bool) {
-		digests(func(d Digest) bool { return yield(d.Earlier, nil) })
+		digests(func(d Digest) bool { return yield(d.Earlier[:], nil) })
 	}
 	if scanned != nil {
 		earlier = scanned.Earlier

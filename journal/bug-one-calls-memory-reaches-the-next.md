@@ -11,7 +11,7 @@ page map or counts faults any more, and the seccomp filter lost `getrusage`.
 **Not chosen.** Reading the page map after every call would have kept most of the speed, but rests on the kernel's account of
 pages that are swapped or being moved. `MADV_DONTNEED` fails on locked pages.
 
-**Cost.** Each page that a call touches faults once. On a loaded host `BenchmarkExample` went from 0.6-0.8 to 1.2-1.5 ms for five documents of 250 bytes,
-and from 2.6 to 3.4 ms for five of 10 KB.
+**Cost.** Each page that a call touches faults once. On a quiet host, in three runs each in turn, the median of `BenchmarkExample` went from 0.47 to 0.70 ms for five documents of 250 bytes.
+For five of 10 KB it went from 2.2 to 2.4 ms, and for five of 1 MiB from 153 to 164 ms, both within the spread.
 
 **Test.** `TestAnImageUndoesWritesHoweverTheSystemKeepsItsPages`, with present, huge, locked and paged-out memory. The host had no swap, so the last case proves little there.

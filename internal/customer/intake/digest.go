@@ -63,25 +63,6 @@ func sumWithLF(content []byte) (sum [32]byte) {
 	return sum
 }
 
-// Texts are what Digest.Text may have been for a document under release 7781b03 or earlier, which took its bytes as
-// they were read. The first is for the bytes at hand. A blank document's are zero, and so are those that repeat.
-type Texts [3]uint64
-
-// EarlierTexts has the content as it is, as a load file gives it, and as Windows saves it.
-func EarlierTexts(content []byte) (texts Texts) {
-	if isBlank(content) {
-		return texts
-	}
-	plain := bytes.ReplaceAll(content, crlf, lf)
-	for i, form := range [][]byte{content, plain, bytes.ReplaceAll(plain, lf, crlf)} {
-		if i == 0 || !bytes.Equal(form, content) {
-			sum := sha256.Sum256(form)
-			texts[i] = binary.BigEndian.Uint64(sum[:])
-		}
-	}
-	return texts
-}
-
 // Rows counts all documents that Scan read, whichever of them a Grouping takes.
 func (in *Input) Rows() uint32 { return in.places.length }
 

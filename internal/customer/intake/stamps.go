@@ -1,10 +1,8 @@
 package intake
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"iter"
 	"slices"
 )
 
@@ -53,27 +51,4 @@ func (in *Input) Kinship() uint64 {
 		sum += binary.BigEndian.Uint64(hash[:])
 	}
 	return sum | 1
-}
-
-// EarlierTexts reads the input again, and yields those of every row that only takes, in order.
-func (in *Input) EarlierTexts(ctx context.Context, only func(row uint32) bool) iter.Seq2[Texts, error] {
-	return func(yield func(Texts, error) bool) {
-		byRow := *in
-		byRow.layout = layout{}
-		for row := range in.Rows() {
-			if only(row) {
-				byRow.layout.add([]uint32{row})
-			}
-		}
-		byRow.Groups = len(byRow.layout.ends)
-		for docs, err := range byRow.All(ctx) {
-			if err != nil {
-				yield(Texts{}, err)
-				return
-			}
-			if !yield(EarlierTexts(docs[0].Bytes), nil) {
-				return
-			}
-		}
-	}
 }
