@@ -156,8 +156,8 @@ func (a *app) changeLayout(ctx context.Context, path string, change func(layout.
 				return config, next, usageErrorf("%w", err)
 			}
 		}
-		if err == nil && next.Version != current.Version {
-			err = ledgers.WriteLayout(ctx, next)
+		if err == nil {
+			err = ledgers.WriteLayout(ctx, next) // One that changes nothing still waits until a restore would keep it.
 		}
 		if err == nil {
 			return config, next, nil

@@ -67,6 +67,9 @@ func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) 
 	}
 	// Accounts made before an error are printed too, since their tokens exist nowhere else.
 	made, err := caller.Invite(ctx, role, names...)
+	if code := api.CodeOf(err); err != nil && len(made) > 0 && (code == "" || code == api.Unavailable) {
+		a.notef("These accounts may have been made. Keep the tokens, and see with `capline %ss list` which were.", role)
+	}
 	return errors.Join(err, a.showInvitations(role, made, len(names), addrs))
 }
 

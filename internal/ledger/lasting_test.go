@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
@@ -21,6 +22,34 @@ func (r *rig) numberOf(invited string) ident.Enrollment {
 	invitations, err := r.operator.Invite(r.t.Context(), client.Owner, invited)
 	check(r.t, err)
 	return invitations[0].Enrollment
+}
+
+// inviteInVain makes an account that the blob store does not get.
+func (r *rig) inviteInVain(role client.Role, name string) (token string, account client.Account) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	defer cancel()
+	answered := make(chan []client.Invitation)
+	go func() {
+		made, err := r.operator.Invite(ctx, role, name)
+		if err == nil {
+			r.t.Errorf("the invitation of %s is confirmed", name)
+		}
+		answered <- made
+	}()
+	r.await("the account", func() bool {
+		accounts, _ := r.operator.Accounts(ctx, role)
+		if len(accounts) > 0 {
+			account = accounts[len(accounts)-1]
+		}
+		return account.Name == name
+	})
+	time.Sleep(2 * time.Second) // in which it could be confirmed
+	cancel()
+	made := <-answered
+	if len(made) != 1 {
+		r.t.Fatalf("the token of %s is lost", name)
+	}
+	return made[0].Token.Encode(), account
 }
 
 // mergeInVain makes a merge that the shards apply and the register does not get.
@@ -49,7 +78,8 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 	defer impatient.Close()
 
 	mend, mendAnnex := r.block("register"), r.block("archives/owners")
-	lost := r.numberOf("xena")
+	_, xena := r.inviteInVain(client.Owner, "xena")
+	lost := ident.Enrollment(xena.ID)
 	r.mergeInVain("owner-2", "xena")
 	r.holdCombines.Store(false)
 	r.await("the job's end", func() bool { return r.status(running).State.Ended() })
@@ -88,7 +118,7 @@ func TestAJobIsArchivedOnceTheRegisterHasItsOwners(t *testing.T) {
 	job, _ := r.halfRun()
 	mend := r.block("register")
 	r.block("archives/owners")
-	r.numberOf("xena")
+	r.inviteInVain(client.Owner, "xena")
 	r.mergeInVain("owner-2", "xena")
 	r.holdCombines.Store(false)
 	r.await("the job's end", func() bool { return r.status(job).State.Ended() })

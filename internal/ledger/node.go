@@ -50,6 +50,8 @@ type node struct {
 	gate       *gate.Gate
 	control    *control.Server
 	attendance *rollcall.Attendance
+
+	placerTokens *setup.PlacerTokens
 	// unreached is set while placers reach other ledgers and not this one.
 	unreached atomic.Bool
 
@@ -101,6 +103,9 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	if n.credential, err = n.authority().Credential(pki.Ledger); err != nil {
 		return nil, err
 	}
+	if n.placerTokens, err = config.OpenPlacerTokens(store); err != nil {
+		return nil, err
+	}
 	n.credential.DialVia(around.Dial)
 	n.vault.UseStore(&n.writes)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
@@ -120,7 +125,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
 		Handicap: n.handicap,
-		Marks:    replica.Marks{Store: &n.writes, Name: ident.Hash(n.vault.Root()).String() + "/" + config.Incarnation.String(), Key: n.vault.Derive("marks")},
+		Marks:    control.Marks(&n.writes, n.vault),
 	})
 	return n, err
 }
@@ -147,6 +152,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
+	tasks.Go(func() { n.settlePlacerTokens(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })
@@ -156,6 +162,9 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	case <-ctx.Done():
 		n.handOver(serving)
 	case <-n.host.Failed():
+		if errors.Is(n.host.Err(), replica.ErrRetired) {
+			return n.host.Err()
+		}
 		return fmt.Errorf("the ledger stopped, to be safe: %w; fix the disk, or start again with an empty data folder", n.host.Err())
 	case <-serving.Done():
 		if err := context.Cause(serving); !errors.Is(err, errRemoved) {
@@ -171,7 +180,7 @@ func (n *node) server() *pki.Server {
 	mux := http.NewServeMux()
 	n.control.Mount(mux)
 	n.mountPeerCalls(mux)
-	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.config.PlacerTokens))
+	n.mountAdmission(mux)
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
 	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))

@@ -3,16 +3,20 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/ledger/control"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/replica"
 	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -65,6 +69,7 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, mesh.ErrNotHere
 	}
 	var commands []directory.Command
+	var placing bool
 	if len(body) > 0 {
 		next := new(layout.Layout)
 		if err := json.Unmarshal(body, next); err != nil {
@@ -76,6 +81,11 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		if err := n.control.CheckLayout(ctx, *next); err != nil {
 			return nil, err
 		}
+		// An offer that is no news may be the repeat of one that the register has yet to take.
+		known := n.mesh.Layout()
+		if placing = next.Version <= known.Version || !slices.Equal(next.AddedPlacers, known.AddedPlacers); placing && n.control.Closed() {
+			return nil, fmt.Errorf("%s: %w", control.ClosedWords, mesh.ErrNotHere)
+		}
 		commands = append(commands, directory.Command{Layout: next})
 	}
 	var current layout.Layout
@@ -83,6 +93,11 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	n.mesh.Learn(current) // before the answer, so that a survey made after a change shows it
+	if placing {
+		if err := n.control.AwaitPlacersSaved(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", err, replica.ErrOutcomeUnknown)
+		}
+	}
 	return json.Marshal(current)
 }
 

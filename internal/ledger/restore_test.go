@@ -42,6 +42,12 @@ func (r *rig) writeRestored(backup string, flags ...string) (restored string) {
 }
 
 func (r *rig) install(restored string) {
+	r.startRestored(restored)
+	r.whole()
+	r.holdCombines.Store(false)
+}
+
+func (r *rig) startRestored(restored string) {
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
@@ -54,8 +60,6 @@ func (r *rig) install(restored string) {
 	check(r.t, err)
 	r.Mesh, err = config.Dial()
 	check(r.t, err)
-	r.whole()
-	r.holdCombines.Store(false)
 }
 
 func (r *rig) checkEndedWith(job *client.Job, seen map[ident.Task]string, state client.State) {

@@ -13,12 +13,17 @@ import (
 func (n *node) postLedgers(ctx context.Context) {
 	for posted := []layout.Node(nil); sleep.For(ctx, layoutEvery); {
 		h, ledgers := n.replica(layout.Directory), n.mesh.Layout().Nodes
-		if h == nil || !h.IsLeader() {
+		if h == nil || !h.IsLeader() || !h.directory.hasBegun() {
 			posted = nil
 		} else if !slices.Equal(ledgers, posted) && n.store.PostLedgers(ctx, ledgers) == nil { // The probe reports a store that fails.
 			posted = ledgers
 		}
 	}
+}
+
+func (d *hostedDirectory) hasBegun() (begun bool) {
+	d.group.Inspect(func() { begun = d.state.HasBegun() })
+	return begun
 }
 
 // findPeers learns the newest layout from the ledgers that this node knows of or, if no other answers, from those that

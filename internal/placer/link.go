@@ -3,6 +3,7 @@ package placer
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/sleep"
 	"capline/internal/placer/bids"
@@ -43,7 +46,8 @@ func (l *link) lively(now bids.Moment) bool {
 
 // A linkSet keeps a link to every ledger node.
 type linkSet struct {
-	placer *placer
+	placer     *placer
+	allegiance allegiance
 
 	mu sync.Mutex
 	// named holds the time at which each address was last named as a member.
@@ -55,7 +59,10 @@ type linkSet struct {
 const forgetAfter = time.Minute
 
 func newLinkSet(p *placer) *linkSet {
-	return &linkSet{placer: p, named: map[string]bids.Moment{}, open: map[string]*link{}}
+	return &linkSet{
+		placer: p, allegiance: allegiance{turn: semaphore.NewWeighted(1), doubts: map[string]doubt{}},
+		named: map[string]bids.Moment{}, open: map[string]*link{},
+	}
 }
 
 // follow starts linking to any of the addresses that are new.
@@ -131,11 +138,15 @@ func (ls *linkSet) setOpen(address string, l *link) {
 }
 
 func (ls *linkSet) maintain(address string) {
-	p := ls.placer
+	p, refused := ls.placer, false
 	for gap, worthLogging := shortestRedial, true; !ls.forget(address); gap = min(2*gap, longestRedial) {
 		linked, err := ls.connect(address)
 		if linked {
 			gap, worthLogging = shortestRedial, true
+		}
+		if wasRefused := refused; !linked {
+			refused = errors.Is(err, ErrOtherStore) || errors.Is(err, errOtherIncarnation)
+			worthLogging = worthLogging || refused && !wasRefused
 		}
 		if worthLogging && p.ctx.Err() == nil {
 			p.log.Warn("no link to a ledger; still trying", "ledger", address, "reason", err)
@@ -161,12 +172,17 @@ func (ls *linkSet) dial(ctx context.Context, address string) (*tls.Conn, error) 
 // connect runs one link until it fails, and reports whether the node was ever heard on it.
 func (ls *linkSet) connect(address string) (linked bool, err error) {
 	p := ls.placer
-	ctx, cancel := context.WithCancel(p.ctx)
-	defer cancel()
-	conn, err := ls.dial(ctx, address)
+	conn, err := ls.dial(p.ctx, address)
 	if err != nil {
 		return false, err
 	}
+	ctx, err := ls.admit(address, pki.PeerIncarnation(conn))
+	if err != nil {
+		_ = conn.NetConn().Close()
+		return false, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	l := &link{address: address, sender: wire.NewSender(conn), ctx: ctx}
 	defer func() {
 		ls.setOpen(address, nil)

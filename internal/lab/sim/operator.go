@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
+	"capline/internal/proto/ident"
 	"capline/internal/worker/agent"
 )
 
@@ -41,7 +43,7 @@ func (w *world) enlist(ctx context.Context, owners ...uint32) error {
 	}
 	invitations, err := w.operator.Invite(ctx, client.Owner, names...)
 	if err != nil {
-		return err
+		invitations = w.madeAnyway(invitations)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -57,7 +59,22 @@ func (w *world) enlist(ctx context.Context, owners ...uint32) error {
 			}
 		}
 	}
-	return nil
+	return err
+}
+
+// madeAnyway numbers invitations that were not confirmed, which an operator may pass on all the same. They are made all or none.
+func (w *world) madeAnyway(invitations []client.Invitation) []client.Invitation {
+	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+	defer cancel()
+	accounts, _ := w.operator.Accounts(ctx, client.Owner)
+	for i := range invitations {
+		at := slices.IndexFunc(accounts, func(a client.Account) bool { return a.Name == invitations[i].Name })
+		if at < 0 {
+			return nil
+		}
+		invitations[i].Enrollment = ident.Enrollment(accounts[at].ID)
+	}
+	return invitations
 }
 
 // operate merges, suspends and revokes owners during the storm, one act after another, and keeps the evidence of each.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -48,7 +49,7 @@ func (w *world) restoreAll(stopFollowing func()) {
 		}
 		ctx, giveUp := context.WithCancel(w.ctx)
 		var lastActs sync.WaitGroup
-		w.recruit(ctx, 2)
+		w.recruitInHaste(ctx, len(undo) > 0)
 		a, b := w.twoOwners(dice)
 		lastActs.Go(func() { w.merge(ctx, a, b) })
 		time.Sleep(between(dice, 0, 10*time.Second))
@@ -66,6 +67,17 @@ func (w *world) restoreAll(stopFollowing func()) {
 		inTurn(undo...)()
 		w.checkDecisions()
 	}
+}
+
+// recruitInHaste, while the register is refused, passes on invitations that the store does not get.
+func (w *world) recruitInHaste(ctx context.Context, refused bool) {
+	if refused {
+		time.AfterFunc(2*time.Second, w.refuse(refusal{prefix: "archives/owners/"})) // The call outlives its caller.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 300*time.Millisecond)
+		defer cancel()
+	}
+	w.recruit(ctx, 2)
 }
 
 func (w *world) twoOwners(dice *rand.Rand) (a, b uint32) {
@@ -118,8 +130,11 @@ func (w *world) install(from string) {
 func (w *world) checkDecisions() {
 	accounts, err := w.operator.Accounts(w.ctx, client.Owner)
 	w.demand(err, "listing owners")
+	next, err := w.operator.Invite(w.ctx, client.Owner, fmt.Sprint("newcomer-", time.Now().UnixNano()))
+	w.demand(err, "inviting an owner")
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	accounts = append(accounts, client.Account{ID: uint32(next[0].Enrollment), Name: next[0].Name})
 	w.ownerOf = map[uint32]string{}
 	for _, account := range accounts {
 		if place, given := w.places[ident.Enrollment(account.ID)]; given {

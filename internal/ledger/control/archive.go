@@ -50,8 +50,12 @@ func (s *Server) serveRecord(ctx context.Context, archive directory.Archive) (bo
 
 func (s *Server) serveMerges(ctx context.Context, from int) (merges []roster.Merge, err error) {
 	d, err := s.leadingDirectory()
+	var closed bool
 	if err == nil {
-		err = d.barrier(ctx, func(state *directory.State) { merges = state.RegisterMerges(0) })
+		err = d.barrier(ctx, func(state *directory.State) { closed, merges = state.Closed(), state.RegisterMerges(0) })
+	}
+	if err == nil && closed {
+		return nil, d.errClosed() // Their order is not settled, and the caller keeps what it is told.
 	}
 	return merges[max(0, min(from, len(merges))):], err
 }
@@ -245,7 +249,7 @@ func (s *Server) inspectArchive(ctx context.Context, archive *directory.Archive,
 	return nil
 }
 
-// loadArchive reads an archive, and applies at least the merges that the job had seen.
+// loadArchive reads an archive, and applies those of the directory's merges that this node knows and the job does not.
 func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (loaded *kernel.Job, err error) {
 	merges, err := s.mergesUpTo(ctx, archive.Merges)
 	if err == nil {

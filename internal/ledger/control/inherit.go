@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -22,19 +23,16 @@ const (
 func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 	var restored bool
 	var expected directory.Expected
-	var life uint32
 	err := d.barrier(ctx, func(state *directory.State) {
-		restored, expected, life = state.AwaitsRegister(), state.ExpectedRegister(), state.CurrentLife()
+		restored, expected = state.AwaitsRegister(), state.ExpectedRegister()
 	})
 	if err != nil || !restored {
 		return err
 	}
-	last, err := s.register.LastLife(ctx)
-	if err != nil {
+	h := &heir{Server: s, directory: d}
+	if err := h.take(ctx, directory.Inherit{First: true}); err != nil {
 		return err
 	}
-	defer s.knownMerges.Store(nil) // their order is not settled yet
-	h := heir{s, d, 1 + max(life, last)}
 	var count int
 	for facts, err := range s.register.Earlier(ctx, expected) {
 		if err == nil {
@@ -43,6 +41,9 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 		if count += len(facts); err != nil {
 			return err
 		}
+	}
+	if err := h.takeResults(ctx); err != nil {
+		return err
 	}
 	if err := h.findArchives(ctx); err != nil {
 		return err
@@ -61,16 +62,23 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 type heir struct {
 	*Server
 	directory *localDirectory
-	life      uint32
+	// results has the greatest of each owner's counts in the pieces so far. Many pieces have them all.
+	results []uint64
 }
 
-func (h heir) take(ctx context.Context, c directory.Inherit) error {
-	c.Life = h.life
+func (h *heir) take(ctx context.Context, c directory.Inherit) error {
 	_, err := h.directory.commit(ctx, directory.Command{Inherit: &c}, nil)
 	return err
 }
 
-func (h heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
+func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
+	facts = slices.DeleteFunc(facts, func(fact directory.Fact) bool {
+		for e, count := range fact.Results.All {
+			h.results = roster.Grow(h.results, e)
+			h.results[e] = max(h.results[e], count)
+		}
+		return fact.Results != nil
+	})
 	for len(facts) > 0 {
 		n := 0
 		for weight := 0; n < len(facts) && weight < weightPerInherit; n++ {
@@ -86,21 +94,23 @@ func (h heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	return nil
 }
 
-// findArchives finds the archives that the register lacks, because the ledgers stopped just after writing them.
-func (h heir) findArchives(ctx context.Context) error {
-	if err := h.take(ctx, directory.Inherit{}); err != nil { // so that the merges are retold even if there was no piece
-		return err
+func (h *heir) takeResults(ctx context.Context) error {
+	if len(h.results) == 0 {
+		return nil
 	}
+	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Results: directory.TallyOf(h.results)}}})
+}
+
+// findArchives finds the archives that the register lacks, because the ledgers stopped just after writing them.
+func (h *heir) findArchives(ctx context.Context) error {
 	var unsure []directory.Job
-	var merges int
 	h.directory.inspect(func(state *directory.State) {
 		unsure = slices.DeleteFunc(slices.Clone(state.Jobs()), func(j directory.Job) bool { return !j.MayHaveLaterArchive() })
-		merges = state.RegisterMergeCount()
 	})
 	for _, j := range unsure {
 		for info, err := range h.Blobs.List(ctx, archivePrefix(j.Order.ID)) {
 			if err == nil && (j.Archive == nil || j.Archive.Key != info.Key) {
-				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size, Merges: merges})
+				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size})
 			}
 			if err != nil {
 				return err
@@ -110,11 +120,11 @@ func (h heir) findArchives(ctx context.Context) error {
 	return nil
 }
 
-func (h heir) takeArchive(ctx context.Context, archive *directory.Archive) error {
+func (h *heir) takeArchive(ctx context.Context, archive *directory.Archive) error {
 	var highest ident.Enrollment
 	err := h.inspectArchive(ctx, archive, func(j *kernel.Job) {
 		describe(archive, new(jobstatus.Of(j)))
-		highest = highestOwner(j)
+		highest, archive.Tally = highestOwner(j), tallyResults(j.Transcript())
 	})
 	if api.CodeOf(err) == api.Damaged {
 		h.Logger.Warn("the restored cluster passes over an archive that it cannot use", "error", err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
@@ -15,8 +16,54 @@ import (
 
 // Nothing that outlasts the ledgers may depend on a decision that a restore can lose. This file has the checks of that.
 
-// commitInvite invites owners only under numbers that the blob store has set aside.
+// annexAfter is how long an invitation waits for the register's next piece before it is stored by itself.
+const annexAfter = time.Second
+
+func (d *localDirectory) closed() (closed bool) {
+	d.inspect(func(state *directory.State) { closed = state.Closed() })
+	return closed
+}
+
+// commitInvite returns once the blob store has the accounts.
 func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (directory.Outcome, error) {
+	outcome, err := c.commitNumbered(ctx, invite)
+	if err != nil {
+		return outcome, err
+	}
+	var accounts []directory.Fact
+	var made uint64
+	c.directory.inspect(func(state *directory.State) { accounts, made = state.AccountFacts(invite.Role, outcome.IDs) })
+	waiting, cancel := context.WithTimeout(ctx, annexAfter)
+	defer cancel()
+	if saved, err := c.directory.awaitSaved(waiting, made); saved || err != nil {
+		return outcome, err
+	}
+	if err := c.register.Annex(ctx, accounts); err != nil {
+		return outcome, api.Errorf(api.Unavailable, "the accounts are made, but a restore would forget them until the blob store confirms them: %v", err)
+	}
+	// A restored cluster ends this one before it reads the annexes.
+	return outcome, c.directory.barrier(ctx, func(*directory.State) {})
+}
+
+// AwaitPlacersSaved returns once a restore would keep the added placers. It is for the directory's leader.
+func (s *Server) AwaitPlacersSaved(ctx context.Context) error {
+	d, err := s.leadingDirectory()
+	if err != nil {
+		return err
+	}
+	var changed uint64
+	var begun bool
+	if err := d.barrier(ctx, func(state *directory.State) { begun, changed = state.HasBegun(), state.LastPlacing() }); err != nil {
+		return err
+	}
+	if saved, err := d.awaitSaved(ctx, changed); saved && begun || err != nil {
+		return err
+	}
+	return d.errUnsaved()
+}
+
+// commitNumbered invites owners only under numbers that the blob store has set aside.
+func (c *caller) commitNumbered(ctx context.Context, invite directory.Invite) (directory.Outcome, error) {
 	if invite.Role != directory.Owner {
 		return c.directory.commit(ctx, directory.Command{Invite: &invite}, nil)
 	}
@@ -36,6 +83,27 @@ func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (dir
 	}
 }
 
+// awaitArchive comes before an ended job's results are shown as its last, since a restore would lose them until then.
+func (c *caller) awaitArchive(ctx context.Context, id ident.Job) error {
+	if bound, _, err := c.find(id); err != nil || bound.Place != directory.Live {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, awaitWithin)
+	defer cancel()
+	if _, found, err := c.ask(ctx, id, query{}); err != nil || !found.Status.State.Ended() {
+		return err
+	}
+	err := c.directory.await(waiting, func(*view) bool {
+		bound, _, err := c.find(id)
+		return err != nil || bound.Place != directory.Live
+	})
+	if err != nil && !deposed(err) {
+		return api.Errorf(api.Unavailable, "job %s has ended, and a restore would lose its results until the blob store confirms their archive: "+
+			"`capline cluster status` says if the store fails, and `capline results --partial` gives them meanwhile", id)
+	}
+	return err
+}
+
 // keepOwnersRPC returns once the directory is open, and the blob store has every owner up to a number.
 var keepOwnersRPC = rpc[ident.Enrollment, api.None]("/v1/control/registered")
 
@@ -53,7 +121,7 @@ func (s *Server) serveKeepOwners(ctx context.Context, highest ident.Enrollment) 
 	}
 	if err == nil && len(unsaved) > 0 {
 		// Waiting for the register would leave a finished job's results only in the ledgers, for a restore to lose.
-		err = s.register.Annex(ctx, uint32(highest), unsaved)
+		err = s.register.Annex(ctx, unsaved)
 	}
 	return api.None{}, err
 }

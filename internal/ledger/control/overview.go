@@ -18,10 +18,11 @@ type Overview struct {
 	Customers []api.Account
 }
 
-// Overview reads every job's status, as an operator's list of jobs does. It returns false unless this node leads the directory.
+// Overview reads every job's status, as an operator's list of jobs does. It returns false unless this node leads the directory,
+// and that is open.
 func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 	d, err := s.leadingDirectory()
-	if err != nil {
+	if err != nil || d.closed() {
 		return o, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)

@@ -22,11 +22,13 @@ const (
 // keepRegister saves each new fact in the register, for as long as this node leads. Shards hear of the fact meanwhile,
 // so a blob store that is down delays only its acknowledgement.
 func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
+	s.claimLife(ctx, d)
 	s.persist(ctx, d, func() error { return s.inherit(ctx, d) })
 	d.nudgePurges()
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
 	pruning.Go(func() { s.destroySuperseded(ctx, d) })
+	pruning.Go(func() { s.retireShards(ctx) })
 	var life uint32
 	var own *register.Register
 	d.inspect(func(state *directory.State) { life = state.CurrentLife() })
@@ -111,7 +113,7 @@ func (d *localDirectory) fault() error {
 }
 
 func (d *localDirectory) errClosed() error {
-	return api.Errorf(api.Unavailable, "the cluster was restored from a backup, and takes no call until it has read from the blob store what was decided since, and saved that again: %v", d.fault())
+	return api.Errorf(api.Unavailable, "the cluster was restored from a backup, and takes no call until it has seen that the old ledgers have stopped, read from the blob store what was decided since, and saved that again: %v", d.fault())
 }
 
 func (d *localDirectory) errUnsaved() error {

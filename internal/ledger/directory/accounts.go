@@ -35,6 +35,9 @@ type Account struct {
 	// Reissued is the version that last replaced its token, if any did. First is then the hash that it was made with.
 	Reissued uint64
 	First    ident.Hash
+	// Named is the version that last gave it its name, or zero. Invited is the name that it gave up to a namesake, if it did.
+	Named   uint64
+	Invited string
 
 	// The rest is for owners. SinceMs is when the presence was set, in Unix milliseconds, and Attended at which version.
 	Presence roster.Presence
@@ -131,7 +134,11 @@ func (s *State) invite(c *Invite) Outcome {
 	for i, invitee := range c.Invitees {
 		if ids[i] = s.byName[c.Role][invitee.Name]; ids[i] == 0 {
 			s.skipNumbers(c.after())
-			ids[i] = s.addAccount(c.Role, Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion()})
+			account := Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion()}
+			if s.Begun {
+				account.Named = account.Made
+			}
+			ids[i] = s.addAccount(c.Role, account)
 		}
 	}
 	return Outcome{IDs: ids}

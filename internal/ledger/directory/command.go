@@ -25,6 +25,7 @@ type Command struct {
 	Progress *Progress      `json:"progress,omitempty"`
 	Layout   *layout.Layout `json:"layout,omitempty"`
 	Saved    *Saved         `json:"saved,omitempty"`
+	Begin    *Begin         `json:"begin,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
 	Quota    *SetQuota      `json:"quota,omitempty"`
@@ -111,6 +112,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.setLayout(*c.Layout)
 	case c.Saved != nil:
 		return s.saved(c.Saved)
+	case c.Begin != nil:
+		return s.begin(c.Begin)
 	case c.Inherit != nil:
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"fmt"
 	"slices"
 
 	"capline/internal/kernel/roster"
@@ -13,7 +12,9 @@ import (
 // The directory opens for calls once the Last one is saved.
 type Inherit struct {
 	Facts []Fact `json:"facts,omitempty"`
-	// Life is the one that the directory begins. Earlier releases' commands lack it.
+	// First begins a reading of the register, which starts again after any failure.
+	First bool `json:"first,omitempty"`
+	// Life is only in the commands of release 7781b03, which began a life with each reading.
 	Life uint32 `json:"life,omitempty"`
 	// Owners is the highest number in an archive that is among the facts.
 	Owners uint32 `json:"owners,omitempty"`
@@ -25,9 +26,6 @@ type Inherit struct {
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
 // Until then it cannot tell who may call it.
 func (s *State) AwaitsRegister() bool { return s.Inheriting }
-
-// CurrentLife orders this incarnation after those whose facts it inherited.
-func (s *State) CurrentLife() uint32 { return s.Life }
 
 // SupersededIncarnations lists those whose job keys this one is to destroy.
 func (s *State) SupersededIncarnations() []ident.Hash { return s.Superseded }
@@ -48,8 +46,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 	if slices.ContainsFunc(c.Facts, func(f Fact) bool { return !f.wellFormed() }) || c.Owners > uint32(ident.MaxEnrollment) {
 		return refuse(ErrInvalid, "the register has a malformed fact")
 	}
-	if c.Life > s.Life {
-		s.beginLife(c.Life)
+	if c.First || c.Life > s.Life {
+		s.Life = max(s.Life, c.Life)
+		s.beginRetelling()
 	}
 	s.skipNumbers(c.Owners)
 	var merges []roster.Merge
@@ -65,11 +64,18 @@ func (s *State) inherit(c *Inherit) Outcome {
 			s.inheritJob(fact.Job)
 		case fact.List != nil:
 			s.inheritList(fact.List)
+		case fact.Placers != nil:
+			s.inheritPlacers(fact.Placers)
+		case fact.Results != nil:
+			s.inheritResults(fact.Results)
 		default:
 			merges = append(merges, s.inheritMerge(fact.Merge))
 		}
 	}
 	if c.Last {
+		if s.Begun {
+			s.reconcile()
+		}
 		if s.Waived {
 			s.LastWaived = s.Latest
 		}
@@ -82,15 +88,24 @@ func (s *State) inherit(c *Inherit) Outcome {
 		}
 		merges = append(merges, s.Merges()...)
 	}
-	if c.Life > 0 {
+	if c.Life > 0 || s.Begun {
 		s.retell(merges)
 	}
 	return Outcome{Version: s.Latest}
 }
 
+// reconcile settles what two lives decided that cannot both stand.
+func (s *State) reconcile() {
+	s.joinNamesakes()
+	s.voidOutrunReleases()
+	if !s.Waived {
+		s.notePlacers() // The command that asks for what is so already reaches no log, and so cannot renew it.
+	}
+}
+
 func (f Fact) wellFormed() bool {
 	if a := f.Account; a != nil {
-		return a.Role < roleCount && a.Standing <= Revoked && a.Number <= uint32(ident.MaxEnrollment) && CheckName(a.Name) == nil
+		return a.Role < roleCount && a.Standing <= Revoked && a.Number <= uint32(ident.MaxEnrollment) && CheckName(a.Name) == nil && len(a.Invited) <= MaxName
 	}
 	if j := f.Job; j != nil && (j.Place > Deleted || j.Order.WrappedSecret != nil) {
 		return false
@@ -104,6 +119,10 @@ func (s *State) inheritAccount(fact *AccountFact) {
 		ref = s.addInherited(fact)
 	}
 	account := s.account(ref.role, ref.id)
+	if fact.Named > account.Named {
+		s.Latest = max(s.Latest, fact.Named)
+		account.Name, account.Invited, account.Named = fact.Name, fact.Invited, fact.Named
+	}
 	s.adopt(fact.Ruling, &account.Standing, &account.Changed)
 	if fact.Reissued > account.Reissued {
 		s.Latest = max(s.Latest, fact.Reissued)
@@ -113,9 +132,10 @@ func (s *State) inheritAccount(fact *AccountFact) {
 
 func (s *State) addInherited(fact *AccountFact) accountRef {
 	account, namesake := Account{Name: fact.Name, Hash: fact.First, Made: s.nextVersion()}, s.byName[fact.Role][fact.Name]
-	if namesake != 0 {
-		// An invitation was lost, and its name given out again. They are two accounts.
-		account.Name = fmt.Sprintf("%.40s%s", fact.Name, namesakeMark(fact.First))
+	if s.Begun {
+		namesake = 0 // joinNamesakes sees to it. The rest is as earlier releases' logs ran.
+	} else if namesake != 0 {
+		account.Name = markedName(fact.Name, fact.First)
 	}
 	id, numbered := fact.Number, fact.Role == Owner && fact.Number > 0
 	if !numbered || !s.addOwnerAt(id, account) {
@@ -123,13 +143,10 @@ func (s *State) addInherited(fact *AccountFact) accountRef {
 		id, s.Waived = s.addAccount(fact.Role, account), s.Waived || numbered
 	}
 	if fact.Role == Owner && namesake != 0 && s.Life > 0 {
-		// The operator knows them as one, and both invitations now work.
 		s.unite(convert[ident.Enrollment]([]uint32{min(namesake, id), max(namesake, id)}))
 	}
 	return accountRef{fact.Role, id}
 }
-
-func namesakeMark(first ident.Hash) string { return fmt.Sprintf(" (%.12s)", first) }
 
 func (s *State) inheritMachine(fact *MachineFact) {
 	key := machineKey{s.enrollmentOf(fact.Owner), fact.Key}
@@ -175,8 +192,7 @@ func (s *State) enrollmentOf(first ident.Hash) ident.Enrollment {
 	return 0
 }
 
-// adopt sets a standing from a ruling that is final or later. A ruling keeps its own version, and the directory's moves
-// past it, so that what is decided from now on wins at the next restore.
+// adopt sets a standing from a ruling that is final or later. A ruling keeps its own version.
 func (s *State) adopt(r Ruling, standing *Standing, changed *uint64) {
 	s.Latest = max(s.Latest, r.Changed)
 	later := r.Changed > *changed || r.Changed == *changed && r.Standing > *standing

@@ -49,9 +49,15 @@ func (s *State) inheritJob(fact *JobFact) {
 	case j.Place.Gone():
 	case fact.Place.Gone():
 		s.forget(j)
-	case fact.Archive != nil && fact.Archive.Merges <= len(s.MergeLog) && s.supersedes(fact.Archive, j):
+	case fact.Archive == nil, !s.supersedes(fact.Archive, j):
+	case !s.Begun && fact.Archive.Merges > len(s.MergeLog): // as earlier releases' logs ran
+	default:
+		if j.Archive == nil {
+			s.addResults(fact.Archive.Tally) // Only one that the register lacks has it.
+		}
 		s.move(j, Archived)
-		j.Archive = fact.Archive
+		j.Archive = new(*fact.Archive)
+		j.Archive.Tally = nil
 	}
 }
 

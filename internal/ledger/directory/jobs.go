@@ -224,7 +224,8 @@ type Archive struct {
 	Job   ident.Job `json:"job"`
 	Key   string    `json:"key"`
 	Bytes int64     `json:"bytes"`
-	// Status is the job's after the first Merges merges. It is left out if it has lists, which may be long.
+	// Status is the job's after the first Merges of its own incarnation's MergeLog: see KeptStatusStands.
+	// It is left out if it has lists, which may be long.
 	Status *job.Status `json:"status,omitempty"`
 	Merges int         `json:"merges"`
 	// Work is the job's, and zero in earlier releases' records.
@@ -240,7 +241,9 @@ func (s *State) archive(c *Archive) Outcome {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	case j.Place == Live:
 		s.move(j, Archived)
-		s.addResults(c.Tally)
+		if s.addResults(c.Tally); s.Begun {
+			s.Tallied = j.Dropped
+		}
 		j.Archive = new(*c)
 		if j.Archive.Tally = nil; c.Work > 0 { // an earlier release's command must replay as it ran
 			s.note(j, j.Dropped)

@@ -31,6 +31,18 @@ func (s *State) RegisterMerges(after uint64) (merges []roster.Merge) {
 // RegisterMergeCount counts all the RegisterMerges.
 func (s *State) RegisterMergeCount() int { return len(s.Retold) + len(s.MergeLog) - s.RetoldFor }
 
+// KeptStatusStands reports whether the status that was kept with a job's archive has every merge.
+// Another incarnation's count of merges is of another list, and shows nothing.
+func (s *State) KeptStatusStands(j *Job) bool {
+	if j.Archive == nil || j.Archive.Status == nil {
+		return false
+	}
+	return len(s.MergeLog) == 0 || j.Dropped > s.Inherited && j.Archive.Merges == len(s.MergeLog)
+}
+
+// LastInheriting returns the version that a shard must have applied to know all that came before the last restore.
+func (s *State) LastInheriting() uint64 { return s.Inherited }
+
 // LastMerging returns the last version that made a merge.
 func (s *State) LastMerging() uint64 {
 	if len(s.MergeLog) == 0 {
@@ -39,13 +51,13 @@ func (s *State) LastMerging() uint64 {
 	return s.MergeLog[len(s.MergeLog)-1].Version
 }
 
-// beginLife forgets the backup's order of merges, unless the register is lost and that is the best there is.
-func (s *State) beginLife(life uint32) {
+// beginRetelling forgets the backup's order of merges, unless the register is lost and that is the best there is.
+func (s *State) beginRetelling() {
 	var kept []roster.Merge
 	if s.Waived {
 		kept = s.RegisterMerges(0)
 	}
-	s.Life, s.Retold, s.RetoldFor = life, kept, len(s.MergeLog)
+	s.Retold, s.RetoldFor = kept, len(s.MergeLog)
 }
 
 // retell adds to Retold those of the merges that it does not imply.

@@ -3,7 +3,6 @@ package directory
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"capline/internal/proto/ident"
 )
@@ -17,6 +16,8 @@ type List struct {
 	Noted uint64 `json:"noted"`
 	// Released tells that nobody read the upload and nobody ever will, so that its documents may be sent again.
 	Released bool `json:"released,omitempty"`
+	// Runs is how many the upload had when it was released. Earlier releases' records lack it.
+	Runs int `json:"runs,omitempty"`
 }
 
 // A ListFact is a List as it stood.
@@ -24,6 +25,7 @@ type ListFact struct {
 	Customer ident.Hash `json:"customer"`
 	Job      ident.Job  `json:"job"`
 	Released bool       `json:"released,omitempty"`
+	Runs     int        `json:"runs,omitempty"`
 }
 
 // Compared says which of a customer's lists a new upload was found to share no document with:
@@ -53,8 +55,7 @@ func (s *State) CustomerHash(customer uint32) ident.Hash {
 
 // InvitedAs returns the name that the operator gave a customer, and would give it again if a restore lost its account.
 func (s *State) InvitedAs(customer uint32) string {
-	account := s.account(Customer, customer)
-	return strings.TrimSuffix(account.Name, namesakeMark(account.first()))
+	return s.account(Customer, customer).invitedAs()
 }
 
 func (s *State) list(job ident.Job) *List {
@@ -114,14 +115,34 @@ func (s *State) release(c *Release) Outcome {
 	if runs := s.Runs(c.Job); len(runs) != c.Runs || !s.KnowsEveryRun(c.Job) {
 		return refuse(ErrConflict, "the documents of job %s may have had another run", c.Job)
 	}
-	s.markReleased(s.ensureList(s.job(c.Job).Customer, c.Job))
+	s.markReleased(s.ensureList(s.job(c.Job).Customer, c.Job), c.Runs)
 	return Outcome{Version: s.Latest}
 }
 
-func (s *State) markReleased(l *List) {
+func (s *State) markReleased(l *List, runs int) {
+	if s.Begun {
+		l.Runs = max(l.Runs, runs)
+	}
 	if !l.Released {
 		s.Noting = s.nextVersion()
 		l.Released, l.Noted = true, s.Noting
+	}
+}
+
+// dropUnsavedReleases forgets those of a backup's releases that a later life may not have heard of. Any that the register
+// did get come back from it, and no job that rests on one starts before that.
+func (s *State) dropUnsavedReleases() {
+	for i := range s.Lists {
+		l := &s.Lists[i]
+		l.Released = l.Released && l.Noted <= s.Registered
+	}
+}
+
+// voidOutrunReleases takes back the release of each upload that another life ran again.
+func (s *State) voidOutrunReleases() {
+	for i := range s.Lists {
+		l := &s.Lists[i]
+		l.Released = l.Released && len(s.Runs(l.Job)) <= max(1, l.Runs)
 	}
 }
 
@@ -134,7 +155,7 @@ func (s *State) Released(job ident.Job) bool {
 func (s *State) listFacts(since uint64) (facts []Fact) {
 	for _, l := range s.Lists {
 		if l.Noted > since {
-			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released}})
+			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released, l.Runs}})
 		}
 	}
 	return facts
@@ -146,6 +167,6 @@ func (s *State) inheritList(fact *ListFact) {
 		return // as in enrollmentOf
 	}
 	if l := s.ensureList(customer.id, fact.Job); fact.Released {
-		s.markReleased(l)
+		s.markReleased(l, fact.Runs)
 	}
 }

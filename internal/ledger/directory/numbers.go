@@ -50,6 +50,15 @@ func (s *State) UnsavedOwners(upTo ident.Enrollment) (facts []Fact) {
 	return facts
 }
 
+// AccountFacts returns some accounts that exist, and the version that made the last of them.
+func (s *State) AccountFacts(role Role, ids []uint32) (facts []Fact, made uint64) {
+	for _, id := range ids {
+		a := s.account(role, id)
+		facts, made = append(facts, a.fact(role, id)), max(made, a.Made)
+	}
+	return facts, made
+}
+
 // Enrollments counts the owners' accounts.
 func (s *State) Enrollments() int { return len(s.byName[Owner]) }
 

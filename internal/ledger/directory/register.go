@@ -16,6 +16,9 @@ type Fact struct {
 	Quota   *QuotaFact   `json:"quota,omitempty"`
 	Job     *JobFact     `json:"job,omitempty"`
 	List    *ListFact    `json:"list,omitempty"`
+	Placers *PlacersFact `json:"placers,omitempty"`
+	// Results has every owner's count so far, by number.
+	Results Tally `json:"results,omitempty"`
 }
 
 // A QuotaFact is a customer's quota, or the default if Customer is zero.
@@ -45,6 +48,9 @@ type AccountFact struct {
 	// Token is the hash that took the place of First, at version Reissued.
 	Token    ident.Hash `json:"token,omitzero"`
 	Reissued uint64     `json:"reissued,omitempty"`
+	// Named and Invited are the account's. Earlier releases' facts lack them.
+	Named   uint64 `json:"named,omitempty"`
+	Invited string `json:"invited,omitempty"`
 }
 
 // A MachineFact is a machine whose standing has been set. Others need none, because they enroll again by themselves.
@@ -66,7 +72,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
 		for i := range s.accounts[role] {
 			a := &s.accounts[role][i]
-			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued) <= since {
+			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued, a.Named) <= since {
 				continue
 			}
 			facts = append(facts, a.fact(role, uint32(i+1)))
@@ -100,11 +106,17 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, Fact{Job: fact})
 		}
 	}
+	if s.PlacersChanged > since {
+		facts = append(facts, Fact{Placers: &PlacersFact{s.Placement.AddedPlacers, s.PlacersChanged}})
+	}
+	if len(s.Results) > 0 && (since == 0 || s.Tallied > since) {
+		facts = append(facts, Fact{Results: TallyOf(s.Results)})
+	}
 	return append(facts, s.listFacts(since)...)
 }
 
 func (a *Account) fact(role Role, id uint32) Fact {
-	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}}
+	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited}
 	if role == Owner {
 		fact.Number = id
 	}

@@ -20,13 +20,30 @@ func TallyOf(counts []uint64) (tally Tally) {
 	return tally
 }
 
-func (s *State) addResults(tally Tally) {
-	r := codec.NewReader(tally)
+// All yields each enrollment's count.
+func (t Tally) All(yield func(e uint32, count uint64) bool) {
+	r := codec.NewReader(t)
 	for e := uint32(0); r.More(); {
-		e += codec.Uint[uint32](&r)
-		if count := codec.Uint[uint64](&r); s.account(Owner, e) != nil {
+		if e += codec.Uint[uint32](&r); !yield(e, codec.Uint[uint64](&r)) {
+			return
+		}
+	}
+}
+
+func (s *State) addResults(tally Tally) {
+	s.countResults(tally, func(had, more uint64) uint64 { return had + more })
+}
+
+// inheritResults takes the greater counts, since each life began with all that those before it had saved.
+func (s *State) inheritResults(totals Tally) {
+	s.countResults(totals, func(had, saved uint64) uint64 { return max(had, saved) })
+}
+
+func (s *State) countResults(tally Tally, combine func(had, given uint64) uint64) {
+	for e, count := range tally.All {
+		if s.account(Owner, e) != nil {
 			s.Results = roster.Grow(s.Results, e)
-			s.Results[e] += count
+			s.Results[e] = combine(s.Results[e], count)
 		}
 	}
 }

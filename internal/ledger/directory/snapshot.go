@@ -45,6 +45,7 @@ func (s *State) write(w io.Writer) error {
 			if data = codec.AppendUint(data, a.Reissued); a.Reissued > 0 {
 				data = append(data, a.First[:]...)
 			}
+			data = codec.AppendBytes(codec.AppendUint(data, a.Named), []byte(a.Invited))
 		}
 	}
 	data = codec.AppendLen(data, len(s.machines))
@@ -107,6 +108,9 @@ func readAccount(r *codec.Reader, version uint8) Account {
 			r.Fill(a.First[:])
 		}
 	}
+	if version >= 5 {
+		a.Named, a.Invited = codec.Uint[uint64](r), string(r.Bytes(MaxName))
+	}
 	if a.Standing > Revoked || a.Presence > roster.Reachable {
 		r.Fail()
 	}
@@ -139,8 +143,7 @@ func (s *State) consistent() bool {
 		})
 }
 
-// index builds the derived part of the state.
-func (s *State) index() {
+func (s *State) indexAccounts() {
 	s.byHash = make(map[ident.Hash]accountRef, len(s.accounts[Owner]))
 	for role := range roleCount {
 		s.byName[role] = make(map[string]uint32, len(s.accounts[role]))
@@ -150,6 +153,11 @@ func (s *State) index() {
 			}
 		}
 	}
+}
+
+// index builds the derived part of the state.
+func (s *State) index() {
+	s.indexAccounts()
 	s.byKey = make(map[machineKey]ident.Machine, len(s.machines))
 	for i, machine := range s.machines {
 		s.byKey[machineKey{machine.Enrollment, machine.Key}] = ident.Machine(i + 1)

@@ -6,6 +6,8 @@
 package directory
 
 import (
+	"slices"
+
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -50,8 +52,12 @@ type header struct {
 	Waived bool `json:"waived,omitempty"`
 	// LastWaived is the version at which the last such restore opened. A job from before it may have had runs that are forgotten.
 	LastWaived uint64 `json:"last_waived,omitempty"`
-	// Life is higher than that of every incarnation whose facts this one inherited.
-	Life uint32 `json:"life,omitempty"`
+	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
+	Life  uint32 `json:"life,omitempty"`
+	Begun bool   `json:"begun,omitempty"`
+	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.
+	PlacersChanged uint64 `json:"placers_changed,omitempty"`
+	Tallied        uint64 `json:"tallied,omitempty"`
 	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.
 	Retold    []roster.Merge `json:"retold,omitempty"`
 	RetoldFor int            `json:"retold_for,omitempty"`
@@ -115,6 +121,9 @@ func (s *State) setLayout(l layout.Layout) Outcome {
 	}
 	if err := l.Validate(); err != nil {
 		return refuse(ErrInvalid, "%v", err)
+	}
+	if s.Begun && !slices.Equal(l.AddedPlacers, s.Placement.AddedPlacers) {
+		s.notePlacers()
 	}
 	s.Placement = l
 	return Outcome{}

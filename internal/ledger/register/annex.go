@@ -2,27 +2,35 @@ package register
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"path"
+	"strings"
 
 	"capline/internal/ledger/directory"
 )
 
-// An annex has the accounts of owners whom an archive names and the pieces lack so far. It lies with the archives, so a
-// store that takes a job's results takes all that they depend on. A restore reads it as one more piece.
+// An annex has accounts that the pieces lack so far, and that an archive names or an operator waits for. It lies with the
+// archives, so a store that takes a job's results takes all that they depend on. A restore reads it as one more piece.
 
-// Annex stores the accounts of the owners up to a number that the pieces lack.
-func (r *Register) Annex(ctx context.Context, upTo uint32, owners []directory.Fact) error {
-	return r.put(ctx, fmt.Sprintf("%s%s-%d", r.annexes, r.vault.Incarnation(), upTo), piece{format, owners})
+// Annex stores some accounts. The same ones again take the same key.
+func (r *Register) Annex(ctx context.Context, accounts []directory.Fact) error {
+	all := sha256.New()
+	for _, fact := range accounts {
+		all.Write(fact.Account.First[:])
+	}
+	return r.put(ctx, fmt.Sprintf("%s%s-%.16x", r.annexes, r.vault.Incarnation(), all.Sum(nil)), piece{format, accounts})
 }
 
 // annexed yields the facts of each annex, and stops after an error.
-func (r *Register) annexed(ctx context.Context, yield func([]directory.Fact, error) bool) {
+func (r *Register) annexed(ctx context.Context, spare map[string]bool, yield func([]directory.Fact, error) bool) {
 	keys, err := r.list(ctx, r.annexes)
 	if err != nil {
 		yield(nil, err)
 	}
 	for _, key := range keys {
-		if facts, err := r.load(ctx, key); !yield(facts, err) || err != nil {
+		incarnation, _, _ := strings.Cut(path.Base(key), "-")
+		if facts, err := r.load(ctx, key, spare[incarnation]); !yield(facts, err) || err != nil {
 			return
 		}
 	}

@@ -2,14 +2,7 @@ package register
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"fmt"
 
-	"capline/internal/base/blob"
-	"capline/internal/base/must"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
 )
@@ -17,49 +10,25 @@ import (
 // leastSpare numbers are set aside beyond those asked for, so that few invitations wait for the store. A restore skips them.
 const leastSpare = 100
 
-// A reservation is the last owners' numbers that any incarnation has set aside. It is in a cell of its own, apart from
-// the pieces, so it holds when they are lost, and between incarnations that run side by side.
+// A reservation is the last owners' numbers that any incarnation has set aside.
 type reservation struct {
 	Incarnation ident.Hash
 	directory.Numbers
 }
 
-func (r *Register) sign(value reservation) []byte {
-	key, cell := r.vault.Derive("owners' numbers"), must.Get(binary.Append(nil, binary.BigEndian, value))
-	mac := hmac.New(sha256.New, key[:])
-	mac.Write(cell)
-	return mac.Sum(cell)
-}
-
-func (r *Register) verify(cell []byte, into *reservation) bool {
-	_, err := binary.Decode(cell, binary.BigEndian, into)
-	return err == nil && hmac.Equal(cell, r.sign(*into))
-}
-
 // Reserve sets aside, for this incarnation alone, numbers for so many more owners in a directory that has used so many.
 func (r *Register) Reserve(ctx context.Context, used, more uint32) (directory.Numbers, error) {
-	key := "clusters/" + ident.Hash(r.vault.Root()).String() + "/owners"
-	for {
-		var last reservation
-		cell, version, err := r.store.Load(ctx, key)
-		if err == nil && !r.verify(cell, &last) {
-			return directory.Numbers{}, fmt.Errorf("%s is damaged: put it back in the blob store from a copy, or remove it", key)
-		} else if err != nil && !errors.Is(err, blob.ErrNotFound) {
-			return directory.Numbers{}, err
-		}
+	reserved, err := cellOf[reservation](r, "owners", "owners' numbers").update(ctx, func(last reservation) (reservation, error) {
 		next := reservation{r.vault.Incarnation(), last.Numbers}
 		if last.Incarnation != next.Incarnation {
 			next.After = last.UpTo
 		}
-		needed := min(max(used, next.After)+more, uint32(ident.MaxEnrollment))
-		if last == next && needed <= last.UpTo {
-			return last.Numbers, nil
+		if needed := min(max(used, next.After)+more, uint32(ident.MaxEnrollment)); last != next || needed > last.UpTo {
+			next.UpTo = min(needed+max(leastSpare, needed/16), uint32(ident.MaxEnrollment))
 		}
-		next.UpTo = min(needed+max(leastSpare, needed/16), uint32(ident.MaxEnrollment))
-		if _, err = r.store.Swap(ctx, key, version, r.sign(next)); !errors.Is(err, blob.ErrChanged) {
-			return next.Numbers, err
-		}
-	}
+		return next, nil
+	})
+	return reserved.Numbers, err
 }
 
 // A census is the owners and jobs in the pieces of one incarnation of an earlier release. That release gave a number again

@@ -33,8 +33,13 @@ func TestIncarnationsThatRunSideBySideNeverShareANumber(t *testing.T) {
 }
 
 func TestAnotherClustersReservationIsRefused(t *testing.T) {
-	var read reservation
-	if cell := registerOf(nil, 2, 1).sign(reservation{}); registerOf(nil, 1, 1).verify(cell, &read) || !registerOf(nil, 2, 9).verify(cell, &read) {
+	store := newStore(t)
+	_, err := registerOf(store, 2, 1).Reserve(t.Context(), 0, 1)
+	check(t, err)
+	own, foreign := cellOf[reservation](registerOf(store, 2, 9), "owners", "owners' numbers"), cellOf[reservation](registerOf(store, 1, 1), "owners", "owners' numbers")
+	foreign.key = own.key
+	_, _, err = own.load(t.Context())
+	if _, _, refusal := foreign.load(t.Context()); err != nil || refusal == nil {
 		t.Error("the cluster's secret does not decide")
 	}
 }

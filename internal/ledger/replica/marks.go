@@ -46,8 +46,15 @@ type markCell struct {
 }
 
 func (h *Host) markCell(group GroupID) *markCell {
-	marks := h.config.Marks
-	return &markCell{Marks: marks, host: h, key: fmt.Sprintf("marks/%s/%d", marks.Name, group), receipt: fmt.Sprintf("clusters/%s/marked-%d", marks.Name, group)}
+	cell := h.config.Marks.cell(group)
+	cell.host = h
+	return cell
+}
+
+const receiptFolder, receiptName = "clusters/", "/marked-"
+
+func (m Marks) cell(group GroupID) *markCell {
+	return &markCell{Marks: m, key: fmt.Sprintf("marks/%s/%d", m.Name, group), receipt: fmt.Sprint(receiptFolder, m.Name, receiptName, group)}
 }
 
 type storedMark struct {
@@ -103,13 +110,26 @@ func (c *markCell) load(ctx context.Context) (mark wire.Mark, version blob.Versi
 	if err != nil {
 		return mark, "", err
 	}
+	if mark, err = c.decode(value); errors.Is(err, ErrRetired) {
+		c.host.failFor(err)
+	}
+	if err != nil {
+		return wire.Mark{}, "", err
+	}
+	return mark, version, c.writeReceipt(ctx)
+}
+
+func (c *markCell) decode(value []byte) (mark wire.Mark, err error) {
+	if hmac.Equal(value, c.tombstone()) {
+		return mark, ErrRetired
+	}
 	if len(value) > 0 {
 		_, err = binary.Decode(value[1:], binary.BigEndian, &mark)
 	}
 	if err != nil || !hmac.Equal(value, c.encode(mark)) {
-		return wire.Mark{}, "", core.ErrMarkLost
+		return wire.Mark{}, core.ErrMarkLost
 	}
-	return mark, version, c.writeReceipt(ctx)
+	return mark, nil
 }
 
 func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
@@ -128,7 +148,10 @@ func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
 
 // encode makes later marks sort after earlier ones.
 func (c *markCell) encode(mark wire.Mark) []byte {
-	value := must.Get(binary.Append([]byte{markFormat}, binary.BigEndian, mark))
+	return c.sign(must.Get(binary.Append([]byte{markFormat}, binary.BigEndian, mark)))
+}
+
+func (c *markCell) sign(value []byte) []byte {
 	mac := hmac.New(sha256.New, c.Key[:])
 	mac.Write(value)
 	mac.Write([]byte(c.key))

@@ -72,8 +72,12 @@ type Invitation struct {
 }
 
 // Invite makes accounts, MaxBatch to a call. Their tokens have the caller's own addresses.
-// With an error it returns those that were made before it.
+// With an error it returns those that were made before it. Unless that is a refusal it returns those of the call
+// that failed too, with no Enrollment, because they may have been made.
 func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invitation, error) {
+	if _, err := WhoAmI.Call(ctx, c, None{}); err != nil {
+		return nil, err // so that a cluster which is out of reach leaves no token in doubt
+	}
 	var made []Invitation
 	for batch := range slices.Chunk(names, MaxBatch) {
 		request, invitations := InviteRequest{Role: role}, make([]Invitation, len(batch))
@@ -83,7 +87,7 @@ func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 			request.Invitees = append(request.Invitees, Invitee{Name: name, Hash: token.Secret.Hash()})
 		}
 		reply, err := Invite.Call(ctx, c, request)
-		if err != nil {
+		if code := CodeOf(err); code != "" && code != Unavailable {
 			return made, err
 		}
 		for i := range invitations {
@@ -94,7 +98,9 @@ func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 				invitations[i].Enrollment = ident.Enrollment(id)
 			}
 		}
-		made = append(made, invitations...)
+		if made = append(made, invitations...); err != nil {
+			return made, err
+		}
 	}
 	return made, nil
 }

@@ -14,6 +14,8 @@ type ResultsRequest struct {
 	From ident.Task `json:"from"`
 	// MaxBytes asks for a page smaller than PageBytes.
 	MaxBytes int `json:"max_bytes,omitempty"`
+	// Partial takes an ended job's results though the blob store has yet to confirm its archive, so that a restore may lose them.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // A ResultsPage holds every result in its range that was accepted before the call.

@@ -144,9 +144,14 @@ func requestCertificate(ctx context.Context, client *http.Client, addr, token st
 // HashToken returns what a ledger keeps of a placer token.
 func HashToken(token string) ident.Hash { return sha256.Sum256([]byte(token)) }
 
-// PlacerHandler gives a placer's certificate to whoever shows a token with one of these hashes.
-func (a *Authority) PlacerHandler(accepted []ident.Hash) http.Handler {
+// PlacerHandler gives a placer's certificate to whoever shows a token whose hash is among those in force.
+func (a *Authority) PlacerHandler(inForce func(context.Context) ([]ident.Hash, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		accepted, err := inForce(r.Context())
+		if err != nil {
+			http.Error(w, "the ledger cannot use its blob store yet", http.StatusServiceUnavailable)
+			return
+		}
 		if !slices.Contains(accepted, HashToken(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))) {
 			http.Error(w, ErrTokenRefused.Error(), http.StatusUnauthorized)
 			return

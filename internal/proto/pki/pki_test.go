@@ -45,7 +45,7 @@ func serve(t *testing.T, credential *Credential) string {
 		_ = conn.Close()
 	}
 	mux := http.NewServeMux()
-	mux.Handle(CertificatePath, ours.PlacerHandler([]ident.Hash{HashToken(testToken)}))
+	mux.Handle(CertificatePath, ours.PlacerHandler(func(context.Context) ([]ident.Hash, error) { return []ident.Hash{HashToken(testToken)}, nil }))
 	mux.Handle("/inner", Require(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Ledger))
 	server := Server{Credential: credential, AskCertificates: true, HTTP: mux, Logger: slog.New(slog.DiscardHandler),
 		Protocols: map[string]Protocol{"raft": {Ledger, greet}, "link": {Placer, greet}, "open": {Anyone, greet}}}

@@ -1,0 +1,68 @@
+package directory
+
+// A restore branches history, and two branches' counts of changes say nothing of which came later. So each incarnation
+// takes a life that is higher than any before it, and counts its versions from that life's first. Of two rulings, in
+// whichever backups or pieces of the register, the later then has the higher version.
+
+const lifeShift = 32
+
+// Begin starts the life that the blob store has given this incarnation. Earlier releases' logs lack it, so it also
+// marks where the rules that they did not have begin to apply.
+type Begin struct {
+	Life uint32 `json:"life"`
+}
+
+// HasBegun reports whether this incarnation has its life.
+func (s *State) HasBegun() bool { return s.Begun }
+
+// CurrentLife is this incarnation's once it HasBegun. Until then it is the latest that the directory has heard of.
+func (s *State) CurrentLife() uint32 {
+	if s.Begun {
+		return s.Life
+	}
+	return max(s.Life, uint32(s.Latest>>lifeShift))
+}
+
+func (s *State) firstVersion() uint64 { return uint64(s.Life) << lifeShift }
+
+// predatesLife reports whether a ruling may be older than one that this life never saw. Repeating it must then renew it.
+func (s *State) predatesLife(version uint64) bool { return s.Begun && version < s.firstVersion() }
+
+func (s *State) begin(c *Begin) Outcome {
+	if s.Begun {
+		return Outcome{}
+	}
+	s.Begun, s.Life = true, c.Life
+	if s.Latest = max(s.Latest, s.firstVersion()); !s.Inheriting {
+		s.renewRulings()
+	}
+	return Outcome{Version: s.Latest}
+}
+
+// renewRulings makes all that is in force this life's. The directory may have come by way of an earlier release's restore,
+// which passed over the register, and so count from lower versions than a history that was abandoned.
+func (s *State) renewRulings() {
+	version := s.nextPressingVersion()
+	s.Barring, s.Noting, s.PlacersChanged = version, version, version
+	renew := func(changed *uint64) {
+		if *changed > 0 {
+			*changed = version
+		}
+	}
+	for role := range roleCount {
+		for i := range s.accounts[role] {
+			if a := &s.accounts[role][i]; !a.Vacant() {
+				a.Named = version
+				renew(&a.Changed)
+				renew(&a.Reissued)
+			}
+		}
+	}
+	for i := range s.machines {
+		renew(&s.machines[i].Changed)
+	}
+	for i := range s.Quotas {
+		renew(&s.Quotas[i].Changed)
+	}
+	s.voidOutrunReleases()
+}

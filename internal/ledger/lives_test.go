@@ -1,0 +1,179 @@
+package ledger_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
+)
+
+// A beside is a restored cluster whose ledgers have addresses of their own.
+type beside struct {
+	*rig
+	dir   string
+	addrs []string
+}
+
+func (r *rig) restoreBeside(backup string) beside {
+	b := beside{rig: r}
+	for range 3 {
+		b.addrs = append(b.addrs, must.Get(r.FreeAddr()))
+	}
+	b.dir = r.writeRestored(backup, "--ledgers", strings.Join(b.addrs, ","))
+	return b
+}
+
+// serve runs a server until the test ends, and returns a way to read its log.
+func (r *rig) serve(role, config string) (log func() string) {
+	file := must.Get(os.Create(filepath.Join(r.t.TempDir(), "log")))
+	cmd := exec.CommandContext(r.t.Context(), r.binary, role, "--config", config, "--metrics", "", "--supervised")
+	lifeline := must.Get(cmd.StdinPipe())
+	cmd.Stderr = file
+	check(r.t, cmd.Start())
+	r.t.Cleanup(func() { _, _, _ = lifeline.Close(), cmd.Wait(), file.Close() })
+	return func() string { return string(must.Get(os.ReadFile(file.Name()))) }
+}
+
+func (b beside) start() {
+	for _, p := range b.Ledgers {
+		b.serve("ledger", filepath.Join(b.dir, p.Name))
+	}
+}
+
+func (b beside) awaitStatus(words string) {
+	b.await("the status to say "+words, func() bool {
+		out, _ := b.try("cluster", "status", "--config", filepath.Join(b.dir, "ledger-1"))
+		return strings.Contains(out, words)
+	})
+}
+
+func editConfig(t *testing.T, from, to string, fields map[string]any) {
+	var config map[string]any
+	check(t, json.Unmarshal(must.Get(os.ReadFile(from)), &config))
+	maps.Copy(config, fields)
+	check(t, os.WriteFile(to, must.Get(json.Marshal(config)), 0o600))
+}
+
+func (r *rig) standingOf(owner string) api.Standing {
+	accounts := must.Get(r.operator.Accounts(r.t.Context(), client.Owner))
+	return accounts[slices.IndexFunc(accounts, func(a client.Account) bool { return a.Name == owner })].Standing
+}
+
+func revoking(owner string) api.StandingRequest {
+	return api.StandingRequest{Standing: api.Revoked, Role: api.Owner, Names: []string{owner}}
+}
+
+func TestARestoreWaitsForLedgersThatRunAndEndsThemForGoodOnceTheyHaveStopped(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	restored := r.restoreBeside(r.backUp())
+	restored.start()
+	restored.awaitStatus("are still running")
+	r.numberOf("xena")
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	r.await("the restored cluster to serve", func() bool { return r.operator.SetStanding(t.Context(), revoking("xena")) == nil })
+
+	var logs []func() string
+	for _, p := range r.Ledgers {
+		logs = append(logs, r.serve("ledger", p.Config))
+	}
+	for _, log := range logs {
+		r.await("an old ledger to stop", func() bool { return strings.Contains(log(), "never serves again") })
+	}
+	if standing := r.standingOf("xena"); standing != api.Revoked {
+		t.Errorf("xena is %s", standing)
+	}
+}
+
+func TestARehearsalsPlacerNeverReachesTheRealCluster(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.numberOf("xena")
+	trial, store := r.restoreBeside(r.backUp()), t.TempDir()
+	for _, folder := range []string{"clusters", "register"} {
+		r.await("a copy of "+folder, func() bool {
+			check(t, os.RemoveAll(filepath.Join(store, folder)))
+			return os.CopyFS(filepath.Join(store, folder), os.DirFS(r.inStore(folder))) == nil
+		})
+	}
+	for _, p := range r.Ledgers {
+		config := filepath.Join(trial.dir, p.Name, setup.ConfigName)
+		editConfig(t, config, config, map[string]any{"blobs": store})
+	}
+	// Its config names the real ledgers too.
+	addr, placer := must.Get(r.FreeAddr()), filepath.Join(t.TempDir(), setup.ConfigName)
+	editConfig(t, r.Placers[0].Config, placer, map[string]any{"blobs": store, "listen": addr, "ledgers": append(r.ledgerConfig().Layout.Addrs(), trial.addrs...)})
+	log := r.serve("placer", placer)
+	r.await("the placer to refuse the real ledgers", func() bool { return strings.Contains(log(), "will not serve it") })
+	trial.start()
+
+	token := r.operator.Caller().Token()
+	token.Addrs = []string{addr}
+	check(t, connect(t, token.Encode()).SetStanding(t.Context(), revoking("xena")))
+	if standing := r.standingOf("xena"); standing != api.Active {
+		t.Errorf("in the real cluster xena is %s", standing)
+	}
+}
+
+func TestAnInvitationIsConfirmedOnlyOnceARestoreWouldKeepIt(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	backup := r.backUp()
+	mend := r.block("register")
+	kept := must.Get(r.operator.Invite(t.Context(), client.Customer, "firm"))[0].Token
+
+	mendAnnex := r.block("archives/owners")
+	unconfirmed, _ := r.inviteInVain(client.Customer, "other")
+	if _, err := connect(t, unconfirmed).Jobs(t.Context()); err != nil {
+		t.Errorf("its token gives: %v", err)
+	}
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	mend()
+	mendAnnex()
+	r.restore(backup)
+	if _, err := connect(t, kept.Encode()).Jobs(t.Context()); err != nil {
+		t.Errorf("the confirmed token gives: %v", err)
+	}
+}
+
+func TestAClosedClusterReadsNoJobForAScrape(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	restored := r.writeRestored(r.backUp())
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	mend := r.block("register")
+	r.startRestored(restored)
+	counted := func() bool {
+		return slices.ContainsFunc(r.Ledgers, func(p *localcluster.Process) bool {
+			response := must.Get(http.Get("http://" + p.MetricsAddr + "/metrics"))
+			defer func() { _ = response.Body.Close() }()
+			return bytes.Contains(must.Get(io.ReadAll(response.Body)), []byte("capline_ledger_jobs{"))
+		})
+	}
+	r.await("the cluster to wait for the register", func() bool {
+		health := r.Health(t.Context())
+		return !slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return n.Error != "" }) && strings.Contains(fmt.Sprint(health.Problems()), "takes no call")
+	})
+	if counted() {
+		t.Error("a closed cluster counts its jobs")
+	}
+	mend()
+	r.await("the jobs to be counted", counted)
+}

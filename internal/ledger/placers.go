@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/control"
+	"capline/internal/ledger/replica"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pki"
+)
+
+// mountAdmission serves what a placer asks before it links: a certificate, and proof that the two share a blob store.
+func (n *node) mountAdmission(mux *http.ServeMux) {
+	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.placerTokens.Accepted))
+	witness, marks := setup.NewWitness(n.store, n.config.Node), control.Marks(n.store, n.vault)
+	mux.Handle("POST "+setup.WitnessPath, pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch err := marks.CheckUnretired(r.Context(), replica.GroupID(layout.Directory)); {
+		case errors.Is(err, replica.ErrRetired):
+			http.Error(w, err.Error(), http.StatusGone)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		default:
+			witness.ServeHTTP(w, r)
+		}
+	}), pki.Placer))
+}
+
+// settlePlacerTokens has the blob store record an edit of the config, which no placer may ask about for an hour.
+func (n *node) settlePlacerTokens(ctx context.Context) {
+	for {
+		agrees, err := n.placerTokens.Settle(ctx) // The probe reports a store that fails.
+		if err == nil && !agrees {
+			n.log.Warn("placer_token_hashes in this config is out of date, so the ledger goes by those that were set last; a token that was withdrawn stays so")
+		}
+		if err == nil || !sleep.For(ctx, probeEvery) {
+			return
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"path"
+
+	"capline/internal/proto/ident"
+)
+
+// ErrSuperseded refuses a save by an incarnation after which another has claimed a life.
+var ErrSuperseded = errors.New("the cluster has since been restored, and the blob store is the restored ledgers'")
+
+// A head names the latest life, and says how far the register has come in any. So the loss of the newest pieces is seen.
+type head struct {
+	Incarnation ident.Hash
+	Life        uint32
+	Reached     uint64
+}
+
+func (r *Register) head() cell[head] { return cellOf[head](r, "life", "lives") }
+
+// Lives returns the life of each other incarnation that has pieces, by name, and whether any has ever claimed one.
+// Release 7781b03 counted lives without claiming them, and those before it have life zero.
+func (r *Register) Lives(ctx context.Context) (lives map[string]uint32, claimed bool, err error) {
+	spans, err := r.others(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	lives = map[string]uint32{}
+	for _, s := range spans {
+		name := path.Base(s.incarnation)
+		lives[name] = max(lives[name], uint32(max(0, s.life)))
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	last, _, err := r.head().load(ctx)
+	return lives, last != head{}, err
+}
+
+// Claim gives this incarnation a life, of at least so much, that is later than any other's. It is the same each time.
+func (r *Register) Claim(ctx context.Context, least uint32) (life uint32, err error) {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	claimed, err := r.head().update(ctx, func(last head) (head, error) {
+		if last.Incarnation != r.vault.Incarnation() {
+			last.Incarnation, last.Life = r.vault.Incarnation(), max(least, last.Life+1)
+		}
+		return last, nil
+	})
+	return claimed.Life, err
+}
+
+// reach records that this life's pieces go as far as a version.
+func (r *Register) reach(ctx context.Context, version uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	_, err := r.head().update(ctx, func(last head) (head, error) {
+		if last.Life > r.life {
+			return last, ErrSuperseded
+		}
+		return head{r.vault.Incarnation(), r.life, max(last.Reached, version)}, nil
+	})
+	return err
+}

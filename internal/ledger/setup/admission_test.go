@@ -1,0 +1,81 @@
+package setup
+
+import (
+	"errors"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/proto/ident"
+)
+
+func provedLedgers(t *testing.T) []LedgerConfig {
+	ledgers := foundLedgers(t)
+	must.Get(ledgers[1].OpenPlacerTokens(nil))
+	prove(t, ledgers[0], ErrStrangeStore)
+	prove(t, ledgers[1], nil)
+	return ledgers
+}
+
+func TestOnlyALedgerThatWritesToThePlacersStorePasses(t *testing.T) {
+	config := provedLedgers(t)[0]
+	ledger := httptest.NewTLSServer(NewWitness(storeOf(t, config), config.Node))
+	defer ledger.Close()
+	check := func(c LedgerConfig, want error) {
+		t.Helper()
+		if err := storeOf(t, c).CheckShared(t.Context(), ledger.Client(), ledger.Listener.Addr().String()); !errors.Is(err, want) {
+			t.Errorf("the check gave %v, and not %v", err, want)
+		}
+	}
+	for range 2 { // The second copy has a trace of this very boot.
+		copied := elsewhere(t, config)
+		if err := os.CopyFS(copied.Blobs, os.DirFS(config.Blobs)); err != nil {
+			t.Fatal(err)
+		}
+		check(copied, ErrOtherStore)
+		check(config, nil)
+	}
+}
+
+// start is a ledger's, with a config that has these tokens, and returns those that it accepts.
+func start(t *testing.T, c LedgerConfig, tokens ...ident.Hash) []ident.Hash {
+	c.PlacerTokens = tokens
+	accepted, err := must.Get(c.OpenPlacerTokens(storeOf(t, c))).Accepted(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return accepted
+}
+
+func TestAPlacersTokenThatWasWithdrawnStaysSoWhicheverConfigIsUsed(t *testing.T) {
+	ledgers := provedLedgers(t)
+	safe, old, rightful, newest := ledgers[0], ledgers[0].PlacerTokens[0], ident.Hash{1}, ident.Hash{2}
+	expect := func(when string, got []ident.Hash, want ...ident.Hash) {
+		t.Helper()
+		if !slices.Equal(got, want) {
+			t.Errorf("%s the tokens are %.4s, and not %.4s", when, got, want)
+		}
+	}
+	expect("at first", start(t, ledgers[0], old), old)
+	expect("with one added", start(t, ledgers[0], old, rightful), old, rightful)
+	expect("at a ledger that is not edited yet", start(t, ledgers[1], old), old, rightful)
+	expect("with the first taken out", start(t, ledgers[0], rightful), rightful)
+	expect("with the old config put back", start(t, ledgers[0], old), rightful)
+	expect("with the store away", start(t, elsewhere(t, ledgers[0]), old), rightful)
+
+	empty := safe
+	empty.Data = filepath.Join(t.TempDir(), "data")
+	expect("on an empty disk", start(t, empty, ident.Hash{9}), rightful)
+
+	dir := t.TempDir()
+	safe.PlacerTokens = []ident.Hash{{9}} // withdrawn before the store kept any
+	if err := Refound(dir, safe, safe.Layout, nil, false); err != nil {
+		t.Fatal(err)
+	}
+	restored := must.Get(LoadLedger(filepath.Join(dir, "ledger-1")))
+	expect("after a restore", start(t, restored, safe.PlacerTokens...), rightful)
+	expect("after the next edit", start(t, restored, newest), newest)
+}

@@ -1,0 +1,199 @@
+package setup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/base/blob"
+	"capline/internal/proto/ident"
+)
+
+// The operator changes placers' tokens in the ledgers' configs, but a config may be an old copy. So the blob store keeps the
+// tokens in force, and a config counts only when it has been edited since its ledger last started.
+
+const (
+	placerTokensFormat = "capline-placer-tokens/1"
+	// The store is asked at most so often, since anybody may try a token.
+	tokensFreshFor = time.Second
+	tokensTimeout  = 2 * time.Second
+)
+
+// A tokenRuling is one state of the placers' tokens. Each is a blob of its own, and the last by number is in force.
+type tokenRuling struct {
+	Number   uint64       `json:"number"`
+	Accepted []ident.Hash `json:"accepted"`
+	// Withdrawn tokens are never accepted again.
+	Withdrawn []ident.Hash `json:"withdrawn,omitempty"`
+}
+
+// after returns the ruling that an edited config makes. One that brings a withdrawn token and no new one is an old copy.
+func (r tokenRuling) after(config []ident.Hash) tokenRuling {
+	accepted := without(config, r.Withdrawn)
+	added, withdrawn := without(accepted, r.Accepted), without(r.Accepted, accepted)
+	if len(added) == 0 && (len(withdrawn) == 0 || len(accepted) < len(config)) {
+		return r
+	}
+	return tokenRuling{r.Number + 1, accepted, slices.Concat(r.Withdrawn, withdrawn)}
+}
+
+func without(all, some []ident.Hash) []ident.Hash {
+	return slices.DeleteFunc(slices.Clone(all), func(hash ident.Hash) bool { return slices.Contains(some, hash) })
+}
+
+// A tokenNote is what a data folder knows, for when the store is down.
+type tokenNote struct {
+	Format string `json:"format"`
+	// Configured is what the config had when it was last taken into account.
+	Configured []ident.Hash `json:"configured"`
+	Ruling     tokenRuling  `json:"ruling"`
+}
+
+func (c LedgerConfig) tokenNotePath() string { return filepath.Join(c.Data, "placer-tokens.json") }
+
+// noteUnedited keeps a config that was made from a copy from passing for an edit.
+func (c LedgerConfig) noteUnedited() error {
+	return save(c.tokenNotePath(), tokenNote{Format: placerTokensFormat, Configured: c.PlacerTokens})
+}
+
+// PlacerTokens tells a ledger which tokens get a placer's certificate.
+type PlacerTokens struct {
+	config LedgerConfig
+	store  *Store
+
+	turn *semaphore.Weighted
+	note tokenNote
+	// readAt is when the store was last asked, and failure what came of that.
+	readAt  time.Time
+	failure error
+}
+
+// OpenPlacerTokens must come before ProveStore.
+func (c LedgerConfig) OpenPlacerTokens(store *Store) (*PlacerTokens, error) {
+	t := &PlacerTokens{config: c, store: store, turn: semaphore.NewWeighted(1)}
+	if text, err := os.ReadFile(c.tokenNotePath()); err == nil && decode(text, placerTokensFormat, &t.note) == nil {
+		return t, nil
+	}
+	t.note = tokenNote{Format: placerTokensFormat}
+	if state, _ := os.ReadFile(c.storeStatePath()); string(state) == storeProved {
+		return t, nil // An earlier release ran here, and went by this config.
+	}
+	t.note.Configured = c.PlacerTokens
+	return t, c.noteUnedited()
+}
+
+func (t *PlacerTokens) edited() bool { return !slices.Equal(t.config.PlacerTokens, t.note.Configured) }
+
+// Accepted returns the hashes of the tokens in force. While the store fails, those are the last that the ledger knew.
+func (t *PlacerTokens) Accepted(ctx context.Context) ([]ident.Hash, error) {
+	if err := t.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.turn.Release(1)
+	err := t.refresh(ctx)
+	switch ruling := t.note.Ruling; {
+	case t.edited():
+		return ruling.after(t.config.PlacerTokens).Accepted, nil
+	case err != nil && ruling.Number == 0:
+		return nil, fmt.Errorf("the ledger has yet to read the placers' tokens from the blob store: %w", err)
+	default:
+		return ruling.Accepted, nil
+	}
+}
+
+// Settle records an edit of the config in the store, and reports whether the config then has just the tokens in force.
+func (t *PlacerTokens) Settle(ctx context.Context) (agrees bool, _ error) {
+	if err := t.turn.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer t.turn.Release(1)
+	err := t.refresh(ctx)
+	configured, accepted := t.config.PlacerTokens, t.note.Ruling.Accepted
+	return len(without(configured, accepted))+len(without(accepted, configured)) == 0, err
+}
+
+func (t *PlacerTokens) refresh(ctx context.Context) error {
+	if time.Since(t.readAt) < tokensFreshFor && !errors.Is(t.failure, ErrStrangeStore) {
+		return t.failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, tokensTimeout)
+	defer cancel()
+	ruling, err := t.reconcile(ctx)
+	for errors.Is(err, blob.ErrExists) {
+		ruling, err = t.reconcile(ctx)
+	}
+	if err == nil && (t.edited() || ruling.Number != t.note.Ruling.Number) {
+		t.note.Configured, t.note.Ruling = t.config.PlacerTokens, ruling
+		err = save(t.config.tokenNotePath(), t.note)
+	}
+	t.readAt, t.failure = time.Now(), err
+	return err
+}
+
+func (t *PlacerTokens) reconcile(ctx context.Context) (tokenRuling, error) {
+	stored, err := t.latest(ctx)
+	if err != nil {
+		return stored, err
+	}
+	ruling := stored
+	if t.note.Ruling.Number > stored.Number { // The store has lost it.
+		ruling = t.note.Ruling
+	}
+	if t.edited() || ruling.Number == 0 {
+		ruling = ruling.after(t.config.PlacerTokens)
+	}
+	if ruling.Number == stored.Number {
+		return ruling, nil
+	}
+	var sealed bytes.Buffer
+	key := fmt.Sprintf("%s/%020d", t.folder(), ruling.Number)
+	w, err := t.config.Vault().SealArchive(&sealed, placerTokensFormat+" "+key)
+	if err == nil {
+		err = errors.Join(json.NewEncoder(w).Encode(ruling), w.Close())
+	}
+	if err != nil {
+		return ruling, err
+	}
+	return ruling, t.store.Create(ctx, key, sealed.Bytes())
+}
+
+func (t *PlacerTokens) folder() string { return t.store.key("placer-tokens") }
+
+func (t *PlacerTokens) latest(ctx context.Context) (ruling tokenRuling, _ error) {
+	var key string
+	for info, err := range t.store.List(ctx, t.folder()) {
+		if err != nil {
+			return ruling, err
+		}
+		key = max(key, info.Key)
+	}
+	if key == "" {
+		return ruling, nil
+	}
+	stored, err := t.store.Get(ctx, key)
+	if err != nil {
+		return ruling, err
+	}
+	defer func() { _ = stored.Close() }()
+	var text []byte
+	plain, err := t.config.Vault().OpenArchive(stored, placerTokensFormat+" "+key)
+	if err == nil {
+		text, err = io.ReadAll(plain)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &ruling)
+	}
+	if err != nil {
+		return ruling, fmt.Errorf("cannot read %s (%w): if it is damaged, put it back from a copy, or remove it and its folder", key, err)
+	}
+	return ruling, nil
+}

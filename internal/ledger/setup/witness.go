@@ -1,0 +1,110 @@
+package setup
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/proto/layout"
+)
+
+// A copy of a store has all that the store has, so only a write can show a placer that a ledger shares its own.
+
+// WitnessPath is where a ledger serves its Witness.
+const WitnessPath = "/v1/witness"
+
+// ErrOtherStore reports a ledger that a placer must not serve.
+var ErrOtherStore = errors.New("the ledger does not serve from this placer's blob store")
+
+// A trace is what a ledger has written. A later one of the same boot has a higher count.
+type trace struct {
+	Node  layout.NodeID `json:"node"`
+	Boot  string        `json:"boot"`
+	Count uint64        `json:"count"`
+}
+
+const maxTrace = 1 << 10
+
+// traceKey has a name that the placers' policy lets them read.
+func (s *Store) traceKey(node layout.NodeID) string { return s.key(LedgerName(node) + "/identity") }
+
+// A Witness leaves a new trace in the store whenever a placer asks.
+type Witness struct {
+	store *Store
+	turn  *semaphore.Weighted
+	last  trace
+}
+
+// NewWitness returns a ledger's.
+func NewWitness(store *Store, node layout.NodeID) *Witness {
+	return &Witness{store, semaphore.NewWeighted(1), trace{Node: node, Boot: rand.Text()}}
+}
+
+func (w *Witness) ServeHTTP(reply http.ResponseWriter, r *http.Request) {
+	if w.turn.Acquire(r.Context(), 1) != nil {
+		return
+	}
+	defer w.turn.Release(1)
+	w.last.Count++
+	text := must.Get(json.Marshal(w.last))
+	if err := w.store.Put(r.Context(), w.store.traceKey(w.last.Node), bytes.NewReader(text), int64(len(text))); err != nil {
+		http.Error(reply, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = reply.Write(text)
+}
+
+// CheckShared returns nil if the ledger at an address writes to this store, and ErrOtherStore if it does not.
+// Any other error leaves that open.
+func (s *Store) CheckShared(ctx context.Context, client *http.Client, addr string) error {
+	told, err := askWitness(ctx, client, addr)
+	if err != nil {
+		return err
+	}
+	stored, err := s.Get(ctx, s.traceKey(told.Node))
+	if errors.Is(err, blob.ErrNotFound) {
+		return ErrOtherStore
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = stored.Close() }()
+	found, err := readTrace(stored)
+	if err == nil && (found.Boot != told.Boot || found.Count < told.Count) {
+		return ErrOtherStore
+	}
+	return err
+}
+
+func askWitness(ctx context.Context, client *http.Client, addr string) (trace, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+WitnessPath, nil)
+	if err != nil {
+		return trace{}, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return trace{}, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusOK {
+		return readTrace(response.Body)
+	}
+	said, _ := io.ReadAll(io.LimitReader(response.Body, maxTrace))
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return trace{}, fmt.Errorf("the ledger cannot write to its blob store: %s", bytes.TrimSpace(said))
+	}
+	return trace{}, fmt.Errorf("%w: it is from before a restore, or runs an earlier release (%s)", ErrOtherStore, bytes.TrimSpace(said))
+}
+
+func readTrace(r io.Reader) (t trace, err error) {
+	err = json.NewDecoder(io.LimitReader(r, maxTrace)).Decode(&t)
+	return t, err
+}
