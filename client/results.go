@@ -100,11 +100,19 @@ func appendPage(page []SealedResult, encoded []byte) ([]SealedResult, error) {
 	return page, err
 }
 
+type partialKey struct{}
+
+// WithPartial returns a context under which an ended job's results are read at once. Otherwise they wait until the
+// blob store has the job's archive, or fail with the code [Unavailable], since a restore would lose them until then.
+func WithPartial(ctx context.Context) context.Context {
+	return context.WithValue(ctx, partialKey{}, true)
+}
+
 // pages yields the results a page at a time, in a slice that it reuses.
 func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]SealedResult, error] {
 	fetched := ahead(ctx, func(ctx context.Context, yield func([]byte, error) bool) {
 		for next, more := from, true; more; {
-			reply, err := api.Results.Call(ctx, c.caller, api.ResultsRequest{Job: id, From: next})
+			reply, err := api.Results.Call(ctx, c.caller, api.ResultsRequest{Job: id, From: next, Partial: ctx.Value(partialKey{}) != nil})
 			if !yield(reply.Page, err) || err != nil {
 				return
 			}

@@ -48,6 +48,9 @@ In CSV and TSV, text that a spreadsheet could run as a formula gets an apostroph
 }
 
 func (a *app) results(ctx context.Context, names []string, flags labelFlags, partial bool, wait waitFlag) error {
+	if partial {
+		ctx = client.WithPartial(ctx)
+	}
 	waiting, stop := wait.within(ctx)
 	defer stop()
 	var c *client.Client

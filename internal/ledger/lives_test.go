@@ -177,3 +177,24 @@ func TestAClosedClusterReadsNoJobForAScrape(t *testing.T) {
 	mend()
 	r.await("the jobs to be counted", counted)
 }
+
+func TestAnEndedJobsResultsWaitForItsArchiveUnlessPartialOnesWillDo(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	job := r.waitingJob()
+	mend := r.block("archives/" + job.ID().String())
+	r.finish(job)
+	impatient := must.Get(client.New(r.CustomerToken, client.Options{Patience: 1}))
+	defer impatient.Close()
+	for _, err := range impatient.SealedResults(t.Context(), job.ID(), client.GroupTask(0)) {
+		if client.CodeOf(err) != client.Unavailable {
+			t.Fatalf("reading results that a restore would lose gave: %v", err)
+		}
+	}
+	if partial, err := r.results(client.WithPartial(t.Context()), job); len(partial) != rigGroups {
+		t.Errorf("there are %d partial results: %v", len(partial), err)
+	}
+	mend()
+	if whole, err := r.results(t.Context(), job); len(whole) != rigGroups {
+		t.Errorf("there are %d results: %v", len(whole), err)
+	}
+}

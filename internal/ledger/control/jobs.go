@@ -151,6 +151,11 @@ func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.R
 	if request.MaxBytes <= 0 || request.MaxBytes > api.PageBytes {
 		request.MaxBytes = api.PageBytes
 	}
+	if !request.Partial {
+		if err := c.awaitArchive(ctx, request.Job); err != nil {
+			return api.ResultsPage{}, err
+		}
+	}
 	_, found, err := c.ask(ctx, request.Job, query{Results: &request})
 	return api.ResultsPage{Page: found.Attached, Next: found.Next, More: found.More}, err
 }

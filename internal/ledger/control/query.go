@@ -22,6 +22,8 @@ type query struct {
 	// Archive is set if the job is archived, and then Merges is how many merges the answer must count.
 	Archive *directory.Archive
 	Merges  int
+	// kept tells that the archive's own status has them all.
+	kept bool
 	// Steps are committed first, and so is what Resume calls for, if the job is live.
 	Steps  []byte
 	Resume *api.ResumeRequest
@@ -84,10 +86,16 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 			return bound, finding{}, err
 		}
 		q.Job, q.Shard, q.Archive, q.Merges = id, bound.Shard, bound.Archive, merges
+		needed := bound.Bound
+		c.directory.inspect(func(state *directory.State) {
+			if q.kept = state.KeptStatusStands(&bound); bound.Place == directory.Live {
+				needed = max(needed, state.LastInheriting())
+			}
+		})
 		if found, answered, err := q.answerFromDirectory(&bound); answered {
 			return bound, found, err
 		}
-		if err := c.directory.awaitShard(ctx, bound.Shard, bound.Bound); err != nil {
+		if err := c.directory.awaitShard(ctx, bound.Shard, needed); err != nil {
 			return bound, finding{}, err
 		}
 		if q.Checked, err = c.directory.admitted(ctx); err != nil {
@@ -122,7 +130,7 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 		return finding{Status: job.Status{State: job.Cancelled, Reason: lostReason, Terms: bound.Order.Terms}}, true, nil
 	case bound.Place == directory.Lost:
 		return found, true, api.Errorf(api.NotFound, lostReason)
-	case q.statusOnly() && q.Archive != nil && q.Archive.Status != nil && q.Archive.Merges == q.Merges:
+	case q.statusOnly() && q.kept:
 		return finding{Status: *q.Archive.Status}, true, nil
 	}
 	return found, false, nil

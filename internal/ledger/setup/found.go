@@ -164,7 +164,7 @@ func writeLedgers(dir string, shared LedgerConfig, states map[ident.Shard][]byte
 			return err
 		}
 		config.Data = filepath.Join(folder, config.Data)
-		if err := config.Remember(l); err != nil {
+		if err := errors.Join(config.Remember(l), config.noteUnedited()); err != nil {
 			return err
 		}
 		if newStore {
