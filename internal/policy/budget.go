@@ -96,8 +96,11 @@ func (b *budget) outlook() job.Outlook {
 		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
 		Known: b.headroomOf(f.known, b.mayBeLargeEnough), Outage: f.hasOutage(),
 	}
-	if o.Proven = o.Known; !j.fitsAny() {
-		o.Proven = b.headroomOf(f.known, b.isLargeEnough)
+	if o.Active = o.Known; len(f.suspended) > 0 {
+		o.Active = b.headroomOf(f.known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.mayBeLargeEnough(e) })
+	}
+	if o.Proven = o.Active; !j.fitsAny() {
+		o.Proven = b.headroomOf(f.known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.isLargeEnough(e) })
 	}
 	return o
 }

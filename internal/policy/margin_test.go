@@ -59,6 +59,22 @@ func TestNoSuspensionRaisesALimit(t *testing.T) {
 	}
 }
 
+func TestSuspendedOwnersDoNotStartAJob(t *testing.T) {
+	t.Parallel()
+	for _, owners := range []int{11, 100} {
+		f := newFleet(t, 1)
+		some := f.enroll(owners, 1)[4:]
+		f.suspend(some, true)
+		j := f.submit(terms(400, 200))
+		f.runFor(time.Minute)
+		if s := f.held(j, job.HoldOwners, time.Second); s.Reads > 0 {
+			t.Errorf("it has %d reads: %s", s.Reads, s.Reason)
+		}
+		f.suspend(some, false)
+		f.ends(j, time.Minute)
+	}
+}
+
 // The directory tells of an outage a little after the shard has found the first attempts lost.
 func TestNoOutageRaisesALimitForTheWorkThatWasInHand(t *testing.T) {
 	t.Parallel()

@@ -98,7 +98,9 @@ func (c *census) presenceOf(owner ident.Enrollment) roster.Presence {
 
 func (c *census) isThere(owner ident.Enrollment) bool { return c.presenceOf(owner) == roster.Reachable }
 
-func (c *census) isSuspended(owner ident.Enrollment) bool { return c.anyEnrollment(owner, c.isBarred) }
+func (c *census) isSuspended(owner ident.Enrollment) bool {
+	return c.anyEnrollment(owner, c.isBarred) && !c.isThere(owner)
+}
 
 // hasOutage reports whether most of the fleet is unreachable.
 func (c *census) hasOutage() bool { return 2*len(c.reachable) < len(c.known) }

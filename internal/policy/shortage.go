@@ -9,12 +9,15 @@ import (
 func (s *stall) describe() job.Shortage {
 	j, f, outlook, there := s.job, s.fleet, s.budget.outlook(), s.headroom()
 	short := job.Shortage{Hopeless: s.budget.hopeless, Known: len(f.known), Limit: j.Limit(), Reads: s.budget.mostNeeds()}
-	owners, among := there, f.reachable
+	owners, among := there, len(f.reachable)
 	if short.Hopeless {
 		there = s.budget.headroomOf(f.reachable, s.willFit)
-		owners, among, short.Limit = outlook.Known, f.known, j.terms.HighestLimit()
+		if !outlook.Started {
+			short.Known -= len(f.suspended)
+		}
+		owners, among, short.Limit = outlook.Hope(), short.Known, j.terms.HighestLimit()
 	}
-	short.Unfit, short.Room, short.KeptBack = len(among)-owners.Owners(), owners.Under(short.Limit), j.terms.KeptBack(short.Limit)
+	short.Unfit, short.Room, short.KeptBack = among-owners.Owners(), owners.Under(short.Limit), j.terms.KeptBack(short.Limit)
 	short.Missing = outlook.Missing(there, short.Reads, s.leastNewcomers(there.Owners()))
 	if !short.Hopeless && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
 		short.Missing = int(max(1, min(int64(short.Missing), short.Reads)))

@@ -190,6 +190,9 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	if err := request.Terms.Validate(); err != nil {
 		return job.RerunPlan{}, api.Errorf(api.Invalid, "%v", err)
 	}
+	if refusal := request.Terms.Refusal(); refusal != "" {
+		return job.RerunPlan{}, api.Errorf(api.Refused, "%s", refusal)
+	}
 	if err := c.checkRunsEnded(ctx, request.Job); err != nil {
 		return job.RerunPlan{}, err
 	}

@@ -23,11 +23,16 @@ func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
 	if err := terms.Validate(); err != nil {
 		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
 	}
-	var seen int
-	c.directory.inspect(func(state *directory.State) { _, seen, _ = state.Census() })
+	var seen, suspended int
+	c.directory.inspect(func(state *directory.State) {
+		_, seen, _ = state.Census()
+		suspended = state.SeenSuspended()
+	})
 	_, outdated := c.directory.outdated()
 	plan := terms.Plan(max(0, seen-outdated))
-	plan.OwnersOutdated = outdated
+	if plan.OwnersOutdated = outdated; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
+		plan.Limit = terms.Plan(plan.Owners + suspended).Limit
+	}
 	return plan, nil
 }
 

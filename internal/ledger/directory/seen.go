@@ -14,3 +14,14 @@ func (s *State) Seen(e ident.Enrollment) bool {
 		return account != nil && account.Standing == Active && account.Presence >= roster.Seen
 	})
 }
+
+// SeenSuspended counts the owners whom Census leaves out only because they are suspended.
+func (s *State) SeenSuspended() int {
+	owners := map[ident.Enrollment]bool{}
+	for i := range s.accounts[Owner] {
+		if a, e := &s.accounts[Owner][i], ident.Enrollment(i+1); a.Standing == Suspended && a.Presence >= roster.Seen && !s.Seen(e) {
+			owners[s.owners.Owner(e)] = true
+		}
+	}
+	return len(owners)
+}

@@ -80,20 +80,29 @@ type Outlook struct {
 	// Readers is how many different owners it takes at the least.
 	Readers int
 	// Known has the owners who were seen in the last day, less those whose machines are all too small for the job.
-	// Proven leaves out also those whose machines may be.
-	Known, Proven Headroom
+	// Active leaves out those who are suspended, and Proven also those whose machines may be too small.
+	// Those whom they leave out can make a rise needless, but are not enough to start a job or to make a rise worth while.
+	Known, Active, Proven Headroom
 	// Outage tells that most of the fleet is unreachable.
 	Outage bool
 }
 
 // With adds owners who have read nothing, and can run the job.
 func (o Outlook) With(newcomers int) Outlook {
-	o.Known, o.Proven = o.Known.With(newcomers), o.Proven.With(newcomers)
+	o.Known, o.Active, o.Proven = o.Known.With(newcomers), o.Active.With(newcomers), o.Proven.With(newcomers)
 	return o
 }
 
 // Hopeless reports whether the job could not finish even if every known owner came, so that to read more would be exposure for nothing.
-func (o Outlook) Hopeless() bool { return !o.couldFinish(o.Known, o.Certain) }
+func (o Outlook) Hopeless() bool { return !o.couldFinish(o.Hope(), o.Certain) }
+
+// Hope returns the owners by whom that is judged.
+func (o Outlook) Hope() Headroom {
+	if o.Started {
+		return o.Known
+	}
+	return o.Active
+}
 
 // couldFinish asks for enough owners in any order of asking before a job starts, and afterwards only for enough room.
 func (o Outlook) couldFinish(h Headroom, reads int64) bool {

@@ -47,7 +47,7 @@ func (t Terms) PlanRerun(groups uint32, owners int, read []Exposure) RerunPlan {
 	}
 	limit, reads, fleet := t.HighestLimit(), t.readsOf(groups), HeadroomOf(exposures).With(max(0, owners-len(read)))
 	plan := RerunPlan{Groups: groups, Reads: reads, Room: fleet.Under(limit), Owners: owners}
-	switch outlook := (Outlook{Terms: &t, Reads: reads, Certain: reads, Known: fleet, Proven: fleet}); {
+	switch outlook := (Outlook{Terms: &t, Reads: reads, Certain: reads, Active: fleet}); {
 	case limit == 0 || groups == 0:
 	case outlook.Hopeless() && limit >= t.Groups:
 		plan.OwnersMissing = t.ReadsPerGroup() - owners
