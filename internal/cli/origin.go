@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,33 +40,32 @@ func idColumnOf(in *intake.Input) string {
 	return strings.Join(in.Columns.ID, idColumnSeparator)
 }
 
-func originOf(in *intake.Input) origin {
+func originOf(in *intake.Input) (origin, error) {
 	o := origin{idColumnOf(in), map[uint64]string{}}
-	for batch := range familyBatches(in) {
-		o.add(batch)
-	}
-	return o
+	return o, eachFamilyBatch(in, func(b familyBatch) error {
+		o.add(b)
+		return nil
+	})
 }
 
-// familyBatches reuses each batch's memory for the next.
-func familyBatches(in *intake.Input) iter.Seq[familyBatch] {
+// eachFamilyBatch reuses each batch's memory for the next.
+func eachFamilyBatch(in *intake.Input, take func(familyBatch) error) error {
 	const batchIDs = 1 << 14
-	return func(yield func(familyBatch) bool) {
-		var b familyBatch
-		for name, rows := range in.NamedFamilies() {
-			b.Names, b.Sizes = append(b.Names, string(name)), append(b.Sizes, len(rows))
-			for _, row := range rows {
-				b.IDs = append(b.IDs, in.Digest(row).ID)
-			}
-			if len(b.IDs) >= batchIDs {
-				if !yield(b) {
-					return
-				}
-				b = familyBatch{b.Names[:0], b.Sizes[:0], b.IDs[:0]}
-			}
+	var b familyBatch
+	err := in.NamedFamilies(func(name []byte, rows []uint32) (err error) {
+		b.Names, b.Sizes = append(b.Names, string(name)), append(b.Sizes, len(rows))
+		for _, row := range rows {
+			b.IDs = append(b.IDs, in.Digest(row).ID)
 		}
-		yield(b)
+		if len(b.IDs) >= batchIDs {
+			err, b = take(b), familyBatch{b.Names[:0], b.Sizes[:0], b.IDs[:0]}
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	return take(b)
 }
 
 func (o origin) add(b familyBatch) {
@@ -90,10 +88,8 @@ func saveOrigin(local *client.Job, in *intake.Input) error {
 		if err := values.Encode(idColumnOf(in)); err != nil {
 			return err
 		}
-		for batch := range familyBatches(in) {
-			if err := values.Encode(batch); err != nil {
-				return err
-			}
+		if err := eachFamilyBatch(in, func(b familyBatch) error { return values.Encode(b) }); err != nil {
+			return err
 		}
 		_, err := w.Write(sum.Sum(nil))
 		return err

@@ -51,7 +51,10 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 				return functionOf(label, chosen.spec)
 			}
 			if labels.wants(withFamily) {
-				names := originOf(in)
+				names, err := originOf(in)
+				if err != nil {
+					return err
+				}
 				source.familyOf = func(label client.Label) string { return names.familyOf(label.ID) }
 			}
 			source.each = func(report *labelReport, write func(client.Label) error) error {

@@ -154,10 +154,13 @@ func TestParentsByAnotherNumberAreFoundInALargeExportAndFollowed(t *testing.T) {
 	path := loadFile(t, csv.String())
 	expectError(t, path, Options{}, `--family-key "Bates"`)
 	in := scan(t, path, Options{FamilyKey: "Bates"})
-	for name, rows := range in.NamedFamilies() {
+	if err := in.NamedFamilies(func(name []byte, rows []uint32) error {
 		if want := fmt.Sprint("N", rows[0]); len(rows) != 3 || string(name) != want {
 			t.Fatalf("family %q has the rows %v", name, rows)
 		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
 	}
 	if in.Families != 3*sampledParents/4 {
 		t.Errorf("%d families", in.Families)

@@ -43,13 +43,13 @@ func hasMagic(magics ...string) func(string, []byte) bool {
 	}
 }
 
-// messageStart is what follows "From " between two messages of a mailbox.
-var messageStart = regexp.MustCompile(`^\S+ +[A-Z][a-z]{2} [A-Z][a-z]{2} +\d+ \d+:\d+[^\n]*\n[\w-]+:`)
+// messageStart is what follows "From " between two messages of a mailbox: the rest of that line, in whatever form, and a header.
+var messageStart = regexp.MustCompile(`^[^\n]*\n[\w-]+:[^\n]*\n([ \t][^\n]*\n)*([\w-]+:|\r?\n)`)
 
 // isMailbox needs a second message, since mail that is saved one message to a file often keeps its "From " line.
 func isMailbox(_ string, content []byte) bool {
-	for more := bytes.HasPrefix(content, []byte("From ")); more; {
-		if _, content, more = bytes.Cut(content, []byte("\nFrom ")); more && messageStart.Match(content[:min(len(content), 500)]) {
+	for more := bytes.HasPrefix(bytes.TrimLeft(headOf(content), "\r\n"), []byte("From ")); more; {
+		if _, content, more = bytes.Cut(bytes.TrimLeft(content, "\r\n"), []byte("\nFrom ")); more && messageStart.Match(headOf(content)) {
 			return true
 		}
 	}

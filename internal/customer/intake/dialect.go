@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -23,6 +24,7 @@ type dialect struct {
 var (
 	separators = []string{"\x14", "¶", ",", "\t", ";", "|"}
 	quotes     = []string{`"`, "þ", "^", "'", "~"}
+	inQuotes   = regexp.MustCompile(`"[^"]*"|þ[^þ]*þ`)
 )
 
 const (
@@ -55,7 +57,7 @@ func dialectsOf(line []byte, options Options) (all []dialect) {
 	}
 	for _, separator := range candidates {
 		d := dialect{separator: []byte(separator), quote: []byte(`"`)}
-		d.padded = !options.NoHeader && bytes.Contains(line, []byte(separator+" "))
+		d.padded = !options.NoHeader && bytes.Contains(inQuotes.ReplaceAll(line, []byte("x")), []byte(separator+" "))
 		switch shown := d.quoteShownBy(line); {
 		case options.Quote == noCharacter:
 			d.quote = nil

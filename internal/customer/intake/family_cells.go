@@ -2,57 +2,80 @@ package intake
 
 import (
 	"bytes"
-	"iter"
+	"fmt"
+	"regexp"
+	"slices"
 )
 
-// familyCells packs each row's family cell end to end. A cell that repeats the last is stored once.
-type familyCells struct {
-	cells column[byte]
-	// spans has the start and the end of each row's cell, up to the last row that has one.
-	spans column[[2]uint32]
-	rows  uint32
-	last  []byte
-}
-
-func (f *familyCells) add(cell []byte) {
-	if f.rows++; len(cell) == 0 {
-		return
-	}
-	for f.spans.length < f.rows-1 {
-		f.spans.add([2]uint32{})
-	}
-	if cell = cell[:min(len(cell), MaxIDBytes)]; !bytes.Equal(cell, f.last) {
-		for _, b := range cell {
-			f.cells.add(b)
+// NamedFamilies shows each family that the input names, with the first name that its rows give it. For attachments that
+// follow their parent, that is the parent. Neither lasts beyond its turn. The names are read again, since they are too many to keep.
+func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) error {
+	reader := in.source.newReader()
+	for family := range in.families.ends {
+		rows := in.families.rowsOf(family)
+		i := slices.IndexFunc(rows, func(row uint32) bool { return *in.namesFamily.at(row) })
+		if i < 0 {
+			continue
 		}
-		f.last = append(f.last[:0], cell...)
-	}
-	f.spans.add([2]uint32{f.cells.length - uint32(len(cell)), f.cells.length})
-}
-
-func (f *familyCells) appendCell(dst []byte, row uint32) []byte {
-	if row < f.spans.length {
-		for span := *f.spans.at(row); span[0] < span[1]; span[0]++ {
-			dst = append(dst, *f.cells.at(span[0]))
+		record, err := reader.recordAt(in.places.at(rows[i]).offset)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrChanged, err)
+		}
+		if err := each(record.family[:min(len(record.family), MaxIDBytes)], rows); err != nil {
+			return err
 		}
 	}
-	return dst
+	return nil
 }
 
-// NamedFamilies yields the rows of each family that the input names, with the first name that they give it. For
-// attachments that follow their parent, that is the parent. Neither lasts beyond its turn.
-func (in *Input) NamedFamilies() iter.Seq2[[]byte, []uint32] {
-	return func(yield func([]byte, []uint32) bool) {
-		var name []byte
-		for family := range in.families.ends {
-			rows := in.families.rowsOf(family)
-			name = name[:0]
-			for i := 0; i < len(rows) && len(name) == 0; i++ {
-				name = in.familyCells.appendCell(name, rows[i])
-			}
-			if len(name) > 0 && !yield(name, rows) {
-				return
+// kindOfMember matches the cells that say what a document is in its family, and not which family that is.
+var kindOfMember = regexp.MustCompile(`(?i)^(parent|attachment|child|stand-?alone|loose|yes|no|true|false)$`)
+
+func checkFamilyCell(r record) error {
+	if len(r.family) > len("stand-alone") || bytes.ContainsAny(r.family, "0123456789") || !kindOfMember.Match(r.family) {
+		return nil
+	}
+	return fmt.Errorf("column %q has %q, which does not say of which family: name the column that does with --family-column, or pass --no-families", r.columns[familyRole], r.family)
+}
+
+// nones are how a database that has no empty cells spells "no family".
+var nones = []string{"0", "-1", "00000000-0000-0000-0000-000000000000"}
+
+// dropNones takes a parent of 0 for none, unless a document has that ID. Where 0 may be a name, it refuses one that
+// has far more documents than any other.
+func (s *scanner) dropNones(byID []uint32) {
+	for _, none := range nones {
+		hash := nameHash([]byte(none))
+		_, isID := s.rowOf(byID, hash)
+		var holders []uint32
+		for row := range s.names.length {
+			if s.family(row) == hash && *s.in.namesFamily.at(row) {
+				holders = append(holders, row)
 			}
 		}
+		if !isID && (s.byParent || none != "0") {
+			for _, row := range holders {
+				s.names.at(row).family, *s.in.namesFamily.at(row) = s.id(row), false
+			}
+		} else if s.options.FamilyColumn == "" && s.isOutsized(hash, len(holders)) {
+			s.complain(s.in.places.at(holders[0]).offset, fmt.Errorf("%d documents have %s for their family, which may mean none: empty those cells, or pass --family-column %q if they are one family",
+				len(holders), none, s.in.Columns.Family[0]))
+		}
 	}
+}
+
+// isOutsized reports whether a family has several times the documents of the largest other.
+func (s *scanner) isOutsized(family uint64, size int) bool {
+	const times, fewest = 3, 10
+	if size < fewest {
+		return false
+	}
+	rows := s.rowsByID()
+	sortBy(rows, s.family)
+	for other := range runs(rows, s.family) {
+		if s.family(other[0]) != family && times*len(other) > size {
+			return false
+		}
+	}
+	return size < len(rows)
 }

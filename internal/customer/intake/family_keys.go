@@ -29,7 +29,9 @@ func (s *scanner) checkFamilyKeys(byID []uint32) error {
 			families = append(families, s.family(row))
 		}
 	}
-	if len(families) == len(byID) { // No document is left to be a parent.
+	// Then those at the top name themselves, or something that is no document.
+	allNameAnother := len(families) == len(byID)
+	if allNameAnother && !s.byParent {
 		return nil
 	}
 	slices.Sort(families)
@@ -53,7 +55,7 @@ func (s *scanner) checkFamilyKeys(byID []uint32) error {
 	switch {
 	case column != "":
 		s.complain(at, fmt.Errorf("column %q names documents by their %q and not by their ID, so families would be split: pass --family-key %[2]q, or --family-key %[3]q if it does not", family, column, id))
-	case s.byParent && len(unmatched) == named:
+	case s.byParent && len(unmatched) == named && !allNameAnother:
 		s.complain(at, fmt.Errorf("no parent in column %q is any document's ID, so families would be split: name the column that has these values with --family-key, or pass --family-key %q if no parent is in this input", family, id))
 	}
 	return err
@@ -64,7 +66,9 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 	type tally struct {
 		column string
 		filled int
-		hits   []uint64
+		// own counts the documents that name themselves by it, which would do no harm alone.
+		own  int
+		hits []uint64
 	}
 	var tallies []*tally
 	byName, sampled := map[string]*tally{}, 0
@@ -91,7 +95,9 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 			}
 			t.filled++
 			// Families that are merely numbered 1, 2, 3 match any column of small numbers.
-			if hash := nameHash(cell); hash != s.family(row) && (namesDocuments || !isNumber(cell)) && has(families, hash) {
+			if hash := nameHash(cell); hash == s.family(row) {
+				t.own++
+			} else if (namesDocuments || !isNumber(cell)) && has(families, hash) {
 				t.hits = append(t.hits, hash)
 			}
 		}
@@ -100,7 +106,7 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 	for _, t := range tallies {
 		hits := len(t.hits)
 		slices.Sort(t.hits)
-		if isUnique := len(slices.Compact(t.hits)) == hits; isUnique && t.filled > sampled/2 && hits*int(stride) > len(families)/4 && hits > len(best.hits) {
+		if isUnique := len(slices.Compact(t.hits)) == hits; isUnique && t.filled > sampled/2 && (hits+t.own)*int(stride) > len(families)/4 && hits > len(best.hits) {
 			best = t
 		}
 	}

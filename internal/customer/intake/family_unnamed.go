@@ -2,164 +2,166 @@ package intake
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 )
 
-// A family column shows itself, whatever its name and the order of the rows: its values are identifiers, and they tie
-// the documents into small sets. A value ties the rows that hold it, and the document whose number it is.
-
-const (
-	// fewestSets rules out chance, for values that could be anything. One that is a document's name needs no second.
-	fewestSets = 3
-	// usualFamily is the most rows that hold one value, on average.
-	usualFamily = 10
-)
+// A family column shows itself, whatever its name, its values and the order of the rows: it names other rows, or ties
+// them into sets. So every column that was passed over is held against the families that were found.
 
 var (
-	code = regexp.MustCompile(`^(\pL[\pL\d_.-]*\d|\{?[[:xdigit:]-]{32,}\}?)$`)
-	// otherMeaning is in the names of columns whose values no rule could tell from families. A name that it lacks costs a flag.
+	// otherMeaning is in the names of columns that tie rows or name others for a reason of their own. A name that it lacks costs a flag.
 	otherMeaning = regexp.MustCompile(`dup|hash|md5|sha\d|checksum|thread|conversation|reply|user|author|custodian|customer|product(id|no|$)|` +
-		`zip(code|$)|postal|postcode|phone|date|time|year|month|day|size|length|count|pages|words|^age$|price|amount|score|rating|label|category|type`)
+		`zip(code|$)|postal|postcode|phone|year|month|day|^age$|price|amount|score|rating|label|category|type`)
+	// measure is so even beside a word such as "family".
+	measure = regexp.MustCompile(`date|time|size|length|count($|of)|pages|words`)
+	// description is in the names of those that say something of a document, which others may share.
+	description = regexp.MustCompile(`subject|title|summary|description|comment|notes?$|keyword|tags?$|topic|^(e?mail)?(to|from|b?cc)$|sender|recipient|participant|` +
+		`^(file|doc|document|first|last|full|sur|display|company)?name$|folder|path|location|director|source$|volume|^box|extension|format|lang|status|matter|department|office|` +
+		`country|city|domain|channel|account|review|confidential|privilege|created|modified|sent$|received|by$|application`)
+	// attachments is in the names of those that can mean nothing but families, and lastOfRange in those that give a family's last document.
+	attachments = regexp.MustCompile(`att|child|fam|parent`)
+	lastOfRange = regexp.MustCompile(`end|last|range`)
 )
 
 // sampleOf is how many of so many rows are weighed. Two of one family meet in it equally often in any large input.
 func sampleOf(rows int) int { return min(rows, int(40*math.Sqrt(float64(rows)))) }
 
-// An identifier is a cell that holds a code, a whole number or a document's ID.
-type identifier struct {
-	value uint64
-	// number is zero unless the cell is a bare one.
-	number uint64
-	row    uint32
-	// isID tells that some document has this ID, in the sample or not.
-	isID bool
+// A columnKey tells the columns of joined exports apart.
+type columnKey struct {
+	section *header
+	name    string
 }
 
-// An unusedColumn has the sample's cells, in the order of their rows.
-type unusedColumn struct {
-	name string
-	// numbersDocuments is set for a second column of IDs, and isExplained if the name says what else it holds.
-	numbersDocuments, isExplained bool
-	identifiers                   []identifier
-	others                        int
+// A survey weighs a sample of rows, once their families are known.
+type survey struct {
+	*scanner
+	byID    []uint32
+	columns []*unusedColumn
+	byKey   map[columnKey]*unusedColumn
+	// numbered has the sample's rows by each number that they go by.
+	numbered map[uint64]uint32
+	// next reads the row below one that is being weighed.
+	next *reader
 }
 
-func newUnusedColumn(column string) *unusedColumn {
-	name := plainName(column)
-	return &unusedColumn{
-		name:             column,
-		numbersDocuments: slices.Contains(idNames.usual, name) || idNames.spells(name),
-		isExplained:      otherMeaning.MatchString(name) && !familyNames.marks.MatchString(name),
-	}
-}
-
-func (c *unusedColumn) add(row uint32, cell []byte, isID func(uint64) bool) {
-	number, err := strconv.ParseUint(string(bytes.TrimSuffix(cell, []byte(".0"))), 10, 64)
-	if err == nil && number == 0 { // which is how a database spells "none"
-		return
-	} else if err != nil {
-		number = 0
-	}
-	id := identifier{value: nameHash(cell), number: number, row: row}
-	if id.isID = isID(id.value); id.isID || number > 0 || code.Match(cell) {
-		c.identifiers = append(c.identifiers, id)
-	} else {
-		c.others++
-	}
-}
-
-// looksLikeFamilies takes the sample's rows by their numbers, and how many of the input's rows each stands for.
-func (c *unusedColumn) looksLikeFamilies(numbered map[uint64]uint32, scale float64) bool {
-	cells := c.identifiers
-	if len(cells) <= 9*c.others {
-		return false
-	}
-	holders, runs := map[uint64]int{}, 0
-	var numbers []uint64
-	for i, cell := range cells {
-		if holders[cell.value]++; i == 0 || cell.value != cells[i-1].value {
-			runs++
-		}
-		if cell.number > 0 {
-			numbers = append(numbers, cell.number)
-		}
-	}
-	sets, tied, nameAParent, nameNobody := map[uint64]bool{}, 0, 0, 0
-	for _, cell := range cells {
-		parent, sampled := numbered[cell.value]
-		// Any small number is some document's, so that counts only if the document is seen to be at the top.
-		hasParent := sampled && parent != cell.row && c.isTop(parent, cell.value) || !sampled && cell.isID && cell.number == 0
-		if hasParent || holders[cell.value] > 1 {
-			sets[cell.value], tied = true, tied+1
-		}
-		if hasParent && cell.number == 0 {
-			nameAParent++
-		} else if !sampled && !cell.isID {
-			nameNobody++
-		}
-	}
-	values := len(holders)
-	areSmall := float64(len(cells)-values)*scale <= float64((usualFamily-1)*values)
-	areCategories := 2*(runs-values) > values*values // In a short input: a few values that keep coming back.
-	// Sizes and counts meet only by chance, or have a long tail, where serial numbers are spread evenly.
-	slices.Sort(numbers)
-	areMeasures := 2*len(numbers) > len(cells) && (5*float64(tied)*scale < float64(len(cells)) || numbers[len(numbers)-1]/4 > numbers[len(numbers)/2])
-	return nameAParent > nameNobody || len(sets) >= fewestSets && areSmall && !areCategories && !areMeasures
-}
-
-// isTop reports whether the row that has a number points to no other. A column of row numbers has no top but its first.
-func (c *unusedColumn) isTop(row uint32, number uint64) bool {
-	i, filled := slices.BinarySearchFunc(c.identifiers, row, func(cell identifier, row uint32) int { return cmp.Compare(cell.row, row) })
-	return !filled || c.identifiers[i].value == number
-}
-
-// checkUnnamedFamilies refuses an input that would be read with no families, though a column looks to hold them.
-func (s *scanner) checkUnnamedFamilies(byID []uint32) error {
+// checkOtherFamilies refuses an input in which a column holds families that would be split.
+func (s *scanner) checkOtherFamilies(byID []uint32) error {
 	rows := s.in.Documents - s.in.Files
-	if s.options.NoFamilies || s.options.FamilyColumn != "" || len(s.in.Columns.Family) > 0 || rows == 0 {
+	if s.options.NoFamilies || rows == 0 {
 		return nil
 	}
-	isID := func(hash uint64) bool {
-		_, found := slices.BinarySearchFunc(byID, hash, func(row uint32, hash uint64) int { return cmp.Compare(s.id(row), hash) })
-		return found
-	}
-	var columns []*unusedColumn
-	byName, numbered, sample := map[string]*unusedColumn{}, map[uint64]uint32{}, sampleOf(rows)
+	v := survey{scanner: s, byID: byID, byKey: map[columnKey]*unusedColumn{}, numbered: map[uint64]uint32{}, next: s.in.source.newReader()}
+	sample, early := sampleOf(rows), s.kinds.laterFirstRows()
 	for row := uint32(s.in.Files); row < s.in.Rows(); row++ {
 		// The ID picks the sample, so the order of the rows does not. Reading a huge row again would take its memory again.
-		if s.id(row)%uint64(rows) >= uint64(sample) || s.in.places.at(row).size >= hugeBytes {
+		if s.id(row)%uint64(rows) >= uint64(sample) && !early[row] || s.in.places.at(row).size >= hugeBytes {
 			continue
 		}
-		record, err := s.reader.recordAt(s.in.places.at(row).offset)
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrChanged, err)
-		}
-		numbered[nameHash(record.id)] = row
-		for column, cell := range s.reader.parser.cells() {
-			if len(cell) > MaxIDBytes || isPlaceholder(cell) || slices.Contains(record.columns[:], column) {
-				continue
-			}
-			c := byName[column]
-			if c == nil {
-				c = newUnusedColumn(column)
-				byName[column], columns = c, append(columns, c)
-			}
-			if cell = bytes.TrimSpace(cell); c.numbersDocuments {
-				numbered[nameHash(cell)] = row
-			} else if !c.isExplained && 9*c.others < sample { // Past that, the rest could not make it one of identifiers.
-				c.add(row, cell, isID)
-			}
+		if err := v.weigh(row); err != nil {
+			return err
 		}
 	}
-	for _, c := range columns {
-		if c.looksLikeFamilies(numbered, float64(rows)/float64(sample)) {
-			return fmt.Errorf("%s: column %q looks like families, which would be split: pass --family-column %[2]q, or --no-families if it is not", s.in.source.path, c.name)
+	for _, c := range v.columns {
+		if c.holdsFamilies(&v, float64(rows)/float64(sample)) {
+			return v.refusal(c)
 		}
 	}
 	return nil
+}
+
+func (v *survey) weigh(row uint32) error {
+	record, err := v.reader.recordAt(v.in.places.at(row).offset)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrChanged, err)
+	}
+	v.numbered[nameHash(record.id)] = row
+	lacksFamilies := !record.hasFamilyColumn || !v.kinds.hasFamilies(record) && v.options.FamilyColumn == ""
+	for column, cell := range v.reader.parser.cells() {
+		isFamily := column == record.columns[familyRole]
+		if cell = bytes.TrimSpace(cell); isPlaceholder(cell) || !isFamily && slices.Contains(record.columns[:], column) {
+			continue
+		}
+		c := v.column(columnKey{record.section, column}, row)
+		switch {
+		case c.numbersDocuments:
+			v.numbered[nameHash(cell)] = row
+		case c.isExplained && !isFamily:
+		// A flag has settled which column it is, but for an export that lacks that one.
+		case !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
+			c.add(row, cell)
+			fallthrough
+		case isFamily || c.isOfAttachments || v.options.FamilyColumn == "":
+			v.noteNamed(c, record, row, cell)
+		}
+	}
+	return nil
+}
+
+func (v *survey) column(key columnKey, row uint32) *unusedColumn {
+	c := v.byKey[key]
+	if c == nil {
+		name := plainName(key.name)
+		c = &unusedColumn{
+			name: key.name, first: row, numbersDocuments: idNames.has(name), isOfAttachments: attachments.MatchString(name),
+			isExplained: measure.MatchString(name) || otherMeaning.MatchString(name) && !familyNames.marks.MatchString(name),
+		}
+		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), description.MatchString(name) && !familyNames.marks.MatchString(name)
+		v.byKey[key], v.columns = c, append(v.columns, c)
+	}
+	return c
+}
+
+// noteNamed keeps the names that a cell gives, be it one, a list or a range.
+func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []byte) {
+	names := [][]byte{cell}
+	if _, isID := v.rowOf(v.byID, nameHash(cell)); !isID && len(cell) < hugeBytes {
+		names = bytes.FieldsFunc(cell, func(r rune) bool { return r == ';' || r == ',' || r == '|' || r == '\n' || r == '®' })
+		if len(names) == 1 && c.isOfAttachments {
+			names = bytes.Fields(cell)
+		}
+	}
+	for _, name := range names {
+		// Any small number is some document's, so a lone one counts only as a tie.
+		if name = bytes.Trim(name, " \r[]'\""); !isNumber(name) || c.isOfAttachments && len(names) > 1 {
+			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
+		}
+	}
+	if c.isSpan && row+1 < v.in.Rows() && v.family(row+1) != v.family(row) && v.in.places.at(row+1).size < hugeBytes {
+		// A range ends at a page, which need be no document's number. An error recurs when the row is fetched.
+		next, err := v.next.recordAt(v.in.places.at(row + 1).offset)
+		if end := cell[max(0, len(cell)-len(next.id)):]; err == nil && len(end) == len(record.id) && areAkin(end, record.id) && stemOf(end) == stemOf(next.id) {
+			c.spansOthers = c.spansOthers || bytes.Compare(record.id, next.id) < 0 && bytes.Compare(next.id, end) <= 0
+		}
+	}
+}
+
+// namesOthers reports whether a column's cells name documents of other families than their own.
+func (v *survey) namesOthers(c *unusedColumn) bool {
+	others, nobody := 0, 0
+	for _, name := range c.named {
+		row, found := v.rowOf(v.byID, name.value)
+		if !found {
+			row, found = v.numbered[name.value]
+		}
+		if !found {
+			nobody++
+		} else if v.family(row) != v.family(name.row) {
+			others++
+		}
+	}
+	return others > nobody || others > 0 && c.isOfAttachments
+}
+
+func (v *survey) refusal(c *unusedColumn) error {
+	where := v.in.source.locate(v.in.places.at(c.first).offset)
+	switch {
+	case c.spansOthers || c.lists:
+		return fmt.Errorf("%s: column %q gives a document's attachments, which would be parted from it: export a column that has the family on every row, and name it with --family-column, or pass --no-families", where, c.name)
+	case v.options.FamilyColumn != "":
+		return fmt.Errorf("%s: column %q looks like further families, which would be split: give them in column %q too, pass each export by itself, or pass --no-families", where, c.name, v.options.FamilyColumn)
+	}
+	return fmt.Errorf("%s: column %q looks like families, which would be split: pass --family-column %[2]q, or --no-families if it is not", where, c.name)
 }

@@ -36,12 +36,20 @@ func TestAnUnnamedFamilyColumnIsFoundInAnyOrderAndSpelling(t *testing.T) {
 		return parent
 	}
 	for spelling, row := range map[string]func(i int) (id, cell any){
-		"the parent's ID":      func(i int) (any, any) { return named(i), parentOr("", i, named(i-i%3)) },
-		"the parent's number":  func(i int) (any, any) { return i + 1, parentOr("", i, i-i%3+1) },
-		"zero at the top":      func(i int) (any, any) { return i + 1, parentOr(0, i, i-i%3+1) },
-		"its own at the top":   func(i int) (any, any) { return i + 1, i - i%3 + 1 },
-		"codes":                func(i int) (any, any) { return named(i), fmt.Sprint("F", i/3) },
-		"GUIDs":                func(i int) (any, any) { return named(i), fmt.Sprintf("%08x-0000-4000-8000-00000000000a", i/3) },
+		"the parent's ID":     func(i int) (any, any) { return named(i), parentOr("", i, named(i-i%3)) },
+		"the parent's number": func(i int) (any, any) { return i + 1, parentOr("", i, i-i%3+1) },
+		"zero at the top":     func(i int) (any, any) { return i + 1, parentOr(0, i, i-i%3+1) },
+		"its own at the top":  func(i int) (any, any) { return i + 1, i - i%3 + 1 },
+		"codes":               func(i int) (any, any) { return named(i), fmt.Sprint("F", i/3) },
+		"GUIDs":               func(i int) (any, any) { return named(i), fmt.Sprintf("%08x-0000-4000-8000-00000000000a", i/3) },
+		"hexadecimal":         func(i int) (any, any) { return named(i), fmt.Sprintf("65a1f3c29b7e4d00%07xa", i/3*7919) },
+		"a year and a number": func(i int) (any, any) { return named(i), fmt.Sprintf("2024-%06d", i/3) },
+		"ranges":              func(i int) (any, any) { return named(i), fmt.Sprintf("N%05d - N%05d", i-i%3, i-i%3+2) },
+		"phrases":             func(i int) (any, any) { return named(i), fmt.Sprint("Re: invoice ", i/3) },
+		"letters": func(i int) (any, any) {
+			return named(i), strings.Map(func(r rune) rune { return r + 'a' - '0' }, fmt.Sprint(i/3))
+		},
+		"a long tail":          func(i int) (any, any) { return named(i), 1000 + i/3*(i/3)*(i/3) },
 		"serial numbers":       func(i int) (any, any) { return named(i), i/3 + 1 },
 		"numbers with gaps":    func(i int) (any, any) { return named(i), 70_000 + i/3*37 },
 		"numbers from pandas":  func(i int) (any, any) { return named(i), fmt.Sprint(i/3+1, ".0") },
@@ -66,11 +74,13 @@ func TestOrdinaryColumnsAreNotTakenForFamiliesInAnyOrder(t *testing.T) {
 		"Nummer":  func(r *rand.Rand, _ int) any { return 100_000 + r.IntN(900_000) },
 		"Sterne":  func(r *rand.Rand, _ int) any { return 1 + r.IntN(5) },
 		"Stufe":   func(r *rand.Rand, _ int) any { return fmt.Sprint("P", r.IntN(4)) },
-		"Band":    func(_ *rand.Rand, i int) any { return fmt.Sprint("VOL", i/50) },
+		"Band":    func(_ *rand.Rand, i int) any { return fmt.Sprint("VOL", i/250) },
 		"Tag":     func(_ *rand.Rand, i int) any { return fmt.Sprintf("%d-01-%02d", 1900+i/84, 1+i/3%28) },
 		"Preis":   func(_ *rand.Rand, i int) any { return fmt.Sprint(i/3, ".50") },
-		"Betreff": func(_ *rand.Rand, i int) any { return fmt.Sprint("Re: invoice ", i/3) },
+		"Betreff": func(_ *rand.Rand, i int) any { return fmt.Sprint("Re: invoice ", i-i%20/19) },
 		// Only their names do.
+		"Volume":       func(_ *rand.Rand, i int) any { return fmt.Sprint("VOL", i/50) },
+		"Subject":      func(_ *rand.Rand, i int) any { return fmt.Sprint("Re: invoice ", i/3) },
 		"Duplicate Of": func(_ *rand.Rand, i int) any { return i - i%3 + 1 },
 		"MD5":          func(_ *rand.Rand, i int) any { return fmt.Sprintf("a%031x", i/3) },
 		"Thread ID":    func(_ *rand.Rand, i int) any { return fmt.Sprint("T", i/3) },

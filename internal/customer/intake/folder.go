@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
@@ -110,7 +112,10 @@ func readFolder(ctx context.Context, path string) (entries folderEntries, skippe
 		}
 		for _, entry := range batch {
 			if isSystemFile(entry.Name()) {
-				skipped++
+				files, err := countLeftOut(filepath.Join(path, entry.Name()))
+				if skipped += files; err != nil {
+					return entries, skipped, err
+				}
 				continue
 			}
 			entries.starts = append(entries.starts, len(entries.names))
@@ -121,6 +126,24 @@ func readFolder(ctx context.Context, path string) (entries folderEntries, skippe
 		}
 	}
 	return entries, skipped, ctx.Err()
+}
+
+// countLeftOut counts the files under a hidden name. A Maildir hides every folder but its inbox, which is no reason to leave one out.
+func countLeftOut(path string) (files int, _ error) {
+	isFolder := func(name string) bool {
+		info, err := os.Stat(filepath.Join(path, name))
+		return err == nil && info.IsDir()
+	}
+	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() { // What cannot be read counts once.
+			files++
+		}
+		return nil
+	})
+	if files > 0 && (isFolder("cur") || isFolder("new")) {
+		return 0, fmt.Errorf("%s is a folder of mail, and would be left out for the dot in its name: rename it to have it read, or move it away", path)
+	}
+	return files, nil
 }
 
 // isSystemFile matches what file managers and tools leave among documents.

@@ -75,6 +75,8 @@ type header struct {
 	// namesParent tells for each column whether it names a document's own parent.
 	namesParent []bool
 	isName      map[string]bool
+	// lacksNamedFamily is set for an export that has no Options.FamilyColumn, and so goes by the usual names.
+	lacksNamedFamily bool
 }
 
 // plainName drops case, spaces and punctuation: "Doc ID" and "doc_id" are alike.
@@ -138,6 +140,19 @@ func readHeader(names []string, options Options) (header, error) {
 		h.columns[keyRole] = find(options.FamilyKey, vocabulary{})
 	}
 	return h, cmp.Or(h.checkComplete(options), twice)
+}
+
+// readTableHeader is readHeader for a load file, in which each of several joined exports may have its own name for families.
+func readTableHeader(fields [][]byte, options Options) (header, error) {
+	names := trimmed(fields[:filled(fields)])
+	h, err := readHeader(names, options)
+	if err == nil && options.FamilyColumn != "" && !h.has(familyRole) {
+		options.FamilyColumn = ""
+		h, err = readHeader(names, options)
+		h.lacksNamedFamily = true
+	}
+	h.width = len(fields)
+	return h, err
 }
 
 func (h *header) has(role int) bool { return len(h.columns[role]) > 0 }

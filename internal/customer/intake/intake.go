@@ -108,8 +108,8 @@ type Input struct {
 	layout   layout
 	// families, like digests and places, is shared with every regrouping.
 	families *layout
-	// familyCells has what each row calls its family.
-	familyCells *familyCells
+	// namesFamily tells of each row whether its cell for the family is filled.
+	namesFamily column[bool]
 }
 
 // Columns names the columns, or JSON keys, that gave any document its ID, text, path or family.
@@ -146,7 +146,7 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, familyCells: &familyCells{}, Shards: len(source.shards), Unheaded: options.NoHeader}
+	in := &Input{source: source, Skipped: source.skipped, families: &layout{}, Shards: len(source.shards), Unheaded: options.NoHeader}
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
 	}
@@ -201,7 +201,7 @@ func (in *Input) fetch(ctx context.Context, reader *reader, rows []uint32) ([]Do
 // Settle frees half of an input's memory, and of its regroupings'. From then on they can only be read by group.
 func (in *Input) Settle() {
 	clear(in.digests.chunks)
-	*in.familyCells = familyCells{}
+	clear(in.namesFamily.chunks)
 	if *in.families = (layout{}); in.Rows() >= manyDocuments {
 		runtime.GC() // As after the scan.
 	}

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -40,9 +41,51 @@ func (p *jsonParser) next(lines *lineReader) (record, error) {
 func (p *jsonParser) cells() iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for _, key := range p.keys {
-			if value, ok := scalar(p.object[key]); ok && !yield(key, value) {
+			if !yieldCells(key, p.object[key], yield) {
 				return
 			}
+		}
+	}
+}
+
+// yieldCells gives an object's members under names with dots, and an array's values as one list.
+func yieldCells(name string, value jsontext.Value, yield func(string, []byte) bool) bool {
+	const deepest = 4
+	if text, ok := scalar(value); ok {
+		return yield(name, text)
+	}
+	var members map[string]jsontext.Value
+	var values []jsontext.Value
+	switch {
+	case value.Kind() == '{' && strings.Count(name, ".") < deepest && json.Unmarshal(value, &members, lenient) == nil:
+		for _, key := range slices.Sorted(maps.Keys(members)) {
+			if !yieldCells(name+"."+key, members[key], yield) {
+				return false
+			}
+		}
+	case value.Kind() == '[' && json.Unmarshal(value, &values, lenient) == nil:
+		var list []byte
+		for _, member := range values {
+			if text, ok := scalar(member); ok {
+				list = append(append(list, text...), ';')
+			}
+		}
+		return yield(name, bytes.TrimSuffix(list, []byte(";")))
+	}
+	return true
+}
+
+// raiseNamed makes a key of each member within an object that a flag names with dots.
+func (p *jsonParser) raiseNamed() {
+	o := &p.options
+	for _, name := range [...]string{o.IDColumn, o.TextColumn, o.PathColumn, o.FamilyColumn, o.FamilyKey} {
+		if top, _, isNested := strings.Cut(name, "."); isNested && p.object[name] == nil && p.object[top] != nil {
+			yieldCells(top, p.object[top], func(found string, text []byte) bool {
+				if found == name {
+					p.object[name], _ = jsontext.AppendQuote(nil, text) // The line is UTF-8.
+				}
+				return found != name
+			})
 		}
 	}
 }
@@ -63,7 +106,7 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 	if err := p.split(line); err != nil && p.split(withNulls(line)) != nil {
 		return record{}, fmt.Errorf("the line is not one whole JSON object: %w", err)
 	}
-	if !p.hasSameKeys() {
+	if p.raiseNamed(); !p.hasSameKeys() {
 		p.keys = slices.Sorted(maps.Keys(p.object))
 		p.header, p.headerErr = readHeader(p.keys, p.options)
 		p.fields = make([][]byte, len(p.keys))

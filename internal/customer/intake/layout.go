@@ -56,6 +56,14 @@ func (s *scanner) rowsByID() []uint32 {
 	return rows
 }
 
+func (s *scanner) rowOf(byID []uint32, id uint64) (row uint32, found bool) {
+	i, found := slices.BinarySearchFunc(byID, id, func(row uint32, id uint64) int { return cmp.Compare(s.id(row), id) })
+	if !found {
+		return 0, false
+	}
+	return byID[i], true
+}
+
 // sortBy orders rows by key, and rows with the same key as in the file.
 func sortBy(rows []uint32, key func(uint32) uint64) {
 	slices.SortFunc(rows, func(a, b uint32) int {
@@ -113,15 +121,15 @@ func (s *scanner) followParents(byID []uint32) {
 	for row := range s.names.length {
 		own := s.names.at(row)
 		for depth := 0; own.family != own.id; depth++ {
-			i, found := slices.BinarySearchFunc(byID, own.family, func(row uint32, id uint64) int { return cmp.Compare(s.id(row), id) })
-			if !found || s.family(byID[i]) == own.family {
+			parent, found := s.rowOf(byID, own.family)
+			if !found || s.family(parent) == own.family {
 				break
 			}
 			if depth == spec.MaxGroupDocs {
 				s.complain(s.in.places.at(row).offset, errors.New("this document's parents form a loop"))
 				return
 			}
-			own.family = s.family(byID[i])
+			own.family = s.family(parent)
 		}
 	}
 }

@@ -95,10 +95,10 @@ func (l *lineReader) take(line []byte) []byte {
 	return line
 }
 
-// next returns a line without its LF or CRLF.
+// next returns a line without its LF or CRLF. Python on Windows often writes two CRs.
 func (l *lineReader) next() ([]byte, error) {
 	line, err := l.until('\n')
-	return bytes.TrimSuffix(line, []byte("\r")), err
+	return bytes.TrimRight(line, "\r"), err
 }
 
 // nextRecord returns the next line that is not blank, and its offset. Files that

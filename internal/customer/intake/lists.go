@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/xml"
 	"io"
+	"slices"
+	"strings"
 	"unicode"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -17,6 +19,9 @@ func isJSONList(_ string, content []byte) bool {
 	if !bytes.HasPrefix(content, []byte("{")) && !bytes.HasPrefix(content, []byte("[")) {
 		return false
 	}
+	if bytes.Contains(content, []byte("NaN")) || bytes.Contains(content, []byte("Infinity")) {
+		content = withNulls(content)
+	}
 	values := jsontext.NewDecoder(bytes.NewBuffer(content), lenient)
 	if values.SkipValue() != nil {
 		return false
@@ -26,41 +31,65 @@ func isJSONList(_ string, content []byte) bool {
 	}
 	const deepest = 4
 	value := jsontext.Value(content[:values.InputOffset()])
-	for depth := 0; depth < deepest && len(value) > len(content)/2; depth++ {
-		objects, texts, largest := membersOf(value)
-		// One message has lists too, of its recipients for instance, but they hold no prose.
-		if value.Kind() == '[' && (depth == 0 && objects > 1 || texts > 1 && (depth == 0 || objects > 1)) {
+	// A table that is saved by columns has its texts in one of them, which may be the smaller part.
+	for depth := 0; depth < deepest && len(value) > len(content)/4; depth++ {
+		m := membersOf(value)
+		// One message has lists too, of its recipients for instance, but they hold no prose. Its paragraphs are few, and its keys are words.
+		isList := value.Kind() == '[' && (depth == 0 || m.containers > 1 || m.texts >= fewestItems) && len(value) > len(content)/2
+		isKeyed := value.Kind() == '{' && (2*m.numbered > m.all || m.all >= fewestItems && 2*max(m.texts, m.containers) > m.all)
+		if value.Kind() == '[' && depth == 0 && m.containers > 1 || m.texts > 1 && (isList || isKeyed && 2*m.texts > m.all) {
 			return true
 		}
-		value = largest
+		value = m.largest
 	}
 	return false
 }
 
-// membersOf counts the members of an array or object that are objects, and those with prose in them.
-func membersOf(value jsontext.Value) (objects, texts int, largest jsontext.Value) {
-	members := jsontext.NewDecoder(bytes.NewBuffer(value), lenient)
-	if open, err := members.ReadToken(); err != nil || open.Kind() != '[' && open.Kind() != '{' {
-		return 0, 0, nil
-	}
-	for {
-		member, err := members.ReadValue()
-		if err != nil {
-			return objects, texts, largest
-		}
-		if member.Kind() == '{' {
-			objects++
-		}
-		for piece := range bytes.SplitSeq(member, []byte(`"`)) {
-			if isProse(piece) {
-				texts++
+// fewestItems is how many texts under plain keys, or in a bare array below the top, are more than one document's parts.
+const fewestItems = 20
+
+// members counts those of an array or object that are objects or arrays, that have prose in them, and whose keys have a digit.
+type members struct {
+	all, containers, texts, numbered int
+	// largest is the largest of them that has prose.
+	largest jsontext.Value
+}
+
+func membersOf(value jsontext.Value) (m members) {
+	values := jsontext.NewDecoder(bytes.NewBuffer(value), lenient)
+	open, err := values.ReadToken()
+	for kind := open.Kind(); err == nil && (kind == '[' || kind == '{'); m.all++ {
+		if kind == '{' {
+			if key, err := values.ReadValue(); err != nil {
 				break
+			} else if bytes.ContainsAny(key, "0123456789") {
+				m.numbered++
 			}
 		}
-		if end := members.InputOffset(); len(member) > len(largest) {
-			largest = value[end-int64(len(member)) : end]
+		member, err := values.ReadValue()
+		if err != nil {
+			break
+		}
+		if member.Kind() == '{' || member.Kind() == '[' {
+			m.containers++
+		}
+		if hasProse(member) {
+			if m.texts++; len(member) > len(m.largest) {
+				m.largest = value[values.InputOffset()-int64(len(member)) : values.InputOffset()]
+			}
 		}
 	}
+	return m
+}
+
+func hasProse(value jsontext.Value) bool {
+	tokens := jsontext.NewDecoder(bytes.NewBuffer(value), lenient)
+	for token, err := tokens.ReadToken(); err == nil; token, err = tokens.ReadToken() {
+		if token.Kind() == '"' && isProse([]byte(token.String())) {
+			return true
+		}
+	}
+	return false
 }
 
 // isProse reports whether text has a sentence's worth of words.
@@ -77,8 +106,10 @@ func isProse(text []byte) bool {
 	return false
 }
 
-// isXMLList matches a file that is mostly elements of one name, each with prose and several attributes or children,
-// such as a phone's messages. An article's paragraphs have neither.
+var paragraphs = strings.Fields("p para paragraph sec section chapter div page li")
+
+// isXMLList matches a file that is mostly elements of one name, each with prose and attributes or children,
+// such as a phone's messages. An article's paragraphs have one at most.
 func isXMLList(extension string, content []byte) bool {
 	if extension != ".xml" {
 		return false
@@ -93,6 +124,8 @@ func isXMLList(extension string, content []byte) bool {
 	}
 	var open []element
 	counts, sizes := map[kind]int{}, map[kind]int64{}
+	// Only its shape counts, which no legacy encoding changes.
+	content = bytes.ToValidUTF8(content, []byte("?"))
 	tokens := xml.NewDecoder(bytes.NewReader(content))
 	tokens.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) { return text, nil }
 	for {
@@ -122,7 +155,7 @@ func isXMLList(extension string, content []byte) bool {
 			if parent.hasProse = parent.hasProse || e.hasProse; parent.ownText == 0 {
 				parent.parts++
 			}
-			if e.hasProse && e.parts > 1 && k.depth <= 3 {
+			if e.hasProse && (e.parts > 1 || e.parts == 1 && !slices.Contains(paragraphs, k.name)) && k.depth <= 3 {
 				if counts[k], sizes[k] = counts[k]+1, sizes[k]+tokens.InputOffset()-e.start; counts[k] > 1 && sizes[k] > int64(len(content))/2 {
 					return true
 				}

@@ -23,10 +23,19 @@ var (
 	total      = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?$`)
 )
 
-// areAkin reports whether two IDs are of one numbering: they start alike, or are codes of one length.
+// areAkin reports whether two IDs are of one numbering: they start alike, or are hashes of one length.
 func areAkin(a, b []byte) bool {
-	i, j := bytes.IndexFunc(a, unicode.IsDigit), bytes.IndexFunc(b, unicode.IsDigit)
-	return i >= 0 && j >= 0 && bytes.Count(a, []byte(" ")) == bytes.Count(b, []byte(" ")) && (bytes.Equal(a[:i], b[:j]) || len(a) == len(b))
+	const shortestHash = 16
+	return bytes.ContainsFunc(a, unicode.IsDigit) && bytes.ContainsFunc(b, unicode.IsDigit) &&
+		bytes.Count(a, []byte(" ")) == bytes.Count(b, []byte(" ")) && (len(a) == len(b) && len(a) >= shortestHash || stemOf(a) == stemOf(b))
+}
+
+// stemOf is what stands before an ID's first digit.
+func stemOf(id []byte) string {
+	if i := bytes.IndexFunc(id, unicode.IsDigit); i >= 0 {
+		return string(id[:i])
+	}
+	return string(id)
 }
 
 // A regularity is what the rows of one section have been like so far.

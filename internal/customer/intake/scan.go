@@ -74,16 +74,22 @@ func (s *scanner) scan(ctx context.Context) error {
 	s.findDuplicates(rows)
 	if s.options.FamilyKey != "" {
 		s.useFamilyKeys(rows)
-	} else if len(s.problems) == 0 {
+	}
+	if len(s.problems) == 0 && len(s.in.Columns.Family) > 0 {
+		s.dropNones(rows)
+	}
+	if len(s.problems) == 0 && s.options.FamilyKey == "" {
 		if err := s.checkFamilyKeys(rows); err != nil {
 			return err
 		}
 	}
 	if len(s.problems) == 0 {
-		if err := s.checkUnnamedFamilies(rows); err != nil {
+		s.followParents(rows)
+	}
+	if len(s.problems) == 0 {
+		if err := s.checkOtherFamilies(rows); err != nil {
 			return err
 		}
-		s.followParents(rows)
 	}
 	if len(s.problems) == 0 {
 		s.gather(rows)
@@ -143,7 +149,7 @@ func (s *scanner) readRecords(ctx context.Context) error {
 				return nil
 			}
 		}
-		sawFamily = sawFamily || record.hasFamilyColumn
+		sawFamily = sawFamily || record.hasFamilyColumn && (record.section == nil || !record.section.lacksNamedFamily)
 	}
 	if s.options.FamilyColumn != "" && !s.options.NoFamilies && !sawFamily && s.in.Documents > 0 {
 		return fmt.Errorf("%s has no column %q for --family-column", s.in.source.path, s.options.FamilyColumn)
@@ -173,7 +179,7 @@ func (s *scanner) admit(record record) error {
 	}
 	content, err := s.reader.content(record)
 	if err == nil {
-		err = s.reader.checkListed(record, content)
+		err = cmp.Or(s.reader.checkListed(record, content), checkFamilyCell(record))
 	}
 	if err != nil {
 		return err
@@ -187,7 +193,7 @@ func (s *scanner) admit(record record) error {
 	if s.options.FamilyKey != "" {
 		s.keys.add(nameHash(keyOf(record)))
 	}
-	s.in.familyCells.add(record.family)
+	s.in.namesFamily.add(len(record.family) > 0)
 	s.byParent = s.byParent || record.familyIsParent
 	s.in.Columns.add(record.columns)
 

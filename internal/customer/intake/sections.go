@@ -61,8 +61,7 @@ func (h *header) next(fields [][]byte, above []byte, options Options) (*header, 
 	if repeated <= len(names)/2 && len(fields) == h.width && bytes.ContainsFunc(own, unicode.IsDigit) && (above == nil || areAkin(own, above)) {
 		return nil, nil
 	}
-	next, err := readHeader(names, options)
-	switch next.width = len(fields); {
+	switch next, err := readTableHeader(fields, options); {
 	case err == nil:
 		return &next, nil
 	case !areAkin(own, above) && above != nil && (repeated >= 2 || IsSameName(string(own), h.names[id])):

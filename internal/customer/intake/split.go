@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // maxFields bounds a row of nothing but separators. It is Excel's own limit.
 const maxFields = 16384
+
+var thorn = []byte("þ")
 
 // splitter divides rows into fields. encoding/csv has no choice of quote, and
 // can only accept a quote inside a bare field by also accepting an unclosed one,
@@ -19,8 +22,12 @@ type splitter struct {
 	fields [][]byte
 	// hasBreak tells that it has more than one line, hasQuote that a field is in quotes, and hasSpacedField that a later one starts with a space.
 	hasBreak, hasQuote, hasSpacedField bool
-	data                               []byte
-	ends                               []int
+	// isUnread, if set, tells of a field that only its start is needed.
+	isUnread func(field int) bool
+	// size is that of all fields, whether or not data has them whole.
+	size int
+	data []byte
+	ends []int
 }
 
 // read reads the next row that is not a blank line, and returns its offset.
@@ -29,7 +36,7 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 	if err != nil {
 		return offset, err
 	}
-	*s = splitter{dialect: s.dialect, data: s.data[:0], ends: s.ends[:0], fields: s.fields[:0]}
+	*s = splitter{dialect: s.dialect, isUnread: s.isUnread, data: s.data[:0], ends: s.ends[:0], fields: s.fields[:0]}
 	for more := true; more; {
 		if len(s.ends) == maxFields {
 			return offset, fmt.Errorf("the row has more than %d fields", maxFields)
@@ -48,7 +55,7 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 			field, line, more = bytes.Cut(line, s.separator)
 			s.hasSpacedField = s.hasSpacedField || len(s.ends) > 0 && len(field) > 1 && field[0] == ' '
 		}
-		s.data = append(s.data, field...)
+		s.add(field)
 		s.ends = append(s.ends, len(s.data))
 	}
 	start := 0
@@ -58,15 +65,31 @@ func (s *splitter) read(lines *lineReader) (offset int64, err error) {
 	return offset, nil
 }
 
+// add goes on with a field. A document keeps its row's memory, so a huge field beside it is cut short.
+func (s *splitter) add(piece []byte) {
+	const kept = 64 << 10
+	if s.size += len(piece); s.size > hugeBytes && s.isUnread != nil && s.isUnread(len(s.ends)) {
+		start := 0
+		if len(s.ends) > 0 {
+			start = s.ends[len(s.ends)-1]
+		}
+		piece = piece[:min(len(piece), max(0, start+kept-len(s.data)))]
+	} else if len(piece) > hugeBytes {
+		s.data = slices.Grow(s.data, len(piece)+16*kept) // The next field must not have it all copied again.
+	}
+	s.data = append(s.data, piece...)
+}
+
 // readQuoted copies a field up to its closing quote, and returns the rest of the
 // line that it ends on. A line break in the field becomes LF, so that a document
 // does not depend on which system saved the load file.
 func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err error) {
-	for len(s.data) <= maxRecordBytes {
+	for s.size <= maxRecordBytes {
 		text, rest, found := bytes.Cut(line, s.quote)
-		s.data = append(s.data, text...)
+		s.add(text)
 		if !found {
-			s.data, s.hasBreak = append(s.data, '\n'), true
+			s.add([]byte{'\n'})
+			s.hasBreak = true
 			if line, err = lines.next(); errors.Is(err, io.EOF) {
 				return nil, errors.New("a quote in this row is never closed (--quote names another, or none)")
 			} else if err != nil {
@@ -81,8 +104,10 @@ func (s *splitter) readQuoted(line []byte, lines *lineReader) (rest []byte, err 
 			if line, found = bytes.CutPrefix(rest, s.quote); !found {
 				return nil, errors.New(`a quoted field has text after its closing quote: write a quote within it as "", or name another with --quote, or none`)
 			}
+		} else if after, isDoubled := bytes.CutPrefix(rest, thorn); isDoubled && bytes.Equal(s.quote, thorn) && len(after) > 0 && !bytes.HasPrefix(after, s.separator) {
+			line = after // Some programs double it, and no word has two.
 		}
-		s.data = append(s.data, s.quote...)
+		s.add(s.quote)
 	}
 	return nil, errLongRecord
 }

@@ -30,7 +30,7 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
 		if err != nil {
 			return severalLines
 		}
-		if lead--; p.readsAsRow(line, r.id) {
+		if lead--; p.readsAsRow(line, r.id, again.offset >= lines.offset) {
 			lead += 2
 		}
 	}
@@ -41,15 +41,18 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
 }
 
 // readsAsRow reports whether a line has the header's fields and an ID, or lacks only its last cells and goes on from id.
-func (p *tableParser) readsAsRow(line, id []byte) bool {
+// The last line of a sound row is short too, and may have a parent's ID in that place.
+func (p *tableParser) readsAsRow(line, id []byte, isLast bool) bool {
 	h := p.current
 	fields := bytes.SplitN(line, p.dialect.separator, h.width+1)
 	if filled(fields) > len(h.names) || len(fields) < 2 || !h.isReachedBy(len(fields)) {
 		return false
 	}
 	other := bytes.Trim(cellAt(fields, h.columns[idRole][0]), " "+string(p.dialect.quote))
-	if areAkin(other, id) || len(fields) < len(h.names) {
-		return areAkin(other, id)
+	if len(fields) < len(h.names) {
+		return !isLast && areAkin(other, id)
+	} else if areAkin(other, id) {
+		return true
 	}
 	// Prose has a space after its commas and semicolons, and a colon after the heading of a line.
 	isProse := !p.dialect.padded && string(p.dialect.separator) != "\t" && bytes.HasPrefix(fields[1], []byte(" ")) || bytes.HasSuffix(other, []byte(":"))

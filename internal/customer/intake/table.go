@@ -55,8 +55,7 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 		for _, dialect := range dialectsOf(line, options) {
 			t, rest := &table{dialect: dialect}, newLineReader(io.NewSectionReader(lines.file, 0, offset+maxHeaderBytes), offset)
 			fields := fieldsOf(rest, dialect)
-			if t.header, err = readHeader(trimmed(fields[:filled(fields)]), options); err == nil {
-				t.header.width = len(fields)
+			if t.header, err = readTableHeader(fields, options); err == nil {
 				if options.Quote == "" && dialect.quoteShownBy(line) == nil {
 					t.dialect.learnQuote(lines.file, rest.offset, len(fields))
 				}
@@ -155,7 +154,9 @@ func (t *table) likeness() int {
 }
 
 func (t *table) newParser(options Options) parser {
-	return &tableParser{table: t, options: options, row: splitter{dialect: t.dialect}}
+	p := &tableParser{table: t, options: options}
+	p.row = splitter{dialect: t.dialect, isUnread: func(field int) bool { return !slices.Contains(p.current.columns[textRole], field) }}
+	return p
 }
 
 type tableParser struct {
@@ -176,6 +177,7 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		p.id = nil
 	}
 	for {
+		p.current = p.later.at(lines.offset, &p.header)
 		offset, err := p.row.read(lines)
 		if err != nil {
 			return record{offset: offset}, err
@@ -185,7 +187,7 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		if width == 0 {
 			continue
 		}
-		if p.current = p.later.at(offset, &p.header); !p.isNumbered {
+		if !p.isNumbered {
 			next, err := p.current.next(fields, p.id, p.options)
 			if err != nil {
 				return record{offset: offset}, err

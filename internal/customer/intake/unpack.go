@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"compress/gzip"
+	"errors"
+	"fmt"
 	"io"
 
 	"github.com/klauspost/compress/zstd"
@@ -13,19 +15,30 @@ import (
 // unpack reads a file from its start, without its compression if it has any.
 func unpack(file io.ReaderAt) (unpacked io.ReadCloser, wasPacked bool, err error) {
 	packed := bufio.NewReader(readerFrom(file, 0))
-	magic, _ := packed.Peek(10) // A read error recurs.
+	magic, _ := packed.Peek(zstd.HeaderMaxSize) // A read error recurs.
 	switch {
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
 		unpacked, err = gzip.NewReader(packed)
 		return unpacked, true, err
-	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
+	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasPrefix(magic[min(4, len(magic)):], []byte("1AY&SY")):
 		return io.NopCloser(bzip2.NewReader(packed)), true, nil
-	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
+	case new(zstd.Header).Decode(magic) == nil: // That takes a skippable frame too, with which pzstd starts.
 		decoder, err := zstd.NewReader(packed)
 		if err != nil {
 			return nil, true, err
 		}
-		return decoder.IOReadCloser(), true, nil
+		return zstdReader{decoder.IOReadCloser()}, true, nil
 	}
 	return io.NopCloser(packed), false, nil
+}
+
+// A zstdReader names the cause of the one error that a sound file can meet.
+type zstdReader struct{ io.ReadCloser }
+
+func (r zstdReader) Read(p []byte) (int, error) {
+	n, err := r.ReadCloser.Read(p)
+	if errors.Is(err, zstd.ErrWindowSizeExceeded) {
+		err = fmt.Errorf("%w, since it was packed with zstd --long: unpack it first", err)
+	}
+	return n, err
 }

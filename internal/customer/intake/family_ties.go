@@ -1,0 +1,125 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+const (
+	// fewestSets rules out chance, for values that could be anything. One that is a document's name needs no second.
+	fewestSets = 3
+	// largestUsualFamily is the most rows that hold one value, on average.
+	largestUsualFamily = 200
+)
+
+// dateOrAmount matches the values that many documents share in any export, under any name.
+var dateOrAmount = regexp.MustCompile(`(?i)^(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([ T].*)?|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|` +
+	`(\pL{3,9},? )?(\d\d?[ -])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*[ .-]+\d.*)$`)
+
+// An identifier is a cell's value.
+type identifier struct {
+	value uint64
+	// number is zero unless the cell is a bare one.
+	number uint64
+	row    uint32
+}
+
+// An unusedColumn has the sample's cells, in the order of their rows.
+type unusedColumn struct {
+	name  string
+	first uint32
+	// Its name tells these. numbersDocuments is set for a second column of IDs.
+	numbersDocuments, isExplained, describes, isOfAttachments, isSpan bool
+	// cells are those of the rows that have no family column, or none that ties any. named are the names of documents that any may give.
+	cells, named []identifier
+	// dates and phrases count such cells.
+	dates, phrases int
+	// lists is set if a cell has several names, and spansOthers if one is a range with another family in it.
+	lists, spansOthers bool
+}
+
+func (c *unusedColumn) add(row uint32, cell []byte) {
+	number, err := strconv.ParseUint(string(bytes.TrimSuffix(cell, []byte(".0"))), 10, 64)
+	if c.describes || len(cell) > MaxIDBytes || err == nil && number == 0 { // which is how a database spells "none"
+		return
+	} else if err != nil {
+		number = 0
+		if dateOrAmount.Match(cell) {
+			c.dates++
+		} else if bytes.Count(cell, []byte(" ")) > 0 {
+			c.phrases++
+		}
+	}
+	c.cells = append(c.cells, identifier{nameHash(cell), number, row})
+}
+
+// holdsFamilies takes how many of the input's rows each of the sample stands for.
+func (c *unusedColumn) holdsFamilies(v *survey, scale float64) bool {
+	return c.spansOthers || v.namesOthers(c) || c.tiesRows(v, scale)
+}
+
+// tiesRows reports whether values make sets of rows. A value ties those that hold it, and the document whose number it is.
+func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
+	cells, holders, runs := c.cells, map[uint64]int{}, 0
+	var numbers []uint64
+	for i, cell := range cells {
+		if holders[cell.value]++; i == 0 || cell.value != cells[i-1].value {
+			runs++
+		}
+		if cell.number > 0 {
+			numbers = append(numbers, cell.number)
+		}
+	}
+	sets, tied, followed := map[uint64]bool{}, 0, 0
+	for _, cell := range cells {
+		// Any small number is some document's, so that counts only if the document is seen to be at the top.
+		parent, sampled := v.numbered[cell.value]
+		follows := sampled && parent != cell.row && c.isTop(parent, cell.value)
+		if follows || holders[cell.value] > 1 {
+			sets[cell.value], tied = true, tied+1
+		}
+		if follows {
+			followed++
+		}
+	}
+	if len(sets) < fewestSets || 2*c.dates > len(cells) {
+		return false
+	}
+	values := len(holders)
+	usual := 1 + float64(len(cells)-values)*scale/float64(values)
+	// A few values that keep coming back, or that each have a large part of the input.
+	areCategories := usual > largestUsualFamily || usual > float64(3*values) || 2*(runs-values) > values*values
+	// Some phrase recurs in any column of them.
+	areRemarks := 2*c.phrases > len(cells) && 2*float64(tied)*scale < float64(len(cells))
+	areMeasures := 2*len(numbers) > len(cells) && 2*followed < tied+1 && meetByChance(numbers, float64(tied)*scale, slices.Max(slices.Collect(maps.Values(holders))), values)
+	return !areCategories && !areRemarks && !areMeasures
+}
+
+// meetByChance matches sizes and counts. Unlike serial numbers, few are shared or they have a long tail. Two of them are
+// then equal about as often as they are near, or else a great many are the same small count.
+func meetByChance(numbers []uint64, tied float64, commonest, values int) bool {
+	const near = 8
+	slices.Sort(numbers)
+	if 5*tied >= float64(len(numbers)) && numbers[len(numbers)-1]/4 <= numbers[len(numbers)/2] {
+		return false
+	}
+	same, nearby := 0.0, 0.0
+	for i, number := range numbers {
+		above, _ := slices.BinarySearch(numbers, number+1)
+		beyond, _ := slices.BinarySearch(numbers, number+1+near)
+		same, nearby = same+float64(above-i-1), nearby+float64(beyond-above)
+	}
+	expected := nearby / (2 * near)
+	return math.Abs(same-expected) <= expected/2+4*math.Sqrt(expected)+2 || numbers[0] < near && 10*commonest > len(numbers) && commonest*values > 3*len(numbers)
+}
+
+// isTop reports whether the row that has a number points to no other. A column of row numbers has no top but its first.
+func (c *unusedColumn) isTop(row uint32, number uint64) bool {
+	i, filled := slices.BinarySearchFunc(c.cells, row, func(cell identifier, row uint32) int { return cmp.Compare(cell.row, row) })
+	return !filled || c.cells[i].value == number
+}
