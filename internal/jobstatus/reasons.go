@@ -88,6 +88,8 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 func whyStill(j *kernel.Job, p *job.Progress) string {
 	stored, groups := j.Counts().Stored, j.Order().Terms.Groups
 	switch {
+	case p.Suspended:
+		return "the job's customer is suspended, so nothing is dealt until the operator unsuspends it"
 	case p.NoStore:
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:

@@ -41,6 +41,8 @@ type Policy struct {
 
 	wallMs  int64
 	serving bool
+	// suspended has the jobs whose customers are, those too that are about to open.
+	suspended []ident.Job
 	// followedAt is when the directory last said anything.
 	followedAt, surveyAt Moment
 	// touched has the tasks to review once the policy has caught up with a whole entry.
@@ -78,6 +80,7 @@ func (p *Policy) followJobs() {
 			if p.numbered[j.Number()] == nil && (!j.Ended() || job.ReadNote(j.Note()).EndedMs == 0) {
 				r := newRun(newLiveJob(j, &p.outbox), &p.fleet, &p.board)
 				r.pass = p.market.served
+				p.applyStanding(r)
 				p.runs, p.numbered[j.Number()], p.surveyAt = append(p.runs, r), r, p.fleet.now
 			}
 		}
@@ -122,7 +125,21 @@ func (p *Policy) Follow(update feed.Update) {
 	if p.market.backlogs = update.Backlogs; update.Shares != nil {
 		p.market.shares = update.Shares
 	}
+	if update.Suspended != nil {
+		p.suspended = update.Suspended
+	}
+	for _, r := range p.runs {
+		p.applyStanding(r)
+	}
 	p.followedAt, p.surveyAt = p.fleet.now, p.fleet.now
+}
+
+// applyStanding withholds a suspended customer's job. So it does every job until this leader knows who is suspended.
+func (p *Policy) applyStanding(r *run) {
+	was := r.withheld
+	if r.withheld = !p.Informed() || slices.Contains(p.suspended, r.order.ID); was && !r.withheld {
+		p.market.epoch++
+	}
 }
 
 // Backlog is for the directory to pass on to all shards.

@@ -22,7 +22,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	}
 	g := job.Progress{
 		Note: r.note, Hold: r.holds.logged.Standing(r.Findings()), Parked: len(r.retries.parked), Cause: r.commonestCause(),
-		NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
+		Suspended: r.withheld && p.Informed(), NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
 		SinceGrant: now - r.grantedAt, Awaited: r.awaited, Late: r.late, Recalled: len(r.retries.recalls),
 		Flow: job.Flow{
 			Timed: r.timed(), GroupRate: r.results.PerSecond, CombineRate: r.combineResults.PerSecond,

@@ -22,6 +22,8 @@ type run struct {
 
 	// admitted is set once the ledger can make the job's keys, and surveyed once this leader has held it against the whole fleet.
 	admitted, surveyed bool
+	// withheld is set while its customer may be suspended.
+	withheld bool
 	// grantedAt is when a task was last given out.
 	grantedAt Moment
 	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.
@@ -59,7 +61,7 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 
 // isWilling reports whether the job's own state lets it give out tasks.
 func (r *run) isWilling() bool {
-	return r.admitted && !r.over && r.Dealing() && !r.budget.hopeless && !r.retries.failing()
+	return r.admitted && !r.withheld && !r.over && r.Dealing() && !r.budget.hopeless && !r.retries.failing()
 }
 
 // freshOnOffer is none while tasks wait in line to be retried, since the function may be broken.

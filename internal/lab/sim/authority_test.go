@@ -196,3 +196,35 @@ func TestARevokedCustomersJobsEndThoughOneWaitsForTheRegisterAndTheCallerLeaves(
 		}
 	})
 }
+
+func TestASuspendedCustomersJobDealsNothingUnderAnyLeaderUntilItIsUnsuspended(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.volunteer(2)
+		for _, machine := range fleet {
+			machine.Pause()
+		}
+		_, customer := w.account(client.Customer, "doubtful")
+		j := must.Get(w.submit(w.ctx, customer))
+		time.Sleep(5 * time.Second)
+		w.endToken(client.Customer, "doubtful", client.Suspended)
+		for _, machine := range fleet {
+			machine.Resume()
+		}
+		for _, p := range w.ledgers {
+			revive := kill(p)
+			time.Sleep(5 * time.Second)
+			revive()
+			time.Sleep(time.Minute)
+		}
+		w.finish(w.customer)
+		if status := must.Get(w.operator.Status(w.ctx, j.ID())); status.Grants > 0 || !strings.Contains(status.Reason, "customer is suspended") {
+			w.failf("the job has %d grants, and says %q", status.Grants, status.Reason)
+		}
+		w.endToken(client.Customer, "doubtful", client.Active)
+		time.Sleep(5 * time.Second)
+		if status := must.Get(customer.Status(w.ctx, j.ID())); status.State != client.Finished {
+			w.failf("the job is then %s: %s", status.State, status.Reason)
+		}
+	})
+}

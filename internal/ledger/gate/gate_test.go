@@ -82,13 +82,20 @@ func newRigOf(t testing.TB, function spec.Spec) *rig {
 	return r
 }
 
-func (r *rig) openJob(function spec.Spec) {
-	update := feed.Update{To: 1, Whole: true, Open: []job.Order{{
-		ID: secret.ID(), Terms: job.Terms{Groups: 100, Documents: 100, Function: function, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
-	}}}
+// wholeFleet is what a leader hears first from the directory.
+func wholeFleet() feed.Update {
+	update := feed.Update{To: 1, Whole: true}
 	for e := range ident.Enrollment(50) {
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: e + 1, Presence: roster.Reachable})
 	}
+	return update
+}
+
+func (r *rig) openJob(function spec.Spec) {
+	update := wholeFleet()
+	update.Open = []job.Order{{
+		ID: secret.ID(), Terms: job.Terms{Groups: 100, Documents: 100, Function: function, Cap: 20, Checks: 1, Weight: 1}, WrappedSecret: must.Get(r.gate.config.Vault.Wrap(r.t.Context(), secret)),
+	}}
 	check(r.t, r.shard.Do(r.t.Context(), kernel.Entry(nil).Follow(&update), func(_ *kernel.Kernel, p *policy.Policy) { p.Follow(update) }))
 	for dealing := false; !dealing; {
 		store := kernel.Entry(nil).Store(secret.ID(), 0, 100, ident.Hash{})

@@ -145,6 +145,9 @@ func (r *rig) changeTenure() {
 	r.shard.setTerm(99)
 	for dealing := false; !dealing; {
 		// The first entries of a tenure only appoint its policy, and fail.
-		_ = r.shard.Do(r.t.Context(), nil, func(_ *kernel.Kernel, p *policy.Policy) { dealing = p.Offer().Cards > 0 })
+		_ = r.shard.Do(r.t.Context(), nil, func(_ *kernel.Kernel, p *policy.Policy) {
+			p.Follow(wholeFleet())
+			dealing = p.Offer().Cards > 0
+		})
 	}
 }

@@ -27,8 +27,9 @@ type Update struct {
 	// The rest, and the enrollments' presence, is for the shard's leader and stays out of the log.
 	// Ending is the last version at which a token may have stopped working.
 	Ending uint64 `json:"ending,omitempty"`
-	// Revoked has, if they may have changed, all of the shard's jobs whose customers are revoked.
-	Revoked []ident.Job `json:"revoked,omitempty"`
+	// Revoked and Suspended have all of the shard's jobs whose customers are so. They are nil unless they may have changed.
+	Revoked   []ident.Job `json:"revoked,omitzero"`
+	Suspended []ident.Job `json:"suspended,omitzero"`
 	// Whole tells that Enrollments lists every one, as a new leader needs.
 	Whole bool `json:"whole,omitempty"`
 	// Shares has, if any may have changed, the part of its customer's share of the fleet that each of the shard's jobs should get.

@@ -21,6 +21,8 @@ type Progress struct {
 
 	// These each keep it from dealing.
 	NoStore, NoDirectory, NoKey, NoInput bool
+	// Suspended tells that the job's customer is.
+	Suspended bool
 	// While it waits for owners to fetch its data, so many have it, and so many must.
 	HaveData, NeedData int
 	// SinceGrant is how long ago a task was given out.
