@@ -4,6 +4,6 @@
 
 **Cause.** An outage was most *enrollments* being unreachable, revoked and merged ones too. During one nobody becomes absent, which was the only way for it to end.
 
-**Fix.** It counts owners who are not barred, and an owner who has been away for a week is absent whatever the others do.
+**Fix.** It counts owners who are not barred, and an outage that has lasted five days is taken for a smaller fleet.
 
 **Tests.** `TestRevokedOwnersMakeNoOutage` and `TestAnOutageEndsAfterAWeek`.

@@ -42,8 +42,9 @@ func (w *watch) pass(d time.Duration) roster.Presence {
 		w.hello(2, 8, "")
 	}
 	w.copyBars(w.state)
-	changes, _ := w.changes(w.state, w.now, clock.Span{Earliest: w.now, Latest: w.now})
-	w.state.Do(directory.Command{Presence: &changes})
+	if changes, due := w.changes(w.state, w.now, clock.Span{Earliest: w.now, Latest: w.now}); due {
+		w.state.Do(directory.Command{Presence: &changes})
+	}
 	return w.state.Account(directory.Owner, 1).Presence
 }
 
@@ -96,8 +97,27 @@ func TestAnOutageOfTheWholeFleetCountsTowardNobodysDay(t *testing.T) {
 func TestAnOutageEndsAfterAWeek(t *testing.T) {
 	w := newWatch()
 	w.pass(time.Hour)
-	if before, after := w.pass(6*24*time.Hour), w.pass(25*time.Hour); before != roster.Seen || after != roster.Absent {
+	if before, after := w.pass(6*24*time.Hour), w.pass(24*time.Hour); before != roster.Seen || after != roster.Absent {
 		t.Errorf("after six days the owner is %v, and after seven it is %v", before, after)
+	}
+}
+
+// The leader changes again soon after the servers are back.
+func TestAnOutageOfTheServersCountsTowardNobodysDay(t *testing.T) {
+	w := newWatch()
+	w.others = true
+	w.pass(time.Hour)
+	w.pass(10 * time.Hour)
+	for _, down := range []time.Duration{9 * 24 * time.Hour, time.Second} {
+		w.now = w.now.Add(down)
+		w.presence = newPresence(w.now)
+		w.pass(time.Second)
+		if got := w.pass(time.Hour); got != roster.Seen {
+			t.Fatalf("after %v without servers the owner is %v", down, got)
+		}
+	}
+	if before, after := w.pass(11*time.Hour), w.pass(time.Hour); before != roster.Seen || after != roster.Absent {
+		t.Errorf("after 23 hours with servers the owner is %v, and after 24 it is %v", before, after)
 	}
 }
 

@@ -84,9 +84,36 @@ type SetPresence struct {
 	Absent    []ident.Enrollment `json:"absent,omitempty"`
 	Seen      []ident.Enrollment `json:"seen,omitempty"`
 	Reachable []ident.Enrollment `json:"reachable,omitempty"`
+	// Attends, which earlier releases did not set, has the time itself recorded.
+	// Excused tells that the time since the last such command is no part of any owner's absence.
+	Attends bool `json:"attends,omitempty"`
+	Excused bool `json:"excused,omitempty"`
 }
 
+// excuse moves on the time since when each owner has been away, by as much as has passed since presence was last recorded.
+func (s *State) excuse(nowMs uint64) {
+	if s.AttendedMs > 0 {
+		s.ExcusedMs += nowMs - min(nowMs, s.AttendedMs)
+	}
+	for i := range s.accounts[Owner] {
+		if a := &s.accounts[Owner][i]; a.Presence == roster.Seen {
+			a.SinceMs += nowMs - min(nowMs, max(a.SinceMs, s.AttendedMs))
+		}
+	}
+}
+
+// Attendance returns when presence was last recorded, and for how long its time had then been excused, in milliseconds.
+func (s *State) Attendance() (atMs, excusedMs uint64) { return s.AttendedMs, s.ExcusedMs }
+
 func (s *State) setPresence(c *SetPresence) Outcome {
+	if c.Excused {
+		s.excuse(c.NowMs)
+	} else {
+		s.ExcusedMs = 0
+	}
+	if c.Attends {
+		s.AttendedMs = c.NowMs
+	}
 	for presence, enrollments := range [][]ident.Enrollment{roster.Absent: c.Absent, roster.Seen: c.Seen, roster.Reachable: c.Reachable} {
 		for _, e := range enrollments {
 			s.attend(e, roster.Presence(presence), c.NowMs)

@@ -40,6 +40,9 @@ type header struct {
 	// Barring and Attending are the last versions that changed a standing and a presence.
 	Barring   uint64 `json:"barring"`
 	Attending uint64 `json:"attending"`
+	// AttendedMs is when presence was last recorded, and ExcusedMs how long before that its time had been excused without a break.
+	AttendedMs uint64 `json:"attended_ms,omitempty"`
+	ExcusedMs  uint64 `json:"excused_ms,omitempty"`
 	// Reissuing is the last version that replaced a token, and Registered the last whose facts the blob store has.
 	Reissuing  uint64 `json:"reissuing,omitempty"`
 	Registered uint64 `json:"registered,omitempty"`
