@@ -45,6 +45,13 @@ func (b *switchboard) noteNeeds(r *route, posted wire.Needs) {
 	}
 }
 
+// doubtNeeds follows a change in which jobs' copies the store gives.
+func (b *switchboard) doubtNeeds() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.needs.stale = true
+}
+
 func (b *switchboard) spreadNeeds(now bids.Moment) {
 	if !b.needs.stale || now-b.needs.toldAt < needsEvery {
 		return
@@ -53,6 +60,7 @@ func (b *switchboard) spreadNeeds(now bids.Moment) {
 	for _, r := range b.routes {
 		for _, need := range r.needs {
 			all = all.With(need)
+			all.Mend(need, b.placer.unserved.has)
 		}
 	}
 	if b.needs.stale = false; slices.Equal(all, b.needs.told) {

@@ -30,6 +30,7 @@ type Job struct {
 	groups   uint32
 	document func(group uint32) []byte
 
+	hasData bool
 	dealt   uint32
 	reports map[ident.Task]exchange.Report
 }
@@ -71,6 +72,17 @@ func (c *Cluster) UploadDocuments(groups uint32, module []byte, document func(gr
 	j.manifest = must.Get(hash, err)
 	c.put(pack.Manifests.Key(j.ID, hash), encoded)
 	return j
+}
+
+// AddData stores the job's copy of some data, which a machine must then have before it is dealt to. Call it before Ledger.Open.
+func (j *Job) AddData(content []byte) {
+	data, index, err := pack.IndexData(bytes.NewReader(content))
+	j.Function.Data, j.hasData = must.Get(data, err), true
+	j.cluster.put(pack.DataIndexes.Key(j.ID, ident.Hash(data.Index)), index.Encode())
+	for number, hash := range index {
+		offset, size := data.Part(number)
+		j.cluster.put(pack.DataParts.Key(j.ID, hash), content[offset:][:size])
+	}
 }
 
 // MistakeSecret has the ledger deal keys that do not open the job's groups.

@@ -174,6 +174,12 @@ func (l *Ledger) cards() (cards uint64) {
 
 func (l *Ledger) announce() {
 	offer := wire.Bulletin{Shard: Shard, Term: l.term, Leading: true, Offer: wire.Offer{Cards: l.cards(), Weight: 1, Called: l.called}}
+	for _, j := range l.jobs {
+		if j.hasData {
+			offer.Offer.Needs = append(offer.Offer.Needs, wire.Need{Job: j.ID, Data: j.Function.Data})
+		}
+	}
+	slices.SortFunc(offer.Offer.Needs, func(a, b wire.Need) int { return bytes.Compare(a.Job[:], b.Job[:]) })
 	frames := offer.Append((&wire.Bulletin{Term: l.term, Leading: true}).Append(nil))
 	for link, node := range l.links {
 		if l.leads(node) {
@@ -336,6 +342,9 @@ func (l *Ledger) apply(m *account, request *exchange.Request, bidSeq uint64, let
 // deal gives the machine a group of the first job that has one for it, which then goes last.
 func (l *Ledger) deal(m *account, request *exchange.Request) {
 	may := func(j *Job) bool {
+		if j.hasData && !slices.Contains(request.Data, j.Function.Data.ID()) {
+			return false
+		}
 		return j.dealt < j.groups && len(m.held) < j.Held && (j.Function.IsBuiltIn() || !request.NoModules) && !slices.Contains(request.Shunned, j.ID)
 	}
 	if i := slices.IndexFunc(l.jobs, may); i >= 0 {

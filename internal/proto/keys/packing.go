@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -39,9 +38,10 @@ var (
 			zstd.WithAllLitEntropyCompression(true), // or base64 attachments, which have no repeats, would stay as they are
 			zstd.WithWindowSize(zstdWindow), zstd.WithEncoderConcurrency(min(runtime.GOMAXPROCS(0), maxEncoders))))
 	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		return must.Get(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxPlaintext)))
-	})
+	// A decoder keeps hold of the last buffer that it filled, so they lie in a pool, which the collector empties.
+	decoders = sync.Pool{New: func() any {
+		return must.Get(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxPlaintext)))
+	}}
 )
 
 // padded rounds a length up to a step. The last step is the largest group's own length.
@@ -68,9 +68,11 @@ func appendPacked(dst, plaintext []byte) []byte {
 	return append(dst, make([]byte, padded(length)-length)...)
 }
 
-func appendUnpacked(dst, packed []byte) ([]byte, error) {
+// unpack replaces the packed plaintext that dst has from start on. Only a compressed one needs further memory, for which it asks admit.
+func unpack(dst []byte, start int, admit func(plaintext int) bool) ([]byte, error) {
+	packed := dst[start:]
 	if packed[0] == unpacked {
-		return append(dst, packed...), nil
+		return dst, nil
 	}
 	if len(packed) < packedHeader {
 		return nil, ErrDamaged
@@ -79,18 +81,35 @@ func appendUnpacked(dst, packed []byte) ([]byte, error) {
 	if length > maxPlaintext || uint64(bodyLength) > uint64(len(body)) {
 		return nil, ErrDamaged
 	}
-	switch body = body[:bodyLength]; packed[0] {
-	case verbatim:
-		return append(dst, body...), nil
-	case zstandard:
-		// The decoder stops at its destination's capacity, and copies fastest with some bytes to spare.
-		const slack = 64
-		start, end := len(dst), len(dst)+int(length)
-		dst = slices.Grow(dst, int(length)+slack)
-		plaintext, err := decoder().DecodeAll(body, dst[start:start:end+slack])
-		if err == nil && len(plaintext) == int(length) {
-			return append(dst, plaintext...), nil
-		}
+	switch body = body[:bodyLength]; {
+	case packed[0] == verbatim:
+		clear(packed[copy(packed, body):])
+		return dst[:start+len(body)], nil
+	case packed[0] != zstandard:
+		return nil, ErrDamaged
+	case !admit(int(length)):
+		return nil, ErrNotAdmitted
 	}
-	return nil, ErrDamaged
+	// The decoder stops at its destination's capacity, and copies fastest with some bytes to spare.
+	const slack = 64
+	end := start + int(length)
+	if cap(dst) < end+slack {
+		defer clear(packed)
+		dst = append(make([]byte, 0, end+slack), dst[:start]...)
+	} else {
+		space := spaces.Get().(*space)
+		defer space.release()
+		space.bytes = append(space.bytes[:0], body...)
+		body = space.bytes
+		clear(packed)
+	}
+	decoder := decoders.Get().(*zstd.Decoder)
+	if cap(dst) <= largestPooled {
+		defer decoders.Put(decoder)
+	}
+	plaintext, err := decoder.DecodeAll(body, dst[start:start:end+slack])
+	if err != nil || len(plaintext) != int(length) {
+		return nil, ErrDamaged
+	}
+	return append(dst[:start], plaintext...), nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"sync"
 )
 
@@ -64,26 +65,37 @@ func (j *Job) GenuineUncounted(group uint32, seen Witness) bool {
 	return hmac.Equal(stamp[:stampSize], seen[digestSize:])
 }
 
+// ErrNotAdmitted means that OpenIf was refused the memory for a plaintext.
+var ErrNotAdmitted = errors.New("there is no memory for the plaintext at present")
+
 // Open appends the plaintext of a record to dst, and returns the witness to report with the result.
 func (k GroupKey) Open(dst, record []byte) ([]byte, Witness, error) {
+	return k.OpenIf(dst, record, func(int) bool { return true })
+}
+
+// OpenIf is Open for a caller that counts its memory. It takes as much as the record has, and before it takes
+// the room for a compressed group's plaintext beside that, it asks admit.
+func (k GroupKey) OpenIf(dst, record []byte, admit func(plaintext int) bool) ([]byte, Witness, error) {
 	if len(record) <= recordOverhead {
 		return nil, Witness{}, ErrDamaged
 	}
 	ciphertext, stamp := record[:len(record)-stampSize], record[len(record)-stampSize:]
-	space := spaces.Get().(*space)
-	defer space.release()
-	packed, err := k.aead().Open(space.bytes[:0], nil, ciphertext, nil)
-	if err == nil {
-		space.bytes = packed
-		dst, err = appendUnpacked(dst, packed)
-	}
+	start := len(dst)
+	packed, err := k.aead().Open(dst, nil, ciphertext, nil)
 	if err != nil {
 		return nil, Witness{}, ErrDamaged
+	}
+	if dst, err = unpack(packed, start, admit); err != nil {
+		clear(packed[start:])
+		return nil, Witness{}, err
 	}
 	seen := witnessOf(ciphertext)
 	copy(seen[digestSize:], stamp)
 	return dst, seen, nil
 }
+
+// largestPooled keeps a rare huge group from pinning its memory.
+const largestPooled = 1 << 20
 
 // A space holds a group while it is packed.
 type space struct{ bytes []byte }
@@ -92,7 +104,7 @@ var spaces = sync.Pool{New: func() any { return new(space) }}
 
 func (s *space) release() {
 	clear(s.bytes)
-	if cap(s.bytes) <= 1<<20 { // A rare huge group must not pin its space.
+	if cap(s.bytes) <= largestPooled {
 		spaces.Put(s)
 	}
 }

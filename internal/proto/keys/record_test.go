@@ -127,7 +127,7 @@ func FuzzUnpack(f *testing.F) {
 		if len(packed) == 0 {
 			return
 		}
-		if plaintext, _ := appendUnpacked(nil, packed); len(plaintext) > max(maxPlaintext, len(packed)) {
+		if plaintext, _ := unpack(bytes.Clone(packed), 0, func(int) bool { return true }); len(plaintext) > max(maxPlaintext, len(packed)) {
 			t.Errorf("%d bytes came of %d", len(plaintext), len(packed))
 		}
 	})

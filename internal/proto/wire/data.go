@@ -34,6 +34,14 @@ func (n Needs) With(need Need) Needs {
 	return n
 }
 
+// Mend has the list name this job's copy of some data, if the store does not give the one that it names.
+func (n Needs) Mend(need Need, unreadable func(ident.Job) bool) {
+	at := slices.IndexFunc(n, func(other Need) bool { return other.Data == need.Data })
+	if at >= 0 && unreadable(n[at].Job) && !unreadable(need.Job) {
+		n[at].Job = need.Job
+	}
+}
+
 // Append implements Message.
 func (n Needs) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindNeeds)

@@ -45,6 +45,8 @@ type Config struct {
 	Cores int
 	// Memory bounds the bytes of the tasks' input and of their running modules. A task that cannot fit alone is given back.
 	Memory int64
+	// Collect, if set, gives the process's unused memory back to the system. It is called when there is much.
+	Collect func()
 	// DownloadRate, unless it is zero, limits the input to so many bytes a second. It is at least LeastDownloadRate.
 	DownloadRate int64
 	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
@@ -142,6 +144,8 @@ type Agent struct {
 	instance uint64
 	ran      atomic.Bool
 	workers  sync.WaitGroup
+	// garbage is the bytes of large buffers that have been dropped since Config.Collect.
+	garbage atomic.Int64
 
 	mu       sync.Mutex
 	identity Identity
@@ -185,6 +189,8 @@ type Agent struct {
 	unfit bool
 	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.
 	recordBytes, workspaceBytes, taskBytes int64
+	// bufferBytes is the part of workspaceBytes that is in this process.
+	bufferBytes int64
 	// dataReaders counts the running tasks that read each file, and dataBytes is the size of those files.
 	dataReaders map[spec.Data]int
 	dataBytes   int64

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/base/sleep"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -27,7 +26,11 @@ const shortestDataRest, longestDataRest = time.Second, time.Minute
 type DataStore interface {
 	// Hold sets room aside for data until ctx ends, and returns the path of a whole copy. Its errors wrap those of get.
 	Hold(ctx context.Context, data spec.Data, get datacache.Get) (path string, err error)
+	// Intact reports that the copy has not been touched since.
+	Intact(data spec.Data) bool
 }
+
+var errDataChanged = errors.New("the function's data changed on the disk")
 
 // A dataFile is data that the machine has a use for. The agent's lock guards it.
 type dataFile struct {
@@ -39,6 +42,10 @@ type dataFile struct {
 	declined bool
 	// changed is closed and replaced when either does.
 	changed chan struct{}
+	// hurry ends the wait before the next try.
+	hurry context.CancelFunc
+	// doubted is set for good once the file may have changed.
+	doubted bool
 }
 
 func (a *Agent) handleNeeds(body []byte) error {
@@ -71,10 +78,13 @@ func (a *Agent) reviewData() {
 		at := slices.IndexFunc(needs, func(need wire.Need) bool { return need.Data == f.Data })
 		if at < 0 {
 			f.cancel()
-		} else {
-			f.Need = needs[at]
+			return true
 		}
-		return at < 0
+		if f.Job != needs[at].Job {
+			call(f.hurry) // Another job's copy may be sound.
+		}
+		f.Need = needs[at]
+		return false
 	})
 	for _, need := range needs {
 		a.holdData(need)
@@ -82,36 +92,88 @@ func (a *Agent) reviewData() {
 }
 
 func (a *Agent) holdData(need wire.Need) *dataFile {
-	if at := slices.IndexFunc(a.data, func(f *dataFile) bool { return f.Data == need.Data }); at >= 0 {
+	if f := a.findData(need.Data); f != nil {
+		return f
+	}
+	return a.startData(need, false)
+}
+
+func (a *Agent) findData(data spec.Data) *dataFile {
+	if at := slices.IndexFunc(a.data, func(f *dataFile) bool { return f.Data == data }); at >= 0 {
 		return a.data[at]
 	}
+	return nil
+}
+
+func (a *Agent) startData(need wire.Need, again bool) *dataFile {
 	ctx, cancel := context.WithCancel(a.ctx)
 	f := &dataFile{Need: need, id: need.Data.ID(), cancel: cancel, changed: make(chan struct{})}
 	a.data = append(a.data, f)
-	a.workers.Go(func() { a.fetchData(ctx, f, need.Data) })
+	a.workers.Go(func() { a.fetchData(ctx, f, need.Data, again) })
 	return f
 }
 
-// recheckData follows a fault of a sandbox, which may have found its file gone.
-func (a *Agent) recheckData(data spec.Data) {
-	if at := slices.IndexFunc(a.data, func(f *dataFile) bool { return f.Data == data }); at >= 0 {
-		a.data[at].cancel()
-		a.data = slices.Delete(a.data, at, at+1)
-		a.reviewData()
+// recheckData follows a sign that a file, which may be nil, has changed or gone.
+func (a *Agent) recheckData(f *dataFile) {
+	if at := slices.Index(a.data, f); at >= 0 {
+		f.cancel()
+		close(f.changed)
+		f.changed = make(chan struct{})
+		f.doubted, a.data = true, slices.Delete(a.data, at, at+1)
+		a.config.Loader.Forget(f.Data)
+		a.startData(f.Need, true)
+		a.rebid()
 	}
 }
 
-func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data) {
+// keptData reports that the data which a run began with, if any, was right until now.
+func (r *run) keptData() bool {
+	a := r.agent
+	if r.data == nil {
+		return true
+	}
+	intact := a.config.Data.Intact(r.task.function.Data)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !intact {
+		a.recheckData(r.data)
+	}
+	return intact && !r.data.doubted
+}
+
+// lacksData reports that the machine waits for data that only a placer can give it.
+func (a *Agent) lacksData() bool {
+	return slices.ContainsFunc(a.data, func(f *dataFile) bool { return f.path == "" && !f.declined })
+}
+
+// worthMoving reports whether data that has failed so many times in a row before is a reason to try another placer.
+// That grows rare, since the fault may be the job's, which the whole fleet meets at every placer.
+func worthMoving(tries int) bool { return tries&(tries-1) == 0 || tries%16 == 0 }
+
+func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data, again bool) {
+	came := false
 	get := func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
-		return a.fetchPart(ctx, f, kind, hash)
+		part, err := a.fetchPart(ctx, f, kind, hash)
+		came = came || err == nil && kind == pack.DataParts
+		return part, err
 	}
 	for tries := 0; ; tries++ {
 		path, err := a.config.Data.Hold(ctx, data, get)
 		if ctx.Err() != nil {
 			return
+		} else if err == nil && again {
+			a.config.Loader.Forget(data) // A sandbox may have started while the file was being mended.
 		}
+		unsent := errors.Is(err, errNoPart)
+		if unsent && came {
+			tries, came = 0, false
+		}
+		rest, hurry := context.WithTimeout(ctx, jitter(backOff(shortestDataRest>>a.config.haste, longestDataRest, tries)))
 		a.change(func() {
-			declined := err != nil && !errors.Is(err, errNoPart)
+			if f.hurry = hurry; unsent && worthMoving(tries) {
+				a.doubtInput()
+			}
+			declined := err != nil && !unsent
 			if path != "" || declined != f.declined {
 				close(f.changed)
 				f.path, f.declined, f.changed = path, declined, make(chan struct{})
@@ -121,11 +183,13 @@ func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data) {
 		})
 		if err == nil {
 			a.log.Info("has a job's data", "sha256", data.SHA256, "bytes", data.Bytes)
+			hurry()
 			return
 		} else if tries == 0 {
 			a.log.Warn("takes no work of a job until it has its data", "sha256", data.SHA256, "bytes", data.Bytes, "reason", err)
 		}
-		if !sleep.For(ctx, jitter(backOff(shortestDataRest>>a.config.haste, longestDataRest, tries))) {
+		<-rest.Done()
+		if hurry(); ctx.Err() != nil {
 			return
 		}
 	}
@@ -143,17 +207,23 @@ func (a *Agent) listData() (has, declined []spec.DataID) {
 	return has, declined
 }
 
-// awaitData returns the path of a task's data. It has to wait only after a restart, while the file is checked.
-func (a *Agent) awaitData(ctx context.Context, t *task) (path string, _ error) {
+// awaitData returns the path of a run's data. It has to wait only while the file is checked, as after a restart.
+func (r *run) awaitData() (path string, _ error) {
+	a, t := r.agent, r.task
 	if t.function.Data.IsZero() {
 		return "", nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestMissing>>a.config.haste)
+	ctx, cancel := context.WithTimeout(r.ctx, longestMissing>>a.config.haste)
 	defer cancel()
 	for {
+		var f *dataFile
 		var now dataFile
-		a.change(func() { now = *a.holdData(wire.Need{Job: t.job, Data: t.function.Data}) })
+		a.change(func() {
+			f = a.holdData(wire.Need{Job: t.job, Data: t.function.Data})
+			now = *f
+		})
 		if now.path != "" {
+			r.data = f
 			return now.path, nil
 		}
 		if !now.declined {

@@ -27,7 +27,7 @@ func (a *Agent) blame(t *task, fault error, now moment) {
 	}
 	a.giveBack(t, exchange.Disowned, now)
 	if ctx := a.ctx; a.restFrom(t.job, fault) {
-		a.recheckData(t.function.Data)
+		a.recheckData(a.findData(t.function.Data))
 		a.workers.Go(func() { a.checkSandbox(ctx) })
 	}
 }

@@ -10,6 +10,10 @@ import (
 
 // Config.Memory covers the records that are held, and the workspaces and data of the tasks that run.
 // A task that fits in it alone waits its turn, however full it is. Only one that never could is given back.
+// A task starts beside others only if its sandbox's overhead and the loaded modules fit too. For one that runs alone, idle modules make way.
+
+// collectAfter is how much memory may lie in large buffers that are no longer used.
+const collectAfter = 16 << 20
 
 func (a *Agent) freeMemory() int64 {
 	return a.config.Memory - a.recordBytes - a.workspaceBytes - a.dataBytes
@@ -64,6 +68,7 @@ func (a *Agent) hasRoomFor(t *task) bool {
 func (a *Agent) reserveRecord(t *task) (reserved bool) {
 	if reserved = a.hasRoomFor(t); reserved {
 		t.record, a.recordBytes = newScratch(), a.recordBytes+t.size
+		a.pressLoader()
 		t.record.bytes = slices.Grow(t.record.bytes, int(t.size))
 	}
 	return reserved
@@ -71,6 +76,7 @@ func (a *Agent) reserveRecord(t *task) (reserved bool) {
 
 func (a *Agent) freeRecord(t *task) {
 	if t.record != nil {
+		a.noteGarbage(int64(cap(t.record.bytes)))
 		t.record.release()
 		t.record, a.recordBytes = nil, a.recordBytes-t.size
 	}
@@ -84,5 +90,31 @@ func (a *Agent) makeRoom(first *task) {
 				a.move(t, deferred)
 			}
 		}
+	}
+}
+
+// pressLoader follows whatever takes memory, and has idle modules and sandboxes make way for it.
+func (a *Agent) pressLoader() {
+	dropped := a.config.Loader.MakeWay(a.recordBytes+a.bufferBytes, a.freeMemory(), a.isRunning)
+	a.garbage.Add(dropped)
+}
+
+func (a *Agent) isRunning(module spec.Hash) bool {
+	return slices.ContainsFunc(a.lanes, func(l *lane) bool {
+		return slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage == running && t.function.Module == module })
+	})
+}
+
+func (a *Agent) noteGarbage(bytes int64) {
+	if bytes > largestPooled {
+		a.garbage.Add(bytes)
+	}
+}
+
+// letGo follows a core's last use of a buffer. A large one goes back to the system before its room is given to a sandbox.
+func (a *Agent) letGo(bytes int64) {
+	if a.noteGarbage(bytes); a.config.Collect != nil && a.garbage.Load() >= collectAfter {
+		a.garbage.Store(0)
+		a.config.Collect()
 	}
 }

@@ -60,6 +60,7 @@ func (a *Agent) takeModule(piece *wire.Piece) error {
 		return nil // its tasks have gone
 	}
 	module := a.modules[i]
+	module.bytes = slices.Grow(module.bytes, max(0, int(piece.Size)-len(module.bytes)))
 	if module.bytes = appendPiece(module.bytes, piece); len(module.bytes) >= int(piece.Size) {
 		module.bytes = module.bytes[:piece.Size]
 		close(module.done)

@@ -47,9 +47,14 @@ func meddle(c *edgetest.Cluster, real string, change func(kind wire.Kind, frame 
 
 // fleetOn starts machines one after another, until one has picked the bad placer first.
 func fleetOn(c *edgetest.Cluster, bad string, good *edgetest.Placer) {
+	machineOn(c, bad, good, agent.Config{})
+}
+
+func machineOn(c *edgetest.Cluster, bad string, good *edgetest.Placer, config agent.Config) {
+	config.Placers = []string{bad, good.Address}
 	for machine := ident.Machine(1); ; machine++ {
 		var first string
-		m := c.AddMachine(machine, agent.Config{Placers: []string{bad, good.Address}})
+		m := c.AddMachine(machine, config)
 		c.Await("it has connected", func() bool {
 			first = m.Stats().Placer
 			return first != ""

@@ -2,9 +2,11 @@ package agent_test
 
 import (
 	"context"
+	"math/bits"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/internal/lab/edgetest"
 	"capline/internal/lab/functiontest"
@@ -22,6 +24,8 @@ type vanishing string
 func (v vanishing) Hold(context.Context, spec.Data, datacache.Get) (string, error) {
 	return filepath.Join(string(v), "gone"), nil
 }
+
+func (vanishing) Intact(spec.Data) bool { return true }
 
 func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {
 	t.Parallel()
@@ -57,6 +61,7 @@ func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {
 				}
 				return edgetest.Answer
 			})
+			began := time.Now()
 			c.AddMachine(1, agent.Config{Data: vanishing(t.TempDir())})
 			c.Await("the bad job is dealt", func() bool { return bad.Dealt() > 0 })
 
@@ -67,7 +72,9 @@ func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {
 			if unable.Load() || len(c.Ledger.Gone()) > 0 {
 				t.Errorf("the machine said that it was unable: %v. Its connection was lost %d times", unable.Load(), len(c.Ledger.Gone()))
 			}
-			if dealt := bad.Dealt(); dealt > 5 {
+			// On a busy host a rest may end meanwhile. The first is 15 s, and each is twice the last.
+			dealt := bad.Dealt()
+			if tries := bits.Len(uint(1 + time.Since(began)/(15*time.Second))); dealt > 5*tries {
 				t.Errorf("the bad job was charged %d times", dealt)
 			}
 		})

@@ -52,7 +52,7 @@ func (a *Agent) fetchPart(ctx context.Context, f *dataFile, kind pack.Kind, hash
 		return part.bytes, nil
 	}
 	a.change(func() {
-		// A placer checks what it reads, so it is lying. One that sends nothing is most likely no worse than the others.
+		// A placer checks what it reads, so it is lying.
 		if len(part.bytes) > 0 && a.link != nil {
 			a.link.fail(errBadInput)
 		}

@@ -55,8 +55,8 @@ type task struct {
 	// record holds what has come of its size bytes, which are counted in Agent.recordBytes. A core takes it away while the task runs.
 	record *scratch
 	size   int64
-	// opened is the length of the plaintext, once the record has been opened.
-	opened int64
+	// inflated is the length of the plaintext, once the record has been found to be compressed.
+	inflated int64
 	// missingSince is when its input first failed, or zero.
 	missingSince moment
 	// refused is the last wire.Piece.Refused for its input.
@@ -70,14 +70,12 @@ func (t *task) hasInput() bool {
 	return t.Task.IsCombine() || t.record != nil && int64(len(t.record.bytes)) == t.size
 }
 
-// workspace is the memory that running the task needs beside its record: its plaintext, and its module's.
-// A plaintext is taken to be as long as its record until it has been opened.
+// buffers is the most memory that opening the record takes: the packed plaintext, and what that inflates to.
+func (t *task) buffers() int64 { return t.size + t.inflated }
+
+// workspace is the memory that running the task needs beside its record. The packed plaintext has gone before its module runs.
 func (t *task) workspace() int64 {
-	plaintext := max(t.opened, t.size)
-	if t.function.IsBuiltIn() {
-		return plaintext
-	}
-	return plaintext + t.function.ModuleMemory() - t.sharedBytes()
+	return max(t.buffers(), max(t.size, t.inflated)+t.function.ModuleMemory()-t.sharedBytes())
 }
 
 // urgency orders the queue. A job waits on its combines, and on whatever it deals last.

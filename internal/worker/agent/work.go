@@ -12,9 +12,6 @@ import (
 	"capline/internal/worker/function"
 )
 
-// errNeedsRoom means that a record opened to more than there is memory for at present.
-var errNeedsRoom = errors.New("the plaintext is larger than its workspace")
-
 // A run is one core's go at a task. It has the task's record and workspace until it ends, even if the task is dropped.
 type run struct {
 	agent  *Agent
@@ -22,9 +19,11 @@ type run struct {
 	stop   context.CancelFunc
 	task   *task
 	record *scratch
-	// size and workspace are the memory that is set aside for it, and opened the length of its plaintext.
-	size, workspace, opened int64
+	// size, workspace and overhead are the memory that is set aside for it. buffers is the part of the workspace
+	// that is in this process, and opened the length of its plaintext.
+	size, workspace, overhead, buffers, opened int64
 
+	data     *dataFile
 	program  function.Function
 	report   exchange.Report
 	withheld bool
@@ -50,18 +49,20 @@ func (a *Agent) nextRun() *run {
 		return nil
 	}
 	t := a.queue[0]
-	workspace := t.workspace()
-	if a.taskBytes = t.size + workspace; a.toStart(t) > a.freeMemory() {
+	workspace, overhead := t.workspace(), a.config.Loader.Overhead(t.function)
+	if a.taskBytes = t.size + workspace + overhead; a.toStart(t)+overhead+a.config.Loader.Bytes() > a.freeMemory() {
 		if a.busy > 0 {
 			return nil
 		}
 		a.makeRoom(t)
 	}
-	r := &run{agent: a, task: t, record: t.record, size: t.size, workspace: workspace}
+	r := &run{agent: a, task: t, record: t.record, size: t.size, workspace: workspace, overhead: overhead, buffers: t.buffers()}
 	r.ctx, r.stop = context.WithCancel(a.ctx)
-	t.run, t.record, a.busy, a.workspaceBytes = r, nil, a.busy+1, a.workspaceBytes+workspace
+	t.run, t.record, a.busy, a.workspaceBytes = r, nil, a.busy+1, a.workspaceBytes+workspace+overhead
+	a.bufferBytes += r.buffers
 	a.countReader(t, 1)
 	a.move(t, running)
+	a.pressLoader()
 	return r
 }
 
@@ -71,20 +72,22 @@ func (a *Agent) work(r *run) {
 	defer space.release()
 	for r != nil {
 		err := r.attempt(space)
+		if cap(space.bytes) > largestPooled {
+			*space = scratch{}
+		}
+		a.letGo(r.buffers)
 		a.change(func() {
 			a.conclude(r, err, a.now())
 			r = a.nextRun()
 		})
-		if cap(space.bytes) > largestPooled {
-			*space = scratch{}
-		}
 	}
 }
 
 // conclude takes back what a run had, and moves its task on.
 func (a *Agent) conclude(r *run, err error, now moment) {
 	t := r.task
-	a.busy, a.workspaceBytes, a.workedAt = a.busy-1, a.workspaceBytes-r.workspace, now
+	a.busy, a.workspaceBytes, a.workedAt = a.busy-1, a.workspaceBytes-r.workspace-r.overhead, now
+	a.bufferBytes -= r.buffers
 	a.countReader(t, -1)
 	a.stats.Busy += r.took
 	damaged := errors.Is(err, keys.ErrDamaged)
@@ -99,7 +102,7 @@ func (a *Agent) conclude(r *run, err error, now moment) {
 	}
 	switch {
 	case t.run != r || a.ctx.Err() != nil:
-	case errors.Is(err, errNeedsRoom):
+	case errors.Is(err, keys.ErrNotAdmitted):
 		if a.checkFit(t, now) {
 			a.move(t, ready)
 		}
@@ -129,14 +132,15 @@ func (r *run) attempt(space *scratch) error {
 	}
 	key := keys.ResultKey(t.Key)
 	if !t.Task.IsCombine() {
-		plaintext, witness, err := keys.GroupKey(t.Key).Open(space.bytes[:0], r.record.bytes)
+		plaintext, witness, err := keys.GroupKey(t.Key).OpenIf(space.bytes[:0], r.record.bytes, r.widen)
 		if err != nil {
 			return err
 		}
 		defer clear(plaintext)
 		space.bytes, r.report.Witness, key = plaintext, witness, keys.GroupKey(t.Key).Result(t.job, t.input)
-		if r.opened = int64(len(plaintext)); !r.widen() {
-			return errNeedsRoom
+		if r.opened = int64(len(plaintext)); r.size > largestPooled {
+			r.record.bytes = nil // Its room is what a sandbox's overhead takes on a machine that has no other.
+			a.letGo(r.size)
 		}
 	}
 	var result []byte
@@ -145,6 +149,9 @@ func (r *run) attempt(space *scratch) error {
 		result, r.report.Failure, reported = hook(r.ctx, t.job, t.Task, func() ([]byte, exchange.Failure) { return r.compute(space) })
 	} else {
 		result, r.report.Failure = r.compute(space)
+	}
+	if !r.keptData() {
+		return errDataChanged
 	}
 	if r.withheld = !reported; reported && r.report.Failure == exchange.NoFailure {
 		r.report.Sealed, r.report.Faulty = key.Seal(t.job, t.Task, result), function.Faulty(t.function, result)
@@ -157,7 +164,7 @@ func (r *run) attempt(space *scratch) error {
 func (r *run) load() error {
 	a, t := r.agent, r.task
 	var program function.Program
-	data, err := a.awaitData(r.ctx, t)
+	data, err := r.awaitData()
 	if err == nil {
 		program, err = a.config.Loader.LoadFor(r.ctx, t.job, t.function, func(ctx context.Context) ([]byte, error) { return a.fetchModule(ctx, t) }, data)
 	}
@@ -174,17 +181,19 @@ func (r *run) load() error {
 	return nil
 }
 
-// widen sets aside the memory by which the plaintext is longer than was thought, if it is free.
-func (r *run) widen() bool {
+// widen sets aside the memory by which a compressed group needs more than was thought, if it is free.
+func (r *run) widen(plaintext int) bool {
 	a, t := r.agent, r.task
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	t.opened = r.opened
+	t.inflated = int64(plaintext)
 	more := t.workspace() - r.workspace
-	if a.taskBytes = t.size + t.workspace(); more > a.freeMemory() {
+	if a.taskBytes = t.size + t.workspace() + r.overhead; more > max(0, a.freeMemory()) {
 		return false
 	}
 	r.workspace, a.workspaceBytes = r.workspace+more, a.workspaceBytes+more
+	r.buffers, a.bufferBytes = t.buffers(), a.bufferBytes+t.buffers()-r.buffers
+	a.pressLoader()
 	return true
 }
 

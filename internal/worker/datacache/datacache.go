@@ -1,10 +1,11 @@
 // Package datacache keeps the data of customers' functions on a volunteer's disk, within a limit.
 //
 // A file is named by its data's index, and grows part by part. Nothing records how far it has come: each time that it
-// is fetched, what it holds is checked, and the rest follows. So a crash, a full disk or a damaged file needs no care.
+// is fetched, what it holds is checked, and the rest follows. So a crash or a damaged file needs no care.
 package datacache
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,8 +25,15 @@ import (
 // DefaultLimit has room for the largest data twice.
 const DefaultLimit = 2 * spec.MaxDataBytes
 
-// ErrNoRoom means that data does not fit in the limit, beside that which is in use.
-var ErrNoRoom = errors.New("it does not fit in the worker's --disk")
+// keptFree is left on the disk, for the worker's own files.
+const keptFree = 1 << 20
+
+var (
+	// ErrNoRoom means that data does not fit in the limit, beside that which is in use.
+	ErrNoRoom = errors.New("it does not fit in the worker's --disk")
+	// ErrDiskFull means that it would, but the disk has less to give.
+	ErrDiskFull = errors.New("the worker's disk has no room for it")
+)
 
 // Get returns one of a job's blobs, which it has checked against the hash.
 type Get func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error)
@@ -39,6 +46,12 @@ type Cache struct {
 
 	mu    sync.Mutex
 	holds []hold
+	// checked has each file as it was when its content was last found right.
+	checked map[string]fs.FileInfo
+
+	// For tests, these stand in for freeBytes and os.File.WriteAt.
+	freeBytes func(dir string) (int64, error)
+	writeAt   func(file *os.File, part []byte, offset int64) (int, error)
 }
 
 // A hold keeps a file's room until its context ends.
@@ -61,10 +74,33 @@ func (c *Cache) Hold(ctx context.Context, d spec.Data, get Get) (path string, er
 		return "", err
 	}
 	path = filepath.Join(c.Dir, nameOf(d))
-	if err := fetch(ctx, path, d, get); err != nil {
+	if err := c.fetch(ctx, path, d, get); errors.Is(err, ErrDiskFull) {
+		// A quota does not show in the free space. A part of a file is of no use, and the next try needs the others' room.
+		release()
+		return "", errors.Join(err, c.evictAll())
+	} else if err != nil {
 		return "", err
 	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.checked == nil {
+		c.checked = map[string]fs.FileInfo{}
+	}
+	c.checked[nameOf(d)] = info
 	return path, nil
+}
+
+// Intact reports that nothing has written, replaced or deleted the file since Hold returned it.
+func (c *Cache) Intact(d spec.Data) bool {
+	now, err := os.Stat(filepath.Join(c.Dir, nameOf(d)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	then := c.checked[nameOf(d)]
+	return err == nil && then != nil && os.SameFile(now, then) && now.Size() == then.Size() && now.ModTime().Equal(then.ModTime())
 }
 
 // Trim brings the folder within a limit that has been lowered.
@@ -73,47 +109,7 @@ func (c *Cache) Trim() error { return c.makeRoom() }
 // Clear deletes the folder.
 func (c *Cache) Clear() error { return os.RemoveAll(c.Dir) }
 
-// makeRoom takes further holds if they fit beside the others. Of the files that nobody holds, it deletes those that were used longest ago.
-func (c *Cache) makeRoom(further ...hold) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.holds = slices.DeleteFunc(c.holds, func(h hold) bool { return h.ctx.Err() != nil })
-	holds, held, over := slices.Concat(c.holds, further), map[string]int64{}, -c.Limit
-	for _, h := range holds {
-		more := max(0, int64(h.data.Bytes)-held[nameOf(h.data)])
-		held[nameOf(h.data)] += more
-		over += more
-	}
-	entries, err := os.ReadDir(c.Dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	var spare []fs.FileInfo
-	var spareBytes int64
-	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		} else if held[info.Name()] == 0 {
-			spare, spareBytes = append(spare, info), spareBytes+info.Size()
-		} else {
-			over += max(0, info.Size()-held[info.Name()]) // A placer may understate a size.
-		}
-	}
-	if over > 0 {
-		return ErrNoRoom
-	}
-	slices.SortFunc(spare, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
-	for over += spareBytes; over > 0; over, spare = over-spare[0].Size(), spare[1:] {
-		if err := os.Remove(filepath.Join(c.Dir, spare[0].Name())); err != nil {
-			return err
-		}
-	}
-	c.holds = holds
-	return nil
-}
-
-func fetch(ctx context.Context, path string, d spec.Data, get Get) (err error) {
+func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (err error) {
 	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(d.Index))
 	if err != nil {
 		return err
@@ -122,38 +118,41 @@ func fetch(ctx context.Context, path string, d spec.Data, get Get) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := complete(ctx, file, d, index, get); err != nil {
+	if err := c.complete(ctx, file, d, index, get); err != nil {
 		return err
 	}
 	return os.Chtimes(file.Name(), time.Time{}, time.Now())
 }
 
-func complete(ctx context.Context, file *os.File, d spec.Data, index pack.Index, get Get) error {
-	whole, held := sha256.New(), make([]byte, min(d.Bytes, spec.DataPartBytes))
+// complete holds no part in memory while it waits for one, since dozens of files may be waiting.
+func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, index pack.Index, get Get) error {
+	whole, writeAt := sha256.New(), c.writeAt
+	if writeAt == nil {
+		writeAt = (*os.File).WriteAt
+	}
 	for number, hash := range index {
 		offset, size := d.Part(number)
-		part := held[:size]
-		if _, err := file.ReadAt(part, offset); err != nil && !errors.Is(err, io.EOF) {
+		held := sha256.New()
+		if _, err := io.Copy(held, io.NewSectionReader(file, offset, size)); err != nil {
 			return err
-		} else if err != nil || sha256.Sum256(part) != hash {
-			if part, err = get(ctx, pack.DataParts, hash); err != nil {
+		} else if ident.Hash(held.Sum(nil)) != hash {
+			if part, err := get(ctx, pack.DataParts, hash); err != nil {
 				return err
 			} else if int64(len(part)) != size {
 				return fmt.Errorf("%w: part %d has %d bytes", pack.ErrWrongData, number, len(part))
-			} else if _, err = file.WriteAt(part, offset); err != nil {
-				return err
+			} else if _, err = writeAt(file, part, offset); err != nil {
+				return fmt.Errorf("%w: %w", ErrDiskFull, err)
 			}
 		}
-		if whole.Write(part); ctx.Err() != nil {
-			return ctx.Err()
+		if read, err := io.Copy(whole, io.NewSectionReader(file, offset, size)); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		} else if read != size {
+			return fmt.Errorf("%w: part %d has %d bytes", pack.ErrWrongData, number, read)
 		}
 	}
 	if spec.Hash(whole.Sum(nil)) != d.SHA256 {

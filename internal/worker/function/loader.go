@@ -6,17 +6,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
-
-// cachedModules bounds a Loader's memory. A Go module and its machine code take about
-// 10 MiB, and a volunteer may serve dozens of jobs in turn.
-const cachedModules = 32
 
 // Fetch returns the bytes of a job's WASI module, which must not change afterwards. It need not verify them.
 type Fetch func(ctx context.Context) ([]byte, error)
@@ -28,7 +23,7 @@ type Loader struct {
 	// Stderr, if set, receives what modules print there. That may quote
 	// documents, so set it only on the customer's own machine.
 	Stderr io.Writer
-	// Memory, if set, is the most bytes that its sandboxes may take together. Set it wherever modules are someone else's.
+	// Memory, if set, is the most bytes that its modules and sandboxes may take together. Set it wherever modules are someone else's.
 	Memory int64
 	// MayInterpret runs modules even on a processor where they can fail unlike on others. It suits a customer, who
 	// must be able to read results anywhere, and never a volunteer.
@@ -37,22 +32,9 @@ type Loader struct {
 	mu     sync.Mutex
 	pool   *sandbox.Pool
 	recent []*cacheSlot // most recently used last
-}
-
-// A cacheKey has all that a module's start may depend on.
-type cacheKey struct {
-	hash      spec.Hash
-	memoryMiB uint32
-	data      spec.Data
-	dataPath  string
-}
-
-type cacheSlot struct {
-	key cacheKey
-	// turn is a lock that a waiter can give up on. It guards the rest.
-	turn        chan struct{}
-	module      *sandbox.Module
-	description description
+	// bytes is the sum of their sizes. expiring is set while a timer is due to drop the unused.
+	bytes    int64
+	expiring bool
 }
 
 // SandboxReady reports, with ErrSandbox, why this machine cannot run modules for others.
@@ -104,6 +86,7 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 		if slot.module, slot.description, err = l.open(ctx, s, wasm, dataPath); err != nil {
 			return nil, err
 		}
+		l.count(slot)
 	}
 	return moduleProgram{job, s, slot.description, slot.module, l.Stderr}, nil
 }
@@ -143,26 +126,4 @@ func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath st
 		return nil, d, err
 	}
 	return module, d, nil
-}
-
-// slot finds or makes a module's place in the cache. An evicted module is only
-// dropped, since tasks may still be using it.
-func (l *Loader) slot(key cacheKey) *cacheSlot {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.pool == nil {
-		l.pool = &sandbox.Pool{Memory: l.Memory}
-	}
-	var slot *cacheSlot
-	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.key == key }); i >= 0 {
-		slot = l.recent[i]
-		l.recent = slices.Delete(l.recent, i, i+1)
-	} else {
-		slot = &cacheSlot{key: key, turn: make(chan struct{}, 1)}
-	}
-	if len(l.recent) == cachedModules {
-		l.recent = slices.Delete(l.recent, 0, 1)
-	}
-	l.recent = append(l.recent, slot)
-	return slot
 }

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -37,6 +40,7 @@ type Module struct {
 	// code spares further processes the compiling. It and started are fixed once Open returns.
 	code    machineCode
 	started started
+	retired atomic.Bool
 }
 
 // Check reports why this machine cannot run modules as other machines do, if it cannot.
@@ -107,7 +111,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	if err != nil {
 		return nil, err
 	}
-	p.overhead.Store(m.overhead())
+	p.overhead.Store(m.Overhead())
 	m.pool.watch(p, m)
 	var answer []byte
 	var s started
@@ -129,13 +133,34 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 		return nil, err
 	}
 	ready(s, dir)
-	p.overhead.Store(m.overhead())
+	p.overhead.Store(m.Overhead())
 	p.imageBytes.Store(s.ImageBytes)
 	return p, nil
 }
 
-// overhead estimates a process's memory apart from its module's. Go's runtime and the program take about 16 MiB.
-func (m *Module) overhead() int64 { return 2*m.code.size() + 16<<20 }
+// LeastOverhead is about what Go's runtime and the program take in each process.
+const LeastOverhead = 16 << 20
+
+// Overhead estimates a process's memory apart from its module's.
+func (m *Module) Overhead() int64 { return 2*m.code.size() + LeastOverhead }
+
+// Bytes is what the Module itself holds.
+func (m *Module) Bytes() int64 { return int64(cap(m.wasm)) + m.code.size() }
+
+// HasProcesses reports whether a pool with a Memory has any for it, busy or idle.
+func (m *Module) HasProcesses() bool {
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	return slices.Contains(slices.Collect(maps.Values(m.pool.busy)), m) || slices.ContainsFunc(m.pool.idle, func(p idleProcess) bool { return p.module == m })
+}
+
+// Retire ends its processes as they become idle, since they would keep it in memory. It can still be called.
+func (m *Module) Retire() {
+	m.pool.mu.Lock()
+	defer m.pool.mu.Unlock()
+	m.retired.Store(true)
+	m.pool.endIf(func(p idleProcess) bool { return p.module == m })
+}
 
 // idleBytes estimates the memory of a process between calls.
-func (m *Module) idleBytes() int64 { return m.started.MemoryBytes + m.overhead() }
+func (m *Module) idleBytes() int64 { return m.started.MemoryBytes + m.Overhead() }

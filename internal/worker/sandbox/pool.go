@@ -24,6 +24,8 @@ type Pool struct {
 	mu   sync.Mutex
 	busy map[*process]*Module
 	idle []idleProcess // The longest idle first.
+	// beside is the part of Memory that the parent holds for its tasks.
+	beside int64
 	// sweeping is set while a timer is due to end processes that have been idle too long, and watching while one is due to measure them.
 	sweeping, watching bool
 }
@@ -60,7 +62,7 @@ func (pool *Pool) put(m *Module, p *process) {
 	if p == nil {
 		return
 	}
-	usable := p.isUsable()
+	usable := p.isUsable() && !m.retired.Load()
 	if !usable {
 		p.end()
 	}

@@ -10,11 +10,25 @@ import (
 const (
 	// watchEvery is about as long as a process takes to touch 16 MiB of new memory.
 	watchEvery = 10 * time.Millisecond
-	// keptFree is the part of Pool.Memory that is left for the parent, and for what comes between two measurements.
+	// keptFree is the part of Pool.Memory that is left for the parent's own needs, and for what comes between two measurements.
 	keptFree = 64 << 20
 )
 
 var errCrowdedOut = fmt.Errorf("%w: its process took more than its limit, when the machine had none to spare", ErrNoRoom)
+
+// MakeWay notes how much of Memory the parent now holds, and ends the idle processes that do not fit beside that.
+func (pool *Pool) MakeWay(beside int64) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.beside = beside
+	over := LeastOverhead + beside - pool.Memory
+	for _, p := range pool.idle {
+		over += p.module.idleBytes() + p.module.options.DataBytes
+	}
+	if over > 0 && len(pool.busy) == 0 {
+		pool.enforce(LeastOverhead)
+	}
+}
 
 // watch counts a process as busy, until it is put back.
 func (pool *Pool) watch(p *process, m *Module) {
@@ -32,7 +46,6 @@ func (pool *Pool) watch(p *process, m *Module) {
 	}
 }
 
-// measure keeps the pool within its memory. It ends idle processes first, and then the one furthest past its limit.
 func (pool *Pool) measure() {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
@@ -40,7 +53,12 @@ func (pool *Pool) measure() {
 		return
 	}
 	time.AfterFunc(watchEvery, pool.measure)
-	over, data := keptFree-pool.Memory, map[string]bool{}
+	pool.enforce(keptFree)
+}
+
+// enforce keeps the pool within its memory. It ends idle processes first, and then the one furthest past its limit.
+func (pool *Pool) enforce(margin int64) {
+	over, data := margin+pool.beside-pool.Memory, map[string]bool{}
 	count := func(p *process, m *Module) int64 {
 		if path := m.options.DataPath; !data[path] {
 			data[path], over = true, over+m.options.DataBytes

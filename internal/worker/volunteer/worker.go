@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -110,7 +111,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 		w.log.Warn("cannot bring the data of jobs within --disk", "error", err)
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
-		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data,
+		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data, Collect: debug.FreeOSMemory,
 		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: &function.Loader{Memory: w.giving.Memory}, CheckSandbox: true,
 	})
 	if err != nil {

@@ -75,3 +75,6 @@ func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (
 	}
 	return so.path, nil
 }
+
+// Intact implements agent.DataStore. Only the slice writes its files.
+func (m *machine) Intact(spec.Data) bool { return true }

@@ -1,0 +1,12 @@
+//go:build unix
+
+package datacache
+
+import "golang.org/x/sys/unix"
+
+// freeBytes is what the disk has left for ordinary users.
+func freeBytes(dir string) (int64, error) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	return int64(disk.Bavail) * int64(disk.Bsize), err //nolint:unconvert // The types differ between systems.
+}

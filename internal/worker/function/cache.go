@@ -1,0 +1,152 @@
+package function
+
+import (
+	"slices"
+	"time"
+
+	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
+)
+
+const (
+	// cachedModules is enough for a volunteer who serves dozens of jobs in turn.
+	cachedModules = 32
+	// cacheShare is the part of Loader.Memory that modules may keep, unless they are running or were used last.
+	cacheShare = 4
+	// keepModules is how long a Loader with a Memory keeps a module that no task uses.
+	keepModules = 10 * time.Minute
+	expireEvery = 30 * time.Second
+)
+
+// A cacheKey has all that a module's start may depend on.
+type cacheKey struct {
+	hash      spec.Hash
+	memoryMiB uint32
+	data      spec.Data
+	dataPath  string
+}
+
+type cacheSlot struct {
+	key cacheKey
+	// The Loader's lock guards these. counted is nil until the module has been opened.
+	usedAt  time.Time
+	counted *sandbox.Module
+	// turn is a lock that a waiter can give up on. It guards the rest.
+	turn        chan struct{}
+	module      *sandbox.Module
+	description description
+}
+
+// slot finds or makes a module's place in the cache.
+func (l *Loader) slot(key cacheKey) *cacheSlot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pool == nil {
+		l.pool = &sandbox.Pool{Memory: l.Memory}
+	}
+	var slot *cacheSlot
+	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.key == key }); i >= 0 {
+		slot = l.recent[i]
+		l.recent = slices.Delete(l.recent, i, i+1)
+	} else {
+		slot = &cacheSlot{key: key, turn: make(chan struct{}, 1)}
+	}
+	if len(l.recent) == cachedModules {
+		oldest := l.recent[0]
+		l.dropIf(func(s *cacheSlot) bool { return s == oldest })
+	}
+	if slot.usedAt, l.recent = time.Now(), append(l.recent, slot); l.Memory > 0 && !l.expiring {
+		l.expiring = true
+		time.AfterFunc(expireEvery, l.expire)
+	}
+	return slot
+}
+
+// count follows the opening of a slot's module.
+func (l *Loader) count(slot *cacheSlot) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Contains(l.recent, slot) {
+		slot.counted, l.bytes = slot.module, l.bytes+slot.module.Bytes()
+	}
+}
+
+// dropIf asks about each slot once, from the one used longest ago. Tasks may go on using a module that is dropped.
+func (l *Loader) dropIf(unwanted func(*cacheSlot) bool) {
+	l.recent = slices.DeleteFunc(l.recent, func(s *cacheSlot) bool {
+		if !unwanted(s) {
+			return false
+		}
+		if s.counted != nil {
+			l.bytes -= s.counted.Bytes()
+			s.counted.Retire()
+		}
+		return true
+	})
+}
+
+func (l *Loader) expire() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropIf(func(s *cacheSlot) bool {
+		// A download or a call may take longer than a module is kept.
+		if len(s.turn) > 0 || s.counted != nil && s.counted.HasProcesses() {
+			s.usedAt = time.Now()
+		}
+		return time.Since(s.usedAt) >= keepModules
+	})
+	if l.expiring = len(l.recent) > 0; l.expiring {
+		time.AfterFunc(expireEvery, l.expire)
+	}
+}
+
+// Forget drops the modules that read some data.
+func (l *Loader) Forget(data spec.Data) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropIf(func(s *cacheSlot) bool { return s.key.data == data })
+}
+
+// Bytes is the part of Memory that its modules take.
+func (l *Loader) Bytes() int64 {
+	if l.Memory == 0 {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bytes
+}
+
+// Overhead estimates what a task of the function takes of Memory beyond its limit: its process, and a module that has yet to be loaded.
+func (l *Loader) Overhead(s spec.Spec) int64 {
+	if l.Memory == 0 || s.IsBuiltIn() {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, slot := range l.recent {
+		if slot.key.hash == s.Module && slot.counted != nil {
+			return slot.counted.Overhead()
+		}
+	}
+	return spec.MaxModuleBytes + sandbox.LeastOverhead
+}
+
+// MakeWay drops idle modules and processes that no longer fit. The caller holds own bytes of Memory itself, and its tasks
+// leave free bytes for modules. Those that are running stay. MakeWay returns the bytes of the modules that it dropped.
+func (l *Loader) MakeWay(own, free int64, running func(spec.Hash) bool) (dropped int64) {
+	if l.Memory == 0 {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.recent) == 0 {
+		return 0
+	}
+	before, last := l.bytes, l.recent[len(l.recent)-1]
+	l.dropIf(func(s *cacheSlot) bool {
+		return (l.bytes > free || l.bytes > l.Memory/cacheShare && s != last) && s.counted != nil && !running(s.key.hash)
+	})
+	l.pool.MakeWay(own + l.bytes)
+	return before - l.bytes
+}

@@ -1,0 +1,42 @@
+package function
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"capline/internal/lab/functiontest"
+	"capline/internal/proto/spec"
+)
+
+func TestAModuleGoesWhenItsRoomIsNeededOrItIsLongUnusedButNeverWhileItRuns(t *testing.T) {
+	loader, wasm := &Loader{Memory: 384 << 20}, functiontest.Tiny{Text: `{"abi": 1}`}.Assemble()
+	load := func() *cacheSlot {
+		if _, err := loader.Load(t.Context(), ModuleSpec(wasm), func(context.Context) ([]byte, error) { return wasm, nil }); err != nil {
+			t.Fatal(err)
+		}
+		return loader.recent[0]
+	}
+	running, idle := func(spec.Hash) bool { return true }, func(spec.Hash) bool { return false }
+
+	slot := load()
+	if loader.MakeWay(0, 0, running); loader.Bytes() == 0 {
+		t.Fatal("a running module was dropped")
+	}
+	if loader.MakeWay(0, 0, idle); loader.Bytes() > 0 || slot.module.HasProcesses() {
+		t.Fatal("an idle module, or its process, kept memory that a task needs")
+	}
+
+	slot = load()
+	slot.usedAt = time.Now().Add(-keepModules)
+	if loader.expire(); loader.Bytes() == 0 {
+		t.Fatal("a module expired while it had a process")
+	}
+	if loader.MakeWay(loader.Memory, loader.Memory, idle); slot.module.HasProcesses() {
+		t.Fatal("an idle process kept memory that the worker holds")
+	}
+	slot.usedAt = time.Now().Add(-keepModules)
+	if loader.expire(); loader.Bytes() > 0 {
+		t.Fatal("an unused module did not expire")
+	}
+}
