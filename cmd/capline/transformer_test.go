@@ -5,10 +5,12 @@ package main
 import (
 	"cmp"
 	"encoding/csv"
+	"errors"
 	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -53,4 +55,40 @@ func TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped(t *testing.T)
 		}
 	}
 	p.exits(2, "convert.py", append(try, given+"model/model.safetensors")...)
+
+	t.Run("of mail it reads the subject and all that may be the body", func(t *testing.T) {
+		for mail, text := range map[string]string{
+			"From: Desk\nSubject: Update\nPlease pay the invoice.\n\nThanks":          "Update Please pay the invoice. Thanks",
+			"From: Desk\r\nSubject: Update\r\nNote: pay the invoice.":                 "Update Note: pay the invoice.",
+			"From desk Monday\nSubject: the\n\tinvoice\nTo: a,\n b\n\nPlease pay it.": "the invoice Please pay it.",
+			"\uFEFFSubject: Update\nTo: Team\n\nPlease pay.":                          "Update Please pay.",
+			"Please pay the invoice.\nSubject: Update\n\nThanks":                      "Please pay the invoice. Subject: Update Thanks",
+		} {
+			dir := t.TempDir()
+			must(t, errors.Join(os.WriteFile(filepath.Join(dir, "a.txt"), []byte(mail), 0o600), os.WriteFile(filepath.Join(dir, "b.txt"), []byte(text), 0o600)))
+			rows, _ := csv.NewReader(strings.NewReader(p.ok("try", dir, "--encoding", "raw", "--function", module, "--data", data))).ReadAll()
+			if !slices.Equal(rows[1][1:], rows[2][1:]) {
+				t.Errorf("%q gave %q, and what it should read %q", mail, rows[1], rows[2])
+			}
+		}
+	})
+	t.Run("a model that the module would run wrongly is refused", func(t *testing.T) {
+		for _, change := range []struct{ file, old, new, refusal string }{
+			{"config.json", `"is_decoder": false`, `"is_decoder": true`, "an encoder"},
+			{"tokenizer.json", `"truncation":null`, `"truncation":{"direction":"Left","max_length":9,"strategy":"LongestFirst","stride":0}`, "on the left"},
+			{"config.json", `"0": "random-a"`, `"0": ""`, "labels of 1 to 255 bytes"},
+			{"config.json", `"0": "random-a"`, `"0": 7`, ""},
+		} {
+			model := t.TempDir()
+			must(t, os.CopyFS(model, os.DirFS(given+"model")))
+			content, err := os.ReadFile(filepath.Join(model, change.file))
+			must(t, errors.Join(err, os.WriteFile(filepath.Join(model, change.file), []byte(strings.Replace(string(content), change.old, change.new, 1)), 0o600)))
+			output, err := tool(python, example+"convert.py", model, data)
+			if (err == nil) != (change.refusal == "") || !strings.Contains(output, change.refusal) {
+				t.Errorf("with %s it said %q (%v)", change.new, output, err)
+			} else if err == nil && p.ok(append(try, data)...) != strings.ReplaceAll(alone, "random-a", "7") {
+				t.Errorf("with %s its rows differ", change.new)
+			}
+		}
+	})
 }

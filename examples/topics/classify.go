@@ -36,16 +36,25 @@ func review(document []byte, totals tally) []any {
 
 // subject returns the start of an email's subject in printable ASCII, or nil if it has none.
 func subject(document []byte) any {
+	var text []byte
+	found := false
 	for line := range bytes.Lines(document) {
-		if text, found := bytes.CutPrefix(line, []byte("Subject:")); found {
-			text = bytes.Map(printable, bytes.TrimSpace(text))
-			return string(text[:min(len(text), longestSubject)])
-		}
-		if len(bytes.TrimSpace(line)) == 0 {
+		folded := line[0] == ' ' || line[0] == '\t'
+		if len(bytes.TrimSpace(line)) == 0 || found && !folded {
 			break
 		}
+		if !found {
+			line, found = bytes.CutPrefix(line, []byte("Subject:"))
+		}
+		if found {
+			text = append(append(text, ' '), bytes.TrimSpace(line)...)
+		}
 	}
-	return nil
+	if !found {
+		return nil
+	}
+	text = bytes.Map(printable, bytes.TrimSpace(text))
+	return string(text[:min(len(text), longestSubject)])
 }
 
 func printable(r rune) rune {

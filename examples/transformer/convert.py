@@ -9,6 +9,7 @@ import argparse
 import json
 import struct
 import sys
+import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -44,10 +45,14 @@ def strings(items: list[bytes]) -> Iterator[bytes]:
     yield b"".join(items)
 
 
-def check(config: Config, tokenizer: Tokenizer, tokens: int) -> None:
+def check(config: Config, tokenizer: Tokenizer, settings: Config, tokens: int) -> None:
     kind = json.loads(tokenizer.to_str())
     needs = {
         "a BERT model": config["model_type"] == "bert",
+        "an encoder, which is_decoder turns off": not config.get("is_decoder"),
+        "a tokenizer that keeps a long document's start, and does not truncate on the left": (
+            (kind["truncation"] or {}).get("direction") != "Left" and settings.get("truncation_side") != "left"
+        ),
         "gelu as its activation": config["hidden_act"] == "gelu",
         "absolute positions": config.get("position_embedding_type", "absolute") == "absolute",
         "one label for each document": config.get("problem_type") in (None, "single_label_classification"),
@@ -67,11 +72,18 @@ def check(config: Config, tokenizer: Tokenizer, tokens: int) -> None:
             raise ValueError(f"the module needs {need}")
 
 
+def label(config: Config, number: int) -> bytes:
+    name = str(config.get("id2label", {}).get(str(number), f"LABEL_{number}"))
+    if not 1 <= len(name.encode()) <= 255 or any(unicodedata.category(character) == "Cc" for character in name):
+        raise ValueError(f"the module needs labels of 1 to 255 bytes with no control characters, unlike {name!r}")
+    return json.dumps(name).encode()
+
+
 def header(config: Config, labels: int, tokens: int) -> Iterator[bytes]:
     if labels < 2:
         raise ValueError("the module needs at least two labels")
     sizes = [config[key] for key in ("hidden_size", "num_attention_heads", "num_hidden_layers", "intermediate_size")]
-    names = [json.dumps(config.get("id2label", {}).get(str(i), f"LABEL_{i}")).encode() for i in range(labels)]
+    names = [label(config, number) for number in range(labels)]
     longest_line = max(map(len, names)) + len("[,0.0000]")
     yield b"capline transformer 1"
     yield struct.pack("<7if", *sizes, tokens, config["vocab_size"], labels, config["layer_norm_eps"])
@@ -132,7 +144,8 @@ def encoder(config: Config, tensors: dict[str, Floats], tokens: int) -> Iterator
 def convert(model: Path, tokens: int) -> bytes:
     config = json.loads((model / "config.json").read_bytes())
     tokenizer = Tokenizer.from_buffer((model / "tokenizer.json").read_bytes())
-    check(config, tokenizer, tokens)
+    settings = model / "tokenizer_config.json"
+    check(config, tokenizer, json.loads(settings.read_bytes()) if settings.exists() else {}, tokens)
     tensors = load_file(model / "model.safetensors")
     arrays = [*header(config, len(tensors["classifier.bias"]), tokens), *vocabulary(tokenizer), *encoder(config, tensors, tokens)]
     return b"".join(len(array).to_bytes(HEADER, "little") + array + bytes(-len(array) % HEADER) for array in arrays)

@@ -12,14 +12,15 @@ from tokenizers import BertWordPieceTokenizer, Tokenizer
 from transformers import BertConfig, BertForSequenceClassification
 
 DOCUMENT_START = 256 << 10
+VALUE = rb".*\n?(?:[ \t].*\n?)*"
 
 
 def text_of(document: Path) -> str:
     """Returns a message's subject and body, or all of any other document."""
     text = document.read_bytes()[:DOCUMENT_START]
-    head, *body = re.split(rb"(?m)^\r?\n", text, maxsplit=1)
-    if subject := re.search(rb"(?im)^subject:(.*)", head):
-        text = b"\n".join([subject[1], *body])
+    head = re.match(rb"(?i)(?:\xef\xbb\xbf)?(?:from .*\n?)?((?:[!-9;-~]+:%b)*)(\r?\n)?" % VALUE, text)
+    if head and (subject := re.search(rb"(?im)^subject:(%b)" % VALUE, head[1])):
+        text = subject[1] + text[head.end() if head[2] else head.start(1) + subject.end() :]
     return text.decode(errors="ignore")
 
 

@@ -49,17 +49,33 @@ static bool starts_with(Bytes text, const char *lower_case) {
   return true;
 }
 
-// take_subject finds a line that starts with "Subject:" before the first empty one. Such a document is mail, and text is left with its body.
+static Bytes after(Bytes text, uint32_t size) { return (Bytes){text.at + size, text.size - size}; }
+
+static Bytes after_line(Bytes text) {
+  uint32_t size = 0;
+  while (size < text.size && text.at[size++] != '\n') {}
+  return after(text, size);
+}
+
+static bool starts_with_field(Bytes text) {
+  uint32_t name = 0;
+  while (name < text.size && text.at[name] > ' ' && text.at[name] <= '~' && text.at[name] != ':') name++;
+  return name > 0 && name < text.size && text.at[name] == ':';
+}
+
+// take_subject finds a subject among the header fields that a document starts with. Such a document is mail, and text is left
+// with its body. Only an empty line shows where that begins: without one, it is all that follows the subject.
 static Bytes take_subject(Bytes *text) {
   Bytes subject = {0}, rest = *text;
-  while (rest.size > 0) {
-    Bytes line = {rest.at, 0};
-    while (line.size < rest.size && line.at[line.size++] != '\n') {}
-    rest = (Bytes){rest.at + line.size, rest.size - line.size};
-    if (starts_with(line, "\n") || starts_with(line, "\r\n")) break;
-    if (!subject.at && starts_with(line, "subject:")) subject = (Bytes){line.at + 8, line.size - 8};
+  if (rest.size >= 3 && rest.at[0] == 0xEF && rest.at[1] == 0xBB && rest.at[2] == 0xBF) rest = after(rest, 3);
+  if (starts_with(rest, "from ")) rest = after_line(rest); // A mailbox's own line.
+  while (starts_with_field(rest)) {
+    Bytes field = rest;
+    do rest = after_line(rest);
+    while (starts_with(rest, " ") || starts_with(rest, "\t"));
+    if (!subject.at && starts_with(field, "subject:")) subject = (Bytes){field.at + 8, field.size - rest.size - 8}, *text = rest;
   }
-  if (subject.at) *text = rest;
+  if (subject.at && (starts_with(rest, "\n") || starts_with(rest, "\r\n"))) *text = after_line(rest);
   return subject;
 }
 
