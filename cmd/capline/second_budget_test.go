@@ -130,3 +130,12 @@ func itsJobIsKnownToColleaguesOnceItIsDeleted(e *estate) {
 	loggedIn(e.t, strings.TrimSpace(string(token))).exits(6, "lacks the key", submit...)
 	loggedIn(e.t, e.ok("login", "--share")).exits(6, "already sent", submit...)
 }
+
+func TestACustomerWhoIsInvitedAgainInAnotherCaseFindsWhatItSent(t *testing.T) {
+	t.Parallel()
+	e := newEstate(t)
+	backup, input := e.backup(), folderOf(t, numbered(0, 10))
+	e.newCustomer("Smith LLP").ok("submit", input, "--cap", "100%")
+	e.loseRegister(backup)
+	loggedIn(t, e.ok("invite", "--role", "customer", "smith  llp")).exits(6, "lacks the key", "submit", input, "--cap", "100%")
+}

@@ -99,7 +99,8 @@ func (a *app) restoreCommand() *cobra.Command {
 				p.linef("")
 				showFolders(p, ledgerFolders(args[1], restored.Layout.Nodes))
 				p.linef("")
-				p.linef("They need the same blob store, from which they learn the accounts, decisions, jobs and deletions since then.")
+				p.linef("They learn the accounts, decisions, jobs and deletions since then from the blob store %s.", config.Blobs)
+				p.linef("If it has moved since this config was copied, first correct \"blobs\" in each new config.")
 				if options.RegisterLost {
 					p.linef("Before customers submit, repeat those that the store has lost.")
 				} else if !restored.Registered {

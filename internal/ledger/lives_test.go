@@ -198,3 +198,16 @@ func TestAnEndedJobsResultsWaitForItsArchiveUnlessPartialOnesWillDo(t *testing.T
 		t.Errorf("there are %d results: %v", len(whole), err)
 	}
 }
+
+func TestABackupsResultsAreNotDroppedForAnArchiveThatIsNotThere(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	job, seen := r.halfRun()
+	backup := r.backUp()
+	r.holdCombines.Store(false)
+	r.await("an archive", func() bool { return r.status(job).Archived })
+	r.capline("customers", "quota", "default", "--stored", "3GiB", "--token", r.OperatorToken) // so that the register has it
+	check(t, os.RemoveAll(r.inStore("archives", job.ID().String())))
+	r.restore(backup)
+	r.checkEndedWith(job, seen, client.Cancelled)
+}

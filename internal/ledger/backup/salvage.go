@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"capline/internal/jobstatus"
 	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
@@ -42,7 +42,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		}
 	}
 	disks := &salvage{survivors: survivors}
-	found, err := furthest(disks, layout.Directory, migrate.NewDirectory, func(s migrate.Directory) []uint64 { return []uint64{s.Version()} })
+	found, _, err := furthest(disks, layout.Directory, migrate.NewDirectory, func(migrate.Directory) bool { return true })
 	if err != nil {
 		return Label{}, err
 	}
@@ -51,11 +51,9 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		if group == layout.Directory {
 			return f.save(group, found.Snapshot())
 		}
-		state, err := furthest(disks, group, newShardCopy, func(s shardCopy) []uint64 {
-			if s.Convert(); s.aheadOf(found.State) {
-				return []uint64{0} // behind any other
-			}
-			return s.progress()
+		state, disk, err := furthest(disks, group, newShardCopy, func(s shardCopy) bool {
+			s.Convert()
+			return !s.aheadOf(found.State)
 		})
 		if err != nil {
 			return err
@@ -64,7 +62,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			state, leftOut = newShardCopy(), append(leftOut, group)
 			state.Convert()
 		}
-		return f.save(group, state.Snapshot())
+		return errors.Join(state.doubtEnds(disk, group, found.State), f.save(group, state.Snapshot()))
 	})
 	label.LeftOut, label.Damaged = leftOut, disks.damaged
 	return label, err
@@ -84,39 +82,59 @@ func newShardCopy() shardCopy {
 // aheadOf reports whether the shard has heard of a merge or a job that the directory lacks.
 func (s shardCopy) aheadOf(d *directory.State) bool {
 	unknown := func(j *kernel.Job) bool { return !d.Knows(j.Order().ID) }
-	return s.kernel.MergeCount() > len(d.Merges()) || slices.ContainsFunc(s.kernel.Jobs(), unknown)
-}
-
-// progress only ever rises along a shard's log, when compared in order: jobs come and go only with the version.
-func (s shardCopy) progress() []uint64 {
-	var work uint64
-	for _, j := range s.kernel.Jobs() {
-		work += directory.Work(new(jobstatus.Of(j)))
+	// The directory's log may end with a merge that was never committed, where the shard has another.
+	unheard := func(merge roster.Merge) bool {
+		return slices.ContainsFunc(merge, func(e ident.Enrollment) bool { return s.kernel.Owner(e) != s.kernel.Owner(merge[0]) })
 	}
-	return []uint64{s.kernel.Version(), work}
+	count := s.kernel.MergeCount()
+	return count > len(d.Merges()) || slices.ContainsFunc(d.Merges()[:count], unheard) || slices.ContainsFunc(s.kernel.Jobs(), unknown)
 }
 
-func furthest[T any, S replica.Machine[T]](disks *salvage, group ident.Shard, empty func() S, progress func(S) []uint64) (best S, err error) {
+// doubtEnds tells the directory of the jobs that have ended only in entries which the disk does not know to be committed.
+// Under another leader they may have run on, and given out keys of which this copy knows nothing.
+func (s shardCopy) doubtEnds(disk setup.LedgerConfig, group ident.Shard, d *directory.State) error {
+	if !slices.ContainsFunc(s.kernel.Jobs(), (*kernel.Job).Ended) {
+		return nil
+	}
+	sure := newShardCopy()
+	if _, err := replica.Salvage(disk.GroupsDir(), replica.GroupID(group), sure, true); err != nil {
+		return err
+	}
+	sure.Convert()
+	for _, j := range s.kernel.Jobs() {
+		if committed := sure.kernel.Job(j.Order().ID); j.Ended() && (committed == nil || !committed.Ended()) {
+			d.DoubtEnd(j.Order().ID)
+		}
+	}
+	return nil
+}
+
+// furthest returns the latest of a group's copies that suit, or else of the others, and the disk that has it.
+func furthest[T any, S replica.Machine[T]](disks *salvage, group ident.Shard, empty func() S, suits func(S) bool) (best S, from setup.LedgerConfig, err error) {
 	var most []uint64
 	var failures []error
 	for _, config := range disks.survivors {
 		state := empty()
-		damage, err := replica.Salvage(config.GroupsDir(), replica.GroupID(group), state)
+		found, err := replica.Salvage(config.GroupsDir(), replica.GroupID(group), state, false)
+		rank := []uint64{0, found.Term, found.Index}
 		if err != nil {
 			if failures = append(failures, fmt.Errorf("ledger %d: %w", config.Node, err)); !neverHeld(config, group, err) {
-				damage = err.Error()
+				found.Damage = err.Error()
 			}
-		} else if got := progress(state); slices.Compare(got, most) > 0 {
-			best, most = state, got
+		} else if suits(state) {
+			rank[0] = 1
 		}
-		if damage != "" {
-			disks.damaged = append(disks.damaged, Damage{group, config.Node, damage})
+		if err == nil && slices.Compare(rank, most) > 0 {
+			best, from, most = state, config, rank
+		}
+		if found.Damage != "" {
+			disks.damaged = append(disks.damaged, Damage{group, config.Node, found.Damage})
 		}
 	}
 	if most == nil {
-		return best, fmt.Errorf("none of these disks has %s: add the config of a ledger that held it\n%w", layout.GroupName(group), errors.Join(failures...))
+		err = fmt.Errorf("none of these disks has %s: add the config of a ledger that held it\n%w", layout.GroupName(group), errors.Join(failures...))
 	}
-	return best, nil
+	return best, from, err
 }
 
 // neverHeld tells a disk that has no business with a group from one that has lost its folder.

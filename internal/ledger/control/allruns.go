@@ -54,7 +54,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		default:
 			all.finding, err = c.countCharges(ctx, &run, bound.Order.Terms.Cap)
 		}
-		all.partial = all.partial || job.EndedByRestore(all.Status.Reason)
+		all.partial = all.partial || run.EndUnconfirmed || job.EndedByRestore(all.Status.Reason)
 		switch {
 		case errors.Is(err, errUnknownCharges) || api.CodeOf(err) == api.Damaged:
 			all.partial = true

@@ -79,6 +79,11 @@ func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 		}
 		return fact.Results != nil
 	})
+	for _, fact := range facts {
+		if err := h.checkArchive(ctx, fact.Job); err != nil {
+			return err
+		}
+	}
 	for len(facts) > 0 {
 		n := 0
 		for weight := 0; n < len(facts) && weight < weightPerInherit; n++ {
@@ -91,6 +96,27 @@ func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 		}
 		facts = facts[n:]
 	}
+	return nil
+}
+
+// checkArchive takes out of a fact an archive that cannot be read, if it would take the place of results that can.
+// A copy of a store may have the register's word of an archive, and not the archive.
+func (h *heir) checkArchive(ctx context.Context, fact *directory.JobFact) error {
+	var displaces bool
+	if fact != nil && fact.Archive != nil {
+		h.directory.inspect(func(state *directory.State) { displaces = state.WouldDisplace(fact.Archive) })
+	}
+	if !displaces {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	_, err := h.serveReadBack(ctx, *fact.Archive)
+	if api.CodeOf(err) != api.Damaged {
+		return err
+	}
+	h.Logger.Warn("the restored cluster keeps an earlier copy of a job; unless that was deleted, put its archive back and restore again", "error", err)
+	fact.Archive = nil
 	return nil
 }
 

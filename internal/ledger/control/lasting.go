@@ -26,6 +26,9 @@ func (d *localDirectory) closed() (closed bool) {
 
 // commitInvite returns once the blob store has the accounts.
 func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (directory.Outcome, error) {
+	if err := c.respell(ctx, &invite); err != nil {
+		return directory.Outcome{}, err
+	}
 	outcome, err := c.commitNumbered(ctx, invite)
 	if err != nil {
 		return outcome, err

@@ -35,7 +35,7 @@ type Account struct {
 	// Reissued is the version that last replaced its token, if any did. First is then the hash that it was made with.
 	Reissued uint64
 	First    ident.Hash
-	// Named is the version that last gave it its name, or zero. Invited is the name that it gave up to a namesake, if it did.
+	// Named is the version that last gave it its name, or zero. Invited is the name that it was first known by, if that differs.
 	Named   uint64
 	Invited string
 
@@ -118,6 +118,8 @@ type Invite struct {
 	Unlike bool `json:"unlike,omitempty"`
 	// Numbers are those that owners may get. Earlier releases' commands lack them.
 	Numbers *Numbers `json:"numbers,omitempty"`
+	// FiledAs has the spelling that some of the names had before a restore lost them.
+	FiledAs map[string]string `json:"filed_as,omitempty"`
 }
 
 // An Invitee is a name and the hash of its token.
@@ -134,7 +136,7 @@ func (s *State) invite(c *Invite) Outcome {
 	for i, invitee := range c.Invitees {
 		if ids[i] = s.byName[c.Role][invitee.Name]; ids[i] == 0 {
 			s.skipNumbers(c.after())
-			account := Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion()}
+			account := Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion(), Invited: c.FiledAs[invitee.Name]}
 			if s.Begun {
 				account.Named = account.Made
 			}
@@ -142,6 +144,16 @@ func (s *State) invite(c *Invite) Outcome {
 		}
 	}
 	return Outcome{IDs: ids}
+}
+
+// NewNames returns the names that an Invite would make accounts for, or why it would be refused.
+func (s *State) NewNames(c *Invite) (names []string, _ error) {
+	for _, invitee := range c.Invitees {
+		if s.byName[c.Role][invitee.Name] == 0 {
+			names = append(names, invitee.Name)
+		}
+	}
+	return names, s.checkInvite(c)
 }
 
 func (s *State) checkInvite(c *Invite) error {

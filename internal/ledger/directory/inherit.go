@@ -98,6 +98,11 @@ func (s *State) inherit(c *Inherit) Outcome {
 func (s *State) reconcile() {
 	s.joinNamesakes()
 	s.voidOutrunReleases()
+	for i := range s.Bindings {
+		if j := &s.Bindings[i]; j.EndInDoubt {
+			j.EndInDoubt, j.EndUnconfirmed, j.RunsForgotten = false, true, true
+		}
+	}
 	if !s.Waived {
 		s.notePlacers() // The command that asks for what is so already reaches no log, and so cannot renew it.
 	}
@@ -131,7 +136,7 @@ func (s *State) inheritAccount(fact *AccountFact) {
 }
 
 func (s *State) addInherited(fact *AccountFact) accountRef {
-	account, namesake := Account{Name: fact.Name, Hash: fact.First, Made: s.nextVersion()}, s.byName[fact.Role][fact.Name]
+	account, namesake := Account{Name: fact.Name, Invited: fact.Invited, Hash: fact.First, Made: s.nextVersion()}, s.byName[fact.Role][fact.Name]
 	if s.Begun {
 		namesake = 0 // joinNamesakes sees to it. The rest is as earlier releases' logs ran.
 	} else if namesake != 0 {

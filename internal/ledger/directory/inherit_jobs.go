@@ -43,7 +43,7 @@ func (s *State) inheritJob(fact *JobFact) {
 		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion()})
 	}
 	j.Unheard = j.Unheard && fact.Customer == (ident.Hash{}) // An archive that was found says nothing of later runs.
-	j.RunsForgotten = j.RunsForgotten || fact.RunsForgotten
+	j.RunsForgotten, j.EndUnconfirmed = j.RunsForgotten || fact.RunsForgotten, j.EndUnconfirmed || fact.EndUnconfirmed
 	j.Owners = min(cmp.Or(j.Owners, fact.Owners), cmp.Or(fact.Owners, j.Owners))
 	switch {
 	case j.Place.Gone():
@@ -56,9 +56,15 @@ func (s *State) inheritJob(fact *JobFact) {
 			s.addResults(fact.Archive.Tally) // Only one that the register lacks has it.
 		}
 		s.move(j, Archived)
-		j.Archive = new(*fact.Archive)
+		j.Archive, j.EndInDoubt = new(*fact.Archive), false
 		j.Archive.Tally = nil
 	}
+}
+
+// WouldDisplace reports whether inheriting an archive would discard results that the directory has of its job.
+func (s *State) WouldDisplace(archive *Archive) bool {
+	j := s.job(archive.Job)
+	return j != nil && (j.Archive != nil || j.Place == Live) && s.supersedes(archive, j)
 }
 
 // supersedes reports whether an archive takes the place of what the directory has of its job. It wins a tie with the

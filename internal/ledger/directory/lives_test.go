@@ -341,3 +341,23 @@ func TestOwnersCountsOfResultsOutlastRestoresAndAreNotDoubled(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobWhoseEndIsInDoubtNeverRunsAgainUnlessItsArchiveIsFound(t *testing.T) {
+	for _, archived := range []bool{false, true} {
+		s := newSaga(t, 0)
+		s.do(listing(1, nil))
+		s.save()
+		running := s.backUp()
+		s.DoubtEnd(input)
+		salvaged := s.backUp()
+		if archived {
+			ending(t, s.State, 1)
+			s.save()
+		}
+		for _, backup := range [][]byte{salvaged, running} {
+			if s.restore(backup); s.KnowsEveryRun(input) != archived || s.job(input).EndUnconfirmed == archived {
+				t.Errorf("where archived is %t, the job is %+v", archived, s.job(input))
+			}
+		}
+	}
+}

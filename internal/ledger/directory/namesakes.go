@@ -66,7 +66,7 @@ func (s *State) settleName(role Role, ids []uint32) {
 func (s *State) yieldName(ref accountRef, holder uint32) {
 	a, held := s.account(ref.role, ref.id), s.account(ref.role, holder)
 	if !a.marked() {
-		a.Name, a.Invited, a.Named = markedName(a.Name, a.first()), a.Name, s.nextVersion()
+		a.Name, a.Invited, a.Named = markedName(a.Name, a.first()), a.invitedAs(), s.nextVersion()
 	}
 	s.adopt(Ruling{held.Standing, held.Changed}, &a.Standing, &a.Changed)
 	if held.Reissued > a.Reissued && a.Machines == 0 {

@@ -49,5 +49,12 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 	s.nextPressingVersion()
 }
 
+// DoubtEnd notes that a job has ended only in entries that a later leader may have replaced.
+func (s *State) DoubtEnd(id ident.Job) {
+	if j := s.job(id); j != nil && j.Place == Live {
+		j.EndInDoubt = true
+	}
+}
+
 // WaiveRegister lets a restored directory open with whatever is left of the register, even if that is nothing.
 func (s *State) WaiveRegister() { s.Waived = true }

@@ -42,13 +42,15 @@ func (s *State) KnowsEveryRun(input ident.Job) bool {
 type Provenance struct {
 	// RunsForgotten is set if the job's documents may have had runs that the directory does not know.
 	RunsForgotten bool `json:"runs_forgotten,omitempty"`
+	// EndUnconfirmed is set if the job may have run on after the end that its record shows.
+	EndUnconfirmed bool `json:"end_unconfirmed,omitempty"`
 	// Owners, unless it is zero, is the highest number in the job's record that surely still means the same owner.
 	Owners uint32 `json:"owners,omitempty"`
 }
 
 // provenance adds what the last restore implies to what a job has from those before.
 func (s *State) provenance(j *Job) Provenance {
-	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, s.ownersKnownTo(j)}
+	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j)}
 }
 
 func (s *State) indexJob(at int) {

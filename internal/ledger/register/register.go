@@ -11,8 +11,6 @@ package register
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -91,17 +89,13 @@ func (r *Register) Save(ctx context.Context, from, to uint64, facts []directory.
 }
 
 func (r *Register) put(ctx context.Context, key string, p piece) error {
-	var sealed bytes.Buffer
-	w, err := r.vault.SealArchive(&sealed, key)
-	if err == nil {
-		err = errors.Join(json.NewEncoder(w).Encode(p), w.Close())
-	}
+	sealed, err := r.vault.SealJSON(p, key)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(sealed.Len()/slowestRate)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(len(sealed)/slowestRate)*time.Second)
 	defer cancel()
-	return r.store.Put(ctx, key, &sealed, int64(sealed.Len()))
+	return r.store.Put(ctx, key, bytes.NewReader(sealed), int64(len(sealed)))
 }
 
 // Prune removes this incarnation's pieces that come before a whole one, which has been saved at a version.
@@ -171,7 +165,7 @@ func (r *Register) load(ctx context.Context, key string, spare bool) ([]director
 		return nil, fmt.Errorf("the blob store failed while reading %s: %w", key, err)
 	}
 	var p piece
-	switch err := r.open(sealed, key, &p); {
+	switch err := r.vault.OpenJSON(bytes.NewReader(sealed), key, &p); {
 	case err != nil && spare:
 		return nil, nil
 	case err != nil:
@@ -180,16 +174,4 @@ func (r *Register) load(ctx context.Context, key string, spare bool) ([]director
 		return nil, fmt.Errorf("%s has the format %.40q, and this release reads %q: upgrade the ledgers", key, p.Format, format)
 	}
 	return p.Facts, nil
-}
-
-func (r *Register) open(sealed []byte, key string, into *piece) error {
-	plain, err := r.vault.OpenArchive(bytes.NewReader(sealed), key)
-	if err != nil {
-		return err
-	}
-	text, err := io.ReadAll(plain)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(text, into)
 }

@@ -58,12 +58,16 @@ func Groups(dir string) ([]GroupID, error) {
 	return groups, err
 }
 
-// Salvage loads into machine all that a stopped node's disk holds. It is only for
-// restoring a group that has lost its majority: the state may be old, and may end
-// with commands that were never confirmed. Of a damaged log it takes the sound part, and says what is wrong.
-func Salvage[T any](dir string, group GroupID, machine Machine[T]) (damage string, err error) {
-	if damage, err = core.Salvage(store.Dir(groupPath(dir, group)), machine); err != nil {
-		return "", fmt.Errorf("salvage group %d: %w", group, err)
+// Salvaged says how far a salvaged log went.
+type Salvaged = core.Salvaged
+
+// Salvage loads into machine all that a stopped node's disk holds. It is only for restoring a group that has lost its
+// majority: the state may be old, and may end with commands that were never confirmed, unless only those that are
+// surely committed are asked for. Of a damaged log it takes the sound part, and says what is wrong.
+func Salvage[T any](dir string, group GroupID, machine Machine[T], committed bool) (Salvaged, error) {
+	found, err := core.Salvage(store.Dir(groupPath(dir, group)), machine, committed)
+	if err != nil {
+		return found, fmt.Errorf("salvage group %d: %w", group, err)
 	}
-	return damage, nil
+	return found, nil
 }

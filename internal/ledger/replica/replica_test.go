@@ -141,7 +141,7 @@ func TestSalvagedStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
 	survivor := c.leader()
 	c.kill(c.nodes...)
 	var salvaged tally
-	_, unsalvaged := Salvage(survivor.dir, 0, &salvaged)
+	_, unsalvaged := Salvage(survivor.dir, 0, &salvaged, false)
 	c.must(unsalvaged)
 	if sum := c.confirmed[salvaged.state.Count]; salvaged.state.Count < 2 || sum != salvaged.state.Sum {
 		t.Fatalf("salvaged %+v of %v", salvaged.state, c.confirmed)

@@ -1,12 +1,9 @@
 package setup
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -154,16 +151,12 @@ func (t *PlacerTokens) reconcile(ctx context.Context) (tokenRuling, error) {
 	if ruling.Number == stored.Number {
 		return ruling, nil
 	}
-	var sealed bytes.Buffer
 	key := fmt.Sprintf("%s/%020d", t.folder(), ruling.Number)
-	w, err := t.config.Vault().SealArchive(&sealed, placerTokensFormat+" "+key)
-	if err == nil {
-		err = errors.Join(json.NewEncoder(w).Encode(ruling), w.Close())
-	}
+	sealed, err := t.config.Vault().SealJSON(ruling, placerTokensFormat+" "+key)
 	if err != nil {
 		return ruling, err
 	}
-	return ruling, t.store.Create(ctx, key, sealed.Bytes())
+	return ruling, t.store.Create(ctx, key, sealed)
 }
 
 func (t *PlacerTokens) folder() string { return t.store.key("placer-tokens") }
@@ -184,15 +177,7 @@ func (t *PlacerTokens) latest(ctx context.Context) (ruling tokenRuling, _ error)
 		return ruling, err
 	}
 	defer func() { _ = stored.Close() }()
-	var text []byte
-	plain, err := t.config.Vault().OpenArchive(stored, placerTokensFormat+" "+key)
-	if err == nil {
-		text, err = io.ReadAll(plain)
-	}
-	if err == nil {
-		err = json.Unmarshal(text, &ruling)
-	}
-	if err != nil {
+	if err := t.config.Vault().OpenJSON(stored, placerTokensFormat+" "+key, &ruling); err != nil {
 		return ruling, fmt.Errorf("cannot read %s (%w): if it is damaged, put it back from a copy, or remove it and its folder", key, err)
 	}
 	return ruling, nil

@@ -188,32 +188,6 @@ func (r *Replica[T]) Stop() {
 // Close closes the log.
 func (r *Replica[T]) Close() error { return r.writes.writer.Close() }
 
-// Salvage loads into machine all that a folder holds, changing nothing on disk. It
-// goes past the stored commit index, which lags behind what callers were told.
-// damage says why the folder is known to have held more.
-func Salvage[T any](fs store.FS, machine Machine[T]) (damage string, _ error) {
-	disk, err := store.ReadSound(fs, DefaultLimits.Sizes)
-	if err != nil {
-		return "", err
-	}
-	if disk.Snapshot.Index == 0 {
-		return "", errors.New("nothing can be salvaged here, as " + disk.Lost + ": try another node's disk")
-	}
-	a := applier[T]{machine: machine}
-	if err := a.restoreFrom(fs, disk.Snapshot); err != nil {
-		return "", err
-	}
-	for next := disk.Snapshot.Index + 1; next <= disk.Log.Last().Index; {
-		entries, err := disk.Log.Entries(next, disk.Log.Last().Index+1, maxMessageBytes)
-		if err != nil {
-			return "", err
-		}
-		a.apply(entries, nil)
-		next += uint64(len(entries))
-	}
-	return disk.Lost, nil
-}
-
 // stoppable makes a long snapshot end soon after its replica does.
 type stoppable struct {
 	io.Writer
