@@ -132,3 +132,9 @@ func (s *Server) retireShards(ctx context.Context) {
 	for s.eachOther(ctx, retire) != nil && sleep.For(ctx, sweepKeysEvery) { // The probe and the marks report a store that fails.
 	}
 }
+
+// saving reports whether the register has a piece of this incarnation's own life.
+func (d *localDirectory) saving() (saving bool) {
+	d.inspect(func(state *directory.State) { saving = state.HasSavedLife() })
+	return saving
+}

@@ -21,6 +21,8 @@ func (s *Server) Troubles() (troubles []string) {
 	}
 	if s.Closed() {
 		troubles = append(troubles, ClosedWords)
+	} else if !d.saving() {
+		troubles = append(troubles, "the cluster has just started, and acknowledges no decision until it has seen that no earlier ledgers use its blob store, and saved its register")
 	}
 	if overfull := d.overfull.Load(); overfull != nil {
 		troubles = append(troubles, *overfull...)

@@ -15,6 +15,9 @@ type Begin struct {
 // HasBegun reports whether this incarnation has its life.
 func (s *State) HasBegun() bool { return s.Begun }
 
+// HasSavedLife reports whether the register has what the life began with.
+func (s *State) HasSavedLife() bool { return s.Begun && s.Registered >= s.firstVersion() }
+
 // CurrentLife is this incarnation's once it HasBegun. Until then it is the latest that the directory has heard of.
 func (s *State) CurrentLife() uint32 {
 	if s.Begun {
