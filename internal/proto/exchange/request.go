@@ -25,6 +25,8 @@ const (
 	UrgentRoom = 1
 	// MaxHeld is the most tasks that a machine holds at one shard.
 	MaxHeld = 128
+	// FirstHeld is how many a shard lets any machine hold, before it has delivered anything.
+	FirstHeld = 16
 	// StillEvery is the longest that a machine which holds work at a shard goes without sending it a request.
 	StillEvery = 10 * time.Second
 	// ResultsWait is the longest that it keeps a result, to share a request.

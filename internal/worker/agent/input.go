@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -90,6 +91,10 @@ func (a *Agent) miss(t *task, now moment) {
 	if a.missed = true; t.missingSince == 0 || t.refused && a.wish == "" {
 		t.missingSince = now
 	} else if now-t.missingSince > longestMissing>>a.config.haste {
+		a.giveBack(t, exchange.Disowned, now)
+		return
+	}
+	if t.failedAt = cmp.Or(t.failedAt, now); a.mustFreePlace(t, now) {
 		a.giveBack(t, exchange.Disowned, now)
 		return
 	}

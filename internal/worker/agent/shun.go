@@ -15,6 +15,10 @@ import (
 // longestJobRest is short beside a machine's own, since the job may have no other owner to turn to.
 const longestJobRest = 10 * time.Minute
 
+// A task that fills a lane's last place is kept for the time that it takes to try another placer. A refused one is kept
+// for longer, since the store may be away for all jobs.
+const lastPlacePatience, refusedPlacePatience = 10 * time.Second, 30 * time.Second
+
 // A setback is a job whose sandbox has failed on this machine.
 type setback struct {
 	job     ident.Job
@@ -64,7 +68,39 @@ func (a *Agent) reviewShunned() {
 	}
 }
 
-// unreadableJobs lists those of which the machine has a task for each core whose input has failed. Such a task is given back in the end.
+func (t *task) isUnreadable() bool {
+	return t.missingSince != 0 && t.stage != gone && t.stage < finished
+}
+
+func (l *lane) unreadable() (n int) {
+	for _, t := range l.tasks {
+		if t.isUnreadable() {
+			n++
+		}
+	}
+	return n
+}
+
+// mustFreePlace reports whether a task whose input has just failed is to be given back, because such tasks may fill all the
+// places that the shard allows the machine. One free place is enough, since each result earns it more.
+func (a *Agent) mustFreePlace(t *task, now moment) bool {
+	l, patience := t.lane, lastPlacePatience
+	if t.refused {
+		patience = refusedPlacePatience
+	}
+	n := l.unreadable()
+	if n < exchange.FirstHeld-1 {
+		l.fullAt = 0
+	}
+	if n < max(l.fullAt, exchange.FirstHeld) || now-t.failedAt < patience>>a.config.haste {
+		return false
+	}
+	l.fullAt = n
+	return true
+}
+
+// unreadableJobs lists those of which the machine has a task for each core whose input has failed, or any such task in a lane
+// that they nearly fill. Such a task is given back in the end.
 // A job that the store refuses is not listed, since its shard holds it back, and knows when it is mended.
 func (a *Agent) unreadableJobs() (jobs []ident.Job) {
 	if !a.missed {
@@ -73,12 +109,16 @@ func (a *Agent) unreadableJobs() (jobs []ident.Job) {
 	failing := map[ident.Job]int{}
 	a.missed = false
 	for _, l := range a.lanes {
+		enough := a.config.Cores
+		if l.unreadable() >= exchange.FirstHeld-1 {
+			enough = 1
+		}
 		for _, t := range l.tasks {
 			if t.missingSince == 0 || t.stage == gone {
 				continue
 			}
 			if a.missed = true; !t.refused {
-				if failing[t.job]++; failing[t.job] == a.config.Cores {
+				if failing[t.job]++; failing[t.job] == enough {
 					jobs = append(jobs, t.job)
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/base/must"
 	"capline/internal/lab/edgetest"
 	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
@@ -90,4 +91,31 @@ func TestAJobsFaultIsTheMachinesOnceATrialFailsToo(t *testing.T) {
 	c.Ledger.Open(job)
 	m := c.AddMachine(1, agent.CheckingWith(agent.Config{Data: vanishing(t.TempDir())}, func(context.Context) error { return function.ErrSandbox }))
 	c.Await("it says that it is unable", func() bool { return m.Stats().State == agent.Unable })
+}
+
+func TestUnreadableTasksNeverKeepAllOfAMachinesPlacesAtAShard(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*edgetest.Cluster, *edgetest.Job){
+		"groups that do not open": func(_ *edgetest.Cluster, job *edgetest.Job) { job.MistakeSecret() },
+		"packs that are lost": func(c *edgetest.Cluster, job *edgetest.Job) {
+			must.Get(0, c.Blobs.DeletePrefix(context.Background(), "jobs/"+job.ID.String()+"/packs"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := edgetest.Start(t)
+			c.AddPlacer()
+			bad, good := c.Upload(exchange.FirstHeld, 100, nil), c.Upload(20, 100, nil)
+			spoil(c, bad)
+			bad.Held, good.Held = exchange.FirstHeld, exchange.FirstHeld
+			c.Ledger.Open(bad)
+			c.AddMachine(1, agent.Config{Cores: 32})
+			c.Await("the bad job has every place", func() bool { return bad.Dealt() == exchange.FirstHeld })
+			c.Ledger.Open(good)
+			good.AwaitResults(builtIn)
+			if back := bad.Reported(exchange.Disowned); back != 1 {
+				t.Errorf("it gave back %d tasks", back)
+			}
+		})
+	}
 }

@@ -59,6 +59,8 @@ type task struct {
 	inflated int64
 	// missingSince is when its input first failed, or zero.
 	missingSince moment
+	// failedAt is the same, but a refusal does not renew it.
+	failedAt moment
 	// refused is the last wire.Piece.Refused for its input.
 	refused bool
 	// run is set while it is running.
