@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -40,5 +41,23 @@ func TestACallThatIsAcknowledgedIsNotSentAgainForBeingSlow(t *testing.T) {
 	})
 	if _, err := WhoAmI.Call(t.Context(), NewCallerWith(testToken(addrOf(slow)), slow.Client()), None{}); err != nil || calls.Load() != 1 {
 		t.Errorf("got %v after %d calls", err, calls.Load())
+	}
+}
+
+func TestAReplyThatMakesHeadwayOutlastsItsTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout, pieces = 2 * time.Second, 30
+	for piece, want := range map[int]error{headwayBytes: nil, 1: errNoHeadway} {
+		slow := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			for n := 0; n < pieces && r.Context().Err() == nil; n++ {
+				_, _ = w.Write(make([]byte, piece))
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(timeout / 20)
+			}
+		})
+		caller := NewCallerWith(testToken(addrOf(slow)), slow.Client())
+		if _, err := caller.post(t.Context(), caller.route.next(), nil, true, timeout); !errors.Is(err, want) {
+			t.Errorf("in pieces of %d bytes it gave %v", piece, err)
+		}
 	}
 }
