@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -169,11 +170,11 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 		return api.TranscriptHead{}, err
 	}
 	manifest, err := pack.Manifests.Read(ctx, c.Blobs, ref.Job, bound.Order.Manifest)
-	if err == nil {
-		_, err = pack.DecodeManifest(manifest, bound.Order.Manifest)
-	}
-	if errors.Is(err, pack.ErrInvalid) || errors.Is(err, blob.ErrNotFound) {
-		err = api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job)
+	if errors.Is(err, blob.ErrNotFound) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
+		// A deletion removes it too, but only after the directory has recorded why.
+		if _, _, err = c.ask(ctx, ref.Job, query{}); err == nil {
+			err = api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job)
+		}
 	}
 	_, proof := c.signer.Seed(bound.Order.Manifest)
 	return api.TranscriptHead{Checkpoint: found.Checkpoint, Records: found.Covered, Proof: proof, Manifest: manifest, Attest: c.attested}, err

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -8,6 +11,7 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
+	"capline/internal/proto/pack"
 )
 
 func TestAnHonestAuditPassesWhileAMergeIsOnItsWayToARerun(t *testing.T) {
@@ -41,5 +45,31 @@ func TestAnHonestAuditPassesWhileAMergeIsOnItsWayToARerun(t *testing.T) {
 		}
 		p.ok("owners", "merge", workers[0].name, w.name)
 		auditors.Wait()
+	}
+}
+
+func TestAnAuditThatADeletionOvertakesDoesNotBlameTheStore(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	c, job := clientOf(t, p.ok("login", "--share")), ask[submitted](p, "submit", folderOf(t, numbered(0, 10)), "--cap", "100%")
+	p.ok("cancel", job.ID.String())
+	p.awaitJob(job.ID.String(), archived)
+
+	manifest := filepath.Join(p.home, "cluster", "blobs", pack.Manifests.Key(job.ID, job.Manifest))
+	must(t, errors.Join(os.Remove(manifest), os.WriteFile(manifest, []byte("damaged"), 0o600)))
+	p.exits(1, "damaged the manifest", "audit", job.ID.String())
+
+	// With a pipe for its manifest, the ledger's read of that lasts until the job has been deleted.
+	must(t, errors.Join(os.Remove(manifest), syscall.Mkfifo(manifest, 0o600)))
+	answer := make(chan error, 1)
+	go func() {
+		_, err := c.Transcript(t.Context(), job.ID)
+		answer <- err
+	}()
+	pipe, err := os.OpenFile(manifest, os.O_WRONLY, 0)
+	must(t, err)
+	must(t, errors.Join(os.Remove(manifest), c.Delete(t.Context(), job.ID), pipe.Close()))
+	if err := <-answer; client.CodeOf(err) != client.NotFound {
+		t.Errorf("got %v", err)
 	}
 }
