@@ -57,6 +57,7 @@ var ErrNothingFailed = errors.New("every document that was sent has a sound labe
 // Documents have one run at a time, so it is Refused until the last has ended.
 //
 // The rerun's folder goes beside the job's, and needs it. Repeating the call returns the same run, unless that was cancelled.
+// It is Refused if that run's folder is elsewhere.
 func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun Rerun, err error) {
 	if err := j.checkRerunnable(); err != nil {
 		return rerun, err
@@ -125,7 +126,25 @@ func (c *Client) findRerun(ctx context.Context, of *Job, record jobRecord) (foun
 			found.Job = j
 		}
 	}
-	return found, nil
+	return found, c.checkNotRunElsewhere(ctx, record)
+}
+
+// checkNotRunElsewhere refuses a rerun that exists, and whose folder is not at hand.
+func (c *Client) checkNotRunElsewhere(ctx context.Context, record jobRecord) error {
+	jobs, err := c.Jobs(ctx)
+	for _, j := range jobs {
+		if j.Rerun == nil || j.Rerun.Input != record.Input || j.Rerun.Completes != record.Completes || j.Name != record.Name {
+			continue
+		}
+		switch j.Terms.Documents = record.Terms.Documents; {
+		case j.Problem != "":
+			return api.Errorf(Unavailable, "job %s may be this very run, and cannot be read just now: %s", j.ID, j.Problem)
+		case j.Terms == record.Terms && j.State != Cancelled:
+			return api.Errorf(Refused, "nothing was run: this is job %s already, which was started from another profile or copy of the folder. "+
+				"Ask whoever started it for its results, or for its folder, jobs/%[1]s. Documents have one run at a time, and one under another name would cost further reads", j.ID)
+		}
+	}
+	return err
 }
 
 // rerunManifest returns all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation.

@@ -24,23 +24,30 @@ type meteredLink struct {
 }
 
 func newMeteredLink(t *testing.T, placer string) *meteredLink {
+	link := new(meteredLink)
+	link.addr = listenFor(t, placer, link)
+	return link
+}
+
+// listenFor returns the address of a relay to a placer.
+func listenFor(t *testing.T, placer string, watcher io.Writer) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	link := &meteredLink{addr: listener.Addr().String()}
 	go func() {
 		for {
 			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			go link.carry(conn, placer)
+			go relay(conn, placer, watcher)
 		}
 	}()
-	return link
+	return listener.Addr().String()
 }
 
-func (l *meteredLink) carry(customer net.Conn, addr string) {
+// relay shows a watcher all that a customer sends to a placer, and ends if the watcher refuses it.
+func relay(customer net.Conn, addr string, watcher io.Writer) {
 	defer func() { _ = customer.Close() }()
 	placer, err := net.Dial("tcp", addr)
 	if err != nil {
@@ -48,7 +55,7 @@ func (l *meteredLink) carry(customer net.Conn, addr string) {
 	}
 	defer func() { _ = placer.Close() }()
 	go func() { _, _ = io.Copy(customer, placer) }()
-	_, _ = io.Copy(placer, io.TeeReader(customer, l))
+	_, _ = io.Copy(placer, io.TeeReader(customer, watcher))
 }
 
 func (l *meteredLink) Write(data []byte) (int, error) {

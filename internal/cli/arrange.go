@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -13,8 +15,10 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
+	"capline/internal/proto/spec"
 )
 
 // A treatment is what to do with a family that alone is over the cap's share of the documents.
@@ -58,6 +62,9 @@ func (f *jobFlags) addTo(cmd *cobra.Command) {
 type arrangement struct {
 	whole, sent, kept *intake.Input
 	fates             []sent.Fate
+	repeats           repeats
+	// smallestCap is as in app, for this input and these flags.
+	smallestCap func(terms client.Terms, owners int) float64
 }
 
 func (r *arrangement) isSent(row uint32) bool { return r.fates[row] == sent.Send }
@@ -106,10 +113,16 @@ func keepFamiliesWhole(in *intake.Input, fates []sent.Fate) (beside map[uint32]b
 	return beside
 }
 
+const tryHere = "`capline try PATH -o FILE` gives their rows, on this machine"
+
 // arrange groups an input so that the cap, which counts groups, also means something in documents.
 // It takes over fates, which has one for each row. asEarlier gives the groups that release 7781b03 made, to carry on one of its jobs.
 func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, asEarlier bool) (*arrangement, error) {
 	r := &arrangement{whole: in, fates: fates}
+	asked := slices.Clone(fates)
+	r.smallestCap = func(terms client.Terms, owners int) float64 {
+		return a.smallestCap(in, asked, flags, options, terms, owners)
+	}
 	var beside map[uint32]bool
 	if !asEarlier {
 		sending := r.count(sent.Send)
@@ -122,13 +135,19 @@ func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, optio
 		return nil, err
 	}
 	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
+	if grouping.Copies = grouping.DocsPerGroup; asEarlier {
+		grouping.Copies = 0
+	} else if !flags.groupSizeGiven() { // As with a family, one group has at most the cap's share of the documents.
+		grouping.Copies = max(grouping.Copies, min(mostCopies(options.Function), int(options.Cap.Fraction()*float64(r.count(sent.Send)))))
+	}
 	if r.sent = in.Regroup(grouping); r.sent.Documents == 0 {
-		return nil, exitErrorf(exitHeld, "that leaves no document to send: `capline try PATH -o FILE` gives their rows, on this machine")
+		return nil, exitErrorf(exitHeld, "that leaves no document to send: %s", tryHere)
 	}
 	if terms, err := options.Terms(r.sent.Groups); err == nil && terms.Refusal() != "" && !flags.groupSizeGiven() && grouping.DocsPerGroup > 1 {
 		// Groups shrink until the usual limit, half the cap, allows an owner one.
 		for err == nil && terms.FirstLimit() == 0 && grouping.DocsPerGroup > 1 {
 			grouping.DocsPerGroup--
+			grouping.Copies = min(grouping.Copies, grouping.DocsPerGroup)
 			r.sent = in.Regroup(grouping)
 			terms, err = options.Terms(r.sent.Groups)
 		}
@@ -137,7 +156,62 @@ func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, optio
 	if r.sent.Groups != in.Groups || r.sent.Documents != in.Documents {
 		a.notef("The job has %s in %s.", words.Count(r.sent.Documents, "document"), words.Count(r.sent.Groups, "group"))
 	}
+	if r.repeats.Texts, r.repeats.MostGroups = r.sent.Repeats(); r.repeats.Texts > 0 {
+		a.notef("Repeated: %s, in up to %s each. Every such group has readers of its own, and counts toward the cap by itself.",
+			words.Count(r.repeats.Texts, "text"), words.Count(r.repeats.MostGroups, "group"))
+	}
 	return r, nil
+}
+
+// repeats counts the texts that are in several groups, as copies in different families are.
+type repeats struct {
+	Texts      int `json:"texts"`
+	MostGroups int `json:"most_groups"`
+}
+
+// mostCopies leaves room in a group's result for every copy. A module also has one time limit for them all.
+func mostCopies(f client.Function) (most int) {
+	const forModule = 64
+	if f.IsBuiltIn() {
+		return spec.MaxGroupDocs
+	} else if f.ResultBytes == 0 { // It declares no sizes, and a group has a fixed room.
+		return intake.DefaultDocsPerGroup
+	}
+	for most < forModule && f.ResultSize(most+1) < spec.MaxResult {
+		most++
+	}
+	return most
+}
+
+// smallestCap is the least cap with which so many owners can run the input as it is arranged under that cap. Otherwise it is zero.
+// fates are as they were before any arranging.
+func (a *app) smallestCap(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, terms client.Terms, owners int) float64 {
+	quiet, least := a.quiet(), 0.0
+	for {
+		next := jobtext.SmallestCap(terms, terms.Plan(owners))
+		if next == 0 {
+			if plan := terms.Plan(owners); plan.Refusal != "" || plan.OwnersMissing > 0 {
+				return 0
+			}
+			return least
+		}
+		// It always rises, so that the search ends.
+		least = min(1, max(next, math.Round(least*1e4+1)/1e4))
+		options.Cap = client.Percent(100 * least)
+		r, err := quiet.arrange(in, slices.Clone(fates), flags, options, false)
+		if err == nil {
+			terms, err = options.Terms(r.sent.Groups)
+		}
+		if err != nil {
+			return 0
+		}
+	}
+}
+
+func (a *app) quiet() *app {
+	quiet := *a
+	quiet.stderr = io.Discard
+	return &quiet
 }
 
 func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *intake.Grouping, chosen treatment, limit client.Share) error {

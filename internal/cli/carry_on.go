@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"io"
 	"slices"
 
 	"capline/client"
@@ -101,9 +100,7 @@ func (s *submission) arrangeAs(ctx context.Context, job earlierJob) (*arrangemen
 	if err != nil {
 		return nil, err
 	}
-	quiet := *s.app
-	quiet.stderr = io.Discard
-	arranged, err := quiet.arrange(s.scanned, fates, s.flags.jobFlags, s.options, !job.KnowsKept())
+	arranged, err := s.quiet().arrange(s.scanned, fates, s.flags.jobFlags, s.options, !job.KnowsKept())
 	if exitCode(err) == exitHeld {
 		return nil, nil
 	} else if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
+	"capline/internal/proto/api"
 	"capline/internal/proto/job"
 )
 
@@ -120,6 +120,9 @@ If the blob store or a shard is away, the command says what is pending and exits
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
+			if c != nil && exitCode(err) == exitNotFound {
+				id, err = a.findDeleted(cmd.Context(), c, args[0], err)
+			}
 			if err != nil {
 				return err
 			}
@@ -177,12 +180,40 @@ func (a *app) deleteOne(ctx context.Context, c *client.Client, id client.JobID) 
 	if _, isPending := errors.AsType[*client.PendingDeletion](err); err != nil && !isPending {
 		return err
 	}
-	if local, err := a.openJob(id); err == nil {
-		if err := os.RemoveAll(local.Dir()); err != nil {
-			return fmt.Errorf("the cluster has taken the deletion on, but the job's folder remains: %w", err)
-		}
+	root, unremoved := a.jobsRoot()
+	if unremoved == nil {
+		unremoved = client.Forget(root, id)
+	}
+	if unremoved != nil {
+		return fmt.Errorf("the cluster has taken the deletion on, but the job's folder remains: %w", unremoved)
 	}
 	return err
+}
+
+// findDeleted looks among the profile's folders for a job that the cluster lists no more, since a delete was interrupted.
+// It returns unlisted if there is none.
+func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unlisted error) (client.JobID, error) {
+	root, err := a.jobsRoot()
+	if err != nil {
+		return client.JobID{}, err
+	}
+	folders, err := client.Folders(root)
+	if err != nil {
+		return client.JobID{}, err
+	}
+	for _, folder := range folders {
+		if !jobtext.Names(arg, client.JobStatus{ID: folder.ID, Name: folder.Name}) {
+			continue
+		}
+		// Of a job that has no status, only a deletion that has begun can be asked for. Another customer's is not found.
+		if _, err = c.Status(ctx, folder.ID); client.CodeOf(err) == client.NotFound {
+			_, err = api.Delete.Call(ctx, c.Caller(), api.JobRef{Job: folder.ID})
+		}
+		if client.CodeOf(err) != client.NotFound {
+			return folder.ID, err
+		}
+	}
+	return client.JobID{}, unlisted
 }
 
 // confirm asks the person at the terminal. A script must pass --yes.

@@ -194,7 +194,15 @@ func (h *history) refusal() error {
 		return exitErrorf(exitHeld, "you have already sent %s of these %s:\n%s\n%s. --only-new sends just the other %s",
 			words.Number(h.known), words.Count(documents, "document"), h.sources(), whyNotTwice, words.Number(documents-h.known))
 	}
-	return exitErrorf(exitHeld, "you have already sent all of these documents:\n%s\n%s", h.sources(), whyNotTwice)
+	return exitErrorf(exitHeld, "you have already sent all of these documents:\n%s\n%s%s", h.sources(), whyNotTwice, h.rowsOfCopies())
+}
+
+// rowsOfCopies ends a refusal. A job needs a document to send, so none can have the rows of an input that has only copies.
+func (h *history) rowsOfCopies() string {
+	if !slices.Contains(h.likeness, sent.Copy) {
+		return ""
+	}
+	return ". Some are under new IDs, and have no row in any job: " + tryHere
 }
 
 // fatesOfNew leaves out what has a row. A known text under a new ID needs a row, which it gets on this machine.
@@ -252,7 +260,7 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 		s.notef("These documents are job %s already, so nothing was sent.", id)
 		return report, nil
 	}
-	return report, exitErrorf(exitHeld, "nothing was sent: job %s already has all of these documents, %s. %s. %s", id, difference, whyNotTwice, job.advice(status))
+	return report, exitErrorf(exitHeld, "nothing was sent: job %s already has all of these documents, %s. %s. %s", id, difference, whyNotTwice, job.advice(status)+h.rowsOfCopies())
 }
 
 // advice says how to get other results for the job's documents, in a way that the job allows.

@@ -21,6 +21,7 @@ type planReport struct {
 	SmallestCap share `json:"smallest_cap,omitempty"`
 	// Exposure is the most that the cap lets one owner read, if there is an input.
 	Exposure *exposure `json:"exposure,omitempty"`
+	Repeats  repeats   `json:"repeats,omitzero"`
 	// AllRuns weighs the runs that were asked about together.
 	AllRuns *job.RunsPlan `json:"all_runs,omitempty"`
 }
@@ -47,17 +48,22 @@ func (a *app) planCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var sizes client.Sizes
+			var arranged *arrangement
 			if len(args) == 1 {
-				if sizes, err = a.sizesAt(cmd.Context(), args[0], flags, options); err != nil {
+				in, err := a.scan(cmd.Context(), args[0], flags.input)
+				if err != nil {
 					return err
 				}
-				groups = len(sizes.Documents)
+				defer func() { _ = in.Close() }() // It was only read.
+				if arranged, err = a.arrange(in, make([]sent.Fate, in.Documents), flags, options, false); err != nil {
+					return err
+				}
+				groups = arranged.sent.Groups
 			}
 			if !cmd.Flags().Changed("owners") {
-				return a.plan(cmd.Context(), options, groups, sizes, int(runs), nil)
+				return a.plan(cmd.Context(), options, groups, arranged, int(runs), nil)
 			}
-			return a.plan(cmd.Context(), options, groups, sizes, int(runs), &owners)
+			return a.plan(cmd.Context(), options, groups, arranged, int(runs), &owners)
 		},
 	}
 	cmd.Flags().IntVar(&groups, "groups", 0, "plan for this many groups, in place of a PATH")
@@ -68,21 +74,7 @@ func (a *app) planCommand() *cobra.Command {
 	return cmd
 }
 
-// sizesAt returns the sizes of the groups that submit would make of an input.
-func (a *app) sizesAt(ctx context.Context, path string, flags jobFlags, options client.JobOptions) (client.Sizes, error) {
-	in, err := a.scan(ctx, path, flags.input)
-	if err != nil {
-		return client.Sizes{}, err
-	}
-	defer func() { _ = in.Close() }() // It was only read.
-	arranged, err := a.arrange(in, make([]sent.Fate, in.Documents), flags, options, false)
-	if err != nil {
-		return client.Sizes{}, err
-	}
-	return client.SizesOf(arranged.sent), nil
-}
-
-func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, sizes client.Sizes, runs int, owners *int) error {
+func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, arranged *arrangement, runs int, owners *int) error {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return err
@@ -95,10 +87,7 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, s
 	} else if plan, err = c.Plan(ctx, groups, options); err != nil {
 		return err
 	}
-	report := newPlanReport(terms, plan)
-	if sizes.Documents != nil {
-		report.Exposure = worstExposure(sizes, terms.Cap)
-	}
+	report := newPlanReport(terms, plan, arranged)
 	if plan.Refusal == "" {
 		report.AllRuns = new(terms.PlanRuns(runs, plan.Owners))
 	}
@@ -116,8 +105,14 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, s
 	return nil
 }
 
-func newPlanReport(terms client.Terms, plan client.Plan) planReport {
-	return planReport{Terms: terms, Plan: plan, SmallestCap: share(jobtext.SmallestCap(terms, plan))}
+// newPlanReport takes nil for a plan that has no input.
+func newPlanReport(terms client.Terms, plan client.Plan, arranged *arrangement) planReport {
+	r := planReport{Terms: terms, Plan: plan, SmallestCap: share(jobtext.SmallestCap(terms, plan))}
+	if arranged != nil {
+		r.Exposure, r.Repeats = worstExposure(client.SizesOf(arranged.sent), terms.Cap), arranged.repeats
+		r.SmallestCap = share(arranged.smallestCap(terms, plan.Owners))
+	}
+	return r
 }
 
 func (r planReport) print(p *page) {
@@ -152,7 +147,7 @@ func (r planReport) printVerdict(p *page) {
 	if r.OwnersOutdated > 0 {
 		p.linef("That leaves out %s whose workers are of an earlier release, and are turned away until they upgrade.", words.Count(r.OwnersOutdated, "owner"))
 	}
-	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan) {
+	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan, float64(r.SmallestCap)) {
 		p.linef("%s", advice)
 	}
 }

@@ -56,7 +56,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	case err == nil:
 		return exitOK
 	case !accepted:
-		err = mistyped(cmd, err)
+		a.json, err = a.json || asksForJSON(args), mistyped(cmd, err)
 	case ctx.Err() != nil:
 		err = interrupted(err)
 	}

@@ -27,6 +27,7 @@ type submitReport struct {
 	Known     int `json:"known_documents,omitempty"`
 	// Exposure is the most that the cap lets one owner read.
 	Exposure *exposure   `json:"exposure,omitempty"`
+	Repeats  repeats     `json:"repeats,omitzero"`
 	Input    inputReport `json:"input"`
 	// Folder holds the job's secret.
 	Folder  string `json:"folder"`
@@ -192,7 +193,7 @@ func (s *submission) prepare(ctx context.Context) (err error) {
 
 // adopt makes the submission that of a job, which it finds or makes if local is nil.
 func (s *submission) adopt(ctx context.Context, arranged *arrangement, local *client.Job) (err error) {
-	if s.report.Exposure, err = s.checkPlan(ctx, s.client, client.SizesOf(arranged.sent), s.options); err != nil {
+	if s.report.Exposure, err = s.checkPlan(ctx, s.client, arranged, s.options); err != nil {
 		return err
 	}
 	if s.arranged, s.in, s.local = arranged, arranged.input(ctx), local; local == nil {
@@ -201,7 +202,7 @@ func (s *submission) adopt(ctx context.Context, arranged *arrangement, local *cl
 		}
 	}
 	s.report.Documents, s.report.Local, s.report.Known = arranged.sent.Documents, arranged.count(sent.Keep), arranged.count(sent.Leave)
-	s.report.Folder = s.local.Dir()
+	s.report.Folder, s.report.Repeats = s.local.Dir(), arranged.repeats
 	return s.furnish(ctx, s.local, s.in)
 }
 
@@ -214,25 +215,24 @@ func (s *submission) furnish(ctx context.Context, local *client.Job, in client.I
 }
 
 // checkPlan says what the cap comes to, and stops a job that would be refused before a secret is made for it.
-func (a *app) checkPlan(ctx context.Context, c *client.Client, sizes client.Sizes, options client.JobOptions) (*exposure, error) {
-	terms, err := options.Terms(len(sizes.Documents))
+func (a *app) checkPlan(ctx context.Context, c *client.Client, arranged *arrangement, options client.JobOptions) (*exposure, error) {
+	terms, err := options.Terms(arranged.sent.Groups)
 	if err != nil {
 		return nil, err
 	}
-	plan, err := c.Plan(ctx, len(sizes.Documents), options)
+	plan, err := c.Plan(ctx, arranged.sent.Groups, options)
 	if err != nil {
 		return nil, err
 	}
-	report := newPlanReport(terms, plan)
+	report := newPlanReport(terms, plan, arranged)
 	if plan.Refusal != "" && report.SmallestCap > 0 {
 		return nil, exitErrorf(exitHeld, "the job is refused: %s. With today's fleet the smallest cap that works is --cap %s", plan.Refusal, &report.SmallestCap)
 	} else if plan.Refusal != "" {
 		return nil, exitErrorf(exitHeld, "the job is refused: %s", plan.Refusal)
 	}
-	worst := worstExposure(sizes, terms.Cap)
-	a.notef("The cap is %s, which hold at most %s.", capText(terms), worst)
+	a.notef("The cap is %s, which hold at most %s.", capText(terms), report.Exposure)
 	a.notePage(report.printVerdict)
-	return worst, nil
+	return report.Exposure, nil
 }
 
 // findOrMakeJob passes over a folder whose job has ended unread, since its documents are to be sent again.

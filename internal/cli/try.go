@@ -45,6 +45,10 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 				return err
 			}
 			defer func() { _ = in.Close() }() // It was only read.
+			grouping := intake.Grouping{DocsPerGroup: input.options.DocsPerGroup, Copies: input.options.DocsPerGroup}
+			if !cmd.Flags().Changed("docs-per-group") {
+				grouping.Copies = max(grouping.Copies, mostCopies(chosen.spec))
+			}
 			source := labelSource{fields: chosen.program.Fields(), idColumn: idColumnOf(in)}
 			source.functionOf = func(label client.Label) string {
 				label.Module, label.Data = client.Hash(chosen.spec.Module), client.Hash(chosen.data.SHA256)
@@ -59,7 +63,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 			}
 			source.each = func(report *labelReport, write func(client.Label) error) error {
 				report.Input = reportOf(in)
-				summary, err := runLocally(ctx, chosen.program, in, write)
+				summary, err := runLocally(ctx, chosen.program, in.Regroup(grouping), write)
 				report.Summary.Text = summary.Text
 				return err
 			}

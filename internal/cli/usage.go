@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -47,4 +48,12 @@ var oneLine = strings.NewReplacer("\n\nDid you mean this?\n\t", ": try ", "\n\t"
 // mistyped rewords one of cobra's complaints.
 func mistyped(cmd *cobra.Command, err error) error {
 	return usageErrorf("%s; see `%s --help`", oneLine.Replace(err.Error()), cmd.CommandPath())
+}
+
+// asksForJSON finds the flag in a command line whose parsing stopped before it.
+func asksForJSON(args []string) bool {
+	if end := slices.Index(args, "--"); end >= 0 {
+		args = args[:end]
+	}
+	return slices.Contains(args, "--json") || slices.Contains(args, "--json=true")
 }

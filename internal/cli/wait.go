@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,13 +18,25 @@ type waitFlag struct {
 
 func (w *waitFlag) addTo(cmd *cobra.Command, name, shorthand, usage string) {
 	cmd.Flags().VarPF(w, name, shorthand, usage+", for at most a `limit` such as 30m").NoOptDefVal = "true"
-	// The value is optional, so after a space it arrives as an argument.
-	checkArgs := cmd.Args
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 2 && w.on && w.limit == 0 && w.Set(args[1]) == nil && w.limit > 0 {
-			args = args[:1]
+	// The value is optional, so after a space it arrives as an argument. Every command that waits needs one of its own.
+	withoutLimit := func(args []string) ([]string, time.Duration) {
+		if w.on && w.limit == 0 && len(args) > 1 {
+			for i, arg := range slices.Backward(args) {
+				if limit, err := time.ParseDuration(arg); err == nil && limit > 0 {
+					return slices.Delete(slices.Clone(args), i, i+1), limit
+				}
+			}
 		}
+		return args, w.limit
+	}
+	checkArgs, run := cmd.Args, cmd.RunE
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		args, _ = withoutLimit(args)
 		return checkArgs(cmd, args)
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		args, w.limit = withoutLimit(args)
+		return run(cmd, args)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
+	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -86,7 +87,8 @@ func findJob(ctx context.Context, caller *api.Caller, text string) (view, error)
 }
 
 func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
-	page, end := jobPage{JobStatus: status, OtherTerms: jobtext.OtherTerms(status.Terms, plan)}, time.Now()
+	least := jobtext.SmallestCapRegrouped(status.Terms, plan, intake.DefaultDocsPerGroup)
+	page, end := jobPage{JobStatus: status, OtherTerms: jobtext.OtherTerms(status.Terms, plan, least)}, time.Now()
 	// Customers are told only the names of owners who are over the cap.
 	name := func(e ident.Enrollment) string {
 		return cmp.Or(status.Names[e], list.Names[e], "Owner "+strconv.Itoa(int(e)))
@@ -97,7 +99,7 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 	page.Elapsed = words.Span(end.Sub(time.UnixMilli(status.OpenedMs)))
 
 	// The list is the later of the two reads, so the figures beside the chart come from it too.
-	page.Limit, page.Owners = list.Limit, uint32(list.Owners)
+	page.Limit, page.Owners, page.Lifted = list.Limit, uint32(list.Owners), list.Limit > status.Terms.FirstLimit()
 	groups := make([]uint32, len(list.Exposures))
 	for i, e := range list.Exposures {
 		groups[i], page.LargestExposure = e.Groups, max(page.LargestExposure, e.Groups)

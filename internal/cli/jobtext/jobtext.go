@@ -74,12 +74,34 @@ func SmallestCap(terms job.Terms, plan job.Plan) float64 {
 	return math.Ceil(float64(least)*1e4/float64(terms.Groups)) / 1e4
 }
 
-// OtherTerms says, a sentence each, what would let a job run that a plan holds or refuses.
-func OtherTerms(terms job.Terms, plan job.Plan) (advice []string) {
-	if least := SmallestCap(terms, plan); least > 0 {
+// SmallestCapRegrouped is SmallestCap for a job whose input is not at hand. Its groups may have been shrunk to fit its cap,
+// and would be larger under another, so the share must do for any count of them.
+func SmallestCapRegrouped(terms job.Terms, plan job.Plan, docsPerGroup int) float64 {
+	const (
+		// Groups shrink only until the first limit allows one, and the last step halves them.
+		shrunkLimit = 2
+		// With more groups than the fewest and so many, rounding costs too little to matter.
+		counts = 2000
+	)
+	least := SmallestCap(terms, plan)
+	if least == 0 || terms.FirstLimit() > shrunkLimit || terms.Documents == 0 {
+		return least
+	}
+	fewest := uint32((terms.Documents-1)/uint64(docsPerGroup)) + 1
+	for groups := fewest; groups < min(terms.Groups, fewest+counts); groups++ {
+		fewer := terms
+		fewer.Groups, fewer.Cap = groups, 0
+		least = max(least, SmallestCap(fewer, fewer.Plan(plan.Owners)))
+	}
+	return least
+}
+
+// OtherTerms says, a sentence each, what would let a job run that a plan holds or refuses. least is the smallest cap that works, if any does.
+func OtherTerms(terms job.Terms, plan job.Plan, least float64) (advice []string) {
+	if least > 0 {
 		advice = append(advice, fmt.Sprintf("The smallest cap that works with %s is --cap %s.", words.Count(plan.Owners, "owner"), words.Share(least)))
-	} else if plan.OwnersMissing > 0 {
-		advice = append(advice, fmt.Sprintf("On these terms no cap works with fewer than %s.", words.Count(terms.ReadsPerGroup(), "owner")))
+	} else if terms.Cap = terms.Groups; plan.OwnersMissing > 0 {
+		advice = append(advice, fmt.Sprintf("On these terms no cap works with fewer than %s.", words.Count(terms.Plan(0).OwnersNeeded, "owner")))
 	}
 	if plan.OwnersMissing > 0 && terms.Combine {
 		advice = append(advice, "--no-combine halves the reads, and about halves the owners needed.")

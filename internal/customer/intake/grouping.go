@@ -16,6 +16,8 @@ type Grouping struct {
 	DocsPerGroup int
 	// SplitOver, if set, takes a family with more documents than this as so many documents without one.
 	SplitOver int
+	// Copies, if set, keeps up to so many copies of a text that are in no family in one group, so that they have the same readers.
+	Copies int
 	// Only, if set, tells which documents to take.
 	Only func(row uint32) bool
 }
@@ -43,18 +45,20 @@ func (in *Input) Regroup(g Grouping) *Input {
 	out.layout.rows = make([]uint32, 0, out.Documents)
 	var loose []uint32
 	var held int64
-	for rows, isFamily := range in.units(g) {
+	for rows, isFamily := range in.withCopies(g) {
 		if isFamily {
 			out.Families++
+		}
+		if isFamily || len(rows) > most {
 			out.layout.add(rows)
 			continue
 		}
 		size := in.sizeOf(rows)
-		if len(loose) == most || held+size > room {
+		if len(loose)+len(rows) > most || held+size > room {
 			out.layout.add(loose)
 			loose, held = loose[:0], 0
 		}
-		loose, held = append(loose, rows[0]), held+size
+		loose, held = append(loose, rows...), held+size
 	}
 	out.layout.add(loose)
 

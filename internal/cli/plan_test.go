@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
+	"capline/internal/customer/intake"
+)
+
+func exportOf(t *testing.T, documents int, cells func(row int) (family, text string)) string {
+	var lines strings.Builder
+	for row := range documents {
+		family, text := cells(row)
+		fmt.Fprintf(&lines, "{\"id\":\"D%d\",\"family\":%q,\"text\":%q}\n", row, family, text)
+	}
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	if err := os.WriteFile(path, []byte(lines.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func planOf(t *testing.T, args ...string) (report planReport, code int) {
+	code, stdout, stderr := runHere(t, append([]string{"plan", "--json"}, args...)...)
+	if err := json.Unmarshal([]byte(stdout), &report); err != nil {
+		t.Fatalf("%v: %s", err, stderr)
+	}
+	return report, code
+}
+
+func TestTheCapThatIsAdvisedForAnInputWorksAtEverySize(t *testing.T) {
+	for documents := 40; documents < 1300; documents += 53 {
+		input := exportOf(t, documents, func(row int) (string, string) { return "", fmt.Sprint("note ", row) })
+		for _, owners := range []int{13, 20, 50, 100} {
+			args := []string{input, "--owners", fmt.Sprint(owners)}
+			held, _ := planOf(t, args...)
+			advised := []float64{float64(held.SmallestCap)}
+			if held.Terms.Documents = uint64(documents); held.Refusal == "" { // The job would open, and the console show it.
+				advised = append(advised, jobtext.SmallestCapRegrouped(held.Terms, held.Plan, intake.DefaultDocsPerGroup))
+			}
+			for _, least := range advised {
+				if _, code := planOf(t, append(args, "--cap", words.Share(least))...); code != exitOK {
+					t.Errorf("%d documents and %d owners are advised %v, and held", documents, owners, words.Share(least))
+				}
+			}
+		}
+	}
+	if _, said, _ := runHere(t, "plan", "--groups", "100", "--owners", "6", "--cap", "50%", "--merge-margin", "2"); !strings.Contains(said, "fewer than 11 owners") {
+		t.Errorf("with a margin it says:\n%s", said)
+	}
+}
+
+func TestCopiesOfATextShareAGroupOrAreCounted(t *testing.T) {
+	input := exportOf(t, 1000, func(row int) (string, string) {
+		switch {
+		case row%25 == 0:
+			return "", "the same mail"
+		case row%100 == 1:
+			return fmt.Sprint("F", row), "the same attachment"
+		case row%100 == 2:
+			return fmt.Sprint("F", row-1), fmt.Sprint("cover ", row)
+		}
+		return "", fmt.Sprint("note ", row)
+	})
+	for flags, want := range map[string]repeats{"--cap 50%": {1, 10}, "--cap 2%": {2, 10}, "--cap 50% --docs-per-group 2": {2, 20}} {
+		if report, _ := planOf(t, append([]string{input, "--owners", "1000"}, strings.Fields(flags)...)...); report.Repeats != want || report.Exposure.Whole.Documents != 1000 {
+			t.Errorf("with %s the repeats are %+v, of %+v", flags, report.Repeats, report.Exposure.Whole)
+		}
+	}
+}
+
+func TestAMistypedCommandLineGetsItsErrorAsJSON(t *testing.T) {
+	if code, _, stderr := runHere(t, "jobs", "--bogus", "--json"); code != exitUsage || !json.Valid([]byte(stderr)) {
+		t.Errorf("got %d and %q", code, stderr)
+	}
+}
