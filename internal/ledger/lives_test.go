@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,14 +14,19 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/fstest"
+	"time"
 
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
+	"capline/internal/worker/agent"
 )
 
 // A beside is a restored cluster whose ledgers have addresses of their own.
@@ -210,4 +217,59 @@ func TestABackupsResultsAreNotDroppedForAnArchiveThatIsNotThere(t *testing.T) {
 	check(t, os.RemoveAll(r.inStore("archives", job.ID().String())))
 	r.restore(backup)
 	r.checkEndedWith(job, seen, client.Cancelled)
+}
+
+// run starts a machine for a new owner, and returns it with a way to wait for its end.
+func (r *rig) run(owner string) (machine *agent.Agent, ended func() error) {
+	_, machine = r.enroll(must.Get(r.operator.Invite(r.t.Context(), client.Owner, owner))[0], agent.Hooks{})
+	ctx, cancel := context.WithTimeout(r.t.Context(), 2*patience)
+	r.t.Cleanup(cancel)
+	done := make(chan error, 1)
+	go func() { done <- cmp.Or(machine.Run(ctx), ctx.Err()) }()
+	return machine, func() error { return <-done }
+}
+
+func TestAMachineDrainsAfterARestoreThatHasFewerShards(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	backup := r.backUp()
+	added := r.join("add")
+	check(t, added.Start())
+	r.whole()
+	machine, ended := r.run("xena")
+	added.Kill()
+	r.Ledgers = r.Ledgers[:3]
+	r.restore(backup)
+	r.await("the machine to come back", func() bool { return must.Get(r.operator.Fleet(t.Context())).MachinesOnline == 1 })
+	machine.Drain()
+	check(t, ended())
+}
+
+func TestTheFirstReadsAfterARestoreWaitForTheShardToHearOfItsMerges(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	job, _ := r.halfRun()
+	restored, shard := r.writeRestored(r.backUp()), r.status(job).Shard
+	var everyone []string
+	for _, account := range must.Get(r.operator.Accounts(t.Context(), client.Owner)) {
+		everyone = append(everyone, account.Name)
+	}
+	must.Get(r.operator.Merge(t.Context(), everyone...))
+	next := must.Get(setup.LoadLedger(filepath.Join(restored, "ledger-1")))
+	// The store fails to read a cell that has two values.
+	mark := r.inStore(fmt.Sprintf("marks/%s/%s/%d", ident.Hash(next.Vault().Root()), next.Incarnation, shard))
+	check(t, os.CopyFS(mark, fstest.MapFS{"01": {}, "02": {}}))
+	r.startRestored(restored)
+	_, err := r.operator.Fleet(t.Context())
+	check(t, err)
+	var reading sync.WaitGroup
+	for range 20 {
+		reading.Go(func() {
+			if status, err := r.customer.Status(t.Context(), job.ID()); status.Owners != 1 {
+				t.Errorf("the job has %d owners: %v", status.Owners, err)
+			}
+		})
+		time.Sleep(50 * time.Millisecond)
+	}
+	check(t, os.Rename(mark, r.inStore("aside")))
+	reading.Wait()
 }

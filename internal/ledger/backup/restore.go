@@ -12,6 +12,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
@@ -65,6 +66,8 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 			}
 		}
 	}
+	// A cluster that has only just begun has had nothing to save.
+	registered := r.upgraded && (r.directory.LastSaved() > 0 || r.directory.HasBegun() || r.directory.Version() == 0)
 	r.directory.Restart(next, r.copies)
 	if options.RegisterLost {
 		r.directory.WaiveRegister()
@@ -72,7 +75,7 @@ func Restore(dir, from string, config setup.LedgerConfig, options Options) (Rest
 	if err := r.keep(layout.Directory, r.directory.Snapshot()); err != nil {
 		return Restored{}, err
 	}
-	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: r.upgraded && r.directory.LastSaved() > 0}
+	restored := Restored{Taken: f.Taken, Layout: next, Ended: r.ended, Registered: registered}
 	return restored, setup.Refound(dir, config, next, r.states, options.RegisterLost)
 }
 
@@ -124,8 +127,19 @@ func (r *restorer) endShard(group ident.Shard) error {
 	r.copies[group] = copied
 	reason := fmt.Sprintf(job.RestoredFrom+" of %s. The results accepted by then are kept. "+
 		"What owners read after then was within the cap, but is not on this record", r.folder.Taken.Format(time.RFC3339))
-	state.Apply(kernel.NewEntry(nil).CancelAll(reason), false)
+	state.Apply(kernel.NewEntry(nil).Follow(r.unbarStrangers(state)).CancelAll(reason), false)
 	return r.keep(group, state.Snapshot())
+}
+
+// unbarStrangers lifts a salvaged shard's bars on machines that its directory never knew, whose numbers will be given again.
+func (r *restorer) unbarStrangers(shard *kernel.Kernel) *feed.Update {
+	update := &feed.Update{From: shard.Version(), To: shard.Version()}
+	for id := ident.Machine(len(r.directory.Machines()) + 1); int(id) <= shard.Machines(); id++ {
+		if _, barred := shard.Seq(id); barred {
+			update.Machines = append(update.Machines, feed.Machine{ID: id})
+		}
+	}
+	return update
 }
 
 func (r *restorer) keep(group ident.Shard, snapshot func(io.Writer) error) error {

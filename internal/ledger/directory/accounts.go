@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -44,6 +46,8 @@ type Account struct {
 	SinceMs  uint64
 	Attended uint64
 	Machines uint32
+	// Joined is the version at which a machine was first known to have enrolled, even one that a restore has lost. It may be zero.
+	Joined uint64
 }
 
 type accountRef struct {
@@ -215,13 +219,30 @@ func (s *State) putAccount(ref accountRef, account Account) {
 	s.byName[ref.role][account.Name], s.byHash[account.Hash] = ref.id, ref
 }
 
+// ErrEnded is in an ErrBarred that is for good.
+var ErrEnded = errors.New("ended")
+
+type ended struct{ refusal }
+
+func (ended) Is(target error) bool { return target == ErrEnded }
+
+func (s Standing) bar(format string, args ...any) error {
+	barred := refusal{ErrBarred, fmt.Sprintf(format, args...)}
+	if s.final() {
+		return ended{barred}
+	}
+	return barred
+}
+
+func (a *Account) used() bool { return a.Machines > 0 || a.Joined > 0 }
+
 // Admit reports an account that does not exist, or is suspended or revoked.
 func (s *State) Admit(role Role, id uint32) error {
 	switch account := s.account(role, id); {
 	case account == nil:
 		return errorf(ErrNotFound, "there is no %s %d", role, id)
 	case account.Standing != Active:
-		return errorf(ErrBarred, "the %s %q is %s: ask the cluster's operator", role, account.Name, account.Standing)
+		return account.Standing.bar("the %s %q is %s: ask the cluster's operator", role, account.Name, account.Standing)
 	}
 	return nil
 }

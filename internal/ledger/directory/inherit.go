@@ -124,6 +124,9 @@ func (s *State) inheritAccount(fact *AccountFact) {
 		ref = s.addInherited(fact)
 	}
 	account := s.account(ref.role, ref.id)
+	if fact.Used && !account.used() {
+		account.Joined = s.Latest
+	}
 	if fact.Named > account.Named {
 		s.Latest = max(s.Latest, fact.Named)
 		account.Name, account.Invited, account.Named = fact.Name, fact.Invited, fact.Named

@@ -361,3 +361,17 @@ func TestAJobWhoseEndIsInDoubtNeverRunsAgainUnlessItsArchiveIsFound(t *testing.T
 		}
 	}
 }
+
+func TestAnInvitationThatAMachineHasUsedIsNotReissuedAfterARestore(t *testing.T) {
+	s := newSaga(t, 1)
+	backup, before := s.backUp(), s.Version()
+	if s.do(Command{Enroll: &Enroll{Enrollment: 1, Key: hashOf(1)}}); s.LastFact() <= before || len(s.Facts(before)) != 1 {
+		t.Errorf("the register is given %+v", s.Facts(before))
+	}
+	s.save()
+	s.restore(backup)
+	s.restore(s.backUp())
+	again := reissuing(s.State, Owner, "owner-1", "another")
+	again.Reissue.Unused = true
+	refused(t, s.State, ErrConflict, again)
+}

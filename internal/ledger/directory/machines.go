@@ -39,7 +39,7 @@ func (s *State) enroll(c *Enroll) Outcome {
 	if id := s.byKey[key]; id != 0 {
 		// This may be a replay, so it is no sign of presence.
 		if standing := s.machines[id-1].Standing; standing.final() {
-			return refuse(ErrBarred, "machine %d is %s, and its key cannot enroll again", id, standing)
+			return Outcome{Err: standing.bar("machine %d is %s, and its key cannot enroll again", id, standing)}
 		}
 		return Outcome{Machine: id}
 	}
@@ -51,6 +51,9 @@ func (s *State) enroll(c *Enroll) Outcome {
 		return refuse(ErrInvalid, "the cluster has enrolled %d machines, which is the limit", len(s.machines))
 	}
 	id := s.addMachine(key)
+	if s.Begun && owner.Joined == 0 {
+		owner.Joined, s.Noting = s.Latest, s.Latest
+	}
 	s.attend(c.Enrollment, roster.Reachable, 0)
 	return Outcome{Machine: id, New: true}
 }

@@ -69,7 +69,7 @@ func (s *State) yieldName(ref accountRef, holder uint32) {
 		a.Name, a.Invited, a.Named = markedName(a.Name, a.first()), a.invitedAs(), s.nextVersion()
 	}
 	s.adopt(Ruling{held.Standing, held.Changed}, &a.Standing, &a.Changed)
-	if held.Reissued > a.Reissued && a.Machines == 0 {
+	if held.Reissued > a.Reissued && !a.used() {
 		s.setToken(ref, nobodysToken(a.first()), held.Reissued)
 	}
 	switch ref.role {

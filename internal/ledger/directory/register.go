@@ -51,6 +51,8 @@ type AccountFact struct {
 	// Named and Invited are the account's. Earlier releases' facts lack them.
 	Named   uint64 `json:"named,omitempty"`
 	Invited string `json:"invited,omitempty"`
+	// Used tells that a machine has joined with an owner's invitation.
+	Used bool `json:"used,omitempty"`
 }
 
 // A MachineFact is a machine whose standing has been set. Others need none, because they enroll again by themselves.
@@ -72,7 +74,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
 		for i := range s.accounts[role] {
 			a := &s.accounts[role][i]
-			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued, a.Named) <= since {
+			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued, a.Named, a.Joined) <= since {
 				continue
 			}
 			facts = append(facts, a.fact(role, uint32(i+1)))
@@ -116,7 +118,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 }
 
 func (a *Account) fact(role Role, id uint32) Fact {
-	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited}
+	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited, Used: a.used()}
 	if role == Owner {
 		fact.Number = id
 	}

@@ -35,7 +35,7 @@ func (s *State) reissue(c *Reissue) Outcome {
 	case account.Standing.final():
 		return refuse(ErrConflict, "the %s %q is %s, which is final: it must be invited anew", c.Role, c.Name, account.Standing)
 	case account.Hash == c.Hash:
-	case account.Machines > 0:
+	case account.used():
 		return refuse(ErrConflict, "machines have joined with the invitation of %q, and need it: invite a new name and merge the two", c.Name)
 	case account.Reissued > c.Seen:
 		return refuse(ErrConflict, "the token of %s %q was reissued after this call was made: repeat it if need be", c.Role, c.Name)

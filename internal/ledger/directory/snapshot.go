@@ -45,7 +45,7 @@ func (s *State) write(w io.Writer) error {
 			if data = codec.AppendUint(data, a.Reissued); a.Reissued > 0 {
 				data = append(data, a.First[:]...)
 			}
-			data = codec.AppendBytes(codec.AppendUint(data, a.Named), []byte(a.Invited))
+			data = codec.AppendBytes(codec.AppendUint(codec.AppendUint(data, a.Joined), a.Named), []byte(a.Invited))
 		}
 	}
 	data = codec.AppendLen(data, len(s.machines))
@@ -109,7 +109,7 @@ func readAccount(r *codec.Reader, version uint8) Account {
 		}
 	}
 	if version >= 5 {
-		a.Named, a.Invited = codec.Uint[uint64](r), string(r.Bytes(MaxName))
+		a.Joined, a.Named, a.Invited = codec.Uint[uint64](r), codec.Uint[uint64](r), string(r.Bytes(MaxName))
 	}
 	if a.Standing > Revoked || a.Presence > roster.Reachable {
 		r.Fail()

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"context"
 	"errors"
 	"net/http/httptest"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/proto/ident"
 )
@@ -78,4 +80,24 @@ func TestAPlacersTokenThatWasWithdrawnStaysSoWhicheverConfigIsUsed(t *testing.T)
 	restored := must.Get(LoadLedger(filepath.Join(dir, "ledger-1")))
 	expect("after a restore", start(t, restored, safe.PlacerTokens...), rightful)
 	expect("after the next edit", start(t, restored, newest), newest)
+}
+
+// A hungStore is a mount that answers nothing, whatever the context.
+type hungStore struct {
+	blob.Store
+	released <-chan struct{}
+}
+
+func (h hungStore) Stat(context.Context, string) (blob.Info, error) {
+	<-h.released
+	return blob.Info{}, context.Canceled
+}
+
+func TestALedgerWhoseStoreHangsGoesByTheTokensThatItKnew(t *testing.T) {
+	config := provedLedgers(t)[0]
+	start(t, config, config.PlacerTokens...)
+	tokens := must.Get(config.OpenPlacerTokens(GuardStore(hungStore{released: t.Context().Done()}, "", config.Vault().Root())))
+	if accepted, err := tokens.Accepted(t.Context()); !slices.Equal(accepted, config.PlacerTokens) {
+		t.Errorf("the tokens are %.4s: %v", accepted, err)
+	}
 }

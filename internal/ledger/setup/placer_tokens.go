@@ -7,9 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
@@ -22,7 +23,8 @@ const (
 	placerTokensFormat = "capline-placer-tokens/1"
 	// The store is asked at most so often, since anybody may try a token.
 	tokensFreshFor = time.Second
-	tokensTimeout  = 2 * time.Second
+	// A placer waits tokensTimeout for a reading, which goes on for slowestTokens so that its next try finds it done.
+	tokensTimeout, slowestTokens = 2 * time.Second, 30 * time.Second
 )
 
 // A tokenRuling is one state of the placers' tokens. Each is a blob of its own, and the last by number is in force.
@@ -67,8 +69,8 @@ type PlacerTokens struct {
 	config LedgerConfig
 	store  *Store
 
-	turn *semaphore.Weighted
-	note tokenNote
+	note    atomic.Pointer[tokenNote]
+	reading singleflight.Group
 	// readAt is when the store was last asked, and failure what came of that.
 	readAt  time.Time
 	failure error
@@ -76,76 +78,84 @@ type PlacerTokens struct {
 
 // OpenPlacerTokens must come before ProveStore.
 func (c LedgerConfig) OpenPlacerTokens(store *Store) (*PlacerTokens, error) {
-	t := &PlacerTokens{config: c, store: store, turn: semaphore.NewWeighted(1)}
-	if text, err := os.ReadFile(c.tokenNotePath()); err == nil && decode(text, placerTokensFormat, &t.note) == nil {
+	t, note := &PlacerTokens{config: c, store: store}, new(tokenNote)
+	t.note.Store(note)
+	if text, err := os.ReadFile(c.tokenNotePath()); err == nil && decode(text, placerTokensFormat, note) == nil {
 		return t, nil
 	}
-	t.note = tokenNote{Format: placerTokensFormat}
+	*note = tokenNote{Format: placerTokensFormat}
 	if state, _ := os.ReadFile(c.storeStatePath()); string(state) == storeProved {
 		return t, nil // An earlier release ran here, and went by this config.
 	}
-	t.note.Configured = c.PlacerTokens
+	note.Configured = c.PlacerTokens
 	return t, c.noteUnedited()
 }
 
-func (t *PlacerTokens) edited() bool { return !slices.Equal(t.config.PlacerTokens, t.note.Configured) }
+func (t *PlacerTokens) editedSince(note tokenNote) bool {
+	return !slices.Equal(t.config.PlacerTokens, note.Configured)
+}
 
 // Accepted returns the hashes of the tokens in force. While the store fails, those are the last that the ledger knew.
 func (t *PlacerTokens) Accepted(ctx context.Context) ([]ident.Hash, error) {
-	if err := t.turn.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer t.turn.Release(1)
-	err := t.refresh(ctx)
-	switch ruling := t.note.Ruling; {
-	case t.edited():
-		return ruling.after(t.config.PlacerTokens).Accepted, nil
-	case err != nil && ruling.Number == 0:
+	note, err := t.refresh(ctx)
+	switch {
+	case t.editedSince(note):
+		return note.Ruling.after(t.config.PlacerTokens).Accepted, nil
+	case err != nil && note.Ruling.Number == 0:
 		return nil, fmt.Errorf("the ledger has yet to read the placers' tokens from the blob store: %w", err)
-	default:
-		return ruling.Accepted, nil
 	}
+	return note.Ruling.Accepted, nil
 }
 
 // Settle records an edit of the config in the store, and reports whether the config then has just the tokens in force.
 func (t *PlacerTokens) Settle(ctx context.Context) (agrees bool, _ error) {
-	if err := t.turn.Acquire(ctx, 1); err != nil {
-		return false, err
-	}
-	defer t.turn.Release(1)
-	err := t.refresh(ctx)
-	configured, accepted := t.config.PlacerTokens, t.note.Ruling.Accepted
+	note, err := t.refresh(ctx)
+	configured, accepted := t.config.PlacerTokens, note.Ruling.Accepted
 	return len(without(configured, accepted))+len(without(accepted, configured)) == 0, err
 }
 
-func (t *PlacerTokens) refresh(ctx context.Context) error {
+// refresh waits only so long for the store, since a hung mount ignores contexts.
+func (t *PlacerTokens) refresh(ctx context.Context) (tokenNote, error) {
+	ctx, cancel := context.WithTimeout(ctx, tokensTimeout)
+	defer cancel()
+	select {
+	case done := <-t.reading.DoChan("", func() (any, error) { return nil, t.read() }):
+		return *t.note.Load(), done.Err
+	case <-ctx.Done():
+		return *t.note.Load(), ctx.Err()
+	}
+}
+
+func (t *PlacerTokens) read() error {
 	if time.Since(t.readAt) < tokensFreshFor && !errors.Is(t.failure, ErrStrangeStore) {
 		return t.failure
 	}
-	ctx, cancel := context.WithTimeout(ctx, tokensTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), slowestTokens)
 	defer cancel()
-	ruling, err := t.reconcile(ctx)
+	note := *t.note.Load()
+	ruling, err := t.reconcile(ctx, note)
 	for errors.Is(err, blob.ErrExists) {
-		ruling, err = t.reconcile(ctx)
+		ruling, err = t.reconcile(ctx, note)
 	}
-	if err == nil && (t.edited() || ruling.Number != t.note.Ruling.Number) {
-		t.note.Configured, t.note.Ruling = t.config.PlacerTokens, ruling
-		err = save(t.config.tokenNotePath(), t.note)
+	if err == nil && (t.editedSince(note) || ruling.Number != note.Ruling.Number) {
+		note.Configured, note.Ruling = t.config.PlacerTokens, ruling
+		t.note.Store(&note)
+		err = save(t.config.tokenNotePath(), note)
 	}
 	t.readAt, t.failure = time.Now(), err
 	return err
 }
 
-func (t *PlacerTokens) reconcile(ctx context.Context) (tokenRuling, error) {
+func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuling, error) {
 	stored, err := t.latest(ctx)
 	if err != nil {
 		return stored, err
 	}
 	ruling := stored
-	if t.note.Ruling.Number > stored.Number { // The store has lost it.
-		ruling = t.note.Ruling
+	if note.Ruling.Number > stored.Number { // The store has lost it.
+		ruling = note.Ruling
 	}
-	if t.edited() || ruling.Number == 0 {
+	if t.editedSince(note) || ruling.Number == 0 {
 		ruling = ruling.after(t.config.PlacerTokens)
 	}
 	if ruling.Number == stored.Number {
