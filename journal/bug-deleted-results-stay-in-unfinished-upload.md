@@ -11,3 +11,4 @@
 **Cost.** Ledgers need `s3:ListBucketMultipartUploads`, and an archive takes four more requests.
 
 **What failed.** MinIO finds no upload by a prefix. Listing the whole bucket's worked only until MinIO restarted. So each upload in parts now has a note beside it that gives its key.
+`TestACommandThatSucceedsOnASpoilingStoreHasHadItsEffect` then found that a note which was written twice left a version behind.

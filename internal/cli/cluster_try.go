@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,7 +14,10 @@ import (
 	"capline/internal/base/blob"
 )
 
-const storeTrialTimeout = 2 * time.Minute
+const (
+	storeTrialTimeout = 2 * time.Minute
+	syncUntried       = "No client can see whether a store syncs a write before it confirms it. SeaweedFS 4.18 does not: see Durability in docs/blob-stores.md."
+)
 
 func (a *app) clusterTryStoreCommand() *cobra.Command {
 	var placer bool
@@ -35,7 +39,8 @@ func (a *app) clusterTryStoreCommand() *cobra.Command {
 			if placer {
 				role, try = "placers", tryAsPlacer
 			}
-			if _, folder := store.(blob.Local); folder && placer {
+			_, folder := store.(blob.Local)
+			if folder && placer {
 				return usageErrorf("a folder has no credentials, so nothing keeps its placers from changing it: try it without --placer")
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), storeTrialTimeout)
@@ -43,7 +48,15 @@ func (a *app) clusterTryStoreCommand() *cobra.Command {
 			if err := try(ctx, store); err != nil {
 				return exitErrorf(exitFailed, "%s cannot use the store: %w", role, err)
 			}
-			return a.emit(map[string]string{"suits": role}, func(p *page) { p.linef("The store suits %s.", role) })
+			report := map[string]string{"suits": role}
+			if !folder && !placer {
+				report["untried"] = syncUntried
+			}
+			return a.emit(report, func(p *page) {
+				if p.linef("The store suits %s.", role); report["untried"] != "" {
+					p.linef("%s", syncUntried)
+				}
+			})
 		},
 	}
 	cmd.Flags().BoolVar(&placer, "placer", false, "try a placer's credentials, in place of a ledger's")
@@ -52,10 +65,16 @@ func (a *app) clusterTryStoreCommand() *cobra.Command {
 
 // tryAsLedger keeps to keys that the documented policy allows, and that no cluster lists.
 func tryAsLedger(ctx context.Context, store blob.Store) error {
-	if err := blob.TryCells(ctx, store, "marks/trial", blob.ManyRaces); err != nil {
+	if err := blob.TryRights(ctx, store, "marks/trial"); err != nil {
 		return err
 	}
-	return blob.TryBlobs(ctx, store, "archives/trial-"+rand.Text())
+	// Others may be trying the store too, and only here may a ledger remove a cell of its own.
+	own := "archives/trial-" + rand.Text()
+	err := blob.TryCells(ctx, store, own+"/cell", blob.ManyRaces)
+	if err = cmp.Or(err, store.DeletePrefix(ctx, own)); err != nil {
+		return err
+	}
+	return blob.TryBlobs(ctx, store, own)
 }
 
 func tryAsPlacer(ctx context.Context, store blob.Store) error {

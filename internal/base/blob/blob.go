@@ -61,6 +61,9 @@ type Store interface {
 	// List yields the blobs under prefix in no set order, and stops after an
 	// error. The empty prefix covers the whole store.
 	List(ctx context.Context, prefix string) iter.Seq2[Info, error]
+	// Traces is List for a sweep. It also yields the keys that have only old versions or unfinished uploads,
+	// and may yield one twice. The prefix must not be empty.
+	Traces(ctx context.Context, prefix string) iter.Seq2[string, error]
 	// DeletePrefix is Delete for every key under prefix, which must not be empty.
 	DeletePrefix(ctx context.Context, prefix string) error
 

@@ -39,7 +39,7 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
 		return nil, "", err
 	}
-	entries, err := os.ReadDir(f.file(key))
+	entries, err := f.readDir(key)
 	if err != nil {
 		return nil, "", fileError(key, err)
 	}

@@ -3,10 +3,12 @@ package blob_test
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,6 +40,15 @@ func remains(ctx context.Context, admin *minio.Core, prefix string) (left []stri
 	return left
 }
 
+func tracesOf(t *testing.T, s blob.Store) string {
+	keys := map[string]bool{}
+	for key, err := range s.Traces(t.Context(), "job") {
+		expect(t, err, nil)
+		keys[key] = true
+	}
+	return strings.Join(slices.Sorted(maps.Keys(keys)), " ")
+}
+
 func TestADeletionRemovesVersionsThatNoReadShows(t *testing.T) {
 	front := startFront(t, s3front.Rules{ObjectLock: true})
 	s, admin := open(t, front.URL()), adminOf(t, front.URL())
@@ -45,6 +56,9 @@ func TestADeletionRemovesVersionsThatNoReadShows(t *testing.T) {
 		put(t, s, key, "hidden")
 		put(t, s, key, "removed by hand")
 		expect(t, admin.RemoveObject(t.Context(), "drill", key, minio.RemoveObjectOptions{}), nil)
+	}
+	if keys := tracesOf(t, s); keys != "job/a job/b job/bb" {
+		t.Errorf("their traces are %q", keys)
 	}
 	expect(t, s.Delete(t.Context(), "job/b"), nil)
 	if left := remains(t.Context(), admin, "job/"); len(left) != 2 {
@@ -75,6 +89,9 @@ func TestADeletionAbortsAnUploadThatTheStoreFindsOnlyByItsWholeKey(t *testing.T)
 	}
 	for info, err := range s.List(t.Context(), "job") {
 		t.Errorf("the store lists %v, %v", info, err)
+	}
+	if keys := tracesOf(t, s); keys != "job/archive" {
+		t.Errorf("its traces are %q", keys)
 	}
 	down.Store(false)
 	expect(t, s.DeletePrefix(t.Context(), "job"), nil)
@@ -118,6 +135,9 @@ func TestADeletionRemovesUnfinishedUploadsFromAFolder(t *testing.T) {
 		ended <- s.Put(t.Context(), "job/archive", io.MultiReader(strings.NewReader("results"), paused), blob.UnknownSize)
 	}()
 	<-paused
+	if keys := tracesOf(t, s); keys != "job/archive" {
+		t.Errorf("its traces are %q", keys)
+	}
 	staged := func() int { return len(must.Get(os.ReadDir(filepath.Join(dir, ".staging")))) }
 	if expect(t, s.DeletePrefix(t.Context(), "jo"), nil); staged() != 1 {
 		t.Error("another prefix's deletion removed the upload")

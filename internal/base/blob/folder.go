@@ -12,20 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"syscall"
-	"time"
-)
-
-const (
-	// stagingName holds uploads in progress. No key can name it.
-	stagingName = ".staging"
-	// abandonedAfter is how long a staged file must lie untouched before it is
-	// taken for a crash's leftover: other processes share the folder.
-	abandonedAfter = 24 * time.Hour
-	// A staged file is named by its key, keyEnd and a number. maxStagedName leaves room for the number in 255 bytes.
-	keyEnd, maxStagedName = "~", 240
 )
 
 // folder keeps each blob in a file named by its key.
@@ -46,35 +34,6 @@ func openFolder(path string) (Store, error) {
 	f.found.Store(err == nil)
 	f.sweepStaging()
 	return f, nil
-}
-
-// sweepStaging only reclaims space, so its failures do not matter.
-func (f folder) sweepStaging() {
-	entries, _ := os.ReadDir(f.file(stagingName))
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.RemoveAll(filepath.Join(f.root, stagingName, entry.Name()))
-		}
-	}
-}
-
-// stagedName begins the name of each staged file whose key begins with start.
-func stagedName(start string) string {
-	return strings.ReplaceAll(start[:min(len(start), maxStagedName)], "/", "+")
-}
-
-// unstage removes the unfinished uploads of the keys that begin with start. One that is still under way then fails.
-func (f folder) unstage(start string) error {
-	entries, err := os.ReadDir(f.file(stagingName))
-	if isAbsent(err) {
-		return nil
-	}
-	for _, entry := range entries {
-		if err == nil && strings.HasPrefix(entry.Name(), stagedName(start)) {
-			err = removeDurably(filepath.Join(f.root, stagingName, entry.Name()))
-		}
-	}
-	return blobError(start, err)
 }
 
 func (f folder) file(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
@@ -203,7 +162,7 @@ func (f folder) Stat(ctx context.Context, key string) (Info, error) {
 	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
 		return Info{}, err
 	}
-	info, err := os.Stat(f.file(key))
+	info, err := f.stat(key)
 	if err != nil {
 		return Info{}, fileError(key, err)
 	}
@@ -245,7 +204,7 @@ func (f folder) DeletePrefix(ctx context.Context, prefix string) error {
 	if err := f.unstage(prefix); err != nil {
 		return err
 	}
-	info, err := os.Stat(f.file(prefix))
+	info, err := f.stat(prefix)
 	if err == nil && info.IsDir() {
 		err = removeDurably(f.file(prefix))
 	}
@@ -269,7 +228,7 @@ func (f folder) List(ctx context.Context, prefix string) iter.Seq2[Info, error] 
 // walk yields the blobs under prefix, and reports whether to go on. Blobs
 // deleted meanwhile, and files that no key names, are passed over.
 func (f folder) walk(ctx context.Context, prefix string, yield func(Info, error) bool) bool {
-	entries, err := os.ReadDir(f.file(prefix))
+	entries, err := f.readDir(prefix)
 	if err != nil && !isAbsent(err) {
 		yield(Info{}, blobError(prefix, err))
 		return false

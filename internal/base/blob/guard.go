@@ -78,6 +78,16 @@ func (g guarded) List(ctx context.Context, prefix string) iter.Seq2[Info, error]
 	}
 }
 
+func (g guarded) Traces(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		if err := g.check(ctx); err != nil {
+			yield("", err)
+			return
+		}
+		g.store.Traces(ctx, prefix)(yield)
+	}
+}
+
 func (g guarded) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	body, err := g.store.Get(ctx, key)
 	return body, g.doubt(ctx, err)

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
@@ -35,14 +36,16 @@ type bucket struct {
 	once *minio.Client
 	// quotes is learnt at the first swap that succeeds.
 	quotes *atomic.Int32
-	name   string
-	root   string
+	// tidy has, for each cell, the Version that this process last wrote with no older one left behind.
+	tidy *sync.Map
+	name string
+	root string
 	// region and source, which names the credentials, are for advice.
 	region, source string
 }
 
 func openS3(u *url.URL) (Store, error) {
-	b := bucket{name: u.Host, quotes: new(atomic.Int32)}
+	b := bucket{name: u.Host, quotes: new(atomic.Int32), tidy: new(sync.Map)}
 	if err := s3utils.CheckValidBucketName(b.name); err != nil {
 		return nil, fmt.Errorf("blob store bucket %q: %w", b.name, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -30,6 +31,8 @@ const (
 	quoted
 	bare
 )
+
+const strayTimeout = 500 * time.Millisecond
 
 // errContended is the store's word that another write was under way. It says nothing of the condition.
 var errContended = fmt.Errorf("%w, or is changing it", ErrChanged)
@@ -64,7 +67,7 @@ func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte)
 		return next, err
 	}
 	b.quotes.CompareAndSwap(quotesUntried, max(form, quoted))
-	return next, b.dropVersion(ctx, key, old, next)
+	return next, b.dropVersions(ctx, key, old, next)
 }
 
 func (b bucket) swap(ctx context.Context, key string, old Version, value []byte, form int32) (Version, error) {
@@ -86,17 +89,50 @@ func (b bucket) swap(ctx context.Context, key string, old Version, value []byte,
 	return versionOf(info.ETag, info.VersionID), b.explain(key, err)
 }
 
-// dropVersion deletes what a swap replaced, since a busy cell would pile up 400,000 versions a day.
-// A failure that may pass leaves that one behind. The version "null" is never deleted, because it may be the present one again.
-func (b bucket) dropVersion(ctx context.Context, key string, old, present Version) error {
-	id := old.id()
-	if id == "" || id == "null" || id == present.id() {
+// dropVersions deletes what a swap replaced, since a busy cell would pile up 400,000 versions a day. Unless this process
+// wrote that and left nothing, it looks for older ones too, which a lost answer or a crash leaves. A failure that may pass is left to the next swap.
+func (b bucket) dropVersions(ctx context.Context, key string, old, present Version) error {
+	if present.id() == "" && old.id() == "" {
 		return nil
 	}
-	err := b.once.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: id})
+	last, _ := b.tidy.LoadAndDelete(key)
+	err := b.dropVersion(ctx, key, old.id(), present)
 	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusForbidden || status == http.StatusBadRequest {
 		return unsuitable("it keeps a version of every write and will not delete one, so they would pile up; "+
 			"remove the bucket's default retention (Object Lock), and allow s3:DeleteObjectVersion (%w)", b.explain(key, err))
 	}
+	if err == nil && last != old {
+		err = b.dropStrays(ctx, key, present)
+	}
+	if err == nil || errors.Is(err, ErrDenied) || errors.Is(err, errors.ErrUnsupported) {
+		b.tidy.Store(key, present)
+	}
 	return nil
+}
+
+// dropStrays has a share of the swap's time only, since the swap has succeeded and is awaited.
+func (b bucket) dropStrays(ctx context.Context, key string, present Version) error {
+	ctx, cancel := context.WithTimeout(ctx, strayTimeout)
+	defer cancel()
+	older := false
+	for object, err := range b.objects(ctx, key, true) {
+		if err == nil && object.Key == key {
+			if older && !object.IsLatest { // Versions are listed newest first, and a newer one than this swap's is another writer's.
+				err = b.dropVersion(ctx, key, object.VersionID, present)
+			}
+			older = older || object.VersionID == present.id()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropVersion never deletes the version "null", because it may be the present one again.
+func (b bucket) dropVersion(ctx context.Context, key, id string, present Version) error {
+	if id == "" || id == "null" || id == present.id() {
+		return nil
+	}
+	return b.once.RemoveObject(ctx, b.name, b.root+key, minio.RemoveObjectOptions{VersionID: id})
 }

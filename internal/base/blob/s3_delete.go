@@ -48,6 +48,33 @@ func (b bucket) DeletePrefix(ctx context.Context, prefix string) error {
 	})
 }
 
+// Traces passes over what the credentials may not look for, which a deletion reports.
+func (b bucket) Traces(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		folder, err := folderOf(prefix)
+		if err != nil {
+			yield("", err)
+			return
+		}
+		report := func(key string, err error) bool {
+			key = strings.TrimSuffix(key, noteSuffix)
+			return err == nil && checkKey(key) != nil || yield(key, err) && err == nil
+		}
+		for object, err := range b.objects(ctx, folder, false) {
+			if !report(object.Key, err) {
+				return
+			}
+		}
+		for _, look := range []iter.Seq2[remnant, error]{b.versions(ctx, scope(folder)), b.uploads(ctx, scope(folder))} {
+			for r, err := range look {
+				if !errors.Is(err, ErrDenied) && !report(r.key, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // purge removes a scope's unfinished uploads, its present blobs and their other versions. It tries all three whatever
 // fails, so that credentials which may not look for the first or the last still remove what they can see.
 func (b bucket) purge(ctx context.Context, s scope, present iter.Seq2[remnant, error]) error {
@@ -126,7 +153,10 @@ func (b bucket) versions(ctx context.Context, s scope) iter.Seq2[remnant, error]
 				}
 				return
 			}
-			if s.has(object.Key) && !object.IsDeleteMarker && !yield(remnant{object.Key, object.VersionID}, nil) {
+			if object.IsLatest && strings.HasSuffix(object.Key, noteSuffix) {
+				continue // It is needed until its upload has been aborted.
+			}
+			if s.has(strings.TrimSuffix(object.Key, noteSuffix)) && !object.IsDeleteMarker && !yield(remnant{object.Key, object.VersionID}, nil) {
 				return
 			}
 		}

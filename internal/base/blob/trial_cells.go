@@ -53,6 +53,20 @@ func TryCells(ctx context.Context, s Store, key string, races int) error {
 	return nil
 }
 
+// TryRights proves that a cell at key may be read, written and replaced. Others may be using it, so it proves no more.
+func TryRights(ctx context.Context, s Store, key string) (err error) {
+	t := &cellTrial{store: s, key: key}
+	for i := 0; i < 2 && err == nil; i++ {
+		err = persist(ctx, func(ctx context.Context) error {
+			if err := t.write(ctx); !errors.Is(err, ErrChanged) {
+				return err
+			}
+			return nil
+		})
+	}
+	return err
+}
+
 // writeQuickly takes throttling for the store's nature only if it follows every write that succeeds.
 func (t *cellTrial) writeQuickly(ctx context.Context) error {
 	var rationed int

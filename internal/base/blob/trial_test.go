@@ -3,6 +3,7 @@ package blob_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"net/http"
 	"path/filepath"
@@ -53,6 +54,34 @@ func TestSwapsLeaveNoVersionBehind(t *testing.T) {
 	front := startFront(t, s3front.Rules{ObjectLock: true})
 	passesItsTrials(t, open(t, front.URL()))
 	if left, _ := front.OldVersions(""); left > 0 {
+		t.Errorf("%d versions are left", left)
+	}
+}
+
+func TestASwapRemovesTheVersionsThatLostAnswersLeft(t *testing.T) {
+	front := startFront(t, s3front.Rules{ObjectLock: true})
+	var losing atomic.Bool
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if losing.Load() && r.Method == http.MethodPut {
+			blobtest.Spoilers["a lost answer"](w, r, store)
+		}
+		store.ServeHTTP(w, r)
+	}))
+	swap := func(value int) {
+		_, version, _ := s.Load(t.Context(), "cell")
+		_, _ = s.Swap(t.Context(), "cell", version, fmt.Append(nil, value))
+	}
+	for i := range 5 {
+		losing.Store(i >= 2)
+		swap(i)
+	}
+	losing.Store(false)
+	left, _ := front.OldVersions("")
+	for i := 5; left > 0 && i < 100; i++ { // On a busy machine one swap may not have the time.
+		swap(i)
+		left, _ = front.OldVersions("")
+	}
+	if left > 0 {
 		t.Errorf("%d versions are left", left)
 	}
 }

@@ -208,6 +208,12 @@ func (s storeLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info,
 	}
 }
 
+func (s storeLine) Traces(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		s.List(ctx, prefix)(func(info blob.Info, err error) bool { return yield(info.Key, err) })
+	}
+}
+
 func (s storeLine) DeletePrefix(ctx context.Context, prefix string) error {
 	return s.request(ctx, access{prefix, true}, func(blobs map[string][]byte) error {
 		maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return isUnder(key, prefix) })

@@ -68,12 +68,12 @@ func (v *Vault) DestroyKeyInAll(ctx context.Context, id ident.Job) error {
 
 // eachFolder gives visit the segment after prefix of each blob's key, and the whole key.
 func (v *Vault) eachFolder(ctx context.Context, prefix string, visit func(name []byte, key string)) error {
-	for info, err := range v.store.List(ctx, prefix) {
+	for key, err := range v.store.Traces(ctx, prefix) {
 		if err != nil {
 			return err
 		}
-		name, _, _ := strings.Cut(strings.TrimPrefix(info.Key, prefix), "/")
-		visit([]byte(name), info.Key)
+		name, _, _ := strings.Cut(strings.TrimPrefix(key, prefix), "/")
+		visit([]byte(name), key)
 	}
 	return nil
 }
