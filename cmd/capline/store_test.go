@@ -39,8 +39,10 @@ func (a *amazon) credentialsOf(role string) []string {
 	return []string{"AWS_ACCESS_KEY_ID=", "AWS_PROFILE=", "AWS_SHARED_CREDENTIALS_FILE=" + filepath.Join(a.home, role)}
 }
 
-func newAmazon(t *testing.T) *amazon {
-	a := newBucket(t)
+func newAmazon(t *testing.T) *amazon { return newBucket(t).startCluster() }
+
+func (a *amazon) startCluster() *amazon {
+	t := a.t
 	a.issueKeys("1")
 	var err error
 	a.cluster, err = localcluster.Start(t.Context(), localcluster.Options{Dir: t.TempDir(), Blobs: a.location, Env: func(name string) []string {

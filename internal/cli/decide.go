@@ -153,6 +153,11 @@ func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID, rer
 	if err := a.handIn(ctx, c, id); err != nil {
 		return err
 	}
+	if len(reruns) > 0 {
+		if err := c.DeleteRuns(ctx, id, reruns); err != nil {
+			return err
+		}
+	}
 	report := map[string]any{"id": id, "deleted": true, "reruns": append([]client.JobID{}, reruns...)}
 	var deleted []client.JobID
 	var unfinished error

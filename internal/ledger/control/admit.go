@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 
 	"capline/internal/ledger/directory"
@@ -15,7 +16,10 @@ func (c *caller) admit(ctx context.Context, bind directory.Bind, secret keys.Job
 	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
 	var outcome directory.Outcome
 	err := c.room.admit(ctx, c.directory, order, func(ctx context.Context) (err error) {
-		if order.WrappedSecret, err = c.Vault.Wrap(ctx, secret, input...); err == nil {
+		checkTenure, done := c.directory.noteKeying(ctx, order.ID)
+		defer done()
+		order.WrappedSecret, err = c.Vault.Wrap(ctx, secret, input...)
+		if err = cmp.Or(err, checkTenure()); err == nil {
 			outcome, err = c.directory.commit(ctx, directory.Command{Bind: &bind}, nil)
 		}
 		return err

@@ -91,7 +91,10 @@ func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive
 	if parts == nil {
 		head.Run = order.Rerun.After
 	}
-	err = s.writeCharges(ctx, chargesOf(order.Input(), order.ID), head, parts)
+	defer s.noteArchiving(archive.Job)()
+	if err = s.checkUndeleted(ctx, archive); err == nil {
+		err = s.writeCharges(ctx, chargesOf(order.Input(), order.ID), head, parts)
+	}
 	if err == nil && parts != nil && order.Rerun != nil {
 		s.discard(ctx, chargesOf(order.Input(), order.Rerun.After)) // These include them.
 	}
@@ -144,6 +147,8 @@ func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (err err
 	}
 	if errors.Is(err, errUnknownCharges) || api.CodeOf(err) == api.Damaged {
 		return nil // Nothing can follow the run, whether it is deleted or not.
+	} else if code := api.CodeOf(err); err != nil && (code == "" || code == api.Unavailable) {
+		return fmt.Errorf("the rerun is not deleted until the blob store has its record of who read what, or job %s is deleted --with-reruns: %w", j.Order.Input(), err)
 	}
 	return err
 }

@@ -40,6 +40,8 @@ type localDirectory struct {
 	// purges has the api.Deletion of each job that this node, as leader, is removing. deleted tells it of a new one.
 	purges  sync.Map
 	deleted chan struct{}
+	// keying has, under its context, the job of each submit that may yet bind a key that it has stored.
+	keying sync.Map
 
 	backlogs backlogs
 }

@@ -31,19 +31,9 @@ var everyRemnant = []api.Remnant{api.Dealing, api.JobKey, api.Documents, api.Arc
 
 // delete records the deletion, which purgeDeleted carries out, and waits a little for that.
 func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, error) {
-	bound, _, err := c.find(ref.Job)
-	if err == nil {
-		err = c.outliveDeletion(ctx, &bound)
-	}
-	if err != nil {
+	if err := c.recordDeletion(ctx, ref.Job, true); err != nil {
 		return api.Deletion{}, err
 	}
-	command := directory.Delete{Job: ref.Job, Registered: true, Uploading: c.mayBeUploading(ctx, &bound)}
-	c.releaseBeforeDeletion(ctx, &bound)
-	if _, err := c.directory.commit(ctx, directory.Command{Delete: &command}, nil); err != nil {
-		return api.Deletion{}, err
-	}
-	c.directory.nudgePurges()
 	ctx, cancel := context.WithTimeout(ctx, awaitWithin)
 	defer cancel()
 	for {
@@ -51,6 +41,44 @@ func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, erro
 			return deletion, nil
 		}
 	}
+}
+
+// deleteRuns saves no run's charges if the documents go too, so it works on a store that is full.
+// If it is cut short, the documents cannot be run again.
+func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) (api.None, error) {
+	bound, _, err := c.find(request.Job)
+	if err != nil {
+		return api.None{}, err
+	}
+	var runs []directory.Job
+	c.directory.inspect(func(state *directory.State) { runs = state.Runs(bound.Order.Input()) })
+	named := append(request.Reruns, request.Job)
+	inputStays := slices.ContainsFunc(runs, func(run directory.Job) bool { return !run.Place.Gone() && !slices.Contains(named, run.Order.ID) })
+	for _, id := range named {
+		if !slices.ContainsFunc(runs, func(run directory.Job) bool { return run.Order.ID == id }) {
+			return api.None{}, api.Errorf(api.Invalid, "job %s is no run of the documents of job %s", id, request.Job)
+		}
+	}
+	for i := 0; i < len(named) && err == nil; i++ {
+		err = c.recordDeletion(ctx, named[i], inputStays)
+	}
+	return api.None{}, err
+}
+
+func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges bool) error {
+	bound, _, err := c.find(id)
+	if err == nil && keepCharges {
+		err = c.outliveDeletion(ctx, &bound)
+	}
+	if err != nil {
+		return err
+	}
+	command := directory.Delete{Job: id, Registered: true, Uploading: c.mayBeUploading(ctx, &bound)}
+	c.releaseBeforeDeletion(ctx, &bound)
+	if _, err = c.directory.commit(ctx, directory.Command{Delete: &command}, nil); err == nil {
+		c.directory.nudgePurges()
+	}
+	return err
 }
 
 // deletion says what is left of a deleted job.
@@ -84,6 +112,7 @@ func (d *localDirectory) nudgePurges() {
 func (s *Server) purgeDeleted(ctx context.Context, d *localDirectory) {
 	var purging sync.WaitGroup
 	defer purging.Wait()
+	purging.Go(func() { s.sweepLeftovers(ctx, d) })
 	slots := semaphore.NewWeighted(maxPurges)
 	for {
 		var deleting []directory.Job
@@ -119,6 +148,11 @@ func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, 
 		if cancel(); err == nil && slots.Acquire(ctx, 1) == nil {
 			left, err = s.removeBlobs(ctx, id)
 			slots.Release(1)
+		}
+		if len(left) == 0 {
+			if err = s.removeLateCharges(ctx, d, &j); err != nil {
+				left = []api.Remnant{api.Archive}
+			}
 		}
 		if len(left) == 0 && j.Uploading {
 			d.purges.Store(id, api.Deletion{Pending: []api.Remnant{api.Documents}})

@@ -1,16 +1,15 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
 
@@ -38,9 +37,8 @@ func (s *Server) destroyEveryKey(ctx context.Context, id ident.Job) error {
 // A repeated submit may write one after its job has ended. And a submit that the directory refused has left its secrets
 // in the log all the same, among which a rerun has those of documents that were sent.
 func (s *Server) sweepKeys(ctx context.Context, d *localDirectory) {
-	unbound := map[custody.KeyName]time.Time{}
-	for failing := false; sleep.For(ctx, sweepKeysEvery); {
-		err := s.sweepKeysOnce(ctx, d, unbound)
+	for failing := false; ctx.Err() == nil; sleep.For(ctx, sweepKeysEvery) {
+		err := s.sweepKeysOnce(ctx, d)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Warn("cannot destroy the keys of ended jobs, and will keep trying", "error", err)
 		}
@@ -48,16 +46,13 @@ func (s *Server) sweepKeys(ctx context.Context, d *localDirectory) {
 	}
 }
 
-// sweepKeysOnce keeps in unbound when it first saw each key of a job that the directory does not know.
-func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory, unbound map[custody.KeyName]time.Time) error {
+func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory) error {
 	ctx, cancel := context.WithTimeout(ctx, slowAnswerWithin)
 	defer cancel()
 	keyed, err := s.Vault.KeyedJobs(ctx)
 	if len(keyed) > 0 {
 		err = errors.Join(err, s.Vault.AnswerChallenge(ctx))
 	}
-	earlier := maps.Clone(unbound)
-	clear(unbound)
 	for id, names := range keyed {
 		var j directory.Job
 		var bound bool
@@ -65,24 +60,47 @@ func (s *Server) sweepKeysOnce(ctx context.Context, d *localDirectory, unbound m
 			if j.Place != directory.Live {
 				err = errors.Join(err, s.Vault.DestroyKey(ctx, id))
 			}
-			continue
-		}
-		for _, name := range names {
-			if unbound[name] = cmp.Or(earlier[name], time.Now()); time.Since(unbound[name]) > bindTimeout {
-				err = errors.Join(err, s.destroyUnlessBound(ctx, d, id, name))
-			}
+		} else if !d.isKeying(id) {
+			err = errors.Join(err, s.destroyUnlessBound(ctx, d, id, names))
 		}
 	}
 	return err
 }
 
-// destroyUnlessBound is for a key so old that its submit has made its proposal, or never will. drain follows that.
-func (s *Server) destroyUnlessBound(ctx context.Context, d *localDirectory, id ident.Job, name custody.KeyName) error {
+// destroyUnlessBound is for keys whose submits have made their proposals, or never will. drain follows those.
+func (s *Server) destroyUnlessBound(ctx context.Context, d *localDirectory, id ident.Job, names []custody.KeyName) (failures error) {
 	var known bool
 	if err := d.drain(ctx, func(state *directory.State) { known = state.Knows(id) }); err != nil || known {
 		return err
 	}
-	return s.Vault.DestroyAttempt(ctx, name)
+	for _, name := range names {
+		failures = errors.Join(failures, s.Vault.DestroyAttempt(ctx, name))
+	}
+	return failures
+}
+
+// noteKeying keeps this node's sweep from a job's keys until done is called or ctx ends. Another leader's sweep
+// knows nothing of that, so the submit may bind its key only if checkTenure passes after it has stored it.
+func (d *localDirectory) noteKeying(ctx context.Context, id ident.Job) (checkTenure func() error, done func()) {
+	_, changed := d.group.Leader()
+	d.keying.Store(ctx, id)
+	return func() error {
+		select {
+		case <-changed:
+			return api.Errorf(api.Unavailable, "the directory's leader changed while the job's key was being stored")
+		default:
+			return nil
+		}
+	}, func() { d.keying.Delete(ctx) }
+}
+
+func (d *localDirectory) isKeying(id ident.Job) bool {
+	for ctx, keyed := range d.keying.Range {
+		if keyed == id && ctx.(context.Context).Err() == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // destroySuperseded destroys the keys of the jobs that a restore ended.

@@ -10,10 +10,11 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pack"
 )
 
-// A deletion is not done while anyone may still be writing a blob of the job: a placer a pack, or a shard an archive.
+// A deletion is not done while anyone may still be writing a blob of the job: a placer a pack, or a shard an archive or charges.
 
 // lastPackAfter is how long after a job's manifest is removed a pack of it may still arrive.
 const lastPackAfter = pack.StoreWithin + 5*time.Second
@@ -48,27 +49,49 @@ func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash
 	return pack.LoadManifest(ctx, s.Blobs, id, hash)
 }
 
-// archivedRPC returns once a shard's leader is not archiving a job. It cannot begin again if the shard has dropped the job.
+// archivedRPC returns once a shard's leader is writing neither a job's archive nor its charges. It cannot begin again if the shard has dropped the job.
 var archivedRPC = rpc[query, api.None]("/v1/control/await-archiving")
 
 func (s *Server) serveArchived(ctx context.Context, q query) (api.None, error) {
-	_, err := s.leadingShard(q.Shard)
-	if ended, archiving := s.archiving.Load(q.Job); archiving && err == nil {
-		select {
-		case <-ended.(chan struct{}):
-		case <-ctx.Done():
-			err = ctx.Err()
+	if _, err := s.leadingShard(q.Shard); err != nil {
+		return api.None{}, err
+	}
+	for ended, id := range s.archiving.Range {
+		if id == q.Job {
+			select {
+			case <-ended.(chan struct{}):
+			case <-ctx.Done():
+				return api.None{}, ctx.Err()
+			}
 		}
 	}
-	return api.None{}, err
+	return api.None{}, nil
 }
 
 // noteArchiving makes archivedRPC wait until done is called.
 func (s *Server) noteArchiving(id ident.Job) (done func()) {
 	ended := make(chan struct{})
-	s.archiving.Store(id, ended)
+	s.archiving.Store(ended, id)
 	return func() {
-		s.archiving.Delete(id)
+		s.archiving.Delete(ended)
 		close(ended)
 	}
+}
+
+// checkUndeleted follows noteArchiving, so that a deletion either waits for the write or is seen here.
+// The directory takes a record that it has already, and changes nothing, unless the job has been deleted.
+func (s *Server) checkUndeleted(ctx context.Context, archive directory.Archive) error {
+	if _, err := recordRPC.call(ctx, s.Mesh, layout.Directory, archive); api.CodeOf(err) != api.Conflict {
+		return err
+	}
+	return api.Errorf(api.Unavailable, "job %s has just been deleted", archive.Job)
+}
+
+// removeLateCharges is for a deleted rerun, whose shard may have saved its charges after its documents were removed.
+func (s *Server) removeLateCharges(ctx context.Context, d *localDirectory, run *directory.Job) error {
+	var input directory.Job
+	if d.inspect(func(state *directory.State) { input, _ = state.Job(run.Order.Input()) }); run.Order.Rerun == nil || !input.Place.Gone() {
+		return nil
+	}
+	return s.Blobs.DeletePrefix(ctx, chargesPrefix(input.Order.ID))
 }

@@ -76,6 +76,7 @@ func routes() map[string]handler {
 	handle(h, api.Cancel, quick, (*caller).cancel)
 	handle(h, api.Resume, quick, (*caller).resume)
 	handle(h, api.Delete, slow, (*caller).delete)
+	handle(h, api.DeleteRuns, slow, (*caller).deleteRuns)
 	handle(h, api.Transcript, whole, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
 	handle(h, api.Lists, slowPaged, (*caller).lists)

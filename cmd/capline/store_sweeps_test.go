@@ -1,0 +1,139 @@
+package main
+
+import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/blobtest"
+)
+
+func TestBlobsThatLandAfterADeletionAreRemovedByAnyLeader(t *testing.T) {
+	t.Parallel()
+	p := newProxied(t)
+	id := p.runJob()
+	p.insist("delete", id, "--yes")
+	for key, role := range map[string]string{"jobs/ID/packs/from-0": "placer", "archives/ID/late": "ledger", "archives/charges/ID/late": "ledger"} {
+		options := minio.PutObjectOptions{SendContentMd5: true}
+		options.SetMatchETagExcept("*")
+		_, err := p.direct(role).Client.PutObject(t.Context(), "drill", "capline/"+strings.Replace(key, "ID", id, 1), strings.NewReader("x"), 1, options)
+		must(t, err)
+		restartAll(t, p.cluster.Ledgers)
+		p.awaitGone(id)
+	}
+}
+
+func restartAll(t *testing.T, ledgers []*localcluster.Process) {
+	for _, ledger := range ledgers {
+		ledger.Kill()
+	}
+	for _, ledger := range ledgers {
+		must(t, ledger.Start())
+	}
+}
+
+func TestADeletionWaitsForChargesThatAreBeingSaved(t *testing.T) {
+	t.Parallel()
+	p := newProxied(t)
+	id := p.runJob()
+	saving, release := make(chan struct{}), make(chan struct{})
+	announce, letGo := sync.OnceFunc(func() { close(saving) }), sync.OnceFunc(func() { close(release) })
+	defer letGo()
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/charges/") {
+			announce()
+			<-release
+		}
+		store.ServeHTTP(w, r)
+	})
+	p.start("rerun", id)
+	<-saving
+	p.exits(5, "may still be writing", "delete", id, "--yes")
+	letGo()
+	if p.insist("delete", id, "--yes"); len(p.stored(id)) > 0 {
+		t.Errorf("the deletion left %q", p.stored(id))
+	}
+}
+
+func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
+	t.Parallel()
+	p := newProxied(t)
+	id := p.runJob()
+	rerun := p.insist("rerun", id)
+	p.awaitArchive(rerun)
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/marks/") {
+			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	})
+	p.exits(5, "will finish that by itself", "delete", id, "--with-reruns", "--yes")
+	p.awaitGone(id)
+	p.awaitGone(rerun)
+}
+
+func TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts(t *testing.T) {
+	t.Parallel()
+	p := newProxied(t)
+	var stored atomic.Bool
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		switch {
+		case r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/keys/"):
+			store.ServeHTTP(httptest.NewRecorder(), r)
+			stored.Store(true)
+			fallthrough
+		case r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/keys/"):
+			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
+		default:
+			store.ServeHTTP(w, r)
+		}
+	})
+	submit := p.start("submit", folderOf(t, documents(20)), "--cap", "100%")
+	eventually(t, func() (bool, any) { return stored.Load(), "no key" })
+	submit.kill()
+	p.rule.Store(nil)
+	for restarts := 0; len(p.stored("/keys/")) > 0; restarts++ {
+		if restarts == 30 {
+			t.Fatalf("%q is left", p.stored("/keys/"))
+		}
+		restartAll(t, p.cluster.Ledgers)
+		p.insist("jobs")
+		time.Sleep(time.Second)
+	}
+}
+
+func TestTheSweepSparesTheKeyOfASubmitThatIsUnderWay(t *testing.T) {
+	t.Parallel()
+	p := newProxied(t)
+	var holding atomic.Bool
+	swept := make(chan struct{})
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/keys/") && !holding.Swap(true) {
+			answer := httptest.NewRecorder()
+			store.ServeHTTP(answer, r)
+			select {
+			case <-swept:
+				time.Sleep(time.Second)
+			case <-r.Context().Done():
+			}
+			maps.Copy(w.Header(), answer.Header())
+			return
+		}
+		if store.ServeHTTP(w, r); strings.HasSuffix(r.URL.Path, "/pulse") { // A sweep asks for this once it has seen a key.
+			select {
+			case swept <- struct{}{}:
+			default:
+			}
+		}
+	})
+	p.runJob()
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
+)
+
+// A store may carry out a write long after its sender has given up or died, so no wait rules out a blob that lands
+// after its job's deletion. The sweep for those goes by the store alone, and so has nothing for a new leader to forget.
+
+// The pause after a sweep is sweepDuty times as long as it took, within these bounds, which spares a large store.
+const (
+	sweepDuty                   = 30
+	shortestPause, longestPause = 20 * time.Second, time.Hour
+)
+
+// sweepLeftovers removes the blobs of deleted jobs, for as long as this node leads.
+func (s *Server) sweepLeftovers(ctx context.Context, d *localDirectory) {
+	for pause, failing := sweepKeysEvery, false; sleep.For(ctx, pause); {
+		began := time.Now()
+		err := s.sweepLeftoversOnce(ctx, d)
+		if pause = shortestPause; err == nil {
+			pause = min(max(sweepDuty*time.Since(began), shortestPause), longestPause)
+		} else if !failing && ctx.Err() == nil {
+			s.Logger.Warn("cannot look for what is left of deleted jobs, and will keep trying", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *Server) sweepLeftoversOnce(ctx context.Context, d *localDirectory) (failures error) {
+	deleted := map[ident.Job]bool{}
+	d.inspect(func(state *directory.State) {
+		for j := range state.AllJobs() {
+			if j.Place == directory.Deleted {
+				deleted[j.Order.ID] = true
+			}
+		}
+	})
+	for _, folder := range []string{"jobs/", "archives/"} {
+		if len(deleted) == 0 {
+			break
+		}
+		for key, err := range s.Blobs.Traces(ctx, folder) {
+			failures = errors.Join(failures, err)
+			var id ident.Job
+			name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(key, folder), "charges/"), "/")
+			if id.UnmarshalText([]byte(name)) == nil && deleted[id] {
+				delete(deleted, id)
+				failures = errors.Join(failures, s.removeLeftovers(ctx, id))
+			}
+		}
+	}
+	return failures
+}
+
+// removeLeftovers spares a job that an earlier release abandoned here, and that has gone to another cluster since.
+func (s *Server) removeLeftovers(ctx context.Context, id ident.Job) error {
+	err := s.checkClaim(ctx, id, s.Vault.Incarnation())
+	if errors.Is(err, blob.ErrNotFound) {
+		err = s.checkManifestsAreOwn(ctx, id)
+	}
+	if errors.Is(err, errClaimed) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
+	_, err = s.removeBlobs(ctx, id)
+	return err
+}
