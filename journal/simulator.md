@@ -91,6 +91,7 @@ For the copies, taking back the 16 reads that a small job has for them was the o
 
 **One check was wrong.** It allowed each run a twentieth more keys than grants, and counted those on a connection that the machine had left. In seed 8013 four machines left a placer that had no ledger,
 as they should, and missed 100 keys of 1,819. One deal can be 46. That bound now holds for the sum of the runs, and a tenth for each. In each run, keys that a machine had already read may be only a hundredth, and in 505 runs they were under a thousandth.
+The twentieth for each run has since [come back](bug-k37.md).
 
 ## What the first simulator found
 This is of the state machine that is now frozen in `internal/migrate`.

@@ -83,6 +83,8 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 	switch event.Do {
 	case scenario.Merge:
 		return strings.Join(event.Owners, " "), nil, r.merge(ctx, event)
+	case scenario.Suspend:
+		return strings.Join(event.Owners, " "), func() error { return r.unsuspend(ctx, event) }, r.suspend(ctx, event)
 	case scenario.ThrottleStore:
 		r.stage.Store.Enforce(s3front.Rules{SlowDown: func(_, key string) bool { return strings.Contains(key, "/packs/") }})
 		return "every read of a pack", func() error { r.stage.Store.Enforce(s3front.Rules{}); return nil }, nil
@@ -126,11 +128,8 @@ func (r *run) busiestShard() (shard ident.Shard) {
 }
 
 func (r *run) merge(ctx context.Context, event scenario.Event) error {
-	names := make([]string, len(event.Owners))
-	for i, name := range event.Owners {
-		names[i] = r.stage.Name(name)
-	}
-	record := history.Merge{Sent: time.Now().UnixNano(), Enrollments: r.cast.Merged(event)}
+	names := r.namesOf(event)
+	record := history.Merge{Sent: time.Now().UnixNano(), Enrollments: r.cast.Named(event)}
 	_, err := r.stage.Operator.Merge(ctx, names...)
 	for client.CodeOf(err) == client.Unavailable && ctx.Err() == nil {
 		_, err = r.stage.Operator.Merge(ctx, names...)

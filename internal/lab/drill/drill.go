@@ -21,6 +21,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/sleep"
+	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/customer"
 	"capline/internal/lab/drill/faults"
 	"capline/internal/lab/drill/history"
@@ -64,6 +65,7 @@ type run struct {
 	start     time.Time
 	lastNote  time.Time
 	merges    []history.Merge
+	closures  []check.Closure
 	lastEvent time.Time
 	summary   Summary
 }

@@ -93,6 +93,7 @@ func TestOnRealProcesses(t *testing.T) {
 		"keys that were never read are recorded": unreadKeysAreRecorded,
 		"starved servers are slowed":             starvingSlows,
 		"machines fetch data through faults":     dataIsFetched,
+		"suspended owners get no key":            suspendedOwnersGetNoKey,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,6 +110,17 @@ func dataIsFetched(u user) {
 		"events": [{"at": "1.5s", "do": "kill", "target": "placer", "for_s": 0.5}, {"at": "2s", "do": "kill", "target": "leader", "for_s": 0.5}]}`))
 	if each := summary.BytesDelivered / 20; each < 9e6/2 || each > 11e6 {
 		u.Errorf("each machine read %d bytes", each)
+	}
+}
+
+// Every group needs every owner, so the job finishes only if the suspension is lifted.
+func suspendedOwnersGetNoKey(u user) {
+	summary, _ := u.drill(0, u.file("suspend.json", `{
+		"fleet": [{"name": "home", "owners": 4}],
+		"jobs": [{"name": "j", "groups": 200, "cap": 1, "checks": 3, "combine": false, "work_ms": 20}],
+		"events": [{"at": "10%", "do": "suspend", "owners": ["home-0", "home-1"], "for_s": 1}]}`))
+	if len(summary.Events) != 1 || summary.Groups != 200 {
+		u.Errorf("got %+v", summary)
 	}
 }
 

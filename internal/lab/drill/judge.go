@@ -65,7 +65,7 @@ func (r *run) judgeJob(ctx context.Context, n int, fleet *check.Fleet) (check.Ve
 	job := r.jobs[n]
 	evidence := check.Case{
 		Fleet: fleet, Terms: job.Terms, Expect: expectationOf(r.cast.Jobs[job.Class]),
-		Merges: r.merges, Transcript: &check.Transcript{}, Skew: r.stage.Fleet.Skew(),
+		Merges: r.merges, Closures: r.closures, Transcript: &check.Transcript{}, Skew: r.stage.Fleet.Skew(),
 	}
 	unread := job.Testify(ctx, r.stage.Places, &evidence)
 	var err error

@@ -27,7 +27,7 @@ func newOverrunWatch(cast *scenario.Cast) *overrunWatch {
 	for n, event := range cast.Events {
 		if event.At.Kind == scenario.AtOverrun {
 			w.merges[n] = &pendingMerge{members: map[uint32]bool{}, read: map[int]map[uint32]bool{}}
-			for _, enrollment := range cast.Merged(event) {
+			for _, enrollment := range cast.Named(event) {
 				w.merges[n].members[enrollment] = true
 			}
 		}

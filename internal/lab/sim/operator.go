@@ -124,7 +124,7 @@ func (w *world) bar(owner uint32, request client.StandingRequest) check.Closure 
 		}
 	}
 	w.setStanding(owner, request)
-	return check.Closure{Since: time.Now().UnixNano(), Enrollments: []uint32{owner}, Cause: "it was " + string(request.Standing)}
+	return w.noteCharges(check.Closure{Since: time.Now().UnixNano(), Enrollments: []uint32{owner}, Cause: "it was " + string(request.Standing)})
 }
 
 func (w *world) setStanding(owner uint32, request client.StandingRequest) {

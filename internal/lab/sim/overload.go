@@ -41,9 +41,7 @@ func (s *storm) overloadPlacers() {
 	s.at(s.plan.storm, func() { inTurn(undo...)() })
 }
 
-// The counts of all keys and grants in runs that met only an overload. TestSeeds holds their sums to a twentieth more keys than grants.
-// One run is too small for that: a machine that rightly leaves its placer may miss one deal, which is that much by itself.
-// So each run is held to a tenth, which keeps the sum from hiding one that is far off.
+// The counts of all keys and grants in runs that met only an overload.
 const overloadKeys, overloadGrants = "keys in overloads", "grants in overloads"
 
 // judgeWaste holds an overload to costing only time: few copies, and next to no key again for a machine that had it, or that keeps missing it.
@@ -73,7 +71,7 @@ func (w *world) judgeWaste() {
 	if needless*100 > grants {
 		w.failf("overload: in %d grants, machines got %d keys that they had, or missed a second time", grants, needless)
 	}
-	if keys*100 > grants*110 {
+	if keys*100 > grants*105 {
 		w.failf("overload: %d grants took %d keys", grants, keys)
 	}
 	if dealt*100 > needed*105 {

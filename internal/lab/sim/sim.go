@@ -73,6 +73,8 @@ type world struct {
 	// These belong to the operator, until it is done.
 	merges   []history.Merge
 	closures []check.Closure
+	// noting has the reads of transcripts that follow them.
+	noting sync.WaitGroup
 
 	calm, rolledBack atomic.Bool
 	copies           []*volume
@@ -130,6 +132,7 @@ func (w *world) run() {
 	w.calm.Store(true)
 	w.reform()
 	operator.Wait()
+	w.noting.Wait()
 	if w.plan.ending == allRestored {
 		w.dawdling.Wait()
 		w.restoreAll(func() { w.cutOff(); stopFollowing(); customers.Wait() })

@@ -140,9 +140,6 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if keys, grants := counts[overloadKeys], counts[overloadGrants]; keys*100 > grants*105 {
-		t.Errorf("overload: %d grants took %d keys", grants, keys)
-	}
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[what], what)
 	}

@@ -79,6 +79,9 @@ type Closure struct {
 	Enrollments, Machines []uint32
 	// Cause completes "after ...".
 	Cause string
+	// Charged, if set, is the job's transcript as it was read after Since. A bid may stand from before a closure,
+	// so the time of asking does not show that its key was dealt in it. A charge that came after that reading does.
+	Charged *Transcript
 }
 
 // An Upload says that a job's first so many groups were there by a time.

@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -71,6 +72,7 @@ var plantedFaults = []struct {
 	{"a key after the job's end", func(s *story) { s.Closures = []check.Closure{{Since: ms(52), Cause: "its end"}} }, check.Closed, "home-7 got a key that it asked for after its end"},
 	{"a key for a revoked machine", func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Machines: []uint32{1}}} }, check.Closed, "home-1"},
 	{"a key for a suspended owner", func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(40), Enrollments: []uint32{2}}} }, check.Closed, "home-2"},
+	{"a key for a bid that stood from before a suspension", func(s *story) { s.suspend(2, 33, g(2)) }, check.Closed, "home-2 got the key to g3, which was charged after"},
 
 	{"an unexpected hold", func(s *story) { s.Ending.State, s.Ending.Reason = job.Held, "too few" }, check.EndState, "too few"},
 	{"a hold with no reason", func(s *story) {
@@ -107,12 +109,13 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			s.Ending.Overruns = [][]uint32{{0, 2}}
 			s.grant(2, 99, g(2))
 		},
-		"a merge after the job finished":        func(s *story) { s.merge(901, 0, 1) },
-		"a merge that was never acknowledged":   func(s *story) { s.merge(0, 0, 1) },
-		"a merge after the combine was asked":   func(s *story) { s.merge(51, 0, 4) },
-		"a merged checker, and a further check": func(s *story) { s.merge(100, 0, 1); s.work(gang0, 810, g(0)); s.work(gang0, 830, g(1)) },
-		"a merged checker, and a dispute":       func(s *story) { s.dispute(gang0, gang1) },
-		"a key after a suspension was lifted":   func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(33), Enrollments: []uint32{2}}} },
+		"a merge after the job finished":            func(s *story) { s.merge(901, 0, 1) },
+		"a merge that was never acknowledged":       func(s *story) { s.merge(0, 0, 1) },
+		"a merge after the combine was asked":       func(s *story) { s.merge(51, 0, 4) },
+		"a merged checker, and a further check":     func(s *story) { s.merge(100, 0, 1); s.work(gang0, 810, g(0)); s.work(gang0, 830, g(1)) },
+		"a merged checker, and a dispute":           func(s *story) { s.dispute(gang0, gang1) },
+		"a key after a suspension was lifted":       func(s *story) { s.Closures = []check.Closure{{Since: ms(20), Until: ms(33), Enrollments: []uint32{2}}} },
+		"a key that was on its way at a suspension": func(s *story) { s.suspend(2, 33, g(2), g(3)) },
 		"a group that was rightly given up, and one left out of combines": func(s *story) {
 			s.pages[0].Results, s.pages[1].Results, s.pages[2].Results = s.pages[0].Results[:3], s.pages[1].Results[:3], s.pages[2].Results[:1]
 			s.Expect.Unanswered, s.Expect.Uncombined = []uint32{3}, []uint32{2}
@@ -184,4 +187,13 @@ func TestAnotherMachinesGrantEndsAStall(t *testing.T) {
 	if got := s.judge(t).LongestStall; got != 250*time.Millisecond {
 		t.Errorf("got %v", got)
 	}
+}
+
+// suspend bars an owner for 10 ms, who had been charged for these tasks by then.
+func (s *story) suspend(owner uint32, since int, charged ...ident.Task) {
+	closure := check.Closure{Since: ms(since), Until: ms(since + 10), Enrollments: []uint32{owner}, Charged: &check.Transcript{}}
+	for _, task := range charged {
+		closure.Charged.Charges = append(closure.Charged.Charges, check.Charge{Enrollment: owner, Task: task})
+	}
+	s.Closures = append(s.Closures, closure)
 }

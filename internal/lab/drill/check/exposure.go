@@ -69,13 +69,28 @@ func (t *trial) checkMerged(owner formation, readers *multimap[uint32]) {
 	}
 }
 
-// checkClosures looks for keys that were asked for when they could no longer be had.
+// checkClosures looks for keys that were asked for, or charged, when they could no longer be had.
 func (t *trial) checkClosures() {
 	for _, c := range t.Closures {
-		for _, h := range t.replies {
+		binds := func(h reply) bool {
 			bound := c.Enrollments == nil && c.Machines == nil || slices.Contains(c.Enrollments, h.enrollment) || slices.Contains(c.Machines, h.machine)
-			if bound && h.asked > c.Since+int64(t.Skew) && (c.Until == 0 || h.got < c.Until-int64(t.Skew)) {
+			return bound && (c.Until == 0 || h.got < c.Until-int64(t.Skew))
+		}
+		for _, h := range t.replies {
+			if binds(h) && h.asked > c.Since+int64(t.Skew) {
 				t.breach(Closed, "%s got a key that it asked for after %s", t.name(h.enrollment), c.Cause)
+			}
+		}
+		if c.Charged == nil {
+			continue
+		}
+		before := map[Charge]bool{}
+		for _, charge := range c.Charged.Charges {
+			before[charge] = true
+		}
+		for task, k := range t.allKeys() {
+			if h := t.replies[k.reply]; binds(h) && !before[Charge{h.enrollment, task}] {
+				t.breach(Closed, "%s got the key to %s, which was charged after %s", t.name(h.enrollment), task, c.Cause)
 			}
 		}
 	}

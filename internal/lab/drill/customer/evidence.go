@@ -3,6 +3,7 @@ package customer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +15,42 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// NoteCharges reads the transcript after a closure has begun. Without it the closure is judged by requests' times alone.
+func (j *Job) NoteCharges(ctx context.Context, closure check.Closure) (noted bool) {
+	if !j.View().Open() {
+		return false
+	}
+	fetched, err := j.client.Transcript(ctx, j.ID())
+	if err != nil {
+		return false
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.charged == nil {
+		j.charged = map[int64][][]byte{}
+	}
+	j.charged[closure.Since] = fetched.Records
+	return true
+}
+
+func (j *Job) addCharges(places map[ident.Enrollment]uint32, evidence *check.Case) (err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	evidence.Closures = slices.Clone(evidence.Closures)
+	for i, closure := range evidence.Closures {
+		if records, noted := j.charged[closure.Since]; noted && closure.Enrollments != nil && err == nil {
+			evidence.Closures[i].Charged, err = check.ReadTranscript(records, places)
+		}
+	}
+	return err
+}
+
 // Testify makes the last pass over the job, and adds what its customer knows to the evidence.
 // places gives each enrollment's place in the cast.
 func (j *Job) Testify(ctx context.Context, places map[ident.Enrollment]uint32, evidence *check.Case) error {
+	if err := j.addCharges(places, evidence); err != nil {
+		return err
+	}
 	if seen := j.View().EndSeen; seen != 0 {
 		evidence.Closures = append(evidence.Closures, check.Closure{Since: seen, Cause: "the job was shown to have ended"})
 	}

@@ -36,6 +36,8 @@ type Job struct {
 
 	mu   sync.Mutex
 	view View
+	// charged has the transcript's records as they were read after each closure began.
+	charged map[int64][][]byte
 }
 
 // A View is what the customer knows of a job. Times are Unix nanoseconds.

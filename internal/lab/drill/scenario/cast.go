@@ -136,8 +136,8 @@ func (c *Cast) MachinesHit(n int) []uint32 {
 	return pool[:int(math.Round(*event.Share*float64(len(pool))))]
 }
 
-// Merged returns the enrollments that a merge names.
-func (c *Cast) Merged(event Event) []uint32 {
+// Named returns the enrollments that a merge or a suspension names.
+func (c *Cast) Named(event Event) []uint32 {
 	enrollments := make([]uint32, len(event.Owners))
 	for i, name := range event.Owners {
 		enrollments[i], _ = c.enrollmentNamed(name)

@@ -151,6 +151,7 @@ const (
 	PauseMachines Action = "pause_machines"
 	DropMachines  Action = "drop_machines"
 	Merge         Action = "merge"
+	Suspend       Action = "suspend"
 	Kill          Action = "kill"
 	Pause         Action = "pause"
 	Starve        Action = "starve"

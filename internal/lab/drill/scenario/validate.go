@@ -140,8 +140,9 @@ func (j JobClass) validate(c *complaints) {
 func (e Event) validate(c *complaints) {
 	onMachines := e.Do == PauseMachines || e.Do == DropMachines
 	onServers := slices.Contains([]Action{Kill, Pause, Starve, Isolate, Wipe, Rollback}, e.Do)
-	if !onMachines && !onServers && e.Do != Merge && e.Do != ThrottleStore {
-		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, kill, pause, starve, isolate, wipe, rollback or throttle_store", e.Do)
+	onOwners := e.Do == Merge || e.Do == Suspend
+	if !onMachines && !onServers && !onOwners && e.Do != ThrottleStore {
+		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, suspend, kill, pause, starve, isolate, wipe, rollback or throttle_store", e.Do)
 		return
 	}
 	field := func(name string, given, wanted bool) {
@@ -151,7 +152,7 @@ func (e Event) validate(c *complaints) {
 	field("at", e.At != nil, true)
 	field("share", e.Share != nil, onMachines || e.Do == Starve)
 	field("class", e.Class != "", onMachines && e.Class != "")
-	field("owners", len(e.Owners) > 0, e.Do == Merge)
+	field("owners", len(e.Owners) > 0, onOwners)
 	field("target", e.Target != "", onServers)
 	field("age_s", e.Age != nil, e.Do == Rollback)
 	field("period_s", e.Period != nil, e.Period != nil && e.Do == Starve)
