@@ -79,6 +79,9 @@ func (a *app) up(ctx context.Context, home profile.Profile, options localcluster
 	if err := a.showUp(cluster, options.Dir); err != nil {
 		return err
 	}
+	for _, problem := range cluster.Health(ctx).Problems() {
+		a.notef("Still wrong: %s.", problem)
+	}
 	return a.watchServers(ctx, cluster)
 }
 

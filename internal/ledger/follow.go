@@ -40,7 +40,11 @@ func (n *node) followLayout(ctx context.Context) error {
 		} else {
 			err = n.follow(ctx, current)
 		}
-		if known := n.mesh.Layout(); err == nil && known.Version > remembered {
+		known := n.mesh.Layout()
+		for _, h := range n.replicas() {
+			h.SetSeeds(setup.Members(known, h.id))
+		}
+		if err == nil && known.Version > remembered {
 			remembered, err = known.Version, n.config.Remember(known)
 		}
 		if err != nil {
@@ -64,6 +68,9 @@ func (n *node) reopen(ctx context.Context) error {
 	}
 	known := n.mesh.Layout()
 	for _, id := range onDisk {
+		if !replica.HoldsState(n.config.GroupsDir(), id) {
+			continue // Its creation may have failed, and only the layout can tell that from a loss.
+		}
 		if err := n.open(ctx, ident.Shard(id), setup.Members(known, ident.Shard(id))); err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ type group interface {
 	IsLeader() bool
 	Leader() (replica.Member, <-chan struct{})
 	PreferLeader(replica.NodeID)
+	SetSeeds([]replica.Member)
 	TransferLeadership(context.Context, replica.NodeID) error
 	AddMember(context.Context, replica.Member) error
 	RemoveMember(context.Context, replica.NodeID) error
@@ -90,7 +91,7 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 			return err
 		}
 		h.group, h.shard = g, n.gate.Shard(id, g, k)
-		loops = append(loops, h.shard.Run, func(ctx context.Context) { n.control.RunShard(ctx, h.shard) })
+		loops = append(loops, h.shard.Run, func(ctx context.Context) { n.control.RunShard(ctx, h.shard) }, func(ctx context.Context) { n.shedDropped(ctx, g, k) })
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
 	for _, loop := range loops {

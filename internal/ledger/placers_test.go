@@ -51,3 +51,19 @@ func TestAPlacerThatIsDownIsNamedUntilItReturnsOrIsForgotten(t *testing.T) {
 		t.Errorf("forgetting an unknown placer gave %d: %s", code, out)
 	}
 }
+
+func TestAClusterIsReadyWithoutTheServersThatOthersRun(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	placers := r.Placers
+	placers[1].Kill()
+	r.Placers = placers[:1]
+	defer func() { r.Placers = placers }()
+	addr, err := r.FreeAddr()
+	check(t, err)
+	r.capline("cluster", "add", addr, t.TempDir(), "--config", r.Ledgers[0].Config)
+	r.await("both to be missed", func() bool {
+		problems := strings.Join(r.Health(t.Context()).Problems(), "\n")
+		return strings.Contains(problems, placers[1].Addr+" is down") && strings.Contains(problems, "ledger 4 does not answer")
+	})
+	check(t, r.WaitReady(t.Context()))
+}

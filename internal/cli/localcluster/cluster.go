@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -214,7 +216,7 @@ func (c *Cluster) problems(ctx context.Context) []string {
 		// These outlast their causes, and keep nothing from serving. On a busy machine every ledger is slow.
 		health.Nodes[i].Slow, health.Nodes[i].UploadError = "", ""
 	}
-	problems := health.Problems()
+	problems := c.ownPart(health).Problems()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Second}
 	for _, p := range c.Placers {
 		response, err := client.Get("http://" + p.MetricsAddr + "/readyz")
@@ -226,6 +228,22 @@ func (c *Cluster) problems(ctx context.Context) []string {
 		}
 	}
 	return problems
+}
+
+// ownPart leaves out of a survey the servers that this process does not run, and so cannot wait for.
+// While a ledger of those is away, a group need only have a leader.
+func (c *Cluster) ownPart(health layout.Health) layout.Health {
+	for i := range health.Nodes {
+		maps.DeleteFunc(health.Nodes[i].Attendance, func(addr netip.AddrPort, present bool) bool {
+			return !present && !slices.ContainsFunc(c.Placers, func(p *Process) bool { return strings.HasSuffix(p.Addr, fmt.Sprint(":", addr.Port())) })
+		})
+	}
+	if !slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return n.Error != "" && c.Ledger(n.ID) == nil }) {
+		return health
+	}
+	health.Nodes = slices.DeleteFunc(health.Nodes, func(n layout.NodeHealth) bool { return c.Ledger(n.ID) == nil })
+	health.Layout.Groups = slices.DeleteFunc(slices.Clone(health.Layout.Groups), func(g layout.Group) bool { return g.Creating || health.Leader(g.ID) != 0 })
+	return health
 }
 
 // Stop shuts every server down, and waits for them. The folder stays.

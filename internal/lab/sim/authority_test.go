@@ -128,19 +128,24 @@ func (l *laggard) Write(p []byte) (int, error) {
 	return written, err
 }
 
+// lagging surrounds ledgers so that one's calls to another arrive no sooner than until.
+func lagging(way func() (from, to *host), until *atomic.Int64) func(*host, *ledger.Surroundings) {
+	return func(h *host, around *ledger.Surroundings) {
+		dial := around.Dial
+		around.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			c, err := dial(ctx, addr)
+			if from, to := way(); err == nil && h == from && addr == to.addr.String() {
+				c = &laggard{conn: c.(*conn), until: until}
+			}
+			return c, err
+		}
+	}
+}
+
 func TestACancelOnItsWayToAShardDoesNothingAfterItsTokenHasEnded(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var until atomic.Int64
-		w.surround = func(h *host, around *ledger.Surroundings) {
-			dial := around.Dial
-			around.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-				c, err := dial(ctx, addr)
-				if err == nil && h == w.ledgers[0].host && addr == w.ledgers[1].addr.String() {
-					c = &laggard{conn: c.(*conn), until: &until}
-				}
-				return c, err
-			}
-		}
+		w.surround = lagging(func() (from, to *host) { return w.ledgers[0].host, w.ledgers[1].host }, &until)
 		w.open()
 		j := must.Get(w.submit(w.ctx, w.customer)) // on shard 1, which ledger 2 leads
 		for _, ending := range endings {

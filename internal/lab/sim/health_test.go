@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
@@ -192,4 +194,89 @@ func TestARestoredClusterIsNotWholeUntilItOpens(t *testing.T) {
 		slow.Store(false)
 		w.awaitWhole()
 	})
+}
+
+func TestALedgerCatchesUpFromADiskThatNamesNoPresentPeer(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		first := w.ledgers[0]
+		old := w.copyVolume(first.volume)
+		for _, node := range []layout.NodeID{2, 3} {
+			w.join(func(l layout.Layout, addr string) (layout.Layout, error) { return l.Replace(node, addr) }).start()
+			w.awaitWhole()
+		}
+		time.Sleep(5 * time.Second)
+		revive := w.swapVolume(first, old)
+		time.Sleep(5 * time.Second)
+		revive()
+		time.Sleep(20 * time.Second)
+		if problems := w.health().Problems(); len(problems) > 0 {
+			w.failf("it has not caught up: %q", problems)
+		}
+	})
+}
+
+func TestANewShardIsMadeThoughItsFirstCreationFailed(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		added := w.join(layout.Layout.Add)
+		var revivals []func()
+		for _, p := range w.ledgers[:3] {
+			revivals = append(revivals, kill(p))
+			for _, shard := range []string{"group-7", "group-8"} {
+				config := p.config
+				config.Data = p.volume.dir
+				w.demand(os.MkdirAll(filepath.Join(config.GroupsDir(), shard), 0o700), "leaving an empty folder")
+			}
+		}
+		inTurn(revivals...)()
+		added.start()
+		time.Sleep(30 * time.Second)
+		if problems := w.health().Problems(); len(problems) > 0 {
+			w.failf("the change has not finished: %q", problems)
+		}
+	})
+}
+
+func TestAShardThatCannotFollowTheDirectoryIsNamed(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var until atomic.Int64
+		w.surround = lagging(func() (from, to *host) { return w.ledgers[1].host, w.ledgers[0].host }, &until)
+		w.open()
+		until.Store(time.Now().Add(time.Minute).UnixNano())
+		time.Sleep(15 * time.Second)
+		w.expectProblem("shard 1 has not been able to follow the directory")
+		w.awaitWhole()
+	})
+}
+
+func TestAShardIsSnapshottedWhenItHasDroppedMuch(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var snapshots atomic.Int64
+		w.surround = func(_ *host, around *ledger.Surroundings) {
+			mount := around.WrapFolder
+			around.WrapFolder = func(group replica.GroupID, fs replica.FS) replica.FS {
+				return countingFolder{mount(group, fs), &snapshots}
+			}
+		}
+		withMemory(100<<20, w.found)
+		w.awaitWhole()
+		w.volunteer(2)
+		w.finish(w.customer)
+		if time.Sleep(3 * time.Second); snapshots.Load() != 3 {
+			w.failf("the job's three replicas have taken %d snapshots", snapshots.Load())
+		}
+	})
+}
+
+type countingFolder struct {
+	replica.FS
+	snapshots *atomic.Int64
+}
+
+func (f countingFolder) Rename(from, to string) error {
+	if strings.HasPrefix(to, "snapshot-") {
+		f.snapshots.Add(1)
+	}
+	return f.FS.Rename(from, to)
 }

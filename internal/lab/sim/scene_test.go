@@ -83,12 +83,14 @@ func (w *world) account(role client.Role, name string) (api.Token, *client.Clien
 }
 
 // volunteer starts a machine for each of so many new owners.
-func (w *world) volunteer(owners int) (fleet []*agent.Agent) {
+func (w *world) volunteer(owners int) []*agent.Agent { return w.volunteerWith(owners, agent.Hooks{}) }
+
+func (w *world) volunteerWith(owners int, hooks agent.Hooks) (fleet []*agent.Agent) {
 	for i := range owners {
 		token, _ := w.account(client.Owner, fmt.Sprint("volunteer-", i))
 		line := w.visitor("machine")
 		identity := must.Get(agent.EnrollVia(w.ctx, line.dial, must.Get(agent.NewIdentity(token.Encode()))))
-		machine := must.Get(agent.New(identity, agent.Config{Cores: 1, Loader: &w.loader, Dial: line.dial}))
+		machine := must.Get(agent.New(identity, agent.Config{Cores: 1, Loader: &w.loader, Dial: line.dial, Hooks: hooks}))
 		go func() { _ = machine.Run(w.ctx) }()
 		fleet = append(fleet, machine)
 	}

@@ -154,7 +154,7 @@ func (c *archiveCache) release(entry *cachedArchive) {
 func (c *archiveCache) fill(entry *cachedArchive, archive *directory.Archive) {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
 	defer cancel()
-	if entry.err = c.reserve(ctx, entry, loadedOverhead+loadedPerStored*archive.Bytes); entry.err == nil {
+	if entry.err = c.reserve(ctx, entry, loadedSize(archive)); entry.err == nil {
 		entry.job, entry.err = c.load(ctx, archive)
 	}
 	if entry.err != nil {
@@ -166,6 +166,21 @@ func (c *archiveCache) fill(entry *cachedArchive, archive *directory.Archive) {
 	}
 	c.release(entry)
 	close(entry.loaded)
+}
+
+func loadedSize(archive *directory.Archive) int64 {
+	return loadedOverhead + loadedPerStored*archive.Bytes
+}
+
+// withinCapacity keeps the cache from holding an archive that is larger than its capacity, until done is called.
+// What such an archive takes beyond that is the room that is kept for checking a new one.
+func (c *archiveCache) withinCapacity(ctx context.Context) (done func(), err error) {
+	token := new(cachedArchive)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.used -= token.size
+	}, c.reserve(ctx, token, 1)
 }
 
 func (c *archiveCache) expireLater(key string) {

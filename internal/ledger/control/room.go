@@ -21,7 +21,7 @@ import (
 const (
 	// admitPercent is for jobs' reservations. The largest counts twice, because an archive is read back before its job is dropped.
 	admitPercent = 70
-	// archivesPercent is for the archives that customers are reading.
+	// archivesPercent is for the archives that customers are reading. What the largest needs beyond it counts as that second time, if it is more.
 	archivesPercent = 15
 )
 
@@ -55,9 +55,9 @@ func newRoom(memory int64) *room {
 	}
 }
 
-func (r *room) limitOf(node layout.NodeID) int64 {
-	return cmp.Or(r.memory[node], r.own) / 100 * admitPercent
-}
+func (r *room) memoryOf(node layout.NodeID) int64 { return cmp.Or(r.memory[node], r.own) }
+
+func (r *room) limitOf(node layout.NodeID) int64 { return r.memoryOf(node) / 100 * admitPercent }
 
 // A load is the memory of some jobs.
 type load struct{ sum, largest int64 }
@@ -150,17 +150,19 @@ func (r *room) holds(node layout.NodeID, group layout.Group) bool {
 
 // promised returns, for each node, what its jobs have reserved under a layout and on the way there.
 func (r *room) promised(state *directory.State, l layout.Layout) map[layout.NodeID]load {
-	shards := map[ident.Shard]load{}
+	shards, archived := map[ident.Shard]load{}, map[ident.Shard]int64{}
 	for j := range state.AllJobs() {
 		if j.Place == directory.Live {
 			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation())
+		} else if j.Archive != nil {
+			archived[j.Shard] = max(archived[j.Shard], min(j.Order.Reservation(), loadedSize(j.Archive)))
 		}
 	}
 	nodes := map[layout.NodeID]load{}
 	for _, group := range l.Groups {
 		for _, node := range l.Nodes {
 			if r.holds(node.ID, group) {
-				nodes[node.ID] = nodes[node.ID].plus(shards[group.ID])
+				nodes[node.ID] = nodes[node.ID].plus(shards[group.ID]).plus(load{largest: archived[group.ID] - r.memoryOf(node.ID)/100*archivesPercent})
 			}
 		}
 	}

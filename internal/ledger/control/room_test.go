@@ -197,3 +197,15 @@ func TestACustomerCannotGatherTicketsWithoutBound(t *testing.T) {
 		t.Error("a job that is admitted still counts")
 	}
 }
+
+func TestRoomIsKeptForReadingTheLargestArchive(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Memory: new(int64(1 << 40))}})
+	m.expect(1, 1, 18_000_000, 1, "")
+	large := m.state.Jobs()[0].Order
+	m.do(directory.Command{Archive: &directory.Archive{Job: large.ID, Key: "archive", Bytes: large.Reservation() * 3 / 4}})
+	small, _ := m.submit(1, 100, 600_000)
+	if used := large.Reservation() + int64(small)*m.order(1, 600_000).Reservation(); used > m.own/100*(admitPercent+archivesPercent) {
+		t.Errorf("%d jobs and the archive take %d%% of the memory", small, used*100/m.own)
+	}
+}

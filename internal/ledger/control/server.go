@@ -94,6 +94,7 @@ type Server struct {
 
 	directory atomic.Pointer[localDirectory]
 	shards    sync.Map // ident.Shard → Shard
+	followed  sync.Map // ident.Shard → followed, for those that this node leads
 	fences    sync.Map // ident.Shard → *fence
 }
 

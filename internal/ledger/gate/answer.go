@@ -71,13 +71,24 @@ func (g *Gate) answer(shard ident.Shard, batches []*batch, cleared *custody.Clea
 	g.metrics.retries.Add(float64(turns - answered - handedBack))
 }
 
-// countHeld must run right after the entry has applied.
-func (f *flight) countHeld(k *kernel.Kernel) {
+// countHeld must run right after the entry has applied. It leaves out the tasks of the jobs that are hidden.
+func (f *flight) countHeld(k *kernel.Kernel, hidden []ident.Job) {
+	var numbers []uint32
+	for _, id := range hidden {
+		if j := k.Job(id); j != nil {
+			numbers = append(numbers, j.Number())
+		}
+	}
 	for _, b := range f.batches {
 		for i := range b.turns {
 			if t := &b.turns[i]; t.Planned && int(t.Machine) < k.Machines() {
 				_, held := k.Holdings(t.Machine)
 				t.held = len(held)
+				for i := 0; numbers != nil && i < len(held); i++ {
+					if slices.Contains(numbers, held[i].Job) {
+						t.held--
+					}
+				}
 			}
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/scribe"
 	"capline/internal/policy"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/wire"
@@ -57,6 +56,8 @@ type dealer struct {
 type admission struct {
 	cancel context.CancelFunc
 	done   bool
+	// lacking is set once the secret has been sought in vain for keyPatience, though the store answers.
+	lacking bool
 }
 
 // followLeadership starts or ends the tenure, and returns a channel that closes when it should be called again.
@@ -137,7 +138,9 @@ func (s *Shard) settle(f *flight, applied replica.Applied[kernel.Outcome], err e
 	case f.dealer != nil:
 		f.dealer.policy.Observe(applied.Outcome().WithoutKeys(), f.asks)
 		cleared = f.dealer.books.Clear(applied, s.kernel)
-		f.countHeld(s.kernel)
+		keyless := t.keyless()
+		hideGrants(&cleared, keyless)
+		f.countHeld(s.kernel, keyless)
 	case t.dealer != nil:
 		t.dealer.policy.Observe(applied.Outcome().WithoutKeys(), nil)
 	case t.term != 0:
@@ -227,21 +230,6 @@ func (s *Shard) reviewJobs() {
 	t.admitting.Store(admitting)
 }
 
-// awaitsSecret reports whether a request has a report on a job whose secret is still being fetched. The vault would drop that
-// report as it does a forged one, and the machine would blame its placer and run the task again.
-func (s *Shard) awaitsSecret(request *exchange.Request) bool {
-	t := &s.tenure
-	if !t.admitting.Load() {
-		return false
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.ContainsFunc(request.Reports, func(report exchange.Report) bool {
-		a := t.admissions[report.Job]
-		return a != nil && !a.done
-	})
-}
-
 func (s *Shard) forget(id ident.Job) {
 	s.tenure.admissions[id].cancel()
 	delete(s.tenure.admissions, id)
@@ -250,7 +238,7 @@ func (s *Shard) forget(id ident.Job) {
 
 // admit fetches a job's key from the blob store, for as long as that takes.
 func (s *Shard) admit(ctx context.Context, order *job.Order) {
-	for tries := 0; ; tries++ {
+	for tries, since := 0, time.Now(); ; tries++ {
 		trying, cancel := context.WithTimeout(ctx, admitTimeout)
 		err := s.gate.config.Vault.Admit(trying, order)
 		if cancel(); err == nil {
@@ -258,6 +246,11 @@ func (s *Shard) admit(ctx context.Context, order *job.Order) {
 		}
 		if tries == 0 && ctx.Err() == nil {
 			s.gate.config.Logger.Error("cannot serve a job yet", "job", order.ID, "error", err)
+		}
+		if !s.gate.config.BlobsUp() {
+			since = time.Now()
+		} else if time.Since(since) >= keyPatience {
+			s.tenure.noteLacking(order.ID)
 		}
 		if !sleep.For(ctx, admitRetry<<min(tries, 4)) {
 			return

@@ -142,6 +142,9 @@ func (g *Group[T]) PreferLeader(node NodeID) {
 	g.locked(func() { g.replica.PreferLeader(node) })
 }
 
+// SetSeeds replaces those that the group was opened with.
+func (g *Group[T]) SetSeeds(seeds []Member) { g.locked(func() { g.replica.SetSeeds(seeds) }) }
+
 // RequestSnapshot asks for a snapshot soon, as after the state has shrunk.
 func (g *Group[T]) RequestSnapshot() { g.locked(g.replica.RequestSnapshot) }
 

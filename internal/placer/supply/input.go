@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -83,7 +84,31 @@ func (s *Supply) readInput(job Job) (*input, error) {
 		}
 		in = inputs[job]
 	})
+	s.trimInputs(in)
 	return in, nil
+}
+
+// An input takes about shelfBytes for each of its packs. Together they may take a quarter of what the cache may, or leastInputBytes.
+const shelfBytes, leastInputBytes = 320, 128 << 20
+
+// trimInputs retires the inputs that were used longest ago, apart from the newest, until the rest fit.
+func (s *Supply) trimInputs(newest *input) {
+	inputs := slices.Collect(maps.Values(*s.inputs.Load()))
+	usedAt := map[*input]int64{}
+	for _, in := range inputs {
+		usedAt[in] = in.usedAt.Load()
+	}
+	slices.SortFunc(inputs, func(a, b *input) int { return cmp.Compare(usedAt[b], usedAt[a]) })
+	room := max(s.cache.limit/4, leastInputBytes) - shelfBytes*int64(len(newest.shelves))
+	for _, in := range inputs {
+		if size := shelfBytes * int64(len(in.shelves)); in == newest {
+			continue
+		} else if size <= room {
+			room -= size
+		} else {
+			s.retire(in)
+		}
+	}
 }
 
 func (s *Supply) changeInputs(change func(map[Job]*input)) {

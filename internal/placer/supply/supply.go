@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"capline/internal/base/blob"
@@ -57,9 +58,10 @@ type Supply struct {
 	log     *slog.Logger
 
 	// inputs is replaced, never changed, so the fast path takes no lock that all jobs share. mu orders the changes.
-	inputs  atomic.Pointer[map[Job]*input]
-	mu      sync.Mutex
-	opening singleflight.Group
+	inputs    atomic.Pointer[map[Job]*input]
+	mu        sync.Mutex
+	opening   singleflight.Group
+	manifests *semaphore.Weighted
 
 	cache                  cache
 	ranges, singles, loads line
@@ -90,6 +92,7 @@ func New(store blob.Store, options Options) *Supply {
 	// The kernel can take back a mapped file's pages, but not a copy's.
 	s.cache.mustYield = func() bool { return s.folder == nil && options.CacheBytes == 0 && memoryIsShort() }
 	s.ranges, s.singles, s.loads = make(line, rangesAtOnce), make(line, singlesAtOnce), make(line, loadsAtOnce)
+	s.manifests = semaphore.NewWeighted(manifestBytes)
 	s.detours.limit = detoursAtOnce
 	s.dataReads = make(line, singlesAtOnce)
 	s.inputs.Store(&map[Job]*input{})

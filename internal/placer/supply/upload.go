@@ -25,6 +25,7 @@ type uploads struct {
 	authorize Authorizer
 	present   quota
 	receiver  *receiver
+	outlines  outlines
 }
 
 // Uploads returns the handler for paths under pack.UploadRoot. A request bears its ticket as a bearer token.
@@ -156,11 +157,11 @@ var errDamagedCopy = errors.New("the blob store holds a damaged copy of this, wh
 var errNotInManifest = errors.New("the job's manifest has no pack of these groups and this size")
 
 func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []byte) (stored ident.Hash, err error) {
-	in, err := u.open(ctx, Job{t.job, t.manifest})
+	o, err := u.outlineOf(ctx, Job{t.job, t.manifest})
 	if err != nil {
 		return stored, err
 	}
-	if f := in.shelfOf(l.First); f == nil || f.key != l.Key() || f.Groups != l.Groups || f.Size < l.Size {
+	if !o.allows(l) {
 		return stored, errNotInManifest
 	}
 	ctx, cancel := context.WithTimeout(ctx, pack.StoreWithin)

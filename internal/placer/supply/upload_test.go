@@ -25,7 +25,8 @@ func packOf(id ident.Job, first, groups uint32, record string) []byte {
 
 type uploadDesk struct {
 	http.Handler
-	store *remote
+	store  *remote
+	supply *Supply
 }
 
 // newDesk takes a job's ID as the ticket of a job that is open, with packs of 3 and of 2 groups.
@@ -46,7 +47,7 @@ func newDesk(t testing.TB) uploadDesk {
 			claim.Manifest = hash
 		}
 		return claim, nil
-	}), f.remote}
+	}), f.remote, f.Supply}
 }
 
 func uploadRequest(method string, kind pack.Kind, data []byte) *http.Request {

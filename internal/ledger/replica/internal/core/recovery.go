@@ -69,6 +69,9 @@ func (r *Replica[T]) contacts() []wire.Member {
 	return slices.DeleteFunc(contacts, func(m wire.Member) bool { return m.Node == r.config.Node })
 }
 
+// SetSeeds replaces the seeds. An old disk may name only nodes that have left, and so may the layout that was kept on it.
+func (r *Replica[T]) SetSeeds(seeds []wire.Member) { r.config.Seeds = slices.Clone(seeds) }
+
 func union(members, more []wire.Member) []wire.Member {
 	for _, m := range more {
 		if !wire.Contains(members, m.Node) {

@@ -59,6 +59,12 @@ func Create(fs FS, members []wire.Member, initial io.Reader) error {
 	return MarkRepaired(fs)
 }
 
+// HoldsState reports whether Create would find a group in the folder, or cannot look.
+func HoldsState(fs FS) bool {
+	names, err := fs.List()
+	return err != nil || slices.ContainsFunc(names, holdsState)
+}
+
 func holdsState(name string) bool {
 	one := []string{name}
 	return numbers(one, segmentPrefix) != nil || numbers(one, snapshotPrefix) != nil || strings.HasPrefix(name, damagedPrefix)

@@ -1,0 +1,44 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// These are at least the bytes that an update's parts take in a log entry.
+const mergedBytes, openedBytes, droppedBytes = 10, 2048, 40
+
+// Portion cuts an Update back to an earlier version if its merges and jobs would take over so many bytes.
+// The shard asks for the rest when it has applied that. Standings are states and not changes, so they may all go ahead.
+func (s *State) Portion(update *feed.Update, bytes int) {
+	type change struct {
+		version uint64
+		bytes   int
+	}
+	var changes []change
+	merges := s.MergeLog[update.FirstMerge:]
+	for _, record := range merges {
+		changes = append(changes, change{record.Version, mergedBytes * len(record.Enrollments)})
+	}
+	for i := range update.Open {
+		changes = append(changes, change{s.job(update.Open[i].ID).Bound, openedBytes})
+	}
+	for _, id := range update.Drop {
+		changes = append(changes, change{s.job(id).Dropped, droppedBytes})
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.version, b.version) })
+	last := slices.IndexFunc(changes, func(c change) bool { bytes -= c.bytes; return bytes < 0 })
+	if last < 0 {
+		return
+	}
+	update.To = changes[last].version
+	if later := slices.IndexFunc(merges, func(record MergeRecord) bool { return record.Version > update.To }); later >= 0 {
+		update.Merges = update.Merges[:later]
+	}
+	update.Open = slices.DeleteFunc(update.Open, func(order job.Order) bool { return s.job(order.ID).Bound > update.To })
+	update.Drop = slices.DeleteFunc(update.Drop, func(id ident.Job) bool { return s.job(id).Dropped > update.To })
+}
