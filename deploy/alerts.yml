@@ -93,8 +93,9 @@ groups:
       # An overrun is for good, so this rings for the four hours after the count has risen.
       - alert: CaplineOwnerOverTheCap
         expr: >-
-          max(max_over_time(capline_ledger_jobs{condition="over_cap"}[5m]))
-          > (max(max_over_time(capline_ledger_jobs{condition="over_cap"}[1h] offset 4h)) or vector(0))
+          count(max by (id) (max_over_time(capline_ledger_job_groups_over_cap[5m]))
+          unless (max by (id) (max_over_time(capline_ledger_job_groups_over_cap[5m]))
+          <= max by (id) (max_over_time(capline_ledger_job_groups_over_cap[1h] offset 4h)))) > 0
         labels: {severity: critical}
         annotations:
           summary: A merge has shown that an owner read more of a job than its cap

@@ -85,9 +85,15 @@ tests:
       - {eval_time: 27m, expr: *CaplineJobNotMoving, exp_samples: [{labels: '{severity="warning"}', value: 1}]}
   - interval: 1m
     input_series:
-      - {series: 'capline_ledger_jobs{condition="over_cap",instance="l1"}', values: 1x300 0 1x60 2x9}
+      - {series: 'capline_ledger_job_groups_over_cap{id="a",instance="l1"}', values: 1x300 _ 1x60 2x9}
     promql_expr_test:
       - {eval_time: 5h30m, expr: &CaplineOwnerOverTheCap 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineOwnerOverTheCap",alertstate="firing"})'}
+      - {eval_time: 6h5m, expr: *CaplineOwnerOverTheCap, exp_samples: [{labels: '{severity="critical"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'capline_ledger_job_groups_over_cap{id="deleted",instance="l1"}', values: 9x300}
+      - {series: 'capline_ledger_job_groups_over_cap{id="new",instance="l1"}', values: _x360 1x9}
+    promql_expr_test:
       - {eval_time: 6h5m, expr: *CaplineOwnerOverTheCap, exp_samples: [{labels: '{severity="critical"}', value: 1}]}
   - interval: 1m
     input_series:

@@ -66,7 +66,7 @@ func (a *app) clusterStatusCommand() *cobra.Command {
   capline cluster status --config /var/lib/capline-ledger --wait 5m`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			survey, err := a.surveyor(path)
+			survey, err := a.surveyor(cmd.Context(), path)
 			if err != nil {
 				return err
 			}
@@ -88,7 +88,7 @@ func (a *app) clusterStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) surveyor(path string) (func(context.Context) (layout.Health, error), error) {
+func (a *app) surveyor(ctx context.Context, path string) (func(context.Context) (layout.Health, error), error) {
 	if path == "" {
 		caller, err := a.caller(profile.Operator)
 		return func(ctx context.Context) (layout.Health, error) {
@@ -99,16 +99,16 @@ func (a *app) surveyor(path string) (func(context.Context) (layout.Health, error
 			return health, err
 		}, err
 	}
-	_, ledgers, err := a.dialLedgers(path)
+	_, ledgers, err := a.dialLedgers(ctx, path)
 	return func(ctx context.Context) (layout.Health, error) { return ledgers.Survey(ctx), nil }, err
 }
 
-func (a *app) dialLedgers(path string) (setup.LedgerConfig, *mesh.Mesh, error) {
+func (a *app) dialLedgers(ctx context.Context, path string) (setup.LedgerConfig, *mesh.Mesh, error) {
 	config, err := a.ledgerConfig(path)
 	if err != nil {
 		return config, nil, err
 	}
-	ledgers, err := config.Dial()
+	ledgers, err := config.Reach(ctx)
 	return config, ledgers, err
 }
 

@@ -141,14 +141,14 @@ func (a *app) join(ctx context.Context, path, addr, folder string, change func(l
 
 // changeLayout commits change, unless it returns the layout as it was.
 func (a *app) changeLayout(ctx context.Context, path string, change func(layout.Layout) (layout.Layout, error)) (setup.LedgerConfig, layout.Layout, error) {
-	config, ledgers, err := a.dialLedgers(path)
+	config, ledgers, err := a.dialLedgers(ctx, path)
 	if err != nil {
 		return config, layout.Layout{}, err
 	}
 	defer ledgers.Close()
 	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
 	defer cancel()
-	for ledgers.Survey(ctx); ; {
+	for {
 		var next layout.Layout
 		current, err := ledgers.ReadLayout(ctx)
 		if err == nil {
@@ -162,7 +162,7 @@ func (a *app) changeLayout(ctx context.Context, path string, change func(layout.
 		if err == nil {
 			return config, next, nil
 		}
-		if _, refused := errors.AsType[mesh.RemoteError](err); refused {
+		if errors.Is(err, mesh.ErrNoRoom) {
 			return config, next, exitErrorf(exitHeld, "%w", err)
 		}
 		if !errors.Is(err, mesh.ErrConflict) {

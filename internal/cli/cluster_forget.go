@@ -20,7 +20,7 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 		Example: "  capline cluster forget 10.0.1.7:443 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			_, ledgers, err := a.dialLedgers(path)
+			_, ledgers, err := a.dialLedgers(cmd.Context(), path)
 			if err != nil {
 				return err
 			}

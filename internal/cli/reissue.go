@@ -63,7 +63,7 @@ func (a *app) reissue(ctx context.Context, role api.Role, name, configPath strin
 	if err != nil {
 		return api.Token{}, err
 	}
-	ledgers, err := config.Dial()
+	ledgers, err := config.Reach(ctx)
 	if err != nil {
 		return api.Token{}, err
 	}

@@ -18,7 +18,7 @@ import (
 func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.writes.problem()),
-		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
+		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
 		Outdated: n.control.Outdated(), Troubles: n.control.Troubles(),
 	}
 	if wait := n.host.DiskHung(); wait > 0 {

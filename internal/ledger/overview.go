@@ -10,6 +10,7 @@ import (
 
 var (
 	jobsDesc     = prometheus.NewDesc("capline_ledger_jobs", "Jobs in each condition, at the directory's leader. Those over the cap count until they are deleted.", []string{"condition"}, nil)
+	excessDesc   = prometheus.NewDesc("capline_ledger_job_groups_over_cap", "The groups that a job's owners have read beyond its cap, over all runs, at the directory's leader.", []string{"id"}, nil)
 	quotaDesc    = prometheus.NewDesc("capline_ledger_quota_used_ratio", "How much of a customer's quota is taken, at the directory's leader.", []string{"customer", "quota"}, nil)
 	outdatedDesc = prometheus.NewDesc("capline_ledger_machines_outdated", "Machines that were turned away for an earlier release's worker, at the directory's leader.", nil, nil)
 	backupDesc   = prometheus.NewDesc("capline_ledger_last_backup_timestamp_seconds", "When the last backup that this ledger heard of was taken, or 0.", nil, nil)
@@ -19,7 +20,7 @@ var (
 type overviewCollector struct{ node *node }
 
 func (overviewCollector) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{jobsDesc, quotaDesc, outdatedDesc, backupDesc} {
+	for _, desc := range []*prometheus.Desc{jobsDesc, excessDesc, quotaDesc, outdatedDesc, backupDesc} {
 		descs <- desc
 	}
 }
@@ -36,6 +37,9 @@ func (c overviewCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauge(outdatedDesc, float64(c.node.control.Outdated()))
 	for condition, n := range map[string]int{"running": o.Running, "held": o.Held, "stalled": o.Stalled, "over_cap": o.OverCap, "unread": o.Unread} {
 		gauge(jobsDesc, float64(n), condition)
+	}
+	for id, groups := range o.Excess {
+		gauge(excessDesc, float64(groups), id.String())
 	}
 	for _, customer := range o.Customers {
 		for name, usage := range map[string]*api.Usage{"memory": customer.Memory, "stored": customer.Stored} {

@@ -83,6 +83,10 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		}
 		// An offer that is no news may be the repeat of one that the register has yet to take.
 		known := n.mesh.Layout()
+		// No command changes both ledgers and placers, but release 59ac79b's write back a layout without the placers, which they do not know.
+		if next.Version == known.Version+1 && !slices.Equal(next.Nodes, known.Nodes) {
+			next.AddedPlacers = known.AddedPlacers
+		}
 		if placing = next.Version <= known.Version || !slices.Equal(next.AddedPlacers, known.AddedPlacers); placing && n.control.Closed() {
 			return nil, fmt.Errorf("%s: %w", control.ClosedWords, mesh.ErrNotHere)
 		}

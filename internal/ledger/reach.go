@@ -26,7 +26,7 @@ func (n *node) handicap() replica.Handicap {
 	return replica.Well
 }
 
-func (n *node) reach() int { return layout.NodeHealth{Attendance: n.attendance.Present()}.Linked() }
+func (n *node) reach() int { return len(n.attendance.Reach()) }
 
 func (n *node) serveReach(context.Context, []byte) ([]byte, error) {
 	return []byte(strconv.Itoa(n.reach())), nil

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"capline/internal/base/sleep"
 	"capline/internal/proto/layout"
@@ -26,20 +25,9 @@ func (d *hostedDirectory) hasBegun() (begun bool) {
 	return begun
 }
 
-// findPeers learns the newest layout from the ledgers that this node knows of or, if no other answers, from those that
-// the blob store lists. It returns false if it could ask neither.
+// findPeers learns the newest layout that it can. It returns false if it could ask neither another ledger nor the blob store.
 func (n *node) findPeers(ctx context.Context) bool {
 	known := n.mesh.Survey(ctx)
-	if slices.ContainsFunc(known.Nodes, func(peer layout.NodeHealth) bool { return peer.ID != n.config.Node && peer.Error == "" }) {
-		return true
-	}
-	posted, err := n.store.PostedLedgers(ctx)
-	var wg sync.WaitGroup
-	for _, peer := range posted {
-		if !slices.Contains(known.Layout.Nodes, peer) {
-			wg.Go(func() { n.mesh.Ask(ctx, peer) })
-		}
-	}
-	wg.Wait()
-	return err == nil
+	return n.store.FindLedgers(ctx, n.mesh, known) == nil ||
+		slices.ContainsFunc(known.Nodes, func(peer layout.NodeHealth) bool { return peer.ID != n.config.Node && peer.Error == "" })
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/ledger"
+	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/replica/replicasim"
 	"capline/internal/ledger/setup"
@@ -152,7 +154,7 @@ func TestNoChangeOfLayoutGivesALedgerMoreJobsThanItsMemoryHolds(t *testing.T) {
 			jobs = append(jobs, j)
 		}
 		_, err := w.changeLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(4) })
-		if err == nil || !strings.Contains(err.Error(), "of memory for its shards' jobs") {
+		if !errors.Is(err, mesh.ErrNoRoom) {
 			w.failf("removing one of four full ledgers gave %v", err)
 		}
 
@@ -279,4 +281,52 @@ func (f countingFolder) Rename(from, to string) error {
 		f.snapshots.Add(1)
 	}
 	return f.FS.Rename(from, to)
+}
+
+func TestAReplacedLedgerThatBootsAgainMisleadsNobody(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		mend := kill(w.ledgers[1])
+		for _, node := range []layout.NodeID{2, 3} {
+			w.join(func(l layout.Layout, addr string) (layout.Layout, error) { return l.Replace(node, addr) }).start()
+			w.awaitWhole()
+		}
+		time.Sleep(5 * time.Second)
+		inTurn(mend, w.wipe(w.ledgers[0]))()
+		time.Sleep(30 * time.Second)
+		ledgers := w.dialLedgers()
+		ledgers.Ask(w.ctx, layout.Node{ID: 4, Addr: w.ledgers[3].addr.String()})
+		if problems := ledgers.Survey(w.ctx).Problems(); len(problems) > 0 || !w.ledgers[1].process.isDead() {
+			w.failf("the replaced ledger still runs, or: %q", problems)
+		}
+	})
+}
+
+func TestANewLeaderKnowsTheMemoryOfALedgerThatIsDown(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		withMemory(2<<20, kill(w.ledgers[2]))
+		time.Sleep(10 * time.Second)
+		kill(w.ledgers[2])
+		inTurn(kill(w.ledgers[0]), kill(w.ledgers[1]))()
+		time.Sleep(10 * time.Second)
+		if _, err := w.submit(w.ctx, w.customer); client.CodeOf(err) != client.Refused {
+			w.failf("a job that the absent ledger has no memory for gave %v", err)
+		}
+	})
+}
+
+func TestAChangeOfLedgersByAProgramThatKnowsNoAddedPlacersKeepsThem(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		must.Get(w.changeLayout(func(l layout.Layout) (layout.Layout, error) { return l.AddPlacer("placer.invalid:1") }))
+		// That program would not see them in the answer either.
+		_, _ = w.changeLayout(func(l layout.Layout) (layout.Layout, error) {
+			l.AddedPlacers = nil
+			return l.Add("ledger.invalid:1")
+		})
+		if l := must.Get(w.dialLedgers().ReadLayout(w.ctx)); len(l.Nodes) != 4 || len(l.AddedPlacers) != 1 {
+			w.failf("the layout is %+v", l)
+		}
+	})
 }

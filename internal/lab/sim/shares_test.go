@@ -3,9 +3,12 @@ package sim
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +19,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
 )
@@ -83,4 +87,73 @@ func TestLettersThatAreNeverAnsweredLeaveRoomForOthers(t *testing.T) {
 		case <-time.After(time.Second):
 		}
 	})
+}
+
+func TestAFewAuditsThatWaitForTheStoreHoldUpNobody(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var stuck atomic.Bool
+		w.bucket.approached = func(_ *host, a access) {
+			if stuck.Load() && strings.Contains(a.key, "/manifests") {
+				time.Sleep(2 * time.Minute)
+			}
+		}
+		w.open()
+		var audits []func()
+		for i := range 12 {
+			_, customer := w.account(client.Customer, fmt.Sprint("customer-", i))
+			id := must.Get(w.submit(w.ctx, customer)).ID()
+			audits = append(audits, func() { go func() { _, _ = customer.Transcript(w.ctx, id) }() })
+		}
+		stuck.Store(true)
+		inTurn(audits...)()
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(w.ctx, 500*time.Millisecond)
+		defer cancel()
+		_, err := w.operator.Accounts(ctx, client.Owner)
+		w.demand(err, "listing owners")
+	})
+}
+
+func TestATicketAddsNoBlobOnceItsJobIsAdmittedOrItsCustomerBarred(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		token, customer := w.account(client.Customer, "hoarder")
+		var tickets []string
+		transport := customer.Caller().HTTP()
+		transport.Transport = ticketSpy{transport.Transport, &tickets}
+		addModule := func(job ident.Job, ticket string) int {
+			data := []byte("a module that the job does not use")
+			request := must.Get(http.NewRequest(http.MethodPut, "https://"+token.Addrs[0]+pack.UploadRoot+pack.Modules.Key(job, sha256.Sum256(data)), bytes.NewReader(data)))
+			request.Header.Set("Authorization", ticket)
+			reply := must.Get(transport.Do(request))
+			_ = reply.Body.Close()
+			return reply.StatusCode
+		}
+		prepare := func() (ident.Job, string) {
+			prepared := must.Get(api.Prepare.Call(w.ctx, customer.Caller(), api.PrepareRequest{Secret: api.NewSecret()}))
+			return prepared.Job, "Bearer " + prepared.Ticket
+		}
+		id := must.Get(w.submit(w.ctx, customer)).ID()
+		first := tickets[0]
+		got := []int{addModule(prepare()), addModule(id, first)}
+		w.demand(customer.Delete(w.ctx, id), "deleting")
+		got = append(got, addModule(id, first))
+		unsubmitted, ticket := prepare()
+		w.endToken(client.Customer, "hoarder", client.Revoked)
+		if got = append(got, addModule(unsubmitted, ticket)); !slices.Equal(got, []int{200, 422, 422, 422}) {
+			w.failf("uploads for a new job, an admitted one, a deleted one and a revoked customer's gave %v", got)
+		}
+	})
+}
+
+type ticketSpy struct {
+	http.RoundTripper
+	seen *[]string
+}
+
+func (s ticketSpy) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.Contains(r.URL.Path, "/manifests/") {
+		*s.seen = append(*s.seen, r.Header.Get("Authorization"))
+	}
+	return s.RoundTripper.RoundTrip(r)
 }

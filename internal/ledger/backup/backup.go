@@ -56,7 +56,7 @@ type folder struct {
 
 // Take backs up a running cluster into dir, without pausing it. The backup has everything that was acknowledged before the call.
 func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, error) {
-	ledgers, err := config.Dial()
+	ledgers, err := config.Reach(ctx)
 	if err != nil {
 		return Label{}, err
 	}

@@ -238,6 +238,11 @@ func (s *Server) inspectArchive(ctx context.Context, archive *directory.Archive,
 		return err
 	}
 	defer s.checking.Release(1)
+	done, err := s.archives.withinCapacity(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
 	loaded, err := s.loadArchive(ctx, archive)
 	if err != nil {
 		return err

@@ -173,7 +173,7 @@ func loadedSize(archive *directory.Archive) int64 {
 }
 
 // withinCapacity keeps the cache from holding an archive that is larger than its capacity, until done is called.
-// What such an archive takes beyond that is the room that is kept for checking a new one.
+// Such an archive takes the room that is kept for checking a new one.
 func (c *archiveCache) withinCapacity(ctx context.Context) (done func(), err error) {
 	token := new(cachedArchive)
 	return func() {

@@ -76,3 +76,21 @@ func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchiveBeyondTheCachesCapacityIsNotHeldWhileAnotherIsChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var loads atomic.Int32
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) { loads.Add(1); return nil, nil }, loadedOverhead/2)
+		read := func() { _ = cache.read(t.Context(), &directory.Archive{Key: "large"}, nil, func(*kernel.Job) {}) }
+		read()
+		done, err := cache.withinCapacity(t.Context())
+		go read()
+		if time.Sleep(time.Minute); err != nil || loads.Load() != 1 {
+			t.Errorf("during a check there were %d loads: %v", loads.Load(), err)
+		}
+		done()
+		if time.Sleep(2 * archiveIdle); loads.Load() != 2 {
+			t.Errorf("after it there were %d", loads.Load())
+		}
+	})
+}

@@ -1,13 +1,16 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/mesh"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -56,16 +59,22 @@ func (s *Server) askAllMemory(ctx context.Context, nodes []layout.Node) {
 func (r *room) weigh(d *localDirectory, look func(*directory.State)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	d.inspect(look)
+	d.inspect(func(state *directory.State) {
+		r.recorded = state.LedgersMemory()
+		look(state)
+	})
 }
 
 // learnMemory keeps up with how much memory each ledger has, for as long as this node leads the directory.
 func (s *Server) learnMemory(ctx context.Context, d *localDirectory) {
 	defer d.overfull.Store(nil)
+	defer s.room.weigh(d, func(*directory.State) { clear(s.room.memory) }) // The next leader's record will be newer.
 	for wait := time.Duration(0); sleep.For(ctx, wait); wait = askMemoryEvery {
 		s.askAllMemory(ctx, s.Mesh.Layout().Nodes)
 		var overfull []string
+		var news *directory.SetMemory
 		s.room.weigh(d, func(state *directory.State) {
+			news = s.room.unrecorded(state.Layout().Nodes)
 			promised := s.room.promised(state, state.Layout())
 			for _, node := range state.Layout().Nodes {
 				if err := s.room.overfills(node.ID, promised[node.ID]); err != nil {
@@ -73,13 +82,29 @@ func (s *Server) learnMemory(ctx context.Context, d *localDirectory) {
 				}
 			}
 		})
-		d.overfull.Store(&overfull)
+		if d.overfull.Store(&overfull); news != nil {
+			_, _ = d.commit(ctx, directory.Command{Memory: news}, nil) // the next round tries again
+		}
 	}
+}
+
+// unrecorded returns the command that records the ledgers' memory, or nil if that is known.
+func (r *room) unrecorded(nodes []layout.Node) *directory.SetMemory {
+	known := map[layout.NodeID]int64{}
+	for _, node := range nodes {
+		if bytes := cmp.Or(r.memory[node.ID], r.recorded[node.ID]); bytes != 0 {
+			known[node.ID] = bytes
+		}
+	}
+	if maps.Equal(known, r.recorded) {
+		return nil
+	}
+	return &directory.SetMemory{Bytes: known}
 }
 
 // overfills reports a load that a ledger is known to lack the memory for.
 func (r *room) overfills(node layout.NodeID, l load) error {
-	if limit := r.limitOf(node); r.memory[node] != 0 && l.peak() > limit {
+	if limit := r.limitOf(node); cmp.Or(r.memory[node], r.recorded[node]) != 0 && l.peak() > limit {
 		return fmt.Errorf("ledger %d would need %s of memory for its shards' jobs, and has %s for jobs", node, size(l.peak()), size(limit))
 	}
 	return nil
@@ -100,7 +125,7 @@ func (r *room) checkLayout(state *directory.State, next layout.Layout) error {
 	nodes, after := r.gainers(state, next)
 	for _, node := range nodes {
 		if err := r.overfills(node.ID, after[node.ID].plusJob(r.bindingMemory())); err != nil {
-			return fmt.Errorf("%w: try again when jobs have ended, or add a ledger first", err)
+			return fmt.Errorf("%w: %w. Try again when jobs have ended, or add a ledger first", mesh.ErrNoRoom, err)
 		}
 	}
 	return nil

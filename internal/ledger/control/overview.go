@@ -14,6 +14,8 @@ import (
 type Overview struct {
 	// These count jobs. Unread ones could not be read in time, and are in no other count.
 	Running, Held, Stalled, OverCap, Unread int
+	// Excess has, for each job that is over the cap, the groups that its owners have read beyond it.
+	Excess map[ident.Job]int
 	// Customers are the active ones, with their quotas.
 	Customers []api.Account
 }
@@ -30,23 +32,34 @@ func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 	c := &caller{Server: s, directory: d, role: directory.Operator, seen: math.MaxUint64}
 	ids := c.jobIDs(func(j *directory.Job) bool { return !j.Place.Gone() })
 	type brief struct {
-		state            job.State
-		stalled, overCap bool
+		state   job.State
+		stalled bool
+		excess  int
 	}
-	jobs, _ := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (brief, error) {
-		_, found, _ := c.ask(ctx, id, query{}) // A failure leaves no state.
-		return brief{found.Status.State, found.Status.Stalled, len(found.Status.Overruns) > 0}, nil
+	jobs, _ := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (b brief, _ error) {
+		status, err := c.statusAfter(ctx, id, nil)
+		for _, overrun := range status.Overruns {
+			b.excess += max(1, len(overrun.Groups)-int(status.Terms.Cap))
+		}
+		if err == nil {
+			b.state, b.stalled = status.State, status.Stalled
+		}
+		return b, nil
 	})
 	count := func(n *int, is bool) {
 		if is {
 			*n++
 		}
 	}
-	for _, j := range jobs {
+	o.Excess = map[ident.Job]int{}
+	for i, j := range jobs {
+		if j.excess > 0 {
+			o.Excess[ids[i]] = j.excess
+		}
 		count(&o.Running, j.state == job.Running)
 		count(&o.Held, j.state == job.Held)
 		count(&o.Stalled, j.stalled)
-		count(&o.OverCap, j.overCap)
+		count(&o.OverCap, j.excess > 0)
 		count(&o.Unread, j.state == "")
 	}
 	d.inspect(func(state *directory.State) {

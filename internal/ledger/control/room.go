@@ -21,7 +21,7 @@ import (
 const (
 	// admitPercent is for jobs' reservations. The largest counts twice, because an archive is read back before its job is dropped.
 	admitPercent = 70
-	// archivesPercent is for the archives that customers are reading. What the largest needs beyond it counts as that second time, if it is more.
+	// archivesPercent is for the archives that customers are reading. A job whose archive needs more keeps its second count until it is deleted.
 	archivesPercent = 15
 )
 
@@ -31,13 +31,14 @@ const (
 	bindTimeout = 30 * time.Second
 )
 
-// A room is what the directory's leader knows of the ledgers' memory. None of it is in a log,
+// A room is what the directory's leader knows of the ledgers' memory. No command is judged by it,
 // where a limit that depends on the hardware would make replicas differ.
 type room struct {
 	mu sync.Mutex
-	// memory is by node. One that has not been heard from is taken to be like this one, which has own.
-	memory map[layout.NodeID]int64
-	own    int64
+	// memory is by node, as this leader has heard it, and recorded as the directory has it.
+	// One that has never been heard from is taken to be like this one, which has own.
+	memory, recorded map[layout.NodeID]int64
+	own              int64
 	// hosting has the shards that each node last said it holds. A shard that moves stays on its giver until the move is done.
 	hosting map[layout.NodeID][]ident.Shard
 	// binding sums, by customer, the admitted jobs that the directory may not show yet.
@@ -55,7 +56,9 @@ func newRoom(memory int64) *room {
 	}
 }
 
-func (r *room) memoryOf(node layout.NodeID) int64 { return cmp.Or(r.memory[node], r.own) }
+func (r *room) memoryOf(node layout.NodeID) int64 {
+	return cmp.Or(r.memory[node], r.recorded[node], r.own)
+}
 
 func (r *room) limitOf(node layout.NodeID) int64 { return r.memoryOf(node) / 100 * admitPercent }
 
@@ -94,7 +97,7 @@ func (r *room) admit(ctx context.Context, d *localDirectory, order *job.Order, b
 // reserve neither admits nor refuses while the answer depends on how other submits settle.
 // A submit that was overtaken by its own repeat must not be refused, since its job is running.
 func (r *room) reserve(state *directory.State, order *job.Order, now time.Time) (admitted bool, refusal error) {
-	if !state.Knows(order.ID) {
+	if r.recorded = state.LedgersMemory(); !state.Knows(order.ID) {
 		if refusal = r.refusal(state, order, now); refusal != nil && len(r.binding) > 0 {
 			return false, nil
 		} else if refusal != nil {
@@ -161,8 +164,11 @@ func (r *room) promised(state *directory.State, l layout.Layout) map[layout.Node
 	nodes := map[layout.NodeID]load{}
 	for _, group := range l.Groups {
 		for _, node := range l.Nodes {
-			if r.holds(node.ID, group) {
-				nodes[node.ID] = nodes[node.ID].plus(shards[group.ID]).plus(load{largest: archived[group.ID] - r.memoryOf(node.ID)/100*archivesPercent})
+			if !r.holds(node.ID, group) {
+				continue
+			}
+			if nodes[node.ID] = nodes[node.ID].plus(shards[group.ID]); archived[group.ID] > r.memoryOf(node.ID)/100*archivesPercent {
+				nodes[node.ID] = nodes[node.ID].plus(load{largest: archived[group.ID]})
 			}
 		}
 	}

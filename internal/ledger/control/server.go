@@ -33,6 +33,7 @@ import (
 	"capline/internal/ledger/replica"
 	"capline/internal/policy"
 	"capline/internal/proto/api"
+	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -73,8 +74,8 @@ type Server struct {
 	handlers map[string]handler
 	// These bound the memory of the calls that came in here, and of the manifests being checked.
 	callRoom, manifestRoom *semaphore.Weighted
-	// These divide among accounts the room for calls that have been opened, and for their bulky replies.
-	callShares, pageShares *shares
+	// These divide among accounts the room for calls that have been opened, for making and sending bulky replies, and for large manifests.
+	callShares, pageShares, sendingShares, manifestShares *shares
 
 	// desks are where calls have their cryptography done: see atDesk.
 	desks *semaphore.Weighted
@@ -85,6 +86,7 @@ type Server struct {
 	room     *room
 	archives *archiveCache
 	counted  countedCharges
+	headers  headers
 	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
 	checking *semaphore.Weighted
 	// archiving has a channel for each job that is being archived here, which closes when that ends.
@@ -102,12 +104,15 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{Config: config, envelope: config.Vault.EnvelopeKey(), signer: attest.NewSigner(config.Vault.AttestSeed())}
 	s.callRoom, s.callShares = semaphore.NewWeighted(maxCalls*smallCall), newShares("calls", maxCalls*smallCall, callParts, 0)
-	s.pageShares = newShares("large replies", min(max(config.Memory/100*pagesPercent, leastPages), mostPages), pageParts, time.Second)
+	s.pageShares = newShares("lists and pages", maxPages, pageParts, time.Second)
+	s.sendingShares = newShares("large replies", min(max(config.Memory/100*sendingPercent, leastSending), mostSending), sendingParts, time.Second)
+	s.manifestShares = newShares("large manifests", max(config.Memory/100*manifestsPercent, leastManifests), manifestParts, answerWithin)
 	s.manifestRoom = semaphore.NewWeighted(maxManifests)
 	s.desks = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	s.attested = publicJSON(s.signer)
 	s.room = newRoom(config.Memory)
 	s.archives = newArchiveCache(s.loadArchive, min(archiveCacheBytes, config.Memory/100*archivesPercent))
+	s.headers.jobs = map[ident.Job]*header{}
 	s.checking = semaphore.NewWeighted(1)
 	s.register = register.New(config.Blobs, config.Vault)
 	s.handlers = routes()
@@ -134,6 +139,8 @@ func publicJSON(signer *attest.Signer) []byte {
 // Mount serves placers' relayed calls, and other ledgers' control planes.
 func (s *Server) Mount(mux *http.ServeMux) {
 	mux.Handle("POST "+api.CallPath, pki.Require(http.HandlerFunc(s.serveCall), pki.Placer, pki.Ledger))
+	mux.Handle("POST "+ticket.LeavePath, pki.Require(ticket.LeaveHandler(s.askLeave), pki.Placer))
+	leaveRPC.mount(mux, s.serveLeave)
 	forwardRPC.mount(mux, s.serveForwarded)
 	pollRPC.mount(mux, s.servePoll)
 	recordRPC.mount(mux, s.serveRecord)

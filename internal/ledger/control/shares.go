@@ -11,12 +11,12 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// Shares are some of a ledger's memory, in bytes, of which one token may hold only a part.
+// Shares are some room on a ledger, of which one token may hold only a part.
 type shares struct {
-	// what says what the memory is for, in the plural.
-	what string
-	all  *semaphore.Weighted
-	each int64
+	// what says what the room is for, in the plural.
+	what        string
+	all         *semaphore.Weighted
+	total, each int64
 	// patience is how long a token waits for its own earlier calls, before it is told to come back.
 	patience time.Duration
 
@@ -29,32 +29,31 @@ type share struct {
 	users int
 }
 
-func newShares(what string, bytes, parts int64, patience time.Duration) *shares {
-	return &shares{what: what, all: semaphore.NewWeighted(bytes), each: bytes / parts, patience: patience, byToken: map[ident.Hash]*share{}}
+func newShares(what string, total, parts int64, patience time.Duration) *shares {
+	return &shares{what: what, all: semaphore.NewWeighted(total), total: total, each: total / parts, patience: patience, byToken: map[ident.Hash]*share{}}
 }
 
 // take waits for room until ctx ends. What is larger than a part takes the whole of one.
-func (s *shares) take(ctx context.Context, token ident.Hash, bytes int64) (give func(), err error) {
-	bytes = min(bytes, s.each)
-	own := s.join(token)
+func (s *shares) take(ctx context.Context, token ident.Hash, amount int64) (give func(), err error) {
+	own, ofOwn, ofAll := s.join(token), min(amount, s.each), min(amount, s.total)
 	waiting, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	if !own.TryAcquire(bytes) && own.Acquire(waiting, bytes) != nil {
+	if !own.TryAcquire(ofOwn) && own.Acquire(waiting, ofOwn) != nil {
 		s.leave(token)
 		return nil, api.Errorf(api.Unavailable, "this account has too many %s in progress at once", s.what)
 	}
 	giveOwn := func() {
-		own.Release(bytes)
+		own.Release(ofOwn)
 		s.leave(token)
 	}
-	if s.all.Acquire(ctx, bytes) != nil {
+	if s.all.Acquire(ctx, ofAll) != nil {
 		giveOwn()
 		return nil, api.Errorf(api.Unavailable, "the ledger has too many %s in progress at once", s.what)
 	}
-	return func() {
-		s.all.Release(bytes)
+	return sync.OnceFunc(func() {
+		s.all.Release(ofAll)
 		giveOwn()
-	}, nil
+	}), nil
 }
 
 func (s *shares) join(token ident.Hash) *share {

@@ -109,7 +109,9 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	}
 	seed, _ := c.signer.Seed(request.Manifest)
 	order := job.Order{ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes()}
-	if order.HeaderBytes, err = c.headerBytes(ctx, id); err != nil {
+	coming, reopen := c.headers.close(id)
+	defer reopen()
+	if order.HeaderBytes, err = c.headerBytes(ctx, id, coming); err != nil {
 		return err
 	}
 	if manifest.Rerun != nil {
@@ -118,18 +120,12 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	return c.bindUpload(ctx, request, order)
 }
 
-// headerBytes sums all that is stored of a job that is not bound, and so has no pack.
-func (c *caller) headerBytes(ctx context.Context, id ident.Job) (sum uint64, _ error) {
-	for info, err := range c.Blobs.List(ctx, pack.Prefix(id)) {
-		if err != nil {
-			return 0, err
-		}
-		sum += uint64(info.Size)
-	}
-	return sum, nil
-}
-
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
+	give, err := c.roomForManifest(ctx, id, hash)
+	if err != nil {
+		return nil, err
+	}
+	defer give()
 	if err := c.manifestRoom.Acquire(ctx, 1); err != nil {
 		return nil, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
 	}

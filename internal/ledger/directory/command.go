@@ -31,6 +31,7 @@ type Command struct {
 	Quota    *SetQuota      `json:"quota,omitempty"`
 	List     *AddList       `json:"list,omitempty"`
 	Release  *Release       `json:"release,omitempty"`
+	Memory   *SetMemory     `json:"memory,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
 	// The cluster's own commands lack it, and so do earlier releases'.
@@ -124,6 +125,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.addList(c.List)
 	case c.Release != nil:
 		return s.release(c.Release)
+	case c.Memory != nil:
+		return s.setMemory(c.Memory)
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }

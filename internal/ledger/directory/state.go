@@ -75,6 +75,8 @@ type header struct {
 	Bindings  []Job         `json:"jobs"`
 	// Unsaved jobs join the bindings when the register has them.
 	Unsaved []Job `json:"unsaved,omitempty"`
+	// Memory is what each ledger last said that it has.
+	Memory map[layout.NodeID]int64 `json:"memory,omitempty"`
 	// Quotas is by customer, with the default at zero.
 	Quotas []QuotaRuling `json:"quotas,omitempty"`
 	// Results is by enrollment: see ResultsOf.

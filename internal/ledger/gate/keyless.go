@@ -38,9 +38,9 @@ func (t *tenure) keyless() (jobs []ident.Job) {
 	return jobs
 }
 
-// setAside takes hidden jobs' reports out of a request, and tells whether it must wait for a secret that is still being fetched.
+// awaitsSecret tells whether a request has a report on a job whose secret is still being fetched, and takes out those on hidden jobs.
 // The vault would drop such a report as it does a forged one, and the machine would blame its placer and run the task again.
-func (s *Shard) setAside(request *exchange.Request) (waits bool) {
+func (s *Shard) awaitsSecret(request *exchange.Request) (waits bool) {
 	t := &s.tenure
 	if !t.admitting.Load() {
 		return false

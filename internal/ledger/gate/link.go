@@ -132,7 +132,7 @@ func (l *link) open(kept *[]byte, request *exchange.Request, shard ident.Shard, 
 
 func (l *link) takeLetter(s *Shard, t *turn) wire.Status {
 	q := &t.Request
-	if s.setAside(q) {
+	if s.awaitsSecret(q) {
 		return wire.Retry
 	}
 	if dropped := l.gate.config.Vault.Sift(q); dropped > 0 {

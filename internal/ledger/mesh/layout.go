@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
+	"strings"
 	"time"
 
 	"capline/internal/proto/layout"
@@ -22,6 +24,9 @@ const writeTimeout = 15 * time.Second
 // ErrConflict reports that the layout changed between a read and a write.
 var ErrConflict = errors.New("the cluster's layout changed meanwhile: see `capline cluster status`, and try again")
 
+// ErrNoRoom begins the refusal of a layout that would overfill a ledger.
+var ErrNoRoom = errors.New("the ledgers lack the memory for this change")
+
 // ReadLayout returns the directory's layout, with every change that was committed before the call.
 func (m *Mesh) ReadLayout(ctx context.Context) (layout.Layout, error) {
 	return m.exchangeLayout(ctx, nil)
@@ -36,6 +41,11 @@ func (m *Mesh) WriteLayout(ctx context.Context, next layout.Layout) error {
 		return err
 	}
 	current, err := m.exchangeLayout(ctx, body)
+	if refusal, remote := errors.AsType[RemoteError](err); remote {
+		if numbers, full := strings.CutPrefix(string(refusal), ErrNoRoom.Error()); full {
+			return fmt.Errorf("%w%s", ErrNoRoom, numbers)
+		}
+	}
 	if err == nil && !reflect.DeepEqual(current, next) {
 		return ErrConflict
 	}

@@ -41,11 +41,6 @@ func Create(dir string, group GroupID, members []Member, initial io.Reader) erro
 	return nil
 }
 
-// HoldsState reports whether a group's folder has a log or a snapshot, sound or not.
-func HoldsState(dir string, group GroupID) bool {
-	return store.HoldsState(store.Dir(groupPath(dir, group)))
-}
-
 // Groups lists the groups that have a folder in dir, in order.
 func Groups(dir string) ([]GroupID, error) {
 	names, err := store.Dir(dir).List()

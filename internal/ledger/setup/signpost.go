@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/ledger/mesh"
 	"capline/internal/proto/layout"
 )
 
@@ -42,6 +44,38 @@ func (s *Store) PostedLedgers(ctx context.Context) ([]layout.Node, error) {
 		return nil, err
 	}
 	return posted.Ledgers, nil
+}
+
+// FindLedgers has a mesh learn the layout from the ledgers that the store lists, unless its survey found the directory's leader.
+// Any lesser answer proves nothing, since a ledger that was replaced while it was down knows no better.
+func (s *Store) FindLedgers(ctx context.Context, ledgers *mesh.Mesh, known layout.Health) error {
+	if known.Leader(layout.Directory) != 0 {
+		return nil
+	}
+	posted, err := s.PostedLedgers(ctx)
+	var wg sync.WaitGroup
+	for _, peer := range posted {
+		if !slices.Contains(known.Layout.Nodes, peer) {
+			wg.Go(func() { ledgers.Ask(ctx, peer) })
+		}
+	}
+	wg.Wait()
+	return err
+}
+
+// Reach is Dial for a command, whose config may name only ledgers that have been replaced.
+func (c LedgerConfig) Reach(ctx context.Context) (*mesh.Mesh, error) {
+	ledgers, err := c.Dial()
+	if err != nil {
+		return nil, err
+	}
+	// The machine need have no way to the store, and then the command's own calls say who does not answer.
+	if known := ledgers.Survey(ctx); known.Leader(layout.Directory) == 0 {
+		if store, err := c.OpenStore(); err == nil {
+			_ = store.FindLedgers(ctx, ledgers, known)
+		}
+	}
+	return ledgers, nil
 }
 
 // PostLedgers makes the store list these ledgers. It writes nothing if the store does already.

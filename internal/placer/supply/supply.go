@@ -21,6 +21,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/hostmemory"
+	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/rollcall"
 )
@@ -46,16 +47,19 @@ type Options struct {
 	CacheBytes int64
 	// Keepers, if set, are the placers that Borrow borrows from.
 	Keepers Keepers
-	Log     *slog.Logger
+	// AskLeave, if set, must allow each upload that is not a pack. It refuses one for good with ticket.ErrClosed.
+	AskLeave func(context.Context, ticket.Upload) error
+	Log      *slog.Logger
 }
 
 // A Supply delivers records. It is safe for concurrent use.
 type Supply struct {
 	store blob.Store
 	// folder is the store again, if its files can be mapped.
-	folder  blob.Local
-	keepers Keepers
-	log     *slog.Logger
+	folder   blob.Local
+	keepers  Keepers
+	askLeave func(context.Context, ticket.Upload) error
+	log      *slog.Logger
 
 	// inputs is replaced, never changed, so the fast path takes no lock that all jobs share. mu orders the changes.
 	inputs    atomic.Pointer[map[Job]*input]
@@ -84,7 +88,7 @@ type Supply struct {
 
 // New returns a Supply that reads from store. Close it when done.
 func New(store blob.Store, options Options) *Supply {
-	s := &Supply{store: store, keepers: cmp.Or(options.Keepers, Keepers(alone{})), log: cmp.Or(options.Log, slog.Default())}
+	s := &Supply{store: store, askLeave: options.AskLeave, keepers: cmp.Or(options.Keepers, Keepers(alone{})), log: cmp.Or(options.Log, slog.Default())}
 	s.cache.limit, s.cache.held = cmp.Or(options.CacheBytes, hostmemory.Total()/2), map[*shelf]struct{}{}
 	if folder, ok := store.(blob.Local); ok && canMap {
 		s.folder = folder

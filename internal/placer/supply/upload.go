@@ -51,6 +51,7 @@ type target struct {
 	hash ident.Hash
 	// manifest is the one that the job is open under, or zero.
 	manifest ident.Hash
+	ticket   string
 }
 
 func (t target) key() string { return t.kind.Key(t.job, t.hash) }
@@ -76,7 +77,8 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 	if t.kind.MaxSize() == 0 {
 		return t, http.StatusBadRequest, errors.New("an upload is one of packs, manifests, modules and data")
 	}
-	claim, err := u.authorize(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	t.ticket = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	claim, err := u.authorize(t.ticket)
 	switch t.manifest = claim.Manifest; {
 	case err != nil:
 		return t, http.StatusUnauthorized, err
@@ -132,6 +134,9 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*storeTimeout)
 	defer cancel()
+	if status, err := u.seekLeave(ctx, t, size); err != nil {
+		return status, err
+	}
 	stored := t.hash
 	if t.kind == pack.Packs {
 		stored, err = u.putPack(ctx, t, layout, data)
@@ -147,6 +152,23 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	}
 	u.lastUpload.Store(&rollcall.Upload{At: time.Now()})
 	_, _ = io.WriteString(w, stored.String()) // A customer who has left will send it again.
+	return http.StatusOK, nil
+}
+
+// seekLeave lets an upload be repeated after its job has closed, since that adds nothing.
+func (u *uploads) seekLeave(ctx context.Context, t target, size int64) (status int, err error) {
+	if t.kind == pack.Packs || u.askLeave == nil {
+		return http.StatusOK, nil
+	}
+	err = u.askLeave(ctx, ticket.Upload{Ticket: t.ticket, Key: t.key(), Bytes: size})
+	if !errors.Is(err, ticket.ErrClosed) {
+		return http.StatusServiceUnavailable, err
+	}
+	if _, err = u.store.Stat(ctx, t.key()); errors.Is(err, blob.ErrNotFound) {
+		return http.StatusUnprocessableEntity, ticket.ErrClosed
+	} else if err != nil {
+		return u.storeFailed(t, err)
+	}
 	return http.StatusOK, nil
 }
 

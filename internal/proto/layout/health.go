@@ -37,6 +37,8 @@ type NodeHealth struct {
 	Replicas  []Replica `json:"replicas"`
 	// Attendance has every placer that has linked to the node and not been forgotten, and whether it is linked now.
 	Attendance map[netip.AddrPort]bool `json:"attendance,omitempty"`
+	// Reach has those that are linked now, by names that they draw as they start, which no NAT changes.
+	Reach []string `json:"reach,omitempty"`
 }
 
 // State sums a node up in a word or two.

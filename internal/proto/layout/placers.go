@@ -34,18 +34,8 @@ func (h Health) Placers() []Placer {
 	return placers
 }
 
-// Linked counts the placers that have a link to the node now.
-func (n NodeHealth) Linked() (placers int) {
-	for _, present := range n.Attendance {
-		if present {
-			placers++
-		}
-	}
-	return placers
-}
-
 func (h Health) placerProblems() (problems []string) {
-	placers, most := h.Placers(), 0
+	placers := h.Placers()
 	for _, placer := range placers {
 		if len(placer.Ledgers) == 0 {
 			problems = append(problems, fmt.Sprintf("placer %s is down, or reaches no ledger; if it is gone for good, run `capline cluster forget %[1]s`", placer.Addr))
@@ -55,13 +45,15 @@ func (h Health) placerProblems() (problems []string) {
 	if len(placers) == 0 && len(answered) > 0 {
 		return []string{"no placer has linked to a ledger, so no customer or machine can reach the cluster: start the placers, and see their logs"}
 	}
-	// Ledgers may see one placer at different addresses, so only their counts can be compared.
+	running := map[string]bool{}
 	for _, node := range answered {
-		most = max(most, node.Linked())
+		for _, name := range node.Reach {
+			running[name] = true
+		}
 	}
 	for _, node := range answered {
-		if node.Linked() < most {
-			problems = append(problems, fmt.Sprintf("ledger %d is reached by only %d of %d placers: let every placer connect to %s", node.ID, node.Linked(), most, node.Addr))
+		if len(node.Reach) < len(running) {
+			problems = append(problems, fmt.Sprintf("ledger %d is reached by only %d of %d placers: let every placer connect to %s", node.ID, len(node.Reach), len(running), node.Addr))
 		}
 	}
 	return problems

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -19,22 +20,25 @@ const AttendPath = "/v1/placer-attend"
 // is missed when it has not called again within returnWithin.
 const heldFor, returnWithin = 2 * time.Second, 3 * time.Second
 
+const maxName = 32
+
 // Attendance is one ledger's list of the placers that have ever linked to it, and of which still do.
-// It serves only to tell the operator.
 type Attendance struct {
 	save   func([]netip.AddrPort)
 	saving sync.Mutex
 
 	mu sync.Mutex
 	// due is when each placer counts as missing.
-	due      map[netip.AddrPort]time.Time
+	due map[netip.AddrPort]time.Time
+	// reach is the same by the names that placers draw as they start. Unlike an address, a name is the same at every ledger.
+	reach    map[string]time.Time
 	upload   Upload
 	uploader netip.AddrPort
 }
 
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
-	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}}
+	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}}
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -46,8 +50,11 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	due := time.Now().Add(heldFor + returnWithin)
+	due, name := time.Now().Add(heldFor+returnWithin), r.URL.Query().Get("name")
 	a.mu.Lock()
+	if _, known := a.reach[name]; len(name) <= maxName && (known || len(a.reach) < mostPlacers) {
+		a.reach[name] = due
+	}
 	a.noteUpload(placer, r.URL.Query())
 	_, known := a.due[placer]
 	listed := known || len(a.due) < mostPlacers
@@ -66,6 +73,17 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if a.due[placer].Equal(due) { // or else it has called again since
 		a.due[placer] = time.Time{}
 	}
+	if a.reach[name].Equal(due) {
+		delete(a.reach, name)
+	}
+}
+
+// Reach names the placers that are here.
+func (a *Attendance) Reach() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.reach, func(_ string, due time.Time) bool { return time.Now().After(due) })
+	return slices.Sorted(maps.Keys(a.reach))
 }
 
 // Present tells, for each placer on the list, whether it is here.
@@ -94,10 +112,12 @@ func (a *Attendance) saveList() {
 }
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
-func Attend(ctx context.Context, client *http.Client, ledger string, port uint16, lastUpload func() *Upload) {
+func Attend(ctx context.Context, client *http.Client, ledger, name string, port uint16, lastUpload func() *Upload) {
 	for ctx.Err() == nil {
 		began := time.Now()
-		if reply, err := post(ctx, client, ledger, AttendPath, port, lastUpload().query()); err == nil {
+		query := url.Values{"name": {name}}
+		maps.Copy(query, lastUpload().query())
+		if reply, err := post(ctx, client, ledger, AttendPath, port, query); err == nil {
 			_ = reply.Body.Close()
 		}
 		sleep.For(ctx, heldFor/2-time.Since(began)) // only a call that failed is this short

@@ -1,0 +1,120 @@
+package control
+
+import (
+	"context"
+	"crypto/ed25519"
+	"maps"
+	"sync"
+	"time"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/api/ticket"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+)
+
+// A job's header is all of its blobs but the packs. Its submit counts them toward the quota, so none may come later.
+
+const (
+	// leaveLasts is longer than a placer tries to store a blob.
+	leaveLasts = 2 * time.Minute
+	// mostLeaves is more than a header has blobs.
+	mostLeaves = 16 + spec.MaxDataBytes/spec.DataPartBytes
+)
+
+// headers are what the directory's leader knows of the headers that are being uploaded or counted.
+type headers struct {
+	mu   sync.Mutex
+	jobs map[ident.Job]*header
+}
+
+type header struct {
+	// allowed has the size of each blob that placers have had leave for, until the last is stale.
+	allowed map[string]int64
+	staleAt time.Time
+	submits int
+}
+
+func (h *headers) of(id ident.Job) *header {
+	now := time.Now()
+	maps.DeleteFunc(h.jobs, func(_ ident.Job, other *header) bool { return other.submits == 0 && now.After(other.staleAt) })
+	if h.jobs[id] == nil {
+		h.jobs[id] = &header{allowed: map[string]int64{}}
+	}
+	return h.jobs[id]
+}
+
+// close gives no more leave for a job until reopen is called, and returns the blobs that may be on their way.
+func (h *headers) close(id ident.Job) (allowed map[string]int64, reopen func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	own := h.of(id)
+	own.submits++
+	return maps.Clone(own.allowed), func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		own.submits--
+	}
+}
+
+func (h *headers) allow(id ident.Job, upload ticket.Upload) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	own := h.of(id)
+	if own.submits > 0 || len(own.allowed) >= mostLeaves && own.allowed[upload.Key] == 0 {
+		return api.Errorf(api.Unavailable, "the job is being submitted, or has too many uploads in progress")
+	}
+	own.allowed[upload.Key], own.staleAt = max(own.allowed[upload.Key], upload.Bytes, 0), time.Now().Add(leaveLasts)
+	return nil
+}
+
+// headerBytes sums all that is stored of a job that is not bound, and so has no pack, and all that is on its way.
+func (c *caller) headerBytes(ctx context.Context, id ident.Job, coming map[string]int64) (sum uint64, _ error) {
+	for info, err := range c.Blobs.List(ctx, pack.Prefix(id)) {
+		if err != nil {
+			return 0, err
+		}
+		coming[info.Key] = info.Size
+	}
+	for _, size := range coming {
+		sum += uint64(size)
+	}
+	return sum, nil
+}
+
+var leaveRPC = rpc[ticket.Upload, bool]("/v1/control/leave")
+
+func (s *Server) askLeave(ctx context.Context, upload ticket.Upload) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return leaveRPC.call(ctx, s.Mesh, layout.Directory, upload)
+}
+
+func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open bool, err error) {
+	d, err := s.leadingDirectory()
+	if err != nil {
+		return false, err
+	}
+	now, _ := s.Clock.Now()
+	claim, invalid := ticket.Verify(s.Vault.TicketKey().Public().(ed25519.PublicKey), upload.Ticket, now.Earliest)
+	if invalid != nil {
+		return false, api.Errorf(api.Unauthorized, "%v", invalid)
+	}
+	// A submit that is missed here has not begun, and will count the blob, or has ended, and the directory shows it.
+	if err := s.headers.allow(claim.Job, upload); err != nil {
+		return false, err
+	}
+	if err := d.barrier(ctx, func(*directory.State) {}); err != nil {
+		return false, err
+	}
+	s.room.weigh(d, func(state *directory.State) {
+		open = !state.Knows(claim.Job)
+		for customer, jobs := range s.room.ticketed {
+			open = open && (!jobs[claim.Job] || state.Admit(directory.Customer, customer) == nil)
+		}
+	})
+	return open, nil
+}

@@ -1,0 +1,23 @@
+package control
+
+import (
+	"context"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+)
+
+const (
+	// Work on large manifests takes manifestsPercent of a ledger's memory, or is done on one at a time. One account may have half.
+	manifestsPercent, leastManifests, manifestParts = 5, 16 << 20, 2
+	// lightManifest is the weight below which the bounds on calls are enough.
+	lightManifest = 1 << 20
+)
+
+// roomForManifest waits for the memory that it takes to read and decode a job's manifest, and to pass it on.
+func (s *Server) roomForManifest(ctx context.Context, id ident.Job, hash ident.Hash) (give func(), err error) {
+	if weight := pack.ManifestWeight(ctx, s.Blobs, id, hash); weight >= lightManifest {
+		return s.manifestShares.take(ctx, tokenOf(ctx), weight)
+	}
+	return func() {}, nil
+}

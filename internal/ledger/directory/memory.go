@@ -1,0 +1,17 @@
+package directory
+
+import "capline/internal/proto/layout"
+
+// SetMemory records how much memory the ledgers have, so that a new leader knows it of one that is down.
+// No command depends on it.
+type SetMemory struct {
+	Bytes map[layout.NodeID]int64 `json:"bytes"`
+}
+
+func (s *State) setMemory(c *SetMemory) Outcome {
+	s.Memory = c.Bytes
+	return Outcome{}
+}
+
+// LedgersMemory returns what SetMemory last recorded, which is never changed in place.
+func (s *State) LedgersMemory() map[layout.NodeID]int64 { return s.Memory }

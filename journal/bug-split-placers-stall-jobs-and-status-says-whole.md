@@ -1,0 +1,7 @@
+# The status said "whole" while each placer reached only some ledgers
+
+- **Found by:** a model that tried to break [an earlier fix](bug-leader-without-placers-stalls-jobs.md).
+- **Showed:** With one placer linked to ledger 1 and the other to the rest, jobs were held for owners and the status exited with 0.
+- **Cause:** Ledgers' counts of placers were compared, and were equal.
+- **Fix:** Placers have [names](bug-placers-behind-nat-pile-leads-on-one-ledger.md), and the status names each ledger that lacks any. Machines still do not leave a placer that reaches only some ledgers, so jobs may be delayed until the links are mended.
+- **Test:** `TestPlacersAreComparedByTheirOwnNamesAndNotByAddressOrNumber`.
