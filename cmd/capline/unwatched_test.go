@@ -211,3 +211,16 @@ func TestMachinesAndCustomersOutliveThePlacerInTheirTokens(t *testing.T) {
 	awaitSaved(workers[1], false)
 	eventually(t, func() (bool, any) { return workers[1].status().Placer == first.addr, nil })
 }
+
+func TestTheMetricsCountAnOverrunThatOnlyADeletedRunShows(t *testing.T) {
+	t.Parallel()
+	e := newEstate(t)
+	e.addWorkers("early", 5)
+	first := e.ok("submit", folderOf(t, numbered(0, 40)), "--group-size", "1", "--cap", "75%", "--no-combine", "--wait")
+	e.ok("owners", "suspend", "early0", "early1", "early2", "early3", "early4")
+	e.addWorkers("late", 5)
+	e.ok("delete", e.ok("rerun", first, "--cost", "2", "--wait"), "--yes")
+	e.ok("owners", "merge", "late0", "late1", "late2", "late3", "late4")
+	e.awaitMetric(`capline_ledger_jobs{condition="over_cap"}`, 1)
+	e.awaitMetric(`capline_ledger_job_groups_over_cap{id="`+first+`"}`, 10)
+}
