@@ -21,7 +21,9 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
 	"capline/internal/proto/wire"
+	"capline/internal/worker/agent"
 )
 
 func TestOneCustomersCallsThatNeverEndHoldUpNoOtherCustomer(t *testing.T) {
@@ -156,4 +158,22 @@ func (s ticketSpy) RoundTrip(r *http.Request) (*http.Response, error) {
 		*s.seen = append(*s.seen, r.Header.Get("Authorization"))
 	}
 	return s.RoundTripper.RoundTrip(r)
+}
+
+func TestARerunIsPlannedWithoutOwnersWhoseWorkersAreOutdated(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		j := w.finish(w.customer)
+		token, _ := w.account(client.Owner, "behind")
+		machine := must.Get(agent.EnrollVia(w.ctx, w.visitor("machine").dial, must.Get(agent.NewIdentity(token.Encode())))).Machine
+		time.Sleep(10 * time.Minute)
+		owners := func() int { return must.Get(w.customer.PlanRerun(w.ctx, j, client.RerunOptions{})).Owners }
+		before := owners()
+		placer := w.credential(w.visitor("placer"), pki.Placer).Client().HTTP(pki.Ledger)
+		rollcall.ReportOutdated(w.ctx, placer, w.ledgers[0].addr.String(), []ident.Machine{machine})
+		if after := owners(); before != 3 || after != 2 {
+			w.failf("the plan counts %d owners, and %d once one is outdated", before, after)
+		}
+	})
 }

@@ -201,11 +201,12 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 		return job.RerunPlan{}, err
 	}
 	var seen int
+	_, outdated := c.directory.outdated()
 	c.directory.inspect(func(state *directory.State) {
 		_, seen, _ = state.Census()
-		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) })
+		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || outdated[e.Owner] })
 	})
-	return request.Terms.PlanRerun(request.Groups, seen, exposures), nil
+	return request.Terms.PlanRerun(request.Groups, max(0, seen-len(outdated)), exposures), nil
 }
 
 // checkRunsEnded refuses to plan a rerun that would be refused, or whose room is still shrinking.

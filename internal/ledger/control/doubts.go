@@ -7,7 +7,6 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/pack"
 )
 
 // doubts are the tasks that a merge has left without independent agreement.
@@ -30,7 +29,7 @@ func (c *caller) inheritedDoubts(ctx context.Context, run *directory.Job) (doubt
 		return d, err
 	}
 	// Without the manifest, any of them may be among those that are left out.
-	manifest, unread := pack.LoadManifest(ctx, c.Blobs, run.Order.ID, run.Order.Manifest)
+	manifest, unread := c.loadManifest(ctx, run.Order.ID, run.Order.Manifest)
 	isRedone := func(task ident.Task) bool {
 		return task.IsCombine() || unread == nil && !manifest.Skipped.Has(task.Index())
 	}

@@ -169,6 +169,11 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	if err != nil {
 		return api.TranscriptHead{}, err
 	}
+	give, err := c.roomForManifest(ctx, ref.Job, bound.Order.Manifest)
+	if err != nil {
+		return api.TranscriptHead{}, err
+	}
+	c.sealed = append(c.sealed, give)
 	manifest, err := pack.Manifests.Read(ctx, c.Blobs, ref.Job, bound.Order.Manifest)
 	if errors.Is(err, blob.ErrNotFound) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
 		// A deletion removes it too, but only after the directory has recorded why.

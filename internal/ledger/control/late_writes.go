@@ -41,14 +41,6 @@ func (s *Server) mayBeUploading(ctx context.Context, j *directory.Job) bool {
 	return missing > 0
 }
 
-func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
-	if err := s.manifestRoom.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.manifestRoom.Release(1)
-	return pack.LoadManifest(ctx, s.Blobs, id, hash)
-}
-
 // archivedRPC returns once a shard's leader is writing neither a job's archive nor its charges. It cannot begin again if the shard has dropped the job.
 var archivedRPC = rpc[query, api.None]("/v1/control/await-archiving")
 

@@ -21,3 +21,16 @@ func (s *Server) roomForManifest(ctx context.Context, id ident.Job, hash ident.H
 	}
 	return func() {}, nil
 }
+
+func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
+	give, err := s.roomForManifest(ctx, id, hash)
+	if err != nil {
+		return nil, err
+	}
+	defer give()
+	if err := s.manifestRoom.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.manifestRoom.Release(1)
+	return pack.LoadManifest(ctx, s.Blobs, id, hash)
+}

@@ -56,20 +56,20 @@ func (s *Server) Outdated() int {
 	return machines
 }
 
-func (d *localDirectory) outdated() (machines, owners int) {
+func (d *localDirectory) outdated() (machines int, owners map[ident.Enrollment]bool) {
 	if p := d.presence.Load(); p != nil {
 		d.inspect(func(state *directory.State) { machines, owners = p.outdated(state, time.Now()) })
 	}
 	return machines, owners
 }
 
-// outdated counts the active machines that are outdated, and those of their owners, seen in the last day, who have none that works.
-func (p *presence) outdated(state *directory.State, at time.Time) (machines, owners int) {
+// outdated counts the active machines that are outdated, and returns those of their owners, seen in the last day, who have none that works.
+func (p *presence) outdated(state *directory.State, at time.Time) (machines int, owners map[ident.Enrollment]bool) {
 	now, accounts := p.tickAt(at), state.Accounts(directory.Owner)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.turnedAway.within(seenFor, now) {
-		return 0, 0
+		return 0, nil
 	}
 	byOwner := make([]struct{ outdated, working, seen bool }, len(accounts)+1)
 	for i, machine := range state.Machines() {
@@ -85,9 +85,10 @@ func (p *presence) outdated(state *directory.State, at time.Time) (machines, own
 			owner.working = true
 		}
 	}
-	for _, owner := range byOwner {
+	owners = map[ident.Enrollment]bool{}
+	for e, owner := range byOwner {
 		if owner.outdated && owner.seen && !owner.working {
-			owners++
+			owners[ident.Enrollment(e)] = true
 		}
 	}
 	return machines, owners

@@ -15,8 +15,8 @@ func TestAPlacersWordMakesNoMachineOutdatedThatBeats(t *testing.T) {
 	w := newWatch()
 	expect := func(when string, machines, owners int) {
 		t.Helper()
-		if m, o := w.outdated(w.state, w.now); m != machines || o != owners {
-			t.Errorf("%s, %d machines and %d owners are outdated, and not %d and %d", when, m, o, machines, owners)
+		if m, o := w.outdated(w.state, w.now); m != machines || len(o) != owners {
+			t.Errorf("%s, %d machines and %d owners are outdated, and not %d and %d", when, m, len(o), machines, owners)
 		}
 	}
 	claim := func() { w.turnAway([]ident.Machine{0, 1, 2, 1 << 20}, 2, w.now) }

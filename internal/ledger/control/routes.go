@@ -17,19 +17,17 @@ const (
 	slowAnswerWithin = 2 * time.Minute
 )
 
-// A cost is how long a call may take, and the room that its reply needs if that may be megabytes.
+// A cost is how long a call may take, and whether its reply may be megabytes.
 type cost struct {
-	within     time.Duration
-	replyBytes int64
+	within time.Duration
+	bulky  bool
 }
 
 var (
 	quick     = cost{within: answerWithin}
-	paged     = cost{within: answerWithin, replyBytes: 2 * api.PageBytes}
+	paged     = cost{within: answerWithin, bulky: true}
 	slow      = cost{within: slowAnswerWithin}
-	slowPaged = cost{within: slowAnswerWithin, replyBytes: 2 * api.PageBytes}
-	// whole is for a reply that is not cut into pages.
-	whole = cost{within: slowAnswerWithin, replyBytes: api.MaxReply}
+	slowPaged = cost{within: slowAnswerWithin, bulky: true}
 )
 
 type handler struct {
@@ -77,7 +75,7 @@ func routes() map[string]handler {
 	handle(h, api.Resume, quick, (*caller).resume)
 	handle(h, api.Delete, slow, (*caller).delete)
 	handle(h, api.DeleteRuns, slow, (*caller).deleteRuns)
-	handle(h, api.Transcript, whole, (*caller).transcript)
+	handle(h, api.Transcript, slowPaged, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
 	handle(h, api.Lists, slowPaged, (*caller).lists)
 	handle(h, api.SetListKey, quick, (*caller).setListKey)

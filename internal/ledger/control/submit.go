@@ -29,8 +29,8 @@ func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
 		suspended = state.SeenSuspended()
 	})
 	_, outdated := c.directory.outdated()
-	plan := terms.Plan(max(0, seen-outdated))
-	if plan.OwnersOutdated = outdated; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
+	plan := terms.Plan(max(0, seen-len(outdated)))
+	if plan.OwnersOutdated = len(outdated); plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + suspended).Limit
 	}
 	return plan, nil
