@@ -140,3 +140,14 @@ func TestRowsAreInTheOrderOfTheInput(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatWasCancelledDuringItsUploadIsFinishedWithNothingSent(t *testing.T) {
+	t.Parallel()
+	firm, submit, id := newCluster(t).interruptedSubmit("firm", 0)
+	firm.ok("cancel", id)
+	must(t, os.RemoveAll(filepath.Join(firm.folder(id), "parts")))
+	firm.exits(2, "not as it was", "finish", id, folderOf(t, numbered(0, 8)))
+	if got, want := firm.ok("finish", id, submit[1]), firm.ok("try", submit[1]); got != want || firm.countJobs() != 1 {
+		t.Errorf("finishing gave\n%s\nand a local run\n%s", got, want)
+	}
+}

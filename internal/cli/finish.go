@@ -79,6 +79,9 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		return err
 	}
 	defer func() { _ = in.Close() }() // It was only read.
+	if err := local.Refill(ctx, in); err != nil {
+		return err
+	}
 	finder, checkWhole := in.Finder(), sync.OnceValue(func() error { return a.checkWholeInput(ctx, c, local.Input(), in) })
 	options.Documents = func(group uint32, ids []string) ([]client.Document, error) {
 		docs, err := finder.Find(ctx, ids)

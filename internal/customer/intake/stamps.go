@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -23,10 +24,30 @@ func (s Stamp) Fits(doc Document) bool {
 // AppendStamps appends those of a group's documents.
 func (in *Input) AppendStamps(dst []Stamp, group int) []Stamp {
 	for _, row := range in.layout.rowsOf(group) {
-		place := in.places.at(row)
-		dst = append(dst, Stamp{row, place.size, place.checksum, in.Digest(row).Text})
+		dst = append(dst, in.stamp(row))
 	}
 	return dst
+}
+
+// StampReader returns a function with which one goroutine reads the documents that stand where some were stamped.
+// It gives none unless they all fit.
+func (in *Input) StampReader(ctx context.Context) func([]Stamp) (docs []Document, fit bool, _ error) {
+	reader := in.source.newReader()
+	return func(stamps []Stamp) ([]Document, bool, error) {
+		rows := make([]uint32, len(stamps))
+		for i, s := range stamps {
+			if rows[i] = s.Row; s.Row >= in.Rows() || in.stamp(s.Row) != s {
+				return nil, false, nil
+			}
+		}
+		docs, err := in.fetch(ctx, reader, rows)
+		return docs, true, err
+	}
+}
+
+func (in *Input) stamp(row uint32) Stamp {
+	place := in.places.at(row)
+	return Stamp{row, place.size, place.checksum, in.Digest(row).Text}
 }
 
 // Kinship stands for which documents are a family, whatever their order and the families' names. It is never zero.

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+
+	"capline/internal/customer/intake"
+	"capline/internal/customer/roll"
+	"capline/internal/proto/api"
+)
+
+// Refill puts back the IDs that the folder lacks, if its roll shows an input to be the job's. It sends nothing,
+// and is for Capline's own tools.
+func (j *Job) Refill(ctx context.Context, scanned *intake.Input) error {
+	j = j.Input()
+	groups, err := j.Roll()
+	if err != nil || groups == nil || j.checkParts() == nil {
+		return err
+	}
+	return j.locked(func() error {
+		in := Input{Groups: int(j.record.Terms.Groups), Index: rolled{groups, scanned}, Fingerprint: j.record.Fingerprint}
+		k, err := j.startPacking(ctx, in, api.Prepared{})
+		if err != nil {
+			return err
+		}
+		defer k.close()
+		return k.eachPack(ctx, wants(false), nil)
+	})
+}
+
+// rolled is an input in the groups that a roll has.
+type rolled struct {
+	groups roll.Roll
+	input  *intake.Input
+}
+
+func (r rolled) Measure(group int) (documents int, bytes int64) {
+	for _, stamp := range r.groups.AppendStamps(nil, group) {
+		documents, bytes = documents+1, bytes+int64(stamp.Size)
+	}
+	return documents, bytes
+}
+
+func (r rolled) Reader(ctx context.Context) func(group int) ([]Document, error) {
+	read := r.input.StampReader(ctx)
+	return func(group int) ([]Document, error) {
+		docs, fit, err := read(r.groups.AppendStamps(nil, group))
+		if err == nil && !fit {
+			err = api.Errorf(Invalid, "the job's folder lacks some of the documents' IDs, and the input is not as it was when the job was submitted: give that input, in the same order")
+		}
+		return docs, err
+	}
+}
