@@ -8,10 +8,12 @@
 // Losing the folder loses the results.
 //
 // The cap is counted for each upload, over all its runs: use [Client.Rerun] to run documents again. Submit refuses
-// documents that the customer has sent before, from any machine. That takes the customer's key, which the first Submit
+// documents that the customer has sent before, from any machine, but for those that a program sent with release 59ac79b
+// or earlier. That takes the customer's key, which the first Submit
 // makes and keeps beside its job. To submit from elsewhere, use the token that [Client.SharedLogin] returns.
 //
-// Every call is safe to repeat, and rides out dead placers and elections by itself. [CodeOf] tells errors apart.
+// Every call rides out dead placers and elections by itself, and is safe to repeat, but for those that make tokens:
+// [Client.Invite] gives each only once, and every [Client.Reissue] ends the one before. [CodeOf] tells errors apart.
 package client
 
 import (

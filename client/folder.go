@@ -90,11 +90,14 @@ func (j *Job) saveRoll(s *Scanned) error {
 	return err
 }
 
+// HasRoll reports whether the job's folder should have a roll, without reading that. It is for Capline's own tools.
+func (j *Job) HasRoll() bool { return j.Input().courseSoFar().Rolled }
+
 // Roll is for Capline's own tools. It is nil for a job that a program or an earlier release made.
 func (j *Job) Roll() (roll.Roll, error) {
 	j = j.Input()
 	data, err := os.ReadFile(j.path(rollFile))
-	if errors.Is(err, fs.ErrNotExist) && !j.courseSoFar().Rolled {
+	if errors.Is(err, fs.ErrNotExist) && !j.HasRoll() {
 		return nil, nil
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil, j.errLacks("the order of its documents")
@@ -126,7 +129,7 @@ func (j *Job) Check(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
-	} else if sizes.Documents == nil && j.courseSoFar().Rolled {
+	} else if sizes.Documents == nil && j.HasRoll() {
 		return j.errLacks("the sizes of its groups")
 	}
 	kept, err := j.TallyKept()

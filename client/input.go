@@ -49,13 +49,13 @@ type JobOptions struct {
 	// Cap is the share of the job's groups that one owner may ever read, such as Percent(0.5).
 	Cap Share
 	// MergeMargin k deals an owner at most 1/k of the cap, strictly. By default an owner is dealt half the cap,
-	// and the whole cap only if the job cannot finish otherwise.
+	// and more only as far as the owners need in order to finish with a tenth to spare.
 	MergeMargin uint32
 	// Checks is how many further owners must agree with each result. The default is 1.
 	Checks uint32
 	// NoCombine leaves all the summing up to Summary, which halves how much volunteers read.
 	NoCombine bool
-	// Weight is the job's share of the fleet, relative to other jobs. The default is 1.
+	// Weight is the job's share of the fleet, relative to the customer's other jobs. The default is 1.
 	Weight float64
 	// Module is a WASI module to run in place of the built-in classifier.
 	Module []byte

@@ -11,9 +11,11 @@ import (
 // Refill puts back the IDs that the folder lacks, if its roll shows an input to be the job's. It sends nothing,
 // and is for Capline's own tools.
 func (j *Job) Refill(ctx context.Context, scanned *intake.Input) error {
-	j = j.Input()
+	if j = j.Input(); !j.HasRoll() || j.checkParts() == nil {
+		return nil
+	}
 	groups, err := j.Roll()
-	if err != nil || groups == nil || j.checkParts() == nil {
+	if err != nil {
 		return err
 	}
 	return j.locked(func() error {

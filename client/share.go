@@ -9,7 +9,7 @@ type Share struct{ percent float64 }
 // Percent returns the share of so many hundredths: Percent(0.5) is one group in 200.
 func Percent(percent float64) Share { return Share{percent} }
 
-// DefaultCap is the share of a job that one owner may read, unless the customer says otherwise.
+// DefaultCap is the command's default. JobOptions has none, and a program that wants this one names it.
 var DefaultCap = Percent(0.5)
 
 // Fraction is the share as a part of 1.

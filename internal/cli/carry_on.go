@@ -35,7 +35,7 @@ func (s *submission) carryOn(ctx context.Context, past *history) (bool, error) {
 		if s.flags.freshBudget && !isRepeat {
 			continue
 		}
-		if groups, _ := job.local.Roll(); !unfinished && groups != nil { // A job of an earlier release gets its roll.
+		if !unfinished && job.local.HasRoll() { // A job of an earlier release gets its roll.
 			continue
 		}
 		arranged, err := s.arrangeAs(ctx, *job)
@@ -70,7 +70,7 @@ func checkFolder(ctx context.Context, local *client.Job) error {
 		return err
 	}
 	o, err := loadOrigin(local, false)
-	if groups, _ := local.Roll(); err == nil && groups != nil && o.families == nil {
+	if err == nil && local.HasRoll() && o.families == nil {
 		return exitErrorf(exitFailed, "the folder %s lacks the names of its families", local.Dir())
 	}
 	return err

@@ -70,10 +70,6 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 	} else if options.Module == nil && local.Terms().Function.IsBuiltIn() { // It has no limits.
 		options.Function = nil
 	}
-	groups, err := local.Roll()
-	if err != nil {
-		return err
-	}
 	in, err := a.scan(ctx, path, flags.input)
 	if err != nil {
 		return err
@@ -87,7 +83,7 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		docs, err := finder.Find(ctx, ids)
 		if err != nil {
 			return nil, usageErrorf("%w: give the input that was submitted", err)
-		} else if groups == nil && group >= local.Terms().Groups {
+		} else if !local.HasRoll() && group >= local.Terms().Groups {
 			err = checkWhole()
 		}
 		return docs, err

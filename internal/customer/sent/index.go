@@ -35,7 +35,7 @@ func (m fingerprint) appendTo(dst []byte) []byte {
 }
 
 // An Index is an input, sorted for comparing with lists. It takes 17 bytes a document, however many lists there are,
-// and up to 48 more while it is compared with those of earlier releases.
+// and 16 more for each other form of a text while it is compared with those of earlier releases.
 type Index struct {
 	digests iter.Seq[intake.Digest]
 	earlier iter.Seq2[intake.Texts, error]
@@ -90,7 +90,7 @@ func (x *Index) sortFor(k kind) error {
 		}
 		all = append(all, m)
 	}
-	var others []fingerprint
+	rows := len(all)
 	if k.exact {
 		row := 0
 		for texts, err := range x.earlier {
@@ -110,19 +110,22 @@ func (x *Index) sortFor(k kind) error {
 			}
 			for _, text := range forms {
 				if text != all[row].text {
-					others = append(others, fingerprint{text, all[row].id, all[row].row})
+					if len(all) == cap(all) { // It grows once where each text has one other form.
+						all = append(make([]fingerprint, 0, len(all)+max(rows-row, len(all)/8)), all...)
+					}
+					all = append(all, fingerprint{text, all[row].id, all[row].row})
 				}
 			}
 			row++
 		}
 	}
-	slices.SortFunc(all, fingerprint.compare)
+	slices.SortFunc(all[:rows], fingerprint.compare)
 	whole := sha256.New()
-	for _, m := range all {
+	for _, m := range all[:rows] {
 		whole.Write(m.appendTo(buffer))
 	}
 	whole.Sum(x.set[:0])
-	if x.kind, x.fingerprints = k, append(all, others...); len(others) > 0 {
+	if x.kind, x.fingerprints = k, all; len(all) > rows {
 		slices.SortFunc(x.fingerprints, fingerprint.compare)
 	}
 	return nil
