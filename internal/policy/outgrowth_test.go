@@ -1,0 +1,36 @@
+package policy_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/job"
+)
+
+func TestManyRetriesStayWithinAJobsShareOfMemory(t *testing.T) {
+	t.Parallel()
+	const groups = 10_000
+	f, asked := newFleet(t, 1), terms(groups, groups)
+	asked.Combine = false
+	for i, m := range f.enroll(100, 1) {
+		m.behave = func(r *exchange.Report) bool {
+			if (int(r.Task)*7+i)%3 != 0 { // Each owner is right often enough to be kept.
+				return lie(m, r)
+			}
+			return true
+		}
+	}
+	j := f.submit(asked)
+	f.runUntil(2*time.Hour, j.Ended)
+	var state bytes.Buffer
+	if err := j.Snapshot()(&state); err != nil {
+		t.Fatal(err)
+	}
+	// A job takes more in memory than in a snapshot. Reservations are 70% of a ledger's.
+	taken, reserved := int64(state.Len()), asked.Reservation()-job.Terms{}.Reservation()
+	knownbugs.Expect(t, "k31-retries-outgrow-memory", taken*70 > reserved*100, fmt.Sprintf("groups that reserve %d bytes take %d, with %+v", reserved, taken, j.Counts()))
+}
