@@ -4,4 +4,4 @@
 - **Showed:** With one placer linked to ledger 1 and the other to the rest, jobs were held for owners and the status exited with 0.
 - **Cause:** Ledgers' counts of placers were compared, and were equal.
 - **Fix:** Placers have [names](bug-placers-behind-nat-pile-leads-on-one-ledger.md), and the status names each ledger that lacks any. Machines still do not leave a placer that reaches only some ledgers, so jobs may be delayed until the links are mended.
-- **Test:** `TestPlacersAreComparedByTheirOwnNamesAndNotByAddressOrNumber`.
+- **Test:** `TestLedgersThatEachLackAnotherPlacerAreNamed`, `TestPlacersAreComparedByTheirOwnNamesAndNotByAddressOrNumber`.

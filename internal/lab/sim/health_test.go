@@ -330,3 +330,15 @@ func TestAChangeOfLedgersByAProgramThatKnowsNoAddedPlacersKeepsThem(t *testing.T
 		}
 	})
 }
+
+func TestLedgersThatEachLackAnotherPlacerAreNamed(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		first, second := w.placers[0].host, w.placers[1].host
+		w.network.cut([][2]*host{{second, w.ledgers[0].host}, {first, w.ledgers[1].host}, {first, w.ledgers[2].host}})
+		time.Sleep(15 * time.Second)
+		for _, node := range []string{"1", "2", "3"} {
+			w.expectProblem("ledger " + node + " is reached by only 1 of 2 placers")
+		}
+	})
+}
