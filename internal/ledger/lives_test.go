@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -240,6 +241,7 @@ func TestAMachineDrainsAfterARestoreThatHasFewerShards(t *testing.T) {
 	r.Ledgers = r.Ledgers[:3]
 	r.restore(backup)
 	r.await("the machine to come back", func() bool { return must.Get(r.operator.Fleet(t.Context())).MachinesOnline == 1 })
+	time.Sleep(3 * time.Second) // in which it connects again, and writes to each shard that it is told of
 	machine.Drain()
 	check(t, ended())
 }
@@ -272,4 +274,16 @@ func TestTheFirstReadsAfterARestoreWaitForTheShardToHearOfItsMerges(t *testing.T
 	}
 	check(t, os.Rename(mark, r.inStore("aside")))
 	reading.Wait()
+}
+
+func TestAMachineWhoseOwnerWasRevokedEndsAfterARestore(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	_, machine := r.enroll(must.Get(r.operator.Invite(t.Context(), client.Owner, "xena"))[0], agent.Hooks{})
+	check(t, r.operator.SetStanding(t.Context(), revoking("xena")))
+	r.restore(r.backUp())
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := machine.Run(ctx); !errors.Is(err, agent.ErrRevoked) {
+		t.Errorf("it ended with %v", err)
+	}
 }
