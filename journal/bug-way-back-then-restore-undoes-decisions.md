@@ -7,3 +7,6 @@
 **Fix.** Each incarnation claims a life in the store, and its versions begin at that life times 2^32 (`directory/life.go`). An upgraded cluster claims one too, and renews all that it has in force, so that the abandoned upgrade's pieces lose to it.
 
 **Test.** `TestTheLastAcknowledgedRulingWinsWhateverIsRestored`, which is seeded.
+
+The first fix missed a restore by this release straight from what 59ac79b had left, with no upgrade between. An incarnation that no life has ended must have run last, so its facts now count as the restored life's.
+`TestWithTheReleaseBefore/WhatWasDecidedAfterTheWayBackStands` shows it.

@@ -12,14 +12,76 @@ import (
 	"capline/internal/proto/transcript"
 )
 
-const lastRelease = "59ac79b"
+// The tests run these releases' real programs, on the same folders as today's.
+const lastRelease, releaseBefore = "7781b03", "59ac79b"
 
-// TestWithTheLastRelease runs that release's real program, on the same folders as today's.
-func TestWithTheLastRelease(t *testing.T) {
+func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	t.Parallel()
-	old := clustertest.Release(t, lastRelease)
+	operator := newPerson(t)
+	operator.program = clustertest.Release(t, lastRelease)
+	e, old := operator.foundEstate(), operator.program
+	submit := func(first int) string {
+		id := e.ok("submit", folderOf(t, numbered(first, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+		e.awaitJob(id, archived)
+		return id
+	}
+	workers := e.addWorkers("w", 2)
+	ended := submit(0)
+	labels := e.ok("results", ended)
+	stopAll(workers)
+	archives := filepath.Join(e.founded, "blobs", "archives")
+	backup, putListsBack, putProfileBack := e.backup(), keepCopy(t, filepath.Join(archives, "sent")), keepCopy(t, e.home)
+
+	e.upgrade()
+	workers = e.addWorkers("later", 2)
+	since := submit(20)
+	e.ok("owners", "suspend", "w0")
+	e.ok("owners", "unsuspend", "w0")
+	e.ok("delete", since, "--yes")
+	stopAll(workers)
+
+	e.program = old
+	e.restore(backup, "--register-lost")
+	e.awaitRefusal("upgrade the ledgers", "jobs")
+	e.up.interrupt()
+	must(t, os.RemoveAll(e.register()))
+	must(t, os.RemoveAll(filepath.Join(archives, "owners")))
+	putListsBack()
+	putProfileBack()
+	e.up = e.start("up", "--dir", e.running)
+	e.up.awaitOutput()
+	e.expectOwners("w0:active w1:active")
+	if again := e.ok("results", ended); again != labels {
+		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
+	}
+	e.ok("audit", ended)
+	e.exits(6, "could take an owner past the cap", "rerun", ended)
+	e.ok("owners", "suspend", "w0")
+	workers = e.addWorkers("back", 2)
+	fresh := submit(40)
+	stopAll(workers)
+
+	e.upgrade()
+	e.restoreAndWait(backup)
+	e.expectOwners("w0:suspended w1:active back0:active back1:active")
+	e.ok("audit", fresh)
+}
+
+func keepCopy(t *testing.T, folder string) (putBack func()) {
+	kept := filepath.Join(t.TempDir(), "copy")
+	must(t, os.CopyFS(kept, os.DirFS(folder)))
+	return func() {
+		must(t, os.RemoveAll(folder))
+		must(t, os.Rename(kept, folder))
+	}
+}
+
+func TestWithTheReleaseBefore(t *testing.T) {
+	t.Parallel()
+	old := clustertest.Release(t, releaseBefore)
 	for name, claim := range map[string]func(*estate){
 		"TheChangelogsWayBackWorks":                 theWayBackWorks,
+		"WhatWasDecidedAfterTheWayBackStands":       whatWasDecidedAfterTheWayBackStands,
 		"AnArchiveAheadOfTheRegisterOpensWhole":     anArchiveAheadOfTheRegisterOpensWhole,
 		"ANumberThatItGaveTwiceOpensNoSecondBudget": aNumberGivenTwiceOpensNoSecondBudget,
 		"ItsJobIsKnownToColleaguesOnceItIsDeleted":  itsJobIsKnownToColleaguesOnceItIsDeleted,
@@ -97,6 +159,29 @@ func theWayBackWorks(e *estate) {
 	for _, id := range []string{ended, fresh} {
 		e.ok("results", id)
 		e.exits(6, "could take an owner past the cap", "rerun", id, "--name", "yet again")
+	}
+}
+
+// Today's program restores what the earlier one left, and has never run on it.
+func whatWasDecidedAfterTheWayBackStands(e *estate) {
+	old := e.program
+	e.ok("invite", "alice")
+	backup := e.backup()
+	e.upgrade()
+	e.ok("owners", "suspend", "alice")
+	e.ok("owners", "unsuspend", "alice")
+	e.ok("invite", "carol")
+	e.program = old
+	e.restoreAndWait(backup, "--register-lost")
+	e.ok("owners", "suspend", "alice")
+	e.ok("invite", "carol")
+	e.ok("owners", "revoke", "carol")
+	e.program = ""
+	for range 2 {
+		e.restoreAndWait(backup)
+		if owners := e.owners(); !strings.Contains(owners, "alice:suspended") || strings.Contains(owners, ":active") {
+			e.t.Errorf("the owners are %s", owners)
+		}
 	}
 }
 

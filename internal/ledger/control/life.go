@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,8 +70,12 @@ func (s *Server) tryClaim(ctx context.Context, d *localDirectory) error {
 		return err
 	}
 	// Among incarnations that an earlier release left, one that was restored later may be the cluster, or a rehearsal.
-	if err := s.retireDirectories(ctx, func(name string) bool { return !restored && !claimed && lives[name] > known }); err != nil {
+	unended, err := s.retireDirectories(ctx, func(name string) bool { return !restored && !claimed && lives[name] > known })
+	if err != nil {
 		return err
+	}
+	if !claimed { // No life has ended any, so it shows nothing.
+		unended = nil
 	}
 	for _, life := range lives {
 		known = max(known, life)
@@ -79,7 +84,7 @@ func (s *Server) tryClaim(ctx context.Context, d *localDirectory) error {
 	now, _ := s.Clock.Now()
 	life, err := s.register.Claim(ctx, max(known+1, uint32(min(max(0, now.Earliest.Unix()), math.MaxUint32-math.MaxUint16))))
 	if err == nil {
-		_, err = d.commit(ctx, directory.Command{Begin: &directory.Begin{Life: life}}, nil)
+		_, err = d.commit(ctx, directory.Command{Begin: &directory.Begin{Life: life, Unended: unended}}, nil)
 	}
 	return err
 }
@@ -104,18 +109,26 @@ func (s *Server) eachOther(ctx context.Context, visit func(context.Context, repl
 }
 
 // retireDirectories is enough to end the others, since no call is answered, and no shard deals for long, without a directory.
-func (s *Server) retireDirectories(ctx context.Context, spare func(incarnation string) bool) error {
-	return s.eachOther(ctx, func(ctx context.Context, other replica.Marks, _ []replica.GroupID) error {
+// It returns those that had not been ended before.
+func (s *Server) retireDirectories(ctx context.Context, spare func(incarnation string) bool) (unended []string, err error) {
+	var mu sync.Mutex
+	err = s.eachOther(ctx, func(ctx context.Context, other replica.Marks, _ []replica.GroupID) error {
 		name := path.Base(other.Name)
-		if spare(name) {
+		err := other.CheckUnretired(ctx, directoryGroup)
+		if errors.Is(err, replica.ErrRetired) || spare(name) {
 			return nil
+		} else if err == nil {
+			err = other.RetireIfStopped(ctx, directoryGroup)
 		}
-		err := other.RetireIfStopped(ctx, directoryGroup)
 		if errors.Is(err, replica.ErrAlive) {
 			return fmt.Errorf("the incarnation %.12s of this cluster uses the same blob store, and %w: stop them, or if this is a rehearsal, give it a copy of the store", name, err)
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		unended = append(unended, name)
 		return err
 	})
+	return unended, err
 }
 
 // retireShards makes the ledgers that have no replica of a retired directory stop too, and say why.

@@ -34,10 +34,15 @@ func (s *State) SupersededIncarnations() []ident.Hash { return s.Superseded }
 type Expected struct {
 	Version uint64
 	Waived  bool
+	// Life and Unended are those that it began with.
+	Life    uint32
+	Unended []string
 }
 
 // ExpectedRegister is for a directory that AwaitsRegister.
-func (s *State) ExpectedRegister() Expected { return Expected{s.Registered, s.Waived} }
+func (s *State) ExpectedRegister() Expected {
+	return Expected{s.Registered, s.Waived, s.Life, s.Unended}
+}
 
 func (s *State) inherit(c *Inherit) Outcome {
 	if !s.Inheriting {

@@ -10,6 +10,8 @@ const lifeShift = 32
 // marks where the rules that they did not have begin to apply.
 type Begin struct {
 	Life uint32 `json:"life"`
+	// Unended names the incarnations that no earlier life had ended, and that therefore ran last.
+	Unended []string `json:"unended,omitempty"`
 }
 
 // HasBegun reports whether this incarnation has its life.
@@ -35,7 +37,7 @@ func (s *State) begin(c *Begin) Outcome {
 	if s.Begun {
 		return Outcome{}
 	}
-	s.Begun, s.Life = true, c.Life
+	s.Begun, s.Life, s.Unended = true, c.Life, c.Unended
 	if s.Latest = max(s.Latest, s.firstVersion()); !s.Inheriting {
 		s.renewRulings()
 	}
@@ -68,4 +70,23 @@ func (s *State) renewRulings() {
 		renew(&s.Quotas[i].Changed)
 	}
 	s.voidOutrunReleases()
+}
+
+// Postdate moves a fact of an earlier release, which knew no lives, to the start of a life.
+func (f Fact) Postdate(life uint32) {
+	var versions []*uint64
+	switch {
+	case f.Account != nil:
+		f.Account.Named = 1
+		versions = []*uint64{&f.Account.Named, &f.Account.Changed, &f.Account.Reissued}
+	case f.Machine != nil:
+		versions = []*uint64{&f.Machine.Changed}
+	case f.Quota != nil:
+		versions = []*uint64{&f.Quota.Changed}
+	}
+	for _, version := range versions {
+		if *version > 0 {
+			*version += uint64(life) << lifeShift
+		}
+	}
 }

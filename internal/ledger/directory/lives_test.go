@@ -35,7 +35,7 @@ func (s *saga) do(c Command) Outcome {
 
 func (s *saga) beginLife() {
 	s.life++
-	s.do(Command{Begin: &Begin{s.life}})
+	s.do(Command{Begin: &Begin{Life: s.life}})
 	s.pieces = slices.Insert(s.pieces, 0, nil)
 }
 

@@ -36,6 +36,8 @@ func (r *Register) Reserve(ctx context.Context, used, more uint32) (directory.Nu
 type census struct {
 	owners map[ident.Hash]bool
 	jobs   []ident.Job
+	// void is set if another life may have given the same numbers.
+	void bool
 }
 
 func (c *census) add(facts []directory.Fact) {
@@ -54,7 +56,9 @@ func (c *census) add(facts []directory.Fact) {
 func (c *census) facts() (facts []directory.Fact) {
 	for _, id := range c.jobs {
 		fact := new(directory.JobFact)
-		fact.Order.ID, fact.Owners = id, uint32(max(1, len(c.owners)))
+		if fact.Order.ID, fact.Owners = id, 1; !c.void {
+			fact.Owners = uint32(max(1, len(c.owners)))
+		}
 		facts = append(facts, directory.Fact{Job: fact})
 	}
 	return facts

@@ -126,6 +126,12 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 		for i, s := range spans {
 			facts, err := r.load(ctx, s.key, spare[path.Base(s.incarnation)])
 			if s.life < 0 {
+				// An operator who went back to that release abandoned the lives that have pieces, and their owners' numbers.
+				if unnumbered.void = spans[0].life > 0 && slices.Contains(expected.Unended, path.Base(s.incarnation)); unnumbered.void {
+					for _, fact := range facts {
+						fact.Postdate(expected.Life)
+					}
+				}
 				if unnumbered.add(facts); i+1 == len(spans) || spans[i+1].incarnation != s.incarnation {
 					facts, unnumbered = append(facts, unnumbered.facts()...), census{}
 				}
