@@ -89,7 +89,7 @@ type Server struct {
 	headers  headers
 	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
 	checking *semaphore.Weighted
-	// archiving has a channel for each job that is being archived here, which closes when that ends.
+	// archiving has the job of each archive or record of charges that is being written here, under a channel that closes when that ends.
 	archiving sync.Map
 	// knownMerges is a prefix of the directory's merges in the register's order, for the archives.
 	knownMerges atomic.Pointer[[]roster.Merge]
