@@ -149,3 +149,18 @@ func TestADeletionRemovesUnfinishedUploadsFromAFolder(t *testing.T) {
 		t.Error("the upload succeeded")
 	}
 }
+
+func TestADeletionEndsOnAStoreThatHasNoSuchListing(t *testing.T) {
+	front := startFront(t, s3front.Rules{})
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if query := r.URL.Query(); query.Has("versions") || query.Has("uploads") {
+			blobtest.Refuse(w, http.StatusNotImplemented, "NotImplemented")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	}))
+	put(t, s, "job/key", "secret")
+	if expect(t, s.DeletePrefix(t.Context(), "job"), nil); tracesOf(t, s) != "" {
+		t.Error("the blob is left")
+	}
+}

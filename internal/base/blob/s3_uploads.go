@@ -3,6 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -42,7 +43,9 @@ func (b bucket) uploads(ctx context.Context, s scope) iter.Seq2[remnant, error] 
 		for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
 			var err error
 			if page, err = b.core.ListMultipartUploads(ctx, b.name, b.root+string(s), page.NextKeyMarker, page.NextUploadIDMarker, "", 0); err != nil {
-				yield(remnant{}, fmt.Errorf("cannot look for unfinished uploads, which takes s3:ListBucketMultipartUploads: %w", b.explain(string(s), err)))
+				if err = b.explain(string(s), err); !errors.Is(err, errors.ErrUnsupported) { // Nobody can find them in such a store.
+					yield(remnant{}, fmt.Errorf("cannot look for unfinished uploads, which takes s3:ListBucketMultipartUploads: %w", err))
+				}
 				return
 			}
 			for _, upload := range page.Uploads {
