@@ -7,8 +7,8 @@
 **Fix.** Before it opens, an incarnation puts a tombstone in place of every other's marks (`replica/retire.go`, `control/life.go`). No answer leaves without the mark, so this costs a running cluster nothing, and it stops earlier releases too.
 It asks first, by raising the fence in the other directory's mark, which a group that lives must answer with an election. The tombstone is a swap from that very version, so no answer can slip between. A placer serves one incarnation (`placer/allegiance.go`).
 
-**Tests.** `TestARestoreWaitsForLedgersThatRunAndEndsThemForGoodOnceTheyHaveStopped`, `TestAClaimIsKeptAndEndsTheSavesOfEarlierLives`.
+**Tests.** `TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood`, `TestAClaimIsKeptAndEndsTheSavesOfEarlierLives`.
 
-**Cost.** A restore opens 10 s later. A rehearsal on the real store costs the real directory an election now and then, and ends a real cluster that is stopped or has no quorum.
+**Cost.** A restore opens 10 s later. A rehearsal on the real store costs the real directory one election, and ends a real cluster that cannot serve just then.
 
 **Wrong turns.** A question in a cell of its own would go unanswered by a running earlier release, which would then be ended. Waiting for the shards' tombstones too kept the cluster closed while the store refused one shard's mark, so they follow in the background.

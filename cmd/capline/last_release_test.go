@@ -29,8 +29,7 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	ended := submit(0)
 	labels := e.ok("results", ended)
 	stopAll(workers)
-	archives := filepath.Join(e.founded, "blobs", "archives")
-	backup, putListsBack, putProfileBack := e.backup(), keepCopy(t, filepath.Join(archives, "sent")), keepCopy(t, e.home)
+	backup, putListsBack, putProfileBack := e.backup(), keepCopy(t, filepath.Join(e.founded, "blobs", "archives", "sent")), keepCopy(t, e.home)
 
 	e.upgrade()
 	workers = e.addWorkers("later", 2)
@@ -41,15 +40,11 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	stopAll(workers)
 
 	e.program = old
-	e.restore(backup, "--register-lost")
-	e.awaitRefusal("upgrade the ledgers", "jobs")
-	e.up.interrupt()
-	must(t, os.RemoveAll(e.register()))
-	must(t, os.RemoveAll(filepath.Join(archives, "owners")))
+	e.restore(backup)
+	e.awaitRefusal("--register-lost", "jobs")
 	putListsBack()
 	putProfileBack()
-	e.up = e.start("up", "--dir", e.running)
-	e.up.awaitOutput()
+	e.restoreAndWait(backup, "--register-lost")
 	e.expectOwners("w0:active w1:active")
 	if again := e.ok("results", ended); again != labels {
 		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
@@ -61,10 +56,32 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	fresh := submit(40)
 	stopAll(workers)
 
-	e.upgrade()
+	e.program = ""
 	e.restoreAndWait(backup)
-	e.expectOwners("w0:suspended w1:active back0:active back1:active")
+	e.expectOwners("w0:suspended w1:active later0:active later1:active back0:active back1:active")
 	e.ok("audit", fresh)
+}
+
+func TestLedgersThatTheLastReleaseRestoredOverDoNotServeAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	operator := newPerson(t)
+	operator.program = clustertest.Release(t, lastRelease)
+	e := operator.foundEstate()
+	e.ok("invite", "alice")
+	e.restoreAndWait(e.backup())
+	e.ok("owners", "revoke", "alice")
+	e.up.interrupt()
+
+	e.program = ""
+	stale := e.start("up", "--dir", e.founded)
+	eventually(t, func() (bool, any) {
+		status := e.run("cluster", "status", "--config", e.config())
+		return strings.Contains(status.stdout, "has been restored since"), status
+	})
+	stale.interrupt()
+	e.up = e.start("up", "--dir", e.running)
+	e.up.awaitOutput()
+	e.expectOwners("alice:revoked")
 }
 
 func keepCopy(t *testing.T, folder string) (putBack func()) {

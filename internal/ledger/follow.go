@@ -27,6 +27,7 @@ func (n *node) followLayout(ctx context.Context) error {
 			n.stop(h)
 		}
 	}()
+	n.yieldToRivals(ctx)
 	if err := n.reopen(ctx); err != nil {
 		return err
 	}

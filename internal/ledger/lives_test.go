@@ -48,8 +48,12 @@ func (r *rig) restoreBeside(backup string) beside {
 
 // serve runs a server until the test ends, and returns a way to read its log.
 func (r *rig) serve(role, config string) (log func() string) {
+	return r.serveUntil(r.t.Context(), role, config)
+}
+
+func (r *rig) serveUntil(ctx context.Context, role, config string) (log func() string) {
 	file := must.Get(os.Create(filepath.Join(r.t.TempDir(), "log")))
-	cmd := exec.CommandContext(r.t.Context(), r.binary, role, "--config", config, "--metrics", "", "--supervised")
+	cmd := exec.CommandContext(ctx, r.binary, role, "--config", config, "--metrics", "", "--supervised")
 	lifeline := must.Get(cmd.StdinPipe())
 	cmd.Stderr = file
 	check(r.t, cmd.Start())
@@ -57,10 +61,12 @@ func (r *rig) serve(role, config string) (log func() string) {
 	return func() string { return string(must.Get(os.ReadFile(file.Name()))) }
 }
 
-func (b beside) start() {
+func (b beside) start() (stop func()) {
+	ctx, stop := context.WithCancel(b.t.Context())
 	for _, p := range b.Ledgers {
-		b.serve("ledger", filepath.Join(b.dir, p.Name))
+		b.serveUntil(ctx, "ledger", filepath.Join(b.dir, p.Name))
 	}
+	return stop
 }
 
 func (b beside) awaitStatus(words string) {
@@ -86,15 +92,21 @@ func revoking(owner string) api.StandingRequest {
 	return api.StandingRequest{Standing: api.Revoked, Role: api.Owner, Names: []string{owner}}
 }
 
-func TestARestoreWaitsForLedgersThatRunAndEndsThemForGoodOnceTheyHaveStopped(t *testing.T) {
+func TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
-	restored := r.restoreBeside(r.backUp())
-	restored.start()
-	restored.awaitStatus("are still running")
+	backup := r.backUp()
+	rehearsal := r.restoreBeside(backup)
+	stop := rehearsal.start()
+	rehearsal.awaitStatus("are still running")
 	r.numberOf("xena")
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
+	time.Sleep(25 * time.Second) // in which it could ask again, and get no answer
+	rehearsal.awaitStatus("are still running")
+	stop()
+
+	r.restoreBeside(backup).start()
 	r.await("the restored cluster to serve", func() bool { return r.operator.SetStanding(t.Context(), revoking("xena")) == nil })
 
 	var logs []func() string

@@ -52,6 +52,8 @@ type node struct {
 	attendance *rollcall.Attendance
 
 	placerTokens *setup.PlacerTokens
+	// yielding says why the node opens no replica, if it does not.
+	yielding atomic.Pointer[string]
 	// unreached is set while placers reach other ledgers and not this one.
 	unreached atomic.Bool
 

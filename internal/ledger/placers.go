@@ -34,7 +34,7 @@ func (n *node) settlePlacerTokens(ctx context.Context) {
 	for {
 		agrees, err := n.placerTokens.Settle(ctx) // The probe reports a store that fails.
 		if err == nil && !agrees {
-			n.log.Warn("placer_token_hashes in this config is out of date, so the ledger goes by those that were set last; a token that was withdrawn stays so")
+			n.log.Warn("placer_token_hashes in this config differs from what the blob store has, and has not just been edited; if a rightful placer is refused, give the placers a new token, and the ledgers its hash")
 		}
 		if err == nil || !sleep.For(ctx, probeEvery) {
 			return

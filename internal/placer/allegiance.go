@@ -3,7 +3,6 @@ package placer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,11 +12,15 @@ import (
 )
 
 const (
-	// proofWithin bounds the wait for a blob store that hangs, and proofPause is the least time between two that fail.
-	proofWithin, proofPause = 2 * time.Second, time.Second
+	// A link waits proofWithin for a proof, which on a slow store goes on for slowestProof, so that a later try finds it done.
+	proofWithin, slowestProof = 6 * time.Second, 30 * time.Second
+	// proofPause is the least time between two that fail.
+	proofPause = time.Second
 )
 
 var errOtherIncarnation = errors.New("it belongs to another incarnation of the cluster than the one that this placer serves")
+
+var errUnproved = errors.New("it has yet to show that it uses this placer's blob store")
 
 // ErrOtherStore is what Config.CheckShared wraps for a ledger that surely does not use the placer's blob store.
 var ErrOtherStore = errors.New("this placer will not serve it")
@@ -33,13 +36,28 @@ type allegiance struct {
 	since bids.Moment
 	// proved is set once one of its ledgers has shown that it shares the placer's store.
 	proved bool
-	// doubts has, for each other incarnation, why it last failed to show that.
-	doubts map[string]doubt
+	// proofs has each incarnation's last attempt to show that, until it has been taken as a success.
+	proofs map[string]*proof
 }
 
-type doubt struct {
-	err error
-	at  bids.Moment
+type proof struct {
+	began bids.Moment
+	// told is set once its failure has been passed on.
+	told bool
+	// The rest is set when done closes.
+	done  chan struct{}
+	err   error
+	ended bids.Moment
+}
+
+// stale reports whether it is time for another attempt. A hung mount ignores contexts, so one may never end.
+func (pr *proof) stale(now bids.Moment) bool {
+	select {
+	case <-pr.done:
+		return pr.told && now-pr.ended >= proofPause
+	default:
+		return now-pr.began > 2*slowestProof
+	}
 }
 
 // admit returns the context for a link to a ledger of an incarnation, unless the placer must not serve that.
@@ -71,23 +89,30 @@ func (ls *linkSet) prove(address, incarnation string) error {
 	if p.config.CheckShared == nil {
 		return nil
 	}
-	if last, failed := a.doubts[incarnation]; failed && p.now()-last.at < proofPause {
-		return last.err
+	last := a.proofs[incarnation]
+	if last == nil || last.stale(p.now()) {
+		last = &proof{done: make(chan struct{}), began: p.now()}
+		a.proofs[incarnation] = last
+		go func() {
+			ctx, cancel := context.WithTimeout(p.ctx, slowestProof)
+			defer cancel()
+			last.err, last.ended = p.config.CheckShared(ctx, address), p.now()
+			close(last.done)
+		}()
 	}
-	ctx, cancel := context.WithTimeout(p.ctx, proofWithin)
-	defer cancel()
-	done := make(chan error, 1)
-	go func() { done <- p.config.CheckShared(ctx, address) }() // A hung mount ignores contexts.
-	var err error
 	select {
-	case err = <-done:
-	case <-ctx.Done():
-		err = fmt.Errorf("it has not shown that it uses this placer's blob store: %w", ctx.Err())
+	case <-last.done:
+	case <-time.After(last.began + proofWithin - p.now()):
 	}
-	if err != nil {
-		a.doubts[incarnation] = doubt{err, p.now()}
+	select {
+	case <-last.done:
+		if last.told = last.err != nil; !last.told {
+			delete(a.proofs, incarnation)
+		}
+		return last.err
+	default:
+		return errUnproved
 	}
-	return err
 }
 
 func (ls *linkSet) renounce() {

@@ -60,7 +60,7 @@ const forgetAfter = time.Minute
 
 func newLinkSet(p *placer) *linkSet {
 	return &linkSet{
-		placer: p, allegiance: allegiance{turn: semaphore.NewWeighted(1), doubts: map[string]doubt{}},
+		placer: p, allegiance: allegiance{turn: semaphore.NewWeighted(1), proofs: map[string]*proof{}},
 		named: map[string]bids.Moment{}, open: map[string]*link{},
 	}
 }

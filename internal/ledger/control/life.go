@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -45,40 +47,54 @@ func (s *Server) claimLife(ctx context.Context, d *localDirectory) {
 		if time.Now().Before(askAt) {
 			return last
 		}
-		if last = s.tryClaim(ctx, d); errors.Is(last, replica.ErrAlive) {
+		if last = s.tryClaim(ctx, d); errors.Is(last, replica.ErrAlive) || errors.Is(last, errRebuffed) {
 			askAt, pause = time.Now().Add(pause), min(2*pause, longestAskPause)
 		}
 		return last
 	})
 }
 
+// Asking again would end a cluster that runs, at its first outage, for a rehearsal that was left on its store.
+var errRebuffed = errors.New("the earlier ledgers are still running on this blob store, or were when these started, so these never open: " +
+	"stop the earlier ones and run `capline restore` again, or if this is a rehearsal, give the next one a copy of the store")
+
+// Lives says what the store knows of the order of the cluster's incarnations, as far as a ledger that starts needs it.
+func (s *Server) Lives(ctx context.Context) (register.Lives, error) {
+	return s.register.Lives(ctx, false)
+}
+
 func (s *Server) tryClaim(ctx context.Context, d *localDirectory) error {
-	var begun, restored bool
+	var begun, restored, rebuffed bool
 	var known uint32
 	var expected directory.Expected
 	err := d.barrier(ctx, func(state *directory.State) {
-		begun, restored, known, expected = state.HasBegun(), state.AwaitsRegister(), state.CurrentLife(), state.ExpectedRegister()
+		begun, restored, rebuffed = state.HasBegun(), state.AwaitsRegister(), state.WasRebuffed()
+		known, expected = state.CurrentLife(), state.ExpectedRegister()
 	})
-	if err == nil && !begun && restored {
-		err = s.register.Check(ctx, expected) // One that cannot open leaves the others as they are.
+	switch {
+	case err != nil || begun:
+		return err
+	case rebuffed:
+		return errRebuffed
+	case restored:
+		expected.Unended = nil
+		if err := s.register.Check(ctx, expected); err != nil { // One that cannot open leaves the others as they are.
+			return err
+		}
 	}
-	if err != nil || begun {
+	lives, err := s.register.Lives(ctx, true)
+	if err = cmp.Or(err, lives.Outranked()); err != nil {
 		return err
 	}
-	lives, claimed, err := s.register.Lives(ctx)
-	if err != nil {
+	unended, err := s.retireDirectories(ctx)
+	if restored && errors.Is(err, replica.ErrAlive) {
+		_, err = d.commit(ctx, directory.Command{Rebuff: new(struct{})}, nil)
+		return cmp.Or(err, errRebuffed)
+	} else if err != nil {
 		return err
 	}
-	// Among incarnations that an earlier release left, one that was restored later may be the cluster, or a rehearsal.
-	unended, err := s.retireDirectories(ctx, func(name string) bool { return !restored && !claimed && lives[name] > known })
-	if err != nil {
-		return err
-	}
-	if !claimed { // No life has ended any, so it shows nothing.
+	if known = max(known, lives.Latest); !lives.Claimed { // No life has ended any, so it shows nothing.
 		unended = nil
-	}
-	for _, life := range lives {
-		known = max(known, life)
 	}
 	// The time orders this life after those of a store that was lost whole, which only their backups remember.
 	now, _ := s.Clock.Now()
@@ -110,18 +126,18 @@ func (s *Server) eachOther(ctx context.Context, visit func(context.Context, repl
 
 // retireDirectories is enough to end the others, since no call is answered, and no shard deals for long, without a directory.
 // It returns those that had not been ended before.
-func (s *Server) retireDirectories(ctx context.Context, spare func(incarnation string) bool) (unended []string, err error) {
+func (s *Server) retireDirectories(ctx context.Context) (unended []string, err error) {
 	var mu sync.Mutex
 	err = s.eachOther(ctx, func(ctx context.Context, other replica.Marks, _ []replica.GroupID) error {
 		name := path.Base(other.Name)
 		err := other.CheckUnretired(ctx, directoryGroup)
-		if errors.Is(err, replica.ErrRetired) || spare(name) {
+		if errors.Is(err, replica.ErrRetired) {
 			return nil
 		} else if err == nil {
 			err = other.RetireIfStopped(ctx, directoryGroup)
 		}
 		if errors.Is(err, replica.ErrAlive) {
-			return fmt.Errorf("the incarnation %.12s of this cluster uses the same blob store, and %w: stop them, or if this is a rehearsal, give it a copy of the store", name, err)
+			return fmt.Errorf("the incarnation %.12s of this cluster uses the same blob store, and %w: stop whichever is not the cluster", name, err)
 		}
 		mu.Lock()
 		defer mu.Unlock()

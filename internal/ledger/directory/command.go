@@ -26,6 +26,7 @@ type Command struct {
 	Layout   *layout.Layout `json:"layout,omitempty"`
 	Saved    *Saved         `json:"saved,omitempty"`
 	Begin    *Begin         `json:"begin,omitempty"`
+	Rebuff   *struct{}      `json:"rebuff,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
 	Quota    *SetQuota      `json:"quota,omitempty"`
@@ -115,6 +116,9 @@ func (s *State) Do(c Command) Outcome {
 		return s.saved(c.Saved)
 	case c.Begin != nil:
 		return s.begin(c.Begin)
+	case c.Rebuff != nil:
+		s.Rebuffed = !s.Begun
+		return Outcome{}
 	case c.Inherit != nil:
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:

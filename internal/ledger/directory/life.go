@@ -17,6 +17,9 @@ type Begin struct {
 // HasBegun reports whether this incarnation has its life.
 func (s *State) HasBegun() bool { return s.Begun }
 
+// WasRebuffed reports whether the directory must never begin.
+func (s *State) WasRebuffed() bool { return s.Rebuffed }
+
 // HasSavedLife reports whether the register has what the life began with.
 func (s *State) HasSavedLife() bool { return s.Begun && s.Registered >= s.firstVersion() }
 
@@ -34,7 +37,7 @@ func (s *State) firstVersion() uint64 { return uint64(s.Life) << lifeShift }
 func (s *State) predatesLife(version uint64) bool { return s.Begun && version < s.firstVersion() }
 
 func (s *State) begin(c *Begin) Outcome {
-	if s.Begun {
+	if s.Begun || s.Rebuffed {
 		return Outcome{}
 	}
 	s.Begun, s.Life, s.Unended = true, c.Life, c.Unended
@@ -72,7 +75,7 @@ func (s *State) renewRulings() {
 	s.voidOutrunReleases()
 }
 
-// Postdate moves a fact of an earlier release, which knew no lives, to the start of a life.
+// Postdate moves a fact of an earlier release, whose versions know no lives, to the start of a life.
 func (f Fact) Postdate(life uint32) {
 	var versions []*uint64
 	switch {

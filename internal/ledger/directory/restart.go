@@ -18,7 +18,7 @@ type Copy struct {
 // A job that its shard's copy lacks is Lost: it may have dealt since, so it must never open again.
 // What was decided after the backup comes later, by Inherit.
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
-	s.Placement, s.Inheriting, s.Begun = l, true, false
+	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.dropUnsavedReleases()
 	for i := range s.Bindings {
 		s.Bindings[i].Provenance, s.Bindings[i].Unheard = s.provenance(&s.Bindings[i]), true

@@ -58,6 +58,8 @@ type header struct {
 	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
 	Life  uint32 `json:"life,omitempty"`
 	Begun bool   `json:"begun,omitempty"`
+	// Rebuffed tells that a restored directory found earlier ledgers running, and so never begins.
+	Rebuffed bool `json:"rebuffed,omitempty"`
 	// Unended is Begin's.
 	Unended []string `json:"unended,omitempty"`
 	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -25,10 +26,12 @@ func (r *Register) Annex(ctx context.Context, accounts []directory.Fact) error {
 // annexed yields the facts of each annex, and stops after an error.
 func (r *Register) annexed(ctx context.Context, spare map[string]bool, yield func([]directory.Fact, error) bool) {
 	keys, err := r.list(ctx, r.annexes)
-	if err != nil {
+	earlier, earlierErr := r.list(ctx, r.earlierAnnexes)
+	if err := cmp.Or(err, earlierErr); err != nil {
 		yield(nil, err)
+		return
 	}
-	for _, key := range keys {
+	for _, key := range append(keys, earlier...) {
 		incarnation, _, _ := strings.Cut(path.Base(key), "-")
 		if facts, err := r.load(ctx, key, spare[incarnation]); !yield(facts, err) || err != nil {
 			return

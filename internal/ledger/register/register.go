@@ -1,16 +1,18 @@
 // Package register keeps the directory's accounts, decisions and jobs in the blob store, where they outlast the ledgers.
 // A cluster that is restored from a backup learns from it what was decided after the backup.
 //
-// Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/v3-LIFE-TO-FROM. A piece has
+// Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/v3-f4-LIFE-TO-FROM. A piece has
 // the facts of the versions after FROM up to TO, and one from zero is whole. Facts are committed before they are written,
 // so a deposed leader's piece is as true as any.
 //
-// Releases up to 59ac79b named theirs TO-FROM, and pass over other names. Those pieces are never touched, so an operator can go back.
+// Release 7781b03 named its own v3-LIFE-TO-FROM, and those before TO-FROM. Each passes over later names.
+// Those pieces are never touched, so an operator can go back.
 package register
 
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -46,8 +48,9 @@ type Register struct {
 	vault *custody.Vault
 	// all is the prefix of every incarnation's pieces, and own that of this one's.
 	all, own string
-	annexes  string
-	life     uint32
+	// annexes is the prefix of this release's, and earlierAnnexes that of 7781b03's, which refuses later ones.
+	annexes, earlierAnnexes string
+	life                    uint32
 }
 
 type piece struct {
@@ -59,17 +62,20 @@ type piece struct {
 func New(store blob.Store, vault *custody.Vault) *Register {
 	cluster := ident.Hash(vault.Root()).String() + "/"
 	all := "register/" + cluster
-	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: "archives/owners/" + cluster}
+	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: "archives/owners/f4/" + cluster, earlierAnnexes: "archives/owners/" + cluster}
 }
 
 // Begin returns the register to write to, for a directory that is in that life.
 //
-// It leaves a piece after a gap, for releases up to 59ac79b to find. They cannot read what follows, and so must not
+// It leaves pieces after a gap, for earlier releases to find. They cannot read what follows, and so must not
 // take their part of the register for the whole: they would allow a rerun without the charges of those since.
 func (r *Register) Begin(ctx context.Context, life uint32) (*Register, error) {
 	begun := *r
 	begun.life = life
-	return &begun, r.put(ctx, fmt.Sprintf("%s%020d-%020[2]d", r.own, gapAt), piece{Format: secondFormat})
+	return &begun, errors.Join(
+		r.put(ctx, fmt.Sprintf("%s%020d-%020[2]d", r.own, gapAt), piece{Format: secondFormat}),
+		r.put(ctx, fmt.Sprintf("%slater/%s0-%020d-%020[3]d", r.own, thirdName, gapAt-1), piece{Format: thirdFormat}),
+	)
 }
 
 const gapAt uint64 = math.MaxUint64
@@ -78,7 +84,7 @@ func (r *Register) key(from, to uint64) string {
 	return fmt.Sprintf("%s%d-%020d-%020d", r.own+pieceName, r.life, to, from)
 }
 
-const pieceName = "v3-"
+const thirdName, pieceName = "v3-", "v3-f4-"
 
 // Save stores the facts of the versions after from, up to to.
 func (r *Register) Save(ctx context.Context, from, to uint64, facts []directory.Fact) error {
@@ -105,7 +111,7 @@ func (r *Register) Prune(ctx context.Context, whole uint64) error {
 	spans, err := r.spans(ctx, r.own)
 	kept, _ := spanOf(r.key(0, whole))
 	for _, s := range spans {
-		if err == nil && s.life >= 0 && s.compare(kept) < 0 {
+		if err == nil && s.lived && s.compare(kept) < 0 {
 			err = r.store.Delete(ctx, s.key)
 		}
 	}
@@ -125,13 +131,13 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 		spare := superseded(spans)
 		for i, s := range spans {
 			facts, err := r.load(ctx, s.key, spare[path.Base(s.incarnation)])
-			if s.life < 0 {
-				// An operator who went back to that release abandoned the lives that have pieces, and their owners' numbers.
-				if unnumbered.void = spans[0].life > 0 && slices.Contains(expected.Unended, path.Base(s.incarnation)); unnumbered.void {
-					for _, fact := range facts {
-						fact.Postdate(expected.Life)
-					}
+			if s.returned {
+				for _, fact := range facts {
+					fact.Postdate(expected.Life)
 				}
+			}
+			if s.life < 0 {
+				unnumbered.void = s.returned
 				if unnumbered.add(facts); i+1 == len(spans) || spans[i+1].incarnation != s.incarnation {
 					facts, unnumbered = append(facts, unnumbered.facts()...), census{}
 				}

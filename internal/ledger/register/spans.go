@@ -17,16 +17,22 @@ type span struct {
 	// life is -1 for a piece of release 59ac79b or earlier.
 	life     int64
 	from, to uint64
+	// lived is set for a piece of a life that was claimed. returned is set for one of an earlier release that the
+	// operator went back to, and that is therefore later than those.
+	lived, returned bool
 }
 
 func spanOf(key string) (s span, ok bool) {
 	s = span{key: key, incarnation: path.Dir(key)}
 	_, err := fmt.Sscanf(path.Base(key), pieceName+"%d-%d-%d", &s.life, &s.to, &s.from)
+	if s.lived = err == nil; err != nil {
+		_, err = fmt.Sscanf(path.Base(key), thirdName+"%d-%d-%d", &s.life, &s.to, &s.from)
+	}
 	if err != nil {
 		s.life = -1
 		_, err = fmt.Sscanf(path.Base(key), "%d-%d", &s.to, &s.from)
 	}
-	return s, err == nil && s.to != gapAt
+	return s, err == nil && s.to < gapAt-1
 }
 
 // compare orders an incarnation's pieces by their last version, and a whole one before others of that version.
@@ -63,13 +69,29 @@ func (r *Register) others(ctx context.Context) (kept []span, err error) {
 	return kept, err
 }
 
+// returnedFirst marks the pieces of the incarnations that ran after the last claimed life, and puts them before the others.
+func returnedFirst(spans []span, unended []string) []span {
+	var returned, rest []span
+	for _, s := range spans {
+		if s.returned = spans[0].lived && !s.lived && slices.Contains(unended, path.Base(s.incarnation)); s.returned {
+			returned = append(returned, s)
+		} else {
+			rest = append(rest, s)
+		}
+	}
+	return append(returned, rest...)
+}
+
 // superseded names the incarnations whose pieces a restore can do without. The latest life began with all that they held,
 // or with the operator's word that the rest is lost.
 func superseded(spans []span) map[string]bool {
-	names := map[string]bool{}
+	names, latest := map[string]bool{}, int64(0)
+	for _, s := range spans {
+		latest = max(latest, s.life)
+	}
 	for _, s := range spans {
 		if _, seen := names[path.Base(s.incarnation)]; !seen {
-			names[path.Base(s.incarnation)] = s.life < spans[0].life && spans[0].life > 0
+			names[path.Base(s.incarnation)] = s.life < latest && latest > 0 && !s.returned
 		}
 	}
 	return names
@@ -90,7 +112,7 @@ func (r *Register) checked(ctx context.Context, expected directory.Expected) ([]
 		return nil, err
 	}
 	spans, err := r.others(ctx)
-	if err != nil || expected.Waived {
+	if spans = returnedFirst(spans, expected.Unended); err != nil || expected.Waived {
 		return spans, err
 	}
 	spare, reach, furthest := superseded(spans), map[string]uint64{}, uint64(0)

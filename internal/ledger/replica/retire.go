@@ -66,11 +66,7 @@ func (m Marks) Retire(ctx context.Context, group GroupID) error {
 
 // RetireIfStopped is Retire, unless the group is running, when it costs that an election and gives ErrAlive.
 func (m Marks) RetireIfStopped(ctx context.Context, group GroupID) error {
-	err := m.retire(ctx, group, true)
-	if errors.Is(err, blob.ErrChanged) {
-		return ErrAlive
-	}
-	return err
+	return m.retire(ctx, group, true)
 }
 
 func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
@@ -83,7 +79,8 @@ func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
 	if errors.Is(unusable, ErrRetired) {
 		return nil
 	}
-	if askFirst && unusable == nil {
+	asking := askFirst && unusable == nil
+	if asking {
 		// This is what a candidate leaves that dies as it wins. A group that lives must elect again, which moves the mark.
 		mark.Fence, mark.Boot = mark.Fence+1, 0
 		if version, err = m.Store.Swap(ctx, c.key, version, c.encode(mark)); err != nil {
@@ -93,6 +90,12 @@ func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
 			return ctx.Err()
 		}
 	}
-	_, err = m.Store.Swap(ctx, c.key, version, c.tombstone())
+	if _, err = m.Store.Swap(ctx, c.key, version, c.tombstone()); asking && errors.Is(err, blob.ErrChanged) {
+		// It may as well be another asker's doing, or this very swap's.
+		value, _, _ = m.Store.Load(ctx, c.key)
+		if answer, unusable := c.decode(value); unusable == nil && answer.Boot != 0 {
+			return ErrAlive
+		}
+	}
 	return err
 }

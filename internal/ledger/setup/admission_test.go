@@ -70,16 +70,34 @@ func TestAPlacersTokenThatWasWithdrawnStaysSoWhicheverConfigIsUsed(t *testing.T)
 
 	empty := safe
 	empty.Data = filepath.Join(t.TempDir(), "data")
-	expect("on an empty disk", start(t, empty, ident.Hash{9}), rightful)
+	expect("on an empty disk", start(t, empty, old), rightful)
 
+	restored := restoreWith(t, safe, old)
+	expect("after a restore", start(t, restored, old), rightful)
+	expect("after the next edit", start(t, restored, newest), newest)
+}
+
+func restoreWith(t *testing.T, config LedgerConfig, token ident.Hash) LedgerConfig {
 	dir := t.TempDir()
-	safe.PlacerTokens = []ident.Hash{{9}} // withdrawn before the store kept any
-	if err := Refound(dir, safe, safe.Layout, nil, false); err != nil {
+	config.PlacerTokens = []ident.Hash{token}
+	if err := Refound(dir, config, config.Layout, nil, false); err != nil {
 		t.Fatal(err)
 	}
-	restored := must.Get(LoadLedger(filepath.Join(dir, "ledger-1")))
-	expect("after a restore", start(t, restored, safe.PlacerTokens...), rightful)
-	expect("after the next edit", start(t, restored, newest), newest)
+	return must.Get(LoadLedger(filepath.Join(dir, "ledger-1")))
+}
+
+func TestARestoreWithATokenThatTheStoreNeverKnewLetsNoOtherIn(t *testing.T) {
+	strange := ident.Hash{9}
+	for upgraded, want := range map[bool][]ident.Hash{false: {strange}, true: nil} {
+		config := provedLedgers(t)[0]
+		if upgraded { // It may then be one that was withdrawn before.
+			prove(t, config, nil)
+		}
+		start(t, config, config.PlacerTokens...)
+		if got := start(t, restoreWith(t, config, strange), strange); !slices.Equal(got, want) {
+			t.Errorf("where upgraded is %t, the tokens are %.4s", upgraded, got)
+		}
+	}
 }
 
 // A hungStore is a mount that answers nothing, whatever the context.

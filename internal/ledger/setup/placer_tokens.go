@@ -33,6 +33,8 @@ type tokenRuling struct {
 	Accepted []ident.Hash `json:"accepted"`
 	// Withdrawn tokens are never accepted again.
 	Withdrawn []ident.Hash `json:"withdrawn,omitempty"`
+	// Whole is set if Withdrawn goes back to the cluster's founding, and not just to its upgrade.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // after returns the ruling that an edited config makes. One that brings a withdrawn token and no new one is an old copy.
@@ -42,7 +44,13 @@ func (r tokenRuling) after(config []ident.Hash) tokenRuling {
 	if len(added) == 0 && (len(withdrawn) == 0 || len(accepted) < len(config)) {
 		return r
 	}
-	return tokenRuling{r.Number + 1, accepted, slices.Concat(r.Withdrawn, withdrawn)}
+	return tokenRuling{r.Number + 1, accepted, slices.Concat(r.Withdrawn, withdrawn), r.Whole}
+}
+
+// strange reports whether a config has a token that the ruling has never heard of. If the ruling is Whole, the config
+// is the newer, and the store an old copy. Otherwise the config may as well be from before the upgrade.
+func (r tokenRuling) strange(config []ident.Hash) bool {
+	return len(without(config, slices.Concat(r.Accepted, r.Withdrawn))) > 0
 }
 
 func without(all, some []ident.Hash) []ident.Hash {
@@ -55,6 +63,8 @@ type tokenNote struct {
 	// Configured is what the config had when it was last taken into account.
 	Configured []ident.Hash `json:"configured"`
 	Ruling     tokenRuling  `json:"ruling"`
+	// Founding is set if the ledger first started as one of a new cluster.
+	Founding bool `json:"founding,omitempty"`
 }
 
 func (c LedgerConfig) tokenNotePath() string { return filepath.Join(c.Data, "placer-tokens.json") }
@@ -80,11 +90,13 @@ type PlacerTokens struct {
 func (c LedgerConfig) OpenPlacerTokens(store *Store) (*PlacerTokens, error) {
 	t, note := &PlacerTokens{config: c, store: store}, new(tokenNote)
 	t.note.Store(note)
+	state, _ := os.ReadFile(c.storeStatePath())
 	if text, err := os.ReadFile(c.tokenNotePath()); err == nil && decode(text, placerTokensFormat, note) == nil {
+		note.Founding = note.Founding || string(state) == storeNew
 		return t, nil
 	}
 	*note = tokenNote{Format: placerTokensFormat}
-	if state, _ := os.ReadFile(c.storeStatePath()); string(state) == storeProved {
+	if string(state) == storeProved {
 		return t, nil // An earlier release ran here, and went by this config.
 	}
 	note.Configured = c.PlacerTokens
@@ -103,6 +115,9 @@ func (t *PlacerTokens) Accepted(ctx context.Context) ([]ident.Hash, error) {
 		return note.Ruling.after(t.config.PlacerTokens).Accepted, nil
 	case err != nil && note.Ruling.Number == 0:
 		return nil, fmt.Errorf("the ledger has yet to read the placers' tokens from the blob store: %w", err)
+	case note.Ruling.strange(t.config.PlacerTokens):
+		// One of the two has a token that was shut out, so only those in both are safe.
+		return without(note.Ruling.Accepted, without(note.Ruling.Accepted, t.config.PlacerTokens)), nil
 	}
 	return note.Ruling.Accepted, nil
 }
@@ -155,7 +170,10 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 	if note.Ruling.Number > stored.Number { // The store has lost it.
 		ruling = note.Ruling
 	}
-	if t.editedSince(note) || ruling.Number == 0 {
+	if ruling.Number == 0 {
+		ruling.Whole = note.Founding
+	}
+	if t.editedSince(note) || ruling.Number == 0 || ruling.Whole && ruling.strange(t.config.PlacerTokens) {
 		ruling = ruling.after(t.config.PlacerTokens)
 	}
 	if ruling.Number == stored.Number {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -41,26 +42,32 @@ func (s *Store) traceKey(node layout.NodeID) string { return s.key(LedgerName(no
 type Witness struct {
 	store *Store
 	turn  *semaphore.Weighted
+	// begun counts the writes that have begun, and last is the latest that has succeeded.
+	begun atomic.Uint64
 	last  trace
 }
 
 // NewWitness returns a ledger's.
 func NewWitness(store *Store, node layout.NodeID) *Witness {
-	return &Witness{store, semaphore.NewWeighted(1), trace{Node: node, Boot: rand.Text()}}
+	return &Witness{store: store, turn: semaphore.NewWeighted(1), last: trace{Node: node, Boot: rand.Text()}}
 }
 
 func (w *Witness) ServeHTTP(reply http.ResponseWriter, r *http.Request) {
+	before := w.begun.Load()
 	if w.turn.Acquire(r.Context(), 1) != nil {
 		return
 	}
 	defer w.turn.Release(1)
-	w.last.Count++
-	text := must.Get(json.Marshal(w.last))
-	if err := w.store.Put(r.Context(), w.store.traceKey(w.last.Node), bytes.NewReader(text), int64(len(text))); err != nil {
-		http.Error(reply, err.Error(), http.StatusServiceUnavailable)
-		return
+	if next := w.last; next.Count <= before { // Placers that have waited together share a write.
+		next.Count = w.begun.Add(1)
+		text := must.Get(json.Marshal(next))
+		if err := w.store.Put(r.Context(), w.store.traceKey(next.Node), bytes.NewReader(text), int64(len(text))); err != nil {
+			http.Error(reply, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		w.last = next
 	}
-	_, _ = reply.Write(text)
+	_, _ = reply.Write(must.Get(json.Marshal(w.last)))
 }
 
 // CheckShared returns nil if the ledger at an address writes to this store, and ErrOtherStore if it does not.
