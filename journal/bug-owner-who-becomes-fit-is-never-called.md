@@ -4,9 +4,9 @@
 
 **Cause.** A shard learns what a machine lends only from its bids, and once the fresh cards were gone it called only owners whom it believed fit.
 
-**Fix.** While a job lacks owners, the shard calls those who seem unfit, 256 at a time. Their bids are handed back, which writes nothing to the log, but it hears what they lend.
+**Fix.** While a job lacks owners, the shard calls those who seem unfit, 128 at a time. Their bids are handed back, which writes nothing to the log, but it hears what they lend.
 That covers data that has arrived and a sandbox that works again.
 
-**Cost.** Up to 256 bids every two seconds for each such job.
+**Cost.** Those owners' bids, a few times in each second and a half, for each such job.
 
 **Test.** `TestAnOwnerWhoAddsALargerMachineIsCalled`.

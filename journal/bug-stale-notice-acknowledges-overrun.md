@@ -6,6 +6,7 @@
 
 **Fix.** Each hold is a record in the job's note, and takes the next number when it begins. A status waits until that is in the log. The record names the count of findings at which it began,
 so a hold that outlasts an overrun gets a new number too. The note keeps its old field for the count, so notices carry on over an upgrade.
+An upgraded job skips a number if its first news is a finding, since the last release may have shown a hold that it never recorded.
 
 **Cost.** One small command when a hold begins and one when it ends. A hold for owners that lifts and comes again has a new notice.
 

@@ -75,6 +75,12 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 	if s.Unfit > 0 {
 		reason += fmt.Sprintf(" (the machines of %d others keep failing, take no work, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
 	}
+	if s.Unheard > 0 {
+		reason += fmt.Sprintf("; of those, %d have had no bid passed on, which may be the placers' doing", s.Unheard)
+	}
+	if s.Busy > 0 {
+		reason += fmt.Sprintf("; %d owners who could take the work are busy with other jobs, and it goes on when they are free", s.Busy)
+	}
 	if s.Fetching > 0 {
 		reason += fmt.Sprintf("; %d owners are still fetching the function's data", s.Fetching)
 	}
@@ -102,10 +108,16 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "a placer cannot read the job's documents, module or data from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
 	case p.NoKey:
 		return "the ledger cannot read the job's key from the blob store"
+	case p.Shunned:
+		return "machines that were dealt the job's tasks cannot open its input or start its function, and take no more for now: its groups may have been sealed under another secret, or changed in the store"
 	case !j.Inherited():
 		return "the ledger is reading what earlier runs gave to each owner"
 	case stored < groups && p.Awaited <= p.Late:
 		return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", stored, groups)
+	case p.Awaited+p.Recalled == 0 && p.Missed:
+		return "the owners who ask for work have read nearly all of the groups that are on offer, and the draw finds them the rest only once another owner has drawn"
+	case p.Awaited+p.Recalled == 0 && p.Busy:
+		return "the owners who may take the job's tasks are busy with other jobs"
 	case p.Awaited+p.Recalled == 0:
 		return "no machine that may take the job's tasks has asked for work"
 	case p.Late >= p.Awaited:

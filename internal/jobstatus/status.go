@@ -16,9 +16,10 @@ import (
 // Of returns a job's status from the kernel alone. That is all there is to know of one that has ended.
 func Of(j *kernel.Job) job.Status {
 	counts, terms, note := j.Counts(), j.Order().Terms, job.ReadNote(j.Note())
+	limit := cmp.Or(note.UploadLimit, j.Limit(), terms.FirstLimit())
 	s := job.Status{
 		State: job.Running, Notice: note.Notice(j.Findings()),
-		Terms: terms, Limit: cmp.Or(j.Limit(), terms.FirstLimit()), Lifted: j.Limit() > terms.FirstLimit(),
+		Terms: terms, Limit: limit, Lifted: limit > terms.FirstLimit(),
 		Stored: counts.Stored, Skipped: counts.Skipped, Accepted: counts.Accepted, Failed: counts.GivenUp, Faulty: counts.Faulty,
 		Combines: counts.Combines, CombinesAccepted: counts.CombinesAccepted, Grants: counts.Grants, Reads: counts.Reads,
 		Overruns: j.Overruns(), Dependent: j.Doubted(kernel.Rechecking), Disputed: j.Doubted(kernel.Disputed),
@@ -57,7 +58,7 @@ func Live(p *policy.Policy, j *kernel.Job) job.Status {
 	switch {
 	case s.State != job.Running:
 	case progress.Hold != "":
-		s.State, s.Hold = job.Held, progress.Hold
+		s.State, s.Hold, s.Liftable = job.Held, progress.Hold, progress.Shortage.Liftable
 		s.Reason, s.OwnersMissing = whyHeld(j, &progress)
 	default:
 		why := whyStill(j, &progress)

@@ -63,6 +63,10 @@ func (b *switchboard) spreadNeeds(now bids.Moment) {
 			all.Mend(need, b.placer.unserved.has)
 		}
 	}
+	all = all.Ranked(b.needs.told)
+	for i := range all {
+		all[i].Rank, all[i].Turn = 0, 0 // Machines are told only the order.
+	}
 	if b.needs.stale = false; slices.Equal(all, b.needs.told) {
 		return
 	}

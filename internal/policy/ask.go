@@ -19,7 +19,7 @@ type Ask struct {
 	OnlyBid bool
 	// Urgent is the bid's room for what its owner is called for, beyond Request.Want.
 	Urgent int
-	// NoFresh tells that the machine may take no fresh cards now, but only what its owner is called for.
+	// NoFresh tells that the machine may take no fresh cards now, but only what its owner is called for, or one of a job that is starved.
 	NoFresh bool
 	// Unserved lists the jobs whose input its placer cannot read.
 	Unserved []ident.Job

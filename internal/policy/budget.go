@@ -25,6 +25,7 @@ type budget struct {
 	// that decides its task is repaid twice, so that budget grows while machines really keep their tasks for good.
 	// It starts with what one machine may hold on top, or a few copies that were kept too would use up a small job's.
 	overdueCopies, farCopies int
+	notedAt                  Moment
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool
 	// lacking is set while the known owners are not sure to finish the job under its limit, which has been so since lackingSince.
@@ -33,7 +34,7 @@ type budget struct {
 	// It is next weighed at countAt or, if hopeless, after this count of the owners.
 	countAt   Moment
 	weighedIn int
-	// The limit last changed at limitAt.
+	// The limit, or the room that is kept back under it, last changed at limitAt.
 	limitAt Moment
 }
 
@@ -75,7 +76,21 @@ func (b *budget) certain() int64 {
 // isShort reports whether the reachable owners are not sure to finish the job without those who are recalled, if it took so many more reads.
 func (b *budget) isShort(more int) bool {
 	room := b.room - (int64(b.job.Counts().Reads) - int64(b.roomAt))
-	return room-b.job.terms.KeptBack(b.job.Limit()) < b.mostNeeds()+int64(more)
+	if !b.job.note.Lean {
+		room -= b.job.terms.KeptBack(b.job.Limit())
+	}
+	return room < b.mostNeeds()+int64(more)
+}
+
+// goLean ends a stalled job's wait for owners who are away, if the others have the bare room, and reports whether it has just done so.
+// What is kept back is for the worst order of asking, and by now the job has little else left.
+func (b *budget) goLean() bool {
+	if b.job.note.Lean || b.recalled == 0 || b.room < b.mostNeeds() {
+		return false
+	}
+	b.job.note.Lean, b.limitAt = true, b.fleet.now
+	b.job.saveNote()
+	return true
 }
 
 func (b *budget) headroomOf(owners []ident.Enrollment, counts func(ident.Enrollment) bool) job.Headroom {
@@ -133,6 +148,8 @@ func (b *budget) weigh(stalled bool) {
 	switch {
 	case next > limit && limit > 0 && outlook.Known.Owners() < len(f.known) && f.now-b.lackingSince < exchange.StillEvery:
 		// Owners who seem too small are being called, and may have larger machines.
+	case next > limit && j.note.Lean && outlook.Known.Under(limit) >= reads:
+		// The job lacks only the room that it chose to use.
 	case j.note.Impatient && !b.lacking:
 		limit = min(limit, max(next, j.terms.LimitFor(reachable, b.mostNeeds()), j.terms.Plan(reachable.Owners()).Limit, j.note.LeastLimit))
 	default:
@@ -145,7 +162,25 @@ func (b *budget) weigh(stalled bool) {
 }
 
 func (b *budget) setLimit(limit uint32) {
-	if limit != b.job.Limit() {
-		*b.job.commands, b.countAt, b.limitAt = b.job.commands.SetLimit(b.job.order.ID, limit), b.fleet.now, b.fleet.now
+	j := b.job
+	if limit == j.Limit() {
+		return
+	}
+	b.countAt, b.limitAt = b.fleet.now, b.fleet.now
+	if !j.isPartlyStored() && j.note.UploadLimit == 0 {
+		*j.commands = j.commands.SetLimit(j.order.ID, limit)
+		return
+	}
+	j.note.UploadLimit = limit
+	j.saveNote()
+	j.scaleLimit()
+}
+
+// noteCopies leaves what copies have taken to the next leader, or each election would allow as many again.
+func (b *budget) noteCopies() {
+	note, taken := &b.job.note, [2]int{b.overdueCopies, b.farCopies + firstHold}
+	if taken != note.Copies && b.fleet.now >= b.notedAt+beat {
+		note.Copies, b.notedAt = taken, b.fleet.now
+		b.job.saveNote()
 	}
 }

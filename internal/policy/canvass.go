@@ -7,10 +7,10 @@ import (
 )
 
 // canvassed is how many owners one job calls at a time, only to hear from them.
-const canvassed = 256
+const canvassed = 128
 
-// A canvass calls the owners who seem unable to run a job that lacks owners. A shard learns what a machine lends only from its bids,
-// and the placers offer none unasked once the fresh cards are gone. So old news of an owner would otherwise keep out the new.
+// A canvass calls owners whose bids the shard would otherwise not see. The placers offer none unasked once the fresh cards are gone,
+// and few in an overload, but a call needs no credit. So no old news of an owner keeps out the new, and no bid waits for ever.
 type canvass struct {
 	setting
 	called []ident.Enrollment
@@ -19,19 +19,22 @@ type canvass struct {
 	nextAt Moment
 }
 
-func (c *canvass) review(wanted bool) {
-	f := c.fleet
-	if !wanted {
+// review calls those who seem unable to run a job that lacks owners, and the others if the job is starved or wants a sign of them.
+func (c *canvass) review(lacksOwners bool) {
+	j, f := c.job, c.fleet
+	wantsSigns := f.now < j.signsUntil
+	if !lacksOwners && !j.starved && !wantsSigns {
 		c.called, c.nextAt = nil, 0
 		return
 	}
 	if f.now < c.nextAt {
 		return
 	}
-	c.called, c.nextAt = nil, f.now+2*slack
+	c.called, c.nextAt = nil, f.now+slack
 	for left := len(f.reachable); left > 0 && len(c.called) < canvassed; left-- {
 		c.next = (c.next + 1) % len(f.reachable)
-		if owner := f.reachable[c.next]; !c.willFit(owner) {
+		owner := f.reachable[c.next]
+		if fits := c.willFit(owner); !fits && lacksOwners || fits && (wantsSigns || j.starved && c.hasRoom(owner)) {
 			f.anyEnrollment(owner, func(e ident.Enrollment) bool {
 				c.called = append(c.called, e)
 				return false

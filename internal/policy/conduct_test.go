@@ -267,3 +267,18 @@ func TestGroupsThatEveryMachineGivesBackAreParkedAndNameTheMemory(t *testing.T) 
 		t.Errorf("%d groups failed", s.Failed)
 	}
 }
+
+func TestAGroupThatOutgrowsMostMachinesGoesToTheOthers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f := newFleet(t, seed)
+		f.misbehave(lend(f.enroll(46, 1), 384), 1, onGroups(func(group uint32) bool { return group < 10 }, failWith(exchange.NoRoom)))
+		f.enroll(4, 1)
+		asked := terms(200, 200)
+		asked.Combine = false
+		j := f.submit(asked)
+		if f.finish(j, 2*time.Minute); j.Counts().Reads > 450 {
+			t.Errorf("seed %d: %d reads", seed, j.Counts().Reads)
+		}
+	}
+}

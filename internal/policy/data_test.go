@@ -2,14 +2,17 @@ package policy_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
+	"capline/internal/proto/wire"
 )
 
 var weights = spec.Data{SHA256: spec.Hash{1}, Bytes: 100e6, Index: spec.Hash{2}}
@@ -126,15 +129,99 @@ func TestAJobWhoseDataMostDeclineIsNotLeftToAFewAndRunsOnceOthersHaveRoom(t *tes
 	if f.runFor(5 * time.Minute); j.Counts().Grants > 0 || len(f.p.Offer().Needs) != 1 {
 		t.Fatalf("%d grants, and the needs %v", j.Counts().Grants, f.p.Offer().Needs)
 	}
+	f.held(j, job.HoldOwners, time.Second)
 	for _, m := range others {
 		m.declined = nil
 		fetched(m)
 	}
-	if f.finish(j, time.Minute); f.largestExposure(j) > 50 {
+	f.runFor(3 * time.Second)
+	if f.finish(j, 57*time.Second); f.largestExposure(j) > 50 {
 		t.Errorf("an owner read %d groups", f.largestExposure(j))
 	}
 	f.held(f.submit(withData(terms(4000, 100))), job.HoldOwners, time.Minute)
 	if needs := f.p.Offer().Needs; len(needs) > 0 {
 		t.Errorf("a job that is held needs %v", needs)
+	}
+}
+
+func TestAJobWhoseDataNobodyCanHoldIsHeldUntilEnoughOthersCome(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	for _, m := range f.enroll(5, 1) {
+		m.declined = []spec.DataID{weights.ID()}
+	}
+	j := f.submit(withData(terms(100, 100)))
+	s := f.held(j, job.HoldOwners, 5*time.Second)
+	fetched(f.enroll(s.OwnersMissing, 1)...)
+	f.ends(j, time.Minute)
+}
+
+func TestARerunDoesNotWaitForTheDataOfOwnersWhoAreFull(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	all := f.enroll(21, 1)
+	fetched(all...)
+	f.vary(all[:12], [2]int{16, 16}, [2]float64{10, 10})
+	asked := withData(terms(200, 60))
+	asked.Combine, asked.MergeMargin = false, 2
+	first := f.submit(asked)
+	f.finish(first, time.Minute)
+	f.finish(f.rerun(first, func(group uint32) bool { return group >= 5 }), time.Minute)
+}
+
+// Only a job that still has its margin waits the hour for them.
+func TestAJobDoesNotStandStillForEverBehindOwnersWhoFetchItsData(t *testing.T) {
+	t.Parallel()
+	for owners, wait := range map[int]time.Duration{4: 0, 6: 55 * time.Minute} {
+		f := newFleet(t, 1)
+		f.step = 100 * time.Millisecond
+		ready := f.enroll(owners, 1)[:owners/2+1]
+		fetched(ready...)
+		f.vary(ready[:2], [2]int{8, 8}, [2]float64{4, 4})
+		asked := withData(terms(300, 300))
+		asked.Combine = false
+		j := f.submit(asked)
+		if f.runFor(wait); j.Limit() > 150 {
+			t.Errorf("the limit is %d within the hour", j.Limit())
+		}
+		f.ends(j, 3*time.Minute+wait/5)
+	}
+}
+
+func TestTheDataOfAJobThatCanRunComesBeforeThatOfOneThatWaitsForItsCustomer(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	all := f.enroll(6, 1)
+	fetched(all...)
+	f.misbehave(all, 1, onGroups(func(group uint32) bool { return group == 0 }, failWith(exchange.TimeLimit)))
+	parked := f.submit(withData(terms(20, 20)))
+	f.held(parked, job.HoldParked, 10*time.Minute)
+	asked := withData(terms(20, 20))
+	asked.Function.Data.SHA256[0]++
+	asked.Function.Data.Index[0]++
+	for _, m := range all {
+		m.declined = []spec.DataID{asked.Function.Data.ID()}
+	}
+	second := f.submit(asked)
+	f.runFor(10 * time.Second)
+	if needs := f.p.Offer().Needs; len(needs) != 2 || needs[0].Job != second.Order().ID || needs[0].Rank != wire.Awaited || needs[1].Rank != wire.Idle {
+		t.Errorf("the needs are %+v", needs)
+	}
+}
+
+func TestCustomersTakeTurnsInTheListOfData(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(6, 1)
+	var last *kernel.Job
+	for i := range 81 {
+		asked := withData(terms(20, 20))
+		asked.Function.Data.SHA256[1], asked.Function.Data.Index[1], f.customer = byte(i), byte(i), uint32(1+i/80)
+		last = f.submit(asked)
+	}
+	f.runFor(time.Second)
+	needs := f.p.Offer().Needs
+	if len(needs) > exchange.MaxData || !slices.ContainsFunc(needs, func(need wire.Need) bool { return need.Job == last.Order().ID }) {
+		t.Errorf("the second customer's job is not among the %d needs", len(needs))
 	}
 }

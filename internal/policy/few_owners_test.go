@@ -188,3 +188,16 @@ func TestAMachineThatHasForgottenATaskIsToldThatItHoldsIt(t *testing.T) {
 	f.suspend(all[:1], false)
 	f.ends(j, time.Minute)
 }
+
+// The fifth has just paused, and counts as reachable for two minutes.
+func TestNoCopyLeavesACombineToAnOwnerWhoTakesNoWork(t *testing.T) {
+	t.Parallel()
+	f, all := fourOwners(t, 1)
+	all[3].speed = 0.0005
+	fifth := f.enroll(1, 1)
+	away(f, fifth, true)
+	j := f.submit(terms(10, 10))
+	f.runUntil(policy.LostAfter, j.Ended)
+	f.setPresence(fifth, roster.Seen)
+	f.ends(j, 5*time.Minute)
+}

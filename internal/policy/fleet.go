@@ -29,6 +29,8 @@ type fleet struct {
 	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
 	// since the word of the placer that is worst off waits in the same queue as their letters.
 	crowdedUntil Moment
+	// expectedUntil is the latest of any machine's.
+	expectedUntil Moment
 
 	sampledAt             Moment
 	usualScore, quickPace float32
@@ -75,6 +77,8 @@ func (f *fleet) restLeft(m *machine) Moment { return max(0, m.score.restsUntil(f
 
 // isSilent reports whether a machine that holds work has stopped saying so.
 func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > silentAfter }
+
+func (f *fleet) hasLatelyBid(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+LostAfter }
 
 // isReady reports whether, for all that the shard knows, a machine would take up a task of a job now.
 func (f *fleet) isReady(m *machine, j *liveJob) bool {

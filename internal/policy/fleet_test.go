@@ -42,7 +42,8 @@ type fleet struct {
 	offers func(*machine) bool
 	// otherShards is what the directory says that those have left.
 	otherShards []feed.Backlog
-	// groupBytes is the size of the next jobs' groups.
+	// customer has the next jobs, and groupBytes is the size of their groups.
+	customer   uint32
 	groupBytes uint64
 	// down stands for an outage of the placers.
 	down bool
@@ -88,6 +89,8 @@ type machine struct {
 	hasty  bool
 	// insistent machines ask at every step, whatever the placers say.
 	insistent bool
+	// A machine that wraps has bids whose numbers pass the highest.
+	wraps bool
 	// onlyLots machines keep their budget: they take no fresh cards.
 	onlyLots bool
 	// away machines do nothing. Their tasks wait.
@@ -212,7 +215,7 @@ func (f *fleet) change(update feed.Update) {
 
 // open starts a job of which nothing is uploaded.
 func (f *fleet) open(terms job.Terms) *kernel.Job {
-	order := job.Order{Terms: terms, InputBytes: f.groupBytes * uint64(terms.Groups)}
+	order := job.Order{Terms: terms, Customer: f.customer, InputBytes: f.groupBytes * uint64(terms.Groups)}
 	binary.BigEndian.PutUint64(order.ID[:], f.random.Uint64())
 	binary.BigEndian.PutUint64(order.Seed[:], f.random.Uint64())
 	f.read[order.ID] = map[[2]uint32]bool{}
@@ -336,7 +339,11 @@ func (f *fleet) tick() {
 	entry = entry.Decided(f.p.Plan(conditions, asks))
 	for i, a := range asks {
 		if a.Planned {
-			entry = f.scribe.Turn(entry, i, a.Request.Seq, a.Offers)
+			bidSeq := a.Request.Seq
+			if f.machines[a.Machine-1].wraps {
+				bidSeq = -uint64(a.Offered)
+			}
+			entry = f.scribe.Turn(entry, i, bidSeq, a.Offers)
 		}
 	}
 	if f.steps = nil; f.flying != nil {

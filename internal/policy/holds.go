@@ -18,13 +18,16 @@ type holds struct {
 	logged job.HoldRecord
 	// inherited is the hold that this leader found, until that is answered or a task is given out.
 	inherited job.Hold
+	// findings is how many the job had when this leader found it.
+	findings uint32
 }
 
 // trustedFor is how long a new leader takes to find out by its own rules why nobody works on a job.
 const trustedFor = LostAfter + silentAfter
 
 func (r *run) inheritHold() {
-	r.holds = holds{logged: r.note.HoldRecord, inherited: r.note.Hold}
+	r.holds = holds{logged: r.note.HoldRecord, inherited: r.note.Hold, findings: r.Findings()}
+	r.note.Numbered = r.note.Numbered || r.note.OpenedMs == 0
 	if r.note.Hold == job.HoldOwners {
 		r.stall.idleFor = LostAfter
 	}
@@ -39,13 +42,13 @@ func (r *run) inheritTries(id ident.Task) {
 
 // wantedHold is the hold that the rules call for now.
 func (r *run) wantedHold() job.Hold {
-	if r.budget.hopeless || r.fleet.now >= trustedFor {
+	if r.budget.hopeless || r.dataWait.isInVain() || r.fleet.now >= trustedFor {
 		r.holds.inherited = ""
 	}
 	switch parked := len(r.retries.parked); {
 	case r.retries.failing():
 		return job.HoldFailing
-	case r.budget.hopeless:
+	case r.budget.hopeless, r.dataWait.isInVain():
 		return job.HoldOwners
 	case r.holds.inherited != "":
 		return r.holds.inherited
@@ -67,6 +70,10 @@ func (r *run) recordHold() {
 	if h.logged != *record {
 		h.logged = job.ReadNote(r.Note()).HoldRecord
 	}
+	if !r.note.Numbered && r.Findings() > h.findings { // The finding must not take the number that such a hold was shown with.
+		record.Holds, r.note.Numbered = record.Holds+1, true
+		r.saveNote()
+	}
 	if h.logged != *record || !r.surveyed || !r.Dealing() {
 		return
 	}
@@ -77,6 +84,7 @@ func (r *run) recordHold() {
 		*record = job.HoldRecord{Holds: record.Holds}
 	default:
 		*record = job.HoldRecord{Holds: record.Holds + 1, Hold: hold, Findings: r.Findings(), Parked: len(r.retries.parked), Cause: r.commonestCause()}
+		r.note.Numbered = true
 	}
 	r.saveNote()
 }
@@ -106,6 +114,9 @@ func (p *Policy) Resume(id ident.Job, notice uint32, giveUp bool) Answer {
 	if r == nil || r.Ended() || notice != r.holds.logged.Notice(r.Findings()) {
 		return Answered
 	}
+	if r.holds.logged != r.note.HoldRecord {
+		return Repeat
+	}
 	if !r.Dealing() {
 		r.grantedAt = p.fleet.now
 		return ForKernel
@@ -114,7 +125,7 @@ func (p *Policy) Resume(id ident.Job, notice uint32, giveUp bool) Answer {
 	if hold == "" {
 		return Answered
 	}
-	if r.holds.logged == r.note.HoldRecord && r.surveyed && r.scanned >= r.scanEnd {
+	if r.surveyed && r.scanned >= r.scanEnd {
 		r.answer(hold, giveUp)
 	}
 	return Repeat

@@ -148,3 +148,19 @@ func TestMoreTasksAreGivenUpThanOneEntryHolds(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 }
+
+// The last release showed a hold for owners as notice 1, and left nothing of it in the note.
+func TestAnOverrunJustAfterAnUpgradeTakesNoEarlierNotice(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	away(f, f.enroll(11, 1)[4:], true)
+	j := f.submit(terms(200, 100))
+	f.runFor(time.Minute)
+	f.k.Apply(kernel.NewEntry(nil).Decided(kernel.Commands{}.SetNote(j.Order().ID, job.Note{OpenedMs: 1}.Encode())), false)
+	f.failOver()
+	f.merge(1, 2)
+	f.answerHold(j, 1, false)
+	if f.runFor(time.Second); f.status(j).Hold != job.HoldOverrun {
+		t.Errorf("%+v", f.status(j))
+	}
+}

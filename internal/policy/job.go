@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
@@ -20,15 +21,23 @@ type liveJob struct {
 	dataID       spec.DataID
 	note         job.Note
 	notedSamples int
+	// scaledTo is one more than the last share of the limit that this leader gave the kernel.
+	scaledTo uint32
+	// starved is set while owners who may take its work have not asked for long, and until signsUntil it wants to hear from its few owners.
+	starved    bool
+	signsUntil Moment
+	large      map[ident.Task]*tooLarge
 	*outbox
 	// refusedUntil is set whenever a placer says that it cannot read the job, and flowingUntil whenever a result shows that one can.
 	refusedUntil, flowingUntil Moment
+	// shunnedUntil is set whenever a machine whose owner has read some of the job leaves it out of a bid. It is only for the status.
+	shunnedUntil Moment
 	// over is set once the policy has seen the job end.
 	over bool
 }
 
 func newLiveJob(view kernel.JobView, out *outbox) *liveJob {
-	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), outbox: out}
+	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), large: map[ident.Task]*tooLarge{}, outbox: out}
 	j.terms, j.dataID = &j.order.Terms, j.order.Terms.Function.Data.ID()
 	j.reckonMemory()
 	return j
@@ -69,6 +78,29 @@ func (j *liveJob) freshCards() uint64 { return uint64(j.terms.Groups) * uint64(j
 // combineReads is how many owners read a group to combine it, if any do.
 func (j *liveJob) combineReads() int { return j.terms.ReadsPerGroup() - j.terms.Quorum() }
 
+// Limit is the most that an owner is dealt once the whole job is stored.
+func (j *liveJob) Limit() uint32 { return cmp.Or(j.note.UploadLimit, j.JobView.Limit()) }
+
+// scaleLimit gives the kernel the stored groups' share of the limit. So two owners who are merged are within the cap's share
+// of those, also if the rest never comes. It runs before any turn that could know of new groups.
+func (j *liveJob) scaleLimit() {
+	if j.note.UploadLimit == 0 {
+		if !j.isPartlyStored() || j.Limit() == 0 {
+			return
+		}
+		j.note.UploadLimit = j.Limit()
+		j.saveNote()
+	}
+	share := uint32(uint64(j.note.UploadLimit) * uint64(j.Counts().Stored) / uint64(j.terms.Groups))
+	switch {
+	case j.JobView.Limit() != share && j.scaledTo != share+1:
+		*j.commands, j.scaledTo = j.commands.SetLimit(j.order.ID, share), share+1
+	case j.JobView.Limit() == share && j.uploaded():
+		j.note.UploadLimit = 0
+		j.saveNote()
+	}
+}
+
 // leastReaders is how many different owners the rest of the job takes, whatever their room.
 func (j *liveJob) leastReaders() int {
 	if j.FreshLeft() > 0 {
@@ -76,6 +108,8 @@ func (j *liveJob) leastReaders() int {
 	}
 	return 1
 }
+
+func (j *liveJob) isPartlyStored() bool { return j.Counts().Stored > 0 && !j.uploaded() }
 
 func (j *liveJob) uploaded() bool { return j.Counts().Stored == j.terms.Groups }
 

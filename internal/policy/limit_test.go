@@ -204,10 +204,17 @@ func TestOwnersWhoAreReachableAndNeverWorkHoldAJobUntilItIsResumed(t *testing.T)
 				if s.Limit != j.Order().Terms.Plan(165).Limit || !strings.Contains(s.Reason, "take no work") {
 					t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
 				}
-				if late {
-					f.waitHeld(j, 2*time.Hour)
+				// The shard has seen for itself that owners keep their tasks, so for those the hour counts.
+				if late && name == "they keep all tasks" {
+					f.waitHeld(j, 55*time.Minute)
+					f.runUntil(10*time.Minute, func() bool { return j.Limit() > s.Limit })
+					f.runFor(time.Second)
+				} else {
+					if late {
+						f.waitHeld(j, 2*time.Hour)
+					}
+					f.resume(j, false)
 				}
-				f.resume(j, false)
 				f.failOver()
 				if f.finish(j, 5*time.Minute); j.Limit() > 75 {
 					t.Errorf("the limit is %d", j.Limit())

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has delivered, up to firstHold a core.
-	firstHold, holdGrowth = 16, 4
+	firstHold, holdGrowth = exchange.FirstHeld, 4
 	// A machine's pace is taken as if it had also run paceDoubt tasks at an even one, or the quickest would be the luckiest.
 	paceDoubt = 3
 )
@@ -30,6 +30,8 @@ type machine struct {
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt Moment
 	gone, inFlight      bool
+	// bidUntil is for how long its last bid shows that it takes work, and idleUntil that it has an idle core.
+	bidUntil, idleUntil Moment
 	// Until expectedUntil it may well come back to the tasks that it was lost with.
 	expectedUntil Moment
 	held          []holding
@@ -40,6 +42,11 @@ type machine struct {
 	// delivered counts its results, and confirmed those that were accepted.
 	delivered, confirmed int
 	score                score
+	// slowAt is the last job for which it was far slower than another reader.
+	slowAt *liveJob
+	// inVain counts the turns in a row in which it answered a call and drew nothing. It may answer none before deafUntil.
+	inVain    int
+	deafUntil Moment
 }
 
 // A holding is a task that a machine was granted and has not reported on.
@@ -96,6 +103,17 @@ func (m *machine) believe(pace exchange.Pace) {
 	if m.pace = (float32(pace.Time)/exchange.EvenPace*n + paceDoubt) / (n + paceDoubt); m.confirmed == 0 {
 		m.pace = max(m.pace, 1)
 	}
+}
+
+// timeFor is what a machine's time for a task adds to its job's, beside the quickest time for the same result.
+// One that is far above that counts in full only once, so that no one machine sets a job's times.
+func (m *machine) timeFor(j *liveJob, micros, quickest uint32) time.Duration {
+	worked, most := time.Duration(micros)*time.Microsecond, farOff*time.Duration(quickest)*time.Microsecond+surveyEvery
+	if worked > most && m.slowAt != j {
+		m.slowAt = j
+		return worked
+	}
+	return min(worked, most)
 }
 
 // fits reports whether a machine can run a job's tasks. Every way of dealing asks this.

@@ -8,6 +8,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -56,6 +57,31 @@ func TestNoSuspensionRaisesALimit(t *testing.T) {
 		}
 		f.suspend(some, false)
 		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestAJobDoesNotWaitForOwnersWhomItCanDoWithout(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*fleet, []*machine){
+		"suspended": func(f *fleet, some []*machine) { f.suspend(some, true) },
+		"in an outage": func(f *fleet, some []*machine) {
+			some = append(f.enroll(20, 1), some...)
+			away(f, some, true)
+			f.setPresence(some, roster.Seen)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1)
+			f.takes(time.Second, 2*time.Second)
+			all := f.enroll(21, 1)
+			f.vary(all, [2]int{4, 4}, [2]float64{1, 1})
+			j := f.submit(terms(400, 200))
+			f.watchLimit(j, 100)
+			f.runFor(2 * time.Second)
+			leave(f, all[:3])
+			f.ends(j, 4*time.Minute)
+		})
 	}
 }
 
@@ -206,4 +232,25 @@ func TestTheHourIsOneUnbrokenStretch(t *testing.T) {
 	f.runFor(40 * time.Minute)
 	f.eachStep = nil
 	f.ends(j, 30*time.Minute)
+}
+
+func TestTwoOwnersAreWithinTheCapsShareOfAnUploadThatBreaksOff(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.vary(f.enroll(6, 8), [2]int{16, 16}, [2]float64{20, 20})
+	away(f, f.enroll(20, 1), true)
+	f.setPresence(f.machines[48:], roster.Seen)
+	j := f.open(terms(6000, 3000))
+	f.steps = f.steps.Store(j.Order().ID, 0, 2000, ident.Hash{})
+	f.runFor(10 * time.Second)
+	f.failOver()
+	f.runFor(time.Minute)
+	f.merge(1, 2)
+	if s := f.status(j); f.largestExposure(j) > 500 || s.LargestExposure > 1000 || s.Accepted < 500 || s.Limit != 1500 {
+		t.Errorf("of 2000 stored groups they have read %d, with %d accepted and a limit of %d", s.LargestExposure, s.Accepted, s.Limit)
+	}
+	away(f, f.machines, false)
+	f.setPresence(f.machines, roster.Reachable)
+	f.steps = f.steps.Store(j.Order().ID, 2000, 4000, ident.Hash{})
+	f.finish(j, 10*time.Minute)
 }

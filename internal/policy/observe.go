@@ -27,6 +27,7 @@ func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 	p.touched = p.touched[:0]
 	p.followJobs()
 	for _, r := range p.runs {
+		r.scaleLimit()
 		r.formCombines()
 		r.recordHold()
 	}
@@ -47,7 +48,16 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	for _, offer := range a.Offers {
 		if r := p.numbered[offer.Job]; r != nil && offer.Deck == kernel.Fresh {
 			r.window.promised, r.window.promisedInVain = r.window.promised-int(offer.N), len(reply.Grants) == 0
+			if r.window.promisedInVain && !reply.Again && !reply.Barred && len(m.held) < exchange.MaxHeld {
+				r.window.noteMiss(p.kernel.Owner(a.Enrollment))
+			}
 		}
+	}
+	// A call that is answered starts its lot's wait afresh, so one whose answers draw nothing must not give them for ever.
+	if len(a.calls) > 0 && (reply.Again || len(reply.Grants) == 0) {
+		m.inVain, m.deafUntil = m.inVain+1, p.fleet.now+min(surveyEvery<<min(m.inVain, 16)-surveyEvery, LostAfter)
+	} else if len(a.calls) > 0 {
+		m.inVain = 0
 	}
 	for _, c := range a.calls {
 		if c.until = 0; !c.job.over {
@@ -79,12 +89,16 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 	case closed.Withdrawn:
 	case closed.Failure != exchange.NoFailure:
 		m.score.fault(p.fleet.now)
+		if closed.Failure == exchange.NoRoom && r.Verdict(h.task).NeedsWork() {
+			r.retries.noteNoRoom(h.task, m)
+		}
 		if r.tasks.keepFailure(h.task, closed.Failure); awaited {
 			r.retries.noteFailure(h.task, m.enrollment)
 		}
 	default:
 		m.delivered++
-		p.observeResult(r, closed, vote{id, h.workedMicros, closed.Answer})
+		// No task took longer than it was out, whatever its machine says.
+		p.observeResult(r, closed, vote{id, uint32(min(int64(h.workedMicros), (p.fleet.now - h.dealtAt + surveyEvery).Microseconds())), closed.Answer})
 		s := r.tasks.state(h.task)
 		if !awaited {
 			s.farCopies = 0 // it was only slow, so a copy has shown nothing

@@ -73,3 +73,35 @@ func TestAWindowWidensWhenTheOwnersWhoAreLeftCannotMoveIt(t *testing.T) {
 		t.Errorf("the limit is %d", j.Limit())
 	}
 }
+
+// The placers offer no bid unasked, as when machines that are at work keep all their credit, but they do put calls through.
+func TestAJobWhoseBidsAreNotOfferedGoesOnSlowlyAndBlamesNobody(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step, f.inputDelay = 100*time.Millisecond, 700*time.Millisecond
+	for _, m := range f.enroll(30, 1) {
+		m.onlyLots = true
+	}
+	j := f.submit(terms(8, 8))
+	if f.finish(j, 15*time.Minute); j.Limit() != 4 {
+		t.Errorf("the limit is %d", j.Limit())
+	}
+}
+
+func TestElectionsRenewNoBudgetForCopies(t *testing.T) {
+	t.Parallel()
+	f, _ := newCrowd(t, 1, 300)
+	f.step = 100 * time.Millisecond
+	j := f.submit(terms(2000, 400))
+	f.runUntil(time.Hour, func() bool { return j.FreshLeft() < 1000 })
+	f.inputDelay, f.coy = 100*time.Second, true
+	for range 4 {
+		f.runFor(20 * time.Second)
+		f.failOver()
+	}
+	f.inputDelay = 0
+	f.ends(j, 10*time.Minute)
+	if f.readsPerGroup(j) > 4.04 {
+		t.Errorf("%.3f reads a group", f.readsPerGroup(j))
+	}
+}

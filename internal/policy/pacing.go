@@ -51,7 +51,7 @@ func (p *pacing) timeGroup(worked time.Duration, pace float32) {
 		worked = min(worked, farOff*p.long+slack) // a machine that was paused says little of the job
 	}
 	p.groupTime.Add(worked.Seconds())
-	off := worked.Seconds()/float64(pace) - p.groupTime.Value
+	off := min(worked.Seconds()/float64(pace), farOff*max(worked.Seconds(), p.groupTime.Value)) - p.groupTime.Value // its pace is a claim too
 	p.variance.Add(off * off)
 	p.long = seconds(p.groupTime.Value + longDeviations*math.Sqrt(p.variance.Value))
 }

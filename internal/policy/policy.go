@@ -1,7 +1,7 @@
 // Package policy decides what a shard's kernel should do: which job a machine draws from and how many cards,
 // when an attempt is late or lost, when a lot is drawn, and what the limit is.
 //
-// It runs on the leader, outside the log, and no promise but progress rests on it. It never names the card that a draw gives.
+// It runs on the leader, outside the log, and neither the cap, the one result nor independence rests on it. It never names the card that a draw gives.
 // Its state may be lost: a new leader rebuilds it from the kernel, the directory and the notes that it left with each job.
 //
 // Each rule is a type with its own state. A run holds one job's, and a Policy the shard's. docs/scheduling.md states them.
@@ -122,7 +122,7 @@ func (p *Policy) NoteRecords(id ident.Job, bytes uint64) {
 // Follow takes the directory's word on who is there, and on the jobs' shares.
 func (p *Policy) Follow(update feed.Update) {
 	p.fleet.hear(&update)
-	if p.market.backlogs = update.Backlogs; update.Shares != nil {
+	if p.market.takeBacklogs(update.Backlogs); update.Shares != nil {
 		p.market.shares = update.Shares
 	}
 	if update.Suspended != nil {
@@ -147,6 +147,13 @@ func (p *Policy) Backlog() (b feed.Backlog) {
 	for _, r := range p.runs {
 		if b.Cores += r.results.PerSecond * r.groupTime.Value; r.onOffer > 0 {
 			b.Work, b.Share = b.Work+float64(r.FreshLeft())*r.groupTime.Value, b.Share+r.share
+		}
+		// A job of an earlier release may name no customer.
+		if r.order.Customer != 0 && r.isWilling() && r.Cards() > 0 && !r.dataWait.lasts && r.note.Hold == "" {
+			if b.Used == nil {
+				b.Used = map[uint32]float64{}
+			}
+			b.Used[r.order.Customer] += p.market.shares[r.order.ID]
 		}
 	}
 	return b
@@ -176,7 +183,7 @@ func (p *Policy) Offer() (offer wire.Offer) {
 			offer.Called = append(offer.Called, r.canvass.called[:min(len(r.canvass.called), wire.MaxCalled-len(offer.Called))]...)
 		}
 	}
-	offer.Epoch, offer.Needs = p.market.epoch, needsOf(p.runs)
+	offer.Epoch, offer.Needs = p.market.epoch, p.needs()
 	return offer
 }
 
@@ -222,6 +229,7 @@ func (p *Policy) tick() {
 		if r.surveyed {
 			r.scan()
 		}
+		r.scaleLimit()
 		r.formCombines()
 		r.recordHold()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"capline/internal/kernel"
+	"capline/internal/kernel/deck"
 	"capline/internal/proto/job"
 )
 
@@ -34,11 +35,12 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	if g.Note.HoldRecord = r.holds.logged; g.Hold != "" {
 		g.Parked = max(g.Parked, g.Note.Parked)
 	}
+	g.Busy, g.Missed, g.Shunned = r.stall.waitsItsTurn, len(r.window.misses()) > 0 && r.Cards() > deck.SearchLimit, now < r.shunnedUntil && now >= r.flowingUntil
 	if r.dataWait.lasts {
 		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}
 	if g.Hold == job.HoldOwners {
-		g.Shortage = r.stall.describe()
+		g.Shortage = r.stall.describe(&r.dataWait)
 	}
 	for id := range r.retries.parked {
 		g.ParkedLack = max(g.ParkedLack, r.Standing(id).Extra)

@@ -18,6 +18,8 @@ const (
 	firstRetries = 32
 	// leastFailed is how many tasks must be parked or faulty before the function is blamed.
 	leastFailed = 8
+	// An owner counts as reachable for two minutes after it has gone. Fewer than mayHaveGone are taken to have.
+	mayHaveGone = 4
 )
 
 // retries finds a task the votes that it lacks: from new readers, or from the owners who have paid for it and left it undone.
@@ -90,6 +92,7 @@ func (r *retries) review(id ident.Task) {
 		r.settle(id, s.Verdict)
 		return
 	}
+	r.reviewBar(id)
 	cards := max(0, r.unmanned(id, &s))
 	if cards > 0 {
 		cards -= r.recallNeeded(id, &s, cards)
@@ -130,22 +133,31 @@ func (r *retries) unmanned(id ident.Task, s *kernel.Standing) int {
 
 // newReaders counts, up to most, the further readers that a task could have, now or once those who are full have room. A group must
 // leave enough owners who have not read it to combine it, and a combine that can be cut up finds readers for its parts.
+// Where there are few, only those count who have just bid, since a reader too many cannot be undone.
 func (r *retries) newReaders(id ident.Task, s *kernel.Standing, most int) int {
-	spare := -s.Fresh
+	f, spare := r.fleet, -s.Fresh
 	if !id.IsCombine() && s.Verdict == kernel.Open {
 		spare -= r.job.combineReads()
 	}
-	for _, e := range r.fleet.reachable {
-		if !r.hasRoom(e) || r.couldTake(e, id) {
-			if spare++; spare == most {
-				return most
-			}
+	sure := spare
+	for _, e := range f.reachable {
+		if r.hasRoom(e) && !r.couldTake(e, id) {
+			continue
+		}
+		if spare++; f.anyMachine(e, func(m *machine) bool { return f.now < m.bidUntil && !m.gone }) {
+			sure++
+		}
+		if sure == most || spare == most+mayHaveGone {
+			return most
 		}
 	}
 	if r.combiner.canSplit(id) {
 		return most
 	}
-	return max(0, spare)
+	if spare > max(0, sure) {
+		r.job.signsUntil = f.now + 2*slack
+	}
+	return max(0, sure)
 }
 
 // canSpareReader reports whether a task could have a copy. Copies must not use up its readers, which would park it while machines still work on it.
@@ -168,7 +180,7 @@ func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) i
 // New readers would spend those for good, and the limit would then have to rise. It returns how many it has called.
 func (r *retries) recallExpected(id ident.Task, s *kernel.Standing, lacking int) int {
 	// A task's own cards are among the job's needs already.
-	if s.Readers == 0 || r.job.note.Impatient || !r.budget.isShort(max(0, lacking-s.Extra)*r.job.FanIn(id)) {
+	if s.Readers == 0 || r.fleet.now >= r.fleet.expectedUntil || r.job.note.Impatient || !r.budget.isShort(max(0, lacking-s.Extra)*r.job.FanIn(id)) {
 		return 0
 	}
 	return r.recallSome(id, lacking, func(e ident.Enrollment) bool {
@@ -254,6 +266,7 @@ func (r *retries) settle(id ident.Task, verdict kernel.Verdict) {
 	delete(r.retrying, id)
 	delete(r.parked, id)
 	delete(r.tasks.laterVotes, id)
+	delete(r.job.large, id)
 	if verdict == kernel.Retired && id.IsCombine() {
 		r.combiner.regroup(id)
 	}

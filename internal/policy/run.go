@@ -41,7 +41,7 @@ type run struct {
 func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 	r, s := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}, setting{j, f, board}
 	r.drawnAt, r.measuredAt = f.now, f.now
-	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}}, window{setting: s}, budget{setting: s, farCopies: -firstHold}
+	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}}, window{setting: s}, budget{setting: s, overdueCopies: j.note.Copies[0], farCopies: j.note.Copies[1] - firstHold}
 	r.combiner = combiner{setting: s, tasks: &r.tasks}
 	r.lots = lots{entrants: entrants{setting: s}, budget: &r.budget, combiner: &r.combiner, byTask: map[ident.Task]*lot{}}
 	r.retries = retries{
@@ -78,7 +78,8 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	dealing = dealing && r.isWilling()
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts)
 	r.budget.weigh(r.stall.stands)
-	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.lots.inStage[untakeable] > 0))
+	r.budget.noteCopies()
+	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.dataWait.isInVain() || r.lots.inStage[untakeable] > 0))
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
 	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
 	switch {

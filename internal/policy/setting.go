@@ -31,13 +31,18 @@ func (s setting) willFit(owner ident.Enrollment) bool {
 	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) })
 }
 
+// isHindered reports whether an owner could run the job, but that its disk holds other jobs' data.
+func (s setting) isHindered(owner ident.Enrollment) bool {
+	return !s.willFit(owner) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) && !m.noModules && len(m.data) > 0 })
+}
+
 // isUseful asks also that its score is not far from good standing. That may save a job time and reads, and never raises its limit.
 func (s setting) isUseful(owner ident.Enrollment) bool {
 	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) && s.fleet.excess(m) < 2*tolerance })
 }
 
 func (s setting) couldTake(owner ident.Enrollment, task ident.Task) bool {
-	return s.job.MayDraw(owner, task) && s.willFit(owner)
+	return s.job.MayDraw(owner, task) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) && s.job.isAbove(m, task) })
 }
 
 func (s setting) anyCouldTake(among []ident.Enrollment, task ident.Task) bool {

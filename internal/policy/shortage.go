@@ -6,24 +6,47 @@ import (
 )
 
 // describe gives the numbers of a hold for owners.
-func (s *stall) describe() job.Shortage {
+func (s *stall) describe(data *dataWait) job.Shortage {
 	j, f, outlook, there := s.job, s.fleet, s.budget.outlook(), s.headroom()
 	short := job.Shortage{Hopeless: s.budget.hopeless, Known: len(f.known), Limit: j.Limit(), Reads: s.budget.mostNeeds()}
+	short.Reads += int64(j.awaited) // Those may be lost too, or have been under the last leader.
 	owners, among := there, len(f.reachable)
-	if short.Hopeless {
-		there = s.budget.headroomOf(f.reachable, s.willFit)
-		if !outlook.Started {
+	least := s.leastNewcomers(there.Owners())
+	switch {
+	case short.Hopeless:
+		if there = s.budget.headroomOf(f.reachable, s.willFit); !outlook.Started {
 			short.Known -= len(f.suspended)
 		}
-		owners, among, short.Limit = outlook.Hope(), short.Known, j.terms.HighestLimit()
+		owners, among, short.Limit, least = outlook.Hope(), short.Known, j.terms.HighestLimit(), s.leastNewcomers(there.Owners())
+	case data.lasts:
+		there = s.budget.headroomOf(f.reachable, s.willFit)
+		owners, least = there, max(1, data.enough-data.able)
+	default:
+		s.countLeft(&short)
 	}
-	short.Unfit, short.Room, short.KeptBack = among-owners.Owners(), owners.Under(short.Limit), j.terms.KeptBack(short.Limit)
-	short.Missing = outlook.Missing(there, short.Reads, s.leastNewcomers(there.Owners()))
-	if !short.Hopeless && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
+	short.Unfit = among - owners.Owners() - short.Fetching - short.Busy
+	short.Room, short.KeptBack = owners.Under(short.Limit), j.terms.KeptBack(short.Limit)
+	short.Missing = outlook.Missing(there, short.Reads, least)
+	if !short.Hopeless && !data.lasts && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
 		short.Missing = int(max(1, min(int64(short.Missing), short.Reads)))
 	}
 	short.Liftable = short.Limit < j.terms.HighestLimit() && !s.isPastHelp()
 	return short
+}
+
+// countLeft says why the owners who could help do not.
+func (s *stall) countLeft(short *job.Shortage) {
+	for _, e := range s.fleet.reachable {
+		switch {
+		case !s.willFit(e) || !s.couldHelp(e):
+		case s.isFetching(e):
+			short.Fetching++
+		case s.isBusy(e):
+			short.Busy++
+		case !s.fleet.anyMachine(e, func(m *machine) bool { return s.fleet.hasLatelyBid(m) || s.fleet.restLeft(m) > 0 || len(m.held) > 0 }):
+			short.Unheard++
+		}
+	}
 }
 
 // leastNewcomers is how many it takes beside so many owners, whatever their room, for every task to have different readers.

@@ -1,11 +1,15 @@
 package policy_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"capline/internal/cli/jobtext"
 	"capline/internal/kernel/roster"
 	"capline/internal/policy"
+	"capline/internal/proto/api"
 	"capline/internal/proto/job"
 )
 
@@ -56,4 +60,20 @@ func TestAnOwnerWhoAddsALargerMachineIsCalled(t *testing.T) {
 	f.held(j, job.HoldOwners, time.Second)
 	fourth[1].awayUntil, fourth[1].onlyLots = 0, j.FreshLeft() == 0
 	f.ends(j, 2*time.Minute)
+}
+
+func TestAResumeIsOfferedOnlyIfItWouldRaiseTheLimit(t *testing.T) {
+	t.Parallel()
+	for there, liftable := range map[int]bool{4: false, 12: true} {
+		f := newFleet(t, 1)
+		gone := f.enroll(21, 1)[there:]
+		away(f, gone, true)
+		f.setPresence(gone, roster.Seen)
+		j := f.submit(terms(400, 200))
+		s := f.held(j, job.HoldOwners, time.Minute)
+		offered := slices.ContainsFunc(jobtext.Choices(api.JobStatus{Status: s}), func(c jobtext.Choice) bool { return strings.Contains(c.Command, "resume") })
+		if f.resume(j, false); offered != liftable || j.Limit() > 100 != liftable {
+			t.Errorf("with %d owners a resume is offered: %v, and the limit is then %d", there, offered, j.Limit())
+		}
+	}
 }

@@ -8,12 +8,12 @@ import (
 	"capline/internal/proto/job"
 )
 
-// patienceMinutes is how long no reachable owner may take a job's work before its limit rises by itself.
+// patienceMinutes is how long a job stands still before its limit rises by itself.
 const patienceMinutes = 60
 
 // A stall is a job's having work that nobody takes: because no reachable owner may, or because those who may have left it for LostAfter.
-// It holds the job for owners. Only the customer can raise the limit for the second cause, since owners who leave work lying
-// cannot be told from placers that offer none of their bids.
+// It holds the job for owners. Only the customer can raise the limit for owners who do not ask, since they cannot be told
+// from placers that offer none of their bids.
 type stall struct {
 	setting
 	window  *window
@@ -23,6 +23,10 @@ type stall struct {
 
 	stands    bool
 	checkedAt Moment
+	// waitsItsTurn is set while the fleet is busy with other jobs, and hindered while an owner would help if it got room for the data.
+	// Both are next looked into at turnAt.
+	waitsItsTurn, hindered bool
+	turnAt                 Moment
 	// The job has stood idle for idleFor since it had so many reads. A task that costs none brings it no nearer to its end.
 	idleFor time.Duration
 	reads   uint64
@@ -33,21 +37,36 @@ func (s *stall) check(quiet bool) {
 	j, f, elapsed := s.job, s.fleet, s.fleet.now-s.checkedAt
 	if s.checkedAt = f.now; s.reads != j.Counts().Reads {
 		s.reads, s.idleFor = j.Counts().Reads, 0
+		j.note.PassingMinutes = 0
 		s.countMinute(false)
 	}
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
 	nobodyMay := quiet && s.lacksTakers()
 	idle := nobodyMay || quiet && j.awaited == 0 && !f.isCrowded()
-	if s.stands = false; !idle {
+	if s.stands, j.starved = false, false; !idle || nobodyMay && s.budget.goLean() {
 		return
 	}
-	if s.idleFor += elapsed; !nobodyMay && s.idleFor > LostAfter && slices.ContainsFunc(f.reachable, s.isOnlyBusy) {
-		s.idleFor = 0
+	if s.idleFor += elapsed; f.now >= s.turnAt {
+		s.waitsItsTurn, s.turnAt = !nobodyMay && s.isFleetBusy(), f.now+2*slack
+		s.hindered = !j.terms.Function.Data.IsZero() && slices.ContainsFunc(f.reachable, s.wouldHelpWithData)
 	}
-	s.stands = nobodyMay || s.idleFor > LostAfter
-	if f.hasOutage() || nobodyMay && s.idleFor%time.Minute < elapsed {
-		s.countMinute(!f.hasOutage() && !s.isPassing())
+	if s.waitsItsTurn && !nobodyMay {
+		s.idleFor = min(s.idleFor, silentAfter)
+	}
+	s.stands, j.starved = nobodyMay || s.idleFor >= LostAfter, !nobodyMay && s.idleFor >= silentAfter
+	switch {
+	case f.hasOutage():
+		s.countMinute(false)
+	case !s.stands || s.idleFor%time.Minute >= elapsed:
+	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
+		s.raiseLimit() // The hour is there for the margin, which this job has not got.
+	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) }):
+		passing := s.isPassing()
+		if s.countMinute(!passing); passing {
+			j.note.PassingMinutes++
+			j.saveNote()
+		}
 	}
 }
 
@@ -68,12 +87,13 @@ func (s *stall) countMinute(counts bool) {
 }
 
 // isPassing reports whether the job would have the room that it needs, but for suspensions and for disks that hold other jobs' data.
+// What has not passed in a day may never, as when those disks are too small for the job's data anyway.
 func (s *stall) isPassing() bool {
 	j, f := s.job, s.fleet
-	hindered := func(e ident.Enrollment) bool {
-		return !s.willFit(e) && f.anyMachine(e, func(m *machine) bool { return m.hasMemoryFor(j) && !m.noModules && len(m.data) > 0 })
+	if j.note.PassingMinutes >= 24*patienceMinutes {
+		return false
 	}
-	room := s.budget.headroomOf(f.suspended, s.mayBeLargeEnough).Under(j.Limit()) + s.budget.headroomOf(f.reachable, hindered).Under(j.Limit())
+	room := s.budget.headroomOf(f.suspended, s.mayBeLargeEnough).Under(j.Limit()) + s.budget.headroomOf(f.reachable, s.isHindered).Under(j.Limit())
 	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(f.isSuspended)
 }
 
@@ -91,9 +111,48 @@ func (s *stall) couldHelp(e ident.Enrollment) bool {
 	return s.window.allowance(e) > 0 && s.window.hasCardFor(e) || s.hasRoom(e) && slices.ContainsFunc(s.lots.all, mayWin)
 }
 
-func (s *stall) isOnlyBusy(e ident.Enrollment) bool {
+func (s *stall) allWhoCouldHelp(test func(ident.Enrollment) bool) bool {
+	return !slices.ContainsFunc(s.fleet.reachable, func(e ident.Enrollment) bool { return !test(e) && s.couldHelp(e) })
+}
+
+// wouldHelpWithData reports whether an owner could take some of the work once it has the data, which it is fetching or has no room for.
+func (s *stall) wouldHelpWithData(e ident.Enrollment) bool {
+	mayDraw := func(l *lot) bool { return l.stage != done && s.job.MayDraw(e, l.task) }
+	return s.hasRoom(e) && (s.isHindered(e) || s.isFetching(e)) && (s.window.mayDrawAny(e) || slices.ContainsFunc(s.lots.all, mayDraw))
+}
+
+func (s *stall) isFetching(e ident.Enrollment) bool {
+	return s.willFit(e) && !s.fleet.anyMachine(e, func(m *machine) bool { return m.fits(s.job) })
+}
+
+// keepsWork reports whether an owner is in touch, and has long kept a task of the job that is no longer waited for.
+// The shard has seen that itself, and no placer brings it about by holding back bids.
+func (s *stall) keepsWork(e ident.Enrollment) bool {
+	kept := func(h holding) bool {
+		return h.job == s.job && h.stage == writtenOff && s.fleet.now-h.dealtAt > LostAfter
+	}
+	return s.fleet.anyMachine(e, func(m *machine) bool { return s.fleet.hasLatelyBid(m) && slices.ContainsFunc(m.held, kept) })
+}
+
+// isBusy reports whether an owner works for other jobs, at this shard or by its bid.
+func (s *stall) isBusy(e ident.Enrollment) bool {
 	awaited := func(h holding) bool { return h.stage != writtenOff && !h.job.over }
-	return s.fleet.anyMachine(e, func(m *machine) bool { return slices.ContainsFunc(m.held, awaited) }) && s.couldHelp(e)
+	return !s.keepsWork(e) && s.fleet.anyMachine(e, func(m *machine) bool {
+		return slices.ContainsFunc(m.held, awaited) || s.fleet.hasLatelyBid(m) && s.fleet.now >= m.idleUntil
+	})
+}
+
+// isFleetBusy reports whether the job only waits its turn: some who could help are busy, as are most of whom the shard has news.
+func (s *stall) isFleetBusy() bool {
+	lead, helps := 0, false
+	for _, e := range s.fleet.reachable {
+		if s.isBusy(e) {
+			lead, helps = lead+1, helps || s.couldHelp(e)
+		} else if s.fleet.anyMachine(e, s.fleet.hasLatelyBid) {
+			lead--
+		}
+	}
+	return helps && lead > 0
 }
 
 // isCountedOn reports whether a stalled job can count on a reachable owner, which it cannot on one who could help and does not.

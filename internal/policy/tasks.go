@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"time"
-
 	"capline/internal/base/paged"
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
@@ -82,13 +80,17 @@ func (t *tasks) keepVote(id ident.Task, v vote) {
 
 // judgeVotes scores every machine that voted on a task, by the vote that has decided it.
 func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
+	quickest := deciding.workedMicros
+	if first := t.state(id).firstVote; first.answer == deciding.answer {
+		quickest = min(quickest, first.workedMicros)
+	}
 	judge := func(v vote) {
 		switch m := &f.machines[v.machine]; v.answer {
 		case 0: // it was given to an earlier leader
 		case deciding.answer:
 			m.confirmed++
 			m.score.credit()
-			if worked := time.Duration(v.workedMicros) * time.Microsecond; id.IsCombine() {
+			if worked := m.timeFor(t.job, v.workedMicros, quickest); id.IsCombine() {
 				t.job.combineTime.Add(worked.Seconds())
 			} else {
 				t.job.timeGroup(worked, m.pace)

@@ -65,6 +65,9 @@ func (p *Policy) planTurn(a *Ask, m *machine) {
 	case rest > 0:
 		a.Dry, a.Rest = wire.Resting, rest
 	default:
+		if m.bidUntil = p.fleet.now + 4*slack; q.Idle > 0 {
+			m.idleUntil = m.bidUntil + LostAfter
+		}
 		p.offerWork(a, m)
 	}
 	a.HandedBack = a.OnlyBid && a.Offered == 0 && q.Seq > spent
@@ -93,6 +96,11 @@ func (p *Policy) hearOfDelays(a *Ask, m *machine, drained bool) {
 	if a.InputDelay > slack {
 		p.fleet.crowdedUntil = p.fleet.now + silentAfter
 	}
+	for _, id := range a.Request.Shunned {
+		if r := p.runOf(id); r != nil && r.Exposure(a.Enrollment) > 0 {
+			r.shunnedUntil = p.fleet.now + silentAfter
+		}
+	}
 	for _, id := range a.Unserved {
 		if r := p.runOf(id); r != nil {
 			r.refusedUntil = p.fleet.now + silentAfter
@@ -116,10 +124,10 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 			p.remind(a, h)
 			return false
 		}
-		if int(a.Offered) >= room || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) {
+		if int(a.Offered) >= room || p.fleet.now < m.deafUntil || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) {
 			return false
 		}
-		if c.deck == kernel.Won && (a.Request.Idle == 0 && p.fleet.isStuck(m) || p.board.hopesForBetter(c, m)) {
+		if c.deck == kernel.Won && (!c.job.isAbove(m, c.task) || a.Request.Idle == 0 && p.fleet.isStuck(m) || p.board.hopesForBetter(c, m)) {
 			return false
 		}
 		if c.deck == kernel.Won && !r.MayDraw(a.Enrollment, c.task) {
@@ -131,6 +139,8 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 		return true
 	})
 	if d.want = min(int(a.Request.Want), room) - int(a.Offered); !a.NoFresh {
+		p.market.fill(a, m, d, p.runs)
+	} else if d.want = min(d.want, 1); d.want > 0 && slices.ContainsFunc(p.market.open, func(r *run) bool { return r.starved }) {
 		p.market.fill(a, m, d, p.runs)
 	}
 }

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 func TestATaskThatIsBeingWorkedOnIsNeverLost(t *testing.T) {
@@ -293,4 +297,62 @@ func TestASmallJobGetsItsShareOfAFleetWhoseCoresAreNeverIdle(t *testing.T) {
 	f.submit(terms(400_000, 2000))
 	f.runFor(8 * time.Second)
 	f.finish(f.submit(terms(1000, 10)), 10*time.Second)
+}
+
+func TestAHeldJobLeavesItsShareToItsCustomersOthers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 7)
+	f.enroll(100, 1)
+	f.customer = 1
+	held, own := f.submit(terms(10_000, 10)), f.submit(terms(100_000, 10_000))
+	f.customer = 2
+	others := f.submit(terms(100_000, 10_000))
+	f.tell(feed.Update{Shares: map[ident.Job]float64{held.Order().ID: 0.8, own.Order().ID: 0.2, others.Order().ID: 1}}, len(f.presence))
+	f.runFor(5 * time.Second)
+	before, othersBefore := own.FreshLeft(), others.FreshLeft()
+	f.runFor(20 * time.Second)
+	if ratio := float64(before-own.FreshLeft()) / float64(othersBefore-others.FreshLeft()); math.Abs(ratio-1) > 0.1 {
+		t.Errorf("the first customer had %.2f times the time", ratio)
+	}
+}
+
+func TestAJobThatNeedsOneBusyOwnerIsHeldAndSaysSo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	slow := f.enroll(2, 1)[1]
+	slow.speed = 0.0005
+	one, many := terms(1, 1), terms(100, 100)
+	one.Combine, many.Combine = false, false
+	f.submit(one)
+	f.runFor(time.Second)
+	slow.speed = 1
+	f.offers = func(m *machine) bool { return m != slow || len(m.running) == 0 }
+	j := f.submit(many)
+	if s := f.held(j, job.HoldOwners, 170*time.Second); !strings.Contains(s.Reason, "1 owners who could take the work are busy") || strings.Contains(s.Reason, "failing") {
+		t.Error(s.Reason)
+	}
+	f.ends(j, 10*time.Minute)
+}
+
+// The draw cannot change, since logs replay it. The job needs the other owner in any case.
+func TestAJobSaysWhenDrawsFromALargeDeckMissTheLastCards(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(5*time.Millisecond, 5*time.Millisecond)
+	all := f.enroll(2, 1)
+	f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+	away(f, all[1:], true)
+	asked := terms(2000, 2000)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runFor(time.Minute)
+	drawn := j.Counts().Reads
+	if s := f.status(j); drawn < 2000 && !strings.Contains(s.Reason, "once another owner has drawn") {
+		t.Errorf("after %d reads: %s", drawn, s.Reason)
+	}
+	away(f, all[1:], false)
+	if f.finish(j, time.Minute); !t.Failed() {
+		knownbugs.Expect(t, "k32-draws-give-up-while-cards-are-left", drawn < 2000, fmt.Sprint("the owner drew ", drawn, " of its 2000 cards"))
+	}
 }

@@ -40,6 +40,7 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	default:
 		m.expectedUntil = max(m.expectedUntil, m.heardAt+LostAfter+silentAfter) // The directory may yet tell of an outage.
 	}
+	f.expectedUntil = max(f.expectedUntil, m.expectedUntil)
 	for i := range m.held {
 		switch h := &m.held[i]; {
 		case h.job.over || h.stage == writtenOff || h.reported:

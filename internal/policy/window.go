@@ -31,6 +31,9 @@ type window struct {
 	promised int
 	// promisedInVain is set while the last turn that was offered fresh cards drew nothing.
 	promisedInVain bool
+	// missed has the owners whose draw found no card, which in a deck too large to search may yet have one. It will find none until the deck is other than missedIn.
+	missed   map[ident.Enrollment]bool
+	missedIn [2]int
 	// checkedAt is when the owners' allowances were last looked over.
 	checkedAt Moment
 }
@@ -142,7 +145,25 @@ func (w *window) promise(owner ident.Enrollment, cards int) {
 
 // hasCardFor reports whether an owner could take a fresh card, if it had the allowance.
 func (w *window) hasCardFor(owner ident.Enrollment) bool {
-	return w.job.Room(owner) > 0 && w.willFit(owner) && w.mayDrawAny(owner)
+	return w.job.Room(owner) > 0 && w.willFit(owner) && !w.misses()[owner] && w.mayDrawAny(owner)
+}
+
+func (w *window) misses() map[ident.Enrollment]bool {
+	if now := [2]int{w.job.FreshLeft(), w.job.Cards()}; now != w.missedIn {
+		w.missed, w.missedIn = nil, now
+	}
+	return w.missed
+}
+
+// noteMiss follows a fresh offer that drew nothing.
+func (w *window) noteMiss(owner ident.Enrollment) {
+	if w.job.Cards() == 0 || !w.job.Dealing() || !w.hasRoom(owner) {
+		return
+	}
+	if w.misses() == nil {
+		w.missed = map[ident.Enrollment]bool{}
+	}
+	w.missed[owner] = true
 }
 
 func (w *window) mayDrawAny(owner ident.Enrollment) bool {

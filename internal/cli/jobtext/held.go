@@ -20,7 +20,7 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	case "":
 		return nil
 	case job.HoldOwners:
-		if s.Limit < s.Terms.HighestLimit() && s.Grants > 0 { // A run that could not start would not at the cap either.
+		if s.Liftable {
 			offer("lets each owner read up to "+words.Count(s.Terms.HighestLimit(), "group"), "resume "+id)
 		}
 		offer("runs what the job lacks on the customer's own machine", finish)

@@ -13,6 +13,7 @@ import (
 	"capline/internal/proto/keys"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/spec"
+	"capline/internal/proto/wire"
 	"capline/internal/worker/function"
 )
 
@@ -23,6 +24,8 @@ type Job struct {
 	// Held is the most tasks that a machine may hold, and Prompt what replies say. Set them before Ledger.Open.
 	Held   int
 	Prompt bool
+	// Rank is that of its data.
+	Rank wire.Rank
 
 	cluster  *Cluster
 	keys     *keys.Job

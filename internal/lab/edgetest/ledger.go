@@ -176,7 +176,7 @@ func (l *Ledger) announce() {
 	offer := wire.Bulletin{Shard: Shard, Term: l.term, Leading: true, Offer: wire.Offer{Cards: l.cards(), Weight: 1, Called: l.called}}
 	for _, j := range l.jobs {
 		if j.hasData {
-			offer.Offer.Needs = append(offer.Offer.Needs, wire.Need{Job: j.ID, Data: j.Function.Data})
+			offer.Offer.Needs = append(offer.Offer.Needs, wire.Need{Job: j.ID, Data: j.Function.Data, Rank: j.Rank})
 		}
 	}
 	slices.SortFunc(offer.Offer.Needs, func(a, b wire.Need) int { return bytes.Compare(a.Job[:], b.Job[:]) })

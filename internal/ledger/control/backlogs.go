@@ -32,7 +32,7 @@ func (b *backlogs) current(now time.Time) (all []feed.Backlog) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, posted := range b.byShard {
-		if posted.Backlog != (feed.Backlog{}) && now.Sub(posted.at) < pollTimeout {
+		if (posted.Share > 0 || posted.Cores > 0 || len(posted.Used) > 0) && now.Sub(posted.at) < pollTimeout {
 			all = append(all, posted.Backlog)
 		}
 	}

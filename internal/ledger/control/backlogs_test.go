@@ -1,7 +1,7 @@
 package control
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
@@ -16,10 +16,10 @@ func TestOnlyShardsThatHaveWorkAndStillPollHaveABacklog(t *testing.T) {
 	b.post(4, old, began)
 	b.post(2, latest, began.Add(time.Second))
 	b.post(4, feed.Backlog{}, began.Add(time.Second))
-	if got := b.current(began.Add(time.Second)); !slices.Equal(got, []feed.Backlog{old, latest}) {
+	if got := b.current(began.Add(time.Second)); !reflect.DeepEqual(got, []feed.Backlog{old, latest}) {
 		t.Errorf("after a second they are %v", got)
 	}
-	if got := b.current(began.Add(pollTimeout)); !slices.Equal(got, []feed.Backlog{latest}) {
+	if got := b.current(began.Add(pollTimeout)); !reflect.DeepEqual(got, []feed.Backlog{latest}) {
 		t.Errorf("once the first shard is silent they are %v", got)
 	}
 }

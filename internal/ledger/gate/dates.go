@@ -53,7 +53,9 @@ func (d *dates) admit(date exchange.Date) bool {
 	if newest := d.newest.Load(); date.At > newest && date.Proof == d.prove(date.At) {
 		d.newest.CompareAndSwap(newest, date.At)
 	}
-	return date.At >= d.oldest.Load()
+	// Dates of one term differ by their pulses, so a ledger that has just begun to deal can tell their age too.
+	newest := d.newest.Load()
+	return date.At >= d.oldest.Load() && (date.At>>32 != newest>>32 || date.At+2*bidLifePulses >= newest)
 }
 
 func (d *dates) pulse() {

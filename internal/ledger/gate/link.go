@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -150,6 +151,10 @@ func (l *link) takeLetter(s *Shard, t *turn) wire.Status {
 func (l *link) takeBid(t *turn) wire.Status {
 	f, bid, q := &l.forward, &l.bid, &t.Request
 	if l.plaintext = l.plaintext[:0]; !l.open(&l.plaintext, bid, wire.AnyShard, f.Bid) || len(bid.Reports) > 0 {
+		return wire.Refused
+	}
+	// The policy would take its first number for new, and the kernel its last for spent.
+	if bid.Seq > math.MaxUint64-2*math.MaxUint8-1 {
 		return wire.Refused
 	}
 	if t.bidSeq, t.NoFresh = bid.Seq+uint64(f.Taken), f.NoFresh; t.OnlyBid {

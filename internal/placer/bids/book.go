@@ -132,7 +132,8 @@ type Book struct {
 	offers   int
 	baseline baseline
 	// held is set while the placer can deliver nothing more.
-	held bool
+	held       bool
+	reckonedAt Moment
 }
 
 type sent struct {
@@ -216,7 +217,7 @@ func (b *Bidder) Last() ident.Shard { return b.last }
 
 // Accompany returns the offer that should go with a letter to a shard, if any.
 func (k *Book) Accompany(b *Bidder, id ident.Shard, now Moment) Offer {
-	if at := k.table(id); k.keeps(at, b) {
+	if at := k.table(id); k.keeps(at, b, now) {
 		return k.offer(b, at, false, now)
 	}
 	return Offer{}
@@ -224,7 +225,7 @@ func (k *Book) Accompany(b *Bidder, id ident.Shard, now Moment) Offer {
 
 // Stand offers a bid to the machine's last shard, or else puts it in line at every shard.
 func (k *Book) Stand(b *Bidder, now Moment) {
-	if at := k.table(b.last); k.keeps(at, b) {
+	if at := k.table(b.last); k.keeps(at, b, now) {
 		b.Holder.Forward(k.offer(b, at, false, now))
 	} else if k.enter(b) {
 		k.Serve(now)
@@ -233,8 +234,11 @@ func (k *Book) Stand(b *Bidder, now Moment) {
 
 // keeps reports whether a machine that works for a shard should go on there, ahead of the line. One that stays sends its results
 // to one place and shares a turn with them, so it costs the servers half as much. It moves when the shares of the fleet call for it.
-func (k *Book) keeps(at *table, b *Bidder) bool {
+func (k *Book) keeps(at *table, b *Bidder, now Moment) bool {
 	if at == nil || k.held || b.fresh() == 0 || !b.freeFor(at) || b.place(at.id).resting || !k.wants(at) || !at.credit.left(overdraft) {
+		return false
+	}
+	if !at.credit.left(1) && at.isLineDue(now) && at.first() != nil {
 		return false
 	}
 	seats, weight, least := 0.0, 0.0, at.load()
@@ -344,6 +348,7 @@ func (k *Book) Tick(now Moment) {
 			k.call(at, now)
 		}
 	}
+	k.reckon(now)
 	k.Serve(now)
 }
 

@@ -20,6 +20,10 @@ const (
 	retriesPerSecond = 1000
 	// A bid rests at a shard for as long as the shard says, within these. One whose owner is spent there rests for the longest.
 	shortestRest, longestRest = 100 * time.Millisecond, 30 * time.Second
+	// A shard that has had one core less than its share for makeUpAfter counts as having one fewer than it has.
+	makeUpAfter = 10 * time.Second
+	// In an overload the machines at work keep the credit spent. Every lineEvery the first in line takes the place of one.
+	lineEvery = 250 * time.Millisecond
 )
 
 // A table is one shard's line.
@@ -34,6 +38,10 @@ type table struct {
 	asked, extra int
 	// seats counts the cores that work for the shard.
 	seats int
+	// owed is how far those have been short of its share, from -1 to 1. So a share of less than one core is had part of the time.
+	owed float64
+	// servedAt is when the first in line was last offered.
+	servedAt Moment
 
 	// turns has the end of the last rest of each enrollment that has several machines here.
 	turns map[ident.Enrollment]Moment
@@ -78,7 +86,7 @@ func (k *Book) Serve(now Moment) {
 	for !k.held {
 		var neediest *table
 		for _, at := range k.tables {
-			if at != nil && k.wants(at) && at.credit.left(1) && (neediest == nil || at.load() < neediest.load()) && at.first() != nil {
+			if at != nil && k.wants(at) && at.mayServe(now) && (neediest == nil || at.load() < neediest.load()) && at.first() != nil {
 				neediest = at
 			}
 		}
@@ -86,7 +94,31 @@ func (k *Book) Serve(now Moment) {
 			return
 		}
 		b := neediest.first()
+		neediest.servedAt = now
 		b.Holder.Forward(k.offer(b, neediest, false, now))
+	}
+}
+
+func (at *table) mayServe(now Moment) bool {
+	return at.credit.left(1) || at.isLineDue(now) && at.credit.left(overdraft)
+}
+
+func (at *table) isLineDue(now Moment) bool { return now-at.servedAt >= lineEvery }
+
+// reckon adds the time since it was last called to what each shard that has cards is owed.
+func (k *Book) reckon(now Moment) {
+	part := float64(min(now-k.reckonedAt, time.Second)) / float64(makeUpAfter)
+	k.reckonedAt = now
+	var seats, weight float64
+	for _, at := range k.tables {
+		if at != nil && at.offer.Cards > 0 {
+			seats, weight = seats+float64(at.seats), weight+at.weight()
+		}
+	}
+	for _, at := range k.tables {
+		if at != nil && at.offer.Cards > 0 {
+			at.owed = min(max(at.owed+part*(seats*at.weight()/weight-float64(at.seats)), -1), 1)
+		}
 	}
 }
 
@@ -98,7 +130,7 @@ func (k *Book) share(at *table) int {
 func (k *Book) wants(at *table) bool { return at.offer.Cards > 0 && at.asked < k.share(at)+at.extra }
 
 // load is the shard's part of this placer's cores, over its weight.
-func (at *table) load() float64 { return float64(1+at.seats+at.asked) / at.weight() }
+func (at *table) load() float64 { return (float64(1+at.seats+at.asked) - at.owed) / at.weight() }
 
 func (at *table) weight() float64 { return max(at.offer.Weight, 1e-6) }
 

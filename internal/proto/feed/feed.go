@@ -45,6 +45,8 @@ type Backlog struct {
 	Share float64 `json:"share,omitempty"`
 	// Cores counts those that work for the shard, as if all were of even pace.
 	Cores float64 `json:"cores,omitempty"`
+	// Used has, by customer, the Shares of its jobs that can deal. Those divide the shares of its other jobs between them.
+	Used map[uint32]float64 `json:"used,omitempty"`
 }
 
 // An Enrollment is the standing of one enrollment.

@@ -13,6 +13,8 @@ type Note struct {
 	OpenedMs int64 `json:"opened_ms,omitempty"`
 	EndedMs  int64 `json:"ended_ms,omitempty"`
 	HoldRecord
+	// Numbered is set once no hold can have been shown that is not on record, as those of earlier releases were not.
+	Numbered bool `json:"numbered,omitempty"`
 	// Retries counts the answers that gave parked tasks more readers.
 	Retries uint32 `json:"retries,omitempty"`
 	// RecordBytes is the usual size of a group as it is stored, if the ledger has seen that.
@@ -25,8 +27,16 @@ type Note struct {
 	Impatient bool `json:"impatient,omitempty"`
 	// LeastLimit is what the limit was raised to because reachable owners took no work. Their room must not bring it down again.
 	LeastLimit uint32 `json:"least_limit,omitempty"`
+	// Lean is set once the job has given the tasks of owners who are away to others, out of the room that it kept back.
+	Lean bool `json:"lean,omitempty"`
+	// UploadLimit is the limit while the kernel has only the stored groups' share of it.
+	UploadLimit uint32 `json:"upload_limit,omitempty"`
 	// ShortMinutes is how long the job has been held for owners without a break.
 	ShortMinutes uint32 `json:"short_minutes,omitempty"`
+	// PassingMinutes is how long it has been held for causes that should pass, which does not count.
+	PassingMinutes uint32 `json:"passing_minutes,omitempty"`
+	// Copies has the reads that copies have taken, of attempts that were overdue and far overdue.
+	Copies [2]int `json:"copies,omitzero"`
 	// LongTaskMs is about how long a long task takes, for a leader who comes too late to time any.
 	LongTaskMs int64 `json:"long_task_ms,omitempty"`
 }

@@ -51,12 +51,15 @@ func (t Terms) Slack() int64 { return int64(t.ReadsPerGroup()) * int64(t.Groups)
 // A group waits for a reader only when every owner is either full or one of its k-1 other readers.
 // So with k-1 owners more than the reads can fill, no group ever waits. An owner whose limit is
 // the whole job is never full, and then k owners will do.
-func (t Terms) EnoughOwners(limit uint32) int {
+func (t Terms) EnoughOwners(limit uint32) int { return t.EnoughOwnersFor(t.Groups, limit) }
+
+// EnoughOwnersFor is EnoughOwners for a run of only so many of the groups.
+func (t Terms) EnoughOwnersFor(groups, limit uint32) int {
 	k := t.ReadsPerGroup()
 	if limit >= t.Groups {
 		return k
 	}
-	return OwnersFor(int64(k)*int64(t.Groups), limit) + k - 1
+	return OwnersFor(int64(k)*int64(groups), limit) + k - 1
 }
 
 // OwnersFor is how many owners it takes to make so many reads under a limit.

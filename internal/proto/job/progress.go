@@ -23,6 +23,9 @@ type Progress struct {
 	NoStore, NoDirectory, NoKey, NoInput bool
 	// Suspended tells that the job's customer is.
 	Suspended bool
+	// Busy tells that the fleet works for other jobs, and Missed that the draws of those who ask find no card in a large deck.
+	// Shunned tells that machines which were dealt its tasks take no more.
+	Busy, Missed, Shunned bool
 	// While it waits for owners to fetch its data, so many have it, and so many must.
 	HaveData, NeedData int
 	// SinceGrant is how long ago a task was given out.
@@ -50,10 +53,13 @@ type Flow struct {
 // A Shortage is why a job lacks owners.
 type Shortage struct {
 	// Hopeless tells that even all the Known owners are too few. The figures are then theirs, at the highest limit.
-	// Otherwise they are the reachable owners', at the present one. Both leave out those who are Unfit, and the second those who are Fetching.
-	Hopeless               bool
-	Known, Unfit, Fetching int
-	Limit                  uint32
+	// Otherwise they are the reachable owners', at the present one. Both leave out those who are Unfit,
+	// and the second those who could help but are Fetching the job's data or Busy with other jobs.
+	Hopeless                     bool
+	Known, Unfit, Fetching, Busy int
+	// Unheard counts those of the Unfit who could help, and of whom no bid has reached the shard lately.
+	Unheard int
+	Limit   uint32
 	// The job needs Reads. The owners have Room, of which KeptBack is so that every group finds different readers.
 	Reads, Room, KeptBack int64
 	// Missing is how many more owners would be enough, and Liftable tells that a resume would raise the limit.

@@ -48,6 +48,8 @@ type Status struct {
 	// Stalled tells that a running job is not moving.
 	Stalled       bool `json:"stalled,omitempty"`
 	OwnersMissing int  `json:"owners_missing,omitempty"`
+	// Liftable tells that a resume would raise the limit of a job that is held for owners.
+	Liftable bool `json:"liftable,omitempty"`
 	// Notice counts the job's holds so far. A resume quotes it, so it cannot answer a later one.
 	Notice uint32 `json:"notice,omitempty"`
 

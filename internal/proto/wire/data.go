@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,9 +20,26 @@ type Need struct {
 	Data spec.Data
 	// MemoryMiB is the least that a machine must lend to have any use for it.
 	MemoryMiB uint32
+	// Rank and Turn go only as far as the placers. Turn counts the needs of the same customer that come before it at its shard.
+	Rank Rank
+	Turn uint8
 }
 
-// Needs go from each shard to the placers in its Offer. A placer sends its machines all of them whenever they change.
+// A Rank is a need's claim on volunteers' disks, the strongest first.
+type Rank uint8
+
+// The ranks.
+const (
+	// InUse is the data of a job that is being dealt.
+	InUse Rank = iota
+	// Awaited is that of one which would be, if machines had it.
+	Awaited
+	// Idle is that of one which waits for something else.
+	Idle
+)
+
+// Needs go from each shard to the placers in its Offer. A placer sends its machines all of them whenever they change,
+// in the order in which to give them room.
 type Needs []Need
 
 // With adds a need, unless another job has the same data.
@@ -30,7 +48,23 @@ func (n Needs) With(need Need) Needs {
 	if at < 0 {
 		return append(n, need)
 	}
-	n[at].MemoryMiB = min(n[at].MemoryMiB, need.MemoryMiB)
+	n[at].MemoryMiB, n[at].Rank, n[at].Turn = min(n[at].MemoryMiB, need.MemoryMiB), min(n[at].Rank, need.Rank), min(n[at].Turn, need.Turn)
+	return n
+}
+
+// Ranked keeps as many needs as a machine is told of, with customers taking turns, and puts them in order.
+// Equals stay as they were before, so that no download is dropped for one that is no more needed.
+func (n Needs) Ranked(before Needs) Needs {
+	places := map[spec.Data]int{}
+	for i, need := range before {
+		places[need.Data] = i - len(before)
+	}
+	earlier := func(a, b Need) int { return cmp.Compare(places[a.Data], places[b.Data]) }
+	slices.SortStableFunc(n, func(a, b Need) int {
+		return cmp.Or(cmp.Compare(max(a.Rank, Awaited), max(b.Rank, Awaited)), cmp.Compare(a.Turn, b.Turn), earlier(a, b))
+	})
+	n = n[:min(len(n), exchange.MaxData)]
+	slices.SortStableFunc(n, func(a, b Need) int { return cmp.Or(cmp.Compare(a.Rank, b.Rank), earlier(a, b)) })
 	return n
 }
 
@@ -48,7 +82,7 @@ func (n Needs) Append(dst []byte) []byte {
 	return finish(n.append(dst), start)
 }
 
-// append drops those beyond the limit, whose jobs so wait for others to end.
+// append drops those beyond the limit: see Ranked.
 func (n Needs) append(dst []byte) []byte {
 	n = n[:min(len(n), exchange.MaxData)]
 	dst = codec.AppendLen(dst, len(n))
@@ -56,6 +90,20 @@ func (n Needs) append(dst []byte) []byte {
 		dst = codec.AppendUint(exchange.AppendData(append(dst, need.Job[:]...), need.Data), need.MemoryMiB)
 	}
 	return dst
+}
+
+// appendRanks and readRanks are for the end of a Bulletin.
+func (n Needs) appendRanks(dst []byte) []byte {
+	for _, need := range n[:min(len(n), exchange.MaxData)] {
+		dst = codec.AppendUint(codec.AppendUint(dst, need.Rank), need.Turn)
+	}
+	return dst
+}
+
+func (n Needs) readRanks(r *codec.Reader) {
+	for i := range n {
+		n[i].Rank, n[i].Turn = codec.Uint[Rank](r), codec.Uint[uint8](r)
+	}
 }
 
 // Decode reads a frame's body into a new list.

@@ -252,7 +252,8 @@ func (b *Bulletin) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, b.Offer.Cards), b.Offer.Epoch)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(b.Offer.Weight*weightUnits)), uint8(b.Offer.Round.Milliseconds()))
 	dst = b.Offer.Needs.append(dst)
-	return finish(codec.AppendList(dst, b.Offer.Called[:min(len(b.Offer.Called), MaxCalled)]), start)
+	dst = codec.AppendList(dst, b.Offer.Called[:min(len(b.Offer.Called), MaxCalled)])
+	return finish(b.Offer.Needs.appendRanks(dst), start)
 }
 
 // weightUnits makes weights whole numbers on the wire, which rules out NaN and negatives.
@@ -267,6 +268,7 @@ func (b *Bulletin) Decode(body []byte) error {
 	b.Offer.Round = time.Duration(codec.Uint[uint8](&r)) * time.Millisecond
 	b.Offer.Needs = readNeeds(&r)
 	b.Offer.Called = codec.List[ident.Enrollment](&r, nil, MaxCalled)
+	b.Offer.Needs.readRanks(&r)
 	return r.Done()
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -53,6 +54,11 @@ func (a *Agent) handleNeeds(body []byte) error {
 		return err
 	}
 	a.reviewData()
+	for _, f := range a.data {
+		if f.declined {
+			call(f.hurry) // It may now come before what has the room.
+		}
+	}
 	return nil
 }
 
@@ -95,7 +101,7 @@ func (a *Agent) holdData(need wire.Need) *dataFile {
 	if f := a.findData(need.Data); f != nil {
 		return f
 	}
-	return a.startData(need, false)
+	return a.startData(need, false, 0)
 }
 
 func (a *Agent) findData(data spec.Data) *dataFile {
@@ -105,12 +111,46 @@ func (a *Agent) findData(data spec.Data) *dataFile {
 	return nil
 }
 
-func (a *Agent) startData(need wire.Need, again bool) *dataFile {
+func (a *Agent) startData(need wire.Need, again bool, after time.Duration) *dataFile {
 	ctx, cancel := context.WithCancel(a.ctx)
 	f := &dataFile{Need: need, id: need.Data.ID(), cancel: cancel, changed: make(chan struct{})}
 	a.data = append(a.data, f)
-	a.workers.Go(func() { a.fetchData(ctx, f, need.Data, again) })
+	a.workers.Go(func() {
+		if after == 0 || sleep.For(ctx, after) {
+			a.fetchData(ctx, f, need.Data, again)
+		}
+	})
 	return f
+}
+
+// displace lets go of data that the placer lists after a file, the last first, if that frees so many bytes. It spares what a task reads.
+func (a *Agent) displace(f *dataFile, bytes int64) (freed bool) {
+	if a.link == nil {
+		return false
+	}
+	at := slices.IndexFunc(a.link.needs, func(need wire.Need) bool { return need.Data == f.Data })
+	var later []*dataFile
+	for i := len(a.link.needs) - 1; at >= 0 && i > at && bytes > 0; i-- {
+		if other := a.findData(a.link.needs[i].Data); other != nil && !other.declined && !a.readsData(other.Data) {
+			later, bytes = append(later, other), bytes-int64(other.Data.Bytes)
+		}
+	}
+	if bytes > 0 {
+		return false
+	}
+	for _, other := range later {
+		other.cancel()
+		a.data = slices.DeleteFunc(a.data, func(f *dataFile) bool { return f == other })
+		a.startData(other.Need, true, shortestDataRest).declined = true
+	}
+	a.rebid()
+	return true
+}
+
+func (a *Agent) readsData(data spec.Data) bool {
+	return slices.ContainsFunc(a.lanes, func(l *lane) bool {
+		return slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage < finished && t.function.Data == data })
+	})
 }
 
 // recheckData follows a sign that a file, which may be nil, has changed or gone.
@@ -121,7 +161,7 @@ func (a *Agent) recheckData(f *dataFile) {
 		f.changed = make(chan struct{})
 		f.doubted, a.data = true, slices.Delete(a.data, at, at+1)
 		a.config.Loader.Forget(f.Data)
-		a.startData(f.Need, true)
+		a.startData(f.Need, true, 0)
 		a.rebid()
 	}
 }
@@ -163,6 +203,12 @@ func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data, agai
 			return
 		} else if err == nil && again {
 			a.config.Loader.Forget(data) // A sandbox may have started while the file was being mended.
+		}
+		if short, isShort := errors.AsType[datacache.Shortfall](err); isShort {
+			var freed bool
+			if a.change(func() { freed = a.displace(f, int64(short)) }); freed {
+				continue
+			}
 		}
 		unsent := errors.Is(err, errNoPart)
 		if unsent && came {

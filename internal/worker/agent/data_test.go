@@ -15,6 +15,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
+	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/datacache"
 	"capline/internal/worker/function"
@@ -91,4 +92,22 @@ func TestDataThatChangesOnTheDiskIsMendedAndReachesNoResult(t *testing.T) {
 	c.Ledger.Open(job)
 	c.AddMachine(1, config)
 	awaitResultsWithData(t, job)
+}
+
+func TestDataMakesRoomForDataThatIsListedBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	c.AddPlacer()
+	idle, wanted := c.UploadDocuments(4, functiontest.Reactor(t, functiontest.Reader), func(uint32) []byte { return []byte{'z'} }), uploadWithData(t, c)
+	idle.AddData(edgetest.Noise(1, len(weights)))
+	idle.Rank = wire.Idle
+	config, cache := withDisk(t)
+	cache.Limit = int64(len(weights)) * 3 / 2
+	c.Ledger.Open(idle)
+	c.AddMachine(1, config)
+	for !cache.Intact(idle.Function.Data) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	c.Ledger.Open(wanted)
+	awaitResultsWithData(t, wanted)
 }

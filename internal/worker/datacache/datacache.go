@@ -35,6 +35,13 @@ var (
 	ErrDiskFull = errors.New("the worker's disk has no room for it")
 )
 
+// A Shortfall is ErrNoRoom, with how many bytes of what is in use would have to go.
+type Shortfall int64
+
+func (Shortfall) Error() string { return ErrNoRoom.Error() }
+
+func (Shortfall) Unwrap() error { return ErrNoRoom }
+
 // Get returns one of a job's blobs, which it has checked against the hash.
 type Get func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error)
 

@@ -54,7 +54,7 @@ func (c *Cache) makeRoom(further ...hold) error {
 	if err != nil {
 		return err
 	} else if s.held > c.Limit {
-		return ErrNoRoom
+		return Shortfall(s.held - c.Limit)
 	}
 	over := s.held + s.spareBytes - c.Limit
 	if slices.ContainsFunc(further, func(h hold) bool { return s.lacking[nameOf(h.data)] > 0 }) {

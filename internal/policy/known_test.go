@@ -1,0 +1,137 @@
+package policy_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+func TestKnownFourEnrollmentsPassTheShareOfABrokenUploadUnreported(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(100, 1)
+	j := f.open(terms(20_000, 2000))
+	f.steps = f.steps.Store(j.Order().ID, 0, 10_000, ident.Hash{})
+	f.runFor(5 * time.Minute)
+	f.merge(1, 2, 3, 4)
+	s := f.status(j)
+	knownbugs.Expect(t, "k5-overrun-of-a-broken-upload", s.LargestExposure > 1000 && len(s.Overruns) == 0,
+		fmt.Sprint("they have read ", s.LargestExposure, " of 10000 stored groups, under a cap of 10%"))
+}
+
+func TestKnownAFrozenMachinesBidIsDealt(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	frozen := f.enroll(30, 1)[0]
+	f.eachStep = func() {
+		if frozen.asking {
+			frozen.awayUntil = time.Hour
+		}
+	}
+	j := f.submit(terms(100, 50))
+	f.runFor(time.Second)
+	knownbugs.Expect(t, "k7-frozen-machine-is-charged", j.Exposure(frozen.enrollment) > 0, fmt.Sprint("its owner was charged for ", j.Exposure(frozen.enrollment)))
+}
+
+func TestKnownTheLastLotsOfATightFleetAreTooSmallForTheBound(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.vary(f.enroll(83, 1), [2]int{1, 8}, [2]float64{0.1, 10})
+	j, fewest := f.submit(terms(2000, 100)), 83
+	f.granted = func(_ *machine, g *kernel.Grant) {
+		if g.From() == kernel.Won {
+			fewest = min(fewest, 1+len(slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return j.Room(m.enrollment) == 0 })))
+		}
+	}
+	f.finish(j, 5*time.Minute)
+	// A lot names at least two, and the bound is 2 × 100 / 2000.
+	knownbugs.Expect(t, "k18-small-lots", 2*10 > fewest, fmt.Sprint("a lot was among ", fewest, " owners"))
+}
+
+func TestKnownAPlacerThatHidesOtherOwnersChoosesTheReaders(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(100, 1)
+	f.offers = func(m *machine) bool { return m.id <= 2 }
+	asked := terms(1, 1)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runUntil(time.Minute, j.Ended)
+	knownbugs.Expect(t, "k19-placer-chooses-readers", j.Exposure(1)+j.Exposure(2) == 2, fmt.Sprint("the job is ", f.status(j).State))
+}
+
+func TestKnownOwnersInLeaguePassAWrongResult(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.misbehave(f.enroll(10, 1)[:2], 1, func(_ *machine, r *exchange.Report) bool {
+		r.Sealed = []byte("the same lie")
+		return true
+	})
+	asked := terms(2000, 2000)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.finish(j, 20*time.Minute)
+	page, _, _ := j.Results(0, 1<<20)
+	lies := bytes.Count(page, []byte("the same lie"))
+	knownbugs.Expect(t, "k20-owners-in-league", lies > 0, fmt.Sprint(lies, " lies were accepted"))
+}
+
+func TestKnownATranscriptIsTheSameWhateverTheResults(t *testing.T) {
+	t.Parallel()
+	transcriptWith := func(result string) []byte {
+		f := newFleet(t, 1)
+		f.misbehave(f.enroll(4, 1), 1, func(_ *machine, r *exchange.Report) bool {
+			r.Sealed = []byte(result)
+			return true
+		})
+		j := f.submit(terms(1, 1))
+		f.finish(j, time.Minute)
+		return slices.Concat(j.Transcript()...)
+	}
+	knownbugs.Expect(t, "k21-transcript-lacks-results", bytes.Equal(transcriptWith("yes"), transcriptWith("nay")), "two runs with other results")
+}
+
+func TestKnownOwnersWhoNeverBidHoldAJob(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = time.Second
+	f.enroll(14, 1)
+	for _, m := range f.enroll(8, 1) {
+		m.awayUntil = 100 * time.Hour
+	}
+	j := f.submit(terms(400, 200))
+	f.runUntil(3*time.Hour, j.Ended)
+	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !j.Ended(), f.status(j).Reason)
+}
+
+func TestKnownSoundGroupsAreParkedWhereMostMachinesFail(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.enroll(200, 1)
+	f.misbehave(haste(f.enroll(4000, 1)), 1, fail)
+	j := f.submit(terms(200, 100))
+	f.runUntil(10*time.Minute, func() bool { return j.Ended() || f.now%time.Second == 0 && f.status(j).State == job.Held })
+	knownbugs.Expect(t, "k29-most-machines-fail", f.status(j).Parked > 0, f.status(j).Reason)
+}
+
+func TestKnownAJobThatTooFewCanRunReadsBeforeItIsHeld(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(3, 1)
+	for _, m := range lend(f.enroll(22, 1), 512) {
+		m.awayUntil = time.Minute
+	}
+	j := f.submit(withMemory(terms(400, 200), 1024))
+	f.runFor(2 * time.Minute)
+	s := f.held(j, job.HoldOwners, time.Minute)
+	knownbugs.Expect(t, "plan-counts-unfit-owners", s.Reads > 0, fmt.Sprint("it has ", s.Reads, " reads"))
+}

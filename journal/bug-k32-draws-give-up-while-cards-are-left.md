@@ -1,0 +1,12 @@
+# K32: draws from a large deck gave up, and the status blamed the machines
+
+**Found** in the project's own records, and shown by a model that tested small fleets.
+
+**Cause.** A draw from over 1,024 cards tries 64 places, which stay the same until somebody draws.
+
+**Fix.** The status gives that reason, and such an owner is not counted as leaving the work.
+
+**Still so.** The owner does not get those cards. The draw must replay as it did, and once the whole job is in the deck no command changes its size or its count of draws.
+It cannot stop a job that has enough owners: the missed cards are under one in fifty, and the rest wait for another owner, whose first draw moves the places.
+
+**Test.** `TestAJobSaysWhenDrawsFromALargeDeckMissTheLastCards`.

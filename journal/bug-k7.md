@@ -1,0 +1,9 @@
+# K7: a ledger that had just begun to deal took a bid of any age
+
+**Found** in the project's own records.
+
+**Fix.** Dates of one term of the directory differ by their pulses, so a bid is also refused if it is 20 minutes older than another that the ledger has seen.
+
+**Still so.** A bid from an earlier term is taken for the first 10 to 20 minutes. And a frozen machine's standing bid is dealt until its placer notices: no server can tell it from a live one without asking first, and the machine could freeze just after that. Both spend budget, and neither passes the cap.
+
+**Test.** `TestALedgerThatHasJustBegunToDealRefusesABidThatIsFarOlderThanAnother`.
