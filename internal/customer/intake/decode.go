@@ -134,14 +134,15 @@ func confirm(charset encoding.Encoding, file io.ReaderAt) (_ encoding.Encoding, 
 
 // isSurelyUTF8 leaves out what a legacy charset spells by chance. "Spaß…" in Windows-1252 is valid UTF-8, for a letter that it lacks.
 func isSurelyUTF8(text []byte, charset encoding.Encoding) bool {
-	const beyondChance = 12 // further bytes, which take at least four characters
+	const beyondChance = 12 // further bytes, which take at least four characters. A charset of one byte has far fewer chances.
 	if !utf8.Valid(text) || isASCII(text) {
 		return false
 	}
-	if bytes.HasPrefix(text, byteOrderMark) || len(text)-utf8.RuneCount(text) >= beyondChance {
+	further := len(text) - utf8.RuneCount(text)
+	if bytes.HasPrefix(text, byteOrderMark) || further >= beyondChance {
 		return true
 	}
 	_, isNarrow := charset.(*charmap.Charmap)
 	_, err := charset.NewEncoder().Bytes(text)
-	return isNarrow && err == nil
+	return isNarrow && (err == nil || further >= beyondChance/4)
 }

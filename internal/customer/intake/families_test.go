@@ -27,6 +27,7 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 		}
 		return csv + rowsOf("L%d,C%d,x", 0, loose)
 	}
+	const pivot = "id,BegAttach,Child Of,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"
 	const ranges = "BegDoc,BegAttach,EndAttach,Text\nN001,N001,N005,a\nN002,%s,b\nN006,,,c\n"
 	expectReadings(t, map[string]reading{
 		"a parent of 0":       {files: load("id,ParentID,text\n1,0,a\n2,1,b\n3,0,c\n"), want: "1=a 2=b / 3=c"},
@@ -53,6 +54,14 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 		"a nested key":          {files: load(rowsOf(`{"id": "a%d", "meta": {"set": "F%d"}, "text": "x"}`+"\n"+`{"id": "b%d", "meta": {"set": "F%d"}, "text": "x"}`, 0, 3)), refusal: `--family-column "meta.set"`},
 		"which the flag reads":  {files: load(rowsOf(`{"id": %d, "meta": {"set": 7}, "text": "x"}`, 1, 3)), options: Options{FamilyColumn: "meta.set"}, want: "1=x 2=x"},
 		"a code on some rows":   {files: load("id,Family,Parent ID,text\nA1,,,a\nA2,F1,A1,b\n"), refusal: `--family-column "Parent ID"`},
+
+		"a thread's parent":       {files: load("id,BegAttach,ThreadParentID,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"), want: "A1=a A2=b / A3=c"},
+		"two that differ":         {files: load(pivot), refusal: `pass --family-column "BegAttach", or --family-column "Child Of"`},
+		"which a flag settles":    {files: load(pivot), options: Options{FamilyColumn: "BegAttach"}, want: "A1=a A2=b / A3=c"},
+		"a date in its name":      {files: load("id,Consolidated Family,text\nA1,A1,a\nA2,A1,b\n"), refusal: `--family-column "Consolidated Family"`},
+		"a source of attachments": {files: load(strings.Replace(sets(3, 9, 0), "Bundle", "Attachment Source", 1)), refusal: `--family-column "Attachment Source"`},
+		"a few with spaces":       {files: load(strings.NewReplacer(",B", ",B ", ",C", ",C ").Replace(sets(3, 15, 900))), refusal: "looks like families"},
+		"volumes by another name": {files: load(strings.NewReplacer("Bundle", "Band", ",B", ",VOL").Replace(sets(50, 12_000, 0))), refusal: "looks like families"},
 
 		"nested by Bates":   {files: load("id,Bates,Parent Bates,text\n1,N1,N1,a\n2,N2,N1,b\n3,N3,N2,c\n"), refusal: `--family-key "Bates"`},
 		"under their boxes": {files: load("id,Bates,Parent Bates,text\n1,N1,Inbox,a\n2,N2,N1,b\n"), refusal: `--family-key "Bates"`},

@@ -18,8 +18,11 @@ const (
 )
 
 // dateOrAmount matches the values that many documents share in any export, under any name.
-var dateOrAmount = regexp.MustCompile(`(?i)^(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([ T].*)?|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|` +
-	`(\pL{3,9},? )?(\d\d?[ -])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*[ .-]+\d.*)$`)
+var dateOrAmount = regexp.MustCompile(`(?i)^((\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d){1,2})([ T].*)?|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|` +
+	`(\pL{3,9},? )?(\d\d?[ -])?(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|(oct|nov|dec)(ober|ember)?)\.?[ -]+(\d\d?|(19|20)\d\d)\b.*)$`)
+
+// twoWords matches a phrase, where a code or a range has one word at most.
+var twoWords = regexp.MustCompile(`(^| )\pL[^\d ]* (.* )?\pL[^\d ]*( |$)`)
 
 // An identifier is a cell's value.
 type identifier struct {
@@ -34,11 +37,11 @@ type unusedColumn struct {
 	name  string
 	first uint32
 	// Its name tells these. numbersDocuments is set for a second column of IDs.
-	numbersDocuments, isExplained, describes, isOfAttachments, isSpan bool
+	numbersDocuments, isExplained, measures, describes, isOfAttachments, isSpan bool
 	// cells are those of the rows that have no family column, or none that ties any. named are the names of documents that any may give.
 	cells, named []identifier
-	// dates and phrases count such cells.
-	dates, phrases int
+	// dates and phrases count such cells, and words those with no digit.
+	dates, phrases, words int
 	// lists is set if a cell has several names, and spansOthers if one is a range with another family in it.
 	lists, spansOthers bool
 }
@@ -51,8 +54,11 @@ func (c *unusedColumn) add(row uint32, cell []byte) {
 		number = 0
 		if dateOrAmount.Match(cell) {
 			c.dates++
-		} else if bytes.Count(cell, []byte(" ")) > 0 {
+		} else if twoWords.Match(cell) {
 			c.phrases++
+		}
+		if !bytes.ContainsAny(cell, "0123456789") {
+			c.words++
 		}
 	}
 	c.cells = append(c.cells, identifier{nameHash(cell), number, row})
@@ -94,10 +100,12 @@ func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
 	usual := 1 + float64(len(cells)-values)*scale/float64(values)
 	// A few values that keep coming back, or that each have a large part of the input.
 	areCategories := usual > largestUsualFamily || usual > float64(3*values) || 2*(runs-values) > values*values
+	// People and places have names, each on many rows.
+	areNames := 2*c.words > len(cells) && (usual > 10 || usual > 5 && 2*runs > len(cells))
 	// Some phrase recurs in any column of them.
 	areRemarks := 2*c.phrases > len(cells) && 2*float64(tied)*scale < float64(len(cells))
 	areMeasures := 2*len(numbers) > len(cells) && 2*followed < tied+1 && meetByChance(numbers, float64(tied)*scale, slices.Max(slices.Collect(maps.Values(holders))), values)
-	return !areCategories && !areRemarks && !areMeasures
+	return !areCategories && !areNames && !areRemarks && !areMeasures
 }
 
 // meetByChance matches sizes and counts. Unlike serial numbers, few are shared or they have a long tail. Two of them are

@@ -6,23 +6,26 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // A family column shows itself, whatever its name, its values and the order of the rows: it names other rows, or ties
 // them into sets. So every column that was passed over is held against the families that were found.
 
 var (
-	// otherMeaning is in the names of columns that tie rows or name others for a reason of their own. A name that it lacks costs a flag.
-	otherMeaning = regexp.MustCompile(`dup|hash|md5|sha\d|checksum|thread|conversation|reply|user|author|custodian|customer|product(id|no|$)|` +
-		`zip(code|$)|postal|postcode|phone|year|month|day|^age$|price|amount|score|rating|label|category|type`)
-	// measure is so even beside a word such as "family".
-	measure = regexp.MustCompile(`date|time|size|length|count($|of)|pages|words`)
+	// otherTies is in the names of columns that name other rows for a reason of their own. A name that any of these lacks costs a flag.
+	otherTies = regexp.MustCompile(`dup|thread|conversation|reply`)
 	// description is in the names of those that say something of a document, which others may share.
-	description = regexp.MustCompile(`subject|title|summary|description|comment|notes?$|keyword|tags?$|topic|^(e?mail)?(to|from|b?cc)$|sender|recipient|participant|` +
-		`^(file|doc|document|first|last|full|sur|display|company)?name$|folder|path|location|director|source$|volume|^box|extension|format|lang|status|matter|department|office|` +
-		`country|city|domain|channel|account|review|confidential|privilege|created|modified|sent$|received|by$|application`)
+	description = regexp.MustCompile(`hash|md5|sha\d|checksum|user|author|custodian|customer|product(id|no|$)|zip(code|$)|postal|postcode|phone|year|month|day|^age$|` +
+		`price|amount|score|rating|label|category|type|subject|title|summary|description|comment|notes?$|keyword|tags?$|topic|issues?$|` +
+		`^(e?mail)?(to|from|b?cc)$|^e?mail(address|box)?$|sender|recipient|participant|owner|assignee|requester|speaker|creator|organi[sz]er|publisher|employee|contact|agent|` +
+		`^(file|doc|document|first|last|full|sur|display|screen)?name$|folder|path|location|director|^(data)?source$|volume|^box|extension|format|lang|status|matter|` +
+		`department|office|company|team|country|state$|region|city|domain|channel|chat|account|review|confidential|privilege|created|modified|sent$|received|by$|application`)
+	// measure is so even beside a word such as "family", for cells that are numbers or dates. fileNames always is.
+	measure   = regexp.MustCompile(`date|time|size|length|count($|of)|pages|words`)
+	fileNames = regexp.MustCompile(`attach(ment)?(file)?names?$`)
 	// attachments is in the names of those that can mean nothing but families, and lastOfRange in those that give a family's last document.
-	attachments = regexp.MustCompile(`att|child|fam|parent`)
+	attachments = regexp.MustCompile(`attach|^att(beg|end|range|ids?$)|(beg|end)att|child|fam|parent`)
 	lastOfRange = regexp.MustCompile(`end|last|range`)
 )
 
@@ -88,7 +91,7 @@ func (v *survey) weigh(row uint32) error {
 		switch {
 		case c.numbersDocuments:
 			v.numbered[nameHash(cell)] = row
-		case c.isExplained && !isFamily:
+		case !isFamily && (c.isExplained || c.measures && (isNumber(cell) || dateOrAmount.Match(cell))):
 		// A flag has settled which column it is, but for an export that lacks that one.
 		case !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
 			c.add(row, cell)
@@ -106,9 +109,9 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 		name := plainName(key.name)
 		c = &unusedColumn{
 			name: key.name, first: row, numbersDocuments: idNames.has(name), isOfAttachments: attachments.MatchString(name),
-			isExplained: measure.MatchString(name) || otherMeaning.MatchString(name) && !familyNames.marks.MatchString(name),
+			isExplained: otherTies.MatchString(name) || fileNames.MatchString(name), measures: measure.MatchString(strings.ReplaceAll(name, "update", "")),
 		}
-		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), description.MatchString(name) && !familyNames.marks.MatchString(name)
+		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), description.MatchString(name) && !c.isOfAttachments
 		v.byKey[key], v.columns = c, append(v.columns, c)
 	}
 	return c
@@ -152,16 +155,22 @@ func (v *survey) namesOthers(c *unusedColumn) bool {
 			others++
 		}
 	}
+	// A flag has settled which column names parents, and none can settle a list.
+	if v.options.FamilyColumn != "" && !c.lists && len(c.cells) == 0 {
+		return false
+	}
 	return others > nobody || others > 0 && c.isOfAttachments
 }
 
 func (v *survey) refusal(c *unusedColumn) error {
 	where := v.in.source.locate(v.in.places.at(c.first).offset)
 	switch {
-	case c.spansOthers || c.lists:
+	case c.spansOthers || c.lists && v.namesOthers(c):
 		return fmt.Errorf("%s: column %q gives a document's attachments, which would be parted from it: export a column that has the family on every row, and name it with --family-column, or pass --no-families", where, c.name)
 	case v.options.FamilyColumn != "":
 		return fmt.Errorf("%s: column %q looks like further families, which would be split: give them in column %q too, pass each export by itself, or pass --no-families", where, c.name, v.options.FamilyColumn)
+	case len(v.in.Columns.Family) > 0 && len(c.cells) == 0:
+		return fmt.Errorf("%s: the families could be those of column %q or of column %q, and they differ: pass --family-column %[2]q, or --family-column %[3]q", where, v.in.Columns.Family[0], c.name)
 	}
 	return fmt.Errorf("%s: column %q looks like families, which would be split: pass --family-column %[2]q, or --no-families if it is not", where, c.name)
 }

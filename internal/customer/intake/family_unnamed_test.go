@@ -50,6 +50,8 @@ func TestAnUnnamedFamilyColumnIsFoundInAnyOrderAndSpelling(t *testing.T) {
 			return named(i), strings.Map(func(r rune) rune { return r + 'a' - '0' }, fmt.Sprint(i/3))
 		},
 		"a long tail":          func(i int) (any, any) { return named(i), 1000 + i/3*(i/3)*(i/3) },
+		"a party like a month": func(i int) (any, any) { return named(i), fmt.Sprintf("MAR-%05d", i/3) },
+		"dotted numbers":       func(i int) (any, any) { return named(i), fmt.Sprintf("001.01.%04d", i/3) },
 		"serial numbers":       func(i int) (any, any) { return named(i), i/3 + 1 },
 		"numbers with gaps":    func(i int) (any, any) { return named(i), 70_000 + i/3*37 },
 		"numbers from pandas":  func(i int) (any, any) { return named(i), fmt.Sprint(i/3+1, ".0") },
@@ -78,6 +80,7 @@ func TestOrdinaryColumnsAreNotTakenForFamiliesInAnyOrder(t *testing.T) {
 		"Tag":     func(_ *rand.Rand, i int) any { return fmt.Sprintf("%d-01-%02d", 1900+i/84, 1+i/3%28) },
 		"Preis":   func(_ *rand.Rand, i int) any { return fmt.Sprint(i/3, ".50") },
 		"Betreff": func(_ *rand.Rand, i int) any { return fmt.Sprint("Re: invoice ", i-i%20/19) },
+		"Prüfer":  func(r *rand.Rand, i int) any { return fmt.Sprintf("Ann %c", 'A'+r.IntN(min(26, 3+i/12))) },
 		// Only their names do.
 		"Volume":       func(_ *rand.Rand, i int) any { return fmt.Sprint("VOL", i/50) },
 		"Subject":      func(_ *rand.Rand, i int) any { return fmt.Sprint("Re: invoice ", i/3) },

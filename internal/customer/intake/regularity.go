@@ -20,7 +20,7 @@ var (
 	// coded matches an ID that no word or sentence is: one with a digit, or a file's name.
 	coded      = regexp.MustCompile(`\d|\pL[._/\\@]\pL`)
 	columnName = regexp.MustCompile(`^\pL[\pL\d _#/()-]{0,39}\.?$`)
-	total      = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?$`)
+	total      = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?( [\d,.]+)?$`)
 )
 
 // areAkin reports whether two IDs are of one numbering: they start alike, or are hashes of one length.
