@@ -26,6 +26,8 @@ type run struct {
 	withheld bool
 	// grantedAt is when a task was last given out.
 	grantedAt Moment
+	// ratedFrom is when the rates, which fade during a hold, have recovered from the last.
+	ratedFrom Moment
 	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.
 	scanned, scanEnd ident.Task
 
@@ -75,6 +77,9 @@ func (r *run) freshOnOffer() int {
 // survey applies the rules that go by time and by the fleet. It reports whether the owners' allowances have grown.
 func (r *run) survey(dealing bool, effort int) (widened bool) {
 	now := r.fleet.now
+	if !r.Dealing() || r.holds.logged.Standing(r.Findings()) != "" {
+		r.ratedFrom = now + r.long + 2*max(slack, r.meanTask()/2)
+	}
 	dealing = dealing && r.isWilling()
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts)
 	r.budget.weigh(r.stall.stands)
