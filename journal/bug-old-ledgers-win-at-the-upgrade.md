@@ -4,7 +4,7 @@
 
 **Cause.** Earlier releases ended no incarnation. One that saw a later life in the register spared it, as perhaps a rehearsal, and went on to serve.
 
-**Fix.** Until some life is claimed, a ledger that finds a later incarnation opens no replica, and says why (`ledger/rivals.go`). The later one then ends it. Where the register gives no order, the store's list of ledgers decides.
+**Fix.** Until some life is claimed, a ledger that finds a later incarnation opens no replica, and says why (`ledger/rivals.go`). The later one then ends it.
 
 **Test.** `TestLedgersThatTheLastReleaseRestoredOverDoNotServeAfterTheUpgrade`.
 

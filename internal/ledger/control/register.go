@@ -29,7 +29,9 @@ func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 	defer pruning.Wait()
 	pruning.Go(func() { s.destroySuperseded(ctx, d) })
 	pruning.Go(func() { s.retireShards(ctx) })
-	pruning.Go(func() { s.keepSpellings(ctx, d) })
+	if !d.saving() {
+		pruning.Go(func() { s.keepSpellings(ctx, d) })
+	}
 	var life uint32
 	var own *register.Register
 	d.inspect(func(state *directory.State) { life = state.CurrentLife() })

@@ -3,8 +3,6 @@ package register
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strings"
 
 	"capline/internal/proto/ident"
 )
@@ -20,45 +18,6 @@ type head struct {
 }
 
 func (r *Register) head() cell[head] { return cellOf[head](r, "life", "lives") }
-
-// Lives is what the store knows of the order of a cluster's incarnations.
-type Lives struct {
-	// Claimed tells that one has claimed a life. Release 7781b03 counted them without that, and those before it have life zero.
-	Claimed bool
-	// Own is this incarnation's, if it has Saved any piece. Latest is the highest of the others, which is that of Rival.
-	Own, Latest uint32
-	Saved       bool
-	// Rival is the folder of another incarnation's pieces, and empty if there is none.
-	Rival string
-}
-
-// Lives lists nothing once a life is claimed, unless it is asked for all.
-func (r *Register) Lives(ctx context.Context, all bool) (lives Lives, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
-	defer cancel()
-	last, _, err := r.head().load(ctx)
-	if lives.Claimed = last != (head{}); err != nil || lives.Claimed && !all {
-		return lives, err
-	}
-	spans, err := r.spans(ctx, r.all)
-	for _, s := range spans {
-		if life := uint32(max(0, s.life)); strings.HasPrefix(s.key, r.own) {
-			lives.Own, lives.Saved = max(lives.Own, life), true
-		} else if life >= lives.Latest {
-			lives.Latest, lives.Rival = life, s.incarnation
-		}
-	}
-	return lives, err
-}
-
-// Outranked returns an error if an earlier release left this incarnation, and one that it restored later.
-// That one is the cluster, unless it was a rehearsal, which only the operator can say.
-func (l Lives) Outranked() error {
-	if l.Claimed || !l.Saved || l.Own >= l.Latest {
-		return nil
-	}
-	return fmt.Errorf("the cluster has been restored since this ledger's config was made, so start the restored ledgers. If that restore was a rehearsal, or was abandoned, move %s out of the blob store", l.Rival)
-}
 
 // Claim gives this incarnation a life, of at least so much, that is later than any other's. It is the same each time.
 func (r *Register) Claim(ctx context.Context, least uint32) (life uint32, err error) {

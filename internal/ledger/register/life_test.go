@@ -2,6 +2,7 @@ package register
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -57,5 +58,19 @@ func TestAClaimIsKeptAndEndsTheSavesOfEarlierLives(t *testing.T) {
 	}
 	if err := first.Save(t.Context(), 0, base, nil); !errors.Is(err, ErrSuperseded) {
 		t.Errorf("the earlier life's save gave %v", err)
+	}
+}
+
+func TestOfTwoIncarnationsOfAnEarlierReleaseTheOneThatLacksAFactYields(t *testing.T) {
+	store := newStore(t)
+	stale, restored := registerOf(store, 1, 1), registerOf(store, 1, 2)
+	for r, changed := range map[*Register]uint64{stale: 0, restored: 7} {
+		account := &directory.AccountFact{Name: "alice", Ruling: directory.Ruling{Changed: changed}}
+		check(t, r.put(t.Context(), fmt.Sprintf("%s%020d-%020d", r.own, 20-changed, 0), piece{secondFormat, []directory.Fact{{Account: account}}}))
+	}
+	for r, yields := range map[*Register]bool{stale: true, restored: false, registerOf(store, 1, 3): false} {
+		if lives, err := r.Lives(t.Context(), false); err != nil || (lives.Outranked() != nil) != yields {
+			t.Errorf("%s is told %v: %v", r.own, lives.Outranked(), err)
+		}
 	}
 }

@@ -101,6 +101,9 @@ func read(fs FS, sizes Sizes, salvaging bool) (*State, error) {
 		}
 	}
 	if salvaging {
+		if s.Marked && len(segments) == 0 {
+			broken = "its log is missing"
+		}
 		s.Lost, broken = cmp.Or(broken, s.Lost), ""
 	}
 	s.joinLogToSnapshot(segments, broken)

@@ -26,3 +26,13 @@ func TestASalvageKeepsAllBeforeAFlippedBitAndSaysSo(t *testing.T) {
 		t.Errorf("damage to the last entry leaves a log up to %d", furthest)
 	}
 }
+
+func TestASalvageMissesTheLogOfAGroupThatHasRun(t *testing.T) {
+	dir, _ := newFolder(t, tinySizes)
+	if s := must(ReadSound(dir, tinySizes)); s.Lost != "" {
+		t.Errorf("a group that never ran is lost because %q", s.Lost)
+	}
+	if err := NoteMarked(dir); err != nil || must(ReadSound(dir, tinySizes)).Lost == "" {
+		t.Errorf("a group that has run needs no log: %v", err)
+	}
+}
