@@ -6,4 +6,4 @@
 
 **Fix.** The status says whether a resume would raise the limit, from the same finding as the reason, and the page goes by that.
 
-**Test.** `TestAHoldForOwnersOffersAResumeJustWhenThatWouldRaiseTheLimit`.
+**Test.** `TestAResumeIsOfferedOnlyIfItWouldRaiseTheLimit`.

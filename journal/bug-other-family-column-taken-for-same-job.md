@@ -4,6 +4,6 @@
 
 **Cause.** Nothing on a list stood for the families.
 
-**Fix.** A field of its own does, whatever their order and names, so that a job of an earlier release still matches. Another `--weight` counts as other terms too.
+**Fix.** A field of its own does, whatever their order and names, so that a job of an earlier release still matches. Another `--weight` counts as other terms too, and `--no-families` only if it changes the groups.
 
 **Test.** `TestTheSameTextsInAnotherFormatAreTheSameJob`.

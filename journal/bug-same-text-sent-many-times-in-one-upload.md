@@ -4,7 +4,7 @@
 
 **Cause.** An input was compared only with earlier jobs.
 
-**Fix.** Copies that are in no family share a group, up to the cap's share of the documents and what a module's result holds. `plan` and `submit` count the texts that are still in several groups. Those in different families stay so, since each family must be read whole, and running them all locally would move much of a mail archive to the customer's machine.
+**Fix.** Copies that are in no family share a group, up to 64, the cap's share of the documents, and what a module's result holds. `plan` and `submit` count the texts that are still in several groups. Those in different families stay so, since each family must be read whole, and running them all locally would move much of a mail archive to the customer's machine.
 
 **Test.** `TestCopiesOfATextShareAGroupOrAreCounted`.
 

@@ -20,6 +20,9 @@ func TestTheSameTextsInAnotherFormatAreTheSameJob(t *testing.T) {
 	if again := p.ok("submit", fileOf(t, "mail.csv", table), "--cap", "100%"); again != id {
 		t.Errorf("after %s came %s", id, again)
 	}
+	if again := p.ok("submit", folderOf(t, texts), "--cap", "100%", "--no-families"); again != id {
+		t.Errorf("with a flag that changes no group, after %s came %s", id, again)
+	}
 	p.exits(6, "other families", "submit", exportOf(t, texts, firstAreKin(2)), "--cap", "100%")
 	p.exits(6, "other terms", "submit", folderOf(t, texts), "--cap", "100%", "--weight", "2")
 }
@@ -88,4 +91,20 @@ func TestDocumentsThatWereSentTwiceCountOnceInAMatter(t *testing.T) {
 		t.Errorf("the exposure is %+v", e)
 	}
 	p.exits(0, "was given 30 documents", "given", one, two, "owner0")
+}
+
+func TestAFamilyThatWasKeptStaysKeptAfterItsJobEndsUnread(t *testing.T) {
+	t.Parallel()
+	p, texts := newCluster(t), numbered(0, 200)
+	p.ok("cancel", p.ok("submit", exportOf(t, texts[:40], firstAreKin(30)), "--cap", "50%", "--large-families", "local"))
+	submit := []string{"submit", exportOf(t, texts, firstAreKin(30)), "--cap", "50%", "--only-new"}
+	for _, who := range []person{p, p, loggedIn(t, p.ok("login", "--share"))} {
+		got := ask[submitted](who, submit...)
+		if who.ok("cancel", got.ID.String()); got.Local != 30 || got.Documents != 170 {
+			t.Errorf("it sent %d and kept %d", got.Documents, got.Local)
+		}
+	}
+	if got := ask[submitted](p, append(submit, "--large-families", "accept")...); got.Documents != 200 {
+		t.Errorf("told to accept the family, it sent %d", got.Documents)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"capline/internal/lab/knownbugs"
 )
 
 // copied returns a person with a copy of the profile.
@@ -42,4 +44,12 @@ func TestAnInputOfNothingButCopiesIsToldHowToGetItsRows(t *testing.T) {
 	if must(t, err); strings.Count(string(rows), "\n") != 6 {
 		t.Errorf("the rows are\n%s", rows)
 	}
+}
+
+func TestABatchOfNothingButCopiesGetsAJob(t *testing.T) {
+	t.Parallel()
+	p, texts := newCluster(t), numbered(0, 10)
+	p.ok("submit", folderOf(t, texts), "--cap", "100%")
+	e := p.run("submit", folderOf(t, texts[5:]), "--cap", "100%", "--only-new")
+	knownbugs.Expect(t, "n5-batch-of-copies-gets-no-job", e.code != 0, e.stderr)
 }

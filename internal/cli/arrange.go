@@ -169,15 +169,14 @@ type repeats struct {
 	MostGroups int `json:"most_groups"`
 }
 
-// mostCopies leaves room in a group's result for every copy. A module also has one time limit for them all.
+// mostCopies leaves room in a group's result for every copy. They are few whatever the function, since a rerun
+// has the same groups, and its module one time limit for each.
 func mostCopies(f client.Function) (most int) {
-	const forModule = 64
-	if f.IsBuiltIn() {
-		return spec.MaxGroupDocs
-	} else if f.ResultBytes == 0 { // It declares no sizes, and a group has a fixed room.
+	const forAny = 64
+	if !f.IsBuiltIn() && f.ResultBytes == 0 { // It declares no sizes, and a group has a fixed room.
 		return intake.DefaultDocsPerGroup
 	}
-	for most < forModule && f.ResultSize(most+1) < spec.MaxResult {
+	for most < forAny && f.ResultSize(most+1) < spec.MaxResult {
 		most++
 	}
 	return most

@@ -58,6 +58,8 @@ type history struct {
 	// jobs are oldest first. compared has them, and those that have none of the documents.
 	jobs     []earlierJob
 	compared []client.JobID
+	// withheld are the rows that a job kept from volunteers, and then ended unread.
+	withheld []uint32
 }
 
 // historyOf leaves out a job that has ended with nothing read, since that has spent no budget.
@@ -67,6 +69,15 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	// With a fresh budget the history is only for the user to read, so whatever this profile has will do.
 	if err := book.CatchUp(ctx, none); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
 		return nil, err
+	}
+	for _, list := range book.Released() {
+		if local, _ := s.openJob(list.Job); list.Kept > 0 || !list.KnowsKept() && local != nil {
+			m, err := s.index.Compare(list)
+			if err != nil {
+				return nil, err
+			}
+			s.noteWithheld(h, m, local)
+		}
 	}
 	err := book.Compare(ctx, s.index, none, func(m sent.Match) error {
 		if h.compared = append(h.compared, m.Job); m.Known == 0 {
@@ -82,6 +93,7 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 			return err
 		case released:
 			s.notef("Job %s had %s of these documents, and ended before any owner was given one.", words.ShortID(m.Job), words.Number(m.Known))
+			s.noteWithheld(h, m, local)
 			return nil
 		case local != nil && m.Related && !m.KnowsKept():
 			s.markKept(&m, local)
@@ -91,6 +103,33 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	})
 	slices.SortStableFunc(h.jobs, func(a, b earlierJob) int { return cmp.Compare(book.Age(a.Job), book.Age(b.Job)) })
 	return h, err
+}
+
+func (s *submission) noteWithheld(h *history, m sent.Match, local *client.Job) {
+	if local != nil && m.Related && !m.KnowsKept() {
+		s.markKept(&m, local)
+	}
+	for row, like := range m.Likeness {
+		if like == sent.Kept {
+			h.withheld = append(h.withheld, uint32(row))
+		}
+	}
+}
+
+// withhold keeps on this machine what was kept before, unless the flags now say to send it.
+func (s *submission) withhold(h *history, fates []sent.Fate) {
+	if s.flags.freshBudget || s.flags.large == splitLarge || s.flags.large == acceptLarge {
+		return
+	}
+	kept := 0
+	for _, row := range h.withheld {
+		if fates[row] == sent.Send {
+			fates[row], kept = sent.Keep, kept+1
+		}
+	}
+	if kept > 0 {
+		s.notef("Keeping on this machine %s that an earlier job kept. --large-families accept sends them.", words.Count(kept, "document"))
+	}
 }
 
 // markKept goes by IDs, since an earlier release listed only the documents that it sent.
@@ -234,6 +273,10 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 	if job.local != nil {
 		report.Folder = job.local.Dir()
 	}
+	isSameRequest, err := s.asksAs(ctx, job)
+	if err != nil {
+		return submitReport{}, err
+	}
 	var difference string
 	switch {
 	case job.ByID:
@@ -242,13 +285,16 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 		return report, exitErrorf(exitHeld, "nothing was sent: job %s has these documents, and %v", id, job.lack)
 	case job.local == nil:
 		difference = "and was sent from another profile"
+	case !job.SameSet && !job.KnowsKept() && status.Stored < status.Terms.Groups:
+		return report, exitErrorf(exitHeld, "nothing was sent: an earlier capline began to upload these documents as job %s. Either the input has changed, or that capline read some of them otherwise, "+
+			"and then only it can carry the upload on. %s. %s", id, whyNotTwice, tryHere)
 	case !job.SameSet:
 		difference = "among others or under other IDs"
 	case isUploading(status):
 		return report, exitErrorf(exitHeld, "job %s has these documents, and its upload has not ended. %s carries it on", id, sameCommand)
 	case job.Known < len(h.likeness) && job.lack == nil && !s.flags.onlyNew:
 		return report, h.refusal()
-	case job.Request != s.request || job.local.Terms().Weight != s.options.Weight:
+	case !isSameRequest || job.local.Terms().Weight != s.options.Weight:
 		difference = "with another function or other terms"
 	case job.Kinship != 0 && job.Kinship != s.scanned.Kinship():
 		difference = "in other families"
@@ -261,6 +307,20 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 		return report, nil
 	}
 	return report, exitErrorf(exitHeld, "nothing was sent: job %s already has all of these documents, %s. %s. %s", id, difference, whyNotTwice, job.advice(status)+h.rowsOfCopies())
+}
+
+// asksAs reports whether this submit has a job's request. --no-families counts only if it changes the groups.
+func (s *submission) asksAs(ctx context.Context, job earlierJob) (bool, error) {
+	flipped := s.flags.jobFlags
+	flipped.input.options.NoFamilies = !flipped.input.options.NoFamilies
+	other, err := requestOf(flipped, s.options)
+	if err != nil || job.Request != other || job.local == nil || !job.SameSet {
+		return job.Request == s.request, err
+	} else if job.Kinship != 0 {
+		return job.Kinship == s.scanned.Kinship(), nil
+	}
+	arranged, err := s.arrangeAs(ctx, job)
+	return arranged != nil, err
 }
 
 // advice says how to get other results for the job's documents, in a way that the job allows.

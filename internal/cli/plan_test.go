@@ -11,6 +11,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/customer/intake"
+	"capline/internal/lab/knownbugs"
 )
 
 func exportOf(t *testing.T, documents int, cells func(row int) (family, text string)) string {
@@ -75,8 +76,23 @@ func TestCopiesOfATextShareAGroupOrAreCounted(t *testing.T) {
 	}
 }
 
+func TestAGroupOfCopiesIsSmallEnoughForAnyLaterFunction(t *testing.T) {
+	input := exportOf(t, 640, func(int) (string, string) { return "", "out of office" })
+	if report, _ := planOf(t, input, "--owners", "1000", "--cap", "100%"); report.Terms.Groups != 10 {
+		t.Errorf("there are %d groups", report.Terms.Groups)
+	}
+}
+
 func TestAMistypedCommandLineGetsItsErrorAsJSON(t *testing.T) {
 	if code, _, stderr := runHere(t, "jobs", "--bogus", "--json"); code != exitUsage || !json.Valid([]byte(stderr)) {
 		t.Errorf("got %d and %q", code, stderr)
 	}
+}
+
+func TestATextInSeveralFamiliesHasOneSetOfReaders(t *testing.T) {
+	input := exportOf(t, 100, func(row int) (string, string) {
+		return fmt.Sprint("F", row/2), []string{fmt.Sprint("cover ", row), "the same attachment"}[row%2]
+	})
+	report, _ := planOf(t, input, "--owners", "1000", "--cap", "50%")
+	knownbugs.Expect(t, "same-text-in-several-families", report.Repeats.Texts > 0, fmt.Sprintf("one text is in %d groups", report.Repeats.MostGroups))
 }

@@ -15,7 +15,7 @@ import (
 // A Digest stands for a document wherever it lies and whatever format it came in. Profiles keep keyed forms of
 // them, so any change in how they are made must keep the old way in EarlierTexts.
 type Digest struct {
-	// Text is the start of the content's SHA-256, with every line break as LF, or zero if the document is blank.
+	// Text is the start of the content's SHA-256, with every line break as LF and no byte-order mark, or zero if the document is blank.
 	Text uint64
 	ID   uint64
 }
@@ -32,8 +32,9 @@ func digestOf(id, content []byte, sum [32]byte) Digest {
 	if isBlank(content) {
 		return Digest{ID: DigestOfID(id)}
 	}
-	if bytes.IndexByte(content, '\r') >= 0 || bytes.Contains(content, datBreak) {
-		sum = sumWithLF(content)
+	// A file's reader drops the mark, and a script that packs files into rows may not.
+	if bare := bytes.TrimLeft(content, "\ufeff"); len(bare) < len(content) || bytes.IndexByte(bare, '\r') >= 0 || bytes.Contains(bare, datBreak) {
+		sum = sumWithLF(bare)
 	}
 	return Digest{binary.BigEndian.Uint64(sum[:]), DigestOfID(id)}
 }

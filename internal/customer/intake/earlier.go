@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
@@ -68,6 +69,16 @@ func (r *reader) earlierTexts(offset int64, content []byte) (Texts, error) {
 	texts, s := EarlierTexts(content), r.source
 	if isBlank(content) {
 		return texts, nil
+	}
+	// They kept a byte-order mark in a row, and dropped a file's.
+	if bare, isMarked := bytes.CutPrefix(content, byteOrderMark); isMarked {
+		texts = texts.with(content, bare)
+	} else {
+		texts = texts.with(content, slices.Concat(byteOrderMark, content))
+	}
+	// What a DAT file's reader takes for line breaks was text in any other format.
+	if table, isTable := r.parser.(*tableParser); isTable && len(table.newlineMark) > 0 {
+		texts = texts.with(content, bytes.ReplaceAll(content, lf, table.newlineMark))
 	}
 	// They converted UTF-8 under --encoding, which may since have been left out.
 	charset := s.documentCharset

@@ -285,3 +285,14 @@ func (b *Book) uploads() map[ident.Job]api.Upload {
 
 // IsGone reports whether a job was opened once, and the cluster has it no more.
 func (b *Book) IsGone(job ident.Job) bool { return b.uploads()[job].Gone }
+
+// Released returns the folder's lists of jobs that nobody read, which Compare leaves out.
+func (b *Book) Released() (lists []List) {
+	for _, upload := range b.index.Uploads {
+		if l, found := b.lists[upload.Job]; found && upload.Released {
+			lists = append(lists, l)
+		}
+	}
+	b.sortByKind(lists)
+	return lists
+}

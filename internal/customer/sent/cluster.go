@@ -83,9 +83,10 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 	for _, upload := range b.index.Uploads {
 		l, found := b.lists[upload.Job]
 		switch {
-		case found && (b.vouchesFor(l) || upload.StoredBy == ident.Hash{}) || upload.Released || skip(upload.Job):
+		case found && (b.vouchesFor(l) || upload.StoredBy == ident.Hash{}) || skip(upload.Job):
 		case upload.StoredBy != (ident.Hash{}):
 			lacking = append(lacking, upload)
+		case upload.Released:
 		case upload.Listed || !upload.Gone: // One that an earlier release deleted cannot be told from one that never opened.
 			if released, err := b.Release(ctx, upload.Job); err != nil {
 				return err
@@ -102,7 +103,8 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 		return err
 	}
 	for _, upload := range lacking {
-		if err := b.fetch(ctx, upload); err != nil {
+		// A list of a job that nobody read tells only what was kept, and guards no budget.
+		if err := b.fetch(ctx, upload); err != nil && (!upload.Released || api.CodeOf(err) != api.Damaged) {
 			return err
 		}
 	}

@@ -110,8 +110,8 @@ func (x *Index) sortFor(k kind) error {
 			}
 			for _, text := range forms {
 				if text != all[row].text {
-					if len(all) == cap(all) { // It grows once where each text has one other form.
-						all = append(make([]fingerprint, 0, len(all)+max(rows-row, len(all)/8)), all...)
+					if len(all) == cap(all) { // It grows once where all texts have as many forms.
+						all = append(make([]fingerprint, 0, len(all)+max((rows-row)*min(len(forms)-1, 2), len(all)/8)), all...)
 					}
 					all = append(all, fingerprint{text, all[row].id, all[row].row})
 				}

@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/customer/intake"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -57,7 +58,7 @@ func compare(t *testing.T, list []byte, docs ...intake.Document) Match {
 
 func TestATextIsKnownWhateverItsLineEnds(t *testing.T) {
 	usual := []string{"Acme®\nsaid\n\nso\n", "Acme®\r\nsaid\r\n\r\nso\r\n"}
-	all := append([]string{"Acme®\rsaid\r\rso\r", "Acme®\r\r\nsaid\n\r\nso\r", "Acme\n\nsaid\n\nso\n"}, usual...)
+	all := append([]string{"\ufeffAcme®\rsaid\r\rso\r", "Acme®\r\r\nsaid\n\r\nso\r", "Acme\n\nsaid\n\nso\n"}, usual...)
 	for listVersion, forms := range map[int][2][]string{version: {all, all}, exactVersion: {all[2:], usual}} {
 		for _, sent := range forms[0] {
 			list := encoded(listVersion, api.Secret{1}, nil, document("a", sent))
@@ -112,4 +113,9 @@ func TestNoFlippedBitHidesADocument(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestATextWithMixedLineEndsThatAnEarlierReleaseSentIsKnownWithOthers(t *testing.T) {
+	m := compare(t, encoded(exactVersion, api.Secret{1}, nil, document("a", "one\r\ntwo\nthree")), document("a", "one\ntwo\nthree"))
+	knownbugs.Expect(t, "mixed-line-ends-sent-by-earlier-release", m.Known == 0, "with LF throughout it is new")
 }
