@@ -6,4 +6,4 @@
 
 **Fix.** The list moves to another job's copy when the store refuses the one that it names. A shard does so among its own jobs, and a placer among the shards'. A machine tries the new copy at once.
 
-**Test.** `TestADamagedCopyOfDataGivesWayToAnotherJobs`.
+**Test.** `TestADamagedCopyOfDataGivesWayToAnotherJobs`, `TestAShardNamesAnotherJobsCopyOfDataThatTheStoreRefuses`.

@@ -13,4 +13,5 @@ changes who else draws. Bad input now makes the machine look for another placer 
 **Cost.** A bid may end with up to 64 job IDs, which a ledger of `7781b03` refuses, so servers are upgraded first. Workers of `7781b03` still work.
 A machine with no honest placer is now charged a task a core by each job, where it was by each shard.
 
-**Test.** `TestASoundJobFinishesBesideEachKindOfBadOne`.
+**Tests.** `TestASoundJobFinishesBesideEachKindOfBadOne`, `TestABidThatLeavesAJobOutGetsNoneOfItAndBindsNoOtherBid`, and on real processes
+`TestASoundJobFinishesAtItsUsualLimitBesideEachKindOfBadOne`, which also sees that the bad job's status names its input. It had said nothing.
