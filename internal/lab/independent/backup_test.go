@@ -23,7 +23,7 @@ func TestEveryPromiseHoldsInEachBackupOfALargeBusyJob(t *testing.T) {
 		whole := *d.history.Jobs[o.ID()]
 		s := &saboteur{recorder: d.recorder}
 		s.kill(d.cluster.Ledgers)
-		putBack := d.copyStored("register", "archives")
+		putBack := d.copyStored("register", "archives", "clusters") // The last says how far the register has come.
 		for _, i := range d.dice(2).Perm(len(backups)) {
 			s.kill(d.cluster.Ledgers)
 			putBack() // or this restore would find the archive that the last one made of a later backup
