@@ -4,6 +4,9 @@
 
 **Cause.** A call had a fixed time, whether or not its bytes were moving.
 
-**Fix.** Its time starts again with every 64 KiB that moves, either way. That also serves transcripts and colleagues' lists.
+**Fix.** A call also has the time to be sent at 32 KiB a second, and its time starts again with every 64 KiB of the reply. A list's parts go one at a time if the first was slow.
+Watching the call's own bytes leave was tried first, and passed one run in two, since the system's buffers take them at once.
 
-**Test.** `TestAReplyThatMakesHeadwayOutlastsItsTimeout`.
+**Test.** `TestAReplyThatMakesHeadwayOutlastsItsTimeout`, `TestALongCallHasTimeToBeSent`.
+
+**Cost.** A placer that freezes during the largest call is left after a minute more.

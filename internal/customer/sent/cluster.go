@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +17,11 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// partsAtOnce is how many parts of a list are on their way at a time.
-const partsAtOnce = 4
+const (
+	// partsAtOnce is how many parts of a list are on their way at a time, unless one alone takes slowPart.
+	partsAtOnce = 4
+	slowPart    = 2 * time.Second
+)
 
 // partInfo binds a sealed part to its place.
 func partInfo(job ident.Job, number int) []byte {
@@ -27,9 +31,16 @@ func partInfo(job ident.Job, number int) []byte {
 // eachLaterPart works on all parts of a list but the first, side by side.
 func eachLaterPart(ctx context.Context, list []byte, work func(ctx context.Context, number int, part []byte) error) error {
 	parts, ctx := errgroup.WithContext(ctx)
-	parts.SetLimit(partsAtOnce)
 	for number, part := range slices.Collect(slices.Chunk(list, api.ListPartBytes)) {
-		if number > 0 {
+		if number == 1 { // On a slow link, parts that shared it would all run out of time.
+			began := time.Now()
+			if err := work(ctx, number, part); err != nil {
+				return err
+			}
+			if parts.SetLimit(partsAtOnce); time.Since(began) > slowPart {
+				parts.SetLimit(1)
+			}
+		} else if number > 1 {
 			parts.Go(func() error { return work(ctx, number, part) })
 		}
 	}

@@ -61,3 +61,16 @@ func TestAReplyThatMakesHeadwayOutlastsItsTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestALongCallHasTimeToBeSent(t *testing.T) {
+	t.Parallel()
+	const timeout = 100 * time.Millisecond
+	slow := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		time.Sleep(3 * timeout)
+		_, _ = io.Copy(io.Discard, r.Body)
+	})
+	caller := NewCallerWith(testToken(addrOf(slow)), slow.Client())
+	if _, err := caller.post(t.Context(), caller.route.next(), make([]byte, 1<<20), true, timeout); err != nil {
+		t.Error(err)
+	}
+}
