@@ -8,4 +8,4 @@
 
 **Test.** `TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts` and `TestTheSweepSparesTheKeyOfASubmitThatIsUnderWay`.
 
-**Not fixed.** K15 also says that freed memory which held secrets is not zeroed. That was not tried.
+**Not fixed.** [Freed memory is not zeroed](bug-k15-secret-stays-in-freed-memory.md).

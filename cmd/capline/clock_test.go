@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"capline/internal/base/safefile"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/layout"
 )
 
@@ -74,7 +76,8 @@ func TestOneLedgerWithAWrongClock(t *testing.T) {
 	}
 }
 
-func (c *clockedCluster) cancelsNoUpload(wrongBy time.Duration) {
+// breakOffUpload returns the command that carries it on.
+func (c *clockedCluster) breakOffUpload() (customer person, id string, submit []string) {
 	t, link := c.t, newMeteredLink(c.t, c.Placers[0].Addr)
 	link.allowance.Store(512 << 10)
 	customer, texts := c.newCustomer("firm", "--addr", link.addr), documents(20)
@@ -83,7 +86,7 @@ func (c *clockedCluster) cancelsNoUpload(wrongBy time.Duration) {
 			texts[i] += " " + rand.Text()
 		}
 	}
-	submit := []string{"submit", folderOf(t, texts), "--cap", "100%", "--no-combine"}
+	submit = []string{"submit", folderOf(t, texts), "--cap", "100%", "--no-combine"}
 	broken := customer.start(submit...)
 	eventually(t, func() (bool, any) { return link.sent.Load() > link.allowance.Load(), link.sent.Load() })
 	broken.kill()
@@ -91,7 +94,31 @@ func (c *clockedCluster) cancelsNoUpload(wrongBy time.Duration) {
 	link.allowance.Store(1 << 40)
 	begun, err := os.ReadDir(filepath.Join(customer.home, "jobs"))
 	must(t, err)
-	id := begun[0].Name()
+	return customer, begun[0].Name(), submit
+}
+
+func TestAnUploadOutlastsAJumpOfEveryServersClock(t *testing.T) {
+	t.Parallel()
+	c := newClockedCluster(t, clustertest.WithSettableClock(t))
+	customer, id, _ := c.breakOffUpload()
+	for _, server := range slices.Concat(c.Ledgers, c.Placers) {
+		server.Kill()
+		c.setClock(server, 30*24*time.Hour)
+	}
+	for _, server := range slices.Concat(c.Ledgers, c.Placers) {
+		must(t, server.Start())
+	}
+	const swept = "not carried on for a week"
+	var status string
+	for began := time.Now(); !strings.Contains(status, swept) && time.Since(began) < 45*time.Second; time.Sleep(time.Second) {
+		status = customer.run("status", id, "--json", "--patience", "5s").stdout
+	}
+	knownbugs.Expect(t, "k16-clocks-that-are-wrong-together", strings.Contains(status, swept), status)
+}
+
+func (c *clockedCluster) cancelsNoUpload(wrongBy time.Duration) {
+	t := c.t
+	customer, id, submit := c.breakOffUpload()
 
 	// A ledger sweeps the uploads as it takes the lead, and a leader that stops offers it to the first of the others.
 	leader, wrong := c.awaitLeaderBut(nil), c.Ledgers[0]

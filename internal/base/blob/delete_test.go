@@ -2,6 +2,7 @@ package blob_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/blobtest"
 	"capline/internal/lab/drill/s3front"
+	"capline/internal/lab/knownbugs"
 )
 
 func adminOf(t *testing.T, location string) *minio.Core {
@@ -70,32 +72,40 @@ func TestADeletionRemovesVersionsThatNoReadShows(t *testing.T) {
 	}
 }
 
-func TestADeletionAbortsAnUploadThatTheStoreFindsOnlyByItsWholeKey(t *testing.T) {
+// withUnfinishedUpload returns a store behind serve, in which an upload of job/archive could neither end nor be aborted.
+func withUnfinishedUpload(t *testing.T, serve func(http.ResponseWriter, *http.Request, http.Handler)) (blob.Store, *minio.Core) {
 	front := startFront(t, s3front.Rules{})
-	var down atomic.Bool
-	down.Store(true)
+	var mended atomic.Bool
+	defer mended.Store(true)
 	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-		switch query := r.URL.Query(); {
-		case down.Load() && query.Has("uploadId") && r.Method != http.MethodPut:
+		if !mended.Load() && r.URL.Query().Has("uploadId") && r.Method != http.MethodPut {
 			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
-		case query.Has("uploads") && query.Get("prefix") == "job/":
-			_, _ = io.WriteString(w, "<ListMultipartUploadsResult/>")
-		default:
-			store.ServeHTTP(w, r)
+		} else {
+			serve(w, r, store)
 		}
 	}))
 	if s.Put(t.Context(), "job/archive", strings.NewReader("results"), blob.UnknownSize) == nil {
 		t.Fatal("the upload was completed")
 	}
+	return s, adminOf(t, front.URL())
+}
+
+func TestADeletionAbortsAnUploadThatTheStoreFindsOnlyByItsWholeKey(t *testing.T) {
+	s, admin := withUnfinishedUpload(t, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if query := r.URL.Query(); query.Has("uploads") && query.Get("prefix") == "job/" {
+			_, _ = io.WriteString(w, "<ListMultipartUploadsResult/>")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	})
 	for info, err := range s.List(t.Context(), "job") {
 		t.Errorf("the store lists %v, %v", info, err)
 	}
 	if keys := tracesOf(t, s); keys != "job/archive" {
 		t.Errorf("its traces are %q", keys)
 	}
-	down.Store(false)
 	expect(t, s.DeletePrefix(t.Context(), "job"), nil)
-	if left := remains(t.Context(), adminOf(t, front.URL()), ""); len(left) > 0 {
+	if left := remains(t.Context(), admin, ""); len(left) > 0 {
 		t.Errorf("%q is left", left)
 	}
 }
@@ -163,4 +173,17 @@ func TestADeletionEndsOnAStoreThatHasNoSuchListing(t *testing.T) {
 	if expect(t, s.DeletePrefix(t.Context(), "job"), nil); tracesOf(t, s) != "" {
 		t.Error("the blob is left")
 	}
+}
+
+func TestADeletionThatSucceedsLeavesNoUploadOnAStoreThatCannotListThem(t *testing.T) {
+	s, admin := withUnfinishedUpload(t, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.URL.Query().Has("uploads") && r.Method == http.MethodGet {
+			blobtest.Refuse(w, http.StatusNotImplemented, "NotImplemented")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	})
+	err := s.DeletePrefix(t.Context(), "job")
+	left := remains(t.Context(), admin, "")
+	knownbugs.Expect(t, "unlisted-upload-outlasts-delete", err == nil && len(left) > 0, fmt.Sprintf("the deletion gave %v, and left %q", err, left))
 }
