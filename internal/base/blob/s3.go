@@ -36,7 +36,7 @@ type bucket struct {
 	once *minio.Client
 	// quotes is learnt at the first swap that succeeds.
 	quotes *atomic.Int32
-	// tidy has, for each cell, the Version that this process last wrote with no older one left behind.
+	// tidy has each cell's tidiness.
 	tidy *sync.Map
 	name string
 	root string

@@ -32,7 +32,18 @@ const (
 	bare
 )
 
-const strayTimeout = 500 * time.Millisecond
+const (
+	strayTimeout    = 500 * time.Millisecond
+	longestStrayGap = 4096
+)
+
+// A tidiness is what a process knows of a cell's old versions.
+type tidiness struct {
+	// alone is the Version that it last wrote, if that left no older one behind.
+	alone Version
+	// Every answer waits for a swap, so a search that fails is put off for a gap of swaps that doubles. wait is what is left of it.
+	gap, wait int
+}
 
 // errContended is the store's word that another write was under way. It says nothing of the condition.
 var errContended = fmt.Errorf("%w, or is changing it", ErrChanged)
@@ -90,22 +101,30 @@ func (b bucket) swap(ctx context.Context, key string, old Version, value []byte,
 }
 
 // dropVersions deletes what a swap replaced, since a busy cell would pile up 400,000 versions a day. Unless this process
-// wrote that and left nothing, it looks for older ones too, which a lost answer or a crash leaves. A failure that may pass is left to the next swap.
+// wrote that and left nothing, it looks for older ones too, which a lost answer or a crash leaves. A failure that may pass is left to a later swap.
 func (b bucket) dropVersions(ctx context.Context, key string, old, present Version) error {
 	if present.id() == "" && old.id() == "" {
 		return nil
 	}
-	last, _ := b.tidy.LoadAndDelete(key)
+	kept, _ := b.tidy.LoadAndDelete(key)
+	last, _ := kept.(tidiness)
 	err := b.dropVersion(ctx, key, old.id(), present)
 	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusForbidden || status == http.StatusBadRequest {
 		return unsuitable("it keeps a version of every write and will not delete one, so they would pile up; "+
 			"remove the bucket's default retention (Object Lock), and allow s3:DeleteObjectVersion (%w)", b.explain(key, err))
 	}
-	if err == nil && last != old {
+	if err == nil && last.wait > 0 {
+		b.tidy.Store(key, tidiness{gap: last.gap, wait: last.wait - 1})
+		return nil
+	}
+	if err == nil && last.alone != old {
 		err = b.dropStrays(ctx, key, present)
 	}
 	if err == nil || errors.Is(err, ErrDenied) || errors.Is(err, errors.ErrUnsupported) {
-		b.tidy.Store(key, present)
+		b.tidy.Store(key, tidiness{alone: present})
+	} else {
+		gap := min(2*last.gap+1, longestStrayGap)
+		b.tidy.Store(key, tidiness{gap: gap, wait: gap})
 	}
 	return nil
 }

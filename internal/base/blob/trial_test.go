@@ -86,6 +86,28 @@ func TestASwapRemovesTheVersionsThatLostAnswersLeft(t *testing.T) {
 	}
 }
 
+func TestSwapsSeldomWaitForAListingThatKeepsFailing(t *testing.T) {
+	front := startFront(t, s3front.Rules{ObjectLock: true})
+	var listings atomic.Int32
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.URL.Query().Has("versions") {
+			listings.Add(1)
+			<-r.Context().Done()
+			return
+		}
+		store.ServeHTTP(w, r)
+	}))
+	var version blob.Version
+	for i := range 20 {
+		var err error
+		version, err = s.Swap(t.Context(), "cell", version, fmt.Append(nil, i))
+		expect(t, err, nil)
+	}
+	if listings.Load() > 4 {
+		t.Errorf("%d of 20 swaps waited for a listing", listings.Load())
+	}
+}
+
 // twoSteps checks a write's condition, and writes only once a second writer has checked its own or a moment has passed.
 type twoSteps struct {
 	blob.Store
