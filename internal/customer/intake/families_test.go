@@ -63,6 +63,8 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 		"a few with spaces":       {files: load(strings.NewReplacer(",B", ",B ", ",C", ",C ").Replace(sets(3, 15, 900))), refusal: "looks like families"},
 		"volumes by another name": {files: load(strings.NewReplacer("Bundle", "Band", ",B", ",VOL").Replace(sets(50, 12_000, 0))), refusal: "looks like families"},
 
+		"sizes with units": {files: load("id,FileSize,text\n" + rowsOf("A%d,%d KB,a\nB%d,%d KB,b", 1, 4)), want: "A1=a / B1=b / A2=a / B2=b / A3=a / B3=b"},
+
 		"nested by Bates":   {files: load("id,Bates,Parent Bates,text\n1,N1,N1,a\n2,N2,N1,b\n3,N3,N2,c\n"), refusal: `--family-key "Bates"`},
 		"under their boxes": {files: load("id,Bates,Parent Bates,text\n1,N1,Inbox,a\n2,N2,N1,b\n"), refusal: `--family-key "Bates"`},
 		"flat by Bates":     {files: load("id,Bates,Parent Bates,text\n1,N1,N1,a\n2,N2,N1,b\n3,N3,N3,c\n"), want: "1=a 2=b / 3=c"},

@@ -21,7 +21,7 @@ var (
 		`^(e?mail)?(to|from|b?cc)$|^e?mail(address|box)?$|sender|recipient|participant|owner|assignee|requester|speaker|creator|organi[sz]er|publisher|employee|contact|agent|` +
 		`^(file|doc|document|first|last|full|sur|display|screen)?name$|folder|path|location|director|^(data)?source$|volume|^box|extension|format|lang|status|matter|` +
 		`department|office|company|team|country|state$|region|city|domain|channel|chat|account|review|confidential|privilege|created|modified|sent$|received|by$|application`)
-	// measure is so even beside a word such as "family", for cells that are numbers or dates. fileNames always is.
+	// measure is so too. Beside a word such as "family" it excuses only cells that are numbers or dates. fileNames always is.
 	measure   = regexp.MustCompile(`date|time|size|length|count($|of)|pages|words`)
 	fileNames = regexp.MustCompile(`attach(ment)?(file)?names?$`)
 	// attachments is in the names of those that can mean nothing but families, and lastOfRange in those that give a family's last document.
@@ -111,7 +111,7 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 			name: key.name, first: row, numbersDocuments: idNames.has(name), isOfAttachments: attachments.MatchString(name),
 			isExplained: otherTies.MatchString(name) || fileNames.MatchString(name), measures: measure.MatchString(strings.ReplaceAll(name, "update", "")),
 		}
-		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), description.MatchString(name) && !c.isOfAttachments
+		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), (c.measures || description.MatchString(name)) && !c.isOfAttachments
 		v.byKey[key], v.columns = c, append(v.columns, c)
 	}
 	return c

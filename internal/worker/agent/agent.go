@@ -66,8 +66,9 @@ type Config struct {
 	CheckSandbox bool
 	Hooks        Hooks
 
-	// For tests: haste halves the long waits so many times, and the others stand in for pki.Client.Siblings and function.SandboxReady.
+	// For tests: haste halves the long waits so many times, jobRest is the first rest from a job, and the others stand in for pki.Client.Siblings and function.SandboxReady.
 	haste        uint
+	jobRest      time.Duration
 	siblings     func(context.Context, string, net.Addr) []string
 	sandboxReady func(context.Context) error
 }

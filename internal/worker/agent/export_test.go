@@ -22,3 +22,9 @@ func CheckingWith(config Config, check func(context.Context) error) Config {
 	config.sandboxReady = check
 	return config
 }
+
+// Wary makes a machine's first rest from a job outlast a test, however slow the host.
+func Wary(config Config) Config {
+	config.jobRest = longestJobRest
+	return config
+}

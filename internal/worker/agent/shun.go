@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,7 +44,7 @@ func (a *Agent) restFrom(job ident.Job, fault error) bool {
 	} else if s.resting {
 		return false
 	}
-	ctx, rest := a.ctx, backOff(shortestFaultRest>>a.config.haste, longestJobRest, s.faults)
+	ctx, rest := a.ctx, backOff(cmp.Or(a.config.jobRest, shortestFaultRest>>a.config.haste), longestJobRest, s.faults)
 	a.log.Warn("takes no work of a job for a while", "job", job, "for", rest, "reason", fault)
 	s.faults, s.resting = s.faults+1, true
 	a.workers.Go(func() {

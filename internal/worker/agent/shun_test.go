@@ -2,11 +2,9 @@ package agent_test
 
 import (
 	"context"
-	"math/bits"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"capline/internal/base/must"
 	"capline/internal/lab/edgetest"
@@ -62,8 +60,7 @@ func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {
 				}
 				return edgetest.Answer
 			})
-			began := time.Now()
-			c.AddMachine(1, agent.Config{Data: vanishing(t.TempDir())})
+			c.AddMachine(1, agent.Wary(agent.Config{Data: vanishing(t.TempDir())}))
 			c.Await("the bad job is dealt", func() bool { return bad.Dealt() > 0 })
 
 			good := c.Upload(20, 100, sound)
@@ -73,9 +70,7 @@ func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {
 			if unable.Load() || len(c.Ledger.Gone()) > 0 {
 				t.Errorf("the machine said that it was unable: %v. Its connection was lost %d times", unable.Load(), len(c.Ledger.Gone()))
 			}
-			// On a busy host a rest may end meanwhile. The first is 15 s, and each is twice the last.
-			dealt := bad.Dealt()
-			if tries := bits.Len(uint(1 + time.Since(began)/(15*time.Second))); dealt > 5*tries {
+			if dealt := bad.Dealt(); dealt > 5 {
 				t.Errorf("the bad job was charged %d times", dealt)
 			}
 		})

@@ -16,6 +16,8 @@ const (
 	// keepModules is how long a Loader with a Memory keeps a module that no task uses.
 	keepModules = 10 * time.Minute
 	expireEvery = 30 * time.Second
+	// longestTurn is how soon a module must be used again to be a running job's.
+	longestTurn = time.Minute
 )
 
 // A cacheKey has all that a module's start may depend on.
@@ -28,6 +30,8 @@ type cacheKey struct {
 
 type cacheSlot struct {
 	key cacheKey
+	// cameBack is set for a module that was dropped for its room, and then needed again.
+	cameBack bool
 	// The Loader's lock guards these. counted is nil until the module has been opened.
 	usedAt  time.Time
 	counted *sandbox.Module
@@ -49,7 +53,7 @@ func (l *Loader) slot(key cacheKey) *cacheSlot {
 		slot = l.recent[i]
 		l.recent = slices.Delete(l.recent, i, i+1)
 	} else {
-		slot = &cacheSlot{key: key, turn: make(chan struct{}, 1)}
+		slot = &cacheSlot{key: key, cameBack: slices.Contains(l.crowdedOut, key), turn: make(chan struct{}, 1)}
 	}
 	if len(l.recent) == cachedModules {
 		oldest := l.recent[0]
@@ -143,9 +147,18 @@ func (l *Loader) MakeWay(own, free int64, running func(spec.Hash) bool) (dropped
 	if len(l.recent) == 0 {
 		return 0
 	}
-	before, last := l.bytes, l.recent[len(l.recent)-1]
+	before, last, unused := l.bytes, l.recent[len(l.recent)-1], l.pool.Unused()-own
 	l.dropIf(func(s *cacheSlot) bool {
-		return (l.bytes > free || l.bytes > l.Memory/cacheShare && s != last) && s.counted != nil && !running(s.key.hash)
+		unwanted := l.bytes > free || l.bytes > l.Memory/cacheShare && s != last
+		// Jobs take turns, so the module used longest ago is often the next. Compiling it at each turn would leave no time
+		// for tasks, so it may stay in room that is set aside for calls and that they do not touch.
+		if unwanted && s.cameBack && time.Since(s.usedAt) < longestTurn {
+			unwanted = l.bytes > unused
+		}
+		if unwanted = unwanted && s.counted != nil && !running(s.key.hash); unwanted && !slices.Contains(l.crowdedOut, s.key) {
+			l.crowdedOut = append(l.crowdedOut[max(0, len(l.crowdedOut)+1-cachedModules):], s.key)
+		}
+		return unwanted
 	})
 	l.pool.MakeWay(own + l.bytes)
 	return before - l.bytes

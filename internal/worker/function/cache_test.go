@@ -2,6 +2,7 @@ package function
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,5 +39,23 @@ func TestAModuleGoesWhenItsRoomIsNeededOrItIsLongUnusedButNeverWhileItRuns(t *te
 	slot.usedAt = time.Now().Add(-keepModules)
 	if loader.expire(); loader.Bytes() > 0 {
 		t.Fatal("an unused module did not expire")
+	}
+}
+
+func TestModulesThatTakeTurnsStayWhileTheirRoomIsOnlySetAside(t *testing.T) {
+	loader, fetches := &Loader{Memory: 384 << 20}, 0
+	idle := func(spec.Hash) bool { return false }
+	for turn := range 12 {
+		wasm := functiontest.Tiny{Text: `{"abi": 1}` + strings.Repeat(" ", turn%3)}.Assemble()
+		if _, err := loader.Load(t.Context(), ModuleSpec(wasm), func(context.Context) ([]byte, error) { fetches++; return wasm, nil }); err != nil {
+			t.Fatal(err)
+		}
+		loader.MakeWay(0, 0, idle)
+	}
+	if fetches > 6 {
+		t.Errorf("three modules were compiled %d times", fetches)
+	}
+	if loader.MakeWay(loader.Memory, 0, idle); loader.Bytes() > 0 {
+		t.Error("they kept memory that is really in use")
 	}
 }

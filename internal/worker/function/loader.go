@@ -32,6 +32,8 @@ type Loader struct {
 	mu     sync.Mutex
 	pool   *sandbox.Pool
 	recent []*cacheSlot // most recently used last
+	// crowdedOut has the modules that were last dropped for their room.
+	crowdedOut []cacheKey
 	// bytes is the sum of their sizes. expiring is set while a timer is due to drop the unused.
 	bytes    int64
 	expiring bool

@@ -135,6 +135,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	ready(s, dir)
 	p.overhead.Store(m.Overhead())
 	p.imageBytes.Store(s.ImageBytes)
+	p.isStarted.Store(true)
 	return p, nil
 }
 

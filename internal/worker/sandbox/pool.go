@@ -26,6 +26,9 @@ type Pool struct {
 	idle []idleProcess // The longest idle first.
 	// beside is the part of Memory that the parent holds for its tasks.
 	beside int64
+	// peak is the most that calls have lately taken together, as they did at peakAt.
+	peak   int64
+	peakAt time.Time
 	// sweeping is set while a timer is due to end processes that have been idle too long, and watching while one is due to measure them.
 	sweeping, watching bool
 }

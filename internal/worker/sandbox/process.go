@@ -34,8 +34,8 @@ type process struct {
 	spent bool
 
 	// The pool's watch shares these. overhead is what the process may take beyond its module's limit.
-	imageBytes, overhead atomic.Int64
-	crowdedOut           atomic.Bool
+	imageBytes, overhead  atomic.Int64
+	crowdedOut, isStarted atomic.Bool
 }
 
 // checkProcessor reports why wazero has no compiler for it.

@@ -30,6 +30,13 @@ func (pool *Pool) MakeWay(beside int64) {
 	}
 }
 
+// Unused is the part of Memory that no call has lately touched, whatever their limits allow.
+func (pool *Pool) Unused() int64 {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	return pool.Memory - keptFree - pool.peak
+}
+
 // watch counts a process as busy, until it is put back.
 func (pool *Pool) watch(p *process, m *Module) {
 	if pool.Memory == 0 {
@@ -68,11 +75,18 @@ func (pool *Pool) enforce(margin int64) {
 		return taken
 	}
 	var greediest *process
-	var most int64
+	var most, calls int64
 	for p, m := range pool.busy {
+		before := over
 		if excess := count(p, m) - int64(m.options.MemoryLimit) - p.overhead.Load(); excess > most {
 			greediest, most = p, excess
 		}
+		if p.isStarted.Load() {
+			calls += over - before
+		}
+	}
+	if calls >= pool.peak || time.Since(pool.peakAt) > idleTime {
+		pool.peak, pool.peakAt = calls, time.Now()
 	}
 	for _, p := range pool.idle {
 		count(p.process, p.module)
