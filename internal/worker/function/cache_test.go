@@ -2,11 +2,13 @@ package function
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"capline/internal/lab/functiontest"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/spec"
 )
 
@@ -58,4 +60,16 @@ func TestModulesThatTakeTurnsStayWhileTheirRoomIsOnlySetAside(t *testing.T) {
 	if loader.MakeWay(loader.Memory, 0, idle); loader.Bytes() > 0 {
 		t.Error("they kept memory that is really in use")
 	}
+}
+
+func TestMoreModulesThanAreKeptAreNotCompiledAtEveryTurn(t *testing.T) {
+	const modules = cachedModules + 1
+	loader, fetches := &Loader{Memory: 384 << 20}, 0
+	for turn := range 2 * modules {
+		wasm := functiontest.Tiny{Text: `{"abi": 1}` + strings.Repeat(" ", turn%modules)}.Assemble()
+		if _, err := loader.Load(t.Context(), ModuleSpec(wasm), func(context.Context) ([]byte, error) { fetches++; return wasm, nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownbugs.Expect(t, "too-many-modules-take-turns", fetches == 2*modules, fmt.Sprint(fetches, " compiles in ", 2*modules, " turns"))
 }
