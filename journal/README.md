@@ -5,6 +5,8 @@ was made. [docs/performance.md](../docs/performance.md) has today's figures, and
 "The starting design" and its figures are the plan and the small trials that came before any of this code.
 Files whose mechanism is gone are [listed last](#replaced), and those that are partly out of date say so here.
 
+Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`. [mending.md](mending.md) has what they teach together.
+
 ## The cap and placement
 
 | file | decision |

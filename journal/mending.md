@@ -1,0 +1,17 @@
+# Mending the release's bugs side by side
+
+Models that tested `7781b03` showed 171 bugs, and three more models found 32 further ones within the hour. Each area was then mended by one model, and others tried to break its fixes.
+
+## What that showed
+- **Nearly every area's fixes caused new bugs,** though its tests and scripts passed. The models that tried to break them found about thirty, most by running the same plain use on `7781b03` beside the new program.
+  That comparison was the quickest test of all.
+- **A bound that is new stops somebody who is honest.** A share for large replies stopped five audits, a quarter of the memory for modules had workers compile for ever, and half a second of tidying slowed every mark.
+  Each had been tested with the abuse that it was made for, and with no ordinary load near it.
+- **A rule for telling files apart swings.** Refusing any column that ties rows refused people and sizes, and excusing dates excused "MARTIN-000012". It took three turns, and a list of names still does part of the work.
+- **Reading a file rightly changes its bytes,** which would have given it a second budget. Each such fix needed its old reading kept in `intake/earlier.go`, and one can still strand an upload of the last release.
+- **"No bug, by reading" was wrong once in four.** K16 was excused because clocks must agree, and clocks that are all wrong do agree. A test found that at once.
+- **A fix can take a script's trigger away.** Three scripts lose an acknowledged invitation as their set-up, which [can no longer be done](bug-k10-restore-loses-invitations-placers-counts.md). Copies that take an unconfirmed one show their bugs on `7781b03`, and not now.
+
+## What went wrong in the work
+- Under a load of several hundred, a test of bad jobs was given a bound that grew with time. A model that checked it called that looser, rightly. The rest that it had outlasted is now made long, and the bound is as it was.
+- Many Go tests were written after their fix, and only the scripts were seen to fail first. That is so for most of the customer's, and for some in each other area.
