@@ -91,20 +91,21 @@ func (r *arrangement) count(fate sent.Fate) (documents int) {
 }
 
 // keepFamiliesWhole keeps on this machine every family that needs a row and has a document that may not be sent.
-// It returns those of their documents that have rows already, which the function must still see.
-func keepFamiliesWhole(in *intake.Input, fates []sent.Fate) (beside map[uint32]bool) {
+// It returns those of their documents that have rows already, which the function must still see. Of a family that no group can hold
+// it sees only pieces, so the rest of one is sent if the customer has said that it may be.
+func keepFamiliesWhole(in *intake.Input, fates []sent.Fate, large treatment) (beside map[uint32]bool) {
 	beside = map[uint32]bool{}
 	if !slices.ContainsFunc(fates, func(f sent.Fate) bool { return f != sent.Send }) {
 		return beside
 	}
 	for _, family := range in.LargeFamilies(1, nil) {
 		first := fates[family.Rows[0]]
-		if !family.FitsAGroup || !slices.ContainsFunc(family.Rows, func(row uint32) bool { return fates[row] != first }) {
+		if !family.FitsAGroup && (large == splitLarge || large == acceptLarge) || !slices.ContainsFunc(family.Rows, func(row uint32) bool { return fates[row] != first }) {
 			continue
 		}
 		for _, row := range family.Rows {
 			if fates[row] == sent.Leave {
-				beside[row] = true
+				beside[row] = family.FitsAGroup
 			} else {
 				fates[row] = sent.Keep
 			}
@@ -126,7 +127,7 @@ func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, optio
 	var beside map[uint32]bool
 	if !asEarlier {
 		sending := r.count(sent.Send)
-		if beside = keepFamiliesWhole(in, fates); r.count(sent.Send) < sending {
+		if beside = keepFamiliesWhole(in, fates, flags.large); r.count(sent.Send) < sending {
 			a.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(sending-r.count(sent.Send), "new document"))
 		}
 	}
