@@ -113,11 +113,11 @@ func (b bucket) dropVersions(ctx context.Context, key string, old, present Versi
 		return unsuitable("it keeps a version of every write and will not delete one, so they would pile up; "+
 			"remove the bucket's default retention (Object Lock), and allow s3:DeleteObjectVersion (%w)", b.explain(key, err))
 	}
-	if err == nil && last.wait > 0 {
-		b.tidy.Store(key, tidiness{gap: last.gap, wait: last.wait - 1})
+	if err != nil || last.wait > 0 {
+		b.tidy.Store(key, tidiness{gap: last.gap, wait: max(0, last.wait-1)})
 		return nil
 	}
-	if err == nil && last.alone != old {
+	if last.alone != old {
 		err = b.dropStrays(ctx, key, present)
 	}
 	if err == nil || errors.Is(err, ErrDenied) || errors.Is(err, errors.ErrUnsupported) {

@@ -108,6 +108,30 @@ func TestSwapsSeldomWaitForAListingThatKeepsFailing(t *testing.T) {
 	}
 }
 
+func TestVersionsThatCouldNotBeDeletedGoSoonAfterTheStoreIsBack(t *testing.T) {
+	front := startFront(t, s3front.Rules{ObjectLock: true})
+	var failing atomic.Bool
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if failing.Load() && r.Method == http.MethodDelete {
+			w.WriteHeader(http.StatusInternalServerError)
+			return
+		}
+		store.ServeHTTP(w, r)
+	}))
+	var version blob.Version
+	left := 1
+	for i := 0; i < 15 || left > 0 && i < 150; i++ { // On a busy machine one swap may not have the time.
+		failing.Store(i < 15)
+		var err error
+		version, err = s.Swap(t.Context(), "cell", version, fmt.Append(nil, i))
+		expect(t, err, nil)
+		left, _ = front.OldVersions("")
+	}
+	if left > 0 {
+		t.Errorf("%d versions are left", left)
+	}
+}
+
 // twoSteps checks a write's condition, and writes only once a second writer has checked its own or a moment has passed.
 type twoSteps struct {
 	blob.Store

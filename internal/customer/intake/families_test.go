@@ -65,6 +65,10 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 
 		"sizes with units": {files: load("id,FileSize,text\n" + rowsOf("A%d,%d KB,a\nB%d,%d KB,b", 1, 4)), want: "A1=a / B1=b / A2=a / B2=b / A3=a / B3=b"},
 
+		"the size of attachments": {files: load("id,Attachment Size,text\n" + rowsOf("A%d,%d KB,a\nB%d,%d KB,b", 1, 4)), want: "A1=a / B1=b / A2=a / B2=b / A3=a / B3=b"},
+		"a date within a word":    {files: load(strings.Replace(sets(3, 9, 0), "Bundle", "Consolidated Group", 1)), refusal: "looks like families"},
+		"or at its end":           {files: load(strings.Replace(sets(3, 9, 0), "Bundle", "CandidateSet", 1)), refusal: "looks like families"},
+
 		"nested by Bates":   {files: load("id,Bates,Parent Bates,text\n1,N1,N1,a\n2,N2,N1,b\n3,N3,N2,c\n"), refusal: `--family-key "Bates"`},
 		"under their boxes": {files: load("id,Bates,Parent Bates,text\n1,N1,Inbox,a\n2,N2,N1,b\n"), refusal: `--family-key "Bates"`},
 		"flat by Bates":     {files: load("id,Bates,Parent Bates,text\n1,N1,N1,a\n2,N2,N1,b\n3,N3,N3,c\n"), want: "1=a 2=b / 3=c"},

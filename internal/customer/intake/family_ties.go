@@ -18,7 +18,7 @@ const (
 )
 
 // dateOrAmount matches the values that many documents share in any export, under any name.
-var dateOrAmount = regexp.MustCompile(`(?i)^((\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d){1,2})([ T].*)?|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|` +
+var dateOrAmount = regexp.MustCompile(`(?i)^((\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d){1,2})([ T].*)?|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|\d[\d.,]* ?([kmg]i?b|bytes)|` +
 	`(\pL{3,9},? )?(\d\d?[ -])?(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|(oct|nov|dec)(ober|ember)?)\.?[ -]+(\d\d?|(19|20)\d\d)\b.*)$`)
 
 // twoWords matches a phrase, where a code or a range has one word at most.

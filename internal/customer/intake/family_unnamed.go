@@ -20,14 +20,25 @@ var (
 		`price|amount|score|rating|label|category|type|subject|title|summary|description|comment|notes?$|keyword|tags?$|topic|issues?$|` +
 		`^(e?mail)?(to|from|b?cc)$|^e?mail(address|box)?$|sender|recipient|participant|owner|assignee|requester|speaker|creator|organi[sz]er|publisher|employee|contact|agent|` +
 		`^(file|doc|document|first|last|full|sur|display|screen)?name$|folder|path|location|director|^(data)?source$|volume|^box|extension|format|lang|status|matter|` +
-		`department|office|company|team|country|state$|region|city|domain|channel|chat|account|review|confidential|privilege|created|modified|sent$|received|by$|application`)
+		`department|office|company|team|country|state$|region|city|domain|channel|chat|account|review|confidential|privilege|created|modified|updated?$|sent$|received|by$|application`)
 	// measure is so too. Beside a word such as "family" it excuses only cells that are numbers or dates. fileNames always is.
-	measure   = regexp.MustCompile(`date|time|size|length|count($|of)|pages|words`)
+	measure   = regexp.MustCompile(`\b(date|time|size|length|count(of|\b)|pages|words)|(date|time|size|length|count|pages|words)\b`)
 	fileNames = regexp.MustCompile(`attach(ment)?(file)?names?$`)
 	// attachments is in the names of those that can mean nothing but families, and lastOfRange in those that give a family's last document.
 	attachments = regexp.MustCompile(`attach|^att(beg|end|range|ids?$)|(beg|end)att|child|fam|parent`)
 	lastOfRange = regexp.MustCompile(`end|last|range`)
 )
+
+var (
+	wordStart    = regexp.MustCompile(`(\p{Ll})(\p{Lu})|_`)
+	falseMeasure = regexp.MustCompile(`(up|candi|man|vali|consoli)date|(ac|dis)count|timeline|runtime`)
+)
+
+// namesAMeasure looks at the ends of a heading's words, since "FILESIZE" has one and "Validated" none.
+func namesAMeasure(heading string) bool {
+	words := strings.ToLower(wordStart.ReplaceAllString(heading, "$1 $2"))
+	return measure.MatchString(falseMeasure.ReplaceAllString(words, "x"))
+}
 
 // sampleOf is how many of so many rows are weighed. Two of one family meet in it equally often in any large input.
 func sampleOf(rows int) int { return min(rows, int(40*math.Sqrt(float64(rows)))) }
@@ -109,7 +120,7 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 		name := plainName(key.name)
 		c = &unusedColumn{
 			name: key.name, first: row, numbersDocuments: idNames.has(name), isOfAttachments: attachments.MatchString(name),
-			isExplained: otherTies.MatchString(name) || fileNames.MatchString(name), measures: measure.MatchString(strings.ReplaceAll(name, "update", "")),
+			isExplained: otherTies.MatchString(name) || fileNames.MatchString(name), measures: namesAMeasure(key.name),
 		}
 		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), (c.measures || description.MatchString(name)) && !c.isOfAttachments
 		v.byKey[key], v.columns = c, append(v.columns, c)
