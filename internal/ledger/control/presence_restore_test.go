@@ -1,0 +1,39 @@
+package control
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/layout"
+)
+
+func TestNoHeartbeatIsAnsweredWithTheBackupsPlacers(t *testing.T) {
+	const added = "new.example:443"
+	w, s, d := newWatch(), &Server{}, newLocalDirectory(nil, nil)
+	s.directory.Store(d)
+	d.presence.Store(w.presence)
+	beat := exchange.Beat{Placers: exchange.Placers(added).Digest()}
+
+	w.state.Restart(layout.Layout{Groups: make([]layout.Group, 1)}, nil)
+	w.follow(w.state)
+	for _, c := range []directory.Inherit{
+		{First: true},
+		{Facts: []directory.Fact{{Placers: &directory.PlacersFact{Added: []string{added}, Changed: w.state.Version() + 1}}}},
+		{Last: true},
+	} {
+		w.state.Do(directory.Command{Inherit: &c})
+	}
+	if w.state.Do(directory.Command{Saved: &directory.Saved{Version: w.state.Version()}}); w.state.Closed() {
+		t.Fatal("the directory did not open")
+	}
+	if reply, err := s.Heartbeat(1, 1, beat.Append(nil), netip.Addr{}); !errors.Is(err, ErrNotLeading) {
+		t.Errorf("between the opening and the next scan, a machine is told %+v (%v)", reply, err)
+	}
+	w.follow(w.state)
+	if reply, err := s.Heartbeat(1, 1, beat.Append(nil), netip.Addr{}); err != nil || reply.Relisted {
+		t.Errorf("after the scan, a machine is told %+v (%v)", reply, err)
+	}
+}
