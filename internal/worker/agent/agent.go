@@ -66,9 +66,11 @@ type Config struct {
 	CheckSandbox bool
 	Hooks        Hooks
 
-	// For tests: haste halves the long waits so many times, jobRest is the first rest from a job, and the others stand in for pki.Client.Siblings and function.SandboxReady.
+	// For tests: haste halves the long waits so many times, jobRest and dataRest are the first rests from a job and from data,
+	// and the others stand in for pki.Client.Siblings and function.SandboxReady.
 	haste        uint
 	jobRest      time.Duration
+	dataRest     time.Duration
 	siblings     func(context.Context, string, net.Addr) []string
 	sandboxReady func(context.Context) error
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,10 @@ type dataFile struct {
 	declined bool
 	// changed is closed and replaced when either does.
 	changed chan struct{}
-	// hurry ends the wait before the next try.
+	// hurry ends the wait before the next try. During a try it cancels the wait that would follow.
 	hurry context.CancelFunc
+	// unlisted is set if the last review kept it only for the tasks that read it.
+	unlisted bool
 	// doubted is set for good once the file may have changed.
 	doubted bool
 }
@@ -54,12 +57,32 @@ func (a *Agent) handleNeeds(body []byte) error {
 		return err
 	}
 	a.reviewData()
+	a.retryDeclined() // One may now come before what has the room.
+	return nil
+}
+
+func (a *Agent) retryDeclined() {
 	for _, f := range a.data {
 		if f.declined {
-			call(f.hurry) // It may now come before what has the room.
+			call(f.hurry)
 		}
 	}
-	return nil
+}
+
+// releaseData lets go of unlisted data once its last task has ended, and offers the room to what lacked it.
+// It does not go by the link's list, which is empty at first.
+func (a *Agent) releaseData() {
+	held := len(a.data)
+	a.data = slices.DeleteFunc(a.data, func(f *dataFile) bool {
+		unused := f.unlisted && !a.readsData(f.Data)
+		if unused {
+			f.cancel()
+		}
+		return unused
+	})
+	if len(a.data) < held {
+		a.retryDeclined()
+	}
 }
 
 // reviewData holds just the data that the placer names, or that a task reads.
@@ -73,6 +96,7 @@ func (a *Agent) reviewData() {
 			needs = append(needs, need)
 		}
 	}
+	listed := len(needs)
 	for _, l := range a.lanes {
 		for _, t := range l.tasks {
 			if t.stage < finished && !t.function.Data.IsZero() {
@@ -89,7 +113,7 @@ func (a *Agent) reviewData() {
 		if f.Job != needs[at].Job {
 			call(f.hurry) // Another job's copy may be sound.
 		}
-		f.Need = needs[at]
+		f.Need, f.unlisted = needs[at], at >= listed
 		return false
 	})
 	for _, need := range needs {
@@ -198,6 +222,8 @@ func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data, agai
 		return part, err
 	}
 	for tries := 0; ; tries++ {
+		hurried, hurry := context.WithCancel(ctx)
+		a.change(func() { f.hurry = hurry })
 		path, err := a.config.Data.Hold(ctx, data, get)
 		if ctx.Err() != nil {
 			return
@@ -207,6 +233,7 @@ func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data, agai
 		if short, isShort := errors.AsType[datacache.Shortfall](err); isShort {
 			var freed bool
 			if a.change(func() { freed = a.displace(f, int64(short)) }); freed {
+				hurry()
 				continue
 			}
 		}
@@ -214,9 +241,9 @@ func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data, agai
 		if unsent && came {
 			tries, came = 0, false
 		}
-		rest, hurry := context.WithTimeout(ctx, jitter(backOff(shortestDataRest>>a.config.haste, longestDataRest, tries)))
+		rest := jitter(backOff(cmp.Or(a.config.dataRest, shortestDataRest>>a.config.haste), longestDataRest, tries))
 		a.change(func() {
-			if f.hurry = hurry; unsent && worthMoving(tries) {
+			if unsent && worthMoving(tries) {
 				a.doubtInput()
 			}
 			declined := err != nil && !unsent
@@ -234,7 +261,7 @@ func (a *Agent) fetchData(ctx context.Context, f *dataFile, data spec.Data, agai
 		} else if tries == 0 {
 			a.log.Warn("takes no work of a job until it has its data", "sha256", data.SHA256, "bytes", data.Bytes, "reason", err)
 		}
-		<-rest.Done()
+		sleep.For(hurried, rest)
 		if hurry(); ctx.Err() != nil {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/datacache"
@@ -109,5 +111,59 @@ func TestDataMakesRoomForDataThatIsListedBeforeIt(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.Ledger.Open(wanted)
+	awaitResultsWithData(t, wanted)
+}
+
+// A watchedDisk counts the failed tries at one file.
+type watchedDisk struct {
+	*datacache.Cache
+	data   spec.Data
+	failed atomic.Int32
+}
+
+func (d *watchedDisk) Hold(ctx context.Context, data spec.Data, get datacache.Get) (string, error) {
+	path, err := d.Cache.Hold(ctx, data, get)
+	if err != nil && data == d.data {
+		d.failed.Add(1)
+	}
+	return path, err
+}
+
+func TestDataIsFetchedOnceTheTaskThatKeptItsRoomHasEnded(t *testing.T) {
+	t.Parallel()
+	c := edgetest.Start(t)
+	c.AddPlacer()
+	cancelled, wanted := c.UploadDocuments(1, functiontest.Reactor(t, functiontest.Reader), func(uint32) []byte { return []byte{'z'} }), uploadWithData(t, c)
+	cancelled.AddData(edgetest.Noise(1, len(weights)))
+	config, cache := withDisk(t)
+	cache.Limit = int64(len(weights)) * 3 / 2
+	disk := &watchedDisk{Cache: cache, data: wanted.Function.Data}
+	config.Data = disk
+	began, end := make(chan struct{}), make(chan struct{})
+	config.Hooks.Attempt = func(ctx context.Context, job ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+		if job == cancelled.ID {
+			close(began)
+			select {
+			case <-end:
+			case <-ctx.Done():
+			}
+		}
+		result, failure := run()
+		return result, failure, true
+	}
+	c.Ledger.Open(cancelled)
+	c.AddMachine(1, agent.SlowToRetry(config))
+	<-began
+	c.Ledger.Cancel(cancelled)
+	c.Ledger.Open(wanted)
+	for disk.failed.Load() == 0 && !cache.Intact(disk.data) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	close(end)
+	for limit := time.Now().Add(20 * time.Second); !cache.Intact(disk.data); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("the data was not fetched, though nothing reads what has its room")
+		}
+	}
 	awaitResultsWithData(t, wanted)
 }

@@ -28,3 +28,9 @@ func Wary(config Config) Config {
 	config.jobRest = longestJobRest
 	return config
 }
+
+// SlowToRetry makes a machine's first wait between tries at data its longest.
+func SlowToRetry(config Config) Config {
+	config.dataRest = longestDataRest
+	return config
+}
