@@ -14,4 +14,5 @@ Models that tested `7781b03` showed 171 bugs, and three more models found 32 fur
 
 ## What went wrong in the work
 - Under a load of several hundred, a test of bad jobs was given a bound that grew with time. A model that checked it called that looser, rightly. The rest that it had outlasted is now made long, and the bound is as it was.
+  A second check showed that nothing then tested the real rest, so that has a test of its own.
 - Many Go tests were written after their fix, and only the scripts were seen to fail first. That is so for most of the customer's, and for some in each other area.

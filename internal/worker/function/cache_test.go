@@ -73,3 +73,16 @@ func TestMoreModulesThanAreKeptAreNotCompiledAtEveryTurn(t *testing.T) {
 	}
 	knownbugs.Expect(t, "too-many-modules-take-turns", fetches == 2*modules, fmt.Sprint(fetches, " compiles in ", 2*modules, " turns"))
 }
+
+func TestModulesThatTakeLongTurnsStayToo(t *testing.T) {
+	loader, fetches := &Loader{Memory: 384 << 20}, 0
+	wasm := functiontest.Tiny{Text: `{"abi": 1}`}.Assemble()
+	for range 4 {
+		if _, err := loader.Load(t.Context(), ModuleSpec(wasm), func(context.Context) ([]byte, error) { fetches++; return wasm, nil }); err != nil {
+			t.Fatal(err)
+		}
+		loader.recent[0].usedAt = time.Now().Add(-100 * time.Second) // as when two dozen others were compiled since
+		loader.MakeWay(0, 0, func(spec.Hash) bool { return false })
+	}
+	knownbugs.Expect(t, "modules-dropped-when-a-round-takes-a-minute", fetches > 2, fmt.Sprint(fetches, " compiles in 4 turns"))
+}
