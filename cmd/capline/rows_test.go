@@ -85,9 +85,10 @@ func TestResultsExitsWith8OnlyIfItWroteTheRows(t *testing.T) {
 	t.Parallel()
 	p, texts := newCluster(t), numbered(0, 20)
 	p.addWorkers("owner", 6)
+	// This group can only be parked, so the job cannot end. Its time is short, since its copies can occupy every worker at once.
 	texts[7] = "spin"
 	module := fileOf(t, "probe.wasm", string(functiontest.Build(t, functiontest.Probe)))
-	id := p.ok("submit", folderOf(t, texts), "--cap", "50%", "--docs-per-group", "1", "--no-combine", "--merge-margin", "1", "--function", module, "--function-time", "10m")
+	id := p.ok("submit", folderOf(t, texts), "--cap", "50%", "--docs-per-group", "1", "--no-combine", "--merge-margin", "1", "--function", module, "--function-time", "3s")
 	p.awaitJob(id, func(s jobStatus) bool { return s.Accepted > 10 })
 	p.ok("cancel", id)
 	p.run("owners", "merge", "owner0", "owner1", "owner2", "owner3", "owner4", "owner5")
