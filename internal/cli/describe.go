@@ -139,7 +139,10 @@ func (r statusReport) printOverrun(p *page, overrun job.Overrun) {
 	}
 	p.linef("")
 	p.linef("OVER THE CAP: %s are one owner, who has read %s where the cap is %s.",
-		strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.Terms.Cap))
+		strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.CapInForce()))
+	if r.CapInForce() < r.Terms.Cap {
+		p.linef("That is its share of the %s that had arrived when the job ended.", words.Count(r.Stored, "group"))
+	}
 	if overrun.Acknowledged {
 		p.linef("The customer chose to go on without this owner.")
 	}

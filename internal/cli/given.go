@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"io"
@@ -54,7 +55,7 @@ func (a *app) given(ctx context.Context, names []string, owner string) error {
 		}
 		r := &reports[i]
 		documents, groups, runs = documents+len(r.Documents), groups+len(r.Groups), runs+r.Runs
-		allGroups, caps = allGroups+int64(r.terms.Groups), caps+int64(r.terms.Cap)
+		allGroups, caps = allGroups+int64(r.terms.Groups), caps+int64(r.Cap)
 	}
 	if len(reports) > 1 {
 		repeats, err := a.repeatsIn(reports)
@@ -79,7 +80,7 @@ func (a *app) given(ctx context.Context, names []string, owner string) error {
 	switch {
 	case err != nil:
 		return err
-	case slices.ContainsFunc(reports, func(r givenReport) bool { return len(r.Groups) > int(r.terms.Cap) }):
+	case slices.ContainsFunc(reports, func(r givenReport) bool { return len(r.Groups) > int(r.Cap) }):
 		return exitErrorf(exitOverCap, "a merge has shown that this owner read more than the cap")
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.Partial }):
 		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap")
@@ -112,6 +113,7 @@ func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, ow
 	}
 	ids, err := local.DocumentIDs(report.Groups)
 	report.Job, report.local, report.terms, report.Documents = id, local, local.Terms(), []string{}
+	report.Cap = cmp.Or(report.Cap, report.terms.Cap) // An earlier release's cluster does not say.
 	for _, group := range report.Groups {
 		report.Documents = append(report.Documents, ids[group]...)
 	}

@@ -147,7 +147,7 @@ func outlook(s client.JobStatus) string {
 	if s.Stored < s.Terms.Groups && s.Rerun == nil {
 		parts = append(parts, words.Percent(s.Stored, s.Terms.Groups)+" uploaded")
 	}
-	parts = append(parts, fmt.Sprintf("largest exposure %s of %s", words.Number(s.LargestExposure), words.Number(s.Terms.Cap)))
+	parts = append(parts, fmt.Sprintf("largest exposure %s of %s", words.Number(s.LargestExposure), words.Number(s.CapInForce())))
 	return strings.TrimSpace(strings.Join(parts, "  "))
 }
 
@@ -192,7 +192,7 @@ func printJobs(p *page, jobs []client.JobStatus) {
 			p.row(words.ShortID(j.ID), j.Customer, "unknown", "", "", "", "", j.Name+" ("+j.Problem+")")
 			continue
 		}
-		exposure := fmt.Sprintf("%s/%s", words.Number(j.LargestExposure), words.Number(j.Terms.Cap))
+		exposure := fmt.Sprintf("%s/%s", words.Number(j.LargestExposure), words.Number(j.CapInForce()))
 		if j.ExposureIncomplete {
 			exposure = "at least " + exposure
 		}

@@ -128,7 +128,7 @@ func (j *Job) Limit() uint32 { return j.limit }
 func (j *Job) Room(e ident.Enrollment) uint32 {
 	limit := j.limit
 	if terms := j.terms(); j.counts.Stored < terms.Groups {
-		limit = min(limit, uint32(uint64(terms.Cap)*uint64(j.counts.Stored)/uint64(terms.Groups)))
+		limit = min(limit, terms.CapOfStored(j.counts.Stored))
 	} else if limit >= terms.Groups {
 		return limit
 	}

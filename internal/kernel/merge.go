@@ -70,7 +70,7 @@ func (j *Job) Merges() []roster.Merge { return j.shard.roster.Merges() }
 // PreviewMerge reports what a merge would do, and changes nothing.
 func (j *Job) PreviewMerge(merge roster.Merge) job.MergeEffect {
 	found := j.overlapOf(j.shard.roster.Union(merge))
-	return job.MergeEffect{Exposure: found.exposure, Cap: j.terms().Cap, Dependent: uint32(len(found.dependent))}
+	return job.MergeEffect{Exposure: found.exposure, Cap: j.capInForce(), Dependent: uint32(len(found.dependent))}
 }
 
 // An overlap is what some enrollments have read between them.

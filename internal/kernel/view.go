@@ -52,8 +52,19 @@ func (j *Job) Overruns() (overruns []job.Overrun) {
 		o.Enrollments, o.Groups = slices.Clone(o.Enrollments), slices.Clone(o.Groups)
 		overruns = append(overruns, o)
 	}
+	// Those who are over only the share of an upload that broke off hold nothing, so they are not on record.
+	if most := j.capInForce(); most < j.terms().Cap {
+		for e := range j.Exposures() {
+			if e.Groups > most && !j.overCap(e.Owner) {
+				members := slices.Clone(j.shard.roster.Members(e.Owner))
+				overruns = append(overruns, job.Overrun{Owner: e.Owner, Enrollments: members, Groups: j.GivenTo(members)})
+			}
+		}
+	}
 	return overruns
 }
+
+func (j *Job) capInForce() uint32 { return j.terms().CapInForce(j.Ended(), j.counts.Stored) }
 
 // Doubted lists the tasks that a merge has left Rechecking, or Disputed.
 func (j *Job) Doubted(as Verdict) (tasks []ident.Task) {

@@ -10,22 +10,8 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
-
-func TestKnownFourEnrollmentsPassTheShareOfABrokenUploadUnreported(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.enroll(100, 1)
-	j := f.open(terms(20_000, 2000))
-	f.steps = f.steps.Store(j.Order().ID, 0, 10_000, ident.Hash{})
-	f.runFor(5 * time.Minute)
-	f.merge(1, 2, 3, 4)
-	s := f.status(j)
-	knownbugs.Expect(t, "k5-overrun-of-a-broken-upload", s.LargestExposure > 1000 && len(s.Overruns) == 0,
-		fmt.Sprint("they have read ", s.LargestExposure, " of 10000 stored groups, under a cap of 10%"))
-}
 
 func TestKnownAFrozenMachinesBidIsDealt(t *testing.T) {
 	t.Parallel()

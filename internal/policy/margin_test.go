@@ -254,3 +254,29 @@ func TestTwoOwnersAreWithinTheCapsShareOfAnUploadThatBreaksOff(t *testing.T) {
 	f.steps = f.steps.Store(j.Order().ID, 2000, 4000, ident.Hash{})
 	f.finish(j, 10*time.Minute)
 }
+
+func TestAJobThatEndsDuringItsUploadReportsAnOwnerOverTheCapsShare(t *testing.T) {
+	t.Parallel()
+	for _, mergeFirst := range []bool{true, false} {
+		f := newFleet(t, 1)
+		f.enroll(100, 1)
+		j := f.open(terms(20_000, 2000))
+		f.steps = f.steps.Store(j.Order().ID, 0, 10_000, ident.Hash{})
+		if f.runFor(2 * time.Minute); mergeFirst {
+			f.merge(1, 2, 3, 4)
+		}
+		if s := f.status(j); len(s.Overruns) > 0 {
+			t.Errorf("while the rest may still come, %d of 20000 groups are an overrun", s.LargestExposure)
+		}
+		f.steps = f.steps.Cancel(j.Order().ID, "")
+		f.ends(j, time.Second)
+		if effect := j.PreviewMerge(roster.Merge{1, 2, 3, 4}); effect.Cap != 1000 || effect.Exposure <= 1000 {
+			t.Errorf("the preview is %+v", effect)
+		}
+		f.merge(1, 2, 3, 4)
+		f.merge(5, 6)
+		if s := f.status(j); len(s.Overruns) != 1 || len(s.Overruns[0].Groups) != int(s.LargestExposure) || s.CapInForce() != 1000 {
+			t.Errorf("one owner has read %d of 10000 groups under a cap of 10%%, and there are %d overruns", s.LargestExposure, len(s.Overruns))
+		}
+	}
+}

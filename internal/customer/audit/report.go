@@ -164,7 +164,7 @@ func (report *Report) sumUp(r *replay) {
 		c.LiftedAfter = new(r.liftedAfter)
 	}
 	for _, o := range r.owners.list {
-		c.countOwner(o, r.terms.Cap)
+		c.countOwner(o, r.terms.CapInForce(r.state.Ended(), r.stored))
 	}
 	slices.SortFunc(c.Exposures, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))

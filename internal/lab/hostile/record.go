@@ -303,6 +303,10 @@ func (run *Run) checkAccounts() {
 		return
 	}
 	var reads, overruns int
+	most := int(run.terms.Cap)
+	if stored := int(run.Job.Counts().Stored); run.Job.Ended() && stored > 0 {
+		most = most * stored / int(run.terms.Groups)
+	}
 	for _, e := range run.Readers() {
 		read := run.Read(e)
 		demand(int(run.Job.Exposure(e)) == len(read), "cap: the owner of enrollment %d has keys to %d groups, and is charged for %d", e, len(read), run.Job.Exposure(e))
@@ -310,7 +314,7 @@ func (run *Run) checkAccounts() {
 		if first := slices.IndexFunc(members, func(m ident.Enrollment) bool { return run.read[m] != nil }); members[first] != e {
 			continue
 		}
-		if reads += len(read); len(read) > int(run.terms.Cap) {
+		if reads += len(read); len(read) > most {
 			overruns++
 			demand(slices.ContainsFunc(run.Job.Overruns(), func(o job.Overrun) bool { return o.Owner == members[0] && slices.Equal(o.Groups, read) }),
 				"cap: the owner of enrollment %d is over the cap, and the job does not say so", e)

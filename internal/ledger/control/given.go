@@ -18,10 +18,11 @@ import (
 
 // given lists what one owner was given of a job's documents, from the latest of their runs that has a record.
 func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api.Given, err error) {
-	bound, _, err := c.ask(ctx, request.Job, query{})
+	bound, own, err := c.ask(ctx, request.Job, query{})
 	if err != nil {
 		return given, err
 	}
+	given.Cap = own.Status.CapInForce()
 	var runs []directory.Job
 	c.directory.inspect(func(state *directory.State) {
 		runs, given.Partial = state.Runs(bound.Order.Input()), !state.KnowsEveryRun(bound.Order.Input())

@@ -134,7 +134,7 @@ func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (a
 	slices.SortFunc(all, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
 	})
-	list := api.ExposureList{Cap: status.Terms.Cap, Limit: status.Limit, Owners: len(all), Exposures: all}
+	list := api.ExposureList{Cap: status.CapInForce(), Limit: status.Limit, Owners: len(all), Exposures: all}
 	if request.Top > 0 {
 		list.Exposures = all[:min(request.Top, len(all))]
 	}

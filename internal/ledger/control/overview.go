@@ -39,7 +39,7 @@ func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 	jobs, _ := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (b brief, _ error) {
 		status, err := c.statusAfter(ctx, id, nil)
 		for _, overrun := range status.Overruns {
-			b.excess += max(1, len(overrun.Groups)-int(status.Terms.Cap))
+			b.excess += max(1, len(overrun.Groups)-int(status.CapInForce()))
 		}
 		if err == nil {
 			b.state, b.stalled = status.State, status.Stalled

@@ -130,7 +130,8 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 		return finding{Status: job.Status{State: job.Cancelled, Reason: lostReason, Terms: bound.Order.Terms}}, true, nil
 	case bound.Place == directory.Lost:
 		return found, true, api.Errorf(api.NotFound, lostReason)
-	case q.statusOnly() && q.kept:
+	// An earlier release kept the status of a broken upload as if nobody were over its share.
+	case q.statusOnly() && q.kept && q.Archive.Status.LargestExposure <= q.Archive.Status.CapInForce():
 		return finding{Status: *q.Archive.Status}, true, nil
 	}
 	return found, false, nil

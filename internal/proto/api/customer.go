@@ -182,6 +182,8 @@ type Given struct {
 	Enrollments []ident.Enrollment `json:"enrollments"`
 	Runs        int                `json:"runs"`
 	Groups      []uint32           `json:"groups"`
+	// Cap is what those are judged against, which is less than the terms' if the job ended during its upload.
+	Cap uint32 `json:"cap_groups,omitempty"`
 	// Partial tells that the cluster has lost part of its record, so that the owner may have been given more.
 	Partial bool `json:"partial,omitempty"`
 }

@@ -94,6 +94,19 @@ func (t Terms) FirstLimit() uint32 {
 // HighestLimit is the most that an owner may ever be dealt.
 func (t Terms) HighestLimit() uint32 { return t.Cap / max(1, t.MergeMargin) }
 
+// CapOfStored is the cap's share of so many groups that have arrived.
+func (t Terms) CapOfStored(stored uint32) uint32 {
+	return uint32(uint64(t.Cap) * uint64(stored) / uint64(t.Groups))
+}
+
+// CapInForce is what an owner's exposure is judged against. A job that ended during its upload is only the groups that had arrived.
+func (t Terms) CapInForce(ended bool, stored uint32) uint32 {
+	if ended && stored > 0 && stored < t.Groups {
+		return t.CapOfStored(stored)
+	}
+	return t.Cap
+}
+
 // An Order is a submitted job, as the directory hands it to a shard.
 type Order struct {
 	ID    ident.Job `json:"id"`
