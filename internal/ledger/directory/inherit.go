@@ -131,6 +131,10 @@ func (s *State) inheritAccount(fact *AccountFact) {
 	account := s.account(ref.role, ref.id)
 	if fact.Used && !account.used() {
 		account.Joined = s.Latest
+		// It came after the backup, so it stands as those who were there at the backup do. Left out, it would cost jobs their margin.
+		if ref.role == Owner && s.Begun {
+			s.attend(ident.Enrollment(ref.id), roster.Reachable, 0)
+		}
 	}
 	if fact.Named > account.Named {
 		s.Latest = max(s.Latest, fact.Named)
