@@ -44,11 +44,9 @@ func (c *caller) store(ctx context.Context, request api.StoreRequest) (api.JobSt
 	q := query{Steps: steps}
 	if len(request.Packs) > 0 && request.Packs[0].First == 0 && !bound.Order.Terms.Function.IsBuiltIn() {
 		first := pack.Layout{Job: request.Job, Groups: request.Packs[0].Groups}
-		stored, err := c.Blobs.Stat(ctx, first.Key())
-		if err != nil {
+		if q.RecordBytes, err = c.recordBytes(ctx, first.Key(), first.Groups); err != nil {
 			return api.JobStatus{}, err
 		}
-		q.RecordBytes = uint64(stored.Size) / uint64(max(1, first.Groups))
 	}
 	return c.statusOf(ctx, request.Job, q)
 }

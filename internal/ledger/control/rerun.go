@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"capline/internal/kernel"
@@ -123,7 +124,11 @@ func (s *Server) chargesFor(ctx context.Context, manifest *pack.Manifest, after 
 func awaitsCharges(j *kernel.Job) bool { return !j.Ended() && !j.Inherited() }
 
 // feedCharges gives a shard's reruns the charges of the runs before them, while this node leads it.
+// Each also gets the size of its records, as do the jobs that an earlier leader left without.
 func (s *Server) feedCharges(ctx context.Context, sh Shard, waiting <-chan struct{}) {
+	var sizing sync.WaitGroup
+	defer sizing.Wait()
+	sizing.Go(func() { s.sizeEarlierRecords(ctx, sh) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -155,6 +160,9 @@ func (s *Server) feed(ctx context.Context, sh Shard, id ident.Job) error {
 	manifest, err := pack.LoadManifest(ctx, s.Blobs, id, order.Manifest)
 	if err != nil {
 		return err
+	}
+	if err := s.sizeRecords(ctx, sh, order); err != nil {
+		s.Logger.Warn("cannot tell the size of a rerun's groups, so it takes machines with room for them uncompressed", "job", id, "error", err)
 	}
 	var steps kernel.Entry
 	var parts uint32

@@ -1,0 +1,64 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/kernel"
+	"capline/internal/policy"
+	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
+)
+
+// sizeTimeout bounds the finding of one job's usual record.
+const sizeTimeout = 20 * time.Second
+
+// recordBytes is the usual size of a job's groups as they are stored, going by one pack.
+func (s *Server) recordBytes(ctx context.Context, key string, groups uint32) (uint64, error) {
+	stored, err := s.Blobs.Stat(ctx, key)
+	return uint64(stored.Size) / uint64(max(1, groups)), err
+}
+
+// sizeRecords tells the policy that size, for a job whose upload did not. Without it machines that have room for the groups seem too small.
+func (s *Server) sizeRecords(ctx context.Context, sh Shard, order *job.Order) error {
+	if order.Terms.Function.IsBuiltIn() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sizeTimeout)
+	defer cancel()
+	manifest, err := pack.LoadManifest(ctx, s.Blobs, order.ID, order.Manifest)
+	if err == nil && manifest.Rerun != nil {
+		manifest, err = pack.LoadManifest(ctx, s.Blobs, manifest.Rerun.Job, manifest.Rerun.Manifest)
+	}
+	if err != nil || len(manifest.Packs) == 0 {
+		return err
+	}
+	first := manifest.Layouts()[0]
+	bytes, err := s.recordBytes(ctx, manifest.PackKey(0, first), first.Groups)
+	if err != nil {
+		return err
+	}
+	return sh.Do(ctx, nil, func(_ *kernel.Kernel, p *policy.Policy) { p.NoteRecords(order.ID, bytes) })
+}
+
+// sizeEarlierRecords does that for the jobs that a new leader finds without it, as an earlier release left them all.
+func (s *Server) sizeEarlierRecords(ctx context.Context, sh Shard) {
+	for pause := archiveRetry; ; pause = min(2*pause, archiveTimeout) {
+		var orders []*job.Order
+		err := sh.Do(ctx, nil, func(k *kernel.Kernel, _ *policy.Policy) {
+			for _, j := range k.Jobs() {
+				if !j.Ended() && j.Counts().Stored > 0 && job.ReadNote(j.Note()).RecordBytes == 0 {
+					orders = append(orders, j.Order())
+				}
+			}
+		})
+		failed := err != nil
+		for i := 0; err == nil && i < len(orders); i++ {
+			failed = s.sizeRecords(ctx, sh, orders[i]) != nil || failed
+		}
+		if !failed || !sleep.For(ctx, pause) {
+			return
+		}
+	}
+}
