@@ -110,6 +110,8 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the ledger cannot read the job's key from the blob store"
 	case p.Shunned:
 		return "machines that were dealt the job's tasks cannot open its input or start its function, and take no more for now: its groups may have been sealed under another secret, or changed in the store"
+	case p.Unproven:
+		return "too few owners have so far shown a machine with the memory that the job needs, so nothing is dealt yet: see --function-memory"
 	case !j.Inherited():
 		return "the ledger is reading what earlier runs gave to each owner"
 	case stored < groups && p.Awaited <= p.Late:

@@ -28,6 +28,10 @@ type budget struct {
 	notedAt                  Moment
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool
+	// unproven jobs wait for more owners to show the memory. So many have, the last of them at provenAt.
+	unproven bool
+	proven   int
+	provenAt Moment
 	// lacking is set while the known owners are not sure to finish the job under its limit, which has been so since lackingSince.
 	lacking      bool
 	lackingSince Moment
@@ -128,7 +132,7 @@ func (b *budget) weigh(stalled bool) {
 	all, read := int64(len(f.reachable))*int64(limit), int64(j.Counts().Reads)
 	if spare := all/2 - read - j.terms.KeptBack(limit) - reads; limit == j.terms.FirstLimit() && spare > reads && !stalled && j.fitsAny() {
 		b.readers, b.room, b.spare, b.hopeless, b.lacking = int64(len(f.reachable)), all-read, spare, false, false
-		b.roomAt = j.Counts().Reads
+		b.roomAt, b.unproven = j.Counts().Reads, false
 		return
 	}
 	// While its only jobs are hopeless a shard's clock all but stands still, so news of owners cannot wait for it.
@@ -141,7 +145,11 @@ func (b *budget) weigh(stalled bool) {
 	if !b.lacking {
 		b.lackingSince = f.now
 	}
-	if b.hopeless, b.lacking = outlook.Hopeless(), outlook.Lacks(); b.hopeless {
+	if !b.unproven || outlook.Proven.Owners() > b.proven {
+		b.provenAt = f.now
+	}
+	b.hopeless, b.lacking, b.proven = outlook.Hopeless(), outlook.Lacks(), outlook.Proven.Owners()
+	if b.unproven = !b.hopeless && outlook.Unproven(); b.hopeless {
 		return
 	}
 	reachable, next := b.headroomOf(f.reachable, b.isUseful), outlook.NextLimit()
@@ -159,6 +167,11 @@ func (b *budget) weigh(stalled bool) {
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
 	b.spare = b.room - j.terms.KeptBack(limit) - (2*reads - certain)
 	b.setLimit(limit)
+}
+
+// isInVain reports whether the job reads no more until other owners come.
+func (b *budget) isInVain() bool {
+	return b.hopeless || b.unproven && b.fleet.now-b.provenAt >= LostAfter
 }
 
 func (b *budget) setLimit(limit uint32) {

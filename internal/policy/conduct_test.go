@@ -282,3 +282,18 @@ func TestAGroupThatOutgrowsMostMachinesGoesToTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSoundGroupIsParkedWhereTwoThirdsOrFourFifthsOfTheFleetAlwaysFail(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.enroll(600, 1)
+		f.misbehave(haste(f.enroll(1200<<(seed%2), 1)), 1, fail)
+		j := f.submit(terms(300, 100))
+		if f.runFor(3 * time.Second); seed >= 3 {
+			f.failOver()
+		}
+		f.finish(j, 20*time.Minute)
+	}
+}

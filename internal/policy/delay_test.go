@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/proto/job"
 )
 
 func TestTasksOfMachinesThatSayTheyHaveNoWorkAreCopiedThoughOthersInputIsLate(t *testing.T) {
@@ -52,4 +53,16 @@ func TestATaskThatCannotBeCopiedGoesOnToAThirdMachineOfItsOwner(t *testing.T) {
 	if f.finish(f.submit(terms(20, 20)), 15*time.Second); dropped != 2 {
 		t.Errorf("%d machines left", dropped)
 	}
+}
+
+func TestOnePlacersWordOfDelayKeepsNoJobWaitingForOwnersWhoKeepTheirTasks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 500 * time.Millisecond
+	late := f.enroll(14, 1)[0]
+	late.insistent, late.inputDelay = true, 2*time.Second
+	f.misbehave(f.enroll(8, 1), 1, hoard)
+	j := f.submit(terms(400, 200))
+	f.held(j, job.HoldOwners, 15*time.Minute)
+	f.ends(j, 90*time.Minute)
 }

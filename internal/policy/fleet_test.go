@@ -91,6 +91,8 @@ type machine struct {
 	insistent bool
 	// A machine that wraps has bids whose numbers pass the highest.
 	wraps bool
+	// inputDelay is what its placer alone says.
+	inputDelay time.Duration
 	// onlyLots machines keep their budget: they take no fresh cards.
 	onlyLots bool
 	// away machines do nothing. Their tasks wait.
@@ -461,7 +463,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 		a.Request.Seq = 0
 	}
 	if !f.coy {
-		a.InputDelay = f.inputDelay
+		a.InputDelay = max(f.inputDelay, m.inputDelay)
 	}
 	if f.offers != nil && !f.offers(m) {
 		a.Request.Want, a.Request.Idle, a.Urgent = 0, 0, 0

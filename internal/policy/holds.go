@@ -42,13 +42,13 @@ func (r *run) inheritTries(id ident.Task) {
 
 // wantedHold is the hold that the rules call for now.
 func (r *run) wantedHold() job.Hold {
-	if r.budget.hopeless || r.dataWait.isInVain() || r.fleet.now >= trustedFor {
+	if r.budget.isInVain() || r.dataWait.isInVain() || r.fleet.now >= trustedFor {
 		r.holds.inherited = ""
 	}
 	switch parked := len(r.retries.parked); {
 	case r.retries.failing():
 		return job.HoldFailing
-	case r.budget.hopeless, r.dataWait.isInVain():
+	case r.budget.isInVain(), r.dataWait.isInVain():
 		return job.HoldOwners
 	case r.holds.inherited != "":
 		return r.holds.inherited

@@ -85,12 +85,12 @@ func TestKnownATranscriptIsTheSameWhateverTheResults(t *testing.T) {
 	knownbugs.Expect(t, "k21-transcript-lacks-results", bytes.Equal(transcriptWith("yes"), transcriptWith("nay")), "two runs with other results")
 }
 
-func TestKnownOwnersWhoNeverBidHoldAJob(t *testing.T) {
+func TestKnownAJobIsHeldWhereMostOwnersNeverBid(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.step = time.Second
 	f.enroll(14, 1)
-	for _, m := range f.enroll(8, 1) {
+	for _, m := range f.enroll(16, 1) {
 		m.awayUntil = 100 * time.Hour
 	}
 	j := f.submit(terms(400, 200))
@@ -98,7 +98,7 @@ func TestKnownOwnersWhoNeverBidHoldAJob(t *testing.T) {
 	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !j.Ended(), f.status(j).Reason)
 }
 
-func TestKnownSoundGroupsAreParkedWhereMostMachinesFail(t *testing.T) {
+func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.step = 100 * time.Millisecond
@@ -107,17 +107,4 @@ func TestKnownSoundGroupsAreParkedWhereMostMachinesFail(t *testing.T) {
 	j := f.submit(terms(200, 100))
 	f.runUntil(10*time.Minute, func() bool { return j.Ended() || f.now%time.Second == 0 && f.status(j).State == job.Held })
 	knownbugs.Expect(t, "k29-most-machines-fail", f.status(j).Parked > 0, f.status(j).Reason)
-}
-
-func TestKnownAJobThatTooFewCanRunReadsBeforeItIsHeld(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.enroll(3, 1)
-	for _, m := range lend(f.enroll(22, 1), 512) {
-		m.awayUntil = time.Minute
-	}
-	j := f.submit(withMemory(terms(400, 200), 1024))
-	f.runFor(2 * time.Minute)
-	s := f.held(j, job.HoldOwners, time.Minute)
-	knownbugs.Expect(t, "plan-counts-unfit-owners", s.Reads > 0, fmt.Sprint("it has ", s.Reads, " reads"))
 }

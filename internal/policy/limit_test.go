@@ -182,7 +182,7 @@ func (f *fleet) waitHeld(j *kernel.Job, lasting time.Duration) {
 }
 
 // The owners who work are enough at the cap, but not at the limit that counts on the others too.
-func TestOwnersWhoAreReachableAndNeverWorkHoldAJobUntilItIsResumed(t *testing.T) {
+func TestOwnersWhoAreReachableAndNeverWorkHoldAJobForAnHourOrUntilItIsResumed(t *testing.T) {
 	t.Parallel()
 	for name, shirk := range map[string]func(*fleet, []*machine){
 		"they never ask": func(_ *fleet, machines []*machine) {
@@ -204,15 +204,11 @@ func TestOwnersWhoAreReachableAndNeverWorkHoldAJobUntilItIsResumed(t *testing.T)
 				if s.Limit != j.Order().Terms.Plan(165).Limit || !strings.Contains(s.Reason, "take no work") {
 					t.Fatalf("the limit is %d: %s", s.Limit, s.Reason)
 				}
-				// The shard has seen for itself that owners keep their tasks, so for those the hour counts.
-				if late && name == "they keep all tasks" {
+				if late {
 					f.waitHeld(j, 55*time.Minute)
 					f.runUntil(10*time.Minute, func() bool { return j.Limit() > s.Limit })
 					f.runFor(time.Second)
 				} else {
-					if late {
-						f.waitHeld(j, 2*time.Hour)
-					}
 					f.resume(j, false)
 				}
 				f.failOver()

@@ -156,6 +156,11 @@ func (m *machine) count(test func(*holding) bool) (n int) {
 	return n
 }
 
+// isAwaited reports whether any job waits for a task of the machine's.
+func (m *machine) isAwaited() bool {
+	return slices.ContainsFunc(m.held, func(h holding) bool { return h.stage != writtenOff && !h.job.over })
+}
+
 func (m *machine) holds(j *liveJob) int { return m.count(func(h *holding) bool { return h.job == j }) }
 
 // doubtful counts the tasks that a machine should have reported on by now, or that another was late with.

@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -278,5 +279,31 @@ func TestAJobThatEndsDuringItsUploadReportsAnOwnerOverTheCapsShare(t *testing.T)
 		if s := f.status(j); len(s.Overruns) != 1 || len(s.Overruns[0].Groups) != int(s.LargestExposure) || s.CapInForce() != 1000 {
 			t.Errorf("one owner has read %d of 10000 groups under a cap of 10%%, and there are %d overruns", s.LargestExposure, len(s.Overruns))
 		}
+	}
+}
+
+func TestAJobReadsNothingUntilEnoughOwnersHaveShownTheMemory(t *testing.T) {
+	t.Parallel()
+	for name, presence := range map[string]roster.Presence{"the small ones are slow to bid": roster.Reachable, "they are away": roster.Seen} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1)
+			f.step = 100 * time.Millisecond
+			f.enroll(3, 1)
+			small := lend(f.enroll(22, 1), 512)
+			away(f, small, true)
+			f.setPresence(small, presence)
+			j := f.submit(withMemory(terms(400, 200), 1024))
+			if f.runFor(10 * time.Second); !strings.Contains(f.status(j).Reason, "memory") {
+				t.Errorf("it waits, and says: %s", f.status(j).Reason)
+			}
+			s := f.held(j, job.HoldOwners, 3*time.Minute)
+			if f.resume(j, false); j.Counts().Reads > 0 || s.Liftable || j.Limit() != 100 {
+				t.Fatalf("it has %d reads at a limit of %d: %s", j.Counts().Reads, j.Limit(), s.Reason)
+			}
+			f.failOver()
+			f.enroll(s.OwnersMissing, 1)
+			f.ends(j, 10*time.Minute)
+		})
 	}
 }

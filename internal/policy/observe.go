@@ -126,6 +126,7 @@ func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
 	default:
 		if r.tasks.judgeVotes(&p.fleet, closed.Task, v); !closed.Task.IsCombine() {
 			r.combiner.collect(closed.Task.Index())
+			r.retries.noteAccepted(closed.Task)
 			r.noteLongTask()
 		}
 	}

@@ -36,7 +36,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 		g.Parked = max(g.Parked, g.Note.Parked)
 	}
 	g.Busy, g.Missed, g.Shunned = r.stall.waitsItsTurn, len(r.window.misses()) > 0 && r.Cards() > deck.SearchLimit, now < r.shunnedUntil && now >= r.flowingUntil
-	if r.dataWait.lasts {
+	if g.Unproven = r.budget.unproven; r.dataWait.lasts {
 		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}
 	if g.Hold == job.HoldOwners {

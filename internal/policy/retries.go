@@ -14,6 +14,9 @@ const (
 	// extraTries is how many readers beyond its quorum a task may have before it is parked, and how many failures
 	// its owners may try again after. Fewer would park sound tasks where a third of the fleet lies.
 	extraTries = 14
+	// Where the groups that came through took more further readers than that allows for, a task may have triesMargin times their mean.
+	// That mean is taken as if triesDoubt more had needed none, or one unlucky group would set it.
+	triesMargin, triesDoubt = 8, 4
 	// firstRetries is how many tasks are retried at once before any has a result. Each result allows one more.
 	firstRetries = 32
 	// leastFailed is how many tasks must be parked or faulty before the function is blamed.
@@ -37,6 +40,8 @@ type retries struct {
 	parked map[ident.Task]bool
 	// recalls has the calls that ask an owner to take a task up again.
 	recalls map[ident.Task][]*call
+	// So many groups were accepted after further readers, and had so many of those in all. Parked tasks were last held against parkedAt readers.
+	recovered, recoveredAfter, parkedAt int
 }
 
 // sound counts the groups that have a result for every document.
@@ -51,8 +56,18 @@ func (r *retries) failing() bool {
 
 func (r *retries) mostTries() int { return extraTries * int(1+r.job.note.Retries) }
 
+// mostReaders goes by groups that have a sound result, since those show the fleet's faults and not the function's.
 func (r *retries) mostReaders() int {
-	return min(kernel.MaxReaders, r.job.terms.Quorum()+r.mostTries())
+	tries := max(extraTries, triesMargin*r.recoveredAfter/(r.recovered+triesDoubt))
+	return min(kernel.MaxReaders, r.job.terms.Quorum()+tries+r.mostTries()-extraTries)
+}
+
+// noteAccepted counts the further readers that a group took.
+func (r *retries) noteAccepted(id ident.Task) {
+	s := r.job.Standing(id)
+	if extra := s.Readers - r.job.terms.Quorum(); extra > 0 && s.Verdict == kernel.Accepted && !s.Answer.Faulty() {
+		r.recovered, r.recoveredAfter = r.recovered+1, r.recoveredAfter+extra
+	}
 }
 
 // noteFailure lets the owner try again at once, which is free, if the job has no reads to spare.
@@ -232,8 +247,14 @@ func (r *retries) hasPlace() bool {
 	return len(r.retrying) < firstRetries+r.sound() || r.job.note.Tolerated
 }
 
-// reviewWaiting lets in those that wait, and looks again at the tasks whose recalls have run out.
+// reviewWaiting lets in those that wait, and looks again at the tasks whose recalls have run out, or that may have more readers.
 func (r *retries) reviewWaiting() {
+	if most := r.mostReaders(); most > r.parkedAt {
+		for _, id := range slices.Sorted(maps.Keys(r.parked)) {
+			r.review(id)
+		}
+	}
+	r.parkedAt = r.mostReaders()
 	for ; len(r.waiting) > 0 && r.hasPlace(); r.waiting = r.waiting[1:] {
 		r.tasks.state(r.waiting[0]).queued = false
 		r.review(r.waiting[0])

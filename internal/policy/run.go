@@ -81,9 +81,12 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 		r.ratedFrom = now + r.long + 2*max(slack, r.meanTask()/2)
 	}
 	dealing = dealing && r.isWilling()
-	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts)
+	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts && !r.budget.unproven)
 	r.budget.weigh(r.stall.stands)
 	r.budget.noteCopies()
+	if r.budget.unproven {
+		r.signsUntil = now + slack
+	}
 	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.dataWait.isInVain() || r.lots.inStage[untakeable] > 0))
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
 	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
@@ -116,6 +119,7 @@ func (r *run) scan() {
 		}
 		if !id.IsCombine() {
 			r.combiner.collect(id.Index())
+			r.retries.noteAccepted(id)
 		}
 	}
 }

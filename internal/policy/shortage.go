@@ -18,6 +18,9 @@ func (s *stall) describe(data *dataWait) job.Shortage {
 			short.Known -= len(f.suspended)
 		}
 		owners, among, short.Limit, least = outlook.Hope(), short.Known, j.terms.HighestLimit(), s.leastNewcomers(there.Owners())
+	case s.budget.unproven:
+		there = s.budget.headroomOf(f.reachable, func(e ident.Enrollment) bool { return s.willFit(e) && s.isLargeEnough(e) })
+		owners, least = there, s.leastNewcomers(there.Owners())
 	case data.lasts:
 		there = s.budget.headroomOf(f.reachable, s.willFit)
 		owners, least = there, max(1, data.enough-data.able)
@@ -27,7 +30,7 @@ func (s *stall) describe(data *dataWait) job.Shortage {
 	short.Unfit = among - owners.Owners() - short.Fetching - short.Busy
 	short.Room, short.KeptBack = owners.Under(short.Limit), j.terms.KeptBack(short.Limit)
 	short.Missing = outlook.Missing(there, short.Reads, least)
-	if !short.Hopeless && !data.lasts && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
+	if !short.Hopeless && !s.budget.unproven && !data.lasts && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
 		short.Missing = int(max(1, min(int64(short.Missing), short.Reads)))
 	}
 	short.Liftable = short.Limit < j.terms.HighestLimit() && !s.isPastHelp()
@@ -43,7 +46,7 @@ func (s *stall) countLeft(short *job.Shortage) {
 			short.Fetching++
 		case s.isBusy(e):
 			short.Busy++
-		case !s.fleet.anyMachine(e, func(m *machine) bool { return s.fleet.hasLatelyBid(m) || s.fleet.restLeft(m) > 0 || len(m.held) > 0 }):
+		case s.isUnheard(e):
 			short.Unheard++
 		}
 	}

@@ -12,8 +12,7 @@ import (
 const patienceMinutes = 60
 
 // A stall is a job's having work that nobody takes: because no reachable owner may, or because those who may have left it for LostAfter.
-// It holds the job for owners. Only the customer can raise the limit for owners who do not ask, since they cannot be told
-// from placers that offer none of their bids.
+// It holds the job for owners. Owners who answer no call count as away, which a placer that hid their bids could as well make them seem.
 type stall struct {
 	setting
 	window  *window
@@ -43,7 +42,8 @@ func (s *stall) check(quiet bool) {
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
 	nobodyMay := quiet && s.lacksTakers()
-	idle := nobodyMay || quiet && j.awaited == 0 && !f.isCrowded()
+	// A placer's word of delay may explain why owners do not ask, but not why those who do keep their tasks.
+	idle := nobodyMay || quiet && j.awaited == 0 && (!f.isCrowded() || s.allWhoCouldHelp(s.keepsWork))
 	if s.stands, j.starved = false, false; !idle || nobodyMay && s.budget.goLean() {
 		return
 	}
@@ -61,7 +61,9 @@ func (s *stall) check(quiet bool) {
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
 	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
 		s.raiseLimit() // The hour is there for the margin, which this job has not got.
-	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) }):
+	case !nobodyMay && s.areMostAway():
+		s.countMinute(false)
+	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) || s.isUnheard(e) }):
 		passing := s.isPassing()
 		if s.countMinute(!passing); passing {
 			j.note.PassingMinutes++
@@ -134,11 +136,27 @@ func (s *stall) keepsWork(e ident.Enrollment) bool {
 	return s.fleet.anyMachine(e, func(m *machine) bool { return s.fleet.hasLatelyBid(m) && slices.ContainsFunc(m.held, kept) })
 }
 
+// isUnheard reports whether the shard has no sign of an owner. A starved job calls those with room, and a call needs no credit.
+func (s *stall) isUnheard(e ident.Enrollment) bool {
+	f := s.fleet
+	return !f.anyMachine(e, func(m *machine) bool { return f.hasLatelyBid(m) || f.restLeft(m) > 0 || m.isAwaited() })
+}
+
+// areMostAway reports whether it would be an outage if those who could help, and are unheard, were unreachable.
+func (s *stall) areMostAway() bool {
+	there := 0
+	for _, e := range s.fleet.reachable {
+		if s.isFetching(e) || !s.isUnheard(e) || !s.couldHelp(e) {
+			there++
+		}
+	}
+	return there < len(s.fleet.reachable) && 2*there <= len(s.fleet.known)
+}
+
 // isBusy reports whether an owner works for other jobs, at this shard or by its bid.
 func (s *stall) isBusy(e ident.Enrollment) bool {
-	awaited := func(h holding) bool { return h.stage != writtenOff && !h.job.over }
 	return !s.keepsWork(e) && s.fleet.anyMachine(e, func(m *machine) bool {
-		return slices.ContainsFunc(m.held, awaited) || s.fleet.hasLatelyBid(m) && s.fleet.now >= m.idleUntil
+		return m.isAwaited() || s.fleet.hasLatelyBid(m) && s.fleet.now >= m.idleUntil
 	})
 }
 
@@ -171,7 +189,9 @@ func (s *stall) restCouldFinish() bool {
 }
 
 // isPastHelp reports whether a higher limit would be exposure for nothing.
-func (s *stall) isPastHelp() bool { return s.budget.hopeless || !s.restCouldFinish() }
+func (s *stall) isPastHelp() bool {
+	return s.budget.hopeless || s.budget.unproven || !s.restCouldFinish()
+}
 
 // raiseLimit goes at least so far that any owner can afford any task that waits. It starts the allowances afresh, since only a draw earns more.
 func (s *stall) raiseLimit() {

@@ -96,6 +96,10 @@ func (o Outlook) With(newcomers int) Outlook {
 // Hopeless reports whether the job could not finish even if every known owner came, so that to read more would be exposure for nothing.
 func (o Outlook) Hopeless() bool { return !o.couldFinish(o.Hope(), o.Certain) }
 
+// Unproven reports whether a job that has not started could not finish with those who have shown the memory for it.
+// The others may have none, and what it read meanwhile would then be exposure for nothing.
+func (o Outlook) Unproven() bool { return !o.Started && !o.couldFinish(o.Proven, o.Certain) }
+
 // Hope returns the owners by whom that is judged.
 func (o Outlook) Hope() Headroom {
 	if o.Started {

@@ -26,6 +26,8 @@ type Progress struct {
 	// Busy tells that the fleet works for other jobs, and Missed that the draws of those who ask find no card in a large deck.
 	// Shunned tells that machines which were dealt its tasks take no more.
 	Busy, Missed, Shunned bool
+	// Unproven tells that it has not started, since too few owners have shown the memory for it.
+	Unproven bool
 	// While it waits for owners to fetch its data, so many have it, and so many must.
 	HaveData, NeedData int
 	// SinceGrant is how long ago a task was given out.
