@@ -4,9 +4,12 @@
 
 **Cause.** The hour counted only while no reachable owner might take the work, since an owner who leaves it looks like a placer that offers none of its bids.
 
-**Fix.** It also counts while every owner who could help is bidding and has kept a task of the job for over two minutes beyond waiting. The shard sees that itself, so no overload brings it about.
+**Fix.** It also counts while every owner who could help has kept a task of the job for over two minutes beyond waiting, or answers no call. A call needs no credit and any new read starts the hour afresh, so an overload does not bring that about.
 A lot whose names stay away is drawn again at once while another who could take the card is bidding, which shortens the last combines.
 
-**Still so.** Owners who send heartbeats and never bid hold the job until it is resumed. Counting the hour for them would let a placer lift any job's limit by dropping bids.
+**Wrong guess.** That counting the hour for owners who never bid gives a dishonest placer a new way to lift a limit. It could always drop their heartbeats, with the same effect.
+So they count just as those who are away do, also toward an outage.
 
-**Test.** `TestOwnersWhoAreReachableAndNeverWorkHoldAJobUntilItIsResumed`, whose owners who keep their tasks now get the hour. The script waits only a minute.
+**Still so.** Where they and those who are away are half of the fleet or more, the job is held until it is resumed. Otherwise one placer that reaches no shard, or hides most of the fleet, would cost every job its margin.
+
+**Tests.** `TestOwnersWhoAreReachableAndNeverWorkHoldAJobForAnHourOrUntilItIsResumed`, and `TestKnownAJobIsHeldWhereMostOwnersNeverBid`, expected to fail. The script waits only a minute.

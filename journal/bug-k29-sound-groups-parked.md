@@ -7,6 +7,11 @@ One machine's claim so changes nothing, and owners enough to set the bar could h
 
 **Not chosen.** Declining by the manifest. It has only packs' sizes, and a group's opened size is not known until it is opened.
 
-**Still so.** Where two thirds of a fleet always fail, 14 readers are too few for about one task in a hundred. Those are parked, and `resume` gives them 14 more.
+**Where most machines fail.** With two thirds failing, 14 readers were too few for about one task in a hundred. A task may now have eight times the further readers that the job's retried groups took to get a sound result, if that is more.
+A broken function has no such groups, and a fleet with few faults needs about one, so both stay at 14. Not counting the failures of machines with no record was rejected: in a small job no machine has one.
 
-**Test.** `TestAGroupThatOutgrowsMostMachinesGoesToTheOthers`.
+**Cost.** On a fleet that mostly fails, a group that no machine can run has up to 60 readers, where it had 16.
+
+**Still so.** The kernel allows a task 60 readers, which is too few once about nine machines in ten always fail.
+
+**Tests.** `TestAGroupThatOutgrowsMostMachinesGoesToTheOthers` and `TestNoSoundGroupIsParkedWhereTwoThirdsOrFourFifthsOfTheFleetAlwaysFail`.

@@ -7,6 +7,11 @@
 **Fix.** Both use one count, and the limit rises only if owners who have shown a large enough machine could then finish. Those not yet met count only against a rise.
 Without that, the limit would climb while the small machines came to the shard one by one.
 
-**Still so.** The directory does not know what machines lend, so `plan` counts every owner, and such a job may read up to half the cap before the shard has met enough of them to hold it.
+Such a job still read up to half the cap before the shard had met enough small machines to hold it. Now a job that needs more than the least that a worker lends deals nothing until those who have shown the memory could finish it.
+The shard calls the owners to find out, and holds the job after two minutes in which none is added.
 
-**Test.** `TestALimitRisesForUnfitOwnersOnlyIfTheRestCanFinish`.
+**Cost.** Such a job starts only when the last owner that it needs has come, where it used to go as far as it could. A new leader has to meet them again.
+
+**Still so.** `plan` counts every owner. The directory hears only heartbeats, which have no word of memory, and the ledgers of `7781b03` refuse one with a further field.
+
+**Tests.** `TestALimitRisesForUnfitOwnersOnlyIfTheRestCanFinish` and `TestAJobReadsNothingUntilEnoughOwnersHaveShownTheMemory`.
