@@ -43,25 +43,32 @@ type extra struct {
 	of   func(client.Label) string
 }
 
+// A rowWriter takes a row with the texts of its extras.
+type rowWriter func(label client.Label, extras []string) error
+
 // start writes any header, and returns what writes a row.
 func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (func(client.Label) error, error) {
 	write, err := l.writer(out, f, onTerminal)
+	extras := make([]string, len(l.extras))
 	return func(label client.Label) error {
-		if err := l.checkRow(f, label); err != nil {
+		for i, e := range l.extras {
+			extras[i] = e.of(label)
+		}
+		if err := checkRow(f, label, extras); err != nil {
 			return usageErrorf("the row of document %q %w", label.ID, err)
 		}
-		return write(label)
+		return write(label, extras)
 	}, err
 }
 
 // checkRow refuses a row that would read back as something else.
-func (l rowLayout) checkRow(f format, label client.Label) error {
+func checkRow(f format, label client.Label, extras []string) error {
 	if f == datFormat && strings.Contains(label.ID, "\r") {
 		return errNotInDAT
 	}
 	err := cmp.Or(checkReadsBack(f, label.ID), checkReadsBack(f, label.Label))
-	for _, e := range l.extras {
-		err = cmp.Or(err, checkReadsBack(f, e.of(label)))
+	for _, text := range extras {
+		err = cmp.Or(err, checkReadsBack(f, text))
 	}
 	for i := 0; f == datFormat && i < len(label.Fields); i++ {
 		err = cmp.Or(err, checkReadsBack(f, label.Fields[i].Text()))
@@ -82,12 +89,12 @@ func checkReadsBack(f format, text string) error {
 	return nil
 }
 
-func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (write func(client.Label) error, err error) {
+func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (rowWriter, error) {
 	if err := checkReadsBack(f, l.idName); err != nil {
 		return nil, usageErrorf("the ID's heading %w, or name another with --id-heading", err)
 	}
 	if f == jsonFormat {
-		return func(label client.Label) error { return writeJSON(out, jsonRow{l, label}) }, nil
+		return func(label client.Label, extras []string) error { return writeJSON(out, jsonRow{l, label, extras}) }, nil
 	}
 	table := csvTable{csv.NewWriter(out), onTerminal} // It adopts the buffer, and has none of its own.
 	cell, writeRow := table.cell, table.out.Write
@@ -109,7 +116,7 @@ func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (write f
 	for _, e := range l.extras {
 		cells = append(cells, e.name)
 	}
-	return func(label client.Label) error {
+	return func(label client.Label, extras []string) error {
 		clear(cells)
 		cells[0], cells[1], cells[2] = cell(label.ID), cell(label.Label), problemOf(label)
 		for i, field := range label.Fields {
@@ -117,8 +124,8 @@ func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (write f
 				cells[3+i] = cell(cells[3+i])
 			}
 		}
-		for i, e := range l.extras {
-			cells[3+len(l.fields)+i] = cell(e.of(label))
+		for i, text := range extras {
+			cells[3+len(l.fields)+i] = cell(text)
 		}
 		return writeRow(cells)
 	}, writeRow(cells)
@@ -131,6 +138,8 @@ var datCell = strings.NewReplacer("\r\n", "®", "\n", "®", "\r", "®").Replace
 type jsonRow struct {
 	rowLayout
 	label client.Label
+	// texts are those of the extras.
+	texts []string
 }
 
 func (r jsonRow) MarshalJSON() ([]byte, error) {
@@ -150,8 +159,8 @@ func (r jsonRow) MarshalJSON() ([]byte, error) {
 			add(name, []byte("null"))
 		}
 	}
-	for _, e := range r.extras {
-		add(e.name, jsonText(e.of(r.label)))
+	for i, e := range r.extras {
+		add(e.name, jsonText(r.texts[i]))
 	}
 	return append(row[:len(row)-1], '}'), nil
 }
