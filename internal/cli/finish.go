@@ -59,6 +59,9 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 	if err != nil {
 		return err
 	}
+	if err := a.checkOutput(flags.labels.path, local, flags.run.path, flags.run.data); err != nil {
+		return err
+	}
 	if flags.given("cost") {
 		return usageErrorf("--cost would change the labels: finish uses the job's")
 	} else if err := flags.run.checkBuiltIn(); err != nil && flags.run.path == "" && local.Terms().Function.IsBuiltIn() {

@@ -63,6 +63,9 @@ func (a *app) results(ctx context.Context, names []string, flags labelFlags, par
 		if c = connected; slices.ContainsFunc(jobs, func(j *client.Job) bool { return j.ID() == id }) {
 			continue
 		}
+		if err := a.checkOutputFor(flags.path, id); err != nil {
+			return err
+		}
 		local, err := a.awaitResults(ctx, waiting, c, id, partial, wait.on)
 		if err != nil && len(names) > 1 {
 			return fmt.Errorf("job %s: %w", name, err)

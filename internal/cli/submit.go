@@ -94,7 +94,7 @@ func (a *app) submit(ctx context.Context, c *client.Client, path string, flags s
 		return submitReport{}, err
 	}
 	defer func() { _ = scanned.Close() }() // It was only read.
-	s := &submission{app: a, client: c, flags: flags, options: options, scanned: scanned}
+	s := &submission{app: a, client: c, flags: flags, options: options, path: path, scanned: scanned}
 	err = s.prepare(ctx)
 	if s.report.Input = reportOf(scanned); err != nil || s.report.Existing {
 		return s.report, err
@@ -130,6 +130,7 @@ type submission struct {
 	client  *client.Client
 	flags   submitFlags
 	options client.JobOptions
+	path    string
 	scanned *intake.Input
 
 	request client.Hash
@@ -212,7 +213,7 @@ func (s *submission) furnish(ctx context.Context, local *client.Job, in client.I
 	if err := local.Furnish(ctx, in, s.options); err != nil {
 		return err
 	}
-	return saveOrigin(local, s.scanned)
+	return errors.Join(saveOrigin(local, s.scanned), saveInputPath(local, s.path))
 }
 
 // checkPlan says what the cap comes to, and stops a job that would be refused before a secret is made for it.

@@ -35,6 +35,9 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 			if _, err := labels.formatFor(a.json); err != nil {
 				return err
 			}
+			if err := a.checkOutput(labels.path, nil, run.path, run.data); err != nil {
+				return err
+			}
 			input.options.Output = labels.path
 			chosen, err := run.load(ctx, terminalSafe{a.stderr})
 			if err != nil {

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/base/safefile"
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
+)
+
+func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
+	operator := must.Get(client.New(clustertest.Start(t, localcluster.Options{}).OperatorToken, client.Options{}))
+	defer operator.Close()
+	home, mail := t.TempDir(), t.TempDir()
+	run := func(want int, args ...string) string {
+		t.Helper()
+		var out, errs strings.Builder
+		if code := Run(t.Context(), append(args, "--home", home), strings.NewReader(""), &out, &errs); code != want {
+			t.Errorf("%v: code %d, %s", args, code, errs.String())
+		}
+		return strings.TrimSpace(out.String()) + errs.String()
+	}
+	write := func(path, text string) string {
+		if err := safefile.Write(path, []byte(text)); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	run(exitOK, "login", must.Get(operator.Invite(t.Context(), client.Customer, "firm"))[0].Token.Encode())
+	export := exportOf(t, 50, func(row int) (string, string) { return "", fmt.Sprint("note ", row) })
+	for i := range 50 {
+		write(filepath.Join(mail, "inbox", fmt.Sprint(i, ".txt")), fmt.Sprint("letter ", i))
+	}
+	// With no owners, the jobs stay as they are.
+	id, _, _ := strings.Cut(run(exitOK, "submit", export, "--cap", "100%", "--name", "export"), "Read")
+	run(exitOK, "submit", mail, "--cap", "100%", "--name", "mail")
+	folder, data := filepath.Join(home, "jobs", id), write(filepath.Join(t.TempDir(), "model.dat"), "weights")
+	link := filepath.Join(t.TempDir(), "link.jsonl")
+	if err := os.Symlink(export, link); err != nil {
+		link = export
+	}
+	for _, line := range [][]string{
+		{"results", "export", "--partial", "-o", export},
+		{"results", "mail", "export", "--partial", "-o", link},
+		{"results", "mail", "--partial", "-o", filepath.Join(mail, "inbox", "7.txt")},
+		{"results", "mail", "--partial", "-o", filepath.Join(folder, "job.json")},
+		{"finish", "export", export, "-o", filepath.Join(folder, "roll")},
+		{"audit", "export", "--save", export},
+		{"audit", "export", "--save", filepath.Join(home, "customer.token")},
+		{"try", export, "-o", filepath.Join(folder, "job.json")},
+		{"try", export, "--data", data, "-o", data},
+		{"demo", export, "--data", data, "--results", data},
+	} {
+		before := must.Get(os.ReadFile(line[len(line)-1]))
+		said := run(exitUsage, line...)
+		if after := must.Get(os.ReadFile(line[len(line)-1])); !bytes.Equal(before, after) || !strings.Contains(said, "overwritten") {
+			t.Fatalf("%v: %s", line, said)
+		}
+	}
+	for _, dir := range []string{filepath.Dir(export), mail, home, folder} {
+		labels, later := filepath.Join(dir, "labels.csv"), time.Now().Add(time.Minute)
+		if err := os.Chtimes(write(labels, "earlier results"), later, later); err != nil {
+			t.Fatal(err)
+		}
+		run(exitOK, "results", "mail", "export", "--partial", "-o", labels)
+	}
+}
