@@ -3,9 +3,12 @@ package intake
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -34,7 +37,7 @@ func asText(file io.ReaderAt, encodingName string) (text io.ReadCloser, changed 
 	head, _ := buffered.Peek(buffered.Size())
 	charset, err := encodingOf(head, encodingName)
 	if err == nil && charset != encoding.Nop && markedCharset(head) == nil && !isUTF16(charset) {
-		charset, err = confirm(charset, file)
+		charset, err = confirm(charset, file, hasOneByteThorns(head), encodingName != "")
 	}
 	if err != nil {
 		return nil, false, errors.Join(err, unpacked.Close())
@@ -100,16 +103,21 @@ func isASCII(text []byte) bool {
 
 // confirm returns the charset of a file that is said to be in a legacy one. One flag serves a whole export, whose files
 // often differ, so one that is valid UTF-8 is never converted. One that is partly in each has no right reading.
-func confirm(charset encoding.Encoding, file io.ReaderAt) (_ encoding.Encoding, err error) {
+// isDAT tells that its delimiters are of one byte, and isNamed that the user has declared the charset.
+func confirm(charset encoding.Encoding, file io.ReaderAt, isDAT, isNamed bool) (_ encoding.Encoding, err error) {
 	unpacked, _, err := unpack(file)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, unpacked.Close()) }()
-	lines, legacy, modern, onlyASCII := &lineReader{buffer: bufio.NewReader(unpacked)}, 0, 0, true
+	lines, onlyASCII := &lineReader{buffer: bufio.NewReader(unpacked)}, true
+	// legacy and modern are the first lines that are surely so, and valid is the first that may be UTF-8.
+	legacy, modern, valid, hasLegacyText := 0, 0, 0, false
 	for number := 1; legacy == 0 || modern == 0; number++ {
 		line, err := lines.next()
 		switch {
+		case errors.Is(err, io.EOF) && valid > 0 && !hasLegacyText && !isNamed:
+			return nil, fmt.Errorf("line %d has text in UTF-8, and only the delimiters are in %s: save the file as UTF-8, or pass --encoding %[2]s if the text is in that too", valid, nameOf(charset))
 		case errors.Is(err, io.EOF) && (legacy > 0 || onlyASCII && charset == japanese.ISO2022JP): // That one is written in ASCII.
 			return charset, nil
 		case errors.Is(err, io.EOF):
@@ -122,9 +130,13 @@ func confirm(charset encoding.Encoding, file io.ReaderAt) (_ encoding.Encoding, 
 		if onlyASCII = false; legacy == 0 && !utf8.Valid(line) {
 			legacy = number
 		}
-		for field := range bytes.SplitSeq(line, []byte(oneByteThorn)) {
-			if modern == 0 && isSurelyUTF8(field, charset) {
-				modern = number
+		for text := range textsOf(line, isDAT) {
+			if !utf8.Valid(text) {
+				hasLegacyText = true
+			} else if modern == 0 && !isASCII(text) {
+				if valid = cmp.Or(valid, number); isSurelyUTF8(text, charset) {
+					modern = number
+				}
 			}
 		}
 	}
@@ -132,17 +144,41 @@ func confirm(charset encoding.Encoding, file io.ReaderAt) (_ encoding.Encoding, 
 		modern, legacy, nameOf(charset))
 }
 
-// isSurelyUTF8 leaves out what a legacy charset spells by chance. "Spaß…" in Windows-1252 is valid UTF-8, for a letter that it lacks.
+// textsOf yields what lies between a DAT file's þ, ¶ and ® of one byte. The last two are also parts of characters in UTF-8.
+func textsOf(line []byte, isDAT bool) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		start := 0
+		for at := 0; isDAT && at < len(line); {
+			_, size := utf8.DecodeRune(line[at:])
+			if size == 1 && (line[at] == oneByteThorn[0] || line[at] == '¶' || line[at] == '®') {
+				if !yield(line[start:at]) {
+					return
+				}
+				start = at + 1
+			}
+			at += size
+		}
+		yield(line[start:])
+	}
+}
+
+// accentInWord matches a Latin word with a small letter beside an accented one, which no legacy charset spells by chance.
+var accentInWord = regexp.MustCompile(`[a-z][\x{c0}-\x{17f}]|[\x{c0}-\x{17f}][a-z]`)
+
+// isSurelyUTF8 takes valid UTF-8, and leaves out what a legacy charset spells by chance. "Spaß…" in Windows-1252 is valid,
+// for a letter that it lacks. So are whole words in CP866 and in Thai, which then have no other signs than letters.
 func isSurelyUTF8(text []byte, charset encoding.Encoding) bool {
 	const beyondChance = 12 // further bytes, which take at least four characters. A charset of one byte has far fewer chances.
-	if !utf8.Valid(text) || isASCII(text) {
-		return false
-	}
 	further := len(text) - utf8.RuneCount(text)
-	if bytes.HasPrefix(text, byteOrderMark) || further >= beyondChance {
+	if bytes.HasPrefix(text, byteOrderMark) {
+		return true
+	} else if _, isNarrow := charset.(*charmap.Charmap); !isNarrow {
+		return further >= beyondChance
+	} else if _, err := charset.NewEncoder().Bytes(text); err == nil || accentInWord.Match(text) {
 		return true
 	}
-	_, isNarrow := charset.(*charmap.Charmap)
-	_, err := charset.NewEncoder().Bytes(text)
-	return isNarrow && (err == nil || further >= beyondChance/4)
+	asLegacy, _ := charset.NewDecoder().Bytes(text) // It replaces what it cannot read.
+	return further >= beyondChance/4 && signBeyondASCII.Match(asLegacy)
 }
+
+var signBeyondASCII = regexp.MustCompile(`[^\pL\pM[:ascii:]]`)

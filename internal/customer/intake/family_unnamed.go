@@ -4,41 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
-	"strings"
 )
 
 // A family column shows itself, whatever its name, its values and the order of the rows: it names other rows, or ties
 // them into sets. So every column that was passed over is held against the families that were found.
-
-var (
-	// otherTies is in the names of columns that name other rows for a reason of their own. A name that any of these lacks costs a flag.
-	otherTies = regexp.MustCompile(`dup|thread|conversation|reply`)
-	// description is in the names of those that say something of a document, which others may share.
-	description = regexp.MustCompile(`hash|md5|sha\d|checksum|user|author|custodian|customer|product(id|no|$)|zip(code|$)|postal|postcode|phone|year|month|day|^age$|` +
-		`price|amount|score|rating|label|category|type|subject|title|summary|description|comment|notes?$|keyword|tags?$|topic|issues?$|` +
-		`^(e?mail)?(to|from|b?cc)$|^e?mail(address|box)?$|sender|recipient|participant|owner|assignee|requester|speaker|creator|organi[sz]er|publisher|employee|contact|agent|` +
-		`^(file|doc|document|first|last|full|sur|display|screen)?name$|folder|path|location|director|^(data)?source$|volume|^box|extension|format|lang|status|matter|` +
-		`department|office|company|team|country|state$|region|city|domain|channel|chat|account|review|confidential|privilege|created|modified|updated?$|sent$|received|by$|application`)
-	// measure is so too. Beside a word such as "family" it excuses only cells that are numbers or dates. fileNames always is.
-	measure   = regexp.MustCompile(`\b(date|time|size|length|count(of|\b)|pages|words)|(date|time|size|length|count|pages|words)\b`)
-	fileNames = regexp.MustCompile(`attach(ment)?(file)?names?$`)
-	// attachments is in the names of those that can mean nothing but families, and lastOfRange in those that give a family's last document.
-	attachments = regexp.MustCompile(`attach|^att(beg|end|range|ids?$)|(beg|end)att|child|fam|parent`)
-	lastOfRange = regexp.MustCompile(`end|last|range`)
-)
-
-var (
-	wordStart    = regexp.MustCompile(`(\p{Ll})(\p{Lu})|_`)
-	falseMeasure = regexp.MustCompile(`(up|candi|man|vali|consoli)date|(ac|dis)count|timeline|runtime`)
-)
-
-// namesAMeasure looks at the ends of a heading's words, since "FILESIZE" has one and "Validated" none.
-func namesAMeasure(heading string) bool {
-	words := strings.ToLower(wordStart.ReplaceAllString(heading, "$1 $2"))
-	return measure.MatchString(falseMeasure.ReplaceAllString(words, "x"))
-}
 
 // sampleOf is how many of so many rows are weighed. Two of one family meet in it equally often in any large input.
 func sampleOf(rows int) int { return min(rows, int(40*math.Sqrt(float64(rows)))) }
@@ -59,6 +29,8 @@ type survey struct {
 	numbered map[uint64]uint32
 	// next reads the row below one that is being weighed.
 	next *reader
+	// nests tells of each JSON key that was seen whether it names attachments.
+	nests map[string]bool
 }
 
 // checkOtherFamilies refuses an input in which a column holds families that would be split.
@@ -67,7 +39,7 @@ func (s *scanner) checkOtherFamilies(byID []uint32) error {
 	if s.options.NoFamilies || rows == 0 {
 		return nil
 	}
-	v := survey{scanner: s, byID: byID, byKey: map[columnKey]*unusedColumn{}, numbered: map[uint64]uint32{}, next: s.in.source.newReader()}
+	v := survey{scanner: s, byID: byID, byKey: map[columnKey]*unusedColumn{}, numbered: map[uint64]uint32{}, nests: map[string]bool{}, next: s.in.source.newReader()}
 	sample, early := sampleOf(rows), s.kinds.laterFirstRows()
 	for row := uint32(s.in.Files); row < s.in.Rows(); row++ {
 		// The ID picks the sample, so the order of the rows does not. Reading a huge row again would take its memory again.
@@ -111,18 +83,18 @@ func (v *survey) weigh(row uint32) error {
 			v.noteNamed(c, record, row, cell)
 		}
 	}
-	return nil
+	return v.checkNested(row)
 }
 
 func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 	c := v.byKey[key]
 	if c == nil {
-		name := plainName(key.name)
+		sense := senseOf(key.name)
 		c = &unusedColumn{
-			name: key.name, first: row, numbersDocuments: idNames.has(name), isOfAttachments: attachments.MatchString(name),
-			isExplained: otherTies.MatchString(name) || fileNames.MatchString(name), measures: namesAMeasure(key.name),
+			name: key.name, first: row, numbersDocuments: idNames.has(plainName(key.name)),
+			isOfAttachments: sense.has(attaches), isExplained: sense.has(explains), measures: sense.has(measures),
 		}
-		c.isSpan, c.describes = c.isOfAttachments && lastOfRange.MatchString(name), (c.measures || description.MatchString(name)) && !c.isOfAttachments
+		c.isSpan, c.describes = c.isOfAttachments && sense.has(endsRange), sense.has(measures|describes) && !c.isOfAttachments
 		v.byKey[key], v.columns = c, append(v.columns, c)
 	}
 	return c

@@ -48,16 +48,18 @@ func (p *jsonParser) cells() iter.Seq2[string, []byte] {
 	}
 }
 
+// deepestKey is how many dots the name of an inner key may have.
+const deepestKey = 4
+
 // yieldCells gives an object's members under names with dots, and an array's values as one list.
 func yieldCells(name string, value jsontext.Value, yield func(string, []byte) bool) bool {
-	const deepest = 4
 	if text, ok := scalar(value); ok {
 		return yield(name, text)
 	}
 	var members map[string]jsontext.Value
 	var values []jsontext.Value
 	switch {
-	case value.Kind() == '{' && strings.Count(name, ".") < deepest && json.Unmarshal(value, &members, lenient) == nil:
+	case value.Kind() == '{' && strings.Count(name, ".") < deepestKey && json.Unmarshal(value, &members, lenient) == nil:
 		for _, key := range slices.Sorted(maps.Keys(members)) {
 			if !yieldCells(name+"."+key, members[key], yield) {
 				return false

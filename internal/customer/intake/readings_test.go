@@ -61,6 +61,15 @@ func TestUTF8IsNeverConvertedAndNothingElseIsTakenForIt(t *testing.T) {
 		"ANSI with pilcrows":         {files: load(ansi("þidþ¶þtextþ\nþ1þ¶þéþ\n")), want: "1=é"},
 		"stray zeros":                {files: files{"a.txt": "a\x00b\x00 " + strings.Repeat(sentence, 3)}, want: "a.txt=a\x00b\x00 " + strings.Repeat(sentence, 3)},
 
+		"CP866 that is UTF-8 by luck": {files: load(encode(charmap.CodePage866, "id,text\n1,Привет\n2,сам так рад там рак сам так\n")), options: Options{Encoding: "cp866"}, want: "1=Привет / 2=сам так рад там рак сам так"},
+		"Thai that is UTF-8 by luck":  {files: load(encode(charmap.Windows874, "id,text\n1,สวัสดี\n2,รถยกลง\n")), options: Options{Encoding: "windows-874"}, want: "1=สวัสดี / 2=รถยกลง"},
+		"a DAT that is so by luck":    {files: load(ansi(dat + "þA2þ\x14þSpaß…þ\nþA3þ\x14þéþ\n")), want: "A1=a / A2=Spaß… / A3=é"},
+		"or by the flag":              {files: load(ansi(dat + "þA2þ\x14þSpaß…þ\n")), options: windows, want: "A1=a / A2=Spaß…"},
+
+		"UTF-8 after CP866":      {files: load(encode(charmap.CodePage866, "id,text\n1,Привет\n") + "2,да\n"), options: Options{Encoding: "cp866"}, refusal: "line 3 has text in UTF-8"},
+		"Czech after ANSI":       {files: load(ansi("id,text\n1,é\n") + "2,Dvořak\n"), options: windows, refusal: "line 3 has text in UTF-8"},
+		"Greek in ANSI's quotes": {files: load(ansi(dat) + "\xfeA2\xfe\x14\xfe5 μg\xfe\n"), refusal: "line 3 has text in UTF-8"},
+		"UTF-8 by ANSI's breaks": {files: load(ansi(dat) + "\xfeA2\xfe\x14\xfeîle\xaecafé\xfe\n"), refusal: "line 3 has text in UTF-8"},
 		"UTF-8 after ANSI":       {files: load(ansi(dat) + "\ufeff" + dat), refusal: "line 3 has text in UTF-8"},
 		"ANSI after UTF-8":       {files: load("id,text\n1,é\n" + ansi("2,é\n")), options: windows, refusal: "line 2 has text in UTF-8, and line 3"},
 		"UTF-8 in ANSI's quotes": {files: load(ansi(dat) + "\xfeA2\xfe\x14\xfeé\xfe\n"), refusal: "line 3 has text in UTF-8"},
@@ -76,7 +85,7 @@ func TestUTF8IsNeverConvertedAndNothingElseIsTakenForIt(t *testing.T) {
 }
 
 func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
-	three := "id,text,who\n" + rowsOf("A%d,a,Legal", 1, 3)
+	three, survey := "id,text,who\n"+rowsOf("A%d,a,Legal", 1, 3), Options{IDColumn: "ResponseId", TextColumn: "Q1"}
 	expectReadings(t, map[string]reading{
 		"a break in a heading":   {files: load("Who,\"Date\nSent\",DocID,Text,Notes\nLegal,May,A1,a,\n"), want: "A1=a"},
 		"and in a later one":     {files: load("DocID,\"Date\nSent\",Text\nA1,May,a\n"), want: "A1=a"},
@@ -104,6 +113,8 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"a total":                {files: load(three + "Total,2,\n"), refusal: "line 4: the row reads as a title"},
 		"a total with its sum":   {files: load(three + "Total 2,2,\n"), refusal: "line 4: the row reads as a title"},
 		"a rule":                 {files: load("id,text\n--,----\nA1,a\n"), refusal: "line 2: the row reads as a title"},
+		"a survey's questions":   {files: load("Date,ResponseId,Q1\nDate,Response ID,Why did you leave us?\nMay,R_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
+		"a survey's settings":    {files: load("ResponseId,Q1\n" + `"{""ImportId"":""_recordId""}","{""ImportId"":""QID1""}"` + "\nR_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
 		"unknown names later":    {files: load(three + "Nr,Von,Inhalt\n7,Recht,b\n"), refusal: "line 4: the row reads as the header"},
 		"unknown names first":    {files: load("Nr,Inhalt\n1,a\n2,b\nid,text\n3,c\n"), refusal: "3 rows above the header"},
 		"other quotes later":     {files: load("\"id\"|\"text\"\n\"A1\"|\"a\"\n^id^|^text^\n^B1^|^b^\n"), refusal: "line 4: the ID \"^B1^\" is in other quotes"},

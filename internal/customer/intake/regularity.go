@@ -72,6 +72,8 @@ func (g *regularity) check(p *tableParser, r record) error {
 		return nil
 	case followsTitle:
 		return errors.New("the row above this export's header reads as its title, and would get a label: remove it" + orIrregular)
+	case !p.isNumbered && g.rows <= 2 && isFurtherHeading(r, fields):
+		return fmt.Errorf("the row reads as a further row of the header, with the ID %.40q: remove it, as rows 2 and 3 of an export from Qualtrics%s", r.id, orIrregular)
 	case above > 0 && width != above && max(width, above) > h.width, width > h.width && p.row.hasProseBreak():
 		return fmt.Errorf("the row has %s, the one above %d and the header %d: text with a separator must be in quotes. Mend it%s", words.Count(width, "field"), above, h.width, orIrregular)
 	case isOdd && (isShort || followsShort || p.row.hasProseBreak()),
@@ -87,6 +89,14 @@ func (g *regularity) check(p *tableParser, r record) error {
 
 // hasProseBreak reports whether a separator is followed by a space, as a comma in a sentence is.
 func (s *splitter) hasProseBreak() bool { return s.hasSpacedField && string(s.separator) != "\t" }
+
+// isFurtherHeading matches the rows in which a survey's export gives each column's question, and then its settings as JSON.
+func isFurtherHeading(r record, fields [][]byte) bool {
+	isSettings := func(cell []byte) bool {
+		return bytes.HasPrefix(cell, []byte(`{"`)) && bytes.HasSuffix(cell, []byte("}"))
+	}
+	return len(r.id) > 0 && IsSameName(string(r.id), r.columns[idRole]) || isSettings(r.id) && !slices.ContainsFunc(fields[:filled(fields)], func(cell []byte) bool { return !isSettings(cell) })
+}
 
 func isRule(fields [][]byte) bool {
 	return !slices.ContainsFunc(fields, func(field []byte) bool { return len(bytes.Trim(field, " -=_+")) > 0 })

@@ -1,0 +1,126 @@
+package intake
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A sense is what a heading's word tells of a column that is not used.
+type sense uint16
+
+const (
+	// explains is for those that name other rows for a reason of their own. A word that any of these lists lacks costs a flag.
+	explains sense = 1 << iota
+	// describes is for those that say something of a document, which others may share.
+	describes
+	// describesIfLast does so only at a heading's end, and describesAlone only as all of it: "Source ID" may be a parent's.
+	describesIfLast
+	describesAlone
+	// measures describes too. Beside a word such as "family" it excuses only cells that are numbers or dates.
+	measures
+	// attaches is for those that can mean nothing but families, and endsRange for those that give a family's last document.
+	attaches
+	endsRange
+	// holdsAttachments is for the keys under which JSON has those themselves.
+	holdsAttachments
+)
+
+// senses has words in the singular. Two words that mean something else together are written as one.
+var senses = func() map[string]sense {
+	all := map[string]sense{}
+	for meaning, words := range map[sense]string{
+		explains: "dup dupe duplicate duplicated dedup dedupe deduped deduplicated deduplication thread threading threaded conversation reply replies replied attachname attachmentname attachfilename attachmentfilename",
+		describes: "hash md sha checksum user author custodian customer productid productno productnumber zipcode postal postcode phone telephone year month day weekday birthday " +
+			"price amount score rating label labeled labelled category categories subcategory type subtype subject title summary description comment keyword topic subtopic " +
+			"sender recipient participant owner assignee requester speaker creator organizer organiser publisher employee contact agent " +
+			"folder subfolder path location director directory volume extension format lang language status matter department office company team country region city domain " +
+			"channel chat account review reviewer reviewed confidential confidentiality privilege privileged created modified received application",
+		describesIfLast: "product zip note tag hashtag issue state update updated sent by",
+		describesAlone: "age to from cc bcc mailto mailfrom mailcc mailbcc emailto emailfrom emailcc emailbcc mail email mailaddress emailaddress mailbox emailbox source datasource " +
+			"name filename docname documentname firstname lastname fullname surname screenname displayname box boxid boxno boxnum boxnumber boxname",
+		measures:         "date dated time timestamp size length count pages words",
+		attaches:         "attach attached attachment attbeg attbegin attend attrange attid begatt beginatt endatt child children fam family families parent",
+		holdsAttachments: "attach attached attachment child children",
+		endsRange:        "end ending last range attend attrange endatt",
+		// These tell nothing, and let a heading that has no spaces be divided rightly.
+		0: numberWords + "all other orig original primary master near exact is has in of per on at file native text txt image page pg word char byte total mime content media record " +
+			"meta data message msg index value code codes list address addr zone tz utc gmt offset stamp mod modify access accessed print printed save saved create creation " +
+			"rcvd recvd recv sort due appt meeting process processed load loaded full long short relative rel top root ultimate group set ref level att ext ids system sys os fs " +
+			"edited pub geo week member estate capacity candidate validate validated consolidated timeline",
+	} {
+		for word := range strings.FieldsSeq(words) {
+			all[word] |= meaning
+		}
+	}
+	return all
+}()
+
+func senseOfWord(word string) (sense, bool) {
+	if meaning, isKnown := senses[word]; isKnown {
+		return meaning, true
+	}
+	meaning, isKnown := senses[strings.TrimSuffix(word, "s")]
+	return meaning, isKnown
+}
+
+var (
+	// beforeCapital finds where a change of case ends a word, as in "parentID" and "XMLFile", and not in "IDs".
+	beforeCapital = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll}{2})`)
+	letters       = regexp.MustCompile(`\pL+`)
+)
+
+func wordsOf(heading string) (words []string) {
+	heading = heading[:min(len(heading), maxNameBytes)]
+	hasOneCase := heading == strings.ToUpper(heading) || heading == strings.ToLower(heading)
+	for _, run := range letters.FindAllString(strings.ToLower(beforeCapital.ReplaceAllString(heading, "$1$3 $2$4")), -1) {
+		words = append(words, divide(run, hasOneCase)...)
+	}
+	return words
+}
+
+// divide takes apart a run of known words, so "Filesize" has a size, and "Estate" no state. Where case shows no word's
+// end, as in "GLOBALCUSTODIAN", the first or the last may be unknown.
+func divide(run string, hasOneCase bool) []string {
+	// from has the words of each end of the run that has only known ones.
+	from := map[int][]string{len(run): {}}
+	for start := len(run) - 1; start >= 0; start-- {
+		for end := len(run); end > start && from[start] == nil; end-- {
+			if _, isKnown := senseOfWord(run[start:end]); isKnown && from[end] != nil {
+				from[start] = slices.Concat([]string{run[start:end]}, from[end])
+			}
+		}
+	}
+	if from[0] != nil {
+		return from[0]
+	}
+	const shortest = 4 // Shorter ones occur within other words.
+	for cut := shortest; hasOneCase && cut <= len(run)-shortest; cut++ {
+		if len(from[cut]) > 0 && len(from[cut][0]) >= shortest {
+			return slices.Concat([]string{run[:cut]}, from[cut])
+		}
+	}
+	for cut := len(run) - shortest; hasOneCase && cut >= shortest; cut-- {
+		if _, isKnown := senseOfWord(run[:cut]); isKnown {
+			return []string{run[:cut], run[cut:]}
+		}
+	}
+	return []string{run}
+}
+
+// senseOf returns what all the words of a heading tell.
+func senseOf(heading string) (all sense) {
+	words := wordsOf(heading)
+	for i := range words {
+		for j := i + 1; j <= len(words); j++ {
+			meaning, _ := senseOfWord(strings.Join(words[i:j], ""))
+			if j == len(words) && (meaning.has(describesIfLast) || meaning.has(describesAlone) && i == 0) {
+				meaning |= describes
+			}
+			all |= meaning
+		}
+	}
+	return all
+}
+
+func (s sense) has(any sense) bool { return s&any != 0 }
