@@ -6,4 +6,6 @@
 
 **Fix.** The limit is taken out of the arguments, and `--json` is looked for in the whole line. Such an input is still refused, since it makes no job, and the refusal names the command that gives its rows.
 
+That stays a known issue. A job of no groups would need terms, a cap and a signed record for nothing, or else a second kind of job, unknown to the cluster, in every command that takes one. Sending one of the documents would give it a second budget.
+
 **Test.** `TestALimitOnWaitingMayFollowASpace`, `TestAMistypedCommandLineGetsItsErrorAsJSON`, `TestAnInputOfNothingButCopiesIsToldHowToGetItsRows`.

@@ -6,4 +6,7 @@
 
 **Fix.** That of [joined volumes](bug-joined-export-ids-garbled.md), which looks at each field between such quotes. The file is refused, and the line is named.
 
+That missed a text with one or two letters that Windows-1252 lacks, as in "Dvořak" or "5 μg", and any with a one-byte `®` in it. An accent beside a small Latin letter is now sure to be UTF-8. A file with
+no other legacy bytes than its delimiters is refused for any valid UTF-8, unless `--encoding` is given.
+
 **Test.** `TestUTF8IsNeverConvertedAndNothingElseIsTakenForIt`.

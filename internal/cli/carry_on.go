@@ -81,6 +81,11 @@ func (s *submission) mend(ctx context.Context, arranged *arrangement, job *earli
 	if err := s.furnish(ctx, job.local, in); err != nil {
 		return err
 	}
+	if !job.KnowsKept() && arranged.kept.Documents > 0 {
+		if err := s.book.AddKept(ctx, job.Job, s.index, arranged.fates); err != nil {
+			return err
+		}
+	}
 	if err := s.runKept(ctx, job.local, arranged); err != nil {
 		return err
 	}

@@ -60,26 +60,34 @@ type history struct {
 	compared []client.JobID
 	// withheld are the rows that a job kept from volunteers, and then ended unread.
 	withheld []uint32
+	// keptFamilies has the names of the large families that any job kept.
+	keptFamilies map[string]bool
 }
 
 // historyOf leaves out a job that has ended with nothing read, since that has spent no budget.
 func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	book := s.book
-	h, none := &history{likeness: make([]sent.Likeness, s.scanned.Documents)}, func(client.JobID) bool { return false }
+	h, none := &history{likeness: make([]sent.Likeness, s.scanned.Documents), keptFamilies: map[string]bool{}}, func(client.JobID) bool { return false }
 	// With a fresh budget the history is only for the user to read, so whatever this profile has will do.
 	if err := book.CatchUp(ctx, none); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
 		return nil, err
 	}
-	for _, list := range book.Released() {
+	kept, err := book.Kept()
+	if err != nil && !s.flags.freshBudget {
+		return nil, err
+	}
+	for _, list := range slices.Concat(book.Released(), kept) {
 		if local, _ := s.openJob(list.Job); list.Kept > 0 || !list.KnowsKept() && local != nil {
 			m, err := s.index.Compare(list)
 			if err != nil {
 				return nil, err
 			}
 			s.noteWithheld(h, m, local)
+			s.noteKeptFamilies(h, list)
 		}
 	}
-	err := book.Compare(ctx, s.index, none, func(m sent.Match) error {
+	err = book.Compare(ctx, s.index, none, func(m sent.Match) error {
+		s.noteKeptFamilies(h, m.List)
 		if h.compared = append(h.compared, m.Job); m.Known == 0 {
 			return nil
 		}
@@ -109,6 +117,7 @@ func (s *submission) noteWithheld(h *history, m sent.Match, local *client.Job) {
 	if local != nil && m.Related && !m.KnowsKept() {
 		s.markKept(&m, local)
 	}
+	h.withheld = append(h.withheld, m.Withheld...)
 	for row, like := range m.Likeness {
 		if like == sent.Kept {
 			h.withheld = append(h.withheld, uint32(row))
@@ -116,10 +125,44 @@ func (s *submission) noteWithheld(h *history, m sent.Match, local *client.Job) {
 	}
 }
 
-// withhold keeps on this machine what was kept before, unless the flags now say to send it.
-func (s *submission) withhold(h *history, fates []sent.Fate) {
-	if s.flags.freshBudget || s.flags.large == splitLarge || s.flags.large == acceptLarge {
+// noteKeptFamilies is for a later batch that has only new members of one. Just the job's folder has their names.
+func (s *submission) noteKeptFamilies(h *history, list sent.List) {
+	if list.Kept == 0 && list.KnowsKept() || len(s.scanned.Columns.Family) == 0 {
 		return
+	}
+	local, err := s.openJob(list.Job)
+	if err != nil {
+		return
+	}
+	// Others are kept for a known text. Their names are no more than numbers that another matter has too.
+	large := max(int(uint64(list.Documents)*uint64(local.Terms().Cap)/uint64(local.Terms().Groups)), intake.DefaultDocsPerGroup)
+	if ids, _ := local.KeptIDs(); len(ids) > large {
+		names, _ := loadOrigin(local, true) // Without either, the list is all that there is to go by.
+		members := map[string]int{}
+		for _, id := range ids {
+			name := names.familyOf(id)
+			if members[name]++; name != "" && members[name] > large {
+				h.keptFamilies[name] = true
+			}
+		}
+	}
+}
+
+// withhold keeps on this machine what was kept before, unless the flags now say to send it.
+func (s *submission) withhold(h *history, fates []sent.Fate) error {
+	if s.flags.freshBudget || s.flags.large == splitLarge || s.flags.large == acceptLarge {
+		return nil
+	}
+	if len(h.keptFamilies) > 0 {
+		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
+			if h.keptFamilies[string(name)] {
+				h.withheld = append(h.withheld, rows...)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
 	kept := 0
 	for _, row := range h.withheld {
@@ -128,8 +171,9 @@ func (s *submission) withhold(h *history, fates []sent.Fate) {
 		}
 	}
 	if kept > 0 {
-		s.notef("Keeping on this machine %s that an earlier job kept. --large-families accept sends them.", words.Count(kept, "document"))
+		s.notef("Keeping on this machine %s that an earlier job kept, or whose family it kept. --large-families accept sends them.", words.Count(kept, "document"))
 	}
+	return nil
 }
 
 // markKept goes by IDs, since an earlier release listed only the documents that it sent.

@@ -9,38 +9,24 @@ import (
 	"testing"
 	"time"
 
-	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
-	"capline/internal/cli/localcluster"
-	"capline/internal/lab/clustertest"
 )
 
 func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
-	operator := must.Get(client.New(clustertest.Start(t, localcluster.Options{}).OperatorToken, client.Options{}))
-	defer operator.Close()
-	home, mail := t.TempDir(), t.TempDir()
-	run := func(want int, args ...string) string {
-		t.Helper()
-		var out, errs strings.Builder
-		if code := Run(t.Context(), append(args, "--home", home), strings.NewReader(""), &out, &errs); code != want {
-			t.Errorf("%v: code %d, %s", args, code, errs.String())
-		}
-		return strings.TrimSpace(out.String()) + errs.String()
-	}
+	firm, mail := newIdleCustomer(t), t.TempDir()
+	home, run := firm.home, firm.run
 	write := func(path, text string) string {
 		if err := safefile.Write(path, []byte(text)); err != nil {
 			t.Fatal(err)
 		}
 		return path
 	}
-	run(exitOK, "login", must.Get(operator.Invite(t.Context(), client.Customer, "firm"))[0].Token.Encode())
 	export := exportOf(t, 50, func(row int) (string, string) { return "", fmt.Sprint("note ", row) })
 	for i := range 50 {
 		write(filepath.Join(mail, "inbox", fmt.Sprint(i, ".txt")), fmt.Sprint("letter ", i))
 	}
-	// With no owners, the jobs stay as they are.
-	id, _, _ := strings.Cut(run(exitOK, "submit", export, "--cap", "100%", "--name", "export"), "Read")
+	id := firm.submit(export, "--cap", "100%", "--name", "export").ID.String()
 	run(exitOK, "submit", mail, "--cap", "100%", "--name", "mail")
 	folder, data := filepath.Join(home, "jobs", id), write(filepath.Join(t.TempDir(), "model.dat"), "weights")
 	link := filepath.Join(t.TempDir(), "link.jsonl")

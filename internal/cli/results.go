@@ -51,6 +51,18 @@ func (a *app) results(ctx context.Context, names []string, flags labelFlags, par
 	if partial {
 		ctx = client.WithPartial(ctx)
 	}
+	if wait.afterSpace != "" {
+		c, err := a.connect(profile.Customer)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if all, err := c.Jobs(ctx); err != nil {
+			return err
+		} else if slices.ContainsFunc(all, func(j client.JobStatus) bool { return j.Name == wait.afterSpace }) {
+			return usageErrorf("%s could be a job or the limit on waiting: name the job before --wait, or write --wait=%[1]s", wait.afterSpace)
+		}
+	}
 	waiting, stop := wait.within(ctx)
 	defer stop()
 	var c *client.Client

@@ -182,7 +182,9 @@ func (s *submission) prepare(ctx context.Context) (err error) {
 		s.notef("Not sending %s that you have sent before:\n%s", words.Count(past.known, "document"), past.sources())
 		contents.Fates = past.fatesOfNew()
 	}
-	s.withhold(past, contents.Fates)
+	if err := s.withhold(past, contents.Fates); err != nil {
+		return err
+	}
 	arranged, err := s.arrange(s.scanned, contents.Fates, s.flags.jobFlags, s.options, false)
 	if err == nil {
 		err = s.adopt(ctx, arranged, nil)

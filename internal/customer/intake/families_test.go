@@ -30,12 +30,17 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 	const pivot = "id,BegAttach,Child Of,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"
 	const ranges = "BegDoc,BegAttach,EndAttach,Text\nN001,N001,N005,a\nN002,%s,b\nN006,,,c\n"
 	expectReadings(t, map[string]reading{
-		"a parent of 0":       {files: load("id,ParentID,text\n1,0,a\n2,1,b\n3,0,c\n"), want: "1=a 2=b / 3=c"},
-		"or of -1":            {files: load("id,Family,text\n1,-1,a\n2,-1,b\n"), want: "1=a / 2=b"},
-		"a document that's 0": {files: load("id,ParentID,text\n0,,a\n1,0,b\n2,,c\n"), want: "0=a 1=b / 2=c"},
-		"a family of 0":       {files: load("id,Family,text\na,0,a\nb,0,b\nc,1,c\n"), want: "a=a b=b / c=c"},
-		"most in family 0":    {files: load("id,Family,text\n" + rowsOf("A%d,0,x", 0, 20) + "B1,1,x\n"), refusal: "20 documents have 0 for their family"},
-		"the kind of member":  {files: load("id,Parent/Attachment,text\n1,Parent,a\n2,Attachment,b\n"), refusal: "does not say of which family"},
+		"a parent of 0":         {files: load("id,ParentID,text\n1,0,a\n2,1,b\n3,0,c\n"), want: "1=a 2=b / 3=c"},
+		"or of -1":              {files: load("id,Family,text\n1,-1,a\n2,-1,b\n"), want: "1=a / 2=b"},
+		"a document that's 0":   {files: load("id,ParentID,text\n0,,a\n1,0,b\n2,,c\n"), want: "0=a 1=b / 2=c"},
+		"a family of 0":         {files: load("id,Family,text\na,0,a\nb,0,b\nc,1,c\n"), want: "a=a b=b / c=c"},
+		"most in family 0":      {files: load("id,Family,text\n" + rowsOf("A%d,0,x", 0, 20) + "B1,1,x\n"), refusal: "20 documents have 0 for their family"},
+		"a parent of Y or N":    {files: load("id,Parent,text\n1,Y,a\n2,N,b\n3,N,c\n"), refusal: "has only [N Y], which does not say"},
+		"or of P or A":          {files: load("id,Parent,text\n1,P,a\n2,A,b\n3,A,c\n"), refusal: "does not say of which family"},
+		"families with letters": {files: load("id,Family,text\n1,P,a\n2,A,b\n3,A,c\n"), want: "2=b 3=c / 1=a"},
+		"parents with letters":  {files: load("id,Parent,text\nP,,a\nA,P,b\nC,A,c\n"), want: "P=a A=b C=c"},
+		"copies of a family":    {files: load("id,Family,Duplicate Family IDs,text\nA1,F,A2,a\nA2,G,A1,b\n"), want: "A1=a / A2=b"},
+		"the kind of member":    {files: load("id,Parent/Attachment,text\n1,Parent,a\n2,Attachment,b\n"), refusal: "does not say of which family"},
 
 		"a later export":        {files: load(threes("A", "FamilyID", 3, 3000) + threes("B", "Lead Document", 3, 6)), refusal: `--family-column "Lead Document"`},
 		"each by its own name":  {files: load(threes("A", "FamilyID", 2, 2) + threes("B", "Lead", 2, 2)), options: Options{FamilyColumn: "Lead"}, want: "A0000=x A0001=x / B0000=x B0001=x"},

@@ -31,11 +31,30 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 // kindOfMember matches the cells that say what a document is in its family, and not which family that is.
 var kindOfMember = regexp.MustCompile(`(?i)^(parent|attachment|child|stand-?alone|loose|yes|no|true|false)$`)
 
+const namesNoFamily = "which does not say of which family: name the column that does with --family-column, or pass --no-families"
+
 func checkFamilyCell(r record) error {
 	if len(r.family) > len("stand-alone") || bytes.ContainsAny(r.family, "0123456789") || !kindOfMember.Match(r.family) {
 		return nil
 	}
-	return fmt.Errorf("column %q has %q, which does not say of which family: name the column that does with --family-column, or pass --no-families", r.columns[familyRole], r.family)
+	return fmt.Errorf("column %q has %q, %s", r.columns[familyRole], r.family, namesNoFamily)
+}
+
+// checkFlags refuses families that are only Y and N, or for parents any few letters. One of them alone may be a name.
+func (s *scanner) checkFlags(families []uint64, byID []uint32) {
+	const most = 3
+	if len(families) < 2 || len(families) > most || s.options.FamilyColumn != "" {
+		return
+	}
+	var found []byte
+	for _, letter := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz") {
+		if _, isID := s.rowOf(byID, nameHash([]byte{letter})); !isID && has(families, nameHash([]byte{letter})) {
+			found = append(found, letter)
+		}
+	}
+	if len(found) == len(families) && (s.byParent || bytes.EqualFold(found, []byte("NY")) || bytes.EqualFold(found, []byte("FT"))) {
+		s.complain(s.in.places.at(uint32(s.in.Files)).offset, fmt.Errorf("column %q has only %c, %s", s.in.Columns.Family[0], found, namesNoFamily))
+	}
 }
 
 // nones are how a database that has no empty cells spells "no family".

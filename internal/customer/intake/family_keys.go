@@ -31,11 +31,11 @@ func (s *scanner) checkFamilyKeys(byID []uint32) error {
 	}
 	// Then those at the top name themselves, or something that is no document.
 	allNameAnother := len(families) == len(byID)
-	if allNameAnother && !s.byParent {
-		return nil
-	}
 	slices.Sort(families)
 	families = slices.Compact(families)
+	if s.checkFlags(families, byID); len(s.problems) > 0 || allNameAnother && !s.byParent {
+		return nil
+	}
 	named := len(families)
 	unmatched := slices.DeleteFunc(families, func(family uint64) bool {
 		for len(byID) > 0 && s.id(byID[0]) < family {

@@ -18,7 +18,7 @@ const (
 )
 
 // dateOrAmount matches the values that many documents share in any export, under any name.
-var dateOrAmount = regexp.MustCompile(`(?i)^((\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d){1,2})([ T].*)?|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|\d[\d.,]* ?([kmg]i?b|bytes)|` +
+var dateOrAmount = regexp.MustCompile(`(?i)^((\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.](\d\d){1,2})([ T].*)?|(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])|\d{4}-\d\d|\d\d?:\d\d.*|\p{Sc}?-?[\d,]+[.,]\d\d|\d[\d.,]* ?([kmg]i?b|bytes)|` +
 	`(\pL{3,9},? )?(\d\d?[ -])?(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|(oct|nov|dec)(ober|ember)?)\.?[ -]+(\d\d?|(19|20)\d\d)\b.*)$`)
 
 // twoWords matches a phrase, where a code or a range has one word at most.
@@ -37,7 +37,7 @@ type unusedColumn struct {
 	name  string
 	first uint32
 	// Its name tells these. numbersDocuments is set for a second column of IDs.
-	numbersDocuments, isExplained, measures, describes, isOfAttachments, isSpan bool
+	numbersDocuments, isExplained, namesKin, measures, describes, isOfAttachments, isSpan bool
 	// cells are those of the rows that have no family column, or none that ties any. named are the names of documents that any may give.
 	cells, named []identifier
 	// dates and phrases count such cells, and words those with no digit.
@@ -50,14 +50,14 @@ func (c *unusedColumn) add(row uint32, cell []byte) {
 	number, err := strconv.ParseUint(string(bytes.TrimSuffix(cell, []byte(".0"))), 10, 64)
 	if c.describes || len(cell) > MaxIDBytes || err == nil && number == 0 { // which is how a database spells "none"
 		return
-	} else if err != nil {
-		number = 0
-		if dateOrAmount.Match(cell) {
-			c.dates++
-		} else if twoWords.Match(cell) {
-			c.phrases++
-		}
-		if !bytes.ContainsAny(cell, "0123456789") {
+	}
+	if dateOrAmount.Match(cell) {
+		c.dates++
+	} else if twoWords.Match(cell) {
+		c.phrases++
+	}
+	if err != nil {
+		if number = 0; !bytes.ContainsAny(cell, "0123456789") {
 			c.words++
 		}
 	}

@@ -74,7 +74,7 @@ func (v *survey) weigh(row uint32) error {
 		switch {
 		case c.numbersDocuments:
 			v.numbered[nameHash(cell)] = row
-		case !isFamily && (c.isExplained || c.measures && (isNumber(cell) || dateOrAmount.Match(cell))):
+		case !isFamily && (c.isExplained && (!c.namesKin || !lacksFamilies) || c.measures && (isNumber(cell) || dateOrAmount.Match(cell))):
 		// A flag has settled which column it is, but for an export that lacks that one.
 		case !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
 			c.add(row, cell)
@@ -92,7 +92,7 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 		sense := senseOf(key.name)
 		c = &unusedColumn{
 			name: key.name, first: row, numbersDocuments: idNames.has(plainName(key.name)),
-			isOfAttachments: sense.has(attaches), isExplained: sense.has(explains), measures: sense.has(measures),
+			isOfAttachments: sense.has(attaches), isExplained: sense.has(explains), namesKin: sense.has(namesKin), measures: sense.has(measures),
 		}
 		c.isSpan, c.describes = c.isOfAttachments && sense.has(endsRange), sense.has(measures|describes) && !c.isOfAttachments
 		v.byKey[key], v.columns = c, append(v.columns, c)

@@ -78,6 +78,7 @@ func TestOrdinaryColumnsAreNotTakenForFamiliesInAnyOrder(t *testing.T) {
 		"Stufe":   func(r *rand.Rand, _ int) any { return fmt.Sprint("P", r.IntN(4)) },
 		"Band":    func(_ *rand.Rand, i int) any { return fmt.Sprint("VOL", i/250) },
 		"Tag":     func(_ *rand.Rand, i int) any { return fmt.Sprintf("%d-01-%02d", 1900+i/84, 1+i/3%28) },
+		"Datum":   func(_ *rand.Rand, i int) any { return fmt.Sprintf("%d01%02d", 1900+i/84, 1+i/3%28) },
 		"Preis":   func(_ *rand.Rand, i int) any { return fmt.Sprint(i/3, ".50") },
 		"Betreff": func(_ *rand.Rand, i int) any { return fmt.Sprint("Re: invoice ", i-i%20/19) },
 		"Prüfer":  func(r *rand.Rand, i int) any { return fmt.Sprintf("Ann %c", 'A'+r.IntN(min(26, 3+i/12))) },

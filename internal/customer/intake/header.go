@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -75,6 +76,8 @@ type header struct {
 	// namesParent tells for each column whether it names a document's own parent.
 	namesParent []bool
 	isName      map[string]bool
+	// idCells has each placedCell of a document that could name the ID in a header, as the code for Indonesian does.
+	idCells *sync.Map
 	// lacksNamedFamily is set for an export that has no Options.FamilyColumn, and so goes by the usual names.
 	lacksNamedFamily bool
 }
@@ -151,7 +154,7 @@ func readTableHeader(fields [][]byte, options Options) (header, error) {
 		h, err = readHeader(names, options)
 		h.lacksNamedFamily = true
 	}
-	h.width = len(fields)
+	h.width, h.idCells = len(fields), new(sync.Map)
 	return h, err
 }
 

@@ -14,7 +14,8 @@ const (
 	explains sense = 1 << iota
 	// describes is for those that say something of a document, which others may share.
 	describes
-	// describesIfLast does so only at a heading's end, and describesAlone only as all of it: "Source ID" may be a parent's.
+	// These do so only at a heading's start, at its end, or as all of it or of an inner key: "Source ID" may be a parent's.
+	describesIfFirst
 	describesIfLast
 	describesAlone
 	// measures describes too. Beside a word such as "family" it excuses only cells that are numbers or dates.
@@ -22,6 +23,8 @@ const (
 	// attaches is for those that can mean nothing but families, and endsRange for those that give a family's last document.
 	attaches
 	endsRange
+	// namesKin is for the word that no other explains, in an export that has no other families.
+	namesKin
 	// holdsAttachments is for the keys under which JSON has those themselves.
 	holdsAttachments
 )
@@ -35,17 +38,20 @@ var senses = func() map[string]sense {
 			"price amount score rating label labeled labelled category categories subcategory type subtype subject title summary description comment keyword topic subtopic " +
 			"sender recipient participant owner assignee requester speaker creator organizer organiser publisher employee contact agent " +
 			"folder subfolder path location director directory volume extension format lang language status matter department office company team country region city domain " +
-			"channel chat account review reviewer reviewed confidential confidentiality privilege privileged created modified received application",
-		describesIfLast: "product zip note tag hashtag issue state update updated sent by",
-		describesAlone: "age to from cc bcc mailto mailfrom mailcc mailbcc emailto emailfrom emailcc emailbcc mail email mailaddress emailaddress mailbox emailbox source datasource " +
+			"channel chat account review reviewer reviewed confidential confidentiality privilege privileged created modified received application " +
+			"address addr host hostname ip latitude longitude",
+		describesIfFirst: "to from cc bcc mailto mailfrom mailcc mailbcc emailto emailfrom emailcc emailbcc",
+		describesIfLast:  "to from cc bcc product zip note tag hashtag issue state update updated sent by",
+		describesAlone: "age mail email mailbox emailbox source datasource " +
 			"name filename docname documentname firstname lastname fullname surname screenname displayname box boxid boxno boxnum boxnumber boxname",
 		measures:         "date dated time timestamp size length count pages words",
 		attaches:         "attach attached attachment attbeg attbegin attend attrange attid begatt beginatt endatt child children fam family families parent",
 		holdsAttachments: "attach attached attachment child children",
+		namesKin:         "fam family families",
 		endsRange:        "end ending last range attend attrange endatt",
 		// These tell nothing, and let a heading that has no spaces be divided rightly.
 		0: numberWords + "all other orig original primary master near exact is has in of per on at file native text txt image page pg word char byte total mime content media record " +
-			"meta data message msg index value code codes list address addr zone tz utc gmt offset stamp mod modify access accessed print printed save saved create creation " +
+			"meta data message msg index value code codes list zone tz utc gmt offset stamp mod modify access accessed print printed save saved create creation " +
 			"rcvd recvd recv sort due appt meeting process processed load loaded full long short relative rel top root ultimate group set ref level att ext ids system sys os fs " +
 			"edited pub geo week member estate capacity candidate validate validated consolidated timeline",
 	} {
@@ -111,10 +117,12 @@ func divide(run string, hasOneCase bool) []string {
 // senseOf returns what all the words of a heading tell.
 func senseOf(heading string) (all sense) {
 	words := wordsOf(heading)
+	innerKey := len(words) - len(wordsOf(heading[strings.LastIndexByte(heading, '.')+1:]))
 	for i := range words {
 		for j := i + 1; j <= len(words); j++ {
 			meaning, _ := senseOfWord(strings.Join(words[i:j], ""))
-			if j == len(words) && (meaning.has(describesIfLast) || meaning.has(describesAlone) && i == 0) {
+			isFirst, isLast := i == 0 || i == innerKey, j == len(words)
+			if isFirst && meaning.has(describesIfFirst) || isLast && meaning.has(describesIfLast) || isFirst && isLast && meaning.has(describesAlone) {
 				meaning |= describes
 			}
 			all |= meaning

@@ -19,6 +19,9 @@ const orIrregular = ", or pass --irregular-rows if every such row is a whole doc
 var (
 	// coded matches an ID that no word or sentence is: one with a digit, or a file's name.
 	coded      = regexp.MustCompile(`\d|\pL[._/\\@]\pL`)
+	codeDigits = regexp.MustCompile(`\pL\S*\d{3}|\d\pL+\d|\d{5}`)
+	hashName   = regexp.MustCompile(`(?i)sha[-_]?(1|256|384|512)`)
+	serialEnd  = regexp.MustCompile(`\d{4}$`)
 	columnName = regexp.MustCompile(`^\pL[\pL\d _#/()-]{0,39}\.?$`)
 	total      = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?( [\d,.]+)?$`)
 )
@@ -28,6 +31,13 @@ func areAkin(a, b []byte) bool {
 	const shortestHash = 16
 	return bytes.ContainsFunc(a, unicode.IsDigit) && bytes.ContainsFunc(b, unicode.IsDigit) &&
 		bytes.Count(a, []byte(" ")) == bytes.Count(b, []byte(" ")) && (len(a) == len(b) && len(a) >= shortestHash || stemOf(a) == stemOf(b))
+}
+
+// isCode matches an ID that neither a heading nor a word of a text is, whatever its numbering: by its digits, or as
+// another of the random IDs of one length that above is.
+func isCode(id, above []byte) bool {
+	const shortestRandom = 8
+	return bytes.IndexByte(id, ' ') < 0 && (codeDigits.Match(id) && !hashName.Match(id) || len(id) >= shortestRandom && len(id) == len(above) && !serialEnd.Match(above))
 }
 
 // stemOf is what stands before an ID's first digit.
@@ -58,8 +68,9 @@ func (g *regularity) check(p *tableParser, r record) error {
 		*g = regularity{section: h, id: g.id[:0]}
 	}
 	isPlain, isSpaced := !bytes.ContainsAny(r.id, "0123456789") && !coded.Match(r.id), bytes.IndexByte(r.id, ' ') >= 0
-	isOdd := g.rows > 0 && (isPlain && !g.anyPlain || isSpaced && !g.anySpaced)
 	isAkin := areAkin(r.id, g.id)
+	isID := isAkin || isCode(r.id, g.id)
+	isOdd := g.rows > 0 && !isID && (isPlain && !g.anyPlain || isSpaced && !g.anySpaced)
 	width, above, named := len(fields), g.width, len(h.names)
 	g.isBare = g.rows > 0 && filled(fields) == 1 && !isAkin
 	g.rows, g.id, g.width = g.rows+1, append(g.id[:0], r.id...), width
@@ -77,11 +88,11 @@ func (g *regularity) check(p *tableParser, r record) error {
 	case above > 0 && width != above && max(width, above) > h.width, width > h.width && p.row.hasProseBreak():
 		return fmt.Errorf("the row has %s, the one above %d and the header %d: text with a separator must be in quotes. Mend it%s", words.Count(width, "field"), above, h.width, orIrregular)
 	case isOdd && (isShort || followsShort || p.row.hasProseBreak()),
-		followsShort && above+width == named+1 && (!isAkin || h.columns[idRole][0] > 0):
+		followsShort && above+width == named+1 && (!isAkin && (!isID || width != above) || h.columns[idRole][0] > 0):
 		return fmt.Errorf("the row reads as the rest of the one above, with the ID %.40q: text with a line break must be in quotes. Mend it%s", r.id, orIrregular)
 	case isBlank(r.text) && len(r.path) == 0 && isOdd, isOdd && total.Match(r.id), isRule(fields):
 		return fmt.Errorf("the row reads as a title, a rule or a total, with the ID %.40q: remove it%s", r.id, orIrregular)
-	case !isAkin && g.rows > 1 && !p.isNumbered && readsAsNames(fields[:filled(fields)], isOdd):
+	case !isID && g.rows > 1 && !p.isNumbered && readsAsNames(fields[:filled(fields)], isOdd):
 		return fmt.Errorf("the row reads as the header of another export, with other names: rename its columns, pass each export by itself%s", orIrregular)
 	}
 	return nil

@@ -58,16 +58,46 @@ func (h *header) next(fields [][]byte, above []byte, options Options) (*header, 
 	}
 	// Cells such as "id" and "text" occur in documents' rows too, but their IDs go on from those above.
 	own := cellAt(fields, id)
-	if repeated <= len(names)/2 && len(fields) == h.width && bytes.ContainsFunc(own, unicode.IsDigit) && (above == nil || areAkin(own, above)) {
+	mayBeDocument := repeated <= len(names)/2 && len(fields) == h.width
+	if mayBeDocument && bytes.ContainsFunc(own, unicode.IsDigit) && (above == nil || areAkin(own, above)) {
 		return nil, nil
 	}
 	switch next, err := readTableHeader(fields, options); {
+	case err == nil && mayBeDocument:
+		return h.settle(&next, fields, above, options)
 	case err == nil:
 		return &next, nil
 	case !areAkin(own, above) && above != nil && (repeated >= 2 || IsSameName(string(own), h.names[id])):
 		return nil, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, or pass each export by itself", err)
 	}
 	return nil, nil
+}
+
+// settle is next for a row that could be a document under h, and also the header other.
+func (h *header) settle(other *header, fields [][]byte, above []byte, options Options) (*header, error) {
+	own, content := cellAt(fields, h.columns[idRole][0]), cellAt(fields, slices.Concat(h.columns[textRole], h.columns[pathRole])[0])
+	name, column := plainName(string(content)), other.columns[idRole][0]
+	cell := placedCell{column, string(cellAt(fields, column))}
+	_, wasInADocument := h.idCells.Load(cell)
+	switch {
+	case isIDName(own, options):
+		return other, nil
+	case wasInADocument:
+	case isIDName(content, options) || textNames.has(name) || pathNames.has(name):
+		return other, nil
+	case isCode(own, above):
+	case !isProse(content):
+		return other, nil
+	case !options.IrregularRows:
+		return nil, fmt.Errorf("the row could be document %.40q or the header of another export: pass each export by itself%s", own, orIrregular)
+	}
+	h.idCells.Store(cell, true)
+	return nil, nil
+}
+
+type placedCell struct {
+	column int
+	text   string
 }
 
 // isIDName is quick to rule out a cell, since it is asked of all.

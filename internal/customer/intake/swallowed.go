@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // An export that never quotes may have a text that starts with a quote, and a later one that ends in one. That is sound
@@ -56,7 +57,9 @@ func (p *tableParser) readsAsRow(line, id []byte, isLast bool) bool {
 	}
 	// Prose has a space after its commas and semicolons, and a colon after the heading of a line.
 	isProse := !p.dialect.padded && string(p.dialect.separator) != "\t" && bytes.HasPrefix(fields[1], []byte(" ")) || bytes.HasSuffix(other, []byte(":"))
-	return !isProse && len(other) > 0 && (bytes.Count(other, []byte(" ")) <= bytes.Count(id, []byte(" ")) || isTextFileName(other))
+	// A greeting has nothing after its comma.
+	isGreeting := !slices.ContainsFunc(fields[1:], func(cell []byte) bool { return len(bytes.Trim(cell, " \r\n"+string(p.dialect.quote))) > 0 })
+	return !isProse && !isGreeting && len(other) > 0 && (bytes.Count(other, []byte(" ")) <= bytes.Count(id, []byte(" ")) || isTextFileName(other))
 }
 
 // spans weighs a whole file's evidence, since some text in any large export has a line that looks like a row.

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,8 @@ import (
 // What a book's folder holds, besides the lists that earlier releases kept at its top.
 const (
 	listsDir = "lists"
+	// keptDir has lists of what jobs of earlier releases kept. The cluster has their own lists, and replaces none.
+	keptDir = "kept"
 	// keysDir has the key of each account.
 	keysDir = "keys"
 	// ownKeyFile is for the fingerprints of earlier releases, and of uploads made without the account's key.
@@ -213,6 +216,24 @@ func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Ind
 	}
 	entry.Set = x.set
 	return safefile.Write(path, entry.encode(x.fingerprints, c.fateOf))
+}
+
+// AddKept notes which documents a job of an earlier release kept, so that this outlasts the job's folder.
+func (b *Book) AddKept(ctx context.Context, job ident.Job, x *Index, fates []Fate) error {
+	only := slices.Clone(fates)
+	for row, fate := range only {
+		if fate != Keep {
+			only[row] = Leave
+		}
+	}
+	return b.WriteList(ctx, filepath.Join(b.dir, keptDir, job.String()), job, x, Contents{Fates: only})
+}
+
+// Kept returns the lists that AddKept made.
+func (b *Book) Kept() ([]List, error) {
+	kept := &Book{lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
+	err := kept.readFolder(filepath.Join(b.dir, keptDir))
+	return slices.Collect(maps.Values(kept.lists)), errors.Join(err, errors.Join(slices.Collect(maps.Values(kept.unreadable))...))
 }
 
 // Compare shows visit how an input relates to each list that counts and that skip does not take. A list counts

@@ -139,7 +139,7 @@ const (
 	New Likeness = iota
 	// Namesake has the ID of a document whose text is not known.
 	Namesake
-	// Copy is a text that the job has under another ID.
+	// Copy is a text that the job has under another ID, or may have with other bytes.
 	Copy
 	// Kept has a row in the job, and stayed on the customer's machine.
 	Kept
@@ -152,6 +152,8 @@ type Match struct {
 	// Likeness has each row's, and lasts until the Index is next used. Known counts the rows that are not New.
 	Likeness []Likeness
 	Known    int
+	// Withheld are the rows whose texts the job kept on the customer's machine, under any ID.
+	Withheld []uint32
 	// SameSet tells that the job was given just these documents.
 	SameSet bool
 	// Related tells that the job has one of these texts under its ID, or has nothing but documents of this input.
@@ -177,6 +179,9 @@ func (x *Index) Compare(l List) (Match, error) {
 	}
 	// Both are sorted. One cursor matches texts, and the other texts with their IDs.
 	byText, whole, section, matched := x.fingerprints, x.fingerprints, Send, 0
+	// missed has the IDs under which an exact list has texts that the input lacks.
+	var missed []uint32
+	isExact := l.kind().exact
 	err := l.eachChunk(func(fate Fate, chunk []byte) {
 		if fate != section {
 			byText, whole, section = x.fingerprints, x.fingerprints, fate
@@ -190,16 +195,32 @@ func (x *Index) Compare(l List) (Match, error) {
 				whole = byText
 			}
 			for ; len(byText) > 0 && byText[0].text == sent.text; byText = byText[1:] {
-				mark(byText[0].row, min(Copy, same[fate]))
+				if mark(byText[0].row, min(Copy, same[fate])); fate == Keep && !byText[0].isByID() {
+					m.Withheld = append(m.Withheld, byText[0].row)
+				}
 			}
+			before := matched
 			for ; len(whole) > 0 && whole[0].text == sent.text && whole[0].id <= sent.id; whole = whole[1:] {
 				if whole[0].id == sent.id {
 					mark(whole[0].row, same[fate])
 					m.Related, matched = m.Related || !whole[0].isByID(), matched+1
 				}
 			}
+			if isExact && matched == before && !sent.isByID() {
+				missed = append(missed, sent.id)
+			}
 		}
 	})
+	// An earlier release knew a text only by its exact bytes, which no other form need give back. So its ID stands for
+	// it, if a good part of the IDs that the two share have the same text. Those of another matter have hardly any.
+	const part = 10
+	if m.Related && len(missed) > 0 {
+		if rows := x.newRowsWith(missed); len(rows) <= part*matched {
+			for _, row := range rows {
+				mark(row, Copy)
+			}
+		}
+	}
 	// Another matter may have a blank document under the same number.
 	if m.Related = m.Related || m.SameSet || matched >= l.Documents+l.Kept; !m.Related && !l.ByID {
 		for _, f := range x.fingerprints {
@@ -209,4 +230,16 @@ func (x *Index) Compare(l List) (Match, error) {
 		}
 	}
 	return m, err
+}
+
+// newRowsWith returns the rows with a text that is new so far, and one of some IDs.
+func (x *Index) newRowsWith(ids []uint32) (rows []uint32) {
+	slices.Sort(ids)
+	for _, f := range x.fingerprints {
+		if _, found := slices.BinarySearch(ids, f.id); found && !f.isByID() && x.likeness[f.row] == New {
+			rows = append(rows, f.row)
+		}
+	}
+	slices.Sort(rows)
+	return slices.Compact(rows)
 }

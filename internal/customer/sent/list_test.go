@@ -3,6 +3,7 @@ package sent
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +32,9 @@ func indexOf(digestOf func(intake.Document) intake.Digest, docs ...intake.Docume
 
 // exactDigest is how release 7781b03 made one.
 func exactDigest(doc intake.Document) intake.Digest {
+	if len(doc.Bytes) == 0 {
+		return intake.DigestOf(doc)
+	}
 	sum := sha256.Sum256(doc.Bytes)
 	return intake.Digest{Text: binary.BigEndian.Uint64(sum[:]), ID: intake.DigestOfID([]byte(doc.ID))}
 }
@@ -78,8 +82,8 @@ func TestATextIsKnownWhateverItsLineEnds(t *testing.T) {
 func TestDocumentsThatWereKeptAreOnTheList(t *testing.T) {
 	docs := []intake.Document{document("a", "sent"), document("b", "kept"), document("c", "left")}
 	m := compare(t, encoded(version, api.Secret{1}, []Fate{Send, Keep, Leave}, docs...), append(docs, document("d", "kept"))...)
-	if !slices.Equal(m.Likeness, []Likeness{Same, Kept, New, Copy}) {
-		t.Errorf("got %v", m.Likeness)
+	if !slices.Equal(m.Likeness, []Likeness{Same, Kept, New, Copy}) || !slices.Equal(slices.Sorted(slices.Values(m.Withheld)), []uint32{1, 3}) {
+		t.Errorf("got %v, and %v withheld", m.Likeness, m.Withheld)
 	}
 }
 
@@ -112,6 +116,22 @@ func TestNoFlippedBitHidesADocument(t *testing.T) {
 				t.Errorf("in version %d, this passes with %d known: %q", listVersion, m.Known, data)
 			}
 		}
+	}
+}
+
+func TestATextOfAnEarlierReleaseIsKnownByItsIDAmongOthersOfItsJob(t *testing.T) {
+	sent := []intake.Document{document("a", "one\r\ntwo\nthree"), document("b", "plain"), document("c", "")}
+	again := []intake.Document{document("a", "one\ntwo\nthree"), document("b", "plain"), document("c", "scanned since"), document("d", "new")}
+	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, sent...), again...); !slices.Equal(m.Likeness, []Likeness{Copy, Same, New, New}) || m.Known != 2 {
+		t.Errorf("got %v", m.Likeness)
+	}
+	// Another matter is numbered alike, and has one short message in the same place.
+	sent, again = sent[1:2], again[1:2]
+	for i := range 30 {
+		sent, again = append(sent, document(fmt.Sprint(i), fmt.Sprint("lease ", i))), append(again, document(fmt.Sprint(i), fmt.Sprint("patent ", i)))
+	}
+	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, sent...), again...); m.Known != 1 {
+		t.Errorf("another matter has %v", m.Likeness)
 	}
 }
 
