@@ -6,6 +6,6 @@
 
 **Fix.** `headings.go` divides a heading into words once, and looks each up in one table. A run of known words is divided too. "Family" outweighs "duplicate" in an export that has no other families.
 
-**Wrong guess.** Whole words alone lost 37 of 240 usual headings when they were written as `GLOBALCUSTODIAN` is. In a heading of one case, the first or last word may therefore be unknown, if both parts have four letters.
+**Wrong guess.** Whole words alone lost about one in seven of the usual headings when they were written as `GLOBALCUSTODIAN` is. In a heading of one case, the first or last word may therefore be unknown, if both parts have four letters.
 
 **Test.** `TestAHeadingTellsOfItsColumnOnlyByWholeWords`.

@@ -60,19 +60,36 @@ func (s *scanner) checkFlags(families []uint64, byID []uint32) {
 // nones are how a database that has no empty cells spells "no family".
 var nones = []string{"0", "-1", "00000000-0000-0000-0000-000000000000"}
 
-// dropNones takes a parent of 0 for none, unless a document has that ID. Where 0 may be a name, it refuses one that
-// has far more documents than any other.
+// likeNone matches other spellings, which may also be names.
+var likeNone = regexp.MustCompile(`(?i)^\W*([0-]+|none|blank|empty|nil|null|undefined|unknown)\W*$`)
+
+// noteDoubtful keeps the first few names that may mean none. For a parent that is any name without a number.
+func (s *scanner) noteDoubtful(r record) {
+	const most, longest = 16, 40
+	if len(s.doubtful) < most && len(r.family) > 0 && len(r.family) <= longest && !bytes.ContainsAny(r.family, "123456789") && (r.familyIsParent || likeNone.Match(r.family)) {
+		if name := string(r.family); !slices.Contains(s.doubtful, name) && !slices.Contains(nones, name) {
+			s.doubtful = append(s.doubtful, name)
+		}
+	}
+}
+
+// dropNones takes a parent of 0 for none, unless a document has that ID. Where a spelling may be a name, it refuses
+// one that has far more documents than any other.
 func (s *scanner) dropNones(byID []uint32) {
-	for _, none := range nones {
+	for i, none := range slices.Concat(nones, s.doubtful) {
 		hash := nameHash([]byte(none))
 		_, isID := s.rowOf(byID, hash)
+		isSure := i < len(nones)
+		if isID && !isSure {
+			continue
+		}
 		var holders []uint32
 		for row := range s.names.length {
 			if s.family(row) == hash && *s.in.namesFamily.at(row) {
 				holders = append(holders, row)
 			}
 		}
-		if !isID && (s.byParent || none != "0") {
+		if isSure && !isID && (s.byParent || none != "0") {
 			for _, row := range holders {
 				s.names.at(row).family, *s.in.namesFamily.at(row) = s.id(row), false
 			}

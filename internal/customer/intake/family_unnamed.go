@@ -111,8 +111,19 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 	}
 	for _, name := range names {
 		// Any small number is some document's, so a lone one counts only as a tie.
-		if name = bytes.Trim(name, " \r[]'\""); !isNumber(name) || c.isOfAttachments && len(names) > 1 {
+		if name = v.asID(c, bytes.Trim(name, " \r[]{}()'\"")); !isNumber(name) || c.isOfAttachments && len(names) > 1 {
 			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
+		}
+	}
+	if c.name == record.columns[familyRole] && len(cell) <= 2*MaxIDBytes {
+		// A range may be on the attachments alone, and a family's name in another case than its parent's ID.
+		starts := [][]byte{bytes.ToUpper(cell), bytes.ToLower(cell)}
+		if c.isSpan && len(cell) > 2*len(record.id) && !isNumber(cell[:len(record.id)+1]) {
+			starts = append(starts, cell[:len(record.id)])
+		}
+		for _, start := range starts {
+			parent, found := v.rowOf(v.byID, nameHash(start))
+			c.spansOthers = c.spansOthers || found && !bytes.Equal(start, cell) && v.family(parent) != v.family(row)
 		}
 	}
 	if c.isSpan && row+1 < v.in.Rows() && v.family(row+1) != v.family(row) && v.in.places.at(row+1).size < hugeBytes {
@@ -122,6 +133,16 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 			c.spansOthers = c.spansOthers || bytes.Compare(record.id, next.id) < 0 && bytes.Compare(next.id, end) <= 0
 		}
 	}
+}
+
+// asID drops the extension from an attachment's file, if that is named by its ID.
+func (v *survey) asID(c *unusedColumn, name []byte) []byte {
+	if dot := bytes.LastIndexByte(name, '.'); c.isOfAttachments && dot > 0 && !isNumber(name[:dot]) && !isNumber(name[dot:]) {
+		if _, isID := v.rowOf(v.byID, nameHash(name)); !isID {
+			return name[:dot]
+		}
+	}
+	return name
 }
 
 // namesOthers reports whether a column's cells name documents of other families than their own.

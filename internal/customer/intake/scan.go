@@ -49,6 +49,8 @@ type scanner struct {
 	problems []error
 	// byParent is set if families are given by naming a parent document.
 	byParent bool
+	// doubtful are families' names that may mean none.
+	doubtful []string
 }
 
 func newScanner(in *Input, options Options) *scanner {
@@ -195,6 +197,7 @@ func (s *scanner) admit(record record) error {
 	}
 	s.in.namesFamily.add(len(record.family) > 0)
 	s.byParent = s.byParent || record.familyIsParent
+	s.noteDoubtful(record)
 	s.in.Columns.add(record.columns)
 
 	s.scratch = binary.AppendUvarint(s.scratch[:0], uint64(len(record.id)))
