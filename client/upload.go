@@ -90,7 +90,7 @@ func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 	var failingSince time.Time
 	for backoff, rejections := 20*time.Millisecond, 0; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
-		status, stored, err := u.try(ctx, "https://"+u.addrs[placer]+pack.UploadRoot+key, ticket, data, stall)
+		status, stored, err := u.try(ctx, u.addrs[placer], key, ticket, data, stall)
 		if err == nil || ctx.Err() != nil {
 			return stored, ctx.Err()
 		}
@@ -157,12 +157,15 @@ func (u *uploader) renewTicket(ctx context.Context) error {
 	return nil
 }
 
-func (u *uploader) try(ctx context.Context, url, ticket string, data []byte, stall time.Duration) (status int, stored ident.Hash, err error) {
+func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byte, stall time.Duration) (status int, stored ident.Hash, err error) {
+	if err := u.client.caller.CheckPlacer(ctx, addr); err != nil {
+		return 0, stored, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body := &watchedBody{rest: data, stall: stall, watchdog: time.AfterFunc(stall, func() { cancel(errStalled) })}
 	defer body.detach()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+pack.UploadRoot+key, nil)
 	if err != nil {
 		return 0, stored, err
 	}

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -94,10 +96,15 @@ func (a *app) followPlacers(caller *api.Caller) {
 	if err != nil {
 		return
 	}
-	path := filepath.Join(home.Dir, "placers", fmt.Sprintf("%.16s.json", ident.Hash(caller.Token().Cluster.CA)))
-	var known []string
+	// A rehearsal has the cluster's authority, and only its token's addresses tell it apart.
+	token := caller.Token()
+	cluster := filepath.Join(home.Dir, "placers", fmt.Sprintf("%.16s", ident.Hash(token.Cluster.CA)))
+	path := fmt.Sprintf("%s-%.8x.json", cluster, sha256.Sum256(must.Get(json.Marshal(slices.Sorted(slices.Values(token.Addrs))))))
+	var known api.News
 	if data, err := os.ReadFile(path); err == nil {
 		_ = json.Unmarshal(data, &known)
+	} else if data, err := os.ReadFile(cluster + ".json"); err == nil { // Release 7781b03 kept one list for all tokens.
+		_ = json.Unmarshal(data, &known.AddedPlacers)
 	}
-	caller.FollowPlacers(known, func(added []string) { _ = safefile.Write(path, must.Get(json.Marshal(added))) })
+	caller.FollowPlacers(known, func(news api.News) { _ = safefile.Write(path, must.Get(json.Marshal(news))) })
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http/httptrace"
-	"slices"
 	"sync"
 	"time"
 )
@@ -26,8 +25,11 @@ type route struct {
 
 	mu sync.Mutex
 	// addrs are the given ones and the added. changed is nil unless the route follows the news.
-	addrs, added []string
-	changed      func(added []string)
+	addrs   []string
+	known   News
+	changed func(News)
+	// checked has, for an added placer, the AddedAsOf that it has passed.
+	checked map[string]Moment
 	// turn counts the addresses given up on.
 	turn    int
 	ackWait time.Duration
@@ -84,48 +86,4 @@ func (r *route) giveUp(h hop, silent bool) {
 			r.ackWait = min(2*r.ackWait, maxTimeout)
 		}
 	}
-}
-
-// News comes sealed in the replies that begin a login, a change or an upload.
-type News struct {
-	// AddedPlacers are addresses that the operator has added to those in every token.
-	AddedPlacers []string `json:"added_placers,omitempty"`
-}
-
-func (n News) added() []string { return n.AddedPlacers }
-
-// FollowPlacers has the caller use the placers that the operator adds, starting from those known. It tells changed of any other list.
-func (c *Caller) FollowPlacers(known []string, changed func(added []string)) {
-	c.route.mu.Lock()
-	defer c.route.mu.Unlock()
-	c.route.changed = changed
-	c.route.add(known)
-}
-
-func (r *route) learn(added []string) {
-	r.mu.Lock()
-	changed := r.changed
-	if changed == nil || slices.Equal(added, r.added) {
-		r.mu.Unlock()
-		return
-	}
-	r.add(added)
-	r.mu.Unlock()
-	changed(added)
-}
-
-func (r *route) add(added []string) {
-	r.addrs, r.added = slices.Clone(r.given), added
-	for _, addr := range added {
-		if !slices.Contains(r.addrs, addr) && len(r.addrs) < MaxAddrs {
-			r.addrs = append(r.addrs, addr)
-		}
-	}
-}
-
-// Placers returns the addresses that calls go through.
-func (c *Caller) Placers() []string {
-	c.route.mu.Lock()
-	defer c.route.mu.Unlock()
-	return slices.Clone(c.route.addrs)
 }

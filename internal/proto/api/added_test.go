@@ -1,0 +1,63 @@
+package api
+
+import (
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"capline/internal/proto/ident"
+)
+
+// clusterAt counts the calls that it gets other than WhoAmI.
+func clusterAt(t *testing.T, now Moment, refusal error, added ...string) (*httptest.Server, *atomic.Int32) {
+	calls := new(atomic.Int32)
+	return ledgerFor(t, func(call Call) (any, error) {
+		if call.Method != WhoAmI.Name {
+			calls.Add(1)
+		}
+		return Who{Now: now, News: News{added, now}}, refusal
+	}), calls
+}
+
+func TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedItOrALaterOne(t *testing.T) {
+	named := Moment{ident.Hash{2}, 200}
+	for name, c := range map[string]struct {
+		leadsTo Moment
+		refusal error
+		used    bool
+	}{
+		"the same":                       {named, nil, true},
+		"a restore of it":                {Moment{ident.Hash{3}, 300}, nil, true},
+		"the one that it rehearses":      {Moment{ident.Hash{1}, 100}, nil, false},
+		"one that does not know a token": {Moment{ident.Hash{1}, 100}, Errorf(Unauthorized, "unknown token"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			added, calls := clusterAt(t, c.leadsTo, c.refusal)
+			own, _ := clusterAt(t, named, nil, addrOf(added))
+			caller := NewCallerWith(testToken(addrOf(own)), own.Client())
+			caller.FollowPlacers(News{}, func(News) {})
+			if _, err := WhoAmI.Call(t.Context(), caller, None{}); err != nil {
+				t.Fatal(err)
+			}
+			caller.route.turn, caller.route.ackWait = 1, maxTimeout
+			if _, err := Status.Call(t.Context(), caller, JobRef{}); err != nil || !c.used && calls.Load() > 0 {
+				t.Errorf("the added placer got %d calls: %v", calls.Load(), err)
+			}
+			caller.route.ackWait = maxTimeout
+			if err := caller.CheckPlacer(t.Context(), addrOf(added)); (err == nil) != c.used {
+				t.Errorf("its check gives %v", err)
+			}
+		})
+	}
+}
+
+func TestARefusedTokenIsReportedWhenOnlyAnAddedPlacerIsLeft(t *testing.T) {
+	gone, _ := clusterAt(t, Moment{}, nil)
+	added, _ := clusterAt(t, Moment{}, Errorf(Unauthorized, "unknown token"))
+	gone.Close()
+	caller := NewCallerWith(testToken(addrOf(gone)), added.Client())
+	caller.FollowPlacers(News{[]string{addrOf(added)}, Moment{Version: 1}}, func(News) {})
+	if _, err := Status.Call(t.Context(), caller, JobRef{}); CodeOf(err) != Unauthorized {
+		t.Errorf("the call gives %v", err)
+	}
+}
