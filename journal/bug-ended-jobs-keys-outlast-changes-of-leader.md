@@ -1,10 +1,10 @@
-# The keys of jobs that a restore ended outlast changes of leader
+# The keys of jobs that a restore ended outlasted changes of leader
 
 **Found by** a model that recorded clients' requests under restores and kills. With the directory's leader restarted every 14 s, a key was still there after 121 s.
 
-**Cause.** `destroyOnceStopped` challenges the old incarnation and waits 20 s, and each new leader begins again. That is the mistake of [K15](bug-k15-unowned-key-outlasts-its-minute.md).
+**Cause.** `destroyOnceStopped` challenged the old incarnation and waited 20 s, and each new leader began again. That is the mistake of [K15](bug-k15-unowned-key-outlasts-its-minute.md).
 
-**Open.** Nothing was tried yet. A restored cluster has by then ended the old one, which may make the challenge needless. But it is also what keeps a rehearsal
-from destroying the keys of a running cluster of `7781b03`, so that case needs a test first.
+**Fix.** The keys go as soon as the old directory's mark is a tombstone, which it is before a restored cluster opens. Keys and marks came in the same release, so the tombstone stops every cluster that has keys.
+A running cluster still answers the challenge, for a rehearsal by `7781b03`.
 
-**Test.** The script of this name in `internal/lab/knownbugs`, which is expected to fail.
+**Test.** `TestARestoreDestroysAnEarlierIncarnationsKeysAsSoonAsThatHasStopped`. It replaces one of the challenge. That a running cluster gets no tombstone is in `TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood`.

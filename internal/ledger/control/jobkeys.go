@@ -16,8 +16,6 @@ import (
 const (
 	destroyTimeout = 10 * time.Second
 	sweepKeysEvery = 5 * time.Second
-	// stoppedAfter is how long an incarnation leaves a challenge unanswered before it is taken to have stopped.
-	stoppedAfter = 4 * sweepKeysEvery
 )
 
 func (s *Server) destroyKey(ctx context.Context, id ident.Job) error {
@@ -114,15 +112,20 @@ func (s *Server) destroySuperseded(ctx context.Context, d *localDirectory) {
 	wg.Wait()
 }
 
+// destroyOnceStopped seldom waits, since this life began by ending the others. Every release that kept keys kept marks.
 func (s *Server) destroyOnceStopped(ctx context.Context, incarnation ident.Hash) {
-	for ctx.Err() == nil {
-		challenge, err := s.Vault.Challenge(ctx, incarnation)
-		if !sleep.For(ctx, stoppedAfter) || err != nil || !s.Vault.Unanswered(ctx, incarnation, challenge) {
-			continue
+	marks := marksOf(s.Blobs, s.Vault, incarnation)
+	for failing := false; ; failing = true {
+		err := marks.RetireIfStopped(ctx, directoryGroup)
+		if err == nil {
+			err = s.Vault.DestroyKeysOf(ctx, incarnation)
 		}
-		if err = s.Vault.DestroyKeysOf(ctx, incarnation); err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil {
 			return
 		}
-		s.Logger.Warn("cannot destroy the keys of the jobs that a restore ended, and will keep trying", "error", err)
+		if !failing {
+			s.Logger.Warn("cannot destroy the keys of the jobs that a restore ended, and will keep trying", "error", err)
+		}
+		sleep.For(ctx, sweepKeysEvery)
 	}
 }

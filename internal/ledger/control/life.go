@@ -35,7 +35,11 @@ const (
 
 // Marks says where this incarnation's groups keep their marks.
 func Marks(store blob.Store, vault *custody.Vault) replica.Marks {
-	return replica.Marks{Store: store, Name: ident.Hash(vault.Root()).String() + "/" + vault.Incarnation().String(), Key: vault.Derive("marks")}
+	return marksOf(store, vault, vault.Incarnation())
+}
+
+func marksOf(store blob.Store, vault *custody.Vault, incarnation ident.Hash) replica.Marks {
+	return replica.Marks{Store: store, Name: ident.Hash(vault.Root()).String() + "/" + incarnation.String(), Key: vault.Derive("marks")}
 }
 
 // claimLife returns once the directory has begun its life, or ctx has ended.

@@ -1,10 +1,8 @@
 package custody
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -14,22 +12,9 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// A restore ends the jobs of the incarnations before it, so their keys must go. But a restore may be only a rehearsal,
-// beside a cluster that runs on. So the restored one first leaves a challenge among those keys, which an incarnation
-// that still needs them removes. One of an earlier release keeps overwriting this name, which answers just as well.
+// A restore by release 7781b03 may be rehearsed beside a cluster that runs on. It leaves a challenge among that cluster's keys,
+// and destroys them unless the challenge is removed.
 const challengeName = "pulse"
-
-// Challenge asks whether an incarnation still needs its keys.
-func (v *Vault) Challenge(ctx context.Context, incarnation ident.Hash) (challenge ident.Hash, err error) {
-	rand.Read(challenge[:])
-	return challenge, v.store.Put(ctx, v.keysOf(incarnation)+challengeName, bytes.NewReader(challenge[:]), int64(len(challenge)))
-}
-
-// Unanswered reports whether a challenge is known to be still in its place.
-func (v *Vault) Unanswered(ctx context.Context, incarnation, challenge ident.Hash) bool {
-	found, err := v.read32(ctx, v.keysOf(incarnation)+challengeName)
-	return err == nil && found == challenge
-}
 
 // AnswerChallenge shows that this incarnation still needs its keys. It writes nothing unless it is asked.
 func (v *Vault) AnswerChallenge(ctx context.Context) error {
