@@ -15,6 +15,7 @@ import (
 // A Cluster answers a customer's calls. A *client.Client is one, and checks that the keys are those that its token pins.
 // An audit may make two calls at once.
 type Cluster interface {
+	WhoAmI(context.Context) (client.Who, error)
 	Transcript(context.Context, ident.Job) (client.Transcript, error)
 	Status(context.Context, ident.Job) (client.JobStatus, error)
 	SealedResults(context.Context, ident.Job, ident.Task) iter.Seq2[client.SealedResult, error]
@@ -62,7 +63,24 @@ func fetchRuns(ctx context.Context, cluster Cluster, known Known, bundle *Bundle
 
 // Job fetches and verifies the bundle of known.Job, and compares it with the status and results that the cluster shows.
 // It fetches too the earlier runs of a rerun that known.Runs lacks, and the run that has the exposure over all of them.
+//
+// A restore puts another history in the place of the one that was fetched, so an audit that fails across one is made once more.
 func Job(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundle, error) {
+	before, err := cluster.WhoAmI(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	report, bundle, err := allRuns(ctx, cluster, known)
+	if err == nil && report.Violation == nil || client.CodeOf(err) == client.Unavailable {
+		return report, bundle, err
+	}
+	if after, err := cluster.WhoAmI(ctx); err == nil && after.Now.Incarnation != before.Now.Incarnation {
+		return allRuns(ctx, cluster, known)
+	}
+	return report, bundle, err
+}
+
+func allRuns(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundle, error) {
 	report, bundle, status, err := oneRun(ctx, cluster, known)
 	if err == nil && report.Violation == nil {
 		err = report.conclude(report.countAllRuns(ctx, cluster, known, status))

@@ -180,6 +180,8 @@ func (tr *trial) bundle() *audit.Bundle {
 	return tr.sign(tr.job.Transcript())
 }
 
+func (*trial) WhoAmI(context.Context) (client.Who, error) { return client.Who{}, nil }
+
 func (tr *trial) Transcript(context.Context, ident.Job) (client.Transcript, error) {
 	return transcriptOf(tr.bundle()), nil
 }

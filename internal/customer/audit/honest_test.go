@@ -48,6 +48,8 @@ func (c *cluster) bundle(run *hostile.Run) *audit.Bundle {
 	return sign(run.ID, run.Manifest, run.Proof, run.Job.Transcript())
 }
 
+func (*cluster) WhoAmI(context.Context) (client.Who, error) { return client.Who{}, nil }
+
 func (c *cluster) Transcript(_ context.Context, id ident.Job) (client.Transcript, error) {
 	if slices.Contains(c.deleted, id) {
 		return client.Transcript{}, api.Errorf(api.NotFound, "deleted")
