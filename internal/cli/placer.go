@@ -102,6 +102,8 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 		err := store.CheckShared(ctx, ledgers, addr)
 		if errors.Is(err, setup.ErrOtherStore) {
 			return fmt.Errorf("%w, so %w", err, placer.ErrOtherStore)
+		} else if errors.Is(err, setup.ErrUnwritten) {
+			return fmt.Errorf("%w; %w", err, placer.ErrUnwritten)
 		}
 		return err
 	}

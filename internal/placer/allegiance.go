@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,9 @@ var errUnproved = errors.New("it has yet to show that it uses this placer's blob
 // ErrOtherStore is what Config.CheckShared wraps for a ledger that surely does not use the placer's blob store.
 var ErrOtherStore = errors.New("this placer will not serve it")
 
+// ErrUnwritten is what Config.CheckShared wraps for a ledger whose own store refused the proof.
+var ErrUnwritten = errors.New("it is taken on trust meanwhile")
+
 // An allegiance is the one incarnation of the cluster whose ledgers a placer links to. Two of them have the same
 // certificates and tokens, and their terms say nothing of each other, so a call could otherwise go to either.
 type allegiance struct {
@@ -36,6 +40,8 @@ type allegiance struct {
 	since bids.Moment
 	// proved is set once one of its ledgers has shown that it shares the placer's store.
 	proved bool
+	// doubt keeps calls from ledgers that are unproved though their own store works. They may be the real ones, and this a rehearsal's placer.
+	doubt atomic.Pointer[error]
 	// proofs has each incarnation's last attempt to show that, until it has been taken as a success.
 	proofs map[string]*proof
 }
@@ -74,14 +80,24 @@ func (ls *linkSet) admit(address, incarnation string) (context.Context, error) {
 		return nil, errOtherIncarnation
 	}
 	err := ls.prove(address, incarnation)
-	// While the store fails, the ledgers that the operator named are the only ones who can tell callers so.
+	// While the store fails, the ledgers that the operator named are the only ones who can show that in the status.
 	if err != nil && (errors.Is(err, ErrOtherStore) || ls.anyHeard(p.now()) || !slices.Contains(p.config.Ledgers, address)) {
 		return nil, err
 	}
 	ls.renounce()
 	a.ctx, a.end = context.WithCancel(p.ctx)
-	a.incarnation, a.since, a.proved = incarnation, p.now(), err == nil
+	a.incarnation, a.since = incarnation, p.now()
+	a.judge(err)
 	return a.ctx, nil
+}
+
+// judge takes the outcome of a proof. A store that is full refuses one, and deletions must still get through.
+func (a *allegiance) judge(err error) {
+	if a.proved = err == nil; a.proved || errors.Is(err, ErrUnwritten) {
+		a.doubt.Store(nil)
+	} else {
+		a.doubt.Store(&err)
+	}
 }
 
 func (ls *linkSet) prove(address, incarnation string) error {
@@ -132,7 +148,7 @@ func (ls *linkSet) confirm() {
 	defer a.turn.Release(1)
 	if links := ls.lively(p.now()); a.ctx != nil && !a.proved && len(links) > 0 {
 		err := ls.prove(links[0].address, a.incarnation)
-		if a.proved = err == nil; errors.Is(err, ErrOtherStore) {
+		if a.judge(err); errors.Is(err, ErrOtherStore) {
 			ls.renounce()
 		}
 	}

@@ -30,3 +30,15 @@ func TestAProofOnASlowStoreGoesOnUntilItsVerdictIsHeard(t *testing.T) {
 		})
 	}
 }
+
+func TestUnprovedLedgersGetCallsOnlyIfTheirOwnStoreRefusedTheProof(t *testing.T) {
+	for verdict, relayed := range map[error]bool{nil: true, ErrUnwritten: true, errors.New("access denied"): false} {
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Ledgers: []string{"ledger"}, CheckShared: func(context.Context, string) error { return verdict }}
+			links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: config})
+			if _, err := links.admit("ledger", "real"); err != nil || (links.allegiance.doubt.Load() == nil) != relayed {
+				t.Errorf("after the proof gave %v, the link gives %v, and the doubt is %v", verdict, err, links.allegiance.doubt.Load())
+			}
+		})
+	}
+}

@@ -26,6 +26,9 @@ const WitnessPath = "/v1/witness"
 // ErrOtherStore reports a ledger that a placer must not serve.
 var ErrOtherStore = errors.New("the ledger does not serve from this placer's blob store")
 
+// ErrUnwritten reports a ledger that could leave no trace.
+var ErrUnwritten = errors.New("the ledger cannot write to its blob store")
+
 // A trace is what a ledger has written. A later one of the same boot has a higher count.
 type trace struct {
 	Node  layout.NodeID `json:"node"`
@@ -106,7 +109,7 @@ func askWitness(ctx context.Context, client *http.Client, addr string) (trace, e
 	}
 	said, _ := io.ReadAll(io.LimitReader(response.Body, maxTrace))
 	if response.StatusCode == http.StatusServiceUnavailable {
-		return trace{}, fmt.Errorf("the ledger cannot write to its blob store: %s", bytes.TrimSpace(said))
+		return trace{}, fmt.Errorf("%w: %s", ErrUnwritten, bytes.TrimSpace(said))
 	}
 	return trace{}, fmt.Errorf("%w: it is from before a restore, or runs an earlier release (%s)", ErrOtherStore, bytes.TrimSpace(said))
 }
