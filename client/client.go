@@ -65,7 +65,7 @@ func New(token string, options Options) (*Client, error) {
 	}
 	caller := api.NewCallerVia(parsed, options.Dial)
 	if len(options.Placers) == 0 {
-		caller.FollowPlacers(api.News{}, func(api.News) {})
+		caller.FollowPlacers(api.Added{}, func(api.Added) {})
 	}
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
 	return &Client{caller: caller, loader: modules, sentDir: options.SentDir, keys: sent.NewKeyring(parsed.Key)}, nil

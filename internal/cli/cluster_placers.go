@@ -100,11 +100,11 @@ func (a *app) followPlacers(caller *api.Caller) {
 	token := caller.Token()
 	cluster := filepath.Join(home.Dir, "placers", fmt.Sprintf("%.16s", ident.Hash(token.Cluster.CA)))
 	path := fmt.Sprintf("%s-%.8x.json", cluster, sha256.Sum256(must.Get(json.Marshal(slices.Sorted(slices.Values(token.Addrs))))))
-	var known api.News
+	var known api.Added
 	if data, err := os.ReadFile(path); err == nil {
 		_ = json.Unmarshal(data, &known)
 	} else if data, err := os.ReadFile(cluster + ".json"); err == nil { // Release 7781b03 kept one list for all tokens.
 		_ = json.Unmarshal(data, &known.AddedPlacers)
 	}
-	caller.FollowPlacers(known, func(news api.News) { _ = safefile.Write(path, must.Get(json.Marshal(news))) })
+	caller.FollowPlacers(known, func(added api.Added) { _ = safefile.Write(path, must.Get(json.Marshal(added))) })
 }

@@ -47,7 +47,7 @@ type server struct {
 func New(config Config) http.Handler {
 	s := &server{Config: config, cluster: api.NewCaller(api.Token{Cluster: config.Cluster, Addrs: config.Placers})}
 	s.cluster.Patience = callPatience
-	s.cluster.FollowPlacers(api.News{}, func(api.News) {})
+	s.cluster.FollowPlacers(api.Added{}, func(api.Added) {})
 	pages, logins := make(places, concurrentPages), make(places, concurrentLogins)
 
 	mux := http.NewServeMux()

@@ -23,36 +23,56 @@ type News struct {
 
 func (n News) news() News { return n }
 
-// FollowPlacers has the caller use the placers that the operator adds, starting from those known. It tells changed of any other news.
-func (c *Caller) FollowPlacers(known News, changed func(News)) {
+// Added is what a caller knows of the added placers.
+type Added struct {
+	News
+	// LastResort is a placer that brought the news of its own withdrawal. It is kept until another brings news,
+	// since a restore that lost the list withdraws the only one that is left.
+	LastResort string `json:"last_resort,omitempty"`
+}
+
+// FollowPlacers has the caller use the placers that the operator adds, starting from those known. It tells changed of any change.
+func (c *Caller) FollowPlacers(known Added, changed func(Added)) {
 	r := c.route
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.changed = changed
-	if r.add(known); known.AddedAsOf == (Moment{}) && len(r.given) > 0 {
-		r.turn = rand.N(len(r.given)) // Nothing tells where the others lead, so the token's own come first.
-	}
+	r.add(known)
 }
 
 func (r *route) learn(news News) {
 	r.mu.Lock()
-	changed := r.changed
-	if changed == nil || slices.Equal(news.AddedPlacers, r.known.AddedPlacers) && news.AddedAsOf.Incarnation == r.known.AddedAsOf.Incarnation {
+	changed, next := r.changed, Added{News: news}
+	if via := r.addrs[r.turn%len(r.addrs)]; !slices.Contains(r.given, via) && !slices.Contains(news.AddedPlacers, via) {
+		next.LastResort = via
+	}
+	if changed == nil || slices.Equal(next.AddedPlacers, r.known.AddedPlacers) &&
+		next.AddedAsOf.Incarnation == r.known.AddedAsOf.Incarnation && next.LastResort == r.known.LastResort {
 		r.mu.Unlock()
 		return
 	}
-	r.add(news)
+	r.add(next)
 	r.mu.Unlock()
-	changed(news)
+	changed(next)
 }
 
-func (r *route) add(news News) {
-	r.addrs, r.known, r.checked = slices.Clone(r.given), news, map[string]Moment{}
-	for _, addr := range news.AddedPlacers {
-		if !slices.Contains(r.addrs, addr) && len(r.addrs) < MaxAddrs {
+func (r *route) add(known Added) {
+	r.addrs, r.known, r.checked = slices.Clone(r.given), known, map[string]Moment{}
+	for _, addr := range append(slices.Clip(known.AddedPlacers), known.LastResort) {
+		if addr != "" && !slices.Contains(r.addrs, addr) && len(r.addrs) < MaxAddrs {
 			r.addrs = append(r.addrs, addr)
 		}
 	}
+	if len(r.given) > 0 && len(r.addrs) > len(r.given) && (known.LastResort != "" || known.AddedAsOf == Moment{}) {
+		r.turn = rand.N(len(r.given)) // The token's own come before one that is withdrawn, or may lead anywhere.
+	}
+}
+
+// listedPlacers are the addresses for a new token.
+func (c *Caller) listedPlacers() []string {
+	c.route.mu.Lock()
+	defer c.route.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.route.addrs), func(addr string) bool { return addr == c.route.known.LastResort })
 }
 
 // Placers returns the addresses that calls go through.

@@ -35,7 +35,7 @@ func TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedItOrALaterOne(t *testin
 			added, calls := clusterAt(t, c.leadsTo, c.refusal)
 			own, _ := clusterAt(t, named, nil, addrOf(added))
 			caller := NewCallerWith(testToken(addrOf(own)), own.Client())
-			caller.FollowPlacers(News{}, func(News) {})
+			caller.FollowPlacers(Added{}, func(Added) {})
 			if _, err := WhoAmI.Call(t.Context(), caller, None{}); err != nil {
 				t.Fatal(err)
 			}
@@ -56,8 +56,25 @@ func TestARefusedTokenIsReportedWhenOnlyAnAddedPlacerIsLeft(t *testing.T) {
 	added, _ := clusterAt(t, Moment{}, Errorf(Unauthorized, "unknown token"))
 	gone.Close()
 	caller := NewCallerWith(testToken(addrOf(gone)), added.Client())
-	caller.FollowPlacers(News{[]string{addrOf(added)}, Moment{Version: 1}}, func(News) {})
+	caller.FollowPlacers(Added{News: News{[]string{addrOf(added)}, Moment{Version: 1}}}, func(Added) {})
 	if _, err := Status.Call(t.Context(), caller, JobRef{}); CodeOf(err) != Unauthorized {
 		t.Errorf("the call gives %v", err)
+	}
+}
+
+func TestAWithdrawnPlacerIsKeptUntilAnotherBringsNews(t *testing.T) {
+	r := newRoute([]string{"given:1"})
+	var saved Added
+	r.changed = func(added Added) { saved = added }
+	r.learn(News{AddedPlacers: []string{"added:1"}})
+	r.turn = 1
+	r.learn(News{})
+	caller := &Caller{route: newRoute(r.given)}
+	caller.FollowPlacers(saved, func(Added) {})
+	if all, listed := caller.Placers(), caller.listedPlacers(); len(all) != 2 || len(listed) != 1 || caller.route.next().addr != "given:1" {
+		t.Errorf("calls go through %v, and tokens name %v", all, listed)
+	}
+	if r.learn(News{}); saved.LastResort != "" {
+		t.Errorf("after news from the token's placer it keeps %+v", saved)
 	}
 }

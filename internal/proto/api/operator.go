@@ -91,7 +91,7 @@ func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 			return made, err
 		}
 		for i := range invitations {
-			invitations[i].Token.Addrs = c.Placers() // The call has brought any news of them.
+			invitations[i].Token.Addrs = c.listedPlacers() // The call has brought any news of them.
 		}
 		if role == Owner {
 			for i, id := range reply.IDs {

@@ -26,8 +26,8 @@ type route struct {
 	mu sync.Mutex
 	// addrs are the given ones and the added. changed is nil unless the route follows the news.
 	addrs   []string
-	known   News
-	changed func(News)
+	known   Added
+	changed func(Added)
 	// checked has, for an added placer, the AddedAsOf that it has passed.
 	checked map[string]Moment
 	// turn counts the addresses given up on.

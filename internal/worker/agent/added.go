@@ -23,21 +23,29 @@ func (a *Agent) orderPlacers() {
 			order = slices.Insert(order, rand.N(len(order)+1), addr)
 		}
 	}
+	if last := a.identity.LastResort; last != "" && len(a.config.Placers) == 0 && !slices.Contains(order, last) {
+		order = append(order, last)
+	}
 	a.placers = order
 }
 
-// learnPlacers takes a new list from the directory. During a move it waits for the next heartbeat, since a move holds a rank.
-func (a *Agent) learnPlacers(added exchange.Placers, now moment) {
-	l := a.link
-	if l.scouting || l.move != nil {
+// learnPlacers follows the directory's answer to a heartbeat. During a move it waits for the next, since a move holds a rank.
+func (a *Agent) learnPlacers(reply *exchange.BeatReply, now moment) {
+	l, id := a.link, &a.identity
+	if l.scouting || l.move != nil || !reply.Relisted && (id.LastResort == "" || id.LastResort == l.address) {
 		return
 	}
-	a.identity.Placers = added
+	if reply.Relisted {
+		id.Placers = reply.Placers
+		a.log.Info("the operator has changed the added placers", "placers", id.Placers)
+	}
+	id.LastResort = ""
 	a.orderPlacers()
-	a.log.Info("the operator has changed the added placers", "placers", added)
 	l.home = errand{}
 	l.home.putOff(now, a.shortestAway(), longestAway)
 	if l.rank = slices.Index(a.placers, l.address); l.rank < 0 {
+		id.LastResort = l.address
+		a.orderPlacers()
 		l.rank = len(a.placers) - 1 // so that its home comes next
 		l.fail(errWithdrawn)
 	}

@@ -1,9 +1,14 @@
 package agent
 
 import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"slices"
 	"testing"
 
 	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
 )
 
 func TestAnAddedPlacerBecomesHomeToItsShareAndNoOtherMachineMoves(t *testing.T) {
@@ -28,5 +33,26 @@ func TestAnAddedPlacerBecomesHomeToItsShareAndNoOtherMachineMoves(t *testing.T) 
 		if n < machines/3-300 || n > machines/3+300 {
 			t.Errorf("%s is home to %d of %d", addr, n, machines)
 		}
+	}
+}
+
+func TestAPlacerThatIsWithdrawnInUseIsTheLastResortUntilAnotherAnswers(t *testing.T) {
+	a := &Agent{token: api.Token{Addrs: []string{"a:1"}}, identity: Identity{Placers: "c:1"}, log: slog.New(slog.DiscardHandler)}
+	a.orderPlacers()
+	idle, _ := net.Pipe()
+	beatAt := func(address string, reply exchange.BeatReply) {
+		a.link = &link{conn: tls.Client(idle, nil), address: address, rank: slices.Index(a.placers, address)}
+		a.learnPlacers(&reply, 0)
+	}
+	beatAt("c:1", exchange.BeatReply{Relisted: true})
+	restarted := &Agent{token: a.token, identity: a.identity}
+	if restarted.orderPlacers(); a.link.failure == nil || !slices.Equal(restarted.placers, []string{"a:1", "c:1"}) {
+		t.Errorf("the link ends with %v, and after a restart the order is %v", a.link.failure, restarted.placers)
+	}
+	if beatAt("c:1", exchange.BeatReply{}); a.link.failure != nil {
+		t.Errorf("it does not stay at its last resort: %v", a.link.failure)
+	}
+	if beatAt("a:1", exchange.BeatReply{}); len(a.placers) != 1 || a.link.failure != nil {
+		t.Errorf("once its token's placer has answered, the order is %v", a.placers)
 	}
 }

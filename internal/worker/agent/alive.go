@@ -163,9 +163,7 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	}
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter
 	a.date, l.dated, l.datedAt = reply.Date, true, now
-	if reply.Relisted {
-		a.learnPlacers(reply.Placers, now)
-	}
+	a.learnPlacers(&reply, now)
 	if reply.Bar == exchange.Revoked {
 		a.finish(ErrRevoked)
 	}

@@ -22,6 +22,9 @@ type Identity struct {
 	api.Enrolled
 	// Placers are those that the operator has added, as the machine last heard.
 	Placers exchange.Placers `json:"added_placers,omitempty"`
+	// LastResort is a placer that was withdrawn while the machine used it. It is kept until another has answered,
+	// since a restore that lost the list withdraws the only one that is left.
+	LastResort string `json:"last_resort,omitempty"`
 }
 
 // NewIdentity makes a key pair for a machine. Save it before Enroll, so that a retry is the same machine.
