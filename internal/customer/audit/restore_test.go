@@ -39,7 +39,7 @@ func TestAnAuditThatARestoreInterruptsJudgesOneHistory(t *testing.T) {
 	terms := hostile.Terms(200, 20)
 	after := &cluster{Rig: hostile.New(1)}
 	run := after.Open(terms)
-	after.Apply(kernel.NewEntry(nil).CancelAll("restored"))
+	after.Apply(kernel.Entry(nil).CancelAll("restored"))
 	for _, hiding := range []bool{false, true} {
 		report, _, err := audit.Job(t.Context(), &straddled{cluster: after, before: finished(terms, 1), hiding: hiding}, audit.Known{Job: run.ID})
 		if err != nil || (report.Verdict == audit.Failed) != hiding {

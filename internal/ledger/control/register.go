@@ -33,9 +33,11 @@ func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 		pruning.Go(func() { s.keepSpellings(ctx, d) })
 	}
 	var life uint32
+	var acknowledged uint64
 	var own *register.Register
-	d.inspect(func(state *directory.State) { life = state.CurrentLife() })
+	d.inspect(func(state *directory.State) { life, acknowledged = state.CurrentLife(), state.LastSaved() })
 	s.persist(ctx, d, func() (err error) { own, err = s.register.Begin(ctx, life); return err })
+	s.persist(ctx, d, func() error { return s.register.NoteOutlived(ctx, acknowledged) })
 	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
 	for saved, pieces := uint64(0), 0; ctx.Err() == nil; pieces++ {
 		from := saved

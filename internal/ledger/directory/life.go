@@ -1,5 +1,7 @@
 package directory
 
+import "capline/internal/proto/ident"
+
 // A restore branches history, and two branches' counts of changes say nothing of which came later. So each incarnation
 // takes a life that is higher than any before it, and counts its versions from that life's first. Of two rulings, in
 // whichever backups or pieces of the register, the later then has the higher version.
@@ -75,21 +77,34 @@ func (s *State) renewRulings() {
 	s.voidOutrunReleases()
 }
 
-// Postdate moves a fact of an earlier release, whose versions know no lives, to the start of a life.
-func (f Fact) Postdate(life uint32) {
-	var versions []*uint64
+// A Matter is something that is ruled on, as facts name it.
+type Matter struct {
+	kind             string
+	account, machine ident.Hash
+}
+
+// Rulings returns the places of a fact's versions.
+func (f Fact) Rulings() map[Matter]*uint64 {
 	switch {
 	case f.Account != nil:
-		f.Account.Named = 1
-		versions = []*uint64{&f.Account.Named, &f.Account.Changed, &f.Account.Reissued}
+		return map[Matter]*uint64{{kind: "standing", account: f.Account.First}: &f.Account.Changed, {kind: "token", account: f.Account.First}: &f.Account.Reissued}
 	case f.Machine != nil:
-		versions = []*uint64{&f.Machine.Changed}
+		return map[Matter]*uint64{{"machine", f.Machine.Owner, f.Machine.Key}: &f.Machine.Changed}
 	case f.Quota != nil:
-		versions = []*uint64{&f.Quota.Changed}
+		return map[Matter]*uint64{{kind: "quota", account: f.Quota.Customer}: &f.Quota.Changed}
 	}
-	for _, version := range versions {
-		if *version > 0 {
-			*version += uint64(life) << lifeShift
+	return nil
+}
+
+// Postdate moves a fact of an earlier release, whose versions know no lives, to the start of a life. It leaves rulings up to the stale versions.
+func (f Fact) Postdate(life uint32, stale map[Matter]uint64) {
+	first := uint64(life) << lifeShift
+	if f.Account != nil {
+		f.Account.Named = first + 1
+	}
+	for m, version := range f.Rulings() {
+		if *version > stale[m] {
+			*version += first
 		}
 	}
 }

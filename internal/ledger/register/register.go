@@ -128,12 +128,16 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 			return
 		}
 		var unnumbered census
+		var stale map[directory.Matter]uint64
 		spare := superseded(spans)
 		for i, s := range spans {
 			facts, err := r.load(ctx, s.key, spare[path.Base(s.incarnation)])
+			if err == nil && s.returned && (i == 0 || spans[i-1].incarnation != s.incarnation) {
+				stale, err = r.staleRulings(ctx, spans, s.incarnation)
+			}
 			if s.returned {
 				for _, fact := range facts {
-					fact.Postdate(expected.Life)
+					fact.Postdate(expected.Life, stale)
 				}
 			}
 			if s.life < 0 {

@@ -41,22 +41,25 @@ func (s span) compare(other span) int {
 }
 
 // spans lists the pieces under a prefix, in order.
-func (r *Register) spans(ctx context.Context, prefix string) (spans []span, err error) {
+func (r *Register) spans(ctx context.Context, prefix string) ([]span, error) {
 	keys, err := r.list(ctx, prefix)
+	return spansOf(keys), err
+}
+
+func spansOf(keys []string) (spans []span) {
 	for _, key := range keys {
 		if s, ok := spanOf(key); ok {
 			spans = append(spans, s)
 		}
 	}
 	slices.SortFunc(spans, span.compare)
-	return spans, err
+	return spans
 }
 
 // others returns each other incarnation's last whole piece and those after it, the latest life's first.
 // The rest may be pruned at any time.
-func (r *Register) others(ctx context.Context) (kept []span, err error) {
-	spans, err := r.spans(ctx, r.all)
-	for _, s := range spans {
+func (r *Register) others(keys []string) (kept []span) {
+	for _, s := range spansOf(keys) {
 		if strings.HasPrefix(s.key, r.own) {
 			continue
 		}
@@ -66,7 +69,7 @@ func (r *Register) others(ctx context.Context) (kept []span, err error) {
 		kept = append(kept, s)
 	}
 	slices.SortStableFunc(kept, func(a, b span) int { return cmp.Compare(b.life, a.life) })
-	return kept, err
+	return kept
 }
 
 // returnedFirst marks the pieces of the incarnations that ran after the last claimed life, and puts them before the others.
@@ -111,8 +114,9 @@ func (r *Register) checked(ctx context.Context, expected directory.Expected) ([]
 	if err != nil {
 		return nil, err
 	}
-	spans, err := r.others(ctx)
-	if spans = returnedFirst(spans, expected.Unended); err != nil || expected.Waived {
+	keys, err := r.list(ctx, r.all)
+	spans := returnedFirst(r.others(keys), append(unseen(keys), expected.Unended...))
+	if err != nil || expected.Waived {
 		return spans, err
 	}
 	spare, reach, furthest := superseded(spans), map[string]uint64{}, uint64(0)

@@ -1,0 +1,201 @@
+package register
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// A branch is one incarnation's directory and register. One that has not begun a life plays release 7781b03.
+type branch struct {
+	*directory.State
+	register *Register
+	oldLife  int
+	saved    uint64
+}
+
+// A saga is a cluster over all its branches. Its matters are the default quota, and the standings of owners 1 and 2.
+type saga struct {
+	branch
+	t     *testing.T
+	dice  *rand.Rand
+	store blob.Store
+	// count numbers incarnations, and unended has those of the earlier release that no life has ended.
+	count   byte
+	unended []string
+	// allowed has, for each matter that the store has not lost, the last acknowledged ruling and those asked for since.
+	allowed map[int][]int64
+	unsaved map[int]bool
+}
+
+func (s *saga) do(c directory.Command) { s.t.Helper(); check(s.t, s.Do(c).Err) }
+
+func (s *saga) read(matter int) int64 {
+	if matter == 0 {
+		return s.Quota(0).Stored
+	}
+	return int64(s.Account(directory.Owner, uint32(matter)).Standing)
+}
+
+func (s *saga) decide() {
+	matter := s.dice.IntN(3)
+	if matter == 0 {
+		s.do(directory.Command{Quota: &directory.SetQuota{By: 1, Seen: s.Version(), Stored: new(1 + s.dice.Int64N(1<<40))}})
+	} else {
+		other := directory.Suspended - directory.Standing(s.read(matter))
+		s.do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: s.Version(), Standing: other, Role: directory.Owner, Names: []string{fmt.Sprint(matter)}}})
+	}
+	if s.unsaved[matter] = true; s.allowed[matter] != nil {
+		s.allowed[matter] = append(s.allowed[matter], s.read(matter))
+	}
+}
+
+func (s *saga) save() {
+	from, to := s.saved, s.Version()
+	if !s.HasBegun() {
+		check(s.t, s.register.put(s.t.Context(), fmt.Sprintf("%s%s%d-%020d-%020d", s.register.own, thirdName, s.oldLife, to, 0), piece{thirdFormat, s.Facts(0)}))
+	} else if to > from {
+		check(s.t, s.register.Save(s.t.Context(), from, to, s.Facts(from)))
+	}
+	s.do(directory.Command{Saved: &directory.Saved{Version: to}})
+	for matter := range s.unsaved {
+		s.allowed[matter] = []int64{s.read(matter)}
+	}
+	clear(s.unsaved)
+	s.saved = to
+}
+
+func (s *saga) backUp() []byte {
+	var backup bytes.Buffer
+	check(s.t, s.Snapshot()(&backup))
+	return backup.Bytes()
+}
+
+func (s *saga) load(backup []byte) {
+	s.count++
+	s.branch = branch{State: directory.New(), register: registerOf(s.store, 1, s.count), oldLife: int(s.count)}
+	check(s.t, s.Restore(bytes.NewReader(backup)))
+	s.Restart(s.Layout(), nil)
+	clear(s.unsaved)
+}
+
+func (s *saga) begin() {
+	life := must.Get(s.register.Claim(s.t.Context(), 1000))
+	s.do(directory.Command{Begin: &directory.Begin{Life: life, Unended: s.unended}})
+	s.unended = nil
+}
+
+// lead does what each new leader of a life does.
+func (s *saga) lead() {
+	s.register, s.saved = must.Get(s.register.Begin(s.t.Context(), s.CurrentLife())), 0
+	check(s.t, s.register.NoteOutlived(s.t.Context(), s.LastSaved()))
+	s.save()
+}
+
+func (s *saga) restore(backup []byte, waived bool) {
+	if s.load(backup); waived {
+		s.WaiveRegister()
+	}
+	s.begin()
+	s.do(directory.Command{Inherit: &directory.Inherit{First: true}})
+	for facts, err := range s.register.Earlier(s.t.Context(), s.ExpectedRegister()) {
+		check(s.t, err)
+		s.do(directory.Command{Inherit: &directory.Inherit{Facts: facts}})
+	}
+	s.do(directory.Command{Inherit: &directory.Inherit{Last: true}})
+	for matter, rulings := range s.allowed {
+		if !slices.Contains(rulings, s.read(matter)) {
+			s.t.Fatalf("in incarnation %d, matter %d is %d, and not among %v", s.count, matter, s.read(matter), rulings)
+		}
+	}
+	s.lead()
+}
+
+// goBack has the earlier release restore, inherit from its own pieces, and decide a few things.
+func (s *saga) goBack(backup []byte) {
+	s.load(backup)
+	s.do(directory.Command{Inherit: &directory.Inherit{First: true}})
+	for _, piece := range must.Get(s.register.spans(s.t.Context(), s.register.all)) {
+		if !piece.lived {
+			s.do(directory.Command{Inherit: &directory.Inherit{Facts: must.Get(s.register.load(s.t.Context(), piece.key, false))}})
+		}
+	}
+	s.do(directory.Command{Inherit: &directory.Inherit{Last: true}})
+	for range s.dice.IntN(3) {
+		s.decide()
+	}
+	s.save()
+	s.unended = append(s.unended, ident.Hash{s.count}.String())
+}
+
+// losePiece demands that a restore sees the loss of the newest piece, and then waives it.
+func (s *saga) losePiece(backup []byte) {
+	pieces := must.Get(s.register.spans(s.t.Context(), s.register.own))
+	pieces = slices.DeleteFunc(pieces, func(piece span) bool { return !piece.lived })
+	check(s.t, s.store.Delete(s.t.Context(), pieces[len(pieces)-1].key))
+	if s.load(backup); s.register.Check(s.t.Context(), s.ExpectedRegister()) == nil {
+		s.t.Fatal("the loss of a piece is not seen")
+	}
+	clear(s.allowed)
+	s.restore(backup, true)
+}
+
+func TestTheLastAcknowledgedRulingWinsOverEveryBranchOfTheRegister(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &saga{t: t, dice: rand.New(rand.NewPCG(seed, 24)), store: newStore(t), allowed: map[int][]int64{}, unsaved: map[int]bool{}}
+			s.State = directory.Found(must.Get(layout.New([]string{"a:1", "b:1", "c:1"}, 3)), ident.Hash{1}, ident.Hash{2})
+			s.register, s.count = registerOf(s.store, 1, 1), 1
+			s.do(directory.Command{Invite: &directory.Invite{Role: directory.Owner, Invitees: []directory.Invitee{{Name: "1", Hash: ident.Hash{3}}, {Name: "2", Hash: ident.Hash{4}}}}})
+			for range 4 {
+				s.decide()
+			}
+			s.save()
+			backups := [][]byte{s.backUp()}
+			s.begin()
+			s.lead()
+			for range 40 {
+				before, backup := s.branch, backups[s.dice.IntN(len(backups))]
+				switch s.dice.IntN(16) {
+				default:
+					s.decide()
+				case 0, 1, 2:
+					s.save()
+				case 3, 4:
+					backups = append(backups, s.backUp())
+				case 5, 6:
+					s.restore(backup, false)
+					if err := before.register.Save(t.Context(), 0, before.Version(), before.Facts(0)); !errors.Is(err, ErrSuperseded) {
+						t.Fatalf("a life that returns saves with %v", err)
+					}
+				case 7:
+					s.decide()
+					s.save()
+					s.losePiece(backup)
+				case 8: // The way back is followed by a restore, perhaps after one that ended it and failed.
+					if s.goBack(backups[0]); s.dice.IntN(2) == 0 {
+						s.unended = s.unended[:len(s.unended)-1]
+					}
+					s.restore(backup, false)
+				case 9: // It is abandoned for the ledgers that were stopped.
+					s.save()
+					before = s.branch
+					s.goBack(backups[0])
+					s.branch = before
+					s.lead()
+				}
+			}
+			s.restore(backups[0], false)
+		})
+	}
+}
