@@ -79,7 +79,7 @@ func (r *Register) staleRulings(ctx context.Context, kept []span, incarnation st
 	for _, s := range spansOf(keys) {
 		// Release 7781b03 counts a life more than any that it reads, and 59ac79b reads only its own pieces.
 		inherited := !s.lived && (s.life < last.life || s.life == last.life && !lasts[s.incarnation].returned)
-		if !inherited && !(s.lived && s.to > outlived) {
+		if !inherited && (!s.lived || s.to <= outlived) {
 			continue
 		}
 		facts, err := r.load(ctx, s.key, true)
