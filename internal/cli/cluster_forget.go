@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/mesh"
 	"capline/internal/proto/layout"
+	"capline/internal/proto/rollcall"
 )
 
 func (a *app) clusterForgetCommand() *cobra.Command {
@@ -24,8 +28,8 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			health := ledgers.Survey(cmd.Context())
-			if slices.ContainsFunc(health.Placers(), func(p layout.Placer) bool { return p.Addr.String() == args[0] && len(p.Ledgers) > 0 }) {
+			health, running := awaitMissed(cmd.Context(), ledgers.Survey, args[0])
+			if running {
 				return usageErrorf("placer %s is running: stop it first", args[0])
 			}
 			var failures []error
@@ -51,4 +55,16 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 	}
 	addConfigFlag(cmd, &path)
 	return cmd
+}
+
+// awaitMissed gives the ledgers time to miss a placer that has only just stopped.
+func awaitMissed(ctx context.Context, survey func(context.Context) layout.Health, addr string) (health layout.Health, running bool) {
+	for end := time.Now().Add(rollcall.MissedWithin + time.Second); ; {
+		last := time.Now().After(end)
+		health = survey(ctx)
+		running = slices.ContainsFunc(health.Placers(), func(p layout.Placer) bool { return p.Addr.String() == addr && len(p.Ledgers) > 0 })
+		if !running || last || !sleep.For(ctx, 250*time.Millisecond) {
+			return health, running
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -86,6 +87,7 @@ func (n *node) readLayout(ctx context.Context) (layout.Layout, error) {
 }
 
 func (n *node) openAssigned(ctx context.Context, l layout.Layout, mayCreate bool) error {
+	lacksMemory := sync.OnceValue(func() bool { return n.lacksMemory(ctx) })
 	for _, group := range l.Groups {
 		if !slices.Contains(group.Members, n.config.Node) || group.Creating && !mayCreate {
 			continue
@@ -97,6 +99,8 @@ func (n *node) openAssigned(ctx context.Context, l layout.Layout, mayCreate bool
 				if err != nil && !errors.Is(err, replica.ErrExists) {
 					return err
 				}
+			} else if group.ID != layout.Directory && lacksMemory() {
+				continue
 			}
 			if err := n.open(ctx, group.ID, members); err != nil {
 				return err
@@ -105,6 +109,19 @@ func (n *node) openAssigned(ctx context.Context, l layout.Layout, mayCreate bool
 		n.replica(group.ID).PreferLeader(replica.NodeID(group.Members[0]))
 	}
 	return nil
+}
+
+// lacksMemory reports whether the shards that this ledger has yet to copy could get it killed, as when a smaller machine
+// has taken a ledger's place. While the directory cannot be asked, its last answer stands, so no recovery waits for one.
+func (n *node) lacksMemory(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, layoutTimeout)
+	defer cancel()
+	if reserved, err := n.control.Reserved(ctx); err == nil && n.tooSmall != (reserved > n.control.Memory) {
+		if n.tooSmall = !n.tooSmall; n.tooSmall {
+			n.log.Warn("this ledger copies no shard until it has the memory for their jobs", "reserved", reserved, "memory", n.control.Memory)
+		}
+	}
+	return n.tooSmall
 }
 
 // follow takes one step towards a layout that was just read from the directory.

@@ -56,6 +56,8 @@ type node struct {
 	yielding atomic.Pointer[string]
 	// unreached is set while placers reach other ledgers and not this one.
 	unreached atomic.Bool
+	// tooSmall belongs to followLayout: see lacksMemory.
+	tooSmall bool
 
 	mu     sync.Mutex
 	hosted map[ident.Shard]*hosted

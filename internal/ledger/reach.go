@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"strconv"
-	"sync/atomic"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -26,26 +29,44 @@ func (n *node) handicap() replica.Handicap {
 	return replica.Well
 }
 
-func (n *node) reach() int { return len(n.attendance.Reach()) }
-
 func (n *node) serveReach(context.Context, []byte) ([]byte, error) {
-	return []byte(strconv.Itoa(n.reach())), nil
+	return json.Marshal(n.attendance.Reach())
 }
 
-// compareReach keeps up with whether this ledger lacks half or more of the placers that another has, until ctx ends.
-// A few missing ones are no reason to move, or the leads would pile up on whichever ledger had them all.
+// compareReach keeps up with whether this ledger is outreached, until ctx ends.
 // Placers do not come to all ledgers at the same moment, so it takes two looks in a row.
 func (n *node) compareReach(ctx context.Context) {
 	for short := false; sleep.For(ctx, askReachEvery); {
-		var others atomic.Bool
+		var mu sync.Mutex
+		var others [][]string
 		n.askPeers(ctx, askReachEvery, reachPath, func(_ layout.NodeID, answer []byte) {
-			if theirs, _ := strconv.Atoi(string(answer)); theirs > 0 && theirs >= 2*n.reach() {
-				others.Store(true)
+			var theirs []string
+			if json.Unmarshal(answer, &theirs) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				others = append(others, theirs)
 			}
 		})
-		unreached := short && others.Load()
-		if short = others.Load(); !n.unreached.Swap(unreached) && unreached {
-			n.log.Warn("placers reach other ledgers and not this one, so it leaves the lead to those", "placers", n.reach())
+		own, was := n.attendance.Reach(), short
+		short = outreached(own, others)
+		if unreached := was && short; !n.unreached.Swap(unreached) && unreached {
+			n.log.Warn("placers reach other ledgers and not this one, so it leaves the lead to those", "placers", len(own))
 		}
 	}
+}
+
+// outreached reports whether a ledger lacks half or more of the placers of the one that is reached best. All pick the same one,
+// so that even if placers are split between ledgers, some reach every leader.
+// A few missing ones are no reason to move, or the leads would pile up on whichever ledger had them all.
+func outreached(own []string, others [][]string) bool {
+	all, ledgersWith := append(others, own), map[string]int{}
+	key := func(placers []string) string { return strings.Join(placers, " ") }
+	for _, placers := range all {
+		ledgersWith[key(placers)]++
+	}
+	best := slices.MaxFunc(all, func(a, b []string) int {
+		return cmp.Or(len(a)-len(b), ledgersWith[key(a)]-ledgersWith[key(b)], slices.Compare(a, b))
+	})
+	lacking := slices.DeleteFunc(slices.Clone(best), func(placer string) bool { return slices.Contains(own, placer) })
+	return len(best) > 0 && 2*len(lacking) >= len(best)
 }

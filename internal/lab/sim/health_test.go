@@ -145,14 +145,7 @@ func TestNoChangeOfLayoutGivesALedgerMoreJobsThanItsMemoryHolds(t *testing.T) {
 	play(t, 4, func(w *world) {
 		withMemory(24<<20, w.found)
 		w.awaitWhole()
-		var jobs []*client.Job
-		for {
-			j, err := w.submit(w.ctx, w.customer)
-			if client.CodeOf(err) == client.Refused {
-				break
-			}
-			jobs = append(jobs, j)
-		}
+		jobs := w.fill()
 		_, err := w.changeLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(4) })
 		if !errors.Is(err, mesh.ErrNoRoom) {
 			w.failf("removing one of four full ledgers gave %v", err)
@@ -172,6 +165,42 @@ func TestNoChangeOfLayoutGivesALedgerMoreJobsThanItsMemoryHolds(t *testing.T) {
 		}
 		w.awaitWhole()
 	})
+}
+
+func TestASmallerMachineAtALedgersAddressCopiesNoShardUntilItsJobsFit(t *testing.T) {
+	play(t, 3, func(w *world) {
+		withMemory(24<<20, w.found)
+		w.awaitWhole()
+		jobs, small := w.fill(), w.ledgers[2]
+		withMemory(8<<20, w.wipe(small))
+		expectNoShard := func() {
+			time.Sleep(20 * time.Second)
+			w.expectProblem("ledger 3 would need")
+			if replicas := w.health().Nodes[2].Replicas; len(replicas) != 1 {
+				w.failf("the small ledger has %d replicas, and not just the directory's", len(replicas))
+			}
+		}
+		expectNoShard()
+		revivals := []func(){kill(w.ledgers[0]), kill(w.ledgers[1])} // Nobody can be asked now.
+		time.Sleep(20 * time.Second)
+		withMemory(24<<20, inTurn(revivals...))
+		expectNoShard()
+		for _, j := range jobs {
+			must.Get(w.customer.Cancel(w.ctx, j.ID()))
+		}
+		w.awaitWhole()
+	})
+}
+
+// fill submits jobs until one is refused.
+func (w *world) fill() (jobs []*client.Job) {
+	for {
+		j, err := w.submit(w.ctx, w.customer)
+		if client.CodeOf(err) == client.Refused {
+			return jobs
+		}
+		jobs = append(jobs, j)
+	}
 }
 
 func TestARestoredClusterIsNotWholeUntilItOpens(t *testing.T) {

@@ -178,3 +178,18 @@ func (s *Server) serveCheckRoom(ctx context.Context, id layout.NodeID) (_ api.No
 	}
 	return api.None{}, err
 }
+
+var reservedRPC = rpc[layout.NodeID, int64]("/v1/control/reserved")
+
+// Reserved returns the memory that the jobs of this ledger's shards have reserved.
+func (s *Server) Reserved(ctx context.Context) (int64, error) {
+	return reservedRPC.call(ctx, s.Mesh, layout.Directory, s.Node)
+}
+
+func (s *Server) serveReserved(_ context.Context, id layout.NodeID) (bytes int64, err error) {
+	d, err := s.leadingDirectory()
+	if err == nil {
+		s.room.weigh(d, func(state *directory.State) { bytes = s.room.promised(state, state.Layout())[id].sum })
+	}
+	return bytes, err
+}

@@ -150,6 +150,7 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	queryRPC.mount(mux, s.serveQuery)
 	memoryRPC.mount(mux, s.serveMemory)
 	checkRoomRPC.mount(mux, s.serveCheckRoom)
+	reservedRPC.mount(mux, s.serveReserved)
 	saveChargesRPC.mount(mux, s.serveSaveCharges)
 	readBackRPC.mount(mux, s.serveReadBack)
 	reissueRPC.mount(mux, s.serveReissue)

@@ -20,6 +20,9 @@ const AttendPath = "/v1/placer-attend"
 // is missed when it has not called again within returnWithin.
 const heldFor, returnWithin = 2 * time.Second, 3 * time.Second
 
+// MissedWithin is the longest that a placer counts as present after it has stopped.
+const MissedWithin = heldFor + returnWithin
+
 const maxName = 32
 
 // Attendance is one ledger's list of the placers that have ever linked to it, and of which still do.
@@ -50,7 +53,7 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	due, name := time.Now().Add(heldFor+returnWithin), r.URL.Query().Get("name")
+	due, name := time.Now().Add(MissedWithin), r.URL.Query().Get("name")
 	a.mu.Lock()
 	if _, known := a.reach[name]; len(name) <= maxName && (known || len(a.reach) < mostPlacers) {
 		a.reach[name] = due
@@ -112,13 +115,17 @@ func (a *Attendance) saveList() {
 }
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
-func Attend(ctx context.Context, client *http.Client, ledger, name string, port uint16, lastUpload func() *Upload) {
+// hearDate is told what the ledger's clock says.
+func Attend(ctx context.Context, client *http.Client, ledger, name string, port uint16, lastUpload func() *Upload, hearDate func(time.Time)) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		query := url.Values{"name": {name}}
 		maps.Copy(query, lastUpload().query())
 		if reply, err := post(ctx, client, ledger, AttendPath, port, query); err == nil {
 			_ = reply.Body.Close()
+			if date, err := http.ParseTime(reply.Header.Get("Date")); err == nil {
+				hearDate(date)
+			}
 		}
 		sleep.For(ctx, heldFor/2-time.Since(began)) // only a call that failed is this short
 	}

@@ -1,5 +1,5 @@
 import pathlib, sys; sys.dont_write_bytecode = True; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2])); from rig import *
-# Two sites. Placer 1 reaches only ledger 1, and placer 2 only ledgers 2 and 3. Ledgers reach each other, and workers both placers.
+# One of three placers does not reach ledger 2, which leads the first job's shard. Workers reach all placers.
 # In the control the firewalls admit all.
 import socket, threading
 
@@ -50,14 +50,14 @@ def put_behind_gateway(node, n):
     node.start()
 
 
-route = lambda placer, ledger: "127.0.0.1" if CONTROL or not placer or (placer == 1) == (ledger == 1) else None
-cluster = Cluster()
+route = lambda placer, ledger: "127.0.0.1" if CONTROL or (placer, ledger) != (lacking, 2) else None
+cluster = Cluster(placers=3)
 placers = cluster.placers
 fleet = workers(5)
+lacking = int(fleet[0].status()["placer"].rsplit(":", 1)[1]) - PORT - 20
 for n, node in enumerate(cluster.ledgers, 1):
     put_behind_gateway(node, n)
 time.sleep(20)
-need(len({w.status().get("placer") for w in fleet}) == 2, "by chance all workers chose one placer")
 # The job needs all five owners.
 done = run("submit", notes(200), "--cap", "100%", "--checks", 4, "--no-combine", "--wait=150s", check=False)
 status = run("cluster", "status", check=False)
