@@ -38,4 +38,4 @@ Restarts were tried once. A ledger that restarted 30 or 2 days ahead, or 2 behin
 and was named, while a job ran and an upload was kept. One that is behind gets its placers back within 10 s, when it renews its certificate.
 
 ## What is left
-Most clocks wrong together are believed. A placer's own clock still judges tickets.
+Most clocks wrong together are believed, [but for uploads' ages](bug-k16.md).

@@ -14,7 +14,6 @@ import (
 	"capline/internal/base/safefile"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/layout"
 )
 
@@ -108,12 +107,15 @@ func TestAnUploadOutlastsAJumpOfEveryServersClock(t *testing.T) {
 	for _, server := range slices.Concat(c.Ledgers, c.Placers) {
 		must(t, server.Start())
 	}
-	const swept = "not carried on for a week"
-	var status string
-	for began := time.Now(); !strings.Contains(status, swept) && time.Since(began) < 45*time.Second; time.Sleep(time.Second) {
-		status = customer.run("status", id, "--json", "--patience", "5s").stdout
+	// A new leader sweeps at once.
+	eventually(t, func() (bool, any) {
+		status := customer.run("status", id, "--patience", "5s")
+		return status.stdout != "", status.stderr
+	})
+	time.Sleep(2 * time.Second) // for a sweep that must cancel nothing
+	if status := ask[jobStatus](customer, "status", id); status.State == client.Cancelled {
+		t.Fatalf("the job is cancelled: %s", status.Reason)
 	}
-	knownbugs.Expect(t, "k16-clocks-that-are-wrong-together", strings.Contains(status, swept), status)
 }
 
 func (c *clockedCluster) cancelsNoUpload(wrongBy time.Duration) {

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"strings"
 	"sync"
@@ -18,94 +17,15 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// A turnstile stops one of the requests that ledgers make of the store on callers' behalf.
-type turnstile struct {
-	// left counts down to the one that is stopped.
-	left            atomic.Int64
-	stopped, passed chan struct{}
-}
-
-func (s *turnstile) approach(h *host, a access) {
-	ownWork := strings.HasPrefix(a.key, "marks/") || strings.HasPrefix(a.key, "register/") || strings.HasPrefix(a.key, "clusters/") && !strings.HasSuffix(a.key, "/owners")
-	if strings.HasPrefix(h.name, "ledger") && !ownWork && s.left.Add(-1) == 0 {
-		s.stopped <- struct{}{}
-		<-s.passed
-	}
-}
-
-// effects is all that the calls of these tests could change.
-func (w *world) effects() string {
-	var all strings.Builder
-	for _, j := range must.Get(w.operator.Jobs(w.ctx)) {
-		fmt.Fprintln(&all, j.ID, j.State.Ended(), j.Stored)
-	}
-	fmt.Fprint(&all, len(must.Get(w.operator.Accounts(w.ctx, client.Owner))), len(must.Get(w.operator.Merges(w.ctx))))
-	return all.String()
-}
-
 var endings = []api.Standing{client.Suspended, client.Revoked, "reissued"}
 
-func (w *world) endToken(role client.Role, name string, ending api.Standing) {
+// endToken returns the new token, if there is one.
+func (w *world) endToken(role client.Role, name string, ending api.Standing) string {
 	if ending == "reissued" {
-		must.Get(w.operator.Reissue(w.ctx, role, name))
-	} else {
-		w.demand(w.operator.SetStanding(w.ctx, client.StandingRequest{Role: role, Names: []string{name}, Standing: ending}), "ending a token")
+		return must.Get(w.operator.Reissue(w.ctx, role, name))
 	}
-}
-
-func TestNoCallTakesEffectAfterItsTokenHasEndedWhereverItWasStopped(t *testing.T) {
-	play(t, 3, func(w *world) {
-		gate := &turnstile{stopped: make(chan struct{}), passed: make(chan struct{})}
-		w.bucket.approached = gate.approach
-		w.open()
-		dice := w.plan.dice(streamOperator)
-		for _, kind := range []struct {
-			name    string
-			role    client.Role
-			prepare func(*client.Client) (call func())
-		}{
-			{"submit", client.Customer, func(c *client.Client) func() { return func() { _, _ = w.submit(w.ctx, c) } }},
-			{"delete", client.Customer, func(c *client.Client) func() {
-				j := must.Get(w.submit(w.ctx, c))
-				return func() { _ = c.Delete(w.ctx, j.ID()) }
-			}},
-			{"invite", client.Operator, func(c *client.Client) func() {
-				names := make([]string, 500)
-				for i := range names {
-					names[i] = api.NewSecret().Hash().String()
-				}
-				return func() { _, _ = c.Invite(w.ctx, client.Owner, names...) }
-			}},
-		} {
-			for step, stopped := int64(1), true; stopped; step++ {
-				name := fmt.Sprint(kind.name, "-", step)
-				_, caller := w.account(kind.role, name)
-				call, done := kind.prepare(caller), make(chan struct{})
-				time.Sleep(time.Second)
-				gate.left.Store(step)
-				go func() { call(); close(done) }()
-				select {
-				case <-gate.stopped:
-				case <-done:
-					if gate.left.Store(0); step == 1 {
-						w.failf("%s has no step at the store", kind.name)
-					}
-					stopped = false
-					continue
-				}
-				ending := pick(dice, endings...)
-				w.say("%s is stopped, and its token %s", name, ending)
-				w.endToken(kind.role, name, ending)
-				before := w.effects()
-				gate.passed <- struct{}{}
-				<-done
-				time.Sleep(time.Second)
-				if after := w.effects(); after != before {
-					w.failf("%s took effect after its token was %s: from\n%s\nto\n%s", name, ending, before, after)
-				}
-			}
-		}
-	})
+	w.demand(w.operator.SetStanding(w.ctx, client.StandingRequest{Role: role, Names: []string{name}, Standing: ending}), "ending a token")
+	return ""
 }
 
 // A laggard is a connection whose calls, but not its Raft messages, can be made to arrive late.
@@ -140,30 +60,6 @@ func lagging(way func() (from, to *host), until *atomic.Int64) func(*host, *ledg
 			return c, err
 		}
 	}
-}
-
-func TestACancelOnItsWayToAShardDoesNothingAfterItsTokenHasEnded(t *testing.T) {
-	play(t, 3, func(w *world) {
-		var until atomic.Int64
-		w.surround = lagging(func() (from, to *host) { return w.ledgers[0].host, w.ledgers[1].host }, &until)
-		w.open()
-		j := must.Get(w.submit(w.ctx, w.customer)) // on shard 1, which ledger 2 leads
-		for _, ending := range endings {
-			_, operator := w.account(client.Operator, string(ending))
-			until.Store(time.Now().Add(3 * time.Second).UnixNano())
-			var err error
-			var cancelling sync.WaitGroup
-			cancelling.Go(func() { _, err = operator.Cancel(w.ctx, j.ID()) })
-			time.Sleep(200 * time.Millisecond)
-			if w.endToken(client.Operator, string(ending), ending); time.Now().UnixNano() > until.Load() {
-				w.failf("the cancel was not held for long enough")
-			}
-			cancelling.Wait()
-			if status := must.Get(w.customer.Status(w.ctx, j.ID())); status.State.Ended() || err == nil {
-				w.failf("after its caller was %s, a cancel gave %v and the job is %s", ending, err, status.State)
-			}
-		}
-	})
 }
 
 func TestARevokedCustomersJobsEndThoughOneWaitsForTheRegisterAndTheCallerLeaves(t *testing.T) {

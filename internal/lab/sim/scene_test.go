@@ -79,7 +79,11 @@ func (w *world) account(role client.Role, name string) (api.Token, *client.Clien
 	if role == client.Owner {
 		return token, nil
 	}
-	return token, must.Get(client.New(token.Encode(), client.Options{Dial: w.visitor(name).dial, Patience: 20 * time.Second, SentDir: w.newFolder()}))
+	return token, w.clientOf(name, token.Encode())
+}
+
+func (w *world) clientOf(name, token string) *client.Client {
+	return must.Get(client.New(token, client.Options{Dial: w.visitor(name).dial, Patience: 20 * time.Second, SentDir: w.newFolder()}))
 }
 
 // volunteer starts a machine for each of so many new owners.

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -19,7 +18,6 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/pack"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/rollcall"
 	"capline/internal/proto/wire"
@@ -123,14 +121,7 @@ func TestATicketAddsNoBlobOnceItsJobIsAdmittedOrItsCustomerBarred(t *testing.T) 
 		var tickets []string
 		transport := customer.Caller().HTTP()
 		transport.Transport = ticketSpy{transport.Transport, &tickets}
-		addModule := func(job ident.Job, ticket string) int {
-			data := []byte("a module that the job does not use")
-			request := must.Get(http.NewRequest(http.MethodPut, "https://"+token.Addrs[0]+pack.UploadRoot+pack.Modules.Key(job, sha256.Sum256(data)), bytes.NewReader(data)))
-			request.Header.Set("Authorization", ticket)
-			reply := must.Get(transport.Do(request))
-			_ = reply.Body.Close()
-			return reply.StatusCode
-		}
+		addModule := func(job ident.Job, ticket string) int { return w.addModule(token.Addrs[0], job, ticket) }
 		prepare := func() (ident.Job, string) {
 			prepared := must.Get(api.Prepare.Call(w.ctx, customer.Caller(), api.PrepareRequest{Secret: api.NewSecret()}))
 			return prepared.Job, "Bearer " + prepared.Ticket

@@ -107,14 +107,6 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	if err := s.headers.allow(claim.Job, upload); err != nil {
 		return false, err
 	}
-	if err := d.barrier(ctx, func(*directory.State) {}); err != nil {
-		return false, err
-	}
-	s.room.weigh(d, func(state *directory.State) {
-		open = !state.Knows(claim.Job)
-		for customer, jobs := range s.room.ticketed {
-			open = open && (!jobs[claim.Job] || state.Admit(directory.Customer, customer) == nil)
-		}
-	})
-	return open, nil
+	err = d.barrier(ctx, func(state *directory.State) { open = !state.Knows(claim.Job) && state.AdmitToken(claim.Token) == nil })
+	return open, err
 }

@@ -76,9 +76,7 @@ func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 			index.Uploads = append(index.Uploads, api.Upload{Job: id, Listed: true, StoredBy: stored[id], Gone: true})
 		}
 	}
-	if index.Key, err = c.listKey(ctx); errors.Is(err, blob.ErrNotFound) {
-		err = nil
-	}
+	index.Key, _, err = c.listKey(ctx)
 	return index, err
 }
 
@@ -113,19 +111,39 @@ func (c *caller) storedLists(ctx context.Context) (map[ident.Job]ident.Hash, err
 	return stored, nil
 }
 
-func (c *caller) listKey(ctx context.Context) (key ident.Hash, _ error) {
-	return key, c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0)
+// listKey returns zero if the caller has none.
+func (c *caller) listKey(ctx context.Context) (key ident.Hash, stored bool, _ error) {
+	if err := c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0); !errors.Is(err, blob.ErrNotFound) {
+		return key, err == nil, err
+	}
+	c.directory.inspect(func(state *directory.State) { key = state.ListKey(c.id) })
+	return key, false, nil
 }
 
+// keepListKey is listKey, but has the store keep what only the directory knows.
+func (c *caller) keepListKey(ctx context.Context) (ident.Hash, error) {
+	key, stored, err := c.listKey(ctx)
+	if err != nil || stored || key == (ident.Hash{}) {
+		return key, err
+	}
+	if err = c.Blobs.Create(ctx, c.shelf().key(), key[:]); errors.Is(err, blob.ErrExists) {
+		err = c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0)
+	}
+	return key, err
+}
+
+// setListKey lets the directory choose, since the store would take a key from a token that has ended, and keep it for good.
 func (c *caller) setListKey(ctx context.Context, offered ident.Hash) (ident.Hash, error) {
 	if offered == (ident.Hash{}) {
 		return offered, api.Errorf(api.Invalid, "the call has no key")
 	}
-	err := c.Blobs.Create(ctx, c.shelf().key(), offered[:])
-	if errors.Is(err, blob.ErrExists) {
-		return c.listKey(ctx)
+	if key, err := c.keepListKey(ctx); err != nil || key != (ident.Hash{}) {
+		return key, err
 	}
-	return offered, err
+	if _, err := c.directory.commit(ctx, directory.Command{ListKey: &directory.SetListKey{Customer: c.id, Key: offered}}, nil); err != nil {
+		return offered, err
+	}
+	return c.keepListKey(ctx)
 }
 
 func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, error) {
@@ -136,6 +154,11 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	if notBound != nil {
 		if err := c.room.allowTicket(c.directory, c.id, part.Job); err != nil {
 			return api.None{}, err
+		}
+	}
+	if part.Number == 0 {
+		if _, err := c.keepListKey(ctx); err != nil {
+			return api.None{}, fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
 		}
 	}
 	err := c.Blobs.Create(ctx, c.shelf().part(c.Vault.Incarnation(), part.Job, part.Number), part.Sealed)

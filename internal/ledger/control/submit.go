@@ -68,10 +68,13 @@ func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.P
 	if err == nil {
 		err = c.noteUpload(ctx, id, now.Latest)
 	}
+	if err == nil {
+		_, err = c.directory.admitted(ctx)
+	}
 	if err != nil {
 		return api.Prepared{}, err
 	}
-	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted}, now.Latest)
+	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted, Token: tokenOf(ctx)}, now.Latest)
 	return prepared, nil
 }
 

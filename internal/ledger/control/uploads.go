@@ -17,6 +17,7 @@ import (
 
 const (
 	// abandonAfter is how long an upload is kept after its last ticket was issued, if it is never submitted or never completed.
+	// Only hours that a leader has seen count, since all clocks may jump together.
 	abandonAfter      = 7 * 24 * time.Hour
 	sweepUploadsEvery = time.Hour
 )
@@ -36,11 +37,26 @@ func (s *Server) agreedTime(ctx context.Context) (clock.Span, error) {
 	}
 }
 
+func hourOf(now time.Time) int64 { return now.Truncate(time.Hour).Unix() }
+
+// seeHour returns the directory's calendar, once that has the present hour.
+func (d *localDirectory) seeHour(ctx context.Context, now time.Time) (calendar directory.Calendar, err error) {
+	read := func(state *directory.State) { calendar = state.Calendar() }
+	if d.inspect(read); !calendar.Has(hourOf(now)) {
+		_, err = d.commit(ctx, directory.Command{Hour: &directory.SeeHour{Hour: hourOf(now)}}, nil)
+		d.inspect(read)
+	}
+	return calendar, err
+}
+
 func (c *caller) noteUpload(ctx context.Context, id ident.Job, now time.Time) error {
 	if err := c.room.allowTicket(c.directory, c.id, id); err != nil {
 		return err
 	}
-	key := fmt.Sprintf("%s%s/%d/%d", c.uploadNotes(), id, c.id, now.Truncate(time.Hour).Unix())
+	if _, err := c.directory.seeHour(ctx, now); err != nil {
+		return err
+	}
+	key := fmt.Sprintf("%s%s/%d/%d", c.uploadNotes(), id, c.id, hourOf(now))
 	if err := c.Blobs.Put(ctx, key, strings.NewReader(""), 0); err != nil {
 		return fmt.Errorf("the blob store takes no uploads: %w", err)
 	}
@@ -92,12 +108,20 @@ func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory) error 
 		var bound bool
 		d.inspect(func(state *directory.State) { j, bound = state.Job(id) })
 		_ = s.room.allowTicket(d, note.customer, id) // A new leader learns here of the tickets that others gave.
-		switch age := now.Earliest.Sub(time.Unix(note.hour, 0)) - time.Hour; {
+		age, givenUp := now.Earliest.Sub(time.Unix(note.hour, 0))-time.Hour, false
+		if !bound || j.Place == directory.Live { // Otherwise nothing waits, and an idle cluster writes nothing.
+			calendar, err := d.seeHour(ctx, now.Latest)
+			if err != nil {
+				return errors.Join(failures, err)
+			}
+			givenUp = min(age, calendar.Since(note.hour)) > abandonAfter
+		}
+		switch {
 		case bound && age > ticket.Lifetime && j.Place == directory.Live:
-			failures = errors.Join(failures, s.sweepLive(ctx, &j, age))
+			failures = errors.Join(failures, s.sweepLive(ctx, &j, givenUp))
 		case bound && age > ticket.Lifetime:
 			failures = errors.Join(failures, s.closeUpload(ctx, id, j.Place.Gone()))
-		case !bound && age > abandonAfter:
+		case givenUp:
 			failures = errors.Join(failures, s.abandon(ctx, d, id, note.customer))
 		}
 	}
@@ -105,7 +129,7 @@ func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory) error 
 }
 
 // sweepLive cancels a job whose upload was given up, which would otherwise keep its secret and its memory for ever.
-func (s *Server) sweepLive(ctx context.Context, j *directory.Job, age time.Duration) error {
+func (s *Server) sweepLive(ctx context.Context, j *directory.Job, givenUp bool) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	q := query{Job: j.Order.ID, Shard: j.Shard}
@@ -114,7 +138,7 @@ func (s *Server) sweepLive(ctx context.Context, j *directory.Job, age time.Durat
 	case err != nil || found.Missing:
 	case found.Status.Stored == j.Order.Terms.Groups:
 		err = s.closeUpload(ctx, q.Job, false)
-	case age > abandonAfter:
+	case givenUp:
 		q.Steps = kernel.Entry(nil).Cancel(q.Job, "the upload broke off, and was not carried on for a week")
 		_, err = queryRPC.call(ctx, s.Mesh, j.Shard, q)
 	}

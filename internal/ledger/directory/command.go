@@ -33,6 +33,8 @@ type Command struct {
 	List     *AddList       `json:"list,omitempty"`
 	Release  *Release       `json:"release,omitempty"`
 	Memory   *SetMemory     `json:"memory,omitempty"`
+	Hour     *SeeHour       `json:"hour,omitempty"`
+	ListKey  *SetListKey    `json:"list_key,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
 	// The cluster's own commands lack it, and so do earlier releases'.
@@ -131,6 +133,10 @@ func (s *State) Do(c Command) Outcome {
 		return s.release(c.Release)
 	case c.Memory != nil:
 		return s.setMemory(c.Memory)
+	case c.Hour != nil:
+		return s.seeHour(c.Hour)
+	case c.ListKey != nil:
+		return s.setListKey(c.ListKey)
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"capline/internal/proto/ident"
@@ -90,6 +91,22 @@ func (s *State) ensureList(customer uint32, job ident.Job) *List {
 	s.Lists = append(s.Lists, List{Customer: customer, Job: job, Added: s.Noting, Noted: s.Noting})
 	return &s.Lists[len(s.Lists)-1]
 }
+
+// SetListKey chooses the key that a customer's lists are sealed to, unless one has been chosen.
+type SetListKey struct {
+	Customer uint32     `json:"customer"`
+	Key      ident.Hash `json:"key"`
+}
+
+func (s *State) setListKey(c *SetListKey) Outcome {
+	keys := map[uint32]ident.Hash{c.Customer: c.Key}
+	maps.Copy(keys, s.ListKeys)
+	s.ListKeys = keys
+	return Outcome{}
+}
+
+// ListKey is zero unless SetListKey has chosen one. A restore may have lost that, so the blob store's copy comes first.
+func (s *State) ListKey(customer uint32) ident.Hash { return s.ListKeys[customer] }
 
 // AddList records the list of an upload that opened before there were lists.
 type AddList struct {

@@ -87,6 +87,9 @@ type header struct {
 	Results []uint64 `json:"results,omitempty"`
 	// Lists are in the order in which they were added.
 	Lists []List `json:"lists,omitempty"`
+	// ListKeys is by customer, and is never changed in place.
+	ListKeys  map[uint32]ident.Hash `json:"list_keys,omitempty"`
+	Witnessed Calendar              `json:"calendar,omitzero"`
 }
 
 // New returns an empty directory, for a replica that is about to restore a snapshot.

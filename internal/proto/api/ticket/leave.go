@@ -28,7 +28,7 @@ type Upload struct {
 }
 
 // ErrClosed refuses an Upload for good.
-var ErrClosed = errors.New("nothing but its packs can be added to a job once it is admitted or deleted, or while its customer is barred")
+var ErrClosed = errors.New("nothing but its packs can be added to a job once it is admitted or deleted, or under a token that has ended")
 
 // AskLeave returns nil if the ledgers allow an upload now.
 func AskLeave(ctx context.Context, client *http.Client, ledger string, upload Upload) error {

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -15,10 +16,11 @@ import (
 const Lifetime = 24 * time.Hour
 
 const (
-	magic      = "capline ticket 2"
+	magic      = "capline ticket 3"
 	jobAt      = len(magic)
 	manifestAt = jobAt + len(ident.Job{})
-	expiryAt   = manifestAt + len(ident.Hash{})
+	tokenAt    = manifestAt + len(ident.Hash{})
+	expiryAt   = tokenAt + len(ident.Hash{})
 	signedAt   = expiryAt + 8
 )
 
@@ -32,11 +34,13 @@ var (
 type Claim struct {
 	Job      ident.Job
 	Manifest ident.Hash
+	// Token is the hash of the token that asked for it.
+	Token ident.Hash
 }
 
 // Issue returns a ticket, in a form that fits an HTTP header.
 func Issue(key ed25519.PrivateKey, c Claim, now time.Time) string {
-	claim := binary.BigEndian.AppendUint64(append(append([]byte(magic), c.Job[:]...), c.Manifest[:]...), uint64(now.Add(Lifetime).Unix()))
+	claim := binary.BigEndian.AppendUint64(slices.Concat([]byte(magic), c.Job[:], c.Manifest[:], c.Token[:]), uint64(now.Add(Lifetime).Unix()))
 	return base64.RawURLEncoding.EncodeToString(append(claim, ed25519.Sign(key, claim)...))
 }
 
@@ -50,5 +54,5 @@ func Verify(key ed25519.PublicKey, text string, now time.Time) (Claim, error) {
 	if now.Unix() > int64(binary.BigEndian.Uint64(raw[expiryAt:])) {
 		return Claim{}, ErrExpired
 	}
-	return Claim{ident.Job(raw[jobAt:manifestAt]), ident.Hash(raw[manifestAt:expiryAt])}, nil
+	return Claim{ident.Job(raw[jobAt:manifestAt]), ident.Hash(raw[manifestAt:tokenAt]), ident.Hash(raw[tokenAt:expiryAt])}, nil
 }

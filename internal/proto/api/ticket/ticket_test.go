@@ -13,7 +13,7 @@ var (
 	key    = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	public = key.Public().(ed25519.PublicKey)
 	issued = time.Unix(1_800_000_000, 0)
-	job    = Claim{ident.Job{1, 2, 3}, ident.Hash{4}}
+	job    = Claim{ident.Job{1, 2, 3}, ident.Hash{4}, ident.Hash{5}}
 )
 
 func TestATicketIsGoodForOneJobOneClusterAndOneDay(t *testing.T) {

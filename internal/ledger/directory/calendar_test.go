@@ -1,0 +1,43 @@
+package directory
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+func TestOnlyHoursThatWereSeenCount(t *testing.T) {
+	const start, hour, month = 1_800_000_000, 3600, 30 * 24 * 3600
+	s := New()
+	expect := func(when string, since int64, hours time.Duration) {
+		t.Helper()
+		if got := s.Calendar().Since(since); got != hours*time.Hour {
+			t.Errorf("%s, %v have been seen, and not %d hours", when, got, hours)
+		}
+	}
+	see := func(from, count int64) {
+		for i := range count {
+			s.Do(Command{Hour: &SeeHour{from + i*hour}})
+		}
+	}
+	see(start, 3)
+	see(start, 3)
+	expect("after repeats", start, 2)
+	expect("for what an earlier release dated", start-10*hour, 12)
+	see(start+month, 1)
+	expect("after a jump ahead", start, 3)
+	see(start-month, 1)
+	see(start+3*hour, 1)
+	expect("for what was dated while the clocks were behind", start-month, 5)
+
+	see(start+4*hour, 1000)
+	var saved bytes.Buffer
+	if err := s.Snapshot()(&saved); err != nil {
+		t.Fatal(err)
+	}
+	if s = New(); s.Restore(&saved) != nil {
+		t.Fatal("the snapshot does not open")
+	}
+	expect("after weeks", start, calendarHours)
+	expect("for what is recent", start+1000*hour, 3)
+}
