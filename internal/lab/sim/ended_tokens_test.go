@@ -220,7 +220,7 @@ func stopAtEachStep(t *testing.T, kind callKind) {
 			w.endSuspect(s, ending)
 			before := look()
 			gate.passed <- struct{}{}
-			<-done
+			w.say("it gives %v", <-done)
 			time.Sleep(time.Second)
 			if after := look(); after != before {
 				w.failf("%s took effect after its token was %s: from\n%s\nto\n%s", kind.name, ending, before, after)
