@@ -104,6 +104,9 @@ func TestADeletionAbortsAnUploadThatTheStoreFindsOnlyByItsWholeKey(t *testing.T)
 	if keys := tracesOf(t, s); keys != "job/archive" {
 		t.Errorf("its traces are %q", keys)
 	}
+	if len(remains(t.Context(), admin, "job/archive")) == 0 {
+		t.Fatal("the upload went before the deletion")
+	}
 	expect(t, s.DeletePrefix(t.Context(), "job"), nil)
 	if left := remains(t.Context(), admin, ""); len(left) > 0 {
 		t.Errorf("%q is left", left)

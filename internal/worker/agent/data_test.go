@@ -40,7 +40,7 @@ func awaitResultsWithData(t *testing.T, job *edgetest.Job) {
 
 func withDisk(t *testing.T) (agent.Config, *datacache.Cache) {
 	cache := &datacache.Cache{Dir: t.TempDir(), Limit: datacache.DefaultLimit}
-	return agent.Hasty(agent.Config{Data: cache}), cache
+	return agent.Config{Data: cache}, cache
 }
 
 func TestAMachineGetsDataElsewhereWhenItsPlacerHasLostTheStore(t *testing.T) {
@@ -51,7 +51,7 @@ func TestAMachineGetsDataElsewhereWhenItsPlacerHasLostTheStore(t *testing.T) {
 	bad := c.AddPlacer()
 	awaitFit(c, 1, good, bad)
 	config, _ := withDisk(t)
-	machineOn(c, bad.Address, good, config)
+	machineOn(c, bad.Address, good, agent.Hasty(config))
 	c.Ledger.Open(job)
 	awaitResultsWithData(t, job)
 }
@@ -69,7 +69,7 @@ func TestADamagedCopyOfDataGivesWayToAnotherJobs(t *testing.T) {
 	c.Ledger.Open(damaged)
 	c.Ledger.Open(sound)
 	config, _ := withDisk(t)
-	c.AddMachine(1, config)
+	c.AddMachine(1, agent.Hasty(config))
 	awaitResultsWithData(t, sound)
 }
 
@@ -140,9 +140,10 @@ func TestDataIsFetchedOnceTheTaskThatKeptItsRoomHasEnded(t *testing.T) {
 	disk := &watchedDisk{Cache: cache, data: wanted.Function.Data}
 	config.Data = disk
 	began, end := make(chan struct{}), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(began) })
 	config.Hooks.Attempt = func(ctx context.Context, job ident.Job, _ ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
 		if job == cancelled.ID {
-			close(began)
+			begin()
 			select {
 			case <-end:
 			case <-ctx.Done():
