@@ -6,8 +6,8 @@
 
 **Fix.** A module that was dropped and needed again may stay, while it is used each minute, in memory that is set aside for calls and that they have not touched in the last 30 s.
 
-**Cost.** Such a module is compiled twice. A compile, or a call that suddenly takes far more than those before it, can take the worker past `--memory` until its next task, as [K23](bug-k23.md) allows.
+**Cost.** Such a module is compiled twice.
 
-**Limit.** Modules that together pass the whole of `--memory` still push each other out. Leaving some jobs out of the bids for a time would mend that, and was not tried.
+**Later.** [The minute](bug-modules-dropped-when-a-round-takes-a-minute.md) was a bug, such modules [could pass `--memory`](bug-kept-modules-pass-workers-memory.md), and [more than fit](bug-too-many-modules-take-turns.md) still pushed each other out.
 
 **Test.** `TestModulesThatTakeTurnsStayWhileTheirRoomIsOnlySetAside`.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -91,7 +90,7 @@ func (a *app) work(ctx context.Context, options volunteer.Options) error {
 		return err
 	}
 	status := worker.Status()
-	debug.SetMemoryLimit(status.Memory) // Otherwise the collector lets the heap grow to twice what is in use.
+	go volunteer.PaceCollector(ctx, status.Memory)
 	startErr := a.emit(status, func(p *page) {
 		p.linef("Working as machine %d of %s, with %s.", status.Machine, status.Owner, givingText(status))
 		if status.Paused {

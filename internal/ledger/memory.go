@@ -3,11 +3,10 @@ package ledger
 import (
 	"context"
 	"math"
-	"os"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
 
+	"capline/internal/base/collector"
 	"capline/internal/base/hostmemory"
 )
 
@@ -32,27 +31,7 @@ func usableMemory() int64 {
 // Only near the end of its memory does a ledger collect more often, so that garbage cannot get it killed.
 func PaceCollector(ctx context.Context) {
 	debug.SetMemoryLimit(usableMemory())
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
-	var live, marked uint64
-	for tick, percent := time.Tick(100*time.Millisecond), 0; ; {
-		// Between collections the second figure counts garbage too.
-		if metrics.Read(heap); heap[0].Value.Uint64() != live {
-			live, marked = heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		}
-		// Setting it stops the world, so small changes are not worth it.
-		if wanted := collectorPercent(live, marked); wanted < percent*9/10 || wanted > percent*11/10 {
-			percent = wanted
-			debug.SetGCPercent(percent)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
-	}
+	collector.Pace(ctx, 100*time.Millisecond, collectorPercent)
 }
 
 func collectorPercent(live, marked uint64) int {

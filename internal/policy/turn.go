@@ -96,7 +96,7 @@ func (p *Policy) hearOfDelays(a *Ask, m *machine, drained bool) {
 	if a.InputDelay > slack {
 		p.fleet.crowdedUntil = p.fleet.now + silentAfter
 	}
-	for _, id := range a.Request.Shunned {
+	for _, id := range a.Request.Failing() {
 		if r := p.runOf(id); r != nil && r.Exposure(a.Enrollment) > 0 {
 			r.shunnedUntil = p.fleet.now + silentAfter
 		}

@@ -11,6 +11,7 @@ package exchange
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"capline/internal/base/codec"
@@ -68,8 +69,16 @@ type Request struct {
 	Missed []Name
 	// Date is a bid's, from the machine's last heartbeat.
 	Date Date
-	// Shunned lists the jobs of which a bid wants no more for now, since the machine cannot read or run what it was given of them.
+	// Shunned lists the jobs of which a bid wants no more for now. Those after a zero ID only wait for their turn.
 	Shunned []ident.Job
+}
+
+// Failing lists the shunned jobs of which the machine cannot read or run what it was given.
+func (q *Request) Failing() []ident.Job {
+	if end := slices.Index(q.Shunned, ident.Job{}); end >= 0 {
+		return q.Shunned[:end]
+	}
+	return q.Shunned
 }
 
 // A Name is a task of a job.

@@ -188,6 +188,7 @@ type Agent struct {
 	shunned  []ident.Job
 	setbacks []*setback
 	missed   bool
+	turns    turns
 	// unfit is set, beside Stats.Trouble, if not even the built-in function works.
 	unfit bool
 	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.

@@ -37,6 +37,9 @@ func (a *Agent) need(now moment) need {
 	}
 	cores := a.usableCores(held)
 	most, low := a.pace.ahead(cores)
+	if a.changesModules() {
+		most, low = 0, -1
+	}
 	want := max(0, min(cores+most-held, a.pace.downloadable()-a.tally[awaited], exchange.MaxGrants))
 	return need{want: want, idle: max(0, min(want, cores-held)), low: want > 0 && held-cores <= low && !a.pace.soonDone(held, cores)}
 }

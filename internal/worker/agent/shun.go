@@ -63,6 +63,9 @@ func (a *Agent) reviewShunned() {
 			shunned = append(shunned, s.job)
 		}
 	}
+	if waiting := a.putOff(exchange.MaxShunned - 1 - len(shunned)); len(waiting) > 0 {
+		shunned = slices.Concat(shunned, []ident.Job{{}}, waiting)
+	}
 	if !slices.Equal(shunned, a.shunned) {
 		a.shunned = shunned
 		a.rebid()

@@ -22,6 +22,8 @@ type run struct {
 	// size, workspace and overhead are the memory that is set aside for it. buffers is the part of the workspace
 	// that is in this process, and opened the length of its plaintext.
 	size, workspace, overhead, buffers, opened int64
+	// compilesAgain is set if its module had been dropped.
+	compilesAgain bool
 
 	data     *dataFile
 	program  function.Function
@@ -61,6 +63,7 @@ func (a *Agent) nextRun() *run {
 	t.run, t.record, a.busy, a.workspaceBytes = r, nil, a.busy+1, a.workspaceBytes+workspace+overhead
 	a.bufferBytes += r.buffers
 	a.countReader(t, 1)
+	r.compilesAgain = a.takeTurn(t)
 	a.move(t, running)
 	a.pressLoader()
 	return r
@@ -163,6 +166,9 @@ func (r *run) attempt(space *scratch) error {
 
 func (r *run) load() error {
 	a, t := r.agent, r.task
+	if r.compilesAgain {
+		defer a.change(func() { a.noteCompiling(-1, a.now()) })
+	}
 	var program function.Program
 	data, err := r.awaitData()
 	if err == nil {

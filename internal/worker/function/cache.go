@@ -1,6 +1,7 @@
 package function
 
 import (
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -9,15 +10,13 @@ import (
 )
 
 const (
-	// cachedModules is enough for a volunteer who serves dozens of jobs in turn.
-	cachedModules = 32
+	// cachedModules bounds a Loader that has no Memory. One that has is bounded by that, and by mostModules.
+	cachedModules, mostModules = 32, 256
 	// cacheShare is the part of Loader.Memory that modules may keep, unless they are running or were used last.
 	cacheShare = 4
 	// keepModules is how long a Loader with a Memory keeps a module that no task uses.
 	keepModules = 10 * time.Minute
 	expireEvery = 30 * time.Second
-	// longestTurn is how soon a module must be used again to be a running job's.
-	longestTurn = time.Minute
 )
 
 // A cacheKey has all that a module's start may depend on.
@@ -30,7 +29,7 @@ type cacheKey struct {
 
 type cacheSlot struct {
 	key cacheKey
-	// cameBack is set for a module that was dropped for its room, and then needed again.
+	// cameBack is set for a module that was dropped, and then needed again.
 	cameBack bool
 	// The Loader's lock guards these. counted is nil until the module has been opened.
 	usedAt  time.Time
@@ -46,16 +45,17 @@ func (l *Loader) slot(key cacheKey) *cacheSlot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pool == nil {
-		l.pool = &sandbox.Pool{Memory: l.Memory}
+		l.pool = &sandbox.Pool{Memory: l.Memory, Shed: l.shed}
 	}
 	var slot *cacheSlot
 	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.key == key }); i >= 0 {
 		slot = l.recent[i]
 		l.recent = slices.Delete(l.recent, i, i+1)
 	} else {
-		slot = &cacheSlot{key: key, cameBack: slices.Contains(l.crowdedOut, key), turn: make(chan struct{}, 1)}
+		slot = &cacheSlot{key: key, cameBack: slices.Contains(l.dropped, key), turn: make(chan struct{}, 1)}
+		l.dropped = slices.DeleteFunc(l.dropped, func(other cacheKey) bool { return other == key })
 	}
-	if len(l.recent) == cachedModules {
+	if len(l.recent) == mostModules || len(l.recent) == cachedModules && l.Memory == 0 {
 		oldest := l.recent[0]
 		l.dropIf(func(s *cacheSlot) bool { return s == oldest })
 	}
@@ -84,6 +84,7 @@ func (l *Loader) dropIf(unwanted func(*cacheSlot) bool) {
 		if s.counted != nil {
 			l.bytes -= s.counted.Bytes()
 			s.counted.Retire()
+			l.dropped = append(l.dropped[max(0, len(l.dropped)+1-mostModules):], s.key)
 		}
 		return true
 	})
@@ -109,6 +110,14 @@ func (l *Loader) Forget(data spec.Data) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.dropIf(func(s *cacheSlot) bool { return s.key.data == data })
+}
+
+// Dropped reports that a function's module was loaded, and would have to be compiled again.
+func (l *Loader) Dropped(s spec.Spec) bool {
+	s = s.WithDefaults()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.dropped, func(key cacheKey) bool { return key == cacheKey{s.Module, s.MemoryMiB, s.Data, key.dataPath} })
 }
 
 // Bytes is the part of Memory that its modules take.
@@ -152,14 +161,26 @@ func (l *Loader) MakeWay(own, free int64, running func(spec.Hash) bool) (dropped
 		unwanted := l.bytes > free || l.bytes > l.Memory/cacheShare && s != last
 		// Jobs take turns, so the module used longest ago is often the next. Compiling it at each turn would leave no time
 		// for tasks, so it may stay in room that is set aside for calls and that they do not touch.
-		if unwanted && s.cameBack && time.Since(s.usedAt) < longestTurn {
+		if unwanted && s.cameBack {
 			unwanted = l.bytes > unused
 		}
-		if unwanted = unwanted && s.counted != nil && !running(s.key.hash); unwanted && !slices.Contains(l.crowdedOut, s.key) {
-			l.crowdedOut = append(l.crowdedOut[max(0, len(l.crowdedOut)+1-cachedModules):], s.key)
-		}
-		return unwanted
+		return unwanted && s.counted != nil && !running(s.key.hash)
 	})
+	l.own = own
 	l.pool.MakeWay(own + l.bytes)
 	return before - l.bytes
+}
+
+// shed gives idle modules' memory back to the system, when a call or a compiler takes so many bytes that they had.
+func (l *Loader) shed(bytes int64) {
+	l.mu.Lock()
+	before := l.bytes
+	l.dropIf(func(s *cacheSlot) bool {
+		return before-l.bytes < bytes && s.counted != nil && len(s.turn) == 0 && !s.counted.HasProcesses()
+	})
+	dropped := l.bytes < before
+	l.pool.MakeWay(l.own + l.bytes)
+	if l.mu.Unlock(); dropped {
+		debug.FreeOSMemory()
+	}
 }

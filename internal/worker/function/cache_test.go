@@ -2,14 +2,15 @@ package function
 
 import (
 	"context"
-	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"capline/internal/lab/functiontest"
-	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
 )
 
 func TestAModuleGoesWhenItsRoomIsNeededOrItIsLongUnusedButNeverWhileItRuns(t *testing.T) {
@@ -62,16 +63,18 @@ func TestModulesThatTakeTurnsStayWhileTheirRoomIsOnlySetAside(t *testing.T) {
 	}
 }
 
-func TestMoreModulesThanAreKeptAreNotCompiledAtEveryTurn(t *testing.T) {
+func TestDozensOfModulesThatFitAreCompiledOnce(t *testing.T) {
 	const modules = cachedModules + 1
-	loader, fetches := &Loader{Memory: 384 << 20}, 0
+	loader, fetches := &Loader{Memory: 4 << 30}, 0
 	for turn := range 2 * modules {
 		wasm := functiontest.Tiny{Text: `{"abi": 1}` + strings.Repeat(" ", turn%modules)}.Assemble()
 		if _, err := loader.Load(t.Context(), ModuleSpec(wasm), func(context.Context) ([]byte, error) { fetches++; return wasm, nil }); err != nil {
 			t.Fatal(err)
 		}
 	}
-	knownbugs.Expect(t, "too-many-modules-take-turns", fetches == 2*modules, fmt.Sprint(fetches, " compiles in ", 2*modules, " turns"))
+	if fetches != modules {
+		t.Errorf("%d compiles in %d turns", fetches, 2*modules)
+	}
 }
 
 func TestModulesThatTakeLongTurnsStayToo(t *testing.T) {
@@ -84,5 +87,29 @@ func TestModulesThatTakeLongTurnsStayToo(t *testing.T) {
 		loader.recent[0].usedAt = time.Now().Add(-100 * time.Second) // as when two dozen others were compiled since
 		loader.MakeWay(0, 0, func(spec.Hash) bool { return false })
 	}
-	knownbugs.Expect(t, "modules-dropped-when-a-round-takes-a-minute", fetches > 2, fmt.Sprint(fetches, " compiles in 4 turns"))
+	if fetches > 2 {
+		t.Errorf("%d compiles in 4 turns", fetches)
+	}
+}
+
+// The call never returns, so the pool has as long as it takes to notice.
+func TestAnIdleModuleGoesWhileACallNeedsItsRoom(t *testing.T) {
+	loader := &Loader{Memory: 384 << 20}
+	idle := functiontest.Tiny{Text: `{"abi": 1}`}.Assemble()
+	must(loader.Load(t.Context(), ModuleSpec(idle), serving(idle)))
+	module := must(loader.pool.Open(t.Context(), functiontest.Tiny{Code: "\x03\x40\x0c\x00\x0b"}.Assemble(), sandbox.Options{MemoryLimit: 1 << 20}, time.Hour))
+	loader.MakeWay(loader.Memory-1<<20, loader.Memory, func(spec.Hash) bool { return false })
+	if loader.Dropped(ModuleSpec(idle)) {
+		t.Fatal("it went before any call")
+	}
+	var call sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer call.Wait()
+	defer stop()
+	call.Go(func() { _, _ = module.Call(ctx, ident.Job{}, time.Hour, sandbox.Run, nil) })
+	for began := time.Now(); !loader.Dropped(ModuleSpec(idle)); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("it kept its room")
+		}
+	}
 }

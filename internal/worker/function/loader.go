@@ -32,10 +32,11 @@ type Loader struct {
 	mu     sync.Mutex
 	pool   *sandbox.Pool
 	recent []*cacheSlot // most recently used last
-	// crowdedOut has the modules that were last dropped for their room.
-	crowdedOut []cacheKey
-	// bytes is the sum of their sizes. expiring is set while a timer is due to drop the unused.
-	bytes    int64
+	// dropped has the modules that were last dropped, and have not been asked for since.
+	dropped []cacheKey
+	// bytes is the sum of the loaded modules' sizes, and own what MakeWay was last told.
+	bytes, own int64
+	// expiring is set while a timer is due to drop the unused.
 	expiring bool
 }
 

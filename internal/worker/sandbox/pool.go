@@ -20,6 +20,8 @@ type Pool struct {
 	// Memory, if set, is the most that the processes may take together. It also bounds compiling, in which a few
 	// crafted bytes can ask for any amount.
 	Memory int64
+	// Shed, if set, is asked to free so many bytes of what MakeWay was told of, when busy processes need them.
+	Shed func(bytes int64)
 
 	mu   sync.Mutex
 	busy map[*process]*Module

@@ -26,7 +26,7 @@ func (pool *Pool) MakeWay(beside int64) {
 		over += p.module.idleBytes() + p.module.options.DataBytes
 	}
 	if over > 0 && len(pool.busy) == 0 {
-		pool.enforce(LeastOverhead)
+		pool.endIdle(LeastOverhead)
 	}
 }
 
@@ -53,6 +53,7 @@ func (pool *Pool) watch(p *process, m *Module) {
 	}
 }
 
+// measure keeps the pool within its memory. Idle processes go first, then what the parent can shed, and then a busy one.
 func (pool *Pool) measure() {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
@@ -60,11 +61,21 @@ func (pool *Pool) measure() {
 		return
 	}
 	time.AfterFunc(watchEvery, pool.measure)
-	pool.enforce(keptFree)
+	over, greediest := pool.endIdle(keptFree)
+	if over > 0 && pool.Shed != nil {
+		pool.mu.Unlock()
+		pool.Shed(over)
+		pool.mu.Lock()
+		over, greediest = pool.endIdle(keptFree)
+	}
+	if over > 0 && greediest != nil {
+		greediest.crowdedOut.Store(true)
+		greediest.kill()
+	}
 }
 
-// enforce keeps the pool within its memory. It ends idle processes first, and then the one furthest past its limit.
-func (pool *Pool) enforce(margin int64) {
+// endIdle ends the idle processes that do not fit. It returns the excess that is left, and the process furthest past its limit.
+func (pool *Pool) endIdle(margin int64) (over int64, greediest *process) {
 	over, data := margin+pool.beside-pool.Memory, map[string]bool{}
 	count := func(p *process, m *Module) int64 {
 		if path := m.options.DataPath; !data[path] {
@@ -74,7 +85,6 @@ func (pool *Pool) enforce(margin int64) {
 		over += taken
 		return taken
 	}
-	var greediest *process
 	var most, calls int64
 	for p, m := range pool.busy {
 		before := over
@@ -98,10 +108,7 @@ func (pool *Pool) enforce(margin int64) {
 		}
 		return unwanted
 	})
-	if over > 0 && greediest != nil {
-		greediest.crowdedOut.Store(true)
-		greediest.kill()
-	}
+	return over, greediest
 }
 
 // memory is what the process has for itself, where the system tells.
