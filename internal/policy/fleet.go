@@ -31,6 +31,8 @@ type fleet struct {
 	crowdedUntil Moment
 	// expectedUntil is the latest of any machine's.
 	expectedUntil Moment
+	// unsureAt is when the directory last could not have told of an outage: it was silent, or its leader was new.
+	unsureAt Moment
 
 	sampledAt             Moment
 	usualScore, quickPace float32

@@ -45,8 +45,8 @@ type fleet struct {
 	// customer has the next jobs, and groupBytes is the size of their groups.
 	customer   uint32
 	groupBytes uint64
-	// down stands for an outage of the placers.
-	down bool
+	// down stands for an outage of the placers, and unsure for a directory whose leader is new.
+	down, unsure bool
 
 	machines []*machine
 	owners   [][]*machine
@@ -160,7 +160,7 @@ func (f *fleet) failOver() {
 
 // tell passes news from the directory, with the presence of the enrollments from first on.
 func (f *fleet) tell(update feed.Update, first int) {
-	update.From, update.To, update.Whole = f.k.Version(), f.version, first == 0
+	update.From, update.To, update.Whole, update.Unsure = f.k.Version(), f.version, first == 0, f.unsure
 	update.Backlogs = append([]feed.Backlog{f.p.Backlog()}, f.otherShards...)
 	for e := max(1, first); e < len(f.presence); e++ {
 		barred := f.suspended[ident.Enrollment(e)]

@@ -307,3 +307,29 @@ func TestAJobReadsNothingUntilEnoughOwnersHaveShownTheMemory(t *testing.T) {
 		})
 	}
 }
+
+// A new leader of the directory calls nobody away for its first two minutes.
+func TestNoOutageRaisesALimitThoughTheDirectoryTellsOfItLate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.takes(2*time.Second, 4*time.Second)
+		all := f.enroll(21, 1)
+		f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+		j := f.submit(terms(400, 200))
+		f.watchLimit(j, 100)
+		f.runFor(time.Second)
+		away(f, all[7:], true)
+		f.runFor(90 * time.Second)
+		f.unsure = true
+		f.runFor(time.Duration(1+seed%2) * policy.LostAfter)
+		f.unsure = false
+		f.runFor(time.Second)
+		f.setPresence(all[7:], roster.Seen)
+		f.runFor(time.Minute)
+		away(f, all, false)
+		f.setPresence(all, roster.Reachable)
+		f.ends(j, 10*time.Minute)
+	}
+}

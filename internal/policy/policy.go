@@ -121,7 +121,9 @@ func (p *Policy) NoteRecords(id ident.Job, bytes uint64) {
 
 // Follow takes the directory's word on who is there, and on the jobs' shares.
 func (p *Policy) Follow(update feed.Update) {
-	p.fleet.hear(&update)
+	if p.fleet.hear(&update); update.Unsure {
+		p.fleet.unsureAt = p.fleet.now
+	}
 	if p.market.takeBacklogs(update.Backlogs); update.Shares != nil {
 		p.market.shares = update.Shares
 	}
@@ -209,7 +211,9 @@ func (p *Policy) Turnaround() (quickest time.Duration) {
 
 // tick does whatever the passing of time calls for.
 func (p *Policy) tick() {
-	p.followJobs()
+	if p.followJobs(); p.isAdrift() {
+		p.fleet.unsureAt = p.fleet.now
+	}
 	// What becomes of a lost attempt depends on who its owner is, and who else is there.
 	if p.fleet.recount(); p.Informed() {
 		p.watch.lookAround(p.numbered)

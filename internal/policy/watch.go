@@ -38,7 +38,7 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	case f.hasOutage() || f.isSuspended(m.enrollment):
 		m.expectedUntil = f.now + LostAfter // It takes that long to hear that this is over.
 	default:
-		m.expectedUntil = max(m.expectedUntil, m.heardAt+LostAfter+silentAfter) // The directory may yet tell of an outage.
+		m.expectedUntil = max(m.expectedUntil, max(m.heardAt+LostAfter, f.unsureAt)+silentAfter) // The directory may yet tell of an outage.
 	}
 	f.expectedUntil = max(f.expectedUntil, m.expectedUntil)
 	for i := range m.held {

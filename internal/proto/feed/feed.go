@@ -32,6 +32,8 @@ type Update struct {
 	Suspended []ident.Job `json:"suspended,omitzero"`
 	// Whole tells that Enrollments lists every one, as a new leader needs.
 	Whole bool `json:"whole,omitempty"`
+	// Unsure tells that the directory's leader is too new to know who has gone, so owners who count as reachable may not be.
+	Unsure bool `json:"unsure,omitempty"`
 	// Shares has, if any may have changed, the part of its customer's share of the fleet that each of the shard's jobs should get.
 	Shares map[ident.Job]float64 `json:"shares,omitempty"`
 	// Backlogs has the latest word of each shard that is at work, this one too.
