@@ -201,3 +201,24 @@ func TestNoCopyLeavesACombineToAnOwnerWhoTakesNoWork(t *testing.T) {
 	f.setPresence(fifth, roster.Seen)
 	f.ends(j, 5*time.Minute)
 }
+
+func TestAMachineThatForgotAFullHandWhileItWasSuspendedGetsWorkAgain(t *testing.T) {
+	t.Parallel()
+	for _, newLeader := range []bool{false, true} {
+		f := newFleet(t, 1)
+		f.step = 100 * time.Millisecond
+		f.takes(5*time.Second, 5*time.Second)
+		all := f.enroll(30, 1)
+		f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+		f.submit(terms(100_000, 100_000))
+		f.runFor(time.Second)
+		f.suspend(all[:1], true)
+		f.runFor(20 * time.Second)
+		if f.suspend(all[:1], false); newLeader {
+			f.failOver()
+		}
+		if before := all[0].dealt; !f.runUntil(3*time.Minute, func() bool { return all[0].dealt > before+32 }) {
+			t.Errorf("with a new leader %v: it was dealt %d tasks before, and %d since", newLeader, before, all[0].dealt-before)
+		}
+	}
+}

@@ -138,6 +138,10 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 		a.calls, d.idle, d.tasks = append(a.calls, c), d.idle-1, d.tasks+1
 		return true
 	})
+	// With no room it is dealt nothing, so no other reply would show it what it has forgotten.
+	if at := slices.IndexFunc(m.held, func(h holding) bool { return h.neglected && h.stage == writtenOff }); at >= 0 && room <= 0 {
+		p.remind(a, &m.held[at])
+	}
 	if d.want = min(int(a.Request.Want), room) - int(a.Offered); !a.NoFresh {
 		p.market.fill(a, m, d, p.runs)
 	} else if d.want = min(d.want, 1); d.want > 0 && slices.ContainsFunc(p.market.open, func(r *run) bool { return r.starved }) {
@@ -145,7 +149,7 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 	}
 }
 
-// remind offers a machine a task that it holds, is recalled for, and says that it has not got, as after a suspension.
+// remind offers a machine a task that it holds, and says that it has not got, as after a suspension.
 // That deals nothing, but the reply's count of what it holds has it ask for the list.
 func (p *Policy) remind(a *Ask, h *holding) {
 	if a.Offered == 0 && h.neglected && h.stage == writtenOff && p.fleet.now >= h.remindAt {
