@@ -9,6 +9,6 @@
 **Not chosen.** Leaving such tasks out of the shard's count would let a hoarder pass the bound by saying that it cannot read them.
 
 **Cost.** In a store's outage of over 30 s, a machine that holds 16 or more of a shard's tasks gives one back.
-A new leader starts every machine at 16 again, so one that then holds more unreadable tasks than that waits until they go.
+A new leader starts every machine at 16 again, which [had its own bug](bug-stuck-job-fills-hands-under-a-new-leader.md).
 
 **Test.** `TestUnreadableTasksNeverKeepAllOfAMachinesPlacesAtAShard`.

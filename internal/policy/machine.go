@@ -51,7 +51,8 @@ type machine struct {
 
 // A holding is a task that a machine was granted and has not reported on.
 type holding struct {
-	job     *liveJob
+	job *liveJob
+	// dealtAt is zero if an earlier leader dealt it.
 	dealtAt Moment
 	// Its input waited at the placer for inputDelay, and then it waited for the tasks before it for up to queuedFor.
 	inputDelay, queuedFor time.Duration
@@ -133,8 +134,11 @@ func (m *machine) hasDataOf(j *liveJob) bool {
 }
 
 // mostHeld is how many tasks a machine may hold, since its cores are only a claim.
+// What earlier leaders dealt may never be reported, as when a job's key is lost, so it leaves one place for other jobs.
+// The last that the kernel allows is kept for that.
 func (m *machine) mostHeld() int {
-	return min(exchange.MaxHeld, firstHold*m.cores, firstHold+holdGrowth*m.delivered)
+	inherited := m.count(func(h *holding) bool { return h.dealtAt == 0 })
+	return max(min(inherited+1, exchange.MaxHeld), min(exchange.MaxHeld-1, firstHold*m.cores, firstHold+holdGrowth*m.delivered))
 }
 
 func (m *machine) find(j *liveJob, task ident.Task) *holding {
