@@ -9,7 +9,8 @@ or until it has had no work for a second. The bid sets those jobs apart from the
 With 20 jobs of 20 MiB modules, two workers of 384 MiB had 2,343 groups accepted after 192 s, where they had 88 after 201 s, side by side on an overloaded host.
 
 **Wrong guess.** Leaving jobs out did nothing by itself. Tasks of loaded modules were taken ahead, waited behind the compiles, and lost their modules to those. So a machine holds nothing ahead while it changes modules.
+A shard at first took such a machine for idle between tasks, and held the jobs that waited long for want of owners. It now counts as busy.
 
 **Cost.** On such a machine a job waits for its turn, and up to a fifth of the time goes on compiling. A bid names at most 63 jobs.
 
-**Test.** `TestDozensOfModulesThatFitAreCompiledOnce`, and the three in `internal/worker/agent/turns_test.go`.
+**Test.** `TestDozensOfModulesThatFitAreCompiledOnce`, `TestAJobThatMachinesPutOffWaitsItsTurnAndIsNotBlamed`, and the three in `internal/worker/agent/turns_test.go`.

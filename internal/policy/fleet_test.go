@@ -83,6 +83,7 @@ type machine struct {
 	cores          int
 	memoryMiB      uint32
 	data, declined []spec.DataID
+	shunned        []ident.Job
 	speed          float64
 	// behave may change a report, or return false to keep the task for ever. hasty machines take no time.
 	behave func(*exchange.Report) bool
@@ -457,7 +458,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, NoFresh: m.onlyLots, Urgent: exchange.UrgentRoom, Request: exchange.Request{
 		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(0, idle+ahead-len(m.queue)))), Idle: uint8(idle),
 		Drained: len(m.running)+len(m.queue) == 0 && n == len(m.reports),
-		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Data: m.data, Declined: m.declined, Pace: m.pace, Reports: m.reports[:n:n],
+		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Data: m.data, Declined: m.declined, Shunned: m.shunned, Pace: m.pace, Reports: m.reports[:n:n],
 	}}
 	if m.restarted || m.relisting {
 		a.Request.Seq = 0

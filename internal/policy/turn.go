@@ -65,7 +65,9 @@ func (p *Policy) planTurn(a *Ask, m *machine) {
 	case rest > 0:
 		a.Dry, a.Rest = wire.Resting, rest
 	default:
-		if m.bidUntil = p.fleet.now + 4*slack; q.Idle > 0 {
+		if m.bidUntil = p.fleet.now + 4*slack; len(q.Failing()) < len(q.Shunned) {
+			m.idleUntil = 0 // It puts jobs off only while it has others' work.
+		} else if q.Idle > 0 {
 			m.idleUntil = m.bidUntil + LostAfter
 		}
 		p.offerWork(a, m)
