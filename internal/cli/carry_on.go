@@ -31,7 +31,8 @@ func (s *submission) carryOn(ctx context.Context, past *history) (bool, error) {
 		job.lack = checkFolder(ctx, job.local)
 		unfinished := isUploading(status) || job.lack != nil || !job.local.Settled()
 		// A fresh budget asks for a new job, unless it repeats a command that has yet to complete.
-		isRepeat := isUploading(status) || unfinished && job.local.FreshBudget() && status.State != client.Cancelled
+		// That of an earlier release is repeated for its roll.
+		isRepeat := isUploading(status) || (unfinished || !job.local.HasRoll()) && job.local.FreshBudget() && status.State != client.Cancelled
 		if s.flags.freshBudget && !isRepeat {
 			continue
 		}

@@ -18,12 +18,14 @@ import (
 type idleCustomer struct {
 	t    *testing.T
 	home string
+	// operator may invite others.
+	operator *client.Client
 }
 
 func newIdleCustomer(t *testing.T) idleCustomer {
 	operator := must.Get(client.New(clustertest.Start(t, localcluster.Options{}).OperatorToken, client.Options{}))
-	defer operator.Close()
-	c := idleCustomer{t, t.TempDir()}
+	t.Cleanup(operator.Close)
+	c := idleCustomer{t, t.TempDir(), operator}
 	c.run(exitOK, "login", must.Get(operator.Invite(t.Context(), client.Customer, "firm"))[0].Token.Encode())
 	return c
 }
@@ -46,6 +48,19 @@ func (c idleCustomer) submit(args ...string) (report submitReport) {
 		c.t.Fatal(err)
 	}
 	return report
+}
+
+// submitWith is submit by another program.
+func (c idleCustomer) submitWith(program string, args ...string) (id string) {
+	c.t.Helper()
+	var errs strings.Builder
+	cmd := exec.CommandContext(c.t.Context(), program, append([]string{"submit", "--home", c.home}, args...)...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), "CAPLINE_TOKEN="), &errs
+	out, err := cmd.Output()
+	if err != nil {
+		c.t.Fatalf("%v: %s", err, errs.String())
+	}
+	return strings.TrimSpace(string(out))
 }
 
 var keepingLarge = []string{"--cap", "40%", "--large-families", "local", "--only-new"}
@@ -75,14 +90,20 @@ func TestAKeptFamilyIsKeptUnderOtherIDsAndByItsName(t *testing.T) {
 func TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted(t *testing.T) {
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	args := append(keepingLarge, batchOf(t, 0, 100, "F", 50))
-	old := exec.CommandContext(t.Context(), release, append([]string{"submit", "--home", firm.home}, args...)...)
-	old.Env = append(os.Environ(), "CAPLINE_TOKEN=")
-	if said, err := old.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, said)
-	}
+	firm.submitWith(release, args...)
 	firm.run(exitOK, "delete", firm.submit(args...).ID.String(), "--yes")
 	if next := firm.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...); next.Local != 50 {
 		t.Errorf("%d were kept and %d sent", next.Local, next.Documents)
+	}
+}
+
+func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}
+	firm.submitWith(release, args[:3]...)
+	second := firm.submitWith(release, args...)
+	if again := firm.submit(args...); again.ID.String() != second || !again.Existing {
+		t.Errorf("after %s came %s", second, again.ID)
 	}
 }
 

@@ -106,6 +106,9 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 		return record{}, fmt.Errorf("the line %w", errNotUTF8)
 	}
 	if err := p.split(line); err != nil && p.split(withNulls(line)) != nil {
+		if bytes.Contains(line, []byte("}\r{")) {
+			return record{}, errors.New("the lines end in a bare carriage return: save the file with LF or CRLF")
+		}
 		return record{}, fmt.Errorf("the line is not one whole JSON object: %w", err)
 	}
 	if p.raiseNamed(); !p.hasSameKeys() {

@@ -119,6 +119,8 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"a total":                {files: load(three + "Total,2,\n"), refusal: "line 4: the row reads as a title"},
 		"a total with its sum":   {files: load(three + "Total 2,2,\n"), refusal: "line 4: the row reads as a title"},
 		"a rule":                 {files: load("id,text\n--,----\nA1,a\n"), refusal: "line 2: the row reads as a title"},
+		"a comment above JSON":   {files: load("# mail\n" + `{"id": 1, "text": "a"}`), refusal: `starts with "# mail"`},
+		"JSON with bare returns": {files: load(`{"id": 1, "text": "a"}` + "\r" + `{"id": 2, "text": "b"}`), refusal: "bare carriage return"},
 		"a header or a document": {files: load(chat + "Key,id,text," + sentence + "\n"), refusal: "line 3: the row could be document"},
 		"a survey's questions":   {files: load("Date,ResponseId,Q1\nDate,Response ID,Why did you leave us?\nMay,R_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
 		"a survey's settings":    {files: load("ResponseId,Q1\n" + `"{""ImportId"":""_recordId""}","{""ImportId"":""QID1""}"` + "\nR_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},

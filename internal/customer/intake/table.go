@@ -69,6 +69,9 @@ func findTable(lines *lineReader, options Options) (*table, error) {
 		}
 		above = append(above, bytes.Clone(line))
 	}
+	if slices.ContainsFunc(above, func(line []byte) bool { return bytes.HasPrefix(line, []byte(`{"`)) }) {
+		return nil, fmt.Errorf("it has lines of JSON, and starts with %.40q, which is none: remove what stands above the first object", bytes.TrimSpace(above[0]))
+	}
 	return nil, fmt.Errorf("%w. If the file has no header, pass --no-header and the columns' numbers; if it has other delimiters, --separator and --quote", complaint)
 }
 
