@@ -204,9 +204,14 @@ func (c *Client) completing(ctx context.Context, j *Job, groups iter.Seq2[groupI
 		if !more {
 			return cmp.Or(failure, j.errUnsealed())
 		}
-		// Earlier releases showed a rerun's result for the whole group, unless it labelled fewer.
-		shownWhole := j.record.Version <= uncheckedVersion && own.unlabelled() <= earlier.unlabelled()
-		own.join(earlier.rows, func(r row) bool { return !shownWhole && !slices.Contains(r.by.behind, j.id) })
+		j.joinEarlier(own, earlier)
 		return nil
 	}, stop
+}
+
+// joinEarlier joins to a rerun's outcome that of the job that it completes.
+func (j *Job) joinEarlier(own *outcome, earlier outcome) {
+	// Earlier releases showed a rerun's result for the whole group, unless it labelled fewer.
+	shownWhole := j.record.Version <= uncheckedVersion && own.unlabelled() <= earlier.unlabelled()
+	own.join(earlier.rows, func(r row) bool { return !shownWhole && !slices.Contains(r.by.behind, j.id) })
 }

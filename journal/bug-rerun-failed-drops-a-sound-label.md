@@ -6,4 +6,4 @@
 
 **Fix.** Rows are [chosen by document](bug-finished-rows-change-later.md). A rerun that an earlier release made keeps the sound rows that it showed.
 
-**Test.** `TestASoundRowStaysWhateverRunsLater`.
+**Test.** `TestARerunThatFailsOnAnotherDocumentDropsNoLabel`, `TestASoundRowStaysWhateverRunsLater`. The second alone passed without the fix, since its rerun labels fewer documents than the first run.

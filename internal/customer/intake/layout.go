@@ -151,7 +151,7 @@ func (s *scanner) gather(rows []uint32) {
 		s.in.families.ends = append(s.in.families.ends, uint32(end))
 		if !s.options.SplitOversized && !s.in.fitsAGroup(family) {
 			s.complain(s.in.places.at(family[0]).offset, fmt.Errorf(
-				"the family that starts here has %d documents and %d bytes, and a group holds at most %d documents and %d MiB: divide the family, or check that --family-column is right",
+				"the family that starts here has %d documents and %d bytes, and a group holds at most %d documents and %d MiB: divide the family, or check that --family-column is right, or pass --no-families",
 				len(family), s.in.sizeOf(family), spec.MaxGroupDocs, spec.MaxGroupBytes>>20))
 		}
 	}

@@ -106,7 +106,7 @@ func isProse(text []byte) bool {
 	return false
 }
 
-var paragraphs = strings.Fields("p para paragraph sec section chapter div page li")
+var paragraphs = strings.Fields("p para paragraph sec section chapter div page li clause")
 
 // isXMLList matches a file that is mostly elements of one name, each with prose and attributes or children,
 // such as a phone's messages. An article's paragraphs have one at most.

@@ -130,6 +130,7 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"another separator":      {files: load(three + "id;text;who\nB1;b;Legal\n"), refusal: "line 4"},
 
 		"an odd ID in a quote":    {files: load("id\ttext\nm-1.txt\t\"a\nminutes\tb\nm-3.txt\t12\"\n"), refusal: "--quote none"},
+		"most lines in a quote":   {files: load("id\ttext\nA1\t\"a\nand more\nA3\t12\"\n"), refusal: "--quote none"},
 		"a short row in a quote":  {files: load("id\ttext\twho\nA1\t\"a\tx\nA2\tb\nA3\t12\"\tx\n"), refusal: "--quote none"},
 		"a spaced row in a quote": {files: load("id,text\nA1,\"a\nA2, b\nA3,12\"\n"), refusal: "--quote none"},
 		"a signature":             {files: load("id,text,who\nA1,\"Hi\nBob\",x\n"), want: "A1=Hi\nBob"},
@@ -139,6 +140,7 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 
 func TestOnlyTheTextIsLabelled(t *testing.T) {
 	texts := "id,text\n" + rowsOf("A%d,"+sentence, 0, 2*sampledRows)
+	contract := "<lease>" + strings.Repeat(`<clause n="1">`+sentence+"</clause>", 3) + "</lease>"
 	const indented = "{\r\n  \"id\": \"A1\",\r\n  \"notes\": NaN,\r\n  \"text\": \"a\\nb\"\r\n}\r\n"
 	expectReadings(t, map[string]reading{
 		"prose under another name": {files: load("id,Content,Message Body\n1,Email," + sentence + "\n"), refusal: `--text-column "Message Body"`},
@@ -152,6 +154,8 @@ func TestOnlyTheTextIsLabelled(t *testing.T) {
 		"a path that is not found": {files: load(texts + "B1,TEXT\\0001\\B1.txt\n"), refusal: "is the path of a file"},
 		"a bare name":              {files: load(texts + "B1,0001.txt\n"), refusal: "is the path of a file"},
 		"links in a later export":  {files: load(texts + "DocID,Body\nB1,https://example.com/d?id=1\n"), refusal: "holds links"},
+		"a message is a link":      {files: load("id,text\n1,ok\n2,yes\n3,no\n4,www.example.com/terms.html\n"), want: "1=ok / 2=yes / 3=no / 4=www.example.com/terms.html"},
+		"a contract's clauses":     {files: files{"a.xml": contract}, want: "a.xml=" + contract},
 		"a message names a file":   {files: load("id,text\n1,ok\n2,yes\n3,no\n4,report.pdf\n5,see notes.txt\n"), want: "1=ok / 2=yes / 3=no / 4=report.pdf / 5=see notes.txt"},
 
 		"indented JSON":        {files: files{"a.json": indented}, options: Options{TextColumn: "text"}, want: "A1=a\nb"},

@@ -11,6 +11,7 @@ const maxPathBytes = 1024
 
 var (
 	pathPattern = regexp.MustCompile(`(?i)^(.*[^\s.]\.(txt|text|ocr|html?|rtf|eml|msg|pdf|docx?|xlsx?|pptx?|tiff?)|[\w.:-]*(\\[\w.-]+)+)$`)
+	webAddress  = regexp.MustCompile(`(?i)^(www\.[\w.-]+|[\w.-]+\.(com|org|net|gov|edu))/`)
 	// pointerPattern matches a cell that is one address of any kind, or one that is wrapped in a formula or markup.
 	pointerPattern = regexp.MustCompile(`(?i)^([!-~]*\pL[!-~]*[/\\][!-~]+|[\\/][!-~]+|\w+://.*\.\w+|=hyperlink\(.*|<a .*</a>|.*[/\\].*\.txt\W+)$`)
 )
@@ -73,7 +74,7 @@ func isPointer(text []byte) bool {
 // A message may be a file's name, but not the name of its own document, nor the whole way to one.
 func (r *reader) standsForAFile(record record) bool {
 	path := asPath(record.text)
-	if path == nil {
+	if path == nil || webAddress.Match(path) && !r.exists(path) { // Some message is only a link. A column of them is refused.
 		return false
 	}
 	plain := bytes.ReplaceAll(path, []byte(`\`), []byte("/"))
