@@ -49,5 +49,5 @@ So a ledger that leads all its shards passes its reservations by up to a tenth. 
 which the first formula did not allow for. It now goes by the smallest fleet that could run the job too.
 
 ## Not done
-That excess, and retries beyond the allowance, come out of the 15% that is never reserved. Jobs from before result sizes were fixed reserve 40 bytes a result,
+That excess comes out of the 15% that is never reserved, and so do [retries beyond the allowance](bug-k31.md). Jobs from before result sizes were fixed reserve 40 bytes a result,
 and nothing bounds them but that format's 4 KiB.

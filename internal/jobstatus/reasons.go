@@ -96,6 +96,8 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	switch {
 	case p.Suspended:
 		return "the job's customer is suspended, so nothing is dealt until the operator unsuspends it"
+	case p.NoMemory:
+		return "the job has had more retries than its memory allows for, and the ledgers have none to spare, so it waits for an older job to end"
 	case p.NoStore:
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:

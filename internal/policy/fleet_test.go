@@ -42,6 +42,8 @@ type fleet struct {
 	offers func(*machine) bool
 	// otherShards is what the directory says that those have left.
 	otherShards []feed.Backlog
+	// crowding has the jobs that it says must wait for memory.
+	crowding []ident.Job
 	// customer has the next jobs, and groupBytes is the size of their groups.
 	customer   uint32
 	groupBytes uint64
@@ -162,7 +164,7 @@ func (f *fleet) failOver() {
 // tell passes news from the directory, with the presence of the enrollments from first on.
 func (f *fleet) tell(update feed.Update, first int) {
 	update.From, update.To, update.Whole, update.Unsure = f.k.Version(), f.version, first == 0, f.unsure
-	update.Backlogs = append([]feed.Backlog{f.p.Backlog()}, f.otherShards...)
+	update.Backlogs, update.Crowding = append([]feed.Backlog{f.p.Backlog()}, f.otherShards...), f.crowding
 	for e := max(1, first); e < len(f.presence); e++ {
 		barred := f.suspended[ident.Enrollment(e)]
 		update.Enrollments = append(update.Enrollments, feed.Enrollment{ID: ident.Enrollment(e), Presence: f.presence[e], Barred: barred, Suspended: barred})

@@ -43,6 +43,8 @@ type Policy struct {
 	serving bool
 	// suspended has the jobs whose customers are, those too that are about to open.
 	suspended []ident.Job
+	// crowding has those that wait for the ledgers' memory.
+	crowding []ident.Job
 	// followedAt is when the directory last said anything.
 	followedAt, surveyAt Moment
 	// touched has the tasks to review once the policy has caught up with a whole entry.
@@ -130,16 +132,17 @@ func (p *Policy) Follow(update feed.Update) {
 	if update.Suspended != nil {
 		p.suspended = update.Suspended
 	}
+	p.crowding = update.Crowding
 	for _, r := range p.runs {
 		p.applyStanding(r)
 	}
 	p.followedAt, p.surveyAt = p.fleet.now, p.fleet.now
 }
 
-// applyStanding withholds a suspended customer's job. So it does every job until this leader knows who is suspended.
+// applyStanding withholds a suspended customer's job, and one that waits for memory. So it does every job until this leader knows who is suspended.
 func (p *Policy) applyStanding(r *run) {
 	was := r.withheld
-	if r.withheld = !p.Informed() || slices.Contains(p.suspended, r.order.ID); was && !r.withheld {
+	if r.withheld = !p.Informed() || slices.Contains(p.suspended, r.order.ID) || slices.Contains(p.crowding, r.order.ID); was && !r.withheld {
 		p.market.epoch++
 	}
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"slices"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/deck"
@@ -21,9 +22,11 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	if r == nil || j.Ended() {
 		return job.Progress{}, false
 	}
+	suspended := p.Informed() && slices.Contains(p.suspended, r.order.ID)
 	g := job.Progress{
 		Note: r.note, Hold: r.holds.logged.Standing(r.Findings()), Parked: len(r.retries.parked), Cause: r.commonestCause(),
-		Suspended: r.withheld && p.Informed(), NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
+		Suspended: suspended, NoMemory: !suspended && slices.Contains(p.crowding, r.order.ID),
+		NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
 		SinceGrant: now - r.grantedAt, Awaited: r.awaited, Late: r.late, Recalled: len(r.retries.recalls),
 		Flow: job.Flow{
 			Timed: r.timed() && now >= r.ratedFrom, GroupRate: r.results.PerSecond, CombineRate: r.combineResults.PerSecond,

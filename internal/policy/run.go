@@ -22,7 +22,7 @@ type run struct {
 
 	// admitted is set once the ledger can make the job's keys, and surveyed once this leader has held it against the whole fleet.
 	admitted, surveyed bool
-	// withheld is set while its customer may be suspended.
+	// withheld is set while its customer may be suspended, or it waits for memory.
 	withheld bool
 	// grantedAt is when a task was last given out.
 	grantedAt Moment

@@ -47,12 +47,14 @@ type room struct {
 	crowdedOut map[uint32]time.Time
 	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
 	ticketed map[uint32]map[ident.Job]bool
+	// overgrown has the live jobs that take more than they reserved.
+	overgrown map[ident.Job]overgrowth
 }
 
 func newRoom(memory int64) *room {
 	return &room{
 		own: memory, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{},
-		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{},
+		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, overgrown: map[ident.Job]overgrowth{},
 	}
 }
 
@@ -156,7 +158,7 @@ func (r *room) promised(state *directory.State, l layout.Layout) map[layout.Node
 	shards, archived := map[ident.Shard]load{}, map[ident.Shard]int64{}
 	for j := range state.AllJobs() {
 		if j.Place == directory.Live {
-			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation())
+			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation() + r.overgrown[j.Order.ID].Bytes)
 		} else if j.Archive != nil {
 			archived[j.Shard] = max(archived[j.Shard], min(j.Order.Reservation(), loadedSize(j.Archive)))
 		}

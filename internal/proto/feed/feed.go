@@ -30,6 +30,8 @@ type Update struct {
 	// Revoked and Suspended have all of the shard's jobs whose customers are so. They are nil unless they may have changed.
 	Revoked   []ident.Job `json:"revoked,omitzero"`
 	Suspended []ident.Job `json:"suspended,omitzero"`
+	// Crowding has the jobs that have outgrown their reservations, and must wait for memory.
+	Crowding []ident.Job `json:"crowding,omitempty"`
 	// Whole tells that Enrollments lists every one, as a new leader needs.
 	Whole bool `json:"whole,omitempty"`
 	// Unsure tells that the directory's leader is too new to know who has gone, so owners who count as reachable may not be.

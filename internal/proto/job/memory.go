@@ -41,6 +41,12 @@ func (t Terms) Reservation() int64 {
 	return total + int64(t.MaxCombines())*(perTask+bytesForCombine)
 }
 
+// Overgrowth is what a job takes beyond its reservation after so many grants. A retry's reader comes with a result in dispute.
+func (t Terms) Overgrowth(grants uint64) int64 {
+	tasks := int64(t.Groups) + int64(t.MaxCombines())
+	return max(0, int64(grants)-tasks*int64(t.Quorum())-tasks/retryEvery) * 2 * bytesForReader
+}
+
 // Reservation is that of the job's terms, and of the charges that a rerun inherits.
 func (o *Order) Reservation() int64 {
 	if o.Rerun == nil {

@@ -20,7 +20,7 @@ type Progress struct {
 	Cause exchange.Failure
 
 	// These each keep it from dealing.
-	NoStore, NoDirectory, NoKey, NoInput bool
+	NoStore, NoDirectory, NoKey, NoInput, NoMemory bool
 	// Suspended tells that the job's customer is.
 	Suspended bool
 	// Busy tells that the fleet works for other jobs, and Missed that the draws of those who ask find no card in a large deck.
