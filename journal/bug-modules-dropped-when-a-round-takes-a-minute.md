@@ -8,6 +8,6 @@ With 2 GiB they finished. `7781b03` kept 32 modules whatever their size, so this
 **Fix.** The minute is gone. A module that came back stays until [its room is really needed](bug-kept-modules-pass-workers-memory.md), or it has been unused for 10 minutes.
 One that is dropped for its age and needed again counts as having come back too, so a longer round ends in [the machine taking fewer jobs at a time](bug-too-many-modules-take-turns.md).
 
-**Cost.** Modules past a quarter of `--memory` are still compiled twice.
+**Cost.** Modules past a quarter of `--memory` are still compiled twice. Those of jobs that have ended keep their room for 10 minutes, in which fewer tasks may run at once.
 
 **Test.** `TestModulesThatTakeLongTurnsStayToo`.

@@ -7,6 +7,6 @@ They [give back one](bug-unreadable-job-stops-its-shards-jobs.md) whose pack is 
 
 **Fix.** A machine may always hold one task more than earlier leaders dealt it. So that the kernel has a place for that, other deals stop at 127.
 
-**Cost.** A hoarder gains one task at each election. While the stuck tasks pass what a machine may hold, it runs the shard's other jobs one task at a time.
+**Cost.** A hoarder gains one task at each election. While the stuck tasks pass what a machine may hold, it runs the shard's other jobs one task at a time: those eight took 162 s beside lost packs, and 10 s beside a lost key.
 
 **Test.** `TestANewLeaderDealsOtherJobsToMachinesThatHoldAllTheyMayOfAStuckOne`.
