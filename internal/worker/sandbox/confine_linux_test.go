@@ -1,11 +1,13 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
@@ -29,6 +31,20 @@ func TestASandboxHasNoEnvironmentAndEveryThreadIsFiltered(t *testing.T) {
 		if status := string(must(os.ReadFile(folder + "task/" + thread.Name() + "/status"))); !strings.Contains(status, "NoNewPrivs:\t1\nSeccomp:\t2\n") {
 			t.Error(status)
 		}
+	}
+}
+
+// Confining is the last of the sandbox's chores. A container has filters of its own, so they are counted.
+func TestASandboxsOwnChoresAreDoneBeforeItsModulesTimeBegins(t *testing.T) {
+	p := must(startProcess(t.Context(), settings{MemoryLimit: usual.MemoryLimit}, nil))
+	defer p.end()
+	filtersAfter := func(kind byte, body []byte) string {
+		must(p.ask(t.Context(), patience, func() error { return writeFrame(p.in, kind, body) }))
+		status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", p.command.Process.Pid)))
+		return string(bytes.Join(regexp.MustCompile(`Seccomp.*`).FindAll(status, -1), []byte(" ")))
+	}
+	if compiled, started := filtersAfter(kindSetup, functiontest.Tiny{}.Assemble()), filtersAfter(kindStart, nil); compiled != started || !strings.Contains(compiled, "Seccomp:\t2") {
+		t.Errorf("once compiled it has %q, and once started %q", compiled, started)
 	}
 }
 

@@ -137,11 +137,8 @@ func (m *machine) interfaceVersion() int {
 	return Command
 }
 
-// start brings the module to the state from which every call begins.
+// start brings the module to the state from which every call begins. The process is confined by then.
 func (m *machine) start() (err error) {
-	if err := m.confine(); err != nil {
-		return err
-	}
 	if m.module.reactor {
 		m.instance, err = m.instantiate(m.world.config().WithArgs("function").WithStartFunctions())
 		if err == nil && m.instance.ExportedFunction("_initialize") != nil {

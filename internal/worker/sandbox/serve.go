@@ -57,12 +57,17 @@ func (s server) serve() error {
 	}); err != nil {
 		return err
 	}
+	var garbage *collector
 	if err := s.answer(func(wasm []byte) ([]byte, error) {
-		return nil, withinMemory(given.MachineMemory, func() error { return m.compile(wasm) })
+		if err := withinMemory(given.MachineMemory, func() error { return m.compile(wasm) }); err != nil {
+			return nil, err
+		}
+		// The module's time limit runs from this answer on, so the sandbox's own chores come before it.
+		garbage = newCollector(given.space())
+		return nil, m.confine()
 	}); err != nil {
 		return err
 	}
-	garbage := newCollector(given.space())
 	if err := s.answer(func([]byte) ([]byte, error) {
 		if err := m.start(); err != nil {
 			return nil, err
