@@ -2,7 +2,6 @@ package blob_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -21,7 +20,6 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/blobtest"
 	"capline/internal/lab/drill/s3front"
-	"capline/internal/lab/knownbugs"
 )
 
 func adminOf(t *testing.T, location string) *minio.Core {
@@ -186,7 +184,8 @@ func TestADeletionThatSucceedsLeavesNoUploadOnAStoreThatCannotListThem(t *testin
 			store.ServeHTTP(w, r)
 		}
 	})
-	err := s.DeletePrefix(t.Context(), "job")
-	left := remains(t.Context(), admin, "")
-	knownbugs.Expect(t, "unlisted-upload-outlasts-delete", err == nil && len(left) > 0, fmt.Sprintf("the deletion gave %v, and left %q", err, left))
+	expect(t, s.DeletePrefix(t.Context(), "job"), nil)
+	if left := remains(t.Context(), admin, ""); len(left) > 0 {
+		t.Errorf("%q is left", left)
+	}
 }

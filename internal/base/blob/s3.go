@@ -111,16 +111,11 @@ func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) er
 	if err != nil {
 		return blobError(key, err)
 	}
-	inParts := size < 0 || size > partBytes
-	if inParts {
-		if err := b.noteUpload(ctx, key); err != nil {
-			return err
-		}
-	}
-	options := minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true} // Object Lock refuses an upload with no checksum.
-	_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, max(size, UnknownSize), options)
-	if err == nil && inParts {
-		_ = b.erase(ctx, remnant{key: key + noteSuffix}) // Otherwise it goes with the blob.
+	if size < 0 || size > partBytes {
+		err = b.putInParts(ctx, key, source)
+	} else {
+		// Object Lock refuses an upload with no checksum.
+		_, err = b.core.Client.PutObject(ctx, b.name, b.root+key, source, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
 	}
 	// The library blames the store for some failures of the source.
 	return b.explain(key, cmp.Or(source.err(), err))

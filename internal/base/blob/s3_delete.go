@@ -57,7 +57,7 @@ func (b bucket) Traces(ctx context.Context, prefix string) iter.Seq2[string, err
 			return
 		}
 		report := func(key string, err error) bool {
-			key = strings.TrimSuffix(key, noteSuffix)
+			key, _ = keyOf(key)
 			return err == nil && checkKey(key) != nil || yield(key, err) && err == nil
 		}
 		for object, err := range b.objects(ctx, folder, false) {
@@ -153,10 +153,11 @@ func (b bucket) versions(ctx context.Context, s scope) iter.Seq2[remnant, error]
 				}
 				return
 			}
-			if object.IsLatest && strings.HasSuffix(object.Key, noteSuffix) {
+			key, noted := keyOf(object.Key)
+			if object.IsLatest && noted {
 				continue // It is needed until its upload has been aborted.
 			}
-			if s.has(strings.TrimSuffix(object.Key, noteSuffix)) && !object.IsDeleteMarker && !yield(remnant{object.Key, object.VersionID}, nil) {
+			if s.has(key) && !object.IsDeleteMarker && !yield(remnant{object.Key, object.VersionID}, nil) {
 				return
 			}
 		}
