@@ -5,7 +5,10 @@
 **Cause.** A cell is an object in a bucket, and in a folder a directory with one file that is named by the value. Neither reads the other's form, so marks and the count of owners seem lost. The ledgers then stop, and lose nothing.
 A restore is no way out, since it too must read the marks and the count.
 
-**Still open.** The manual now says how to convert the cells. Two automatic ways were weighed, and neither was built. Converting in place takes a deletion and a write that a bucket cannot make atomic, and a right that ledgers lack.
-Going on under a second name leaves an old mark behind, which a later move would bring back to life, and an old mark hides a rollback.
+**Fixed from a bucket to a folder.** A folder converts a cell when it reads it (`blob/folder_moved.go`). It needs no lock, since no step can touch a folder that holds a value.
+`TestACellThatCameFromABucketIsConvertedOnceWhoeverRaces` shows that.
+
+**Open from a folder to a bucket.** The copied object must go once the cell is written, or it would stand in for a mark that is lost later, and an old mark hides a rollback.
+That takes the right to delete under `marks/`, which ledgers lack on purpose. The manual says how to convert the cells.
 
 **Test.** `moved-store-loses-its-marks` in `internal/lab/knownbugs`, which is expected to fail.

@@ -40,6 +40,11 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 		return nil, "", err
 	}
 	entries, err := f.readDir(key)
+	if isAbsent(err) || err == nil && len(entries) == 0 {
+		if err = f.convertCell(key); err == nil {
+			entries, err = f.readDir(key)
+		}
+	}
 	if err != nil {
 		return nil, "", fileError(key, err)
 	}
