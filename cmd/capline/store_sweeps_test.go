@@ -69,6 +69,8 @@ func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
 	id := p.runJob()
 	rerun := p.insist("rerun", id)
 	p.awaitArchive(rerun)
+	last := p.insist("rerun", id)
+	p.awaitArchive(last)
 	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 		if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/marks/") {
 			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
@@ -76,6 +78,8 @@ func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
 			store.ServeHTTP(w, r)
 		}
 	})
+	p.exits(5, "will finish that by itself", "delete", last, "--yes")
+	p.awaitGone("archives/" + last)
 	p.exits(5, "will finish that by itself", "delete", id, "--with-reruns", "--yes")
 	p.awaitGone(id)
 	p.awaitGone(rerun)

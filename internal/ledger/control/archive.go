@@ -155,11 +155,15 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 		return errors.Join(err, write(io.Discard)) // the job keeps a capture until it is written
 	}
 	describe(archive, &status)
+	var rerun *charges
 	if err = s.writeArchive(ctx, archive, write); err == nil {
-		err = s.verifyArchive(ctx, archive, &status)
+		rerun, err = s.verifyArchive(ctx, archive, &status)
 	}
 	if err == nil {
 		err = s.readBackElsewhere(ctx, archive)
+	}
+	if err == nil && rerun != nil {
+		err = s.saveCharges(ctx, rerun) // They outlast its deletion, for which the store may be too full to take them.
 	}
 	if err != nil {
 		s.discard(ctx, archive)
@@ -174,6 +178,9 @@ func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
 	}
 	if err == nil {
 		s.Logger.Info("job archived", "job", id, "state", status.State, "bytes", archive.Bytes)
+		if rerun != nil {
+			s.discardEarlierCharges(ctx, rerun)
+		}
 	}
 	return err
 }
@@ -223,13 +230,18 @@ func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, w
 	return err
 }
 
-func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) error {
+// verifyArchive also returns the job's charges, if it is a rerun.
+func (s *Server) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) (rerun *charges, err error) {
 	var got job.Status
-	err := s.inspectArchive(ctx, archive, func(j *kernel.Job) { got = jobstatus.Of(j) })
+	err = s.inspectArchive(ctx, archive, func(j *kernel.Job) {
+		if got = jobstatus.Of(j); j.Order().Rerun != nil {
+			rerun = chargesIn(j)
+		}
+	})
 	if err == nil && (got.State != want.State || got.Accepted != want.Accepted || got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants) {
-		return errors.New("the archive reads back as another job than was written")
+		return nil, errors.New("the archive reads back as another job than was written")
 	}
-	return err
+	return rerun, err
 }
 
 // inspectArchive loads an archive that the directory does not have yet, and shows it to read.

@@ -76,29 +76,50 @@ func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive
 	// It goes on if the caller hangs up, so that a retry finds it done.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveTimeout)
 	defer cancel()
-	var order *job.Order
-	var parts [][]byte
-	err = s.readArchive(ctx, &archive, archive.Merges, func(j *kernel.Job) {
-		_, reason := j.Cancelled()
-		if order, known = j.Order(), !job.EndedByRestore(reason); known && j.Inherited() {
-			parts, _ = j.Charges(func(uint32) bool { return false })
-		}
-	})
-	if err != nil || !known {
+	var found *charges
+	if err = s.readArchive(ctx, &archive, archive.Merges, func(j *kernel.Job) { found = chargesIn(j) }); err != nil || found == nil {
 		return false, err
-	}
-	head := chargesHead{order.ID}
-	if parts == nil {
-		head.Run = order.Rerun.After
 	}
 	defer s.noteArchiving(archive.Job)()
 	if err = s.checkUndeleted(ctx, archive); err == nil {
-		err = s.writeCharges(ctx, chargesOf(order.Input(), order.ID), head, parts)
+		err = s.saveCharges(ctx, found)
 	}
-	if err == nil && parts != nil && order.Rerun != nil {
-		s.discard(ctx, chargesOf(order.Input(), order.Rerun.After)) // These include them.
+	if err == nil {
+		s.discardEarlierCharges(ctx, found)
 	}
 	return true, err
+}
+
+// charges are those of an ended run. They have no parts if it ended before it could deal.
+type charges struct {
+	order *job.Order
+	parts [][]byte
+}
+
+// chargesIn returns nil for a run whose record a restore cut short.
+func chargesIn(j *kernel.Job) *charges {
+	if _, reason := j.Cancelled(); job.EndedByRestore(reason) {
+		return nil
+	}
+	found := &charges{order: j.Order()}
+	if j.Inherited() {
+		found.parts, _ = j.Charges(func(uint32) bool { return false })
+	}
+	return found
+}
+
+func (s *Server) discardEarlierCharges(ctx context.Context, saved *charges) {
+	if saved.parts != nil && saved.order.Rerun != nil {
+		s.discard(ctx, chargesOf(saved.order.Input(), saved.order.Rerun.After)) // The saved ones include them.
+	}
+}
+
+func (s *Server) saveCharges(ctx context.Context, c *charges) error {
+	head := chargesHead{c.order.ID}
+	if c.parts == nil {
+		head.Run = c.order.Rerun.After
+	}
+	return s.writeCharges(ctx, chargesOf(c.order.Input(), c.order.ID), head, c.parts)
 }
 
 func (s *Server) writeCharges(ctx context.Context, stored *directory.Archive, head chargesHead, parts [][]byte) error {
