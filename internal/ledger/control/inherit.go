@@ -48,9 +48,13 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 	if err := h.findArchives(ctx); err != nil {
 		return err
 	}
+	unlisted, err := h.findUnlisted(ctx, expected)
+	if err != nil {
+		return err
+	}
 	superseded, err := s.Vault.OtherIncarnations(ctx)
 	if err == nil {
-		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded})
+		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted})
 	}
 	if err == nil {
 		s.Logger.Info("the restored cluster has read the register", "facts", count)

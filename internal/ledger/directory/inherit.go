@@ -19,8 +19,9 @@ type Inherit struct {
 	// Owners is the highest number in an archive that is among the facts.
 	Owners uint32 `json:"owners,omitempty"`
 	Last   bool   `json:"last,omitempty"`
-	// Superseded comes with the Last.
+	// Superseded comes with the Last, and so do the uploads that are to be Unlisted.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
+	Unlisted   []ident.Job  `json:"unlisted,omitempty"`
 }
 
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
@@ -78,6 +79,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		}
 	}
 	if c.Last {
+		s.Lists = slices.DeleteFunc(slices.Clone(s.Lists), func(l List) bool { return slices.Contains(c.Unlisted, l.Job) })
 		if s.Begun {
 			s.reconcile()
 		}

@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
 )
 
 // living claims an incarnation's life, and returns its register and its first version.
@@ -72,5 +73,21 @@ func TestOfTwoIncarnationsOfAnEarlierReleaseTheOneThatLacksAFactYields(t *testin
 		if lives, err := r.Lives(t.Context(), false); err != nil || (lives.Outranked() != nil) != yields {
 			t.Errorf("%s is told %v: %v", r.own, lives.Outranked(), err)
 		}
+	}
+}
+
+func TestOnlyAListThatTheLastIncarnationLacksIsForgotten(t *testing.T) {
+	store := newStore(t)
+	for incarnation, jobs := range [][]byte{{1, 2}, {1, 3}} {
+		var facts []directory.Fact
+		for _, id := range jobs {
+			facts = append(facts, directory.Fact{List: &directory.ListFact{Job: ident.Job{id}}})
+		}
+		r, base := living(t, store, byte(incarnation+1))
+		check(t, r.Save(t.Context(), 0, base, facts))
+	}
+	forgotten, err := registerOf(store, 1, 3).ForgottenLists(t.Context(), directory.Expected{})
+	if err != nil || forgotten[ident.Job{1}] || !forgotten[ident.Job{2}] || forgotten[ident.Job{3}] {
+		t.Errorf("%v are forgotten: %v", forgotten, err)
 	}
 }

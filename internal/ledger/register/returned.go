@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
 )
 
 // An earlier release that the operator went back to claims no life, so a restore puts its rulings after all others.
@@ -97,4 +98,23 @@ func (r *Register) staleRulings(ctx context.Context, kept []span, incarnation st
 		}
 	}
 	return stale, nil
+}
+
+// ForgottenLists returns the uploads whose lists only other incarnations have on record than the one that ran last.
+func (r *Register) ForgottenLists(ctx context.Context, expected directory.Expected) (map[ident.Job]bool, error) {
+	spans, err := r.checked(ctx, expected)
+	forgotten := map[ident.Job]bool{}
+	for _, s := range slices.Backward(spans) { // so that the last incarnation has the last word
+		var facts []directory.Fact
+		last := s.incarnation == spans[0].incarnation
+		if err == nil {
+			facts, err = r.load(ctx, s.key, !last)
+		}
+		for _, fact := range facts {
+			if fact.List != nil {
+				forgotten[fact.List.Job] = !last
+			}
+		}
+	}
+	return forgotten, err
 }
