@@ -9,4 +9,7 @@ also after a restart, while one write through the filer's own port did. No write
 
 **Still open.** No client can tell, so `try-store` says of every bucket that it could not try this, and the manual asks for a file system that is mounted with `sync`. No power cut was made.
 
+No fix is possible in Capline. A store that has synced and one that has not give the same answers to every request, until the power fails.
+Refusing SeaweedFS by name would also stop those who run it replicated or on such a file system.
+
 **Test.** `k13-seaweedfs-confirms-without-sync` in `internal/lab/knownbugs`, which is expected to fail.
