@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	interruptions = flag.Int("interruptions", 6, "steps of each command to interrupt, spread over all that it has")
+	interruptions = flag.Int("interruptions", 20, "steps of each command to interrupt, spread over all that it has")
 	interruptSeed = flag.Uint64("interruption-seed", 1, "chooses those steps, and what follows each")
 )
 
