@@ -180,7 +180,9 @@ var errNotInManifest = errors.New("the job's manifest has no pack of these group
 
 func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []byte) (stored ident.Hash, err error) {
 	o, err := u.outlineOf(ctx, Job{t.job, t.manifest})
-	if err != nil {
+	if errors.Is(err, blob.ErrNotFound) {
+		return stored, errDeleted
+	} else if err != nil {
 		return stored, err
 	}
 	if !o.allows(l) {

@@ -131,3 +131,13 @@ func TestAnUploadIsNotConfirmedWhileTheStoreIsDown(t *testing.T) {
 		t.Errorf("got %d %q", w.Code, w.Body)
 	}
 }
+
+func TestAPackOfADeletedJobIsNoFaultOfTheStore(t *testing.T) {
+	desk := newDesk(t)
+	if err := desk.supply.store.DeletePrefix(t.Context(), pack.Prefix(uploadJob)); err != nil {
+		t.Fatal(err)
+	}
+	if w := desk.send(uploadRequest("PUT", pack.Packs, somePack(uploadJob))); w.Code != http.StatusUnprocessableEntity || !strings.Contains(w.Body.String(), "deleted") {
+		t.Errorf("got %d %q", w.Code, w.Body)
+	}
+}
