@@ -38,33 +38,36 @@ func (n *node) serveReach(context.Context, []byte) ([]byte, error) {
 func (n *node) compareReach(ctx context.Context) {
 	for short := false; sleep.For(ctx, askReachEvery); {
 		var mu sync.Mutex
-		var others [][]string
-		n.askPeers(ctx, askReachEvery, reachPath, func(_ layout.NodeID, answer []byte) {
+		reach := map[layout.NodeID][]string{}
+		n.askPeers(ctx, askReachEvery, reachPath, func(peer layout.NodeID, answer []byte) {
 			var theirs []string
 			if json.Unmarshal(answer, &theirs) == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				others = append(others, theirs)
+				reach[peer] = theirs
 			}
 		})
 		own, was := n.attendance.Reach(), short
-		short = outreached(own, others)
+		reach[n.config.Node] = own
+		short = outreached(own, reach, n.mesh.Layout().Groups[layout.Directory].Members)
 		if unreached := was && short; !n.unreached.Swap(unreached) && unreached {
 			n.log.Warn("placers reach other ledgers and not this one, so it leaves the lead to those", "placers", len(own))
 		}
 	}
 }
 
-// outreached reports whether a ledger lacks half or more of the placers of the one that is reached best. All pick the same one,
-// so that even if placers are split between ledgers, some reach every leader.
+// outreached reports whether a ledger lacks half or more of the placers of the directory's member that is reached best.
+// All pick the same one, so that even if placers are split between ledgers, those where machines stay reach the leaders.
 // A few missing ones are no reason to move, or the leads would pile up on whichever ledger had them all.
-func outreached(own []string, others [][]string) bool {
-	all, ledgersWith := append(others, own), map[string]int{}
+func outreached(own []string, reach map[layout.NodeID][]string, directory []layout.NodeID) bool {
+	candidates, ledgersWith := [][]string{nil}, map[string]int{}
 	key := func(placers []string) string { return strings.Join(placers, " ") }
-	for _, placers := range all {
-		ledgersWith[key(placers)]++
+	for node, placers := range reach {
+		if ledgersWith[key(placers)]++; slices.Contains(directory, node) {
+			candidates = append(candidates, placers)
+		}
 	}
-	best := slices.MaxFunc(all, func(a, b []string) int {
+	best := slices.MaxFunc(candidates, func(a, b []string) int {
 		return cmp.Or(len(a)-len(b), ledgersWith[key(a)]-ledgersWith[key(b)], slices.Compare(a, b))
 	})
 	lacking := slices.DeleteFunc(slices.Clone(best), func(placer string) bool { return slices.Contains(own, placer) })
