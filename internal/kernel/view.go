@@ -64,7 +64,9 @@ func (j *Job) Overruns() (overruns []job.Overrun) {
 	return overruns
 }
 
-func (j *Job) capInForce() uint32 { return j.terms().CapInForce(j.Ended(), j.counts.Stored) }
+func (j *Job) capInForce() uint32 {
+	return j.terms().CapInForce(j.Ended() && !job.EndedByRestore(string(j.reason)), j.counts.Stored)
+}
 
 // Doubted lists the tasks that a merge has left Rechecking, or Disputed.
 func (j *Job) Doubted(as Verdict) (tasks []ident.Task) {

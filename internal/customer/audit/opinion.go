@@ -48,7 +48,7 @@ func (report *Report) conclusion() string {
 	largest, overruns := report.Exposure()
 	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read%s is %s. The cap is %s.",
 		words.Count(report.Terms.Groups, "group"), report.over(), report.share(largest), report.share(report.Terms.Cap))
-	if most := report.Terms.CapInForce(report.State.Ended(), report.Stored); most < report.Terms.Cap {
+	if most := report.Terms.CapInForce(report.State.Ended(), report.Stored); most < report.Terms.Cap && !report.restored {
 		exposure += fmt.Sprintf(" Only %s arrived before the job ended, and the cap's share of those is %s.", words.Count(report.Stored, "group"), words.Number(most))
 	}
 	if report.Verdict == Verified {

@@ -43,6 +43,8 @@ type Report struct {
 	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
 	AllRuns    *AllRuns `json:"all_runs,omitempty"`
 	Incomplete bool     `json:"exposure_incomplete,omitempty"`
+	// restored tells that the status says that a restore ended the job.
+	restored bool
 
 	// Recount is nil if the transcript could not be replayed to its end.
 	*Recount
@@ -172,10 +174,14 @@ func (report *Report) sumUp(r *replay) {
 	for t := range r.tasks {
 		c.countTask(t, r.quorum)
 	}
-	report.Recount, report.Verdict = c, Verified
+	report.Recount, report.Verdict = c, c.verdict()
+}
+
+func (c *Recount) verdict() Verdict {
 	if len(c.Overruns)+len(c.Dependent)+len(c.Disputed) > 0 {
-		report.Verdict = Qualified
+		return Qualified
 	}
+	return Verified
 }
 
 func (c *Recount) countOwner(o owner, capGroups uint32) {

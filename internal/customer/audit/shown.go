@@ -13,6 +13,10 @@ import (
 // so they may be ahead of it, by a merge or while the job runs, but never behind.
 
 func (report *Report) compareStatus(shown job.Status) error {
+	if report.restored = job.EndedByRestore(shown.Reason); report.restored { // The record ends at the backup, and the upload may not have.
+		report.Overruns = report.overWholeCap()
+		report.Verdict = report.verdict()
+	}
 	switch {
 	case shown.Terms != report.Terms:
 		return violation(Results, "the job's status shows other terms than its manifest")
@@ -20,10 +24,14 @@ func (report *Report) compareStatus(shown job.Status) error {
 		return violation(Results, "the job is shown as %s, and its record says %s", shown.State, report.State)
 	case shown.LargestExposure < report.LargestExposure():
 		return violation(Results, "the largest exposure is shown as %d groups, and the recount gives %d", shown.LargestExposure, report.LargestExposure())
-	case len(shown.Overruns) == 0 && len(report.Overruns) > 0:
+	case len(shown.Overruns) == 0 && len(report.overWholeCap()) > 0: // Earlier releases show no other.
 		return violation(Results, "the job's status does not show that an owner is over the cap")
 	}
 	return nil
+}
+
+func (report *Report) overWholeCap() []job.Overrun {
+	return slices.DeleteFunc(slices.Clone(report.Overruns), func(o job.Overrun) bool { return len(o.Groups) <= int(report.Terms.Cap) })
 }
 
 // compareResults goes through the settled tasks of one kind, which come in order.

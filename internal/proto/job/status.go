@@ -92,8 +92,10 @@ type Status struct {
 	EndedMs  int64 `json:"ended_ms,omitempty"`
 }
 
-// CapInForce is the cap that Overruns are judged against.
-func (s Status) CapInForce() uint32 { return s.Terms.CapInForce(s.State.Ended(), s.Stored) }
+// CapInForce is the cap that Overruns are judged against. After a restore, Stored is only what the backup knew.
+func (s Status) CapInForce() uint32 {
+	return s.Terms.CapInForce(s.State.Ended() && !EndedByRestore(s.Reason), s.Stored)
+}
 
 // An Overrun is an owner whom a merge showed to have read more than the cap.
 type Overrun struct {

@@ -1,0 +1,8 @@
+# A restore shrank the stated cap of a job that had been uploaded whole
+
+- **Found by:** a model that tried to break [the report of a broken upload's overrun](bug-k5.md), which had brought it in.
+- **Showed:** After a restore from a backup taken during an upload, `given` said that the cap was 338 groups, of an owner who had been given 862.
+- **Cause:** Any ended job that lacked groups was taken for a broken upload. After a restore that count is only the backup's.
+- **Fix:** A job that a restore ended is judged against its whole cap, by the cluster and by an audit that has its status.
+- **Test:** `TestAStatusNeedShowNoOverrunOfABrokenUploadAndARestoreLeavesNone`.
+- **Limit:** A transcript does not say why its job was cancelled, so the audit of a saved bundle still judges such a job by the groups in its record.
