@@ -12,6 +12,8 @@ import (
 
 	"capline/client"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/transcript"
 )
 
 // A loggedFleet is workers whose own logs say which groups they were given keys to.
@@ -21,10 +23,12 @@ type loggedFleet struct {
 	homes    map[string]person
 	// cutShort counts the runs that were ended while they dealt. Each may have charged a worker for one reply that never left.
 	cutShort int
+	// unanswered has, by upload, what was still out when their runs finished.
+	unanswered map[string][]dealt
 }
 
 func (p person) newLoggedFleet(owners int) *loggedFleet {
-	f := &loggedFleet{operator: p, logs: p.t.TempDir(), homes: map[string]person{}}
+	f := &loggedFleet{operator: p, logs: p.t.TempDir(), homes: map[string]person{}, unanswered: map[string][]dealt{}}
 	f.grow(owners)
 	return f
 }
@@ -83,35 +87,93 @@ func (f *loggedFleet) read(input string, owners ...string) []uint32 {
 	return slices.Sorted(maps.Keys(groups))
 }
 
+// A dealt is a group that a transcript shows to have gone to an enrollment, by itself or under a combine.
+type dealt struct {
+	to    ident.Enrollment
+	group uint32
+}
+
+// noteFinished finds the tasks that a run dealt, and then finished without. A reply can be lost on a busy machine, and
+// is not sent again once its job has ended, so a worker may never hear of those. It has heard of every task that it answered.
+func (f *loggedFleet) noteFinished(customer person, input string, run client.JobID) {
+	t := f.operator.t
+	fetched, err := clientOf(t, customer.ok("login", "--share")).Transcript(t.Context(), run)
+	must(t, err)
+	type attempt struct {
+		by   ident.Enrollment
+		task ident.Task
+	}
+	combines, out := map[ident.Task][]uint32{}, map[attempt][]uint32{}
+	for _, record := range fetched.Records {
+		must(t, transcript.Read(record, func(e transcript.Event) error {
+			switch a := (attempt{e.Enrollment, e.Task}); {
+			case e.Kind == transcript.Combine:
+				combines[e.Task] = slices.Clone(e.List)
+			case e.Kind == transcript.Draw && e.Task.IsCombine():
+				out[a] = combines[e.Task]
+			case e.Kind == transcript.Draw:
+				out[a] = []uint32{e.Task.Index()}
+			case e.Kind == transcript.Report || e.Kind == transcript.Fail:
+				delete(out, a)
+			}
+			return nil
+		}))
+	}
+	for a, groups := range out {
+		for _, group := range groups {
+			f.unanswered[input] = append(f.unanswered[input], dealt{a.by, group})
+		}
+	}
+}
+
+// deleteFinished deletes a run, whose transcript goes with it.
+func (f *loggedFleet) deleteFinished(customer person, run jobStatus) {
+	f.noteFinished(customer, run.Rerun.Input.String(), run.ID)
+	customer.ok("delete", run.ID.String(), "--yes")
+}
+
 // checkExposure holds the cap, and what the cluster says of each owner, against the workers' logs. It returns the largest exposure.
 // Each of merged lists enrollments that are one owner.
 func (f *loggedFleet) checkExposure(customer person, input string, merged ...[]string) (largest int) {
 	t := f.operator.t
 	t.Helper()
 	limit := int(ask[jobStatus](customer, "status", input).Terms.Cap)
+	for _, run := range ask[struct{ Jobs []jobStatus }](customer, "jobs").Jobs {
+		if run.State == client.Finished && (run.ID.String() == input || run.Rerun != nil && run.Rerun.Input.String() == input) {
+			f.noteFinished(customer, input, run.ID)
+		}
+	}
 	var reads, unheard int
 	for name := range f.homes {
 		owner := []string{name}
 		if i := slices.IndexFunc(merged, func(names []string) bool { return slices.Contains(names, name) }); i >= 0 {
 			owner = merged[i]
 		}
-		var read, given []uint32
-		// A worker that was charged just before its job ended may not have heard yet.
+		var read, unexplained []uint32
+		var given client.Given
+		// A worker that was charged a moment ago may not have heard yet.
 		eventually(t, func() (bool, any) {
-			read, given = f.read(input, owner...), ask[client.Given](customer, "given", input, name).Groups
-			uncharged := slices.DeleteFunc(slices.Clone(read), func(group uint32) bool {
-				_, found := slices.BinarySearch(given, group)
-				return found
-			})
-			if len(uncharged) > 0 || len(given) > limit {
-				t.Fatalf("%v is charged for %d groups, of a cap of %d, and also read %v", owner, len(given), limit, uncharged)
+			read, given = f.read(input, owner...), ask[client.Given](customer, "given", input, name)
+			if uncharged := without(read, given.Groups); len(uncharged) > 0 || len(given.Groups) > limit {
+				t.Fatalf("%v is charged for %d groups, of a cap of %d, and also read %v", owner, len(given.Groups), limit, uncharged)
 			}
-			return len(given)-len(read) <= f.cutShort*exchange.MaxGrants, fmt.Sprintf("%v read %v, and is said to have been given %v", owner, read, given)
+			unexplained = slices.DeleteFunc(without(given.Groups, read), func(group uint32) bool {
+				return slices.ContainsFunc(f.unanswered[input], func(d dealt) bool { return d.group == group && slices.Contains(given.Enrollments, d.to) })
+			})
+			return len(unexplained) <= f.cutShort*exchange.MaxGrants, fmt.Sprintf("%v read %v, and is said to have been given %v too", owner, read, unexplained)
 		})
-		largest, reads, unheard = max(largest, len(read)), reads+len(read), unheard+len(given)-len(read)
+		largest, reads, unheard = max(largest, len(given.Groups)), reads+len(read), unheard+len(unexplained)
 	}
 	if reads == 0 || unheard > reads/50 {
 		t.Fatalf("the workers logged %d reads, and are charged for %d more", reads, unheard)
 	}
 	return largest
+}
+
+// without returns the groups that are not among the others, which are in order.
+func without(groups, others []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool {
+		_, found := slices.BinarySearch(others, group)
+		return found
+	})
 }

@@ -30,7 +30,7 @@ func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) 
 	var readsBefore uint64
 	for run := 2; last.State != client.Held; run++ {
 		if run > 2 {
-			p.ok("delete", last.ID.String(), "--yes")
+			fleet.deleteFinished(p, last)
 		}
 		id := p.ok("rerun", first, "--name", fmt.Sprint("run-", run))
 		last = p.awaitJob(id, func(s jobStatus) bool { return s.State != client.Running && s.Stored > 0 })
@@ -126,7 +126,7 @@ func TestAfterARestoreOnlyDocumentsWhoseReadersAreKnownRunAgain(t *testing.T) {
 	e.ok(append([]string{"rerun", cut}, stuck...)...)
 	backup := e.backup()
 
-	e.ok("delete", e.ok("rerun", known, "--wait"), "--yes")
+	fleet.deleteFinished(e.person, ask[jobStatus](e.person, "rerun", known, "--wait"))
 	e.ok(append([]string{"rerun", unseen}, stuck...)...)
 	e.restoreAndWait(backup)
 
