@@ -39,16 +39,17 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
 		return nil, "", err
 	}
-	entries, err := f.readDir(key)
+	list := func() ([]fs.DirEntry, error) { return f.readDir(key) }
+	entries, err := valuesIn(list)
 	if isAbsent(err) || err == nil && len(entries) == 0 {
 		if err = f.convertCell(key); err == nil {
-			entries, err = f.readDir(key)
+			entries, err = valuesIn(list)
 		}
 	}
 	if err != nil {
 		return nil, "", fileError(key, err)
 	}
-	switch entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return checkKey(e.Name()) != nil }); len(entries) {
+	switch len(entries) {
 	case 0:
 		return nil, "", blobError(key, ErrNotFound)
 	case 1:
@@ -56,6 +57,21 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 		return value, Version(entries[0].Name()), blobError(key, err)
 	}
 	return nil, "", blobError(key, fmt.Errorf("the folder must hold one file and has %d, as after one copy was laid over another: keep the last by name", len(entries)))
+}
+
+// mostListings would all have to be torn, each by a swap of its own, for a sound cell to seem missing or damaged.
+const mostListings = 10
+
+// valuesIn returns the files of a cell's folder. A listing can take several system calls, and one that a swap
+// comes between may show both names or neither. So only a folder that keeps showing that is believed.
+func valuesIn(list func() ([]fs.DirEntry, error)) (entries []fs.DirEntry, err error) {
+	for range mostListings {
+		entries, err = list()
+		if entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return checkKey(e.Name()) != nil }); err != nil || len(entries) == 1 {
+			break
+		}
+	}
+	return entries, err
 }
 
 func (f folder) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -34,7 +33,7 @@ func TestACellThatCameFromABucketIsConvertedOnceWhoeverRaces(t *testing.T) {
 							swaps.Add(1)
 						}
 					}
-					if err != nil && !errors.Is(err, blob.ErrChanged) && !strings.Contains(err.Error(), "must hold one file") {
+					if err != nil && !errors.Is(err, blob.ErrChanged) {
 						t.Error(err)
 					}
 				})
