@@ -9,6 +9,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -331,5 +332,32 @@ func TestNoOutageRaisesALimitThoughTheDirectoryTellsOfItLate(t *testing.T) {
 		away(f, all, false)
 		f.setPresence(all, roster.Reachable)
 		f.ends(j, 10*time.Minute)
+	}
+}
+
+// A ledger that lacks a job's key has machines drop its tasks, which is no fault of theirs.
+func TestNoLimitRisesForTasksThatWereDroppedWhileAJobsKeyWasMissing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.takes(2*time.Second, 4*time.Second)
+		all := f.enroll(21, 1)
+		f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+		j := f.submit(terms(400, 200))
+		f.watchLimit(j, 100)
+		f.runFor(time.Duration(1+seed) * time.Second)
+		f.failOver()
+		f.p = policy.New(f.k.View(), f.random)
+		f.tell(feed.Update{}, 0)
+		for _, m := range all {
+			m.queue, m.running, m.insistent = nil, nil, true
+		}
+		f.runFor(time.Duration(130+seed*10) * time.Second)
+		f.p.Admit(j.Order().ID)
+		for _, m := range all {
+			m.insistent, m.forgot = false, true
+		}
+		f.ends(j, 90*time.Second)
 	}
 }

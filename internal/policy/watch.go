@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"capline/internal/kernel"
@@ -40,11 +41,18 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	default:
 		m.expectedUntil = max(m.expectedUntil, max(m.heardAt+LostAfter, f.unsureAt)+silentAfter) // The directory may yet tell of an outage.
 	}
+	// A ledger that lacks a job's key has machines drop its tasks. They can take them up again, free, once it is back.
+	dropped := func(h holding) bool {
+		return h.neglected && !h.job.over && !runs[h.job.Number()].admitted
+	}
+	if slices.ContainsFunc(m.held, dropped) {
+		m.expectedUntil = max(m.expectedUntil, f.now+LostAfter)
+	}
 	f.expectedUntil = max(f.expectedUntil, m.expectedUntil)
 	for i := range m.held {
 		switch h := &m.held[i]; {
 		case h.job.over || h.stage == writtenOff || h.reported:
-		case dead:
+		case dead, dropped(*h) && f.now-h.dealtAt > LostAfter:
 			w.giveUpOn(runs[h.job.Number()], h)
 		case w.isKeptTooLong(m, h):
 			m.score.fault(f.now)
