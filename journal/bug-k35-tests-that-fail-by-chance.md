@@ -1,0 +1,41 @@
+# Tests that failed by chance
+
+**Found by** CI, and by models that repeated whole packages and single tests on a machine at a load of 100 to 400. Two of the four causes were in the product.
+
+## An endless group could occupy every worker
+`TestResultsExitsWith8OnlyIfItWroteTheRows` gave a group that never ends ten minutes. Its copies could reach all six workers before eleven other groups were accepted.
+`2872a1f` gives it 3 s, after which each worker is free again. The test asserts what it did, and eleven accepted groups put the merged owner over the cap of ten whoever drew them. Another model checked that.
+
+## The sandbox's chores ran on the module's time
+**How it showed.** In `TestAParkedGroupIsGivenUpAndNamed`, `submit` refused a sound module for passing `--function-time 1s`.
+
+**Cause.** The limit on starting begins when the sandbox says that it has compiled. Only then did it collect the compiler's garbage and load its system call filters.
+
+**Fix.** Both come before that answer. At a load of 250 to 400, six starts of the probe took 25 to 81 ms before, and 6 to 31 ms after.
+The limit still runs by the clock, so a process that gets no core for a whole second passes it.
+
+**Test.** `TestASandboxsOwnChoresAreDoneBeforeItsModulesTimeBegins`.
+
+## A sound cell in a folder could read as missing or damaged
+**How it showed.** `TestACellThatCameFromABucketIsConvertedOnceWhoeverRaces` got "blob not found" once in 1,500 runs.
+
+**Cause.** A cell's value is the name of its one file, and a swap renames that. A signal, such as Go's own for preemption, cuts a listing into several system calls.
+A rename between two of them shows both names or neither. `7781b03` reads cells in the same way: with a reader signalled every 20 µs, 7,655 swaps gave 218 reads of "not found" and 181 of "must hold one file".
+The register takes a missing cell for its zero value, and a mark that is missing twice counts as lost.
+
+**Fix.** A listing that has not exactly one value is repeated, up to ten times. The same trial then gave no false read in 8,002 swaps. An empty or damaged cell costs those listings.
+
+**Test.** `TestAListingThatASwapToreIsNotTakenForTheCell`. The test of conversion no longer excuses "must hold one file".
+
+**Wrong guess.** That the conversion was at fault. A plain cell showed nothing until its readers were signalled.
+
+## A charge that a worker never heard of
+**How it showed.** `TestAMatterIsRunRevisedMendedExtendedAndAuditedUnderOneCap` twice found an owner charged for one group more than its worker had logged.
+
+**Cause.** The test demanded equality unless a run had been cut short. But a key is charged before it leaves, and a reply that is lost is sent again only while its job runs.
+With workers paused at random for up to 5 s, and reads to spare for copies, 26 of 885 small jobs finished with such a charge. It errs on the safe side of the cap.
+
+**Fix.** `checkExposure` reads each finished run's transcript, and lets pass only the tasks that the run dealt to that owner and never had an answer to.
+For all else it demands equality, as before. It cannot tell why such a task went unheard.
+
+**Not chosen.** Keeping an ended job's secret until its last replies are sealed. That would give out keys that nobody needs, and the ledger withheld no reply in those 885 jobs.
