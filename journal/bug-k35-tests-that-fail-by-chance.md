@@ -33,9 +33,12 @@ The register takes a missing cell for its zero value, and a mark that is missing
 **How it showed.** `TestAMatterIsRunRevisedMendedExtendedAndAuditedUnderOneCap` twice found an owner charged for one group more than its worker had logged.
 
 **Cause.** The test demanded equality unless a run had been cut short. But a key is charged before it leaves, and a reply that is lost is sent again only while its job runs.
-With workers paused at random for up to 5 s, and reads to spare for copies, 26 of 885 small jobs finished with such a charge. It errs on the safe side of the cap.
+A worker that moves to another placer can lose one, and a ledger withholds one whose job has ended or whose lead has moved. Such a charge errs on the safe side of the cap.
+
+Which of those befell the two runs is not known, since their workers' logs were not kept. With workers or servers paused at random, 26 of about 3,400 small jobs ended with charges
+that no worker had logged 3 s later. All were in two trials on a busy machine, and none had fewer logged reads than it needed, so only spare copies went unheard.
 
 **Fix.** `checkExposure` reads each finished run's transcript, and lets pass only the tasks that the run dealt to that owner and never had an answer to.
 For all else it demands equality, as before. It cannot tell why such a task went unheard.
 
-**Not chosen.** Keeping an ended job's secret until its last replies are sealed. That would give out keys that nobody needs, and the ledger withheld no reply in those 885 jobs.
+**Not chosen.** Keeping an ended job's secret until its last replies are sealed. That would give out keys that nobody needs, and would close only one of the ways.
