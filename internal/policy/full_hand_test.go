@@ -41,3 +41,20 @@ func TestANewLeaderDealsOtherJobsToMachinesThatHoldAllTheyMayOfAStuckOne(t *test
 		})
 	}
 }
+
+func TestElectionsGainAHoarderNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(20, 1)
+	hoarder := f.enroll(1, 1)[0]
+	hoarder.cores, hoarder.insistent = 64, true
+	f.misbehave([]*machine{hoarder}, 1, hoard)
+	f.submit(terms(20000, 20000))
+	for range 3 {
+		f.runFor(5 * time.Second)
+		f.failOver()
+	}
+	if f.runFor(5 * time.Second); len(hoarder.hoarded) != exchange.FirstHeld {
+		t.Errorf("it holds %d tasks", len(hoarder.hoarded))
+	}
+}

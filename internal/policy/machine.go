@@ -35,6 +35,8 @@ type machine struct {
 	// Until expectedUntil it may well come back to the tasks that it was lost with.
 	expectedUntil Moment
 	held          []holding
+	// holdsKeyless is set if it has a task of a job whose key the ledger has long been without.
+	holdsKeyless bool
 
 	// prompt is set if it was last told to report each result at once.
 	prompt bool
@@ -134,11 +136,14 @@ func (m *machine) hasDataOf(j *liveJob) bool {
 }
 
 // mostHeld is how many tasks a machine may hold, since its cores are only a claim.
-// What earlier leaders dealt may never be reported, as when a job's key is lost, so it leaves one place for other jobs.
-// The last that the kernel allows is kept for that.
+// What earlier leaders dealt may never be reported, so it leaves one place for other jobs: the last that the kernel allows.
+// That takes evidence that no hoarder can give: a hand that only results can have earned, or a key that this ledger lacks.
 func (m *machine) mostHeld() int {
-	inherited := m.count(func(h *holding) bool { return h.dealtAt == 0 })
-	return max(min(inherited+1, exchange.MaxHeld), min(exchange.MaxHeld-1, firstHold*m.cores, firstHold+holdGrowth*m.delivered))
+	earned := min(exchange.MaxHeld-1, firstHold*m.cores, firstHold+holdGrowth*m.delivered)
+	if inherited := m.count(func(h *holding) bool { return h.dealtAt == 0 }); inherited > firstHold || m.holdsKeyless {
+		return max(earned, min(inherited+1, exchange.MaxHeld))
+	}
+	return earned
 }
 
 func (m *machine) find(j *liveJob, task ident.Task) *holding {

@@ -42,9 +42,9 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 		m.expectedUntil = max(m.expectedUntil, max(m.heardAt+LostAfter, f.unsureAt)+silentAfter) // The directory may yet tell of an outage.
 	}
 	// A ledger that lacks a job's key has machines drop its tasks. They can take them up again, free, once it is back.
-	dropped := func(h holding) bool {
-		return h.neglected && !h.job.over && !runs[h.job.Number()].admitted
-	}
+	keyless := func(h holding) bool { return !h.job.over && !runs[h.job.Number()].admitted }
+	dropped := func(h holding) bool { return h.neglected && keyless(h) }
+	m.holdsKeyless = f.now > LostAfter && slices.ContainsFunc(m.held, keyless)
 	if slices.ContainsFunc(m.held, dropped) {
 		m.expectedUntil = max(m.expectedUntil, f.now+LostAfter)
 	}
