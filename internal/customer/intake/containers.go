@@ -46,10 +46,13 @@ func hasMagic(magics ...string) func(string, []byte) bool {
 // messageStart is what follows "From " between two messages of a mailbox: the rest of that line, in whatever form, and a header.
 var messageStart = regexp.MustCompile(`^[^\n]*\n[\w-]+:[^\n]*\n([ \t][^\n]*\n)*([\w-]+:|\r?\n)`)
 
+// ofMail tells such a start from a sentence that is followed by "PS:" or a link: its line has a time to the second, or a header is one of mail.
+var ofMail = regexp.MustCompile(`^[^\n]*(\d:\d\d:\d\d|\n(([\w-]+:|[ \t])[^\n]*\n)*(?i:From|To|Date|Subject|Received|Return-Path|Message-ID|MIME-Version|Content-Type|X-[\w-]+):)`)
+
 // isMailbox needs a second message, since mail that is saved one message to a file often keeps its "From " line.
 func isMailbox(_ string, content []byte) bool {
 	for more := bytes.HasPrefix(bytes.TrimLeft(headOf(content), "\r\n"), []byte("From ")); more; {
-		if _, content, more = bytes.Cut(bytes.TrimLeft(content, "\r\n"), []byte("\nFrom ")); more && messageStart.Match(headOf(content)) {
+		if _, content, more = bytes.Cut(bytes.TrimLeft(content, "\r\n"), []byte("\nFrom ")); more && messageStart.Match(headOf(content)) && ofMail.Match(headOf(content)) {
 			return true
 		}
 	}

@@ -180,5 +180,7 @@ func TestAFileOfManyDocumentsIsKnownInAnyForm(t *testing.T) {
 		"mail.json":  text(map[string]any{"subject": sentence, "body": sentence, "parts": []string{sentence, sentence}}),
 		"page.xml":   "<a>" + strings.Repeat(`<p class="x">`+sentence+`</p>`, 3) + "</a>",
 		"letter.txt": "From Ann, with thanks\n\nFrom May on\nthe lease ends\n",
+		"ps.eml":     "From a@example.org Mon Jan  8 10:00:00 2024\nSubject: b\n\nFrom what I hear, it is fine.\nPS: call me\n\nTo: all\n",
+		"link.txt":   "From Ann\n\nFrom what I hear, it is at 10:30.\nhttps://example.org/x\n\nAnn\n",
 	}), Options{})
 }
