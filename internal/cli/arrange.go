@@ -114,7 +114,14 @@ func keepFamiliesWhole(in *intake.Input, fates []sent.Fate, large treatment) (be
 	return beside
 }
 
-const tryHere = "`capline try PATH -o FILE` gives their rows, on this machine"
+// tryHere advises a command that takes this input.
+func tryHere(in *intake.Input) string {
+	command := "capline try PATH -o FILE"
+	if slices.ContainsFunc(in.LargeFamilies(1, nil), func(f intake.Family) bool { return !f.FitsAGroup }) {
+		command += " --large-families local"
+	}
+	return "`" + command + "` gives their rows, on this machine"
+}
 
 // arrange groups an input so that the cap, which counts groups, also means something in documents.
 // It takes over fates, which has one for each row. asEarlier gives the groups that release 7781b03 made, to carry on one of its jobs.
@@ -142,7 +149,7 @@ func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, optio
 		grouping.Copies = max(grouping.Copies, min(mostCopies(options.Function), int(options.Cap.Fraction()*float64(r.count(sent.Send)))))
 	}
 	if r.sent = in.Regroup(grouping); r.sent.Documents == 0 {
-		return nil, exitErrorf(exitHeld, "that leaves no document to send: %s", tryHere)
+		return nil, exitErrorf(exitHeld, "that leaves no document to send: %s", tryHere(in))
 	}
 	if terms, err := options.Terms(r.sent.Groups); err == nil && terms.Refusal() != "" && !flags.groupSizeGiven() && grouping.DocsPerGroup > 1 {
 		// Groups shrink until the usual limit, half the cap, allows an owner one.

@@ -52,6 +52,7 @@ type earlierJob struct {
 
 // A history is what a customer has done with the documents at hand.
 type history struct {
+	input *intake.Input
 	// likeness has each row's greatest to any of jobs, and known counts the rows that are not new.
 	likeness []sent.Likeness
 	known    int
@@ -67,7 +68,7 @@ type history struct {
 // historyOf leaves out a job that has ended with nothing read, since that has spent no budget.
 func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	book := s.book
-	h, none := &history{likeness: make([]sent.Likeness, s.scanned.Documents), keptFamilies: map[string]bool{}}, func(client.JobID) bool { return false }
+	h, none := &history{input: s.scanned, likeness: make([]sent.Likeness, s.scanned.Documents), keptFamilies: map[string]bool{}}, func(client.JobID) bool { return false }
 	// With a fresh budget the history is only for the user to read, so whatever this profile has will do.
 	if err := book.CatchUp(ctx, none); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
 		return nil, err
@@ -285,7 +286,7 @@ func (h *history) rowsOfCopies() string {
 	if !slices.Contains(h.likeness, sent.Copy) {
 		return ""
 	}
-	return ". Some are under new IDs, and have no row in any job: " + tryHere
+	return ". Some are under new IDs, and have no row in any job: " + tryHere(h.input)
 }
 
 // fatesOfNew leaves out what has a row. A known text under a new ID needs a row, which it gets on this machine.
@@ -331,7 +332,7 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 		difference = "and was sent from another profile"
 	case !job.SameSet && !job.KnowsKept() && status.Stored < status.Terms.Groups:
 		return report, exitErrorf(exitHeld, "nothing was sent: an earlier capline began to upload these documents as job %s. Either the input has changed, or that capline read some of them otherwise, "+
-			"and then only it can carry the upload on. %s. %s", id, whyNotTwice, tryHere)
+			"and then only it can carry the upload on. %s. %s", id, whyNotTwice, tryHere(s.scanned))
 	case !job.SameSet:
 		difference = "among others or under other IDs"
 	case isUploading(status):

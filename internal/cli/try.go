@@ -21,6 +21,7 @@ func (a *app) tryCommand() *cobra.Command {
 		input  inputFlags
 		run    functionFlags
 		labels labelFlags
+		large  treatment
 	)
 	cmd := &cobra.Command{
 		Use:   "try PATH",
@@ -38,7 +39,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 			if err := a.checkOutput(labels.path, nil, run.path, run.data); err != nil {
 				return err
 			}
-			input.options.Output = labels.path
+			input.options.Output, input.options.SplitOversized = labels.path, large == keepLarge || large == splitLarge
 			chosen, err := run.load(ctx, terminalSafe{a.stderr})
 			if err != nil {
 				return err
@@ -78,6 +79,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 		},
 	}
 	input.addTo(cmd)
+	cmd.Flags().Var(&large, "large-families", "with local or split, run a family that no group can hold in pieces, as submit does")
 	run.addTo(cmd)
 	labels.addTo(cmd)
 	return cmd
