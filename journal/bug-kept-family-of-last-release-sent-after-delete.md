@@ -6,6 +6,10 @@
 
 **Fix.** Repeating the job's `submit`, as the changelog advises, puts a list of what it kept in the profile's `sent/kept`.
 
-**Left.** Colleagues do not get that list, since the cluster has one for each job and replaces none. They need a copy of it, or of the job's folder.
+At first colleagues did not get that list, since the cluster replaces none. It now goes in the parts that follow the job's own list, and every profile fetches it. Servers are unchanged.
 
-**Test.** `TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted`.
+**Cost.** `submit` makes one more call for each job of an earlier release, and two after a restore.
+
+**Left.** Until that `submit` is repeated, only the job's folder knows what was kept, and by ID alone, which another matter may share: `family-kept-by-earlier-release`.
+
+**Test.** `TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted`, `TestWhatTheLastReleaseKeptStaysKeptForAColleague`, and `TestWhatTheLastReleaseKeptStaysKeptBeforeItsSubmitIsRepeated`, which is expected to fail.

@@ -86,6 +86,9 @@ func (s *submission) mend(ctx context.Context, arranged *arrangement, job *earli
 		if err := s.book.AddKept(ctx, job.Job, s.index, arranged.fates); err != nil {
 			return err
 		}
+		if err := s.book.ShareKept(ctx); err != nil {
+			return err
+		}
 	}
 	if err := s.runKept(ctx, job.local, arranged); err != nil {
 		return err

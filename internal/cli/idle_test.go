@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +14,8 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/spec"
 )
 
 // An idleCustomer has a cluster with no owners, so its jobs stay as they were submitted.
@@ -95,6 +99,53 @@ func TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted(t *testing.T) {
 	if next := firm.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...); next.Local != 50 {
 		t.Errorf("%d were kept and %d sent", next.Local, next.Documents)
 	}
+}
+
+func (c idleCustomer) colleague() idleCustomer {
+	other := idleCustomer{c.t, c.t.TempDir(), c.operator}
+	other.run(exitOK, "login", strings.TrimSpace(c.run(exitOK, "login", "--share")))
+	return other
+}
+
+func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
+	release := clustertest.Release(t, "7781b03")
+	for _, deleted := range []bool{false, true} {
+		firm, args := newIdleCustomer(t), append(keepingLarge, batchOf(t, 0, 100, "F", 50))
+		firm.submitWith(release, args...)
+		colleague := firm.colleague()
+		colleague.submit(append(keepingLarge, batchOf(t, 1000, 100, "", 0))...) // It has the job's own list from here on.
+		if job := firm.submit(args...); deleted {
+			firm.run(exitOK, "delete", job.ID.String(), "--yes")
+		}
+		if next := colleague.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...); next.Local != 50 {
+			t.Errorf("deleted %v: %d were kept and %d sent", deleted, next.Local, next.Documents)
+		}
+	}
+}
+
+func TestWhatTheLastReleaseKeptStaysKeptBeforeItsSubmitIsRepeated(t *testing.T) {
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	firm.submitWith(release, append(keepingLarge, batchOf(t, 0, 100, "F", 50))...)
+	next := firm.colleague().submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...)
+	knownbugs.Expect(t, "family-kept-by-earlier-release", next.Local != 50, fmt.Sprintf("%d were kept and %d sent", next.Local, next.Documents))
+}
+
+func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
+	const documents = spec.MaxGroupDocs + 1
+	firm, input := newIdleCustomer(t), batchOf(t, 0, documents, "F", documents)
+	said := firm.run(exitHeld, append([]string{"submit", input}, keepingLarge...)...)
+	_, advice, found := strings.Cut(said, "`capline try ")
+	if !found {
+		t.Fatal(said)
+	}
+	advice, _, _ = strings.Cut(advice, "`")
+	args, output := strings.Fields("try "+advice), filepath.Join(t.TempDir(), "rows.csv")
+	args[slices.Index(args, "PATH")], args[slices.Index(args, "FILE")] = input, output
+	firm.run(exitOK, args...)
+	if lines := strings.Count(string(must.Get(os.ReadFile(output))), "\n"); lines != 1+documents {
+		t.Errorf("%s wrote %d lines", advice, lines)
+	}
+	firm.run(exitUsage, "try", input)
 }
 
 func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {

@@ -26,7 +26,7 @@ import (
 // What a book's folder holds, besides the lists that earlier releases kept at its top.
 const (
 	listsDir = "lists"
-	// keptDir has lists of what jobs of earlier releases kept. The cluster has their own lists, and replaces none.
+	// keptDir has lists of what jobs of earlier releases kept. See ShareKept.
 	keptDir = "kept"
 	// keysDir has the key of each account.
 	keysDir = "keys"
@@ -229,11 +229,15 @@ func (b *Book) AddKept(ctx context.Context, job ident.Job, x *Index, fates []Fat
 	return b.WriteList(ctx, filepath.Join(b.dir, keptDir, job.String()), job, x, Contents{Fates: only})
 }
 
-// Kept returns the lists that AddKept made.
+// Kept returns the lists that AddKept made, here or in another profile.
 func (b *Book) Kept() ([]List, error) {
-	kept := &Book{lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
-	err := kept.readFolder(filepath.Join(b.dir, keptDir))
+	kept, err := b.readKept()
 	return slices.Collect(maps.Values(kept.lists)), errors.Join(err, errors.Join(slices.Collect(maps.Values(kept.unreadable))...))
+}
+
+func (b *Book) readKept() (*Book, error) {
+	kept := &Book{lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
+	return kept, kept.readFolder(filepath.Join(b.dir, keptDir))
 }
 
 // Compare shows visit how an input relates to each list that counts and that skip does not take. A list counts
