@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,9 @@ type proof struct {
 	began bids.Moment
 	// told is set once its failure has been passed on.
 	told bool
+	// asked are the ledgers that it has been asked of. The first to answer settles it.
+	asked  []string
+	settle sync.Once
 	// The rest is set when done closes.
 	done  chan struct{}
 	err   error
@@ -63,6 +67,16 @@ func (pr *proof) stale(now bids.Moment) bool {
 		return pr.told && now-pr.ended >= proofPause
 	default:
 		return now-pr.began > 2*slowestProof
+	}
+}
+
+// wants reports whether to ask a ledger. One that is slow may be the only one that is cut off from the store.
+func (pr *proof) wants(address string, now bids.Moment) bool {
+	select {
+	case <-pr.done:
+		return false
+	default:
+		return len(pr.asked) == 0 || now-pr.began >= proofWithin && !slices.Contains(pr.asked, address)
 	}
 }
 
@@ -109,11 +123,17 @@ func (ls *linkSet) prove(address, incarnation string) error {
 	if last == nil || last.stale(p.now()) {
 		last = &proof{done: make(chan struct{}), began: p.now()}
 		a.proofs[incarnation] = last
+	}
+	if last.wants(address, p.now()) {
+		last.asked = append(last.asked, address)
 		go func() {
 			ctx, cancel := context.WithTimeout(p.ctx, slowestProof)
 			defer cancel()
-			last.err, last.ended = p.config.CheckShared(ctx, address), p.now()
-			close(last.done)
+			err := p.config.CheckShared(ctx, address)
+			last.settle.Do(func() {
+				last.err, last.ended = err, p.now()
+				close(last.done)
+			})
 		}()
 	}
 	select {

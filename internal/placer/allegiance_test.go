@@ -42,3 +42,24 @@ func TestUnprovedLedgersGetCallsOnlyIfTheirOwnStoreRefusedTheProof(t *testing.T)
 		})
 	}
 }
+
+func TestAProofThatHangsAtOneLedgerIsAskedOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Ledgers: []string{"cut off"}, CheckShared: func(ctx context.Context, address string) error {
+			if address == "cut off" {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}}
+		links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: config})
+		err := links.prove("cut off", "real")
+		for _, address := range []string{"cut off", "well", "cut off"} {
+			if synctest.Wait(); errors.Is(err, errUnproved) {
+				err = links.prove(address, "real")
+			}
+		}
+		if err != nil {
+			t.Errorf("the proof gives %v", err)
+		}
+	})
+}
