@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -96,15 +96,46 @@ func (a *app) followPlacers(caller *api.Caller) {
 	if err != nil {
 		return
 	}
-	// A rehearsal has the cluster's authority, and only its token's addresses tell it apart.
-	token := caller.Token()
-	cluster := filepath.Join(home.Dir, "placers", fmt.Sprintf("%.16s", ident.Hash(token.Cluster.CA)))
-	path := fmt.Sprintf("%s-%.8x.json", cluster, sha256.Sum256(must.Get(json.Marshal(slices.Sorted(slices.Values(token.Addrs))))))
-	var known api.Added
-	if data, err := os.ReadFile(path); err == nil {
+	lists := placerListsOf(home.Dir, caller.Token())
+	caller.FollowPlacers(lists.read(), lists.write)
+}
+
+// placerLists are the files that keep a token's added placers, one for each of its own addresses. Tokens that share an address
+// so share the news. A rehearsal has the cluster's authority, and only its token's addresses tell it apart.
+type placerLists struct {
+	byAddress []string
+	// earlier is the one list that release 7781b03 kept for all tokens.
+	earlier string
+}
+
+func placerListsOf(home string, token api.Token) placerLists {
+	cluster := filepath.Join(home, "placers", fmt.Sprintf("%.16s", ident.Hash(token.Cluster.CA)))
+	lists := placerLists{earlier: cluster + ".json"}
+	for _, addr := range token.Addrs {
+		lists.byAddress = append(lists.byAddress, fmt.Sprintf("%s-%.8x.json", cluster, sha256.Sum256([]byte(addr))))
+	}
+	return lists
+}
+
+// read returns the list that was written last.
+func (l placerLists) read() (known api.Added) {
+	var newest string
+	var written time.Time
+	for _, path := range l.byAddress {
+		if info, err := os.Stat(path); err == nil && (newest == "" || info.ModTime().After(written)) {
+			newest, written = path, info.ModTime()
+		}
+	}
+	if data, err := os.ReadFile(newest); err == nil {
 		_ = json.Unmarshal(data, &known)
-	} else if data, err := os.ReadFile(cluster + ".json"); err == nil { // Release 7781b03 kept one list for all tokens.
+	} else if data, err := os.ReadFile(l.earlier); err == nil {
 		_ = json.Unmarshal(data, &known.AddedPlacers)
 	}
-	caller.FollowPlacers(known, func(added api.Added) { _ = safefile.Write(path, must.Get(json.Marshal(added))) })
+	return known
+}
+
+func (l placerLists) write(added api.Added) {
+	for _, path := range l.byAddress {
+		_ = safefile.Write(path, must.Get(json.Marshal(added)))
+	}
 }
