@@ -5,9 +5,9 @@
 **Cause.** A rehearsal inherits the added placers and tells of them. Tokens are good in both clusters, and a call went to any address.
 
 **Fix.** The news says which incarnation gives it, and at which version. A caller asks an added placer who answers there before it sends a call or an upload, and passes over an earlier incarnation (`proto/api/added.go`).
-A later one is accepted, so that a profile outlasts a restore with no placer of its token left. The profile keeps a list for each set of addresses in a token, where it kept one for the cluster.
+A later one is accepted, so that a profile outlasts a restore with no placer of its token left. The profile keeps a list for each address in a token, where it kept one for the cluster.
 
-**Tests.** `TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedItOrALaterOne`, `TestARefusedTokenIsReportedWhenOnlyAnAddedPlacerIsLeft`.
+**Tests.** `TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedIt`, `TestARefusedTokenIsReportedWhenOnlyAnAddedPlacerIsLeft`.
 
 **Cost.** One more round trip in each process for each added placer that it uses.
 

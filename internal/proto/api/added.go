@@ -9,9 +9,10 @@ import (
 )
 
 // A restore that is rehearsed has the real cluster's tokens, and names the real cluster's added placers as its own.
-// So an added placer gets no call until it has shown that it leads to the cluster that named it, or to a later restore.
+// So an added placer gets no call until it has shown that it leads to the cluster that named it, or to a later restore
+// while none of the token's own placers serves the one that named it.
 
-var errElsewhere = errors.New("this added placer serves an earlier incarnation of the cluster than the one that named it")
+var errElsewhere = errors.New("this added placer serves another incarnation of the cluster than the one that named it")
 
 // News comes sealed in the replies that begin a login, a change or an upload.
 type News struct {
@@ -86,24 +87,38 @@ func (c *Caller) Placers() []string {
 func (c *Caller) CheckPlacer(ctx context.Context, addr string) error {
 	r := c.route
 	r.mu.Lock()
-	named, via := r.known.AddedAsOf, hop{addr: addr, ackWait: r.ackWait}
+	named, ackWait := r.known.AddedAsOf, r.ackWait
 	sure := slices.Contains(r.given, addr) || r.checked[addr] == named // as is any that an earlier release named
 	if r.mu.Unlock(); sure {
 		return nil
 	}
-	sealed, key, err := SealCall(c.token.Cluster.Envelope, Call{Method: WhoAmI.Name, Token: c.token.Secret, Body: []byte("{}")})
+	now, err := c.momentAt(ctx, hop{addr: addr, ackWait: ackWait})
 	if err != nil {
 		return err
 	}
-	var who Who
-	if err := c.exchange(ctx, via, sealed, key, false, firstTimeout, &who); err != nil {
-		return err
+	servesNamed := func(own string) bool {
+		now, err := c.momentAt(ctx, hop{addr: own, ackWait: ackWait})
+		return err == nil && now.Incarnation == named.Incarnation
 	}
-	if who.Now.Incarnation != named.Incarnation && who.Now.Version <= named.Version {
+	if now.Incarnation != named.Incarnation && (now.Version <= named.Version || slices.ContainsFunc(r.given, servesNamed)) {
 		return fmt.Errorf("%s: %w", addr, errElsewhere)
+	}
+	if err := ctx.Err(); err != nil { // The token's own placers may not have been heard out.
+		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.checked[addr] = named
 	return nil
+}
+
+// momentAt asks which incarnation answers through a placer.
+func (c *Caller) momentAt(ctx context.Context, via hop) (Moment, error) {
+	sealed, key, err := SealCall(c.token.Cluster.Envelope, Call{Method: WhoAmI.Name, Token: c.token.Secret, Body: []byte("{}")})
+	if err != nil {
+		return Moment{}, err
+	}
+	var who Who
+	err = c.exchange(ctx, via, sealed, key, false, firstTimeout, &who)
+	return who.Now, err
 }

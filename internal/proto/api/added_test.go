@@ -19,7 +19,7 @@ func clusterAt(t *testing.T, now Moment, refusal error, added ...string) (*httpt
 	}), calls
 }
 
-func TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedItOrALaterOne(t *testing.T) {
+func TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedIt(t *testing.T) {
 	named := Moment{ident.Hash{2}, 200}
 	for name, c := range map[string]struct {
 		leadsTo Moment
@@ -27,7 +27,7 @@ func TestAnAddedPlacerGetsCallsOnlyForTheClusterThatNamedItOrALaterOne(t *testin
 		used    bool
 	}{
 		"the same":                       {named, nil, true},
-		"a restore of it":                {Moment{ident.Hash{3}, 300}, nil, true},
+		"a later restore of another":     {Moment{ident.Hash{3}, 300}, nil, false},
 		"the one that it rehearses":      {Moment{ident.Hash{1}, 100}, nil, false},
 		"one that does not know a token": {Moment{ident.Hash{1}, 100}, Errorf(Unauthorized, "unknown token"), false},
 	} {
@@ -76,5 +76,31 @@ func TestAWithdrawnPlacerIsKeptUntilAnotherBringsNews(t *testing.T) {
 	}
 	if r.learn(News{}); saved.LastResort != "" {
 		t.Errorf("after news from the token's placer it keeps %+v", saved)
+	}
+}
+
+func TestALaterIncarnationGetsNoCallWhileTheTokensOwnPlacerServesTheOneThatNamedIt(t *testing.T) {
+	named, later := Moment{ident.Hash{2}, 200}, Moment{ident.Hash{3}, 300}
+	for name, c := range map[string]struct {
+		own        Moment
+		gone, used bool
+	}{
+		"a rehearsal that runs on": {named, false, false},
+		"a restore":                {later, false, true},
+		"a restore elsewhere":      {named, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			added, _ := clusterAt(t, later, nil)
+			own, _ := clusterAt(t, c.own, nil)
+			if c.gone {
+				own.Close()
+			}
+			caller := NewCallerWith(testToken(addrOf(own)), added.Client())
+			caller.FollowPlacers(Added{News: News{[]string{addrOf(added)}, named}}, func(Added) {})
+			caller.route.ackWait = maxTimeout
+			if err := caller.CheckPlacer(t.Context(), addrOf(added)); (err == nil) != c.used {
+				t.Errorf("the check gives %v", err)
+			}
+		})
 	}
 }
