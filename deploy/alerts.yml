@@ -17,6 +17,14 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} has no leader, so its jobs wait. Group 0 is the directory
           action: Run `capline cluster status --config LEDGER_CONFIG`, which names what it waits for.
+      # A ledger that serves nothing opens no replica, so the rule above has no series to go by.
+      - alert: CaplineNoLedgerServes
+        expr: count(capline_ledger_blob_store_up) unless count(capline_ledger_replica_leading)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Ledgers are running, but none has opened a replica, so no call is answered
+          action: Run `capline cluster status --config LEDGER_CONFIG`, or read a ledger's log, which says why.
       - alert: CaplineLedgerNotRecovered
         expr: min by (instance) (capline_ledger_replica_cleared) == 0
         for: 10m

@@ -19,6 +19,14 @@ tests:
       - {eval_time: 12m, expr: *CaplineGroupHasNoLeader, exp_samples: [{labels: '{group="2",severity="critical"}', value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'capline_ledger_blob_store_up{instance="l1"}', values: 1x20}
+      - {series: 'capline_ledger_blob_store_up{instance="spare"}', values: 1x20}
+      - {series: 'capline_ledger_replica_leading{group="0",instance="l1"}', values: 1x9 stale}
+    promql_expr_test:
+      - {eval_time: 9m, expr: &CaplineNoLedgerServes 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineNoLedgerServes",alertstate="firing"})'}
+      - {eval_time: 12m, expr: *CaplineNoLedgerServes, exp_samples: [{labels: '{severity="critical"}', value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'capline_ledger_replica_cleared{group="1",instance="l1"}', values: 1x20}
       - {series: 'capline_ledger_replica_cleared{group="2",instance="l1"}', values: 0x20}
     promql_expr_test:
