@@ -7,6 +7,6 @@
 **Fix.** A restore drops the record of a list if the store lacks it, an earlier incarnation recorded it, and the one that ran last did not (`control/inherit_lists.go`).
 The cluster had served without that list since. Any other lost list still stops submits, and so does this one if that restore is given `--register-lost`.
 
-**Test.** `TestOnlyAListThatTheLastIncarnationLacksIsForgotten`.
+**Tests.** `TestARestoreDropsOnlyTheListsThatItIsToldAreUnlisted`, `TestOnlyAListThatTheLastIncarnationLacksIsForgotten`.
 
 **Cost.** A restore lists `archives/sent/`, and reads the register twice if a list is missing.

@@ -46,3 +46,14 @@ func TestAReleasedUploadNeverRunsAgainEvenAfterARestore(t *testing.T) {
 	refused(t, s, ErrRefused, rerunning(3, 2, ident.Job{}))
 	refused(t, restored(t, backup, s.Facts(0)), ErrRefused, rerunning(3, 2, ident.Job{}))
 }
+
+func TestARestoreDropsOnlyTheListsThatItIsToldAreUnlisted(t *testing.T) {
+	s := founded(t, 0)
+	do(t, s, listing(1, nil))
+	do(t, s, listing(2, nil))
+	s.Restart(s.Layout(), map[ident.Shard]Copy{1: {Version: s.Version()}})
+	do(t, s, Command{Inherit: &Inherit{Last: true, Unlisted: []ident.Job{{1}}}})
+	if len(s.Lists) != 1 || s.Lists[0].Job != (ident.Job{2}) {
+		t.Errorf("the lists are %v", s.Lists)
+	}
+}
