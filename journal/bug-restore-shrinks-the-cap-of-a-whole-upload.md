@@ -5,4 +5,4 @@
 - **Cause:** Any ended job that lacked groups was taken for a broken upload. After a restore that count is only the backup's.
 - **Fix:** A job that a restore ended is judged against its whole cap, by the cluster and by an audit that has its status.
 - **Test:** `TestAStatusNeedShowNoOverrunOfABrokenUploadAndARestoreLeavesNone`.
-- **Limit:** A transcript does not say why its job was cancelled, so the audit of a saved bundle still judges such a job by the groups in its record.
+- **Bundles** have no status, and were [mended apart](bug-bundle-of-a-restored-job-states-a-low-bound.md).

@@ -25,3 +25,20 @@ func TestAStatusNeedShowNoOverrunOfABrokenUploadAndARestoreLeavesNone(t *testing
 		}
 	}
 }
+
+func TestABundleDoesNotTakeACancelledJobsRecordForAllThatHappened(t *testing.T) {
+	report := &Report{Terms: job.Terms{Groups: 100, Cap: 50}, Verdict: Qualified, Recount: &Recount{
+		State: job.Cancelled, Stored: 10, Overruns: []job.Overrun{{Groups: make([]uint32, 8)}},
+	}}
+	said := report.conclusion()
+	if strings.Contains(said, "Only 10 groups arrived") || !strings.Contains(said, "EXCEEDED, unless a restore") || !strings.Contains(said, "up to the whole cap") {
+		t.Errorf("of an owner over the share of a partial record, it says %q", said)
+	}
+	report.Stored, report.Overruns = 100, []job.Overrun{{Groups: make([]uint32, 51)}}
+	if said = report.conclusion(); !strings.Contains(said, "EXCEEDED.") || !strings.Contains(said, "up to the whole cap") {
+		t.Errorf("of an owner over the whole cap, it says %q", said)
+	}
+	if report.State = job.Finished; strings.Contains(report.conclusion(), "restore") {
+		t.Errorf("of a finished job, it says %q", report.conclusion())
+	}
+}

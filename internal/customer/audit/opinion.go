@@ -48,8 +48,17 @@ func (report *Report) conclusion() string {
 	largest, overruns := report.Exposure()
 	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read%s is %s. The cap is %s.",
 		words.Count(report.Terms.Groups, "group"), report.over(), report.share(largest), report.share(report.Terms.Cap))
+	// A transcript does not say why its job was cancelled, and after a restore it ends at the backup.
+	mayBeRestored := report.State == job.Cancelled && !report.sawStatus
 	if most := report.Terms.CapInForce(report.State.Ended(), report.Stored); most < report.Terms.Cap && !report.restored {
-		exposure += fmt.Sprintf(" Only %s arrived before the job ended, and the cap's share of those is %s.", words.Count(report.Stored, "group"), words.Number(most))
+		arrived := " Only %s arrived before the job ended, and the cap's share of those is %s."
+		if mayBeRestored {
+			arrived = " The record ends with %s uploaded. If no more arrived, the cap's share of those is %s."
+		}
+		exposure += fmt.Sprintf(arrived, words.Count(report.Stored, "group"), words.Number(most))
+	}
+	if mayBeRestored {
+		exposure += " A bundle does not show why a job was cancelled. If it was by a restore, the record ends at the backup, and an owner may have been given more, up to the whole cap."
 	}
 	if report.Verdict == Verified {
 		return "VERIFIED. The cluster followed every rule. " + exposure
@@ -57,6 +66,9 @@ func (report *Report) conclusion() string {
 	shortfall := "some results lack an independent check"
 	if len(overruns) > 0 {
 		shortfall = "THE CAP WAS EXCEEDED"
+		if mayBeRestored && !slices.ContainsFunc(overruns, report.passesWholeCap) {
+			shortfall += ", unless a restore ended the job"
+		}
 	}
 	return fmt.Sprintf("QUALIFIED. The cluster followed every rule, but volunteers who enrolled separately were later found to be one owner, and so %s. %s",
 		shortfall, exposure)

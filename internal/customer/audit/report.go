@@ -43,8 +43,8 @@ type Report struct {
 	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
 	AllRuns    *AllRuns `json:"all_runs,omitempty"`
 	Incomplete bool     `json:"exposure_incomplete,omitempty"`
-	// restored tells that the status says that a restore ended the job.
-	restored bool
+	// sawStatus tells that the job's status was at hand, and restored that it says that a restore ended the job.
+	sawStatus, restored bool
 
 	// Recount is nil if the transcript could not be replayed to its end.
 	*Recount

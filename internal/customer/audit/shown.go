@@ -13,6 +13,7 @@ import (
 // so they may be ahead of it, by a merge or while the job runs, but never behind.
 
 func (report *Report) compareStatus(shown job.Status) error {
+	report.sawStatus = true
 	if report.restored = job.EndedByRestore(shown.Reason); report.restored { // The record ends at the backup, and the upload may not have.
 		report.Overruns = report.overWholeCap()
 		report.Verdict = report.verdict()
@@ -31,7 +32,11 @@ func (report *Report) compareStatus(shown job.Status) error {
 }
 
 func (report *Report) overWholeCap() []job.Overrun {
-	return slices.DeleteFunc(slices.Clone(report.Overruns), func(o job.Overrun) bool { return len(o.Groups) <= int(report.Terms.Cap) })
+	return slices.DeleteFunc(slices.Clone(report.Overruns), func(o job.Overrun) bool { return !report.passesWholeCap(o) })
+}
+
+func (report *Report) passesWholeCap(o job.Overrun) bool {
+	return len(o.Groups) > int(report.Terms.Cap)
 }
 
 // compareResults goes through the settled tasks of one kind, which come in order.
