@@ -97,6 +97,8 @@ func printMergePreview(p *page, reply api.MergeReply) {
 			outcome = "OVER THE CAP: reported to the customer"
 		case e.Exposure > e.Cap:
 			outcome = "OVER THE CAP: the job would be held"
+		case e.CapSoFar != nil && e.Exposure > *e.CapSoFar:
+			outcome = "OVER THE CAP if the upload goes no further: its share of what has arrived is " + words.Number(*e.CapSoFar)
 		}
 		p.row(words.ShortID(e.Job), e.Customer, e.State, words.Number(e.Exposure), words.Number(e.Cap), words.Number(e.Dependent), outcome)
 	}

@@ -47,6 +47,9 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 	effects, err := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobEffect, error) {
 		bound, found, err := c.ask(ctx, id, query{Preview: merge})
 		effect := api.JobEffect{Job: id, Name: bound.Name, State: found.Status.State, MergeEffect: found.Effect}
+		if soFar := found.Status.Terms.CapInForce(true, found.Status.Stored); !effect.State.Ended() && soFar < effect.Cap {
+			effect.CapSoFar = &soFar
+		}
 		if err == nil {
 			effect.Exposure, err = c.exposureInLaterRuns(ctx, &bound, merge, effect.Exposure)
 		}

@@ -69,6 +69,10 @@ func aJobIsDealtAsFarAsItIsUploaded(s *site) {
 	if status.Stored != gatedGroups-10 || status.State != client.Running {
 		s.t.Fatalf("the job is %s, with %d groups stored", status.State, status.Stored)
 	}
+	if e := must(s.operator.PreviewMerge(s.ctx, ownerNames(10)...)).Effects; len(e) != 1 || e[0].Cap != status.Terms.Cap ||
+		e[0].CapSoFar == nil || *e[0].CapSoFar != status.Terms.CapOfStored(status.Stored) {
+		s.t.Errorf("a merge's dry run gave %+v", e)
+	}
 
 	store := func(c *client.Client, packs ...api.StoredPack) (client.JobStatus, error) {
 		return api.Store.Call(s.ctx, c.Caller(), api.StoreRequest{Job: job.ID(), Packs: packs})

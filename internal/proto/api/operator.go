@@ -238,6 +238,8 @@ type JobEffect struct {
 	Customer string    `json:"customer"`
 	State    job.State `json:"state"`
 	job.MergeEffect
+	// CapSoFar is set while the job's upload is open, to the cap that it would be judged against if it ended now.
+	CapSoFar *uint32 `json:"cap_groups_so_far,omitempty"`
 	// Problem is set if the job could not be read, and then its effect is unknown.
 	Problem string `json:"problem,omitempty"`
 }
