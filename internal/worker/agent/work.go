@@ -9,6 +9,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -52,7 +53,8 @@ func (a *Agent) nextRun() *run {
 	}
 	t := a.queue[0]
 	workspace, overhead := t.workspace(), a.config.Loader.Overhead(t.function)
-	if a.taskBytes = t.size + workspace + overhead; a.toStart(t)+overhead+a.config.Loader.Bytes() > a.freeMemory() {
+	modules := a.config.Loader.Claimed(func(module spec.Hash) bool { return module == t.function.Module || a.isRunning(module) })
+	if a.taskBytes = t.size + workspace + overhead; a.toStart(t)+overhead+modules > a.freeMemory() {
 		if a.busy > 0 {
 			return nil
 		}

@@ -17,6 +17,8 @@ const (
 	// keepModules is how long a Loader with a Memory keeps a module that no task uses.
 	keepModules = 10 * time.Minute
 	expireEvery = 30 * time.Second
+	// claimModules is how long after its last use a module that came back keeps further tasks from starting.
+	claimModules = time.Minute
 )
 
 // A cacheKey has all that a module's start may depend on.
@@ -128,6 +130,23 @@ func (l *Loader) Bytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.bytes
+}
+
+// Claimed is the part of Bytes that a further task must leave. A module that came back stays in room that is set aside
+// for calls, and goes when they touch it. So no task waits for one that is long unused, as its job may have ended.
+func (l *Loader) Claimed(wanted func(spec.Hash) bool) int64 {
+	if l.Memory == 0 {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	claimed := l.bytes
+	for _, s := range l.recent {
+		if s.cameBack && s.counted != nil && time.Since(s.usedAt) >= claimModules && !wanted(s.key.hash) {
+			claimed -= s.counted.Bytes()
+		}
+	}
+	return claimed
 }
 
 // Overhead estimates what a task of the function takes of Memory beyond its limit: its process, and a module that has yet to be loaded.

@@ -113,3 +113,21 @@ func TestAnIdleModuleGoesWhileACallNeedsItsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAModuleThatCameBackAndIsLongUnusedKeepsNoTaskWaiting(t *testing.T) {
+	loader := &Loader{Memory: 384 << 20}
+	wasm := functiontest.Tiny{Text: `{"abi": 1}`}.Assemble()
+	idle, wanted := func(spec.Hash) bool { return false }, func(spec.Hash) bool { return true }
+	for range 2 {
+		loader.MakeWay(0, 0, idle)
+		must(loader.Load(t.Context(), ModuleSpec(wasm), serving(wasm)))
+	}
+	loader.recent[0].usedAt = time.Now().Add(time.Hour) // so that no pause of the test ages it
+	if all := loader.Bytes(); all == 0 || loader.Claimed(idle) != all {
+		t.Errorf("a module that takes turns claims %d of its %d bytes", loader.Claimed(idle), all)
+	}
+	loader.recent[0].usedAt = time.Now().Add(-claimModules)
+	if loader.Claimed(idle) != 0 || loader.Claimed(wanted) != loader.Bytes() {
+		t.Errorf("long unused, it claims %d bytes, and %d once a task wants it", loader.Claimed(idle), loader.Claimed(wanted))
+	}
+}
