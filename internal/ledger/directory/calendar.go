@@ -39,7 +39,8 @@ func (c Calendar) Has(hour int64) bool { return slices.Contains(c.Hours, hour) }
 // Since returns how many hours have been seen after one. Earlier releases kept no record, so all before the first count.
 func (c Calendar) Since(hour int64) time.Duration {
 	seen := time.Duration(max(0, c.First-hour)) * time.Second
-	for _, h := range c.Hours {
+	// An hour that was seen while the clocks were behind comes after others that are dated later.
+	for _, h := range c.Hours[slices.Index(c.Hours, hour)+1:] {
 		if h > max(hour, c.First) {
 			seen += time.Hour
 		}

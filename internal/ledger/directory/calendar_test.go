@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"capline/internal/lab/knownbugs"
 )
 
 func TestOnlyHoursThatWereSeenCount(t *testing.T) {
@@ -28,7 +30,7 @@ func TestOnlyHoursThatWereSeenCount(t *testing.T) {
 	expect("after a jump ahead", start, 3)
 	see(start-month, 1)
 	see(start+3*hour, 1)
-	expect("for what was dated while the clocks were behind", start-month, 5)
+	expect("for what was dated while the clocks were behind", start-month, 1)
 
 	see(start+4*hour, 1000)
 	var saved bytes.Buffer
@@ -40,4 +42,15 @@ func TestOnlyHoursThatWereSeenCount(t *testing.T) {
 	}
 	expect("after weeks", start, calendarHours)
 	expect("for what is recent", start+1000*hour, 3)
+}
+
+func TestKnownAnHourThatIsSeenAgainIsAsOldAsWhenItWasFirstSeen(t *testing.T) {
+	const start, hour = 1_800_000_000, 3600
+	s := New()
+	for i := range int64(180) {
+		s.Do(Command{Hour: &SeeHour{start + i*hour}})
+	}
+	s.Do(Command{Hour: &SeeHour{start}})
+	age := s.Calendar().Since(start)
+	knownbugs.Expect(t, "clocks-a-week-behind-end-an-upload", age > 7*24*time.Hour, age.String())
 }
