@@ -7,4 +7,4 @@
 **Fix.** The keys go as soon as the old directory's mark is a tombstone, which it is before a restored cluster opens. Keys and marks came in the same release, so the tombstone stops every cluster that has keys.
 A running cluster still answers the challenge, for a rehearsal by `7781b03`.
 
-**Test.** `TestARestoreDestroysAnEarlierIncarnationsKeysAsSoonAsThatHasStopped`. It replaces one of the challenge. That a running cluster gets no tombstone is in `TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood`.
+**Test.** `TestARestoreDestroysAnEarlierIncarnationsKeysAsSoonAsThatHasStopped`. It replaces one of the challenge. That a running cluster gets no tombstone is in `TestARestoreDestroysNoKeyWhileTheEarlierDirectoryMovesItsMark` and `TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood`.

@@ -2,7 +2,10 @@ package control
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,4 +42,39 @@ func TestARestoreDestroysAnEarlierIncarnationsKeysAsSoonAsThatHasStopped(t *test
 			}
 		})
 	}
+}
+
+func TestARestoreDestroysNoKeyWhileTheEarlierDirectoryMovesItsMark(t *testing.T) {
+	store := must.Get(blob.Open(t.TempDir()))
+	synctest.Test(t, func(t *testing.T) {
+		earlier, restored := custody.NewVault(custody.Secret{1}, ident.Hash{1}), custody.NewVault(custody.Secret{1}, ident.Hash{2})
+		earlier.UseStore(store)
+		restored.UseStore(store)
+		secret := keys.JobSecret{7}
+		order := &job.Order{ID: secret.ID(), WrappedSecret: must.Get(earlier.Wrap(t.Context(), secret))}
+		marks := Marks(store, earlier)
+		key := "marks/" + marks.Name + "/0"
+		elect := func(term byte) {
+			mark := make([]byte, 49)
+			mark[0], mark[8], mark[16] = 1, term, 1 // the format, the fence and the leader's boot
+			mac := hmac.New(sha256.New, marks.Key[:])
+			mac.Write(slices.Concat(mark, []byte(key)))
+			_, version, _ := store.Load(t.Context(), key)
+			must.Get(store.Swap(t.Context(), key, version, mac.Sum(mark)))
+		}
+		elect(1)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go New(Config{Vault: restored, Blobs: store, Logger: slog.New(slog.DiscardHandler)}).destroyOnceStopped(ctx, ident.Hash{1})
+		for term := byte(2); term < 20; term++ {
+			time.Sleep(4 * time.Second)
+			if synctest.Wait(); earlier.Admit(ctx, order) != nil {
+				t.Fatal("a running cluster's key is destroyed")
+			}
+			elect(term)
+		}
+		if time.Sleep(time.Minute); earlier.Admit(ctx, order) == nil {
+			t.Error("the key outlasts its cluster")
+		}
+	})
 }
