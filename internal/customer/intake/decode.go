@@ -163,7 +163,8 @@ func textsOf(line []byte, isDAT bool) iter.Seq[[]byte] {
 }
 
 // accentInWord matches a Latin word with a small letter beside an accented one, which no legacy charset spells by chance.
-var accentInWord = regexp.MustCompile(`[a-z][\x{c0}-\x{17f}]|[\x{c0}-\x{17f}][a-z]`)
+// But an accented capital after another capital is no word's: in Windows-1252 it is the end of "UMEÅ", and a ®.
+var accentInWord = regexp.MustCompile(`[a-z][\x{c0}-\x{17f}]|((^|[^A-Z])[\x{c0}-\x{17f}]|[^\P{Ll}\x00-\xbf\x{180}-\x{10ffff}])[a-z]`)
 
 // isSurelyUTF8 takes valid UTF-8, and leaves out what a legacy charset spells by chance. "Spaß…" in Windows-1252 is valid,
 // for a letter that it lacks. So are whole words in CP866 and in Thai, which then have no other signs than letters.

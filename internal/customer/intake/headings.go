@@ -39,10 +39,11 @@ var senses = func() map[string]sense {
 			"sender recipient participant owner assignee requester speaker creator organizer organiser publisher employee contact agent " +
 			"folder subfolder path location director directory volume extension format lang language status matter department office company team country region city domain " +
 			"channel chat account review reviewer reviewed confidential confidentiality privilege privileged created modified received application " +
-			"address addr host hostname ip latitude longitude",
+			"address addr hostname ip latitude longitude " +
+			"sentto sentfrom messageto messagefrom msgto msgfrom displayto addressedto deliveredto forwardedto assignedto shipto billto",
 		describesIfFirst: "to from cc bcc mailto mailfrom mailcc mailbcc emailto emailfrom emailcc emailbcc",
-		describesIfLast:  "to from cc bcc product zip note tag hashtag issue state update updated sent by",
-		describesAlone: "age mail email mailbox emailbox source datasource " +
+		describesIfLast:  "cc bcc product zip note tag hashtag issue state update updated sent by",
+		describesAlone: "age host mail email mailbox emailbox source datasource " +
 			"name filename docname documentname firstname lastname fullname surname screenname displayname box boxid boxno boxnum boxnumber boxname",
 		measures:         "date dated time timestamp size length count pages words",
 		attaches:         "attach attached attachment attbeg attbegin attend attrange attid begatt beginatt endatt child children fam family families parent",

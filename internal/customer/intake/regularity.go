@@ -18,12 +18,15 @@ const orIrregular = ", or pass --irregular-rows if every such row is a whole doc
 
 var (
 	// coded matches an ID that no word or sentence is: one with a digit, or a file's name.
-	coded      = regexp.MustCompile(`\d|\pL[._/\\@]\pL`)
-	codeDigits = regexp.MustCompile(`\pL\S*\d{3}|\d\pL+\d|\d{5}`)
-	hashName   = regexp.MustCompile(`(?i)sha[-_]?(1|256|384|512)`)
-	serialEnd  = regexp.MustCompile(`\d{4}$`)
-	columnName = regexp.MustCompile(`^\pL[\pL\d _#/()-]{0,39}\.?$`)
-	total      = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?( [\d,.]+)?$`)
+	coded       = regexp.MustCompile(`\d|\pL[._/\\@]\pL`)
+	codeDigits  = regexp.MustCompile(`\pL\S*\d{3}|\d\pL+\d|\d{5}`)
+	hashName    = regexp.MustCompile(`(?i)sha[-_]?(1|256|384|512)`)
+	serialEnd   = regexp.MustCompile(`\d{4}$`)
+	serial      = regexp.MustCompile(`^\D+\d+$`)
+	hexDigits   = regexp.MustCompile(`^[\da-fA-F]+$`)
+	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+:?$`)
+	columnName  = regexp.MustCompile(`^\pL[\pL\d _#/()-]{0,39}\.?$`)
+	total       = regexp.MustCompile(`(?i)^(grand |sub)?totals?:?( [\d,.]+)?$`)
 )
 
 // areAkin reports whether two IDs are of one numbering: they start alike, or are hashes of one length.
@@ -37,7 +40,12 @@ func areAkin(a, b []byte) bool {
 // another of the random IDs of one length that above is.
 func isCode(id, above []byte) bool {
 	const shortestRandom = 8
-	return bytes.IndexByte(id, ' ') < 0 && (codeDigits.Match(id) && !hashName.Match(id) || len(id) >= shortestRandom && len(id) == len(above) && !serialEnd.Match(above))
+	return bytes.IndexByte(id, ' ') < 0 && (codeDigits.Match(id) && !hashName.Match(id) || len(id) >= shortestRandom && len(id) == len(above) && !serialEnd.Match(above) && !isWordBelow(id, above))
+}
+
+// isWordBelow tells a word from a random ID that happens to have no digit.
+func isWordBelow(id, above []byte) bool {
+	return !bytes.ContainsFunc(id, unicode.IsDigit) && (capitalised.Match(id) || serial.Match(above) || hexDigits.Match(above) && !hexDigits.Match(id))
 }
 
 // stemOf is what stands before an ID's first digit.
