@@ -85,11 +85,11 @@ func (k *keptIDs) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*plain)(k))
 }
 
-// KeptIDs returns those of the groups that were never sent, for Capline's own tools.
-func (j *Job) KeptIDs() (ids []string, _ error) {
+// KeptIDs returns those of each group that was never sent, for Capline's own tools.
+func (j *Job) KeptIDs() (ids [][]string, _ error) {
 	kept, err := j.keptGroups(nil)
 	for _, g := range kept {
-		ids = append(ids, g.ids...)
+		ids = append(ids, g.ids)
 	}
 	return ids, err
 }

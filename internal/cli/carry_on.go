@@ -31,9 +31,10 @@ func (s *submission) carryOn(ctx context.Context, past *history) (bool, error) {
 		job.lack = checkFolder(ctx, job.local)
 		unfinished := isUploading(status) || job.lack != nil || !job.local.Settled()
 		// A fresh budget asks for a new job, unless it repeats a command that has yet to complete.
-		// That of an earlier release is repeated for its roll.
-		isRepeat := isUploading(status) || (unfinished || !job.local.HasRoll()) && job.local.FreshBudget() && status.State != client.Cancelled
-		if s.flags.freshBudget && !isRepeat {
+		// That of an earlier release is repeated for its roll, so no other command may give it that.
+		awaitsRepeat := job.local.FreshBudget() && !job.KnowsKept() && !job.local.HasRoll()
+		isRepeat := isUploading(status) || awaitsRepeat || unfinished && job.local.FreshBudget() && status.State != client.Cancelled
+		if s.flags.freshBudget && !isRepeat || !s.flags.freshBudget && awaitsRepeat && !unfinished {
 			continue
 		}
 		if !unfinished && job.local.HasRoll() { // A job of an earlier release gets its roll.

@@ -91,6 +91,15 @@ func TestAKeptFamilyIsKeptUnderOtherIDsAndByItsName(t *testing.T) {
 	}
 }
 
+func TestAFamilyThatNoGroupHoldsIsKeptByItsNameThoughUnderTheCap(t *testing.T) {
+	const members = spec.MaxGroupDocs + 1
+	firm, flags := newIdleCustomer(t), []string{"--cap", "100%", "--large-families", "local", "--only-new", "--docs-per-group", "100"}
+	firm.submit(append(flags, batchOf(t, 0, 2*members+100, "BOARD", members))...)
+	if delta := firm.submit(append(flags, batchOf(t, 10000, 100, "BOARD", 7))...); delta.Local != 7 {
+		t.Errorf("%d were kept and %d sent", delta.Local, delta.Documents)
+	}
+}
+
 func TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted(t *testing.T) {
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	args := append(keepingLarge, batchOf(t, 0, 100, "F", 50))
@@ -153,6 +162,7 @@ func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
 	args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}
 	firm.submitWith(release, args[:3]...)
 	second := firm.submitWith(release, args...)
+	firm.submit(args[:3]...)
 	if again := firm.submit(args...); again.ID.String() != second || !again.Existing {
 		t.Errorf("after %s came %s", second, again.ID)
 	}

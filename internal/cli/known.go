@@ -137,13 +137,21 @@ func (s *submission) noteKeptFamilies(h *history, list sent.List) {
 	}
 	// Others are kept for a known text. Their names are no more than numbers that another matter has too.
 	large := max(int(uint64(list.Documents)*uint64(local.Terms().Cap)/uint64(local.Terms().Groups)), intake.DefaultDocsPerGroup)
-	if ids, _ := local.KeptIDs(); len(ids) > large {
+	if groups, _ := local.KeptIDs(); len(groups) > 0 {
 		names, _ := loadOrigin(local, true) // Without either, the list is all that there is to go by.
 		members := map[string]int{}
-		for _, id := range ids {
-			name := names.familyOf(id)
-			if members[name]++; name != "" && members[name] > large {
-				h.keptFamilies[name] = true
+		for _, ids := range groups {
+			// Only a family that no group can hold is in several.
+			for _, id := range ids {
+				if name := names.familyOf(id); name != "" && members[name] > 0 {
+					h.keptFamilies[name] = true
+				}
+			}
+			for _, id := range ids {
+				name := names.familyOf(id)
+				if members[name]++; name != "" && members[name] > large {
+					h.keptFamilies[name] = true
+				}
 			}
 		}
 	}
@@ -179,7 +187,8 @@ func (s *submission) withhold(h *history, fates []sent.Fate) error {
 
 // markKept goes by IDs, since an earlier release listed only the documents that it sent.
 func (s *submission) markKept(m *sent.Match, local *client.Job) {
-	ids, _ := local.KeptIDs() // Then the list is all that there is to go by.
+	groups, _ := local.KeptIDs() // Then the list is all that there is to go by.
+	ids := slices.Concat(groups...)
 	kept := make(map[uint64]bool, len(ids))
 	for _, id := range ids {
 		kept[intake.DigestOfID([]byte(id))] = true
@@ -316,7 +325,9 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 	}
 	report := submitReport{JobStatus: status, Documents: job.Documents, Existing: true}
 	if job.local != nil {
-		report.Folder = job.local.Dir()
+		if report.Folder = job.local.Dir(); job.SameSet {
+			followInput(job.local, s.path)
+		}
 	}
 	isSameRequest, err := s.asksAs(ctx, job)
 	if err != nil {

@@ -26,11 +26,24 @@ func saveInputPath(local *client.Job, path string) error {
 	return safefile.Write(filepath.Join(local.Dir(), inputPathFile), []byte(time.Now().Format(time.RFC3339Nano)+"\n"+path))
 }
 
+func savedInputPath(local *client.Job) (path string, read time.Time) {
+	saved, _ := os.ReadFile(filepath.Join(local.Input().Dir(), inputPathFile)) // A Go program or an earlier release saved none.
+	stamp, path, _ := strings.Cut(string(saved), "\n")
+	read, _ = time.Parse(time.RFC3339Nano, stamp)
+	return path, read
+}
+
+// followInput notes where an input has moved to. A copy does not take the place of one that is still there.
+func followInput(local *client.Job, path string) {
+	was, _ := savedInputPath(local)
+	if _, err := os.Stat(was); err != nil {
+		_ = saveInputPath(local, path) // The job is whole without it.
+	}
+}
+
 // isInputOf reports whether a file is a job's input, or was in its folder of documents. Results may have been put there since.
 func isInputOf(local *client.Job, path string, file fs.FileInfo) bool {
-	saved, _ := os.ReadFile(filepath.Join(local.Input().Dir(), inputPathFile)) // A Go program or an earlier release saved none.
-	stamp, input, _ := strings.Cut(string(saved), "\n")
-	read, _ := time.Parse(time.RFC3339Nano, stamp)
+	input, read := savedInputPath(local)
 	return isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read)
 }
 

@@ -58,4 +58,10 @@ func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
 		}
 		run(exitOK, "results", "mail", "export", "--partial", "-o", labels)
 	}
+	moved := filepath.Join(t.TempDir(), filepath.Base(export))
+	if err := os.Rename(export, moved); err != nil {
+		t.Fatal(err)
+	}
+	run(exitOK, "submit", moved, "--cap", "100%", "--name", "export")
+	run(exitUsage, "results", "export", "--partial", "-o", moved)
 }

@@ -181,6 +181,7 @@ func (x *Index) Compare(l List) (Match, error) {
 	byText, whole, section, matched := x.fingerprints, x.fingerprints, Send, 0
 	// missed has the IDs under which an exact list has texts that the input lacks.
 	var missed []uint32
+	texts := 0 // that matched. Blank documents match in any matter that is numbered alike.
 	isExact := l.kind().exact
 	err := l.eachChunk(func(fate Fate, chunk []byte) {
 		if fate != section {
@@ -204,6 +205,9 @@ func (x *Index) Compare(l List) (Match, error) {
 				if whole[0].id == sent.id {
 					mark(whole[0].row, same[fate])
 					m.Related, matched = m.Related || !whole[0].isByID(), matched+1
+					if !whole[0].isByID() {
+						texts++
+					}
 				}
 			}
 			if isExact && matched == before && !sent.isByID() {
@@ -215,7 +219,7 @@ func (x *Index) Compare(l List) (Match, error) {
 	// it, if a good part of the IDs that the two share have the same text. Those of another matter have hardly any.
 	const part = 10
 	if m.Related && len(missed) > 0 {
-		if rows := x.newRowsWith(missed); len(rows) <= part*matched {
+		if rows := x.newRowsWith(missed); len(rows) <= part*texts {
 			for _, row := range rows {
 				mark(row, Copy)
 			}

@@ -133,6 +133,10 @@ func TestATextOfAnEarlierReleaseIsKnownByItsIDAmongOthersOfItsJob(t *testing.T) 
 	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, sent...), again...); m.Known != 1 {
 		t.Errorf("another matter has %v", m.Likeness)
 	}
+	blanks := []intake.Document{document("x", ""), document("y", ""), document("z", "")}
+	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, append(sent, blanks...)...), append(again, blanks...)...); slices.Contains(m.Likeness, Copy) {
+		t.Errorf("with blank documents it has %v", m.Likeness)
+	}
 }
 
 func TestATextWithMixedLineEndsThatAnEarlierReleaseSentIsKnownWithOthers(t *testing.T) {
