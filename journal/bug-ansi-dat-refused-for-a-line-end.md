@@ -4,8 +4,6 @@
 
 **Cause.** `Å®` is `Ů` in UTF-8, and an accent before a small letter counted as proof.
 
-**Fix.** An accented capital after another capital does not.
+**Fix.** What `Å` or `Ä` spells with `®` or a no-break space is no proof between a capital and a small letter.
 
 **Test.** `TestUTF8IsNeverConvertedAndNothingElseIsTakenForIt`.
-
-**Cost.** `Å` and a no-break space are `Š` in UTF-8, which Windows-1252 has too. A line with no other accent than that is still refused.

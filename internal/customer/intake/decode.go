@@ -163,8 +163,10 @@ func textsOf(line []byte, isDAT bool) iter.Seq[[]byte] {
 }
 
 // accentInWord matches a Latin word with a small letter beside an accented one, which no legacy charset spells by chance.
-// But an accented capital after another capital is no word's: in Windows-1252 it is the end of "UMEÅ", and a ®.
-var accentInWord = regexp.MustCompile(`[a-z][\x{c0}-\x{17f}]|((^|[^A-Z])[\x{c0}-\x{17f}]|[^\P{Ll}\x00-\xbf\x{180}-\x{10ffff}])[a-z]`)
+var accentInWord = regexp.MustCompile(`[a-z][\x{c0}-\x{17f}]|[\x{c0}-\x{17f}][a-z]`)
+
+// betweenWords is how UTF-8 reads "UMEÅ®www" in Windows-1252: Ä or Å, and then ® or a no-break space. No word has capitals so.
+var betweenWords = regexp.MustCompile(`[A-Z][ĮŮĠŠ][a-z]`)
 
 // isSurelyUTF8 takes valid UTF-8, and leaves out what a legacy charset spells by chance. "Spaß…" in Windows-1252 is valid,
 // for a letter that it lacks. So are whole words in CP866 and in Thai, which then have no other signs than letters.
@@ -175,6 +177,8 @@ func isSurelyUTF8(text []byte, charset encoding.Encoding) bool {
 		return true
 	} else if _, isNarrow := charset.(*charmap.Charmap); !isNarrow {
 		return further >= beyondChance
+	} else if isASCII(betweenWords.ReplaceAll(text, nil)) {
+		return false
 	} else if _, err := charset.NewEncoder().Bytes(text); err == nil || accentInWord.Match(text) {
 		return true
 	}

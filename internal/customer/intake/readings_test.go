@@ -64,7 +64,7 @@ func TestUTF8IsNeverConvertedAndNothingElseIsTakenForIt(t *testing.T) {
 		"CP866 that is UTF-8 by luck": {files: load(encode(charmap.CodePage866, "id,text\n1,Привет\n2,сам так рад там рак сам так\n")), options: Options{Encoding: "cp866"}, want: "1=Привет / 2=сам так рад там рак сам так"},
 		"Thai that is UTF-8 by luck":  {files: load(encode(charmap.Windows874, "id,text\n1,สวัสดี\n2,รถยกลง\n")), options: Options{Encoding: "windows-874"}, want: "1=สวัสดี / 2=รถยกลง"},
 		"a DAT that is so by luck":    {files: load(ansi(dat + "þA2þ\x14þSpaß…þ\nþA3þ\x14þéþ\n")), want: "A1=a / A2=Spaß… / A3=é"},
-		"a capital before a break":    {files: load(ansi(dat + "þA2þ\x14þhär®UMEÅ®wwwþ\n")), want: "A1=a / A2=här\nUMEÅ\nwww"},
+		"a capital before a break":    {files: load(ansi(dat + "þA2þ\x14þhär®UMEÅ®www®LULEÅ\u00a0seþ\n")), want: "A1=a / A2=här\nUMEÅ\nwww\nLULEÅ\u00a0se"},
 		"or by the flag":              {files: load(ansi(dat + "þA2þ\x14þSpaß…þ\n")), options: windows, want: "A1=a / A2=Spaß…"},
 
 		"UTF-8 after CP866":      {files: load(encode(charmap.CodePage866, "id,text\n1,Привет\n") + "2,да\n"), options: Options{Encoding: "cp866"}, refusal: "line 3 has text in UTF-8"},
