@@ -39,6 +39,6 @@ Which of those befell the two runs is not known, since their workers' logs were 
 that no worker had logged 3 s later. All were in two trials on a busy machine, and none had fewer logged reads than it needed, so only spare copies went unheard.
 
 **Fix.** `checkExposure` reads each finished run's transcript, and lets pass only the tasks that the run dealt to that owner and never had an answer to.
-For all else it demands equality, as before. It cannot tell why such a task went unheard.
+For all else it demands equality, as before. A model that checked it saw that those had no bound, so they count toward the fiftieth of all reads that may go unheard, as they did. It cannot tell why such a task went unheard.
 
 **Not chosen.** Keeping an ended job's secret until its last replies are sealed. That would give out keys that nobody needs, and would close only one of the ways.

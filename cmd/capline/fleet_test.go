@@ -162,7 +162,7 @@ func (f *loggedFleet) checkExposure(customer person, input string, merged ...[]s
 			})
 			return len(unexplained) <= f.cutShort*exchange.MaxGrants, fmt.Sprintf("%v read %v, and is said to have been given %v too", owner, read, unexplained)
 		})
-		largest, reads, unheard = max(largest, len(given.Groups)), reads+len(read), unheard+len(unexplained)
+		largest, reads, unheard = max(largest, len(given.Groups)), reads+len(read), unheard+len(given.Groups)-len(read)
 	}
 	if reads == 0 || unheard > reads/50 {
 		t.Fatalf("the workers logged %d reads, and are charged for %d more", reads, unheard)
