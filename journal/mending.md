@@ -16,3 +16,24 @@ Models that tested `7781b03` showed 171 bugs, and three more models found 32 fur
 - Under a load of several hundred, a test of bad jobs was given a bound that grew with time. A model that checked it called that looser, rightly. The rest that it had outlasted is now made long, and the bound is as it was.
   A second check showed that nothing then tested the real rest, so that has a test of its own.
 - Many Go tests were written after their fix, and only the scripts were seen to fail first. That is so for most of the customer's, and for some in each other area.
+
+## A second pass
+Three new models tested the mended program, and found 26 bugs. None passed the cap or lost a result. Four more tried to break the fixes for those, and found 18.
+
+- **Reading files by rule of thumb still swings.** Most of the finds about files were sound inputs that the first pass's rules refused, or the same bug under another heading. Their fixes caused three more.
+- **Rehearsals were the weakest place.** A copy of a cluster has the real one's name, keys and added placers, and each fix closed one road from it to the real one. Those that are left are known issues.
+  They share a cause: nothing in a rehearsal's identity differs from a true restore's. That is untried.
+- **A fix for a hang broke a promise,** and only the independent check saw it: [a further place in a full hand](bug-stuck-job-fills-hands-under-a-new-leader.md). Its author had run the policy's tests alone.
+- **Undoing each fix is a cheap check of its test.** Of 37 tests of the customer's worst bugs, two still passed, and were strengthened. So did a new test of a restore's keys.
+- **Repeating tests on a crowded machine found [two bugs of the product](bug-k35-tests-that-fail-by-chance.md),** besides tests that rested on chance.
+- **A wrong guess:** that any small fleet can be held by bad draws, as one test's was. 2,880 modelled jobs on 3 to 8 able owners all finished. That test had a fourth owner with no working sandbox, who counts toward the limit.
+
+### Leads that nobody has followed
+| where | suspicion |
+|---|---|
+| `TestDocumentsThatWereRerunCanBeDeletedFromAFullStore` | It passes if `deleteRuns` always keeps charges. It needs a last rerun whose charges are unsaved |
+| `cluster status` | With the whole store hung and a placer restarted, it once exited with 5 |
+| the policy | After one `resume` of a hold for owners, a job no longer waits out outages. Dead machines may stay expected while another job lacks its key |
+| a worker's modules | A pause during a compile counts as compile time, and puts jobs off for four times as long |
+| input files | A first row whose ID is `ID` is taken for a second header. `isGreeting` can swallow rows whose IDs are words. `NDUPID`, `EMTHREADID` and `hashval` are taken for families. Nested attachments are looked for only in a sample |
+| `results --wait a 30m` | It takes `30m` for a job |
