@@ -1,6 +1,6 @@
 # Tests that failed by chance
 
-**Found by** CI, and by models that repeated whole packages and single tests on a machine at a load of 100 to 400. Two of the four causes were in the product.
+**Found by** CI, and by models that repeated whole packages and single tests on a machine at a load of 100 to 400. Three of the five causes were in the product.
 
 ## An endless group could occupy every worker
 `TestResultsExitsWith8OnlyIfItWroteTheRows` gave a group that never ends ten minutes. Its copies could reach all six workers before eleven other groups were accepted.
@@ -42,3 +42,15 @@ that no worker had logged 3 s later. All were in two trials on a busy machine, a
 For all else it demands equality, as before. A model that checked it saw that those had no bound, so they count toward the fiftieth of all reads that may go unheard, as they did. It cannot tell why such a task went unheard.
 
 **Not chosen.** Keeping an ended job's secret until its last replies are sealed. That would give out keys that nobody needs, and would close only one of the ways.
+
+## A machine overslept its way back to its first placer
+**How it showed.** `TestMachinesSpreadEvenlyAlsoAfterAPlacerDiesAndComesBack` waited a minute in vain, once, at a load of 200. 300 repeats passed. Stopped three times for 3 s, it failed 11 of 16 runs.
+
+**Cause.** A placer that is behind for half a second tells its machines to keep quiet for a minute, and an idle machine thought of moving only when it woke to probe. `7781b03` does the same.
+Besides, the tests' haste shortened the first wait between tries and not the longest, which a machine starts with once every placer has turned it away.
+
+**Fix.** A machine that is away from its first choice wakes when its next try is due, and haste shortens both waits. The test is unchanged, and passed 16 of 16 with those stops.
+
+**Cost.** While placers are crowded, a displaced machine makes its first two tries on time, where it waited up to a minute for each.
+
+**Wrong guess.** That the longest wait was the whole cause. Shortening it alone left 8 of 16 failing.

@@ -25,7 +25,7 @@ Three new models tested the mended program, and found 26 bugs. None passed the c
   They share a cause: nothing in a rehearsal's identity differs from a true restore's. That is untried.
 - **A fix for a hang broke a promise,** and only the independent check saw it: [a further place in a full hand](bug-stuck-job-fills-hands-under-a-new-leader.md). Its author had run the policy's tests alone.
 - **Undoing each fix is a cheap check of its test.** Of 37 tests of the customer's worst bugs, two still passed, and were strengthened. So did a new test of a restore's keys.
-- **Repeating tests on a crowded machine found [two bugs of the product](bug-k35-tests-that-fail-by-chance.md),** besides tests that rested on chance.
+- **Repeating tests on a crowded machine found [three bugs of the product](bug-k35-tests-that-fail-by-chance.md),** besides tests that rested on chance.
 - **A wrong guess:** that any small fleet can be held by bad draws, as one test's was. 2,880 modelled jobs on 3 to 8 able owners all finished. That test had a fourth owner with no working sandbox, who counts toward the limit.
 
 ### Leads that nobody has followed

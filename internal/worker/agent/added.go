@@ -42,7 +42,7 @@ func (a *Agent) learnPlacers(reply *exchange.BeatReply, now moment) {
 	id.LastResort = ""
 	a.orderPlacers()
 	l.home = errand{}
-	l.home.putOff(now, a.shortestAway(), longestAway)
+	a.putOffHome(l, now)
 	if l.rank = slices.Index(a.placers, l.address); l.rank < 0 {
 		id.LastResort = l.address
 		a.orderPlacers()

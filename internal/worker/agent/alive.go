@@ -72,6 +72,9 @@ func (a *Agent) keepAlive(n need, now moment) (due moment, beat bool) {
 	if l.doubt != nil && !l.scouting {
 		due = min(due, l.escape.notBefore)
 	}
+	if l.rank != 0 && now < l.home.notBefore { // A placer that was crowded for a moment has put the next probe a minute off.
+		due = min(due, l.home.notBefore)
+	}
 	return min(due, probeAt), beat
 }
 
