@@ -18,7 +18,7 @@ Models that tested `7781b03` showed 171 bugs, and three more models found 32 fur
 - Many Go tests were written after their fix, and only the scripts were seen to fail first. That is so for most of the customer's, and for some in each other area.
 
 ## A second pass
-Three new models tested the mended program, and found 26 bugs. None passed the cap or lost a result. Five more tried to break the fixes, and found 21.
+Three new models tested the mended program, and found 25 bugs. Five more tried to break the fixes, and found 21.
 
 - **Reading files by rule of thumb still swings.** Most of the finds about files were sound inputs that the first pass's rules refused, or the same bug under another heading. Their fixes caused three more.
 - **Rehearsals were the weakest place.** A copy of a cluster has the real one's name, keys and added placers, and each fix closed one road from it to the real one. Those that are left are known issues.
