@@ -1,10 +1,12 @@
-# Columns of senders and recipients such as "X-From" or "Copy To" are refused as families
+# Columns of senders and recipients such as "X-From" or "Copy To" were refused as families
 
-**Open.** Found by a model that tried to break the fixes for kept families and headings. No fix has been tried. Its script is in `internal/lab/knownbugs/testdata/client`.
+**Found by** a model that tried to break the fix for ["Belongs To"](bug-host-id-families-split.md). `7781b03` read such mail. `NDUPID`, `EMTHREADID` and `hashval` were refused too.
 
-A mail export with no families has addresses under `X-From` or `X-To` (the Enron corpus), `Copy To`, `Copied To`, `header_from`, `envelope_from` or `Fax To`. `try` exits with 2: "looks like families". The harm is small, since the message names `--no-families`. `7781b03` and the parent of 91b2af1 read each. `5ecd612` refused them too.
+**Cause.** The heading alone decided, and "Copy To" and "Belongs To" have one form. Each fix moved the line between them. A run of letters was divided only into known words, or at a word of four letters.
 
-- **Promise:** docs/inputs.md: not refused if "a whole word of its name says that it holds something else, such as ... people".
-- **Cause:** 91b2af1, `internal/customer/intake/headings.go`: "to" and "from" no longer count at a heading's end, and the list of usual headings lacks these. The journal gives only "remote_host" as the cost.
-- **Repeats:** Always. The control, with the heading `From`, is read.
-- **Right:** They are read.
+**Fix.** The values decide. Addresses of people are no families under any heading, as dates are not, and names and telephone numbers are none beside "to" or "from".
+Six roots that other words hardly ever have within them, such as "thread" and "hash", count anywhere in a word, as in `7781b03`.
+
+**Test.** `headings_test.go` has one table of every heading from the bugs so far, with headings of Relativity, Concordance, EDRM and the Enron corpus that a model wrote down from memory. The table added `CONVINDEX`, `X-Origin` and `X-FileName` to the words.
+
+**Cost.** A family that is named by a message's ID which looks like a person's address, with no angle brackets and at most four digits, needs `--family-column`, unless those are the documents' IDs.

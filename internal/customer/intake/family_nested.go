@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,31 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
+
+// One row can show attachments, so no sample will do. The first pass notes every row that may, by tests that are quick and err towards yes.
+
+// kinRoots are in every name that senseOf takes for one of attachments.
+var kinRoots = []string{"att", "child", "fam", "parent"}
+
+func mayNameKin(cell []byte) bool {
+	return len(cell) > 1 && !isPlaceholder(cell) && !kindOfMember.Match(cell)
+}
+
+func mayNest(object map[string]jsontext.Value) bool {
+	for key, value := range object {
+		if kind := value.Kind(); (kind == '{' || kind == '[') && len(value) > len("[]") && (hasNestingRoot([]byte(key)) || kind == '{' && hasNestingRoot(value)) {
+			return true
+		}
+	}
+	return false
+}
+
+// nestingRoots lack their first letters, which may be capitals.
+var nestingRoots = bytes.Fields([]byte("ttach TTACH hild HILD"))
+
+func hasNestingRoot(text []byte) bool {
+	return slices.ContainsFunc(nestingRoots, func(root []byte) bool { return bytes.Contains(text, root) })
+}
 
 // checkNested refuses a row of JSON that has attachments within it, if they would get no label or be parted from it.
 func (v *survey) checkNested(row uint32) error {
@@ -20,13 +46,14 @@ func (v *survey) checkNested(row uint32) error {
 	if !isJSON {
 		return nil
 	}
-	if err := v.checkMembers(row, "", lines.object); err != nil {
+	if err := v.checkMembers(row, "", lines.object, false); err != nil {
 		return fmt.Errorf("%s: %w", v.in.source.locate(v.in.places.at(row).offset), err)
 	}
 	return nil
 }
 
-func (v *survey) checkMembers(row uint32, prefix string, object map[string]jsontext.Value) error {
+// checkMembers takes isWithin for the members of an attachment, or of an object that has each under its name.
+func (v *survey) checkMembers(row uint32, prefix string, object map[string]jsontext.Value, isWithin bool) error {
 	for _, key := range slices.Sorted(maps.Keys(object)) {
 		value, name := object[key], prefix+key
 		if value.Kind() != '{' && value.Kind() != '[' {
@@ -46,13 +73,13 @@ func (v *survey) checkMembers(row uint32, prefix string, object map[string]jsont
 			if value.Kind() != '{' || json.Unmarshal(value, &inner, lenient) != nil {
 				continue
 			}
-			if nests {
+			if nests || isWithin {
 				if err := v.checkAttachment(row, name, inner); err != nil {
 					return err
 				}
 			}
 			if strings.Count(name, ".") < deepestKey {
-				if err := v.checkMembers(row, name+".", inner); err != nil {
+				if err := v.checkMembers(row, name+".", inner, nests); err != nil {
 					return err
 				}
 			}

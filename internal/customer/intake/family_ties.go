@@ -24,6 +24,13 @@ var dateOrAmount = regexp.MustCompile(`(?i)^((\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/
 // twoWords matches a phrase, where a code or a range has one word at most.
 var twoWords = regexp.MustCompile(`(^| )\pL[^\d ]* (.* )?\pL[^\d ]*( |$)`)
 
+var (
+	// address matches a person's, or a list that starts with one. A message's ID has a long number or a hash, or stands alone in angle brackets.
+	address = regexp.MustCompile(`^([^@<]*[^@<\s]\s*<[^@<>\s]+|['"]?[\pL._+'-]*\d{0,4}[\pL._+'-]*)@[\pL\d-]+\.[\pL\d.-]+([>'",;\s]|$)`)
+	// person matches a name as mail shows it, and a telephone's number.
+	person = regexp.MustCompile(`^['"]?\p{Lu}[\pL'-]*,?( \pL[\pL'-]*\.?)+['"]?($|[,;]| [<(\[@])|^(\+\d|\(\d{3}\)|\d{3}[ .-]\d{3}[ .-])[\d ().-]{4,}$`)
+)
+
 // An identifier is a cell's value.
 type identifier struct {
 	value uint64
@@ -37,11 +44,11 @@ type unusedColumn struct {
 	name  string
 	first uint32
 	// Its name tells these. numbersDocuments is set for a second column of IDs.
-	numbersDocuments, isExplained, namesKin, measures, describes, isOfAttachments, isSpan bool
+	numbersDocuments, isExplained, namesKin, measures, describes, directs, isOfAttachments, isSpan bool
 	// cells are those of the rows that have no family column, or none that ties any. named are the names of documents that any may give.
 	cells, named []identifier
-	// dates and phrases count such cells, and words those with no digit.
-	dates, phrases, words int
+	// ordinary counts the cells that are dates, amounts or people, phrases those of several words, and words those with no digit.
+	ordinary, phrases, words int
 	// lists is set if a cell has several names, and spansOthers if one is a range with another family in it.
 	lists, spansOthers bool
 }
@@ -51,8 +58,8 @@ func (c *unusedColumn) add(row uint32, cell []byte) {
 	if c.describes || len(cell) > MaxIDBytes || err == nil && number == 0 { // which is how a database spells "none"
 		return
 	}
-	if dateOrAmount.Match(cell) {
-		c.dates++
+	if dateOrAmount.Match(cell) || !c.isOfAttachments && (address.Match(cell) || c.directs && person.Match(cell)) {
+		c.ordinary++
 	} else if twoWords.Match(cell) {
 		c.phrases++
 	}
@@ -93,7 +100,7 @@ func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
 			followed++
 		}
 	}
-	if len(sets) < fewestSets || 2*c.dates > len(cells) {
+	if len(sets) < fewestSets || 2*c.ordinary > len(cells) {
 		return false
 	}
 	values := len(holders)

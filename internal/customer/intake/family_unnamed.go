@@ -43,10 +43,11 @@ func (s *scanner) checkOtherFamilies(byID []uint32) error {
 	sample, early := sampleOf(rows), s.kinds.laterFirstRows()
 	for row := uint32(s.in.Files); row < s.in.Rows(); row++ {
 		// The ID picks the sample, so the order of the rows does not. Reading a huge row again would take its memory again.
-		if s.id(row)%uint64(rows) >= uint64(sample) && !early[row] || s.in.places.at(row).size >= hugeBytes {
+		isSampled := (s.id(row)%uint64(rows) < uint64(sample) || early[row]) && s.in.places.at(row).size < hugeBytes
+		if !isSampled && !*s.mayAttach.at(row) {
 			continue
 		}
-		if err := v.weigh(row); err != nil {
+		if err := v.weigh(row, isSampled); err != nil {
 			return err
 		}
 	}
@@ -58,12 +59,15 @@ func (s *scanner) checkOtherFamilies(byID []uint32) error {
 	return nil
 }
 
-func (v *survey) weigh(row uint32) error {
+// weigh takes only attachments from a row that is not of the sample.
+func (v *survey) weigh(row uint32, isSampled bool) error {
 	record, err := v.reader.recordAt(v.in.places.at(row).offset)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrChanged, err)
 	}
-	v.numbered[nameHash(record.id)] = row
+	if isSampled {
+		v.numbered[nameHash(record.id)] = row
+	}
 	lacksFamilies := !record.hasFamilyColumn || !v.kinds.hasFamilies(record) && v.options.FamilyColumn == ""
 	for column, cell := range v.reader.parser.cells() {
 		isFamily := column == record.columns[familyRole]
@@ -72,11 +76,12 @@ func (v *survey) weigh(row uint32) error {
 		}
 		c := v.column(columnKey{record.section, column}, row)
 		switch {
+		case !isSampled && (!c.isOfAttachments || c.numbersDocuments):
 		case c.numbersDocuments:
 			v.numbered[nameHash(cell)] = row
 		case !isFamily && (c.isExplained && (!c.namesKin || !lacksFamilies) || c.measures && (isNumber(cell) || dateOrAmount.Match(cell))):
 		// A flag has settled which column it is, but for an export that lacks that one.
-		case !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
+		case isSampled && !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
 			c.add(row, cell)
 			fallthrough
 		case isFamily || c.isOfAttachments || v.options.FamilyColumn == "":
@@ -92,7 +97,7 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 		sense := senseOf(key.name)
 		c = &unusedColumn{
 			name: key.name, first: row, numbersDocuments: idNames.has(plainName(key.name)),
-			isOfAttachments: sense.has(attaches), isExplained: sense.has(explains), namesKin: sense.has(namesKin), measures: sense.has(measures),
+			isOfAttachments: sense.has(attaches), isExplained: sense.has(explains), namesKin: sense.has(namesKin), measures: sense.has(measures), directs: sense.has(directs),
 		}
 		c.isSpan, c.describes = c.isOfAttachments && sense.has(endsRange), sense.has(measures|describes) && !c.isOfAttachments
 		v.byKey[key], v.columns = c, append(v.columns, c)

@@ -76,6 +76,8 @@ type header struct {
 	// namesParent tells for each column whether it names a document's own parent.
 	namesParent []bool
 	isName      map[string]bool
+	// ofKin are the columns whose names may be of attachments or parents.
+	ofKin []int
 	// idCells has each placedCell of a document that could name the ID in a header, as the code for Indonesian does.
 	idCells *sync.Map
 	// lacksNamedFamily is set for an export that has no Options.FamilyColumn, and so goes by the usual names.
@@ -104,6 +106,9 @@ func readHeader(names []string, options Options) (header, error) {
 		plain[i] = plainName(name)
 		h.isName[name] = name != ""
 		h.namesParent[i] = strings.Contains(plain[i], "parent")
+		if slices.ContainsFunc(kinRoots, func(root string) bool { return strings.Contains(plain[i], root) }) {
+			h.ofKin = append(h.ofKin, i)
+		}
 	}
 	var twice error
 	find := func(chosen string, v vocabulary) (found []int) {
@@ -214,6 +219,7 @@ func (h *header) record(fields [][]byte) (r record) {
 	r.key = bytes.TrimSpace(pick(keyRole, isPlaceholder))
 	r.family = bytes.TrimSpace(pick(familyRole, isPlaceholder))
 	r.hasFamilyColumn = h.has(familyRole)
+	r.mayAttach = len(r.family) == 0 && slices.ContainsFunc(h.ofKin, func(i int) bool { return mayNameKin(cellAt(fields, i)) })
 	if len(r.path) > 0 && len(r.text) > 0 {
 		r.problem = errors.New("the row has both text and a path: choose with --text-column or --path-column")
 	}

@@ -20,6 +20,8 @@ const (
 	describesAlone
 	// measures describes too. Beside a word such as "family" it excuses only cells that are numbers or dates.
 	measures
+	// directs is for those that come with people, and with parents too: "Copy To", "Belongs To". It excuses only cells that are people.
+	directs
 	// attaches is for those that can mean nothing but families, and endsRange for those that give a family's last document.
 	attaches
 	endsRange
@@ -33,19 +35,20 @@ const (
 var senses = func() map[string]sense {
 	all := map[string]sense{}
 	for meaning, words := range map[sense]string{
-		explains: "dup dupe duplicate duplicated dedup dedupe deduped deduplicated deduplication thread threading threaded conversation reply replies replied attachname attachmentname attachfilename attachmentfilename",
+		explains: "dup dupe duplicate duplicated dedup dedupe deduped deduplicated deduplication thread threading threaded conversation convindex reply replies replied attachname attachmentname attachfilename attachmentfilename",
 		describes: "hash md sha checksum user author custodian customer productid productno productnumber zipcode postal postcode phone telephone year month day weekday birthday " +
 			"price amount score rating label labeled labelled category categories subcategory type subtype subject title summary description comment keyword topic subtopic " +
 			"sender recipient participant owner assignee requester speaker creator organizer organiser publisher employee contact agent " +
 			"folder subfolder path location director directory volume extension format lang language status matter department office company team country region city domain " +
 			"channel chat account review reviewer reviewed confidential confidentiality privilege privileged created modified received application " +
-			"address addr hostname ip latitude longitude " +
+			"address addr xorigin xfilename hostname ip latitude longitude " +
 			"sentto sentfrom messageto messagefrom msgto msgfrom displayto addressedto deliveredto forwardedto assignedto shipto billto",
 		describesIfFirst: "to from cc bcc mailto mailfrom mailcc mailbcc emailto emailfrom emailcc emailbcc",
 		describesIfLast:  "cc bcc product zip note tag hashtag issue state update updated sent by",
 		describesAlone: "age host mail email mailbox emailbox source datasource " +
 			"name filename docname documentname firstname lastname fullname surname screenname displayname box boxid boxno boxnum boxnumber boxname",
 		measures:         "date dated time timestamp size length count pages words",
+		directs:          "to from",
 		attaches:         "attach attached attachment attbeg attbegin attend attrange attid begatt beginatt endatt child children fam family families parent",
 		holdsAttachments: "attach attached attachment child children",
 		namesKin:         "fam family families",
@@ -75,6 +78,8 @@ var (
 	// beforeCapital finds where a change of case ends a word, as in "parentID" and "XMLFile", and not in "IDs".
 	beforeCapital = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll}{2})`)
 	letters       = regexp.MustCompile(`\pL+`)
+	// root finds the words that no other has within it. Vendors put any abbreviation beside them, as in "NDUPID" and "hashval".
+	root = regexp.MustCompile(`(thread|conversation|hash|checksum|custodian)|(dup)([^ao]|$)`)
 )
 
 func wordsOf(heading string) (words []string) {
@@ -119,7 +124,10 @@ func divide(run string, hasOneCase bool) []string {
 func senseOf(heading string) (all sense) {
 	words := wordsOf(heading)
 	innerKey := len(words) - len(wordsOf(heading[strings.LastIndexByte(heading, '.')+1:]))
-	for i := range words {
+	for i, word := range words {
+		if found := root.FindStringSubmatch(word); found != nil {
+			all |= senses[found[1]+found[2]]
+		}
 		for j := i + 1; j <= len(words); j++ {
 			meaning, _ := senseOfWord(strings.Join(words[i:j], ""))
 			isFirst, isLast := i == 0 || i == innerKey, j == len(words)

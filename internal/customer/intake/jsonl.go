@@ -127,7 +127,12 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 			}
 		}
 	}
-	return p.header.record(p.fields), nil
+	for _, i := range p.header.ofKin {
+		p.fields[i], _ = scalar(p.object[p.keys[i]])
+	}
+	r := p.header.record(p.fields)
+	r.mayAttach = r.mayAttach || mayNest(p.object)
+	return r, nil
 }
 
 func (p *jsonParser) isObject(text []byte) bool {

@@ -29,6 +29,8 @@ type record struct {
 	text, path      []byte
 	hasFamilyColumn bool
 	familyIsParent  bool
+	// mayAttach is set if the row may have attachments within it, or has no family and a cell that may tell of some.
+	mayAttach bool
 	// isListed is set for a file in a folder, whose ID and path are its name there.
 	isListed bool
 	// columns names the column that played each role, if any was filled.
@@ -88,7 +90,12 @@ func (r *reader) next() (record, error) {
 	return record, err
 }
 
+// recordAt takes the offset of a record that was read before.
 func (r *reader) recordAt(offset int64) (record, error) {
+	if table, isTable := r.parser.(*tableParser); isTable {
+		table.isKnown = true
+		defer func() { table.isKnown = false }()
+	}
 	r.lines.seek(offset)
 	return r.next()
 }

@@ -69,7 +69,7 @@ type regularity struct {
 }
 
 // check takes each row in turn, just after the parser has read it.
-func (g *regularity) check(p *tableParser, r record) error {
+func (g *regularity) check(p *tableParser, lines *lineReader, r record) error {
 	h, fields := p.current, p.row.fields
 	followsTitle := g.isBare && p.sawHeader
 	if g.section != h || p.sawHeader {
@@ -86,12 +86,17 @@ func (g *regularity) check(p *tableParser, r record) error {
 
 	// Spreadsheets drop a row's last empty cells, and some programs end every row with a separator.
 	isShort, followsShort := width < named, above > 0 && above < named
+	// Where IDs are words, "ID" is one.
+	isAmongWords := func() bool {
+		below := cellAt(p.below(lines), h.columns[idRole][0])
+		return isPlain && !isOdd && isProse(r.text) && (len(below) > 0 || g.rows > 1) && !coded.Match(below)
+	}
 	switch {
 	case r.problem != nil || p.options.IrregularRows:
 		return nil
 	case followsTitle:
 		return errors.New("the row above this export's header reads as its title, and would get a label: remove it" + orIrregular)
-	case !p.isNumbered && g.rows <= 2 && isFurtherHeading(r, fields):
+	case !p.isNumbered && g.rows <= 2 && isFurtherHeading(r, fields) && !isAmongWords():
 		return fmt.Errorf("the row reads as a further row of the header, with the ID %.40q: remove it, as rows 2 and 3 of an export from Qualtrics%s", r.id, orIrregular)
 	case above > 0 && width != above && max(width, above) > h.width, width > h.width && p.row.hasProseBreak():
 		return fmt.Errorf("the row has %s, the one above %d and the header %d: text with a separator must be in quotes. Mend it%s", words.Count(width, "field"), above, h.width, orIrregular)

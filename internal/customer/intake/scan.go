@@ -40,13 +40,15 @@ type scanner struct {
 	reader  *reader
 	names   column[names]
 	// keys has a hash for each row, if there is an Options.FamilyKey.
-	keys     column[uint64]
-	spans    spans
-	kinds    kinds
-	above    regularity
-	digest   hash.Hash
-	scratch  []byte
-	problems []error
+	keys column[uint64]
+	// mayAttach is each row's.
+	mayAttach column[bool]
+	spans     spans
+	kinds     kinds
+	above     regularity
+	digest    hash.Hash
+	scratch   []byte
+	problems  []error
 	// byParent is set if families are given by naming a parent document.
 	byParent bool
 	// doubtful are families' names that may mean none.
@@ -140,7 +142,7 @@ func (s *scanner) readRecords(ctx context.Context) error {
 			if !s.spans.isSettled() {
 				s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record), record.offset)
 			}
-			record.problem = cmp.Or(s.above.check(table, record), record.problem)
+			record.problem = cmp.Or(s.above.check(table, inTurn.lines, record), record.problem)
 		}
 		if err := s.admit(record); errors.Is(err, errNative) {
 			s.complain(record.offset, s.explainNative(record.offset, err))
@@ -196,6 +198,7 @@ func (s *scanner) admit(record record) error {
 		s.keys.add(nameHash(keyOf(record)))
 	}
 	s.in.namesFamily.add(len(record.family) > 0)
+	s.mayAttach.add(record.mayAttach)
 	s.byParent = s.byParent || record.familyIsParent
 	s.noteDoubtful(record)
 	s.in.Columns.add(record.columns)

@@ -38,9 +38,16 @@ func (s *sections) at(offset int64, first *header) *header {
 	return first
 }
 
+// neighbours are what is known of the rows around one.
+type neighbours struct {
+	// above is the ID of the row before, if that is a document.
+	above []byte
+	// below reads the row after, which has no fields if there is none.
+	below func() [][]byte
+}
+
 // next returns the header that a row is, or nil if it is a document. A header that cannot be read is an error.
-// above is the ID of the row before, if that is known.
-func (h *header) next(fields [][]byte, above []byte, options Options) (*header, error) {
+func (h *header) next(fields [][]byte, around neighbours, options Options) (*header, error) {
 	repeated, namesAnID := 0, false
 	for _, field := range fields {
 		if field = bytes.TrimSpace(field); len(field) <= maxNameBytes {
@@ -57,42 +64,51 @@ func (h *header) next(fields [][]byte, above []byte, options Options) (*header, 
 		return h, nil
 	}
 	// Cells such as "id" and "text" occur in documents' rows too, but their IDs go on from those above.
-	own := cellAt(fields, id)
-	mayBeDocument := repeated <= len(names)/2 && len(fields) == h.width
-	if mayBeDocument && bytes.ContainsFunc(own, unicode.IsDigit) && (above == nil || areAkin(own, above)) {
+	own, above := cellAt(fields, id), around.above
+	mayBeDocument := len(names) <= len(h.names) && h.isReachedBy(len(fields)) && len(own) > 0
+	if mayBeDocument && (areAkin(own, above) || above == nil && bytes.ContainsFunc(own, unicode.IsDigit) && repeated <= len(names)/2 && len(fields) == h.width) {
 		return nil, nil
 	}
 	switch next, err := readTableHeader(fields, options); {
 	case err == nil && mayBeDocument:
-		return h.settle(&next, fields, above, options)
+		return h.settle(&next, fields, around, options)
 	case err == nil:
 		return &next, nil
-	case !areAkin(own, above) && above != nil && (repeated >= 2 || IsSameName(string(own), h.names[id])):
+	case areAkin(own, above) || above == nil || repeated < 2 && !IsSameName(string(own), h.names[id]):
+		return nil, nil
+	case !mayBeDocument:
 		return nil, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, or pass each export by itself", err)
+	case options.IrregularRows || !coded.Match(above) && isProse(h.contentOf(fields)): // Where IDs are words, "ID" is one.
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, pass each export by itself%s", err, orIrregular)
+	}
+}
+
+// settle is next for a row that could be a document under h, and also the header other. A header gets no label, so it
+// needs evidence of its own.
+func (h *header) settle(other *header, fields [][]byte, around neighbours, options Options) (*header, error) {
+	own, content := cellAt(fields, h.columns[idRole][0]), h.contentOf(fields)
+	name, column, below := plainName(string(content)), other.columns[idRole][0], around.below()
+	isName := h.isName[string(content)] || isIDName(content, options) || textNames.has(name) || pathNames.has(name)
+	// Under a heading stands an ID, and under a document's type "text" often the same word.
+	headsARow := coded.Match(cellAt(below, column)) && !bytes.Equal(other.contentOf(below), other.contentOf(fields))
+	cell := placedCell{column, string(cellAt(fields, column))}
+	_, wasInADocument := h.idCells.Load(cell)
+	isDocument := wasInADocument || isCode(own, around.above) || !headsARow && areAkin(own, cellAt(below, h.columns[idRole][0]))
+	switch {
+	case isName && (isIDName(own, options) || headsARow), headsARow && !isDocument:
+		return other, nil
+	case headsARow == isDocument && !options.IrregularRows:
+		return nil, fmt.Errorf("the row could be document %.40q or the header of another export: pass each export by itself%s", own, orIrregular)
+	case !isIDName(own, options):
+		h.idCells.Store(cell, true)
 	}
 	return nil, nil
 }
 
-// settle is next for a row that could be a document under h, and also the header other.
-func (h *header) settle(other *header, fields [][]byte, above []byte, options Options) (*header, error) {
-	own, content := cellAt(fields, h.columns[idRole][0]), cellAt(fields, slices.Concat(h.columns[textRole], h.columns[pathRole])[0])
-	name, column := plainName(string(content)), other.columns[idRole][0]
-	cell := placedCell{column, string(cellAt(fields, column))}
-	_, wasInADocument := h.idCells.Load(cell)
-	switch {
-	case isIDName(own, options):
-		return other, nil
-	case wasInADocument:
-	case isIDName(content, options) || textNames.has(name) || pathNames.has(name):
-		return other, nil
-	case isCode(own, above):
-	case !isProse(content):
-		return other, nil
-	case !options.IrregularRows:
-		return nil, fmt.Errorf("the row could be document %.40q or the header of another export: pass each export by itself%s", own, orIrregular)
-	}
-	h.idCells.Store(cell, true)
-	return nil, nil
+func (h *header) contentOf(fields [][]byte) []byte {
+	return cellAt(fields, slices.Concat(h.columns[textRole], h.columns[pathRole])[0])
 }
 
 type placedCell struct {

@@ -31,9 +31,7 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
 		if err != nil {
 			return severalLines
 		}
-		if lead--; p.readsAsRow(line, r.id, again.offset >= lines.offset) {
-			lead += 2
-		}
+		lead += p.evidenceOf(line, r.id, again.offset >= lines.offset)
 	}
 	if lead > 0 {
 		return severalRows
@@ -41,25 +39,33 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
 	return severalLines
 }
 
-// readsAsRow reports whether a line has the header's fields and an ID, or lacks only its last cells and goes on from id.
+// evidenceOf is 1 for a line that has the header's fields and an ID, or lacks only its last cells and goes on from id.
+// It is -1 for a line of text, and 0 for one that is as good a row as a text.
 // The last line of a sound row is short too, and may have a parent's ID in that place.
-func (p *tableParser) readsAsRow(line, id []byte, isLast bool) bool {
+func (p *tableParser) evidenceOf(line, id []byte, isLast bool) int {
+	const ofRow, ofEither, ofText = 1, 0, -1
 	h := p.current
 	fields := bytes.SplitN(line, p.dialect.separator, h.width+1)
 	if filled(fields) > len(h.names) || len(fields) < 2 || !h.isReachedBy(len(fields)) {
-		return false
+		return ofText
 	}
 	other := bytes.Trim(cellAt(fields, h.columns[idRole][0]), " "+string(p.dialect.quote))
-	if len(fields) < len(h.names) {
-		return !isLast && areAkin(other, id)
-	} else if areAkin(other, id) {
-		return true
-	}
+	isShort := len(fields) < len(h.names)
 	// Prose has a space after its commas and semicolons, and a colon after the heading of a line.
 	isProse := !p.dialect.padded && string(p.dialect.separator) != "\t" && bytes.HasPrefix(fields[1], []byte(" ")) || bytes.HasSuffix(other, []byte(":"))
-	// A greeting has nothing after its comma.
+	// A greeting has nothing after its comma. Nor has an empty document whose ID is a word.
 	isGreeting := !slices.ContainsFunc(fields[1:], func(cell []byte) bool { return len(bytes.Trim(cell, " \r\n"+string(p.dialect.quote))) > 0 })
-	return !isProse && !isGreeting && len(other) > 0 && (bytes.Count(other, []byte(" ")) <= bytes.Count(id, []byte(" ")) || isTextFileName(other))
+	switch {
+	case areAkin(other, id) && (!isShort || !isLast):
+		return ofRow
+	case isShort, isProse, len(other) == 0, bytes.Count(other, []byte(" ")) > bytes.Count(id, []byte(" ")) && !isTextFileName(other):
+		return ofText
+	case !isGreeting:
+		return ofRow
+	case isLast && coded.Match(id):
+		return ofText
+	}
+	return ofEither
 }
 
 // spans weighs a whole file's evidence, since some text in any large export has a line that looks like a row.

@@ -173,6 +173,13 @@ type tableParser struct {
 	// id is that row's, and end where it ended.
 	id  []byte
 	end int64
+	// isKnown tells that the next row was found to be a document when its neighbours were read with it.
+	isKnown bool
+}
+
+// below reads the row at which lines stand, and leaves them there.
+func (p *tableParser) below(lines *lineReader) [][]byte {
+	return fieldsOf(newLineReader(lines.file, lines.offset), p.dialect)
 }
 
 func (p *tableParser) next(lines *lineReader) (record, error) {
@@ -190,8 +197,8 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		if width == 0 {
 			continue
 		}
-		if !p.isNumbered {
-			next, err := p.current.next(fields, p.id, p.options)
+		if !p.isNumbered && !p.isKnown {
+			next, err := p.current.next(fields, neighbours{p.id, func() [][]byte { return p.below(lines) }}, p.options)
 			if err != nil {
 				return record{offset: offset}, err
 			} else if next != nil {
