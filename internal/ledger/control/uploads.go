@@ -39,10 +39,10 @@ func (s *Server) agreedTime(ctx context.Context) (clock.Span, error) {
 
 func hourOf(now time.Time) int64 { return now.Truncate(time.Hour).Unix() }
 
-// seeHour returns the directory's calendar, once that has the present hour.
+// seeHour returns the directory's calendar, once that ends with the present hour.
 func (d *localDirectory) seeHour(ctx context.Context, now time.Time) (calendar directory.Calendar, err error) {
 	read := func(state *directory.State) { calendar = state.Calendar() }
-	if d.inspect(read); !calendar.Has(hourOf(now)) {
+	if d.inspect(read); !calendar.EndsWith(hourOf(now)) {
 		_, err = d.commit(ctx, directory.Command{Hour: &directory.SeeHour{Hour: hourOf(now)}}, nil)
 		d.inspect(read)
 	}
@@ -63,10 +63,12 @@ func (c *caller) noteUpload(ctx context.Context, id ident.Job, now time.Time) er
 	return nil
 }
 
-// An uploadNote says who was last given a ticket for a job, and in which hour.
+// An uploadNote says who was last given a ticket for a job, and in which hour, by the date.
 type uploadNote struct {
 	customer uint32
 	hour     int64
+	// all has the hour of each of the job's tickets, since the last is dated before others if the clocks went back.
+	all []int64
 }
 
 func (s *Server) latestUploadNotes(ctx context.Context) (map[ident.Job]uploadNote, error) {
@@ -79,9 +81,15 @@ func (s *Server) latestUploadNotes(ctx context.Context) (map[ident.Job]uploadNot
 		var note uploadNote
 		name, rest, _ := strings.Cut(strings.TrimPrefix(info.Key, s.uploadNotes()), "/")
 		_, err := fmt.Sscanf(rest, "%d/%d", &note.customer, &note.hour)
-		if err == nil && id.UnmarshalText([]byte(name)) == nil && note.hour > latest[id].hour {
-			latest[id] = note
+		if err != nil || id.UnmarshalText([]byte(name)) != nil {
+			continue
 		}
+		all := append(latest[id].all, note.hour)
+		if note.hour < latest[id].hour {
+			note = latest[id]
+		}
+		note.all = all
+		latest[id] = note
 	}
 	return latest, nil
 }
@@ -114,7 +122,7 @@ func (s *Server) sweepUploadsOnce(ctx context.Context, d *localDirectory) error 
 			if err != nil {
 				return errors.Join(failures, err)
 			}
-			givenUp = min(age, calendar.Since(note.hour)) > abandonAfter
+			givenUp = min(age, calendar.Since(note.all...)) > abandonAfter
 		}
 		switch {
 		case bound && age > ticket.Lifetime && j.Place == directory.Live:

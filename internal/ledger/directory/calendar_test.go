@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"testing"
 	"time"
-
-	"capline/internal/lab/knownbugs"
 )
 
 func TestOnlyHoursThatWereSeenCount(t *testing.T) {
@@ -44,13 +42,21 @@ func TestOnlyHoursThatWereSeenCount(t *testing.T) {
 	expect("for what is recent", start+1000*hour, 3)
 }
 
-func TestKnownAnHourThatIsSeenAgainIsAsOldAsWhenItWasFirstSeen(t *testing.T) {
-	const start, hour = 1_800_000_000, 3600
-	s := New()
-	for i := range int64(180) {
-		s.Do(Command{Hour: &SeeHour{start + i*hour}})
+func TestATicketIsNewHoweverFarTheClocksHadGoneBack(t *testing.T) {
+	const start, hour, busy = 1_800_000_000, 3600, 180
+	for back := int64(0); back < 2*calendarHours; back++ {
+		s := New()
+		for i := range int64(busy + 1) {
+			s.Do(Command{Hour: &SeeHour{start + i*hour}})
+		}
+		ticket := start + (busy-back)*hour
+		for _, h := range []int64{ticket, start + (busy+1)*hour} {
+			if !s.Calendar().EndsWith(h) {
+				s.Do(Command{Hour: &SeeHour{h}})
+			}
+		}
+		if only, carriedOn := s.Calendar().Since(ticket), s.Calendar().Since(start, ticket); only != time.Hour || carriedOn != time.Hour {
+			t.Errorf("an hour after a ticket that was dated %d hours back, a new upload is %v old, and one that was carried on %v", back, only, carriedOn)
+		}
 	}
-	s.Do(Command{Hour: &SeeHour{start}})
-	age := s.Calendar().Since(start)
-	knownbugs.Expect(t, "clocks-a-week-behind-end-an-upload", age > 7*24*time.Hour, age.String())
 }
