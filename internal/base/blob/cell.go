@@ -46,6 +46,15 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 			entries, err = valuesIn(list)
 		}
 	}
+	var note []byte
+	if err == nil && len(entries) == 1 {
+		listed := entries[0].Name()
+		if note, err = f.noteIn(key, entries[0]); isAbsent(err) { // A swap has come between, so no note holds any more.
+			if entries, err = valuesIn(list); err == nil && len(entries) == 1 && entries[0].Name() == listed {
+				err = errStaleMiss
+			}
+		}
+	}
 	if err != nil {
 		return nil, "", fileError(key, err)
 	}
@@ -53,10 +62,10 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	case 0:
 		return nil, "", blobError(key, ErrNotFound)
 	case 1:
-		value, err := hex.DecodeString(entries[0].Name())
+		value, err := valueOf(entries[0].Name(), note)
 		return value, Version(entries[0].Name()), blobError(key, err)
 	}
-	return nil, "", blobError(key, fmt.Errorf("the folder must hold one file and has %d, as after one copy was laid over another: keep the last by name", len(entries)))
+	return nil, "", blobError(key, errManyValues(len(entries)))
 }
 
 // mostListings would all have to be torn, each by a swap of its own, for a sound cell to seem missing or damaged.

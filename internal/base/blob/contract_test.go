@@ -57,6 +57,7 @@ func TestS3Store(t *testing.T) {
 		}
 	})
 	t.Run("DeletingAPrefixLeavesNoVersion", func(t *testing.T) { deletingAPrefixLeavesNoVersion(t, location) })
+	t.Run("ACellLastsThroughCopiesBetweenFoldersAndBuckets", func(t *testing.T) { cellLastsThroughCopies(t, location) })
 }
 
 func open(t *testing.T, location string) blob.Store {

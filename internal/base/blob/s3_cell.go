@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -15,15 +16,15 @@ import (
 
 // In a bucket a cell is an object, and a swap is a write on the condition of its ETag.
 // Its Version is that ETag and, in a bucket that keeps versions, the ID by which the next swap deletes this one.
+// That of a cell that came from a folder begins with its name.
 
-func versionOf(etag, id string) Version { return Version(etag + " " + id) }
+func versionOf(name, etag, id string) Version { return Version(name + " " + etag + " " + id) }
 
-func (v Version) etag() string {
-	etag, _, _ := strings.Cut(string(v), " ")
-	return etag
-}
+func (v Version) part(i int) string { return append(strings.SplitN(string(v), " ", 3), "", "")[i] }
 
-func (v Version) id() string { return strings.TrimPrefix(string(v), v.etag()+" ") }
+func (v Version) name() string { return v.part(0) }
+func (v Version) etag() string { return v.part(1) }
+func (v Version) id() string   { return v.part(2) }
 
 // How a store wants an ETag written in If-Match. HTTP says quoted, and Ceph's gateway has been seen to match only a bare one.
 const (
@@ -52,36 +53,68 @@ func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	if err := checkKey(key); err != nil {
 		return nil, "", err
 	}
+	if name, known := b.copied.Load(key); known {
+		if value, version, err := b.load(ctx, key, name.(string)); !errors.Is(err, ErrNotFound) {
+			return value, version, err
+		}
+		b.copied.Delete(key)
+	}
+	value, version, err := b.load(ctx, key, "")
+	if errors.Is(err, ErrNotFound) || err == nil && len(value) == 0 { // Some stores show a folder as an empty object.
+		if name, err := b.copiedName(ctx, key); err != nil {
+			return nil, "", err
+		} else if name != "" {
+			b.copied.Store(key, name)
+			return b.load(ctx, key, name)
+		}
+	}
+	return value, version, err
+}
+
+func (b bucket) load(ctx context.Context, key, name string) ([]byte, Version, error) {
+	key = path.Join(key, name)
 	body, info, _, err := b.core.GetObject(ctx, b.name, b.root+key, minio.GetObjectOptions{})
 	if err != nil {
 		return nil, "", b.explainRead(ctx, key, err)
 	}
 	defer func() { _ = body.Close() }()
-	value, err := io.ReadAll(io.LimitReader(body, MaxCell+1))
-	return value, versionOf(info.ETag, info.VersionID), blobError(key, err)
+	value, err := io.ReadAll(io.LimitReader(body, maxNote+1))
+	if err == nil && name != "" {
+		value, err = valueOf(name, value)
+	}
+	return value, versionOf(name, info.ETag, info.VersionID), blobError(key, err)
 }
 
 func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
 	if err := checkCell(ctx, key, value); err != nil {
 		return "", err
 	}
-	form := b.quotes.Load()
-	next, err := b.swap(ctx, key, old, value, form)
+	name, form := old.name(), b.quotes.Load()
+	if old == "" {
+		var err error
+		if name, err = b.copiedName(ctx, key); err != nil {
+			return "", err
+		}
+	}
+	next, err := b.swap(ctx, key, name, old, value, form)
 	if errors.Is(err, ErrChanged) && !errors.Is(err, errContended) && old != "" && form == quotesUntried {
 		// No value recurs, so a cell that is still at that version was refused for the quotes alone.
 		if _, present, loadErr := b.Load(ctx, key); loadErr == nil && present.etag() == old.etag() {
 			form = bare
-			next, err = b.swap(ctx, key, old, value, form)
+			next, err = b.swap(ctx, key, name, old, value, form)
 		}
 	}
 	if err != nil || old == "" {
 		return next, err
 	}
 	b.quotes.CompareAndSwap(quotesUntried, max(form, quoted))
-	return next, b.dropVersions(ctx, key, old, next)
+	return next, b.dropVersions(ctx, path.Join(key, name), old, next)
 }
 
-func (b bucket) swap(ctx context.Context, key string, old Version, value []byte, form int32) (Version, error) {
+func (b bucket) swap(ctx context.Context, key, name string, old Version, value []byte, form int32) (Version, error) {
+	if name != "" {
+		key, value = path.Join(key, name), noteOf(name, value)
+	}
 	options := minio.PutObjectOptions{SendContentMd5: true}
 	if etag := old.etag(); old == "" {
 		options.SetMatchETagExcept("*")
@@ -97,7 +130,7 @@ func (b bucket) swap(ctx context.Context, key string, old Version, value []byte,
 	case refusal.Code == "SlowDown" || refusal.StatusCode == http.StatusTooManyRequests:
 		return "", fmt.Errorf("%w: %w", ErrThrottled, b.explain(key, err))
 	}
-	return versionOf(info.ETag, info.VersionID), b.explain(key, err)
+	return versionOf(name, info.ETag, info.VersionID), b.explain(key, err)
 }
 
 // dropVersions deletes what a swap replaced, since a busy cell would pile up 400,000 versions a day. Unless this process

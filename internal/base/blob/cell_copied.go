@@ -1,0 +1,55 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A copy of a folder has each cell as one empty object, KEY/NAME, where NAME is the value. That object stays the cell:
+// ledgers may not delete it, and left beside a new one it would stand in for a mark that is lost later.
+// A bucket cannot rename, so a swap writes a note into it: its name, and the value that holds in place of that.
+// A copy back has the note too, and the folder's first swap voids it, by giving the file another name.
+
+const maxNote = 2*MaxCell + 1 + MaxCell
+
+func noteOf(name string, value []byte) []byte { return append([]byte(name+" "), value...) }
+
+func valueOf(name string, content []byte) ([]byte, error) {
+	if value, noted := bytes.CutPrefix(content, noteOf(name, nil)); noted {
+		return value, nil
+	}
+	return hex.DecodeString(name)
+}
+
+func errManyValues(count int) error {
+	return fmt.Errorf("the folder must hold one file and has %d, as after one copy was laid over another: keep the last by name", count)
+}
+
+// copiedName returns the NAME of a cell that came from a folder, or "" if there is none.
+func (b bucket) copiedName(ctx context.Context, key string) (string, error) {
+	names := []string{""}
+	for info, err := range b.List(ctx, key) {
+		if err != nil {
+			return "", err
+		}
+		names = append(names, strings.TrimPrefix(info.Key, key+"/"))
+	}
+	if len(names) > 2 {
+		return "", blobError(key, errManyValues(len(names)-1))
+	}
+	return names[len(names)-1], nil
+}
+
+// noteIn returns what a cell's file holds, which is nothing unless it has been in a bucket.
+func (f folder) noteIn(key string, file fs.DirEntry) ([]byte, error) {
+	if info, err := file.Info(); err != nil || info.Size() == 0 {
+		return nil, err
+	}
+	return os.ReadFile(filepath.Join(f.file(key), file.Name()))
+}
