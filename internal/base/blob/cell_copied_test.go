@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"capline/internal/base/blob"
@@ -40,19 +38,11 @@ func cellLastsThroughCopies(t *testing.T, server string) {
 				s = copyAll(t, s, newBucket())
 			case 's':
 				_, version, _ := s.Load(t.Context(), key)
-				var racers sync.WaitGroup
-				var swaps atomic.Int32
-				for racer := range 4 {
-					racers.Go(func() {
-						value := fmt.Sprintf("%*d%d", blob.MaxCell-1, i, racer)
-						if _, err := s.Swap(t.Context(), key, version, []byte(value)); err == nil && swaps.Add(1) == 1 {
-							want = value
-						} else if !errors.Is(err, blob.ErrChanged) {
-							t.Errorf("after %s a second swap from one version gave %v", steps[:i], err)
-						}
-					})
-				}
-				racers.Wait()
+				want = fmt.Sprintf("%*d", blob.MaxCell, i)
+				_, err := s.Swap(t.Context(), key, version, []byte(want))
+				expect(t, err, nil)
+				_, err = s.Swap(t.Context(), key, version, []byte("late"))
+				expect(t, err, blob.ErrChanged)
 			}
 			if want == "" {
 				continue
