@@ -8,7 +8,11 @@ A restore is no way out, since it too must read the marks and the count.
 **Fixed from a bucket to a folder.** A folder converts a cell when it reads it (`blob/folder_moved.go`). It needs no lock, since no step can touch a folder that holds a value.
 `TestACellThatCameFromABucketIsConvertedOnceWhoeverRaces` shows that.
 
-**Open from a folder to a bucket.** The copied object must go once the cell is written, or it would stand in for a mark that is lost later, and an old mark hides a rollback.
-That takes the right to delete under `marks/`, which ledgers lack on purpose. The manual says how to convert the cells.
+**Fixed from a folder to a bucket.** Converting would not do there. The copied object must go once the cell is written, or it would stand in for a mark that is lost later, and ledgers may not delete under `marks/`.
+So the copied object stays the cell (`blob/cell_copied.go`). A swap writes its name and the new value into it. Copied back to a folder, that note holds until the first swap renames the file, which voids it in the same step.
 
-**Test.** `moved-store-loses-its-marks` in `internal/lab/knownbugs`, which is expected to fail.
+**Cost.** A bucket is listed when a cell is missing or is created. A folder looks at the size of a cell's file at each read.
+
+**Not taken.** Writing the cell beside the copied object, and a tombstone into that. A crash between the two leaves the old mark, and the result cannot be copied to a folder again, where one name would be both a file and a folder.
+
+**Test.** `TestS3Store/ACellLastsThroughCopiesBetweenFoldersAndBuckets`. The script that showed the bug on real processes passed in both directions.
