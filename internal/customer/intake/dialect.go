@@ -55,9 +55,13 @@ func dialectsOf(line []byte, options Options) (all []dialect) {
 	if options.Separator != "" {
 		candidates = []string{options.Separator}
 	}
+	unquoted := inQuotes.ReplaceAll(line, []byte("x"))
+	if options.misreads {
+		unquoted = line
+	}
 	for _, separator := range candidates {
 		d := dialect{separator: []byte(separator), quote: []byte(`"`)}
-		d.padded = !options.NoHeader && bytes.Contains(inQuotes.ReplaceAll(line, []byte("x")), []byte(separator+" "))
+		d.padded = !options.NoHeader && bytes.Contains(unquoted, []byte(separator+" "))
 		switch shown := d.quoteShownBy(line); {
 		case options.Quote == noCharacter:
 			d.quote = nil

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"runtime"
 	"runtime/debug"
@@ -71,6 +72,9 @@ type Options struct {
 	Output string
 	// Progress, if set, is told now and then how many documents Scan has read.
 	Progress func(documents int)
+
+	// misreads is for Input.Misread.
+	misreads bool
 }
 
 // Document is one document with the ID that its label goes back under.
@@ -142,7 +146,12 @@ func Scan(ctx context.Context, path string, options Options) (*Input, error) {
 			return nil, err
 		}
 	}
-	source, err := openSource(ctx, path, options)
+	return scanFrom(ctx, path, nil, options)
+}
+
+// scanFrom takes a copy of what was piped, if the path cannot be read again.
+func scanFrom(ctx context.Context, path string, piped io.Reader, options Options) (*Input, error) {
+	source, err := openSource(ctx, path, piped, options)
 	if err != nil {
 		return nil, err
 	}

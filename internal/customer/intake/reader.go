@@ -76,7 +76,9 @@ type reader struct {
 }
 
 func (s *source) newReader() *reader {
-	return &reader{source: s, lines: newLineReader(s.file, s.start), parser: s.newParser()}
+	lines := newLineReader(s.file, s.start)
+	lines.misreads = s.options.misreads
+	return &reader{source: s, lines: lines, parser: s.newParser()}
 }
 
 func (r *reader) next() (record, error) {

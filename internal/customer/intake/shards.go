@@ -70,7 +70,7 @@ func (s *source) asShard(name string) shard {
 		// Removing the line breaks would replace bytes that are not UTF-8, so those keep theirs, and are refused.
 		file.isIndented = file.isIndented && utf8.Valid(object)
 		// Once a flag names a key, an object that lacks it is a faulty row, and no document of its own.
-		if parser.isObject(object) && (s.options.namesColumns() || parser.recordOf(object, 0).problem == nil) {
+		if parser.isObject(object) && (!file.isIndented || !s.options.misreads) && (s.options.namesColumns() || parser.recordOf(object, 0).problem == nil) {
 			file.rows = manyRows
 			if _, _, err := lines.nextRecord(); err != nil {
 				file.rows = oneRow
@@ -114,7 +114,7 @@ func (s *source) readShard(name string, read func(io.Reader) error) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	text, _, err := asText(file, s.options.Encoding)
+	text, _, err := asText(file, s.options)
 	if err == nil {
 		err = errors.Join(read(text), text.Close())
 	}

@@ -38,15 +38,18 @@ type source struct {
 	newParser func() parser
 	roots     roots
 	// output is the file that Options.Output names, if there is one yet.
-	output fs.FileInfo
+	output   fs.FileInfo
+	wasPiped bool
+	// misread are the sources that Input.Misread has opened.
+	misread []*source
 }
 
-func openSource(ctx context.Context, path string, options Options) (*source, error) {
+func openSource(ctx context.Context, path string, piped io.Reader, options Options) (*source, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the input: %w", err)
 	}
-	s := &source{path: path, isFolder: info.IsDir(), options: options}
+	s := &source{path: path, isFolder: info.IsDir(), wasPiped: !info.IsDir() && !info.Mode().IsRegular(), options: options}
 	if s.documentCharset, err = encodingOf(nil, options.Encoding); err != nil {
 		return nil, err
 	}
@@ -59,7 +62,7 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	if s.isFolder {
 		err = s.openFolder(ctx)
 	} else {
-		err = s.openFile(info.Mode().IsRegular(), options)
+		err = s.openFile(piped, options)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
@@ -68,16 +71,19 @@ func openSource(ctx context.Context, path string, options Options) (*source, err
 	return s, nil
 }
 
-func (s *source) openFile(seekable bool, options Options) (err error) {
-	if s.file, err = os.Open(s.path); err != nil {
-		return fmt.Errorf("cannot read the input: %w", err)
+func (s *source) openFile(piped io.Reader, options Options) (err error) {
+	if piped == nil {
+		if s.file, err = os.Open(s.path); err != nil {
+			return fmt.Errorf("cannot read the input: %w", err)
+		}
+		piped = s.file
 	}
-	if !seekable {
-		if err := s.replaceWith(s.file); err != nil {
+	if s.wasPiped {
+		if err := s.replaceWith(piped); err != nil {
 			return err
 		}
 	}
-	text, changed, err := asText(s.file, options.Encoding)
+	text, changed, err := asText(s.file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
@@ -144,6 +150,9 @@ func (s *source) close() error {
 		return nil
 	}
 	err := s.file.Close()
+	for _, other := range s.misread {
+		err = errors.Join(err, other.close())
+	}
 	if s.removeOnClose {
 		err = errors.Join(err, os.Remove(s.file.Name()))
 	}

@@ -1,0 +1,29 @@
+package intake
+
+import (
+	"context"
+	"io"
+	"math"
+)
+
+// Misread reads the input again as release 7781b03 did, where that differs in its texts and IDs. A job is bound to the bytes that it
+// was made for, so only this carries on one that it began. The result is closed with in.
+func (in *Input) Misread(ctx context.Context) (*Input, error) {
+	s := in.source
+	options := s.options
+	options.misreads, options.Progress = true, nil
+	var piped io.Reader
+	if s.wasPiped {
+		piped = io.NewSectionReader(s.file, 0, math.MaxInt64)
+	}
+	misread, err := scanFrom(ctx, s.path, piped, options)
+	if err == nil {
+		s.misread = append(s.misread, misread.source)
+	}
+	return misread, err
+}
+
+// hadControls matches UTF-8 that release 7781b03 took for another encoding.
+func hadControls(content []byte) bool {
+	return countRunes(headOf(content), func(r rune) bool { return isControl(r) && r != '\x1a' }) > 0
+}
