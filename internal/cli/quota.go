@@ -69,9 +69,9 @@ func parseQuota(flag, text string) (*int64, error) {
 	case "default":
 		return new(int64), nil
 	}
-	size, err := humanize.ParseBytes(text)
+	size, err := parseSize(text)
 	if err != nil || size == 0 || size > math.MaxInt64 {
-		return nil, usageErrorf(`--%s must be a size above zero, such as 2GiB, or "default"`, flag)
+		return nil, usageErrorf(`--%s must be a size above zero, such as 2GiB or 1.5TB, or "default"`, flag)
 	}
 	return new(int64(size)), nil
 }

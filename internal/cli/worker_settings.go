@@ -32,17 +32,17 @@ func (c *chosenSettings) parse(flags *pflag.FlagSet) (func(*volunteer.Settings),
 	if flags.Changed("cores") && (c.Cores < 1 || c.Cores > agent.MaxCores) {
 		return nil, usageErrorf("--cores must be 1 to %d", agent.MaxCores)
 	}
-	memory, err := humanize.ParseBytes(c.memory)
+	memory, err := parseSize(c.memory)
 	if flags.Changed("memory") && (err != nil || memory < volunteer.LeastMemory || memory > math.MaxInt64) {
-		return nil, usageErrorf("--memory must be a size of at least %s, such as 2GiB", humanize.IBytes(volunteer.LeastMemory))
+		return nil, usageErrorf("--memory must be a size of at least %s, such as 2GiB or 1.5GB", humanize.IBytes(volunteer.LeastMemory))
 	}
-	disk, err := humanize.ParseBytes(c.disk)
+	disk, err := parseSize(c.disk)
 	if err != nil || disk > math.MaxInt64 {
-		return nil, usageErrorf("--disk must be a size, such as 5GB, or 0")
+		return nil, usageErrorf("--disk must be a size, such as 5GB or 1.5GB, or 0")
 	}
-	rate, err := humanize.ParseBytes(strings.TrimSuffix(c.downloadRate, "/s"))
+	rate, err := parseSize(strings.TrimSuffix(c.downloadRate, "/s"))
 	if err != nil || rate != 0 && rate < agent.LeastDownloadRate || rate > math.MaxInt64 {
-		return nil, usageErrorf("--download-rate is in bytes a second: at least %s, such as 500KB, or 0 for no limit", humanize.IBytes(agent.LeastDownloadRate))
+		return nil, usageErrorf("--download-rate is in bytes a second: at least %s, such as 500KB or 1.5MB, or 0 for no limit", humanize.IBytes(agent.LeastDownloadRate))
 	}
 	return func(s *volunteer.Settings) {
 		flags.Visit(func(given *pflag.Flag) {

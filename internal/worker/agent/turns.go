@@ -59,11 +59,8 @@ func (a *Agent) changesModules() bool {
 // noteCompiling follows the start of compiling a module again, with 1, and its end, with -1.
 func (a *Agent) noteCompiling(change int, now moment) {
 	s := &a.turns
-	if s.compiling > 0 {
-		// Time spent compiling does not count towards the while.
-		s.until = max(s.until, s.countedTo) + (1+turnsPerCompile)*(now-s.countedTo)
-	}
-	if s.compiling, s.countedTo = s.compiling+change, now; s.kept {
+	a.countCompiling(now)
+	if s.compiling += change; s.kept {
 		return
 	}
 	s.kept = true
@@ -75,9 +72,23 @@ func (a *Agent) noteCompiling(change int, now moment) {
 	})
 }
 
+// countCompiling is called several times in each turnsIdle, so in a longer gap the machine did not run.
+// Nor does a change of module cost the time in which no placer could send one.
+func (a *Agent) countCompiling(now moment) {
+	s := &a.turns
+	if passed := now - s.countedTo; s.compiling > 0 {
+		// Time spent compiling does not count towards the while.
+		if s.until = max(s.until, s.countedTo) + passed; a.link != nil {
+			s.until += turnsPerCompile * min(passed, turnsIdle)
+		}
+	}
+	s.countedTo = now
+}
+
 // reviewTurns reports whether the machine still keeps to its modules.
 func (a *Agent) reviewTurns(now moment) bool {
 	s := &a.turns
+	a.countCompiling(now)
 	idle := a.busy+a.tally.queued() == 0 && now-a.workedAt > turnsIdle+2*a.pace.roundTrip
 	if s.compiling == 0 && (idle || now >= s.until) {
 		s.kept, s.until = false, 0

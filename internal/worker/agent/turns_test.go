@@ -79,6 +79,7 @@ func TestJobsArePutOffForAMultipleOfTheCompilingOrUntilTheMachineIsIdle(t *testi
 	a, _, _ := crowdedAgent(t)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.link = new(link)
 	for name, step := range map[string]struct {
 		at, workedAt moment
 		putOff       int
@@ -97,5 +98,31 @@ func TestJobsArePutOffForAMultipleOfTheCompilingOrUntilTheMachineIsIdle(t *testi
 			t.Errorf("%s, it puts off %v", name, a.putOff(exchange.MaxShunned))
 		}
 		a.reviewTurns(time.Hour)
+	}
+}
+
+func TestAPauseOrAnOutageDuringACompilePutsNoJobOffForLonger(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		link   *link
+		every  time.Duration
+		putOff int
+	}{
+		"compiling":      {new(link), turnsIdle / 4, 2},
+		"paused":         {new(link), 90 * time.Second, 0},
+		"with no placer": {nil, turnsIdle / 4, 0},
+	} {
+		a, _, _ := crowdedAgent(t)
+		a.mu.Lock()
+		a.link, a.busy = test.link, 1
+		a.noteCompiling(1, 0)
+		for now := test.every; now < 90*time.Second; now += test.every {
+			a.reviewTurns(now)
+		}
+		a.noteCompiling(-1, 90*time.Second)
+		if a.reviewTurns(100 * time.Second); len(a.putOff(exchange.MaxShunned)) != test.putOff {
+			t.Errorf("10 s after 90 s %s, it puts off %v", name, a.putOff(exchange.MaxShunned))
+		}
+		a.mu.Unlock()
 	}
 }
