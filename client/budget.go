@@ -55,6 +55,12 @@ func (c *Client) SharedLogin(ctx context.Context, root string) (string, error) {
 	if err == nil {
 		err = book.BringIn(ctx)
 	}
+	if err == nil {
+		err = ListKept(ctx, root, book)
+	}
+	if err == nil {
+		err = book.ShareKept(ctx)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -87,6 +93,26 @@ func (c *Client) OpenBook(ctx context.Context, root string) (*sent.Book, error) 
 	return book, nil
 }
 
+// ListKept is for Capline's own tools. It enters in the book what jobs of earlier releases kept, which only their folders under root tell.
+func ListKept(ctx context.Context, root string, book *sent.Book) error {
+	jobs, err := book.MayHaveKept()
+	if err != nil {
+		return err
+	}
+	for _, id := range jobs {
+		var groups [][]string
+		if j, err := OpenJob(filepath.Join(root, id.String())); err == nil && j.id == id {
+			groups, _ = j.KeptIDs() // A damaged folder stops the submits that need it, and no login.
+		}
+		if len(groups) > 0 {
+			if err := book.AddKeptIDs(ctx, id, slices.Values(slices.Concat(groups...))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // EnterIn is for Capline's own tools. It gives a job of an earlier release the best list that its folder allows,
 // unless it has one, here or in the profile that sent it.
 func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
@@ -94,6 +120,12 @@ func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
 		return nil
 	}
 	if j.record.Terms.Function.Format == 0 && !j.record.DiscardIDs {
+		// A list of only some would pass for the whole. With none, the job stops every submit until its folder is restored.
+		for _, err := range j.IDs() {
+			if err != nil && CodeOf(err) != Incomplete {
+				return nil
+			}
+		}
 		return book.AddIDs(ctx, j.id, func(yield func(string) bool) {
 			for id, err := range j.IDs() {
 				if err != nil || !yield(id) {

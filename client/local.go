@@ -88,10 +88,30 @@ func (k *keptIDs) UnmarshalJSON(data []byte) error {
 // KeptIDs returns those of each group that was never sent, for Capline's own tools.
 func (j *Job) KeptIDs() (ids [][]string, _ error) {
 	kept, err := j.keptGroups(nil)
+	if err == nil && len(kept) == 0 && !j.HasRoll() {
+		err = j.Input().checkNoneKept()
+	}
 	for _, g := range kept {
 		ids = append(ids, g.ids)
 	}
 	return ids, err
+}
+
+// checkNoneKept is for a job of an earlier release, which did not count its kept groups, but ran them before any others.
+func (j *Job) checkNoneKept() error {
+	files, err := j.localFiles()
+	if len(files) == 0 {
+		return err
+	}
+	var first []localResult
+	if err = j.loadValue(&first, localDir, files[0]); slices.ContainsFunc(first, func(l localResult) bool { return l.Group >= j.record.Terms.Groups }) {
+		return j.errLacksKept()
+	}
+	return err
+}
+
+func (j *Job) errLacksKept() error {
+	return j.errLacks("the IDs of the documents that were kept from the cluster")
 }
 
 func (j *Job) keptGroups(local localResults) (groups []groupIDs, _ error) {
@@ -101,7 +121,7 @@ func (j *Job) keptGroups(local localResults) (groups []groupIDs, _ error) {
 	}
 	// An earlier release did not count them, but their results show that there were some.
 	if kept.Groups == nil && (j.Input().courseSoFar().Kept > 0 || local[j.record.Terms.Groups] != nil) {
-		return nil, j.errLacks("the IDs of the documents that were kept from the cluster")
+		return nil, j.errLacksKept()
 	}
 	for i, ids := range kept.Groups {
 		groups = append(groups, groupIDs{group: j.record.Terms.Groups + uint32(i), ids: ids, kept: true, beside: kept.Beside[i]})

@@ -8,8 +8,10 @@
 
 At first colleagues did not get that list, since the cluster replaces none. It now goes in the parts that follow the job's own list, and every profile fetches it. Servers are unchanged.
 
-**Cost.** `submit` makes one more call for each job of an earlier release, and two after a restore.
+Later the repeat was made needless for documents under the same IDs: any `submit`, `login --share` or `delete` in the job's profile lists the IDs that its folder has. They count only beside the job's own list, since another matter may share them.
 
-**Left.** Until that `submit` is repeated, only the job's folder knows what was kept, and by ID alone, which another matter may share: `family-kept-by-earlier-release`.
+**Cost.** `submit` makes two more calls for each job of an earlier release, and more after a restore.
 
-**Test.** `TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted`, `TestWhatTheLastReleaseKeptStaysKeptForAColleague`, and `TestWhatTheLastReleaseKeptStaysKeptBeforeItsSubmitIsRepeated`, which is expected to fail.
+**Left.** Until the job's profile has run one of those commands, nothing outside it tells that anything was kept: `family-kept-by-earlier-release`. Refusing every colleague until then would stop all customers for the few who kept a family.
+
+**Test.** `TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted`, `TestWhatTheLastReleaseKeptStaysKeptForAColleague`, `TestWhatTheLastReleaseKeptIsOnRecordThoughItsSubmitIsNotRepeated`, and `TestWhatTheLastReleaseKeptStaysKeptBeforeItsProfileUsesThisOne`, which is expected to fail.

@@ -7,3 +7,5 @@
 **Fix.** Such a job counts as a command that has yet to complete. The first repeat adds its roll, and returns it.
 
 **Test.** `TestRepeatingTheLastReleasesFreshBudgetSendsNothing`.
+
+[A receipt](bug-failed-upgrade-repeat-resends-fresh-budget.md) has since replaced the roll as that mark.

@@ -9,3 +9,5 @@
 **Test.** `TestRepeatingTheLastReleasesFreshBudgetSendsNothing`.
 
 **Cost.** Once the job has its roll, that flag asks for a new job, as it always does.
+
+[A receipt](bug-failed-upgrade-repeat-resends-fresh-budget.md) has since replaced the roll as that mark.

@@ -4,6 +4,6 @@
 
 **Cause.** No cancelled job counted as a command that has yet to complete.
 
-**Fix.** One of an earlier release does, until it has its roll. One that nobody read is still sent anew, like any such job.
+**Fix.** One does, until its command has succeeded, by [the rule that replaced this fix](bug-failed-upgrade-repeat-resends-fresh-budget.md). One that nobody read is still sent anew, like any such job.
 
-**Test.** The tester's script, with real owners. No test in Go cancels such a job after a grant.
+**Test.** `TestRepeatingACancelledFreshBudgetSendsNothing`.

@@ -29,34 +29,31 @@ func (s *submission) carryOn(ctx context.Context, past *history) (bool, error) {
 			return false, err
 		}
 		job.lack = checkFolder(ctx, job.local)
-		unfinished := isUploading(status) || job.lack != nil || !job.local.Settled()
-		// A fresh budget asks for a new job, unless it repeats a command that has yet to complete.
-		// That of an earlier release is repeated for its roll, so no other command may give it that.
-		awaitsRepeat := job.local.FreshBudget() && !job.KnowsKept() && !job.local.HasRoll()
-		isRepeat := isUploading(status) || awaitsRepeat || unfinished && job.local.FreshBudget() && status.State != client.Cancelled
-		if s.flags.freshBudget && !isRepeat || !s.flags.freshBudget && awaitsRepeat && !unfinished {
-			continue
-		}
-		if !unfinished && job.local.HasRoll() { // A job of an earlier release gets its roll.
+		isRepeat := s.flags.freshBudget && s.mayRepeat(*job, status)
+		isWhole := job.lack == nil && job.local.Settled() && job.local.HasRoll() // A job of an earlier release gets its roll.
+		if !isUploading(status) && !isRepeat && (s.flags.freshBudget || isWhole) {
 			continue
 		}
 		arranged, err := s.arrangeAs(ctx, *job)
-		if err != nil {
-			return false, err
-		} else if arranged == nil {
-			continue
-		}
-		if isUploading(status) {
+		switch {
+		case err != nil:
+		case arranged == nil && isRepeat:
+			isRepeat, err = s.asksJustAs(ctx, *job)
+		case arranged == nil:
+		case isUploading(status):
 			s.noteCarryingOn(job.local)
+			if err := s.recordKept(ctx, arranged, job, past); err != nil {
+				return false, err
+			}
 			s.unsent = past.unsent()
 			return true, s.adopt(ctx, arranged, job.local)
+		default:
+			err = s.mend(ctx, arranged, job, past)
 		}
-		if err := s.mend(ctx, arranged, job); err != nil {
+		if err != nil {
 			return false, err
-		}
-		if s.flags.freshBudget {
-			s.report, err = s.returnExisting(ctx, *job, past)
-			return true, err
+		} else if isRepeat {
+			return true, s.answerRepeat(ctx, *job, past)
 		}
 	}
 	return false, nil
@@ -71,25 +68,42 @@ func checkFolder(ctx context.Context, local *client.Job) error {
 	if err := local.Check(ctx); err != nil {
 		return err
 	}
-	o, err := loadOrigin(local, false)
-	if err == nil && local.HasRoll() && o.families == nil {
-		return exitErrorf(exitFailed, "the folder %s lacks the names of its families", local.Dir())
-	}
+	_, err := checkedOrigin(local, false)
 	return err
 }
 
-func (s *submission) mend(ctx context.Context, arranged *arrangement, job *earlierJob) error {
+// checkedOrigin is loadOrigin, but fails for a job that had one and lacks it.
+func checkedOrigin(local *client.Job, withFamilies bool) (origin, error) {
+	o, err := loadOrigin(local, withFamilies)
+	if err == nil && local.HasRoll() && o.families == nil {
+		err = exitErrorf(exitFailed, "the folder %s lacks the names of its families", local.Dir())
+	}
+	return o, err
+}
+
+// recordKept lists what a job of an earlier release kept. It comes before the job's roll, with which the job passes for whole.
+func (s *submission) recordKept(ctx context.Context, arranged *arrangement, job *earlierJob, past *history) error {
+	if job.KnowsKept() || arranged.kept.Documents == 0 {
+		return nil
+	}
+	for row, fate := range arranged.fates {
+		if fate == sent.Keep && past.likeness[row] == sent.New { // Its folder had lost them.
+			past.likeness[row], past.known, job.Known = sent.Kept, past.known+1, job.Known+1
+		}
+	}
+	if err := s.book.AddKept(ctx, job.Job, s.index, arranged.fates); err != nil {
+		return err
+	}
+	return s.book.ShareKept(ctx)
+}
+
+func (s *submission) mend(ctx context.Context, arranged *arrangement, job *earlierJob, past *history) error {
+	if err := s.recordKept(ctx, arranged, job, past); err != nil {
+		return err
+	}
 	in := arranged.input(ctx)
 	if err := s.furnish(ctx, job.local, in); err != nil {
 		return err
-	}
-	if !job.KnowsKept() && arranged.kept.Documents > 0 {
-		if err := s.book.AddKept(ctx, job.Job, s.index, arranged.fates); err != nil {
-			return err
-		}
-		if err := s.book.ShareKept(ctx); err != nil {
-			return err
-		}
 	}
 	if err := s.runKept(ctx, job.local, arranged); err != nil {
 		return err

@@ -34,6 +34,20 @@ func newIdleCustomer(t *testing.T) idleCustomer {
 	return c
 }
 
+// another is a further customer of the cluster.
+func (c idleCustomer) another(name any) idleCustomer {
+	c.home = c.t.TempDir()
+	c.run(exitOK, "login", must.Get(c.operator.Invite(c.t.Context(), client.Customer, fmt.Sprint("another-", name)))[0].Token.Encode())
+	return c
+}
+
+func noError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // run returns the output of a command that succeeds, and otherwise its error.
 func (c idleCustomer) run(want int, args ...string) string {
 	c.t.Helper()
@@ -117,26 +131,93 @@ func (c idleCustomer) colleague() idleCustomer {
 }
 
 func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
-	release := clustertest.Release(t, "7781b03")
-	for _, deleted := range []bool{false, true} {
-		firm, args := newIdleCustomer(t), append(keepingLarge, batchOf(t, 0, 100, "F", 50))
+	release, cluster := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	// What has a row in the job is left out. Nobody read it, so once it is deleted the rest is sent again.
+	for i, c := range []struct {
+		deleted           bool
+		from, local, sent int
+	}{{false, 10, 0, 300}, {true, 10, 50, 350}, {false, 0, 100, 300}, {true, 0, 50, 350}} {
+		firm, args := cluster.another(i), append(keepingLarge, batchOf(t, 10, 100, "F", 50))
 		firm.submitWith(release, args...)
 		colleague := firm.colleague()
 		colleague.submit(append(keepingLarge, batchOf(t, 1000, 100, "", 0))...) // It has the job's own list from here on.
-		if job := firm.submit(args...); deleted {
+		if job := firm.submit(args...); c.deleted {
 			firm.run(exitOK, "delete", job.ID.String(), "--yes")
 		}
-		if next := colleague.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...); next.Local != 50 {
-			t.Errorf("deleted %v: %d were kept and %d sent", deleted, next.Local, next.Documents)
+		if next := colleague.submit(append(keepingLarge, batchOf(t, c.from, 400, "", 0))...); next.Local != c.local || next.Documents != c.sent {
+			t.Errorf("%+v: %d were kept and %d sent", c, next.Local, next.Documents)
 		}
 	}
 }
 
-func TestWhatTheLastReleaseKeptStaysKeptBeforeItsSubmitIsRepeated(t *testing.T) {
+func TestWhatTheLastReleaseKeptIsOnRecordThoughItsSubmitIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	release, cluster := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	for name, next := range map[string]func(firm, colleague idleCustomer, job string){
+		"sharing": func(firm, _ idleCustomer, _ string) { firm.run(exitOK, "login", "--share") },
+		"batch": func(firm, _ idleCustomer, _ string) {
+			firm.submit(append(keepingLarge, batchOf(t, 2000, 100, "", 0))...)
+		},
+		"delete": func(firm, _ idleCustomer, job string) { firm.run(exitOK, "delete", job, "--yes") },
+	} {
+		firm := cluster.another(name)
+		colleague := firm.colleague()
+		next(firm, colleague, firm.submitWith(release, append(keepingLarge, batchOf(t, 0, 100, "F", 50))...))
+		jobsLeft := map[bool]int{false: 1}[name == "delete"] // Nobody read it, so once it is deleted the rest is sent again.
+		another := exportOf(t, 100, func(row int) (string, string) { return "", fmt.Sprint("memo ", row) })
+		if numberedAlike := colleague.submit(append(keepingLarge, another)...); numberedAlike.Documents != 100 {
+			t.Errorf("after %s, %d documents of another matter were sent", name, numberedAlike.Documents)
+		}
+		if batch := colleague.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...); batch.Documents != 350-50*jobsLeft {
+			t.Errorf("after %s, %d were kept and %d sent", name, batch.Local, batch.Documents)
+		}
+	}
+}
+
+func TestWhatTheLastReleaseKeptStaysKeptBeforeItsProfileUsesThisOne(t *testing.T) {
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	colleague := firm.colleague()
 	firm.submitWith(release, append(keepingLarge, batchOf(t, 0, 100, "F", 50))...)
-	next := firm.colleague().submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...)
-	knownbugs.Expect(t, "family-kept-by-earlier-release", next.Local != 50, fmt.Sprintf("%d were kept and %d sent", next.Local, next.Documents))
+	next := colleague.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...)
+	knownbugs.Expect(t, "family-kept-by-earlier-release", next.Documents > 300, fmt.Sprintf("%d were kept and %d sent", next.Local, next.Documents))
+}
+
+func TestAFolderThatDoesNotTellWhatWasKeptStopsANewJob(t *testing.T) {
+	t.Parallel()
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	for i, c := range []struct {
+		file         string
+		old, missing bool
+	}{
+		{file: "job.json"}, {file: "kept"}, {file: "origin"}, {file: "kept", missing: true}, {file: "origin", missing: true},
+		{file: "job.json", old: true}, {file: "kept", old: true}, {file: "kept", old: true, missing: true},
+	} {
+		firm, args := firm.another(i), append(keepingLarge, batchOf(t, 0, 100, "F", 50))
+		var id string
+		if c.old {
+			id = firm.submitWith(release, args...)
+		} else {
+			id = firm.submit(args...).ID.String()
+		}
+		path, next := filepath.Join(firm.home, "jobs", id, c.file), append(keepingLarge, batchOf(t, 1000, 100, "F", 7))
+		whole := must.Get(os.ReadFile(path))
+		if c.missing {
+			noError(t, os.Remove(path))
+		} else {
+			noError(t, os.WriteFile(path, whole[:len(whole)/2], 0o600))
+		}
+		if said := firm.run(exitHeld, append([]string{"submit"}, next...)...); !strings.Contains(said, "its folder does not tell") {
+			t.Errorf("%+v: %s", c, said)
+		}
+		if c.file == "job.json" {
+			noError(t, os.WriteFile(path, whole, 0o600))
+		} else {
+			firm.submit(args...)
+		}
+		if delta := firm.submit(next...); delta.Local != 7 {
+			t.Errorf("%+v: once it was mended, %d were kept", c, delta.Local)
+		}
+	}
 }
 
 func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
@@ -155,17 +236,6 @@ func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
 		t.Errorf("%s wrote %d lines", advice, lines)
 	}
 	firm.run(exitUsage, "try", input)
-}
-
-func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
-	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
-	args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}
-	firm.submitWith(release, args[:3]...)
-	second := firm.submitWith(release, args...)
-	firm.submit(args[:3]...)
-	if again := firm.submit(args...); again.ID.String() != second || !again.Existing {
-		t.Errorf("after %s came %s", second, again.ID)
-	}
 }
 
 func TestAJobThatIsNamedLikeATimeIsNotTakenForTheLimit(t *testing.T) {

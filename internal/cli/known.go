@@ -63,6 +63,27 @@ type history struct {
 	withheld []uint32
 	// keptFamilies has the names of the large families that any job kept.
 	keptFamilies map[string]bool
+	// doubt says why those two may lack some. It stops only a new job, since a repeat may be what mends the folder.
+	doubt error
+}
+
+// doubtOf notes that a job's folder does not tell what the job kept.
+func (h *history) doubtOf(job client.JobID, cause error) {
+	if cause != nil && h.doubt == nil {
+		h.doubt = exitErrorf(exitHeld, "nothing was sent, since job %s may have kept some of these documents, or their families, on this machine, and its folder does not tell: %v\n"+
+			"Restore the folder from a backup, repeat that job's submit, or delete the job. --large-families accept sends them regardless", words.ShortID(job), cause)
+	}
+}
+
+// folderOf returns nil, and no error, for a job that was deleted or that another profile sent.
+func (s *submission) folderOf(job client.JobID) (*client.Job, error) {
+	local, err := s.openJob(job)
+	if client.CodeOf(err) == client.NotFound {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return local, nil
 }
 
 // historyOf leaves out a job that has ended with nothing read, since that has spent no budget.
@@ -70,43 +91,49 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	book := s.book
 	h, none := &history{input: s.scanned, likeness: make([]sent.Likeness, s.scanned.Documents), keptFamilies: map[string]bool{}}, func(client.JobID) bool { return false }
 	// With a fresh budget the history is only for the user to read, so whatever this profile has will do.
-	if err := book.CatchUp(ctx, none); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
+	if err := s.catchUp(ctx); err != nil && (!s.flags.freshBudget || client.CodeOf(err) == client.Unavailable) {
 		return nil, err
 	}
 	kept, err := book.Kept()
 	if err != nil && !s.flags.freshBudget {
 		return nil, err
 	}
-	for _, list := range slices.Concat(book.Released(), kept) {
-		if local, _ := s.openJob(list.Job); list.Kept > 0 || !list.KnowsKept() && local != nil {
+	// An ID counts only beside a job's own list, since another matter may have it too.
+	lists, byID := book.Released(), map[client.JobID][]uint32{}
+	for _, list := range kept {
+		if !list.ByID {
+			lists = append(lists, list)
+		} else if byID[list.Job], err = s.rowsKeptIn(list); err != nil {
+			return nil, err
+		}
+	}
+	for _, list := range lists {
+		if local, unread := s.folderOf(list.Job); list.Kept > 0 || !list.KnowsKept() && (local != nil || unread != nil || byID[list.Job] != nil) {
 			m, err := s.index.Compare(list)
 			if err != nil {
 				return nil, err
 			}
-			s.noteWithheld(h, m, local)
-			s.noteKeptFamilies(h, list)
+			s.markKept(h, &m, byID[m.Job])
+			h.noteWithheld(m)
+			h.doubtOf(list.Job, s.noteKeptFamilies(h, list))
 		}
 	}
 	err = book.Compare(ctx, s.index, none, func(m sent.Match) error {
-		s.noteKeptFamilies(h, m.List)
+		h.doubtOf(m.Job, s.noteKeptFamilies(h, m.List))
 		if h.compared = append(h.compared, m.Job); m.Known == 0 {
 			return nil
 		}
-		local, unread := s.openJob(m.Job) // Without its folder, a job counts as sent.
-		if client.CodeOf(unread) == client.NotFound {
-			unread = nil
-		}
 		released, err := book.Release(ctx, m.Job)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case released:
+		} else if released {
 			s.notef("Job %s had %s of these documents, and ended before any owner was given one.", words.ShortID(m.Job), words.Number(m.Known))
-			s.noteWithheld(h, m, local)
-			return nil
-		case local != nil && m.Related && !m.KnowsKept():
-			s.markKept(&m, local)
 		}
+		if s.markKept(h, &m, byID[m.Job]); released {
+			h.noteWithheld(m)
+			return nil
+		}
+		local, unread := s.folderOf(m.Job) // Without its folder, a job counts as sent.
 		h.add(earlierJob{m, local, unread})
 		return nil
 	})
@@ -114,10 +141,31 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	return h, err
 }
 
-func (s *submission) noteWithheld(h *history, m sent.Match, local *client.Job) {
-	if local != nil && m.Related && !m.KnowsKept() {
-		s.markKept(&m, local)
+func (s *submission) catchUp(ctx context.Context) error {
+	root, err := s.jobsRoot()
+	if err == nil {
+		err = cmp.Or(s.book.CatchUp(ctx, func(client.JobID) bool { return false }), client.ListKept(ctx, root, s.book))
 	}
+	if err == nil {
+		err = s.book.ShareKept(ctx)
+	}
+	if err == nil {
+		err = s.book.FetchKept(ctx)
+	}
+	return err
+}
+
+func (s *submission) rowsKeptIn(list sent.List) (rows []uint32, _ error) {
+	m, err := s.index.Compare(list)
+	for row, like := range m.Likeness {
+		if like == sent.Kept {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows, err
+}
+
+func (h *history) noteWithheld(m sent.Match) {
 	h.withheld = append(h.withheld, m.Withheld...)
 	for row, like := range m.Likeness {
 		if like == sent.Kept {
@@ -127,40 +175,48 @@ func (s *submission) noteWithheld(h *history, m sent.Match, local *client.Job) {
 }
 
 // noteKeptFamilies is for a later batch that has only new members of one. Just the job's folder has their names.
-func (s *submission) noteKeptFamilies(h *history, list sent.List) {
+func (s *submission) noteKeptFamilies(h *history, list sent.List) error {
 	if list.Kept == 0 && list.KnowsKept() || len(s.scanned.Columns.Family) == 0 {
-		return
+		return nil
 	}
-	local, err := s.openJob(list.Job)
+	local, err := s.folderOf(list.Job)
+	if local == nil {
+		return err
+	}
+	groups, err := local.KeptIDs()
+	if len(groups) == 0 {
+		return err
+	}
+	names, err := checkedOrigin(local, true)
 	if err != nil {
-		return
+		return err
 	}
 	// Others are kept for a known text. Their names are no more than numbers that another matter has too.
 	large := max(int(uint64(list.Documents)*uint64(local.Terms().Cap)/uint64(local.Terms().Groups)), intake.DefaultDocsPerGroup)
-	if groups, _ := local.KeptIDs(); len(groups) > 0 {
-		names, _ := loadOrigin(local, true) // Without either, the list is all that there is to go by.
-		members := map[string]int{}
-		for _, ids := range groups {
-			// Only a family that no group can hold is in several.
-			for _, id := range ids {
-				if name := names.familyOf(id); name != "" && members[name] > 0 {
-					h.keptFamilies[name] = true
-				}
+	members := map[string]int{}
+	for _, ids := range groups {
+		// Only a family that no group can hold is in several.
+		for _, id := range ids {
+			if name := names.familyOf(id); name != "" && members[name] > 0 {
+				h.keptFamilies[name] = true
 			}
-			for _, id := range ids {
-				name := names.familyOf(id)
-				if members[name]++; name != "" && members[name] > large {
-					h.keptFamilies[name] = true
-				}
+		}
+		for _, id := range ids {
+			name := names.familyOf(id)
+			if members[name]++; name != "" && members[name] > large {
+				h.keptFamilies[name] = true
 			}
 		}
 	}
+	return nil
 }
 
 // withhold keeps on this machine what was kept before, unless the flags now say to send it.
 func (s *submission) withhold(h *history, fates []sent.Fate) error {
 	if s.flags.freshBudget || s.flags.large == splitLarge || s.flags.large == acceptLarge {
 		return nil
+	} else if h.doubt != nil {
+		return h.doubt
 	}
 	if len(h.keptFamilies) > 0 {
 		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
@@ -185,20 +241,22 @@ func (s *submission) withhold(h *history, fates []sent.Fate) error {
 	return nil
 }
 
-// markKept goes by IDs, since an earlier release listed only the documents that it sent.
-func (s *submission) markKept(m *sent.Match, local *client.Job) {
-	groups, _ := local.KeptIDs() // Then the list is all that there is to go by.
-	ids := slices.Concat(groups...)
-	kept := make(map[uint64]bool, len(ids))
-	for _, id := range ids {
-		kept[intake.DigestOfID([]byte(id))] = true
+// markKept goes by the rows whose IDs the job kept, since an earlier release listed only the documents that it sent.
+func (s *submission) markKept(h *history, m *sent.Match, rows []uint32) {
+	if !m.Related || m.KnowsKept() {
+		return
 	}
-	for row, like := range m.Likeness {
-		if like < sent.Kept && kept[s.scanned.Digest(uint32(row)).ID] {
-			if m.Likeness[row] = sent.Kept; like == sent.New {
-				m.Known++
-			}
+	if local, err := s.folderOf(m.Job); len(rows) == 0 { // The folder may have failed to give them.
+		if local != nil {
+			_, err = local.KeptIDs()
 		}
+		h.doubtOf(m.Job, err)
+	}
+	for _, row := range rows {
+		if m.Likeness[row] == sent.New {
+			m.Known++
+		}
+		m.Likeness[row] = max(m.Likeness[row], sent.Kept)
 	}
 }
 

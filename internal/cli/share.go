@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 
 	"capline/client"
 	"capline/internal/cli/profile"
@@ -40,23 +41,32 @@ func (a *app) localBook(ctx context.Context, id client.JobID) (*sent.Book, error
 }
 
 // handIn gives the cluster the list of an earlier release's job. While the job exists, the lack of its list stops
-// every colleague's submit. Once it is deleted nothing would.
+// every colleague's submit. Once it is deleted nothing would, and no folder would tell what it kept.
 func (a *app) handIn(ctx context.Context, c *client.Client, id client.JobID) error {
 	book, err := a.localBook(ctx, id)
 	if err != nil {
 		return err
 	}
-	if list, found, _ := book.Find(id); !found || !list.IsEarlier() { // A damaged list must not keep a job from being deleted.
+	list, found, _ := book.Find(id) // A damaged list must not keep a job from being deleted.
+	if !found || !list.IsEarlier() && list.KnowsKept() {
 		return nil
 	}
 	root, err := a.jobsRoot()
 	if err == nil {
-		_, err = c.SharedLogin(ctx, root)
+		err = client.ListKept(ctx, root, book)
 	}
-	if errors.Is(err, client.ErrNoKey) { // Adding a list takes none.
-		return nil
+	kept, _ := book.Kept() // As above.
+	if err != nil || !list.IsEarlier() && !slices.ContainsFunc(kept, func(l sent.List) bool { return l.Job == id }) {
+		return err
 	}
-	return err
+	switch _, err = c.SharedLogin(ctx, root); {
+	case err == nil || errors.Is(err, client.ErrNoKey): // Adding a list takes none.
+	case list.IsEarlier() || ctx.Err() != nil:
+		return err
+	default: // Nor must a store that is full, where no budget is at stake.
+		a.notef("The job kept documents on this machine, and only this profile may know which: %v", err)
+	}
+	return nil
 }
 
 // shareLogin prints the customer's token with the key that colleagues need in order to submit.

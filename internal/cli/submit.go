@@ -68,7 +68,10 @@ a cap of its own, so a customer sends no document twice, from any profile, even 
 			} else if err != nil {
 				return err
 			}
-			return a.afterSubmit(ctx, c, report, flags.wait)
+			if err := a.afterSubmit(ctx, c, report, flags.wait); err != nil || !flags.freshBudget {
+				return err
+			}
+			return writeReceipt(report.Folder, received)
 		},
 	}
 	cmd.Flags().StringVar(&flags.terms.options.Name, "name", "", "a name for the job, which the operator can see")
@@ -189,8 +192,13 @@ func (s *submission) prepare(ctx context.Context) (err error) {
 	if err == nil {
 		err = s.adopt(ctx, arranged, nil)
 	}
-	if err == nil {
-		_, err = s.local.List(ctx, s.book, s.index, contents, past.compared)
+	if err != nil {
+		return err
+	}
+	list, err := s.local.List(ctx, s.book, s.index, contents, past.compared)
+	// It was interrupted just as it opened, in a profile that cannot fetch lists. Without its own it would not be found again.
+	if err == nil && s.book.Listed()[list.Job] && !s.book.Has(list.Job) {
+		err = s.book.Add(list)
 	}
 	return err
 }
@@ -212,6 +220,9 @@ func (s *submission) adopt(ctx context.Context, arranged *arrangement, local *cl
 
 // furnish must come before the input is settled.
 func (s *submission) furnish(ctx context.Context, local *client.Job, in client.Input) error {
+	if err := s.claim(local); err != nil {
+		return err
+	}
 	if err := local.Furnish(ctx, in, s.options); err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,11 +22,9 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// What a book's folder holds, besides the lists that earlier releases kept at its top.
+// What a book's folder holds, besides the lists that earlier releases kept at its top, and those of each keptForm.
 const (
 	listsDir = "lists"
-	// keptDir has lists of what jobs of earlier releases kept. See ShareKept.
-	keptDir = "kept"
 	// keysDir has the key of each account.
 	keysDir = "keys"
 	// ownKeyFile is for the fingerprints of earlier releases, and of uploads made without the account's key.
@@ -166,9 +163,17 @@ func (b *Book) save(job ident.Job, data []byte) error {
 
 // AddIDs enters a job of which at most the documents' IDs are known.
 func (b *Book) AddIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) error {
-	key, err := b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret())
+	data, err := b.listOfIDs(ctx, job, ids, Send)
 	if err != nil {
 		return err
+	}
+	return b.save(job, data)
+}
+
+func (b *Book) listOfIDs(ctx context.Context, job ident.Job, ids iter.Seq[string], fate Fate) ([]byte, error) {
+	key, err := b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret())
+	if err != nil {
+		return nil, err
 	}
 	x := NewIndex(func(yield func(intake.Digest) bool) {
 		for id := range ids {
@@ -179,9 +184,9 @@ func (b *Book) AddIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) 
 	}, nil)
 	entry := Entry{Version: version, Job: job, Key: key, ByID: true}
 	if err := x.sortFor(entry.kind()); err != nil {
-		return err
+		return nil, err
 	}
-	return b.save(job, entry.encode(x.fingerprints, Contents{}.fateOf))
+	return entry.encode(x.fingerprints, func(uint32) Fate { return fate }), nil
 }
 
 // All takes every row.
@@ -216,28 +221,6 @@ func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Ind
 	}
 	entry.Set = x.set
 	return safefile.Write(path, entry.encode(x.fingerprints, c.fateOf))
-}
-
-// AddKept notes which documents a job of an earlier release kept, so that this outlasts the job's folder.
-func (b *Book) AddKept(ctx context.Context, job ident.Job, x *Index, fates []Fate) error {
-	only := slices.Clone(fates)
-	for row, fate := range only {
-		if fate != Keep {
-			only[row] = Leave
-		}
-	}
-	return b.WriteList(ctx, filepath.Join(b.dir, keptDir, job.String()), job, x, Contents{Fates: only})
-}
-
-// Kept returns the lists that AddKept made, here or in another profile.
-func (b *Book) Kept() ([]List, error) {
-	kept, err := b.readKept()
-	return slices.Collect(maps.Values(kept.lists)), errors.Join(err, errors.Join(slices.Collect(maps.Values(kept.unreadable))...))
-}
-
-func (b *Book) readKept() (*Book, error) {
-	kept := &Book{lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
-	return kept, kept.readFolder(filepath.Join(b.dir, keptDir))
 }
 
 // Compare shows visit how an input relates to each list that counts and that skip does not take. A list counts

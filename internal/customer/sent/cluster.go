@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ecdh"
 	"crypto/hpke"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/base/safefile"
 	"capline/internal/base/words"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -48,16 +48,28 @@ func eachLaterPart(ctx context.Context, list []byte, work func(ctx context.Conte
 	return parts.Wait()
 }
 
-// Publish gives a list to the cluster. That takes only the public half of the account's key.
-func (b *Book) Publish(ctx context.Context, l List) error { return b.publishFrom(ctx, l, 0) }
+// A place is where a list lies among a job's parts. The job's own has the zero place.
+type place struct{ first, gap int }
 
-func (b *Book) publishFrom(ctx context.Context, l List, firstPart int) error {
+func (p place) ofPart(number int) int { return p.first + number*(1+p.gap) }
+
+// notStored is the cluster's error for the lack of a list's first part, which stands for the whole.
+type notStored struct{ error }
+
+func (e notStored) Unwrap() error { return e.error }
+
+func isNotStored(err error) bool { return errors.As(err, new(notStored)) }
+
+// Publish gives a list to the cluster. That takes only the public half of the account's key.
+func (b *Book) Publish(ctx context.Context, l List) error { return b.publishAt(ctx, l, place{}) }
+
+func (b *Book) publishAt(ctx context.Context, l List, at place) error {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(b.index.Key[:])
 	if err != nil {
 		return err
 	}
 	put := func(ctx context.Context, number int, part []byte) error {
-		number += firstPart
+		number = at.ofPart(number)
 		sealed, err := hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), partInfo(l.Job, number), part)
 		if err == nil {
 			_, err = api.PutList.Call(ctx, b.caller, api.ListPart{Job: l.Job, Number: uint32(number), Sealed: sealed})
@@ -123,45 +135,7 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 			return err
 		}
 	}
-	if err := b.BringIn(ctx); err != nil {
-		return err
-	}
-	return b.ShareKept(ctx)
-}
-
-// ShareKept gives the cluster and the folder each other's lists of what earlier releases kept.
-// The cluster replaces no list, so such a one goes in the parts that follow the job's own.
-func (b *Book) ShareKept(ctx context.Context) error {
-	kept, err := b.readKept()
-	if err != nil {
-		return err
-	}
-	for _, upload := range b.index.Uploads {
-		own, found := b.lists[upload.Job]
-		if !found || own.KnowsKept() || own.ByID || !b.canFetch(upload) {
-			continue
-		}
-		firstPart := (len(own.line())+own.bodyBytes()-1)/api.ListPartBytes + 1
-		data, err := b.download(ctx, upload, firstPart)
-		if api.CodeOf(err) == api.Damaged && upload.StoredBy != b.index.Incarnation { // It may have come after a restore.
-			upload.StoredBy = b.index.Incarnation
-			data, err = b.download(ctx, upload, firstPart)
-		}
-		// The cluster calls a part that it lacks damaged, and most jobs kept nothing.
-		lacks := api.CodeOf(err) == api.Damaged
-		switch l, here := kept.lists[upload.Job]; {
-		case lacks && here && !upload.Gone:
-			err = b.publishFrom(ctx, l, firstPart)
-		case lacks:
-			err = nil
-		case err == nil && !here:
-			err = safefile.Write(filepath.Join(b.dir, keptDir, upload.Job.String()), data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return b.BringIn(ctx)
 }
 
 // vouchesFor is false if damage to a list's key would go unseen. Under another key nothing matches.
@@ -194,18 +168,18 @@ func (b *Book) canFetch(upload api.Upload) bool {
 }
 
 func (b *Book) fetch(ctx context.Context, upload api.Upload) error {
-	data, err := b.download(ctx, upload, 0)
+	data, err := b.download(ctx, upload, place{})
 	if err != nil {
 		return err
 	}
 	return b.save(upload.Job, data)
 }
 
-func (b *Book) download(ctx context.Context, upload api.Upload, firstPart int) ([]byte, error) {
+func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byte, error) {
 	private := api.EnvelopeKey(derive(b.key, "sealing"))
 	errDamaged := api.Errorf(api.Damaged, "the cluster's list of the documents in job %s is damaged: tell the operator", upload.Job)
 	get := func(ctx context.Context, number int) ([]byte, error) {
-		number += firstPart
+		number = at.ofPart(number)
 		sealed, err := api.GetList.Call(ctx, b.caller, api.ListPart{Job: upload.Job, Number: uint32(number), StoredBy: upload.StoredBy})
 		if err != nil {
 			return nil, err
@@ -217,7 +191,9 @@ func (b *Book) download(ctx context.Context, upload api.Upload, firstPart int) (
 		return part, nil
 	}
 	first, err := get(ctx, 0)
-	if err != nil {
+	if api.CodeOf(err) == api.Damaged && !errors.Is(err, errDamaged) {
+		return nil, notStored{err}
+	} else if err != nil {
 		return nil, err
 	}
 	line := first[:bytes.IndexByte(first, '\n')+1]

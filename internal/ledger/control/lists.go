@@ -24,8 +24,11 @@ const sealingBytes = 256
 //
 //	key                          the public key that lists are sealed to
 //	heads/INCARNATION/JOB        part 0 of a list
+//	heads/INCARNATION/added      marks one that stored other parts for a job that was open
 //	parts/INCARNATION/JOB/N      the others
 type shelf string
+
+const addedMark = "added"
 
 func (s *Server) shelfOf(d *localDirectory, customer uint32) shelf {
 	return shelf("archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/" + s.accountOf(d, customer).String() + "/")
@@ -58,8 +61,8 @@ func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string 
 func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 	index := api.ListIndex{Account: c.accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
 	c.directory.inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
-	stored, err := c.storedLists(ctx)
-	if err != nil {
+	stored, addedBy, err := c.storedLists(ctx)
+	if index.AddedBy = addedBy; err != nil {
 		return index, err
 	}
 	// An earlier incarnation may have opened any job whose list it stored, whatever this one has heard of that.
@@ -94,21 +97,37 @@ func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
 	return uploads
 }
 
-// storedLists returns, for each of the caller's lists, an incarnation that stored all of it.
-func (c *caller) storedLists(ctx context.Context) (map[ident.Job]ident.Hash, error) {
-	stored := map[ident.Job]ident.Hash{}
+// storedLists returns, for each of the caller's lists, an incarnation that stored all of it, and those that have the addedMark.
+func (c *caller) storedLists(ctx context.Context) (stored map[ident.Job]ident.Hash, addedBy []ident.Hash, _ error) {
+	stored = map[ident.Job]ident.Hash{}
 	for info, err := range c.Blobs.List(ctx, c.shelf().heads()) {
 		if err != nil {
-			return nil, fmt.Errorf("the blob store does not give the lists of documents that were sent: %w", err)
+			return nil, nil, fmt.Errorf("the blob store does not give the lists of documents that were sent: %w", err)
 		}
 		var id ident.Job
 		var by ident.Hash
-		if id.UnmarshalText([]byte(path.Base(info.Key))) == nil && by.UnmarshalText([]byte(path.Base(path.Dir(info.Key)))) == nil &&
-			(by != c.Vault.Incarnation() || stored[id] == ident.Hash{}) {
+		switch name := path.Base(info.Key); {
+		case by.UnmarshalText([]byte(path.Base(path.Dir(info.Key)))) != nil:
+		case name == addedMark:
+			addedBy = append(addedBy, by)
+		case id.UnmarshalText([]byte(name)) == nil && (by != c.Vault.Incarnation() || stored[id] == ident.Hash{}):
 			stored[id] = by
 		}
 	}
-	return stored, nil
+	return stored, addedBy, nil
+}
+
+// markAdded lets parts be found after a restore, although their list's head is under another incarnation.
+func (c *caller) markAdded(ctx context.Context) error {
+	mark := fmt.Sprintf("%s%s/%s", c.shelf().heads(), c.Vault.Incarnation(), addedMark)
+	_, err := c.Blobs.Stat(ctx, mark) // Some stores allow a key one write a second.
+	if errors.Is(err, blob.ErrNotFound) {
+		err = c.Blobs.Create(ctx, mark, []byte(addedMark))
+	}
+	if err != nil && !errors.Is(err, blob.ErrExists) {
+		return fmt.Errorf("the blob store does not take more of the list of the job's documents: %w", err)
+	}
+	return nil
 }
 
 // listKey returns zero if the caller has none.
@@ -159,6 +178,10 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	if part.Number == 0 {
 		if _, err := c.keepListKey(ctx); err != nil {
 			return api.None{}, fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
+		}
+	} else if notBound == nil {
+		if err := c.markAdded(ctx); err != nil {
+			return api.None{}, err
 		}
 	}
 	err := c.Blobs.Create(ctx, c.shelf().part(c.Vault.Incarnation(), part.Job, part.Number), part.Sealed)

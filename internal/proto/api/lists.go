@@ -37,6 +37,8 @@ type ListIndex struct {
 	Incarnation ident.Hash `json:"incarnation"`
 	Version     uint64     `json:"version"`
 	Uploads     []Upload   `json:"uploads"`
+	// AddedBy has the incarnations that stored parts for a job that was open already. They need not have stored its part 0.
+	AddedBy []ident.Hash `json:"added_by,omitempty"`
 }
 
 // An Upload is a job that is no rerun.

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/lab/clustertest"
+)
+
+func (c idleCustomer) countJobs() int { return len(course{idleCustomer: c}.jobs()) }
+
+func TestAFreshBudgetIsGivenOnceWhereverItsCommandWasInterrupted(t *testing.T) {
+	t.Parallel()
+	release, firm, customers := clustertest.Release(t, "7781b03"), newIdleCustomer(t), 0
+	plain := []string{"submit", batchOf(t, 0, 100, "F", 50), "--cap", "40%", "--large-families", "local"}
+	fresh := append(slices.Clone(plain), "--fresh-budget")
+	for name, before := range map[string]func(idleCustomer){
+		"a new job":              func(idleCustomer) {},
+		"the last release's job": func(c idleCustomer) { c.submitWith(release, fresh[1:]...) },
+	} {
+		// The first round counts the steps.
+		var steps int64
+		for round := range int64(*interruptions + 1) {
+			customers++
+			c := firm.another(customers)
+			before(c)
+			at := (round*steps + int64(*interruptions) - 1) / int64(*interruptions)
+			code, taken := c.runUntil(at, fresh...)
+			if round == 0 {
+				steps = taken
+			}
+			if code != exitOK {
+				c.run(exitOK, fresh...)
+			}
+			if jobs := c.countJobs(); jobs != 1 {
+				t.Fatalf("%s: after exit code %d at step %d of %d, there are %d jobs", name, code, at, steps, jobs)
+			}
+		}
+	}
+}
+
+func TestAFreshBudgetIsGivenAgainOnlyAfterItsCommandHasSucceeded(t *testing.T) {
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
+	args := []string{input, "--cap", "40%", "--fresh-budget"}
+	waiting := slices.Concat([]string{"submit", "--wait=1ms"}, args)
+	id := firm.submitUnanswered(waiting)
+	if again := firm.submitUnanswered(waiting); again != id {
+		t.Fatalf("after %s came %s", id, again)
+	}
+	rows := slices.Collect(strings.Lines(string(must.Get(os.ReadFile(input)))))
+	rows[10], rows[90] = rows[90], rows[10]
+	reordered := filepath.Join(t.TempDir(), filepath.Base(input))
+	noError(t, os.WriteFile(reordered, []byte(strings.Join(rows, "")), 0o600))
+	if again := firm.submit(append([]string{reordered}, args[1:]...)...); again.ID.String() != id || !again.Existing {
+		t.Fatalf("after %s came %s, in another order", id, again.ID)
+	}
+	firm.submitUnanswered(waiting)
+	for i, other := range [][]string{{"--name", "other"}, {"--cap", "50%"}, {"--weight", "2"}} {
+		if firm.submit(append(args, other...)...); firm.countJobs() != 3+i {
+			t.Fatalf("with %v there are %d jobs", other, firm.countJobs())
+		}
+	}
+}
+
+// submitUnanswered takes a command that waits, which no job of this cluster outlasts.
+func (c idleCustomer) submitUnanswered(args []string) (id string) {
+	c.t.Helper()
+	var out, errs strings.Builder
+	if code := Run(c.t.Context(), append(args, "--home", c.home), strings.NewReader(""), &out, &errs); code == exitOK || out.Len() == 0 {
+		c.t.Fatalf("%v: code %d, %s", args, code, errs.String())
+	}
+	return strings.TrimSpace(out.String())
+}
+
+func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}
+	firm.submitWith(release, args[:3]...)
+	second := firm.submitWith(release, args...)
+	firm.submit(args[:3]...)
+	if again := firm.submit(args...); again.ID.String() != second || !again.Existing {
+		t.Errorf("after %s came %s", second, again.ID)
+	}
+}

@@ -1,0 +1,148 @@
+package sent
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"capline/internal/base/safefile"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+// Earlier releases listed only what a job sent. What it kept is listed afterwards, in one of two forms, each with a folder in the book.
+// The cluster replaces no list, so the forms take turns in the parts that follow the job's own.
+type keptForm int
+
+const (
+	// keptTexts takes the job's input, and keptIDs only its folder.
+	keptTexts keptForm = iota
+	keptIDs
+	keptForms
+)
+
+func (b *Book) keptDir(form keptForm) string {
+	return filepath.Join(b.dir, [...]string{keptTexts: "kept", keptIDs: "kept-ids"}[form])
+}
+
+func (b *Book) keptPath(form keptForm, job ident.Job) string {
+	return filepath.Join(b.keptDir(form), job.String())
+}
+
+// AddKept notes which documents a job of an earlier release kept, so that this outlasts the job's folder.
+func (b *Book) AddKept(ctx context.Context, job ident.Job, x *Index, fates []Fate) error {
+	only := slices.Clone(fates)
+	for row, fate := range only {
+		if fate != Keep {
+			only[row] = Leave
+		}
+	}
+	return b.WriteList(ctx, b.keptPath(keptTexts, job), job, x, Contents{Fates: only})
+}
+
+// AddKeptIDs is AddKept for one who lacks the job's input.
+func (b *Book) AddKeptIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) error {
+	data, err := b.listOfIDs(ctx, job, ids, Keep)
+	if err != nil {
+		return err
+	}
+	return safefile.Write(b.keptPath(keptIDs, job), data)
+}
+
+// MayHaveKept returns the jobs of earlier releases for which AddKeptIDs has not been called.
+func (b *Book) MayHaveKept() (jobs []ident.Job, _ error) {
+	kept, err := b.readKept(keptIDs)
+	for id, l := range b.lists {
+		if _, found := kept.lists[id]; !found && !l.KnowsKept() {
+			jobs = append(jobs, id)
+		}
+	}
+	return jobs, err
+}
+
+// Kept returns the lists that AddKept and AddKeptIDs made, here or in another profile. The latter are ByID.
+func (b *Book) Kept() (lists []List, problems error) {
+	for form := range keptForms {
+		kept, err := b.readKept(form)
+		lists = slices.AppendSeq(lists, maps.Values(kept.lists))
+		problems = errors.Join(problems, err, errors.Join(slices.Collect(maps.Values(kept.unreadable))...))
+	}
+	return lists, problems
+}
+
+func (b *Book) readKept(form keptForm) (*Book, error) {
+	kept := &Book{lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
+	return kept, kept.readFolder(b.keptDir(form))
+}
+
+// ShareKept gives the cluster those lists of what was kept that it lacks.
+func (b *Book) ShareKept(ctx context.Context) error {
+	return b.eachKept(func(upload api.Upload, at place, l List, here bool) error {
+		if !here || upload.Gone {
+			return nil
+		}
+		_, err := b.downloadKept(ctx, upload, at)
+		if isNotStored(err) {
+			return b.publishAt(ctx, l, at)
+		} else if api.CodeOf(err) == api.Damaged { // It cannot be replaced, and stops only those who need it.
+			return nil
+		}
+		return err
+	})
+}
+
+// FetchKept gives the folder those that it lacks.
+func (b *Book) FetchKept(ctx context.Context) error {
+	return b.eachKept(func(upload api.Upload, at place, l List, here bool) error {
+		if here {
+			return nil
+		}
+		data, err := b.downloadKept(ctx, upload, at)
+		if isNotStored(err) { // Most jobs kept nothing.
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return safefile.Write(l.path, data)
+	})
+}
+
+// eachKept visits each list of kept documents that there may be. One that is not here has only its path.
+func (b *Book) eachKept(visit func(upload api.Upload, at place, l List, here bool) error) error {
+	for form := range keptForms {
+		kept, err := b.readKept(form)
+		if err != nil {
+			return err
+		}
+		for _, upload := range b.index.Uploads {
+			own, found := b.lists[upload.Job]
+			if !found || own.KnowsKept() || own.ByID || !b.canFetch(upload) {
+				continue
+			}
+			ownParts := (len(own.line())+own.bodyBytes()-1)/api.ListPartBytes + 1
+			l, here := kept.lists[upload.Job]
+			l.path = b.keptPath(form, upload.Job)
+			if err := visit(upload, place{first: ownParts + int(form), gap: int(keptForms) - 1}, l, here); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// downloadKept asks each incarnation of the cluster that may have stored the list. That of release 7781b03 names none.
+func (b *Book) downloadKept(ctx context.Context, upload api.Upload, at place) (data []byte, err error) {
+	asked := map[ident.Hash]bool{}
+	for _, upload.StoredBy = range slices.Concat(b.index.AddedBy, []ident.Hash{upload.StoredBy, b.index.Incarnation}) {
+		if !asked[upload.StoredBy] {
+			asked[upload.StoredBy] = true
+			if data, err = b.download(ctx, upload, at); !isNotStored(err) {
+				break
+			}
+		}
+	}
+	return data, err
+}
