@@ -4,6 +4,9 @@
 
 **Cause.** A placer serves the first incarnation that shows that it shares the store, for as long as its directory has a leader (`admit` in `placer/allegiance.go`). A directory that is closed for good has one.
 
-**Open.** Nothing was tried. A refused ledger could withhold its proof, but a placer may have taken that before the refusal, and after a true restore it is how the operator's commands learn the reason.
+**Fix.** A restored directory tells placers of no leader until it has ended the others and claimed its life (`awaitClaim` in `ledger/hosted.go`). So it keeps no placer from another incarnation, whatever keeps it closed.
+A placer that reaches no other still relays to it, which is how the operator's commands learn the reason.
 
-**Test.** The script of this name in `internal/lab/knownbugs`, which is expected to fail.
+**Test.** `TestARefusedRehearsalKeepsNoPlacerFromTheRealCluster`.
+
+**Cost.** A placer that meets the rehearsal first serves about a second later. One that reaches two incarnations, of which neither serves, changes between them each second.
