@@ -5,7 +5,7 @@
 **Cause.** The way back takes later lists out of the store, and leaves the register's word of them, which the next restore inherited.
 
 **Fix.** A restore drops the record of a list if the store lacks it, an earlier incarnation recorded it, and the one that ran last did not (`control/inherit_lists.go`).
-The cluster had served without that list since. Any other lost list still stops submits, and so does this one if that restore is given `--register-lost`.
+The cluster had served without that list since. Any other lost list still stops submits.
 
 **Tests.** `TestARestoreDropsOnlyTheListsThatItIsToldAreUnlisted`, `TestOnlyAListThatTheLastIncarnationLacksIsForgotten`.
 

@@ -4,6 +4,8 @@
 
 **Cause.** The way back takes later lists out of the store. A waived register does not show that the cluster has served without them, so they count as lost (`control/inherit_lists.go`).
 
-**Open.** Nothing was tried. Dropping them regardless would give a second budget to the documents of a list that is truly lost.
+**Fix.** The flag only permits a loss. What counts is whether the register still has a whole piece of the incarnation that ran last, since that shows which lists it served without (`ForgottenLists` in `register/returned.go`).
 
-**Test.** The script of this name in `internal/lab/knownbugs`, which is expected to fail.
+**Tests.** `TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout`, `TestNoListIsForgottenIfTheLastIncarnationsWholePieceIsLost`.
+
+**Cost.** None. If that piece is gone, or the abandoned upgrade's are, the list counts as lost. Dropping it then could give a second budget to the documents of one that truly is.

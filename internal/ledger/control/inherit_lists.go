@@ -20,7 +20,7 @@ func (h *heir) findUnlisted(ctx context.Context, expected directory.Expected) ([
 			missing[l.Job.String()] = l.Job
 		}
 	})
-	if len(missing) == 0 || expected.Waived { // What is left of a register does not show what the cluster knew.
+	if len(missing) == 0 {
 		return nil, nil
 	}
 	for info, err := range h.Blobs.List(ctx, "archives/sent/"+ident.Hash(h.Vault.Root()).String()) {

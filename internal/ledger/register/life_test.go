@@ -91,3 +91,14 @@ func TestOnlyAListThatTheLastIncarnationLacksIsForgotten(t *testing.T) {
 		t.Errorf("%v are forgotten: %v", forgotten, err)
 	}
 }
+
+func TestNoListIsForgottenIfTheLastIncarnationsWholePieceIsLost(t *testing.T) {
+	store := newStore(t)
+	first, base := living(t, store, 1)
+	check(t, first.Save(t.Context(), 0, base, []directory.Fact{{List: &directory.ListFact{Job: ident.Job{1}}}}))
+	last, base := living(t, store, 2)
+	check(t, last.Save(t.Context(), base, base+1, nil))
+	if forgotten, err := registerOf(store, 1, 3).ForgottenLists(t.Context(), directory.Expected{Waived: true}); err != nil || forgotten[ident.Job{1}] {
+		t.Errorf("%v are forgotten: %v", forgotten, err)
+	}
+}

@@ -103,6 +103,9 @@ func (r *Register) staleRulings(ctx context.Context, kept []span, incarnation st
 // ForgottenLists returns the uploads whose lists only other incarnations have on record than the one that ran last.
 func (r *Register) ForgottenLists(ctx context.Context, expected directory.Expected) (map[ident.Job]bool, error) {
 	spans, err := r.checked(ctx, expected)
+	if len(spans) == 0 || spans[0].from > 0 { // Only a whole piece shows what an incarnation lacked, and a waived register may have lost that.
+		return nil, err
+	}
 	forgotten := map[ident.Job]bool{}
 	for _, s := range slices.Backward(spans) { // so that the last incarnation has the last word
 		var facts []directory.Fact
