@@ -7,4 +7,7 @@
 **Why it is open.** The commands, the configs and the store are those of a true restore, whose old ledgers are silent too. A longer wait only moves the line, and delays every restore.
 Letting the old ledgers serve again is the bug that passed the cap. Nothing acknowledged is lost beyond what a restore loses: the rehearsal is now the cluster, or a salvage of the real disks can be.
 
+The script's steps are those that the manual of `7781b03` gives for a true restore: `restore`, stop the old ledgers, start the new ones. So asking at `restore` whether the old ones serve would refuse that too.
+A flag for the true one would stop every written procedure in a disaster, and a rehearsal of the procedure would pass the flag.
+
 **Test.** The script of this name in `internal/lab/knownbugs`, which is expected to fail.

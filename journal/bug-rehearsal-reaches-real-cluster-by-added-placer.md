@@ -11,6 +11,6 @@ A later one is accepted, so that a profile outlasts a restore with no placer of 
 
 **Cost.** One more round trip in each process for each added placer that it uses.
 
-**Not chosen.** The ledgers cannot leave the list out, since nothing tells them a rehearsal from a restore to a copy of the store.
+**A wrong guess:** that the ledgers cannot leave the list out, since nothing tells them a rehearsal from a restore to a copy of the store. [The placers can tell them](bug-rehearsals-workers-join-real-cluster.md).
 
-**Left.** The list that `7781b03` kept in a profile names no incarnation. Until a token has news of its own, that list is tried after the token's addresses have failed.
+**Left.** The list that `7781b03` kept in a profile names no incarnation. [Only some tokens get it](bug-silent-rehearsal-reaches-real-cluster.md).

@@ -5,6 +5,15 @@
 **Cause.** A rehearsal inherits the added placers. A worker takes them from a heartbeat, and does not check where they lead as [a caller does](bug-rehearsal-reaches-real-cluster-by-added-placer.md).
 `invite` without `--addr` writes them into new tokens too. An invitation from before the backup is good in both clusters.
 
-**Open.** Nothing was tried. The check needs the incarnation in the workers' protocol.
+The rule that failed was that a restore owns the added placers which it inherits.
 
-**Test.** The script of this name in `internal/lab/knownbugs`, which is expected to fail.
+**Fix.** An inherited placer is unproved, and no worker, profile or token learns of it (`directory/placers.go`). The directory's leader asks at its address whom it serves, until it names this incarnation (`ledger/added.go`).
+It does so only after [the proof of a shared store](bug-rehearsal-changes-the-real-cluster.md), so a real placer never names a rehearsal. Whoever has the address already keeps it, so a true restore moves no machine.
+`add-placer` asks the same, and refuses a placer of another incarnation. No worker had to change, so those of earlier releases are covered too.
+
+**Tests.** `TestOnlyTheRestoreThatAnAddedPlacerServesTellsOfIt`, `TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved`, `TestAnUnprovedPlacerIsKeptButNeverLearnt`.
+
+**Cost.** After a restore, newcomers hear of an added placer up to 16 s after it serves. Where ledgers cannot reach its address, that waits for `add-placer` to be repeated, as the status says.
+
+**Not chosen.** Comparing `blobs` with the backup's: a copy on another host can have the same path, and a true restore another.
+[The caller's own check](bug-rehearsal-reaches-real-cluster-by-added-placer.md) stays, for a profile that still lists an address which has since been given to a rehearsal.

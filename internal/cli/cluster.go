@@ -123,7 +123,7 @@ func (a *app) showHealth(health layout.Health) error {
 		showNodes(p, health)
 		p.linef("")
 		showPlacers(p, health)
-		showAddedPlacers(p, health.Layout)
+		showAddedPlacers(p, health)
 		p.linef("")
 		showGroups(p, health)
 		p.linef("")

@@ -7,17 +7,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
+	"capline/internal/cli/profile"
+	"capline/internal/ledger/mesh"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
-	"capline/internal/proto/wire"
+	"capline/internal/proto/rollcall"
 )
 
 func (a *app) clusterAddPlacerCommand() *cobra.Command {
@@ -33,7 +36,14 @@ func (a *app) clusterAddPlacerCommand() *cobra.Command {
 			if err := a.reachPlacer(cmd.Context(), path, args[0]); err != nil {
 				return err
 			}
-			return a.changePlacers(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return l.AddPlacer(args[0]) })
+			_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return l.AddPlacer(args[0]) })
+			if err == nil {
+				err = a.vouchForPlacer(cmd.Context(), path, args[0])
+			}
+			if err != nil {
+				return err
+			}
+			return a.showPlacersChanged(next)
 		},
 	}
 	addConfigFlag(cmd, &path)
@@ -48,14 +58,18 @@ func (a *app) clusterRemovePlacerCommand() *cobra.Command {
 		Example: "  capline cluster remove-placer c.example.com:443 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.changePlacers(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return l.RemovePlacer(args[0]) })
+			_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return l.RemovePlacer(args[0]) })
+			if err != nil {
+				return err
+			}
+			return a.showPlacersChanged(next)
 		},
 	}
 	addConfigFlag(cmd, &path)
 	return cmd
 }
 
-// reachPlacer keeps a mistyped address from being sent to the whole fleet.
+// reachPlacer keeps a mistyped address, or one that leads between a rehearsal and the real cluster, from being sent to the whole fleet.
 func (a *app) reachPlacer(ctx context.Context, path, addr string) error {
 	if err := layout.CheckAddr(addr); err != nil {
 		return usageErrorf("%w", err)
@@ -64,28 +78,47 @@ func (a *app) reachPlacer(ctx context.Context, path, addr string) error {
 	if err != nil {
 		return err
 	}
-	conn, err := config.Vault().Root().Client().Dial(ctx, addr, pki.Placer, wire.MachineProtocol)
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	served, err := rollcall.AskServed(ctx, config.Vault().Root().Client().HTTP(pki.Placer), addr)
 	if err != nil {
 		return exitErrorf(exitUnreachable, "no placer of this cluster answers at %s: %w; start it, and run this where that address can be reached", addr, err)
 	}
-	_ = conn.Close() // Nothing was sent.
+	if served != "" && served != config.Incarnation.String() {
+		return usageErrorf("the placer at %s serves other ledgers than those of this config: one of the two is a rehearsal's, or is from before a restore", addr)
+	}
 	return nil
 }
 
-func (a *app) changePlacers(ctx context.Context, path string, change func(layout.Layout) (layout.Layout, error)) error {
-	_, next, err := a.changeLayout(ctx, path, change)
+// vouchForPlacer has restored ledgers tell of an added placer that they cannot reach themselves.
+func (a *app) vouchForPlacer(ctx context.Context, path, addr string) error {
+	_, ledgers, err := a.dialLedgers(ctx, path)
 	if err != nil {
 		return err
 	}
+	defer ledgers.Close()
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	if _, err := ledgers.Post(ctx, layout.Directory, mesh.ProvedPath, []byte(addr)); err != nil {
+		return exitErrorf(exitUnreachable, "%w; it is safe to run this again", err)
+	}
+	return nil
+}
+
+func (a *app) showPlacersChanged(next layout.Layout) error {
 	return a.emit(map[string]any{"layout": next}, func(p *page) {
-		showAddedPlacers(p, next)
+		showAddedPlacers(p, layout.Health{Layout: next})
 		p.linef("Machines hear of the change within a minute, and customers when they next submit or log in.")
 	})
 }
 
-func showAddedPlacers(p *page, l layout.Layout) {
-	for _, addr := range l.AddedPlacers {
-		p.linef("Added to every token's addresses: %s", addr)
+func showAddedPlacers(p *page, health layout.Health) {
+	for _, addr := range health.Layout.AddedPlacers {
+		if slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return slices.Contains(n.UnprovedPlacers, addr) }) {
+			p.linef("Added before the restore, and given to nobody new until it serves these ledgers: %s. If it does, but they cannot reach it, repeat `capline cluster add-placer`.", addr)
+		} else {
+			p.linef("Added to every token's addresses: %s", addr)
+		}
 	}
 }
 
@@ -96,7 +129,7 @@ func (a *app) followPlacers(caller *api.Caller) {
 	if err != nil {
 		return
 	}
-	lists := placerListsOf(home.Dir, caller.Token())
+	lists := placerListsOf(home, caller.Token())
 	caller.FollowPlacers(lists.read(), lists.write)
 }
 
@@ -104,17 +137,32 @@ func (a *app) followPlacers(caller *api.Caller) {
 // so share the news. A rehearsal has the cluster's authority, and only its token's addresses tell it apart.
 type placerLists struct {
 	byAddress []string
-	// earlier is the one list that release 7781b03 kept for all tokens.
+	// earlier is the one list that release 7781b03 kept for all tokens, if it is this token's.
 	earlier string
 }
 
-func placerListsOf(home string, token api.Token) placerLists {
-	cluster := filepath.Join(home, "placers", fmt.Sprintf("%.16s", ident.Hash(token.Cluster.CA)))
-	lists := placerLists{earlier: cluster + ".json"}
+func placerListsOf(home profile.Profile, token api.Token) (lists placerLists) {
+	cluster := filepath.Join(home.Dir, "placers", fmt.Sprintf("%.16s", ident.Hash(token.Cluster.CA)))
+	if ownsEarlierList(home, token) {
+		lists.earlier = cluster + ".json"
+	}
 	for _, addr := range token.Addrs {
 		lists.byAddress = append(lists.byAddress, fmt.Sprintf("%s-%.8x.json", cluster, sha256.Sum256([]byte(addr))))
 	}
 	return lists
+}
+
+// ownsEarlierList takes that list to have come through the addresses of the profile's logins, since it does not say.
+// A profile with no login keeps it for customers, who cannot find their cluster in any other way.
+func ownsEarlierList(home profile.Profile, token api.Token) bool {
+	var own []string
+	for _, role := range []profile.Role{profile.Operator, profile.Customer} {
+		text, _ := home.Token(role)
+		if login, err := api.ParseToken(text); err == nil && login.Cluster.CA == token.Cluster.CA {
+			own = append(own, login.Addrs...)
+		}
+	}
+	return own == nil && token.Role == api.Customer || slices.ContainsFunc(token.Addrs, func(addr string) bool { return slices.Contains(own, addr) })
 }
 
 // read returns the list that was written last.

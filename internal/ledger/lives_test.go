@@ -121,35 +121,6 @@ func TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood(t *testing.T) {
 	}
 }
 
-func TestARehearsalsPlacerNeverReachesTheRealCluster(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	r.numberOf("xena")
-	trial, store := r.restoreBeside(r.backUp()), t.TempDir()
-	for _, folder := range []string{"clusters", "register"} {
-		r.await("a copy of "+folder, func() bool {
-			check(t, os.RemoveAll(filepath.Join(store, folder)))
-			return os.CopyFS(filepath.Join(store, folder), os.DirFS(r.inStore(folder))) == nil
-		})
-	}
-	for _, p := range r.Ledgers {
-		config := filepath.Join(trial.dir, p.Name, setup.ConfigName)
-		editConfig(t, config, config, map[string]any{"blobs": store})
-	}
-	// Its config names the real ledgers too.
-	addr, placer := must.Get(r.FreeAddr()), filepath.Join(t.TempDir(), setup.ConfigName)
-	editConfig(t, r.Placers[0].Config, placer, map[string]any{"blobs": store, "listen": addr, "ledgers": append(r.ledgerConfig().Layout.Addrs(), trial.addrs...)})
-	log := r.serve("placer", placer)
-	r.await("the placer to refuse the real ledgers", func() bool { return strings.Contains(log(), "will not serve it") })
-	trial.start()
-
-	token := r.operator.Caller().Token()
-	token.Addrs = []string{addr}
-	check(t, connect(t, token.Encode()).SetStanding(t.Context(), revoking("xena")))
-	if standing := r.standingOf("xena"); standing != api.Active {
-		t.Errorf("in the real cluster xena is %s", standing)
-	}
-}
-
 func TestAnInvitationIsConfirmedOnlyOnceARestoreWouldKeepIt(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	backup := r.backUp()
@@ -297,5 +268,26 @@ func TestAMachineWhoseOwnerWasRevokedEndsAfterARestore(t *testing.T) {
 	defer cancel()
 	if err := machine.Run(ctx); !errors.Is(err, agent.ErrRevoked) {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	before := r.backUp()
+	job := must.Get(r.submit(t.Context()))
+	must.Get(r.customer.Cancel(t.Context(), job.ID()))
+	r.await("the job's deletion", func() bool { return r.customer.Delete(t.Context(), job.ID()) == nil })
+	abandoned, aside := r.backUp(), r.inStore("aside")
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	// On the way back the lists go, and the earlier release reads none of the later pieces.
+	check(t, errors.Join(os.RemoveAll(r.inStore("archives", "sent")), os.Rename(r.inStore("register"), aside)))
+	r.restore(before, "--register-lost")
+	must.Get(r.operator.Fleet(t.Context()))
+	check(t, os.CopyFS(r.inStore("register"), os.DirFS(aside)))
+	r.restore(abandoned, "--register-lost")
+	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) > 0 {
+		t.Errorf("a submit must compare its documents with %+v", uploads)
 	}
 }

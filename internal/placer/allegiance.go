@@ -3,6 +3,8 @@ package placer
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,8 +41,8 @@ type allegiance struct {
 	ctx   context.Context
 	end   context.CancelFunc
 	since bids.Moment
-	// proved is set once one of its ledgers has shown that it shares the placer's store.
-	proved bool
+	// proved is the incarnation, once one of its ledgers has shown that it shares the placer's store.
+	proved atomic.Pointer[string]
 	// doubt keeps calls from ledgers that are unproved though their own store works. They may be the real ones, and this a rehearsal's placer.
 	doubt atomic.Pointer[error]
 	// proofs has each incarnation's last attempt to show that, until it has been taken as a success.
@@ -107,10 +109,20 @@ func (ls *linkSet) admit(address, incarnation string) (context.Context, error) {
 
 // judge takes the outcome of a proof. A store that is full refuses one, and deletions must still get through.
 func (a *allegiance) judge(err error) {
-	if a.proved = err == nil; a.proved || errors.Is(err, ErrUnwritten) {
+	if err == nil {
+		a.proved.Store(new(a.incarnation))
+	}
+	if err == nil || errors.Is(err, ErrUnwritten) {
 		a.doubt.Store(nil)
 	} else {
 		a.doubt.Store(&err)
+	}
+}
+
+// tell serves rollcall.ServedPath.
+func (a *allegiance) tell(w http.ResponseWriter, _ *http.Request) {
+	if incarnation := a.proved.Load(); incarnation != nil {
+		_, _ = io.WriteString(w, *incarnation)
 	}
 }
 
@@ -155,6 +167,7 @@ func (ls *linkSet) renounce() {
 	if a := &ls.allegiance; a.ctx != nil {
 		a.end()
 		a.ctx = nil
+		a.proved.Store(nil)
 		ls.placer.board.forgetShards()
 	}
 }
@@ -166,7 +179,7 @@ func (ls *linkSet) confirm() {
 		return
 	}
 	defer a.turn.Release(1)
-	if links := ls.lively(p.now()); a.ctx != nil && !a.proved && len(links) > 0 {
+	if links := ls.lively(p.now()); a.ctx != nil && a.proved.Load() == nil && len(links) > 0 {
 		err := ls.prove(links[0].address, a.incarnation)
 		if a.judge(err); errors.Is(err, ErrOtherStore) {
 			ls.renounce()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"testing"
+	"time"
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/exchange"
@@ -36,4 +37,24 @@ func TestNoHeartbeatIsAnsweredWithTheBackupsPlacers(t *testing.T) {
 	if reply, err := s.Heartbeat(1, 1, beat.Append(nil), netip.Addr{}); err != nil || reply.Relisted {
 		t.Errorf("after the scan, a machine is told %+v (%v)", reply, err)
 	}
+}
+
+func TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved(t *testing.T) {
+	w := newWatch()
+	w.state.Restart(layout.Layout{Groups: make([]layout.Group, 1), AddedPlacers: []string{"a:1"}}, nil)
+	expect := func(has, want exchange.Placers) {
+		t.Helper()
+		w.follow(w.state)
+		if reply := w.presence.beat(1, 1, exchange.Beat{Placers: has.Digest()}, netip.Addr{}, time.Now()); reply.Relisted != (has != want) || reply.Relisted && reply.Placers != want {
+			t.Errorf("a machine that has %q is told %+v, and should have %q", has, reply, want)
+		}
+	}
+	expect("", "")
+	w.state.Do(directory.Command{Inherit: &directory.Inherit{Facts: []directory.Fact{{Placers: &directory.PlacersFact{Added: []string{"a:1", "b:1"}, Changed: w.state.Version() + 1}}}}})
+	expect("", "")
+	expect("a:1 b:1", "a:1 b:1")
+	w.state.Do(directory.Command{Proved: "b:1"})
+	expect("", "b:1")
+	expect("b:1", "b:1")
+	expect("a:1 b:1", "a:1 b:1")
 }

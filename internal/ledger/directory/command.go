@@ -35,6 +35,8 @@ type Command struct {
 	Memory   *SetMemory     `json:"memory,omitempty"`
 	Hour     *SeeHour       `json:"hour,omitempty"`
 	ListKey  *SetListKey    `json:"list_key,omitempty"`
+	// Proved is an added placer that has shown that it serves this incarnation.
+	Proved string `json:"proved,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
 	// The cluster's own commands lack it, and so do earlier releases'.
@@ -137,6 +139,9 @@ func (s *State) Do(c Command) Outcome {
 		return s.seeHour(c.Hour)
 	case c.ListKey != nil:
 		return s.setListKey(c.ListKey)
+	case c.Proved != "":
+		s.dropUnproved(func(addr string) bool { return addr == c.Proved })
+		return Outcome{}
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }

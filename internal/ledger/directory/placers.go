@@ -11,6 +11,19 @@ type PlacersFact struct {
 // LastPlacing returns the last version that set the added placers.
 func (s *State) LastPlacing() uint64 { return s.PlacersChanged }
 
+// UnprovedPlacers are the added placers that came from an earlier incarnation, and have yet to show that they serve this one.
+// Nobody is told of them, since this may be a rehearsal, and they the real cluster's. Whoever has them already keeps them.
+func (s *State) UnprovedPlacers() []string { return s.Unproved }
+
+// ProvedPlacers are the other added placers.
+func (s *State) ProvedPlacers() []string {
+	return slices.DeleteFunc(slices.Clone(s.Placement.AddedPlacers), func(addr string) bool { return slices.Contains(s.Unproved, addr) })
+}
+
+func (s *State) dropUnproved(drop func(addr string) bool) {
+	s.Unproved = slices.DeleteFunc(slices.Clone(s.Unproved), drop)
+}
+
 func (s *State) notePlacers() {
 	s.Noting = s.nextVersion()
 	s.PlacersChanged = s.Noting
@@ -22,7 +35,7 @@ func (s *State) inheritPlacers(fact *PlacersFact) {
 	}
 	s.Latest, s.PlacersChanged = max(s.Latest, fact.Changed), fact.Changed
 	if !slices.Equal(fact.Added, s.Placement.AddedPlacers) {
-		s.Placement.AddedPlacers = fact.Added
+		s.Placement.AddedPlacers, s.Unproved = fact.Added, fact.Added
 		s.Placement.Version++
 	}
 }

@@ -65,6 +65,8 @@ type header struct {
 	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.
 	PlacersChanged uint64 `json:"placers_changed,omitempty"`
 	Tallied        uint64 `json:"tallied,omitempty"`
+	// Unproved is never changed in place: see UnprovedPlacers.
+	Unproved []string `json:"unproved,omitempty"`
 	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.
 	Retold    []roster.Merge `json:"retold,omitempty"`
 	RetoldFor int            `json:"retold_for,omitempty"`
@@ -138,5 +140,6 @@ func (s *State) setLayout(l layout.Layout) Outcome {
 		s.notePlacers()
 	}
 	s.Placement = l
+	s.dropUnproved(func(addr string) bool { return !slices.Contains(l.AddedPlacers, addr) })
 	return Outcome{}
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// A restore that is rehearsed has the real cluster's tokens, and names the real cluster's added placers as its own.
+// A restore that is rehearsed takes the real cluster's tokens, and may have an address that a caller still lists for the real one.
 // So an added placer gets no call until it has shown that it leads to the cluster that named it, or to a later restore
 // while none of the token's own placers serves the one that named it.
 
@@ -20,6 +20,8 @@ type News struct {
 	AddedPlacers []string `json:"added_placers,omitempty"`
 	// AddedAsOf is when that was so. Release 7781b03 and earlier do not say.
 	AddedAsOf Moment `json:"added_as_of,omitzero"`
+	// Unproved were added before a restore, and may serve another incarnation. Only a caller that has them already uses them.
+	Unproved []string `json:"unproved_placers,omitempty"`
 }
 
 func (n News) news() News { return n }
@@ -43,6 +45,12 @@ func (c *Caller) FollowPlacers(known Added, changed func(Added)) {
 
 func (r *route) learn(news News) {
 	r.mu.Lock()
+	for _, addr := range news.Unproved {
+		if slices.Contains(r.known.AddedPlacers, addr) {
+			news.AddedPlacers = append(slices.Clip(news.AddedPlacers), addr)
+		}
+	}
+	news.Unproved = nil
 	changed, next := r.changed, Added{News: news}
 	if via := r.addrs[r.turn%len(r.addrs)]; !slices.Contains(r.given, via) && !slices.Contains(news.AddedPlacers, via) {
 		next.LastResort = via

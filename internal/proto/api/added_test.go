@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -15,7 +16,7 @@ func clusterAt(t *testing.T, now Moment, refusal error, added ...string) (*httpt
 		if call.Method != WhoAmI.Name {
 			calls.Add(1)
 		}
-		return Who{Now: now, News: News{added, now}}, refusal
+		return Who{Now: now, News: News{AddedPlacers: added, AddedAsOf: now}}, refusal
 	}), calls
 }
 
@@ -56,7 +57,7 @@ func TestARefusedTokenIsReportedWhenOnlyAnAddedPlacerIsLeft(t *testing.T) {
 	added, _ := clusterAt(t, Moment{}, Errorf(Unauthorized, "unknown token"))
 	gone.Close()
 	caller := NewCallerWith(testToken(addrOf(gone)), added.Client())
-	caller.FollowPlacers(Added{News: News{[]string{addrOf(added)}, Moment{Version: 1}}}, func(Added) {})
+	caller.FollowPlacers(Added{News: News{AddedPlacers: []string{addrOf(added)}, AddedAsOf: Moment{Version: 1}}}, func(Added) {})
 	if _, err := Status.Call(t.Context(), caller, JobRef{}); CodeOf(err) != Unauthorized {
 		t.Errorf("the call gives %v", err)
 	}
@@ -96,11 +97,20 @@ func TestALaterIncarnationGetsNoCallWhileTheTokensOwnPlacerServesTheOneThatNamed
 				own.Close()
 			}
 			caller := NewCallerWith(testToken(addrOf(own)), added.Client())
-			caller.FollowPlacers(Added{News: News{[]string{addrOf(added)}, named}}, func(Added) {})
+			caller.FollowPlacers(Added{News: News{AddedPlacers: []string{addrOf(added)}, AddedAsOf: named}}, func(Added) {})
 			caller.route.ackWait = maxTimeout
 			if err := caller.CheckPlacer(t.Context(), addrOf(added)); (err == nil) != c.used {
 				t.Errorf("the check gives %v", err)
 			}
 		})
+	}
+}
+
+func TestAnUnprovedPlacerIsKeptButNeverLearnt(t *testing.T) {
+	caller := &Caller{route: newRoute([]string{"given:1"})}
+	caller.FollowPlacers(Added{News: News{AddedPlacers: []string{"known:1", "removed:1"}}}, func(Added) {})
+	caller.route.learn(News{AddedPlacers: []string{"proved:1"}, Unproved: []string{"known:1", "strange:1"}})
+	if all := caller.Placers(); !slices.Equal(all, []string{"given:1", "proved:1", "known:1"}) {
+		t.Errorf("calls go through %v", all)
 	}
 }

@@ -1,0 +1,96 @@
+package ledger_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
+)
+
+// rehearse restores a backup beside the cluster, on a copy of its store.
+func (r *rig) rehearse() (trial beside, store string) {
+	trial, store = r.restoreBeside(r.backUp()), r.t.TempDir()
+	for _, folder := range []string{"clusters", "register"} {
+		r.await("a copy of "+folder, func() bool {
+			check(r.t, os.RemoveAll(filepath.Join(store, folder)))
+			return os.CopyFS(filepath.Join(store, folder), os.DirFS(r.inStore(folder))) == nil
+		})
+	}
+	for _, p := range r.Ledgers {
+		config := filepath.Join(trial.dir, p.Name, setup.ConfigName)
+		editConfig(r.t, config, config, map[string]any{"blobs": store})
+	}
+	return trial, store
+}
+
+// startPlacer runs a placer whose config names both clusters' ledgers, and returns an operator's token that names only that placer.
+func (b beside) startPlacer(store string) (token api.Token, log func() string) {
+	addr, config := must.Get(b.FreeAddr()), filepath.Join(b.t.TempDir(), setup.ConfigName)
+	editConfig(b.t, b.Placers[0].Config, config, map[string]any{"blobs": store, "listen": addr, "ledgers": append(b.ledgerConfig().Layout.Addrs(), b.addrs...)})
+	token = b.operator.Caller().Token()
+	token.Addrs = []string{addr}
+	return token, b.serve("placer", config)
+}
+
+func TestARehearsalsPlacerNeverReachesTheRealCluster(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.numberOf("xena")
+	trial, store := r.rehearse()
+	token, log := trial.startPlacer(store)
+	r.await("the placer to refuse the real ledgers", func() bool { return strings.Contains(log(), "will not serve it") })
+	trial.start()
+
+	check(t, connect(t, token.Encode()).SetStanding(t.Context(), revoking("xena")))
+	if standing := r.standingOf("xena"); standing != api.Active {
+		t.Errorf("in the real cluster xena is %s", standing)
+	}
+}
+
+func TestOnlyTheRestoreThatAnAddedPlacerServesTellsOfIt(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	added := r.Placers[0].Addr
+	r.capline("cluster", "add-placer", added, "--config", r.Ledgers[0].Config)
+	trial, store := r.rehearse()
+	trial.start()
+	token, _ := trial.startPlacer(store)
+	if addrs := must.Get(connect(t, token.Encode()).Invite(t.Context(), client.Owner, "xena"))[0].Token.Addrs; !slices.Equal(addrs, token.Addrs) {
+		t.Errorf("the rehearsal's invitation names %v", addrs)
+	}
+	if out, code := r.try("cluster", "add-placer", token.Addrs[0], "--config", r.Ledgers[0].Config); code != 2 {
+		t.Errorf("adding the rehearsal's placer to the real cluster exits with %d: %s", code, out)
+	}
+	trial.awaitStatus("given to nobody new")
+
+	r.restore(r.backUp())
+	r.await("the true restore to tell of the placer", func() bool {
+		who, _ := api.WhoAmI.Call(t.Context(), r.operator.Caller(), api.None{})
+		return slices.Contains(who.AddedPlacers, added)
+	})
+}
+
+func TestARefusedRehearsalKeepsNoPlacerFromTheRealCluster(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	trial := r.restoreBeside(r.backUp())
+	trial.start()
+	trial.awaitStatus("are still running")
+	var answer func() error
+	r.whileDown(func() {
+		token, _ := trial.startPlacer(r.inStore())
+		caller := api.NewCaller(token)
+		t.Cleanup(caller.Close)
+		caller.Patience = 1
+		answer = func() error {
+			_, err := api.WhoAmI.Call(t.Context(), caller, api.None{})
+			return err
+		}
+		r.await("the placer to pass on the refusal", func() bool { return strings.Contains(answer().Error(), "never open") })
+	})
+	r.await("the placer to serve the real cluster", func() bool { return answer() == nil })
+}
