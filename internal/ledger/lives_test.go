@@ -287,7 +287,7 @@ func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
 	must.Get(r.operator.Fleet(t.Context()))
 	check(t, os.CopyFS(r.inStore("register"), os.DirFS(aside)))
 	r.restore(abandoned, "--register-lost")
-	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) > 0 {
+	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) != 1 || uploads[0].Listed {
 		t.Errorf("a submit must compare its documents with %+v", uploads)
 	}
 }

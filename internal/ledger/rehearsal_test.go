@@ -77,9 +77,11 @@ func TestOnlyTheRestoreThatAnAddedPlacerServesTellsOfIt(t *testing.T) {
 
 func TestARefusedRehearsalKeepsNoPlacerFromTheRealCluster(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
+	r.numberOf("xena")
 	trial := r.restoreBeside(r.backUp())
+	r.block("register") // so that it stays closed, however slowly the real ledgers answer
 	trial.start()
-	trial.awaitStatus("are still running")
+	trial.awaitStatus("takes no call")
 	var answer func() error
 	r.whileDown(func() {
 		token, _ := trial.startPlacer(r.inStore())
@@ -90,7 +92,7 @@ func TestARefusedRehearsalKeepsNoPlacerFromTheRealCluster(t *testing.T) {
 			_, err := api.WhoAmI.Call(t.Context(), caller, api.None{})
 			return err
 		}
-		r.await("the placer to pass on the refusal", func() bool { return strings.Contains(answer().Error(), "never open") })
+		r.await("the placer to pass on the refusal", func() bool { return strings.Contains(answer().Error(), "restored from a backup") })
 	})
 	r.await("the placer to serve the real cluster", func() bool { return answer() == nil })
 }

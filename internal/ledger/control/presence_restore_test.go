@@ -45,7 +45,7 @@ func TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved(t *testing.T) 
 	expect := func(has, want exchange.Placers) {
 		t.Helper()
 		w.follow(w.state)
-		if reply := w.presence.beat(1, 1, exchange.Beat{Placers: has.Digest()}, netip.Addr{}, time.Now()); reply.Relisted != (has != want) || reply.Relisted && reply.Placers != want {
+		if reply := w.beat(1, 1, exchange.Beat{Placers: has.Digest()}, netip.Addr{}, time.Now()); reply.Relisted != (has != want) || reply.Relisted && reply.Placers != want {
 			t.Errorf("a machine that has %q is told %+v, and should have %q", has, reply, want)
 		}
 	}
