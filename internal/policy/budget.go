@@ -115,6 +115,7 @@ func (b *budget) outlook() job.Outlook {
 		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
 		Known: b.headroomOf(f.known, b.mayBeLargeEnough), Outage: f.hasOutage(),
 	}
+	o.Outage = o.Outage || o.Started && f.areMostUnheard()
 	if o.Active = o.Known; len(f.suspended) > 0 {
 		o.Active = b.headroomOf(f.known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.mayBeLargeEnough(e) })
 	}

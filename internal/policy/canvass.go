@@ -6,8 +6,12 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// canvassed is how many owners one job calls at a time, only to hear from them.
-const canvassed = 128
+const (
+	// canvassed is how many owners one job calls at a time, only to hear from them.
+	canvassed = 128
+	// A roll call takes more at a time if it must, to go round within rollTakes.
+	rollTakes = LostAfter / 4
+)
 
 // A canvass calls owners whose bids the shard would otherwise not see. The placers offer none unasked once the fresh cards are gone,
 // and few in an overload, but a call needs no credit. So no old news of an owner keeps out the new, and no bid waits for ever.
@@ -20,10 +24,11 @@ type canvass struct {
 }
 
 // review calls those who seem unable to run a job that lacks owners, and the others if the job is starved or wants a sign of them.
-func (c *canvass) review(lacksOwners bool) {
+// A roll call adds all whose last bid is growing old, with room or without.
+func (c *canvass) review(lacksOwners, roll bool) {
 	j, f := c.job, c.fleet
 	wantsSigns := f.now < j.signsUntil
-	if !lacksOwners && !j.starved && !wantsSigns {
+	if !lacksOwners && !j.starved && !wantsSigns && !roll {
 		c.called, c.nextAt = nil, 0
 		return
 	}
@@ -31,10 +36,14 @@ func (c *canvass) review(lacksOwners bool) {
 		return
 	}
 	c.called, c.nextAt = nil, f.now+slack
-	for left := len(f.reachable); left > 0 && len(c.called) < canvassed; left-- {
+	most, isFresh := canvassed, func(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+rollTakes }
+	if roll {
+		most = max(most, len(f.reachable)/int(rollTakes/slack))
+	}
+	for left := len(f.reachable); left > 0 && len(c.called) < most; left-- {
 		c.next = (c.next + 1) % len(f.reachable)
 		owner := f.reachable[c.next]
-		if fits := c.willFit(owner); !fits && lacksOwners || fits && (wantsSigns || j.starved && c.hasRoom(owner)) {
+		if fits := c.willFit(owner); !fits && lacksOwners || fits && (wantsSigns || j.starved && c.hasRoom(owner)) || roll && !f.anyMachine(owner, isFresh) {
 			f.anyEnrollment(owner, func(e ident.Enrollment) bool {
 				c.called = append(c.called, e)
 				return false

@@ -29,8 +29,11 @@ type fleet struct {
 	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
 	// since the word of the placer that is worst off waits in the same queue as their letters.
 	crowdedUntil Moment
-	// expectedUntil is the latest of any machine's.
+	// expectedUntil is the latest of any holding's.
 	expectedUntil Moment
+	// mostUnheard is the answer of areMostUnheard until heardUntil.
+	mostUnheard bool
+	heardUntil  Moment
 	// unsureAt is when the directory last could not have told of an outage: it was silent, or its leader was new.
 	unsureAt Moment
 
@@ -81,6 +84,26 @@ func (f *fleet) restLeft(m *machine) Moment { return max(0, m.score.restsUntil(f
 func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > silentAfter }
 
 func (f *fleet) hasLatelyBid(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+LostAfter }
+
+// isUnheard reports whether the shard has no sign of an owner. That shows something only if it has been called.
+func (f *fleet) isUnheard(e ident.Enrollment) bool {
+	return !f.anyMachine(e, func(m *machine) bool { return f.hasLatelyBid(m) || f.restLeft(m) > 0 || m.isAwaited() })
+}
+
+// areMostUnheard reports whether it would be an outage if those who are unheard were unreachable, as they are when they reach only the directory.
+// Whoever waits for that to end must call the roll.
+func (f *fleet) areMostUnheard() bool {
+	if f.now >= f.heardUntil {
+		heard := 0
+		for _, e := range f.reachable {
+			if !f.isUnheard(e) {
+				heard++
+			}
+		}
+		f.mostUnheard, f.heardUntil = heard < len(f.reachable) && 2*heard <= len(f.known), f.now+f.passEvery()
+	}
+	return f.mostUnheard
+}
 
 // isReady reports whether, for all that the shard knows, a machine would take up a task of a job now.
 func (f *fleet) isReady(m *machine, j *liveJob) bool {

@@ -118,22 +118,3 @@ func TestKnownAPlanCountsOwnersWhoseMachinesAreTooSmall(t *testing.T) {
 	s := f.held(f.submit(asked), job.HoldOwners, time.Minute)
 	knownbugs.Expect(t, "plan-counts-unfit-owners", asked.Plan(25).OwnersMissing < s.OwnersMissing, s.Reason)
 }
-
-func TestKnownOwnersWithNoRoomCountAsThereThoughTheyAreCutOff(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.step = 100 * time.Millisecond
-	spent := f.enroll(135, 1)
-	for _, m := range f.enroll(100, 1) {
-		m.awayUntil = 100 * time.Hour
-	}
-	j := f.submit(terms(2000, 84))
-	f.runUntil(6*time.Minute, func() bool { return f.now%time.Second == 0 && f.status(j).State == job.Held })
-	before := j.Limit()
-	for _, m := range spent {
-		m.awayUntil = 100 * time.Hour
-	}
-	f.step = time.Second
-	f.runFor(2 * time.Hour)
-	knownbugs.Expect(t, "spent-owners-hide-an-outage", j.Limit() > before, fmt.Sprint("the limit went from ", before, " to ", j.Limit()))
-}

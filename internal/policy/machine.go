@@ -32,9 +32,7 @@ type machine struct {
 	gone, inFlight      bool
 	// bidUntil is for how long its last bid shows that it takes work, and idleUntil that it has an idle core.
 	bidUntil, idleUntil Moment
-	// Until expectedUntil it may well come back to the tasks that it was lost with.
-	expectedUntil Moment
-	held          []holding
+	held                []holding
 	// holdsKeyless is set if it has a task of a job whose key the ledger has long been without.
 	holdsKeyless bool
 
@@ -61,6 +59,8 @@ type holding struct {
 	// relayedUntil is set once its owner's other machines have been asked to take it over.
 	// firstRelayAt is set if it was itself taken over, to when its owner's attempt first changed machines.
 	relayedUntil, firstRelayAt Moment
+	// Until expectedUntil its machine may well come back to it, though it is lost.
+	expectedUntil Moment
 	// Before remindAt its machine is not told again that it holds the task.
 	remindAt Moment
 	task     ident.Task

@@ -42,6 +42,8 @@ type retries struct {
 	recalls map[ident.Task][]*call
 	// So many groups were accepted after further readers, and had so many of those in all. Parked tasks were last held against parkedAt readers.
 	recovered, recoveredAfter, parkedAt int
+	// What was dealt before waivedAt is not waited for, since the limit was raised to do without it.
+	waivedAt Moment
 }
 
 // sound counts the groups that have a result for every document.
@@ -195,11 +197,14 @@ func (r *retries) recallNeeded(id ident.Task, s *kernel.Standing, lacking int) i
 // New readers would spend those for good, and the limit would then have to rise. It returns how many it has called.
 func (r *retries) recallExpected(id ident.Task, s *kernel.Standing, lacking int) int {
 	// A task's own cards are among the job's needs already.
-	if s.Readers == 0 || r.fleet.now >= r.fleet.expectedUntil || r.job.note.Impatient || !r.budget.isShort(max(0, lacking-s.Extra)*r.job.FanIn(id)) {
+	if s.Readers == 0 || r.fleet.now >= r.fleet.expectedUntil || !r.budget.isShort(max(0, lacking-s.Extra)*r.job.FanIn(id)) {
 		return 0
 	}
 	return r.recallSome(id, lacking, func(e ident.Enrollment) bool {
-		return r.fleet.anyMachine(e, func(m *machine) bool { return r.fleet.now < m.expectedUntil && m.find(r.job, id) != nil })
+		return r.fleet.anyMachine(e, func(m *machine) bool {
+			h := m.find(r.job, id)
+			return h != nil && r.fleet.now < h.expectedUntil && h.dealtAt >= r.waivedAt
+		})
 	})
 }
 

@@ -87,7 +87,8 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	if r.budget.unproven {
 		r.signsUntil = now + slack
 	}
-	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.dataWait.isInVain() || r.lots.inStage[untakeable] > 0))
+	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.dataWait.isInVain() || r.lots.inStage[untakeable] > 0),
+		r.needsRoll())
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
 	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
 	switch {
@@ -101,6 +102,12 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	}
 	r.retries.reviewWaiting()
 	return widened
+}
+
+// needsRoll reports whether the job waits for lost attempts, or could raise its limit, according to whether most owners reach the shard.
+func (r *run) needsRoll() bool {
+	mayRise := r.stall.isNear() || r.budget.lacking && r.Limit() < r.terms.HighestLimit()
+	return r.Dealing() && !r.budget.hopeless && (mayRise || r.budget.recalled > 0 && r.fleet.now < r.fleet.expectedUntil)
 }
 
 func (r *run) formCombines() { r.combiner.form(len(r.retries.parked) + r.late) }

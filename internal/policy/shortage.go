@@ -46,7 +46,7 @@ func (s *stall) countLeft(short *job.Shortage) {
 			short.Fetching++
 		case s.isBusy(e):
 			short.Busy++
-		case s.isUnheard(e):
+		case s.fleet.isUnheard(e):
 			short.Unheard++
 		}
 	}

@@ -59,17 +59,22 @@ func (s *stall) check(quiet bool) {
 	case f.hasOutage():
 		s.countMinute(false)
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
+	case f.areMostUnheard():
+		s.countMinute(false)
 	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
 		s.raiseLimit() // The hour is there for the margin, which this job has not got.
-	case !nobodyMay && s.areMostAway():
-		s.countMinute(false)
-	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) || s.isUnheard(e) }):
+	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) || f.isUnheard(e) }):
 		passing := s.isPassing()
 		if s.countMinute(!passing); passing {
 			j.note.PassingMinutes++
 			j.saveNote()
 		}
 	}
+}
+
+// isNear reports whether the stall stands, or would by when a roll call had gone round.
+func (s *stall) isNear() bool {
+	return s.stands || s.job.starved && s.idleFor >= LostAfter-rollTakes-slack
 }
 
 // countMinute adds one to the hour after which the limit rises by itself, or starts that afresh.
@@ -136,23 +141,6 @@ func (s *stall) keepsWork(e ident.Enrollment) bool {
 	return s.fleet.anyMachine(e, func(m *machine) bool { return s.fleet.hasLatelyBid(m) && slices.ContainsFunc(m.held, kept) })
 }
 
-// isUnheard reports whether the shard has no sign of an owner. A starved job calls those with room, and a call needs no credit.
-func (s *stall) isUnheard(e ident.Enrollment) bool {
-	f := s.fleet
-	return !f.anyMachine(e, func(m *machine) bool { return f.hasLatelyBid(m) || f.restLeft(m) > 0 || m.isAwaited() })
-}
-
-// areMostAway reports whether it would be an outage if those who could help, and are unheard, were unreachable.
-func (s *stall) areMostAway() bool {
-	there := 0
-	for _, e := range s.fleet.reachable {
-		if s.isFetching(e) || !s.isUnheard(e) || !s.couldHelp(e) {
-			there++
-		}
-	}
-	return there < len(s.fleet.reachable) && 2*there <= len(s.fleet.known)
-}
-
 // isBusy reports whether an owner works for other jobs, at this shard or by its bid.
 func (s *stall) isBusy(e ident.Enrollment) bool {
 	return !s.keepsWork(e) && s.fleet.anyMachine(e, func(m *machine) bool {
@@ -207,5 +195,6 @@ func (s *stall) raiseLimit() {
 		j.note.LeastLimit = limit
 	}
 	s.budget.setLimit(limit)
+	s.retries.waivedAt = s.fleet.now
 	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
 }

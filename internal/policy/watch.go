@@ -34,23 +34,26 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	f := w.fleet
 	_, barred := f.kernel.Seq(id)
 	dead := barred || f.kernel.Barred(m.enrollment) || f.now-m.heardAt > LostAfter
+	var expectedUntil Moment
 	switch {
 	case !dead:
 	case f.hasOutage() || f.isSuspended(m.enrollment):
-		m.expectedUntil = f.now + LostAfter // It takes that long to hear that this is over.
+		expectedUntil = f.now + LostAfter // It takes that long to hear that this is over.
+	case f.isThere(m.enrollment) && f.areMostUnheard():
+		expectedUntil = f.now + silentAfter
 	default:
-		m.expectedUntil = max(m.expectedUntil, max(m.heardAt+LostAfter, f.unsureAt)+silentAfter) // The directory may yet tell of an outage.
+		expectedUntil = max(m.heardAt+LostAfter, f.unsureAt) + silentAfter // The directory may yet tell of an outage.
 	}
 	// A ledger that lacks a job's key has machines drop its tasks. They can take them up again, free, once it is back.
 	keyless := func(h holding) bool { return !h.job.over && !runs[h.job.Number()].admitted }
 	dropped := func(h holding) bool { return h.neglected && keyless(h) }
 	m.holdsKeyless = f.now > LostAfter && slices.ContainsFunc(m.held, keyless)
-	if slices.ContainsFunc(m.held, dropped) {
-		m.expectedUntil = max(m.expectedUntil, f.now+LostAfter)
-	}
-	f.expectedUntil = max(f.expectedUntil, m.expectedUntil)
 	for i := range m.held {
-		switch h := &m.held[i]; {
+		h := &m.held[i]
+		if h.expectedUntil = max(h.expectedUntil, expectedUntil); dropped(*h) {
+			h.expectedUntil = f.now + LostAfter
+		}
+		switch f.expectedUntil = max(f.expectedUntil, h.expectedUntil); {
 		case h.job.over || h.stage == writtenOff || h.reported:
 		case dead, dropped(*h) && f.now-h.dealtAt > LostAfter:
 			w.giveUpOn(runs[h.job.Number()], h)

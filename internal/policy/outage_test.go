@@ -1,0 +1,170 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/policy"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/job"
+)
+
+// cutOff keeps machines from the shard, though the directory goes on hearing them.
+func cutOff(machines []*machine) {
+	for _, m := range machines {
+		m.awayUntil = 100 * time.Hour
+	}
+}
+
+func TestTheHourRunsOnlyWhileOwnersWithNoRoomReachTheShard(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		others    roster.Presence
+		data      bool
+		newLeader bool
+	}{
+		"the others never bid":       {others: roster.Reachable},
+		"the others are away":        {others: roster.Seen},
+		"a new leader knows no data": {others: roster.Reachable, data: true, newLeader: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 1)
+			f.step = 100 * time.Millisecond
+			spent, others, asked := f.enroll(135, 1), f.enroll(100, 1), terms(2000, 84)
+			cutOff(others)
+			if f.setPresence(others, c.others); c.data {
+				asked = withData(asked)
+				fetched(f.machines...)
+			}
+			j := f.submit(asked)
+			f.held(j, job.HoldOwners, 20*time.Minute)
+			if cutOff(spent); c.newLeader {
+				f.failOver()
+			}
+			f.watchLimit(j, 42)
+			f.step = time.Second
+			f.runFor(2 * time.Hour)
+			away(f, spent, false)
+			f.runFor(55 * time.Minute)
+			f.eachStep = nil
+			f.ends(j, 2*time.Hour)
+		})
+	}
+}
+
+// Its owners are more than could be called, a usual round at a time, before the first were forgotten.
+func TestTheHourRunsInALargeFleet(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 500 * time.Millisecond
+	f.enroll(13_000, 1)
+	others := f.enroll(11_000, 1)
+	cutOff(others)
+	f.setPresence(others, roster.Seen)
+	asked := terms(8000, 2)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.held(j, job.HoldOwners, 6*time.Minute)
+	if f.runFor(5 * time.Minute); job.ReadNote(j.Note()).ShortMinutes < 4 {
+		t.Errorf("of five minutes %d count", job.ReadNote(j.Note()).ShortMinutes)
+	}
+}
+
+func TestNoLimitRisesForWorkInHandOfMachinesThatOnlyTheDirectoryHears(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		f, all := tightFleet(t, seed)
+		j := f.submit(terms(400, 200))
+		f.watchLimit(j, 100)
+		f.runFor(time.Duration(10+f.random.IntN(40)) * f.step)
+		cutOff(all[f.random.IntN(len(all)/2):])
+		if f.runFor(time.Duration(150+f.random.IntN(300)) * time.Second); seed%3 == 0 {
+			f.failOver()
+			f.runFor(3 * time.Minute)
+		}
+		away(f, all, false)
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestAJobThatWasResumedStillWaitsOutALaterOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.takes(2*time.Second, 4*time.Second)
+		all := f.enroll(21, 1)
+		f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+		cutOff(all)
+		j := f.submit(terms(400, 200))
+		f.runFor(time.Second)
+		resumed := job.ReadNote(j.Note())
+		resumed.Impatient = true
+		f.steps = f.steps.Decided(kernel.Commands{}.SetNote(j.Order().ID, resumed.Encode()))
+		f.runFor(time.Second)
+		f.failOver()
+		f.watchLimit(j, 100)
+		away(f, all, false)
+		f.runFor(time.Second)
+		cutOff(all[7:])
+		f.runFor(policy.LostAfter + time.Second)
+		f.setPresence(all[7:], roster.Seen)
+		f.runFor(5 * time.Minute)
+		away(f, all, false)
+		f.setPresence(all, roster.Reachable)
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestAResumeEndsTheWaitForSuspendedOwners(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.takes(2*time.Second, 4*time.Second)
+		all := f.enroll(21, 1)
+		f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+		j := f.submit(terms(400, 200))
+		f.runFor(time.Second)
+		f.suspend(all[11+seed/4:], true)
+		f.held(j, job.HoldOwners, 6*time.Minute)
+		if f.resume(j, false); seed%2 == 0 {
+			f.failOver()
+		}
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestAJobsMissingKeyHasNoOtherJobWaitForADeadMachine(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.takes(2*time.Second, 4*time.Second)
+	all := f.enroll(21, 1)
+	f.vary(all, [2]int{8, 8}, [2]float64{1, 1})
+	f.submit(terms(400, 400))
+	f.runFor(time.Second)
+	f.failOver()
+	f.p = policy.New(f.k.View(), f.random)
+	f.tell(feed.Update{}, 0)
+	for _, m := range all {
+		m.queue, m.running, m.insistent = nil, nil, true
+	}
+	f.runFor(130 * time.Second)
+	j, dead := f.submit(terms(400, 200)), all[:8]
+	f.runFor(time.Second)
+	for _, m := range dead {
+		m.queue, m.running = nil, nil
+	}
+	f.runFor(time.Second)
+	cutOff(dead)
+	f.runFor(policy.LostAfter + time.Second)
+	f.setPresence(dead, roster.Seen)
+	f.runFor(time.Minute)
+	if progress, _ := f.p.Progress(j.View()); progress.Recalled > 0 {
+		t.Errorf("it waits for %d of their tasks: %s", progress.Recalled, f.status(j).Reason)
+	}
+}
