@@ -122,6 +122,9 @@ func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
 	switch {
 	case closed.Answer == 0:
 	case !closed.Accepted:
+		if r.groupTime.Samples == 0 && !closed.Task.IsCombine() {
+			r.guess.hear(p.kernel.Owner(p.fleet.machines[v.machine].enrollment), v)
+		}
 		r.tasks.keepVote(closed.Task, v)
 	default:
 		if r.tasks.judgeVotes(&p.fleet, closed.Task, v); !closed.Task.IsCombine() {

@@ -33,6 +33,7 @@ type run struct {
 
 	// pass is the core time that it has had, over its share. The market serves the job with the least first.
 	share, pass float64
+	guess       guess
 	// onOffer counts the fresh cards that this entry can still offer, and firstOffered is when any was.
 	onOffer      int
 	firstOffered Moment
@@ -81,6 +82,7 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 		r.ratedFrom = now + r.long + 2*max(slack, r.meanTask()/2)
 	}
 	dealing = dealing && r.isWilling()
+	r.guess.review(r.fleet)
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts && !r.budget.unproven)
 	r.budget.weigh(r.stall.stands)
 	r.budget.noteCopies()
