@@ -297,3 +297,17 @@ func TestNoSoundGroupIsParkedWhereTwoThirdsOrFourFifthsOfTheFleetAlwaysFail(t *t
 		f.finish(j, 20*time.Minute)
 	}
 }
+
+func TestNoSoundGroupIsParkedWhereNineMachinesInTenAlwaysFail(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.enroll(200, 1)
+		f.misbehave(haste(f.enroll(1800, 1)), 1, fail)
+		j := f.submit(terms(200, 100))
+		if f.finish(j, 10*time.Minute); f.readsPerGroup(j) > 23 {
+			t.Errorf("seed %d: a group took %.1f reads", seed, f.readsPerGroup(j))
+		}
+	}
+}
