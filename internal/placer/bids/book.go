@@ -206,6 +206,14 @@ func (b *Bidder) Place(bid *wire.Bid) {
 // Withdraw ends a machine's bid.
 func (b *Bidder) Withdraw() { b.standing = false }
 
+// Lapse ends a machine's bid, and tells it to bid again.
+func (b *Bidder) Lapse() {
+	if b.standing {
+		b.standing = false
+		b.bidAgain()
+	}
+}
+
 // Occupy notes that a letter is on its way to a shard. The caller must follow it with Settle.
 func (b *Bidder) Occupy(id ident.Shard) { b.place(id).occupied = true }
 
@@ -299,9 +307,8 @@ func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict
 func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
 	switch current := o.serial == b.serial; {
 	case verdict.Again: // The first answer was lost, or the machine's numbers are behind the shard's.
-		if current && b.standing {
-			b.standing = false
-			b.bidAgain()
+		if current {
+			b.Lapse()
 		}
 	case current:
 		b.dealt, b.taken = b.dealt+uint32(verdict.Grants), b.taken+int(verdict.Used)

@@ -1,0 +1,27 @@
+package placer
+
+import (
+	"time"
+
+	"capline/internal/placer/bids"
+)
+
+const (
+	// A machine that takes work beats every three of the silences that it is asked to keep, so its bid lapses after lapseQuiets.
+	lapseQuiets = 4
+	lapseEvery  = time.Second
+)
+
+// lapseBids ends the bids of machines that seem frozen or unplugged, since whatever is dealt to them is charged for good.
+// One that is there after all loses only a round trip. Silence shows nothing while the placer itself was not listening.
+func (b *switchboard) lapseBids(now bids.Moment) {
+	if now-b.sweptAt < lapseEvery {
+		return
+	}
+	b.sweptAt = now
+	for s := range b.sessions {
+		if now-max(s.heardAt, b.stalledAt) > lapseQuiets*max(s.notice.Quiet, b.notice.Quiet) {
+			s.bidder.Lapse()
+		}
+	}
+}
