@@ -1,7 +1,10 @@
-# A large job that is unlucky with its first result gets almost no work (open)
+# A large job that was unlucky with its first result got almost no work
 
 - **Found by:** a model that tested workers beside many jobs. `7781b03` has it too.
-- **Shows:** Of sixteen equal jobs of 20,000 groups on two workers, eight had 45 to 118 grants and no result after a minute, and the others 978 to 2,674 grants.
-- **Cause, by reading:** Until a result is accepted, `costOfCard` charges a card as all the time since the job was first offered. That takes about the root of the deck's size in draws, and each costs more than the last.
-- **Not tried:** Charging what reported tasks took, accepted or not. One owner's word would then set a job's share, and the rule is what keeps a job of long tasks from taking the fleet, so it needs more testing than there was time for.
-- **Test:** The script of this name in `internal/lab/knownbugs`, expected to fail.
+- **Showed:** Of sixteen equal jobs of 20,000 groups on two workers, eight had 45 to 118 grants and no result after a minute, and the others 978 to 2,674 grants.
+- **Cause:** Until a result was accepted, `costOfCard` charged a card as all the time since the job was first offered. That takes about the root of the deck's size in draws, and each cost more than the last.
+- **Fix:** Until then a card costs the median of the owners' latest reported times, and what was charged beyond that is given back. Only machines count that have been right in some job, since a lie takes no time.
+  Once two have reported, a core may hold up to four short tasks of the job.
+- **Wrong guess:** That the charge was all. With it mended, one real job in sixteen still had 99 grants, since each core took one task and then waited seconds to report it.
+- **Cost:** An owner who has been right before, and is first to report, can get a job of long tasks one task on every core.
+- **Tests:** `TestLargeJobsShareASmallFleetWhetherOrNotTheyHaveAResult`. `TestAJobOfLongTasksTakesAboutItsShareBeforeItsFirstResult` guards what the old rule was for.

@@ -12,6 +12,9 @@ A broken function has no such groups, and a fleet with few faults needs about on
 
 **Cost.** On a fleet that mostly fails, a group that no machine can run has up to 60 readers, where it had 16.
 
-**Still so.** The kernel allows a task 60 readers, which is too few once about nine machines in ten always fail.
+**Where nine in ten fail.** Scores go by the best quarter, which then fails too, so a lot called its owners blindly. It now calls first those of its names who have delivered a result, if that quarter has faults.
+That stays within its three passes. In six modelled jobs each, reads fell by a third, and at nine in ten all finished, where one had been held.
 
-**Tests.** `TestAGroupThatOutgrowsMostMachinesGoesToTheOthers` and `TestNoSoundGroupIsParkedWhereTwoThirdsOrFourFifthsOfTheFleetAlwaysFail`.
+**Still so.** The kernel allows a task 60 readers, which is too few at nineteen in twenty: all six jobs were held, with 1 to 16 tasks parked. More passes would break the bound on a lot.
+
+**Tests.** `TestAGroupThatOutgrowsMostMachinesGoesToTheOthers`, `TestNoSoundGroupIsParkedWhereTwoThirdsOrFourFifthsOfTheFleetAlwaysFail` and `TestNoSoundGroupIsParkedWhereNineMachinesInTenAlwaysFail`.

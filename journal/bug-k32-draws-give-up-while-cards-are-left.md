@@ -9,6 +9,11 @@
 **Still so.** The owner does not get those cards. The draw must replay as it did, and once the whole job is in the deck no command changes its size or its count of draws.
 Nor can a lot give them out: the kernel refuses a further card to a group that nobody has drawn, so that its first reader is the seed's choice, and the audit checks that.
 A narrower window only fills with cards that the owner may not take. A new kind of draw would fail every audit by an earlier release.
-It cannot stop a job that has enough owners: the missed cards are under one in fifty, and the rest wait for another owner, whose first draw moves the places.
+
+**Why no policy can mend it.** Take two owners, one of them away, and 2,000 groups. Before the other's last draw every group is in the window, and the deck has the absent owner's 2,000 cards and one more card of the last group.
+The draw tries 64 of those 2,001 places, of which two will do, so it succeeds for about one seed in sixteen. A failure changes nothing. Only a draw, a new group or a verdict changes the deck, and none is left but to give a group up.
+Holding groups back to move the places ends in the same state. So only a new kind of draw would do, and customers' audits by `7781b03` would report each as a forgery, which is worse than the wait.
+
+**What it costs.** It cannot stop a job that has enough owners: the missed cards are under one in fifty, and the rest wait for another owner, whose first draw moves the places.
 
 **Test.** `TestAJobSaysWhenDrawsFromALargeDeckMissTheLastCards`.
