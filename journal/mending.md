@@ -33,6 +33,5 @@ Three new models tested the mended program, and found 25 bugs. Five more tried t
 |---|---|
 | `TestDocumentsThatWereRerunCanBeDeletedFromAFullStore` | It passes if `deleteRuns` always keeps charges. It needs a last rerun whose charges are unsaved |
 | `cluster status` | With the whole store hung and a placer restarted, it once exited with 5 |
-| the policy | After one `resume` of a hold for owners, a job no longer waits out outages. Dead machines may stay expected while another job lacks its key |
 | `results --wait a 30m` | It takes `30m` for a job |
 | a job's input | `followInput` misses a moved input whose old path now holds another file. Ctrl-C in the repeat of an old `submit` may leave its kept family unrecorded |
