@@ -5,6 +5,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -99,7 +100,9 @@ func verifyRun(ctx context.Context, bundle *Bundle, known Known, before lineage)
 	if err != nil {
 		return report, nil, report.conclude(err)
 	}
-	report.sumUp(r)
+	if report.sumUp(r); report.outcome != nil && report.outcome.Restored {
+		report.noteRestored()
+	}
 	return report, r, nil
 }
 
@@ -122,9 +125,14 @@ func (report *Report) checkProofs(bundle *Bundle, known Known) (manifest *pack.M
 	if covered != len(bundle.Records) {
 		return nil, seed, violation(Signature, "the signature covers only %d of the transcript's %d records", covered, len(bundle.Records))
 	}
+	if report.outcome, err = keys.VerifyOutcome(bundle.Checkpoint); err != nil {
+		return nil, seed, violation(Signature, "%v", err)
+	} else if report.outcome != nil {
+		report.ResultsDigest = report.outcome.Results
+	}
 	report.Checkpoint = string(bundle.Checkpoint)
 	for _, earlier := range known.Earlier {
-		if _, err := keys.VerifyCheckpoint(earlier.Note, report.Job, bundle.Records); errors.Is(err, attest.ErrContradicted) {
+		if err := report.checkEarlier(keys, earlier.Note, bundle.Records); errors.Is(err, attest.ErrContradicted) {
 			return nil, seed, violation(History, "this history does not carry on from the one that the cluster signed in %s: %v", earlier.Source, err)
 		} else if err != nil {
 			return nil, seed, api.Errorf(api.Invalid, "%s cannot be compared, as it is damaged or belongs to another job: %v", earlier.Source, err)
@@ -135,6 +143,21 @@ func (report *Report) checkProofs(bundle *Bundle, known Known) (manifest *pack.M
 		return nil, seed, violation(Seed, "%v", err)
 	}
 	return manifest, seed, nil
+}
+
+// checkEarlier also holds the cluster to results that it has signed before, even if it signs none now.
+func (report *Report) checkEarlier(keys attest.Public, checkpoint []byte, records [][]byte) error {
+	if _, err := keys.VerifyCheckpoint(checkpoint, report.Job, records); err != nil {
+		return err
+	}
+	outcome, err := keys.VerifyOutcome(checkpoint)
+	if outcome == nil {
+		return err
+	}
+	if report.ResultsDigest = cmp.Or(report.ResultsDigest, outcome.Results); report.ResultsDigest != outcome.Results {
+		return fmt.Errorf("%w: it was signed for other results", attest.ErrContradicted)
+	}
+	return nil
 }
 
 func (report *Report) checkManifest(data []byte, known Known) (*pack.Manifest, error) {

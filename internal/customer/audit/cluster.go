@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"capline/client"
+	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
@@ -96,19 +97,20 @@ func oneRun(ctx context.Context, cluster Cluster, known Known) (_ *Report, _ *Bu
 	if err != nil {
 		return nil, nil, status, err
 	}
-	groups, stop := gatherGroups(ctx, cluster, known.Job)
+	hashing := hashingCluster{cluster, attest.NewResultsHash()}
+	groups, stop := gatherGroups(ctx, hashing, known.Job)
 	defer stop()
 	report, replayed, err := verify(ctx, bundle, known)
 	if replayed == nil {
 		return report, bundle, status, err
 	}
 	if status, err = cluster.Status(ctx, report.Job); err == nil {
-		err = report.conclude(report.compareShown(ctx, cluster, status, replayed, groups))
+		err = report.conclude(report.compareShown(ctx, hashing, status, replayed, groups))
 	}
 	return report, bundle, status, err
 }
 
-func (report *Report) compareShown(ctx context.Context, cluster Cluster, status client.JobStatus, replayed *replay, groups iter.Seq2[job.Result, error]) error {
+func (report *Report) compareShown(ctx context.Context, cluster hashingCluster, status client.JobStatus, replayed *replay, groups iter.Seq2[job.Result, error]) error {
 	report.LatestRun = status.LatestRun
 	if err := report.compareStatus(status.Status); err != nil {
 		return err
@@ -118,6 +120,9 @@ func (report *Report) compareShown(ctx context.Context, cluster Cluster, status 
 	}
 	if err := replayed.compareResults(ident.CombineTask, cluster.SealedResults(ctx, report.Job, ident.CombineTask(0))); err != nil {
 		return err
+	}
+	if signed := report.ResultsDigest; signed != (ident.Hash{}) && signed != cluster.shown.Sum() {
+		return violation(Results, "the results' bytes are not those that the cluster has signed")
 	}
 	report.ResultsCompared = true
 	return nil

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"capline/internal/base/safefile"
+	"capline/internal/proto/ident"
 )
 
 const checkpointSuffix = ".checkpoint"
@@ -50,6 +51,9 @@ func (f Folder) Keep(report *Report, bundle *Bundle, compared []Checkpoint) (str
 	}
 	if report.Verdict == Failed {
 		return stem + ".bundle", safefile.Write(stem+".bundle", bundle.Encode())
+	}
+	if report.outcome == nil && report.ResultsDigest != (ident.Hash{}) { // Only an older one commits to the results.
+		return path, nil
 	}
 	for _, older := range compared {
 		if older.Source != path {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync"
 
+	"capline/internal/proto/attest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -66,4 +67,20 @@ func condense(results iter.Seq2[job.Result, error]) (stretches []stretch, _ erro
 
 func (s stretch) leadsTo(next stretch) bool {
 	return next.first == s.nth(s.length) && next.failure == s.failure && next.disputed == s.disputed
+}
+
+// A hashingCluster hashes the results that it shows, which must be read one kind after the other.
+type hashingCluster struct {
+	Cluster
+	shown *attest.ResultsHash
+}
+
+func (c hashingCluster) SealedResults(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+	return func(yield func(job.Result, error) bool) {
+		for result, err := range c.Cluster.SealedResults(ctx, id, from) {
+			if c.shown.Add(result.Task, result.Sealed); !yield(result, err) {
+				return
+			}
+		}
+	}
 }

@@ -48,8 +48,8 @@ func (report *Report) conclusion() string {
 	largest, overruns := report.Exposure()
 	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read%s is %s. The cap is %s.",
 		words.Count(report.Terms.Groups, "group"), report.over(), report.share(largest), report.share(report.Terms.Cap))
-	// A transcript does not say why its job was cancelled, and after a restore it ends at the backup.
-	mayBeRestored := report.State == job.Cancelled && !report.sawStatus
+	// After a restore a transcript ends at the backup, and earlier releases did not sign why a job was cancelled.
+	mayBeRestored := report.State == job.Cancelled && !report.sawStatus && report.outcome == nil
 	if most := report.Terms.CapInForce(report.State.Ended(), report.Stored); most < report.Terms.Cap && !report.restored {
 		arrived := " Only %s arrived before the job ended, and the cap's share of those is %s."
 		if mayBeRestored {
@@ -58,7 +58,9 @@ func (report *Report) conclusion() string {
 		exposure += fmt.Sprintf(arrived, words.Count(report.Stored, "group"), words.Number(most))
 	}
 	if mayBeRestored {
-		exposure += " A bundle does not show why a job was cancelled. If it was by a restore, the record ends at the backup, and an owner may have been given more, up to the whole cap."
+		exposure += " This bundle does not show why the job was cancelled. If it was by a restore, the record ends at the backup, and an owner may have been given more, up to the whole cap."
+	} else if report.restored && !report.sawStatus {
+		exposure += " A restore ended the job, so the record ends at the backup, and an owner may have been given more, up to the whole cap."
 	}
 	if report.Verdict == Verified {
 		return "VERIFIED. The cluster followed every rule. " + exposure
@@ -159,6 +161,9 @@ func (report *Report) checked() []string {
 	}
 	if report.ResultsCompared {
 		checked = append(checked, "The tasks that the customer is shown as accepted, disputed or failed are those that the record names.")
+	}
+	if report.ResultsCompared && report.ResultsDigest != (ident.Hash{}) {
+		checked = append(checked, "The results that the customer is shown are, byte for byte, those that the cluster has signed.")
 	}
 	return checked
 }

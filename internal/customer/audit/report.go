@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
@@ -39,11 +40,15 @@ type Report struct {
 	Checkpoint         string `json:"checkpoint,omitempty"`
 	Records            int    `json:"records"`
 	EarlierCheckpoints int    `json:"earlier_checkpoints"`
+	// ResultsDigest is what the cluster has signed of the results' bytes, as it does once the job has ended.
+	ResultsDigest ident.Hash `json:"results_digest,omitzero"`
+	// outcome is nil unless Checkpoint has one.
+	outcome *attest.Outcome
 
 	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
 	AllRuns    *AllRuns `json:"all_runs,omitempty"`
 	Incomplete bool     `json:"exposure_incomplete,omitempty"`
-	// sawStatus tells that the job's status was at hand, and restored that it says that a restore ended the job.
+	// sawStatus tells that the job's status was at hand, and restored that it or the outcome says that a restore ended the job.
 	sawStatus, restored bool
 
 	// Recount is nil if the transcript could not be replayed to its end.
@@ -178,7 +183,7 @@ func (report *Report) sumUp(r *replay) {
 }
 
 func (c *Recount) verdict() Verdict {
-	if len(c.Overruns)+len(c.Dependent)+len(c.Disputed) > 0 {
+	if len(c.Overruns)+len(c.Dependent)+len(c.Disputed) > 0 || c.Rerun != nil && len(c.Rerun.Doubted) > 0 {
 		return Qualified
 	}
 	return Verified

@@ -13,10 +13,8 @@ import (
 // so they may be ahead of it, by a merge or while the job runs, but never behind.
 
 func (report *Report) compareStatus(shown job.Status) error {
-	report.sawStatus = true
-	if report.restored = job.EndedByRestore(shown.Reason); report.restored { // The record ends at the backup, and the upload may not have.
-		report.Overruns = report.overWholeCap()
-		report.Verdict = report.verdict()
+	if report.sawStatus = true; job.EndedByRestore(shown.Reason) && !report.restored {
+		report.noteRestored()
 	}
 	switch {
 	case shown.Terms != report.Terms:
@@ -29,6 +27,12 @@ func (report *Report) compareStatus(shown job.Status) error {
 		return violation(Results, "the job's status does not show that an owner is over the cap")
 	}
 	return nil
+}
+
+// noteRestored goes by the whole cap, since the record ends at the backup, and the upload may not have.
+func (report *Report) noteRestored() {
+	report.restored, report.Overruns = true, report.overWholeCap()
+	report.Verdict = report.verdict()
 }
 
 func (report *Report) overWholeCap() []job.Overrun {

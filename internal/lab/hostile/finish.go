@@ -26,6 +26,18 @@ func (r *Rig) Finish(run *Run) {
 	r.Check()
 }
 
+// BreakOff stores a job's first pack, deals it to so many new owners, and cancels the job before any of them reports.
+func (r *Rig) BreakOff(run *Run, owners int) {
+	r.supply(run, false)
+	r.Decide(kernel.Commands{}.SetLimit(run.ID, run.terms.HighestLimit()).SetWindow(run.ID, run.terms.Groups))
+	for range owners {
+		ask := r.newcomer().turn()
+		ask.Want, ask.Offers = exchange.MaxGrants, []kernel.Offer{{Job: run.Job.Number(), Deck: kernel.Fresh, N: exchange.MaxGrants}}
+		r.Apply(kernel.Entry(nil).Turn(ask), ask)
+	}
+	r.Apply(kernel.Entry(nil).Cancel(run.ID, "the upload broke off"))
+}
+
 // Supply stores the rest of a job's packs, or gives a rerun its charges.
 func (r *Rig) Supply(run *Run) {
 	for !run.Job.Ended() && run.stored < run.terms.Groups {

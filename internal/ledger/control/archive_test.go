@@ -90,6 +90,18 @@ func anArchivedJobReportsLaterMerges(s *site) {
 	after := must(s.customer.Transcript(s.ctx, job.ID()))
 	s.check(json.Unmarshal(after.Head.Attest, &public))
 	s.check(errOf(public.VerifyCheckpoint(before.Head.Checkpoint, job.ID(), after.Records)))
+	shown := attest.NewResultsHash()
+	for _, first := range []client.Task{client.GroupTask(0), client.CombineTask(0)} {
+		for result, err := range s.customer.SealedResults(s.ctx, job.ID(), first) {
+			s.check(err)
+			shown.Add(result.Task, result.Sealed)
+		}
+	}
+	for _, signed := range [][]byte{before.Head.Checkpoint, after.Head.Checkpoint} {
+		if outcome := must(public.VerifyOutcome(signed)); outcome == nil || *outcome != (attest.Outcome{Results: shown.Sum()}) {
+			s.t.Errorf("the checkpoint has the outcome %+v, and the results' digest is %v", outcome, shown.Sum())
+		}
+	}
 	if len(after.Records) <= len(before.Records) {
 		s.t.Error("the merges are not in the transcript")
 	}

@@ -163,8 +163,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		return finding{Unchecked: true}, nil
 	case err != nil || found.Missing:
 	case q.Checkpoint:
-		found.Covered = len(transcript)
-		found.Checkpoint, err = s.signer.Checkpoint(q.Job, transcript)
+		return s.signCheckpoint(ctx, q, found, transcript)
 	case q.Records != nil:
 		found.Attached, err = pageOfRecords(transcript, q.Records)
 	}
@@ -207,6 +206,9 @@ func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found 
 	case q.Results != nil:
 		found.Attached, found.Next, found.More = j.Results(q.Results.From, q.Results.MaxBytes)
 		return found, nil
+	case q.Checkpoint && j.Ended():
+		ended := status(j)
+		return finding{Status: job.Status{State: ended.State, Reason: ended.Reason}}, j.Transcript()
 	case q.Records != nil, q.Checkpoint:
 		return found, j.Transcript()
 	case q.Exposures:

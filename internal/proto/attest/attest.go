@@ -94,13 +94,9 @@ var ErrContradicted = errors.New("the transcript contradicts the checkpoint")
 // VerifyCheckpoint checks that the ledger signed the checkpoint, and that the records begin with those that it covers.
 // It returns how many those are.
 func (p Public) VerifyCheckpoint(checkpoint []byte, job ident.Job, records [][]byte) (int, error) {
-	verifier, err := note.NewVerifier(p.Checkpoint)
+	signed, _, err := p.open(checkpoint)
 	if err != nil {
-		return 0, fmt.Errorf("the cluster's checkpoint key: %w", err)
-	}
-	signed, err := note.Open(checkpoint, note.VerifierList(verifier))
-	if err != nil {
-		return 0, fmt.Errorf("the checkpoint is not signed by this cluster: %w", err)
+		return 0, err
 	}
 	rest, ours := strings.CutPrefix(signed.Text, origin(job))
 	var size int
@@ -118,6 +114,18 @@ func (p Public) VerifyCheckpoint(checkpoint []byte, job ident.Job, records [][]b
 		return 0, fmt.Errorf("%w: the first %d records are not those that it covers", ErrContradicted, size)
 	}
 	return size, nil
+}
+
+func (p Public) open(checkpoint []byte) (*note.Note, note.Verifier, error) {
+	verifier, err := note.NewVerifier(p.Checkpoint)
+	if err != nil {
+		return nil, nil, fmt.Errorf("the cluster's checkpoint key: %w", err)
+	}
+	signed, err := note.Open(checkpoint, note.VerifierList(verifier))
+	if err != nil {
+		return nil, nil, fmt.Errorf("the checkpoint is not signed by this cluster: %w", err)
+	}
+	return signed, verifier, nil
 }
 
 func origin(job ident.Job) string { return "capline transcript v1 " + job.String() + "\n" }
