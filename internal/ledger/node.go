@@ -56,6 +56,8 @@ type node struct {
 	yielding atomic.Pointer[string]
 	// unreached is set while placers reach other ledgers and not this one.
 	unreached atomic.Bool
+	// peersReach has the placers of each ledger that answered the last comparison.
+	peersReach atomic.Pointer[reachByNode]
 	// tooSmall belongs to followLayout: see lacksMemory.
 	tooSmall bool
 
@@ -190,8 +192,9 @@ func (n *node) server() *pki.Server {
 	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
 	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{
-		replicaProtocol:   {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
-		wire.LinkProtocol: {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},
+		replicaProtocol:     {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
+		wire.LinkProtocol:   {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},
+		wire.DetourProtocol: {Role: pki.Placer, Serve: n.serveDetour},
 	}}
 }
 

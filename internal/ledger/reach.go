@@ -19,6 +19,9 @@ const (
 	askReachEvery = 2 * time.Second
 )
 
+// reachByNode has the names of the placers that reach each ledger.
+type reachByNode map[layout.NodeID][]string
+
 func (n *node) handicap() replica.Handicap {
 	switch {
 	case n.clock.Problem() != "":
@@ -38,7 +41,7 @@ func (n *node) serveReach(context.Context, []byte) ([]byte, error) {
 func (n *node) compareReach(ctx context.Context) {
 	for short := false; sleep.For(ctx, askReachEvery); {
 		var mu sync.Mutex
-		reach := map[layout.NodeID][]string{}
+		reach := reachByNode{}
 		n.askPeers(ctx, askReachEvery, reachPath, func(peer layout.NodeID, answer []byte) {
 			var theirs []string
 			if json.Unmarshal(answer, &theirs) == nil {
@@ -49,6 +52,7 @@ func (n *node) compareReach(ctx context.Context) {
 		})
 		own, was := n.attendance.Reach(), short
 		reach[n.config.Node] = own
+		n.peersReach.Store(&reach)
 		short = outreached(own, reach, n.mesh.Layout().Groups[layout.Directory].Members)
 		if unreached := was && short; !n.unreached.Swap(unreached) && unreached {
 			n.log.Warn("placers reach other ledgers and not this one, so it leaves the lead to those", "placers", len(own))
@@ -59,7 +63,7 @@ func (n *node) compareReach(ctx context.Context) {
 // outreached reports whether a ledger lacks half or more of the placers of the directory's member that is reached best.
 // All pick the same one, so that even if placers are split between ledgers, those where machines stay reach the leaders.
 // A few missing ones are no reason to move, or the leads would pile up on whichever ledger had them all.
-func outreached(own []string, reach map[layout.NodeID][]string, directory []layout.NodeID) bool {
+func outreached(own []string, reach reachByNode, directory []layout.NodeID) bool {
 	candidates, ledgersWith := [][]string{nil}, map[string]int{}
 	key := func(placers []string) string { return strings.Join(placers, " ") }
 	for node, placers := range reach {

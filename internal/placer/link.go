@@ -31,8 +31,10 @@ const (
 
 // A link is one connection to a ledger node.
 type link struct {
-	address string
-	sender  *wire.Sender
+	address, incarnation string
+	sender               *wire.Sender
+	// endDetour is nil unless the link goes through another ledger.
+	endDetour func()
 	// ctx ends when the link does.
 	ctx   context.Context
 	heard atomic.Int64 // a bids.Moment
@@ -139,6 +141,9 @@ func (ls *linkSet) setOpen(address string, l *link) {
 
 func (ls *linkSet) maintain(address string) {
 	p, refused := ls.placer, false
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	p.tasks.Go(func() { ls.detour(ctx, address) })
 	for gap, worthLogging := shortestRedial, true; !ls.forget(address); gap = min(2*gap, longestRedial) {
 		linked, err := ls.connect(address)
 		if linked {
@@ -183,11 +188,19 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l := &link{address: address, sender: wire.NewSender(conn), ctx: ctx}
-	defer func() {
-		ls.setOpen(address, nil)
-		p.board.unplug(l, p.now())
-	}()
+	l := &link{address: address, incarnation: pki.PeerIncarnation(conn), ctx: ctx}
+	defer ls.setOpen(address, nil)
+	return ls.run(l, conn, func() {
+		ls.setOpen(address, l)
+		p.tasks.Go(func() { p.relay.attend(l) })
+	})
+}
+
+// run reads a link until it fails, and calls opened when it first hears the node.
+func (ls *linkSet) run(l *link, conn *tls.Conn, opened func()) (linked bool, err error) {
+	p := ls.placer
+	l.sender = wire.NewSender(conn)
+	defer func() { p.board.unplug(l, p.now()) }()
 	l.heard.Store(int64(p.now()))
 	p.tasks.Go(func() {
 		ls.watch(l)
@@ -203,8 +216,7 @@ func (ls *linkSet) connect(address string) (linked bool, err error) {
 			return linked, err
 		}
 		if !linked {
-			ls.setOpen(address, l)
-			p.tasks.Go(func() { p.relay.attend(l) })
+			opened()
 		}
 	}
 }
