@@ -13,6 +13,8 @@ import (
 const (
 	// quickSwaps is more writes to one key than a store that limits them takes in a row.
 	quickSwaps = 4
+	// burstSwaps is the same for one that allows a burst first.
+	burstSwaps = 200
 	// rationedFor is how long such a store refuses a write that follows another, at the least.
 	rationedFor = 500 * time.Millisecond
 )
@@ -37,7 +39,7 @@ type cellTrial struct {
 // Only an error that is ErrUnsuitable is a verdict on the store.
 func TryCells(ctx context.Context, s Store, key string, races int) error {
 	t := &cellTrial{store: s, key: key}
-	if err := t.writeQuickly(ctx); err != nil {
+	if err := t.writeQuickly(ctx, quickSwaps); err != nil {
 		return err
 	}
 	for _, step := range []func(context.Context) error{t.refusing("If-Match", t.stale), t.refusing("If-None-Match", ""), t.readBack, t.list} {
@@ -51,6 +53,11 @@ func TryCells(ctx context.Context, s Store, key string, races int) error {
 		}
 	}
 	return nil
+}
+
+// TryBurst proves that a store keeps taking quick writes to a cell at key that nobody else uses. That cell stays.
+func TryBurst(ctx context.Context, s Store, key string) error {
+	return (&cellTrial{store: s, key: key}).writeQuickly(ctx, burstSwaps)
 }
 
 // TryRights proves that a cell at key may be read, written and replaced. Others may be using it, so it proves no more.
@@ -68,10 +75,10 @@ func TryRights(ctx context.Context, s Store, key string) (err error) {
 }
 
 // writeQuickly takes throttling for the store's nature only if it follows every write that succeeds.
-func (t *cellTrial) writeQuickly(ctx context.Context) error {
+func (t *cellTrial) writeQuickly(ctx context.Context, swaps int) error {
 	var rationed int
 	var throttling error
-	for range quickSwaps {
+	for range swaps {
 		previous, waited := t.written, false
 		err := persist(ctx, func(ctx context.Context) error {
 			sent := time.Now()

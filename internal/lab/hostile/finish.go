@@ -29,7 +29,7 @@ func (r *Rig) Finish(run *Run) {
 // BreakOff stores a job's first pack, deals it to so many new owners, and cancels the job before any of them reports.
 func (r *Rig) BreakOff(run *Run, owners int) {
 	r.supply(run, false)
-	r.Decide(kernel.Commands{}.SetLimit(run.ID, run.terms.HighestLimit()).SetWindow(run.ID, run.terms.Groups))
+	r.Decide(kernel.Commands{}.SetLimit(run.ID, run.terms.HighestLimit()).SetWindow(run.ID, run.stored))
 	for range owners {
 		ask := r.newcomer().turn()
 		ask.Want, ask.Offers = exchange.MaxGrants, []kernel.Offer{{Job: run.Job.Number(), Deck: kernel.Fresh, N: exchange.MaxGrants}}

@@ -71,3 +71,6 @@ func (h *Host) judgeStore(verdict error) {
 		t.pause = 0
 	}
 }
+
+// BurstKey is a cell that only this node uses, and that its other trials leave alone.
+func (m Marks) BurstKey(node NodeID) string { return fmt.Sprintf("marks/%s/burst-%d", m.Name, node) }
