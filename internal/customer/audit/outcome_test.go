@@ -135,5 +135,5 @@ func TestKnownNothingChecksTheCountThatADeletedRerunLeft(t *testing.T) {
 	report, _, err := audit.Job(t.Context(), understater{c, last.ID}, audit.Known{Job: first.ID})
 	must(0, err)
 	stated, _ := report.Exposure()
-	knownbugs.Expect(t, "k21-deleted-rerun-is-the-clusters-word", report.Verdict != audit.Failed && stated < truth, report.Opinion().Conclusion)
+	knownbugs.Expect(t, "k21-transcript-lacks-results", report.Verdict != audit.Failed && stated < truth, report.Opinion().Conclusion)
 }
