@@ -155,7 +155,9 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	defer stopServing(nil)
 	tasks.Go(func() { n.credential.KeepFresh(serving, n.log) })
 	tasks.Go(func() { n.blobs.run(serving) })
-	tasks.Go(func() { n.writes.retryThrottled(serving, control.Marks(&n.writes, n.vault).BurstKey(replica.NodeID(n.config.Node))) })
+	tasks.Go(func() {
+		n.writes.retryThrottled(serving, control.Marks(&n.writes, n.vault).BurstKey(replica.NodeID(n.config.Node)))
+	})
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
