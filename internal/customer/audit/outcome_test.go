@@ -44,7 +44,8 @@ func (s *swapper) Transcript(ctx context.Context, id ident.Job) (client.Transcri
 	if s.signs != nil {
 		results := attest.NewResultsHash()
 		for _, first := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
-			for result := range s.signs.SealedResults(ctx, id, first) {
+			for result, err := range s.signs.SealedResults(ctx, id, first) {
+				must(0, err)
 				results.Add(result.Task, result.Sealed)
 			}
 		}
