@@ -1,6 +1,9 @@
 package intake
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAnInputCanBeReadAsTheLastReleaseMisreadIt(t *testing.T) {
 	const indented = "{\n\"id\": 1,\n\"text\": \"a\"\n}"
@@ -11,6 +14,7 @@ func TestAnInputCanBeReadAsTheLastReleaseMisreadIt(t *testing.T) {
 		"a control character":        {files: files{"a.txt": "é\x07", "b.txt": "é"}, options: windows, want: "a.txt=Ã©\x07 b.txt=é"},
 		"and with no flag":           {files: files{"a.txt": "é\x07"}, want: "a.txt=é\x07"},
 		"indented JSON":              {files: files{"a.json": indented}, options: Options{TextColumn: "text"}, want: "a.json=" + indented},
+		"a parent of none":           {files: load("id,parent,text\n1,-1,a\n2,,b\n3,-1,c\n4,2,d\n"), want: "1=a 3=c / 2=b 4=d"},
 		"CR CR LF":                   {files: load("id,text\r\r\n1,a\r\r\n"), want: "1=a\r"},
 		"a doubled quote":            {files: load("þidþ\x14þtextþ\nþ1þ\x14þaþþbþ\n"), want: "1=aþþb"},
 		"a comma in a heading":       {files: load("id,\"Name, First\",text\n1,x, a\n"), want: "1=a"},
@@ -20,7 +24,7 @@ func TestAnInputCanBeReadAsTheLastReleaseMisreadIt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			expectGroups(t, misread, test.want)
+			expectGroups(t, misread, strings.Split(test.want, " / ")...)
 		})
 	}
 }

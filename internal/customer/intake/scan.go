@@ -79,7 +79,7 @@ func (s *scanner) scan(ctx context.Context) error {
 	if s.options.FamilyKey != "" {
 		s.useFamilyKeys(rows)
 	}
-	if len(s.problems) == 0 && len(s.in.Columns.Family) > 0 {
+	if len(s.problems) == 0 && len(s.in.Columns.Family) > 0 && !s.options.misreads {
 		s.dropNones(rows)
 	}
 	if len(s.problems) == 0 && s.options.FamilyKey == "" {

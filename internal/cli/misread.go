@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"capline/internal/base/words"
+)
+
+// repeatMisread answers the repeat of a submit whose input an earlier release misread. That job is bound to the bytes that it
+// was made for, so they are read in the same way. No new job ever gets them. It reports whether the submission now has its job.
+func (s *submission) repeatMisread(ctx context.Context, past *history) (bool, error) {
+	isInAJob := slices.ContainsFunc(past.jobs, func(job earlierJob) bool { return job.SameSet })
+	mayBeMisread := func(job earlierJob) bool {
+		if job.KnowsKept() || job.local == nil || job.Gone {
+			return false
+		}
+		// A growing export is not read twice for each job that it has outgrown.
+		return job.Documents == s.scanned.Documents && !isInAJob || !job.local.Settled() && (job.SameSet || !isInAJob)
+	}
+	if !slices.ContainsFunc(past.jobs, mayBeMisread) {
+		return false, nil
+	}
+	misread, err := s.scanned.Misread(ctx)
+	if err != nil || misread.Fingerprint == s.scanned.Fingerprint { // That release made no job of what it refused.
+		return false, ctx.Err()
+	}
+	repeat := *s
+	repeat.app, repeat.scanned, repeat.index = s.quiet(), misread, indexOf(ctx, misread)
+	if past, err = repeat.historyOf(ctx); err != nil {
+		return false, err
+	}
+	repeat.app = s.app
+	found, err := repeat.carryOn(ctx, past)
+	if job, exists := past.jobWithAll(s.request, misread.Kinship()); !found && err == nil && exists && job.SameSet && !isInAJob && !s.flags.freshBudget {
+		found = true
+		repeat.report, err = repeat.returnExisting(ctx, job, past)
+	}
+	if !found {
+		return false, err
+	}
+	what := "its families"
+	if unlike := s.scanned.Unlike(misread); unlike > 0 {
+		what = words.Count(unlike, "document")
+	}
+	s.notef("An earlier capline made this job, and misread %s. The job has them as they were read then, so some IDs or labels may be wrong. %s.", what, tryHere(s.scanned))
+	*s = repeat
+	return true, err
+}
