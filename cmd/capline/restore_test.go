@@ -185,7 +185,9 @@ func TestADecisionBindsAtOnceAndIsAcknowledgedOnlyWhenTheBlobStoreHasIt(t *testi
 	earlier, err := filepath.Glob(filepath.Join(e.register()+"-away", "*", "*", "*"))
 	must(t, err)
 	for _, piece := range earlier { // A new leader may have written some of them again.
-		must(t, os.Rename(piece, e.register()+strings.TrimPrefix(piece, e.register()+"-away")))
+		if err := os.Rename(piece, e.register()+strings.TrimPrefix(piece, e.register()+"-away")); !os.IsExist(err) { // as a folder does that it has written
+			must(t, err)
+		}
 	}
 	e.restoreAndWait(backup)
 	e.expectOwners("w0:active w1:active>w0 spare:suspended")
