@@ -265,3 +265,13 @@ func TestAReissuedTokenReplacesTheOldOneAndKeepsTheJobsEvenAfterARestore(t *test
 	e.restoreAndWait(backup)
 	check()
 }
+
+func TestTheAuditOfAJobThatARestoreEndedGivesNoBound(t *testing.T) {
+	t.Parallel()
+	e := newEstate(t)
+	id := e.ok("submit", folderOf(t, documents(10)), "--group-size", "1", "--cap", "100%")
+	e.restoreAndWait(e.backup())
+	if said := e.ok("audit", id); strings.Contains(said, "No owner could read") || !strings.Contains(said, "MAY BE TOO LOW") {
+		t.Errorf("the audit says:\n%s", said)
+	}
+}

@@ -229,7 +229,8 @@ func (a *app) measure(ctx context.Context, c *client.Client, result *auditResult
 			}
 		}
 	}
-	if result.shares, err = sharesOf(ctx, c, result.Report, local, sizes); sizes.Documents != nil {
+	// What is left of a record is no bound on what was read.
+	if result.shares, err = sharesOf(ctx, c, result.Report, local, sizes); sizes.Documents != nil && !result.Incomplete {
 		result.Exposure = result.shares.largest(sizes.Whole())
 	}
 	return err

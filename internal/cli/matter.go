@@ -45,7 +45,7 @@ func (a *app) connectToUploads(ctx context.Context, args []string) (c *client.Cl
 type matterAudit struct {
 	Verdict    audit.Verdict `json:"verdict"`
 	Conclusion string        `json:"conclusion"`
-	// Exposure is the most that one owner could read of all the uploads together. It is left out if an audit failed,
+	// Exposure is the most that one owner could read of all the uploads together. It is left out if an audit failed or a record is incomplete,
 	// and has no documents unless this profile has every job's folder, and those tell which documents the uploads share.
 	Exposure  *exposure `json:"exposure,omitempty"`
 	CapGroups int64     `json:"cap_groups"`
@@ -143,6 +143,11 @@ func (m *matterAudit) conclude(overCap bool) {
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that A CAP WAS EXCEEDED."
 	case m.Verdict == audit.Qualified:
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has left some results without an independent check."
+	}
+	if slices.ContainsFunc(m.Audits, func(result auditResult) bool { return result.Incomplete }) {
+		m.Conclusion += fmt.Sprintf(" Part of the record is lost, as after a restore, so how much one owner of machines could read is not known. The caps add up to %s.", words.Count(m.CapGroups, "group"))
+		m.Exposure = nil
+		return
 	}
 	most, whole := m.Exposure.Most.Groups, m.Exposure.Whole.Groups
 	share := func(groups int64) string {

@@ -83,6 +83,8 @@ func (report *Report) Exposure() (largest uint32, overruns []job.Overrun) {
 // over says which runs Exposure counts.
 func (report *Report) over() string {
 	switch all, rerun := report.AllRuns, report.Rerun; {
+	case report.Incomplete:
+		return " by what is left of the record, WHICH MAY BE TOO LOW,"
 	case report.lacksCharges():
 		return " by this record alone, which does not count the earlier runs,"
 	case all != nil && all.Runs > 0:
