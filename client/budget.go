@@ -169,7 +169,7 @@ type opening struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (c *Client) openUpload(ctx context.Context, j *Job, index *sent.Index, manifest Hash, offer func() error) (JobStatus, error) {
+func (c *Client) openUpload(ctx context.Context, j *Job, index *sent.Index, manifest Hash, offer func() error) (_ JobStatus, err error) {
 	k := &opening{Client: c, job: j, index: index, clear: map[JobID]bool{j.id: true}}
 	j.mu.Lock()
 	for _, id := range j.clear {
@@ -177,14 +177,21 @@ func (c *Client) openUpload(ctx context.Context, j *Job, index *sent.Index, mani
 	}
 	j.mu.Unlock()
 	defer c.beingOpened.Delete(j.id)
-	for offered := false; ; offered = true {
+	offered := false
+	defer func() {
+		if _, overtaken := errors.AsType[*AlreadySent](err); offered && (overtaken || CodeOf(err) == Refused) {
+			// If this fails, the documents count as sent after a restore, which is safe.
+			_, _ = api.WithdrawList.Call(ctx, c.caller, api.JobRef{Job: j.id})
+		}
+	}()
+	for {
 		list, compared, err := k.check(ctx)
 		if err == nil && !offered {
 			if err = j.update(func(course *jobCourse) { course.Account = k.book.Account() }); err == nil {
 				err = offer()
 			}
 			if err == nil {
-				err = k.book.Publish(ctx, list)
+				offered, err = true, k.book.Publish(ctx, list)
 			}
 		}
 		if err != nil {
