@@ -17,11 +17,16 @@ const followEvery = 250 * time.Millisecond
 
 // Plan says whether the owners seen in the last day are enough for a job of so many groups. It changes nothing.
 func (c *Client) Plan(ctx context.Context, groups int, options JobOptions) (Plan, error) {
+	return c.PlanSized(ctx, groups, 0, options)
+}
+
+// PlanSized is Plan for documents of so many bytes in all, since a machine needs memory for a group beside the function's.
+func (c *Client) PlanSized(ctx context.Context, groups int, bytes int64, options JobOptions) (Plan, error) {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return Plan{}, err
 	}
-	return api.Plan.Call(ctx, c.caller, terms)
+	return api.Plan.Call(ctx, c.caller, api.PlanRequest{Terms: terms, InputBytes: uint64(max(0, bytes))})
 }
 
 // Jobs lists the customer's jobs, oldest first. For an operator it lists everyone's.

@@ -84,7 +84,7 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, a
 		plan = terms.Plan(max(0, *owners))
 	} else if c, err := a.connect(profile.Customer, profile.Operator); err != nil {
 		return err
-	} else if plan, err = c.Plan(ctx, groups, options); err != nil {
+	} else if plan, err = c.PlanSized(ctx, groups, arranged.bytes(), options); err != nil {
 		return err
 	}
 	report := newPlanReport(terms, plan, arranged)
@@ -103,6 +103,14 @@ func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, a
 		return exitErrorf(exitHeld, "a rerun could be held")
 	}
 	return nil
+}
+
+// bytes is the size of the documents to send, or zero if there is no input.
+func (r *arrangement) bytes() int64 {
+	if r == nil {
+		return 0
+	}
+	return client.SizesOf(r.sent).Most(uint32(r.sent.Groups)).Bytes
 }
 
 // newPlanReport takes nil for a plan that has no input.
@@ -147,8 +155,18 @@ func (r planReport) printVerdict(p *page) {
 	if r.OwnersOutdated > 0 {
 		p.linef("That leaves out %s whose workers are of an earlier release, and are turned away until they upgrade.", words.Count(r.OwnersOutdated, "owner"))
 	}
+	printLending(p, r.Lending)
 	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan, float64(r.SmallestCap)) {
 		p.linef("%s", advice)
+	}
+}
+
+func printLending(p *page, l job.Lending) {
+	if l.OwnersTooSmall > 0 {
+		p.linef("That leaves out %s whose machines lend too little memory for the function and a group.", words.Count(l.OwnersTooSmall, "owner"))
+	}
+	if l.OwnersUntried > 0 {
+		p.linef("It counts on %s whose machines have yet to show that they lend enough memory.", words.Count(l.OwnersUntried, "owner"))
 	}
 }
 

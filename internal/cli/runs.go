@@ -53,6 +53,7 @@ func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, 
 		} else {
 			p.linef("The fleet is enough. It has room for %s like this one.", roomText(plan.RoomFor))
 		}
+		printLending(p, plan.Lending)
 	})
 	if err == nil && plan.OwnersMissing > 0 {
 		return exitErrorf(exitHeld, "the rerun would be held")

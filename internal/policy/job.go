@@ -43,12 +43,8 @@ func newLiveJob(view kernel.JobView, out *outbox) *liveJob {
 	return j
 }
 
-// reckonMemory counts as a machine does: it holds a group both as stored and opened, beside the function's memory.
-// A group whose stored size is not known is taken not to have been compressed. The manifest's sizes have up to an eighth of padding.
 func (j *liveJob) reckonMemory() {
-	padded := j.order.InputBytes / uint64(j.terms.Groups)
-	stored := min(padded, cmp.Or(j.note.RecordBytes, padded))
-	j.memoryMiB = (uint64(j.terms.Function.ModuleMemory()) + stored + max(stored, padded-padded/9) + 1<<20 - 1) >> 20
+	j.memoryMiB = j.terms.MemoryMiB(j.order.InputBytes, j.note.RecordBytes)
 }
 
 // fitsAny reports whether the least that a worker may lend is enough, so that the directory's word on owners is all that it takes.

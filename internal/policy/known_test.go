@@ -108,13 +108,3 @@ func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
 	f.runUntil(10*time.Minute, func() bool { return j.Ended() || f.now%time.Second == 0 && f.status(j).State == job.Held })
 	knownbugs.Expect(t, "k29-most-machines-fail", f.status(j).Parked > 0, f.status(j).Reason)
 }
-
-func TestKnownAPlanCountsOwnersWhoseMachinesAreTooSmall(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.enroll(3, 1)
-	lend(f.enroll(22, 1), 512)
-	asked := withMemory(terms(400, 200), 1024)
-	s := f.held(f.submit(asked), job.HoldOwners, time.Minute)
-	knownbugs.Expect(t, "plan-counts-unfit-owners", asked.Plan(25).OwnersMissing < s.OwnersMissing, s.Reason)
-}

@@ -67,7 +67,7 @@ func loadJob(ctx context.Context, caller *api.Caller, r *http.Request) (view, er
 	// Once owners have read anything, a new job would expose the same documents a second time.
 	var plan job.Plan
 	if status.Hold == job.HoldOwners && status.Reads == 0 && status.Rerun == nil {
-		plan, err = api.Plan.Call(ctx, caller, status.Terms)
+		plan, err = api.Plan.Call(ctx, caller, api.PlanRequest{Terms: status.Terms})
 	}
 	return jobView(status, exposures, plan), err
 }

@@ -7,6 +7,8 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/proto/api"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
 )
 
@@ -37,6 +39,38 @@ func TestAMachineThatWasUnpluggedHalfAMinuteAgoIsDealtNothing(t *testing.T) {
 		j := w.finish(w.customer)
 		if status := must.Get(w.customer.Status(w.ctx, j.ID())); status.Reads != 2*4 {
 			w.failf("four groups took %d reads", status.Reads)
+		}
+	})
+}
+
+func TestAPlanLeavesOutOwnersWhoseMachinesLendTooLittle(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		for i, lent := range [][]int64{{2048}, {512, 2048}, {1030}, {1024}, {512, 512}} {
+			token, _ := w.account(client.Owner, fmt.Sprint("owner-", i))
+			for _, mib := range lent {
+				w.startMachine(token.Encode(), mib<<20)
+			}
+		}
+		token, _ := w.account(client.Owner, "never-started")
+		must.Get(agent.EnrollVia(w.ctx, w.visitor("machine").dial, must.Get(agent.NewIdentity(token.Encode()))))
+		time.Sleep(2 * time.Second)
+		terms := must.Get(client.JobOptions{Cap: client.Percent(100)}.Terms(10))
+		terms.Function = spec.Spec{Module: spec.Hash{1}, Format: spec.Current, ResultBytes: 8, SummaryBytes: 8}.WithDefaults()
+		for _, c := range []struct {
+			memoryMiB              uint32
+			inputBytes             uint64
+			owners, small, untried int
+		}{
+			{256, 0, 6, 0, 0},
+			{1024, 0, 4, 2, 1},
+			{1024, 100 << 20, 3, 3, 1},
+		} {
+			terms.Function.MemoryMiB = c.memoryMiB
+			plan, err := api.Plan.Call(w.ctx, w.customer.Caller(), api.PlanRequest{Terms: terms, InputBytes: c.inputBytes})
+			if err != nil || plan.Owners != c.owners || plan.OwnersTooSmall != c.small || plan.OwnersUntried != c.untried || plan.OwnersMissing != max(0, 4-c.owners) {
+				w.failf("for %+v the plan is %+v: %v", c, plan, err)
+			}
 		}
 	})
 }

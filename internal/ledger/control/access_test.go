@@ -68,7 +68,7 @@ func badInputIsRefusedAndChangesNothing(s *site) {
 	s.expect(api.Unauthorized, "an unknown token", errOf(api.WhoAmI.Call(s.ctx, api.NewCaller(stranger), api.None{})))
 	s.expect(api.Invalid, "an unknown call", errOf(api.Method[int, int]{Name: "widen-cap"}.Call(s.ctx, operator, 1)))
 	s.expect(api.Invalid, "a garbled request", errOf(api.Method[string, int]{Name: "status"}.Call(s.ctx, customer, "x")))
-	s.expect(api.Invalid, "an empty plan", errOf(api.Plan.Call(s.ctx, customer, job.Terms{})))
+	s.expect(api.Invalid, "an empty plan", errOf(api.Plan.Call(s.ctx, customer, api.PlanRequest{})))
 	s.expect(api.Invalid, "no secret", errOf(api.Submit.Call(s.ctx, customer, api.SubmitRequest{})))
 	s.expect(api.Incomplete, "no upload", errOf(api.Submit.Call(s.ctx, customer, api.SubmitRequest{Secret: api.NewSecret()})))
 	s.expect(api.Invalid, "no key", errOf(api.Enroll.Call(s.ctx, owner, api.MachineRef{})))

@@ -200,13 +200,19 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
+	bound, _, err := c.find(request.Job)
+	if err != nil {
+		return job.RerunPlan{}, err
+	}
 	var seen int
-	_, outdated := c.directory.outdated()
+	left := c.directory.unfitFor(request.Terms.MemoryMiB(bound.Order.InputBytes, 0))
 	c.directory.inspect(func(state *directory.State) {
 		_, seen, _ = state.Census()
-		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || outdated[e.Owner] })
+		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || left.has(e.Owner) })
 	})
-	return request.Terms.PlanRerun(request.Groups, max(0, seen-len(outdated)), exposures), nil
+	plan := request.Terms.PlanRerun(request.Groups, left.leftOf(seen), exposures)
+	plan.OwnersTooSmall, plan.OwnersUntried = len(left.small), left.untried
+	return plan, nil
 }
 
 // checkRunsEnded refuses to plan a rerun that would be refused, or whose room is still shrinking.

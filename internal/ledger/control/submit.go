@@ -19,7 +19,8 @@ import (
 // maxManifests is how many submits have their manifests checked at once. Each may hold a manifest of 32 MiB, decoded.
 const maxManifests = 8
 
-func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
+func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, error) {
+	terms := request.Terms
 	if err := terms.Validate(); err != nil {
 		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -28,9 +29,9 @@ func (c *caller) plan(_ context.Context, terms job.Terms) (job.Plan, error) {
 		_, seen, _ = state.Census()
 		suspended = state.SeenSuspended()
 	})
-	_, outdated := c.directory.outdated()
-	plan := terms.Plan(max(0, seen-len(outdated)))
-	if plan.OwnersOutdated = len(outdated); plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
+	left := c.directory.unfitFor(terms.MemoryMiB(request.InputBytes, 0))
+	plan := terms.Plan(left.leftOf(seen))
+	if plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.outdated), len(left.small), left.untried; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + suspended).Limit
 	}
 	return plan, nil

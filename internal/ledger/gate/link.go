@@ -188,13 +188,17 @@ func (l *link) noteGone(gone wire.Gone) {
 
 func (l *link) heartbeat() {
 	f, config := &l.forward, &l.gate.config
+	var memoryMiB uint32
+	if l.plaintext = l.plaintext[:0]; len(f.Bid) > 0 && l.open(&l.plaintext, &l.bid, wire.AnyShard, f.Bid) {
+		memoryMiB = l.bid.MemoryMiB
+	}
 	plaintext, err := config.Vault.OpenRequest(l.plaintext[:0], f.Machine, f.Enrollment, f.Shard, f.Letter)
 	if err != nil {
 		l.turnBack(f.ID, wire.Refused)
 		return
 	}
 	l.plaintext = plaintext
-	reply, err := config.Heartbeat(Beat{Machine: f.Machine, Enrollment: f.Enrollment, Address: f.Address, Plaintext: l.plaintext})
+	reply, err := config.Heartbeat(Beat{Machine: f.Machine, Enrollment: f.Enrollment, Address: f.Address, Plaintext: l.plaintext, MemoryMiB: memoryMiB})
 	switch {
 	case errors.Is(err, codec.ErrMalformed):
 		l.turnBack(f.ID, wire.Refused)

@@ -18,7 +18,7 @@ var (
 var (
 	WhoAmI = Method[None, Who]{Name: "whoami", Roles: []Role{Owner, Customer, Operator}}
 	// Plan weighs the terms against the owners seen in the last day.
-	Plan = Method[job.Terms, job.Plan]{Name: "plan", Roles: watchers}
+	Plan = Method[PlanRequest, job.Plan]{Name: "plan", Roles: watchers}
 	// PlanRerun weighs a further run against what those owners may still read.
 	PlanRerun = Method[PlanRerunRequest, job.RerunPlan]{Name: "plan-rerun", Roles: customers}
 	// Prepare gives a ticket to upload under, and changes nothing.
@@ -51,6 +51,13 @@ type Who struct {
 	// Attest is the cluster's attest.Public, whose AttestPin is in the token.
 	Attest json.RawMessage `json:"attest"`
 	News
+}
+
+// A PlanRequest has the terms' own fields, which are all that earlier releases send.
+type PlanRequest struct {
+	job.Terms
+	// InputBytes is the size of the documents, if that is known.
+	InputBytes uint64 `json:"input_bytes,omitempty"`
 }
 
 // A PlanRerunRequest names any run of the documents. Groups counts those that would be run on the Terms.

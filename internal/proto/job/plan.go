@@ -1,6 +1,9 @@
 package job
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // A Plan says whether a fleet is enough for a job, before anything is uploaded.
 type Plan struct {
@@ -11,6 +14,7 @@ type Plan struct {
 	Owners int    `json:"owners"`
 	// OwnersOutdated are not among the Owners, since their machines are turned away until they upgrade.
 	OwnersOutdated int `json:"owners_outdated,omitempty"`
+	Lending
 	// OwnersNeeded is the least that is enough, and OwnersMissing how far the fleet is from that.
 	OwnersNeeded  int `json:"owners_needed"`
 	OwnersMissing int `json:"owners_missing"`
@@ -18,6 +22,22 @@ type Plan struct {
 	OwnersForMargin int `json:"owners_for_margin"`
 	// Limit is the most that one owner would be dealt.
 	Limit uint32 `json:"limit"`
+}
+
+// A Lending tells how a plan's Owners were counted, for a job that needs more memory than the least that a worker lends.
+type Lending struct {
+	// OwnersTooSmall are not among them, since none of their machines lends enough.
+	OwnersTooSmall int `json:"owners_too_small,omitempty"`
+	// OwnersUntried are, though no machine of theirs has shown the directory's present leader what it lends.
+	OwnersUntried int `json:"owners_untried,omitempty"`
+}
+
+// MemoryMiB counts as a machine does: it holds a group of the usual size both as stored and opened, beside the function's memory.
+// With no recordBytes a group is taken not to have been compressed. A manifest's sizes have up to an eighth of padding.
+func (t Terms) MemoryMiB(inputBytes, recordBytes uint64) uint64 {
+	padded := max(1, inputBytes/uint64(t.Groups))
+	stored := min(padded, cmp.Or(recordBytes, padded))
+	return (uint64(t.Function.ModuleMemory()) + stored + max(stored, padded-padded/9) + 1<<20 - 1) >> 20
 }
 
 // Plan works out what a fleet of so many owners can do for the job.

@@ -35,6 +35,7 @@ type RerunPlan struct {
 	Room          int64  `json:"room"`
 	Owners        int    `json:"owners"`
 	OwnersMissing int    `json:"owners_missing"`
+	Lending
 	// RoomFor is how many such runs the fleet is enough for, or Unlimited.
 	RoomFor int `json:"room_for_runs"`
 }

@@ -36,7 +36,8 @@ const (
 )
 
 // A Forward is a machine's letter, its bid, or both, on their way to a shard's leader, or with Shard 0 a heartbeat
-// on its way to the directory's. The node answers each with one Verdict, in any order, unless the link closes.
+// on its way to the directory's, whose bid only shows what the machine lends.
+// The node answers each with one Verdict, in any order, unless the link closes.
 // A placer may send the same one again, to any node.
 type Forward struct {
 	ID    uint64

@@ -171,6 +171,8 @@ type Agent struct {
 	searched  ident.Shard
 	beatToken uint64
 	date      exchange.Date
+	// beatWithBid is set once a heartbeat has left beside a bid, from which the directory learns what the machine lends.
+	beatWithBid bool
 
 	// tally counts the tasks of all lanes, and queue holds the ready ones in the order in which they start.
 	tally   tally

@@ -35,7 +35,7 @@ func (a *Agent) keepAlive(n need, now moment) (due moment, beat bool) {
 		a.restartWaits(now)
 	}
 	if due = never; l.beat == nil && a.beats() {
-		if beat = now >= l.beatAt; !beat {
+		if beat = a.beatsBy(now); !beat {
 			due = l.beatAt
 		}
 	}
@@ -93,6 +93,11 @@ func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 
 // beats is false for a machine that is paused or unfit, so that jobs do not count on it.
 func (a *Agent) beats() bool { return a.wish != Paused && !a.unfit || !a.link.online }
+
+// beatsBy reports whether a heartbeat is due by some time. The first beside a bid is due at once, since plans go by that.
+func (a *Agent) beatsBy(t moment) bool {
+	return t >= a.link.beatAt || a.link.bid.standing && !a.beatWithBid
+}
 
 // beatEvery follows the placer's wish for quiet, which grows with the fleet, as the directory's load would.
 func (l *link) beatEvery() time.Duration { return min(3*l.quiet, exchange.BeatEvery) }

@@ -1,0 +1,72 @@
+package control
+
+import (
+	"time"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+)
+
+// What a machine lends is known from the bid that its placer shows with its heartbeat. It changes what `plan` is told, and nothing that is dealt.
+
+// NoteMemory takes a machine's word on the memory that it lends.
+func (s *Server) NoteMemory(machine ident.Machine, memoryMiB uint32) {
+	if _, p := s.presenceHere(); p != nil && memoryMiB > 0 {
+		p.noteMemory(machine, memoryMiB)
+	}
+}
+
+func (p *presence) noteMemory(machine ident.Machine, memoryMiB uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.machines = roster.Grow(p.machines, machine)
+	p.machines[machine].memoryMiB = memoryMiB
+}
+
+// An unfit is who a plan leaves out, of the owners seen in the last day.
+type unfit struct {
+	outdated, small map[ident.Enrollment]bool
+	// untried counts those who stay in, though none of their machines has shown what it lends.
+	untried int
+}
+
+func (u unfit) has(owner ident.Enrollment) bool { return u.outdated[owner] || u.small[owner] }
+
+// leftOf returns how many are left of all who were seen.
+func (u unfit) leftOf(seen int) int { return max(0, seen-len(u.outdated)-len(u.small)) }
+
+func (d *localDirectory) unfitFor(memoryMiB uint64) (u unfit) {
+	_, u.outdated = d.outdated()
+	if p := d.presence.Load(); p != nil && memoryMiB > spec.LeastMemory>>20 {
+		d.inspect(func(state *directory.State) { p.findSmall(&u, state, memoryMiB, time.Now()) })
+	}
+	return u
+}
+
+// findSmall goes by each owner's largest machine that is in good standing and has beaten in the last day.
+func (p *presence) findSmall(u *unfit, state *directory.State, memoryMiB uint64, at time.Time) {
+	now, accounts := p.tickAt(at), state.Accounts(directory.Owner)
+	largest := make([]uint32, len(accounts)+1)
+	p.mu.Lock()
+	for i, machine := range state.Machines() {
+		if i+1 >= len(p.machines) || machine.Standing != directory.Active || accounts[machine.Enrollment-1].Standing != directory.Active {
+			continue
+		}
+		if m, owner := &p.machines[i+1], state.OwnerOf(machine.Enrollment); m.heard.within(seenFor, now) && !m.outdated(now) {
+			largest[owner] = max(largest[owner], m.memoryMiB)
+		}
+	}
+	p.mu.Unlock()
+	u.small = map[ident.Enrollment]bool{}
+	for i := range accounts {
+		switch e := ident.Enrollment(i + 1); {
+		case uint64(largest[e]) >= memoryMiB || state.OwnerOf(e) != e || u.outdated[e] || !state.Seen(e):
+		case largest[e] == 0:
+			u.untried++
+		default:
+			u.small[e] = true
+		}
+	}
+}
