@@ -96,8 +96,3 @@ func TestATextInSeveralFamiliesHasOneSetOfReaders(t *testing.T) {
 	report, _ := planOf(t, input, "--owners", "1000", "--cap", "50%")
 	knownbugs.Expect(t, "same-text-in-several-families", report.Repeats.Texts > 0, fmt.Sprintf("one text is in %d groups", report.Repeats.MostGroups))
 }
-
-func TestAGroupOfCopiesTakesAModuleNoLongerThanAnyOther(t *testing.T) {
-	report, _ := planOf(t, exportOf(t, 60, func(int) (string, string) { return "", "out of office" }), "--owners", "1000", "--cap", "100%")
-	knownbugs.Expect(t, "copies-time-out-in-a-rerun", report.Terms.Groups < 60/intake.DefaultDocsPerGroup, fmt.Sprintf("60 copies have the time of %d groups", report.Terms.Groups))
-}

@@ -28,6 +28,21 @@ var errOverfull = fmt.Errorf("%w: the group's records and summary do not fit in 
 
 func timeLimit(s spec.Spec) time.Duration { return time.Duration(s.Seconds) * time.Second }
 
+// MostCopies is how many copies of a text may share a group, and so its readers, that would otherwise have usualGroup documents.
+const (
+	MostCopies = 64
+	usualGroup = 5
+)
+
+// timeFor gives copies the time that they would have had in groups of their own. Time decides no result, so owners still agree.
+func timeFor(s spec.Spec, docs [][]byte) time.Duration {
+	if len(docs) <= usualGroup || len(docs) > MostCopies {
+		return timeLimit(s)
+	}
+	texts := len(slices.CompactFunc(slices.SortedFunc(slices.Values(docs), bytes.Compare), bytes.Equal))
+	return min(timeLimit(s)*time.Duration(len(docs))/time.Duration(max(texts, usualGroup)), spec.MaxSeconds*time.Second).Round(time.Second)
+}
+
 func (p moduleProgram) HasOwnCombine() bool { return p.description.Combine }
 
 func (p moduleProgram) Fields() []string {
@@ -73,7 +88,7 @@ func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(er
 // runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
 func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
 	var result moduleResult
-	output, err := p.module.Call(ctx, p.job, timeLimit(p.spec), sandbox.Run, docs)
+	output, err := p.module.Call(ctx, p.job, timeFor(p.spec, docs), sandbox.Run, docs)
 	if err != nil {
 		return result, err
 	}
@@ -104,7 +119,8 @@ func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleRe
 // runOneByOne finds the documents that made a group fail, and returns a result that fits in size. All of its calls
 // share one time limit, so that a module cannot hold a core for that long for each document.
 func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, size int) (moduleResult, error) {
-	ctx, stop := context.WithTimeoutCause(ctx, timeLimit(p.spec), sandbox.TimeError(timeLimit(p.spec)))
+	limit := timeFor(p.spec, docs)
+	ctx, stop := context.WithTimeoutCause(ctx, limit, sandbox.TimeError(limit))
 	defer stop()
 	result := moduleResult{entries: make([]entry, len(docs))}
 	// Every document has room to be marked as failed, and each record takes what more it needs.

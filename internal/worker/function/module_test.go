@@ -221,3 +221,28 @@ func TestCacheIsBoundedAndEvictionBreaksNoProgram(t *testing.T) {
 }
 
 func BenchmarkExample(b *testing.B) { benchmarkRun(b, load(b, functiontest.Example(b))) }
+
+func TestCopiesHaveTheTimeOfTheGroupsThatTheyWouldFill(t *testing.T) {
+	second := func(s *spec.Spec) { s.Seconds = 1 }
+	if _, err := probe(t, second).Run(t.Context(), slices.Repeat([][]byte{[]byte("spin")}, 10)); !errors.Is(err, ErrTimeLimit) || !strings.Contains(err.Error(), "of 2 s") {
+		t.Errorf("ten copies ended with: %v", err)
+	}
+	for _, c := range []struct{ documents, texts, limit, want int }{
+		{5, 1, 60, 60}, {64, 1, 60, 768}, {64, 64, 60, 60}, {20, 10, 60, 120}, {2048, 1, 60, 60}, {64, 1, spec.MaxSeconds, spec.MaxSeconds},
+	} {
+		docs := make([][]byte, c.documents)
+		for i := range docs {
+			docs[i] = fmt.Append(nil, i%c.texts)
+		}
+		if got := timeFor(spec.Spec{Seconds: uint32(c.limit)}, docs).Seconds(); got != float64(c.want) {
+			t.Errorf("%+v has %v s", c, got)
+		}
+	}
+}
+
+func TestASummaryIsGivenALabelAsItWasPrinted(t *testing.T) {
+	const line = `["M&A <\"new\">","R&D"]`
+	if got := must(parseRecord(line, []string{"subject"})).line(); string(got) != line {
+		t.Errorf("%s came back as %s", line, got)
+	}
+}

@@ -1,6 +1,7 @@
 package function
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -43,8 +44,11 @@ func (r Record) line() []byte {
 	if len(r.Fields) == 0 {
 		return []byte(r.Label)
 	}
-	label, _ := json.Marshal(r.Label) // Any string can be written.
-	line := append([]byte{'['}, label...)
+	start := bytes.NewBufferString("[")
+	label := json.NewEncoder(start)
+	label.SetEscapeHTML(false) // A module need not decode what it printed with no escape.
+	_ = label.Encode(r.Label)  // Any string can be written.
+	line := bytes.TrimSuffix(start.Bytes(), []byte("\n"))
 	for _, field := range r.Fields {
 		line = append(append(line, ','), field.Value...)
 	}
