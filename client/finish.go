@@ -36,16 +36,28 @@ type FinishOptions struct {
 // reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
 // and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
 func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int, error) {
-	ahead, err := c.settledInLaterRuns(ctx, j)
+	status, err := c.Status(ctx, j.id)
 	if err != nil {
 		return 0, err
 	}
-	return c.finish(ctx, j, options, ahead, func(visit func(outcome) error) error { return c.eachOutcome(ctx, j, j.groups(), visit) })
+	return c.finish(ctx, j, options, standing{
+		each:  func(visit func(outcome) error) error { return c.eachOutcome(ctx, j, j.groups(), visit) },
+		ahead: func() (map[uint32][]JobID, error) { return c.settledInLaterRuns(ctx, j) },
+		moves: !status.State.Ended(),
+	})
 }
 
 // FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
 func (c *Client) FinishKept(ctx context.Context, j *Job, options FinishOptions) (int, error) {
-	return c.finish(ctx, j, options, nil, j.eachKept)
+	return c.finish(ctx, j, options, standing{each: j.eachKept, ahead: func() (map[uint32][]JobID, error) { return nil, nil }})
+}
+
+// A standing tells, whenever it is asked, which rows there are.
+type standing struct {
+	each  func(visit func(outcome) error) error
+	ahead func() (map[uint32][]JobID, error)
+	// moves tells that volunteers may yet add to each.
+	moves bool
 }
 
 // settledInLaterRuns names, for each place in the input, the runs that complete a job and have a result for it.
@@ -74,7 +86,11 @@ func (c *Client) settledInLaterRuns(ctx context.Context, j *Job) (map[uint32][]J
 	return ahead, nil
 }
 
-func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, ahead map[uint32][]JobID, each func(func(outcome) error) error) (int, error) {
+func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows standing) (int, error) {
+	ahead, err := rows.ahead()
+	if err != nil {
+		return 0, err
+	}
 	unlock, err := j.lock()
 	if err != nil {
 		return 0, err
@@ -84,7 +100,7 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, ahea
 	if err != nil {
 		return 0, err
 	}
-	f := &finisher{job: j, options: options, function: revised.function, ahead: ahead, saved: time.Now()}
+	f := &finisher{job: j, options: options, function: revised.function, rows: rows, ahead: ahead, saveAt: time.Now().Add(saveLocalEvery)}
 	if f.program, err = c.fittingProgram(ctx, j, revised); err != nil {
 		return 0, err
 	}
@@ -93,7 +109,7 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, ahea
 	}
 	runs, running := errgroup.WithContext(ctx)
 	runs.SetLimit(min(runtime.GOMAXPROCS(0), 16)) // Each may use all the memory that a module is allowed.
-	err = each(func(o outcome) error {
+	err = rows.each(func(o outcome) error {
 		if o.unlabelled() > 0 {
 			o.ids = slices.Clone(o.ids)
 			runs.Go(func() error { return f.run(running, o) })
@@ -128,12 +144,13 @@ type finisher struct {
 	function Function
 	program  function.Program
 	check    check
+	rows     standing
 	ahead    map[uint32][]JobID
 
 	mu      sync.Mutex
 	ran     int
 	unsaved []localResult
-	saved   time.Time
+	saveAt  time.Time
 }
 
 func (f *finisher) run(ctx context.Context, before outcome) error {
@@ -164,7 +181,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if better {
 		f.unsaved = append(f.unsaved, result)
 	}
-	if time.Since(f.saved) < saveLocalEvery {
+	if time.Now().Before(f.saveAt) {
 		return nil
 	}
 	return f.save()
@@ -182,13 +199,51 @@ func (f *finisher) compute(ctx context.Context, docs []Document) (result localRe
 		return result, err
 	}
 	result.Records, err = f.program.Records(plain)
+	// A result's room guards the ledgers' memory, which this one never reaches. Its documents have run one by one already.
+	for i := 0; i < len(result.Records) && len(docs) > 1 && err == nil; i++ {
+		if result.Records[i].Failure == exchange.ResultTooLarge {
+			var alone localResult
+			alone, err = f.compute(ctx, docs[i:i+1])
+			copy(result.Records[i:], alone.Records)
+		}
+	}
 	return result, err
 }
 
-func (f *finisher) save() error {
-	results := f.unsaved
-	if f.unsaved, f.saved = nil, time.Now(); len(results) == 0 {
+// giveWay leaves standing the rows that came while these were computed, since they may have been shown.
+func (f *finisher) giveWay(results []localResult) error {
+	ahead, err := f.rows.ahead()
+	records := make(map[uint32][]function.Record, len(results))
+	for i, result := range results {
+		results[i].Behind, records[result.Group] = ahead[result.Group], result.Records
+	}
+	if err != nil || !f.rows.moves {
+		return err
+	}
+	return f.rows.each(func(o outcome) error {
+		if own := records[o.group]; len(own) == len(o.rows) {
+			for i, r := range o.rows {
+				if r.isSound() {
+					own[i] = function.Record{}
+				}
+			}
+		}
 		return nil
+	})
+}
+
+func (f *finisher) save() error {
+	results, began := f.unsaved, time.Now()
+	// Looking at a large job's rows again takes at most a tenth of the time.
+	defer func() { f.saveAt = time.Now().Add(max(saveLocalEvery, 10*time.Since(began))) }()
+	if f.unsaved = nil; len(results) == 0 {
+		return nil
+	}
+	// The job's own function gives the rows that volunteers do.
+	if own := f.job.record.Terms.Function; f.function.Module != own.Module || f.function.Data != own.Data {
+		if err := f.giveWay(results); err != nil {
+			return err
+		}
 	}
 	return f.job.saveLocal(results)
 }

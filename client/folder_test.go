@@ -176,3 +176,20 @@ func TestTheLoserOfARaceIsNotTakenUp(t *testing.T) {
 		t.Error("a job that never opened was preferred to the one that did")
 	}
 }
+
+func TestRowsThatCameWhileFinishRanStay(t *testing.T) {
+	s := submit(t, corpus(4, 60), halfCap)
+	var shown []Label
+	allRan := func(groups int) {
+		if groups == len(s.groups) {
+			s.accept(s.j, GroupTask(1), s.right[1])
+			shown = s.labels(s.j)
+		}
+	}
+	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: functiontest.Build(t, functiontest.Probe), Progress: allRan}))
+	for i, label := range s.labels(s.j) {
+		if shown[i].State == Pending && label.State != Local || shown[i].State != Pending && !reflect.DeepEqual(label, shown[i]) {
+			t.Errorf("the row %+v is now %+v", shown[i], label)
+		}
+	}
+}
