@@ -71,6 +71,12 @@ func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
 	p.awaitArchive(rerun)
 	last := p.insist("rerun", id)
 	p.awaitArchive(last)
+	// Earlier releases did not save a rerun's charges with its archive.
+	older := p.insist("submit", folderOf(t, numbered(100, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+	p.awaitArchive(older)
+	unsaved := p.insist("rerun", older)
+	p.awaitArchive(unsaved)
+	must(t, p.direct("ledger").RemoveObject(t.Context(), "drill", "capline/archives/charges/"+older+"/"+unsaved, minio.RemoveObjectOptions{}))
 	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 		if r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/marks/") {
 			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
@@ -83,6 +89,9 @@ func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
 	p.exits(5, "will finish that by itself", "delete", id, "--with-reruns", "--yes")
 	p.awaitGone(id)
 	p.awaitGone(rerun)
+	p.exits(5, "will finish that by itself", "delete", older, "--with-reruns", "--yes")
+	p.awaitGone(older)
+	p.awaitGone(unsaved)
 }
 
 func TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts(t *testing.T) {
