@@ -39,12 +39,13 @@ func indexOf(digests iter.Seq[Digest], scanned *Scanned) *sent.Index {
 	var earlier iter.Seq2[intake.Texts, error] = func(yield func(intake.Texts, error) bool) {
 		digests(func(d Digest) bool { return yield(d.Earlier[:], nil) })
 	}
+	var files sent.Files
 	if scanned != nil {
-		earlier = scanned.Earlier
+		earlier, files = scanned.Earlier, scanned.Files
 	}
 	return sent.NewIndex(func(yield func(intake.Digest) bool) {
 		digests(func(d Digest) bool { return yield(intake.Digest{Text: d.Text, ID: d.ID}) })
-	}, earlier)
+	}, earlier).From(files)
 }
 
 // digests returns those that the input has, or that were taken as it was staged or sealed, or else reads its index for them.

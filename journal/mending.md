@@ -31,7 +31,4 @@ Three new models tested the mended program, and found 25 bugs. Five more tried t
 ### Leads that nobody has followed
 | where | suspicion |
 |---|---|
-| `TestDocumentsThatWereRerunCanBeDeletedFromAFullStore` | It passes if `deleteRuns` always keeps charges. It needs a last rerun whose charges are unsaved |
 | `cluster status` | Followed: with the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bug-rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
-| `results --wait a 30m` | It takes `30m` for a job |
-| a job's input | `followInput` misses a moved input whose old path now holds another file. Ctrl-C in the repeat of an old `submit` may leave its kept family unrecorded |

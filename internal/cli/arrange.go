@@ -19,6 +19,7 @@ import (
 	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
 // A treatment is what to do with a family that alone is over the cap's share of the documents.
@@ -77,7 +78,10 @@ func (r *arrangement) input(ctx context.Context) client.Input {
 		Digests: func(yield func(client.Digest) bool) {
 			digestsOf(r.whole, r.isSent)(func(d intake.Digest) bool { return yield(client.Digest{Text: d.Text, ID: d.ID}) })
 		},
-		Scanned: &client.Scanned{Sent: r.sent, Kept: r.kept, Fates: r.fates, Earlier: r.whole.EarlierTexts(ctx, r.isSent)},
+		Scanned: &client.Scanned{
+			Sent: r.sent, Kept: r.kept, Fates: r.fates,
+			Earlier: r.whole.EarlierTexts(ctx, r.isSent), Files: sent.FilesOf(ctx, r.whole, r.isSent),
+		},
 	}
 }
 
@@ -178,13 +182,12 @@ type repeats struct {
 }
 
 // mostCopies leaves room in a group's result for every copy. They are few whatever the function, since a rerun
-// has the same groups, and its module one time limit for each.
+// has the same groups, and its module gets more time for only so many.
 func mostCopies(f client.Function) (most int) {
-	const forAny = 64
 	if !f.IsBuiltIn() && f.ResultBytes == 0 { // It declares no sizes, and a group has a fixed room.
 		return intake.DefaultDocsPerGroup
 	}
-	for most < forAny && f.ResultSize(most+1) < spec.MaxResult {
+	for most < function.MostCopies && f.ResultSize(most+1) < spec.MaxResult {
 		most++
 	}
 	return most

@@ -14,6 +14,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/spec"
 )
@@ -250,8 +251,51 @@ func TestAJobThatIsNamedLikeATimeIsNotTakenForTheLimit(t *testing.T) {
 			t.Errorf("results %s wrote %d lines", line, rows)
 		}
 	}
+	running := firm.submit(batchOf(t, 200, 20, "", 0), "--cap", "100%").ID.String()
+	firm.run(exitOK, append(results, "--wait", running, "50ms")...)
 	if said := firm.run(exitUsage, append(results, "1h", "--wait", "2h")...); !strings.Contains(said, "could be a job or the limit") {
 		t.Error(said)
 	}
 	firm.run(exitIncomplete, "status", "--follow", "3h", "2h")
+}
+
+func TestFilesAreKnownUnderAnotherEncoding(t *testing.T) {
+	t.Parallel()
+	release, cluster := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	mail, table := t.TempDir(), filepath.Join(t.TempDir(), "export.csv")
+	rows := "id,text\n"
+	for i := range 20 {
+		noError(t, os.WriteFile(filepath.Join(mail, fmt.Sprint(i, ".eml")), fmt.Append(nil, "Subject: \xe8ek\r\n\r\nHerr M\xfcller, ", i), 0o600))
+		rows += fmt.Sprint("D", i, ",Herr M\xfcller und \xe8ek ", i, "\n")
+	}
+	noError(t, os.WriteFile(table, []byte(rows), 0o600))
+	for i, c := range []struct {
+		input, first, second string
+		old                  bool
+	}{
+		{mail, "", "windows-1252", false}, {mail, "latin1", "", false}, {mail, "windows-1250", "raw", false}, {mail, "windows-1250", "windows-1252", false},
+		{table, "windows-1252", "windows-1250", false}, {mail, "", "windows-1252", true},
+	} {
+		firm, args := cluster.another(i), []string{c.input, "--cap", "100%", "--encoding"}
+		if c.old {
+			firm.submitWith(release, append(args, c.first)...)
+		} else {
+			firm.submit(append(args, c.first)...)
+		}
+		if said := firm.run(exitHeld, slices.Concat([]string{"submit", "--only-new"}, args, []string{c.second})...); !strings.Contains(said, "all of these documents") {
+			t.Errorf("%+v: %s", c, said)
+		}
+	}
+}
+
+func TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem(t *testing.T) {
+	firm, module := newIdleCustomer(t), filepath.Join(t.TempDir(), "topics.wasm")
+	noError(t, os.WriteFile(module, functiontest.Example(t), 0o600))
+	input := exportOf(t, 900, func(row int) (string, string) {
+		return map[bool]string{true: "F"}[row < 800], fmt.Sprint("Subject: ", row, " of the many mails about the matter\n\ncontract")
+	})
+	id := firm.submit(append(keepingLarge, input, "--function", module)...).ID.String()
+	if rows := firm.run(exitOK, "results", id, "--partial"); strings.Contains(rows, "too large") {
+		t.Error(rows)
+	}
 }

@@ -38,7 +38,7 @@ func digestsOf(in *intake.Input, keep func(row uint32) bool) iter.Seq[intake.Dig
 }
 
 func indexOf(ctx context.Context, in *intake.Input) *sent.Index {
-	return sent.NewIndex(digestsOf(in, sent.All), in.EarlierTexts(ctx, sent.All))
+	return sent.NewIndex(digestsOf(in, sent.All), in.EarlierTexts(ctx, sent.All)).From(sent.FilesOf(ctx, in, sent.All))
 }
 
 // An earlierJob sent some of the documents at hand. Its Match has no Likeness.
@@ -384,7 +384,7 @@ func (s *submission) returnExisting(ctx context.Context, job earlierJob, h *hist
 	report := submitReport{JobStatus: status, Documents: job.Documents, Existing: true}
 	if job.local != nil {
 		if report.Folder = job.local.Dir(); job.SameSet {
-			followInput(job.local, s.path)
+			_ = saveInputPath(job.local, s.path) // The job is whole without it.
 		}
 	}
 	isSameRequest, err := s.asksAs(ctx, job)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,7 +13,8 @@ import (
 	"capline/internal/base/safefile"
 )
 
-// inputPathFile, in an upload's folder, has the time at which its input was last read, and on a second line where that lay.
+// inputPathFile, in an upload's folder, has each place where its input was read: the last time, a line break, the path and a zero byte.
+// None is dropped, since nothing short of reading it tells a place that has another file now from one that has a copy.
 const inputPathFile = "input-path"
 
 func saveInputPath(local *client.Job, path string) error {
@@ -23,28 +25,34 @@ func saveInputPath(local *client.Job, path string) error {
 	if real, err := filepath.EvalSymlinks(path); err == nil { // The /dev/stdin of another command is another file.
 		path = real
 	}
-	return safefile.Write(filepath.Join(local.Dir(), inputPathFile), []byte(time.Now().Format(time.RFC3339Nano)+"\n"+path))
-}
-
-func savedInputPath(local *client.Job) (path string, read time.Time) {
-	saved, _ := os.ReadFile(filepath.Join(local.Input().Dir(), inputPathFile)) // A Go program or an earlier release saved none.
-	stamp, path, _ := strings.Cut(string(saved), "\n")
-	read, _ = time.Parse(time.RFC3339Nano, stamp)
-	return path, read
-}
-
-// followInput notes where an input has moved to. A copy does not take the place of one that is still there.
-func followInput(local *client.Job, path string) {
-	was, _ := savedInputPath(local)
-	if _, err := os.Stat(was); err != nil {
-		_ = saveInputPath(local, path) // The job is whole without it.
+	places := savedInputPaths(local)
+	places[path] = time.Now()
+	var saved []byte
+	for path, read := range places {
+		saved = fmt.Appendf(saved, "%s\n%s\x00", read.Format(time.RFC3339Nano), path)
 	}
+	return safefile.Write(filepath.Join(local.Dir(), inputPathFile), saved)
+}
+
+func savedInputPaths(local *client.Job) map[string]time.Time {
+	saved, _ := os.ReadFile(filepath.Join(local.Input().Dir(), inputPathFile)) // A Go program or an earlier release saved none.
+	places := map[string]time.Time{}
+	for place := range strings.SplitSeq(string(saved), "\x00") {
+		if stamp, path, found := strings.Cut(place, "\n"); found {
+			places[path], _ = time.Parse(time.RFC3339Nano, stamp)
+		}
+	}
+	return places
 }
 
 // isInputOf reports whether a file is a job's input, or was in its folder of documents. Results may have been put there since.
 func isInputOf(local *client.Job, path string, file fs.FileInfo) bool {
-	input, read := savedInputPath(local)
-	return isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read)
+	for input, read := range savedInputPaths(local) {
+		if isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read) {
+			return true
+		}
+	}
+	return false
 }
 
 func isFile(path string, file fs.FileInfo) bool {

@@ -62,6 +62,7 @@ func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
 	if err := os.Rename(export, moved); err != nil {
 		t.Fatal(err)
 	}
+	write(export, "another export")
 	run(exitOK, "submit", moved, "--cap", "100%", "--name", "export")
 	run(exitUsage, "results", "export", "--partial", "-o", moved)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,21 +48,37 @@ In CSV and TSV, text that a spreadsheet could run as a formula gets an apostroph
 	return cmd
 }
 
+// takeLimit tells the limit on waiting from the names of jobs, which may be like times, and returns those.
+func (a *app) takeLimit(ctx context.Context, names []string, wait *waitFlag) ([]string, error) {
+	text, last := wait.afterSpace, len(names)-1
+	limit, _ := time.ParseDuration(names[last]) // Otherwise it is zero.
+	if wait.on && wait.limit == 0 && last > 0 && limit > 0 {
+		text = names[last]
+	} else if text == "" {
+		return names, nil
+	}
+	c, err := a.connect(profile.Customer)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	all, err := c.Jobs(ctx)
+	switch isJob := slices.ContainsFunc(all, func(j client.JobStatus) bool { return j.Name == text }); {
+	case isJob && wait.afterSpace != "":
+		err = usageErrorf("%s could be a job or the limit on waiting: name the job before --wait, or write --wait=%[1]s", text)
+	case !isJob && wait.afterSpace == "":
+		names, wait.limit = names[:last], limit
+	}
+	return names, err
+}
+
 func (a *app) results(ctx context.Context, names []string, flags labelFlags, partial bool, wait waitFlag) error {
 	if partial {
 		ctx = client.WithPartial(ctx)
 	}
-	if wait.afterSpace != "" {
-		c, err := a.connect(profile.Customer)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		if all, err := c.Jobs(ctx); err != nil {
-			return err
-		} else if slices.ContainsFunc(all, func(j client.JobStatus) bool { return j.Name == wait.afterSpace }) {
-			return usageErrorf("%s could be a job or the limit on waiting: name the job before --wait, or write --wait=%[1]s", wait.afterSpace)
-		}
+	names, err := a.takeLimit(ctx, names, &wait)
+	if err != nil {
+		return err
 	}
 	waiting, stop := wait.within(ctx)
 	defer stop()

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
 )
 
 // Texts are what Digest.Text may have been for a document under release 7781b03 or earlier, which took its bytes as
@@ -43,6 +42,10 @@ func exactText(content []byte) uint64 {
 // EarlierTexts reads the input again, and yields those of every row that only takes, in order. They go on with the ways in which
 // those releases misread it, since a document that is now read rightly must not look new.
 func (in *Input) EarlierTexts(ctx context.Context, only func(row uint32) bool) iter.Seq2[Texts, error] {
+	return in.reread(ctx, only, (*reader).earlierTexts)
+}
+
+func (in *Input) reread(ctx context.Context, only func(row uint32) bool, textsOf func(r *reader, offset int64, content []byte) (Texts, error)) iter.Seq2[Texts, error] {
 	return func(yield func(Texts, error) bool) {
 		byRow := *in
 		byRow.layout = layout{}
@@ -56,7 +59,7 @@ func (in *Input) EarlierTexts(ctx context.Context, only func(row uint32) bool) i
 		for docs, err := range byRow.All(ctx) {
 			var texts Texts
 			if err == nil {
-				texts, err = reader.earlierTexts(in.places.at(rows[0]).offset, docs[0].Bytes)
+				texts, err = textsOf(reader, in.places.at(rows[0]).offset, docs[0].Bytes)
 			}
 			if rows = rows[1:]; !yield(texts, err) || err != nil {
 				return
@@ -81,13 +84,17 @@ func (r *reader) earlierTexts(offset int64, content []byte) (Texts, error) {
 		texts = texts.with(content, bytes.ReplaceAll(content, lf, table.newlineMark))
 	}
 	// They converted UTF-8 under --encoding, which may since have been left out.
-	charset := s.documentCharset
-	if charset == encoding.Nop {
-		charset = charmap.Windows1252
-	}
+	charset := orWindows1252(s.documentCharset)
 	if !isASCII(content) || isUTF16(charset) {
 		garbled, _ := charset.NewDecoder().Bytes(content) // It replaces what it cannot read.
 		texts = texts.with(content, garbled, bytes.ReplaceAll(garbled, datBreak, lf))
+	}
+	// Or it has since been added.
+	if s.options.Encoding != "" && !isASCII(content) {
+		forms, err := r.otherReadings(offset, content, encoding.Nop)
+		if texts = texts.with(content, forms...); err != nil {
+			return nil, err
+		}
 	}
 	// They kept one CR of two and both of a doubled quote, and took a comma in a heading for a sign of padding.
 	if _, isTable := r.parser.(*tableParser); isTable {

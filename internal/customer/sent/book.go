@@ -210,7 +210,7 @@ func (c Contents) fateOf(row uint32) Fate {
 
 // WriteList writes a job's list to a file outside the book.
 func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Index, c Contents) (err error) {
-	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, Key: b.fingerprintKey()}
+	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, Encoding: x.files.Encoding, Key: b.fingerprintKey()}
 	if b.key == (api.Secret{}) {
 		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
 			return err
@@ -274,7 +274,7 @@ func (b *Book) sortByKind(lists []List) {
 		return 0
 	}
 	slices.SortFunc(lists, func(l, m List) int {
-		return cmp.Or(cmp.Compare(rank(l), rank(m)), bytes.Compare(l.Key[:], m.Key[:]), bytes.Compare(l.Job[:], m.Job[:]))
+		return cmp.Or(cmp.Compare(rank(l), rank(m)), bytes.Compare(l.Key[:], m.Key[:]), cmp.Compare(l.Encoding, m.Encoding), bytes.Compare(l.Job[:], m.Job[:]))
 	})
 }
 

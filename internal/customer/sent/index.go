@@ -2,6 +2,7 @@ package sent
 
 import (
 	"cmp"
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -35,10 +36,12 @@ func (m fingerprint) appendTo(dst []byte) []byte {
 }
 
 // An Index is an input, sorted for comparing with lists. It takes 17 bytes a document, however many lists there are,
-// and 16 more for each other form of a text while it is compared with those of earlier releases.
+// and 16 more for each other form of a text while it is compared with those of earlier releases or other encodings.
 type Index struct {
 	digests iter.Seq[intake.Digest]
 	earlier iter.Seq2[intake.Texts, error]
+	// files is zero unless the input was read from files.
+	files Files
 	// The rest is for the kind of list that was last asked for.
 	kind         kind
 	fingerprints []fingerprint
@@ -52,9 +55,40 @@ type kind struct {
 	byID bool
 	// exact lists have a text under whatever line ends it was read with.
 	exact bool
+	// encoding counts only if it differs from the input's.
+	encoding string
 }
 
-func (e Entry) kind() kind { return kind{e.Key, e.ByID, e.Version <= exactVersion && !e.ByID} }
+func (e Entry) kind() kind {
+	return kind{e.Key, e.ByID, e.Version <= exactVersion && !e.ByID, e.Encoding}
+}
+
+// Files tell how an input was read, and what its texts would be under another encoding.
+type Files struct {
+	Encoding   string
+	TextsUnder func(encoding string) iter.Seq2[intake.Texts, error]
+}
+
+// FilesOf is for the rows that only takes.
+func FilesOf(ctx context.Context, in *intake.Input, only func(row uint32) bool) Files {
+	return Files{in.Encoding(), func(encoding string) iter.Seq2[intake.Texts, error] { return in.TextsUnder(ctx, only, encoding) }}
+}
+
+// From returns x, which is yet unused, once it knows its files.
+func (x *Index) From(files Files) *Index {
+	x.files = files
+	return x
+}
+
+// otherForms is nil if lists of a kind have each text just as the input has it.
+func (x *Index) otherForms(k kind) iter.Seq2[intake.Texts, error] {
+	if k.exact {
+		return x.earlier
+	} else if !k.byID && x.files.TextsUnder != nil && k.encoding != x.files.Encoding {
+		return x.files.TextsUnder(k.encoding)
+	}
+	return nil
+}
 
 // NewIndex does not read the digests yet, and may read them more than once. earlier has the same documents in the same
 // order, and is read only for a list of an earlier release.
@@ -91,9 +125,9 @@ func (x *Index) sortFor(k kind) error {
 		all = append(all, m)
 	}
 	rows := len(all)
-	if k.exact {
+	if others := x.otherForms(k); others != nil {
 		row := 0
-		for texts, err := range x.earlier {
+		for texts, err := range others {
 			if err != nil {
 				return err
 			}

@@ -43,6 +43,8 @@ type Entry struct {
 	Request ident.Hash `json:"request,omitzero"`
 	// Kinship stands for the documents' families. It is zero if those are not known.
 	Kinship uint64 `json:"kinship,omitempty"`
+	// Encoding is the one that the input was read under, since another makes other texts of the same files.
+	Encoding string `json:"encoding,omitempty"`
 }
 
 // A Fate is what a job makes of one document of its input.

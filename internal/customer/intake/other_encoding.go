@@ -1,0 +1,73 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+)
+
+// Encoding is Options.Encoding under one name for each, and empty for UTF-8.
+func (in *Input) Encoding() string {
+	if in.source.options.Encoding == RawEncoding {
+		return RawEncoding
+	}
+	return nameOf(in.source.documentCharset)
+}
+
+// TextsUnder is like EarlierTexts, with what Digest.Text would be if the same files were read under another Encoding.
+// The first of each row's is zero.
+func (in *Input) TextsUnder(ctx context.Context, only func(row uint32) bool, name string) iter.Seq2[Texts, error] {
+	charset, unknown := encodingOf(nil, name)
+	return in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
+		if unknown != nil {
+			return nil, unknown
+		}
+		forms, err := r.otherReadings(offset, content, charset)
+		texts := Texts{0}
+		for _, form := range forms {
+			texts = append(texts, DigestOf(Document{Bytes: form}).Text)
+		}
+		return texts, err
+	})
+}
+
+// orWindows1252 gives the one legacy charset that is ever taken without being named.
+func orWindows1252(charset encoding.Encoding) encoding.Encoding {
+	if charset == encoding.Nop {
+		return charmap.Windows1252
+	}
+	return charset
+}
+
+// otherReadings returns a document's bytes as they were saved, and as another charset or their own mark converts them.
+func (r *reader) otherReadings(offset int64, content []byte, other encoding.Encoding) (forms [][]byte, _ error) {
+	record, err := r.recordAt(offset)
+	saved := content
+	if err == nil && len(record.path) > 0 {
+		var found inputFile
+		if found, err = r.fileOf(record); err == nil {
+			err = r.load(found)
+			saved = r.loaded.Bytes()
+		}
+	} else if narrow, unfit := orWindows1252(r.source.documentCharset).NewEncoder().Bytes(content); unfit == nil && !isASCII(content) {
+		saved = narrow // A file of rows was converted whole.
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrChanged, err)
+	}
+	charset := markedCharset(saved)
+	if charset == nil {
+		charset = orWindows1252(other)
+	}
+	converted, _ := charset.NewDecoder().Bytes(saved) // It replaces what it cannot read.
+	for _, form := range [][]byte{saved, converted} {
+		if !bytes.Equal(form, content) {
+			forms = append(forms, form)
+		}
+	}
+	return forms, nil
+}
