@@ -4,7 +4,7 @@
 
 **Cause.** "Hi," and an empty row are the same bytes, and such a line counted as evidence of text. So did the row's own line, if its text was only the quote.
 
-**Fix.** It counts for neither, but as the last line under an ID that is no word.
+**Fix.** It counts for neither, but as the last line under an ID that is no word. That holds before further cells too, where random sound files, read by `7781b03` beside this program, showed a refusal.
 
 **Test.** "empty rows in a quote" and the three cases after it, in `TestARowThatContradictsTheHeaderIsRefusedByLine`.
 

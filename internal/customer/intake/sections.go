@@ -65,7 +65,7 @@ func (h *header) next(fields [][]byte, around neighbours, options Options) (*hea
 	}
 	// Cells such as "id" and "text" occur in documents' rows too, but their IDs go on from those above.
 	own, above := cellAt(fields, id), around.above
-	mayBeDocument := len(names) <= len(h.names) && h.isReachedBy(len(fields)) && len(own) > 0
+	mayBeDocument := repeated < len(names) && len(names) <= len(h.names) && h.isReachedBy(len(fields)) && len(own) > 0
 	if mayBeDocument && (areAkin(own, above) || above == nil && bytes.ContainsFunc(own, unicode.IsDigit) && repeated <= len(names)/2 && len(fields) == h.width) {
 		return nil, nil
 	}
@@ -89,10 +89,13 @@ func (h *header) next(fields [][]byte, around neighbours, options Options) (*hea
 // needs evidence of its own.
 func (h *header) settle(other *header, fields [][]byte, around neighbours, options Options) (*header, error) {
 	own, content := cellAt(fields, h.columns[idRole][0]), h.contentOf(fields)
-	name, column, below := plainName(string(content)), other.columns[idRole][0], around.below()
-	isName := h.isName[string(content)] || isIDName(content, options) || textNames.has(name) || pathNames.has(name)
-	// Under a heading stands an ID, and under a document's type "text" often the same word.
-	headsARow := coded.Match(cellAt(below, column)) && !bytes.Equal(other.contentOf(below), other.contentOf(fields))
+	column, below, isName := other.columns[idRole][0], around.below(), h.isKnownName(content, options)
+	isHeading := func(cell []byte) bool {
+		return h.isKnownName(cell, options) || columnName.Match(cell) && !isProse(cell) && senseOf(string(cell)) != 0
+	}
+	// Under a heading stands an ID, which a word can be only below names. Under a document's type "text" often stands the same word.
+	headsARow := (coded.Match(cellAt(below, column)) || len(cellAt(below, column)) > 0 && (isName || isHeading(own) && isHeading(content))) &&
+		!bytes.Equal(other.contentOf(below), other.contentOf(fields))
 	cell := placedCell{column, string(cellAt(fields, column))}
 	_, wasInADocument := h.idCells.Load(cell)
 	isDocument := wasInADocument || isCode(own, around.above) || !headsARow && areAkin(own, cellAt(below, h.columns[idRole][0]))
@@ -105,6 +108,11 @@ func (h *header) settle(other *header, fields [][]byte, around neighbours, optio
 		h.idCells.Store(cell, true)
 	}
 	return nil, nil
+}
+
+func (h *header) isKnownName(cell []byte, options Options) bool {
+	name := plainName(string(cell))
+	return h.isName[string(cell)] || isIDName(cell, options) || textNames.has(name) || pathNames.has(name)
 }
 
 func (h *header) contentOf(fields [][]byte) []byte {

@@ -60,10 +60,10 @@ func (p *tableParser) evidenceOf(line, id []byte, isLast bool) int {
 		return ofRow
 	case isShort, isProse, len(other) == 0, bytes.Count(other, []byte(" ")) > bytes.Count(id, []byte(" ")) && !isTextFileName(other):
 		return ofText
+	case isLast && coded.Match(id) && slices.ContainsFunc(fields[1:], func(cell []byte) bool { return bytes.Equal(bytes.TrimSpace(cell), p.dialect.quote) }):
+		return ofText // It is a text's last word, and its comma.
 	case !isGreeting:
 		return ofRow
-	case isLast && coded.Match(id):
-		return ofText
 	}
 	return ofEither
 }
