@@ -11,7 +11,13 @@ import (
 	"capline/internal/proto/api"
 )
 
-func TestAnUploadThatTheLastReleaseMisreadIsCarriedOn(t *testing.T) {
+func TestAnUploadThatTheLastReleaseMisreadIsCarriedOn(t *testing.T) { checkCarryingOnMisread(t) }
+
+func TestAMisreadUploadWithAFreshBudgetIsCarriedOn(t *testing.T) {
+	checkCarryingOnMisread(t, "--fresh-budget")
+}
+
+func checkCarryingOnMisread(t *testing.T, flags ...string) {
 	t.Parallel()
 	p := newCluster(t)
 	token, err := api.ParseToken(p.ok("invite", "probe"))
@@ -29,14 +35,14 @@ func TestAnUploadThatTheLastReleaseMisreadIsCarriedOn(t *testing.T) {
 	old.program = clustertest.Release(t, lastRelease)
 	customer := old.newCustomer("ann", "--addr", link.addr)
 	customer.program = old.program
-	running := customer.start(submit...)
+	running := customer.start(append(submit, flags...)...)
 	eventually(t, func() (bool, any) { return link.sent.Load() > link.allowance.Load(), link.sent.Load() })
 	running.kill()
 	running.wait()
 	link.allowance.Store(1 << 40)
 
 	customer.program = ""
-	if again := customer.run(submit...); again.code != 0 || !strings.Contains(again.stderr, "Carrying on") || !strings.Contains(again.stderr, "misread 1 document") {
+	if again := customer.run(append(submit, flags...)...); again.code != 0 || !strings.Contains(again.stderr, "Carrying on") || !strings.Contains(again.stderr, "misread 1 document") {
 		t.Fatalf("the repeat gave %v", again)
 	}
 	id := customer.ok(submit...)

@@ -38,7 +38,11 @@ func (s *submission) carryOn(ctx context.Context, past *history) (bool, error) {
 		switch {
 		case err != nil:
 		case arranged == nil && isRepeat:
-			isRepeat, err = s.asksJustAs(ctx, *job)
+			if isRepeat, err = s.asksJustAs(ctx, *job); isRepeat && err == nil {
+				if found, err := s.repeatMisread(ctx, past); found || err != nil { // That may give its groups.
+					return found, err
+				}
+			}
 		case arranged == nil:
 		case isUploading(status):
 			s.noteCarryingOn(job.local)
