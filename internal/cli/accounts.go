@@ -141,6 +141,10 @@ func versionText(m api.Machine) string {
 // standingCommands makes suspend, unsuspend and revoke for one kind of thing.
 func (a *app) standingCommands(plural, argument, example string, parse func([]string) (api.StandingRequest, error)) []*cobra.Command {
 	var commands []*cobra.Command
+	help := ". The command returns once every shard obeys and the blob store has the change."
+	if plural == "owners" {
+		help += "\nA name stands for all that are merged with it."
+	}
 	for _, change := range []struct {
 		verb, short string
 		to          api.Standing
@@ -152,7 +156,7 @@ func (a *app) standingCommands(plural, argument, example string, parse func([]st
 		commands = append(commands, &cobra.Command{
 			Use:     change.verb + " " + argument + "...",
 			Short:   fmt.Sprintf(change.short, plural),
-			Long:    fmt.Sprintf(change.short, plural) + ". The command returns once every shard obeys and the blob store has the change.",
+			Long:    fmt.Sprintf(change.short, plural) + help,
 			Example: fmt.Sprintf("  capline %s %s %s", plural, change.verb, example),
 			Args:    cobra.MinimumNArgs(1),
 			RunE: func(cmd *cobra.Command, args []string) error {
@@ -173,11 +177,18 @@ func (a *app) setStanding(ctx context.Context, request api.StandingRequest, name
 	if err != nil {
 		return err
 	}
-	if err := c.SetStanding(ctx, request); err != nil {
+	reply, err := api.SetStanding.Call(ctx, c.Caller(), request)
+	if err != nil {
 		return err
 	}
-	return a.emit(request, func(p *page) {
+	return a.emit(struct {
+		api.StandingRequest
+		api.StandingReply
+	}{request, reply}, func(p *page) {
 		p.linef("Now %s: %s. Every shard has acknowledged it.", request.Standing, strings.Join(names, ", "))
+		if len(reply.Merged) > 0 {
+			p.linef("Also %s, as the same owner since a merge: %s.", request.Standing, strings.Join(reply.Merged, ", "))
+		}
 		if request.Standing == api.Revoked && len(request.Machines) > 0 {
 			p.linef("The owner's invitation can still add machines. To stop that, use `capline owners revoke`.")
 		}

@@ -46,7 +46,7 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "act with any ledger's config `file` or folder, in place of an operator's token")
-	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the token, if not those in your own (repeatable)")
+	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the token, if not those in your own and the added ones (repeatable)")
 	return cmd
 }
 

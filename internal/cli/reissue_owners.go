@@ -54,7 +54,7 @@ For such an owner, invite a new name and merge the two.`,
 			return errors.Join(err, a.showInvitations(api.Owner, made, len(all), addrs))
 		},
 	}
-	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the invitations, if not those in your own token (repeatable)")
+	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the invitations, if not those in your own token and the added ones (repeatable)")
 	names.addTo(cmd)
 	return cmd
 }

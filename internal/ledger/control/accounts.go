@@ -164,16 +164,17 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 	return summary, nil
 }
 
-func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (api.None, error) {
+func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (reply api.StandingReply, _ error) {
 	command, err := c.standingCommand(request)
 	if err != nil {
-		return api.None{}, err
+		return reply, err
 	}
 	outcome, err := c.directory.commit(ctx, directory.Command{Standing: command}, nil)
 	if err != nil {
-		return api.None{}, err
+		return reply, err
 	}
 	c.Logger.Info("standing set", "by", c.name, "standing", command.Standing, "role", command.Role, "names", command.Names, "machines", command.Machines)
+	c.directory.inspect(func(state *directory.State) { reply.Merged = state.AlsoSet(command) })
 	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
 	switch {
 	case behind == nil:
@@ -182,7 +183,7 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 	default:
 		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", behind.shards)
 	}
-	return api.None{}, err
+	return reply, err
 }
 
 func (c *caller) standingCommand(request api.StandingRequest) (command *directory.SetStanding, err error) {

@@ -126,6 +126,18 @@ func (s *State) withMerged(named []uint32, to Standing) []uint32 {
 	})
 }
 
+// AlsoSet names the owners whom a command that has been carried out has reached only through a merge.
+func (s *State) AlsoSet(c *SetStanding) []string {
+	named, err := s.Find(c.Role, c.Names, c.Seen)
+	if err != nil || c.Role != Owner {
+		return nil
+	}
+	return s.Names(convert[ident.Enrollment](slices.DeleteFunc(s.withMerged(named, c.Standing), func(id uint32) bool {
+		_, isNamed := slices.BinarySearch(named, id)
+		return isNamed || s.account(Owner, id).Standing != c.Standing
+	})))
+}
+
 // LastBarring returns the last version that changed a standing.
 func (s *State) LastBarring() uint64 { return s.Barring }
 

@@ -103,3 +103,6 @@ func (c impatient) Write(p []byte) (int, error) {
 	_ = c.SetDeadline(time.Now().Add(snapshotStallLimit))
 	return c.Conn.Write(p)
 }
+
+// Protocol is the version that a ledger must share with its peers.
+const Protocol = protocolVersion

@@ -77,8 +77,8 @@ func (r *route) add(known Added) {
 	}
 }
 
-// listedPlacers are the addresses for a new token.
-func (c *Caller) listedPlacers() []string {
+// ListedPlacers are the addresses for a new token.
+func (c *Caller) ListedPlacers() []string {
 	c.route.mu.Lock()
 	defer c.route.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(c.route.addrs), func(addr string) bool { return addr == c.route.known.LastResort })

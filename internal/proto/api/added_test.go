@@ -72,7 +72,7 @@ func TestAWithdrawnPlacerIsKeptUntilAnotherBringsNews(t *testing.T) {
 	r.learn(News{})
 	caller := &Caller{route: newRoute(r.given)}
 	caller.FollowPlacers(saved, func(Added) {})
-	if all, listed := caller.Placers(), caller.listedPlacers(); len(all) != 2 || len(listed) != 1 || caller.route.next().addr != "given:1" {
+	if all, listed := caller.Placers(), caller.ListedPlacers(); len(all) != 2 || len(listed) != 1 || caller.route.next().addr != "given:1" {
 		t.Errorf("calls go through %v, and tokens name %v", all, listed)
 	}
 	if r.learn(News{}); saved.LastResort != "" {
@@ -112,5 +112,16 @@ func TestAnUnprovedPlacerIsKeptButNeverLearnt(t *testing.T) {
 	caller.route.learn(News{AddedPlacers: []string{"proved:1"}, Unproved: []string{"known:1", "strange:1"}})
 	if all := caller.Placers(); !slices.Equal(all, []string{"given:1", "proved:1", "known:1"}) {
 		t.Errorf("calls go through %v", all)
+	}
+}
+
+func TestAReissuedTokenNamesTheAddedPlacers(t *testing.T) {
+	added, _ := clusterAt(t, Moment{Version: 1}, nil)
+	own, _ := clusterAt(t, Moment{Version: 1}, nil, addrOf(added))
+	caller := NewCallerWith(testToken(addrOf(own)), own.Client())
+	caller.FollowPlacers(Added{}, func(Added) {})
+	caller.route.ackWait = maxTimeout
+	if token, err := caller.Reissue(t.Context(), Customer, "firm"); err != nil || !slices.Equal(token.Addrs, []string{addrOf(own), addrOf(added)}) {
+		t.Errorf("it names %v: %v", token.Addrs, err)
 	}
 }

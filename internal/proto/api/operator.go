@@ -23,7 +23,7 @@ var (
 	Accounts = Method[AccountsRequest, AccountList]{Name: "accounts", Roles: operators}
 	Machines = Method[MachinesRequest, MachineList]{Name: "machines", Roles: operators}
 	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys, and a restore would keep the change.
-	SetStanding = Method[StandingRequest, None]{Name: "standing", Roles: operators, Dated: true}
+	SetStanding = Method[StandingRequest, StandingReply]{Name: "standing", Roles: operators, Dated: true}
 	// Reissue replaces a customer's or an operator's token. Use Caller.Reissue.
 	Reissue = Method[ReissueRequest, None]{Name: "reissue", Roles: operators, Dated: true}
 	// SetQuota answers once a restore would keep the change.
@@ -91,7 +91,7 @@ func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invi
 			return made, err
 		}
 		for i := range invitations {
-			invitations[i].Token.Addrs = c.listedPlacers() // The call has brought any news of them.
+			invitations[i].Token.Addrs = c.ListedPlacers() // The call has brought any news of them.
 		}
 		if role == Owner {
 			for i, id := range reply.IDs {
@@ -124,7 +124,7 @@ func (t Token) Reissued(name string, send func(Token, ReissueRequest) error) (To
 
 // Reissue replaces the token of a customer or an operator, which keeps all that it has. It returns what Reissued does.
 func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
-	return Token{Role: role, Cluster: c.token.Cluster, Addrs: c.token.Addrs}.Reissued(name, func(token Token, request ReissueRequest) error {
+	reissued, err := Token{Role: role, Cluster: c.token.Cluster}.Reissued(name, func(token Token, request ReissueRequest) error {
 		_, err := Reissue.Call(ctx, c, request)
 		if CodeOf(err) == Unauthorized && role == Operator {
 			// An attempt that went unanswered may have replaced the caller's own token.
@@ -132,6 +132,10 @@ func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, er
 		}
 		return err
 	})
+	if reissued.Role != "" {
+		reissued.Addrs = c.ListedPlacers() // The call has brought any news of them.
+	}
+	return reissued, err
 }
 
 // An AccountsRequest asks for a page of one role's accounts. After is the Next of the page before.
@@ -210,6 +214,11 @@ type StandingRequest struct {
 	Role     Role            `json:"role,omitempty"`
 	Names    []string        `json:"names,omitempty"`
 	Machines []ident.Machine `json:"machines,omitempty"`
+}
+
+// A StandingReply has the owners who were not named, and have that standing too because they are merged with one who was.
+type StandingReply struct {
+	Merged []string `json:"merged,omitempty"`
 }
 
 // A MergeRequest declares enrollments to be one owner, for good. A dry run changes nothing.

@@ -23,6 +23,8 @@ type NodeHealth struct {
 	UploadError string `json:"upload_error,omitempty"`
 	// Outdated counts the machines that are turned away until their workers are upgraded. Only the directory's leader knows of any.
 	Outdated int `json:"outdated_machines,omitempty"`
+	// Protocol is the version of replication that it speaks. Release 7781b03 and earlier do not say.
+	Protocol int `json:"protocol,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
 	// Disk says how its disk hangs.
@@ -112,6 +114,11 @@ func (h Health) Halted(group ident.Shard) (gravest Replica, halted bool) {
 		}
 	}
 	return gravest, gravest.Halt != ""
+}
+
+// leftBehind reports whether a node runs an earlier release than another.
+func (h Health) leftBehind(node NodeHealth) bool {
+	return slices.ContainsFunc(h.Nodes, func(other NodeHealth) bool { return other.Protocol > node.Protocol })
 }
 
 // Outdated counts the machines that are turned away until their workers are upgraded.

@@ -52,7 +52,7 @@ func (h Health) placerProblems() (problems []string) {
 		}
 	}
 	for _, node := range answered {
-		if len(node.Reach) < len(running) {
+		if len(node.Reach) < len(running) && !h.leftBehind(node) {
 			problems = append(problems, fmt.Sprintf("ledger %d is reached by only %d of %d placers: let every placer connect to %s", node.ID, len(node.Reach), len(running), node.Addr))
 		}
 	}

@@ -21,6 +21,8 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d is being removed", node.ID))
 		case node.Error != "":
 			problems = append(problems, fmt.Sprintf("ledger %d does not answer: %s", node.ID, node.Error))
+		case h.leftBehind(node):
+			problems = append(problems, fmt.Sprintf("ledger %d runs an earlier release than others, and cannot work with them: stop it, and start it on theirs", node.ID))
 		case node.Disk != "":
 			problems = append(problems, fmt.Sprintf("ledger %d has a disk that hangs, and leaves the lead to others: %s", node.ID, node.Disk))
 		case node.Clock != "":
