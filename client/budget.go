@@ -65,6 +65,7 @@ func (c *Client) SharedLogin(ctx context.Context, root string) (string, error) {
 		return "", err
 	}
 	token := c.caller.Token()
+	token.Addrs = c.caller.ListedPlacers()
 	if token.Key, err = book.Key(); err != nil {
 		return "", err
 	}

@@ -77,7 +77,7 @@ var bugs = []bug{
 	}},
 	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
 		{"ledger/control/uploads.go", "if now, agreed := s.Clock.Now(); agreed {", "@ if BUG { now.Earliest = s.Clock.Own() }"},
-		{"ledger/control/uploads.go", "givenUp = min(age, calendar.Since(note.hour)) > abandonAfter", "@; if BUG { givenUp = age > abandonAfter }"},
+		{"ledger/control/uploads.go", "givenUp = min(age, calendar.Since(note.all...)) > abandonAfter", "@; if BUG { givenUp = age > abandonAfter }"},
 	}},
 	{"retries are not charged", "cap:|audit:", []change{
 		{"kernel/deal.go", "j.accounts[owner] += charge", "if !BUG || from != Won { @ }"}, unguarded,
