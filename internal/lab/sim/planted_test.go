@@ -65,7 +65,7 @@ var bugs = []bug{
 	{"a revocation is acknowledged while it is on its way", "closed:", []change{
 		{"ledger/control/accounts.go", "outcome, err := c.directory.commit(ctx, directory.Command{Standing: command}", `if BUG {
 			afterFunc(3e9, func() { c.directory.commit(context.Background(), directory.Command{Standing: command}, nil) })
-			return api.None{}, nil
+			return reply, nil
 		}; @`},
 		{"ledger/control/merge.go", "func (c *caller) merges(", "var afterFunc = time.AfterFunc; @"},
 	}},
