@@ -42,7 +42,28 @@ func exactText(content []byte) uint64 {
 // EarlierTexts reads the input again, and yields those of every row that only takes, in order. They go on with the ways in which
 // those releases misread it, since a document that is now read rightly must not look new.
 func (in *Input) EarlierTexts(ctx context.Context, only func(row uint32) bool) iter.Seq2[Texts, error] {
-	return in.reread(ctx, only, (*reader).earlierTexts)
+	return func(yield func(Texts, error) bool) {
+		rows, next := 0, 0
+		for row := range in.Rows() {
+			if only(row) {
+				rows++
+			}
+		}
+		in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
+			texts, err := r.earlierTexts(offset, content)
+			if next++; IsSearched(next-1, rows) && !isBlank(content) {
+				texts = texts.searched(content, r.newlineMark())
+			}
+			return texts, err
+		})(yield)
+	}
+}
+
+func (r *reader) newlineMark() []byte {
+	if table, isTable := r.parser.(*tableParser); isTable {
+		return table.newlineMark
+	}
+	return nil
 }
 
 func (in *Input) reread(ctx context.Context, only func(row uint32) bool, textsOf func(r *reader, offset int64, content []byte) (Texts, error)) iter.Seq2[Texts, error] {
@@ -80,8 +101,8 @@ func (r *reader) earlierTexts(offset int64, content []byte) (Texts, error) {
 		texts = texts.with(content, slices.Concat(byteOrderMark, content))
 	}
 	// What a DAT file's reader takes for line breaks was text in any other format.
-	if table, isTable := r.parser.(*tableParser); isTable && len(table.newlineMark) > 0 {
-		texts = texts.with(content, bytes.ReplaceAll(content, lf, table.newlineMark))
+	if mark := r.newlineMark(); len(mark) > 0 {
+		texts = texts.with(content, bytes.ReplaceAll(content, lf, mark))
 	}
 	// They converted UTF-8 under --encoding, which may since have been left out.
 	charset := orWindows1252(s.documentCharset)

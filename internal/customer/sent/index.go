@@ -145,7 +145,7 @@ func (x *Index) sortFor(k kind) error {
 			for _, text := range forms {
 				if text != all[row].text {
 					if len(all) == cap(all) { // It grows once where all texts have as many forms.
-						all = append(make([]fingerprint, 0, len(all)+max((rows-row)*min(len(forms)-1, 2), len(all)/8)), all...)
+						all = append(make([]fingerprint, 0, len(all)+max((rows-row)*min(len(forms)-1, 2), len(all)/8)+intake.MostSearched), all...)
 					}
 					all = append(all, fingerprint{text, all[row].id, all[row].row})
 				}
@@ -215,7 +215,8 @@ func (x *Index) Compare(l List) (Match, error) {
 	byText, whole, section, matched := x.fingerprints, x.fingerprints, Send, 0
 	// missed has the IDs under which an exact list has texts that the input lacks.
 	var missed []uint32
-	texts := 0 // that matched. Blank documents match in any matter that is numbered alike.
+	isSearched := func(row uint32) bool { return intake.IsSearched(int(row), len(x.likeness)) }
+	texts, searched := 0, 0 // that matched. Blank documents match in any matter that is numbered alike.
 	isExact := l.kind().exact
 	err := l.eachChunk(func(fate Fate, chunk []byte) {
 		if fate != section {
@@ -240,7 +241,9 @@ func (x *Index) Compare(l List) (Match, error) {
 					mark(whole[0].row, same[fate])
 					m.Related, matched = m.Related || !whole[0].isByID(), matched+1
 					if !whole[0].isByID() {
-						texts++
+						if texts++; isSearched(whole[0].row) {
+							searched++
+						}
 					}
 				}
 			}
@@ -251,9 +254,12 @@ func (x *Index) Compare(l List) (Match, error) {
 	})
 	// An earlier release knew a text only by its exact bytes, which no other form need give back. So its ID stands for
 	// it, if a good part of the IDs that the two share have the same text. Those of another matter have hardly any.
-	const part = 10
+	// The sample in which far more forms were tried can show that too, if chance cannot.
+	const part, fewest = 10, 3
 	if m.Related && len(missed) > 0 {
-		if rows := x.newRowsWith(missed); len(rows) <= part*texts {
+		rows := x.newRowsWith(missed)
+		unfound := slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return !isSearched(row) })
+		if len(rows) <= part*texts || searched >= fewest && len(unfound) <= part*searched {
 			for _, row := range rows {
 				mark(row, Copy)
 			}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"capline/internal/base/must"
@@ -139,7 +140,53 @@ func TestATextOfAnEarlierReleaseIsKnownByItsIDAmongOthersOfItsJob(t *testing.T) 
 	}
 }
 
-func TestATextWithMixedLineEndsThatAnEarlierReleaseSentIsKnownWithOthers(t *testing.T) {
-	m := compare(t, encoded(exactVersion, api.Secret{1}, nil, document("a", "one\r\ntwo\nthree")), document("a", "one\ntwo\nthree"))
+// compareFile compares a load file, which has LF for every line break, with a job of the last release that had the same texts.
+func compareFile(t *testing.T, sent []intake.Document, read func(sent string) string) Match {
+	var file strings.Builder
+	file.WriteString("þidþ\x14þtextþ\n")
+	for _, doc := range sent {
+		fmt.Fprintf(&file, "þ%sþ\x14þ%sþ\n", doc.ID, read(string(doc.Bytes)))
+	}
+	path := filepath.Join(t.TempDir(), "load.dat")
+	must.Get(0, os.WriteFile(path, []byte(file.String()), 0o600))
+	in := must.Get(intake.Scan(t.Context(), path, intake.Options{}))
+	defer func() { must.Get(0, in.Close()) }()
+	var digests []intake.Digest
+	for row := range in.Rows() {
+		digests = append(digests, in.Digest(row))
+	}
+	list := must.Get(saved(t, encoded(exactVersion, api.Secret{1}, nil, sent...)))
+	return must.Get(NewIndex(slices.Values(digests), in.EarlierTexts(t.Context(), All)).Compare(list))
+}
+
+var asDAT = strings.NewReplacer("\r\n", "®", "\r", "®", "\n", "®", "Г©", "é").Replace
+
+func TestAnExportThatAnEarlierReleaseSentIsKnownInAFormThatLosesEveryTextsBytes(t *testing.T) {
+	body := strings.Repeat("line\n", 30)
+	for name, text := range map[string]string{
+		"mixed line ends":    "one\r\ntwo\nthree\r\nfour",
+		"a mail's headers":   "From: a\r\nTo: b\r\n\r\n" + body,
+		"one stray line end": body + "\r\n" + body,
+		"CR alone":           "one\rtwo",
+		"a trade mark":       body + "Acme® sells\n",
+		"Windows-1251":       "cafГ©",
+	} {
+		for _, rows := range []int{1, 4000} {
+			var sent []intake.Document
+			for i := range rows {
+				sent = append(sent, document(fmt.Sprint("D", i), fmt.Sprint(i, " ", text)))
+			}
+			if m := compareFile(t, sent, asDAT); m.Known != rows {
+				t.Errorf("with %s, %d of %d are known", name, m.Known, rows)
+			}
+			if m := compareFile(t, sent, func(text string) string { return "patent " + asDAT(text) }); m.Known != 0 {
+				t.Errorf("with %s, %d of another matter are known", name, m.Known)
+			}
+		}
+	}
+}
+
+func TestATextWithManyMixedLineEndsThatAnEarlierReleaseSentIsKnownWithOthers(t *testing.T) {
+	m := compareFile(t, []intake.Document{document("a", strings.Repeat("one\r\ntwo\n", 10))}, asDAT)
 	knownbugs.Expect(t, "mixed-line-ends-sent-by-earlier-release", m.Known == 0, "with LF throughout it is new")
 }
