@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -163,9 +164,9 @@ func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byt
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	body := &watchedBody{rest: data, stall: stall, watchdog: time.AfterFunc(stall, func() { cancel(errStalled) })}
+	body := watch(data, stall, func() { cancel(errStalled) })
 	defer body.detach()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+pack.UploadRoot+key, nil)
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, body.trace()), http.MethodGet, "https://"+addr+pack.UploadRoot+key, nil)
 	if err != nil {
 		return 0, stored, err
 	}
@@ -173,6 +174,7 @@ func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byt
 		request.Method, request.Body, request.ContentLength = http.MethodPut, io.NopCloser(body), int64(len(data))
 	}
 	request.Header.Set("Authorization", "Bearer "+ticket)
+	request.Header.Set(pack.HeadwayHeader, "1")
 	response, err := u.client.caller.HTTP().Do(request)
 	if err != nil {
 		if errors.Is(context.Cause(ctx), errStalled) {
@@ -186,33 +188,4 @@ func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byt
 		return status, stored, nil
 	}
 	return status, stored, fmt.Errorf("%s answered %d %q", request.Host, status, bytes.TrimSpace(words))
-}
-
-// A watchedBody feeds a watchdog as it is read.
-type watchedBody struct {
-	mu       sync.Mutex
-	rest     []byte
-	stall    time.Duration
-	watchdog *time.Timer
-}
-
-func (b *watchedBody) Read(p []byte) (int, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.rest) == 0 {
-		return 0, io.EOF
-	}
-	n := copy(p, b.rest)
-	b.rest = b.rest[n:]
-	b.watchdog.Reset(b.stall)
-	return n, nil
-}
-
-// detach lets go of the data. The HTTP transport may read on after a request has failed,
-// and by then the buffer may hold another job's pack.
-func (b *watchedBody) detach() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.rest = nil
-	b.watchdog.Stop()
 }

@@ -31,6 +31,8 @@ const (
 	// uploadPatience is how long an upload may wait for memory, or go without delivering a chunk.
 	uploadPatience = 30 * time.Second
 	uploadChunk    = 128 << 10
+	// headwayEvery is well within the time after which a sender takes silence for a dead placer.
+	headwayEvery = time.Second
 )
 
 var errUploadsBusy = errors.New("this placer is busy with other uploads: try again shortly")
@@ -125,10 +127,17 @@ type patientBody struct {
 	control *http.ResponseController
 	// left is what the body has yet to deliver, and due what it must before its deadline moves.
 	left, due int64
+	// sender is nil unless it asked to hear of headway, and told is when it last did.
+	sender http.ResponseWriter
+	told   time.Time
 }
 
 func newPatientBody(w http.ResponseWriter, r *http.Request) *patientBody {
-	return &patientBody{body: r.Body, control: http.NewResponseController(w), left: r.ContentLength}
+	b := &patientBody{body: r.Body, control: http.NewResponseController(w), left: r.ContentLength, told: time.Now()}
+	if r.Header.Get(pack.HeadwayHeader) != "" {
+		b.sender = w
+	}
+	return b
 }
 
 func (b *patientBody) Read(p []byte) (int, error) {
@@ -137,6 +146,11 @@ func (b *patientBody) Read(p []byte) (int, error) {
 		_ = b.control.SetReadDeadline(time.Now().Add(uploadPatience))
 	}
 	n, err := b.body.Read(p)
+	if n > 0 && b.sender != nil && time.Since(b.told) >= headwayEvery {
+		b.told = time.Now()
+		_ = b.control.SetWriteDeadline(b.told.Add(2 * uploadPatience))
+		b.sender.WriteHeader(http.StatusProcessing)
+	}
 	b.due -= int64(n)
 	if b.left -= int64(n); b.left == 0 {
 		_ = b.control.SetReadDeadline(time.Time{})

@@ -58,6 +58,10 @@ func (k Kind) Key(job ident.Job, hash ident.Hash) string {
 // UploadRoot starts the path of every upload to a placer. The blob's key follows it.
 const UploadRoot = "/v1/blobs/"
 
+// HeadwayHeader asks a placer for an interim answer about every second in which some of an upload arrives.
+// The sender cannot tell that by itself, since its system and any proxy take megabytes at once.
+const HeadwayHeader = "Capline-Headway"
+
 // Read returns a whole blob of this kind, unchecked but for the kind's size limit.
 func (k Kind) Read(ctx context.Context, store blob.Store, job ident.Job, hash ident.Hash) ([]byte, error) {
 	body, err := store.Get(ctx, k.Key(job, hash))
