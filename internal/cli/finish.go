@@ -73,11 +73,17 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 	} else if options.Module == nil && local.Terms().Function.IsBuiltIn() { // It has no limits.
 		options.Function = nil
 	}
-	in, err := a.scan(ctx, path, flags.input)
+	scanned, err := a.scan(ctx, path, flags.input)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = in.Close() }() // It was only read.
+	defer func() { _ = scanned.Close() }() // It was only read.
+	in := scanned
+	if own := ownFilesIn(in, local); len(own) > 0 {
+		if in, err = scanned.With(ctx, own); err != nil {
+			return exitError{exitUsage, err}
+		}
+	}
 	if err := local.Refill(ctx, in); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ func (f *inputFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&o.NewlineMark, "newline-mark", "", "`character` that stands for a line break in a load file's text, or none (default: ® in a DAT file)")
 	flags.BoolVar(&o.IrregularRows, "irregular-rows", false, "take a load file's rows as documents even if they are of another width, or read as titles or as pieces of a text")
 	flags.BoolVar(&o.WholeFiles, "whole-files", false, "take every file in a folder as one document, even a mailbox, an archive or JSON Lines")
+	flags.StringArrayVar(&o.Documents, "is-document", nil, "read this `path` within the folder, although it looks like a file of capline's own, such as results; repeat it for others")
 	flags.StringVar(&o.Root, "root", "", "a further `folder` that the input's paths and links may lead into")
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		if name == "group-size" {
@@ -78,6 +79,9 @@ func (a *app) scan(ctx context.Context, path string, flags inputFlags) (*intake.
 	if in.Skipped > 0 {
 		a.notef("Left out %s.", words.Count(in.Skipped, "hidden or system file"))
 	}
+	if len(in.Own) > 0 {
+		a.notef("Left out as capline's own, since they hold secrets or name documents (--is-document NAME reads one that is not):\n  %s", strings.Join(in.Own, "\n  "))
+	}
 	return in, nil
 }
 
@@ -86,11 +90,12 @@ type inputReport struct {
 	Documents int            `json:"documents"`
 	Empty     int            `json:"empty_documents,omitempty"`
 	Skipped   int            `json:"skipped_files,omitempty"`
+	Own       []string       `json:"own_files,omitempty"`
 	Columns   intake.Columns `json:"columns,omitzero"`
 }
 
 func reportOf(in *intake.Input) inputReport {
-	return inputReport{in.Documents, in.Empty, in.Skipped, in.Columns}
+	return inputReport{in.Documents, in.Empty, in.Skipped, in.Own, in.Columns}
 }
 
 // columnsText writes `ID from "DocID", text from "Body", no families`.

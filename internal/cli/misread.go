@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"capline/internal/base/words"
+	"capline/internal/customer/intake"
 )
 
 // repeatMisread answers the repeat of a submit whose input an earlier release misread. That job is bound to the bytes that it
@@ -25,25 +26,35 @@ func (s *submission) repeatMisread(ctx context.Context, past *history) (bool, er
 	if err != nil || misread.Fingerprint == s.scanned.Fingerprint { // That release made no job of what it refused.
 		return false, ctx.Err()
 	}
-	repeat := *s
-	repeat.app, repeat.scanned, repeat.index = s.quiet(), misread, indexOf(ctx, misread)
-	if past, err = repeat.historyOf(ctx); err != nil {
-		return false, err
-	}
-	repeat.app = s.app
-	found, err := repeat.carryOn(ctx, past)
-	if job, exists := past.jobWithAll(s.request, misread.Kinship()); !found && err == nil && exists && job.SameSet && !isInAJob && !s.flags.freshBudget {
-		found = true
-		repeat.report, err = repeat.returnExisting(ctx, job, past)
-	}
+	rightly := s.scanned
+	found, err := s.repeatAs(ctx, misread, isInAJob)
 	if !found {
 		return false, err
 	}
 	what := "its families"
-	if unlike := s.scanned.Unlike(misread); unlike > 0 {
+	if unlike := rightly.Unlike(misread); unlike > 0 {
 		what = words.Count(unlike, "document")
 	}
-	s.notef("An earlier capline made this job, and misread %s. The job has them as they were read then, so some IDs or labels may be wrong. %s.", what, tryHere(s.scanned))
-	*s = repeat
+	s.notef("An earlier capline made this job, and misread %s. The job has them as they were read then, so some IDs or labels may be wrong. %s.", what, tryHere(rightly))
 	return true, err
+}
+
+// repeatAs looks for a job of another reading of the input, and makes the submission that job's if there is one.
+func (s *submission) repeatAs(ctx context.Context, other *intake.Input, isInAJob bool) (bool, error) {
+	repeat := *s
+	repeat.app, repeat.scanned, repeat.index = s.quiet(), other, indexOf(ctx, other)
+	past, err := repeat.historyOf(ctx)
+	if err != nil {
+		return false, err
+	}
+	repeat.app = s.app
+	found, err := repeat.carryOn(ctx, past)
+	if job, exists := past.jobWithAll(s.request, other.Kinship()); !found && err == nil && exists && job.SameSet && !isInAJob && !s.flags.freshBudget {
+		found = true
+		repeat.report, err = repeat.returnExisting(ctx, job, past)
+	}
+	if found {
+		*s = repeat
+	}
+	return found, err
 }

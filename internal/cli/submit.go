@@ -174,6 +174,9 @@ func (s *submission) prepare(ctx context.Context) (err error) {
 	if found, err := s.repeatMisread(ctx, past); found || err != nil {
 		return err
 	}
+	if found, err := s.repeatWithOwnFiles(ctx, past); found || err != nil {
+		return err
+	}
 	contents := sent.Contents{Request: s.request, Kinship: s.scanned.Kinship(), Fates: make([]sent.Fate, s.scanned.Documents)}
 	switch existing, exists := past.jobWithAll(contents.Request, contents.Kinship); {
 	case past.known == 0:

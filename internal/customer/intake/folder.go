@@ -51,13 +51,16 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 		return err
 	}
 	slices.SortFunc(entries.starts, func(a, b int) int { return bytes.Compare(entries.name(a), entries.name(b)) })
+	if s.isOwnFolder(prefix, entries) && s.leavesOut(prefix) {
+		return nil
+	}
 	for _, start := range entries.starts {
 		if path := prefix + string(entries.name(start)); strings.HasSuffix(path, "/") {
 			err = s.list(ctx, w, path)
-		} else if file := s.asShard(path); file.rows != notRows {
-			s.shards = append(s.shards, file)
-		} else {
+		} else if file := s.asShard(path); file.rows == notRows {
 			err = s.listFile(w, path)
+		} else if !s.isOwnFile(path, s.fileHead(path)) || !s.leavesOut(path) {
+			s.shards = append(s.shards, file)
 		}
 		if err != nil {
 			return err
@@ -94,6 +97,12 @@ type folderEntries struct {
 
 func (e *folderEntries) name(start int) []byte {
 	return e.names[start : start+bytes.IndexByte(e.names[start:], 0)]
+}
+
+// has needs the entries in order.
+func (e *folderEntries) has(name string) bool {
+	_, found := slices.BinarySearchFunc(e.starts, []byte(name), func(start int, name []byte) int { return bytes.Compare(e.name(start), name) })
+	return found
 }
 
 func readFolder(ctx context.Context, path string) (entries folderEntries, skipped int, err error) {

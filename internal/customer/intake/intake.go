@@ -62,6 +62,8 @@ type Options struct {
 	IrregularRows bool
 	// WholeFiles takes every file in a folder as one document, even one that holds many (--whole-files).
 	WholeFiles bool
+	// Documents are files and folders within a folder that are read although they look like Capline's own (--is-document).
+	Documents []string
 	// SplitOversized splits a family that no group can hold, which is otherwise an error.
 	SplitOversized bool
 	// Root is a folder, besides the input's own, that paths may start from and
@@ -93,6 +95,8 @@ type Input struct {
 	Bytes int64
 	// Skipped counts the hidden and system files passed over in a folder.
 	Skipped int
+	// Own names the files and folders that were passed over because Capline wrote them.
+	Own []string
 	// Empty counts the documents that have nothing but white space.
 	Empty int
 	// Files counts a folder's files that are one document each, and Shards those that are JSON Lines.
@@ -159,6 +163,7 @@ func scanFrom(ctx context.Context, path string, piped io.Reader, options Options
 	if err := newScanner(in, options).scan(ctx); err != nil {
 		return nil, errors.Join(err, source.close())
 	}
+	in.Own = slices.Sorted(slices.Values(source.own))
 	if in.Documents >= manyDocuments {
 		// Half of the heap has just become garbage. Left alone, the collector
 		// would let the upload's garbage grow to twice the scan's peak.

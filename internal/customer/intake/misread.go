@@ -9,18 +9,23 @@ import (
 // Misread reads the input again as release 7781b03 did, where that differs in texts, IDs and families of 0. A job is bound to the bytes that it
 // was made for, so only this carries on one that it began. The result is closed with in.
 func (in *Input) Misread(ctx context.Context) (*Input, error) {
+	options := in.source.options
+	options.misreads = true
+	return in.readAgain(ctx, options)
+}
+
+func (in *Input) readAgain(ctx context.Context, options Options) (*Input, error) {
 	s := in.source
-	options := s.options
-	options.misreads, options.Progress = true, nil
+	options.Progress = nil
 	var piped io.Reader
 	if s.wasPiped {
 		piped = io.NewSectionReader(s.file, 0, math.MaxInt64)
 	}
-	misread, err := scanFrom(ctx, s.path, piped, options)
+	again, err := scanFrom(ctx, s.path, piped, options)
 	if err == nil {
-		s.misread = append(s.misread, misread.source)
+		s.again = append(s.again, again.source)
 	}
-	return misread, err
+	return again, err
 }
 
 // hadControls matches UTF-8 that release 7781b03 took for another encoding.

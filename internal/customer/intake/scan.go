@@ -64,7 +64,7 @@ func (s *scanner) scan(ctx context.Context) error {
 		return err
 	}
 	if len(s.problems) == 0 && s.in.Documents == 0 {
-		return fmt.Errorf("%s holds no documents", s.in.source.path)
+		return s.in.source.errNoDocuments()
 	}
 	if s.checkQuotes(); len(s.problems) == 0 {
 		if err := s.checkRivals(); err != nil {
@@ -182,7 +182,9 @@ func (s *scanner) admit(record record) error {
 		return fmt.Errorf("the text %q is the path of a file, and other rows hold text: give paths a column of their own, with --root if they start from another folder, or take it as text with --text-column", record.text)
 	}
 	content, err := s.reader.content(record)
-	if err == nil {
+	if s.in.source.leavesOutListed(record, content, err) {
+		return nil
+	} else if err == nil {
 		err = cmp.Or(s.reader.checkListed(record, content), checkFamilyCell(record))
 	}
 	if err != nil {

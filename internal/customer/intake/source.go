@@ -24,6 +24,7 @@ type source struct {
 	removeOnClose bool
 	isFolder      bool
 	skipped       int
+	own           []string
 	options       Options
 	// listingEnd is where a folder's list of files ends, and its shards begin.
 	listingEnd int64
@@ -40,8 +41,8 @@ type source struct {
 	// output is the file that Options.Output names, if there is one yet.
 	output   fs.FileInfo
 	wasPiped bool
-	// misread are the sources that Input.Misread has opened.
-	misread []*source
+	// again are the sources of the input's other readings.
+	again []*source
 }
 
 func openSource(ctx context.Context, path string, piped io.Reader, options Options) (*source, error) {
@@ -150,7 +151,7 @@ func (s *source) close() error {
 		return nil
 	}
 	err := s.file.Close()
-	for _, other := range s.misread {
+	for _, other := range s.again {
 		err = errors.Join(err, other.close())
 	}
 	if s.removeOnClose {

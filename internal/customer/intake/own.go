@@ -1,0 +1,160 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// What Capline wrote is no document: it holds secrets, or the IDs and labels of other documents. It is known by
+// what it holds, since it may have been given any name, and copied from anywhere.
+
+// ownHead holds a row of results with its fields.
+const ownHead = 64 << 10
+
+// ownStart matches how a record, a config, an audit or a piece of a job's folder begins.
+var ownStart = regexp.MustCompile(`^(\{\s*("format": ?"capline-|"capline_worker":|"added_as_of":)|capline audit bundle\n|capline transcript v\d|CL(PART|ROLL|PACK)\x00)`)
+
+// earlierPlacers is a profile's list of placers as release 7781b03 kept it, which has nothing else to be known by.
+var earlierPlacers = regexp.MustCompile(`(^|/)placers/[0-9a-f]{16}\.json$`)
+
+// tokenLine also matches what invite prints, which has a name before each token.
+var tokenLine = regexp.MustCompile(`^\s*([^\n]*\s)?capline-(customer|operator|owner)-[\w-]{40}`)
+
+var (
+	// resultsHeader allows for the quotes and semicolons with which a spreadsheet saves it again.
+	resultsHeader = regexp.MustCompile(`^("[^"\n]*"|[^,;\t\x14\n]*)[,;\t\x14]["þ]?label["þ]?[,;\t\x14]["þ]?problem["þ]?[,;\t\x14\r\n]`)
+	resultsLine   = regexp.MustCompile(`^\{"[^"]*":"((?:[^"\\]|\\.)*)","label":"`)
+	givenHeader   = regexp.MustCompile(`^id(?:,job\r?\n"?([^\r\n]+?)"?,[0-9a-f]{32}|\r?\n"?([^\r\n]+?)"?)\r?\n`)
+)
+
+func hexGlob(digits int) string { return strings.Repeat("[0-9a-f]", digits) }
+
+// ownFolders has the files that each kind of folder holds together. One that is named .json must also begin as Capline's do.
+var ownFolders = [][]string{
+	{"job.json", "lock"}, {"job.json", "outline"}, {"job.json", "parts"},
+	{"worker.json", "lock"},
+	{"node.json", "groups"},                                                 // a ledger's data
+	{"backup.json", "group-0.sealed"},                                       // a backup of the ledgers
+	{"servers/ledger-1/config.json"},                                        // the cluster of capline up
+	{"clusters/" + hexGlob(64) + "/identity"},                               // a blob store
+	{"lists/" + hexGlob(32)}, {"keys/" + hexGlob(64)}, {"key", hexGlob(32)}, // the record of what was sent
+}
+
+// isOwnFolder takes a folder within the input, and its entries in order.
+func (s *source) isOwnFolder(prefix string, entries folderEntries) bool {
+	folder := os.DirFS(filepath.Join(s.path, prefix))
+	lacks := func(pattern string) bool {
+		found, _ := fs.Glob(folder, pattern) // The patterns are sound.
+		return len(found) == 0 || path.Ext(pattern) == ".json" && !ownStart.Match(s.fileHead(prefix+pattern))
+	}
+	return slices.ContainsFunc(ownFolders, func(files []string) bool {
+		first, _, isWithin := strings.Cut(files[0], "/")
+		if isWithin {
+			first += "/"
+		}
+		return entries.has(first) && !slices.ContainsFunc(files, lacks)
+	})
+}
+
+// fileHead is empty for a file that cannot be read, which is reported when it is read as a document.
+func (s *source) fileHead(name string) []byte {
+	found, err := (&reader{source: s}).fileOf(record{path: []byte(name), isListed: true})
+	if err != nil {
+		return nil
+	}
+	file, err := os.Open(found.path)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	head, _ := io.ReadAll(io.LimitReader(file, ownHead))
+	return head
+}
+
+func (s *source) isOwnFile(name string, content []byte) bool {
+	content = bytes.TrimPrefix(content[:min(len(content), ownHead)], byteOrderMark)
+	start := content[:min(len(content), 512)]
+	// Nearly every document fails before the patterns, which are slow.
+	switch {
+	case ownStart.Match(start), bytes.Contains(start, []byte("capline-")) && tokenLine.Match(start), bytes.Contains(start, []byte("problem")) && resultsHeader.Match(start):
+		return true
+	case strings.Contains(name, "placers/") && earlierPlacers.MatchString(name):
+		return true
+	case bytes.HasPrefix(start, []byte(`{"`)):
+		return s.isResultsInJSON(name, content)
+	}
+	id := givenHeader.FindSubmatch(start)
+	return id != nil && s.hasFile(string(id[1])+string(id[2]))
+}
+
+// isResultsInJSON must tell a function's fields from the text of labelled documents, which may be under any key.
+func (s *source) isResultsInJSON(name string, content []byte) bool {
+	line, rest, _ := bytes.Cut(content, lf)
+	id, parser := resultsLine.FindSubmatch(line), &jsonParser{}
+	if id == nil || !parser.isObject(line) {
+		return false
+	}
+	var fields []string
+	for key := range parser.object {
+		if !slices.Contains([]string{"label", "problem", "family", "run", "function"}, key) && !bytes.HasPrefix(line[2:], []byte(key+`"`)) {
+			fields = append(fields, key)
+		}
+	}
+	if h, _ := readHeader(fields, s.options); h.has(textRole) || h.has(pathRole) { // It lacks an ID, which is no matter.
+		return false
+	}
+	// A shard with no text is refused, and so is never sent.
+	return len(fields) == 0 || s.hasFile(string(id[1])) || resultsLine.Match(rest) && s.asShard(name).rows == notRows
+}
+
+func (s *source) hasFile(name string) bool {
+	info, err := os.Stat(filepath.Join(s.path, name))
+	return err == nil && !info.IsDir()
+}
+
+// leavesOut notes a file or folder that looks like Capline's own, unless the user has said that it is not.
+func (s *source) leavesOut(name string) bool {
+	name = path.Clean(name)
+	isDocument := slices.ContainsFunc(s.options.Documents, func(given string) bool {
+		given = path.Clean(filepath.ToSlash(given))
+		return given == "." || given == name || strings.HasPrefix(name, given+"/")
+	})
+	if !isDocument {
+		s.own = append(s.own, name)
+	}
+	return !isDocument
+}
+
+// leavesOutListed takes what came of reading a file as a document. Results may be too large for one.
+func (s *source) leavesOutListed(r record, content []byte, unread error) bool {
+	if !r.isListed {
+		return false
+	} else if unread != nil {
+		content = s.fileHead(string(r.path))
+	}
+	return s.isOwnFile(string(r.path), content) && s.leavesOut(string(r.path))
+}
+
+func (s *source) errNoDocuments() error {
+	if len(s.own) > 0 {
+		return fmt.Errorf("%s holds no documents besides what capline wrote, such as %q: --is-document takes that for documents", s.path, s.own[0])
+	}
+	return errors.New(s.path + " holds no documents")
+}
+
+// With reads a folder again, with some of Own as documents. The result is closed with in.
+func (in *Input) With(ctx context.Context, own []string) (*Input, error) {
+	options := in.source.options
+	options.Documents = slices.Concat(options.Documents, own)
+	return in.readAgain(ctx, options)
+}

@@ -1,0 +1,43 @@
+package intake
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/internal/proto/spec"
+)
+
+func TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem(t *testing.T) {
+	token, hex := "capline-owner-"+strings.Repeat("Ab_-", 40), strings.Repeat("0f", 32)
+	for _, c := range []struct {
+		files files
+		own   string
+	}{
+		{files{"x.csv": "\ufeff\"Doc, No\";\"label\";\"problem\"\r\nA;spam;\r\n"}, "x.csv"},
+		{files{"x.csv": "id,label,problem\n" + strings.Repeat("x", spec.MaxGroupBytes)}, "x.csv"},
+		{files{"x.jsonl": `{"id":"letter","label":"a","score":1}` + "\n"}, "x.jsonl"},
+		{files{"x.json": strings.Repeat(`{"id":"elsewhere","label":"a","score":1}`+"\n", 2)}, "x.json"},
+		{files{"placers/" + hex[:16] + ".json": "[]"}, "placers/" + hex[:16] + ".json"},
+		{files{"x": "id\nletter\n"}, "x"},
+		{files{"x": "id,job\nletter," + hex[:32] + "\n"}, "x"},
+		{files{"x": "alice  " + token + "\n"}, "x"},
+		{files{"x": "capline audit bundle\n\x01"}, "x"},
+		{files{"x/worker.json": `{"capline_worker": 1}`, "x/lock": "", "x/control.json": "{}"}, "x"},
+		{files{"x/node.json": `{"format": "capline-data/1"}`, "x/groups/log": "log"}, "x"},
+		{files{"x/clusters/" + hex + "/identity": "", "x/jobs/pack": "pack"}, "x"},
+		{files{"x.csv": "id,label,problems seen\n1,a,none\n"}, ""},
+		{files{"x": "id\n17\n"}, ""},
+		{files{"x": "Ask for a capline-customer-token.\n"}, ""},
+		{files{"x.jsonl": `{"id":"1","label":"spam","text":"buy"}` + "\n"}, ""},
+		{files{"x/job.json": `{"title": "welder"}`, "x/outline": "The work"}, ""},
+		{files{"x/keys/house": "under the mat", "x/lock": "is broken"}, ""},
+	} {
+		c.files["letter"] = "Dear all"
+		in := scan(t, write(t, "", c.files), Options{})
+		documents := map[bool]int{true: len(c.files), false: 1}[c.own == ""]
+		if !slices.Equal(in.Own, strings.Fields(c.own)) || len(slices.Concat(groupsOf(t, in)...)) != documents {
+			t.Errorf("%.60q: %d documents were read, and %q left out", c.files, in.Documents, in.Own)
+		}
+	}
+}
