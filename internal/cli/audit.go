@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
-	"capline/internal/base/safefile"
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/audit"
@@ -197,7 +196,7 @@ func (a *app) auditJob(ctx context.Context, c *client.Client, id client.JobID, k
 	}
 	result = auditResult{Report: report, Opinion: report.Opinion(), Given: givenTo(report, flags.owner), Saved: flags.save}
 	if result.Kept, err = folder.Keep(report, bundle, kept); err == nil && flags.save != "" {
-		err = safefile.Write(flags.save, bundle.Encode())
+		err = writeFile(flags.save, bundle.Encode())
 	}
 	if err != nil {
 		return result, exitErrorf(exitFailed, "the audit's verdict is %q, but saving its record failed: %w", report.Verdict, err)

@@ -66,3 +66,17 @@ func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
 	run(exitOK, "submit", moved, "--cap", "100%", "--name", "export")
 	run(exitUsage, "results", "export", "--partial", "-o", moved)
 }
+
+func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
+	firm, dir := newIdleCustomer(t), t.TempDir()
+	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "mail")
+	firm.run(exitOK, "cancel", "mail")
+	link, target := filepath.Join(dir, "latest"), filepath.Join(dir, "share", "mail.bundle")
+	firm.run(exitOK, "audit", "mail", "--save", target)
+	noError(t, os.WriteFile(target, []byte("last week's"), 0o600))
+	if err := os.Symlink(target, link); err != nil {
+		t.Skip(err)
+	}
+	firm.run(exitOK, "audit", "mail", "--save", link)
+	firm.run(exitOK, "audit", "--bundle", target)
+}

@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"capline/internal/base/safefile"
 )
 
 // replaceFile writes a file beside path and renames it, so that a run that fails leaves no half a file that
@@ -40,6 +42,17 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 		return errors.Join(err, os.Remove(staged.Name()))
 	}
 	return nil
+}
+
+// writeFile is replaceFile for bytes that are at hand. It makes the file's folder.
+func writeFile(path string, data []byte) error {
+	if err := safefile.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return replaceFile(path, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
 }
 
 func isOwnStream(file os.FileInfo) bool {
