@@ -249,11 +249,11 @@ func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *int
 		}
 		// The cap's share of what is left is smaller, so another family may now be over it.
 		a.notef("Keeping on this machine:\n%s", list)
+		var rows []uint32
 		for _, family := range large {
-			for _, row := range family.Rows {
-				r.fates[row] = sent.Keep
-			}
+			rows = append(rows, family.Rows...)
 		}
+		a.keepWithCopies(in, r.fates, rows)
 	}
 }
 

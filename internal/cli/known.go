@@ -218,10 +218,11 @@ func (s *submission) withhold(h *history, fates []sent.Fate) error {
 	} else if h.doubt != nil {
 		return h.doubt
 	}
+	var members []uint32
 	if len(h.keptFamilies) > 0 {
 		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
 			if h.keptFamilies[string(name)] {
-				h.withheld = append(h.withheld, rows...)
+				members = append(members, rows...)
 			}
 			return nil
 		})
@@ -230,7 +231,7 @@ func (s *submission) withhold(h *history, fates []sent.Fate) error {
 		}
 	}
 	kept := 0
-	for _, row := range h.withheld {
+	for _, row := range slices.Concat(h.withheld, members) {
 		if fates[row] == sent.Send {
 			fates[row], kept = sent.Keep, kept+1
 		}
@@ -238,6 +239,7 @@ func (s *submission) withhold(h *history, fates []sent.Fate) error {
 	if kept > 0 {
 		s.notef("Keeping on this machine %s that an earlier job kept, or whose family it kept. --large-families accept sends them.", words.Count(kept, "document"))
 	}
+	s.keepWithCopies(s.scanned, fates, members)
 	return nil
 }
 
