@@ -60,6 +60,28 @@ func TestTwoWorkersCannotShareAFolder(t *testing.T) {
 	}
 }
 
+func TestAMachineOfASuspendedOwnerDoesNotClaimToHaveLeft(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	workers := p.addWorkers("owner", 2)
+	back, revoked := workers[0].status().Owner, workers[1].status().Owner
+	for _, w := range workers {
+		w.interrupt()
+	}
+	p.ok("owners", "suspend", back)
+	workers[0].exits(3, "has not heard that it left", "worker", "leave")
+	p.ok("owners", "unsuspend", back)
+	p.ok("owners", "revoke", revoked)
+	for _, w := range workers {
+		w.ok("worker", "leave")
+	}
+	for _, m := range ask[struct{ Machines []client.Machine }](p, "machines", "list").Machines {
+		if m.Owner == back && m.Standing != "left" {
+			t.Errorf("the cluster has %+v", m)
+		}
+	}
+}
+
 func TestLeavingErasesTheMachineHereAndAtTheCluster(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)

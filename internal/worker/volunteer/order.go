@@ -81,8 +81,8 @@ func (f *folder) obey(ctx context.Context, order Order) (Status, error) {
 
 func (f *folder) retire(ctx context.Context) error {
 	path := filepath.Join(f.dir, recordFile)
-	// A cluster that refuses this machine has no use for it either.
-	if err := agent.Retire(ctx, f.Identity); api.CodeOf(err) == api.Unavailable || api.CodeOf(err) == api.RolledBack || ctx.Err() != nil {
+	// A cluster that does not know this machine, or has revoked its owner, has no use for it either. One that has suspended the owner may.
+	if err := agent.Retire(ctx, f.Identity); err != nil && api.CodeOf(err) != api.Unauthorized && api.CodeOf(err) != api.NotFound {
 		return fmt.Errorf("the worker has stopped, but the cluster has not heard that it left: %w\nTry again later, or just delete %s", err, path)
 	}
 	return errors.Join(os.Remove(path), f.dataCache().Clear())
