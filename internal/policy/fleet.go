@@ -65,6 +65,13 @@ func (f *fleet) anyMachine(owner ident.Enrollment, test func(*machine) bool) boo
 	}) || !met && test(&stranger)
 }
 
+// isKeptAway reports whether an owner is unreachable for a suspension: its own, or that of a machine that has come to this shard.
+func (f *fleet) isKeptAway(owner ident.Enrollment) bool {
+	return f.isSuspended(owner) || !f.isThere(owner) && f.anyEnrollment(owner, func(e ident.Enrollment) bool {
+		return int(e) < len(f.enrolled) && slices.ContainsFunc(f.enrolled[e], func(id ident.Machine) bool { return f.suspendedMachines[id] })
+	})
+}
+
 func (f *fleet) someMachine(e ident.Enrollment) *machine {
 	if int(e) >= len(f.enrolled) || len(f.enrolled[e]) == 0 {
 		return &stranger

@@ -92,6 +92,8 @@ type machine struct {
 	hasty  bool
 	// insistent machines ask at every step, whatever the placers say.
 	insistent bool
+	// A machine that owesElsewhere has work from another shard.
+	owesElsewhere bool
 	// A machine that wraps has bids whose numbers pass the highest.
 	wraps bool
 	// inputDelay is what its placer alone says.
@@ -459,7 +461,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 	n := min(len(m.reports), exchange.MaxGrants)
 	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, NoFresh: m.onlyLots, Urgent: exchange.UrgentRoom, Request: exchange.Request{
 		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(0, idle+ahead-len(m.queue)))), Idle: uint8(idle),
-		Drained: len(m.running)+len(m.queue) == 0 && n == len(m.reports),
+		Drained: len(m.running)+len(m.queue) == 0 && n == len(m.reports) && !m.owesElsewhere,
 		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Data: m.data, Declined: m.declined, Shunned: m.shunned, Pace: m.pace, Reports: m.reports[:n:n],
 	}}
 	if m.restarted || m.relisting {

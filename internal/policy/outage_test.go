@@ -168,3 +168,83 @@ func TestAJobsMissingKeyHasNoOtherJobWaitForADeadMachine(t *testing.T) {
 		t.Errorf("it waits for %d of their tasks: %s", progress.Recalled, f.status(j).Reason)
 	}
 }
+
+// handsFull returns a job that could not lose what most of its machines hold without a higher limit.
+func handsFull(t *testing.T, seed uint64) (*fleet, *kernel.Job) {
+	f := newFleet(t, seed)
+	f.step = 100 * time.Millisecond
+	f.takes(2*time.Second, 4*time.Second)
+	f.vary(f.enroll(12, 1), [2]int{16, 16}, [2]float64{1, 1})
+	asked := terms(100, 40)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.watchLimit(j, 20)
+	f.runFor(time.Second)
+	return f, j
+}
+
+func TestAMachineThatIsBusyElsewhereTakesUpItsTasksAfterASuspension(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f, j := handsFull(t, seed)
+		f.suspend(f.machines[:8], true)
+		f.runFor(20 * time.Second)
+		f.suspend(f.machines[:8], false)
+		for _, m := range f.machines {
+			m.owesElsewhere = true
+		}
+		f.ends(j, time.Minute)
+	}
+}
+
+func TestAMachineThatIsBusyElsewhereTakesUpItsTasksOnceTheirKeyIsBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f, j := handsFull(t, seed)
+		f.failOver()
+		f.p = policy.New(f.k.View(), f.random)
+		f.tell(feed.Update{}, 0)
+		for _, m := range f.machines[:5] {
+			m.queue, m.running, m.owesElsewhere = nil, nil, true
+		}
+		f.runFor(5 * time.Minute)
+		f.p.Admit(j.Order().ID)
+		for _, m := range f.machines[:5] {
+			m.forgot = true
+		}
+		f.ends(j, time.Minute)
+	}
+}
+
+func TestNoSuspensionOfMachinesRaisesALimitAndRevokedOnesAreNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, revoked := range []bool{false, true} {
+		f, j := handsFull(t, 1)
+		some := f.machines[:5]
+		bar := func(barred bool) {
+			var update feed.Update
+			for _, m := range some {
+				update.Machines = append(update.Machines, feed.Machine{ID: m.id, Barred: barred, Suspended: barred && !revoked})
+			}
+			f.change(update)
+		}
+		bar(true)
+		cutOff(some)
+		f.runFor(policy.LostAfter)
+		f.setPresence(some, roster.Seen)
+		f.runUntil(time.Second, func() bool { return f.now%time.Second == 0 }) // Long steps must meet the directory's news.
+		if f.step = time.Second; revoked {
+			f.eachStep = nil
+			f.runFor(time.Minute)
+			if progress, _ := f.p.Progress(j.View()); progress.Recalled > 0 {
+				t.Errorf("the job waits for %d tasks of revoked machines", progress.Recalled)
+			}
+			continue
+		}
+		f.runFor(90 * time.Minute)
+		bar(false)
+		away(f, some, false)
+		f.setPresence(some, roster.Reachable)
+		f.ends(j, 5*time.Minute)
+	}
+}

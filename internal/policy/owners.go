@@ -15,6 +15,8 @@ type census struct {
 	// known has the owners who were seen in the last day and are not revoked. Of those, reachable are there now, and suspended may not be.
 	// All are in order.
 	known, reachable, suspended []ident.Enrollment
+	// suspendedMachines has those that are so on their own account.
+	suspendedMachines map[ident.Machine]bool
 	// merged has the enrollments of each owner that has several.
 	merged map[ident.Enrollment][]ident.Enrollment
 
@@ -31,6 +33,12 @@ func (c *census) hear(update *feed.Update) {
 	for _, e := range update.Enrollments {
 		c.standings = roster.Grow(c.standings, e.ID)
 		c.standings[e.ID] = e
+	}
+	for _, m := range update.Machines {
+		if c.suspendedMachines == nil {
+			c.suspendedMachines = map[ident.Machine]bool{}
+		}
+		c.suspendedMachines[m.ID] = m.Suspended
 	}
 }
 

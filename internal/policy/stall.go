@@ -100,8 +100,9 @@ func (s *stall) isPassing() bool {
 	if j.note.PassingMinutes >= 24*patienceMinutes {
 		return false
 	}
-	room := s.budget.headroomOf(f.suspended, s.mayBeLargeEnough).Under(j.Limit()) + s.budget.headroomOf(f.reachable, s.isHindered).Under(j.Limit())
-	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(f.isSuspended)
+	keptAway := func(e ident.Enrollment) bool { return f.isKeptAway(e) && s.mayBeLargeEnough(e) }
+	room := s.budget.headroomOf(f.known, keptAway).Under(j.Limit()) + s.budget.headroomOf(f.reachable, s.isHindered).Under(j.Limit())
+	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(f.isKeptAway)
 }
 
 func (s *stall) hasFreshToGive() bool { return s.job.Cards() > 0 && len(s.retries.waiting) == 0 }

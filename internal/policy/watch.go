@@ -37,7 +37,7 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	var expectedUntil Moment
 	switch {
 	case !dead:
-	case f.hasOutage() || f.isSuspended(m.enrollment):
+	case f.hasOutage() || f.isSuspended(m.enrollment) || f.suspendedMachines[id]:
 		expectedUntil = f.now + LostAfter // It takes that long to hear that this is over.
 	case f.isThere(m.enrollment) && f.areMostUnheard():
 		expectedUntil = f.now + silentAfter
@@ -46,7 +46,7 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	}
 	// A ledger that lacks a job's key has machines drop its tasks. They can take them up again, free, once it is back.
 	keyless := func(h holding) bool { return !h.job.over && !runs[h.job.Number()].admitted }
-	dropped := func(h holding) bool { return h.neglected && keyless(h) }
+	dropped := func(h holding) bool { return (h.neglected || f.now-m.heardAt > LostAfter) && keyless(h) }
 	m.holdsKeyless = f.now > LostAfter && slices.ContainsFunc(m.held, keyless)
 	for i := range m.held {
 		h := &m.held[i]

@@ -28,7 +28,7 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 		}
 		for i := range s.machines {
 			if m := &s.machines[i]; news(m.Changed) {
-				update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active})
+				update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active, Suspended: m.Standing == Suspended})
 			}
 		}
 	}

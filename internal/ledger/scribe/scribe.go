@@ -24,9 +24,13 @@ func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 			bars = append(bars, feed.Enrollment{ID: e.ID, Barred: e.Barred})
 		}
 	}
+	var machines []feed.Machine
+	for _, m := range update.Machines {
+		machines = append(machines, feed.Machine{ID: m.ID, Barred: m.Barred})
+	}
 	if update.To > k.Version() || len(bars)+len(update.Machines) > 0 {
 		news = news.Follow(&feed.Update{
-			From: update.From, To: update.To, Enrollments: bars, Machines: update.Machines,
+			From: update.From, To: update.To, Enrollments: bars, Machines: machines,
 			FirstMerge: update.FirstMerge, Merges: update.Merges, Open: update.Open, Drop: update.Drop,
 		})
 	}

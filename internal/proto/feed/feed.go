@@ -64,6 +64,8 @@ type Enrollment struct {
 
 // A Machine is the standing of a machine that has been suspended or revoked at some time.
 type Machine struct {
-	ID     ident.Machine `json:"id"`
-	Barred bool          `json:"barred,omitempty"`
+	ID ident.Machine `json:"id"`
+	// Barred and Suspended are as for an Enrollment.
+	Barred    bool `json:"barred,omitempty"`
+	Suspended bool `json:"suspended,omitempty"`
 }
