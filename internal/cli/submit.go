@@ -241,7 +241,7 @@ func (a *app) checkPlan(ctx context.Context, c *client.Client, arranged *arrange
 	if err != nil {
 		return nil, err
 	}
-	plan, err := c.Plan(ctx, arranged.sent.Groups, options)
+	plan, err := c.PlanSized(ctx, arranged.sent.Groups, arranged.bytes(), options)
 	if err != nil {
 		return nil, err
 	}
