@@ -7,4 +7,5 @@
   Once two have reported, a core may hold up to four short tasks of the job.
 - **Wrong guess:** That the charge was all. With it mended, one real job in sixteen still had 99 grants, since each core took one task and then waited seconds to report it.
 - **Cost:** An owner who has been right before, and is first to report, can get a job of long tasks one task on every core.
+- **Still uneven:** On a starved machine two of the sixteen had a quarter of the usual grants after the first minute, in one run of four.
 - **Tests:** `TestLargeJobsShareASmallFleetWhetherOrNotTheyHaveAResult`. `TestAJobOfLongTasksTakesAboutItsShareBeforeItsFirstResult` guards what the old rule was for.
