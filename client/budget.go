@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -159,9 +160,10 @@ func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, cont
 // An opening is one job's bid for the budget of its documents.
 type opening struct {
 	*Client
-	job   *Job
-	book  *sent.Book
-	index *sent.Index
+	job     *Job
+	book    *sent.Book
+	digests iter.Seq[Digest]
+	index   *sent.Index
 	// clear has the jobs that share no document with it, or that nobody can ever read.
 	clear map[JobID]bool
 }
@@ -170,8 +172,8 @@ type opening struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (c *Client) openUpload(ctx context.Context, j *Job, index *sent.Index, manifest Hash, offer func() error) (_ JobStatus, err error) {
-	k := &opening{Client: c, job: j, index: index, clear: map[JobID]bool{j.id: true}}
+func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest], scanned *Scanned, manifest Hash, offer func() error) (_ JobStatus, err error) {
+	k := &opening{Client: c, job: j, digests: digests, index: indexOf(digests, scanned), clear: map[JobID]bool{j.id: true}}
 	j.mu.Lock()
 	for _, id := range j.clear {
 		k.clear[id] = true
@@ -223,7 +225,7 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 		compared, err = &api.Compared{Version: k.book.Version()}, k.compare(ctx)
 	}
 	if err == nil {
-		list, err = k.job.List(ctx, k.book, k.index, sent.Contents{}, nil)
+		list, err = k.list(ctx)
 	}
 	if err == nil {
 		k.beingOpened.Store(k.job.id, list)

@@ -68,6 +68,10 @@ func (k *packing) digests(ctx context.Context, in Input) (iter.Seq[Digest], erro
 			err = api.Errorf(Incomplete, "%s was sealed by an earlier capline, and needs its input to be compared with what was sent before", k.job)
 		}
 	}
+	return unpackDigests(packed, size), err
+}
+
+func unpackDigests(packed []byte, size int) iter.Seq[Digest] {
 	return func(yield func(Digest) bool) {
 		for encoded := range slices.Chunk(packed, size) {
 			var n [digestBytes / 8]uint64
@@ -78,7 +82,7 @@ func (k *packing) digests(ctx context.Context, in Input) (iter.Seq[Digest], erro
 				return
 			}
 		}
-	}, err
+	}
 }
 
 // checkRepeatable refuses digests that run dry, as a cursor's do. Their documents would match no list, and be on none.

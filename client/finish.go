@@ -164,6 +164,9 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	}
 	result.Group, result.IDs, result.Behind = before.group, checksumOfIDs(before.ids), f.ahead[before.group]
 	result.Module, result.Data = Hash(f.function.Module), Hash(f.function.Data.SHA256)
+	if before.kept && !f.job.HasRoll() && !f.job.Offered() {
+		result.Digests = appendDigests(nil, docs)
+	}
 	better := false
 	for i, r := range result.rows(f.job.id) {
 		if r.worth() > before.rows[i].worth() {

@@ -55,6 +55,7 @@ func (j *Job) loadValue(value any, names ...string) error {
 
 // Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
 // They are Pending until [Client.FinishKept] or [Client.Finish] has run them. It replaces those of an earlier call.
+// Run them before [Client.Submit], which then puts them on record, so that no later job sends them.
 func (j *Job) Keep(groups [][]string) error {
 	if j.input != nil {
 		return api.Errorf(Invalid, "%s is a rerun, and has the groups that %s keeps: call Keep on that", j, j.input)
@@ -162,6 +163,8 @@ type localResult struct {
 	Data   Hash `json:"data,omitzero"`
 	// Behind is as in a maker.
 	Behind []JobID `json:"behind,omitempty"`
+	// Digests are those of a group that a program keeps, for the list of a job that has yet to open.
+	Digests []byte `json:"digests,omitempty"`
 }
 
 func checksumOfIDs(ids []string) uint32 { return crc32.ChecksumIEEE([]byte(strings.Join(ids, "\x00"))) }

@@ -145,7 +145,7 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 	case ident.Hash{}:
 		var digests iter.Seq[Digest]
 		if digests, err = k.digests(ctx, in); err == nil {
-			status, err = c.openUpload(ctx, j, indexOf(digests, in.Scanned), hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+			status, err = c.openUpload(ctx, j, digests, in.Scanned, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.renewTicket(ctx)

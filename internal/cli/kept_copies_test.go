@@ -2,7 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 )
 
 func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
@@ -30,4 +35,38 @@ func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
 	if delta := firm.submit(batch(1000, 7)...); delta.Local != 11 {
 		t.Errorf("of a batch with 7 new members, %d were kept", delta.Local)
 	}
+}
+
+// sendsAfterKeep counts what a batch of 40 sends, after a program has sent 20 of them and kept 10.
+func sendsAfterKeep(t *testing.T, runsKeptFirst bool) int {
+	firm, matter := newIdleCustomer(t), matterOf(t, 40)
+	c := must.Get(client.New(strings.TrimSpace(firm.run(exitOK, "login", "--share")), client.Options{}))
+	defer c.Close()
+	var groups [][]client.Document
+	var kept [][]string
+	for i := range 30 {
+		if groups = append(groups, []client.Document{{ID: fmt.Sprint(i, ".txt"), Bytes: fmt.Append(nil, "letter ", i)}}); i >= 20 {
+			kept = append(kept, []string{groups[i][0].ID})
+		}
+	}
+	in := client.InputOf(groups[:20])
+	job := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100)}))
+	noError(t, job.Keep(kept))
+	if !runsKeptFirst {
+		must.Get(c.Submit(t.Context(), job, in, nil))
+	}
+	must.Get(c.FinishKept(t.Context(), job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }}))
+	must.Get(c.Submit(t.Context(), job, in, nil))
+	return firm.submit(matter, "--cap", "100%", "--only-new").Documents
+}
+
+func TestWhatAProgramKeptIsOnRecord(t *testing.T) {
+	if sends := sendsAfterKeep(t, true); sends != 10 {
+		t.Errorf("%d were sent", sends)
+	}
+}
+
+func TestWhatAProgramRanOnlyAfterItsSubmitIsOnRecord(t *testing.T) {
+	sends := sendsAfterKeep(t, false)
+	knownbugs.Expect(t, "kept-by-a-program-after-submit", sends > 10, fmt.Sprintf("%d were sent", sends))
 }
