@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -67,6 +69,16 @@ func TestOnlyTheRestoreThatAnAddedPlacerServesTellsOfIt(t *testing.T) {
 		t.Errorf("adding the rehearsal's placer to the real cluster exits with %d: %s", code, out)
 	}
 	trial.awaitStatus("given to nobody new")
+	// This caller's network, unlike the ledgers', leads from the added address to the restore.
+	moved := token
+	moved.Addrs = []string{added}
+	caller := api.NewCallerVia(moved, func(ctx context.Context, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", token.Addrs[0])
+	})
+	defer caller.Close()
+	if who := must.Get(api.WhoAmI.Call(t.Context(), caller, api.None{})); !slices.Contains(who.AddedPlacers, added) {
+		t.Errorf("a caller of the last release would forget the placer that it came through, for %v", who.AddedPlacers)
+	}
 
 	r.restore(r.backUp())
 	r.await("the true restore to tell of the placer", func() bool {

@@ -46,7 +46,7 @@ func (c *Caller) FollowPlacers(known Added, changed func(Added)) {
 func (r *route) learn(news News) {
 	r.mu.Lock()
 	for _, addr := range news.Unproved {
-		if slices.Contains(r.known.AddedPlacers, addr) {
+		if slices.Contains(r.known.AddedPlacers, addr) && !slices.Contains(news.AddedPlacers, addr) {
 			news.AddedPlacers = append(slices.Clip(news.AddedPlacers), addr)
 		}
 	}
