@@ -11,20 +11,22 @@ import (
 	"capline/internal/proto/api"
 )
 
-func TestAnUploadThatTheLastReleaseMisreadIsCarriedOn(t *testing.T) { checkCarryingOnMisread(t) }
-
-func TestAMisreadUploadWithAFreshBudgetIsCarriedOn(t *testing.T) {
-	checkCarryingOnMisread(t, "--fresh-budget")
+func TestAnUploadThatTheLastReleaseMisreadIsCarriedOn(t *testing.T) {
+	checkCarryingOnMisread(t, "Köln,,café\n", "misread 1 document")
 }
 
-func checkCarryingOnMisread(t *testing.T, flags ...string) {
+func TestAMisreadUploadWithAFreshBudgetIsCarriedOn(t *testing.T) {
+	checkCarryingOnMisread(t, "A,-1,a\nB,F,b\nC,F,c\nE,,e\nG,-1,g\nH,-1,h\nI,-1,i\n", "misread its families", "--fresh-budget")
+}
+
+func checkCarryingOnMisread(t *testing.T, firstRows, note string, flags ...string) {
 	t.Parallel()
 	p := newCluster(t)
 	token, err := api.ParseToken(p.ok("invite", "probe"))
 	must(t, err)
-	link, rows := newMeteredLink(t, token.Addrs[0]), "id,text\nKöln,café\n"
+	link, rows := newMeteredLink(t, token.Addrs[0]), "id,family,text\n"+firstRows
 	for i := range 8 {
-		rows += fmt.Sprintf("D%d,%s\n", i, hexNoise(i, 1<<19))
+		rows += fmt.Sprintf("D%d,,%s\n", i, hexNoise(i, 1<<19))
 	}
 	path := filepath.Join(t.TempDir(), "export.csv")
 	must(t, os.WriteFile(path, []byte(rows), 0o600))
@@ -42,7 +44,7 @@ func checkCarryingOnMisread(t *testing.T, flags ...string) {
 	link.allowance.Store(1 << 40)
 
 	customer.program = ""
-	if again := customer.run(append(submit, flags...)...); again.code != 0 || !strings.Contains(again.stderr, "Carrying on") || !strings.Contains(again.stderr, "misread 1 document") {
+	if again := customer.run(append(submit, flags...)...); again.code != 0 || !strings.Contains(again.stderr, "Carrying on") || !strings.Contains(again.stderr, note) {
 		t.Fatalf("the repeat gave %v", again)
 	}
 	id := customer.ok(submit...)
