@@ -5,7 +5,7 @@
 **Cause.** [Unproved placers](bug-rehearsals-workers-join-real-cluster.md) went in a new field, and that release takes the old one for the whole list.
 
 **Fix.** A placer passes on the address at which it was called, and the reply lists that one, since it plainly leads to this cluster (`news` in `control/entry.go`).
-A worker of that release with an outdated list ran the same risk, so no machine's list is changed while no placer is proved.
+Workers [ran the same risk](bug-fleet-forgets-unproved-placer.md).
 
 **Tests.** `TestOnlyTheRestoreThatAnAddedPlacerServesTellsOfIt`, `TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved`.
 
