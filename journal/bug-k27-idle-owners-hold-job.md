@@ -11,5 +11,6 @@ A lot whose names stay away is drawn again at once while another who could take 
 So they count just as those who are away do, also toward an outage.
 
 **Still so.** Where they and those who are away are half of the fleet or more, the job is held until it is resumed. Otherwise one placer that reaches no shard, or hides most of the fleet, would cost every job its margin.
+The roll call does not help: a paused worker does not beat, so a sound one that beats and never bids is cut off from the shard, which is [the outage that must raise no limit](bug-spent-owners-hide-an-outage.md).
 
 **Tests.** `TestOwnersWhoAreReachableAndNeverWorkHoldAJobForAnHourOrUntilItIsResumed`, and `TestKnownAJobIsHeldWhereMostOwnersNeverBid`, expected to fail. The script waits only a minute.

@@ -248,3 +248,26 @@ func TestNoSuspensionOfMachinesRaisesALimitAndRevokedOnesAreNotWaitedFor(t *test
 		f.ends(j, 5*time.Minute)
 	}
 }
+
+func TestANewLeaderRaisesNoLimitForOwnersWhoseLargeMachinesAreAway(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.enroll(22, 2)
+	var large []*machine
+	for _, both := range f.owners[1:9] {
+		large = append(large, both[0])
+		lend(both[1:], 512)
+	}
+	j := f.submit(withMemory(terms(400, 200), 1024))
+	f.watchLimit(j, 100)
+	f.runFor(3 * time.Second)
+	f.offers = func(*machine) bool { return false }
+	f.runFor(10 * time.Second)
+	cutOff(large)
+	f.offers = nil
+	f.failOver()
+	f.runFor(5 * time.Minute)
+	away(f, large, false)
+	f.ends(j, 5*time.Minute)
+}

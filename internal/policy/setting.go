@@ -14,16 +14,18 @@ type setting struct {
 }
 
 // mayBeLargeEnough reports whether an owner has a machine with the memory for the job, for all that the shard knows.
+// One who has drawn a card has, though a new leader may have met only its others.
 func (s setting) mayBeLargeEnough(owner ident.Enrollment) bool {
-	return s.job.fitsAny() || s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) })
+	return s.job.fitsAny() || s.hasDrawn(owner) || s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) })
 }
 
 // isLargeEnough reports whether it has shown one, to this leader or by drawing a card.
 func (s setting) isLargeEnough(owner ident.Enrollment) bool {
-	j := s.job
-	return s.fleet.anyMachine(owner, func(m *machine) bool {
-		return m.hasMemoryFor(j) && (m.memoryMiB > 0 || j.HasTicket(owner) || j.order.Rerun == nil && j.Exposure(owner) > 0)
-	})
+	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) && (m.memoryMiB > 0 || s.hasDrawn(owner)) })
+}
+
+func (s setting) hasDrawn(owner ident.Enrollment) bool {
+	return s.job.HasTicket(owner) || s.job.order.Rerun == nil && s.job.Exposure(owner) > 0
 }
 
 // willFit reports whether an owner has a machine that can run the job's tasks now, or once it has fetched their data.
