@@ -9,7 +9,7 @@ The rule that failed was that a restore owns the added placers which it inherits
 
 **Fix.** An inherited placer is unproved, and no worker, profile or token learns of it (`directory/placers.go`). The directory's leader asks at its address whom it serves, until it names this incarnation (`ledger/added.go`).
 It does so only after [the proof of a shared store](bug-rehearsal-changes-the-real-cluster.md), so a real placer never names a rehearsal. Whoever has the address already keeps it, so a true restore moves no machine.
-`add-placer` asks the same, and refuses a placer of another incarnation. No worker had to change, so those of earlier releases are covered too.
+`add-placer` asks the same, and refuses a placer of another incarnation. One that names none, as those of `7781b03`, can be added but not proved. No worker had to change, so those of earlier releases are covered too.
 
 **Tests.** `TestOnlyTheRestoreThatAnAddedPlacerServesTellsOfIt`, `TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved`, `TestAnUnprovedPlacerIsKeptButNeverLearnt`.
 

@@ -33,12 +33,13 @@ func (a *app) clusterAddPlacerCommand() *cobra.Command {
 		Example: "  capline cluster add-placer c.example.com:443 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := a.reachPlacer(cmd.Context(), path, args[0]); err != nil {
+			named, err := a.reachPlacer(cmd.Context(), path, args[0])
+			if err != nil {
 				return err
 			}
 			_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return l.AddPlacer(args[0]) })
 			if err == nil {
-				err = a.vouchForPlacer(cmd.Context(), path, args[0])
+				err = a.vouchForPlacer(cmd.Context(), path, args[0], named)
 			}
 			if err != nil {
 				return err
@@ -70,28 +71,29 @@ func (a *app) clusterRemovePlacerCommand() *cobra.Command {
 }
 
 // reachPlacer keeps a mistyped address, or one that leads between a rehearsal and the real cluster, from being sent to the whole fleet.
-func (a *app) reachPlacer(ctx context.Context, path, addr string) error {
+// It reports whether the placer named the config's incarnation, as one of an earlier release cannot.
+func (a *app) reachPlacer(ctx context.Context, path, addr string) (named bool, _ error) {
 	if err := layout.CheckAddr(addr); err != nil {
-		return usageErrorf("%w", err)
+		return false, usageErrorf("%w", err)
 	}
 	config, err := a.ledgerConfig(path)
 	if err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
 	defer cancel()
 	served, err := rollcall.AskServed(ctx, config.Vault().Root().Client().HTTP(pki.Placer), addr)
 	if err != nil {
-		return exitErrorf(exitUnreachable, "no placer of this cluster answers at %s: %w; start it, and run this where that address can be reached", addr, err)
+		return false, exitErrorf(exitUnreachable, "no placer of this cluster answers at %s: %w; start it, and run this where that address can be reached", addr, err)
 	}
 	if served != "" && served != config.Incarnation.String() {
-		return usageErrorf("the placer at %s serves other ledgers than those of this config: one of the two is a rehearsal's, or is from before a restore", addr)
+		return false, usageErrorf("the placer at %s serves other ledgers than those of this config: one of the two is a rehearsal's, or is from before a restore", addr)
 	}
-	return nil
+	return served != "", nil
 }
 
 // vouchForPlacer has restored ledgers tell of an added placer that they cannot reach themselves.
-func (a *app) vouchForPlacer(ctx context.Context, path, addr string) error {
+func (a *app) vouchForPlacer(ctx context.Context, path, addr string, named bool) error {
 	_, ledgers, err := a.dialLedgers(ctx, path)
 	if err != nil {
 		return err
@@ -99,6 +101,11 @@ func (a *app) vouchForPlacer(ctx context.Context, path, addr string) error {
 	defer ledgers.Close()
 	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
 	defer cancel()
+	if health := ledgers.Survey(ctx); health.Leader(layout.Directory) != 0 && !isUnproved(health, addr) {
+		return nil
+	} else if !named {
+		return exitErrorf(exitUnreachable, "the placer at %s does not say that it serves these ledgers: it runs an earlier release, or has yet to link to them", addr)
+	}
 	if _, err := ledgers.Post(ctx, layout.Directory, mesh.ProvedPath, []byte(addr)); err != nil {
 		return exitErrorf(exitUnreachable, "%w; it is safe to run this again", err)
 	}
@@ -112,9 +119,13 @@ func (a *app) showPlacersChanged(next layout.Layout) error {
 	})
 }
 
+func isUnproved(health layout.Health, addr string) bool {
+	return slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return slices.Contains(n.UnprovedPlacers, addr) })
+}
+
 func showAddedPlacers(p *page, health layout.Health) {
 	for _, addr := range health.Layout.AddedPlacers {
-		if slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return slices.Contains(n.UnprovedPlacers, addr) }) {
+		if isUnproved(health, addr) {
 			p.linef("Added before the restore, and given to nobody new until it serves these ledgers: %s. If it does, but they cannot reach it, repeat `capline cluster add-placer`.", addr)
 		} else {
 			p.linef("Added to every token's addresses: %s", addr)

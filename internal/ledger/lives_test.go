@@ -104,6 +104,7 @@ func TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood(t *testing.T) {
 	}
 	time.Sleep(25 * time.Second) // in which it could ask again, and get no answer
 	rehearsal.awaitStatus("are still running")
+	rehearsal.awaitRefusal("never open")
 	stop()
 
 	r.restoreBeside(backup).start()

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -39,6 +40,23 @@ func (b beside) startPlacer(store string) (token api.Token, log func() string) {
 	token = b.operator.Caller().Token()
 	token.Addrs = []string{addr}
 	return token, b.serve("placer", config)
+}
+
+// awaitRefusal starts a placer on the real store, and waits until a call through it learns why the restore is closed.
+func (b beside) awaitRefusal(words string) (call func() error) {
+	token, _ := b.startPlacer(b.inStore())
+	caller := api.NewCaller(token)
+	b.t.Cleanup(caller.Close)
+	caller.Patience = 1
+	call = func() error {
+		_, err := api.WhoAmI.Call(b.t.Context(), caller, api.None{})
+		return err
+	}
+	b.await("a caller to be told "+words, func() bool {
+		said := fmt.Sprint(call())
+		return strings.Contains(said, "restored from a backup") && strings.Contains(said, words)
+	})
+	return call
 }
 
 func TestARehearsalsPlacerNeverReachesTheRealCluster(t *testing.T) {
@@ -96,15 +114,7 @@ func TestARefusedRehearsalKeepsNoPlacerFromTheRealCluster(t *testing.T) {
 	trial.awaitStatus("takes no call")
 	var answer func() error
 	r.whileDown(func() {
-		token, _ := trial.startPlacer(r.inStore())
-		caller := api.NewCaller(token)
-		t.Cleanup(caller.Close)
-		caller.Patience = 1
-		answer = func() error {
-			_, err := api.WhoAmI.Call(t.Context(), caller, api.None{})
-			return err
-		}
-		r.await("the placer to pass on the refusal", func() bool { return strings.Contains(answer().Error(), "restored from a backup") })
+		answer = trial.awaitRefusal("register")
 	})
 	r.await("the placer to serve the real cluster", func() bool { return answer() == nil })
 }
