@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
@@ -75,6 +76,26 @@ func TestAPlacersTokenThatWasWithdrawnStaysSoWhicheverConfigIsUsed(t *testing.T)
 	restored := restoreWith(t, safe, old)
 	expect("after a restore", start(t, restored, old), rightful)
 	expect("after the next edit", start(t, restored, newest), newest)
+}
+
+func TestAnEditThatWaitedForARestartTakesOutNoLaterToken(t *testing.T) {
+	ledgers := provedLedgers(t)
+	a, b, c := ledgers[0].PlacerTokens[0], ident.Hash{1}, ident.Hash{2}
+	expect := func(when string, got []ident.Hash, want ...ident.Hash) {
+		t.Helper()
+		if len(without(got, want))+len(without(want, got)) > 0 {
+			t.Errorf("%s the tokens are %.4s, and not %.4s", when, got, want)
+		}
+	}
+	late := must.Get(ledgers[1].OpenPlacerTokens(storeOf(t, ledgers[1])))
+	must.Get(late.Accepted(t.Context()))
+	start(t, ledgers[0], a, b)
+	start(t, ledgers[0], a, b, c)
+	late.readAt = time.Time{}
+	expect("while the second ledger runs on", must.Get(late.Accepted(t.Context())), a, b, c)
+	expect("once it restarts with the first edit", start(t, ledgers[1], a, b), a, b, c)
+	expect("at the other", start(t, ledgers[0], a, b, c), a, b, c)
+	expect("after an edit that is later than all three", start(t, ledgers[1], b), b)
 }
 
 func restoreWith(t *testing.T, config LedgerConfig, token ident.Hash) LedgerConfig {

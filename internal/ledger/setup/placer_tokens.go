@@ -62,9 +62,20 @@ type tokenNote struct {
 	Format string `json:"format"`
 	// Configured is what the config had when it was last taken into account.
 	Configured []ident.Hash `json:"configured"`
-	Ruling     tokenRuling  `json:"ruling"`
+	// InForce is what was accepted then, and so is older than any edit since.
+	InForce []ident.Hash `json:"in_force,omitempty"`
+	Ruling  tokenRuling  `json:"ruling"`
 	// Founding is set if the ledger first started as one of a new cluster.
 	Founding bool `json:"founding,omitempty"`
+}
+
+// edit returns the ruling that a config makes of another. An edit waits for its ledger's restart, so one that brings no
+// new token may be older than tokens that have come since the last start, and leaves those alone.
+func (n tokenNote) edit(r tokenRuling, config []ident.Hash) tokenRuling {
+	if n.InForce != nil && !r.strange(config) {
+		config = slices.Concat(config, without(r.Accepted, slices.Concat(config, n.Configured, n.InForce)))
+	}
+	return r.after(config)
 }
 
 func (c LedgerConfig) tokenNotePath() string { return filepath.Join(c.Data, "placer-tokens.json") }
@@ -84,6 +95,8 @@ type PlacerTokens struct {
 	// readAt is when the store was last asked, and failure what came of that.
 	readAt  time.Time
 	failure error
+	// started is set once this start has noted the tokens in force.
+	started bool
 }
 
 // OpenPlacerTokens must come before ProveStore.
@@ -112,7 +125,7 @@ func (t *PlacerTokens) Accepted(ctx context.Context) ([]ident.Hash, error) {
 	note, err := t.refresh(ctx)
 	switch {
 	case t.editedSince(note):
-		return note.Ruling.after(t.config.PlacerTokens).Accepted, nil
+		return note.edit(note.Ruling, t.config.PlacerTokens).Accepted, nil
 	case err != nil && note.Ruling.Number == 0:
 		return nil, fmt.Errorf("the ledger has yet to read the placers' tokens from the blob store: %w", err)
 	case note.Ruling.strange(t.config.PlacerTokens):
@@ -152,7 +165,10 @@ func (t *PlacerTokens) read() error {
 	for errors.Is(err, blob.ErrExists) {
 		ruling, err = t.reconcile(ctx, note)
 	}
-	if err == nil && (t.editedSince(note) || ruling.Number != note.Ruling.Number) {
+	if err == nil && !t.started {
+		note.InForce, t.started = ruling.Accepted, true
+	}
+	if err == nil && (t.editedSince(note) || ruling.Number != note.Ruling.Number || !slices.Equal(note.InForce, t.note.Load().InForce)) {
 		note.Configured, note.Ruling = t.config.PlacerTokens, ruling
 		t.note.Store(&note)
 		err = save(t.config.tokenNotePath(), note)
@@ -174,7 +190,7 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 		ruling.Whole = note.Founding
 	}
 	if t.editedSince(note) || ruling.Number == 0 || ruling.Whole && ruling.strange(t.config.PlacerTokens) {
-		ruling = ruling.after(t.config.PlacerTokens)
+		ruling = note.edit(ruling, t.config.PlacerTokens)
 	}
 	if ruling.Number == stored.Number {
 		return ruling, nil
