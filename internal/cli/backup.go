@@ -39,10 +39,14 @@ func (a *app) backupCommand() *cobra.Command {
 					p.linef("To keep those, salvage again with a disk that has a newer directory.")
 				}
 				for _, d := range label.Damaged {
+					if d.Absent {
+						p.linef("Ledger %d has no copy of %s: it had yet to take one, or has lost it.", d.Ledger, layout.GroupName(d.Group))
+						continue
+					}
 					p.linef("Ledger %d's copy of %s is damaged, and only what comes before the damage could be read: %s.", d.Ledger, layout.GroupName(d.Group), d.Problem)
 				}
 				if len(label.Damaged) > 0 {
-					p.linef("Unless another of these disks has a sound copy, the backup lacks what came after. To keep that, salvage again with one that does.")
+					p.linef("Unless another of these disks has a sound copy, the backup lacks the latest changes. To keep them, salvage again with one that does.")
 				}
 			})
 		},

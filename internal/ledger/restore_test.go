@@ -277,6 +277,13 @@ func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
 	check(t, err)
 }
 
+func TestTheDiskOfARunningLedgerIsNotSalvaged(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	if out, code := r.try("backup", filepath.Join(t.TempDir(), "backup"), "--salvage", r.Ledgers[0].Config); code == 0 || !strings.Contains(out, "ledger 1 is running") {
+		t.Errorf("the salvage exits with %d:\n%s", code, out)
+	}
+}
+
 func TestADamagedOrMixedBackupIsRefusedAndWritesNothing(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	dir, config := t.TempDir(), r.Ledgers[0].Config

@@ -21,6 +21,8 @@ type Damage struct {
 	Group   ident.Shard   `json:"group"`
 	Ledger  layout.NodeID `json:"ledger"`
 	Problem string        `json:"problem"`
+	// Absent is set if the disk has no folder for the group, like that of a ledger that never started.
+	Absent bool `json:"absent,omitempty"`
 }
 
 // A salvage is the disks that are being read, and the damage found on them so far.
@@ -39,6 +41,9 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		}
 		if err := config.CheckData(); err != nil {
 			return Label{}, err
+		}
+		if replica.InUse(config.GroupsDir()) {
+			return Label{}, fmt.Errorf("ledger %d is running on %s: stop it, or back up a cluster that works with --config", config.Node, config.Data)
 		}
 	}
 	disks := &salvage{survivors: survivors}
@@ -128,7 +133,8 @@ func furthest[T any, S replica.Machine[T]](disks *salvage, group ident.Shard, em
 			best, from, most = state, config, rank
 		}
 		if found.Damage != "" {
-			disks.damaged = append(disks.damaged, Damage{group, config.Node, found.Damage})
+			held, err := replica.Groups(config.GroupsDir())
+			disks.damaged = append(disks.damaged, Damage{group, config.Node, found.Damage, err == nil && !slices.Contains(held, replica.GroupID(group))})
 		}
 	}
 	if most == nil {

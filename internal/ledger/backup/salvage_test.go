@@ -27,7 +27,13 @@ func TestASalvageNamesACopyThatItCannotReadThoughAnotherDiskHasTheGroup(t *testi
 			t.Fatal(err)
 		}
 	}
-	if label, err := Salvage(t.TempDir(), disks); err != nil || len(label.Damaged) != 1 || label.Damaged[0].Ledger != 1 || label.Damaged[0].Group != 0 {
+	if label, err := Salvage(t.TempDir(), disks); err != nil || len(label.Damaged) != 1 || label.Damaged[0].Ledger != 1 || label.Damaged[0].Group != 0 || label.Damaged[0].Absent {
 		t.Errorf("with ledger 1's directory cut short, the damage is %+v: %v", label.Damaged, err)
+	}
+	if err := os.RemoveAll(filepath.Join(disks[0].GroupsDir(), "group-0")); err != nil {
+		t.Fatal(err)
+	}
+	if label, err := Salvage(t.TempDir(), disks); err != nil || len(label.Damaged) != 1 || !label.Damaged[0].Absent {
+		t.Errorf("with no directory at ledger 1, the damage is %+v: %v", label.Damaged, err)
 	}
 }

@@ -58,6 +58,15 @@ func Groups(dir string) ([]GroupID, error) {
 	return groups, err
 }
 
+// InUse reports whether a node is running on dir. A folder that takes no lock, as on a read-only share, has none.
+func InUse(dir string) bool {
+	lock, err := lockFolder(dir)
+	if err == nil {
+		_ = lock.Close() // nothing was written
+	}
+	return errors.Is(err, errLocked)
+}
+
 // Salvaged says how far a salvaged log went.
 type Salvaged = core.Salvaged
 

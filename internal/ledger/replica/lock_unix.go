@@ -8,6 +8,9 @@ import (
 	"syscall"
 )
 
+// errLocked is what lockFolder wraps if another process has the folder.
+const errLocked = syscall.EWOULDBLOCK
+
 // lockFolder keeps a second process out of dir until the result is closed.
 func lockFolder(dir string) (*os.File, error) {
 	folder, err := os.Open(dir)

@@ -7,6 +7,9 @@ import (
 	"syscall"
 )
 
+// errLocked, a sharing violation, is what lockFolder wraps if another process has the folder.
+const errLocked = syscall.Errno(32)
+
 // lockFolder keeps a second process out of dir until the result is closed.
 func lockFolder(dir string) (*os.File, error) {
 	path := filepath.Join(dir, "lock")
