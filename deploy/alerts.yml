@@ -46,6 +46,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps falling behind"
           action: Free its processors and disk, or `capline cluster replace` it. If all are slow, `capline cluster add` one.
+      - alert: CaplinePlacerReachesNoLedger
+        expr: capline_placer_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no ledger, so it serves nobody"
+          action: Read its log. Check its way to the ledgers, that they accept its token, and that it has their blob store.
       - alert: CaplinePlacersCrowded
         expr: avg(avg_over_time(capline_placer_crowded[10m])) > 0.5
         for: 5m

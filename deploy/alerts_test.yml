@@ -46,6 +46,13 @@ tests:
       - {eval_time: 40m, expr: *CaplineLedgerSlow, exp_samples: [{labels: '{instance="l1",severity="warning"}', value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'capline_placer_ready{instance="p1"}', values: 1x9 0x9}
+      - {series: 'capline_placer_ready{instance="p2"}', values: 1x19}
+    promql_expr_test:
+      - {eval_time: 10m, expr: &CaplinePlacerReachesNoLedger 'sum without (alertname, alertstate) (ALERTS{alertname="CaplinePlacerReachesNoLedger",alertstate="firing"})'}
+      - {eval_time: 11m, expr: *CaplinePlacerReachesNoLedger, exp_samples: [{labels: '{instance="p1",severity="critical"}', value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'capline_placer_crowded{instance="p1"}', values: 1x40}
       - {series: 'capline_placer_crowded{instance="p2"}', values: 0x19 1x20}
     promql_expr_test:

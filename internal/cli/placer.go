@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/monitor"
@@ -57,6 +58,13 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 	}
 	var ready atomic.Bool
 	registry := monitor.NewRegistry()
+	// The placer's other metrics begin only once a ledger has given it a certificate.
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "capline_placer_ready", Help: "1 while the placer reaches the ledgers."}, func() float64 {
+		if ready.Load() {
+			return 1
+		}
+		return 0
+	}))
 	stopMonitor, err := monitor.Start(config.Metrics, registry, func() error {
 		if err := strangeStore(ctx, store); err != nil || ready.Load() {
 			return err
