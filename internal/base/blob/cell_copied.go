@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // A copy of a folder has each cell as one empty object, KEY/NAME, where NAME is the value. That object stays the cell:
@@ -44,6 +46,32 @@ func (b bucket) copiedName(ctx context.Context, key string) (string, error) {
 		return "", blobError(key, errManyValues(len(names)-1))
 	}
 	return names[len(names)-1], nil
+}
+
+// checkNoLaterCopy refuses a cell that was left in a bucket, and would hide the one that a copy has brought since.
+// Beside an earlier copy it stands, since it was then converted by hand. Servers stop for a copy, so one look will do.
+func (b bucket) checkNoLaterCopy(ctx context.Context, key string) error {
+	if _, checked := b.checked.Load(key); checked {
+		return nil
+	}
+	var own minio.ObjectInfo
+	for info, err := range b.List(ctx, key) {
+		if err == nil && own.Key == "" {
+			own, err = b.head(ctx, key)
+		}
+		var copied minio.ObjectInfo
+		if err == nil {
+			copied, err = b.head(ctx, info.Key)
+		}
+		if err != nil {
+			return err
+		}
+		if copied.LastModified.After(own.LastModified) {
+			return blobError(key, fmt.Errorf("a later copy has put %s beside it: if this one is left from before the store was moved, delete it", info.Key))
+		}
+	}
+	b.checked.Store(key, true)
+	return nil
 }
 
 // noteIn returns what a cell's file holds, which is nothing unless it has been in a bucket.

@@ -3,10 +3,16 @@ package blob_test
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/lab/blobtest"
+	"capline/internal/lab/drill/s3front"
 )
 
 // copyAll does what a tool does that knows nothing of cells.
@@ -77,4 +83,37 @@ func cellLastsThroughCopies(t *testing.T, server string) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestOneSwapWinsARaceAtACopiedCell(t *testing.T) {
+	s := open(t, startFront(t, s3front.Rules{}).URL())
+	put(t, s, "marks/0/78", "")
+	_, version, err := s.Load(t.Context(), "marks/0")
+	expect(t, err, nil)
+	raceFrom(t, s, "marks/0", version)
+}
+
+func TestACellThatWasLeftInABucketHidesNoLaterCopy(t *testing.T) {
+	location := startFront(t, s3front.Rules{}).URL()
+	put(t, open(t, location), "marks/0", "left")
+	put(t, open(t, location), "marks/0/78", "")
+	// A copy that is the earlier was converted by hand.
+	for later, refused := range map[time.Duration]bool{time.Hour: true, -time.Hour: false} {
+		s := open(t, blobtest.Proxy(t, location, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if r.Method != http.MethodHead || !strings.HasSuffix(r.URL.Path, "/78") {
+				store.ServeHTTP(w, r)
+				return
+			}
+			answer := httptest.NewRecorder()
+			store.ServeHTTP(answer, r)
+			maps.Copy(w.Header(), answer.Header())
+			w.Header().Set("Last-Modified", time.Now().Add(later).UTC().Format(http.TimeFormat))
+		}))
+		for range 2 {
+			value, _, err := s.Load(t.Context(), "marks/0")
+			if refused != (err != nil && strings.Contains(err.Error(), "a later copy")) || refused == (string(value) == "left") {
+				t.Errorf("with a copy that is %v later, the cell has %q: %v", later, value, err)
+			}
+		}
+	}
 }

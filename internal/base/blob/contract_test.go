@@ -299,8 +299,9 @@ func oneRacingSwapWins(t *testing.T, s blob.Store) {
 	cells.Wait()
 }
 
-func raceAt(t *testing.T, s blob.Store, key string) {
-	var version blob.Version
+func raceAt(t *testing.T, s blob.Store, key string) { raceFrom(t, s, key, "") }
+
+func raceFrom(t *testing.T, s blob.Store, key string, version blob.Version) {
 	for round := range 2 {
 		winners := make(chan string, 3)
 		var racers sync.WaitGroup

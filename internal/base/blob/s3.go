@@ -40,14 +40,16 @@ type bucket struct {
 	tidy *sync.Map
 	// copied has the name of each cell that was found to have come from a folder.
 	copied *sync.Map
-	name   string
-	root   string
+	// checked has the cells that hide no such one.
+	checked *sync.Map
+	name    string
+	root    string
 	// region and source, which names the credentials, are for advice.
 	region, source string
 }
 
 func openS3(u *url.URL) (Store, error) {
-	b := bucket{name: u.Host, quotes: new(atomic.Int32), tidy: new(sync.Map), copied: new(sync.Map)}
+	b := bucket{name: u.Host, quotes: new(atomic.Int32), tidy: new(sync.Map), copied: new(sync.Map), checked: new(sync.Map)}
 	if err := s3utils.CheckValidBucketName(b.name); err != nil {
 		return nil, fmt.Errorf("blob store bucket %q: %w", b.name, err)
 	}

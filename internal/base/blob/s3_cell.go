@@ -67,6 +67,10 @@ func (b bucket) Load(ctx context.Context, key string) ([]byte, Version, error) {
 			b.copied.Store(key, name)
 			return b.load(ctx, key, name)
 		}
+	} else if err == nil {
+		if err := b.checkNoLaterCopy(ctx, key); err != nil {
+			return nil, "", err
+		}
 	}
 	return value, version, err
 }
