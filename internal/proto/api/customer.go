@@ -38,7 +38,8 @@ var (
 	Resume = Method[ResumeRequest, JobStatus]{Name: "resume", Roles: customers}
 	// Delete ends the job if need be, and removes its input, results and transcript. Its ID is never free again.
 	// It may answer while some of that is pending. Repeat it to see how far it has got.
-	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: customers, Dated: true}
+	// An operator may delete only a revoked customer's.
+	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: watchers, Dated: true}
 	Transcript = Method[JobRef, TranscriptHead]{Name: "transcript", Roles: customers}
 	Records    = Method[RecordsRequest, RecordsPage]{Name: "records", Roles: customers}
 )
