@@ -32,3 +32,7 @@ Three new models tested the mended program, and found 25 bugs. Five more tried t
 | where | suspicion |
 |---|---|
 | `cluster status` | Followed: with the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bug-rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
+| `quota --stored 1,5GiB` | Followed: it is refused. Every size goes through one parser |
+| the safe copy of a config | Followed: after a restore its `--config` commands are refused, and say why. That is what keeps old ledgers out, so the manual was corrected |
+| counts of work | Followed: a restore of a cluster that `7781b03` ran to the end has the backup's counts, 8 an owner of 16, since that release saved them nowhere else. After an upgrade the same backup gives all. Counting again would read every archive while the cluster is closed, and still miss deleted jobs, so the manual now says it |
+| a small replacement ledger | Followed: a job must fit every ledger of its shard, or that one would run out. With 64 MiB a small job was admitted, and with 2 MiB it was refused with the numbers, though not with the ledger's name |

@@ -173,7 +173,10 @@ func TestAnOperatorDeletesOnlyARevokedCustomersJobs(t *testing.T) {
 	e.ok("customers", "suspend", "firm")
 	e.exits(3, "only a revoked customer's", "delete", rerun, "--operator", "--yes")
 	e.ok("customers", "revoke", "firm")
-	e.ok("delete", id, "--operator", "--with-reruns", "--yes")
+	eventually(t, func() (bool, any) { // A deletion may be pending for a while.
+		deleted := e.run("delete", id, "--operator", "--with-reruns", "--yes")
+		return deleted.code == 0, deleted
+	})
 	left, err := filepath.Glob(filepath.Join(e.founded, "blobs", "jobs", id, "*", "*"))
 	if must(t, err); len(left) > 0 {
 		t.Errorf("the store still has %q", left)
