@@ -166,7 +166,8 @@ func (b *budget) weigh(stalled bool) {
 	}
 	b.room, b.readers, b.roomAt = reachable.Under(limit), int64(reachable.Below(limit)), j.Counts().Reads
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
-	b.spare = b.room - j.terms.KeptBack(limit) - (2*reads - certain)
+	// Cards that are on their way are spent already.
+	b.spare = b.room - j.terms.KeptBack(limit) - (2*reads - certain) - b.wanted
 	b.setLimit(limit)
 }
 

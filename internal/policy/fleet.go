@@ -122,7 +122,7 @@ func (f *fleet) isReady(m *machine, j *liveJob) bool {
 func (f *fleet) isStuck(m *machine) bool {
 	gathering := min(m.waitForCore(m.load()), exchange.ResultsWait)
 	return m.cores <= m.count(func(h *holding) bool {
-		due := h.dealtAt + h.inputDelay + h.queuedFor + h.job.longTask(m.pace) + gathering
+		due := h.startedAt() + h.inputDelay + h.queuedFor + h.job.longTask(m.pace) + gathering
 		return h.stage != writtenOff && !h.neglected && h.job.timed() && f.now > due+beat
 	})
 }

@@ -61,6 +61,8 @@ type holding struct {
 	relayedUntil, firstRelayAt Moment
 	// Until expectedUntil its machine may well come back to it, though it is lost.
 	expectedUntil Moment
+	// takenUpAt is when its machine came back to it after an interruption, and may have had to start it over.
+	takenUpAt Moment
 	// Before remindAt its machine is not told again that it holds the task.
 	remindAt Moment
 	task     ident.Task
@@ -69,6 +71,8 @@ type holding struct {
 	reported     bool
 	// neglected is set while the machine says that it has no work left.
 	neglected bool
+	// interrupted is set if it was awaited when a bar, a long silence or a missing key kept its machine from it, until it is awaited again.
+	interrupted bool
 	// copied is set if another machine was slow with its task.
 	copied bool
 	stage  stage
@@ -82,6 +86,9 @@ const (
 	// writtenOff attempts are no longer waited for. Their results still count.
 	writtenOff
 )
+
+// startedAt is when the time that an attempt may take began.
+func (h *holding) startedAt() Moment { return max(h.dealtAt, h.takenUpAt) }
 
 // moveTo keeps the job's count of late attempts.
 func (h *holding) moveTo(to stage) {

@@ -44,6 +44,8 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	}
 	if !reply.Again {
 		p.observeGrants(a, m, reply.Grants)
+	} else if !reply.Barred {
+		p.observeList(m)
 	}
 	for _, offer := range a.Offers {
 		if r := p.numbered[offer.Job]; r != nil && offer.Deck == kernel.Fresh {
@@ -131,6 +133,15 @@ func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
 			r.combiner.collect(closed.Task.Index())
 			r.retries.noteAccepted(closed.Task)
 			r.noteLongTask()
+		}
+	}
+}
+
+// observeList follows a machine's being given again all that it holds, which it asks for while it is at work and when it has lost count.
+func (p *Policy) observeList(m *machine) {
+	for i := range m.held {
+		if h := &m.held[i]; h.interrupted && !h.job.over && p.watch.takeUp(p.numbered[h.job.Number()], m, h) {
+			p.touched = append(p.touched, kernel.Held{Job: h.job.Number(), Task: h.task})
 		}
 	}
 }

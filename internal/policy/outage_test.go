@@ -271,3 +271,90 @@ func TestANewLeaderRaisesNoLimitForOwnersWhoseLargeMachinesAreAway(t *testing.T)
 	away(f, large, false)
 	f.ends(j, 5*time.Minute)
 }
+
+// longTasks returns a job like that of handsFull, whose tasks take five minutes of the six that they may.
+func longTasks(t *testing.T, seed uint64) (*fleet, *kernel.Job) {
+	f := newFleet(t, seed)
+	f.step = 100 * time.Millisecond
+	f.takes(5*time.Minute, 5*time.Minute)
+	f.vary(f.enroll(12, 1), [2]int{16, 16}, [2]float64{1, 1})
+	asked := withMemory(terms(80, 32), 64)
+	asked.Combine, asked.Function.Seconds = false, 360
+	j := f.submit(asked)
+	f.watchLimit(j, 16)
+	f.runFor(10 * time.Second)
+	return f, j
+}
+
+// startOver has machines lose their work, and ask for the list of it.
+func startOver(machines []*machine) {
+	for _, m := range machines {
+		m.queue, m.running, m.awayUntil, m.restarted = nil, nil, 0, true
+	}
+}
+
+func TestALongTaskThatItsMachineTakesUpAgainIsAwaited(t *testing.T) {
+	t.Parallel()
+	suspendFor := func(d time.Duration) func(*fleet, *kernel.Job) {
+		return func(f *fleet, _ *kernel.Job) {
+			f.suspend(f.machines[:5], true)
+			f.runFor(d)
+			f.suspend(f.machines[:5], false)
+		}
+	}
+	for name, interrupt := range map[string]func(*fleet, *kernel.Job){
+		"a brief suspension": suspendFor(3 * time.Second),
+		"a long suspension":  suspendFor(20 * time.Minute),
+		"suspension after suspension": func(f *fleet, j *kernel.Job) {
+			for range 4 {
+				suspendFor(3*time.Second)(f, j)
+				f.runFor(4 * time.Minute)
+			}
+		},
+		"an outage": func(f *fleet, _ *kernel.Job) {
+			cutOff(f.machines)
+			f.runFor(policy.LostAfter)
+			f.setPresence(f.machines, roster.Seen)
+			f.runFor(20 * time.Minute)
+			startOver(f.machines)
+			f.setPresence(f.machines, roster.Reachable)
+		},
+		"a missing key": func(f *fleet, j *kernel.Job) {
+			f.failOver()
+			f.p = policy.New(f.k.View(), f.random)
+			f.tell(feed.Update{}, 0)
+			for _, m := range f.machines {
+				m.queue, m.running = nil, nil
+			}
+			f.runFor(20 * time.Minute)
+			f.p.Admit(j.Order().ID)
+			for _, m := range f.machines {
+				m.forgot = true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				f, j := longTasks(t, seed)
+				interrupt(f, j)
+				f.runFor(30 * time.Second)
+				f.finish(j, 15*time.Minute)
+			}
+		})
+	}
+}
+
+func TestAMachineCannotKeepATaskByComingAndGoing(t *testing.T) {
+	t.Parallel()
+	f, j := longTasks(t, 1)
+	f.eachStep = nil
+	for some := f.machines[:4]; !j.Ended(); f.runFor(time.Second) {
+		if f.now > 40*time.Minute {
+			t.Fatalf("the job has not ended: %+v", f.status(j))
+		}
+		cutOff(some)
+		f.runFor(policy.LostAfter + 2*time.Second)
+		startOver(some)
+	}
+}

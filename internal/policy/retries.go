@@ -214,12 +214,8 @@ func (r *retries) recallSome(id ident.Task, needed int, test func(ident.Enrollme
 	if needed == 0 {
 		return 0
 	}
-	atWork := func(m *machine) bool {
-		h := m.find(r.job, id)
-		return h != nil && h.stage != writtenOff
-	}
 	left := slices.DeleteFunc(slices.Collect(r.job.Pending(id)), func(e ident.Enrollment) bool {
-		return f.presenceOf(e) == roster.Absent || !r.job.Awaits(e, id) || f.anyMachine(e, atWork) || !test(e) ||
+		return f.presenceOf(e) == roster.Absent || !r.hasLeftUndone(e, id) || !test(e) ||
 			slices.ContainsFunc(r.recalls[id], func(c *call) bool { return f.kernel.Owner(c.owner) == f.kernel.Owner(e) })
 	})
 	// If it can do without some of them, it is those who are away.
@@ -229,6 +225,20 @@ func (r *retries) recallSome(id ident.Task, needed int, test func(ident.Enrollme
 		r.recall(id, e)
 	}
 	return len(left)
+}
+
+// hasLeftUndone reports whether an owner's vote on a task would count, and none of its machines is awaited for that.
+func (r *retries) hasLeftUndone(e ident.Enrollment, id ident.Task) bool {
+	return r.job.Awaits(e, id) && !r.fleet.anyMachine(e, func(m *machine) bool {
+		h := m.find(r.job, id)
+		return h != nil && h.stage != writtenOff
+	})
+}
+
+// hasPlaceFor reports whether a task lacks a vote that nobody works on, and that an owner has paid for.
+func (r *retries) hasPlaceFor(e ident.Enrollment, id ident.Task) bool {
+	s := r.job.Standing(id)
+	return r.hasLeftUndone(e, id) && r.unmanned(id, &s)+len(r.recalls[id]) > 0
 }
 
 // hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room.

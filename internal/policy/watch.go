@@ -33,7 +33,8 @@ func (w *watch) lookAround(runs map[uint32]*run) {
 func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	f := w.fleet
 	_, barred := f.kernel.Seq(id)
-	dead := barred || f.kernel.Barred(m.enrollment) || f.now-m.heardAt > LostAfter
+	barred = barred || f.kernel.Barred(m.enrollment)
+	dead := barred || f.now-m.heardAt > LostAfter
 	var expectedUntil Moment
 	switch {
 	case !dead:
@@ -52,6 +53,11 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 		h := &m.held[i]
 		if h.expectedUntil = max(h.expectedUntil, expectedUntil); dropped(*h) {
 			h.expectedUntil = f.now + LostAfter
+		}
+		h.interrupted = h.interrupted || h.stage != writtenOff && (dead || dropped(*h))
+		// Silence is in the machine's own hands, so it gives an attempt its time afresh only once.
+		if h.interrupted && (barred || dropped(*h)) {
+			h.takenUpAt = 0
 		}
 		switch f.expectedUntil = max(f.expectedUntil, h.expectedUntil); {
 		case h.job.over || h.stage == writtenOff || h.reported:
@@ -73,10 +79,30 @@ func (w *watch) giveUpOn(r *run, h *holding) {
 	r.retries.review(h.task)
 }
 
+// takeUp follows a machine's being given an interrupted attempt again. It reports whether that was lost, and is now awaited,
+// which it is unless others have taken its place.
+func (w *watch) takeUp(r *run, m *machine, h *holding) bool {
+	f := w.fleet
+	if !r.admitted || f.isSilent(m) {
+		return false
+	}
+	if h.takenUpAt = cmp.Or(h.takenUpAt, f.now); h.stage != writtenOff {
+		h.interrupted = false
+		return false
+	}
+	if w.isKeptTooLong(m, h) || !r.retries.hasPlaceFor(m.enrollment, h.task) {
+		return false
+	}
+	h.interrupted, h.relayedUntil = false, 0
+	h.moveTo(onTime)
+	r.tasks.await(h.task)
+	return true
+}
+
 // isKeptTooLong is the fixed bound on a machine that is still there: twice the function's time limit, or none if it says that it has no work.
 // No placer's word moves it.
 func (w *watch) isKeptTooLong(m *machine, h *holding) bool {
-	age := w.fleet.now - h.dealtAt
+	age := w.fleet.now - h.startedAt()
 	if age <= LostAfter || w.fleet.isSilent(m) {
 		return false
 	}
@@ -98,7 +124,7 @@ func (w *watch) isAway(m *machine, h *holding) bool {
 // lateness is how many times over an attempt has had the time that it may take. One whose machine is away is far off at once.
 // The job's times count only once most attempts have come back, since the quickest come back first.
 func (w *watch) lateness(m *machine, h *holding) int {
-	j, age := h.job, w.fleet.now-h.dealtAt-h.inputDelay-h.queuedFor
+	j, age := h.job, w.fleet.now-h.startedAt()-h.inputDelay-h.queuedFor
 	if w.isAway(m, h) {
 		return farOff
 	}
