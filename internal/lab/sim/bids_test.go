@@ -65,12 +65,20 @@ func TestAPlanLeavesOutOwnersWhoseMachinesLendTooLittle(t *testing.T) {
 			{256, 0, 6, 0, 0},
 			{1024, 0, 4, 2, 1},
 			{1024, 100 << 20, 3, 3, 1},
+			{1024, 50 << 20, 4, 2, 2}, // 1030 MiB is enough if the groups compress.
 		} {
 			terms.Function.MemoryMiB = c.memoryMiB
 			plan, err := api.Plan.Call(w.ctx, w.customer.Caller(), api.PlanRequest{Terms: terms, InputBytes: c.inputBytes})
 			if err != nil || plan.Owners != c.owners || plan.OwnersTooSmall != c.small || plan.OwnersUntried != c.untried || plan.OwnersMissing != max(0, 4-c.owners) {
 				w.failf("for %+v the plan is %+v: %v", c, plan, err)
 			}
+		}
+		token, _ = w.account(client.Owner, "one-machine-unknown")
+		w.startMachine(token.Encode(), 512<<20)
+		must.Get(agent.EnrollVia(w.ctx, w.visitor("machine").dial, must.Get(agent.NewIdentity(token.Encode()))))
+		time.Sleep(2 * time.Second)
+		if plan, err := api.Plan.Call(w.ctx, w.customer.Caller(), api.PlanRequest{Terms: terms}); err != nil || plan.OwnersTooSmall != 2 || plan.OwnersUntried != 2 {
+			w.failf("with an owner whose other machine may be large the plan is %+v: %v", plan, err)
 		}
 	})
 }

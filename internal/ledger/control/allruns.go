@@ -205,7 +205,7 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 		return job.RerunPlan{}, err
 	}
 	var seen int
-	left := c.directory.unfitFor(request.Terms.MemoryMiB(bound.Order.InputBytes, 0))
+	left := c.directory.unfitFor(request.Terms, bound.Order.InputBytes)
 	c.directory.inspect(func(state *directory.State) {
 		_, seen, _ = state.Census()
 		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || left.has(e.Owner) })

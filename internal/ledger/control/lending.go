@@ -6,6 +6,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
 
@@ -28,7 +29,7 @@ func (p *presence) noteMemory(machine ident.Machine, memoryMiB uint32) {
 // An unfit is who a plan leaves out, of the owners seen in the last day.
 type unfit struct {
 	outdated, small map[ident.Enrollment]bool
-	// untried counts those who stay in, though none of their machines has shown what it lends.
+	// untried counts those who stay in, though none of their machines has shown that it is sure to lend enough.
 	untried int
 }
 
@@ -37,33 +38,36 @@ func (u unfit) has(owner ident.Enrollment) bool { return u.outdated[owner] || u.
 // leftOf returns how many are left of all who were seen.
 func (u unfit) leftOf(seen int) int { return max(0, seen-len(u.outdated)-len(u.small)) }
 
-func (d *localDirectory) unfitFor(memoryMiB uint64) (u unfit) {
+func (d *localDirectory) unfitFor(terms job.Terms, inputBytes uint64) (u unfit) {
 	_, u.outdated = d.outdated()
-	if p := d.presence.Load(); p != nil && memoryMiB > spec.LeastMemory>>20 {
-		d.inspect(func(state *directory.State) { p.findSmall(&u, state, memoryMiB, time.Now()) })
+	// What a job needs lies between these, according to how well its groups compress.
+	leastMiB, mostMiB := terms.MemoryMiB(inputBytes, 1), terms.MemoryMiB(inputBytes, 0)
+	if p := d.presence.Load(); p != nil && mostMiB > spec.LeastMemory>>20 {
+		d.inspect(func(state *directory.State) { p.findSmall(&u, state, leastMiB, mostMiB, time.Now()) })
 	}
 	return u
 }
 
-// findSmall goes by each owner's largest machine that is in good standing and has beaten in the last day.
-func (p *presence) findSmall(u *unfit, state *directory.State, memoryMiB uint64, at time.Time) {
+// findSmall goes by each owner's machines that are in good standing and may have beaten in the last day, if only under an earlier leader.
+func (p *presence) findSmall(u *unfit, state *directory.State, leastMiB, mostMiB uint64, at time.Time) {
 	now, accounts := p.tickAt(at), state.Accounts(directory.Owner)
-	largest := make([]uint32, len(accounts)+1)
+	largest, unknown := make([]uint32, len(accounts)+1), make([]bool, len(accounts)+1)
 	p.mu.Lock()
+	p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
 	for i, machine := range state.Machines() {
-		if i+1 >= len(p.machines) || machine.Standing != directory.Active || accounts[machine.Enrollment-1].Standing != directory.Active {
+		if machine.Standing != directory.Active || accounts[machine.Enrollment-1].Standing != directory.Active {
 			continue
 		}
-		if m, owner := &p.machines[i+1], state.OwnerOf(machine.Enrollment); m.heard.within(seenFor, now) && !m.outdated(now) {
-			largest[owner] = max(largest[owner], m.memoryMiB)
+		if m, owner := &p.machines[i+1], state.OwnerOf(machine.Enrollment); max(m.heard, 1).within(seenFor, now) && !m.outdated(now) {
+			largest[owner], unknown[owner] = max(largest[owner], m.memoryMiB), unknown[owner] || m.memoryMiB == 0
 		}
 	}
 	p.mu.Unlock()
 	u.small = map[ident.Enrollment]bool{}
 	for i := range accounts {
 		switch e := ident.Enrollment(i + 1); {
-		case uint64(largest[e]) >= memoryMiB || state.OwnerOf(e) != e || u.outdated[e] || !state.Seen(e):
-		case largest[e] == 0:
+		case uint64(largest[e]) >= mostMiB || state.OwnerOf(e) != e || u.outdated[e] || !state.Seen(e):
+		case largest[e] == 0 || unknown[e] || uint64(largest[e]) >= leastMiB:
 			u.untried++
 		default:
 			u.small[e] = true

@@ -29,7 +29,7 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 		_, seen, _ = state.Census()
 		suspended = state.SeenSuspended()
 	})
-	left := c.directory.unfitFor(terms.MemoryMiB(request.InputBytes, 0))
+	left := c.directory.unfitFor(terms, request.InputBytes)
 	plan := terms.Plan(left.leftOf(seen))
 	if plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.outdated), len(left.small), left.untried; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + suspended).Limit

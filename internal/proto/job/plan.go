@@ -28,7 +28,7 @@ type Plan struct {
 type Lending struct {
 	// OwnersTooSmall are not among them, since none of their machines lends enough.
 	OwnersTooSmall int `json:"owners_too_small,omitempty"`
-	// OwnersUntried are, though no machine of theirs has shown the directory's present leader what it lends.
+	// OwnersUntried are, though they may lend too little: a machine has yet to tell the directory's present leader, or has enough only if the groups compress.
 	OwnersUntried int `json:"owners_untried,omitempty"`
 }
 
