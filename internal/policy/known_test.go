@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/job"
@@ -107,4 +108,21 @@ func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
 	j := f.submit(terms(200, 100))
 	f.runUntil(10*time.Minute, func() bool { return j.Ended() || f.now%time.Second == 0 && f.status(j).State == job.Held })
 	knownbugs.Expect(t, "k29-most-machines-fail", f.status(j).Parked > 0, f.status(j).Reason)
+}
+
+func TestKnownElectionsPutOffTheLossOfAnAttempt(t *testing.T) {
+	t.Parallel()
+	f, j := handsFull(t, 1)
+	f.eachStep = nil
+	dead := f.machines[:4]
+	cutOff(dead)
+	for round := 0; round < 10 && !f.runUntil(100*time.Second, j.Ended); round++ {
+		if round == 1 {
+			f.setPresence(dead, roster.Seen)
+		}
+		f.failOver()
+	}
+	stalled, s := !j.Ended(), f.status(j)
+	f.ends(j, 10*time.Minute)
+	knownbugs.Expect(t, "elections-put-off-lost-attempts", stalled, fmt.Sprint("after ten elections it was ", s.State, " with ", s.Accepted, " groups accepted"))
 }

@@ -1,0 +1,8 @@
+# Elections put off the loss of an attempt
+
+- **Found by:** a model that tested the core, by reading. It was shown on the policy's simulated fleet.
+- **Showed:** Four of 12 machines died with work in hand. With an election every 100 s the job stood still, as running, until the elections stopped.
+- **Cause:** A shard's leader keeps in memory when it last heard each machine, so each new one waits 120 s again. Copies come sooner, but only from spare reads.
+- **Open.** No fix was built. The directory's word that an owner is away would serve, but a new leader cannot tell whether an outage has just ended, and would raise the limit for machines that are on their way back.
+  Leaving each machine's silence in the job's note is the likelier way. An error in either costs the margin for good, where this costs time while the fault lasts.
+- **Test:** `TestKnownElectionsPutOffTheLossOfAnAttempt`, expected to fail.
