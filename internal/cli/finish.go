@@ -84,6 +84,31 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 			return exitError{exitUsage, err}
 		}
 	}
+	err = a.finishFrom(ctx, c, local, in, options)
+	// The job may be bound to what an earlier release misread. Every document is checked against the job, whichever reading gives it.
+	if exitCode(err) == exitUsage {
+		if misread, refused := in.Misread(ctx); refused == nil && misread.Fingerprint != in.Fingerprint {
+			if again := a.finishFrom(ctx, c, local, misread, options); exitCode(again) != exitUsage {
+				a.noteMisread(in, misread)
+				err = again
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	status, err := c.Status(ctx, id)
+	if err != nil {
+		return err
+	}
+	if !status.State.Ended() {
+		a.notef("The job is still %s on the cluster. `capline cancel %s` stops volunteers from reading more of it.", status.State, words.ShortID(id))
+	}
+	return a.writeResults(ctx, c, flags.labels, false, local)
+}
+
+// finishFrom runs what the job lacks on one reading of its input.
+func (a *app) finishFrom(ctx context.Context, c *client.Client, local *client.Job, in *intake.Input, options client.FinishOptions) error {
 	if err := local.Refill(ctx, in); err != nil {
 		return err
 	}
@@ -97,17 +122,7 @@ func (a *app) finish(ctx context.Context, c *client.Client, id client.JobID, pat
 		}
 		return docs, err
 	}
-	if err := a.runHere(ctx, c.Finish, local, options); err != nil {
-		return err
-	}
-	status, err := c.Status(ctx, id)
-	if err != nil {
-		return err
-	}
-	if !status.State.Ended() {
-		a.notef("The job is still %s on the cluster. `capline cancel %s` stops volunteers from reading more of it.", status.State, words.ShortID(id))
-	}
-	return a.writeResults(ctx, c, flags.labels, false, local)
+	return a.runHere(ctx, c.Finish, local, options)
 }
 
 // checkWholeInput is for the documents that an earlier release kept. Only the job's list covers them, with all the others.

@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"capline/client"
 	"capline/internal/base/safefile"
+	"capline/internal/base/words"
 )
 
 // Each submit with --fresh-budget asks for a further budget, unless it repeats one that has never succeeded.
@@ -43,7 +45,35 @@ func (s *submission) claim(local *client.Job) error {
 
 // mayRepeat reports whether a job awaits a command with a fresh budget, or must be mended by one. Another name asks for another job.
 func (s *submission) mayRepeat(job earlierJob, status client.JobStatus) bool {
-	return (awaitsReceipt(job.local) || job.local.FreshBudget() && job.lack != nil) && (s.options.Name == "" || s.options.Name == status.Name)
+	return (awaitsReceipt(job.local) || job.local.FreshBudget() && job.lack != nil) && !s.namesAnother(status)
+}
+
+func (s *submission) namesAnother(status client.JobStatus) bool {
+	return s.options.Name != "" && s.options.Name != status.Name
+}
+
+// awaiting returns the jobs with some of these documents that this command may have made, latest first.
+func (s *submission) awaiting(ctx context.Context, past *history) (jobs []earlierJob, _ error) {
+	for _, job := range slices.Backward(past.jobs) {
+		if !s.flags.freshBudget || job.local == nil || job.Gone || !awaitsReceipt(job.local) {
+			continue
+		}
+		if status, err := s.client.Status(ctx, job.Job); err == nil && !s.namesAnother(status) {
+			jobs = append(jobs, job)
+		} else if err != nil && client.CodeOf(err) != client.NotFound {
+			return nil, err
+		}
+	}
+	return jobs, nil
+}
+
+// refuseBeside stops a command that was not recognised as a job's repeat. It may be one all the same, since inputs
+// change and releases read them differently, and a budget that was spent cannot be taken back.
+func refuseBeside(job earlierJob) error {
+	return exitErrorf(exitHeld, "nothing was sent: job %s has %s of these documents, and the submit --fresh-budget that made it is not known to have succeeded. "+
+		"This may be its repeat, although the input or the flags differ. %s.\n"+
+		"To go on with that job, give its command as it was, or see `capline status %[1]s`. For a further budget, give this one a new --name, or delete that job",
+		words.ShortID(job.Job), words.Number(job.Known), whyNotTwice)
 }
 
 // asksJustAs does not go by the job's groups, which another order of the input, or another release, does not give back.

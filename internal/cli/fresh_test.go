@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,10 +60,26 @@ func TestAFreshBudgetIsGivenAgainOnlyAfterItsCommandHasSucceeded(t *testing.T) {
 		t.Fatalf("after %s came %s, in another order", id, again.ID)
 	}
 	firm.submitUnanswered(waiting)
-	for i, other := range [][]string{{"--name", "other"}, {"--cap", "50%"}, {"--weight", "2"}} {
-		if firm.submit(append(args, other...)...); firm.countJobs() != 3+i {
+	if firm.submit(append(args, "--name", "other")...); firm.countJobs() != 3 {
+		t.Fatalf("with another name there are %d jobs", firm.countJobs())
+	}
+}
+
+func TestOnlyAnotherNameGivesABudgetBesideAJobThatAwaitsItsCommand(t *testing.T) {
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
+	fresh := []string{"submit", "--cap", "40%", "--fresh-budget"}
+	firm.submitUnanswered(append(fresh, input, "--wait=1ms"))
+	others := [][]string{{input, "--cap", "50%"}, {input, "--weight", "2"}, {batchOf(t, 0, 101, "", 0)}, {batchOf(t, 1, 99, "", 0)}}
+	for i, other := range others {
+		firm.run(exitHeld, slices.Concat(fresh, other)...)
+		if firm.run(exitOK, slices.Concat(fresh, other, []string{"--name", fmt.Sprint("other-", i)})...); firm.countJobs() != 2+i {
 			t.Fatalf("with %v there are %d jobs", other, firm.countJobs())
 		}
+	}
+	firm.run(exitOK, append(fresh, batchOf(t, 200, 300, "", 0))...)
+	firm.run(exitOK, append(fresh, input)...)
+	if firm.run(exitOK, slices.Concat(fresh, others[0])...); firm.countJobs() != 3+len(others) {
+		t.Fatalf("once its command has succeeded there are %d jobs", firm.countJobs())
 	}
 }
 

@@ -273,6 +273,11 @@ func (h *history) add(job earlierJob) {
 	h.jobs = append(h.jobs, job)
 }
 
+// isInAJob reports whether a job was given just these documents.
+func (h *history) isInAJob() bool {
+	return slices.ContainsFunc(h.jobs, func(job earlierJob) bool { return job.SameSet })
+}
+
 // unsent counts the documents that are in no job. A job that was given them may have left them to one that was since released.
 func (h *history) unsent() int {
 	for _, job := range h.jobs {

@@ -11,13 +11,15 @@ import (
 // repeatMisread answers the repeat of a submit whose input an earlier release misread. That job is bound to the bytes that it
 // was made for, so they are read in the same way. No new job ever gets them. It reports whether the submission now has its job.
 func (s *submission) repeatMisread(ctx context.Context, past *history) (bool, error) {
-	isInAJob := slices.ContainsFunc(past.jobs, func(job earlierJob) bool { return job.SameSet })
+	isInAJob := past.isInAJob()
 	mayBeMisread := func(job earlierJob) bool {
 		if job.KnowsKept() || job.local == nil || job.Gone {
 			return false
 		}
 		// A growing export is not read twice for each job that it has outgrown.
-		return job.Documents == s.scanned.Documents && !isInAJob || !job.local.Settled() && (job.SameSet || !isInAJob)
+		hasAll := job.Documents == s.scanned.Documents || past.known == s.scanned.Documents
+		isAwaited := s.flags.freshBudget && awaitsReceipt(job.local)
+		return hasAll && !isInAJob || isAwaited && !job.SameSet || !job.local.Settled() && (job.SameSet || !isInAJob)
 	}
 	if !slices.ContainsFunc(past.jobs, mayBeMisread) {
 		return false, nil
@@ -31,12 +33,16 @@ func (s *submission) repeatMisread(ctx context.Context, past *history) (bool, er
 	if !found {
 		return false, err
 	}
+	s.noteMisread(rightly, misread)
+	return true, err
+}
+
+func (a *app) noteMisread(rightly, misread *intake.Input) {
 	what := "its families"
 	if unlike := rightly.Unlike(misread); unlike > 0 {
 		what = words.Count(unlike, "document")
 	}
-	s.notef("An earlier capline made this job, and misread %s. The job has them as they were read then, so some IDs or labels may be wrong. %s.", what, tryHere(rightly))
-	return true, err
+	a.notef("An earlier capline made this job, and misread %s. The job has them as they were read then, so some IDs or labels may be wrong. %s.", what, tryHere(rightly))
 }
 
 // repeatAs looks for a job of another reading of the input, and makes the submission that job's if there is one.
@@ -49,6 +55,9 @@ func (s *submission) repeatAs(ctx context.Context, other *intake.Input, isInAJob
 	}
 	repeat.app = s.app
 	found, err := repeat.carryOn(ctx, past)
+	if !found && err == nil {
+		found, err = repeat.repeatMisread(ctx, past)
+	}
 	if job, exists := past.jobWithAll(s.request, other.Kinship()); !found && err == nil && exists && job.SameSet && !isInAJob && !s.flags.freshBudget {
 		found = true
 		repeat.report, err = repeat.returnExisting(ctx, job, past)

@@ -33,8 +33,8 @@ func ownFilesIn(in *intake.Input, jobs ...*client.Job) (names []string) {
 
 // repeatWithOwnFiles answers the repeat of a submit that took some of Capline's files for documents, as earlier releases did.
 // No new job ever gets them. It reports whether the submission now has its job.
-func (s *submission) repeatWithOwnFiles(ctx context.Context, past *history) (bool, error) {
-	if len(s.scanned.Own) == 0 || past.known < s.scanned.Documents || slices.ContainsFunc(past.jobs, func(job earlierJob) bool { return job.SameSet }) {
+func (s *submission) repeatWithOwnFiles(ctx context.Context, past *history, awaiting []earlierJob) (bool, error) {
+	if len(s.scanned.Own) == 0 || len(awaiting) == 0 && (past.known < s.scanned.Documents || past.isInAJob()) {
 		return false, nil
 	}
 	var folders []*client.Job
@@ -43,9 +43,14 @@ func (s *submission) repeatWithOwnFiles(ctx context.Context, past *history) (boo
 			folders = append(folders, job.local)
 		}
 	}
+	var choices [][]string
+	for _, job := range awaiting {
+		choices = append(choices, ownFilesIn(s.scanned, job.local))
+	}
 	// More may have been written since. But the folder of an unfinished upload lacks IDs.
-	for _, own := range [][]string{ownFilesIn(s.scanned, folders...), s.scanned.Own} {
-		if len(own) == 0 {
+	choices = append(choices, ownFilesIn(s.scanned, folders...), s.scanned.Own)
+	for i, own := range choices {
+		if len(own) == 0 || slices.ContainsFunc(choices[:i], func(tried []string) bool { return slices.Equal(tried, own) }) {
 			continue
 		}
 		other, err := s.scanned.With(ctx, own)

@@ -174,8 +174,14 @@ func (s *submission) prepare(ctx context.Context) (err error) {
 	if found, err := s.repeatMisread(ctx, past); found || err != nil {
 		return err
 	}
-	if found, err := s.repeatWithOwnFiles(ctx, past); found || err != nil {
+	awaiting, err := s.awaiting(ctx, past)
+	if err != nil {
 		return err
+	}
+	if found, err := s.repeatWithOwnFiles(ctx, past, awaiting); found || err != nil {
+		return err
+	} else if len(awaiting) > 0 {
+		return refuseBeside(awaiting[0])
 	}
 	contents := sent.Contents{Request: s.request, Kinship: s.scanned.Kinship(), Fates: make([]sent.Fate, s.scanned.Documents)}
 	switch existing, exists := past.jobWithAll(contents.Request, contents.Kinship); {

@@ -10,6 +10,9 @@ import (
 // was made for, so only this carries on one that it began. The result is closed with in.
 func (in *Input) Misread(ctx context.Context) (*Input, error) {
 	options := in.source.options
+	if options.misreads {
+		return in, nil
+	}
 	options.misreads = true
 	return in.readAgain(ctx, options)
 }
