@@ -21,18 +21,43 @@ func (in *Input) Encoding() string {
 // TextsUnder is like EarlierTexts, with what Digest.Text would be if the same files were read under another Encoding.
 // The first of each row's is zero.
 func (in *Input) TextsUnder(ctx context.Context, only func(row uint32) bool, name string) iter.Seq2[Texts, error] {
-	charset, unknown := encodingOf(nil, name)
-	return in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
-		if unknown != nil {
-			return nil, unknown
+	return func(yield func(Texts, error) bool) {
+		charset, err := encodingOf(nil, name)
+		if err != nil {
+			yield(nil, err)
+			return
 		}
-		forms, err := r.otherReadings(offset, content, charset)
-		texts := Texts{0}
-		for _, form := range forms {
-			texts = append(texts, DigestOf(Document{Bytes: form}).Text)
-		}
-		return texts, err
-	})
+		again, row := in.digestsUnder(ctx, name), uint32(0)
+		in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
+			forms, err := r.otherReadings(offset, content, charset)
+			texts := Texts{0}
+			for _, form := range forms {
+				texts = append(texts, DigestOf(Document{Bytes: form}).Text)
+			}
+			for !only(row) {
+				row++
+			}
+			if row++; again != nil {
+				texts = append(texts, again.at(row-1).Text)
+			}
+			return texts, err
+		})(yield)
+	}
+}
+
+// digestsUnder reads a file that was converted whole under another encoding, since a conversion need not give its bytes back.
+// It returns nil unless that gives the same rows.
+func (in *Input) digestsUnder(ctx context.Context, name string) *column[Digest] {
+	options := in.source.options
+	if in.source.wasPiped || in.source.documentCharset == encoding.Nop || in.Files == int(in.Rows()) || name == "" {
+		return nil
+	}
+	options.Encoding, options.Progress = name, nil
+	again, err := scanFrom(ctx, in.source.path, nil, options)
+	if err != nil || again.Close() != nil || again.Rows() != in.Rows() {
+		return nil
+	}
+	return &again.digests
 }
 
 // orWindows1252 gives the one legacy charset that is ever taken without being named.
@@ -45,6 +70,25 @@ func orWindows1252(charset encoding.Encoding) encoding.Encoding {
 
 // otherReadings returns a document's bytes as they were saved, and as another charset or their own mark converts them.
 func (r *reader) otherReadings(offset int64, content []byte, other encoding.Encoding) (forms [][]byte, _ error) {
+	saved, err := r.savedBytes(offset, content)
+	if err != nil {
+		return nil, err
+	}
+	charset := markedCharset(saved)
+	if charset == nil {
+		charset = orWindows1252(other)
+	}
+	converted, _ := charset.NewDecoder().Bytes(saved) // It replaces what it cannot read.
+	for _, form := range [][]byte{saved, converted} {
+		if !bytes.Equal(form, content) {
+			forms = append(forms, form)
+		}
+	}
+	return forms, nil
+}
+
+// savedBytes returns a document as its file has it, as far as that can be told.
+func (r *reader) savedBytes(offset int64, content []byte) ([]byte, error) {
 	record, err := r.recordAt(offset)
 	saved := content
 	if err == nil && len(record.path) > 0 {
@@ -59,15 +103,5 @@ func (r *reader) otherReadings(offset int64, content []byte, other encoding.Enco
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrChanged, err)
 	}
-	charset := markedCharset(saved)
-	if charset == nil {
-		charset = orWindows1252(other)
-	}
-	converted, _ := charset.NewDecoder().Bytes(saved) // It replaces what it cannot read.
-	for _, form := range [][]byte{saved, converted} {
-		if !bytes.Equal(form, content) {
-			forms = append(forms, form)
-		}
-	}
-	return forms, nil
+	return saved, nil
 }

@@ -63,15 +63,40 @@ func (e Entry) kind() kind {
 	return kind{e.Key, e.ByID, e.Version <= exactVersion && !e.ByID, e.Encoding}
 }
 
+// keyer returns what makes the parts of a fingerprint.
+func (k kind) keyer() func(part byte, value uint64) uint64 {
+	mac, buffer := hmac.New(sha256.New, k.key[:]), make([]byte, 0, sha256.Size)
+	return func(part byte, value uint64) uint64 {
+		mac.Reset()
+		mac.Write(binary.BigEndian.AppendUint64(append(buffer, part), value))
+		return binary.BigEndian.Uint64(mac.Sum(buffer))
+	}
+}
+
 // Files tell how an input was read, and what its texts would be under another encoding.
 type Files struct {
 	Encoding   string
 	TextsUnder func(encoding string) iter.Seq2[intake.Texts, error]
+	// Recoded is intake's, for some rows in order.
+	Recoded func(rows []uint32, encoding string, had func(text uint64) bool) iter.Seq2[intake.Texts, error]
 }
 
 // FilesOf is for the rows that only takes.
 func FilesOf(ctx context.Context, in *intake.Input, only func(row uint32) bool) Files {
-	return Files{in.Encoding(), func(encoding string) iter.Seq2[intake.Texts, error] { return in.TextsUnder(ctx, only, encoding) }}
+	return Files{
+		Encoding:   in.Encoding(),
+		TextsUnder: func(encoding string) iter.Seq2[intake.Texts, error] { return in.TextsUnder(ctx, only, encoding) },
+		Recoded: func(rows []uint32, encoding string, had func(uint64) bool) iter.Seq2[intake.Texts, error] {
+			isAsked, taken := make([]bool, in.Rows()), uint32(0)
+			for row := range in.Rows() {
+				if only(row) {
+					_, isAsked[row] = slices.BinarySearch(rows, taken)
+					taken++
+				}
+			}
+			return in.Recoded(ctx, func(row uint32) bool { return isAsked[row] }, encoding, had)
+		},
+	}
 }
 
 // From returns x, which is yet unused, once it knows its files.
@@ -108,12 +133,7 @@ func (x *Index) sortFor(k kind) error {
 		}
 		x.fingerprints, x.likeness = make([]fingerprint, 0, rows), make([]Likeness, rows)
 	}
-	mac, buffer := hmac.New(sha256.New, k.key[:]), make([]byte, 0, sha256.Size)
-	keyed := func(part byte, value uint64) uint64 {
-		mac.Reset()
-		mac.Write(binary.BigEndian.AppendUint64(append(buffer, part), value))
-		return binary.BigEndian.Uint64(mac.Sum(buffer))
-	}
+	keyed, buffer := k.keyer(), make([]byte, 0, fingerprintBytes)
 	all := x.fingerprints[:0]
 	x.fingerprints = nil // until they are whole
 	for digest := range x.digests {
@@ -192,6 +212,8 @@ type Match struct {
 	SameSet bool
 	// Related tells that the job has one of these texts under its ID, or has nothing but documents of this input.
 	Related bool
+	// Namesakes counts the new texts that have the ID of one that an earlier release sent.
+	Namesakes int
 }
 
 // Compare goes through a list once. It is quickest if lists of one kind follow each other.
@@ -218,6 +240,9 @@ func (x *Index) Compare(l List) (Match, error) {
 	isSearched := func(row uint32) bool { return intake.IsSearched(int(row), len(x.likeness)) }
 	texts, searched := 0, 0 // that matched. Blank documents match in any matter that is numbered alike.
 	isExact := l.kind().exact
+	// lacking has all that the input lacks, by its fate, if either was read under a legacy encoding.
+	var lacking [Leave][]fingerprint
+	mayBeRecoded := !isExact && !l.ByID && x.files.Recoded != nil && l.Encoding+x.files.Encoding != ""
 	err := l.eachChunk(func(fate Fate, chunk []byte) {
 		if fate != section {
 			byText, whole, section = x.fingerprints, x.fingerprints, fate
@@ -249,17 +274,31 @@ func (x *Index) Compare(l List) (Match, error) {
 			}
 			if isExact && matched == before && !sent.isByID() {
 				missed = append(missed, sent.id)
+			} else if mayBeRecoded && matched == before && !sent.isByID() {
+				lacking[fate] = append(lacking[fate], sent)
 			}
 		}
 	})
+	if err == nil && mayBeRecoded {
+		err = x.findRecoded(l.kind(), lacking, func(row uint32, fate Fate, isSure bool) {
+			if fate == Keep {
+				m.Withheld = append(m.Withheld, row)
+			}
+			if mark(row, Copy); isSure {
+				mark(row, same[fate])
+				m.Related = true
+			}
+		})
+	}
 	// An earlier release knew a text only by its exact bytes, which no other form need give back. So its ID stands for
 	// it, if a good part of the IDs that the two share have the same text. Those of another matter have hardly any.
 	// The sample in which far more forms were tried can show that too, if chance cannot.
 	const part, fewest = 10, 3
-	if m.Related && len(missed) > 0 {
+	if len(missed) > 0 {
 		rows := x.newRowsWith(missed)
+		m.Namesakes = len(rows)
 		unfound := slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return !isSearched(row) })
-		if len(rows) <= part*texts || searched >= fewest && len(unfound) <= part*searched {
+		if m.Related && (len(rows) <= part*texts || searched >= fewest && len(unfound) <= part*searched) {
 			for _, row := range rows {
 				mark(row, Copy)
 			}

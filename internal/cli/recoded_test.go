@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/text/encoding/htmlindex"
+
+	"capline/internal/base/must"
+)
+
+// An encodedExport has a text, which it is saved in one charset with, and read under another.
+type encodedExport struct{ text, saved, read string }
+
+func (e encodedExport) args(t *testing.T, rows int) []string {
+	content := []byte("id,text\r\n")
+	for i := range rows {
+		content = fmt.Appendf(content, "D%d,%s %d\r\n", i, e.text, i)
+	}
+	path := filepath.Join(t.TempDir(), "export.csv")
+	noError(t, os.WriteFile(path, must.Get(must.Get(htmlindex.Get(e.saved)).NewEncoder().Bytes(content)), 0o600))
+	return []string{path, "--cap", "100%", "--only-new", "--encoding", e.read}
+}
+
+func TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder(t *testing.T) {
+	const japanese, russian, advised = "契約です。", "Договор", "windows-1252"
+	cluster := newIdleCustomer(t)
+	for i, c := range []struct {
+		first, second encodedExport
+		known, local  int
+	}{
+		{encodedExport{japanese, "shift_jis", "shift_jis"}, encodedExport{japanese, "shift_jis", advised}, 20, 0},
+		{encodedExport{japanese, "shift_jis", advised}, encodedExport{japanese, "utf-8", ""}, 20, 0},
+		{encodedExport{japanese, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 0, 20},
+		{encodedExport{russian, "windows-1251", advised}, encodedExport{russian, "utf-8", advised}, 20, 0},
+		{encodedExport{russian, "koi8-r", "raw"}, encodedExport{russian, "utf-8", ""}, 20, 0},
+		{encodedExport{russian, "utf-8", ""}, encodedExport{russian, "windows-1251", advised}, 20, 0},
+		{encodedExport{"Müller", advised, advised}, encodedExport{russian, "utf-8", ""}, 0, 0},
+	} {
+		firm := cluster.another(i)
+		firm.submit(c.first.args(t, 20)...)
+		if got := firm.submit(c.second.args(t, 50)...); got.Known != c.known || got.Local != c.local {
+			t.Errorf("%+v: %d were known, and %d kept", c, got.Known, got.Local)
+		}
+	}
+}

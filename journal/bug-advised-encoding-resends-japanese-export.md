@@ -1,0 +1,14 @@
+# The advised `--encoding` gave an export in another legacy encoding a second budget
+
+**Found by** a model that tried to break [the earlier fix](bug-advised-encoding-resends-unchanged-mail.md). A Shift-JIS export that had grown was read under the advised `windows-1252`, and one owner read 110 of its 200 old rows at a cap of 50%. So was a Cyrillic one that was first read under that, and then saved as UTF-8.
+
+**Cause.** A row's saved bytes were got by encoding its text again, which fails where the conversion lost some. And the encoding that a file really had was taken to be Windows-1252.
+
+**Fix.** The file is read again under the job's encoding, which gives that job's texts for the same bytes in any encoding. A row that still looks new, under an ID that the job has, is compared as every legacy encoding would have saved it, or mended it.
+One that this reading has garbled past telling counts as a copy, and so stays on the customer's machine.
+
+**Limits.** A file that was both misread and saved in another encoding is known only under its IDs. After 4 MiB of texts, or 256, that are simply other ones, only encodings that have fitted are tried. Lists of earlier releases name no encoding, and keep their own search.
+
+**Cost.** Where a legacy encoding was named, a load file is read once more for each other one, and so are the rows that have a job's IDs with other texts.
+
+**Test.** `TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder`.
