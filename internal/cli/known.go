@@ -100,11 +100,15 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 	}
 	// An ID counts only beside a job's own list, since another matter may have it too.
 	lists, byID := book.Released(), map[client.JobID][]uint32{}
+	// onlyIDs counts the documents that a job kept, if their texts are not on record.
+	onlyIDs := map[client.JobID]int{}
 	for _, list := range kept {
 		if !list.ByID {
 			lists = append(lists, list)
 		} else if byID[list.Job], err = s.rowsKeptIn(list); err != nil {
 			return nil, err
+		} else if !slices.ContainsFunc(kept, func(other sent.List) bool { return other.Job == list.Job && !other.ByID }) {
+			onlyIDs[list.Job] = list.Kept
 		}
 	}
 	for _, list := range lists {
@@ -115,11 +119,13 @@ func (s *submission) historyOf(ctx context.Context) (*history, error) {
 			}
 			s.markKept(h, &m, byID[m.Job])
 			h.noteWithheld(m)
+			h.noteNamesakesOfKept(m, byID[m.Job], onlyIDs[m.Job])
 			h.doubtOf(list.Job, s.noteKeptFamilies(h, list))
 		}
 	}
 	err = book.Compare(ctx, s.index, none, func(m sent.Match) error {
 		h.doubtOf(m.Job, s.noteKeptFamilies(h, m.List))
+		h.noteNamesakesOfKept(m, byID[m.Job], onlyIDs[m.Job])
 		if h.compared = append(h.compared, m.Job); m.Known == 0 {
 			return nil
 		}
@@ -171,6 +177,22 @@ func (h *history) noteWithheld(m sent.Match) {
 		if like == sent.Kept {
 			h.withheld = append(h.withheld, uint32(row))
 		}
+	}
+}
+
+// noteNamesakesOfKept is for a batch that has the IDs of some of the documents that an earlier release kept, and nothing that it sent.
+// Those may be others, so they get rows, but on this machine. Another matter that is numbered alike shows itself by the IDs
+// of sent documents, or has only some of the kept ones, in no family.
+func (h *history) noteNamesakesOfKept(m sent.Match, rows []uint32, kept int) {
+	const part = 10
+	if m.Related || kept == 0 || len(rows) == 0 || part*m.Namesakes >= min(m.Documents, len(rows)) {
+		return
+	} else if len(rows) >= kept {
+		h.withheld = append(h.withheld, rows...)
+		return
+	}
+	for _, family := range h.input.LargeFamilies(1, func(row uint32) bool { _, found := slices.BinarySearch(rows, row); return found }) {
+		h.withheld = append(h.withheld, family.Rows...)
 	}
 }
 
