@@ -68,7 +68,7 @@ func tryOverSlowLink(t *testing.T, placer http.Handler) error {
 	c := must(New(api.Token{Role: Customer, Addrs: []string{"placer:1"}}.Encode(), Options{}))
 	c.caller.HTTP().Transport = &http.Transport{DialTLSContext: link.dial}
 	data := make([]byte, 1<<20)
-	_, stored, err := (&uploader{client: c}).try(t.Context(), "placer:1", pack.Modules.Key(ident.Job{1}, sha256.Sum256(data)), "", data, firstStall)
+	_, stored, err := c.newUploader(nil, "").try(t.Context(), 0, pack.Modules.Key(ident.Job{1}, sha256.Sum256(data)), "", data, firstStall, true)
 	if err == nil && stored != sha256.Sum256(data) {
 		t.Errorf("the placer stored %s", stored)
 	}

@@ -45,13 +45,15 @@ type uploader struct {
 	turn     int
 	failedAt []time.Time
 	stall    time.Duration
+	// pace has the seconds a byte of each placer's latest upload, or zero if that failed.
+	pace []float64
 }
 
 func (c *Client) newUploader(j *Job, ticket string) *uploader {
 	addrs := c.caller.Placers()
 	return &uploader{
 		client: c, job: j, addrs: addrs, lanes: newLanes(),
-		ticket: ticket, turn: rand.N(len(addrs)), failedAt: make([]time.Time, len(addrs)), stall: firstStall,
+		ticket: ticket, turn: rand.N(len(addrs)), failedAt: make([]time.Time, len(addrs)), stall: firstStall, pace: make([]float64, len(addrs)),
 	}
 }
 
@@ -89,9 +91,15 @@ func (u *uploader) findPack(ctx context.Context, p *part) (stored ident.Hash, er
 // send repeats a request until it is answered, and returns the hash of what is stored. With no data it only asks.
 func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
-	for backoff, rejections := 20*time.Millisecond, 0; ; backoff = min(2*backoff, time.Second) {
+	for backoff, rejections, mayMove := 20*time.Millisecond, 0, true; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
-		status, stored, err := u.try(ctx, u.addrs[placer], key, ticket, data, stall)
+		status, stored, err := u.try(ctx, placer, key, ticket, data, stall, mayMove)
+		// It moves only once, since the whole link may have become slow.
+		if outpaced := (outpacedError{}); errors.As(err, &outpaced) {
+			u.shun(placer, false, stall)
+			placer, mayMove = outpaced.by, false
+			status, stored, err = u.try(ctx, placer, key, ticket, data, stall, mayMove)
+		}
 		if err == nil || ctx.Err() != nil {
 			return stored, ctx.Err()
 		}
@@ -138,7 +146,7 @@ func (u *uploader) pick() (placer int, ticket string, stall time.Duration) {
 func (u *uploader) shun(placer int, stalled bool, stall time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.failedAt[placer] = time.Now()
+	u.failedAt[placer], u.pace[placer] = time.Now(), 0
 	if stalled {
 		u.stall = max(u.stall, min(2*stall, maxStall))
 	}
@@ -158,7 +166,8 @@ func (u *uploader) renewTicket(ctx context.Context) error {
 	return nil
 }
 
-func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byte, stall time.Duration) (status int, stored ident.Hash, err error) {
+func (u *uploader) try(ctx context.Context, placer int, key, ticket string, data []byte, stall time.Duration, mayMove bool) (status int, stored ident.Hash, err error) {
+	addr, began := u.addrs[placer], time.Now()
 	if err := u.client.caller.CheckPlacer(ctx, addr); err != nil {
 		return 0, stored, err
 	}
@@ -166,6 +175,12 @@ func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byt
 	defer cancel(nil)
 	body := watch(data, stall, func() { cancel(errStalled) })
 	defer body.detach()
+	if mayMove {
+		go u.race(ctx, placer, len(data), func(cause error) {
+			body.dropUnsent()
+			cancel(cause)
+		})
+	}
 	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, body.trace()), http.MethodGet, "https://"+addr+pack.UploadRoot+key, nil)
 	if err != nil {
 		return 0, stored, err
@@ -177,14 +192,15 @@ func (u *uploader) try(ctx context.Context, addr, key, ticket string, data []byt
 	request.Header.Set(pack.HeadwayHeader, "1")
 	response, err := u.client.caller.HTTP().Do(request)
 	if err != nil {
-		if errors.Is(context.Cause(ctx), errStalled) {
-			err = fmt.Errorf("%s: %w", request.Host, errStalled)
+		if cause := context.Cause(ctx); cause != nil {
+			err = fmt.Errorf("%s: %w", request.Host, cause)
 		}
 		return 0, stored, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	words, _ := io.ReadAll(io.LimitReader(response.Body, 300))
 	if status = response.StatusCode; status == http.StatusOK && stored.UnmarshalText(words) == nil || status == http.StatusNotFound && data == nil {
+		u.notePace(placer, len(data), time.Since(began))
 		return status, stored, nil
 	}
 	return status, stored, fmt.Errorf("%s answered %d %q", request.Host, status, bytes.TrimSpace(words))
