@@ -27,8 +27,22 @@ var ownStart = regexp.MustCompile(`^(\{\s*("format": ?"capline-|"capline_worker"
 // earlierPlacers is a profile's list of placers as release 7781b03 kept it, which has nothing else to be known by.
 var earlierPlacers = regexp.MustCompile(`(^|/)placers/[0-9a-f]{16}\.json$`)
 
-// tokenLine also matches what invite prints, which has a name before each token.
-var tokenLine = regexp.MustCompile(`^\s*([^\n]*\s)?capline-(customer|operator|owner)-[\w-]{40}`)
+// tokenLine also matches what invite prints, which has a name before each token, and what --json makes of either.
+var tokenLine = regexp.MustCompile(`^\s*([^\n]*\s|\{(?s:.*)"token": ?")?capline-(customer|operator|owner)-[\w-]{40}`)
+
+// reportStart matches what a customer's commands print with --json, once its white space is gone.
+var reportStart = regexp.MustCompile(`^\{(` + strings.Join([]string{
+	`("jobs":\[\{)?"id":"[0-9a-f]{32}",("name":"([^"\\]|\\.)*",)?"customer":"([^"\\]|\\.)*","shard":\d+,"manifest":`, // submit, status and jobs
+	`"job":"[0-9a-f]{32}","enrollments":`, `"cap_groups":\d+,"document_count":`, // given
+	`"documents":\d+,"labelled":\d+,`, // results, try and finish
+	`"terms":\{"groups":\d+,`,         // plan
+}, "|") + `)`)
+
+// isReport takes a file's head. An audit may have a long finding before its mark.
+func isReport(head []byte) bool {
+	start := bytes.Join(bytes.Fields(head[:min(len(head), 512)]), nil)
+	return reportStart.Match(start) || bytes.HasPrefix(start, []byte(`{"verdict":"`)) && bytes.Contains(head, []byte(`"cap_groups":`))
+}
 
 var (
 	// resultsHeader allows for the quotes and semicolons with which a spreadsheet saves it again.
@@ -90,8 +104,8 @@ func (s *source) isOwnFile(name string, content []byte) bool {
 		return true
 	case strings.Contains(name, "placers/") && earlierPlacers.MatchString(name):
 		return true
-	case bytes.HasPrefix(start, []byte(`{"`)):
-		return s.isResultsInJSON(name, content)
+	case bytes.HasPrefix(start, []byte("{")):
+		return isReport(content) || s.isResultsInJSON(name, content)
 	}
 	id := givenHeader.FindSubmatch(start)
 	return id != nil && s.hasFile(string(id[1])+string(id[2]))
@@ -104,13 +118,20 @@ func (s *source) isResultsInJSON(name string, content []byte) bool {
 	if id == nil || !parser.isObject(line) {
 		return false
 	}
-	var fields []string
+	var keys, others, fields []string
 	for key := range parser.object {
-		if !slices.Contains([]string{"label", "problem", "family", "run", "function"}, key) && !bytes.HasPrefix(line[2:], []byte(key+`"`)) {
+		if keys = append(keys, key); bytes.HasPrefix(line[2:], []byte(key+`"`)) { // The ID of results may be a path.
+			continue
+		}
+		if others = append(others, key); !slices.Contains([]string{"label", "problem", "family", "run", "function"}, key) {
 			fields = append(fields, key)
 		}
 	}
-	if h, _ := readHeader(fields, s.options); h.has(textRole) || h.has(pathRole) { // It lacks an ID, which is no matter.
+	has := func(names []string, wanted int) bool {
+		h, _ := readHeader(names, s.options) // It may lack an ID, which is no matter.
+		return h.has(wanted)
+	}
+	if has(keys, textRole) || has(others, pathRole) {
 		return false
 	}
 	// A shard with no text is refused, and so is never sent.

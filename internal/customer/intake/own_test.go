@@ -26,6 +26,12 @@ func TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem(t *testing.T) {
 		{files{"x/worker.json": `{"capline_worker": 1}`, "x/lock": "", "x/control.json": "{}"}, "x"},
 		{files{"x/node.json": `{"format": "capline-data/1"}`, "x/groups/log": "log"}, "x"},
 		{files{"x/clusters/" + hex + "/identity": "", "x/jobs/pack": "pack"}, "x"},
+		{files{"x.json": `{"token":"` + token + `"}`}, "x.json"},
+		{files{"x.json": "{\n  \"invitations\": [\n    {\n      \"token\": \"" + token + "\"\n}]}"}, "x.json"},
+		{files{"x.json": "{\n  \"documents\": 5,\n  \"labelled\": 4,\n  \"problems\": 1\n}"}, "x.json"},
+		{files{"x.json": `{"verdict":"guilty","job":"welder"}`}, ""},
+		{files{"x.jsonl": `{"text":"buy","label":"spam","id":"1"}` + "\n"}, ""},
+		{files{"x.jsonl": `{"id":"` + hex[:32] + `","customer":"Ann","text":"hello"}` + "\n"}, ""},
 		{files{"x.csv": "id,label,problems seen\n1,a,none\n"}, ""},
 		{files{"x": "id\n17\n"}, ""},
 		{files{"x": "Ask for a capline-customer-token.\n"}, ""},
@@ -38,6 +44,15 @@ func TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem(t *testing.T) {
 		documents := map[bool]int{true: len(c.files), false: 1}[c.own == ""]
 		if !slices.Equal(in.Own, strings.Fields(c.own)) || len(slices.Concat(groupsOf(t, in)...)) != documents {
 			t.Errorf("%.60q: %d documents were read, and %q left out", c.files, in.Documents, in.Own)
+		}
+	}
+}
+
+func TestAShardIsReadWhateverKeyItsTextIsNamedUnder(t *testing.T) {
+	for _, key := range []string{"problem", "function", "run"} {
+		shards := files{"closed.jsonl": `{"id":"1","label":"hardware","` + key + `":"it jams"}`, "open.jsonl": `{"id":"2","` + key + `":"it smokes"}`, "rows.jsonl": `{"id":"2","label":"a"}`}
+		if in := scan(t, write(t, "", shards), Options{TextColumn: key}); in.Documents != 2 || !slices.Equal(in.Own, []string{"rows.jsonl"}) {
+			t.Errorf("under %s, %d documents were read, and %q left out", key, in.Documents, in.Own)
 		}
 	}
 }
