@@ -80,3 +80,20 @@ func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
 	firm.run(exitOK, "audit", "mail", "--save", link)
 	firm.run(exitOK, "audit", "--bundle", target)
 }
+
+func TestAnAuditThatIsSavedToStandardOutputHasThatToItself(t *testing.T) {
+	firm, path := newIdleCustomer(t), filepath.Join(t.TempDir(), "mail.bundle")
+	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "mail")
+	firm.run(exitOK, "cancel", "mail")
+	stream := must.Get(os.Create(path))
+	defer func() { noError(t, stream.Close()) }()
+	args := []string{"audit", "mail", "--save", path, "--home", firm.home}
+	if code := Run(t.Context(), args, nil, stream, stream); code != exitUsage {
+		t.Errorf("with standard error there too, the code is %d", code)
+	}
+	var errs strings.Builder
+	if code := Run(t.Context(), args, nil, stream, &errs); code != exitOK || !strings.Contains(errs.String(), "Cluster fingerprint") {
+		t.Errorf("code %d, %s", code, errs.String())
+	}
+	firm.run(exitOK, "audit", "--bundle", path)
+}

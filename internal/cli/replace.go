@@ -61,6 +61,25 @@ func isOwnStream(file os.FileInfo) bool {
 	return os.SameFile(file, stdout) || os.SameFile(file, stderr)
 }
 
+// leaveStreamTo prints on standard error from now on if standard output is path, which is to hold nothing else.
+func (a *app) leaveStreamTo(path string) error {
+	info, err := os.Stat(path)
+	isPath := func(stream io.Writer) bool {
+		file, isFile := stream.(*os.File)
+		if !isFile || err != nil || info.Mode()&os.ModeCharDevice != 0 { // Nobody reads a terminal or /dev/null back.
+			return false
+		}
+		opened, _ := file.Stat()
+		return os.SameFile(info, opened)
+	}
+	if isPath(a.stderr) {
+		return usageErrorf("%s is also standard error, whose messages would spoil it: name another file", path)
+	} else if isPath(a.stdout) {
+		a.stdout = a.stderr
+	}
+	return nil
+}
+
 // followLinks returns the name that a link leads to, whether or not there is such a file.
 func followLinks(path string) (string, error) {
 	const most = 40
