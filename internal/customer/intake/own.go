@@ -21,8 +21,8 @@ import (
 // ownHead holds a row of results with its fields.
 const ownHead = 64 << 10
 
-// ownStart matches how a record, a config, an audit or a piece of a job's folder begins.
-var ownStart = regexp.MustCompile(`^(\{\s*("format": ?"capline-|"capline_worker":|"added_as_of":)|capline audit bundle\n|capline transcript v\d|CL(PART|ROLL|PACK)\x00)`)
+// ownStart matches how a record, a list of sent documents, a config, an audit or a piece of a job's folder begins.
+var ownStart = regexp.MustCompile(`^(\{\s*("format": ?"capline-|"capline_worker":|"added_as_of":|"version":\d+,"job":"[0-9a-f]{32}","(number|documents)":)|capline audit bundle\n|capline transcript v\d|CL(PART|ROLL|PACK)\x00)`)
 
 // earlierPlacers is a profile's list of placers as release 7781b03 kept it, which has nothing else to be known by.
 var earlierPlacers = regexp.MustCompile(`(^|/)placers/[0-9a-f]{16}\.json$`)
@@ -53,7 +53,7 @@ var (
 
 func hexGlob(digits int) string { return strings.Repeat("[0-9a-f]", digits) }
 
-// ownFolders has the files that each kind of folder holds together. One that is named .json must also begin as Capline's do.
+// ownFolders has the files that each kind of folder holds together.
 var ownFolders = [][]string{
 	{"job.json", "lock"}, {"job.json", "outline"}, {"job.json", "parts"},
 	{"worker.json", "lock"},
@@ -69,7 +69,7 @@ func (s *source) isOwnFolder(prefix string, entries folderEntries) bool {
 	folder := os.DirFS(filepath.Join(s.path, prefix))
 	lacks := func(pattern string) bool {
 		found, _ := fs.Glob(folder, pattern) // The patterns are sound.
-		return len(found) == 0 || path.Ext(pattern) == ".json" && !ownStart.Match(s.fileHead(prefix+pattern))
+		return !slices.ContainsFunc(found, func(name string) bool { return s.fitsItsName(prefix, name) })
 	}
 	return slices.ContainsFunc(ownFolders, func(files []string) bool {
 		first, _, isWithin := strings.Cut(files[0], "/")
@@ -78,6 +78,18 @@ func (s *source) isOwnFolder(prefix string, entries folderEntries) bool {
 		}
 		return entries.has(first) && !slices.ContainsFunc(files, lacks)
 	})
+}
+
+// fitsItsName checks a file of ownFolders whose name is too common to go by. Documents are often named by their hashes.
+func (s *source) fitsItsName(prefix, name string) bool {
+	const keyBytes, jobDigits = 32, 32
+	switch {
+	case name == "key", path.Dir(name) == "keys":
+		return len(s.fileHead(prefix+name)) == keyBytes
+	case path.Ext(name) == ".json", len(path.Base(name)) == jobDigits:
+		return ownStart.Match(s.fileHead(prefix + name))
+	}
+	return true
 }
 
 // fileHead is empty for a file that cannot be read, which is reported when it is read as a document.

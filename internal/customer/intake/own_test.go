@@ -37,6 +37,9 @@ func TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem(t *testing.T) {
 		{files{"x": "Ask for a capline-customer-token.\n"}, ""},
 		{files{"x.jsonl": `{"id":"1","label":"spam","text":"buy"}` + "\n"}, ""},
 		{files{"x/job.json": `{"title": "welder"}`, "x/outline": "The work"}, ""},
+		{files{"x/lists/" + hex[:32]: "Members", "x/keys/" + hex: "Key accounts", "x/key": "to the map", "x/" + hex[:32]: "Dear Ann"}, ""},
+		{files{"x/lists/" + hex[:32]: `{"version":2,"job":"` + hex[:32] + `","documents":1}`, "x/lock": ""}, "x"},
+		{files{"x/keys/" + hex: hex[:32]}, "x"},
 		{files{"x/keys/house": "under the mat", "x/lock": "is broken"}, ""},
 	} {
 		c.files["letter"] = "Dear all"
