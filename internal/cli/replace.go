@@ -41,6 +41,7 @@ func replaceFile(path string, fill func(io.Writer) error) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(staged.Name()))
 	}
+	_ = safefile.SyncDir(filepath.Dir(target)) // A user's folder may be one that can only be written, or a share that syncs none.
 	return nil
 }
 
