@@ -19,6 +19,10 @@ func TestAMisreadUploadWithAFreshBudgetIsCarriedOn(t *testing.T) {
 	checkCarryingOnMisread(t, "A,-1,a\nB,F,b\nC,F,c\nE,,e\nG,-1,g\nH,-1,h\nI,-1,i\n", "misread its families", "--fresh-budget")
 }
 
+func TestAnUploadOfMisreadTextsWithAFreshBudgetIsCarriedOn(t *testing.T) {
+	checkCarryingOnMisread(t, "Köln,,café\n", "misread 1 document", "--fresh-budget")
+}
+
 func checkCarryingOnMisread(t *testing.T, firstRows, note string, flags ...string) {
 	t.Parallel()
 	p := newCluster(t)
