@@ -12,4 +12,4 @@ A job that has such files is still found by its `submit`, which reads the input 
 **Tests.** `TestWhatCaplineWroteInAFolderIsLeftOutAndNamed`, `TestAJobThatHasResultsAsADocumentIsFoundAgainAndFinished`, `TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem`.
 
 **Cost.** A real table whose second and third columns are `label` and `problem` needs the flag. An upload that an earlier release began with such a file is completed with it.
-Results that were reshaped or packed, and reports saved from `--json`, are not known.
+Results that were reshaped or packed are not known.

@@ -9,3 +9,6 @@
 **Test.** `TestEveryCommandTellsOfAKeptDocumentThatFailed`.
 
 **Cost.** Waiting for such a job ends by reading its results.
+
+**Checked again** once `finish` and `submit` could label an overfull family, which took the script's trigger away. In a copy of it, the test's module `hungry` runs out of memory on one kept document.
+`submit --wait` and `status --follow` then exit with 0 on `7781b03`, and with 7 now. With no such document both programs give 0.
