@@ -201,16 +201,13 @@ func (f *finisher) compute(ctx context.Context, docs []Document) (result localRe
 	} else if err != nil {
 		return result, err
 	}
-	result.Records, err = f.program.Records(plain)
-	// A result's room guards the ledgers' memory, which this one never reaches. Its documents have run one by one already.
-	for i := 0; i < len(result.Records) && len(docs) > 1 && err == nil; i++ {
-		if result.Records[i].Failure == exchange.ResultTooLarge {
-			var alone localResult
-			alone, err = f.compute(ctx, docs[i:i+1])
-			copy(result.Records[i:], alone.Records)
-		}
+	if result.Records, err = f.program.Records(plain); err != nil {
+		return result, err
 	}
-	return result, err
+	return result, function.MakeRoom(result.Records, func(i int) ([]function.Record, error) {
+		alone, err := f.compute(ctx, docs[i:i+1])
+		return alone.Records, err
+	})
 }
 
 // giveWay leaves standing the rows that came while these were computed, since they may have been shown.

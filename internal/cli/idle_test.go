@@ -298,4 +298,5 @@ func TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem(t *testing.T) {
 	if rows := firm.run(exitOK, "results", id, "--partial"); strings.Contains(rows, "too large") {
 		t.Error(rows)
 	}
+	firm.run(exitOK, "try", input, "--function", module, "--large-families", "local")
 }

@@ -67,7 +67,7 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 			}
 			source.each = func(report *labelReport, write func(client.Label) error) error {
 				report.Input = reportOf(in)
-				summary, err := runLocally(ctx, chosen.program, in.Regroup(grouping), write)
+				summary, err := runLocally(ctx, chosen.program, in.Regroup(grouping), large == keepLarge, write)
 				report.Summary.Text = summary.Text
 				return err
 			}
@@ -93,8 +93,7 @@ type localRun struct {
 	err     error
 }
 
-func (r *localRun) run(ctx context.Context, program function.Program) {
-	defer close(r.done)
+func (r *localRun) run(ctx context.Context, program function.Program, asKept bool) {
 	texts := make([][]byte, len(r.docs))
 	for i, doc := range r.docs {
 		texts[i] = doc.Bytes
@@ -102,6 +101,15 @@ func (r *localRun) run(ctx context.Context, program function.Program) {
 	var result []byte
 	if result, r.err = program.Run(ctx, texts); r.err == nil {
 		r.records, r.err = program.Records(result)
+	}
+	if asKept && r.err == nil {
+		r.err = function.MakeRoom(r.records, func(i int) ([]function.Record, error) {
+			alone := localRun{docs: r.docs[i : i+1]}
+			if alone.run(ctx, program, false); alone.err != nil && function.FailureOf(alone.err) != exchange.Disowned {
+				return []function.Record{{Failure: function.FailureOf(alone.err)}}, nil
+			}
+			return alone.records, alone.err
+		})
 	}
 }
 
@@ -119,8 +127,9 @@ func (r *localRun) row(i int) client.Label {
 // localRuns bounds the groups in flight, each of which may use all the memory that a module is allowed.
 var localRuns = min(runtime.GOMAXPROCS(0), 16)
 
-// runLocally runs groups side by side, and writes their rows in the input's order.
-func runLocally(ctx context.Context, program function.Program, in *intake.Input, write func(client.Label) error) (function.Summary, error) {
+// runLocally runs groups side by side, and writes their rows in the input's order. With asKept they are those of groups that
+// submit keeps on this machine, and not those that volunteers would give.
+func runLocally(ctx context.Context, program function.Program, in *intake.Input, asKept bool, write func(client.Label) error) (function.Summary, error) {
 	var records []function.Record
 	queue := make(chan *localRun, localRuns-1)
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -133,7 +142,7 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 			r := &localRun{docs: docs, done: make(chan struct{})}
 			select {
 			case queue <- r:
-				group.Go(func() error { r.run(groupCtx, program); return nil })
+				group.Go(func() error { defer close(r.done); r.run(groupCtx, program, asKept); return nil })
 			case <-groupCtx.Done():
 				return groupCtx.Err()
 			}
