@@ -27,6 +27,11 @@ var twoWords = regexp.MustCompile(`(^| )\pL[^\d ]* (.* )?\pL[^\d ]*( |$)`)
 var (
 	// address matches a person's, or a list that starts with one. A message's ID has a long number or a hash, or stands alone in angle brackets.
 	address = regexp.MustCompile(`^([^@<]*[^@<\s]\s*<[^@<>\s]+|['"]?[\pL._+'-]*\d{0,4}[\pL._+'-]*)@[\pL\d-]+\.[\pL\d.-]+([>'",;\s]|$)`)
+	// numberedAddress may be a person's or a message's, and numberedMessage says which.
+	numberedAddress = regexp.MustCompile(`^[^@<]*\d[^@<]*@`)
+	numberedMessage = regexp.MustCompile(`(?i)^['"]?(m|msg|message|e?mail|id|doc)?[._-]?\d+@`)
+	// fileName matches a cell that has one.
+	fileName = regexp.MustCompile(`\S\.\pL[\pL\d]{1,4}($|[^._\pL\d-])`)
 	// person matches a name as mail shows it, and a telephone's number.
 	person = regexp.MustCompile(`^['"]?\p{Lu}[\pL'-]*,?( \pL[\pL'-]*\.?)+['"]?($|[,;]| [<(\[@])|^(\+\d|\(\d{3}\)|\d{3}[ .-]\d{3}[ .-])[\d ().-]{4,}$`)
 )
@@ -44,10 +49,12 @@ type unusedColumn struct {
 	name  string
 	first uint32
 	// Its name tells these. numbersDocuments is set for a second column of IDs.
-	numbersDocuments, isExplained, namesKin, measures, describes, directs, isOfAttachments, isSpan bool
+	numbersDocuments, isExplained, namesKin, measures, describes, directs, isOfMail, isOfAttachments, listsFiles, isSpan bool
+	// isRare is set if it has all its cells, and not only the sample's.
+	isRare bool
 	// cells are those of the rows that have no family column, or none that ties any. named are the names of documents that any may give.
 	cells, named []identifier
-	// ordinary counts the cells that are dates, amounts or people, phrases those of several words, and words those with no digit.
+	// ordinary counts the cells that are dates, amounts, people or attached files, phrases those of several words, and words those with no digit.
 	ordinary, phrases, words int
 	// lists is set if a cell has several names, and spansOthers if one is a range with another family in it.
 	lists, spansOthers bool
@@ -58,7 +65,7 @@ func (c *unusedColumn) add(row uint32, cell []byte) {
 	if c.describes || len(cell) > MaxIDBytes || err == nil && number == 0 { // which is how a database spells "none"
 		return
 	}
-	if dateOrAmount.Match(cell) || !c.isOfAttachments && (address.Match(cell) || c.directs && person.Match(cell)) {
+	if dateOrAmount.Match(cell) || c.isPerson(cell) || c.listsFiles && fileName.Match(cell) {
 		c.ordinary++
 	} else if twoWords.Match(cell) {
 		c.phrases++
@@ -71,9 +78,17 @@ func (c *unusedColumn) add(row uint32, cell []byte) {
 	c.cells = append(c.cells, identifier{nameHash(cell), number, row})
 }
 
+func (c *unusedColumn) isPerson(cell []byte) bool {
+	if c.isOfAttachments || numberedMessage.Match(cell) {
+		return false
+	}
+	return address.Match(cell) && (c.directs || c.isOfMail || !numberedAddress.Match(cell)) || c.directs && person.Match(cell)
+}
+
 // holdsFamilies takes how many of the input's rows each of the sample stands for.
 func (c *unusedColumn) holdsFamilies(v *survey, scale float64) bool {
-	return c.spansOthers || v.namesOthers(c) || c.tiesRows(v, scale)
+	_, namesOthers := v.namesOthers(c)
+	return c.spansOthers || namesOthers || c.tiesRows(v, scale)
 }
 
 // tiesRows reports whether values make sets of rows. A value ties those that hold it, and the document whose number it is.
@@ -92,6 +107,9 @@ func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
 	for _, cell := range cells {
 		// Any small number is some document's, so that counts only if the document is seen to be at the top.
 		parent, sampled := v.numbered[cell.value]
+		if c.isRare && !sampled {
+			parent, sampled = v.rowOf(v.byID, cell.value)
+		}
 		follows := sampled && parent != cell.row && c.isTop(parent, cell.value)
 		if follows || holders[cell.value] > 1 {
 			sets[cell.value], tied = true, tied+1

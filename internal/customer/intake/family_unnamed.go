@@ -44,7 +44,7 @@ func (s *scanner) checkOtherFamilies(byID []uint32) error {
 	for row := uint32(s.in.Files); row < s.in.Rows(); row++ {
 		// The ID picks the sample, so the order of the rows does not. Reading a huge row again would take its memory again.
 		isSampled := (s.id(row)%uint64(rows) < uint64(sample) || early[row]) && s.in.places.at(row).size < hugeBytes
-		if !isSampled && !*s.mayAttach.at(row) {
+		if !isSampled && !*s.isTelling.at(row) {
 			continue
 		}
 		if err := v.weigh(row, isSampled); err != nil {
@@ -52,14 +52,18 @@ func (s *scanner) checkOtherFamilies(byID []uint32) error {
 		}
 	}
 	for _, c := range v.columns {
-		if c.holdsFamilies(&v, float64(rows)/float64(sample)) {
+		scale := float64(rows) / float64(sample)
+		if c.isRare {
+			scale = 1
+		}
+		if c.holdsFamilies(&v, scale) {
 			return v.refusal(c)
 		}
 	}
 	return nil
 }
 
-// weigh takes only attachments from a row that is not of the sample.
+// weigh takes only attachments and rare columns from a row that is not of the sample.
 func (v *survey) weigh(row uint32, isSampled bool) error {
 	record, err := v.reader.recordAt(v.in.places.at(row).offset)
 	if err != nil {
@@ -75,13 +79,14 @@ func (v *survey) weigh(row uint32, isSampled bool) error {
 			continue
 		}
 		c := v.column(columnKey{record.section, column}, row)
+		isCounted := isSampled || c.isRare
 		switch {
-		case !isSampled && (!c.isOfAttachments || c.numbersDocuments):
+		case !isCounted && (!c.isOfAttachments || c.numbersDocuments):
 		case c.numbersDocuments:
 			v.numbered[nameHash(cell)] = row
 		case !isFamily && (c.isExplained && (!c.namesKin || !lacksFamilies) || c.measures && (isNumber(cell) || dateOrAmount.Match(cell))):
 		// A flag has settled which column it is, but for an export that lacks that one.
-		case isSampled && !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
+		case isCounted && !isFamily && lacksFamilies && (v.options.FamilyColumn == "" || record.section != nil || c.isOfAttachments):
 			c.add(row, cell)
 			fallthrough
 		case isFamily || c.isOfAttachments || v.options.FamilyColumn == "":
@@ -100,6 +105,8 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 			isOfAttachments: sense.has(attaches), isExplained: sense.has(explains), namesKin: sense.has(namesKin), measures: sense.has(measures), directs: sense.has(directs),
 		}
 		c.isSpan, c.describes = c.isOfAttachments && sense.has(endsRange), sense.has(measures|describes) && !c.isOfAttachments
+		c.isOfMail, c.listsFiles = sense.has(mails), listsFiles.MatchString(plainName(key.name))
+		c.isRare = v.fillings.isRare(key, v.in.Documents-v.in.Files)
 		v.byKey[key], v.columns = c, append(v.columns, c)
 	}
 	return c
@@ -114,9 +121,10 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 			names = bytes.Fields(cell)
 		}
 	}
+	// Any small number is some document's, so a lone one counts only as a tie. Files' names have spaces and commas around theirs.
+	listsNumbers := c.isOfAttachments && len(names) > 1 && (bytes.ContainsAny(cell, ";|\n®") || isNumber(bare(names[0])) && isNumber(bare(names[len(names)-1])))
 	for _, name := range names {
-		// Any small number is some document's, so a lone one counts only as a tie.
-		if name = v.asID(c, bytes.Trim(name, " \r[]{}()'\"")); !isNumber(name) || c.isOfAttachments && len(names) > 1 {
+		if name = v.asID(c, bare(name)); !isNumber(name) || listsNumbers {
 			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
 		}
 	}
@@ -140,6 +148,8 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 	}
 }
 
+func bare(name []byte) []byte { return bytes.Trim(name, " \r[]{}()'\"") }
+
 // asID drops the extension from an attachment's file, if that is named by its ID.
 func (v *survey) asID(c *unusedColumn, name []byte) []byte {
 	if dot := bytes.LastIndexByte(name, '.'); c.isOfAttachments && dot > 0 && !isNumber(name[:dot]) && !isNumber(name[dot:]) {
@@ -150,9 +160,9 @@ func (v *survey) asID(c *unusedColumn, name []byte) []byte {
 	return name
 }
 
-// namesOthers reports whether a column's cells name documents of other families than their own.
-func (v *survey) namesOthers(c *unusedColumn) bool {
-	others, nobody := 0, 0
+// namesOthers reports whether a column's cells name documents of other families than their own, and the first row that does.
+func (v *survey) namesOthers(c *unusedColumn) (uint32, bool) {
+	others, nobody, shownBy := 0, 0, c.first
 	for _, name := range c.named {
 		row, found := v.rowOf(v.byID, name.value)
 		if !found {
@@ -161,20 +171,23 @@ func (v *survey) namesOthers(c *unusedColumn) bool {
 		if !found {
 			nobody++
 		} else if v.family(row) != v.family(name.row) {
-			others++
+			if others++; others == 1 {
+				shownBy = name.row
+			}
 		}
 	}
 	// A flag has settled which column names parents, and none can settle a list.
 	if v.options.FamilyColumn != "" && !c.lists && len(c.cells) == 0 {
-		return false
+		return c.first, false
 	}
-	return others > nobody || others > 0 && c.isOfAttachments
+	return shownBy, others > nobody || others > 0 && c.isOfAttachments
 }
 
 func (v *survey) refusal(c *unusedColumn) error {
-	where := v.in.source.locate(v.in.places.at(c.first).offset)
+	row, namesOthers := v.namesOthers(c)
+	where := v.in.source.locate(v.in.places.at(row).offset)
 	switch {
-	case c.spansOthers || c.lists && v.namesOthers(c):
+	case c.spansOthers || c.lists && namesOthers:
 		return fmt.Errorf("%s: column %q gives a document's attachments, which would be parted from it: export a column that has the family on every row, and name it with --family-column, or pass --no-families", where, c.name)
 	case v.options.FamilyColumn != "":
 		return fmt.Errorf("%s: column %q looks like further families, which would be split: give them in column %q too, pass each export by itself, or pass --no-families", where, c.name, v.options.FamilyColumn)

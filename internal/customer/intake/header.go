@@ -78,6 +78,8 @@ type header struct {
 	isName      map[string]bool
 	// ofKin are the columns whose names may be of attachments or parents.
 	ofKin []int
+	// others are those that have no role.
+	others []int
 	// idCells has each placedCell of a document that could name the ID in a header, as the code for Indonesian does.
 	idCells *sync.Map
 	// lacksNamedFamily is set for an export that has no Options.FamilyColumn, and so goes by the usual names.
@@ -146,6 +148,12 @@ func readHeader(names []string, options Options) (header, error) {
 	if !options.NoFamilies {
 		h.columns[familyRole] = find(options.FamilyColumn, familyNames)
 		h.columns[keyRole] = find(options.FamilyKey, vocabulary{})
+	}
+	used := slices.Concat(h.columns[:]...)
+	for i := range names {
+		if !slices.Contains(used, i) {
+			h.others = append(h.others, i)
+		}
 	}
 	return h, cmp.Or(h.checkComplete(options), twice)
 }

@@ -22,6 +22,8 @@ const (
 	measures
 	// directs is for those that come with people, and with parents too: "Copy To", "Belongs To". It excuses only cells that are people.
 	directs
+	// mails is for those that excuse only cells that are addresses.
+	mails
 	// attaches is for those that can mean nothing but families, and endsRange for those that give a family's last document.
 	attaches
 	endsRange
@@ -49,6 +51,7 @@ var senses = func() map[string]sense {
 			"name filename docname documentname firstname lastname fullname surname screenname displayname box boxid boxno boxnum boxnumber boxname",
 		measures:         "date dated time timestamp size length count pages words",
 		directs:          "to from",
+		mails:            "mail email absender behalf",
 		attaches:         "attach attached attachment attbeg attbegin attend attrange attid begatt beginatt endatt child children fam family families parent",
 		holdsAttachments: "attach attached attachment child children",
 		namesKin:         "fam family families",
@@ -81,6 +84,9 @@ var (
 	// root finds the words that no other has within it. Vendors put any abbreviation beside them, as in "NDUPID" and "hashval".
 	root = regexp.MustCompile(`(thread|conversation|hash|checksum|custodian)|(dup)([^ao]|$)`)
 )
+
+// listsFiles matches the plain names of a document's own attachments. Under any other, a file that several rows name may be their parent.
+var listsFiles = regexp.MustCompile(`^(e?mail|message|msg|file|all)?(attach|attached|attachment)s?(file|doc|document)?s?(list)?$`)
 
 func wordsOf(heading string) (words []string) {
 	heading = heading[:min(len(heading), maxNameBytes)]

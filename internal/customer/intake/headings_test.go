@@ -26,6 +26,7 @@ func cellOf(value string, set int) string {
 const (
 	ofPeople       = "X-From,X-To,X-cc,X-bcc,Copy To,Copied To,header_from,envelope_from,Fax To,Reply-To,From,To,CC,BCC,#From,#To,Email From,Email To,EMAIL_FROM,Mail From,Sent To,Sender Name"
 	ofParents      = "Host ID,HOSTDOCID,Host_Reference,Host Document,Extracted From,Belongs To,Linked To,Appended To,Container,Lead Document,Source ID,source.id,Bundle"
+	ofFiles        = "Attachments,attachment,Attached Files,Email Attachments,ATTACHLIST,Attachment List"
 	ofNearlyOthers = "Real Estate,REALESTATE,Consent,consent,Lobby,Allocation,Allocation Group,Assignment Group,Information Set,Information Unit,Operating Unit,Tissue,Dupont,DUPONTID," +
 		"Validated,CONSOLIDATEDGROUP,Consolidated Group,Candidate,CandidateSet,Timeline,Discount,Set Name,Dedup Family ID,Attachment Source,ROLLEDGROUP"
 )
@@ -37,6 +38,11 @@ var (
 			"Attachment File Names,ATTACHNAMES,XMLPath,Conversation-Index,Box No.,From Address,FromEmail,To Address,headers.From,from.emailAddress.address,metadata.source," +
 			"SENTDATEGMT,SORTDATEUTC,host,Host Name,ip,latitude,Sent To,Assigned To,Mail From,email.to,NDUPID,EMTHREADID,hashval,EMLTHREADIDX,XDUPGRP,HASHSTR,CUSTODIANNM"},
 		{"user%d@example.com", 3, ofPeople + ",Email From (SMTP Address),Return-Path,Absender,On Behalf Of"},
+		{"user%d@example.com", 3, "Reporter Email,work_email,E-Mail 2"},
+		{"ann.%w@example.com", 3, "Reporter,Von"},
+		{"image%4d.png", 3, ofFiles},
+		{"Exhibit %d signed.pdf; smime.p7s", 3, ofFiles},
+		{"scan%d.pdf (12 KB)", 3, ofFiles},
 		{"ann.%w@example.com; bob@example.com", 3, ofPeople},
 		{"Ann Lee%w <ann%d@example.com>", 3, ofPeople},
 		{"Phillip K Allen%w", 3, ofPeople},
@@ -70,6 +76,10 @@ var (
 		{"<%4d107.1075855378110.JavaMail.evans@thyme>", 3, ofParents + ",Top Message"},
 		{"<m%d@example.com>", 3, ofParents},
 		{"%x@mail.example.com", 3, ofParents},
+		{"msg%d@corp.com", 3, ofParents + ",Top Email"},
+		{"a%d.x@corp.com", 3, "Host ID,Container,Bundle,Top Message"},
+		{"mail%d.msg", 3, ofParents + ",Attached To,Attachment Source,Attachment Of,Parent File"},
+		{"ABC.DEF.%4d", 3, "Attachments"},
 		{"Project Files%w.zip", 3, ofParents},
 		{"Re: invoice %d", 3, ofParents},
 		{"ABC %4d", 3, ofParents},

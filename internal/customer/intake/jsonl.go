@@ -132,6 +132,7 @@ func (p *jsonParser) parse(line []byte) (record, error) {
 	}
 	r := p.header.record(p.fields)
 	r.mayAttach = r.mayAttach || mayNest(p.object)
+	r.others = p.header.filledOthers(func(i int) []byte { return bytes.Trim(p.object[p.keys[i]], `"[]{}`) })
 	return r, nil
 }
 

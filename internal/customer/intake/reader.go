@@ -31,6 +31,8 @@ type record struct {
 	familyIsParent  bool
 	// mayAttach is set if the row may have attachments within it, or has no family and a cell that may tell of some.
 	mayAttach bool
+	// others are the columns with no role in which it has a value.
+	others []string
 	// isListed is set for a file in a folder, whose ID and path are its name there.
 	isListed bool
 	// columns names the column that played each role, if any was filled.

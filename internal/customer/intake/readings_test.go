@@ -12,6 +12,8 @@ import (
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/unicode/utf32"
+
+	"capline/internal/lab/knownbugs"
 )
 
 // A reading is an input, and either the documents that it gives or a part of its refusal.
@@ -120,36 +122,39 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"the same names, turned":    {files: load("id,text,Field001\n1,a,x\nField001,id,text\nx,2,b\n"), want: "1=a / 2=b"},
 		"a greeting before a cell":  {files: load("id,text,who\nA1,\"Hi,\nsee this.\nThanks,\",Ann\n"), want: "A1=Hi,\nsee this.\nThanks,"},
 		"an empty export":           {files: load(three + "DocID,Body\n"), want: "A1=a / A2=a"},
+		"with other columns":        {files: load(three + "Custodian,DocID,Body\n"), want: "A1=a / A2=a"},
+		"and between two":           {files: load(three + "DocID,Subject,Body\nAuthor,Body,DocID\nid,text,who\nB1,b,x\n"), want: "A1=a / A2=a / B1=b"},
 		"a greeting under a word":   {files: load("id,text\nann,\"Hi,\nsee this.\nThanks,\"\n"), want: "ann=Hi,\nsee this.\nThanks,"},
 		"a greeting at the end":     {files: load("id,text\nA1,\"See this.\nThanks,\"\n"), want: "A1=See this.\nThanks,"},
 		"the flag settles it":       {files: load(three + "See above,,\n"), options: Options{IrregularRows: true}, want: "A1=a / A2=a / See above="},
 
-		"a bare break":           {files: load("id\ttext\twho\nA1\thello\n\nthe lease 1\tLegal\n"), refusal: "line 4: the row reads as the rest"},
-		"a bare break, one word": {files: load(three + "A3,hello\nThanks,Legal\n"), refusal: "line 5: the row reads as the rest"},
-		"a bare break, a year":   {files: load(three + "A3,hello\n2024,Legal\n"), refusal: "line 5: the row reads as the rest"},
-		"a bare break, a comma":  {files: load("id,text\nA1,hello\nThanks, Bob\n"), refusal: "line 3: the row reads as the rest"},
-		"a bare separator":       {files: load("id,text,notes\nA1,a,\nA2,b,c,\n"), refusal: "line 3: the row has 4 fields"},
-		"one in every row":       {files: load("id,text,notes\nA1,b, c,\n"), refusal: "line 2: the row has 4 fields"},
-		"a later title":          {files: load(three + "Review set two,,\nid,text,who\nB1,b,Legal\n"), refusal: "line 4: the row reads as a title"},
-		"a title like an ID":     {files: load(three + "Sheet2,,\nid,text,who\nB1,b,Legal\n"), refusal: "reads as its title"},
-		"a total":                {files: load(three + "Total,2,\n"), refusal: "line 4: the row reads as a title"},
-		"a total as long as IDs": {files: load("id,text\nk3j2h4x9,a\nSubtotal,20\n"), refusal: "line 3: the row reads as a title"},
-		"a word as long as IDs":  {files: load("id,text\n9f86d081c,a\nmeanwhile, we met\n"), refusal: "line 3: the row reads as the rest"},
-		"a total with its sum":   {files: load(three + "Total 2,2,\n"), refusal: "line 4: the row reads as a title"},
-		"a rule":                 {files: load("id,text\n--,----\nA1,a\n"), refusal: "line 2: the row reads as a title"},
-		"a comment above JSON":   {files: load("# mail\n" + `{"id": 1, "text": "a"}`), refusal: `starts with "# mail"`},
-		"JSON with bare returns": {files: load(`{"id": 1, "text": "a"}` + "\r" + `{"id": 2, "text": "b"}`), refusal: "bare carriage return"},
-		"a header or a document": {files: load(chat + "Key,id,text," + sentence + "\n"), refusal: "line 3: the row could be document"},
-		"ID of the type text":    {files: load("id,type,text\nHI,text,a\nID,text," + sentence), refusal: "line 3: the row could be document"},
-		"as the first row":       {files: load("id,type,text\nID,text,a\nA1,text,b\n"), refusal: "line 2: the row could be document"},
-		"a word for an ID":       {files: load(chat + "foo,id,text,ok\n"), refusal: "line 3: the row could be document"},
-		"and then another":       {files: load("id,lang,type,text\nfoo,id,text,ok\nbar,en,image,b\n"), refusal: "line 2: the row could be document"},
-		"a survey's questions":   {files: load("Date,ResponseId,Q1\nDate,Response ID,Why did you leave us?\nMay,R_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
-		"a survey's settings":    {files: load("ResponseId,Q1\n" + `"{""ImportId"":""_recordId""}","{""ImportId"":""QID1""}"` + "\nR_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
-		"unknown names later":    {files: load(three + "Nr,Von,Inhalt\n7,Recht,b\n"), refusal: "line 4: the row reads as the header"},
-		"unknown names first":    {files: load("Nr,Inhalt\n1,a\n2,b\nid,text\n3,c\n"), refusal: "3 rows above the header"},
-		"other quotes later":     {files: load("\"id\"|\"text\"\n\"A1\"|\"a\"\n^id^|^text^\n^B1^|^b^\n"), refusal: "line 4: the ID \"^B1^\" is in other quotes"},
-		"another separator":      {files: load(three + "id;text;who\nB1;b;Legal\n"), refusal: "line 4"},
+		"a bare break":             {files: load("id\ttext\twho\nA1\thello\n\nthe lease 1\tLegal\n"), refusal: "line 4: the row reads as the rest"},
+		"a bare break, one word":   {files: load(three + "A3,hello\nThanks,Legal\n"), refusal: "line 5: the row reads as the rest"},
+		"a bare break, a year":     {files: load(three + "A3,hello\n2024,Legal\n"), refusal: "line 5: the row reads as the rest"},
+		"a bare break, a comma":    {files: load("id,text\nA1,hello\nThanks, Bob\n"), refusal: "line 3: the row reads as the rest"},
+		"a bare separator":         {files: load("id,text,notes\nA1,a,\nA2,b,c,\n"), refusal: "line 3: the row has 4 fields"},
+		"one in every row":         {files: load("id,text,notes\nA1,b, c,\n"), refusal: "line 2: the row has 4 fields"},
+		"a later title":            {files: load(three + "Review set two,,\nid,text,who\nB1,b,Legal\n"), refusal: "line 4: the row reads as a title"},
+		"a title like an ID":       {files: load(three + "Sheet2,,\nid,text,who\nB1,b,Legal\n"), refusal: "reads as its title"},
+		"a total":                  {files: load(three + "Total,2,\n"), refusal: "line 4: the row reads as a title"},
+		"a total as long as IDs":   {files: load("id,text\nk3j2h4x9,a\nSubtotal,20\n"), refusal: "line 3: the row reads as a title"},
+		"a word as long as IDs":    {files: load("id,text\n9f86d081c,a\nmeanwhile, we met\n"), refusal: "line 3: the row reads as the rest"},
+		"a total with its sum":     {files: load(three + "Total 2,2,\n"), refusal: "line 4: the row reads as a title"},
+		"a rule":                   {files: load("id,text\n--,----\nA1,a\n"), refusal: "line 2: the row reads as a title"},
+		"a comment above JSON":     {files: load("# mail\n" + `{"id": 1, "text": "a"}`), refusal: `starts with "# mail"`},
+		"JSON with bare returns":   {files: load(`{"id": 1, "text": "a"}` + "\r" + `{"id": 2, "text": "b"}`), refusal: "bare carriage return"},
+		"a header or a document":   {files: load(chat + "Key,id,text," + sentence + "\n"), refusal: "line 3: the row could be document"},
+		"ID of the type text":      {files: load("id,type,text\nHI,text,a\nID,text," + sentence), refusal: "line 3: the row could be document"},
+		"with a word for its text": {files: load("id,type,text\nHI,text,a\nID,text,Summary\n"), refusal: "line 3: the row could be document"},
+		"as the first row":         {files: load("id,type,text\nID,text,a\nA1,text,b\n"), refusal: "line 2: the row could be document"},
+		"a word for an ID":         {files: load(chat + "foo,id,text,ok\n"), refusal: "line 3: the row could be document"},
+		"and then another":         {files: load("id,lang,type,text\nfoo,id,text,ok\nbar,en,image,b\n"), refusal: "line 2: the row could be document"},
+		"a survey's questions":     {files: load("Date,ResponseId,Q1\nDate,Response ID,Why did you leave us?\nMay,R_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
+		"a survey's settings":      {files: load("ResponseId,Q1\n" + `"{""ImportId"":""_recordId""}","{""ImportId"":""QID1""}"` + "\nR_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
+		"unknown names later":      {files: load(three + "Nr,Von,Inhalt\n7,Recht,b\n"), refusal: "line 4: the row reads as the header"},
+		"unknown names first":      {files: load("Nr,Inhalt\n1,a\n2,b\nid,text\n3,c\n"), refusal: "3 rows above the header"},
+		"other quotes later":       {files: load("\"id\"|\"text\"\n\"A1\"|\"a\"\n^id^|^text^\n^B1^|^b^\n"), refusal: "line 4: the ID \"^B1^\" is in other quotes"},
+		"another separator":        {files: load(three + "id;text;who\nB1;b;Legal\n"), refusal: "line 4"},
 
 		"an odd ID in a quote":    {files: load("id\ttext\nm-1.txt\t\"a\nminutes\tb\nm-3.txt\t12\"\n"), refusal: "--quote none"},
 		"most lines in a quote":   {files: load("id\ttext\nA1\t\"a\nand more\nA3\t12\"\n"), refusal: "--quote none"},
@@ -162,6 +167,17 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"a signature":             {files: load("id,text,who\nA1,\"Hi\nBob\",x\n"), want: "A1=Hi\nBob"},
 		"mail's headers":          {files: load("id\ttext\nA1\t\"From:\tAnn\nTo:\tBob\"\n"), want: "A1=From:\tAnn\nTo:\tBob"},
 	})
+}
+
+func TestARowOfNothingButColumnsNamesIsADocument(t *testing.T) {
+	lost := 0
+	for _, csv := range []string{"id,text\nHI,a\nID,content\nIL,c\n", "id,lang,text\nal,en,a\nann,id,text\nbob,en,c\n"} {
+		if in, err := Scan(t.Context(), loadFile(t, csv), Options{}); err == nil {
+			lost += 3 - in.Documents
+			_ = in.Close()
+		}
+	}
+	knownbugs.Expect(t, "row-of-names-taken-for-a-header", lost > 0, fmt.Sprintf("%d rows are lost with no error", lost))
 }
 
 func TestOnlyTheTextIsLabelled(t *testing.T) {

@@ -41,8 +41,9 @@ type scanner struct {
 	names   column[names]
 	// keys has a hash for each row, if there is an Options.FamilyKey.
 	keys column[uint64]
-	// mayAttach is each row's.
-	mayAttach column[bool]
+	// isTelling marks the rows that may show families by themselves, which no sample may leave out.
+	isTelling column[bool]
+	fillings  fillings
 	spans     spans
 	kinds     kinds
 	above     regularity
@@ -56,7 +57,7 @@ type scanner struct {
 }
 
 func newScanner(in *Input, options Options) *scanner {
-	return &scanner{in: in, options: options, reader: in.source.newReader(), digest: sha256.New()}
+	return &scanner{in: in, options: options, reader: in.source.newReader(), digest: sha256.New(), fillings: fillings{}}
 }
 
 func (s *scanner) scan(ctx context.Context) error {
@@ -200,7 +201,8 @@ func (s *scanner) admit(record record) error {
 		s.keys.add(nameHash(keyOf(record)))
 	}
 	s.in.namesFamily.add(len(record.family) > 0)
-	s.mayAttach.add(record.mayAttach)
+	mayBeRare := s.fillings.add(record)
+	s.isTelling.add(record.mayAttach || mayBeRare && len(content) < hugeBytes)
 	s.byParent = s.byParent || record.familyIsParent
 	s.noteDoubtful(record)
 	s.in.Columns.add(record.columns)

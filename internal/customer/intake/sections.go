@@ -99,8 +99,11 @@ func (h *header) settle(other *header, fields [][]byte, around neighbours, optio
 	cell := placedCell{column, string(cellAt(fields, column))}
 	_, wasInADocument := h.idCells.Load(cell)
 	isDocument := wasInADocument || isCode(own, around.above) || !headsARow && areAkin(own, cellAt(below, h.columns[idRole][0]))
+	// An empty export has no ID to show, so its names must stand out from the IDs above.
+	headsNothing := isHeading(own) && isHeading(content) && (len(around.above) == 0 || coded.Match(around.above)) &&
+		(filled(below) == 0 || slices.ContainsFunc(below, func(cell []byte) bool { return isIDName(cell, options) }) && !slices.ContainsFunc(below, isProse))
 	switch {
-	case isName && (isIDName(own, options) || headsARow), headsARow && !isDocument:
+	case isName && (isIDName(own, options) || headsARow), (headsARow || headsNothing) && !isDocument:
 		return other, nil
 	case headsARow == isDocument && !options.IrregularRows:
 		return nil, fmt.Errorf("the row could be document %.40q or the header of another export: pass each export by itself%s", own, orIrregular)

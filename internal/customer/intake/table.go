@@ -209,6 +209,7 @@ func (p *tableParser) next(lines *lineReader) (record, error) {
 		}
 		r := p.current.record(fields)
 		r.offset, r.section = offset, p.current
+		r.others = p.current.filledOthers(func(i int) []byte { return cellAt(fields, i) })
 		p.id, p.end = append(p.id[:0], r.id...), lines.offset
 		if len(p.newlineMark) > 0 && bytes.Contains(r.text, p.newlineMark) {
 			r.text = bytes.ReplaceAll(r.text, p.newlineMark, []byte("\n"))
