@@ -8,4 +8,4 @@
 
 **Test.** `TestOneRowWithAttachmentsIsFoundOutsideTheSample`.
 
-**Cost.** Those rows are read once more, and each row takes a byte. A column with an unknown name is still judged by the sample.
+**Cost.** Those rows are read once more, and each row takes a byte. A column with an unknown name has [its own rule](bug-rare-family-column-outside-the-sample.md).

@@ -9,4 +9,4 @@ Six roots that other words hardly ever have within them, such as "thread" and "h
 
 **Test.** `headings_test.go` has one table of every heading from the bugs so far, with headings of Relativity, Concordance, EDRM and the Enron corpus that a model wrote down from memory. The table added `CONVINDEX`, `X-Origin` and `X-FileName` to the words.
 
-**Cost.** A family that is named by a message's ID which looks like a person's address, with no angle brackets and at most four digits, needs `--family-column`, unless those are the documents' IDs.
+**Cost.** Families named by messages' IDs [were then split](bug-message-ids-taken-for-people.md).

@@ -8,7 +8,7 @@ So did `A2,id,text,ok` if it lacked its last cell, or if most of its cells were 
 **Fix.** A header needs evidence too: names where the ID and the text were, or an ID under its ID's heading in the row below. With evidence for both or for neither, the row is refused, and `--irregular-rows` takes it as a document.
 Among IDs that are words, "ID" beside prose is one. A row that is read again is not judged again, since its neighbours are not read with it.
 
-**Left.** The row `ID,content` under the header `id,text` is the same bytes as a joined export, and is read as that. So is `ann,id,text` under `id,lang,text` if a row follows.
+**Left.** The row `ID,content` under the header `id,text` is the same bytes as a joined export, and is read as that. So is `ann,id,text` under `id,lang,text` if a row follows. Refusing those would refuse joined exports with words for IDs, so they are the known issue `row-of-names-taken-for-a-header`.
 
 **Test.** "ID among words", "ID of the type text" and the cases after each, in `TestARowThatContradictsTheHeaderIsRefusedByLine`.
 

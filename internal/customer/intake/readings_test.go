@@ -171,7 +171,7 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 
 func TestARowOfNothingButColumnsNamesIsADocument(t *testing.T) {
 	lost := 0
-	for _, csv := range []string{"id,text\nHI,a\nID,content\nIL,c\n", "id,lang,text\nal,en,a\nann,id,text\nbob,en,c\n"} {
+	for _, csv := range []string{"id,text\nHI,a\nID,content\nIL,c\n", "id,lang,text\nal,de,a\nann,id,text\nbob,en,c\n"} {
 		if in, err := Scan(t.Context(), loadFile(t, csv), Options{}); err == nil {
 			lost += 3 - in.Documents
 			_ = in.Close()
