@@ -8,4 +8,4 @@
 
 **Wrong guess.** Whole words alone lost about one in seven of the usual headings when they were written as `GLOBALCUSTODIAN` is. In a heading of one case, the first or last word may therefore be unknown, if both parts have four letters.
 
-**Test.** `TestAHeadingTellsOfItsColumnOnlyByWholeWords`.
+**Test.** `TestFamiliesUnderAnyOtherHeadingAreRefused`.

@@ -6,6 +6,6 @@
 
 **Fix.** "Host" does so only alone, and the others only at the start or in the usual headings of mail, such as "Sent To".
 
-**Test.** `TestAHeadingTellsOfItsColumnOnlyByWholeWords`.
+**Test.** `TestFamiliesUnderAnyOtherHeadingAreRefused`.
 
 **Cost.** A column such as "remote_host" that ties rows needs `--no-families`.

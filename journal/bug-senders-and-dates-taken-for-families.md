@@ -6,4 +6,4 @@
 
 **Fix.** [Headings are read by words](bug-families-split-by-a-word-within-a-word.md), an inner key counts as a heading, and such a number is a date.
 
-**Test.** `TestAHeadingTellsOfItsColumnOnlyByWholeWords`, `TestOrdinaryColumnsAreNotTakenForFamiliesInAnyOrder`.
+**Test.** `TestTheOrdinaryColumnsOfExportsAreRead`, `TestOrdinaryColumnsAreNotTakenForFamiliesInAnyOrder`.

@@ -12,6 +12,6 @@ The shard calls the owners to find out, and holds the job after two minutes in w
 
 **Cost.** Such a job starts only when the last owner that it needs has come, where it used to go as far as it could. A new leader has to meet them again.
 
-**Still so.** `plan` counts every owner. The directory hears only heartbeats, which have no word of memory, and the ledgers of `7781b03` refuse one with a further field.
+**Later.** `plan` still counted every owner, which [was mended too](bug-plan-counts-unfit-owners.md).
 
 **Tests.** `TestALimitRisesForUnfitOwnersOnlyIfTheRestCanFinish` and `TestAJobReadsNothingUntilEnoughOwnersHaveShownTheMemory`.

@@ -169,7 +169,7 @@ Overloads of seeds 1 to 5, with either role starved, took 4.000 to 4.019 reads a
 | A repeated letter was sent one key that it could not have missed | it gets none |
 | A job that waited for its last combine forecast 10³⁷ seconds, since its rates fade to nothing | one core's time bounds it |
 | The manual said that a shard refuses any bid over 20 minutes old. A ledger that has just begun to deal has no date to compare | the manual says so |
-| Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | A grabber with 24 machines took each task over on one after another, and every handover started its clocks again. The last combines of a large run were seen to go round so. [An attempt now changes machines once](copies.md#an-attempt-changes-machines-once). All eleven scenes with bad keepers keep their minute, where four missed it |
+| Among grabbers, a job of 500 groups took over a minute, where it took 21 to 25 s before copies had small budgets. One large job waited over two minutes for one combine, and its run timed out | A grabber with 24 machines took each task over on one after another, and every handover started its clocks again. The last combines of a large run were seen to go round so. [An attempt now changes machines once](copies.md#an-attempt-changes-machines-for-one-tasks-time). All eleven scenes with bad keepers keep their minute, where four missed it |
 | A rerun was shown as running with an overrun, in the moment before it inherited the charges and was held | it is shown as held |
 | In a simulated overload a job of 30 groups is dealt up to 77 times, where 60 would do: seed 567, in 7 runs of 150 | [A placer tells of the time for which it had no ledger](simulator.md#ten-thousand-seeds-with-restores-and-overloads). That seed now passes 150 runs of 150 |
 
