@@ -9,3 +9,5 @@
 **Tests.** `TestTheAuditOfAJobThatARestoreEndedGivesNoBound`, `TestAMatterWithALostRecordGetsNoBound`.
 
 **Cost.** Such an audit's JSON has no `exposure`. The verdict stays, since no rule was broken.
+
+**Missed at first.** The audit of a saved bundle warned only in prose, and its JSON lacked `exposure_incomplete`, which came from the status alone. The signed word that a restore ended the job now sets it too. The first test covers that.

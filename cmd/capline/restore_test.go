@@ -271,7 +271,13 @@ func TestTheAuditOfAJobThatARestoreEndedGivesNoBound(t *testing.T) {
 	e := newEstate(t)
 	id := e.ok("submit", folderOf(t, documents(10)), "--group-size", "1", "--cap", "100%")
 	e.restoreAndWait(e.backup())
-	if said := e.ok("audit", id); strings.Contains(said, "No owner could read") || !strings.Contains(said, "MAY BE TOO LOW") {
-		t.Errorf("the audit says:\n%s", said)
+	bundle := filepath.Join(t.TempDir(), "bundle")
+	for _, audit := range [][]string{{"audit", id, "--save", bundle}, {"audit", "--bundle", bundle}} {
+		if said := e.ok(audit...); strings.Contains(said, "No owner could read") || !strings.Contains(said, "MAY BE TOO LOW") {
+			t.Errorf("%s says:\n%s", audit, said)
+		}
+	}
+	if said := e.ok("audit", "--bundle", bundle, "--json"); !strings.Contains(said, "exposure_incomplete") {
+		t.Errorf("the bundle's audit is %s", said)
 	}
 }

@@ -24,7 +24,7 @@ type AllRuns struct {
 
 // countAllRuns audits the run that the status names as having the whole exposure.
 func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known Known, status client.JobStatus) error {
-	if report.Incomplete = status.ExposureIncomplete; status.CountedIn == (ident.Job{}) {
+	if report.Incomplete = report.Incomplete || status.ExposureIncomplete; status.CountedIn == (ident.Job{}) {
 		return nil
 	}
 	all := &AllRuns{Runs: status.Runs, CountedIn: status.CountedIn, LargestExposure: status.LargestExposure, Overruns: status.Overruns}

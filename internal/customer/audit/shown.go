@@ -31,7 +31,7 @@ func (report *Report) compareStatus(shown job.Status) error {
 
 // noteRestored goes by the whole cap, since the record ends at the backup, and the upload may not have.
 func (report *Report) noteRestored() {
-	report.restored, report.Overruns = true, report.overWholeCap()
+	report.restored, report.Incomplete, report.Overruns = true, true, report.overWholeCap()
 	report.Verdict = report.verdict()
 }
 
