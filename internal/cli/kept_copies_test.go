@@ -70,3 +70,36 @@ func TestWhatAProgramRanOnlyAfterItsSubmitIsOnRecord(t *testing.T) {
 	sends := sendsAfterKeep(t, false)
 	knownbugs.Expect(t, "kept-by-a-program-after-submit", sends > 10, fmt.Sprintf("%d were sent", sends))
 }
+
+// sharingAText has a large family and 100 of two documents each, of which so many have one of its texts.
+func sharingAText(t *testing.T, families int) []string {
+	return append([]string{exportOf(t, 600, func(row int) (family, text string) {
+		if family, text = "BOARD", fmt.Sprint("note ", row); row >= 400 {
+			family = fmt.Sprint("F", row/2)
+		}
+		if row == 5 || row >= 400 && row < 400+2*families && row%2 == 1 {
+			text = "Document produced in native format."
+		}
+		return family, text
+	})}, keepingLarge...)
+}
+
+func TestAPlaceholderInAKeptFamilyKeepsNoOtherFamily(t *testing.T) {
+	cluster := newIdleCustomer(t)
+	for families, kept := range map[int]int{mostFamilies - 1: 400 + 2*(mostFamilies-1), mostFamilies: 400, 100: 400} {
+		firm, args := cluster.another(families), sharingAText(t, families)
+		first := firm.submit(args...)
+		if first.Local != kept || firm.submit(args...).ID != first.ID {
+			t.Errorf("in %d families: %d were kept, or the repeat gave another job", families, first.Local)
+		}
+		firm.run(exitOK, "delete", first.ID.String(), "--yes")
+		if again := firm.submit(args...); again.Local != kept {
+			t.Errorf("in %d families: once the job was deleted, %d were kept", families, again.Local)
+		}
+	}
+}
+
+func TestACommonTextOfAKeptFamilyIsNotSent(t *testing.T) {
+	job := newIdleCustomer(t).submit(sharingAText(t, 20)...)
+	knownbugs.Expect(t, "common-text-of-a-kept-family", job.Local == 400, "20 copies were sent")
+}

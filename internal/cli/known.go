@@ -172,7 +172,7 @@ func (s *submission) rowsKeptIn(list sent.List) (rows []uint32, _ error) {
 }
 
 func (h *history) noteWithheld(m sent.Match) {
-	h.withheld = append(h.withheld, m.Withheld...)
+	h.withheld = append(h.withheld, withoutCommon(h.input, m.Withheld)...)
 	for row, like := range m.Likeness {
 		if like == sent.Kept {
 			h.withheld = append(h.withheld, uint32(row))
