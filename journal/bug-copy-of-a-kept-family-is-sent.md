@@ -8,4 +8,4 @@
 
 **Test.** `TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch`.
 
-**Cost.** A logo that is attached in the kept family keeps every family that has it, as it already did in later batches. `submit` counts them.
+**Cost.** More runs on the customer's machine, which `submit` counts. At first [a placeholder kept every family that had it](bug-one-placeholder-keeps-every-family.md).

@@ -7,3 +7,5 @@
 **Fix.** One function turns a tally of rows into the exit code, and `--partial` excuses only missing ones.
 
 **Test.** `TestARerunHasTheDoubtsAboutTheRowsThatItTakesOver`, `TestEveryCommandTellsOfAKeptDocumentThatFailed`.
+
+**Its script** fails its set-up now and then, by the draw: it needs a group that both merged owners ran. Of 250 runs, ten had just one such group, and one had no label in doubt.

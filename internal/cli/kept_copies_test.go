@@ -92,9 +92,9 @@ func TestAPlaceholderInAKeptFamilyKeepsNoOtherFamily(t *testing.T) {
 		if first.Local != kept || firm.submit(args...).ID != first.ID {
 			t.Errorf("in %d families: %d were kept, or the repeat gave another job", families, first.Local)
 		}
-		firm.run(exitOK, "delete", first.ID.String(), "--yes")
-		if again := firm.submit(args...); again.Local != kept {
-			t.Errorf("in %d families: once the job was deleted, %d were kept", families, again.Local)
+		firm.run(exitOK, "cancel", first.ID.String())
+		if again := firm.submit(args...); again.Local != kept || again.ID == first.ID {
+			t.Errorf("in %d families: once the job was cancelled, %d were kept", families, again.Local)
 		}
 	}
 }
