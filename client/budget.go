@@ -172,7 +172,7 @@ type opening struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest], scanned *Scanned, manifest Hash, offer func() error) (_ JobStatus, err error) {
+func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest], scanned *Scanned, manifest Hash, offer func() error) (JobStatus, error) {
 	k := &opening{Client: c, job: j, digests: digests, index: indexOf(digests, scanned), clear: map[JobID]bool{j.id: true}}
 	j.mu.Lock()
 	for _, id := range j.clear {
@@ -180,21 +180,14 @@ func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest
 	}
 	j.mu.Unlock()
 	defer c.beingOpened.Delete(j.id)
-	offered := false
-	defer func() {
-		if _, overtaken := errors.AsType[*AlreadySent](err); offered && (overtaken || CodeOf(err) == Refused) {
-			// If this fails, the documents count as sent after a restore, which is safe.
-			_, _ = api.WithdrawList.Call(ctx, c.caller, api.JobRef{Job: j.id})
-		}
-	}()
-	for {
+	for offered := false; ; offered = true {
 		list, compared, err := k.check(ctx)
 		if err == nil && !offered {
 			if err = j.update(func(course *jobCourse) { course.Account = k.book.Account() }); err == nil {
 				err = offer()
 			}
 			if err == nil {
-				offered, err = true, k.book.Publish(ctx, list)
+				err = k.book.Publish(ctx, list)
 			}
 		}
 		if err != nil {

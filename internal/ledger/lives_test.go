@@ -292,21 +292,3 @@ func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
 		t.Errorf("a submit must compare its documents with %+v", uploads)
 	}
 }
-
-func TestARefusedSubmitLeavesNoListForARestoreToFind(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	in := documents(rigGroups)
-	job := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100 * rigCap)}))
-	listed := func() bool {
-		return len(must.Get(filepath.Glob(r.inStore("archives/sent/*/*/heads/*", job.ID().String())))) > 0
-	}
-	check(t, r.operator.SetQuota(t.Context(), client.QuotaRequest{Stored: new(int64(1 << 10))}))
-	if _, err := r.customer.Submit(t.Context(), job, in, nil); client.CodeOf(err) != client.Refused || listed() {
-		t.Errorf("the submit gives %v, and its list is stored: %t", err, listed())
-	}
-	check(t, r.operator.SetQuota(t.Context(), client.QuotaRequest{Stored: new(int64(1 << 40))}))
-	must.Get(r.customer.Submit(t.Context(), job, in, nil))
-	if must.Get(api.WithdrawList.Call(t.Context(), r.customer.Caller(), api.JobRef{Job: job.ID()})); !listed() {
-		t.Error("the list of a job that is open was withdrawn")
-	}
-}

@@ -60,12 +60,6 @@ func (h *headers) close(id ident.Job) (allowed map[string]int64, reopen func()) 
 	}
 }
 
-func (h *headers) submitting(id ident.Job) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.jobs[id] != nil && h.jobs[id].submits > 0
-}
-
 func (h *headers) allow(id ident.Job, upload ticket.Upload) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -20,7 +20,7 @@ import (
 // sealingBytes is more than sealing adds to a part of a list.
 const sealingBytes = 256
 
-// A shelf is the prefix of one customer's blobs about what it has sent. None is ever replaced, or deleted with a job that has opened.
+// A shelf is the prefix of one customer's blobs about what it has sent. None is ever replaced, or deleted with its job.
 //
 //	key                          the public key that lists are sealed to
 //	heads/INCARNATION/JOB        part 0 of a list
@@ -224,18 +224,6 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 		return err
 	}
 	return c.admit(ctx, bind, keys.JobSecret(request.Secret))
-}
-
-// withdrawList removes only the head, which a repeated submit stores again. The other parts go when the upload is abandoned.
-func (c *caller) withdrawList(ctx context.Context, ref api.JobRef) (api.None, error) {
-	if c.headers.submitting(ref.Job) { // One that has ended by now shows in the directory.
-		return api.None{}, nil
-	}
-	var opened bool
-	if err := c.directory.drain(ctx, func(state *directory.State) { opened = state.Knows(ref.Job) }); err != nil || opened {
-		return api.None{}, err
-	}
-	return api.None{}, c.Blobs.Delete(ctx, c.shelf().part(c.Vault.Incarnation(), ref.Job, 0))
 }
 
 // dropList removes the list of an upload that can never open.

@@ -81,7 +81,6 @@ func routes() map[string]handler {
 	handle(h, api.SetListKey, quick, (*caller).setListKey)
 	handle(h, api.PutList, slow, (*caller).putList)
 	handle(h, api.GetList, slowPaged, (*caller).getList)
-	handle(h, api.WithdrawList, quick, (*caller).withdrawList)
 	handle(h, api.Release, quick, (*caller).release)
 
 	handle(h, api.Invite, quick, (*caller).invite)

@@ -8,11 +8,9 @@ var (
 	Lists = Method[None, ListIndex]{Name: "lists", Roles: customers}
 	// SetListKey returns the public key that stands, which is the first that was ever offered.
 	SetListKey = Method[ident.Hash, ident.Hash]{Name: "set-list-key", Roles: customers}
-	// PutList stores a part of a list, for good if its job opens. Part 0 is sent last, and so stands for the whole.
+	// PutList stores a part of a list for good. Part 0 is sent last, and so stands for the whole.
 	PutList = Method[ListPart, None]{Name: "put-list", Roles: customers}
 	GetList = Method[ListPart, []byte]{Name: "get-list", Roles: customers}
-	// WithdrawList takes back the list of a job that has not opened. A restore would take it for one that it had forgotten.
-	WithdrawList = Method[JobRef, None]{Name: "withdraw-list", Roles: customers}
 	// Release reports whether an upload's documents may be sent again: all its runs have ended without a grant.
 	// If so, it can never be run again.
 	Release = Method[JobRef, bool]{Name: "release", Roles: customers}
