@@ -5,10 +5,8 @@ Removing a placer did the like, and so did the restore alone to workers of `7781
 
 **Cause.** A machine kept its [unproved placers](bug-rehearsals-workers-join-real-cluster.md) only if its list was exactly the present one. Any other was replaced by the proved ones alone.
 
-**Fix.** The leader remembers which of its lists had unproved placers, and gives a machine with one of those the whole list. A list that it does not know is left alone while any is unproved (`control/placer_lists.go`).
+**Fix.** The leader finds a machine's list from its digest, and [applies one rule to it](bug-fleet-never-hears-of-new-placer-after-restore.md).
 
 **Test.** `TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved`.
 
-**Cost.** A machine that missed a change before this leader's time hears of none until each placer that the status names is proved or removed.
-
-**A wrong turn.** Sparing machines only while no placer was proved, which one `add-placer` ends.
+**Wrong turns.** Sparing machines only while no placer was proved, which one `add-placer` ends. Leaving alone a list that the leader had not seen, which kept new placers from it.

@@ -1,33 +1,69 @@
 package control
 
-import "capline/internal/proto/exchange"
+import (
+	"slices"
 
-// placerLists is a copy of the added placers. A machine must neither learn an unproved one nor lose one that it has,
-// and its heartbeat gives only a digest of its list.
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/layout"
+)
+
+// mostTried bounds the addresses of which every choice is tried against a digest.
+const mostTried = 13
+
+// placerLists answers a heartbeat by layout.PlacersFor. A heartbeat gives only a digest of its machine's list,
+// and workers of earlier releases take the answer whole, so the list is found by trying those that a machine can have.
 type placerLists struct {
-	proved, all             exchange.Placers
-	provedDigest, allDigest uint32
-	// hasUnproved is by the digest of each list that this leader has had.
-	hasUnproved map[uint32]bool
+	added, unproved, listed []string
+	// byDigest has the answer for each list that was tried.
+	byDigest map[uint32]placerAnswer
+	// whole is for any other. A machine brought that from before the restore, and so is no rehearsal's own.
+	// Any shorter answer could take away the only placer that it reaches.
+	whole placerAnswer
 }
 
-func (l *placerLists) set(proved, all exchange.Placers) {
-	if l.hasUnproved == nil {
-		l.hasUnproved = map[uint32]bool{0: false}
+type placerAnswer struct {
+	placers exchange.Placers
+	digest  uint32
+}
+
+func answerOf(addrs []string) placerAnswer {
+	placers := exchange.PlacersOf(addrs)
+	return placerAnswer{placers, placers.Digest()}
+}
+
+func (l *placerLists) set(added, unproved, listed []string) {
+	if slices.Equal(added, l.added) && slices.Equal(unproved, l.unproved) && slices.Equal(listed, l.listed) {
+		return
 	}
-	l.proved, l.provedDigest, l.all, l.allDigest = proved, proved.Digest(), all, all.Digest()
-	l.hasUnproved[l.allDigest] = true
-	l.hasUnproved[l.provedDigest] = false
+	*l = placerLists{added: added, unproved: unproved, listed: listed, byDigest: map[uint32]placerAnswer{}, whole: answerOf(added)}
+	lists := [][]string{nil}
+	for _, addr := range l.tried() {
+		for _, list := range lists {
+			lists = append(lists, append(slices.Clip(list), addr))
+		}
+	}
+	for _, has := range append(lists, layout.PlacersFor(nil, added, unproved)) {
+		l.byDigest[exchange.PlacersOf(has).Digest()] = answerOf(layout.PlacersFor(has, added, unproved))
+	}
 }
 
-// after returns the list that is to replace a machine's, if any is. One that it does not know stays until all are proved.
+// tried prefers, among too many, the latest that are not unproved: those are what a rehearsal's own machines have.
+func (l *placerLists) tried() []string {
+	if len(l.listed) <= mostTried {
+		return l.listed
+	}
+	rest := layout.PlacersFor(nil, l.listed, l.unproved)
+	return rest[max(0, len(rest)-mostTried):]
+}
+
+// after returns the list that is to replace a machine's, if any is.
 func (l *placerLists) after(digest uint32) (_ exchange.Placers, replace bool) {
-	hasUnproved, known := l.hasUnproved[digest]
-	switch {
-	case digest == l.allDigest, digest == l.provedDigest, !known && l.provedDigest != l.allDigest:
-		return "", false
-	case hasUnproved:
-		return l.all, true
+	answer, found := l.byDigest[digest]
+	if !found {
+		answer = l.whole
 	}
-	return l.proved, true
+	if answer.digest == digest {
+		return "", false
+	}
+	return answer.placers, true
 }

@@ -53,7 +53,7 @@ func TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved(t *testing.T) 
 	w.state.Do(directory.Command{Inherit: &directory.Inherit{Facts: []directory.Fact{{Placers: &directory.PlacersFact{Added: []string{"a:1", "b:1"}, Changed: w.state.Version() + 1}}}}})
 	expect("", "")
 	expect("a:1 b:1", "a:1 b:1")
-	expect("a:1", "a:1 b:1")
+	expect("a:1", "a:1")
 	w.state.Do(directory.Command{Proved: "b:1"})
 	expect("", "b:1")
 	expect("b:1", "b:1")
@@ -61,7 +61,7 @@ func TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved(t *testing.T) 
 	w.state.Placement.AddedPlacers = []string{"a:1", "b:1", "c:1"}
 	expect("b:1", "b:1 c:1")
 	expect("a:1 b:1", "a:1 b:1 c:1")
-	expect("a:1 gone:1", "a:1 gone:1")
+	expect("a:1 gone:1", "a:1 b:1 c:1") // A list from before the backup, which its digest does not give away.
 	w.state.Do(directory.Command{Proved: "a:1"})
 	expect("a:1 gone:1", "a:1 b:1 c:1")
 }

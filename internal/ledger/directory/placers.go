@@ -15,13 +15,27 @@ func (s *State) LastPlacing() uint64 { return s.PlacersChanged }
 // Nobody is told of them, since this may be a rehearsal, and they the real cluster's. Whoever has them already keeps them.
 func (s *State) UnprovedPlacers() []string { return s.Unproved }
 
-// ProvedPlacers are the other added placers.
-func (s *State) ProvedPlacers() []string {
-	return slices.DeleteFunc(slices.Clone(s.Placement.AddedPlacers), func(addr string) bool { return slices.Contains(s.Unproved, addr) })
+// ListedPlacers has the addresses of every list of added placers since the restore, each list's in its order.
+// A machine may still hold any of those lists. It is empty once no placer is unproved.
+func (s *State) ListedPlacers() []string { return s.Listed }
+
+func (s *State) extendListed() {
+	if len(s.Unproved) == 0 {
+		s.Listed = nil
+		return
+	}
+	rest := s.Placement.AddedPlacers
+	for _, addr := range s.Listed {
+		if len(rest) > 0 && rest[0] == addr {
+			rest = rest[1:]
+		}
+	}
+	s.Listed = slices.Concat(s.Listed, rest)
 }
 
 func (s *State) dropUnproved(drop func(addr string) bool) {
 	s.Unproved = slices.DeleteFunc(slices.Clone(s.Unproved), drop)
+	s.extendListed()
 }
 
 func (s *State) notePlacers() {
@@ -36,6 +50,7 @@ func (s *State) inheritPlacers(fact *PlacersFact) {
 	s.Latest, s.PlacersChanged = max(s.Latest, fact.Changed), fact.Changed
 	if !slices.Equal(fact.Added, s.Placement.AddedPlacers) {
 		s.Placement.AddedPlacers, s.Unproved = fact.Added, fact.Added
+		s.extendListed()
 		s.Placement.Version++
 	}
 }

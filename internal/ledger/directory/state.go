@@ -65,8 +65,9 @@ type header struct {
 	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.
 	PlacersChanged uint64 `json:"placers_changed,omitempty"`
 	Tallied        uint64 `json:"tallied,omitempty"`
-	// Unproved is never changed in place: see UnprovedPlacers.
+	// Unproved and Listed are never changed in place: see placers.go.
 	Unproved []string `json:"unproved,omitempty"`
+	Listed   []string `json:"listed,omitempty"`
 	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.
 	Retold    []roster.Merge `json:"retold,omitempty"`
 	RetoldFor int            `json:"retold_for,omitempty"`

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	"capline/internal/proto/layout"
 )
 
 // A restore that is rehearsed takes the real cluster's tokens, and may have an address that a caller still lists for the real one.
@@ -20,7 +22,7 @@ type News struct {
 	AddedPlacers []string `json:"added_placers,omitempty"`
 	// AddedAsOf is when that was so. Release 7781b03 and earlier do not say.
 	AddedAsOf Moment `json:"added_as_of,omitzero"`
-	// Unproved were added before a restore, and may serve another incarnation. Only a caller that has them already uses them.
+	// Unproved are the rest. They were added before a restore, and may serve another incarnation. Only a caller that has them already uses them.
 	Unproved []string `json:"unproved_placers,omitempty"`
 }
 
@@ -45,11 +47,7 @@ func (c *Caller) FollowPlacers(known Added, changed func(Added)) {
 
 func (r *route) learn(news News) {
 	r.mu.Lock()
-	for _, addr := range news.Unproved {
-		if slices.Contains(r.known.AddedPlacers, addr) && !slices.Contains(news.AddedPlacers, addr) {
-			news.AddedPlacers = append(slices.Clip(news.AddedPlacers), addr)
-		}
-	}
+	news.AddedPlacers = layout.PlacersFor(r.known.AddedPlacers, slices.Concat(news.AddedPlacers, news.Unproved), news.Unproved)
 	news.Unproved = nil
 	changed, next := r.changed, Added{News: news}
 	if via := r.addrs[r.turn%len(r.addrs)]; !slices.Contains(r.given, via) && !slices.Contains(news.AddedPlacers, via) {
