@@ -57,18 +57,21 @@ func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
 // anyMachine reports whether one of an owner's machines passes a test. If none has come to this shard, a plain one stands in.
 func (f *fleet) anyMachine(owner ident.Enrollment, test func(*machine) bool) bool {
 	met := false
-	return f.anyEnrollment(owner, func(e ident.Enrollment) bool {
-		return int(e) < len(f.enrolled) && slices.ContainsFunc(f.enrolled[e], func(id ident.Machine) bool {
-			met = true
-			return test(&f.machines[id])
-		})
+	return f.anyMet(owner, func(id ident.Machine) bool {
+		met = true
+		return test(&f.machines[id])
 	}) || !met && test(&stranger)
 }
 
 // isKeptAway reports whether an owner is unreachable for a suspension: its own, or that of a machine that has come to this shard.
 func (f *fleet) isKeptAway(owner ident.Enrollment) bool {
-	return f.isSuspended(owner) || !f.isThere(owner) && f.anyEnrollment(owner, func(e ident.Enrollment) bool {
-		return int(e) < len(f.enrolled) && slices.ContainsFunc(f.enrolled[e], func(id ident.Machine) bool { return f.suspendedMachines[id] })
+	return f.isSuspended(owner) || !f.isThere(owner) && f.anyMet(owner, func(id ident.Machine) bool { return f.suspendedMachines[id] })
+}
+
+// anyMet reports whether one of an owner's machines that have come to this shard passes a test.
+func (f *fleet) anyMet(owner ident.Enrollment, test func(ident.Machine) bool) bool {
+	return f.anyEnrollment(owner, func(e ident.Enrollment) bool {
+		return int(e) < len(f.enrolled) && slices.ContainsFunc(f.enrolled[e], test)
 	})
 }
 

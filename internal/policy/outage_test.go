@@ -241,6 +241,13 @@ func TestNoSuspensionOfMachinesRaisesALimitAndRevokedOnesAreNotWaitedFor(t *test
 			}
 			continue
 		}
+		f.runFor(5 * time.Minute)
+		f.failOver()
+		var whole feed.Update
+		for _, m := range some {
+			whole.SuspendedMachines = append(whole.SuspendedMachines, m.id)
+		}
+		f.tell(whole, 0)
 		f.runFor(90 * time.Minute)
 		bar(false)
 		away(f, some, false)
@@ -356,5 +363,37 @@ func TestAMachineCannotKeepATaskByComingAndGoing(t *testing.T) {
 		cutOff(some)
 		f.runFor(policy.LostAfter + 2*time.Second)
 		startOver(some)
+	}
+}
+
+func TestAnOwnersSmallMachineDoesNotStandInForItsSuspendedOne(t *testing.T) {
+	t.Parallel()
+	for _, suspended := range []int{1, 3} {
+		f := newFleet(t, 1)
+		f.step = 100 * time.Millisecond
+		f.takes(10*time.Second, 10*time.Second)
+		var large []*machine
+		var update feed.Update
+		for range suspended {
+			both := f.enroll(1, 2)
+			both[0].cores, both[1].insistent, large = 16, true, append(large, both[0])
+			lend(both[1:], 400)
+			update.Machines = append(update.Machines, feed.Machine{ID: both[0].id, Barred: true, Suspended: true})
+		}
+		f.enroll(12-suspended, 1)
+		asked := withMemory(terms(21, 8), 512)
+		asked.Combine = false
+		j := f.submit(asked)
+		f.watchLimit(j, 4)
+		f.runFor(8 * time.Second)
+		f.change(update)
+		cutOff(large)
+		if suspended == 1 { // The others have the bare room.
+			f.ends(j, 5*time.Minute)
+			continue
+		}
+		f.held(j, job.HoldOwners, 5*time.Minute)
+		f.step = time.Second
+		f.runFor(90 * time.Minute)
 	}
 }

@@ -34,10 +34,13 @@ func (c *census) hear(update *feed.Update) {
 		c.standings = roster.Grow(c.standings, e.ID)
 		c.standings[e.ID] = e
 	}
+	if c.suspendedMachines == nil {
+		c.suspendedMachines = map[ident.Machine]bool{}
+	}
+	for _, id := range update.SuspendedMachines {
+		c.suspendedMachines[id] = true
+	}
 	for _, m := range update.Machines {
-		if c.suspendedMachines == nil {
-			c.suspendedMachines = map[ident.Machine]bool{}
-		}
 		c.suspendedMachines[m.ID] = m.Suspended
 	}
 }

@@ -102,14 +102,26 @@ func (s *stall) isPassing() bool {
 	}
 	keptAway := func(e ident.Enrollment) bool { return f.isKeptAway(e) && s.mayBeLargeEnough(e) }
 	room := s.budget.headroomOf(f.known, keptAway).Under(j.Limit()) + s.budget.headroomOf(f.reachable, s.isHindered).Under(j.Limit())
-	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(f.isKeptAway)
+	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(s.isKeptFromTasks)
+}
+
+// isKeptFromTasks reports whether a suspension keeps an owner from its tasks of the job: its own, or that of a machine which holds some,
+// if it has no other that bids and could take them over.
+func (s *stall) isKeptFromTasks(e ident.Enrollment) bool {
+	f := s.fleet
+	holds := func(id ident.Machine) bool { return f.suspendedMachines[id] && f.machines[id].holds(s.job) > 0 }
+	standsIn := func(id ident.Machine) bool {
+		return !f.suspendedMachines[id] && f.hasLatelyBid(&f.machines[id]) && f.machines[id].fits(s.job)
+	}
+	return f.isSuspended(e) || f.anyMet(e, holds) && !f.anyMet(e, standsIn)
 }
 
 func (s *stall) hasFreshToGive() bool { return s.job.Cards() > 0 && len(s.retries.waiting) == 0 }
 
 // lacksTakers goes by who is reachable, and not by who has asked, so no overload looks like it.
 func (s *stall) lacksTakers() bool {
-	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.recallsAny(s.fleet.isThere) &&
+	mayAnswer := func(e ident.Enrollment) bool { return s.fleet.isThere(e) && !s.isKeptFromTasks(e) }
+	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.recallsAny(mayAnswer) &&
 		(!s.hasFreshToGive() || !slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
 }
 

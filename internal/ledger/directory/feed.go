@@ -54,6 +54,16 @@ func (s *State) standingAt(i int) feed.Enrollment {
 	return feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active, Suspended: a.Standing == Suspended}
 }
 
+// MakeWhole adds to an update what a shard's leader keeps outside its log, and so a new one lacks.
+func (s *State) MakeWhole(update *feed.Update) {
+	update.Whole, update.Enrollments = true, s.Standings()
+	for i := range s.machines {
+		if s.machines[i].Standing == Suspended {
+			update.SuspendedMachines = append(update.SuspendedMachines, ident.Machine(i+1))
+		}
+	}
+}
+
 // Standings returns every enrollment's.
 func (s *State) Standings() []feed.Enrollment {
 	all := make([]feed.Enrollment, len(s.accounts[Owner]))

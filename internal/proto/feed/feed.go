@@ -34,6 +34,8 @@ type Update struct {
 	Crowding []ident.Job `json:"crowding,omitempty"`
 	// Whole tells that Enrollments lists every one, as a new leader needs.
 	Whole bool `json:"whole,omitempty"`
+	// SuspendedMachines lists all that are so, if the update is Whole. The log does not tell them from revoked ones.
+	SuspendedMachines []ident.Machine `json:"suspended_machines,omitempty"`
 	// Unsure tells that the directory's leader is too new to know who has gone, so owners who count as reachable may not be.
 	Unsure bool `json:"unsure,omitempty"`
 	// Shares has, if any may have changed, the part of its customer's share of the fleet that each of the shard's jobs should get.
