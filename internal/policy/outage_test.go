@@ -397,3 +397,32 @@ func TestAnOwnersSmallMachineDoesNotStandInForItsSuspendedOne(t *testing.T) {
 		f.runFor(90 * time.Minute)
 	}
 }
+
+func TestTheRoomOfOwnersWhoseMachinesAreSuspendedIsNotSpent(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.takes(2*time.Second, 4*time.Second)
+		all := f.enroll(21, 1)
+		f.vary(all, [2]int{16, 16}, [2]float64{1, 1})
+		j := f.submit(terms(200, 100))
+		f.watchLimit(j, 50)
+		f.runFor(time.Second)
+		bar := func(barred bool) {
+			var update feed.Update
+			for _, m := range all[:10] {
+				update.Machines = append(update.Machines, feed.Machine{ID: m.id, Barred: barred, Suspended: barred})
+			}
+			f.change(update)
+			away(f, all[:10], barred)
+		}
+		bar(true)
+		f.runFor(100 * time.Second) // The directory still has their owners for reachable.
+		if job.ReadNote(j.Note()).Lean {
+			t.Errorf("with seed %d the job gave up the room that it keeps back", seed)
+		}
+		bar(false)
+		f.ends(j, 5*time.Minute)
+	}
+}

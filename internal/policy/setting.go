@@ -38,9 +38,15 @@ func (s setting) isHindered(owner ident.Enrollment) bool {
 	return !s.willFit(owner) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) && !m.noModules && len(m.data) > 0 })
 }
 
-// isUseful asks also that its score is not far from good standing. That may save a job time and reads, and never raises its limit.
+// isUseful asks also that its score is not far from good standing, and that it is not suspended, which the directory's word on its owner shows late.
+// That may save a job time and reads, and never raises its limit.
 func (s setting) isUseful(owner ident.Enrollment) bool {
-	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.willFit(s.job) && s.fleet.excess(m) < 2*tolerance })
+	f := s.fleet
+	useful := func(m *machine) bool { return m.willFit(s.job) && f.excess(m) < 2*tolerance }
+	if len(f.suspendedMachines) > 0 && f.anyMet(owner, func(id ident.Machine) bool { return f.suspendedMachines[id] }) {
+		return f.anyMet(owner, func(id ident.Machine) bool { return !f.suspendedMachines[id] && useful(&f.machines[id]) })
+	}
+	return f.anyMachine(owner, useful)
 }
 
 func (s setting) couldTake(owner ident.Enrollment, task ident.Task) bool {
