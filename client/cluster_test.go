@@ -48,6 +48,8 @@ type mockCluster struct {
 	storing sync.RWMutex
 	// intercept, if set, may answer an upload in a placer's stead.
 	intercept atomic.Pointer[func(placer int, w http.ResponseWriter, r *http.Request) bool]
+	// beforeCall, if set, runs once, before the next call is answered.
+	beforeCall atomic.Pointer[func()]
 
 	mu          sync.Mutex
 	incarnation ident.Hash
@@ -117,6 +119,9 @@ func (m *mockCluster) placer(number int) http.Handler {
 		}
 	})
 	mux.HandleFunc(api.CallPath, func(w http.ResponseWriter, r *http.Request) {
+		if before := m.beforeCall.Swap(nil); before != nil {
+			(*before)()
+		}
 		sealed, _ := io.ReadAll(r.Body)
 		if call, key, err := api.OpenCall(envelopeKey, sealed); err == nil {
 			_, _ = w.Write(key.Seal(m.answer(r.Context(), call)))

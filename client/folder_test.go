@@ -2,13 +2,16 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"testing"
 
 	"capline/internal/lab/functiontest"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
@@ -192,4 +195,43 @@ func TestRowsThatCameWhileFinishRanStay(t *testing.T) {
 			t.Errorf("the row %+v is now %+v", shown[i], label)
 		}
 	}
+}
+
+func TestKnownARowThatIsReadWhileFinishSavesChanges(t *testing.T) {
+	s := submit(t, corpus(4, 60), halfCap)
+	asked, saved := make(chan struct{}), make(chan struct{})
+	var shown []Label
+	var reading sync.WaitGroup
+	// The reader has looked in the folder, and its first call is held until finish has saved.
+	allRan := func(groups int) {
+		if groups < len(s.groups) {
+			return
+		}
+		s.beforeCall.Store(new(func() {
+			close(asked)
+			<-saved
+		}))
+		reading.Go(func() {
+			for label, err := range s.c.Labels(t.Context(), s.j) {
+				if err == nil { // A call that timed out only hides the bug.
+					shown = append(shown, label)
+				}
+			}
+			if s.beforeCall.Swap(nil) != nil { // It failed before any call arrived.
+				close(asked)
+			}
+		})
+		<-asked
+	}
+	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: functiontest.Build(t, functiontest.Probe), Progress: allRan}))
+	s.accept(s.j, GroupTask(1), s.right[1])
+	close(saved)
+	reading.Wait()
+	changed, now := 0, s.labels(s.j)
+	for i, label := range shown {
+		if label.State != Pending && !reflect.DeepEqual(label, now[i]) {
+			changed++
+		}
+	}
+	knownbugs.Expect(t, "results-during-finish", changed > 0, fmt.Sprint(changed, " rows changed after they were shown"))
 }

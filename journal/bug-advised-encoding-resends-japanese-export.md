@@ -12,3 +12,5 @@ One that this reading has garbled past telling counts as a copy, and so stays on
 **Cost.** Where a legacy encoding was named, a load file is read once more for each other one, and so are the rows that have a job's IDs with other texts.
 
 **Test.** `TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder`.
+
+What is left falls under the known issue `misread-export-under-new-ids`.

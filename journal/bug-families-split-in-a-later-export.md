@@ -9,3 +9,5 @@
 **Limit.** Two exports that both number their families from 1 have them merged. Volumes of one export look the same, and a family may span those.
 
 **Test.** `TestFamiliesAreWholeOrRefused`, `TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead`.
+
+What is left falls under the known issue `joined-exports-merge-families`.

@@ -11,3 +11,5 @@
 **Left.** A `results` that is under way during a save can still show a row that arrived after that look. Closing that needs readers to lock the folder.
 
 **Test.** `TestRowsThatCameWhileFinishRanStay`.
+
+What is left falls under the known issue `results-during-finish`.

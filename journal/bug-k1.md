@@ -9,3 +9,5 @@
 **Still so.** A placer that drops chosen bids can still hold a job, as it can stop one. The reason then counts the owners of whom no bid was passed on, and no hour raises the limit.
 
 **Test.** `TestAJobWhoseBidsAreNotOfferedGoesOnSlowlyAndBlamesNobody`.
+
+What is left falls under the known issue `k27-owners-who-never-bid-hold-job`.

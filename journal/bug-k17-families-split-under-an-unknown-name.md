@@ -11,3 +11,5 @@
 **Limit.** Families of over 200 on average, or a few large ones, read as categories.
 
 **Test.** `TestFamiliesAreWholeOrRefused`, `TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead`, `TestAnUnnamedFamilyColumnIsFoundInAnyOrderAndSpelling`.
+
+What is left falls under the known issue `few-families-under-an-unknown-name`.

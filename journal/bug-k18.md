@@ -17,3 +17,5 @@ Refusing more than three passes would likewise stop jobs on honest fleets that c
 With 400 owners for 20,000 groups at a cap of 220, the last rule took the worst lot from about 1.5 times the bound to 1.1, for a fifth more time. Both were undone.
 
 **Test.** `TestKnownTheLastLotsOfATightFleetAreTooSmallForTheBound`, expected to fail.
+
+**Also.** The bound is for one draw, and a lot whose winners are silent is drawn again. In `TestKnownEachDrawOfALotIsAFurtherChance`, 28 of 200 owners were named for one combine, where one draw names 5.

@@ -12,3 +12,5 @@
 It gains nothing at a crowded placer, or one with 9,000 machines, which lets them be silent for longer. Asking before each deal was not tried: it costs every deal a round trip, and leaves the same gap after the answer.
 
 **Tests.** `TestALedgerThatHasJustBegunToDealRefusesABidThatIsFarOlderThanAnother` and `TestAMachineThatWasUnpluggedHalfAMinuteAgoIsDealtNothing`.
+
+What is left falls under the known issue `k7-frozen-machine-is-charged`.

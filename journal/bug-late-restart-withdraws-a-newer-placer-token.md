@@ -11,3 +11,5 @@
 **Cost.** A token that came after a ledger's start, and was never in its config, cannot be taken out there until it has restarted, except by bringing a new one. The ledger logs that its config differs.
 
 **Not changed.** An edit with a token that the store never knew still replaces all others, however long it waited. That is the manual's way to shut a placer out, and the two look alike.
+
+What is left falls under the known issue `late-edit-withdraws-a-placers-token`.

@@ -9,3 +9,5 @@
 **Test.** The cases with `corp.com` in `headings_test.go`.
 
 **Cost.** A column under an unknown name in which most addresses have digits needs `--no-families`. `a3@corp.com` under "Belongs To" is the same bytes as a recipient under "Copy To", and needs `--family-column`.
+
+What is left falls under the known issue `few-families-under-an-unknown-name`.

@@ -11,3 +11,5 @@
 **Cost.** A placer that starts while it cannot read the store relays no call until it can. Callers go to another.
 
 **Left.** While the real store refuses that write, a rehearsal's placer whose config names the real ledgers is taken on trust.
+
+What is left falls under the known issue `rehearsal-while-real-store-refuses-writes`.

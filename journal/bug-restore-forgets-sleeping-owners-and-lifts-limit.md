@@ -9,3 +9,5 @@
 **Not covered.** One who had been gone for over a day at the backup, came back, and is asleep at the restore. The register has no word of that, and counting all who ever joined would start jobs that cannot finish.
 
 **Test.** `TestOwnersWhoJoinedAfterABackupAreKnownAfterItsRestore`.
+
+What is left falls under the known issue `restore-forgets-owners-who-came-back`.

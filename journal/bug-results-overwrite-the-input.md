@@ -9,3 +9,5 @@
 **Left.** `results` does not know an input that has moved [until `submit` is repeated there](bug-moved-input-overwritten.md), one that a Go program or an earlier release sent, or the texts that a load file points to. Replacing only files that hold labels would cover those, but would stop scripts that reuse a name.
 
 **Test.** `TestNoOutputReplacesAnInputOrAFileOfTheProfile`.
+
+What is left falls under the known issue `results-overwrite-an-unknown-input`.

@@ -9,3 +9,5 @@
 **Limit.** A swallowed row and a line of a table within a text are the same bytes, so the whole file still votes. `--quote` settles it.
 
 **Test.** `TestARowThatContradictsTheHeaderIsRefusedByLine`.
+
+What is left falls under the known issue `broken-quoting-reads-as-sound`.

@@ -10,3 +10,5 @@ A folded subject is read whole, also by `examples/topics`. `convert.py` refuses 
 **Cost.** Both examples' modules have new hashes. A body whose whole first paragraph looks like fields, with no empty line above it, still cannot be told from headers.
 
 **Test.** `TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped`, `TestASubjectIsReadOverAllItsLines`.
+
+What is left falls under the known issue `transformer-skips-a-paragraph-like-headers`.

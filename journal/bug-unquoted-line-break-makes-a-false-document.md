@@ -11,3 +11,5 @@
 **Limit.** A second paragraph that looks just like the next ID is the same bytes as a sound row.
 
 **Test.** `TestARowThatContradictsTheHeaderIsRefusedByLine`.
+
+What is left falls under the known issue `broken-quoting-reads-as-sound`.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -14,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"capline/internal/lab/knownbugs"
 )
 
 // The model and PyTorch's labels are from examples/transformer/reference.py: `make --tiny`, and then `run`. planes.txt
@@ -56,6 +59,12 @@ func TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped(t *testing.T)
 	}
 	p.exits(2, "convert.py", append(try, given+"model/model.safetensors")...)
 
+	verdicts := func(t *testing.T, mail, text string) (a, b []string) {
+		dir := t.TempDir()
+		must(t, errors.Join(os.WriteFile(filepath.Join(dir, "a.txt"), []byte(mail), 0o600), os.WriteFile(filepath.Join(dir, "b.txt"), []byte(text), 0o600)))
+		rows, _ := csv.NewReader(strings.NewReader(p.ok("try", dir, "--encoding", "raw", "--function", module, "--data", data))).ReadAll()
+		return rows[1][1:], rows[2][1:]
+	}
 	t.Run("of mail it reads the subject and all that may be the body", func(t *testing.T) {
 		for mail, text := range map[string]string{
 			"From: Desk\nSubject: Update\nPlease pay the invoice.\n\nThanks":          "Update Please pay the invoice. Thanks",
@@ -64,13 +73,14 @@ func TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped(t *testing.T)
 			"\uFEFFSubject: Update\nTo: Team\n\nPlease pay.":                          "Update Please pay.",
 			"Please pay the invoice.\nSubject: Update\n\nThanks":                      "Please pay the invoice. Subject: Update Thanks",
 		} {
-			dir := t.TempDir()
-			must(t, errors.Join(os.WriteFile(filepath.Join(dir, "a.txt"), []byte(mail), 0o600), os.WriteFile(filepath.Join(dir, "b.txt"), []byte(text), 0o600)))
-			rows, _ := csv.NewReader(strings.NewReader(p.ok("try", dir, "--encoding", "raw", "--function", module, "--data", data))).ReadAll()
-			if !slices.Equal(rows[1][1:], rows[2][1:]) {
-				t.Errorf("%q gave %q, and what it should read %q", mail, rows[1], rows[2])
+			if a, b := verdicts(t, mail, text); !slices.Equal(a, b) {
+				t.Errorf("%q gave %q, and what it should read %q", mail, a, b)
 			}
 		}
+	})
+	t.Run("a first paragraph that looks like fields", func(t *testing.T) {
+		a, b := verdicts(t, "Subject: Update\nNote: pay the invoice.\n\nThanks", "Update Thanks")
+		knownbugs.Expect(t, "transformer-skips-a-paragraph-like-headers", slices.Equal(a, b), fmt.Sprint("it gave ", a, " with the paragraph, and ", b, " without"))
 	})
 	t.Run("a model that the module would run wrongly is refused", func(t *testing.T) {
 		for _, change := range []struct{ file, old, new, refusal string }{

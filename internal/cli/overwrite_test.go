@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
+	"capline/internal/lab/knownbugs"
 )
 
 func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
@@ -96,4 +98,25 @@ func TestAnAuditThatIsSavedToStandardOutputHasThatToItself(t *testing.T) {
 		t.Errorf("code %d, %s", code, errs.String())
 	}
 	firm.run(exitOK, "audit", "--bundle", path)
+}
+
+func TestKnownResultsReplaceAnInputThatTheyDoNotKnow(t *testing.T) {
+	firm, dir := newIdleCustomer(t), t.TempDir()
+	export, moved, rows := filepath.Join(dir, "export.csv"), filepath.Join(dir, "moved.csv"), []byte("id,TextPath\n")
+	for i := range 50 {
+		rows = fmt.Appendf(rows, "D%d,%d.txt\n", i, i)
+		noError(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i, ".txt")), fmt.Append(nil, "letter ", i), 0o600))
+	}
+	noError(t, os.WriteFile(export, rows, 0o600))
+	firm.submit(export, "--cap", "100%", "--name", "export")
+	noError(t, os.Rename(export, moved))
+	var lost []string
+	for _, input := range []string{moved, filepath.Join(dir, "7.txt")} {
+		before := must.Get(os.ReadFile(input))
+		Run(t.Context(), []string{"results", "export", "--partial", "-o", input, "--home", firm.home}, strings.NewReader(""), io.Discard, io.Discard)
+		if !bytes.Equal(before, must.Get(os.ReadFile(input))) {
+			lost = append(lost, filepath.Base(input))
+		}
+	}
+	knownbugs.Expect(t, "results-overwrite-an-unknown-input", len(lost) > 0, fmt.Sprint("they replaced ", lost))
 }

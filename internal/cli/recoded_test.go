@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 )
 
 // An encodedExport has a text, which it is saved in one charset with, and read under another.
@@ -45,4 +47,13 @@ func TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder(t *testing.T) {
 			t.Errorf("%+v: %d were known, and %d kept", c, got.Known, got.Local)
 		}
 	}
+}
+
+func TestKnownAMisreadExportIsNewInAnotherEncodingUnderNewIDs(t *testing.T) {
+	firm := newIdleCustomer(t)
+	firm.submit(encodedExport{"Договор", "windows-1251", "windows-1252"}.args(t, 20)...)
+	again := encodedExport{"Договор", "utf-8", ""}.args(t, 20)
+	noError(t, os.WriteFile(again[0], bytes.ReplaceAll(must.Get(os.ReadFile(again[0])), []byte("\nD"), []byte("\nN")), 0o600))
+	sent := firm.submit(again...).Documents
+	knownbugs.Expect(t, "misread-export-under-new-ids", sent > 0, fmt.Sprint(sent, " of its 20 texts were sent again"))
 }

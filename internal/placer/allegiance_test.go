@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"capline/internal/lab/knownbugs"
 )
 
 func TestAProofOnASlowStoreGoesOnUntilItsVerdictIsHeard(t *testing.T) {
@@ -62,4 +64,15 @@ func TestAProofThatHangsAtOneLedgerIsAskedOfAnother(t *testing.T) {
 			t.Errorf("the proof gives %v", err)
 		}
 	})
+}
+
+func TestKnownLedgersWhoseStoreRefusesTheProofGetARehearsalsCalls(t *testing.T) {
+	var relayed bool
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Ledgers: []string{"ledger"}, CheckShared: func(context.Context, string) error { return ErrUnwritten }}
+		links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: config})
+		_, err := links.admit("ledger", "real")
+		relayed = err == nil && links.allegiance.doubt.Load() == nil
+	})
+	knownbugs.Expect(t, "rehearsal-while-real-store-refuses-writes", relayed, "ledgers that have shown no shared store get calls")
 }

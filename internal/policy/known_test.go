@@ -11,6 +11,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -125,4 +126,32 @@ func TestKnownElectionsPutOffTheLossOfAnAttempt(t *testing.T) {
 	stalled, s := !j.Ended(), f.status(j)
 	f.ends(j, 10*time.Minute)
 	knownbugs.Expect(t, "elections-put-off-lost-attempts", stalled, fmt.Sprint("after ten elections it was ", s.State, " with ", s.Accepted, " groups accepted"))
+}
+
+func TestKnownAPlacerThatDropsChosenBidsHoldsAJob(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = time.Second
+	f.enroll(30, 1)
+	f.offers = func(m *machine) bool { return m.id <= 2 }
+	j := f.submit(terms(400, 200))
+	f.runUntil(3*time.Hour, j.Ended)
+	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", f.status(j).State == job.Held, f.status(j).Reason)
+}
+
+func TestKnownEachDrawOfALotIsAFurtherChance(t *testing.T) {
+	t.Parallel()
+	const owners = 200
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.enroll(owners, 1)
+	j, named := f.submit(terms(owners, owners)), map[ident.Enrollment]bool{}
+	f.offers = func(m *machine) bool { return j.FreshLeft() > 0 || m.id <= 2 }
+	f.eachStep = func() {
+		for _, e := range j.View().Named(ident.CombineTask(0)) {
+			named[e] = true
+		}
+	}
+	f.runUntil(time.Minute, j.Ended)
+	knownbugs.Expect(t, "k18-small-lots", len(named) > 5, fmt.Sprint(len(named), " of ", owners, " owners were named for one combine"))
 }

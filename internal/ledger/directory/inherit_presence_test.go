@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
 )
 
@@ -19,4 +21,17 @@ func TestOwnersWhoJoinedAfterABackupAreKnownAfterItsRestore(t *testing.T) {
 	if owners, seen, _ := s.Census(); owners != 3 || seen != 2 {
 		t.Errorf("of %d owners, %d count as seen", owners, seen)
 	}
+}
+
+func TestKnownARestoreForgetsAnOwnerWhoCameBackAfterItsBackup(t *testing.T) {
+	s := newSaga(t, 1)
+	s.do(Command{Enroll: &Enroll{Enrollment: 1, Key: hashOf(1)}})
+	s.do(Command{Presence: &SetPresence{NowMs: 1, Absent: []ident.Enrollment{1}}})
+	backup := s.backUp()
+	s.do(Command{Presence: &SetPresence{NowMs: 2, Seen: []ident.Enrollment{1}}})
+	s.save()
+	_, before, _ := s.Census()
+	s.restore(backup)
+	_, after, _ := s.Census()
+	knownbugs.Expect(t, "restore-forgets-owners-who-came-back", after < before, fmt.Sprint(before, " counted as seen, and after the restore ", after))
 }

@@ -1,6 +1,10 @@
 package gate
 
-import "testing"
+import (
+	"testing"
+
+	"capline/internal/lab/knownbugs"
+)
 
 func TestALedgerThatHasJustBegunToDealRefusesABidThatIsFarOlderThanAnother(t *testing.T) {
 	directory := newRig(t).gate.dates
@@ -12,4 +16,13 @@ func TestALedgerThatHasJustBegunToDealRefusesABidThatIsFarOlderThanAnother(t *te
 	if !shard.admit(directory.issue()) || !shard.admit(recent) || shard.admit(old) {
 		t.Error("it refused a recent bid, or took the old one")
 	}
+}
+
+func TestKnownALedgerThatHasJustBegunToDealTakesAnyBidOfAnEarlierTerm(t *testing.T) {
+	directory := newRig(t).gate.dates
+	old := directory.issue()
+	directory.pulses.Add(144 * bidLifePulses)
+	directory.term.Add(1)
+	shard := &dates{key: directory.key}
+	knownbugs.Expect(t, "k7-frozen-machine-is-charged", shard.admit(directory.issue()) && shard.admit(old), "a bid of a day ago, beside one of now")
 }

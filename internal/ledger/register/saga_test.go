@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -35,6 +36,14 @@ type saga struct {
 	// allowed has, for each matter that the store has not lost, the last acknowledged ruling and those asked for since.
 	allowed map[int][]int64
 	unsaved map[int]bool
+}
+
+func newSaga(t *testing.T, seed uint64) *saga {
+	s := &saga{t: t, dice: rand.New(rand.NewPCG(seed, 24)), store: newStore(t), allowed: map[int][]int64{}, unsaved: map[int]bool{}}
+	s.State = directory.Found(must.Get(layout.New([]string{"a:1", "b:1", "c:1"}, 3)), ident.Hash{1}, ident.Hash{2})
+	s.register, s.count = registerOf(s.store, 1, 1), 1
+	s.do(directory.Command{Invite: &directory.Invite{Role: directory.Owner, Invitees: []directory.Invitee{{Name: "1", Hash: ident.Hash{3}}, {Name: "2", Hash: ident.Hash{4}}}}})
+	return s
 }
 
 func (s *saga) do(c directory.Command) { s.t.Helper(); check(s.t, s.Do(c).Err) }
@@ -153,10 +162,7 @@ func TestTheLastAcknowledgedRulingWinsOverEveryBranchOfTheRegister(t *testing.T)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &saga{t: t, dice: rand.New(rand.NewPCG(seed, 24)), store: newStore(t), allowed: map[int][]int64{}, unsaved: map[int]bool{}}
-			s.State = directory.Found(must.Get(layout.New([]string{"a:1", "b:1", "c:1"}, 3)), ident.Hash{1}, ident.Hash{2})
-			s.register, s.count = registerOf(s.store, 1, 1), 1
-			s.do(directory.Command{Invite: &directory.Invite{Role: directory.Owner, Invitees: []directory.Invitee{{Name: "1", Hash: ident.Hash{3}}, {Name: "2", Hash: ident.Hash{4}}}}})
+			s := newSaga(t, seed)
 			for range 4 {
 				s.decide()
 			}
@@ -198,4 +204,28 @@ func TestTheLastAcknowledgedRulingWinsOverEveryBranchOfTheRegister(t *testing.T)
 			s.restore(backups[0], false)
 		})
 	}
+}
+
+func TestKnownARulingThatChangesNothingLosesToAnAbandonedWayBack(t *testing.T) {
+	s := newSaga(t, 0)
+	set := func(standing directory.Standing) {
+		s.do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: s.Version(), Standing: standing, Role: directory.Owner, Names: []string{"1"}}})
+		s.save()
+	}
+	s.save()
+	backup := s.backUp()
+	s.begin()
+	s.lead()
+	set(directory.Suspended)
+	upgraded := s.branch
+	s.goBack(backup)
+	set(directory.Suspended)
+	set(directory.Active)
+	s.branch = upgraded
+	s.lead()
+	set(directory.Suspended)
+	clear(s.allowed)
+	s.restore(backup, false)
+	standing := directory.Standing(s.read(1))
+	knownbugs.Expect(t, "repeated-ruling-loses-to-another-branch", standing != directory.Suspended, fmt.Sprint("the owner was last suspended, and is ", standing))
 }

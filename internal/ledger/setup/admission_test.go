@@ -3,6 +3,7 @@ package setup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
 )
 
@@ -139,4 +141,14 @@ func TestALedgerWhoseStoreHangsGoesByTheTokensThatItKnew(t *testing.T) {
 	if accepted, err := tokens.Accepted(t.Context()); !slices.Equal(accepted, config.PlacerTokens) {
 		t.Errorf("the tokens are %.4s: %v", accepted, err)
 	}
+}
+
+func TestKnownAnEditThatWaitedWithANewTokenTakesOutALaterOne(t *testing.T) {
+	ledgers := provedLedgers(t)
+	first, waited, later := ledgers[0].PlacerTokens[0], ident.Hash{1}, ident.Hash{2}
+	start(t, ledgers[1], first)
+	start(t, ledgers[0], first, later)
+	start(t, ledgers[1], first, waited)
+	accepted := start(t, ledgers[0], first, waited, later)
+	knownbugs.Expect(t, "late-edit-withdraws-a-placers-token", !slices.Contains(accepted, later), fmt.Sprintf("with all three in the config, the tokens are %.4s", accepted))
 }
