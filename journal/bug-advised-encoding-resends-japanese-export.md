@@ -5,9 +5,11 @@
 **Cause.** A row's saved bytes were got by encoding its text again, which fails where the conversion lost some. And the encoding that a file really had was taken to be Windows-1252.
 
 **Fix.** The file is read again under the job's encoding, which gives that job's texts for the same bytes in any encoding. A row that still looks new, under an ID that the job has, is compared as every legacy encoding would have saved it, or mended it.
-One that this reading has garbled past telling counts as a copy, and so stays on the customer's machine.
+One that this reading has garbled past telling counts as a copy, and so stays on the customer's machine, if another row shows that these are the job's documents.
 
-**Limits.** A file that was both misread and saved in another encoding is known only under its IDs. After 4 MiB of texts, or 256, that are simply other ones, only encodings that have fitted are tried. Lists of earlier releases name no encoding, and keep their own search.
+**Wrong at first.** A model that tried to break this found that garbled rows alone made another matter known (`other-matter-refused-for-one-odd-byte`), and that a search of 256 texts took 3 s for each matter that is numbered alike (`each-earlier-matter-slows-submit`).
+
+**Limits.** A file that was both misread and saved in another encoding is known only under its IDs. After 4 to 32 texts, by their size, that are simply other ones, only encodings that have fitted are tried. Lists of earlier releases name no encoding, and keep their own search. If a file was saved in another encoding and its new reading loses bytes of every row that is searched, it is known only where the lost bytes are all the first that the encoding lacks.
 
 **Cost.** Where a legacy encoding was named, a load file is read once more for each other one, and so are the rows that have a job's IDs with other texts.
 

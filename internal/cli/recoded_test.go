@@ -35,7 +35,8 @@ func TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder(t *testing.T) {
 	}{
 		{encodedExport{japanese, "shift_jis", "shift_jis"}, encodedExport{japanese, "shift_jis", advised}, 20, 0},
 		{encodedExport{japanese, "shift_jis", advised}, encodedExport{japanese, "utf-8", ""}, 20, 0},
-		{encodedExport{japanese, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 0, 20},
+		{encodedExport{japanese, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 20, 0},
+		{encodedExport{russian, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 0, 0},
 		{encodedExport{russian, "windows-1251", advised}, encodedExport{russian, "utf-8", advised}, 20, 0},
 		{encodedExport{russian, "koi8-r", "raw"}, encodedExport{russian, "utf-8", ""}, 20, 0},
 		{encodedExport{russian, "utf-8", ""}, encodedExport{russian, "windows-1251", advised}, 20, 0},

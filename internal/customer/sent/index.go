@@ -280,15 +280,24 @@ func (x *Index) Compare(l List) (Match, error) {
 		}
 	})
 	if err == nil && mayBeRecoded {
-		err = x.findRecoded(l.kind(), lacking, func(row uint32, fate Fate, isSure bool) {
-			if fate == Keep {
+		var garbled [Leave][]uint32
+		know := func(row uint32, fate Fate, like Likeness) {
+			if mark(row, like); fate == Keep {
 				m.Withheld = append(m.Withheld, row)
 			}
-			if mark(row, Copy); isSure {
-				mark(row, same[fate])
-				m.Related = true
+		}
+		err = x.findRecoded(l.kind(), lacking, func(row uint32, fate Fate, isSure bool) {
+			if m.Related = m.Related || isSure; isSure {
+				know(row, fate, same[fate])
+			} else {
+				garbled[fate] = append(garbled[fate], row)
 			}
 		})
+		for fate, rows := range garbled {
+			for i := 0; m.Related && i < len(rows); i++ { // Otherwise they may be of another matter that is numbered alike.
+				know(rows[i], Fate(fate), Copy)
+			}
+		}
 	}
 	// An earlier release knew a text only by its exact bytes, which no other form need give back. So its ID stands for
 	// it, if a good part of the IDs that the two share have the same text. Those of another matter have hardly any.
