@@ -45,19 +45,30 @@ func (in *Input) TextsUnder(ctx context.Context, only func(row uint32) bool, nam
 	}
 }
 
-// digestsUnder reads a file that was converted whole under another encoding, since a conversion need not give its bytes back.
-// It returns nil unless that gives the same rows.
 func (in *Input) digestsUnder(ctx context.Context, name string) *column[Digest] {
+	again := in.readUnder(ctx, name)
+	if again == nil || again.Close() != nil {
+		return nil
+	}
+	return &again.digests
+}
+
+// readUnder reads a file that was converted whole under another encoding, since a conversion need not give its bytes back.
+// It returns nil unless that gives the same rows.
+func (in *Input) readUnder(ctx context.Context, name string) *Input {
 	options := in.source.options
 	if in.source.wasPiped || in.source.documentCharset == encoding.Nop || in.Files == int(in.Rows()) || name == "" {
 		return nil
 	}
 	options.Encoding, options.Progress = name, nil
 	again, err := scanFrom(ctx, in.source.path, nil, options)
-	if err != nil || again.Close() != nil || again.Rows() != in.Rows() {
+	if err != nil {
+		return nil
+	} else if again.Rows() != in.Rows() {
+		_ = again.Close() // It was only read.
 		return nil
 	}
-	return &again.digests
+	return again
 }
 
 // orWindows1252 gives the one legacy charset that is ever taken without being named.

@@ -15,29 +15,42 @@ import (
 
 // Recoded looks for the texts that some rows had when they were read under an Encoding. For each row that only takes, in order,
 // it yields the first that had accepts for it. It yields none for another text, and zero if this reading has lost some of the row's bytes.
+// The result may be gone through again, and then has the rows that were passed over before their charset was found.
 func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name string, had func(text uint64) bool) iter.Seq2[Texts, error] {
 	// Texts that are simply other ones use up the search, and then only the charsets that have fitted are tried.
-	const mostMisses, leastCost = 32, 2 << 10
+	// As many bytes again are spread over all the rows, since those at the start may have been edited.
+	const budget, leastCost, mostCost = 64 << 10, 256, 16 << 10
 	then, unknown := encodingOf(nil, name)
-	left := mostMisses * leastCost
+	var asked []uint32
+	for row := range in.Rows() {
+		if only(row) {
+			asked = append(asked, row)
+		}
+	}
 	var fitted []encoding.Encoding
+	left, seen, lostBytes := float64(budget), 0, in.lostBytesReader(ctx)
 	return in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
+		row := asked[seen%len(asked)]
+		seen, left = seen+1, left+budget/float64(len(asked))
 		if unknown != nil || isASCII(content) {
 			return nil, unknown
 		}
-		isLossy := r.source.documentCharset != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError)
-		saved, err := content, error(nil)
-		if left > 0 || len(fitted) > 0 {
-			saved, err = r.savedBytes(offset, content)
-		}
-		if err != nil {
-			return nil, err
-		} else if narrow, isNarrow := r.source.documentCharset.(*charmap.Charmap); isLossy && isNarrow && bytes.Equal(saved, content) {
-			saved = guessSaved(content, narrow)
+		var none Texts
+		if r.source.documentCharset != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError) {
+			none = Texts{0}
 		}
 		charsets := fitted
 		if left > 0 {
 			charsets = slices.Concat(fitted, legacyCharsets)
+		} else if len(fitted) == 0 {
+			return none, nil
+		}
+		saved, err := r.savedBytes(offset, content)
+		if err == nil && none != nil && bytes.Equal(saved, content) {
+			saved, err = lostBytes(row, content)
+		}
+		if err != nil {
+			return nil, err
 		}
 		for i, right := range charsets {
 			for _, form := range recodings(content, saved, then, right) {
@@ -49,12 +62,37 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 				}
 			}
 		}
-		left -= min(max(len(content), leastCost), 8*leastCost)
-		if isLossy {
-			return Texts{0}, nil
+		if left > 0 {
+			left -= float64(min(max(len(content), leastCost), mostCost))
 		}
-		return nil, nil
+		return none, nil
 	})
+}
+
+// lostBytesReader returns a savedBytes for rows whose conversion has lost some. Their file is read once more, unconverted, where that can be done.
+func (in *Input) lostBytesReader(ctx context.Context) func(row uint32, content []byte) ([]byte, error) {
+	var r *reader
+	s := in.source
+	return func(row uint32, content []byte) ([]byte, error) {
+		s.readRaw.Do(func() {
+			if s.raw = in.readUnder(ctx, RawEncoding); s.raw != nil {
+				s.again = append(s.again, s.raw.source)
+			}
+		})
+		if s.raw == nil {
+			if narrow, isNarrow := s.documentCharset.(*charmap.Charmap); isNarrow {
+				return guessSaved(content, narrow), nil
+			}
+			return content, nil
+		} else if r == nil {
+			r = s.raw.source.newReader()
+		}
+		docs, err := s.raw.fetch(ctx, r, []uint32{row})
+		if err != nil {
+			return nil, err
+		}
+		return docs[0].Bytes, nil
+	}
 }
 
 // guessSaved takes each lost byte for the first that the charset lacks. A row for which that is right shows whose documents these are.

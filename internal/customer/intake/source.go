@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/text/encoding"
 )
@@ -33,7 +34,10 @@ type source struct {
 	textIsPaths bool
 	// documentCharset is that of a document in a file with no byte-order mark.
 	documentCharset encoding.Encoding
-	spellings       spellings
+	// raw is the input with no conversion, once a lostBytesReader has needed it.
+	raw       *Input
+	readRaw   sync.Once
+	spellings spellings
 	// start is the offset of the first record.
 	start     int64
 	newParser func() parser
