@@ -54,6 +54,8 @@ type Host struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	close   func() error
+	// storeCalls counts the calls to the store of marks, which may outlast those who made them.
+	storeCalls sync.WaitGroup
 
 	failed  context.Context
 	failFor context.CancelCauseFunc
@@ -248,5 +250,6 @@ func (h *Host) shutDown() error {
 	for _, g := range h.openGroups() {
 		err = errors.Join(err, g.stop())
 	}
+	h.awaitStoreCalls()
 	return errors.Join(err, h.lock.Close())
 }

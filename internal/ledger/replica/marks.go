@@ -71,16 +71,29 @@ func (c *markCell) call(work func(context.Context) storedMark) storedMark {
 	ctx, cancel := context.WithTimeout(c.host.ctx, markTimeout)
 	defer cancel()
 	done := make(chan storedMark, 1)
-	go func() {
+	c.host.storeCalls.Go(func() {
 		stored := work(ctx)
 		c.calling.Store(false)
 		done <- stored
-	}()
+	})
 	select {
 	case stored := <-done:
 		return stored
 	case <-ctx.Done():
 		return storedMark{err: errStoreHangs}
+	}
+}
+
+// awaitStoreCalls lets the writes that were left behind end before the host does. A hung mount must not keep it from closing.
+func (h *Host) awaitStoreCalls() {
+	ended := make(chan struct{})
+	go func() {
+		h.storeCalls.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(markTimeout):
 	}
 }
 

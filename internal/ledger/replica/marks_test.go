@@ -3,10 +3,15 @@ package replica
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/must"
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -52,5 +57,44 @@ func TestNobodyLeadsOnAStoreThatIgnoresConditions(t *testing.T) {
 	c.await("the store is named", func() bool { return strings.Contains(g.Status().Waiting, "ignores If-Match") })
 	if err := c.propose(); err == nil {
 		t.Error("a command was confirmed")
+	}
+}
+
+// A deafStore takes its time over a swap, and heeds no context, like a folder.
+type deafStore struct {
+	blob.Store
+	takes    time.Duration
+	swapping atomic.Int32
+}
+
+func (s *deafStore) Swap(context.Context, string, blob.Version, []byte) (blob.Version, error) {
+	s.swapping.Add(1)
+	defer s.swapping.Add(-1)
+	time.Sleep(s.takes)
+	return "", errStoreHangs
+}
+
+func TestCloseWaitsForWritesToTheStoreUnlessTheyHang(t *testing.T) {
+	for name, write := range map[string]func(*markCell){
+		"a mark":  func(c *markCell) { _, _ = c.Swap("", wire.Mark{}) },
+		"a trial": func(c *markCell) { _, _, _ = c.Load() },
+	} {
+		for takes, hangs := range map[time.Duration]bool{time.Second: false, time.Hour: true} {
+			synctest.Test(t, func(t *testing.T) {
+				store := &deafStore{Store: must.Get(blob.Open(t.TempDir())), takes: takes}
+				dial := func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+				host := must.Get(NewHost(Config{Node: 1, Dir: t.TempDir(), Dial: dial, Marks: Marks{Store: store, Name: "test"}}))
+				go write(host.markCell(0))
+				if synctest.Wait(); store.swapping.Load() == 0 {
+					t.Errorf("%s is not being written", name)
+				}
+				began := time.Now()
+				must.Get(0, host.Close())
+				if left, took := store.swapping.Load(), time.Since(began); left > 0 != hangs || took > markTimeout+time.Second {
+					t.Errorf("with %s that takes %v, Close took %v and left %d writes", name, takes, took, left)
+				}
+				host.storeCalls.Wait()
+			})
+		}
 	}
 }

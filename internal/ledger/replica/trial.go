@@ -39,7 +39,8 @@ func (h *Host) storeSuits(ctx context.Context) error {
 		if t.pause > 0 { // A store that was found wanting must not pass by luck.
 			races = blob.ManyRaces
 		}
-		go h.tryStore(t.ended, races)
+		ended := t.ended
+		h.storeCalls.Go(func() { h.tryStore(ended, races) })
 	}
 	ended := t.ended
 	t.mu.Unlock()
