@@ -236,13 +236,12 @@ func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
 	check(t, err)
 	check(t, r.operator.SetStanding(t.Context(), api.StandingRequest{Standing: api.Revoked, Role: api.Operator, Names: []string{"dismissed"}}))
 
-	// With the register, the restore would keep the invitation and its revocation.
-	config, err := setup.LoadLedger(r.Ledgers[0].Config)
-	check(t, err)
+	// With the register, the restore would keep the invitation and its revocation. If that was slow, an annex has the invitation too.
 	for _, p := range r.Ledgers {
 		p.Kill() // a new leader would write the register again
 	}
-	check(t, os.RemoveAll(filepath.Join(config.Blobs, "register")))
+	check(t, os.RemoveAll(r.inStore("register")))
+	check(t, os.RemoveAll(r.inStore("archives", "owners")))
 	r.restore(backup, "--register-lost")
 	for _, call := range recorded.calls {
 		r.await("a replay to be answered", func() bool {
