@@ -21,6 +21,8 @@ const (
 	sweepEvery   = 30 * time.Second
 	purgeRetry   = 2 * time.Second
 	purgeTimeout = 10 * time.Minute
+	// shardPatience outlasts an election and a short stall. A caller gives up as soon as a deletion has a problem.
+	shardPatience = 15 * time.Second
 	// maxPurges is how many jobs have their blobs removed at once.
 	maxPurges = 8
 	// deletionLook is how often a delete call looks whether it is done.
@@ -156,9 +158,8 @@ func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, 
 	id := j.Order.ID
 	defer d.purges.Delete(id)
 	for warned := false; ctx.Err() == nil; sleep.For(ctx, purgeRetry) {
-		waiting, cancel := context.WithTimeout(ctx, purgeRetry)
-		left, err := everyRemnant, s.awaitDropped(waiting, d, &j)
-		if cancel(); err == nil && slots.Acquire(ctx, 1) == nil {
+		left, err := everyRemnant, s.awaitDropped(ctx, d, &j)
+		if err == nil && slots.Acquire(ctx, 1) == nil {
 			left, err = s.removeBlobs(ctx, id)
 			slots.Release(1)
 		}
@@ -189,9 +190,13 @@ func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, 
 }
 
 func (s *Server) awaitDropped(ctx context.Context, d *localDirectory, j *directory.Job) error {
-	if err := d.awaitShard(ctx, j.Shard, j.Dropped); err != nil || j.Dropped == 0 {
+	waiting, stopWaiting := context.WithTimeout(ctx, shardPatience)
+	defer stopWaiting()
+	if err := d.awaitShard(waiting, j.Shard, j.Dropped); err != nil || j.Dropped == 0 {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, purgeRetry)
+	defer cancel()
 	if _, err := archivedRPC.call(ctx, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard}); err != nil {
 		return fmt.Errorf("shard %d may still be writing the job's archive", j.Shard)
 	}

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/proto/layout"
+)
+
+func TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne(t *testing.T) {
+	play(t, 6, func(w *world) {
+		w.open()
+		// The first three ledgers have the directory.
+		var links [][2]*host
+		for _, near := range w.ledgers[:3] {
+			for _, far := range w.ledgers[3:] {
+				links = append(links, [2]*host{near.host, far.host}, [2]*host{far.host, near.host})
+			}
+		}
+		groups := w.health().Layout.Groups
+		for _, outage := range []time.Duration{5 * time.Second, time.Minute} {
+			var id client.JobID
+			for isFar := false; !isFar; {
+				j, err := w.submit(w.ctx, w.customer)
+				w.demand(err, "submitting")
+				id = j.ID()
+				isFar = slices.Min(groups[must.Get(w.customer.Status(w.ctx, id)).Shard].Members) > layout.NodeID(3)
+			}
+			time.AfterFunc(outage, w.network.cut(links))
+			err := w.customer.Delete(w.ctx, id)
+			pending, isPending := errors.AsType[*client.PendingDeletion](err)
+			if named := isPending && strings.Contains(pending.Problem, "has not caught up"); outage < time.Minute && err != nil || outage == time.Minute && !named {
+				w.failf("with its shard away for %v, the deletion gives %v", outage, err)
+			}
+			time.Sleep(2 * outage)
+			w.demand(w.customer.Delete(w.ctx, id), "deleting again")
+		}
+	})
+}
