@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"capline/internal/base/blob"
@@ -48,10 +49,17 @@ func TestOnlyALedgerThatWritesToThePlacersStorePasses(t *testing.T) {
 // start is a ledger's, with a config that has these tokens, and returns those that it accepts.
 func start(t *testing.T, c LedgerConfig, tokens ...ident.Hash) []ident.Hash {
 	c.PlacerTokens = tokens
-	accepted, err := must.Get(c.OpenPlacerTokens(storeOf(t, c))).Accepted(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
+	return acceptedBy(t, must.Get(c.OpenPlacerTokens(storeOf(t, c))))
+}
+
+// acceptedBy stops the clock, so that a busy machine does not pass for a store that hangs.
+func acceptedBy(t *testing.T, tokens *PlacerTokens) (accepted []ident.Hash) {
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		if accepted, err = tokens.Accepted(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
 	return accepted
 }
 
@@ -90,11 +98,11 @@ func TestAnEditThatWaitedForARestartTakesOutNoLaterToken(t *testing.T) {
 		}
 	}
 	late := must.Get(ledgers[1].OpenPlacerTokens(storeOf(t, ledgers[1])))
-	must.Get(late.Accepted(t.Context()))
+	acceptedBy(t, late)
 	start(t, ledgers[0], a, b)
 	start(t, ledgers[0], a, b, c)
 	late.readAt = time.Time{}
-	expect("while the second ledger runs on", must.Get(late.Accepted(t.Context())), a, b, c)
+	expect("while the second ledger runs on", acceptedBy(t, late), a, b, c)
 	expect("once it restarts with the first edit", start(t, ledgers[1], a, b), a, b, c)
 	expect("at the other", start(t, ledgers[0], a, b, c), a, b, c)
 	expect("after an edit that is later than all three", start(t, ledgers[1], b), b)

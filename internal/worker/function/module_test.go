@@ -223,8 +223,9 @@ func TestCacheIsBoundedAndEvictionBreaksNoProgram(t *testing.T) {
 func BenchmarkExample(b *testing.B) { benchmarkRun(b, load(b, functiontest.Example(b))) }
 
 func TestCopiesHaveTheTimeOfTheGroupsThatTheyWouldFill(t *testing.T) {
-	second := func(s *spec.Spec) { s.Seconds = 1 }
-	if _, err := probe(t, second).Run(t.Context(), slices.Repeat([][]byte{[]byte("spin")}, 10)); !errors.Is(err, ErrTimeLimit) || !strings.Contains(err.Error(), "of 2 s") {
+	p := probe(t)
+	p.spec.Seconds = 1 // Only now, since starting the module has the same limit.
+	if _, err := p.Run(t.Context(), slices.Repeat([][]byte{[]byte("spin")}, 10)); !errors.Is(err, ErrTimeLimit) || !strings.Contains(err.Error(), "of 2 s") {
 		t.Errorf("ten copies ended with: %v", err)
 	}
 	for _, c := range []struct{ documents, texts, limit, want int }{
