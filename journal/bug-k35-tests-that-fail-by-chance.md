@@ -1,6 +1,6 @@
 # Tests that failed by chance
 
-**Found by** CI, and by models that repeated whole packages and single tests on a machine at a load of 100 to 400. Three of the five causes were in the product.
+**Found by** CI, and by models that repeated whole packages and single tests on a machine at a load of 100 to 400. Five of the causes were in the product.
 
 ## An endless group could occupy every worker
 `TestResultsExitsWith8OnlyIfItWroteTheRows` gave a group that never ends ten minutes. Its copies could reach all six workers before eleven other groups were accepted.
@@ -54,3 +54,45 @@ Besides, the tests' haste shortened the first wait between tries and not the lon
 **Cost.** While placers are crowded, a displaced machine makes its first two tries on time, where it waited up to a minute for each.
 
 **Wrong guess.** That the longest wait was the whole cause. Shortening it alone left 8 of 16 failing.
+
+## A host wrote to the store after it had closed
+**How it showed.** `TestEmptyDisksNeverStartAGroup` could not remove its blob store's folder, once, at a load of up to 800. 730 repeats on a calmer machine passed.
+
+**Cause.** A call for a mark, and the store's trial, run beside their caller, since a hung mount heeds no context. `Close` waited for neither.
+A ledger's process ends right afterwards, which is no worse than a crash, but a test goes on to remove the folder.
+
+**Fix.** `Close` waits for them, for at most 3 s.
+
+**Test.** `TestCloseWaitsForWritesToTheStoreUnlessTheyHang`.
+
+**Cost.** A ledger whose mount hangs takes 3 s longer to stop.
+
+## A short stall of a shard ended `delete` with 5
+**How it showed.** In `TestCluster/DeletingRemovesEveryBlobAndKeepsTheID`, and in two tests of the command line: "shard 1 has not caught up with the directory".
+
+**Cause.** After 2 s without the shard a deletion had a problem, and a client gives up as soon as it hears of one. An election on a busy machine was enough. `7781b03` does the same.
+
+**Fix.** It waits 15 s for the shard. The question whether the shard is still writing the archive keeps its 2 s.
+
+**Test.** `TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne`.
+
+**Cost.** With a shard that is really down, `delete` says so after about 16 s, where it took 4.
+
+## Three tests that were wrong
+Each asserts what it did.
+
+| test | cause | change |
+|---|---|---|
+| `TestAReplayCannotBringBackAnInvitationThatARestoreLost` | If the register takes over a second, the invitation goes to an annex too. The test removed only the register, so the restore, and not the replay, brought the operator back. With the register blocked during the invitation it fails in the same way | It removes the annexes too, and passes with that block |
+| `TestAnEditThatWaitedForARestartTakesOutNoLaterToken`, and the others that use `start` | A reading of the store that takes over 2 s gives the tokens known before, as it should. With stops of 3 s, 4 of 13 runs failed | They read on a stopped clock. 20 of 20 passed with those stops |
+| `TestCopiesHaveTheTimeOfTheGroupsThatTheyWouldFill` | By reading: its limit of a second also bound the module's start | It sets the limit after the start |
+
+## Waits that ran out at a load of 800
+Besides that deletion, six tests gave up in the same run. None showed a hang.
+
+| test | when it gave up |
+|---|---|
+| the three of `lab/independent` | Their six minutes for the whole test ended while they were still going from step to step. One restore alone took 45 s |
+| `TestAJobWhoseResultsWouldFillTheLedgers...` | 19,834 of 20,000 groups were accepted, at 90 a second |
+| `TestCluster/AJobIsDealtAsFarAsItIsUploaded` | 14,870 of 32,778 were, at 108 a second |
+| `TestDataMakesRoomForDataThatIsListedBeforeIt` | It logs nothing, so this is the least sure. It compiles a module within its minute. Stopped for five sixths of the time it passed 9 of 9, in 24 to 60 s. The room of displaced data is free at once, so the two files cannot keep displacing each other |
