@@ -162,23 +162,3 @@ func TestSuspensionCanBeUndoneAndRevocationCannot(t *testing.T) {
 	workers[1].interrupt()
 	workers[1].exits(3, "no longer take part", "worker")
 }
-
-func TestAnOperatorDeletesOnlyARevokedCustomersJobs(t *testing.T) {
-	t.Parallel()
-	e := newEstate(t)
-	firm := e.newCustomer("firm")
-	e.addWorkers("w", 2)
-	id := firm.ok("submit", folderOf(t, documents(10)), "--group-size", "1", "--cap", "100%", "--no-combine", "--wait")
-	rerun := firm.ok("rerun", id)
-	e.ok("customers", "suspend", "firm")
-	e.exits(3, "only a revoked customer's", "delete", rerun, "--operator", "--yes")
-	e.ok("customers", "revoke", "firm")
-	eventually(t, func() (bool, any) { // A deletion may be pending for a while.
-		deleted := e.run("delete", id, "--operator", "--with-reruns", "--yes")
-		return deleted.code == 0, deleted
-	})
-	left, err := filepath.Glob(filepath.Join(e.founded, "blobs", "jobs", id, "*", "*"))
-	if must(t, err); len(left) > 0 {
-		t.Errorf("the store still has %q", left)
-	}
-}

@@ -107,20 +107,19 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 
 func (a *app) deleteCommand() *cobra.Command {
 	var yes, withReruns bool
-	var view viewpoint
 	cmd := &cobra.Command{
 		Use:   "delete JOB",
 		Short: "Remove a job's documents, results, transcript and secret",
 		Long: `End a job if need be, remove its sealed documents, results and transcript from the cluster, and remove its
 secret from this machine. This cannot be undone. Volunteers may have kept what they were allowed to read.
 A rerun needs the job that uploaded its documents, and any that it completes, so those are deleted only --with-reruns.
-What owners read in a deleted rerun still counts in later ones. An operator can delete only a revoked customer's jobs.
+What owners read in a deleted rerun still counts in later ones.
 If the blob store or a shard is away, the command says what is pending and exits with 5. The cluster finishes by itself.
 ` + jobHelp,
 		Example: "  capline delete 3fa9\n  capline delete 3fa9 --yes",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, id, err := a.connectToJob(cmd.Context(), args[0], view.roles()...)
+			c, id, err := a.connectToJob(cmd.Context(), args[0], profile.Customer)
 			if c != nil && exitCode(err) == exitNotFound {
 				id, err = a.findDeleted(cmd.Context(), c, args[0], err)
 			}
@@ -145,17 +144,14 @@ If the blob store or a shard is away, the command says what is pending and exits
 	}
 	cmd.Flags().BoolVar(&withReruns, "with-reruns", false, "first delete the reruns that need the job")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask first")
-	view.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
 // delete deletes the reruns and then the job. A deletion that is pending keeps none of the others back.
 func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID, reruns []client.JobID) error {
-	if c.Caller().Token().Role == api.Customer {
-		if err := a.handIn(ctx, c, id); err != nil {
-			return err
-		}
+	if err := a.handIn(ctx, c, id); err != nil {
+		return err
 	}
 	if len(reruns) > 0 {
 		if err := c.DeleteRuns(ctx, id, reruns); err != nil {

@@ -48,8 +48,6 @@ func anotherCustomersJobDoesNotExist(s *site) {
 		for call, err := range s.jobCalls(owner, id) {
 			s.expect(api.Forbidden, "a volunteer's "+call, err)
 		}
-		s.expect(api.Forbidden, "the operator's delete", s.operator.Delete(s.ctx, id))
-		s.expect(api.Forbidden, "the operator's delete with reruns", s.operator.DeleteRuns(s.ctx, id, nil))
 		s.expect(api.Forbidden, "the operator's audit", errOf(s.operator.Transcript(s.ctx, id)))
 		s.expect(api.Forbidden, "the operator's results", errOf(api.Results.Call(s.ctx, s.operator.Caller(), api.ResultsRequest{Job: id})))
 	}

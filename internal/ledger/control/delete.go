@@ -69,9 +69,6 @@ func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) 
 
 func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges bool) error {
 	bound, _, err := c.find(id)
-	if err == nil {
-		err = c.mayDelete(&bound)
-	}
 	if err == nil && keepCharges {
 		err = c.outliveDeletion(ctx, &bound)
 	}
@@ -83,16 +80,6 @@ func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges b
 	if _, err = c.directory.commit(ctx, directory.Command{Delete: &command}, nil); err == nil {
 		c.directory.nudgePurges()
 	}
-	return err
-}
-
-// mayDelete leaves to an operator only the jobs that no customer can ever delete.
-func (c *caller) mayDelete(j *directory.Job) (err error) {
-	c.directory.inspect(func(state *directory.State) {
-		if customer := state.Account(directory.Customer, j.Customer); c.role == directory.Operator && customer.Standing != directory.Revoked {
-			err = api.Errorf(api.Forbidden, "job %s is for the customer %q to delete: an operator deletes only a revoked customer's jobs", j.Order.ID, customer.Name)
-		}
-	})
 	return err
 }
 

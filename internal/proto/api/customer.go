@@ -38,8 +38,7 @@ var (
 	Resume = Method[ResumeRequest, JobStatus]{Name: "resume", Roles: customers}
 	// Delete ends the job if need be, and removes its input, results and transcript. Its ID is never free again.
 	// It may answer while some of that is pending. Repeat it to see how far it has got.
-	// An operator may delete only a revoked customer's.
-	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: watchers, Dated: true}
+	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: customers, Dated: true}
 	Transcript = Method[JobRef, TranscriptHead]{Name: "transcript", Roles: customers}
 	Records    = Method[RecordsRequest, RecordsPage]{Name: "records", Roles: customers}
 )
