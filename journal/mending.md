@@ -22,17 +22,37 @@ Three new models tested the mended program, and found 25 bugs. Five more tried t
 
 - **Reading files by rule of thumb still swings.** Most of the finds about files were sound inputs that the first pass's rules refused, or the same bug under another heading. Their fixes caused three more.
 - **Rehearsals were the weakest place.** A copy of a cluster has the real one's name, keys and added placers, and each fix closed one road from it to the real one. Those that are left are known issues.
-  They share a cause: nothing in a rehearsal's identity differs from a true restore's. That is untried.
+  They share a cause: nothing in a rehearsal's identity differs from a true restore's. The third pass took that up.
 - **A fix for a hang broke a promise,** and only the independent check saw it: [a further place in a full hand](bug-stuck-job-fills-hands-under-a-new-leader.md). Its author had run the policy's tests alone.
 - **Undoing each fix is a cheap check of its test.** Of 37 tests of the customer's worst bugs, two still passed, and were strengthened. So did a new test of a restore's keys.
 - **Repeating tests on a crowded machine found [three bugs of the product](bug-k35-tests-that-fail-by-chance.md),** besides tests that rested on chance.
 - **A wrong guess:** that any small fleet can be held by bad draws, as one test's was. 2,880 modelled jobs on 3 to 8 able owners all finished. That test had a fourth owner with no working sandbox, who counts toward the limit.
 
+## A third pass
+Three new models tested the whole program, and found 17 bugs, most of them old. Eight more tried to break that day's fixes, and found 35.
+
+- **Fixes, and not the product's old code, are now the main source of bugs.** Two of three finds were a regression or a gap in a fix of the same day, and so were the finds in the fixes of those.
+- **A cure can be worse than its bug.** Withdrawing a refused submit's list ended a false refusal, and [could give a second budget](bug-refused-submit-counts-as-sent-after-restore.md). It was undone. A late deletion cannot be waited out, which K14 had already shown.
+- **Failing safe ended a family where recognising could not.** Seven bugs gave a repeated `--fresh-budget` command a second job, each through another way of not knowing the first. Now a job that awaits its command blocks any that shares a document.
+- **Keeping a rehearsal from the real placers stranded true restores' fleets five times** before one function stated the rule, with a test of all small cases. That test had no list from an earlier rehearsal, and the next find was just that.
+- **The journal admitted a dozen leftovers that the known issues lacked.** A model that only compared the two found them, and each still showed. A fix that leaves something needs its row at once.
+- **A lead can tempt a feature:** [an operator's deletion](bug-revoked-customers-jobs-stay-for-ever.md) was built, and taken back.
+- **Under a load of 900 on 32 cores** `small-beside-large` missed its 10 s by 20. It passed at a load of 80.
+
 ### Leads that nobody has followed
 | where | suspicion |
 |---|---|
-| `cluster status` | Followed: with the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bug-rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
-| `quota --stored 1,5GiB` | Followed: it is refused. Every size goes through one parser |
-| the safe copy of a config | Followed: after a restore its `--config` commands are refused, and say why. That is what keeps old ledgers out, so the manual was corrected |
-| counts of work | Followed: a restore of a cluster that `7781b03` ran to the end has the backup's counts, 8 an owner of 16, since that release saved them nowhere else. After an upgrade the same backup gives all. Counting again would read every archive while the cluster is closed, and still miss deleted jobs, so the manual now says it |
-| a small replacement ledger | Followed: a job must fit every ledger of its shard, or that one would run out. With 64 MiB a small job was admitted, and with 2 MiB it was refused with the numbers, though not with the ledger's name |
+| the policy | A resume's waiver is only in memory, so an election may undo it. `isKeptAway` can put off the hour by a day for one suspended machine, and a new leader may miss an idle one |
+| `login --share` | With `CAPLINE_TOKEN` in a fresh profile, it once left out an added placer |
+| `cluster status` | It says that a ledger of `d5ed10f` cannot work with newer ones, though it does |
+| recoded input | Lost bytes are guessed for piped input. A damaged list of a released job is ignored |
+| the check of clients' records | Nothing has checked placement or wrong clocks on real processes |
+
+### Leads that were followed, and changed no code
+| where | what came of it |
+|---|---|
+| `cluster status` | With the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bug-rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
+| `quota --stored 1,5GiB` | It is refused. Every size goes through one parser |
+| the safe copy of a config | After a restore its `--config` commands are refused, and say why. That is what keeps old ledgers out, so the manual was corrected |
+| counts of work | A restore of a cluster that `7781b03` ran to the end has the backup's counts, 8 an owner of 16, since that release saved them nowhere else. After an upgrade the same backup gives all. Counting again would read every archive while the cluster is closed, and still miss deleted jobs, so the manual now says it |
+| a small replacement ledger | A job must fit every ledger of its shard, or that one would run out. With 64 MiB a small job was admitted, and with 2 MiB it was refused with the numbers, though not with the ledger's name |
