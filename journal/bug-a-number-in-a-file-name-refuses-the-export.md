@@ -8,4 +8,4 @@
 
 **Test.** "numbers in files' names" and the cases after it, in `TestFamiliesAreWholeOrRefused`.
 
-**Cost.** A list such as `2, 3, lease.pdf` is not noticed.
+**Cost.** A list such as `2, 3, lease.pdf` was not noticed, which [the next fix](bug-list-with-a-word-parts-attachments.md) mended.

@@ -2,6 +2,8 @@ package intake
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"capline/internal/lab/knownbugs"
@@ -34,10 +36,54 @@ func TestARareColumnIsWeighedInEveryRow(t *testing.T) {
 	}
 }
 
-func TestAFewFamiliesInAFullColumnAreFound(t *testing.T) {
-	in, err := Scan(t.Context(), loadFile(t, "id,text,Bundle\n"+rowsAmong("A%d,a,G%d", "%s,b,F%d", 3)), Options{})
+// numberedRows has IDs from 1, and a column with no telling name.
+func numberedRows(rows int, cell func(id int) int) string {
+	var all strings.Builder
+	all.WriteString("id,text,Bundle\n")
+	for id := 1; id <= rows; id++ {
+		fmt.Fprintf(&all, "%d,a,%d\n", id, cell(id))
+	}
+	return all.String()
+}
+
+func TestARareCountIsToldFromAParentsNumber(t *testing.T) {
+	for _, rows := range []int{1000, 5000, 20_000} {
+		// Half of the counts are 1, a sixth are 2, and so on.
+		counts := numberedRows(rows, func(id int) int { return map[bool]int{true: rows / (id*7919%rows + 1)}[id%13 == 0] })
+		if in := scan(t, loadFile(t, counts), Options{}); in.Families != 0 {
+			t.Errorf("counts in %d rows make %d families", rows, in.Families)
+		}
+	}
+	parents := func(ids ...int) string {
+		return numberedRows(5000, func(id int) int { return map[bool]int{true: id - 1}[slices.Contains(ids, id-1)] })
+	}
+	expectReadings(t, map[string]reading{
+		"three parents": {files: load(parents(1, 2000, 4000)), refusal: `--family-column "Bundle"`},
+		"packed at the top": {files: load(numberedRows(1000, func(id int) int {
+			return map[bool]int{true: id - 1}[id%2 == 0 && id <= 124 || id == 970]
+		})), refusal: `--family-column "Bundle"`},
+		"mostly near the top": {files: load(parents(1, 10, 30, 70, 4000)), refusal: `--family-column "Bundle"`},
+	})
+}
+
+func expectSplit(t *testing.T, issue, input string) {
+	t.Helper()
+	in, err := Scan(t.Context(), loadFile(t, input), Options{})
 	if err == nil {
 		defer func() { _ = in.Close() }()
 	}
-	knownbugs.Expect(t, "few-families-under-an-unknown-name", err == nil && in.Families == 0, fmt.Sprint("three families of two, with the error ", err))
+	knownbugs.Expect(t, issue, err == nil && in.Families == 0, fmt.Sprint("families are read with the error ", err))
+}
+
+func TestAFewFamiliesInAFullColumnAreFound(t *testing.T) {
+	expectSplit(t, "few-families-under-an-unknown-name", "id,text,Bundle\n"+rowsAmong("A%d,a,G%d", "%s,b,F%d", 3))
+}
+
+func TestAFewFamiliesInAFullObjectAreFound(t *testing.T) {
+	expectSplit(t, "few-families-under-an-unknown-name",
+		rowsAmong(`{"id": "A%d", "text": "a", "meta": {"lang": "en"}}`, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3))
+}
+
+func TestAttachmentsNumbersAmongWordsAreFound(t *testing.T) {
+	expectSplit(t, "attachments-numbers-among-words", "id,Attachments,text\n1,2 3 image001.png,a\n2,,b\n3,,c\n")
 }

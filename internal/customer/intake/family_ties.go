@@ -114,7 +114,9 @@ func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
 		if follows || holders[cell.value] > 1 {
 			sets[cell.value], tied = true, tied+1
 		}
-		if follows {
+		// Nearly every row is at the top of a rare column, so there a number as small as a count shows nothing by that.
+		// Parents have a number each, so most of theirs are above half of how many there are.
+		if follows && (!c.isRare || cell.number == 0 || 2*cell.number > uint64(len(holders))) {
 			followed++
 		}
 	}

@@ -121,8 +121,8 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 			names = bytes.Fields(cell)
 		}
 	}
-	// Any small number is some document's, so a lone one counts only as a tie. Files' names have spaces and commas around theirs.
-	listsNumbers := c.isOfAttachments && len(names) > 1 && (bytes.ContainsAny(cell, ";|\n®") || isNumber(bare(names[0])) && isNumber(bare(names[len(names)-1])))
+	// Any small number is some document's, so a lone one counts only as a tie.
+	listsNumbers := c.isOfAttachments && len(names) > 1 && numbersStandAlone(cell, names)
 	for _, name := range names {
 		if name = v.asID(c, bare(name)); !isNumber(name) || listsNumbers {
 			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
@@ -146,6 +146,19 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 			c.spansOthers = c.spansOthers || bytes.Compare(record.id, next.id) < 0 && bytes.Compare(next.id, end) <= 0
 		}
 	}
+}
+
+// numbersStandAlone tells a list's numbers from those in a file's name, which often has spaces around them, and seldom commas.
+func numbersStandAlone(cell []byte, names [][]byte) bool {
+	isWhole := func(name []byte) bool { return isNumber(bare(name)) }
+	starts, ends := isWhole(names[0]), isWhole(names[len(names)-1])
+	switch {
+	case bytes.ContainsAny(cell, ";|\n®"):
+		return true
+	case bytes.ContainsRune(cell, ','):
+		return starts || ends || slices.ContainsFunc(names[slices.IndexFunc(names, isWhole)+1:], isWhole)
+	}
+	return starts && ends
 }
 
 func bare(name []byte) []byte { return bytes.Trim(name, " \r[]{}()'\"") }
