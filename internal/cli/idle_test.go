@@ -298,5 +298,13 @@ func TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem(t *testing.T) {
 	if rows := firm.run(exitOK, "results", id, "--partial"); strings.Contains(rows, "too large") {
 		t.Error(rows)
 	}
-	firm.run(exitOK, "try", input, "--function", module, "--large-families", "local")
+	var rows, said strings.Builder
+	code := Run(t.Context(), []string{"try", input, "--function", module, "--large-families", "local", "--home", firm.home}, strings.NewReader(""), &rows, &said)
+	if code != exitOK || !strings.Contains(said.String(), "would fail if their families were sent") {
+		t.Fatalf("try exits with %d, and says: %s", code, said.String())
+	}
+	// The same rows stand for a submit under a cap that lets the family be sent.
+	t.Run("sent", func(t *testing.T) {
+		knownbugs.Expect(t, "try-local-labels-what-a-sent-family-fails", !strings.Contains(rows.String(), "too large"), "try labels documents that volunteers would fail")
+	})
 }

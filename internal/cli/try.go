@@ -27,7 +27,8 @@ func (a *app) tryCommand() *cobra.Command {
 		Use:   "try PATH",
 		Short: "Run a function on local files, with no cluster",
 		Long: `Run a function on local files, in the same sandbox and groups as volunteers would.
-The output is what "capline results" gives for the same files. Nothing leaves this machine.`,
+The output is what "capline results" gives for the same files. Nothing leaves this machine.
+With --large-families local, every family is run as one that submit keeps on this machine.`,
 		Example: `  capline try ./mail
   capline try export.dat --function topics.wasm -o labels.csv`,
 		Args: cobra.ExactArgs(1),
@@ -67,7 +68,11 @@ The output is what "capline results" gives for the same files. Nothing leaves th
 			}
 			source.each = func(report *labelReport, write func(client.Label) error) error {
 				report.Input = reportOf(in)
-				summary, err := runLocally(ctx, chosen.program, in.Regroup(grouping), large == keepLarge, write)
+				summary, onlyIfKept, err := runLocally(ctx, chosen.program, in.Regroup(grouping), large == keepLarge, write)
+				if onlyIfKept > 0 {
+					a.notef("Labelled only because they ran here: %s, which no result has room for, and which would fail if their families were sent. Submit keeps only those too large to send.",
+						words.Count(onlyIfKept, "document"))
+				}
 				report.Summary.Text = summary.Text
 				return err
 			}
@@ -91,6 +96,8 @@ type localRun struct {
 	done    chan struct{}
 	records []function.Record
 	err     error
+	// onlyIfKept counts the records that found no room in the group's result, and were labelled alone.
+	onlyIfKept int
 }
 
 func (r *localRun) run(ctx context.Context, program function.Program, asKept bool) {
@@ -107,6 +114,9 @@ func (r *localRun) run(ctx context.Context, program function.Program, asKept boo
 			alone := localRun{docs: r.docs[i : i+1]}
 			if alone.run(ctx, program, false); alone.err != nil && function.FailureOf(alone.err) != exchange.Disowned {
 				return []function.Record{{Failure: function.FailureOf(alone.err)}}, nil
+			}
+			if alone.err == nil && alone.records[0].Failure == exchange.NoFailure {
+				r.onlyIfKept++
 			}
 			return alone.records, alone.err
 		})
@@ -128,8 +138,9 @@ func (r *localRun) row(i int) client.Label {
 var localRuns = min(runtime.GOMAXPROCS(0), 16)
 
 // runLocally runs groups side by side, and writes their rows in the input's order. With asKept they are those of groups that
-// submit keeps on this machine, and not those that volunteers would give.
-func runLocally(ctx context.Context, program function.Program, in *intake.Input, asKept bool, write func(client.Label) error) (function.Summary, error) {
+// submit keeps on this machine, and not those that volunteers would give. It counts the rows in which those differ.
+func runLocally(ctx context.Context, program function.Program, in *intake.Input, asKept bool, write func(client.Label) error) (function.Summary, int, error) {
+	onlyIfKept := 0
 	var records []function.Record
 	queue := make(chan *localRun, localRuns-1)
 	group, groupCtx := errgroup.WithContext(ctx)
@@ -158,6 +169,7 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 			if function.FailureOf(r.err) == exchange.Disowned { // The fault is this machine's.
 				return r.err
 			}
+			onlyIfKept += r.onlyIfKept
 			if program.SumsUpRecords() {
 				records = append(records, r.records...)
 			}
@@ -172,11 +184,11 @@ func runLocally(ctx context.Context, program function.Program, in *intake.Input,
 		return nil
 	})
 	if err := group.Wait(); err != nil {
-		return function.Summary{}, err
+		return function.Summary{}, 0, err
 	}
 	summary, err := program.SumUp(ctx, records)
 	if err != nil {
-		return summary, fmt.Errorf("summing up the rows: %w", err)
+		return summary, 0, fmt.Errorf("summing up the rows: %w", err)
 	}
-	return summary, nil
+	return summary, onlyIfKept, nil
 }
