@@ -66,24 +66,26 @@ func TestARareCountIsToldFromAParentsNumber(t *testing.T) {
 	})
 }
 
-func expectSplit(t *testing.T, issue, input string) {
-	t.Helper()
+func isSplitInSilence(t *testing.T, input string) bool {
 	in, err := Scan(t.Context(), loadFile(t, input), Options{})
-	if err == nil {
-		defer func() { _ = in.Close() }()
+	if err != nil {
+		return false
 	}
-	knownbugs.Expect(t, issue, err == nil && in.Families == 0, fmt.Sprint("families are read with the error ", err))
+	defer func() { _ = in.Close() }()
+	return in.Families == 0
 }
 
 func TestAFewFamiliesInAFullColumnAreFound(t *testing.T) {
-	expectSplit(t, "few-families-under-an-unknown-name", "id,text,Bundle\n"+rowsAmong("A%d,a,G%d", "%s,b,F%d", 3))
+	input := "id,text,Bundle\n" + rowsAmong("A%d,a,G%d", "%s,b,F%d", 3)
+	knownbugs.Expect(t, "few-families-under-an-unknown-name", isSplitInSilence(t, input), "families are split with no error")
 }
 
 func TestAFewFamiliesInAFullObjectAreFound(t *testing.T) {
-	expectSplit(t, "few-families-under-an-unknown-name",
-		rowsAmong(`{"id": "A%d", "text": "a", "meta": {"lang": "en"}}`, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3))
+	input := rowsAmong(`{"id": "A%d", "text": "a", "meta": {"lang": "en"}}`, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3)
+	knownbugs.Expect(t, "few-families-under-an-unknown-name", isSplitInSilence(t, input), "families are split with no error")
 }
 
 func TestAttachmentsNumbersAmongWordsAreFound(t *testing.T) {
-	expectSplit(t, "attachments-numbers-among-words", "id,Attachments,text\n1,2 3 image001.png,a\n2,,b\n3,,c\n")
+	input := "id,Attachments,text\n1,2 3 image001.png,a\n2,,b\n3,,c\n"
+	knownbugs.Expect(t, "attachments-numbers-among-words", isSplitInSilence(t, input), "families are split with no error")
 }
