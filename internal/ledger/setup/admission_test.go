@@ -108,6 +108,22 @@ func TestAnEditThatWaitedForARestartTakesOutNoLaterToken(t *testing.T) {
 	expect("after an edit that is later than all three", start(t, ledgers[1], b), b)
 }
 
+func TestALedgerThatMissedTheUpgradeTakesOutNoLaterToken(t *testing.T) {
+	for _, edited := range []bool{false, true} {
+		ledgers := provedLedgers(t)
+		a, b, later := ledgers[0].PlacerTokens[0], ident.Hash{1}, ident.Hash{2}
+		start(t, ledgers[0], a, b)
+		start(t, ledgers[0], a, b, later)
+		if err := os.Remove(ledgers[1].tokenNotePath()); err != nil { // Earlier releases kept none.
+			t.Fatal(err)
+		}
+		config := map[bool][]ident.Hash{false: {a, b}, true: {a}}[edited]
+		if got, want := start(t, ledgers[1], config...), append(config, later); !slices.Equal(got, want) {
+			t.Errorf("with the config %.4s the tokens are %.4s, and not %.4s", config, got, want)
+		}
+	}
+}
+
 func restoreWith(t *testing.T, config LedgerConfig, token ident.Hash) LedgerConfig {
 	dir := t.TempDir()
 	config.PlacerTokens = []ident.Hash{token}

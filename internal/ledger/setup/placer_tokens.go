@@ -182,6 +182,13 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 	if err != nil {
 		return stored, err
 	}
+	if note.Configured == nil && stored.Number > 1 { // The config may be as old as the upgrade, which made the first ruling.
+		first, err := t.rulingAt(ctx, t.keyOf(1))
+		if err != nil && !errors.Is(err, blob.ErrNotFound) {
+			return stored, err
+		}
+		note.InForce = first.Accepted
+	}
 	ruling := stored
 	if note.Ruling.Number > stored.Number { // The store has lost it.
 		ruling = note.Ruling
@@ -195,7 +202,7 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 	if ruling.Number == stored.Number {
 		return ruling, nil
 	}
-	key := fmt.Sprintf("%s/%020d", t.folder(), ruling.Number)
+	key := t.keyOf(ruling.Number)
 	sealed, err := t.config.Vault().SealJSON(ruling, placerTokensFormat+" "+key)
 	if err != nil {
 		return ruling, err
@@ -204,6 +211,10 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 }
 
 func (t *PlacerTokens) folder() string { return t.store.key("placer-tokens") }
+
+func (t *PlacerTokens) keyOf(number uint64) string {
+	return fmt.Sprintf("%s/%020d", t.folder(), number)
+}
 
 func (t *PlacerTokens) latest(ctx context.Context) (ruling tokenRuling, _ error) {
 	var key string
@@ -216,6 +227,10 @@ func (t *PlacerTokens) latest(ctx context.Context) (ruling tokenRuling, _ error)
 	if key == "" {
 		return ruling, nil
 	}
+	return t.rulingAt(ctx, key)
+}
+
+func (t *PlacerTokens) rulingAt(ctx context.Context, key string) (ruling tokenRuling, _ error) {
 	stored, err := t.store.Get(ctx, key)
 	if err != nil {
 		return ruling, err
