@@ -74,7 +74,7 @@ type Salvaged = core.Salvaged
 // majority: the state may be old, and may end with commands that were never confirmed, unless only those that are
 // surely committed are asked for. Of a damaged log it takes the sound part, and says what is wrong.
 func Salvage[T any](dir string, group GroupID, machine Machine[T], committed bool) (Salvaged, error) {
-	found, err := core.Salvage(store.Dir(groupPath(dir, group)), machine, committed)
+	found, err := core.Salvage(store.ReadOnlyDir{Dir: store.Dir(groupPath(dir, group))}, machine, committed)
 	if err != nil {
 		return found, fmt.Errorf("salvage group %d: %w", group, err)
 	}

@@ -158,6 +158,9 @@ func (s *State) replay(fs FS, number uint64, broken *string) error {
 	if hasLaterFrame(rest, frames.offset) {
 		*broken = fmt.Sprintf("%s has %v", segmentName(number), err)
 	}
+	if s.salvaging { // Nothing will be built on this folder, and its disk may refuse a sync.
+		return nil
+	}
 	// A killed process may have left frames that were written but never synced.
 	return file.Sync()
 }
