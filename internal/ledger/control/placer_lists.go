@@ -16,7 +16,7 @@ type placerLists struct {
 	added, unproved, listed []string
 	// byDigest has the answer for each list that was tried.
 	byDigest map[uint32]placerAnswer
-	// whole is for any other. A machine brought that from before the restore, and so is no rehearsal's own.
+	// whole is for any other. A machine brought that from before the restore, or from an earlier rehearsal, which looks the same.
 	// Any shorter answer could take away the only placer that it reaches.
 	whole placerAnswer
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/layout"
@@ -88,4 +89,11 @@ func TestARehearsalOfManyPlacersTeachesNoneOfThem(t *testing.T) {
 		togglePlacer(t, state, addr)
 		machines = append(machines, checkRelisting(t, state, machines)...)
 	}
+}
+
+func TestKnownAMachineWhoseListIsNotFoundIsGivenUnprovedPlacers(t *testing.T) {
+	p, had := newPresence(time.Now()), exchange.Placers("earlier-rehearsal:1")
+	p.follow(restoredWith("real:1"))
+	reply := p.beat(1, 1, exchange.Beat{Placers: had.Digest()}, netip.Addr{}, time.Now())
+	knownbugs.Expect(t, "second-rehearsal-hands-out-real-placers", slices.Contains(reply.Placers.Addrs(), "real:1"), fmt.Sprintf("a machine that had %q is given %q", had, reply.Placers))
 }
