@@ -426,3 +426,34 @@ func TestTheRoomOfOwnersWhoseMachinesAreSuspendedIsNotSpent(t *testing.T) {
 		f.ends(j, 5*time.Minute)
 	}
 }
+
+// bidAsDrained has machines say that they have no work for some seconds after they get it, as their old bids do.
+func bidAsDrained(f *fleet, machines []*machine) {
+	aside := map[*machine][]task{}
+	for range 5 * time.Second / f.step {
+		for _, m := range machines {
+			aside[m], m.queue, m.insistent = append(aside[m], m.queue...), nil, true
+		}
+		f.tick()
+	}
+	for _, m := range machines {
+		m.queue, m.insistent = append(m.queue, aside[m]...), false
+	}
+}
+
+func TestABidFromBeforeATaskWasTakenUpDoesNotDisownIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		f, j := longTasks(t, seed)
+		some := f.machines[:5]
+		f.suspend(some, true)
+		f.runFor(5 * time.Second)
+		f.failOver()
+		f.runFor(20 * time.Second)
+		f.suspend(some, false)
+		bidAsDrained(f, some)
+		if f.finish(j, 15*time.Minute); f.readsPerGroup(j) > 2.05 {
+			t.Errorf("with seed %d, tasks that were taken up were copied", seed)
+		}
+	}
+}

@@ -111,7 +111,8 @@ func (p *Policy) hearOfDelays(a *Ask, m *machine, drained bool) {
 	for i := range m.held {
 		h := &m.held[i]
 		h.inputDelay = max(h.inputDelay, min(a.InputDelay, LostAfter))
-		h.neglected = drained && !h.reported
+		// Taking a task up spends no bid, so one that the machine made before that may still stand.
+		h.neglected = drained && !h.reported && (h.takenUpAt == 0 || p.fleet.now-h.takenUpAt > LostAfter)
 	}
 }
 
