@@ -29,7 +29,7 @@ Three new models tested the mended program, and found 25 bugs. Five more tried t
 - **A wrong guess:** that any small fleet can be held by bad draws, as one test's was. 2,880 modelled jobs on 3 to 8 able owners all finished. That test had a fourth owner with no working sandbox, who counts toward the limit.
 
 ## A third pass
-Three new models tested the whole program, and found 17 bugs, most of them old. Eight more tried to break that day's fixes, and found 35.
+Three new models tested the whole program, and found 17 bugs, most of them old. Nine more tried to break that day's fixes, and found 38.
 
 - **Fixes, and not the product's old code, are now the main source of bugs.** Two of three finds were a regression or a gap in a fix of the same day, and so were the finds in the fixes of those.
 - **A cure can be worse than its bug.** Withdrawing a refused submit's list ended a false refusal, and [could give a second budget](bug-refused-submit-counts-as-sent-after-restore.md). It was undone. A late deletion cannot be waited out, which K14 had already shown.
