@@ -117,7 +117,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case !j.Inherited():
 		return "the ledger is reading what earlier runs gave to each owner"
 	case stored < groups && p.Awaited <= p.Late:
-		return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", stored, groups)
+		return partlyUploaded(j)
 	case p.Awaited+p.Recalled == 0 && p.Missed:
 		return "the owners who ask for work have read nearly all of the groups that are on offer, and the draw finds them the rest only once another owner has drawn"
 	case p.Awaited+p.Recalled == 0 && p.Busy:
@@ -128,4 +128,17 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return fmt.Sprintf("the job waits for %d tasks on machines that are slow or away", p.Late+p.Recalled)
 	}
 	return ""
+}
+
+// whyNoCards names the upload of a job that has dealt all that it can of that, whatever its attempts are doing.
+// None of those may be late for long, since that takes the times of most, and a new leader counts them afresh.
+func whyNoCards(j *kernel.Job, p *job.Progress) string {
+	if j.Counts().Stored == j.Order().Terms.Groups || j.Cards() > 0 || p.SinceGrant < stillAfter {
+		return ""
+	}
+	return partlyUploaded(j)
+}
+
+func partlyUploaded(j *kernel.Job) string {
+	return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", j.Counts().Stored, j.Order().Terms.Groups)
 }

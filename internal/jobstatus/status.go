@@ -62,7 +62,7 @@ func Live(p *policy.Policy, j *kernel.Job) job.Status {
 		s.Reason, s.OwnersMissing = whyHeld(j, &progress)
 	default:
 		why := whyStill(j, &progress)
-		s.Reason, s.Stalled = cmp.Or(why, s.Reason), why != ""
+		s.Reason, s.Stalled = cmp.Or(why, whyNoCards(j, &progress), s.Reason), why != ""
 		s.Rate, s.SecondsLeft = forecast(j, &progress.Flow)
 	}
 	return s

@@ -145,6 +145,42 @@ func TestAJobDealsWhileItIsUploadedAndSaysWhenThatStops(t *testing.T) {
 	f.finish(j, time.Minute)
 }
 
+// No leader times more results than there are attempts out, so none of those is ever late.
+func TestABrokenUploadIsNamedWhileMachinesKeepItsTasks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.enroll(60, 1)
+	keepers := f.enroll(1, 12)
+	f.misbehave(keepers, 1, hoard)
+	for _, m := range keepers {
+		m.cores, m.owesElsewhere = 16, true
+	}
+	j := f.open(terms(4000, 800))
+	f.steps = f.steps.Store(j.Order().ID, 0, 1300, ident.Hash{})
+	f.runUntil(time.Minute, func() bool { return j.Counts().Accepted > 0 })
+	f.failOver()
+	f.runFor(15 * time.Second)
+	if progress, _ := f.p.Progress(j.View()); progress.Awaited == 0 || progress.Late > 0 || progress.Note.LongTaskMs > 0 {
+		t.Fatalf("the job should have attempts out that it cannot judge: %+v", progress)
+	}
+	if s := f.status(j); !strings.Contains(s.Reason, "1300 of the job's 4000") {
+		t.Errorf("%+v", s)
+	}
+}
+
+func TestAJobWithCardsLeftDoesNotBlameItsUpload(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(time.Minute, time.Minute)
+	f.enroll(60, 1)
+	j := f.open(terms(4000, 800))
+	f.steps = f.steps.Store(j.Order().ID, 0, 2000, ident.Hash{})
+	f.runFor(30 * time.Second)
+	if s := f.status(j); s.Grants == 0 || s.Reason != "" {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestCopiesLeaveAGroupEnoughOwnersForItsCombine(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
