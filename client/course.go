@@ -17,6 +17,9 @@ func (j *Job) Settled() bool { return j.courseSoFar().Settled }
 // FreshBudget reports whether the job was made to send its documents even if they were sent before.
 func (j *Job) FreshBudget() bool { return j.record.FreshBudget }
 
+// Name is the one that the job was made with.
+func (j *Job) Name() string { return j.record.Name }
+
 // Retire keeps FindUnsubmitted from taking up a job that has ended, for Capline's own tools.
 func (j *Job) Retire() error {
 	if j.Settled() {

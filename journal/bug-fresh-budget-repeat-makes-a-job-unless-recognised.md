@@ -6,7 +6,7 @@
 
 **Fix.** While a job that awaits its receipt shares a document with the input, a command that gives no other `--name` makes no job. It gets that job, or exits with 6 and says how to go on. The readings now also combine, and are tried for every such job.
 
-**Cost.** Other terms or another input no longer ask for a further budget beside such a job. That includes every `--fresh-budget` job of `7781b03`, which wrote no receipts, until its command is repeated or it is deleted.
+**Cost.** Other terms or another input no longer ask for a further budget beside such a job.
 
 **Tests.** `TestOnlyAnotherNameGivesABudgetBesideAJobThatAwaitsItsCommand`, `TestAMisreadJobThatKeptAFamilyIsFoundAgain`, `TestAFreshJobWithAnOwnFileIsFoundBesideOneWithout`, `TestAJobWithAMisreadTextAndAnOwnFileIsFoundAgainAndFinished`.
 `TestAFreshBudgetIsGivenAgainOnlyAfterItsCommandHasSucceeded` asked for a job with another cap or weight, which the first of these now requires to be refused.

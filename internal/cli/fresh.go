@@ -69,11 +69,37 @@ func (s *submission) awaiting(ctx context.Context, past *history) (jobs []earlie
 
 // refuseBeside stops a command that was not recognised as a job's repeat. It may be one all the same, since inputs
 // change and releases read them differently, and a budget that was spent cannot be taken back.
-func refuseBeside(job earlierJob) error {
-	return exitErrorf(exitHeld, "nothing was sent: job %s has %s of these documents, and the submit --fresh-budget that made it is not known to have succeeded. "+
-		"This may be its repeat, although the input or the flags differ. %s.\n"+
-		"To go on with that job, give its command as it was, or see `capline status %[1]s`. For a further budget, give this one a new --name, or delete that job",
-		words.ShortID(job.Job), words.Number(job.Known), whyNotTwice)
+func (s *submission) refuseBeside(awaiting []earlierJob) error {
+	for _, job := range awaiting {
+		if mayHaveSucceeded(job.local) && !s.mayHaveMade(job) {
+			continue
+		}
+		return exitErrorf(exitHeld, "nothing was sent: job %s has %s of these documents, and the submit --fresh-budget that made it is not known to have succeeded. "+
+			"This may be its repeat, although the input or the flags differ. %s.\n"+
+			"To go on with that job, give its command as it was, or see `capline status %[1]s`. For a further budget, give this one a new --name, or delete that job",
+			words.ShortID(job.Job), words.Number(job.Known), whyNotTwice)
+	}
+	return nil
+}
+
+// mayHaveSucceeded matches a job that an earlier release uploaded in full. That release kept no other sign of success,
+// and from then on gave a further budget to any command, so scripts count on one. Only the job's very command is held back.
+func mayHaveSucceeded(local *client.Job) bool {
+	_, err := os.Stat(filepath.Join(local.Dir(), receiptFile))
+	return errors.Is(err, fs.ErrNotExist) && local.Settled()
+}
+
+// mayHaveMade reports whether this can be the very command that made a job of an earlier release, though no reading gives that job.
+func (s *submission) mayHaveMade(job earlierJob) bool {
+	if job.Request != s.request || job.local.Name() != s.options.Name || job.local.Terms().Weight != s.options.Weight {
+		return false
+	} else if job.Known == s.scanned.Documents { // That release made false rows, and sent Capline's own files, which may since have changed.
+		return 2*job.Known > job.Documents
+	}
+	// It also lost rows of a file. An export that has grown looks the same, but was written after the job was made.
+	input, err := os.Stat(s.path)
+	made, unknown := os.Stat(filepath.Join(job.local.Dir(), originFile))
+	return err != nil || input.Mode().IsRegular() && (unknown != nil || !input.ModTime().After(made.ModTime()))
 }
 
 // asksJustAs does not go by the job's groups, which another order of the input, or another release, does not give back.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/internal/base/must"
 	"capline/internal/lab/clustertest"
@@ -101,5 +102,36 @@ func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
 	firm.submit(args[:3]...)
 	if again := firm.submit(args...); again.ID.String() != second || !again.Existing {
 		t.Errorf("after %s came %s", second, again.ID)
+	}
+}
+
+func TestAJobThatTheLastReleaseUploadedHoldsBackOnlyItsOwnCommand(t *testing.T) {
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	written := func(from, to int, ago time.Duration) string {
+		path := batchOf(t, from, to, "", 0)
+		noError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-ago)))
+		return path
+	}
+	const before, after = 24 * time.Hour, -24 * time.Hour
+	for i, next := range []struct {
+		why  string
+		args []string
+		code int
+	}{
+		{"another cap", []string{written(0, 100, before), "--cap", "50%"}, exitOK},
+		{"another weight", []string{written(0, 100, before), "--weight", "2"}, exitOK},
+		{"a sample", []string{written(0, 40, before)}, exitOK},
+		{"an export that has grown", []string{written(0, 110, after)}, exitOK},
+		{"an export that has moved on", []string{written(10, 110, after)}, exitOK},
+		{"rows that may have been lost", []string{written(0, 110, before)}, exitHeld},
+		{"rows that may have been false", []string{written(0, 98, after)}, exitHeld},
+	} {
+		t.Log(next.why)
+		c, flags := firm.another(i), []string{"--cap", "40%", "--fresh-budget"}
+		c.submitWith(release, append(flags, written(0, 100, before))...)
+		c.run(next.code, slices.Concat([]string{"submit"}, flags, next.args)...)
+		if jobs := c.countJobs(); (jobs == 2) != (next.code == exitOK) {
+			t.Errorf("after %s there are %d jobs", next.why, jobs)
+		}
 	}
 }

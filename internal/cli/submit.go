@@ -180,8 +180,9 @@ func (s *submission) prepare(ctx context.Context) (err error) {
 	}
 	if found, err := s.repeatWithOwnFiles(ctx, past, awaiting); found || err != nil {
 		return err
-	} else if len(awaiting) > 0 {
-		return refuseBeside(awaiting[0])
+	}
+	if err := s.refuseBeside(awaiting); err != nil {
+		return err
 	}
 	contents := sent.Contents{Request: s.request, Kinship: s.scanned.Kinship(), Fates: make([]sent.Fate, s.scanned.Documents)}
 	switch existing, exists := past.jobWithAll(contents.Request, contents.Kinship); {
