@@ -72,7 +72,9 @@ func TestOnlyAnotherNameGivesABudgetBesideAJobThatAwaitsItsCommand(t *testing.T)
 	firm.submitUnanswered(append(fresh, input, "--wait=1ms"))
 	others := [][]string{{input, "--cap", "50%"}, {input, "--weight", "2"}, {batchOf(t, 0, 101, "", 0)}, {batchOf(t, 1, 99, "", 0)}}
 	for i, other := range others {
-		firm.run(exitHeld, slices.Concat(fresh, other)...)
+		if said := firm.run(exitHeld, slices.Concat(fresh, other)...); !strings.Contains(said, "the input or the flags differ") {
+			t.Errorf("%v was taken for the job's own command: %s", other, said)
+		}
 		if firm.run(exitOK, slices.Concat(fresh, other, []string{"--name", fmt.Sprint("other-", i)})...); firm.countJobs() != 2+i {
 			t.Fatalf("with %v there are %d jobs", other, firm.countJobs())
 		}
