@@ -41,7 +41,9 @@ func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int
 		return 0, err
 	}
 	return c.finish(ctx, j, options, standing{
-		each:  func(visit func(outcome) error) error { return c.eachOutcome(ctx, j, j.groups(), visit) },
+		each: func(ctx context.Context, visit func(outcome) error) error {
+			return c.eachOutcome(ctx, j, j.groups(), visit)
+		},
 		ahead: func() (map[uint32][]JobID, error) { return c.settledInLaterRuns(ctx, j) },
 		moves: !status.State.Ended(),
 	})
@@ -49,12 +51,15 @@ func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int
 
 // FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
 func (c *Client) FinishKept(ctx context.Context, j *Job, options FinishOptions) (int, error) {
-	return c.finish(ctx, j, options, standing{each: j.eachKept, ahead: func() (map[uint32][]JobID, error) { return nil, nil }})
+	return c.finish(ctx, j, options, standing{
+		each:  func(_ context.Context, visit func(outcome) error) error { return j.eachKept(visit) },
+		ahead: func() (map[uint32][]JobID, error) { return nil, nil },
+	})
 }
 
 // A standing tells, whenever it is asked, which rows there are.
 type standing struct {
-	each  func(visit func(outcome) error) error
+	each  func(ctx context.Context, visit func(outcome) error) error
 	ahead func() (map[uint32][]JobID, error)
 	// moves tells that volunteers may yet add to each.
 	moves bool
@@ -87,10 +92,6 @@ func (c *Client) settledInLaterRuns(ctx context.Context, j *Job) (map[uint32][]J
 }
 
 func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows standing) (int, error) {
-	ahead, err := rows.ahead()
-	if err != nil {
-		return 0, err
-	}
 	unlock, err := j.lock()
 	if err != nil {
 		return 0, err
@@ -100,16 +101,19 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows
 	if err != nil {
 		return 0, err
 	}
-	f := &finisher{job: j, options: options, function: revised.function, rows: rows, ahead: ahead, saveAt: time.Now().Add(saveLocalEvery)}
+	f := &finisher{job: j, options: options, function: revised.function, rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
 	if f.program, err = c.fittingProgram(ctx, j, revised); err != nil {
 		return 0, err
 	}
 	if f.check, err = j.Input().newCheck(options.Documents); err != nil {
 		return 0, err
 	}
+	if f.earlierSaves, err = j.earlierSaves(); err != nil {
+		return 0, err
+	}
 	runs, running := errgroup.WithContext(ctx)
 	runs.SetLimit(min(runtime.GOMAXPROCS(0), 16)) // Each may use all the memory that a module is allowed.
-	err = rows.each(func(o outcome) error {
+	err = rows.each(ctx, func(o outcome) error {
 		if o.unlabelled() > 0 {
 			o.ids = slices.Clone(o.ids)
 			runs.Go(func() error { return f.run(running, o) })
@@ -119,7 +123,7 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows
 	if runErr := runs.Wait(); runErr != nil {
 		err = runErr
 	}
-	return f.ran, errors.Join(err, f.save())
+	return f.ran, errors.Join(err, f.save(ctx))
 }
 
 // fittingProgram loads a function whose results go beside the job's.
@@ -145,7 +149,8 @@ type finisher struct {
 	program  function.Program
 	check    check
 	rows     standing
-	ahead    map[uint32][]JobID
+	// earlierSaves is the count at the start.
+	earlierSaves int
 
 	mu      sync.Mutex
 	ran     int
@@ -162,7 +167,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result.Group, result.IDs, result.Behind = before.group, checksumOfIDs(before.ids), f.ahead[before.group]
+	result.Group, result.IDs = before.group, checksumOfIDs(before.ids)
 	result.Module, result.Data = Hash(f.function.Module), Hash(f.function.Data.SHA256)
 	if before.kept && !f.job.HasRoll() && !f.job.Offered() {
 		result.Digests = appendDigests(nil, docs)
@@ -187,7 +192,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if time.Now().Before(f.saveAt) {
 		return nil
 	}
-	return f.save()
+	return f.save(ctx)
 }
 
 func (f *finisher) compute(ctx context.Context, docs []Document) (result localResult, err error) {
@@ -211,16 +216,22 @@ func (f *finisher) compute(ctx context.Context, docs []Document) (result localRe
 }
 
 // giveWay leaves standing the rows that came while these were computed, since they may have been shown.
-func (f *finisher) giveWay(results []localResult) error {
+func (f *finisher) giveWay(ctx context.Context, results []localResult) error {
 	ahead, err := f.rows.ahead()
 	records := make(map[uint32][]function.Record, len(results))
 	for i, result := range results {
 		results[i].Behind, records[result.Group] = ahead[result.Group], result.Records
 	}
-	if err != nil || !f.rows.moves {
+	if err != nil {
 		return err
 	}
-	return f.rows.each(func(o outcome) error {
+	// The job's own function gives the rows that its volunteers do.
+	own := f.job.record.Terms.Function
+	mayDiffer := f.rows.moves && (f.function.Module != own.Module || f.function.Data != own.Data)
+	if saves, err := f.job.earlierSaves(); err != nil || !mayDiffer && saves == f.earlierSaves {
+		return err
+	}
+	return f.rows.each(ctx, func(o outcome) error {
 		if own := records[o.group]; len(own) == len(o.rows) {
 			for i, r := range o.rows {
 				if r.isSound() {
@@ -232,18 +243,17 @@ func (f *finisher) giveWay(results []localResult) error {
 	})
 }
 
-func (f *finisher) save() error {
+func (f *finisher) save(ctx context.Context) error {
 	results, began := f.unsaved, time.Now()
 	// Looking at a large job's rows again takes at most a tenth of the time.
 	defer func() { f.saveAt = time.Now().Add(max(saveLocalEvery, 10*time.Since(began))) }()
 	if f.unsaved = nil; len(results) == 0 {
 		return nil
 	}
-	// The job's own function gives the rows that volunteers do.
-	if own := f.job.record.Terms.Function; f.function.Module != own.Module || f.function.Data != own.Data {
-		if err := f.giveWay(results); err != nil {
+	return f.job.whileSaving(ctx, func(ctx context.Context) error {
+		if err := f.giveWay(ctx, results); err != nil {
 			return err
 		}
-	}
-	return f.job.saveLocal(results)
+		return f.job.saveLocal(results)
+	})
 }

@@ -1,17 +1,18 @@
 package client
 
 import (
+	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"capline/internal/lab/functiontest"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
@@ -197,12 +198,12 @@ func TestRowsThatCameWhileFinishRanStay(t *testing.T) {
 	}
 }
 
-func TestKnownARowThatIsReadWhileFinishSavesChanges(t *testing.T) {
+func TestARowThatIsReadWhileFinishSavesStays(t *testing.T) {
 	s := submit(t, corpus(4, 60), halfCap)
 	asked, saved := make(chan struct{}), make(chan struct{})
 	var shown []Label
 	var reading sync.WaitGroup
-	// The reader has looked in the folder, and its first call is held until finish has saved.
+	// The reader has begun, and its first call is held until finish has saved.
 	allRan := func(groups int) {
 		if groups < len(s.groups) {
 			return
@@ -227,11 +228,79 @@ func TestKnownARowThatIsReadWhileFinishSavesChanges(t *testing.T) {
 	s.accept(s.j, GroupTask(1), s.right[1])
 	close(saved)
 	reading.Wait()
-	changed, now := 0, s.labels(s.j)
+	s.checkStayed(s.j, shown)
+}
+
+func (s submitted) checkStayed(j *Job, shown []Label) {
+	s.t.Helper()
+	now := s.labels(j)
 	for i, label := range shown {
 		if label.State != Pending && !reflect.DeepEqual(label, now[i]) {
-			changed++
+			s.t.Errorf("the row %+v is now %+v", label, now[i])
 		}
 	}
-	knownbugs.Expect(t, "results-during-finish", changed > 0, fmt.Sprint(changed, " rows changed after they were shown"))
+}
+
+func TestNoRowIsShownBetweenTheLastLookOfFinishAndItsSave(t *testing.T) {
+	s := submit(t, corpus(4, 60), halfCap)
+	looks, shown := 0, 0
+	rows := standing{ahead: func() (map[uint32][]JobID, error) { return nil, nil }, moves: true}
+	rows.each = func(ctx context.Context, visit func(outcome) error) error {
+		err := s.c.eachOutcome(ctx, s.j, s.j.groups(), visit)
+		if looks++; looks > 1 {
+			s.accept(s.j, GroupTask(1), s.right[1])
+			brief, stop := context.WithTimeout(t.Context(), 500*time.Millisecond) // On a slow machine that only hides the bug.
+			defer stop()
+			for _, err := range s.c.Labels(brief, s.j) {
+				if err == nil {
+					shown++
+				}
+			}
+		}
+		return err
+	}
+	must(s.c.finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: functiontest.Build(t, functiontest.Probe)}, rows))
+	if looks < 2 || shown > 0 {
+		t.Errorf("in %d looks, %d rows were shown", looks, shown)
+	}
+	// A copy has the lock's file as a killed finish leaves it, or lacks it. Reading makes none.
+	want, backup := s.labels(s.j), filepath.Join(t.TempDir(), "job")
+	must(0, os.CopyFS(backup, os.DirFS(s.j.dir)))
+	s.checkStayed(must(OpenJob(backup)), want)
+	must(0, os.Remove(filepath.Join(backup, savingLockFile)))
+	s.checkStayed(must(OpenJob(backup)), want)
+	if _, err := os.Stat(filepath.Join(backup, savingLockFile)); err == nil {
+		t.Error("a reader wrote in the folder")
+	}
+}
+
+func TestFinishWithTheJobsOwnFunctionGivesWayToOtherRuns(t *testing.T) {
+	s := submit(t, corpus(4, 60), halfCap)
+	// A copy stands for a rerun that completes the job, and has ended.
+	dir := filepath.Join(t.TempDir(), "job")
+	must(0, os.CopyFS(dir, os.DirFS(s.j.dir)))
+	rerun := must(OpenJob(dir))
+	rerun.completes, s.cancelled = s.j, true
+	var shown []Label
+	must(s.c.Finish(t.Context(), rerun, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) {
+		if groups == len(s.groups) {
+			must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: functiontest.Build(t, functiontest.Probe)}))
+			shown = s.labels(rerun)
+		}
+	}}))
+	s.checkStayed(rerun, shown)
+
+	// A later run gets a result while the job is being finished.
+	s = submit(t, corpus(4, 60), halfCap)
+	later := map[uint32][]JobID{}
+	rows := standing{
+		each: func(ctx context.Context, visit func(outcome) error) error {
+			return s.c.eachOutcome(ctx, s.j, s.j.groups(), visit)
+		},
+		ahead: func() (map[uint32][]JobID, error) { return maps.Clone(later), nil },
+	}
+	must(s.c.finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) { later[uint32(groups-1)] = []JobID{{1}} }}, rows))
+	if behind := must(s.j.localResults())[0][0].Behind; len(behind) != 1 {
+		t.Errorf("the saved row is behind %v", behind)
+	}
 }

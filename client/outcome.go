@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
@@ -104,16 +105,23 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 	if err != nil {
 		return err
 	}
+	began := time.Now()
+	status, err := c.Status(ctx, j.id)
+	if err != nil {
+		return err
+	}
+	next, stop := iter.Pull2(c.Results(ctx, j, GroupTask(0)))
+	defer stop()
+	result, resultErr, more := next() // That fetches them all, which must come before the folder is read.
+	if err := j.awaitSaving(ctx, began); err != nil {
+		return err
+	}
 	local, err := j.localResults()
 	if err != nil {
 		return err
 	}
 	// These come first, so that a folder that lacks them is refused before any row is shown.
 	kept, err := j.keptGroups(local)
-	if err != nil {
-		return err
-	}
-	status, err := c.Status(ctx, j.id)
 	if err != nil {
 		return err
 	}
@@ -134,9 +142,6 @@ func (c *Client) eachOutcome(ctx context.Context, j *Job, groups iter.Seq2[group
 	}
 	own := &maker{run: j.id, module: Hash(j.record.Terms.Function.Module), data: Hash(j.record.Terms.Function.Data.SHA256)}
 	numbers := sync.OnceValue(j.clusterGroups)
-	next, stop := iter.Pull2(c.Results(ctx, j, GroupTask(0)))
-	defer stop()
-	result, resultErr, more := next()
 	for g, err := range groups {
 		if err := cmp.Or(err, resultErr); err != nil {
 			return err

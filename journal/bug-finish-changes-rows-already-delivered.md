@@ -8,8 +8,6 @@
 
 **Cost.** That takes up to a tenth of its time. If it is interrupted, or loses the cluster, it loses what it ran since its last save.
 
-**Left.** A `results` that is under way during a save can still show a row that arrived after that look. Closing that needs readers to lock the folder.
+That left a `results` that is under way during a save, which [a lock has closed](bug-results-during-finish.md).
 
 **Test.** `TestRowsThatCameWhileFinishRanStay`.
-
-What is left falls under the known issue `results-during-finish`.
