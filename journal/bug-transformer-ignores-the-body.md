@@ -12,3 +12,4 @@ A folded subject is read whole, also by `examples/topics`. `convert.py` refuses 
 **Test.** `TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped`, `TestASubjectIsReadOverAllItsLines`.
 
 What is left falls under the known issue `transformer-skips-a-paragraph-like-headers`.
+It cannot be fixed: by RFC 5322 such a line is a header, and the bytes are the same. A list of known names would have the model read real mail's many other headers, such as signatures, in place of its body.

@@ -5,5 +5,6 @@
 **Cause.** `try` has no cap, so it runs every family as a kept one.
 
 **Still open,** as `try-local-labels-what-a-sent-family-fails`. `try` now says how many documents would fail if they were sent. Undoing the earlier fix would fail the documents of families that are kept, for which `try` is what `--only-new` advises.
+No one set of rows is right for both, since the cap alone decides which families are kept. A fix needs `try` to take the cap, and all else that `submit` arranges by.
 
 **Test.** `TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem`.

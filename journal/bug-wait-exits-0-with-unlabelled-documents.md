@@ -12,3 +12,4 @@
 
 **Checked again** once `finish` and `submit` could label an overfull family, which took the script's trigger away. In a copy of it, the test's module `hungry` runs out of memory on one kept document.
 `submit --wait` and `status --follow` then exit with 0 on `7781b03`, and with 7 now. With no such document both programs give 0.
+The script itself stops at its set-up, which needs documents to fail that [are now rightly labelled](bug-finish-cannot-label-a-mid-sized-family.md).

@@ -171,7 +171,7 @@ func (a *app) auditOne(ctx context.Context, arg string, known audit.Known, flags
 	}
 	defer c.Close()
 	if flags.save != "" {
-		if err := cmp.Or(a.checkOutputFor(flags.save, id, flags.runs...), refuseToShareSeed(ctx, c, id), a.leaveStreamTo(flags.save)); err != nil {
+		if err := cmp.Or(a.checkOutput(flags.save, a.writingFor(ctx, c, id, flags.runs...)), refuseToShareSeed(ctx, c, id), a.leaveStreamTo(flags.save)); err != nil {
 			return err
 		}
 	}

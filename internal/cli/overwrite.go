@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/safefile"
+	"capline/internal/customer/intake"
 )
 
 // inputPathFile, in an upload's folder, has each place where its input was read: the last time, a line break, the path and a zero byte.
@@ -45,10 +48,21 @@ func savedInputPaths(local *client.Job) map[string]time.Time {
 	return places
 }
 
-// isInputOf reports whether a file is a job's input, or was in its folder of documents. Results may have been put there since.
+// isInputOf reports whether a file is a job's input, or one of the documents in its folder. Results may lie among those.
 func isInputOf(local *client.Job, path string, file fs.FileInfo) bool {
 	for input, read := range savedInputPaths(local) {
-		if isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read) {
+		if isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read) && mayHaveFile(local, path) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveFile goes by the IDs of a folder's documents, which are their paths within it.
+func mayHaveFile(local *client.Job, path string) bool {
+	path = filepath.ToSlash(path)
+	for id, err := range local.IDs() {
+		if err != nil || strings.HasSuffix(path, id) && strings.HasSuffix(path[:len(path)-len(id)], "/") {
 			return true
 		}
 	}
@@ -81,8 +95,19 @@ func isProfiles(home, path string, file fs.FileInfo) bool {
 		slices.ContainsFunc([]string{"jobs", "sent", "old-tokens", "placers", "worker", "cluster"}, func(name string) bool { return liesIn(filepath.Join(home, name), path) })
 }
 
-// checkOutput refuses to replace a file of the profile, one that the command reads, or the input of a job, if local is not nil.
-func (a *app) checkOutput(output string, local *client.Job, read ...string) error {
+// A writing is what a command knows that tells its earlier output from an input.
+type writing struct {
+	// local is the job's folder, if there is one.
+	local *client.Job
+	// fields, if set, names those of the command's function. It may be slow.
+	fields func() []string
+	// read has other files that the command reads.
+	read []string
+}
+
+// checkOutput lets a command replace only what can be made again: a file that is empty, or holds what a command wrote.
+// An input is known neither by its place nor to every job. One that looks like such a file is refused where it is known.
+func (a *app) checkOutput(output string, w writing) error {
 	file, err := os.Stat(output)
 	if err != nil || !file.Mode().IsRegular() {
 		return nil // Nothing is lost.
@@ -93,18 +118,85 @@ func (a *app) checkOutput(output string, local *client.Job, read ...string) erro
 	switch home, err := a.profile(); {
 	case err == nil && isProfiles(home.Dir, path, file):
 		what = "one of your profile's own files"
-	case slices.ContainsFunc(read, func(other string) bool { return isFile(other, file) }):
+	case slices.ContainsFunc(w.read, func(other string) bool { return isFile(other, file) }):
 		what = "read by this command"
-	case local != nil && isInputOf(local, path, file):
+	case w.local != nil && isInputOf(w.local, path, file):
 		what = "part of the job's input"
-	default:
+	case file.Size() == 0, isStream(a.stdout, file), isStream(a.stderr, file): // Whoever opened a stream chose what becomes of its file.
 		return nil
+	default:
+		return w.checkIsOutput(output)
 	}
 	return usageErrorf("%s is %s, and would be overwritten: write somewhere else", output, what)
 }
 
-// checkOutputFor is checkOutput for a job whose folder this profile may lack.
-func (a *app) checkOutputFor(output string, id client.JobID, read ...string) error {
-	local, _ := a.openJob(id) // Whatever needs the folder says what is wrong with it.
-	return a.checkOutput(output, local, read...)
+func (w writing) checkIsOutput(path string) error {
+	var cells map[string]string
+	var isOutput bool
+	file, err := os.Open(path)
+	if err == nil {
+		cells, isOutput, err = intake.IsOutput(file)
+		_ = file.Close() // It was only read.
+	}
+	if err != nil {
+		return usageErrorf("cannot tell whether %s may be overwritten: write somewhere else, or remove it first: %w", path, err)
+	} else if !isOutput || w.hasDocument(cells) {
+		return usageErrorf("%s may be an input, and this command would overwrite it: write somewhere else, or remove it first. Only an empty file, earlier results or a saved audit is overwritten", path)
+	}
+	return nil
+}
+
+// hasDocument looks among a row's cells, by their headings, for one that is no field of results.
+func (w writing) hasDocument(cells map[string]string) bool {
+	if len(cells) == 0 {
+		return false
+	}
+	var suspects []string
+	headings := map[uint64][]string{}
+	for heading, cell := range cells {
+		if intake.NamesContent(heading) {
+			suspects = append(suspects, heading)
+		} else if text := intake.DigestOf(intake.Document{Bytes: []byte(cell)}).Text; text != 0 {
+			headings[text] = append(headings[text], heading)
+		}
+	}
+	if w.local != nil {
+		groups, _ := w.local.Roll() // Whatever needs it says what is wrong with it.
+		var stamps []intake.Stamp
+		for group := range groups {
+			stamps = groups.AppendStamps(stamps[:0], group)
+			for _, stamp := range stamps {
+				suspects = append(suspects, headings[stamp.Text]...)
+				delete(headings, stamp.Text)
+			}
+		}
+	}
+	if len(suspects) > 0 && w.fields != nil {
+		fields := w.fields()
+		suspects = slices.DeleteFunc(suspects, func(heading string) bool { return slices.Contains(fields, heading) })
+	}
+	return len(suspects) > 0
+}
+
+// writingFor is for a job whose folder this profile may lack. What fails here is reported by whatever needs it.
+func (a *app) writingFor(ctx context.Context, c *client.Client, id client.JobID, read ...string) writing {
+	w := writing{read: read}
+	if w.local, _ = a.openJob(id); w.local != nil {
+		w.fields = func() []string {
+			fields, _ := c.Fields(ctx, w.local)
+			return fields
+		}
+	}
+	return w
+}
+
+// writing is for a command that has no job yet.
+func (f functionFlags) writing(ctx context.Context) writing {
+	return writing{read: []string{f.path, f.data}, fields: func() []string {
+		chosen, err := f.load(ctx, io.Discard)
+		if err != nil {
+			return nil
+		}
+		return chosen.program.Fields()
+	}}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
+	"capline/internal/lab/clustertest"
+	"capline/internal/lab/functiontest"
 	"capline/internal/lab/knownbugs"
 )
 
@@ -55,7 +58,7 @@ func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
 	}
 	for _, dir := range []string{filepath.Dir(export), mail, home, folder} {
 		labels, later := filepath.Join(dir, "labels.csv"), time.Now().Add(time.Minute)
-		if err := os.Chtimes(write(labels, "earlier results"), later, later); err != nil {
+		if err := os.Chtimes(write(labels, "id,label,problem\nA,earlier,\n"), later, later); err != nil {
 			t.Fatal(err)
 		}
 		run(exitOK, "results", "mail", "export", "--partial", "-o", labels)
@@ -75,7 +78,7 @@ func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
 	firm.run(exitOK, "cancel", "mail")
 	link, target := filepath.Join(dir, "latest"), filepath.Join(dir, "share", "mail.bundle")
 	firm.run(exitOK, "audit", "mail", "--save", target)
-	noError(t, os.WriteFile(target, []byte("last week's"), 0o600))
+	noError(t, os.WriteFile(target, []byte("capline audit bundle\nof last week"), 0o600))
 	if err := os.Symlink(target, link); err != nil {
 		t.Skip(err)
 	}
@@ -100,7 +103,31 @@ func TestAnAuditThatIsSavedToStandardOutputHasThatToItself(t *testing.T) {
 	firm.run(exitOK, "audit", "--bundle", path)
 }
 
-func TestKnownResultsReplaceAnInputThatTheyDoNotKnow(t *testing.T) {
+// replaces runs a command whose last word is a file, and reports whether that changed.
+func (c idleCustomer) replaces(args ...string) bool {
+	path := args[len(args)-1]
+	before := must.Get(os.ReadFile(path))
+	code := Run(c.t.Context(), append(args, "--home", c.home), strings.NewReader(""), io.Discard, io.Discard)
+	changed := !bytes.Equal(before, must.Get(os.ReadFile(path)))
+	if !changed && code != exitUsage {
+		c.t.Errorf("%v exits with %d", args, code)
+	}
+	return changed
+}
+
+// movedExport submits rows of some form, and moves their file.
+func (c idleCustomer) movedExport(name, header, row string, flags ...string) (id, moved string) {
+	path, rows := filepath.Join(c.t.TempDir(), name), []byte(header)
+	for i := range 20 {
+		rows = fmt.Appendf(rows, row+"\n", i, name)
+	}
+	noError(c.t, os.WriteFile(path, rows, 0o600))
+	id, moved = c.submit(append(flags, path, "--cap", "100%")...).ID.String(), filepath.Join(c.t.TempDir(), name)
+	noError(c.t, os.Rename(path, moved))
+	return id, moved
+}
+
+func TestNoOutputReplacesAnInputWhereverItLies(t *testing.T) {
 	firm, dir := newIdleCustomer(t), t.TempDir()
 	export, moved, rows := filepath.Join(dir, "export.csv"), filepath.Join(dir, "moved.csv"), []byte("id,TextPath\n")
 	for i := range 50 {
@@ -109,14 +136,88 @@ func TestKnownResultsReplaceAnInputThatTheyDoNotKnow(t *testing.T) {
 	}
 	noError(t, os.WriteFile(export, rows, 0o600))
 	firm.submit(export, "--cap", "100%", "--name", "export")
+	firm.run(exitOK, "cancel", "export")
 	noError(t, os.Rename(export, moved))
-	var lost []string
-	for _, input := range []string{moved, filepath.Join(dir, "7.txt")} {
-		before := must.Get(os.ReadFile(input))
-		Run(t.Context(), []string{"results", "export", "--partial", "-o", input, "--home", firm.home}, strings.NewReader(""), io.Discard, io.Discard)
-		if !bytes.Equal(before, must.Get(os.ReadFile(input))) {
-			lost = append(lost, filepath.Base(input))
+	other := batchOf(t, 0, 20, "", 0)
+	_, labelled := firm.movedExport("labelled.jsonl", "", `{"id":"A%d","label":"spam","text":"%[2]s %[1]d"}`)
+	_, joined := firm.movedExport("joined.csv", "id,label,problem,text\n", "B%d,spam,,%[2]s %[1]d")
+	_, tickets := firm.movedExport("tickets.csv", "id,label,problem\n", "C%d,hardware,%[2]s %[1]d", "--text-column", "problem")
+	for _, input := range []string{moved, filepath.Join(dir, "7.txt"), labelled, joined, tickets} {
+		for _, line := range [][]string{
+			{"results", "export", "--partial", "-o"}, {"finish", "export", moved, "-o"}, {"audit", "export", "--save"}, {"try", other, "-o"}, {"demo", other, "--cap", "100%", "--results"},
+		} {
+			if firm.replaces(append(line, input)...) {
+				t.Fatalf("%v replaced %s", line, input)
+			}
 		}
 	}
-	knownbugs.Expect(t, "results-overwrite-an-unknown-input", len(lost) > 0, fmt.Sprint("they replaced ", lost))
+	for name, form := range map[string][2]string{
+		"tweets.jsonl": {"", `{"id":"E%d","label":"spam","tweet":"%[2]s %[1]d"}`},
+		"tweets.csv":   {"id,label,problem,tweet\n", `F%d,spam,,"%[2]s, %[1]d"`},
+		"tweets.dat":   {"þidþ\x14þlabelþ\x14þproblemþ\x14þtweetþ\r\n", "þG%dþ\x14þspamþ\x14þþ\x14þ\"%[2]s\"®%[1]dþ\r"},
+	} {
+		if id, input := firm.movedExport(name, form[0], form[1], "--text-column", "tweet"); firm.replaces("results", id, "--partial", "-o", input) {
+			t.Errorf("its own job's results replaced %s", name)
+		}
+	}
+}
+
+func TestOutputReplacesAnEmptyFileAndEarlierOutput(t *testing.T) {
+	t.Parallel()
+	release, firm, dir := clustertest.Release(t, "7781b03"), newIdleCustomer(t), t.TempDir()
+	module, path := filepath.Join(dir, "topics.wasm"), filepath.Join(dir, "rows")
+	noError(t, os.WriteFile(module, functiontest.Example(t), 0o600))
+	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "mail")
+	firm.run(exitOK, "cancel", "mail")
+	other, results := batchOf(t, 100, 10, "F", 3), []string{"results", "mail", "--partial", "-o", path}
+	for _, format := range []string{"csv", "tsv", "dat", "jsonl"} {
+		for _, flags := range [][]string{nil, {"--with", "family,run,function", "--id-heading", `Path, "old"`}, {"--function", module}} {
+			line := append([]string{"try", other, "--format", format, "-o", path, "--home", firm.home}, flags...)
+			if said, err := exec.CommandContext(t.Context(), release, line...).CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, said)
+			}
+			firm.run(exitOK, results...)
+			firm.run(exitOK, line...)
+			firm.run(exitOK, results...)
+		}
+		firm.run(exitOK, append(results, "--format", format)...)
+	}
+	firm.run(exitOK, "audit", "mail", "--save", path)
+	firm.run(exitOK, results...)
+	for _, earlier := range []string{"", firm.run(exitOK, "results", "mail", "--partial", "--summary", "--json"), "id,label,problem\n", "id,label,problem\nA,spam,unchecked: a merge\nB,sp"} {
+		noError(t, os.WriteFile(path, []byte(earlier), 0o600))
+		firm.run(exitOK, results...)
+	}
+}
+
+func TestResultsThatLieAmongTheDocumentsAreReplacedUnlessTheyAreOne(t *testing.T) {
+	firm, mail := newIdleCustomer(t), t.TempDir()
+	for i := range 20 {
+		noError(t, os.WriteFile(filepath.Join(mail, fmt.Sprint(i, ".txt")), fmt.Append(nil, "letter ", i), 0o600))
+	}
+	labels, exhibit := filepath.Join(mail, "labels.csv"), filepath.Join(mail, "exhibit.csv")
+	firm.run(exitOK, "try", mail, "-o", labels)
+	noError(t, os.WriteFile(exhibit, []byte("id,label,problem\nA,spam,\n"), 0o600))
+	for range 2 {
+		firm.submit(mail, "--cap", "100%", "--name", "mail", "--is-document", "exhibit.csv")
+		firm.run(exitOK, "results", "mail", "--partial", "-o", labels)
+		firm.run(exitUsage, "results", "mail", "--partial", "-o", exhibit)
+	}
+}
+
+func TestAFunctionsOwnFieldIsNoDocument(t *testing.T) {
+	w, row := writing{}, map[string]string{"text": "translated"}
+	if !w.hasDocument(row) {
+		t.Error("a text was taken for a field")
+	}
+	if w.fields = func() []string { return []string{"text"} }; w.hasDocument(row) {
+		t.Error("a field was taken for a text")
+	}
+}
+
+func TestKnownResultsReplaceAnInputThatHasTheirForm(t *testing.T) {
+	firm := newIdleCustomer(t)
+	_, input := firm.movedExport("tweets.jsonl", "", `{"id":"A%d","label":"spam","tweet":"%[2]s %[1]d"}`, "--text-column", "tweet")
+	other := firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%").ID.String()
+	knownbugs.Expect(t, "output-replaces-an-input-like-results", firm.replaces("results", other, "--partial", "-o", input), "they replaced another job's input")
 }

@@ -57,21 +57,23 @@ func writeFile(path string, data []byte) error {
 }
 
 func isOwnStream(file os.FileInfo) bool {
-	stdout, _ := os.Stdout.Stat()
-	stderr, _ := os.Stderr.Stat()
-	return os.SameFile(file, stdout) || os.SameFile(file, stderr)
+	return isStream(os.Stdout, file) || isStream(os.Stderr, file)
+}
+
+func isStream(stream io.Writer, info os.FileInfo) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return false
+	}
+	opened, _ := file.Stat()
+	return os.SameFile(info, opened)
 }
 
 // leaveStreamTo prints on standard error from now on if standard output is path, which is to hold nothing else.
 func (a *app) leaveStreamTo(path string) error {
 	info, err := os.Stat(path)
 	isPath := func(stream io.Writer) bool {
-		file, isFile := stream.(*os.File)
-		if !isFile || err != nil || info.Mode()&os.ModeCharDevice != 0 { // Nobody reads a terminal or /dev/null back.
-			return false
-		}
-		opened, _ := file.Stat()
-		return os.SameFile(info, opened)
+		return err == nil && info.Mode()&os.ModeCharDevice == 0 && isStream(stream, info) // Nobody reads a terminal or /dev/null back.
 	}
 	if isPath(a.stderr) {
 		return usageErrorf("%s is also standard error, whose messages would spoil it: name another file", path)

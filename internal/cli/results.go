@@ -92,7 +92,7 @@ func (a *app) results(ctx context.Context, names []string, flags labelFlags, par
 		if c = connected; slices.ContainsFunc(jobs, func(j *client.Job) bool { return j.ID() == id }) {
 			continue
 		}
-		if err := a.checkOutputFor(flags.path, id); err != nil {
+		if err := a.checkOutput(flags.path, a.writingFor(ctx, c, id)); err != nil {
 			return err
 		}
 		local, err := a.awaitResults(ctx, waiting, c, id, partial, wait.on)

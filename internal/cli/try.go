@@ -37,7 +37,7 @@ With --large-families local, every family is run as one that submit keeps on thi
 			if _, err := labels.formatFor(a.json); err != nil {
 				return err
 			}
-			if err := a.checkOutput(labels.path, nil, run.path, run.data); err != nil {
+			if err := a.checkOutput(labels.path, run.writing(ctx)); err != nil {
 				return err
 			}
 			input.options.Output, input.options.SplitOversized = labels.path, large == keepLarge || large == splitLarge
