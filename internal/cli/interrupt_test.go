@@ -69,6 +69,8 @@ func (c course) jobs() []client.JobStatus {
 
 func (c course) line(command string) []string {
 	return map[string][]string{
+		"try":     {"try", c.input, "-o", c.output},
+		"audit":   {"audit", "mail", "--save", c.output},
 		"submit":  {"submit", c.input, "--cap", "40%", "--large-families", "local", "--name", "mail"},
 		"finish":  {"finish", "mail", c.input, "-o", c.output},
 		"results": {"results", "mail", "-o", c.output},
@@ -81,6 +83,12 @@ func (c course) line(command string) []string {
 // isWhole holds the cluster and the profile to what a command's success means.
 func (c course) isWhole(command string) bool {
 	switch jobs := c.jobs(); command {
+	case "try":
+		rows, _ := os.ReadFile(c.output) // It then has none.
+		return slices.Equal(sortedLines(string(rows)), c.want)
+	case "audit":
+		code, _ := c.runUntil(0, "audit", "--bundle", c.output)
+		return code == exitOK
 	case "submit":
 		rows := c.run(exitOK, "results", "mail", "--partial")
 		return len(jobs) == 1 && jobs[0].Stored == jobs[0].Terms.Groups && len(sortedLines(rows)) == len(c.want)
@@ -97,7 +105,8 @@ func (c course) isWhole(command string) bool {
 }
 
 func TestSuccessMeansAWholeJobWhereverACommandWasInterrupted(t *testing.T) {
-	operator, dice := newIdleCustomer(t).operator, rand.New(rand.NewPCG(*interruptSeed, 0))
+	operator, changing := newIdleCustomer(t).operator, rand.New(rand.NewPCG(*interruptSeed, 0))
+	reading := rand.New(rand.NewPCG(*interruptSeed, 1))
 	steps := map[string]int64{}
 	// The first round counts each command's steps.
 	for round := range *interruptions + 1 {
@@ -105,7 +114,11 @@ func TestSuccessMeansAWholeJobWhereverACommandWasInterrupted(t *testing.T) {
 		c := course{idleCustomer: idleCustomer{t, t.TempDir(), operator}, input: batchOf(t, 0, 60, "F", 30)}
 		c.run(exitOK, "login", logins[0].Token.Encode())
 		c.want = sortedLines(c.run(exitOK, "try", c.input))
-		for _, command := range []string{"submit", "finish", "results", "cancel", "rerun", "delete"} {
+		for _, command := range []string{"try", "submit", "finish", "results", "cancel", "audit", "rerun", "delete"} {
+			dice := changing
+			if command == "try" || command == "audit" { // These leave the job as it is, and the others' steps as they are.
+				dice = reading
+			}
 			c.output = filepath.Join(t.TempDir(), "labels.csv")
 			at := int64(0)
 			if round > 0 {
@@ -119,6 +132,8 @@ func TestSuccessMeansAWholeJobWhereverACommandWasInterrupted(t *testing.T) {
 			t.Logf("%s exits with %d at step %d of %d, before a %s", command, code, at, steps[command], next)
 			if code == exitOK && !c.isWhole(command) {
 				t.Fatal("it succeeded, and left its work undone")
+			} else if _, err := os.Stat(c.output); code != exitOK && err == nil && !c.isWhole(command) {
+				t.Fatal("it left a file that is not whole")
 			}
 			switch {
 			case next == "copy":

@@ -61,12 +61,14 @@ func isInputOf(local *client.Job, path string, file fs.FileInfo) bool {
 // mayHaveFile goes by the IDs of a folder's documents, which are their paths within it.
 func mayHaveFile(local *client.Job, path string) bool {
 	path = filepath.ToSlash(path)
+	isItsID := func(id string) bool { return strings.HasSuffix(path, "/"+id) }
 	for id, err := range local.IDs() {
-		if err != nil || strings.HasSuffix(path, id) && strings.HasSuffix(path[:len(path)-len(id)], "/") {
+		if err != nil || isItsID(id) {
 			return true
 		}
 	}
-	return false
+	kept, err := local.KeptIDs()
+	return err != nil || slices.ContainsFunc(slices.Concat(kept...), isItsID)
 }
 
 func isFile(path string, file fs.FileInfo) bool {
