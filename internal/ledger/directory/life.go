@@ -35,8 +35,11 @@ func (s *State) CurrentLife() uint32 {
 
 func (s *State) firstVersion() uint64 { return uint64(s.Life) << lifeShift }
 
-// predatesLife reports whether a ruling may be older than one that this life never saw. Repeating it must then renew it.
-func (s *State) predatesLife(version uint64) bool { return s.Begun && version < s.firstVersion() }
+// renews reports whether a command that asks for what is so already gives that ruling a new version. Another branch may
+// have ruled otherwise since, even during this life. A replay has not seen the ruling that it made, and leaves it alone.
+func (s *State) renews(ruling, seen uint64) bool {
+	return s.Begun && (ruling <= seen || ruling < s.firstVersion())
+}
 
 func (s *State) begin(c *Begin) Outcome {
 	if s.Begun || s.Rebuffed {

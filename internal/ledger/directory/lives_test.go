@@ -175,6 +175,24 @@ func TestTheLastAcknowledgedRulingWinsWhateverIsRestored(t *testing.T) {
 	}
 }
 
+func TestARepeatedRulingIsRenewedOnceHoweverOftenItIsReplayed(t *testing.T) {
+	s := newSaga(t, 1)
+	for _, next := range []func() Command{
+		func() Command { return setting(s.State, Suspended, Owner, "owner-1") },
+		func() Command {
+			return Command{Quota: &SetQuota{By: admin, Seen: s.Version(), Stored: new(int64(7))}}
+		},
+	} {
+		first := next()
+		before := s.do(first).Version
+		repeat := next()
+		renewed := s.do(repeat).Version
+		if s.do(first); renewed <= before || s.do(repeat).Version != renewed || s.Version() != renewed {
+			t.Errorf("the ruling had version %d, its repeat %d, and the directory now has %d", before, renewed, s.Version())
+		}
+	}
+}
+
 // lostAndGivenAgain has a restore lose an invitation, which the backup that it returns has.
 func lostAndGivenAgain(t *testing.T, role Role, first, second string) (s *saga, backup []byte) {
 	s = newSaga(t, 0)

@@ -46,7 +46,7 @@ func (s *State) setQuota(c *SetQuota) Outcome {
 	switch {
 	case after.Memory < 0 || after.Stored < 0:
 		return refuse(ErrInvalid, "a quota cannot be negative")
-	case after == before.Quota && !s.predatesLife(before.Changed):
+	case after == before.Quota && !s.renews(before.Changed, c.Seen):
 		return Outcome{Version: before.Changed}
 	case before.Changed > c.Seen:
 		return refuse(ErrConflict, "the quota changed after this call was made: look again, and repeat it if need be")

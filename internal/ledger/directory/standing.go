@@ -62,7 +62,7 @@ func (s *State) setStanding(c *SetStanding) Outcome {
 	var version uint64
 	for _, sub := range subjects {
 		switch {
-		case *sub.standing == c.Standing && !c.Standing.final() && s.predatesLife(*sub.changed):
+		case *sub.standing == c.Standing && !c.Standing.final() && s.renews(*sub.changed, c.Seen):
 			changing = append(changing, sub)
 		case *sub.standing == c.Standing, sub.standing.final() && c.Standing != Active:
 			version = max(version, *sub.changed)

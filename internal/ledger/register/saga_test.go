@@ -129,8 +129,8 @@ func (s *saga) restore(backup []byte, waived bool) {
 	s.lead()
 }
 
-// goBack has the earlier release restore, inherit from its own pieces, and decide a few things.
-func (s *saga) goBack(backup []byte) {
+// restoreAsEarlierRelease inherits only from that release's own pieces.
+func (s *saga) restoreAsEarlierRelease(backup []byte) {
 	s.load(backup)
 	s.do(directory.Command{Inherit: &directory.Inherit{First: true}})
 	for _, piece := range must.Get(s.register.spans(s.t.Context(), s.register.all)) {
@@ -139,11 +139,16 @@ func (s *saga) goBack(backup []byte) {
 		}
 	}
 	s.do(directory.Command{Inherit: &directory.Inherit{Last: true}})
+	s.unended = append(s.unended, ident.Hash{s.count}.String())
+}
+
+// goBack has the earlier release restore, and decide a few things.
+func (s *saga) goBack(backup []byte) {
+	s.restoreAsEarlierRelease(backup)
 	for range s.dice.IntN(3) {
 		s.decide()
 	}
 	s.save()
-	s.unended = append(s.unended, ident.Hash{s.count}.String())
 }
 
 // losePiece demands that a restore sees the loss of the newest piece, and then waives it.
@@ -206,25 +211,43 @@ func TestTheLastAcknowledgedRulingWinsOverEveryBranchOfTheRegister(t *testing.T)
 	}
 }
 
-func TestKnownARulingThatChangesNothingLosesToAnAbandonedWayBack(t *testing.T) {
+func (s *saga) setFirstOwner(standing directory.Standing) {
+	s.do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: s.Version(), Standing: standing, Role: directory.Owner, Names: []string{"1"}}})
+	s.save()
+}
+
+func TestARepeatedRulingWinsOverAnAbandonedWayBack(t *testing.T) {
 	s := newSaga(t, 0)
-	set := func(standing directory.Standing) {
-		s.do(directory.Command{Standing: &directory.SetStanding{By: 1, Seen: s.Version(), Standing: standing, Role: directory.Owner, Names: []string{"1"}}})
-		s.save()
+	rule := func(standing directory.Standing, stored int64) {
+		s.do(directory.Command{Quota: &directory.SetQuota{By: 1, Seen: s.Version(), Stored: &stored}})
+		s.setFirstOwner(standing)
 	}
 	s.save()
 	backup := s.backUp()
 	s.begin()
 	s.lead()
-	set(directory.Suspended)
+	rule(directory.Suspended, 7)
 	upgraded := s.branch
-	s.goBack(backup)
-	set(directory.Suspended)
-	set(directory.Active)
+	s.restoreAsEarlierRelease(backup)
+	rule(directory.Suspended, 8)
+	rule(directory.Active, 9)
 	s.branch = upgraded
 	s.lead()
-	set(directory.Suspended)
-	clear(s.allowed)
+	rule(directory.Suspended, 7)
+	if s.restore(backup, false); s.read(0) != 7 || directory.Standing(s.read(1)) != directory.Suspended {
+		t.Errorf("the quota is %d, and the owner is %s", s.read(0), directory.Standing(s.read(1)))
+	}
+}
+
+func TestKnownARulingThatTheEarlierReleaseOnlyRepeatedLosesToTheAbandonedUpgrade(t *testing.T) {
+	s := newSaga(t, 0)
+	s.setFirstOwner(directory.Suspended)
+	backup := s.backUp()
+	s.begin()
+	s.lead()
+	s.setFirstOwner(directory.Active)
+	s.restoreAsEarlierRelease(backup)
+	s.setFirstOwner(directory.Suspended)
 	s.restore(backup, false)
 	standing := directory.Standing(s.read(1))
 	knownbugs.Expect(t, "repeated-ruling-loses-to-another-branch", standing != directory.Suspended, fmt.Sprint("the owner was last suspended, and is ", standing))
