@@ -46,7 +46,8 @@ type Account struct {
 	SinceMs  uint64
 	Attended uint64
 	Machines uint32
-	// Joined is the version at which a machine was first known to have enrolled, even one that a restore has lost. It may be zero.
+	// Joined is set once a machine is known to have enrolled, even one that a restore has lost. It is the last version
+	// at which the register was told whether the owner is absent. Earlier releases left it at zero.
 	Joined uint64
 }
 

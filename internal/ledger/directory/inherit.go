@@ -104,6 +104,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 // reconcile settles what two lives decided that cannot both stand.
 func (s *State) reconcile() {
 	s.joinNamesakes()
+	s.renewAttendance(s.nextVersion())
 	s.voidOutrunReleases()
 	for i := range s.Bindings {
 		if j := &s.Bindings[i]; j.EndInDoubt {
@@ -131,12 +132,9 @@ func (s *State) inheritAccount(fact *AccountFact) {
 		ref = s.addInherited(fact)
 	}
 	account := s.account(ref.role, ref.id)
-	if fact.Used && !account.used() {
-		account.Joined = s.Latest
-		// It came after the backup, so it stands as those who were there at the backup do. Left out, it would cost jobs their margin.
-		if ref.role == Owner && s.Begun {
-			s.attend(ident.Enrollment(ref.id), roster.Reachable, 0)
-		}
+	if ref.role == Owner && fact.Used && (!account.used() || fact.Joined > account.Joined) {
+		account.Joined = max(fact.Joined, 1)
+		s.inheritAttendance(ident.Enrollment(ref.id), fact.Absent)
 	}
 	if fact.Named > account.Named {
 		s.Latest = max(s.Latest, fact.Named)
@@ -146,6 +144,18 @@ func (s *State) inheritAccount(fact *AccountFact) {
 	if fact.Reissued > account.Reissued {
 		s.Latest = max(s.Latest, fact.Reissued)
 		s.setToken(ref, fact.Token, fact.Reissued)
+	}
+}
+
+// inheritAttendance has an owner who came after the backup stand as those who were there at the backup do. Left out, it would
+// cost jobs their margin. One who has gone since no longer counts, or jobs would wait for more owners than there ever were at once.
+func (s *State) inheritAttendance(e ident.Enrollment, absent bool) {
+	switch {
+	case !s.Begun:
+	case absent:
+		s.attend(e, roster.Absent, 0)
+	case s.account(Owner, uint32(e)).Presence == roster.Absent:
+		s.attend(e, roster.Reachable, 0)
 	}
 }
 

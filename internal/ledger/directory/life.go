@@ -77,6 +77,7 @@ func (s *State) renewRulings() {
 	for i := range s.Quotas {
 		renew(&s.Quotas[i].Changed)
 	}
+	s.renewAttendance(version)
 	s.voidOutrunReleases()
 }
 
@@ -109,5 +110,12 @@ func (f Fact) Postdate(life uint32, stale map[Matter]uint64) {
 		if *version > stale[m] {
 			*version += first
 		}
+	}
+}
+
+// ForgetAttendance is for a life's fact if an earlier release has run since. That kept no word of who is absent, so the backup's is better.
+func (f Fact) ForgetAttendance() {
+	if f.Account != nil {
+		f.Account.Absent, f.Account.Joined = false, 0
 	}
 }

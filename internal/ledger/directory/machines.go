@@ -128,8 +128,20 @@ func (s *State) setPresence(c *SetPresence) Outcome {
 func (s *State) attend(e ident.Enrollment, presence roster.Presence, nowMs uint64) {
 	if owner := s.account(Owner, uint32(e)); owner != nil && owner.Presence != presence {
 		s.Attending = s.nextVersion()
+		if s.Begun && !s.Inheriting && owner.used() && min(owner.Presence, presence) == roster.Absent {
+			owner.Joined, s.Noting = s.Attending, s.Attending
+		}
 		owner.Presence, owner.SinceMs, owner.Attended = presence, nowMs, s.Attending
 		s.noteAttendance(e)
+	}
+}
+
+// renewAttendance makes this life's word on who is absent outrank that of every other branch.
+func (s *State) renewAttendance(version uint64) {
+	for i := range s.accounts[Owner] {
+		if a := &s.accounts[Owner][i]; a.used() {
+			a.Joined = version
+		}
 	}
 }
 

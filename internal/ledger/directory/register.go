@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -53,6 +54,9 @@ type AccountFact struct {
 	Invited string `json:"invited,omitempty"`
 	// Used tells that a machine has joined with an owner's invitation.
 	Used bool `json:"used,omitempty"`
+	// Absent tells that such an owner had been gone for over a day, as of version Joined.
+	Absent bool   `json:"absent,omitempty"`
+	Joined uint64 `json:"joined,omitempty"`
 }
 
 // A MachineFact is a machine whose standing has been set. Others need none, because they enroll again by themselves.
@@ -120,7 +124,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 func (a *Account) fact(role Role, id uint32) Fact {
 	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited, Used: a.used()}
 	if role == Owner {
-		fact.Number = id
+		fact.Number, fact.Absent, fact.Joined = id, fact.Used && a.Presence == roster.Absent, a.Joined
 	}
 	if a.Reissued > 0 {
 		fact.Token, fact.Reissued = a.Hash, a.Reissued

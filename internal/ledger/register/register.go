@@ -135,9 +135,11 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 			if err == nil && s.returned && (i == 0 || spans[i-1].incarnation != s.incarnation) {
 				stale, err = r.staleRulings(ctx, spans, s.incarnation)
 			}
-			if s.returned {
-				for _, fact := range facts {
+			for _, fact := range facts {
+				if s.returned {
 					fact.Postdate(expected.Life, stale)
+				} else if spans[0].returned {
+					fact.ForgetAttendance()
 				}
 			}
 			if s.life < 0 {

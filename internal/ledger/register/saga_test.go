@@ -239,6 +239,20 @@ func TestARepeatedRulingWinsOverAnAbandonedWayBack(t *testing.T) {
 	}
 }
 
+func TestAnAbandonedUpgradeMakesNobodyAbsentWhomTheWayBackHasSeen(t *testing.T) {
+	s := newSaga(t, 0)
+	s.do(directory.Command{Enroll: &directory.Enroll{Enrollment: 1, Key: ident.Hash{5}}})
+	s.save()
+	backup := s.backUp()
+	s.begin()
+	s.do(directory.Command{Presence: &directory.SetPresence{NowMs: 1, Absent: []ident.Enrollment{1}}})
+	s.lead()
+	s.goBack(backup)
+	if s.restore(s.backUp(), false); !s.Seen(1) {
+		t.Error("the owner is absent")
+	}
+}
+
 func TestKnownARulingThatTheEarlierReleaseOnlyRepeatedLosesToTheAbandonedUpgrade(t *testing.T) {
 	s := newSaga(t, 0)
 	s.setFirstOwner(directory.Suspended)
