@@ -18,6 +18,7 @@ func (n *node) mountAdmission(mux *http.ServeMux) {
 	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.placerTokens.Accepted))
 	witness, marks := setup.NewWitness(n.store, n.config.Node), control.Marks(n.store, n.vault)
 	mux.Handle("POST "+setup.WitnessPath, pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		setup.NameLedgers(w, n.mesh.Layout())
 		switch err := marks.CheckUnretired(r.Context(), replica.GroupID(layout.Directory)); {
 		case errors.Is(err, replica.ErrRetired):
 			http.Error(w, err.Error(), http.StatusGone)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 func provedLedgers(t *testing.T) []LedgerConfig {
@@ -43,6 +46,29 @@ func TestOnlyALedgerThatWritesToThePlacersStorePasses(t *testing.T) {
 		}
 		check(copied, ErrOtherStore)
 		check(config, nil)
+	}
+}
+
+func TestALedgerThatCannotWriteIsNotTrustedByAStoreThatListsOnlyOthers(t *testing.T) {
+	config := provedLedgers(t)[0]
+	store, own := storeOf(t, config), config.Layout.Nodes
+	ledger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		NameLedgers(w, config.Layout)
+		http.Error(w, "the store is full", http.StatusServiceUnavailable)
+	}))
+	defer ledger.Close()
+	other := layout.Node{ID: own[0].ID, Addr: "rehearsal:1"}
+	for _, c := range []struct {
+		posted  []layout.Node
+		trusted bool
+	}{{nil, true}, {own, true}, {[]layout.Node{other, own[1]}, true}, {[]layout.Node{other}, false}} {
+		if err := store.PostLedgers(t.Context(), c.posted); err != nil {
+			t.Fatal(err)
+		}
+		err := store.CheckShared(t.Context(), ledger.Client(), ledger.Listener.Addr().String())
+		if err == nil || errors.Is(err, ErrUnwritten) != c.trusted || errors.Is(err, ErrOtherStore) || !strings.Contains(err.Error(), "the store is full") {
+			t.Errorf("with %v posted, the check gives %v", c.posted, err)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -28,6 +29,17 @@ var ErrOtherStore = errors.New("the ledger does not serve from this placer's blo
 
 // ErrUnwritten reports a ledger that could leave no trace.
 var ErrUnwritten = errors.New("the ledger cannot write to its blob store")
+
+// errPostedOthers leaves the question open, since ledgers that were restored at new addresses may have been unable to post them.
+var errPostedOthers = errors.New("this placer's blob store lists only other ledgers, so it may be a copy")
+
+// ledgerHeader has the address of each ledger that the answering one knows.
+const ledgerHeader = "Capline-Ledger"
+
+// NameLedgers adds to the answer at WitnessPath what a placer can compare with its store if no trace is left.
+func NameLedgers(reply http.ResponseWriter, l layout.Layout) {
+	reply.Header()[ledgerHeader] = l.Addrs()
+}
 
 // A trace is what a ledger has written. A later one of the same boot has a higher count.
 type trace struct {
@@ -76,7 +88,7 @@ func (w *Witness) ServeHTTP(reply http.ResponseWriter, r *http.Request) {
 // CheckShared returns nil if the ledger at an address writes to this store, and ErrOtherStore if it does not.
 // Any other error leaves that open.
 func (s *Store) CheckShared(ctx context.Context, client *http.Client, addr string) error {
-	told, err := askWitness(ctx, client, addr)
+	told, err := s.askWitness(ctx, client, addr)
 	if err != nil {
 		return err
 	}
@@ -94,7 +106,7 @@ func (s *Store) CheckShared(ctx context.Context, client *http.Client, addr strin
 	return err
 }
 
-func askWitness(ctx context.Context, client *http.Client, addr string) (trace, error) {
+func (s *Store) askWitness(ctx context.Context, client *http.Client, addr string) (trace, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+WitnessPath, nil)
 	if err != nil {
 		return trace{}, err
@@ -109,9 +121,18 @@ func askWitness(ctx context.Context, client *http.Client, addr string) (trace, e
 	}
 	said, _ := io.ReadAll(io.LimitReader(response.Body, maxTrace))
 	if response.StatusCode == http.StatusServiceUnavailable {
+		if s.postsOthers(ctx, response.Header.Values(ledgerHeader)) {
+			return trace{}, fmt.Errorf("%s (%s), and %w", ErrUnwritten.Error(), bytes.TrimSpace(said), errPostedOthers)
+		}
 		return trace{}, fmt.Errorf("%w: %s", ErrUnwritten, bytes.TrimSpace(said))
 	}
 	return trace{}, fmt.Errorf("%w: it is from before a restore, or runs an earlier release (%s)", ErrOtherStore, bytes.TrimSpace(said))
+}
+
+// postsOthers reports whether the store lists ledgers, and none of these. A rehearsal lists its own in its copy as it opens.
+func (s *Store) postsOthers(ctx context.Context, addrs []string) bool {
+	posted, _ := s.PostedLedgers(ctx) // A store that fails shows nothing.
+	return len(addrs) > 0 && len(posted) > 0 && !slices.ContainsFunc(posted, func(n layout.Node) bool { return slices.Contains(addrs, n.Addr) })
 }
 
 func readTrace(r io.Reader) (t trace, err error) {
