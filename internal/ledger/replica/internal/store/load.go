@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"syscall"
 
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -96,6 +97,8 @@ func read(fs FS, sizes Sizes, salvaging bool) (*State, error) {
 		if err := s.replay(fs, number, &broken); errors.Is(err, errCutOff) {
 			broken = cmp.Or(broken, fmt.Sprintf("%s %v", segmentName(number), err))
 			break
+		} else if salvaging && errors.Is(err, syscall.EIO) { // A bad sector is damage like any other.
+			broken = fmt.Sprintf("%s has a part that cannot be read (%v)", segmentName(number), syscall.EIO)
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", segmentName(number), err)
 		}
