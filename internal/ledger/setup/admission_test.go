@@ -150,6 +150,32 @@ func TestALedgerThatMissedTheUpgradeTakesOutNoLaterToken(t *testing.T) {
 	}
 }
 
+func TestASecondUpgradeKeepsOutATokenThatWasTakenOutOnTheWayBack(t *testing.T) {
+	upgraded := provedLedgers(t)[0]
+	a, b := upgraded.PlacerTokens[0], ident.Hash{1}
+	start(t, upgraded, a)
+	start(t, upgraded, a, b)
+	back := restoreWith(t, upgraded, a)
+	prove(t, back, nil)
+	if err := os.Remove(back.tokenNotePath()); err != nil { // Earlier releases kept none.
+		t.Fatal(err)
+	}
+	if got := start(t, back, a); !slices.Equal(got, []ident.Hash{a}) {
+		t.Errorf("the tokens are %.4s", got)
+	}
+}
+
+// The second ledger cannot tell this from an edit that only adds a token, and waited for its restart.
+func TestANewTokenShutsOutOneThatOnlyALostLedgerHadInItsConfig(t *testing.T) {
+	ledgers := provedLedgers(t)
+	a, stolen, fresh := ledgers[0].PlacerTokens[0], ident.Hash{1}, ident.Hash{2}
+	start(t, ledgers[1], a)
+	start(t, ledgers[0], a, stolen)
+	if got := start(t, ledgers[1], a, fresh); !slices.Equal(got, []ident.Hash{a, fresh}) {
+		t.Errorf("the tokens are %.4s", got)
+	}
+}
+
 func restoreWith(t *testing.T, config LedgerConfig, token ident.Hash) LedgerConfig {
 	dir := t.TempDir()
 	config.PlacerTokens = []ident.Hash{token}
@@ -201,4 +227,13 @@ func TestKnownAnEditThatWaitedWithANewTokenTakesOutALaterOne(t *testing.T) {
 	start(t, ledgers[1], first, waited)
 	accepted := start(t, ledgers[0], first, waited, later)
 	knownbugs.Expect(t, "late-edit-withdraws-a-placers-token", !slices.Contains(accepted, later), fmt.Sprintf("with all three in the config, the tokens are %.4s", accepted))
+}
+
+func TestKnownALedgerThatMissedAShutOutAdmitsThePlacerWhileItLacksTheStore(t *testing.T) {
+	ledgers := provedLedgers(t)
+	old := ledgers[0].PlacerTokens[0]
+	start(t, ledgers[1], old)
+	start(t, ledgers[0], ident.Hash{1})
+	accepted := start(t, elsewhere(t, ledgers[1]), old)
+	knownbugs.Expect(t, "late-ledger-admits-shut-out-placer", slices.Contains(accepted, old), fmt.Sprintf("the tokens are %.4s", accepted))
 }

@@ -35,6 +35,8 @@ type tokenRuling struct {
 	Withdrawn []ident.Hash `json:"withdrawn,omitempty"`
 	// Whole is set if Withdrawn goes back to the cluster's founding, and not just to its upgrade.
 	Whole bool `json:"whole,omitempty"`
+	// By is the incarnation that stored it.
+	By ident.Hash `json:"by,omitzero"`
 }
 
 // after returns the ruling that an edited config makes. One that brings a withdrawn token and no new one is an old copy.
@@ -44,7 +46,7 @@ func (r tokenRuling) after(config []ident.Hash) tokenRuling {
 	if len(added) == 0 && (len(withdrawn) == 0 || len(accepted) < len(config)) {
 		return r
 	}
-	return tokenRuling{r.Number + 1, accepted, slices.Concat(r.Withdrawn, withdrawn), r.Whole}
+	return tokenRuling{Number: r.Number + 1, Accepted: accepted, Withdrawn: slices.Concat(r.Withdrawn, withdrawn), Whole: r.Whole}
 }
 
 // strange reports whether a config has a token that the ruling has never heard of. If the ruling is Whole, the config
@@ -187,7 +189,9 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 		if err != nil && !errors.Is(err, blob.ErrNotFound) {
 			return stored, err
 		}
-		note.InForce = first.Accepted
+		if first.By == t.config.Incarnation { // Otherwise an earlier release has restored the cluster since, and gone by this config.
+			note.InForce = first.Accepted
+		}
 	}
 	ruling := stored
 	if note.Ruling.Number > stored.Number { // The store has lost it.
@@ -202,6 +206,7 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 	if ruling.Number == stored.Number {
 		return ruling, nil
 	}
+	ruling.By = t.config.Incarnation
 	key := t.keyOf(ruling.Number)
 	sealed, err := t.config.Vault().SealJSON(ruling, placerTokensFormat+" "+key)
 	if err != nil {
