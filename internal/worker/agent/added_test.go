@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/layout"
 )
 
 func TestAnAddedPlacerBecomesHomeToItsShareAndNoOtherMachineMoves(t *testing.T) {
@@ -54,5 +55,34 @@ func TestAPlacerThatIsWithdrawnInUseIsTheLastResortUntilAnotherAnswers(t *testin
 	}
 	if beatAt("a:1", exchange.BeatReply{}); len(a.placers) != 1 || a.link.failure != nil {
 		t.Errorf("once its token's placer has answered, the order is %v", a.placers)
+	}
+}
+
+// The directory plays that of a restore, which knows only the lists that are part of its own.
+func TestAMachineWithAStrangeListLearnsOnlyTheProvedPlacers(t *testing.T) {
+	added, unproved := []string{"real:1", "spare:1", "own:1"}, []string{"real:1", "spare:1"}
+	idle, _ := net.Pipe()
+	for _, had := range []exchange.Placers{"gone:1", "gone:1 own:1", "spare:1 gone:1", "own:1 spare:1", "real:1 spare:1 own:1 gone:1", "spare:1", ""} {
+		a := &Agent{token: api.Token{Addrs: []string{"a:1"}}, identity: Identity{Placers: had}, log: slog.New(slog.DiscardHandler)}
+		a.orderPlacers()
+		a.link = &link{conn: tls.Client(idle, nil), address: "a:1", online: true}
+		want := exchange.PlacersOf(layout.PlacersFor(had.Addrs(), added, unproved))
+		for beats := 0; a.link.beatAt == 0 && beats < 3; beats++ {
+			named, answer := a.namedPlacers(), exchange.PlacersOf(added)
+			if named == exchange.PlacersOf(layout.PlacersFor(named.Addrs(), added, added)) {
+				answer = exchange.PlacersOf(layout.PlacersFor(named.Addrs(), added, unproved))
+			}
+			var reply exchange.BeatReply
+			if answer != named {
+				reply = exchange.BeatReply{Relisted: true, Placers: answer}
+			}
+			a.link.beatAt = never
+			if a.learnPlacers(&reply, 0); a.identity.Placers != had && a.identity.Placers != want {
+				t.Errorf("a machine that had %q has %q after %d heartbeats", had, a.identity.Placers, beats+1)
+			}
+		}
+		if a.identity.Placers != want || a.link.beatAt == 0 || a.namedPlacers() != want {
+			t.Errorf("a machine that had %q has %q and names %q, and should have %q", had, a.identity.Placers, a.namedPlacers(), want)
+		}
 	}
 }
