@@ -12,6 +12,6 @@ An incarnation that no life has noted counts as returned too. Before, a restore 
 
 **Cost.** A listing of the register at each change of the directory's leader, and one small blob for each incarnation of an earlier release.
 
-**Left.** A command that changes nothing leaves no trace in `7781b03`, nor in a life that had ruled so already. It therefore does not outrank another branch's change.
+**Left.** A command that changes nothing leaves no trace in `7781b03`, though [it now does in a life](bug-repeated-ruling-loses-to-another-branch.md). It therefore does not outrank another branch's change.
 
 What is left falls under the known issue `repeated-ruling-loses-to-another-branch`.

@@ -12,5 +12,5 @@ The fix before had changed a test to expect that a machine with one unproved pla
 
 **Cost.** Up to 8,192 digests at an election or a change of placers, while one is unproved.
 
-**Left.** A list that is not found gets all the added placers, unproved ones too, since less could strand its machine. That is one with a placer that was removed before the backup, or any where over 13 were listed.
-A rehearsal's own machines start with no list, so theirs are found, unless it has itself added or removed over 13 placers, or they were [kept from an earlier one](bug-second-rehearsal-hands-out-real-placers.md).
+**Left.** A list that is not found gets all the added placers, unproved ones too, since less could strand its machine. That is a worker of `7781b03` with a placer that was removed before the backup, or any where over 13 were listed.
+A rehearsal's own machines start with no list, so theirs are found, unless it has itself added or removed over 13 placers, or they run `7781b03` and were [kept from an earlier one](bug-second-rehearsal-hands-out-real-placers.md).

@@ -12,4 +12,7 @@
 
 **Not changed.** An edit with a token that the store never knew still replaces all others, however long it waited. That is the manual's way to shut a placer out, and the two look alike.
 
+**Tried and undone.** Sparing later tokens also when the edit takes nothing out of its own config. That ended the bug, but a stolen token that only a lost ledger had in its config then outlived the edit that was meant to replace it.
+`TestANewTokenShutsOutOneThatOnlyALostLedgerHadInItsConfig` shows it. The second ledger sees the same config, note and store in both cases, and a placer that needs a new token is the lesser harm.
+
 What is left falls under the known issue `late-edit-withdraws-a-placers-token`.

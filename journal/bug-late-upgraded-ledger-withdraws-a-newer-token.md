@@ -9,4 +9,4 @@ It came back with an unedited config, and withdrew that token for good. No relea
 
 **Test.** `TestALedgerThatMissedTheUpgradeTakesOutNoLaterToken`.
 
-**Cost.** One more read at that ledger's first start, at which it cannot take out a later token. If the store has lost its first ruling, the config counts in full, as before.
+**Cost.** One more read at that ledger's first start, at which it cannot take out a later token. If the store has lost its first ruling, or [another incarnation made it](bug-second-upgrade-lets-shut-out-placer-back.md), the config counts in full, as before.

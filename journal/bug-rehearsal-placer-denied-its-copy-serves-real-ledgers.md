@@ -10,6 +10,6 @@
 
 **Cost.** A placer that starts while it cannot read the store relays no call until it can. Callers go to another.
 
-**Left.** While the real store refuses that write, a rehearsal's placer whose config names the real ledgers is taken on trust.
+**Left.** While the real store refuses that write, a rehearsal's placer whose config names the real ledgers is taken on trust, [unless its copy shows the difference](bug-rehearsal-while-real-store-refuses-writes.md).
 
 What is left falls under the known issue `rehearsal-while-real-store-refuses-writes`.

@@ -6,7 +6,7 @@
 
 **Fix.** An owner who joined after the backup stands as those who were there at the backup do: reachable for two minutes, and then seen for a day.
 
-**Not covered.** One who had been gone for over a day at the backup, came back, and is asleep at the restore. The register has no word of that, and counting all who ever joined would start jobs that cannot finish.
+**Not covered.** One who had been gone for over a day at the backup, came back, and is asleep at the restore. That was [mended later](bug-restore-forgets-owners-who-came-back.md).
 
 **Test.** `TestOwnersWhoJoinedAfterABackupAreKnownAfterItsRestore`.
 
