@@ -6,6 +6,5 @@
 - **Fix:** For 120 s after an attempt is taken up, its machine's word that it has no work does not count.
 - **Cost:** A machine that really drops such a task is noticed up to 120 s later.
 - **Test:** `TestABidFromBeforeATaskWasTakenUpDoesNotDisownIt`.
-- **Still open,** as `missing-key-can-raise-limit`: copies are paid for while a job lacks its key. By the code, they turn into recalls, which `weigh` does not take from the spare reads, so those are spent twice. `TestKnownAMissingKeyCanRaiseTheLimit` shows the rise in a modelled fleet. On real processes the limit held in two runs of two, which spent all four spare reads. So did one of two with a suspension.
+- **The missing key** had [further causes](bug-missing-key-can-raise-limit.md).
 - **Tried and undone:** Taking `recalled` from the spare reads. `TestAMachineCannotKeepATaskByComingAndGoing` then failed: the job had not ended after 40 minutes. Also counting `isAway` from the taking up, which excuses a bid for only half a second.
-- **Untried:** Counting only the recalls that a copy was paid for, or paying for no copy while a job lacks its key.

@@ -19,6 +19,8 @@ const (
 	beat = 500 * time.Millisecond
 	// slack is how long a machine that is there may take to answer: the longest round trip, twice.
 	slack = 1500 * time.Millisecond
+	// KeyPatience is how long a new leader may lack a job's key before machines are made to drop its tasks.
+	KeyPatience = 5 * time.Second
 	// silentAfter is two of the messages that a machine sends while it holds work, and half of one to spare.
 	silentAfter = 5 * exchange.StillEvery / 2
 	// LostAfter is how long a silent machine's work is waited for, and how long a silent owner counts as reachable.

@@ -10,9 +10,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/lab/knownbugs"
-	"capline/internal/policy"
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -156,47 +154,4 @@ func TestKnownEachDrawOfALotIsAFurtherChance(t *testing.T) {
 	}
 	f.runUntil(time.Minute, j.Ended)
 	knownbugs.Expect(t, "k18-small-lots", len(named) > 5, fmt.Sprint(len(named), " of ", owners, " owners were named for one combine"))
-}
-
-func TestKnownAnElectionAsASuspensionEndsIdlesAJob(t *testing.T) {
-	t.Parallel()
-	timeWith := func(election bool) time.Duration {
-		f, j := handsFull(t, 1)
-		f.eachStep = nil
-		some := f.machines[:5]
-		f.suspend(some, true)
-		f.runFor(time.Minute)
-		if f.suspend(some, false); election {
-			f.failOver()
-		}
-		began := f.now
-		f.ends(j, 10*time.Minute)
-		return f.now - began
-	}
-	with, without := timeWith(true), timeWith(false)
-	knownbugs.Expect(t, "election-as-a-suspension-ends-idles-job", with > without+time.Minute, fmt.Sprint("the job took ", with, " more, against ", without, " with no election"))
-}
-
-func TestKnownAMissingKeyCanRaiseTheLimit(t *testing.T) {
-	t.Parallel()
-	var highest uint32
-	for seed := range uint64(3) {
-		f, j := longTasks(t, seed)
-		f.eachStep = nil
-		f.failOver()
-		f.p = policy.New(f.k.View(), f.random) // It lacks the job's key.
-		f.tell(feed.Update{}, 0)
-		for _, m := range f.machines {
-			m.queue, m.running = nil, nil
-		}
-		f.runFor(140 * time.Second)
-		f.p.Admit(j.Order().ID)
-		for _, m := range f.machines {
-			m.forgot = true
-		}
-		bidAsDrained(f, f.machines)
-		f.ends(j, 30*time.Minute)
-		highest = max(highest, f.status(j).Limit)
-	}
-	knownbugs.Expect(t, "missing-key-can-raise-limit", highest > 16, fmt.Sprint("the limit went from 16 to ", highest))
 }

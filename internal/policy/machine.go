@@ -63,6 +63,8 @@ type holding struct {
 	expectedUntil Moment
 	// takenUpAt is when its machine came back to it after an interruption, and may have had to start it over.
 	takenUpAt Moment
+	// calledUntil is set once its machine has been called back to it.
+	calledUntil Moment
 	// Before remindAt its machine is not told again that it holds the task.
 	remindAt Moment
 	task     ident.Task
@@ -89,6 +91,9 @@ const (
 
 // startedAt is when the time that an attempt may take began.
 func (h *holding) startedAt() Moment { return max(h.dealtAt, h.takenUpAt) }
+
+// mayBeForgotten reports whether a bar or a missing key may have had its machine drop it. This leader would not know of an earlier one's bar.
+func (h *holding) mayBeForgotten() bool { return h.interrupted || h.startedAt() == 0 }
 
 // moveTo keeps the job's count of late attempts.
 func (h *holding) moveTo(to stage) {

@@ -155,7 +155,7 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 // remind offers a machine a task that it holds and may have dropped, as after a suspension. One that works for another shard cannot say so.
 // That deals nothing, but the reply's count of what it holds has it ask for the list.
 func (p *Policy) remind(a *Ask, h *holding) {
-	if a.Offered == 0 && h.stage == writtenOff && p.fleet.now >= h.remindAt {
+	if a.Offered == 0 && (h.stage == writtenOff || p.fleet.now < h.calledUntil) && p.fleet.now >= h.remindAt {
 		h.remindAt = p.fleet.now + exchange.StillEvery
 		a.offer(kernel.Offer{Job: h.job.Number(), Deck: kernel.Again, N: 1, Task: h.task})
 	}

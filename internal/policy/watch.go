@@ -48,15 +48,21 @@ func (w *watch) lookAt(id ident.Machine, m *machine, runs map[uint32]*run) {
 	// A ledger that lacks a job's key has machines drop its tasks. They can take them up again, free, once it is back.
 	keyless := func(h holding) bool { return !h.job.over && !runs[h.job.Number()].admitted }
 	dropped := func(h holding) bool { return (h.neglected || f.now-m.heardAt > LostAfter) && keyless(h) }
+	// A machine that has dropped them says nothing more, so the shard cannot wait for its word.
+	mayHaveDropped := func(h holding) bool { return (h.neglected || f.now > KeyPatience) && keyless(h) }
 	m.holdsKeyless = f.now > LostAfter && slices.ContainsFunc(m.held, keyless)
 	for i := range m.held {
 		h := &m.held[i]
-		if h.expectedUntil = max(h.expectedUntil, expectedUntil); dropped(*h) {
+		// A machine that has dropped its tasks is silent until a deal shows it that it holds some. That silence is not this attempt's.
+		if !barred && h.dealtAt > m.heardAt+silentAfter && f.now-h.dealtAt <= slack+h.inputDelay {
+			continue
+		}
+		if h.expectedUntil = max(h.expectedUntil, expectedUntil); mayHaveDropped(*h) {
 			h.expectedUntil = f.now + LostAfter
 		}
-		h.interrupted = h.interrupted || h.stage != writtenOff && (dead || dropped(*h))
+		h.interrupted = h.interrupted || h.stage != writtenOff && (dead || mayHaveDropped(*h))
 		// Silence is in the machine's own hands, so it gives an attempt its time afresh only once.
-		if h.interrupted && (barred || dropped(*h)) {
+		if h.interrupted && (barred || mayHaveDropped(*h)) {
 			h.takenUpAt = 0
 		}
 		switch f.expectedUntil = max(f.expectedUntil, h.expectedUntil); {
@@ -150,9 +156,10 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	}
 	abandoned := late >= farOff && !w.isExcused(h)
 	switch h.moveTo(overdue); {
+	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
 	case !r.ending() || late == 0 || !abandoned && r.freshFor > slack || w.fleet.now < h.relayedUntil:
 	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked): // it holds nothing up yet
-	case away && abandoned && w.relay(r, m, h):
+	case away && abandoned && (w.relay(r, m, h) || w.callBack(r, m, h)):
 	case w.payForCopy(r, m, h, abandoned):
 		if !away {
 			task.copies++
@@ -173,6 +180,16 @@ func (w *watch) relay(r *run, m *machine, h *holding) bool {
 	h.relayedUntil = f.now + slack
 	w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.relayedUntil})
 	return true
+}
+
+// callBack calls, once, a machine that may not know of its attempt, and reports whether it may yet answer.
+// Nothing else would bring its bid to a shard that has no cards left.
+func (w *watch) callBack(r *run, m *machine, h *holding) bool {
+	if h.calledUntil == 0 && h.mayBeForgotten() && !m.gone {
+		h.calledUntil = w.fleet.now + slack
+		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.calledUntil})
+	}
+	return w.fleet.now < h.calledUntil
 }
 
 // payForCopy takes a copy out of the budget for its kind of evidence, if that has one.

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"slices"
-	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/custody"
@@ -14,8 +13,6 @@ import (
 // that need it wait. But a machine has one letter open at a shard, so a secret that stays away would keep it from every job there.
 // Such a job is therefore hidden: machines hear nothing of it, and forget their tasks. The kernel still has them,
 // so if the secret comes back their counts differ, and they are sent again at no charge.
-
-const keyPatience = 5 * time.Second
 
 func (t *tenure) noteLacking(id ident.Job) {
 	t.mu.Lock()

@@ -56,7 +56,7 @@ type dealer struct {
 type admission struct {
 	cancel context.CancelFunc
 	done   bool
-	// lacking is set once the secret has been sought in vain for keyPatience, though the store answers.
+	// lacking is set once the secret has been sought in vain for policy.KeyPatience, though the store answers.
 	lacking bool
 }
 
@@ -249,7 +249,7 @@ func (s *Shard) admit(ctx context.Context, order *job.Order) {
 		}
 		if !s.gate.config.BlobsUp() {
 			since = time.Now()
-		} else if time.Since(since) >= keyPatience {
+		} else if time.Since(since) >= policy.KeyPatience {
 			s.tenure.noteLacking(order.ID)
 		}
 		if !sleep.For(ctx, admitRetry<<min(tries, 4)) {

@@ -1,0 +1,78 @@
+package policy_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/policy"
+	"capline/internal/proto/feed"
+)
+
+// loseKey elects a leader that lacks the job's key for a while. Machines drop its tasks, and learn of them with their next reply.
+func (f *fleet) loseKey(j *kernel.Job, gap time.Duration) {
+	f.failOver()
+	f.p = policy.New(f.k.View(), f.random)
+	f.tell(feed.Update{}, 0)
+	for _, m := range f.machines {
+		m.queue, m.running, m.reports = nil, nil, nil
+	}
+	f.runFor(gap)
+	f.p.Admit(j.Order().ID)
+	for _, m := range f.machines {
+		m.forgot = true
+	}
+}
+
+func TestAMissingKeyCostsNoRead(t *testing.T) {
+	t.Parallel()
+	for _, seconds := range []time.Duration{10, 30, 119, 140, 1200} {
+		for _, oldBids := range []bool{false, true} {
+			t.Run(fmt.Sprint(seconds*time.Second, " old bids ", oldBids), func(t *testing.T) {
+				t.Parallel()
+				f, j := longTasks(t, 1)
+				if f.loseKey(j, seconds*time.Second); oldBids {
+					bidAsDrained(f, f.machines)
+				}
+				if f.ends(j, 6*time.Minute); j.Counts().Reads != 160 {
+					t.Errorf("it took %d reads", j.Counts().Reads)
+				}
+			})
+		}
+	}
+}
+
+// The machines have been silent for long, and their bids are dealt the job's other cards as soon as its key is back.
+func TestWhatIsDealtAfterAMissingKeyIsNotLostAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, oldBids := range []bool{false, true} {
+		for seed := range uint64(20) {
+			f := newFleet(t, seed)
+			f.step = 200 * time.Millisecond
+			f.takes(20*time.Second, 30*time.Second)
+			f.vary(f.enroll(12+int(seed%3), 1), [2]int{4, 16}, [2]float64{1, 1})
+			asked := withMemory(terms(80, 32), 64)
+			asked.Combine = false
+			j := f.submit(asked)
+			f.watchLimit(j, 16)
+			f.runFor(5 * time.Second)
+			if f.loseKey(j, 5*time.Minute); oldBids {
+				bidAsDrained(f, f.machines)
+			}
+			f.ends(j, 10*time.Minute)
+		}
+	}
+}
+
+func TestANewLeaderCallsBackMachinesWhoseSuspensionHasJustEnded(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f, j := handsFull(t, seed)
+		f.suspend(f.machines[:5], true)
+		f.runFor(time.Minute)
+		f.suspend(f.machines[:5], false)
+		f.failOver()
+		f.ends(j, 45*time.Second)
+	}
+}
