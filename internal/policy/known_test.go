@@ -155,3 +155,20 @@ func TestKnownEachDrawOfALotIsAFurtherChance(t *testing.T) {
 	f.runUntil(time.Minute, j.Ended)
 	knownbugs.Expect(t, "k18-small-lots", len(named) > 5, fmt.Sprint(len(named), " of ", owners, " owners were named for one combine"))
 }
+
+func TestKnownASuspensionThatLeavesTheBareRoomCanRaiseTheLimit(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 250 * time.Millisecond
+	f.takes(2*time.Second, 3*time.Second)
+	f.vary(f.enroll(12, 2), [2]int{4, 16}, [2]float64{1, 1})
+	asked := terms(80, 32)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runFor(2 * time.Second)
+	f.suspend(f.machines[:4], true)
+	f.runFor(time.Minute)
+	f.suspend(f.machines[:4], false)
+	f.ends(j, 2*time.Hour)
+	knownbugs.Expect(t, "bare-room-after-a-suspension", j.Limit() > 16, fmt.Sprint("the job ended after ", f.now, " at a limit of ", j.Limit()))
+}
