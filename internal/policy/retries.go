@@ -85,16 +85,26 @@ func (r *retries) recall(id ident.Task, e ident.Enrollment) {
 	r.recalls[id] = append(r.recalls[id], r.board.place(&call{job: r.job, task: id, owner: e, deck: kernel.Again, until: r.fleet.now + slack}))
 }
 
-// keepRecalls drops those of a task that have ended, or are of no more use. One whose owner is at work again would count as a second vote.
+// keepRecalls drops those of a task that have ended, or are of no more use.
 func (r *retries) keepRecalls(id ident.Task) {
 	before := len(r.recalls[id])
 	if before == 0 {
 		return
 	}
-	calls := r.board.keep(r.recalls[id], func(c *call) bool { return r.hasLeftUndone(c.owner, id) })
+	calls := r.board.keep(r.recalls[id], func(c *call) bool { return r.job.Awaits(c.owner, id) })
 	r.budget.recalled -= int64((before - len(calls)) * r.job.FanIn(id))
 	if r.recalls[id] = calls; len(calls) == 0 {
 		delete(r.recalls, id)
+	}
+}
+
+// endNeedlessRecalls is for a task that is about to be copied. The call of an owner who is at work again would stand in for
+// the copy until it ran out, and meanwhile the budget would have that read to spend again.
+func (r *retries) endNeedlessRecalls(id ident.Task) {
+	for _, c := range r.recalls[id] {
+		if !r.hasLeftUndone(c.owner, id) {
+			c.until = 0
+		}
 	}
 }
 

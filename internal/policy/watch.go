@@ -164,6 +164,7 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 		if !away {
 			task.copies++
 		}
+		r.retries.endNeedlessRecalls(h.task)
 		w.giveUpOn(r, h)
 	}
 }
