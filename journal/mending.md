@@ -42,7 +42,7 @@ Three new models tested the whole program, and found 17 bugs, most of them old. 
 ### Leads that nobody has followed
 | where | suspicion |
 |---|---|
-| the policy | A resume's waiver is only in memory, so an election may undo it. `isKeptAway` can put off the hour by a day for one suspended machine, and a new leader may miss an idle one |
+| the policy | `isKeptAway` can put off the hour by a day for one suspended machine, and a new leader may miss an idle one |
 | `login --share` | With `CAPLINE_TOKEN` in a fresh profile, it once left out an added placer |
 | `cluster status` | It says that a ledger of `d5ed10f` cannot work with newer ones, though it does |
 | recoded input | Lost bytes are guessed for piped input. A damaged list of a released job is ignored |
@@ -51,6 +51,7 @@ Three new models tested the whole program, and found 17 bugs, most of them old. 
 ### Leads that were followed, and changed no code
 | where | what came of it |
 |---|---|
+| a resume's waiver | It is only in memory, but an election just after a resume changed nothing in 72 modelled runs: the raised limit leaves the job no reason to wait |
 | `cluster status` | With the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bug-rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
 | `quota --stored 1,5GiB` | It is refused. Every size goes through one parser |
 | the safe copy of a config | After a restore its `--config` commands are refused, and say why. That is what keeps old ledgers out, so the manual was corrected |
