@@ -30,7 +30,7 @@ func (k *opening) list(ctx context.Context) (sent.List, error) {
 	return k.job.List(ctx, k.book, indexOf(all, nil), sent.Contents{Fates: fates}, nil)
 }
 
-// keptDigests has those of the groups of Keep that have been run, since only then were their texts seen.
+// keptDigests has those of the groups of Keep. One that has yet to be run has only its IDs, since its texts were never seen.
 func (j *Job) keptDigests() (packed []byte, _ error) {
 	if j.HasRoll() || j.courseSoFar().Kept == 0 {
 		return nil, nil
@@ -44,6 +44,10 @@ func (j *Job) keptDigests() (packed []byte, _ error) {
 		results := local[g.group]
 		if i := slices.IndexFunc(results, func(r localResult) bool { return r.Digests != nil && r.IDs == checksumOfIDs(g.ids) }); i >= 0 {
 			packed = append(packed, results[i].Digests...)
+			continue
+		}
+		for _, id := range g.ids {
+			packed = appendDigests(packed, []Document{{ID: id}})
 		}
 	}
 	return packed, err

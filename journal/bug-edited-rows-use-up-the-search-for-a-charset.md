@@ -7,7 +7,7 @@ With 10 long rows edited at the start of a misread export, none of the 10 unchan
 
 **Fix.** As much search again is spread over all the rows, and a charset that fits late is tried on those that were passed over. Lost bytes come from reading the file unconverted.
 
-**Limits.** A few unchanged rows among many edited ones can miss the sample, which is in the known issue `misread-export-under-new-ids`. Lost bytes are still guessed for piped input, and where the unconverted file gives other rows.
+**Limits.** A few unchanged rows among many edited ones can miss the sample, which is in the known issue `misread-export-under-new-ids`. Lost bytes are still guessed where the unconverted file gives other rows, which [fails safe](bug-piped-japanese-export-sent-again.md).
 
 **Cost.** Each earlier matter that is numbered alike adds about 0.2 s to a submit of 5 MB with `--encoding`. An input that lost bytes is scanned once more, and that index is held beside its own.
 

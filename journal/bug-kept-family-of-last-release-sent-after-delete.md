@@ -13,5 +13,6 @@ Later the repeat was made needless for documents under the same IDs: any `submit
 **Cost.** `submit` makes two more calls for each job of an earlier release, and more after a restore.
 
 **Left.** Until the job's profile has run one of those commands, nothing outside it tells that anything was kept: `family-kept-by-earlier-release`. Refusing every colleague until then would stop all customers for the few who kept a family.
+That release's list and the cluster are the same whether or not it kept anything, and its folder has no texts. So no fix can know the family elsewhere, or under other IDs, before the job's profile or input is at hand.
 
 **Test.** `TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted`, `TestWhatTheLastReleaseKeptStaysKeptForAColleague`, `TestWhatTheLastReleaseKeptIsOnRecordThoughItsSubmitIsNotRepeated`, and `TestWhatTheLastReleaseKeptStaysKeptBeforeItsProfileUsesThisOne`, which is expected to fail.

@@ -38,7 +38,7 @@ func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
 }
 
 // sendsAfterKeep counts what a batch of 40 sends, after a program has sent 20 of them and kept 10.
-func sendsAfterKeep(t *testing.T, runsKeptFirst bool) int {
+func sendsAfterKeep(t *testing.T, steps ...string) int {
 	firm, matter := newIdleCustomer(t), matterOf(t, 40)
 	c := must.Get(client.New(strings.TrimSpace(firm.run(exitOK, "login", "--share")), client.Options{}))
 	defer c.Close()
@@ -51,23 +51,29 @@ func sendsAfterKeep(t *testing.T, runsKeptFirst bool) int {
 	}
 	in := client.InputOf(groups[:20])
 	job := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100)}))
-	noError(t, job.Keep(kept))
-	if !runsKeptFirst {
-		must.Get(c.Submit(t.Context(), job, in, nil))
+	for _, step := range steps {
+		switch step {
+		case "keep":
+			noError(t, job.Keep(kept))
+		case "run":
+			must.Get(c.FinishKept(t.Context(), job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }}))
+		case "submit":
+			must.Get(c.Submit(t.Context(), job, in, nil))
+		}
 	}
-	must.Get(c.FinishKept(t.Context(), job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }}))
-	must.Get(c.Submit(t.Context(), job, in, nil))
 	return firm.submit(matter, "--cap", "100%", "--only-new").Documents
 }
 
 func TestWhatAProgramKeptIsOnRecord(t *testing.T) {
-	if sends := sendsAfterKeep(t, true); sends != 10 {
-		t.Errorf("%d were sent", sends)
+	for _, steps := range [][]string{{"keep", "run", "submit"}, {"keep", "submit", "run"}, {"keep", "submit"}} {
+		if sends := sendsAfterKeep(t, steps...); sends != 10 {
+			t.Errorf("after %v, %d were sent", steps, sends)
+		}
 	}
 }
 
-func TestWhatAProgramRanOnlyAfterItsSubmitIsOnRecord(t *testing.T) {
-	sends := sendsAfterKeep(t, false)
+func TestWhatAProgramKeptOnlyAfterItsSubmitIsOnRecord(t *testing.T) {
+	sends := sendsAfterKeep(t, "submit", "keep", "run")
 	knownbugs.Expect(t, "kept-by-a-program-after-submit", sends > 10, fmt.Sprintf("%d were sent", sends))
 }
 

@@ -381,6 +381,8 @@ func (h *history) refusal() error {
 func (h *history) rowsOfCopies() string {
 	if !slices.Contains(h.likeness, sent.Copy) {
 		return ""
+	} else if h.input.IsGarbled() {
+		return ". Some lose bytes as they are read, and were told by their IDs: give the input's true --encoding"
 	}
 	return ". Some are under new IDs, and have no row in any job: " + tryHere(h.input)
 }

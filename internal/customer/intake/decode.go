@@ -28,24 +28,24 @@ var errNotUTF8 = errors.New("is not UTF-8: save the file as UTF-8, or name its e
 const oneByteThorn = "\xfe"
 
 // asText unpacks a file of records and converts it to UTF-8. changed tells whether either was needed.
-func asText(file io.ReaderAt, options Options) (text io.ReadCloser, changed bool, err error) {
+func asText(file io.ReaderAt, options Options) (text io.ReadCloser, charset encoding.Encoding, changed bool, err error) {
 	unpacked, changed, err := unpack(file)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, false, err
 	}
 	buffered := bufio.NewReader(unpacked)
 	head, _ := buffered.Peek(buffered.Size())
-	charset, err := encodingOf(head, options.Encoding)
+	charset, err = encodingOf(head, options.Encoding)
 	if err == nil && charset != encoding.Nop && markedCharset(head) == nil && !isUTF16(charset) && !options.misreads {
 		charset, err = confirm(charset, file, hasOneByteThorns(head), options.Encoding != "")
 	}
 	if err != nil {
-		return nil, false, errors.Join(err, unpacked.Close())
+		return nil, nil, false, errors.Join(err, unpacked.Close())
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{transform.NewReader(buffered, charset.NewDecoder()), unpacked}, changed || charset != encoding.Nop, nil
+	}{transform.NewReader(buffered, charset.NewDecoder()), unpacked}, charset, changed || charset != encoding.Nop, nil
 }
 
 // markedCharset returns the UTF-16 or UTF-32 that a byte-order mark declares, or nil.

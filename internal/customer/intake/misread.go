@@ -1,10 +1,6 @@
 package intake
 
-import (
-	"context"
-	"io"
-	"math"
-)
+import "context"
 
 // Misread reads the input again as release 7781b03 did, where that differs in texts, IDs and families of 0. A job is bound to the bytes that it
 // was made for, so only this carries on one that it began. The result is closed with in.
@@ -20,11 +16,7 @@ func (in *Input) Misread(ctx context.Context) (*Input, error) {
 func (in *Input) readAgain(ctx context.Context, options Options) (*Input, error) {
 	s := in.source
 	options.Progress = nil
-	var piped io.Reader
-	if s.wasPiped {
-		piped = io.NewSectionReader(s.file, 0, math.MaxInt64)
-	}
-	again, err := scanFrom(ctx, s.path, piped, options)
+	again, err := scanFrom(ctx, s.path, s.pipeAgain(), options)
 	if err == nil {
 		s.again = append(s.again, again.source)
 	}

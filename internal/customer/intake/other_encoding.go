@@ -14,6 +14,8 @@ import (
 func (in *Input) Encoding() string {
 	if in.source.options.Encoding == RawEncoding {
 		return RawEncoding
+	} else if in.source.isOneByteDAT { // It needs a name of its own, since the files that it points to are not converted.
+		return "cp1252"
 	}
 	return nameOf(in.source.documentCharset)
 }
@@ -57,11 +59,11 @@ func (in *Input) digestsUnder(ctx context.Context, name string) *column[Digest] 
 // It returns nil unless that gives the same rows.
 func (in *Input) readUnder(ctx context.Context, name string) *Input {
 	options := in.source.options
-	if in.source.wasPiped || in.source.documentCharset == encoding.Nop || in.Files == int(in.Rows()) || name == "" {
+	if in.source.rowCharset() == encoding.Nop || in.Files == int(in.Rows()) || name == "" {
 		return nil
 	}
 	options.Encoding, options.Progress = name, nil
-	again, err := scanFrom(ctx, in.source.path, nil, options)
+	again, err := scanFrom(ctx, in.source.path, in.source.pipeAgain(), options)
 	if err != nil {
 		return nil
 	} else if again.Rows() != in.Rows() {

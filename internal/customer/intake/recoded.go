@@ -36,7 +36,7 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 			return nil, unknown
 		}
 		var none Texts
-		if r.source.documentCharset != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError) {
+		if r.source.rowCharset() != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError) {
 			none = Texts{0}
 		}
 		charsets := fitted
@@ -80,7 +80,8 @@ func (in *Input) lostBytesReader(ctx context.Context) func(row uint32, content [
 			}
 		})
 		if s.raw == nil {
-			if narrow, isNarrow := s.documentCharset.(*charmap.Charmap); isNarrow {
+			s.isGarbled.Store(true)
+			if narrow, isNarrow := s.rowCharset().(*charmap.Charmap); isNarrow {
 				return guessSaved(content, narrow), nil
 			}
 			return content, nil
@@ -91,9 +92,15 @@ func (in *Input) lostBytesReader(ctx context.Context) func(row uint32, content [
 		if err != nil {
 			return nil, err
 		}
+		if converted, _ := s.rowCharset().NewDecoder().Bytes(docs[0].Bytes); !bytes.Equal(converted, content) {
+			s.isGarbled.Store(true)
+		}
 		return docs[0].Bytes, nil
 	}
 }
+
+// IsGarbled reports whether Recoded has met a row whose lost bytes it could not get back, so that it may have missed its text.
+func (in *Input) IsGarbled() bool { return in.source.isGarbled.Load() }
 
 // guessSaved takes each lost byte for the first that the charset lacks. A row for which that is right shows whose documents these are.
 func guessSaved(content []byte, charset *charmap.Charmap) (saved []byte) {

@@ -114,7 +114,7 @@ func (s *source) readShard(name string, read func(io.Reader) error) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	text, _, err := asText(file, s.options)
+	text, _, _, err := asText(file, s.options)
 	if err == nil {
 		err = errors.Join(read(text), text.Close())
 	}

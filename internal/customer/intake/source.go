@@ -9,11 +9,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 )
 
 // source is a file of records that can be read from any record's offset. An
@@ -34,9 +37,13 @@ type source struct {
 	textIsPaths bool
 	// documentCharset is that of a document in a file with no byte-order mark.
 	documentCharset encoding.Encoding
+	// isOneByteDAT tells that the file was converted from Windows-1252 for its quotes alone.
+	isOneByteDAT bool
 	// raw is the input with no conversion, once a lostBytesReader has needed it.
-	raw       *Input
-	readRaw   sync.Once
+	raw     *Input
+	readRaw sync.Once
+	// isGarbled is set once raw has failed to give back the bytes of a row.
+	isGarbled atomic.Bool
 	spellings spellings
 	// start is the offset of the first record.
 	start     int64
@@ -45,6 +52,8 @@ type source struct {
 	// output is the file that Options.Output names, if there is one yet.
 	output   fs.FileInfo
 	wasPiped bool
+	// unconverted has a pipe's own bytes if file does not, since no pipe gives them twice.
+	unconverted *source
 	// again are the sources of the input's other readings.
 	again []*source
 }
@@ -88,12 +97,17 @@ func (s *source) openFile(piped io.Reader, options Options) (err error) {
 			return err
 		}
 	}
-	text, changed, err := asText(s.file, options)
+	text, charset, changed, err := asText(s.file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	defer func() { err = errors.Join(err, text.Close()) }()
+	s.isOneByteDAT = s.documentCharset == encoding.Nop && charset == charmap.Windows1252
 	if changed {
+		if s.wasPiped {
+			s.unconverted = &source{file: s.file, removeOnClose: s.removeOnClose}
+			s.file, s.removeOnClose = nil, false
+		}
 		if err := s.replaceWith(text); err != nil {
 			return err
 		}
@@ -111,6 +125,22 @@ func (s *source) replaceWith(content io.Reader) error {
 		return nil
 	})
 	return errors.Join(err, earlier.close())
+}
+
+// rowCharset is the legacy one that the rows' texts may have been converted from.
+func (s *source) rowCharset() encoding.Encoding {
+	if s.isOneByteDAT {
+		return charmap.Windows1252
+	}
+	return s.documentCharset
+}
+
+// pipeAgain gives what was piped, and nil for an input that can be opened again.
+func (s *source) pipeAgain() io.Reader {
+	if !s.wasPiped {
+		return nil
+	}
+	return io.NewSectionReader(cmp.Or(s.unconverted, s).file, 0, math.MaxInt64)
 }
 
 func (s *source) chooseParser(options Options) error {
@@ -151,10 +181,14 @@ func (s *source) useScratch(write func(io.Writer) error) (err error) {
 }
 
 func (s *source) close() error {
-	if s.file == nil {
+	if s == nil {
 		return nil
 	}
-	err := s.file.Close()
+	err := s.unconverted.close()
+	if s.file == nil {
+		return err
+	}
+	err = errors.Join(err, s.file.Close())
 	for _, other := range s.again {
 		err = errors.Join(err, other.close())
 	}

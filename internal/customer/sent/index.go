@@ -79,12 +79,15 @@ type Files struct {
 	TextsUnder func(encoding string) iter.Seq2[intake.Texts, error]
 	// Recoded is intake's, for some rows in order.
 	Recoded func(rows []uint32, encoding string, had func(text uint64) bool) iter.Seq2[intake.Texts, error]
+	// IsGarbled is intake's too.
+	IsGarbled func() bool
 }
 
 // FilesOf is for the rows that only takes.
 func FilesOf(ctx context.Context, in *intake.Input, only func(row uint32) bool) Files {
 	return Files{
 		Encoding:   in.Encoding(),
+		IsGarbled:  in.IsGarbled,
 		TextsUnder: func(encoding string) iter.Seq2[intake.Texts, error] { return in.TextsUnder(ctx, only, encoding) },
 		Recoded: func(rows []uint32, encoding string, had func(uint64) bool) iter.Seq2[intake.Texts, error] {
 			isAsked, taken := make([]bool, in.Rows()), uint32(0)
@@ -243,6 +246,8 @@ func (x *Index) Compare(l List) (Match, error) {
 	// lacking has all that the input lacks, by its fate, if either was read under a legacy encoding.
 	var lacking [Leave][]fingerprint
 	mayBeRecoded := !isExact && !l.ByID && x.files.Recoded != nil && l.Encoding+x.files.Encoding != ""
+	// unseen has the IDs of what a program kept before it had shown the texts. Only its lists have no request.
+	var unseen []uint32
 	err := l.eachChunk(func(fate Fate, chunk []byte) {
 		if fate != section {
 			byText, whole, section = x.fingerprints, x.fingerprints, fate
@@ -276,6 +281,8 @@ func (x *Index) Compare(l List) (Match, error) {
 				missed = append(missed, sent.id)
 			} else if mayBeRecoded && matched == before && !sent.isByID() {
 				lacking[fate] = append(lacking[fate], sent)
+			} else if fate == Keep && sent.isByID() && !l.ByID && l.Request == (ident.Hash{}) {
+				unseen = append(unseen, sent.id)
 			}
 		}
 	})
@@ -286,15 +293,18 @@ func (x *Index) Compare(l List) (Match, error) {
 				m.Withheld = append(m.Withheld, row)
 			}
 		}
-		err = x.findRecoded(l.kind(), lacking, func(row uint32, fate Fate, isSure bool) {
+		var namesakes int
+		namesakes, err = x.findRecoded(l.kind(), lacking, func(row uint32, fate Fate, isSure bool) {
 			if m.Related = m.Related || isSure; isSure {
 				know(row, fate, same[fate])
 			} else {
 				garbled[fate] = append(garbled[fate], row)
 			}
 		})
+		// Any row of the job's that can be told shows that they are related. If most cannot, nothing shows that they are not.
+		isUntold := 2*(len(garbled[Send])+len(garbled[Keep])) > namesakes && x.files.IsGarbled()
 		for fate, rows := range garbled {
-			for i := 0; m.Related && i < len(rows); i++ { // Otherwise they may be of another matter that is numbered alike.
+			for i := 0; (m.Related || isUntold) && i < len(rows); i++ { // Otherwise they may be of another matter that is numbered alike.
 				know(rows[i], Fate(fate), Copy)
 			}
 		}
@@ -311,6 +321,12 @@ func (x *Index) Compare(l List) (Match, error) {
 			for _, row := range rows {
 				mark(row, Copy)
 			}
+		}
+	}
+	if m.Related && len(unseen) > 0 { // They may have changed, so they get rows of their own.
+		for _, row := range x.newRowsWith(unseen) {
+			mark(row, Copy)
+			m.Withheld = append(m.Withheld, row)
 		}
 	}
 	// Another matter may have a blank document under the same number.

@@ -8,7 +8,8 @@ import (
 
 // findRecoded goes through the new rows that have the ID of a list's document, and shows found those whose text is that
 // document's under any encoding. It is not sure of one that is too garbled to tell, which must not be sent either.
-func (x *Index) findRecoded(k kind, lacking [Leave][]fingerprint, found func(row uint32, fate Fate, isSure bool)) error {
+// It returns how many rows it went through.
+func (x *Index) findRecoded(k kind, lacking [Leave][]fingerprint, found func(row uint32, fate Fate, isSure bool)) (namesakes int, _ error) {
 	keyed := k.keyer()
 	for fate, listed := range lacking {
 		ids := make([]uint32, len(listed))
@@ -16,7 +17,7 @@ func (x *Index) findRecoded(k kind, lacking [Leave][]fingerprint, found func(row
 			ids[i] = f.id
 		}
 		rows := x.newRowsWith(ids)
-		if len(rows) == 0 {
+		if namesakes += len(rows); len(rows) == 0 {
 			continue
 		}
 		idOf := make([]uint32, len(x.likeness))
@@ -34,7 +35,7 @@ func (x *Index) findRecoded(k kind, lacking [Leave][]fingerprint, found func(row
 			next = 0
 			for texts, err := range search {
 				if err != nil {
-					return err
+					return 0, err
 				}
 				isSure := len(texts) > 0 && texts[0] != 0
 				missed, again = missed || !isSure, again || missed && isSure
@@ -50,5 +51,5 @@ func (x *Index) findRecoded(k kind, lacking [Leave][]fingerprint, found func(row
 			}
 		}
 	}
-	return nil
+	return namesakes, nil
 }
