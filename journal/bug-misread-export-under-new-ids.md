@@ -2,7 +2,7 @@
 
 **Found by** the model that mended [exports in legacy encodings](bug-advised-encoding-resends-japanese-export.md). It is open.
 
-**Cause.** A list has keyed digests of the texts as they were read. Where a file was both misread and saved in another encoding, those come back only by guessing its true one, which takes about 80 conversions of a row. IDs say which rows to try. IDs that are not ASCII are garbled with the texts, and count as new.
+**Cause.** A list has keyed digests of the texts as they were read. Where a file was both misread and saved in another encoding, those come back only by guessing its true one, which means trying every legacy encoding on a row. IDs say which rows to try. IDs that are not ASCII are garbled with the texts, and count as new.
 
 **What was tried.** A search of 256 rows that have a job's IDs. It took 3 s for each earlier matter that is numbered alike (`each-earlier-matter-slows-submit`), and was cut to a sample, which is [spread over the rows](bug-edited-rows-use-up-the-search-for-a-charset.md).
 
