@@ -13,7 +13,7 @@ import (
 // IsOutput reports whether a file starts as one that a command writes on request: results, a report or an audit's bundle.
 // Labelled documents can look like results, so it also returns the first row's cells that may be a function's fields, by their headings.
 func IsOutput(file io.ReaderAt) (fields map[string]string, is bool, _ error) {
-	text, _, err := asText(file, Options{})
+	text, _, _, err := asText(file, Options{})
 	if err != nil {
 		return nil, false, nil // It is no text, or an archive.
 	}
