@@ -4,7 +4,7 @@
 
 **Cause.** That fix counted a list's numbers only if one stood at both ends.
 
-**Fix.** Between commas they count if one stands at either end, or if there are two. With spaces alone both ends are still needed, since `2 3 image001.png` has the form of `1 2 minutes.doc`: that is the known issue `attachments-numbers-among-words`.
+**Fix.** Between commas they count if one stands at either end, or if there are two. With spaces alone both ends are still needed, since `2 3 image001.png` has the form of `1 2 minutes.doc`: [a later fix](bug-attachments-numbers-among-words.md) took that up.
 
 **Test.** "or before one" and the three cases after it, in `TestFamiliesAreWholeOrRefused`.
 

@@ -8,6 +8,6 @@
 
 **Test.** `TestARareCountIsToldFromAParentsNumber`. Of 36 made-up exports with counts, 12 are refused, where all were. All 72 with parents' numbers are still refused.
 
-**Cost.** [Parents with the lowest numbers](bug-first-rows-as-parents-taken-for-counts.md) can pass for counts. Some counts in a small input, and a rare column of invoices' numbers of which a few recur, are still refused, with the flag to give. They have the form of families.
+**Cost.** [Parents with the lowest numbers](bug-first-rows-as-parents-taken-for-counts.md) could pass for counts, so the heading now decides instead. Some counts in a small input, and a rare column of invoices' numbers of which a few recur, are still refused, with the flag to give. They have the form of families.
 
 **A wrong guess:** that the whole count of values would do as the bound. It split an export whose first rows were mails with one attachment each.

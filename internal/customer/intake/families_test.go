@@ -27,6 +27,9 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 		}
 		return csv + rowsOf("L%d,C%d,x", 0, loose)
 	}
+	listing := func(heading, cell string) files {
+		return load(fmt.Sprintf("id,%s,text\n1,%q,a\n2,,b\n3,,c\n", heading, cell))
+	}
 	const pivot = "id,BegAttach,Child Of,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"
 	const ranges = "BegDoc,BegAttach,EndAttach,Text\nN001,N001,N005,a\nN002,%s,b\nN006,,,c\n"
 	expectReadings(t, map[string]reading{
@@ -53,6 +56,18 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 		"or between two":           {files: load("id,Attachments,text\n1,\"a.png, 2, 3, b.png\",a\n2,,b\n3,,c\n"), refusal: "gives a document's attachments"},
 		"numbers after a word":     {files: load("id,Attachments,text\n1,\"Docs 2, 3\",a\n2,,b\n3,,c\n"), refusal: "gives a document's attachments"},
 		"numbers with an and":      {files: load("id,Attachments,text\n1,\"2, 3 and 4\",a\n2,,b\n3,,c\n4,,d\n"), refusal: "gives a document's attachments"},
+		"numbers before a file":    {files: listing("Attachments", "2 3 image001.png"), refusal: "gives a document's attachments"},
+		"or just one":              {files: listing("Attachments", "2 image001.png"), refusal: "gives a document's attachments"},
+		"one between files":        {files: listing("Attachments", "a.png, 2, b.png"), refusal: "gives a document's attachments"},
+		"or between spaces":        {files: listing("Email Attachments", "a.png 2 b.png"), refusal: "gives a document's attachments"},
+		"two among words":          {files: listing("Children", "Docs 2 3 image001.png"), refusal: "gives a document's attachments"},
+		"one after a word":         {files: listing("Attachments", "Doc 2"), refusal: "gives a document's attachments"},
+		"such a list, named":       {files: listing("Attachments", "2 3 a.png"), options: Options{FamilyColumn: "Attachments"}, refusal: "gives a document's attachments"},
+		"one in a file's name":     {files: listing("Attachments", "Exhibit 3 signed.pdf"), want: "1=a / 2=b / 3=c"},
+		"a count of files":         {files: listing("Attachments", "2 files"), want: "1=a / 2=b / 3=c"},
+		"a heading of names":       {files: listing("Attached File Names", "2 3 minutes.doc"), want: "1=a / 2=b / 3=c"},
+		"or of folders":            {files: listing("Parent Folder", "Project 3"), want: "1=a / 2=b / 3=c"},
+		"a family with a number":   {files: load("id,Family,text\n1,Set 3,a\n2,Set 3,b\n3,,c\n"), want: "1=a 2=b / 3=c"},
 		"a parent of Y or N":       {files: load("id,Parent,text\n1,Y,a\n2,N,b\n3,N,c\n"), refusal: "has only [N Y], which does not say"},
 		"or of P or A":             {files: load("id,Parent,text\n1,P,a\n2,A,b\n3,A,c\n"), refusal: "does not say of which family"},
 		"families with letters":    {files: load("id,Family,text\n1,P,a\n2,A,b\n3,A,c\n"), want: "2=b 3=c / 1=a"},

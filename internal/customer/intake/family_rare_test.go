@@ -36,10 +36,10 @@ func TestARareColumnIsWeighedInEveryRow(t *testing.T) {
 	}
 }
 
-// numberedRows has IDs from 1, and a column with no telling name.
-func numberedRows(rows int, cell func(id int) int) string {
+// numberedRows has IDs from 1, and a column of numbers.
+func numberedRows(heading string, rows int, cell func(id int) int) string {
 	var all strings.Builder
-	all.WriteString("id,text,Bundle\n")
+	all.WriteString("id,text," + heading + "\n")
 	for id := 1; id <= rows; id++ {
 		fmt.Fprintf(&all, "%d,a,%d\n", id, cell(id))
 	}
@@ -49,21 +49,49 @@ func numberedRows(rows int, cell func(id int) int) string {
 func TestARareCountIsToldFromAParentsNumber(t *testing.T) {
 	for _, rows := range []int{1000, 5000, 20_000} {
 		// Half of the counts are 1, a sixth are 2, and so on.
-		counts := numberedRows(rows, func(id int) int { return map[bool]int{true: rows / (id*7919%rows + 1)}[id%13 == 0] })
-		if in := scan(t, loadFile(t, counts), Options{}); in.Families != 0 {
-			t.Errorf("counts in %d rows make %d families", rows, in.Families)
+		count := func(id int) int { return map[bool]int{true: rows / (id*7919%rows + 1)}[id%13 == 0] }
+		for _, heading := range []string{"Likes", "Slides", "stats.upVotes", "num_citations", "No. of Widgets", "# of edits"} {
+			if in := scan(t, loadFile(t, numberedRows(heading, rows, count)), Options{}); in.Families != 0 {
+				t.Errorf("%s in %d rows make %d families", heading, rows, in.Families)
+			}
 		}
+		expectError(t, loadFile(t, numberedRows("Bundle", rows, count)), Options{}, `--family-column "Bundle", or --no-families`)
 	}
 	parents := func(ids ...int) string {
-		return numberedRows(5000, func(id int) int { return map[bool]int{true: id - 1}[slices.Contains(ids, id-1)] })
+		return numberedRows("Bundle", 5000, func(id int) int { return map[bool]int{true: id - 1}[slices.Contains(ids, id-1)] })
 	}
 	expectReadings(t, map[string]reading{
 		"three parents": {files: load(parents(1, 2000, 4000)), refusal: `--family-column "Bundle"`},
-		"packed at the top": {files: load(numberedRows(1000, func(id int) int {
+		"packed at the top": {files: load(numberedRows("Bundle", 1000, func(id int) int {
 			return map[bool]int{true: id - 1}[id%2 == 0 && id <= 124 || id == 970]
 		})), refusal: `--family-column "Bundle"`},
 		"mostly near the top": {files: load(parents(1, 10, 30, 70, 4000)), refusal: `--family-column "Bundle"`},
 	})
+}
+
+// firstRowsAsParents has 9,000 mails and then the attachments of the first, of which the lowest have most.
+func firstRowsAsParents(heading string, parents, most int) string {
+	parentOf := make([]int, 9000)
+	for parent := 1; parent <= parents; parent++ {
+		parentOf = append(parentOf, slices.Repeat([]int{parent}, max(1, 11*most/(parent+10)))...)
+	}
+	return numberedRows(heading, len(parentOf), func(id int) int { return parentOf[id-1] })
+}
+
+func TestParentsWithTheLowestNumbersAreNotTakenForCounts(t *testing.T) {
+	for _, heading := range []string{"Belongs To", "Bundle", "Slide", "View ID", "Likes Group", "Num Dossier"} {
+		expectError(t, loadFile(t, firstRowsAsParents(heading, 200, 11)), Options{}, fmt.Sprintf("--family-column %q", heading))
+	}
+	// These fill over a tenth of the rows, so most parents are outside the sample.
+	for parents, most := range map[int]int{200: 60, 1000: 60, 3000: 200} {
+		expectError(t, loadFile(t, firstRowsAsParents("Belongs To", parents, most)), Options{}, `--family-column "Belongs To"`)
+	}
+	for _, every := range []int{1, 2, 3, 4} {
+		counts := numberedRows("Zahl", 20_000, func(id int) int { return map[bool]int{true: 20_000 / (id*7919%20_000 + 1)}[id%every == 0] })
+		if in := scan(t, loadFile(t, counts), Options{}); in.Families != 0 {
+			t.Errorf("counts in every %d rows make %d families", every, in.Families)
+		}
+	}
 }
 
 func isSplitInSilence(t *testing.T, input string) bool {
@@ -86,6 +114,6 @@ func TestAFewFamiliesInAFullObjectAreFound(t *testing.T) {
 }
 
 func TestAttachmentsNumbersAmongWordsAreFound(t *testing.T) {
-	input := "id,Attachments,text\n1,2 3 image001.png,a\n2,,b\n3,,c\n"
+	input := "id,Attachments,text\n1,Doc 2 image001.png,a\n2,,b\n"
 	knownbugs.Expect(t, "attachments-numbers-among-words", isSplitInSilence(t, input), "families are split with no error")
 }

@@ -49,7 +49,7 @@ type unusedColumn struct {
 	name  string
 	first uint32
 	// Its name tells these. numbersDocuments is set for a second column of IDs.
-	numbersDocuments, isExplained, namesKin, measures, describes, directs, isOfMail, isOfAttachments, listsFiles, isSpan bool
+	numbersDocuments, isExplained, namesKin, measures, counts, describes, directs, isOfMail, isOfAttachments, listsFiles, holdsNames, isSpan bool
 	// isRare is set if it has all its cells, and not only the sample's.
 	isRare bool
 	// cells are those of the rows that have no family column, or none that ties any. named are the names of documents that any may give.
@@ -114,9 +114,8 @@ func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
 		if follows || holders[cell.value] > 1 {
 			sets[cell.value], tied = true, tied+1
 		}
-		// Nearly every row is at the top of a rare column, so there a number as small as a count shows nothing by that.
-		// Parents have a number each, so most of theirs are above half of how many there are.
-		if follows && (!c.isRare || cell.number == 0 || 2*cell.number > uint64(len(holders))) {
+		// Nearly every row is at the top of a rare column, so only its heading tells counts from the lowest parents' numbers.
+		if follows && (!c.counts || cell.number == 0) {
 			followed++
 		}
 	}
@@ -131,8 +130,24 @@ func (c *unusedColumn) tiesRows(v *survey, scale float64) bool {
 	areNames := 2*c.words > len(cells) && (usual > 10 || usual > 5 && 2*runs > len(cells))
 	// Some phrase recurs in any column of them.
 	areRemarks := 2*c.phrases > len(cells) && 2*float64(tied)*scale < float64(len(cells))
-	areMeasures := 2*len(numbers) > len(cells) && 2*followed < tied+1 && meetByChance(numbers, float64(tied)*scale, slices.Max(slices.Collect(maps.Values(holders))), values)
+	areMeasures := 2*len(numbers) > len(cells) && 2*followed < tied+1 && !c.namesOnlyTops(v, holders) &&
+		meetByChance(numbers, float64(tied)*scale, slices.Max(slices.Collect(maps.Values(holders))), values)
 	return !areCategories && !areNames && !areRemarks && !areMeasures
+}
+
+// namesOnlyTops reports whether each of the sample's rows that the values name is at the top. That shows parents however
+// few of them were sampled, since a count or a size is as often the number of a row that has one itself.
+func (c *unusedColumn) namesOnlyTops(v *survey, values map[uint64]int) bool {
+	const fewest = 10
+	tops := 0
+	for value := range values {
+		if row, sampled := v.numbered[value]; sampled {
+			if tops++; !c.isTop(row, value) {
+				return false
+			}
+		}
+	}
+	return tops >= fewest && !c.counts
 }
 
 // meetByChance matches sizes and counts. Unlike serial numbers, few are shared or they have a long tail. Two of them are

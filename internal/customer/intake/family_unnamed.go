@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 )
 
@@ -106,6 +107,7 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 		}
 		c.isSpan, c.describes = c.isOfAttachments && sense.has(endsRange), sense.has(measures|describes) && !c.isOfAttachments
 		c.isOfMail, c.listsFiles = sense.has(mails), listsFiles.MatchString(plainName(key.name))
+		c.counts, c.holdsNames = headsCounts(key.name), sense.has(describes) || headsNames.MatchString(plainName(key.name))
 		c.isRare = v.fillings.isRare(key, v.in.Documents-v.in.Files)
 		v.byKey[key], v.columns = c, append(v.columns, c)
 	}
@@ -122,7 +124,7 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 		}
 	}
 	// Any small number is some document's, so a lone one counts only as a tie.
-	listsNumbers := c.isOfAttachments && len(names) > 1 && numbersStandAlone(cell, names)
+	listsNumbers := c.isOfAttachments && len(names) > 1 && (numbersStandAlone(cell, names) || v.mayListAmongWords(c, record, cell))
 	for _, name := range names {
 		if name = v.asID(c, bare(name)); !isNumber(name) || listsNumbers {
 			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
@@ -159,6 +161,19 @@ func numbersStandAlone(cell []byte, names [][]byte) bool {
 		return starts || ends || slices.ContainsFunc(names[slices.IndexFunc(names, isWhole)+1:], isWhole)
 	}
 	return starts && ends
+}
+
+// plainlyNoList matches a file's name with one number within it, and a count of files.
+var plainlyNoList = regexp.MustCompile(`(?i)^(` + notANumber + `\s+)+\d+,?\s+(` + notANumber + `\s+)*[^\s.]+\.\pL[\pL\d]{1,4}$|^\d+ (file|attachment|item)s?$`)
+
+// notANumber matches a word, unless it may be a file's whole name.
+const notANumber = `[^\s.]*[\pL&-][^\s.]*\.?`
+
+// mayListAmongWords reports whether all a cell's numbers count, though they could be part of a file's name. They do not
+// beside a column that gives the families: the only way past a refusal would be --no-families, which splits those.
+func (v *survey) mayListAmongWords(c *unusedColumn, record record, cell []byte) bool {
+	hasFamilies := record.hasFamilyColumn && v.kinds.hasFamilies(record) && (c.name != record.columns[familyRole] || !c.listsFiles)
+	return !hasFamilies && !c.holdsNames && !plainlyNoList.Match(cell)
 }
 
 func bare(name []byte) []byte { return bytes.Trim(name, " \r[]{}()'\"") }

@@ -88,6 +88,21 @@ var (
 // listsFiles matches the plain names of a document's own attachments. Under any other, a file that several rows name may be their parent.
 var listsFiles = regexp.MustCompile(`^(e?mail|message|msg|file|all)?(attach|attached|attachment)s?(file|doc|document)?s?(list)?$`)
 
+// headsNames matches the plain names of columns that hold names, in which a number is no document's.
+var headsNames = regexp.MustCompile(`names?$`)
+
+// countingWords matches a heading's words if they are "number of" something, or end in what is commonly counted.
+var countingWords = regexp.MustCompile(`^(#|n|nb|no|nr|num|number|total) .*s$|(^| )((dis)?like|(up|down)?vote|(page)?view|share|retweet|repost|quote|reaction|favou?rite|bookmark|` +
+	`follower|star|point|click|hit|visit|download|play|impression|mention|citation|answer|award|fork|slide|sheet|line|paragraph|character|edit|revision|redaction|error|attempt|retrie)s$|(^| )(qty|quantity)$`)
+
+func headsCounts(heading string) bool {
+	words := wordsOf(heading)
+	if strings.HasPrefix(heading, "#") {
+		words = slices.Insert(words, 0, "#")
+	}
+	return countingWords.MatchString(strings.Join(words, " "))
+}
+
 func wordsOf(heading string) (words []string) {
 	heading = heading[:min(len(heading), maxNameBytes)]
 	hasOneCase := heading == strings.ToUpper(heading) || heading == strings.ToLower(heading)
