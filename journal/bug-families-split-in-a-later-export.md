@@ -6,7 +6,7 @@
 
 **Fix.** That of [K17](bug-k17-families-split-under-an-unknown-name.md): each export is weighed by itself. Under `--family-column`, one that lacks that column goes by the usual names.
 
-**Limit.** Two exports that both number their families from 1 have them merged. Volumes of one export look the same, and a family may span those.
+**Limit.** Two exports that both number their families from 1 had them merged, which [is now mostly refused](bug-joined-exports-merge-families.md).
 
 **Test.** `TestFamiliesAreWholeOrRefused`, `TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead`.
 

@@ -44,6 +44,7 @@ type scanner struct {
 	// isTelling marks the rows that may show families by themselves, which no sample may leave out.
 	isTelling column[bool]
 	fillings  fillings
+	restarts  restarts
 	spans     spans
 	kinds     kinds
 	above     regularity
@@ -57,7 +58,7 @@ type scanner struct {
 }
 
 func newScanner(in *Input, options Options) *scanner {
-	return &scanner{in: in, options: options, reader: in.source.newReader(), digest: sha256.New(), fillings: fillings{}}
+	return &scanner{in: in, options: options, reader: in.source.newReader(), digest: sha256.New(), fillings: fillings{}, restarts: restarts{ended: map[uint64]bool{}}}
 }
 
 func (s *scanner) scan(ctx context.Context) error {
@@ -82,6 +83,9 @@ func (s *scanner) scan(ctx context.Context) error {
 	}
 	if len(s.problems) == 0 && len(s.in.Columns.Family) > 0 && !s.options.misreads {
 		s.dropNones(rows)
+		if err := s.checkRestarts(rows); err != nil {
+			return err
+		}
 	}
 	if len(s.problems) == 0 && s.options.FamilyKey == "" {
 		if err := s.checkFamilyKeys(rows); err != nil {
@@ -144,6 +148,7 @@ func (s *scanner) readRecords(ctx context.Context) error {
 				s.spans.add(table.spanOf(inTurn.lines, s.reader.lines, record), record.offset)
 			}
 			record.problem = cmp.Or(s.above.check(table, inTurn.lines, record), record.problem)
+			s.restarts.add(s.in.Rows(), record, table.sawHeader)
 		}
 		if err := s.admit(record); errors.Is(err, errNative) {
 			s.complain(record.offset, s.explainNative(record.offset, err))
