@@ -8,7 +8,7 @@
 
 **Cost.** More sound files need `--no-families`. Two cases of `TestOrdinaryColumnsAreNotTakenForFamiliesInAnyOrder` changed sides: 240 sets of fifty, and subjects in threes, under German names. They are the same bytes as families, and under the names "Volume" and "Subject" they still pass.
 
-**Limit.** Families of over 200 on average, or a few large ones, read as categories.
+**Limit.** Families of over 200 on average, or a few large ones, read as categories. They are the same bytes as volumes or ratings, which most exports have, so refusing them would refuse those.
 
 **Test.** `TestFamiliesAreWholeOrRefused`, `TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead`, `TestAnUnnamedFamilyColumnIsFoundInAnyOrderAndSpelling`.
 

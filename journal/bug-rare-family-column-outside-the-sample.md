@@ -8,4 +8,6 @@
 
 **Test.** `TestARareColumnIsWeighedInEveryRow`.
 
-**Cost.** Up to 10,000 rows are read again for each column. `try` on 300,000 rows of 22 columns took 13% to 21% longer, in one run each on a busy machine. Of 72 made-up exports with no families, one is newly refused, as its small form already was: rare counts under "Votes", beside IDs from 1. That [was mended](bug-rare-counts-taken-for-parents.md). An inner key of JSON is as rare as its outermost one, so a model that tried to break this fix still split families under `meta.bundle` where every line had `meta`. That is part of the known issue, since counting inner keys would walk every object in the first pass.
+**Cost.** Up to 10,000 rows are read again for each column. `try` on 300,000 rows of 22 columns took 13% to 21% longer, in one run each on a busy machine. Of 72 made-up exports with no families, one is newly refused, as its small form already was: rare counts under "Votes", beside IDs from 1. That [was mended](bug-rare-counts-taken-for-parents.md). Inner keys of JSON [were mended later](bug-rare-inner-key-of-full-metadata-is-missed.md).
+
+**Tried and undone:** weighing every column whole. `try` on a million rows of 22 columns then took 1,905 MiB and 172 s, against 182 MiB and 17 s, so the memory followed the unused cells. It also refused 100,000 invoices of which ten numbers recur, which are the same bytes as ten families.

@@ -23,13 +23,17 @@ func rowsAmong(usual, rare string, families int) string {
 }
 
 func TestARareColumnIsWeighedInEveryRow(t *testing.T) {
+	full := rowsAmong(`{"id": "A%d", "text": "a", "meta": {"lang": "en"}}`, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3)
 	const header, line = "id,text,Bundle\n", `{"id": "A%d", "text": "a", "set": null}`
 	expectReadings(t, map[string]reading{
-		"codes":           {files: load(header + rowsAmong("A%d,a,", "%s,b,F%d", 3)), refusal: `--family-column "Bundle"`},
-		"among zeros":     {files: load(header + rowsAmong("A%d,a,0", "%s,b,F%d", 3)), refusal: `--family-column "Bundle"`},
-		"a parent's ID":   {files: load(header + rowsAmong("A%d,a,", "%s,b,A%d", 1)), refusal: `--family-column "Bundle"`},
-		"under a key":     {files: load(rowsAmong(line, `{"id": %q, "text": "b", "set": "F%d"}`, 3)), refusal: `--family-column "set"`},
-		"or an inner one": {files: load(rowsAmong(line, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3)), refusal: `--family-column "meta.set"`},
+		"codes":               {files: load(header + rowsAmong("A%d,a,", "%s,b,F%d", 3)), refusal: `--family-column "Bundle"`},
+		"among zeros":         {files: load(header + rowsAmong("A%d,a,0", "%s,b,F%d", 3)), refusal: `--family-column "Bundle"`},
+		"a parent's ID":       {files: load(header + rowsAmong("A%d,a,", "%s,b,A%d", 1)), refusal: `--family-column "Bundle"`},
+		"under a key":         {files: load(rowsAmong(line, `{"id": %q, "text": "b", "set": "F%d"}`, 3)), refusal: `--family-column "set"`},
+		"in a full object":    {files: load(full), refusal: `--family-column "meta.set"`},
+		"or in a folder":      {files: files{"part-0.jsonl": full, "part-1.jsonl": `{"id": "C", "text": "c"}`}, refusal: `--family-column "meta.set"`},
+		"after ever new keys": {files: load(rowsAmong(`{"id": "A%d", "text": "a", "seen": {"k%d": 1}}`, `{"id": %q, "text": "b", "set": "F%d"}`, 3)), refusal: `--family-column "set"`},
+		"or an inner one":     {files: load(rowsAmong(line, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3)), refusal: `--family-column "meta.set"`},
 	})
 	if in := scan(t, loadFile(t, header+rowsAmong("A%d,a,", "%[1]s,b,Hot", 30)), Options{}); in.Families != 0 {
 		t.Errorf("a rare mark makes %d families", in.Families)
@@ -105,11 +109,6 @@ func isSplitInSilence(t *testing.T, input string) bool {
 
 func TestAFewFamiliesInAFullColumnAreFound(t *testing.T) {
 	input := "id,text,Bundle\n" + rowsAmong("A%d,a,G%d", "%s,b,F%d", 3)
-	knownbugs.Expect(t, "few-families-under-an-unknown-name", isSplitInSilence(t, input), "families are split with no error")
-}
-
-func TestAFewFamiliesInAFullObjectAreFound(t *testing.T) {
-	input := rowsAmong(`{"id": "A%d", "text": "a", "meta": {"lang": "en"}}`, `{"id": %q, "text": "b", "meta": {"set": "F%d"}}`, 3)
 	knownbugs.Expect(t, "few-families-under-an-unknown-name", isSplitInSilence(t, input), "families are split with no error")
 }
 

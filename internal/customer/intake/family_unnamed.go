@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 )
 
@@ -32,6 +31,8 @@ type survey struct {
 	next *reader
 	// nests tells of each JSON key that was seen whether it names attachments.
 	nests map[string]bool
+	// disputed is the refusal for the first number that may contradict the family column.
+	disputed error
 }
 
 // checkOtherFamilies refuses an input in which a column holds families that would be split.
@@ -61,7 +62,7 @@ func (s *scanner) checkOtherFamilies(byID []uint32) error {
 			return v.refusal(c)
 		}
 	}
-	return nil
+	return v.disputed
 }
 
 // weigh takes only attachments and rare columns from a row that is not of the sample.
@@ -125,8 +126,11 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 	}
 	// Any small number is some document's, so a lone one counts only as a tie.
 	listsNumbers := c.isOfAttachments && len(names) > 1 && (numbersStandAlone(cell, names) || v.mayListAmongWords(c, record, cell))
+	isDisputed := listsNumbers && v.hasFamiliesBeside(c, record) && c.name != record.columns[familyRole] && mayBeOneName(cell, names)
 	for _, name := range names {
-		if name = v.asID(c, bare(name)); !isNumber(name) || listsNumbers {
+		if name = v.asID(c, bare(name)); isNumber(name) && isDisputed {
+			v.noteDisputed(c, record, row, name)
+		} else if !isNumber(name) || listsNumbers {
 			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
 		}
 	}
@@ -148,32 +152,6 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 			c.spansOthers = c.spansOthers || bytes.Compare(record.id, next.id) < 0 && bytes.Compare(next.id, end) <= 0
 		}
 	}
-}
-
-// numbersStandAlone tells a list's numbers from those in a file's name, which often has spaces around them, and seldom commas.
-func numbersStandAlone(cell []byte, names [][]byte) bool {
-	isWhole := func(name []byte) bool { return isNumber(bare(name)) }
-	starts, ends := isWhole(names[0]), isWhole(names[len(names)-1])
-	switch {
-	case bytes.ContainsAny(cell, ";|\n®"):
-		return true
-	case bytes.ContainsRune(cell, ','):
-		return starts || ends || slices.ContainsFunc(names[slices.IndexFunc(names, isWhole)+1:], isWhole)
-	}
-	return starts && ends
-}
-
-// plainlyNoList matches a file's name with one number within it, and a count of files.
-var plainlyNoList = regexp.MustCompile(`(?i)^(` + notANumber + `\s+)+\d+,?\s+(` + notANumber + `\s+)*[^\s.]+\.\pL[\pL\d]{1,4}$|^\d+ (file|attachment|item)s?$`)
-
-// notANumber matches a word, unless it may be a file's whole name.
-const notANumber = `[^\s.]*[\pL&-][^\s.]*\.?`
-
-// mayListAmongWords reports whether all a cell's numbers count, though they could be part of a file's name. They do not
-// beside a column that gives the families: the only way past a refusal would be --no-families, which splits those.
-func (v *survey) mayListAmongWords(c *unusedColumn, record record, cell []byte) bool {
-	hasFamilies := record.hasFamilyColumn && v.kinds.hasFamilies(record) && (c.name != record.columns[familyRole] || !c.listsFiles)
-	return !hasFamilies && !c.holdsNames && !plainlyNoList.Match(cell)
 }
 
 func bare(name []byte) []byte { return bytes.Trim(name, " \r[]{}()'\"") }

@@ -33,6 +33,8 @@ type record struct {
 	mayAttach bool
 	// others are the columns with no role in which it has a value.
 	others []string
+	// innerOthers are the keys within those that have one. Only the first pass finds them.
+	innerOthers []string
 	// isListed is set for a file in a folder, whose ID and path are its name there.
 	isListed bool
 	// columns names the column that played each role, if any was filled.
