@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 )
 
@@ -118,20 +119,25 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 // noteNamed keeps the names that a cell gives, be it one, a list or a range.
 func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []byte) {
 	names := [][]byte{cell}
+	mayList := c.isOfAttachments && !c.holdsNames && (c.name != record.columns[familyRole] || c.listsFiles)
 	if _, isID := v.rowOf(v.byID, nameHash(cell)); !isID && len(cell) < hugeBytes {
 		names = bytes.FieldsFunc(cell, func(r rune) bool { return r == ';' || r == ',' || r == '|' || r == '\n' || r == '®' })
 		if len(names) == 1 && c.isOfAttachments {
-			names = bytes.Fields(cell)
+			names = bytes.Fields(names[0])
+		}
+		if mayList {
+			names = v.withEndsOfRanges(names, !v.hasFamiliesBeside(c, record))
 		}
 	}
+	isList := len(names) > 1 || len(names) == 1 && mayList && listOfOne.Match(cell)
 	// Any small number is some document's, so a lone one counts only as a tie.
-	listsNumbers := c.isOfAttachments && len(names) > 1 && (numbersStandAlone(cell, names) || v.mayListAmongWords(c, record, cell))
+	listsNumbers := c.isOfAttachments && isList && (numbersStandAlone(cell, names) || v.mayListAmongWords(c, record, cell))
 	isDisputed := listsNumbers && v.hasFamiliesBeside(c, record) && c.name != record.columns[familyRole] && mayBeOneName(cell, names)
 	for _, name := range names {
 		if name = v.asID(c, bare(name)); isNumber(name) && isDisputed {
 			v.noteDisputed(c, record, row, name)
 		} else if !isNumber(name) || listsNumbers {
-			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || len(names) > 1
+			c.named, c.lists = append(c.named, identifier{value: nameHash(name), row: row}), c.lists || isList
 		}
 	}
 	if c.name == record.columns[familyRole] && len(cell) <= 2*MaxIDBytes {
@@ -152,6 +158,37 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 			c.spansOthers = c.spansOthers || bytes.Compare(record.id, next.id) < 0 && bytes.Compare(next.id, end) <= 0
 		}
 	}
+}
+
+// listOfOne matches a name that is written as a list.
+var listOfOne = regexp.MustCompile(`^\[[^ ]+\]$|^[^ ]+[;|]$`)
+
+// withinRange matches what may stand between a range's ends.
+var withinRange = regexp.MustCompile(`[-–—~:]|\.\.+`)
+
+// withEndsOfRanges puts its two ends for each range that starts at a document. A range of bare numbers may be one of years.
+func (v *survey) withEndsOfRanges(names [][]byte, takesNumbers bool) (all [][]byte) {
+	isID := func(name []byte) bool {
+		_, found := v.rowOf(v.byID, nameHash(name))
+		return found
+	}
+	for _, name := range names {
+		ends := [][]byte{name}
+		if name = bare(name); len(name) <= 2*MaxIDBytes && !isID(name) {
+			for _, at := range withinRange.FindAllIndex(name, -1) {
+				first, last := bare(name[:at[0]]), bare(name[at[1]:])
+				switch {
+				case len(last) == 0 || !isID(first):
+				case isNumber(first) && takesNumbers && isNumber(last) && isID(last), !isNumber(first) && areAkin(first, last):
+					ends = [][]byte{first, last}
+				case !isNumber(first) && isNumber(last): // It has only the digits that differ.
+					ends = [][]byte{first, name}
+				}
+			}
+		}
+		all = append(all, ends...)
+	}
+	return all
 }
 
 func bare(name []byte) []byte { return bytes.Trim(name, " \r[]{}()'\"") }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"capline/internal/lab/knownbugs"
 )
 
@@ -41,6 +43,11 @@ func TestKnownJoinedExportsShareTheirFamiliesNumbers(t *testing.T) {
 	const header = "id,Family,text\n"
 	_, found := counted(t, header+"A1,1,a\nA2,1,b\n"+header+"B1,1,c\nB2,1,d\n")
 	knownbugs.Expect(t, "joined-exports-merge-families", found == 1, fmt.Sprint("two families are read as ", found))
+}
+
+func TestKnownAnExportJoinedToTheLastLineOfOneInUTF16IsLost(t *testing.T) {
+	found, _ := counted(t, encode(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "id,text\nA1,a")+"id,text\nB1,bb\n")
+	knownbugs.Expect(t, "export-joined-to-an-open-line-of-utf16", found == 1, fmt.Sprint("two documents are read as ", found))
 }
 
 func TestKnownBrokenQuotingThatReadsAsSoundIsTaken(t *testing.T) {

@@ -79,6 +79,17 @@ func (s saving) export(r *rand.Rand, volume string, hidden bool) (content string
 	return encode(s.charset, content), docs
 }
 
+// The test below found this, with more seeds.
+func TestAnExportInUTF8BetweenTwoInUTF16IsRefused(t *testing.T) {
+	wide := func(volume string) string {
+		return encode(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "Type,id,text\n"+rowsOf("Memo,"+volume+"%d,a", 0, 3))
+	}
+	for _, rows := range []int{1, 31} {
+		narrow := "Types,id,text\n" + rowsOf("Memo,B%d,bb", 0, rows)
+		expectError(t, loadFile(t, wide("A")+narrow+strings.Repeat("\n", len(narrow)%2)+wide("C")), Options{}, "another encoding")
+	}
+}
+
 func TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead(t *testing.T) {
 	refused := 0
 	for seed := range uint64(500) {

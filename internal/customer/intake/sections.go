@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,6 +71,9 @@ func (h *header) next(fields [][]byte, around neighbours, options Options) (*hea
 		return nil, nil
 	}
 	switch next, err := readTableHeader(fields, options); {
+	// Read as UTF-16, a whole export in UTF-8 has no line's end, and runs into the next one's mark and first heading.
+	case err == nil && bytes.LastIndex(fields[0], byteOrderMark) > len(byteOrderMark):
+		return nil, errors.New("something stands before the byte-order mark of the export that starts here, which may be an export in another encoding: pass each export by itself")
 	case err == nil && mayBeDocument:
 		return h.settle(&next, fields, around, options)
 	case err == nil:
