@@ -72,7 +72,7 @@ A ledger's process ends right afterwards, which is no worse than a crash, but a 
 
 **Cause.** After 2 s without the shard a deletion had a problem, and a client gives up as soon as it hears of one. An election on a busy machine was enough. `7781b03` does the same.
 
-**Fix.** It waits 15 s for the shard. The question whether the shard is still writing the archive keeps its 2 s.
+**Fix.** It waits 15 s for the shard. That [left out archived jobs](bug-delete-of-an-ended-job-outwaits-no-stall.md) at first.
 
 **Test.** `TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne`.
 

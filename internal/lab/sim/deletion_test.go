@@ -13,6 +13,15 @@ import (
 )
 
 func TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne(t *testing.T) {
+	t.Run("running", func(t *testing.T) { deleteDuringOutages(t, false) })
+	t.Run("archived", func(t *testing.T) { deleteDuringOutages(t, true) })
+}
+
+func deleteDuringOutages(t *testing.T, archived bool) {
+	problem := "has not caught up"
+	if archived {
+		problem = "may still be writing"
+	}
 	play(t, 6, func(w *world) {
 		w.open()
 		// The first three ledgers have the directory.
@@ -31,10 +40,14 @@ func TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne(t *testing.T) {
 				id = j.ID()
 				isFar = slices.Min(groups[must.Get(w.customer.Status(w.ctx, id)).Shard].Members) > layout.NodeID(3)
 			}
+			if archived {
+				w.archive(id)
+				time.Sleep(10 * time.Second) // The shard tells the directory that it has dropped the job.
+			}
 			time.AfterFunc(outage, w.network.cut(links))
 			err := w.customer.Delete(w.ctx, id)
 			pending, isPending := errors.AsType[*client.PendingDeletion](err)
-			if named := isPending && strings.Contains(pending.Problem, "has not caught up"); outage < time.Minute && err != nil || outage == time.Minute && !named {
+			if named := isPending && strings.Contains(pending.Problem, problem); outage < time.Minute && err != nil || outage == time.Minute && !named {
 				w.failf("with its shard away for %v, the deletion gives %v", outage, err)
 			}
 			time.Sleep(2 * outage)

@@ -182,9 +182,7 @@ func (s *Server) awaitDropped(ctx context.Context, d *localDirectory, j *directo
 	if err := d.awaitShard(waiting, j.Shard, j.Dropped); err != nil || j.Dropped == 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, purgeRetry)
-	defer cancel()
-	if _, err := archivedRPC.call(ctx, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard}); err != nil {
+	if _, err := archivedRPC.call(waiting, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard}); err != nil {
 		return fmt.Errorf("shard %d may still be writing the job's archive", j.Shard)
 	}
 	return nil

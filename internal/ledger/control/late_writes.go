@@ -42,16 +42,20 @@ func (s *Server) mayBeUploading(ctx context.Context, j *directory.Job) bool {
 }
 
 // archivedRPC returns once a shard's leader is writing neither a job's archive nor its charges. It cannot begin again if the shard has dropped the job.
+// A leader that is still writing after purgeRetry says so, which lets the caller wait longer for one that is silent.
 var archivedRPC = rpc[query, api.None]("/v1/control/await-archiving")
 
 func (s *Server) serveArchived(ctx context.Context, q query) (api.None, error) {
 	if _, err := s.leadingShard(q.Shard); err != nil {
 		return api.None{}, err
 	}
+	giveUp := time.After(purgeRetry)
 	for ended, id := range s.archiving.Range {
 		if id == q.Job {
 			select {
 			case <-ended.(chan struct{}):
+			case <-giveUp:
+				return api.None{}, api.Errorf(api.Unavailable, "job %s is still being written", id)
 			case <-ctx.Done():
 				return api.None{}, ctx.Err()
 			}
