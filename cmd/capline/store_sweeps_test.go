@@ -113,7 +113,14 @@ func TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts(t *testing.T) {
 	submit := p.start("submit", folderOf(t, documents(20)), "--cap", "100%")
 	eventually(t, func() (bool, any) { return stored.Load(), "no key" })
 	submit.kill()
-	p.rule.Store(nil)
+	// A call of the dead submit may still be on its way. If its key were taken, a job would own it.
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/keys/") {
+			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	})
 	for restarts := 0; len(p.stored("/keys/")) > 0; restarts++ {
 		if restarts == 30 {
 			t.Fatalf("%q is left", p.stored("/keys/"))
