@@ -27,6 +27,11 @@ func (n *node) authority() *pki.Authority {
 	})
 }
 
+func (n *node) timeIsAgreed() bool {
+	_, agreed := n.clock.Now()
+	return agreed
+}
+
 // compareClocks keeps up with the other ledgers' clocks, until ctx ends.
 func (n *node) compareClocks(ctx context.Context) {
 	for wait, problem := askFirstClocksEvery, ""; ; {
@@ -39,7 +44,7 @@ func (n *node) compareClocks(ctx context.Context) {
 			return
 		}
 		wait = min(2*wait, askClocksEvery)
-		if _, agreed := n.clock.Now(); !agreed {
+		if !n.timeIsAgreed() {
 			wait = askFirstClocksEvery
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // mountAdmission serves what a placer asks before it links: a certificate, and proof that the two share a blob store.
 func (n *node) mountAdmission(mux *http.ServeMux) {
-	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.placerTokens.Accepted))
+	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.placerTokens.Accepted, n.timeIsAgreed))
 	witness, marks := setup.NewWitness(n.store, n.config.Node), control.Marks(n.store, n.vault)
 	mux.Handle("POST "+setup.WitnessPath, pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		setup.NameLedgers(w, n.mesh.Layout())

@@ -23,6 +23,9 @@ import (
 // CertificatePath is where a ledger serves Authority.PlacerHandler.
 const CertificatePath = "/v1/placer-certificate"
 
+// ownClockHeader marks a certificate that is dated by one ledger's clock alone.
+const ownClockHeader = "Capline-Own-Clock"
+
 const (
 	// renewAfter leaves a placer most of a Lifetime in which to ride out an outage of the ledgers.
 	renewAfter     = time.Hour
@@ -101,51 +104,73 @@ func (c *Credential) renew(ctx context.Context) error {
 	return nil
 }
 
-// PlacerCredential gets a placer's credential from the first of the ledgers that answers.
-// No quorum is needed. ledgers is called again at each renewal.
+// PlacerCredential gets a placer's credential from the first of the ledgers that answers and is sure of the time.
+// No quorum is needed: failing that it takes the certificate that ends last, unless its present one lasts longer.
+// ledgers is called again at each renewal.
 func PlacerCredential(ctx context.Context, root Root, token string, ledgers func() []string) (*Credential, error) {
 	client := root.Client().HTTP(Ledger)
+	var heldUntil time.Time
 	return newCredential(ctx, root, func(ctx context.Context, key ed25519.PublicKey) ([]byte, error) {
 		defer client.CloseIdleConnections()
-		failures := []error{errors.New("no ledger gave a certificate")}
+		var best []byte
+		failures, asked := []error{errors.New("no ledger gave a certificate")}, map[string]bool{}
 		for _, addr := range ledgers() {
-			der, err := requestCertificate(ctx, client, addr, token, key)
-			if err == nil {
-				return der, nil
+			if asked[addr] {
+				continue
 			}
-			failures = append(failures, err)
+			asked[addr] = true
+			switch leaf, sure, err := requestCertificate(ctx, client, addr, token, key); {
+			case err != nil:
+				failures = append(failures, err)
+			case sure:
+				heldUntil = leaf.NotAfter
+				return leaf.Raw, nil
+			case leaf.NotAfter.Before(heldUntil):
+				failures = append(failures, fmt.Errorf("ledger %s has compared its clock with no other's, and offers a certificate that ends sooner", addr))
+			default:
+				best, heldUntil = leaf.Raw, leaf.NotAfter
+			}
 		}
-		return nil, errors.Join(failures...)
+		if best == nil {
+			return nil, errors.Join(failures...)
+		}
+		return best, nil
 	})
 }
 
-func requestCertificate(ctx context.Context, client *http.Client, addr, token string, key ed25519.PublicKey) ([]byte, error) {
+func requestCertificate(ctx context.Context, client *http.Client, addr, token string, key ed25519.PublicKey) (_ *x509.Certificate, sure bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, issueTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+CertificatePath, bytes.NewReader(key))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	switch response.StatusCode {
 	case http.StatusOK:
-		return io.ReadAll(io.LimitReader(response.Body, maxCertificate))
+		der, err := io.ReadAll(io.LimitReader(response.Body, maxCertificate))
+		if err != nil {
+			return nil, false, err
+		}
+		leaf, err := x509.ParseCertificate(der)
+		return leaf, response.Header.Get(ownClockHeader) == "", err
 	case http.StatusUnauthorized:
-		return nil, ErrTokenRefused
+		return nil, false, ErrTokenRefused
 	}
-	return nil, fmt.Errorf("ledger %s answered %s", addr, response.Status)
+	return nil, false, fmt.Errorf("ledger %s answered %s", addr, response.Status)
 }
 
 // HashToken returns what a ledger keeps of a placer token.
 func HashToken(token string) ident.Hash { return sha256.Sum256([]byte(token)) }
 
 // PlacerHandler gives a placer's certificate to whoever shows a token whose hash is among those in force.
-func (a *Authority) PlacerHandler(inForce func(context.Context) ([]ident.Hash, error)) http.Handler {
+// agreed tells whether the authority's clock has been compared with another's.
+func (a *Authority) PlacerHandler(inForce func(context.Context) ([]ident.Hash, error), agreed func() bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		accepted, err := inForce(r.Context())
 		if err != nil {
@@ -160,6 +185,9 @@ func (a *Authority) PlacerHandler(inForce func(context.Context) ([]ident.Hash, e
 		if err != nil || len(key) != ed25519.PublicKeySize {
 			http.Error(w, "the body must be an Ed25519 public key", http.StatusBadRequest)
 			return
+		}
+		if !agreed() {
+			w.Header().Set(ownClockHeader, "1")
 		}
 		der, err := a.issueNow(Placer, key)
 		if err != nil {

@@ -39,13 +39,19 @@ func expired(role Role) *Credential {
 
 // serve starts a server with one protocol for each role, which greets its peer with the protocol's name.
 func serve(t *testing.T, credential *Credential) string {
+	return serveAs(t, credential, ours, true)
+}
+
+// serveAs is serve with the authority that dates placers' certificates.
+func serveAs(t *testing.T, credential *Credential, authority *Authority, agreed bool) string {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	greet := func(conn *tls.Conn) {
 		_, _ = io.WriteString(conn, conn.ConnectionState().NegotiatedProtocol)
 		_ = conn.Close()
 	}
 	mux := http.NewServeMux()
-	mux.Handle(CertificatePath, ours.PlacerHandler(func(context.Context) ([]ident.Hash, error) { return []ident.Hash{HashToken(testToken)}, nil }))
+	inForce := func(context.Context) ([]ident.Hash, error) { return []ident.Hash{HashToken(testToken)}, nil }
+	mux.Handle(CertificatePath, authority.PlacerHandler(inForce, func() bool { return agreed }))
 	mux.Handle("/inner", Require(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Ledger))
 	server := Server{Credential: credential, AskCertificates: true, HTTP: mux, Logger: slog.New(slog.DiscardHandler),
 		Protocols: map[string]Protocol{"raft": {Ledger, greet}, "link": {Placer, greet}, "open": {Anyone, greet}}}
@@ -170,6 +176,51 @@ func TestAPlacerGetsAndRenewsItsCertificateOnlyWithTheToken(t *testing.T) {
 	}
 	if !admitted(t, placer.Client(), addr, "link") || admitted(t, placer.Client(), addr, "raft") {
 		t.Error("the renewed certificate is not a placer's")
+	}
+}
+
+func TestALedgerThatGoesByItsOwnClockIsAPlacersLastResort(t *testing.T) {
+	now, offs := time.Now().Truncate(time.Second), map[string]time.Duration{}
+	ledger := func(off time.Duration, agreed bool) string {
+		authority := ours.By(func() (_, _ time.Time) { return now.Add(off), now.Add(off) })
+		addr := serveAs(t, must(authority.Credential(Ledger)), authority, agreed)
+		offs[addr] = off
+		return addr
+	}
+	slow, fast, alone, sound := ledger(-2*Lifetime, false), ledger(2*Lifetime, false), ledger(time.Minute, false), ledger(0, true)
+	// A request that a busy machine lets run out makes a ledger seem down, so such a case is tried again.
+	settles := func(first, then []string, want string) bool {
+		ledgers := first
+		placer, err := PlacerCredential(t.Context(), ours.Root(), testToken, func() []string { return ledgers })
+		if err != nil {
+			return false
+		}
+		ledgers = then
+		_ = placer.renew(t.Context()) // It may rightly keep what it has.
+		return placer.Expires().Equal(now.Add(offs[want] + Lifetime))
+	}
+	for name, c := range map[string]struct {
+		first, then []string
+		want        string
+	}{
+		"a slow clock first":                {[]string{slow, sound}, nil, sound},
+		"a fast clock first":                {[]string{fast, sound}, nil, sound},
+		"a cold start":                      {[]string{alone}, nil, alone},
+		"a cold start with a slow clock":    {[]string{slow, alone, slow}, nil, alone},
+		"a renewal with a slow clock first": {[]string{alone}, []string{slow, sound}, sound},
+		"a renewal with only a slow clock":  {[]string{sound}, []string{slow}, sound},
+		"a renewal with only a lone ledger": {[]string{sound}, []string{alone}, alone},
+		"a renewal after only a fast clock": {[]string{fast}, []string{fast, sound}, sound},
+	} {
+		for {
+			began := time.Now()
+			if settles(c.first, c.then, c.want) {
+				break
+			} else if time.Since(began) < issueTimeout {
+				t.Errorf("%s: the placer has the wrong ledger's certificate, or none", name)
+				break
+			}
+		}
 	}
 }
 
