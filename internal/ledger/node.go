@@ -112,6 +112,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	if n.placerTokens, err = config.OpenPlacerTokens(store); err != nil {
 		return nil, err
 	}
+	n.placerTokens.AskPeers = n.askPeersTokens
 	n.credential.DialVia(around.Dial)
 	n.vault.UseStore(&n.writes)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)

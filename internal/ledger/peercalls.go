@@ -39,6 +39,7 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 		return nil, n.config.RememberBackup(time.Now().Unix())
 	}))
 	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
+	mux.Handle("POST "+placerTokensPath, mesh.Handle(n.placerTokens.LastRuling))
 	mux.Handle("POST "+reachPath, mesh.Handle(n.serveReach))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.ProvedPath, mesh.Handle(n.serveProved))

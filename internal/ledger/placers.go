@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/control"
@@ -12,6 +13,12 @@ import (
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 )
+
+const placerTokensPath = "/v1/node/placer-tokens"
+
+func (n *node) askPeersTokens(ctx context.Context, within time.Duration, hear func(layout.NodeID, []byte)) {
+	n.askPeers(ctx, within, placerTokensPath, hear)
+}
 
 // mountAdmission serves what a placer asks before it links: a certificate, and proof that the two share a blob store.
 func (n *node) mountAdmission(mux *http.ServeMux) {

@@ -89,6 +89,9 @@ func (c LedgerConfig) noteUnedited() error {
 
 // PlacerTokens tells a ledger which tokens get a placer's certificate.
 type PlacerTokens struct {
+	// AskPeers may be set before the first call.
+	AskPeers AskPeers
+
 	config LedgerConfig
 	store  *Store
 
@@ -122,19 +125,25 @@ func (t *PlacerTokens) editedSince(note tokenNote) bool {
 	return !slices.Equal(t.config.PlacerTokens, note.Configured)
 }
 
-// Accepted returns the hashes of the tokens in force. While the store fails, those are the last that the ledger knew.
+// Accepted returns the hashes of the tokens in force. While the store fails, those are the last that the ledger knew,
+// less any that another ledger knows to have been withdrawn since.
 func (t *PlacerTokens) Accepted(ctx context.Context) ([]ident.Hash, error) {
+	peers := t.peersRulings()
 	note, err := t.refresh(ctx)
+	accepted := note.Ruling.Accepted
 	switch {
 	case t.editedSince(note):
-		return note.edit(note.Ruling, t.config.PlacerTokens).Accepted, nil
+		accepted = note.edit(note.Ruling, t.config.PlacerTokens).Accepted
 	case err != nil && note.Ruling.Number == 0:
 		return nil, fmt.Errorf("the ledger has yet to read the placers' tokens from the blob store: %w", err)
 	case note.Ruling.strange(t.config.PlacerTokens):
 		// One of the two has a token that was shut out, so only those in both are safe.
-		return without(note.Ruling.Accepted, without(note.Ruling.Accepted, t.config.PlacerTokens)), nil
+		accepted = without(accepted, without(accepted, t.config.PlacerTokens))
 	}
-	return note.Ruling.Accepted, nil
+	if err != nil {
+		accepted = without(accepted, note.Ruling.withdrawnAfter((<-peers).Val.([]tokenRuling)))
+	}
+	return accepted, nil
 }
 
 // Settle records an edit of the config in the store, and reports whether the config then has just the tokens in force.
