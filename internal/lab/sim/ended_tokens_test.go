@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -125,6 +127,7 @@ func callsAtTheStore() []callKind {
 	return []callKind{
 		{"submit", client.Customer, func(w *world, s *suspect) (func() error, func() any) { return submit(w, s), nil }, nil},
 		{"submit-with-its-key-and-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) { return submit(w, s), w.listsOf(s) }, reissued},
+		{"put-list", client.Customer, putListOfAnOpenJob, nil},
 		{"prepare", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
 			var prepared api.Prepared
 			return func() (err error) {
@@ -156,6 +159,16 @@ func callsAtTheStore() []callKind {
 			return func() error { return errorOf(s.Invite(w.ctx, client.Customer, freshName())) }, nil
 		}, nil},
 	}
+}
+
+// putListOfAnOpenJob ends in the command that lists an earlier release's job. Today's are listed already, so only its success shows.
+func putListOfAnOpenJob(w *world, s *suspect) (func() error, func() any) {
+	part, listed := api.ListPart{Job: w.cancelled(s).ID(), Sealed: []byte{1}}, false
+	return func() error {
+		_, err := api.PutList.Call(w.ctx, s.Caller(), part)
+		listed = err == nil
+		return err
+	}, func() any { return listed }
 }
 
 // cancelled returns an archived job that nobody has read.
@@ -191,12 +204,29 @@ func (s *turnstile) approach(h *host, a access) {
 func TestNoCallTakesEffectAfterItsTokenHasEndedWhereverItWasStopped(t *testing.T) {
 	t.Parallel()
 	for _, kind := range callsAtTheStore() {
-		t.Run(kind.name, func(t *testing.T) { stopAtEachStep(t, kind) })
+		t.Run(kind.name, func(t *testing.T) { play(t, 3, stopAtEachStep(kind)) })
 	}
 }
 
-func stopAtEachStep(t *testing.T, kind callKind) {
-	play(t, 3, func(w *world) {
+func TestALaterPartOfAnOpenJobsListIsNotStoredAfterItsTokenHasEnded(t *testing.T) {
+	failure := perform(t, hangAfter, 3, stopAtEachStep(callKind{"put-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
+		id := w.cancelled(s).ID()
+		return func() error {
+				return errorOf(api.PutList.Call(w.ctx, s.Caller(), api.ListPart{Job: id, Number: 1, Sealed: []byte{1}}))
+			}, func() any {
+				part := api.ListPart{Job: id, Number: 1, StoredBy: w.ledgers[0].config.Vault().Incarnation()}
+				return errorOf(api.GetList.Call(w.ctx, cmp.Or(s.heir, s.Client).Caller(), part)) == nil
+			}
+	}, reissued}))
+	_, evidence, shown := strings.Cut(failure, "FAILURE: put-list took effect ")
+	if failure != "" && !shown {
+		t.Fatal(failure)
+	}
+	knownbugs.Expect(t, "list-part-lands-after-its-token-ended", shown, evidence)
+}
+
+func stopAtEachStep(kind callKind) func(*world) {
+	return func(w *world) {
 		gate := &turnstile{stopped: make(chan struct{}), passed: make(chan struct{})}
 		w.bucket.approached = gate.approach
 		w.open()
@@ -226,7 +256,7 @@ func stopAtEachStep(t *testing.T, kind callKind) {
 				w.failf("%s took effect after its token was %s: from\n%s\nto\n%s", kind.name, ending, before, after)
 			}
 		}
-	})
+	}
 }
 
 // callsAtTheDirectory are the calls that are one command.
@@ -262,6 +292,13 @@ func (w *world) callsAtTheDirectory() []callKind {
 			j := w.cancelled(s)
 			return func() error { return s.Delete(w.ctx, j.ID()) }, nil
 		}, nil},
+		{"delete-runs", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
+			j := w.cancelled(s)
+			rerun := must.Get(s.Rerun(w.ctx, j, client.RerunOptions{Weight: 2})).Job.ID()
+			w.archive(rerun)
+			return func() error { return s.DeleteRuns(w.ctx, j.ID(), []ident.Job{rerun}) }, nil
+		}, nil},
+		{"put-list", client.Customer, putListOfAnOpenJob, nil},
 		{"invite", client.Operator, func(w *world, s *suspect) (func() error, func() any) {
 			return func() error { return errorOf(s.Invite(w.ctx, client.Operator, freshName())) }, nil
 		}, nil},
@@ -351,6 +388,7 @@ func TestNoCallOnItsWayToAShardTakesEffectAfterItsTokenHasEnded(t *testing.T) {
 			{"cancel", client.Operator, cancel, nil},
 			{"cancel", client.Customer, cancel, nil},
 			{"resume", client.Customer, about(func(s *suspect, id ident.Job) error { return errorOf(s.Resume(w.ctx, id, 0)) }), nil},
+			{"give-up", client.Customer, about(func(s *suspect, id ident.Job) error { return errorOf(s.GiveUp(w.ctx, id, 0)) }), nil},
 			{"transcript", client.Customer, about(func(s *suspect, id ident.Job) error { return errorOf(s.Transcript(w.ctx, id)) }), nil},
 			{"store", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
 				return func() error { storing.Store(true); return errorOf(w.submit(w.ctx, s.Client)) }, nil

@@ -22,15 +22,25 @@ const sceneVariable = "CAPLINE_SIM_SCENE"
 
 // play runs a scripted story in place of a storm, with so many ledgers, and in a process of its own as a seed is.
 // The clock is the simulation's, so a busy machine changes nothing in it.
-func play(t *testing.T, ledgers int, script func(*world)) {
+func play(t *testing.T, ledgers int, script func(*world)) { playWithin(t, hangAfter, ledgers, script) }
+
+// playWithin is play for a story that takes much real time.
+func playWithin(t *testing.T, limit time.Duration, ledgers int, script func(*world)) {
+	if failure := perform(t, limit, ledgers, script); failure != "" {
+		t.Error(failure)
+	}
+}
+
+// perform returns how a story failed, if it did. In the story's own process it does not return.
+func perform(t *testing.T, limit time.Duration, ledgers int, script func(*world)) (failure string) {
 	if os.Getenv(sceneVariable) == "" {
 		t.Parallel()
-		command := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+hangAfter.String())
+		command := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+limit.String())
 		command.Dir, command.Env = t.TempDir(), append(os.Environ(), sceneVariable+"=1", "GOMAXPROCS=1")
 		if history, err := command.CombinedOutput(); err != nil {
-			t.Errorf("%v, after:\n%s", err, history[max(0, len(history)-8000):])
+			return fmt.Sprintf("%v, after:\n%s", err, history[max(0, len(history)-8000):])
 		}
-		return
+		return ""
 	}
 	p := newPlan(1)
 	p.file.Cluster = scenario.Cluster{Ledgers: ledgers, Replicas: 3, Placers: 2}
@@ -41,6 +51,7 @@ func play(t *testing.T, ledgers int, script func(*world)) {
 		w.end("")
 	})
 	os.Exit(min(1, len(outcome.Failure)))
+	return ""
 }
 
 // open founds the cluster, and returns once each group has the leader that the layout prefers.
