@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/ledger"
 	"capline/internal/ledger/mesh"
@@ -112,11 +113,18 @@ func (w *world) found() {
 
 func (w *world) servers() []*program { return slices.Concat(w.ledgers, w.placers) }
 
+func (w *world) storeOf(p *process) blob.Store {
+	if w.otherStore != nil {
+		return w.otherStore(p)
+	}
+	return storeLine{p, w.bucket}
+}
+
 func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) func(context.Context) error {
 	v.dir = w.copyFolder(v.dir) // a process that is winding down still has the lock on the last
 	config.Data, config.Metrics = v.dir, ""
 	around := ledger.Surroundings{
-		Store: setup.GuardStore(storeLine{p, w.bucket}, config.Blobs, config.Vault().Root()), Listen: p.listen, Dial: p.dial, Wall: p.host.wall,
+		Store: setup.GuardStore(w.storeOf(p), config.Blobs, config.Vault().Root()), Listen: p.listen, Dial: p.dial, Wall: p.host.wall,
 		WrapFolder: v.disk.Mount(func() {
 			time.Sleep(w.network.upTo(w.plan.fsync))
 			_ = w.network.await(w.ctx, func() bool { return p.dead || p.host.stalledDisk == 0 }) // it fails only once the run is over
@@ -133,7 +141,7 @@ func (w *world) bootPlacer(p *process, config setup.PlacerConfig) func(context.C
 	return func(ctx context.Context) error {
 		return placer.Run(ctx, placer.Config{
 			Listener: listener, Credential: credential, Ledgers: config.Ledgers, TicketKey: config.TicketKey, CacheBytes: 16 << 20,
-			Blobs: setup.GuardStore(storeLine{p, w.bucket}, config.Blobs, config.Root).Store, Logger: w.logger(p), OpenFiles: 4096,
+			Blobs: setup.GuardStore(w.storeOf(p), config.Blobs, config.Root).Store, Logger: w.logger(p), OpenFiles: 4096,
 		})
 	}
 }

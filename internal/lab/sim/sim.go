@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/base/blob"
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
@@ -50,6 +51,8 @@ type world struct {
 
 	network *network
 	bucket  *bucket
+	// otherStore, if set, gives each server its store in place of the bucket.
+	otherStore func(*process) blob.Store
 	// surround, if set, alters each ledger's surroundings as it boots.
 	surround func(*host, *ledger.Surroundings)
 

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"cmp"
+	_ "embed"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/worker/agent"
+)
+
+// spoilSeedsVariable says how many seeds to run. It is no flag, since each scene's own process needs it too.
+const spoilSeedsVariable = "CAPLINE_SPOIL_SEEDS"
+
+const mostLives = 6
+
+// firstWays are those of the first seed, which runs by default. Later seeds have all.
+var firstWays = []string{"an error in a 200", "an idle 204", "SlowDown", "a broken connection", "a stalled request", "a stalled body"}
+
+// requestsOfALife has the kinds of request that the story makes on a sound store, one a line.
+//
+//go:embed testdata/requests.txt
+var requestsOfALife string
+
+func TestEachRequestOfAJobsLifeAndOfARestoreMeetsEachFaultAndNoSuccessIsFalse(t *testing.T) {
+	t.Parallel()
+	ways := firstWays
+	for seed := range must.Get(strconv.Atoi(cmp.Or(os.Getenv(spoilSeedsVariable), "1"))) {
+		for _, way := range ways {
+			t.Run(fmt.Sprint(way, ", seed ", seed), func(t *testing.T) {
+				playWithin(t, 6*hangAfter, 3, func(w *world) { w.spoilEachRequest(way, seed) })
+			})
+		}
+		ways = slices.Sorted(maps.Keys(new(spoilingStore).ways()))
+	}
+}
+
+// spoilEachRequest lives further lives for the requests that an earlier one's failure has kept from being made.
+func (w *world) spoilEachRequest(way string, seed int) {
+	store, listed := w.useSpoilingStore(way, seed), strings.Split(strings.TrimSpace(requestsOfALife), "\n")
+	w.open()
+	fleet := w.volunteer(4)
+	for life, unmet := 1, listed; len(unmet) > 0; life++ {
+		if life > mostLives {
+			w.failf("%q never met %s", unmet, way)
+		}
+		w.liveAndRestore(store, fleet)
+		store.begin("")
+		spoilt := store.kindsSpoilt()
+		unmet = slices.DeleteFunc(slices.Clone(listed), func(kind string) bool { return spoilt[kind] })
+		w.say("after life %d, %q are unmet", life, unmet)
+		store.spare(spoilt)
+	}
+	unlisted := slices.DeleteFunc(slices.Sorted(maps.Keys(store.kindsSpoilt())), func(kind string) bool { return slices.Contains(listed, kind) })
+	if way == noFault && len(unlisted) > 0 {
+		w.failf("testdata/requests.txt lacks %q", unlisted)
+	}
+}
+
+// insist repeats a call for as long as it says that it is safe to try again.
+func (w *world) insist(doing string, call func() error) {
+	for err := call(); err != nil; err = call() {
+		if _, pending := errors.AsType[*client.PendingDeletion](err); !pending && client.CodeOf(err) != client.Unavailable {
+			w.failf("%s: %v", doing, err)
+		}
+		w.say("%s: %v", doing, err)
+		time.Sleep(time.Second)
+	}
+}
+
+func (w *world) resultsOf(j *client.Job) (all []string) {
+	w.insist("reading results", func() error {
+		all = nil
+		for result, err := range w.customer.Results(w.ctx, j, client.GroupTask(0)) {
+			if err != nil {
+				return err
+			}
+			all = append(all, fmt.Sprint(result))
+		}
+		return nil
+	})
+	return all
+}
+
+// liveAndRestore runs a job, restores a backup in which it is running, and deletes it. Each success is held to its word.
+func (w *world) liveAndRestore(store *spoilingStore, fleet []*agent.Agent) {
+	for _, machine := range fleet {
+		machine.Pause()
+	}
+
+	store.begin("submit")
+	j, err := w.submit(w.ctx, w.customer)
+	w.demand(err, "submitting")
+
+	store.await("HEAD keys/*/*/pulse") // A sweep has seen the job's key.
+	w.backups = nil
+	for w.backUp(); len(w.backups) == 0; w.backUp() {
+		time.Sleep(time.Second)
+	}
+
+	store.begin("run")
+	for _, machine := range fleet {
+		machine.Resume()
+	}
+	if status, err := w.customer.Wait(w.ctx, j.ID()); status.State != client.Finished {
+		w.failf("the job is %s (%s): %v", status.State, status.Reason, err)
+	}
+	results := w.resultsOf(j)
+	for slices.ContainsFunc(store.stored(j.ID().String()), func(key string) bool { return strings.HasPrefix(key, "keys/") }) {
+		time.Sleep(time.Second)
+	}
+
+	store.begin("invite")
+	someone := freshName()
+	w.account(client.Owner, someone)
+	store.begin("revoke")
+	w.endToken(client.Owner, someone, client.Revoked)
+
+	var revivals []func()
+	for _, p := range w.ledgers {
+		revivals = append(revivals, kill(p))
+	}
+	store.begin("restore")
+	w.install(w.backups[0])
+	inTurn(revivals...)()
+	owners := must.Get(w.operator.Accounts(w.ctx, client.Owner))
+	if !slices.ContainsFunc(owners, func(a client.Account) bool { return a.Name == someone && a.Standing == client.Revoked }) {
+		w.failf("the revocation is lost: %v", owners)
+	}
+	if again := w.resultsOf(j); len(results) != int(j.Terms().Groups) || !slices.Equal(again, results) {
+		w.failf("the results were %v, and are now %v", results, again)
+	}
+	w.awaitWhole()
+
+	store.begin("delete")
+	if len(store.stored(j.ID().String())) == 0 {
+		w.failf("the bucket shows nothing of the job before its deletion")
+	}
+	w.insist("deleting", func() error { return w.customer.Delete(w.ctx, j.ID()) })
+	if left := store.stored(j.ID().String()); len(left) > 0 && store.way != lateRequest {
+		w.failf("the deletion left %q", left)
+	}
+	store.await("GET?uploads jobs/") // A sweep has looked for leftovers.
+	store.await("GET?uploads archives/")
+	for time.Sleep(longestStall + lateBy); len(store.stored(j.ID().String())) > 0; { // What lands late is for a sweep.
+		time.Sleep(time.Second)
+	}
+}

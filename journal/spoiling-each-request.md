@@ -1,0 +1,11 @@
+# Spoiling each request in each way
+
+Two tests spoilt the store's answers. One ran a job and a restore on real processes, and gave each request one random fault. The other gave every fault to single calls. Neither stalled a request, which costs 10 s a time.
+
+`TestEachRequestOfAJobsLifeAndOfARestoreMeetsEachFaultAndNoSuccessIsFalse` runs the real S3 client in the simulator, on its clock. Each scene has one fault, and gives it to the first request of every kind in each step: submit, run, invite, revoke, restore and delete.
+It fails unless each kind in `internal/lab/sim/testdata/requests.txt` met the fault. A request that only a failure brings about, such as the abort of an upload, is spoilt when it comes, and is not demanded.
+
+- **It found no bug of the product.**
+- **The commands' effects alone were too weak a check.** With listings believed blindly, or a deletion's error dropped, the story still ended well, since a later look made up for it. So each write, listing and deletion that succeeds is now held to what the bucket did.
+  Both of those planted bugs are caught, as are a write that is believed blindly, and a request or a body with no deadline.
+- **One failure can keep a later request from being made,** as when a swap puts off its search for old versions. The scene then lives another life, and spoils only what is still unmet.
