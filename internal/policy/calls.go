@@ -16,6 +16,8 @@ type call struct {
 	owner ident.Enrollment
 	// deck is Won for a lot's card, or Again for a task that the owner has paid for.
 	deck kernel.Deck
+	// onlyReminds is set if it is for the machine that holds the task, so that no other may take that over.
+	onlyReminds bool
 	// Whoever ends it early sets until to zero.
 	placedAt, until Moment
 	// A lot judges an owner by one of its machines, which has this pace and drawback.

@@ -76,3 +76,31 @@ func TestANewLeaderCallsBackMachinesWhoseSuspensionHasJustEnded(t *testing.T) {
 		f.ends(j, 45*time.Second)
 	}
 }
+
+// An owner has two machines. One dies during an election, and the other is stuck on a task but still bids.
+func TestACallBackHandsNoTaskToAStuckMachineOfTheSameOwner(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f := newFleet(t, seed)
+		f.step = 100 * time.Millisecond
+		f.takes(6*time.Second, 7*time.Second)
+		pair := f.enroll(1, 2)
+		dead, stuck := pair[0], pair[1]
+		f.enroll(12, 1)
+		stuck.speed, stuck.insistent, dead.cores, dead.insistent = 0.01, true, 3, true
+		asked := terms(20, 20)
+		asked.Combine = false
+		j := f.submit(asked)
+		if !f.runUntil(2*time.Second, func() bool { return dead.dealt > 0 && stuck.dealt > 0 }) {
+			t.Fatalf("seed %d: the two were dealt %d and %d tasks", seed, dead.dealt, stuck.dealt)
+		}
+		cutOff(pair[:1])
+		f.failOver()
+		f.granted = func(m *machine, g *kernel.Grant) {
+			if m == stuck && g.From() == kernel.Again {
+				t.Errorf("seed %d: at %v the stuck machine took over %v", seed, f.now, g.Held().Task)
+			}
+		}
+		f.ends(j, time.Minute)
+	}
+}

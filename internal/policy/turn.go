@@ -127,7 +127,7 @@ func (p *Policy) offerWork(a *Ask, m *machine) {
 			p.remind(a, h)
 			return false
 		}
-		if int(a.Offered) >= room || p.fleet.now < m.deafUntil || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) {
+		if c.onlyReminds || int(a.Offered) >= room || p.fleet.now < m.deafUntil || !p.mayDeal() || !r.isWilling() || !m.fits(c.job) || a.cannotRead(c.job) || a.shuns(c.job) {
 			return false
 		}
 		if c.deck == kernel.Won && (!c.job.isAbove(m, c.task) || a.Request.Idle == 0 && p.fleet.isStuck(m) || p.board.hopesForBetter(c, m)) {

@@ -184,11 +184,11 @@ func (w *watch) relay(r *run, m *machine, h *holding) bool {
 }
 
 // callBack calls, once, a machine that may not know of its attempt, and reports whether it may yet answer.
-// Nothing else would bring its bid to a shard that has no cards left.
+// Nothing else would bring its bid to a shard that has no cards left. Its owner's others had their turn in relay, if they were ready.
 func (w *watch) callBack(r *run, m *machine, h *holding) bool {
 	if h.calledUntil == 0 && h.mayBeForgotten() && !m.gone {
 		h.calledUntil = w.fleet.now + slack
-		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.calledUntil})
+		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, onlyReminds: true, until: h.calledUntil})
 	}
 	return w.fleet.now < h.calledUntil
 }
