@@ -172,3 +172,40 @@ func TestKnownASuspensionThatLeavesTheBareRoomCanRaiseTheLimit(t *testing.T) {
 	f.ends(j, 2*time.Hour)
 	knownbugs.Expect(t, "bare-room-after-a-suspension", j.Limit() > 16, fmt.Sprint("the job ended after ", f.now, " at a limit of ", j.Limit()))
 }
+
+// The placers' word of the delay waits in the same queues as the input, so for the first seconds the shard has none.
+func TestKnownASuddenOverloadIsTakenForAbandonment(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(50*time.Millisecond, 100*time.Millisecond)
+	f.enroll(24, 1)
+	asked := terms(60, 60)
+	asked.Combine = false
+	j := f.submit(asked)
+	dealt := 0
+	f.granted = func(*machine, *kernel.Grant) {
+		if dealt++; dealt == 110 {
+			f.inputDelay, f.coy = 10*time.Second, true
+		}
+	}
+	f.runUntil(time.Minute, func() bool { return f.coy })
+	f.runFor(5 * time.Second)
+	f.coy = false
+	f.ends(j, 5*time.Minute)
+	knownbugs.Expect(t, "sudden-overload-makes-copies", j.Counts().Reads > 121, fmt.Sprint(j.Counts().Reads, " reads, where 120 and one copy would do"))
+}
+
+func TestKnownAKeyThatIsLongMissingSpendsSpareReads(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 200 * time.Millisecond
+	f.takes(20*time.Second, 30*time.Second)
+	f.vary(f.enroll(12, 1), [2]int{4, 4}, [2]float64{1, 1})
+	asked := terms(20, 20)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runFor(5 * time.Second)
+	f.loseKey(j, 140*time.Second)
+	f.ends(j, 10*time.Minute)
+	knownbugs.Expect(t, "long-missing-key-spends-spare-reads", j.Counts().Reads > 44, fmt.Sprint(j.Counts().Reads, " reads, where 40 would do"))
+}

@@ -1,0 +1,10 @@
+# A sudden overload is taken for abandonment
+
+- **Found by:** seed 2030 of the simulator, in a run of 10,000.
+- **Showed:** A job of 18 groups was dealt 40 to 44, where 36 would do and 39 are allowed. That was in 10 of 72 runs on `c624923`, and 10 of 73 on `d5ed10f`, so the fixes between them did not bring it.
+- **Cause:** The job had dealt its last cards, of short tasks, just as the overload began. Such an attempt is abandoned after about 3.5 s, unless a placer has said that input waits. But a placer learns of a delay only when an answer has come through it, and its word then waits in the same queue. So the shard had not heard yet, and paid for the copies from [the 16 reads](copies.md#what-failed) that a small job has for abandoned attempts.
+- **A second way,** which passed no bound: As the overload ends, a machine's word that it has no work counts although a deal seems to be on its way, since its own placer tells of under 1.5 s. That made up to 3 more copies for 300 groups in seed 76.
+- **Tried and not kept:** Taking no attempt for abandoned by time alone until it is 6 s old. Seed 2030 then passed 74 runs of 74. But that only moves the race, since a worse overload delays the word for longer. And each round of copies among hoarders of short tasks would wait up to 2.5 s more, which was not measured on real processes.
+- **Open:** A fix needs evidence that does not wait in the queue. A ledger could measure how late a placer's pings come, and abandon nothing by time until it has one that was sent after the attempt fell due.
+- **In CI:** Seeds 1 to 32 have no overload. Seeds 51 and 76 do, and passed 223 and 203 runs, with at most 7 copies of groups where 32 are allowed.
+- **Test:** `TestKnownASuddenOverloadIsTakenForAbandonment`, which is expected to fail.
