@@ -165,6 +165,30 @@ func TestASecondUpgradeKeepsOutATokenThatWasTakenOutOnTheWayBack(t *testing.T) {
 	}
 }
 
+func TestADamagedNoteTakesOutNoLaterTokenAfterARestore(t *testing.T) {
+	for name, damage := range map[string]func(string) error{
+		"empty":      func(path string) error { return os.Truncate(path, 0) },
+		"cut short":  func(path string) error { return os.Truncate(path, 60) },
+		"unreadable": func(path string) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) },
+	} {
+		for _, edited := range []bool{false, true} {
+			founded := provedLedgers(t)[0]
+			a, later := founded.PlacerTokens[0], ident.Hash{1}
+			start(t, founded, a)
+			restored := restoreWith(t, founded, a)
+			prove(t, restored, nil)
+			start(t, restored, a, later)
+			if err := damage(restored.tokenNotePath()); err != nil {
+				t.Fatal(err)
+			}
+			config := map[bool]ident.Hash{false: a, true: later}[edited]
+			if got := start(t, restored, config); !slices.Contains(got, later) || slices.Contains(got, a) == edited {
+				t.Errorf("with a note that is %s and the config %.4s, the tokens are %.4s", name, config, got)
+			}
+		}
+	}
+}
+
 // The second ledger cannot tell this from an edit that only adds a token, and waited for its restart.
 func TestANewTokenShutsOutOneThatOnlyALostLedgerHadInItsConfig(t *testing.T) {
 	ledgers := provedLedgers(t)

@@ -102,6 +102,8 @@ type PlacerTokens struct {
 	failure error
 	// started is set once this start has noted the tokens in force.
 	started bool
+	// damaged is set if the folder has a note that is of no use. Only a missing one is the sign of an earlier release.
+	damaged bool
 }
 
 // OpenPlacerTokens must come before ProveStore.
@@ -109,13 +111,14 @@ func (c LedgerConfig) OpenPlacerTokens(store *Store) (*PlacerTokens, error) {
 	t, note := &PlacerTokens{config: c, store: store}, new(tokenNote)
 	t.note.Store(note)
 	state, _ := os.ReadFile(c.storeStatePath())
-	if text, err := os.ReadFile(c.tokenNotePath()); err == nil && decode(text, placerTokensFormat, note) == nil {
+	text, err := os.ReadFile(c.tokenNotePath())
+	if err == nil && decode(text, placerTokensFormat, note) == nil {
 		note.Founding = note.Founding || string(state) == storeNew
 		return t, nil
 	}
-	*note = tokenNote{Format: placerTokensFormat}
+	*note, t.damaged = tokenNote{Format: placerTokensFormat}, !errors.Is(err, os.ErrNotExist)
 	if string(state) == storeProved {
-		return t, nil // An earlier release ran here, and went by this config.
+		return t, nil // Unless the note is damaged, an earlier release ran here, and went by this config.
 	}
 	note.Configured = c.PlacerTokens
 	return t, c.noteUnedited()
@@ -198,7 +201,7 @@ func (t *PlacerTokens) reconcile(ctx context.Context, note tokenNote) (tokenRuli
 		if err != nil && !errors.Is(err, blob.ErrNotFound) {
 			return stored, err
 		}
-		if first.By == t.config.Incarnation { // Otherwise an earlier release has restored the cluster since, and gone by this config.
+		if t.damaged || first.By == t.config.Incarnation { // Otherwise an earlier release has restored the cluster since, and gone by this config.
 			note.InForce = first.Accepted
 		}
 	}
