@@ -9,7 +9,7 @@ The directory finds that list, and answers by its usual rule. The worker's own l
 
 **Test.** `TestAMachineWithAStrangeListLearnsOnlyTheProvedPlacers`. The case that first showed it passes on real processes.
 
-**Cost.** One more heartbeat from a machine that hears of an addition and a removal together. After a true restore, one that had a placer from before the backup now hears of an unproved one when the others do.
+**Cost.** One more heartbeat from a machine that hears of an addition and a removal together. After a true restore, one that had a placer from before the backup now hears of an unproved one when the others do, [which can strand it](bug-worker-with-a-moved-placer-gets-none.md).
 
 **Left.** Workers of `7781b03` take the first answer, and with over 13 listed the second may not be found either. `TestKnownAMachineWhoseListIsNotFoundIsGivenUnprovedPlacers` is expected to fail.
 Both other answers to such a list were tried for earlier finds, and each stranded machines after a true restore, which is worse: [the proved placers alone](bug-fleet-forgets-unproved-placer.md), and [no change](bug-fleet-never-hears-of-new-placer-after-restore.md).

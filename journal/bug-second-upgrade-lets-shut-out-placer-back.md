@@ -8,4 +8,4 @@
 
 **Test.** `TestASecondUpgradeKeepsOutATokenThatWasTakenOutOnTheWayBack`.
 
-**Cost.** A ledger that misses a second upgrade withdraws the tokens that were added meanwhile. That falls under the known issue `late-edit-withdraws-a-placers-token`.
+**Cost.** A ledger that misses a second upgrade withdraws the tokens that were added meanwhile. That falls under the known issue `late-edit-withdraws-a-placers-token`. So did [one with a damaged note](bug-damaged-note-withdraws-a-token-after-restore.md), until that was mended.
