@@ -70,7 +70,7 @@ func (a *app) demo(ctx context.Context, args []string, flags demoFlags) (err err
 	} else if info, err := os.Stat(flags.results); err == nil && info.IsDir() {
 		return usageErrorf("--results: %s is a folder: name a file, such as labels.csv", flags.results)
 	}
-	if err := a.checkOutput(flags.results, flags.terms.run.writing(ctx)); err != nil {
+	if err := a.checkOutput(flags.results, flags.terms.run.writing(ctx, flags.input.options.IDColumn)); err != nil {
 		return err
 	}
 	options := demo.Options{Paced: len(args) == 0}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"capline/client"
 	"capline/internal/base/safefile"
@@ -20,7 +23,10 @@ import (
 // None is dropped, since nothing short of reading it tells a place that has another file now from one that has a copy.
 const inputPathFile = "input-path"
 
-func saveInputPath(local *client.Job, path string) error {
+// leftOutFile, beside it, names what was last passed over in the input's folder as Capline's own, with zero bytes between.
+const leftOutFile = "input-left-out"
+
+func saveInputPath(local *client.Job, path string, leftOut []string) error {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return err
@@ -34,7 +40,15 @@ func saveInputPath(local *client.Job, path string) error {
 	for path, read := range places {
 		saved = fmt.Appendf(saved, "%s\n%s\x00", read.Format(time.RFC3339Nano), path)
 	}
-	return safefile.Write(filepath.Join(local.Dir(), inputPathFile), saved)
+	if err = safefile.Write(filepath.Join(local.Dir(), inputPathFile), saved); err != nil || len(leftOut) == 0 && len(savedLeftOut(local)) == 0 {
+		return err
+	}
+	return safefile.Write(filepath.Join(local.Dir(), leftOutFile), []byte(strings.Join(leftOut, "\x00")))
+}
+
+func savedLeftOut(local *client.Job) []string {
+	saved, _ := os.ReadFile(filepath.Join(local.Input().Dir(), leftOutFile)) // Without it, more is taken for input.
+	return strings.FieldsFunc(string(saved), func(r rune) bool { return r == 0 })
 }
 
 func savedInputPaths(local *client.Job) map[string]time.Time {
@@ -48,27 +62,39 @@ func savedInputPaths(local *client.Job) map[string]time.Time {
 	return places
 }
 
-// isInputOf reports whether a file is a job's input, or one of the documents in its folder. Results may lie among those.
+// isInputOf reports whether a file is a job's input, or one of the documents or shards in its folder. Results may lie among those.
 func isInputOf(local *client.Job, path string, file fs.FileInfo) bool {
 	for input, read := range savedInputPaths(local) {
-		if isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read) && mayHaveFile(local, path) {
+		if isFile(input, file) || liesIn(input, path) && !file.ModTime().After(read) && (mayHaveShard(local, input, path) || mayHaveFile(local, path)) {
 			return true
 		}
 	}
 	return false
 }
 
+// mayHaveShard goes by the name, since a shard's documents have IDs of their own.
+func mayHaveShard(local *client.Job, folder, path string) bool {
+	name, _ := filepath.Rel(folder, path) // Both are absolute.
+	name = filepath.ToSlash(name)
+	isHidden := filepath.IsLocal(name) && strings.Contains("/"+name, "/.")
+	return intake.MayBeShard(name) && !isHidden && !slices.ContainsFunc(savedLeftOut(local), func(own string) bool { return strings.HasPrefix(name+"/", own+"/") })
+}
+
 // mayHaveFile goes by the IDs of a folder's documents, which are their paths within it.
 func mayHaveFile(local *client.Job, path string) bool {
 	path = filepath.ToSlash(path)
-	isItsID := func(id string) bool { return strings.HasSuffix(path, "/"+id) }
+	found, err := hasID(local, func(id string) bool { return strings.HasSuffix(path, "/"+id) })
+	return found || err != nil
+}
+
+func hasID(local *client.Job, fits func(string) bool) (bool, error) {
 	for id, err := range local.IDs() {
-		if err != nil || isItsID(id) {
-			return true
+		if err != nil || fits(id) {
+			return err == nil, err
 		}
 	}
 	kept, err := local.KeptIDs()
-	return err != nil || slices.ContainsFunc(slices.Concat(kept...), isItsID)
+	return slices.ContainsFunc(slices.Concat(kept...), fits), err
 }
 
 func isFile(path string, file fs.FileInfo) bool {
@@ -103,11 +129,13 @@ type writing struct {
 	local *client.Job
 	// fields, if set, names those of the command's function. It may be slow.
 	fields func() []string
+	// idHeading is the one that the command was given, if any.
+	idHeading string
 	// read has other files that the command reads.
 	read []string
 }
 
-// checkOutput lets a command replace only what can be made again: a file that is empty, or holds what a command wrote.
+// checkOutput lets a command replace only what can be made again: a file that is empty, or holds a placeholder or what a command wrote.
 // An input is known neither by its place nor to every job. One that looks like such a file is refused where it is known.
 func (a *app) checkOutput(output string, w writing) error {
 	file, err := os.Stat(output)
@@ -126,58 +154,113 @@ func (a *app) checkOutput(output string, w writing) error {
 		what = "part of the job's input"
 	case file.Size() == 0, isStream(a.stdout, file), isStream(a.stderr, file): // Whoever opened a stream chose what becomes of its file.
 		return nil
+	case w.isPlaceholder(path, file):
+		return nil
 	default:
 		return w.checkIsOutput(output)
 	}
 	return usageErrorf("%s is %s, and would be overwritten: write somewhere else", output, what)
 }
 
+// isPlaceholder reports whether a file has one short line, such as "pending" or an error, which is no table. It could be one
+// document, so it must have a name that texts are not given, and be none of the job's.
+func (w writing) isPlaceholder(path string, file fs.FileInfo) bool {
+	const short = 1 << 10
+	if file.Size() > short || !slices.Contains([]string{".csv", ".tsv", ".tab", ".dat", ".jsonl", ".ndjson", ".bundle"}, strings.ToLower(filepath.Ext(path))) {
+		return false
+	}
+	content, err := os.ReadFile(path)
+	mayMarkRows := func(r rune) bool { return r == '{' || r == 'þ' || r == utf8.RuneError || unicode.IsControl(r) }
+	if err != nil || bytes.ContainsFunc(bytes.TrimSpace(content), mayMarkRows) {
+		return false
+	} else if w.local == nil {
+		return true
+	}
+	rows, err := w.rowsWith(string(content))
+	return err == nil && len(rows) == 0 && !mayHaveFile(w.local, path)
+}
+
+// rowsWith returns the first place in the job's input of each of some texts that its roll has.
+func (w writing) rowsWith(texts ...string) (map[string]uint32, error) {
+	if w.local == nil {
+		return nil, nil
+	}
+	wanted, rows := map[uint64][]string{}, map[string]uint32{}
+	for _, text := range texts {
+		if digest := intake.DigestOf(intake.Document{Bytes: []byte(text)}).Text; digest != 0 {
+			wanted[digest] = append(wanted[digest], text)
+		}
+	}
+	groups, err := w.local.Roll()
+	var stamps []intake.Stamp
+	for group := range groups {
+		stamps = groups.AppendStamps(stamps[:0], group)
+		for _, stamp := range stamps {
+			for _, text := range wanted[stamp.Text] {
+				if row, found := rows[text]; !found || stamp.Row < row {
+					rows[text] = stamp.Row
+				}
+			}
+		}
+	}
+	return rows, err
+}
+
 func (w writing) checkIsOutput(path string) error {
-	var cells map[string]string
+	var row []intake.Cell
 	var isOutput bool
 	file, err := os.Open(path)
 	if err == nil {
-		cells, isOutput, err = intake.IsOutput(file)
+		row, isOutput, err = intake.IsOutput(file)
 		_ = file.Close() // It was only read.
 	}
 	if err != nil {
 		return usageErrorf("cannot tell whether %s may be overwritten: write somewhere else, or remove it first: %w", path, err)
-	} else if !isOutput || w.hasDocument(cells) {
+	} else if !isOutput || w.hasDocument(row) {
 		return usageErrorf("%s may be an input, and this command would overwrite it: write somewhere else, or remove it first. Only an empty file, earlier results or a saved audit is overwritten", path)
 	}
 	return nil
 }
 
-// hasDocument looks among a row's cells, by their headings, for one that is no field of results.
-func (w writing) hasDocument(cells map[string]string) bool {
-	if len(cells) == 0 {
+// hasDocument looks in every cell of what seems the first row of results, since an input's columns come in any order.
+func (w writing) hasDocument(row []intake.Cell) bool {
+	if len(row) == 0 {
 		return false
 	}
-	var suspects []string
-	headings := map[uint64][]string{}
-	for heading, cell := range cells {
-		if intake.NamesContent(heading) {
-			suspects = append(suspects, heading)
-		} else if text := intake.DigestOf(intake.Document{Bytes: []byte(cell)}).Text; text != 0 {
-			headings[text] = append(headings[text], heading)
+	var texts, suspects []string
+	for _, cell := range row {
+		texts = append(texts, cell.Text)
+	}
+	rows, _ := w.rowsWith(texts...) // Whatever needs the roll says what is wrong with it.
+	id, label, further := row[0], row[1], row[2:]
+	for _, cell := range further {
+		if id.NamesContent() && cell.NamesID() {
+			return true
+		} else if _, isText := rows[cell.Text]; isText || cell.NamesContent() {
+			suspects = append(suspects, cell.Heading)
 		}
 	}
-	if w.local != nil {
-		groups, _ := w.local.Roll() // Whatever needs it says what is wrong with it.
-		var stamps []intake.Stamp
-		for group := range groups {
-			stamps = groups.AppendStamps(stamps[:0], group)
-			for _, stamp := range stamps {
-				suspects = append(suspects, headings[stamp.Text]...)
-				delete(headings, stamp.Text)
-			}
-		}
+	// Some short text among many may well be a label's name.
+	if at, isText := rows[label.Text]; isText && at == 0 {
+		return true
+	}
+	// The IDs of true results may be headed as paths are, and may be the texts themselves.
+	if _, isText := rows[id.Text]; (isText || id.NamesText() && !intake.IsSameName(id.Heading, w.idHeading)) && !w.isID(id.Text) {
+		return true
 	}
 	if len(suspects) > 0 && w.fields != nil {
 		fields := w.fields()
 		suspects = slices.DeleteFunc(suspects, func(heading string) bool { return slices.Contains(fields, heading) })
 	}
 	return len(suspects) > 0
+}
+
+func (w writing) isID(text string) bool {
+	if w.local == nil {
+		return false
+	}
+	found, _ := hasID(w.local, func(id string) bool { return id == text || spreadsheetText(id) == text }) // What is not known is refused.
+	return found
 }
 
 // writingFor is for a job whose folder this profile may lack. What fails here is reported by whatever needs it.
@@ -193,8 +276,8 @@ func (a *app) writingFor(ctx context.Context, c *client.Client, id client.JobID,
 }
 
 // writing is for a command that has no job yet.
-func (f functionFlags) writing(ctx context.Context) writing {
-	return writing{read: []string{f.path, f.data}, fields: func() []string {
+func (f functionFlags) writing(ctx context.Context, idHeading string) writing {
+	return writing{idHeading: idHeading, read: []string{f.path, f.data}, fields: func() []string {
 		chosen, err := f.load(ctx, io.Discard)
 		if err != nil {
 			return nil

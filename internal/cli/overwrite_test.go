@@ -7,12 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
+	"capline/internal/customer/intake"
 	"capline/internal/lab/clustertest"
 	"capline/internal/lab/functiontest"
 	"capline/internal/lab/knownbugs"
@@ -205,8 +207,78 @@ func TestResultsThatLieAmongTheDocumentsAreReplacedUnlessTheyAreOne(t *testing.T
 	}
 }
 
+func TestNoOutputReplacesAnInputWhateverTheOrderOfItsColumns(t *testing.T) {
+	firm := newIdleCustomer(t)
+	other := batchOf(t, 0, 20, "", 0)
+	for i, form := range []struct{ kind, header, row, flags string }{
+		{"jsonl", "", `{"text":"%[2]s %[1]d","label":"spam","id":"%[2]s-%[1]d"}`, ""},
+		{"jsonl", "", `{"text":"%[2]s %[1]d","label":"spam","key":"%[2]s-%[1]d"}`, "--id-column key"},
+		{"csv", "text,label,problem,id\n", `%[2]s %[1]d,spam,,%[2]s-%[1]d`, ""},
+		{"jsonl", "", `{"code":"%[2]s %[1]d","label":"spam","function":"%[2]s-%[1]d"}`, "--text-column code --id-column function"},
+		{"jsonl", "", `{"id":"%[2]s-%[1]d","label":"spam","function":"%[2]s %[1]d"}`, "--text-column function"},
+		{"jsonl", "", `{"id":"%[2]s-%[1]d","label":"%[2]s %[1]d"}`, "--text-column label"},
+		{"csv", "id,label,problem\n", `%[2]s-%[1]d,,%[2]s %[1]d`, "--text-column problem"},
+	} {
+		id, input := firm.movedExport(fmt.Sprint(i, ".", form.kind), form.header, form.row, strings.Fields(form.flags)...)
+		if firm.replaces("results", id, "--partial", "-o", input) || !strings.Contains(form.flags, "--text-column") && firm.replaces("try", other, "-o", input) {
+			t.Errorf("%s%s was replaced", form.header, form.row)
+		}
+	}
+	paths := filepath.Join(t.TempDir(), "paths.jsonl")
+	noError(t, os.WriteFile(paths, []byte(`{"path":"1.txt","label":"spam","id":"A"}`), 0o600))
+	firm.run(exitUsage, "try", other, "-o", paths)
+}
+
+func TestResultsWhoseIDsLookLikeDocumentsAreReplaced(t *testing.T) {
+	firm := newIdleCustomer(t)
+	flags := []string{"--id-column", "text", "--text-column", "text"}
+	id, input := firm.movedExport("words.csv", "text,note\n", "%[2]s %[1]d,none", flags...)
+	for _, line := range [][]string{{"results", id, "--partial"}, append([]string{"try", input}, flags...)} {
+		for _, form := range [][]string{{"--format", "csv"}, {"--format", "tsv"}, {"--format", "jsonl", "--id-heading", "path"}, {"--format", "jsonl", "--id-heading", "body"}} {
+			again := slices.Concat(line, form, []string{"-o", filepath.Join(t.TempDir(), "rows")})
+			firm.run(exitOK, again...)
+			firm.run(exitOK, again...)
+		}
+	}
+}
+
+func TestAShardOfTheJobsFolderIsNotReplacedThoughResultsBesideItAre(t *testing.T) {
+	firm, data := newIdleCustomer(t), t.TempDir()
+	// Nothing in its first row tells it from results.
+	shard, rows := filepath.Join(data, "train.jsonl"), []byte(`{"id":"A","label":"spam","tweet":""}`+"\n")
+	for i := range 20 {
+		rows = fmt.Appendf(rows, `{"id":"A%d","label":"spam","tweet":"review %[1]d"}`+"\n", i)
+	}
+	noError(t, os.WriteFile(shard, rows, 0o600))
+	noError(t, os.Mkdir(filepath.Join(data, ".out"), 0o700))
+	for range 2 {
+		firm.submit(data, "--cap", "100%", "--name", "set", "--text-column", "tweet")
+		firm.run(exitUsage, "results", "set", "--partial", "-o", shard)
+		firm.run(exitOK, "results", "set", "--partial", "-o", filepath.Join(data, "labels.jsonl"))
+		firm.run(exitOK, "results", "set", "--partial", "-o", filepath.Join(data, ".out", "labels.jsonl"))
+	}
+}
+
+func TestAPlaceholderIsReplacedUnlessItIsADocument(t *testing.T) {
+	firm, dir := newIdleCustomer(t), t.TempDir()
+	id, input := firm.movedExport("notes.csv", "id,text\n", "A%d,%[2]s %[1]d")
+	path := filepath.Join(dir, "labels.csv")
+	for content, want := range map[string]bool{
+		"pending": true, "old\r\n": true, "\n": true, "capline: no placer answered, try again\n": true,
+		"notes.csv 7": false, "id,text\rA,one\r": false, "id,text\nA,one": false, `{"id":"A","text":"one"}`: false, "\x1f\x8b": false, strings.Repeat("long ", 300): false,
+	} {
+		noError(t, os.WriteFile(path, []byte(content), 0o600))
+		if firm.replaces("results", id, "--partial", "-o", path) != want {
+			t.Errorf("%.30q: replaced is not %v", content, want)
+		}
+	}
+	noError(t, os.WriteFile(path, []byte("pending"), 0o600))
+	firm.run(exitUsage, "try", dir, "-o", path)
+	firm.run(exitOK, "try", input, "-o", path)
+}
+
 func TestAFunctionsOwnFieldIsNoDocument(t *testing.T) {
-	w, row := writing{}, map[string]string{"text": "translated"}
+	w, row := writing{}, []intake.Cell{{Heading: "id"}, {Heading: "label"}, {Heading: "text", Text: "translated"}}
 	if !w.hasDocument(row) {
 		t.Error("a text was taken for a field")
 	}

@@ -239,7 +239,7 @@ func (s *submission) furnish(ctx context.Context, local *client.Job, in client.I
 	if err := local.Furnish(ctx, in, s.options); err != nil {
 		return err
 	}
-	return errors.Join(saveOrigin(local, s.scanned), saveInputPath(local, s.path))
+	return errors.Join(saveOrigin(local, s.scanned), saveInputPath(local, s.path, s.scanned.Own))
 }
 
 // checkPlan says what the cap comes to, and stops a job that would be refused before a secret is made for it.

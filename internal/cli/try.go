@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -37,7 +38,7 @@ With --large-families local, every family is run as one that submit keeps on thi
 			if _, err := labels.formatFor(a.json); err != nil {
 				return err
 			}
-			if err := a.checkOutput(labels.path, run.writing(ctx)); err != nil {
+			if err := a.checkOutput(labels.path, run.writing(ctx, cmp.Or(labels.idHeading, input.options.IDColumn))); err != nil {
 				return err
 			}
 			input.options.Output, input.options.SplitOversized = labels.path, large == keepLarge || large == splitLarge

@@ -6,13 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 )
 
 // IsOutput reports whether a file starts as one that a command writes on request: results, a report or an audit's bundle.
-// Labelled documents can look like results, so it also returns the first row's cells that may be a function's fields, by their headings.
-func IsOutput(file io.ReaderAt) (fields map[string]string, is bool, _ error) {
+// Labelled documents can look like results, so it also returns the first row of those, which starts with an ID and a label.
+func IsOutput(file io.ReaderAt) (first []Cell, is bool, _ error) {
 	text, _, _, err := asText(file, Options{})
 	if err != nil {
 		return nil, false, nil // It is no text, or an archive.
@@ -34,17 +33,15 @@ func IsOutput(file io.ReaderAt) (fields map[string]string, is bool, _ error) {
 	if len(names) < 2 || names[1] != "label" {
 		return nil, false, nil
 	}
-	fields = map[string]string{}
-	for i := 2; i < len(names); i++ {
-		fields[names[i]] = row[i]
+	var problem string
+	for i, name := range names {
+		if first = append(first, Cell{name, row[i]}); name == "problem" {
+			problem = row[i]
+		}
 	}
 	// A row with a problem has a label only if that is in doubt.
-	problem := fields["problem"]
 	is = problem == "" || row[1] == "" || strings.HasPrefix(problem, "disputed") || strings.HasPrefix(problem, "unchecked")
-	for _, name := range []string{"problem", "family", "run", "function"} {
-		delete(fields, name)
-	}
-	return fields, is, nil
+	return first, is, nil
 }
 
 // firstInJSON returns the keys and values of a line that has only plain values, as a row of results does.
@@ -83,8 +80,22 @@ func firstInTable(head []byte) (names, row []string) {
 	return nil, nil
 }
 
-// NamesContent reports whether an input's column under this heading would be taken for its texts, or for paths to them.
-func NamesContent(heading string) bool {
-	h, _ := readHeader([]string{heading}, Options{}) // It lacks an ID, which is no matter.
-	return slices.ContainsFunc([]int{textRole, pathRole}, h.has)
+// A Cell is a row's text under a heading.
+type Cell struct{ Heading, Text string }
+
+// NamesID reports whether an input's column under this heading would be taken for its IDs.
+func (c Cell) NamesID() bool { return c.plays(idRole) }
+
+// NamesText is NamesID for texts.
+func (c Cell) NamesText() bool { return c.plays(textRole) }
+
+// NamesContent is NamesID for texts, or paths to them.
+func (c Cell) NamesContent() bool { return c.NamesText() || c.plays(pathRole) }
+
+func (c Cell) plays(role int) bool {
+	h, _ := readHeader([]string{c.Heading}, Options{}) // It lacks the other roles, which is no matter.
+	return h.has(role)
 }
+
+// MayBeShard reports whether a folder's file of this name may be read for its rows.
+func MayBeShard(name string) bool { return shardName.MatchString(name) }
