@@ -4,6 +4,6 @@
 
 **Cause.** Any file in the folder that was older than the last `submit` counted as a document.
 
-**Fix.** It must also be among the job's IDs. Any other is judged [by what it holds](bug-results-overwrite-the-input.md).
+**Fix.** It must also be among the job's IDs, or [be a shard](bug-shard-in-the-jobs-folder-is-overwritten.md). Any other is judged [by what it holds](bug-results-overwrite-the-input.md).
 
 **Test.** `TestResultsThatLieAmongTheDocumentsAreReplacedUnlessTheyAreOne`.

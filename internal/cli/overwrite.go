@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -222,6 +223,13 @@ func (w writing) checkIsOutput(path string) error {
 	return nil
 }
 
+// ownCells has what any release writes under these headings, which an input may give to its texts.
+var ownCells = map[string]*regexp.Regexp{
+	"problem":    regexp.MustCompile(`^($|no result|disputed|unchecked|the function|the input could|machines |owners disagree|(no|unknown) failure)`),
+	withRun:      regexp.MustCompile(`^[0-9a-f]*$`),
+	withFunction: regexp.MustCompile(`^(built-in|[0-9a-f+]*)$`),
+}
+
 // hasDocument looks in every cell of what seems the first row of results, since an input's columns come in any order.
 func (w writing) hasDocument(row []intake.Cell) bool {
 	if len(row) == 0 {
@@ -236,7 +244,9 @@ func (w writing) hasDocument(row []intake.Cell) bool {
 	for _, cell := range further {
 		if id.NamesContent() && cell.NamesID() {
 			return true
-		} else if _, isText := rows[cell.Text]; isText || cell.NamesContent() {
+		}
+		form := ownCells[cell.Heading]
+		if _, isText := rows[cell.Text]; isText || cell.NamesContent() || form != nil && !form.MatchString(cell.Text) {
 			suspects = append(suspects, cell.Heading)
 		}
 	}

@@ -12,12 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
 	"capline/internal/customer/intake"
 	"capline/internal/lab/clustertest"
 	"capline/internal/lab/functiontest"
 	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/exchange"
 )
 
 func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
@@ -208,6 +210,7 @@ func TestResultsThatLieAmongTheDocumentsAreReplacedUnlessTheyAreOne(t *testing.T
 }
 
 func TestNoOutputReplacesAnInputWhateverTheOrderOfItsColumns(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	other := batchOf(t, 0, 20, "", 0)
 	for i, form := range []struct{ kind, header, row, flags string }{
@@ -220,7 +223,7 @@ func TestNoOutputReplacesAnInputWhateverTheOrderOfItsColumns(t *testing.T) {
 		{"csv", "id,label,problem\n", `%[2]s-%[1]d,,%[2]s %[1]d`, "--text-column problem"},
 	} {
 		id, input := firm.movedExport(fmt.Sprint(i, ".", form.kind), form.header, form.row, strings.Fields(form.flags)...)
-		if firm.replaces("results", id, "--partial", "-o", input) || !strings.Contains(form.flags, "--text-column") && firm.replaces("try", other, "-o", input) {
+		if firm.replaces("results", id, "--partial", "-o", input) || form.flags != "--text-column label" && firm.replaces("try", other, "-o", input) {
 			t.Errorf("%s%s was replaced", form.header, form.row)
 		}
 	}
@@ -230,6 +233,7 @@ func TestNoOutputReplacesAnInputWhateverTheOrderOfItsColumns(t *testing.T) {
 }
 
 func TestResultsWhoseIDsLookLikeDocumentsAreReplaced(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	flags := []string{"--id-column", "text", "--text-column", "text"}
 	id, input := firm.movedExport("words.csv", "text,note\n", "%[2]s %[1]d,none", flags...)
@@ -243,6 +247,7 @@ func TestResultsWhoseIDsLookLikeDocumentsAreReplaced(t *testing.T) {
 }
 
 func TestAShardOfTheJobsFolderIsNotReplacedThoughResultsBesideItAre(t *testing.T) {
+	t.Parallel()
 	firm, data := newIdleCustomer(t), t.TempDir()
 	// Nothing in its first row tells it from results.
 	shard, rows := filepath.Join(data, "train.jsonl"), []byte(`{"id":"A","label":"spam","tweet":""}`+"\n")
@@ -260,6 +265,7 @@ func TestAShardOfTheJobsFolderIsNotReplacedThoughResultsBesideItAre(t *testing.T
 }
 
 func TestAPlaceholderIsReplacedUnlessItIsADocument(t *testing.T) {
+	t.Parallel()
 	firm, dir := newIdleCustomer(t), t.TempDir()
 	id, input := firm.movedExport("notes.csv", "id,text\n", "A%d,%[2]s %[1]d")
 	path := filepath.Join(dir, "labels.csv")
@@ -275,6 +281,18 @@ func TestAPlaceholderIsReplacedUnlessItIsADocument(t *testing.T) {
 	noError(t, os.WriteFile(path, []byte("pending"), 0o600))
 	firm.run(exitUsage, "try", dir, "-o", path)
 	firm.run(exitOK, "try", input, "-o", path)
+}
+
+func TestNoProblemIsTakenForADocument(t *testing.T) {
+	labels := []client.Label{{State: client.Pending}, {State: client.Disputed}, {State: client.Unchecked}}
+	for failure := range exchange.FailureKinds + 1 {
+		labels = append(labels, client.Label{State: client.Failed, Failure: failure})
+	}
+	for _, label := range labels {
+		if (writing{}).hasDocument([]intake.Cell{{Heading: "id"}, {Heading: "label"}, {Heading: "problem", Text: problemOf(label)}}) {
+			t.Error(problemOf(label))
+		}
+	}
 }
 
 func TestAFunctionsOwnFieldIsNoDocument(t *testing.T) {
