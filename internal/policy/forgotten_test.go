@@ -96,6 +96,13 @@ func TestACallBackHandsNoTaskToAStuckMachineOfTheSameOwner(t *testing.T) {
 		}
 		cutOff(pair[:1])
 		f.failOver()
+		// Half of the time its hand empties during the call, as when it learns that its task is decided. It is no quicker for that.
+		freeAt := f.now + 25800*time.Millisecond
+		f.eachStep = func() {
+			if seed%2 == 1 && f.now == freeAt {
+				stuck.running[0].ends = f.now
+			}
+		}
 		f.granted = func(m *machine, g *kernel.Grant) {
 			if m == stuck && g.From() == kernel.Again {
 				t.Errorf("seed %d: at %v the stuck machine took over %v", seed, f.now, g.Held().Task)

@@ -159,13 +159,15 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
 	case !r.ending() || late == 0 || !abandoned && r.freshFor > slack || w.fleet.now < h.relayedUntil:
 	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked): // it holds nothing up yet
-	case away && abandoned && (w.relay(r, m, h) || w.callBack(r, m, h)):
+	case away && abandoned && (h.calledUntil == 0 && w.relay(r, m, h) || w.callBack(r, m, h)):
 	case w.payForCopy(r, m, h, abandoned):
 		if !away {
 			task.copies++
 		}
 		r.retries.endNeedlessRecalls(h.task)
 		w.giveUpOn(r, h)
+	case away && abandoned: // a call back can make a stuck sibling seem ready, so after one a copy comes first
+		w.relay(r, m, h)
 	}
 }
 
