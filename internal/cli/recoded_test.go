@@ -50,11 +50,39 @@ func TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder(t *testing.T) {
 	}
 }
 
-func TestKnownAMisreadExportIsNewInAnotherEncodingUnderNewIDs(t *testing.T) {
+// renumbered gives the rows of an export other IDs.
+func renumbered(t *testing.T, args []string) []string {
+	noError(t, os.WriteFile(args[0], bytes.ReplaceAll(must.Get(os.ReadFile(args[0])), []byte("\nD"), []byte("\nN")), 0o600))
+	return args
+}
+
+func TestAMisreadExportIsKnownInAnotherEncodingUnderNewIDs(t *testing.T) {
+	const russian, advised = "Договор", "windows-1252"
+	cluster := newIdleCustomer(t)
+	for i, c := range []struct {
+		first, second encodedExport
+		local         int
+	}{
+		{encodedExport{russian, "windows-1251", advised}, encodedExport{russian, "utf-8", ""}, 20},
+		{encodedExport{russian, "windows-1251", advised}, encodedExport{russian, "koi8-r", "koi8-r"}, 20},
+		{encodedExport{russian, "koi8-r", "raw"}, encodedExport{russian, "utf-8", advised}, 20},
+		{encodedExport{russian, "utf-8", ""}, encodedExport{russian, "windows-1251", advised}, 20},
+		{encodedExport{lostText, "shift_jis", advised}, encodedExport{lostText, "utf-8", ""}, 20},
+		{encodedExport{lostText, "utf-8", ""}, encodedExport{lostText, "shift_jis", advised}, 20},
+		{encodedExport{russian, "windows-1251", advised}, encodedExport{"Доверие", "utf-8", ""}, 0},
+		{encodedExport{"Müller", advised, advised}, encodedExport{"Möller", advised, advised}, 0},
+	} {
+		firm := cluster.another(i)
+		firm.submit(c.first.args(t, 20)...)
+		if got := firm.submit(renumbered(t, c.second.args(t, 50))...); got.Local != c.local || got.Documents != 50-c.local {
+			t.Errorf("%+v: %d were sent, and %d kept", c, got.Documents, got.Local)
+		}
+	}
+}
+
+func TestKnownAnExportThatIsMisreadInTwoEncodingsIsNew(t *testing.T) {
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{"Договор", "windows-1251", "windows-1252"}.args(t, 20)...)
-	again := encodedExport{"Договор", "utf-8", ""}.args(t, 20)
-	noError(t, os.WriteFile(again[0], bytes.ReplaceAll(must.Get(os.ReadFile(again[0])), []byte("\nD"), []byte("\nN")), 0o600))
-	sent := firm.submit(again...).Documents
-	knownbugs.Expect(t, "misread-export-under-new-ids", sent > 0, fmt.Sprint(sent, " of its 20 texts were sent again"))
+	sent := firm.submit(encodedExport{"Договор", "koi8-r", "windows-1252"}.args(t, 30)...).Documents
+	knownbugs.Expect(t, "misread-export-under-new-ids", sent > 10, fmt.Sprint(sent, " texts were sent, of which 10 were new"))
 }

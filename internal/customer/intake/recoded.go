@@ -21,14 +21,9 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 	// As many bytes again are spread over all the rows, since those at the start may have been edited.
 	const budget, leastCost, mostCost = 64 << 10, 256, 16 << 10
 	then, unknown := encodingOf(nil, name)
-	var asked []uint32
-	for row := range in.Rows() {
-		if only(row) {
-			asked = append(asked, row)
-		}
-	}
+	asked := in.rowsOf(only)
 	var fitted []encoding.Encoding
-	left, seen, lostBytes := float64(budget), 0, in.lostBytesReader(ctx)
+	left, seen, savedBytes := float64(budget), 0, in.savedBytesReader(ctx, name)
 	return in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
 		row := asked[seen%len(asked)]
 		seen, left = seen+1, left+budget/float64(len(asked))
@@ -36,7 +31,7 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 			return nil, unknown
 		}
 		var none Texts
-		if r.source.rowCharset() != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError) {
+		if in.hasLostBytes(content, name) {
 			none = Texts{0}
 		}
 		charsets := fitted
@@ -45,10 +40,7 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 		} else if len(fitted) == 0 {
 			return none, nil
 		}
-		saved, err := r.savedBytes(offset, content)
-		if err == nil && none != nil && bytes.Equal(saved, content) {
-			saved, err = lostBytes(row, content)
-		}
+		saved, err := savedBytes(r, row, offset, content)
 		if err != nil {
 			return nil, err
 		}
@@ -67,6 +59,32 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 		}
 		return none, nil
 	})
+}
+
+func (in *Input) rowsOf(only func(row uint32) bool) (rows []uint32) {
+	for row := range in.Rows() {
+		if only(row) {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// hasLostBytes reports whether this reading has replaced bytes that one under another Encoding may have kept.
+func (in *Input) hasLostBytes(content []byte, name string) bool {
+	return in.source.rowCharset() != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError)
+}
+
+// savedBytesReader returns a savedBytes that also looks for those.
+func (in *Input) savedBytesReader(ctx context.Context, name string) func(r *reader, row uint32, offset int64, content []byte) ([]byte, error) {
+	lostBytes := in.lostBytesReader(ctx)
+	return func(r *reader, row uint32, offset int64, content []byte) ([]byte, error) {
+		saved, err := r.savedBytes(offset, content)
+		if err == nil && in.hasLostBytes(content, name) && bytes.Equal(saved, content) {
+			return lostBytes(row, content)
+		}
+		return saved, err
+	}
 }
 
 // lostBytesReader returns a savedBytes for rows whose conversion has lost some. Their file is read once more, unconverted, where that can be done.

@@ -47,6 +47,8 @@ type Index struct {
 	fingerprints []fingerprint
 	set          ident.Hash
 	likeness     []Likeness
+	// guesses are keyed and sorted, for each kind that has needed them.
+	guesses map[kind][]intake.Guess
 }
 
 // Lists of one kind have the same fingerprint for the same document.
@@ -79,25 +81,34 @@ type Files struct {
 	TextsUnder func(encoding string) iter.Seq2[intake.Texts, error]
 	// Recoded is intake's, for some rows in order.
 	Recoded func(rows []uint32, encoding string, had func(text uint64) bool) iter.Seq2[intake.Texts, error]
-	// IsGarbled is intake's too.
+	// RecodedAs, Guesses and IsGarbled are intake's too.
+	RecodedAs func(rows []uint32, encoding string, charsets []intake.Charset, had func(text uint64) bool) iter.Seq2[intake.Texts, error]
+	Guesses   func(encoding string) ([]intake.Guess, error)
 	IsGarbled func() bool
 }
 
 // FilesOf is for the rows that only takes.
 func FilesOf(ctx context.Context, in *intake.Input, only func(row uint32) bool) Files {
+	among := func(rows []uint32) func(row uint32) bool {
+		isAsked, taken := make([]bool, in.Rows()), uint32(0)
+		for row := range in.Rows() {
+			if only(row) {
+				_, isAsked[row] = slices.BinarySearch(rows, taken)
+				taken++
+			}
+		}
+		return func(row uint32) bool { return isAsked[row] }
+	}
 	return Files{
 		Encoding:   in.Encoding(),
 		IsGarbled:  in.IsGarbled,
 		TextsUnder: func(encoding string) iter.Seq2[intake.Texts, error] { return in.TextsUnder(ctx, only, encoding) },
+		Guesses:    func(encoding string) ([]intake.Guess, error) { return in.Guesses(ctx, only, encoding) },
 		Recoded: func(rows []uint32, encoding string, had func(uint64) bool) iter.Seq2[intake.Texts, error] {
-			isAsked, taken := make([]bool, in.Rows()), uint32(0)
-			for row := range in.Rows() {
-				if only(row) {
-					_, isAsked[row] = slices.BinarySearch(rows, taken)
-					taken++
-				}
-			}
-			return in.Recoded(ctx, func(row uint32) bool { return isAsked[row] }, encoding, had)
+			return in.Recoded(ctx, among(rows), encoding, had)
+		},
+		RecodedAs: func(rows []uint32, encoding string, charsets []intake.Charset, had func(uint64) bool) iter.Seq2[intake.Texts, error] {
+			return in.RecodedAs(ctx, among(rows), encoding, charsets, had)
 		},
 	}
 }
@@ -121,7 +132,7 @@ func (x *Index) otherForms(k kind) iter.Seq2[intake.Texts, error] {
 // NewIndex does not read the digests yet, and may read them more than once. earlier has the same documents in the same
 // order, and is read only for a list of an earlier release.
 func NewIndex(digests iter.Seq[intake.Digest], earlier iter.Seq2[intake.Texts, error]) *Index {
-	return &Index{digests: digests, earlier: earlier}
+	return &Index{digests: digests, earlier: earlier, guesses: map[kind][]intake.Guess{}}
 }
 
 // sortFor knows a digest with no text by its ID, so that one blank document does not stand for all.
@@ -301,6 +312,15 @@ func (x *Index) Compare(l List) (Match, error) {
 				garbled[fate] = append(garbled[fate], row)
 			}
 		})
+		if err == nil && m.Known < len(m.Likeness) {
+			err = x.findGuessed(l.kind(), lacking, func(row uint32, fate Fate, hasItsID bool) {
+				if m.Related = m.Related || hasItsID; hasItsID {
+					know(row, fate, same[fate])
+				} else {
+					know(row, fate, Copy)
+				}
+			})
+		}
 		// Any row of the job's that can be told shows that they are related. If most cannot, nothing shows that they are not.
 		isUntold := 2*(len(garbled[Send])+len(garbled[Keep])) > namesakes && x.files.IsGarbled()
 		for fate, rows := range garbled {
