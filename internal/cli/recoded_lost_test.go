@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/japanese"
 
 	"capline/internal/base/must"
@@ -94,6 +96,48 @@ func TestADATThatIsReadWithNoEncodingSharesItsBudgetWithOtherReadings(t *testing
 		firm.submit(exports[0](20)...)
 		if got := firm.submit(exports[1](50)...); got.Documents != 30 {
 			t.Errorf("pair %d: %d were sent, %d known and %d kept", i, got.Documents, got.Known, got.Local)
+		}
+	}
+}
+
+func TestAReplacementCharacterThatAFileHoldsMakesNoOtherMatterKnown(t *testing.T) {
+	firm := newIdleCustomer(t)
+	firm.submit(encodedExport{"the lease", "utf-8", ""}.args(t, 20)...)
+	dat := savedAs(t, bytes.Replace(loadFileOf("DAT", 20, func(int) string { return "file" }), []byte("text"), []byte("TextPath"), 1))
+	for row := range 20 {
+		noError(t, os.WriteFile(filepath.Join(filepath.Dir(dat), fmt.Sprint("file ", row)), fmt.Append(nil, "\ufffd agenda ", row), 0o600))
+	}
+	folder := t.TempDir()
+	for row := range 20 {
+		noError(t, os.WriteFile(filepath.Join(folder, fmt.Sprint("D", row)), fmt.Append(nil, "\ufffd minutes ", row), 0o600))
+	}
+	for _, args := range [][]string{{dat}, {folder, "--encoding", "windows-1252"}, encodedExport{"\ufffd budget", "utf-8", "windows-1252"}.args(t, 20)} {
+		if got := firm.submit(append(args, "--cap", "100%")...); got.Documents != 20 || got.Existing {
+			t.Errorf("%v: %d were sent", args, got.Documents)
+		}
+	}
+}
+
+func TestARowIsKnownThoughAByteOfItsLettersIsADATsLineBreak(t *testing.T) {
+	cluster := newIdleCustomer(t)
+	// Each has the byte AE in a letter. A | is a line break, and lineBreak how the DAT file has it.
+	for i, c := range []struct{ text, charset, lineBreak string }{
+		{"女士您好，水电费", "gbk", ""},
+		{"女士您好|水电费", "gbk", "\xae"},
+		{"우리 회사의|문서 관리", "euc-kr", "\r\n"},
+		{"Договор|поставки", "ibm866", "\n"},
+		{"すぐに|すぐ", "shift_jis", "\xae"},
+	} {
+		firm := cluster.another(i)
+		firm.submit(savedAs(t, loadFileOf("JSON Lines", 20, func(int) string { return strings.ReplaceAll(c.text, "|", `\n`) })), "--cap", "100%")
+		charset := must.Get(htmlindex.Get(c.charset))
+		lines := strings.Split(c.text, "|")
+		for i, line := range lines {
+			lines[i] = must.Get(charset.NewEncoder().String(line))
+		}
+		dat := savedAs(t, loadFileOf("DAT", 50, func(int) string { return strings.Join(lines, c.lineBreak) }))
+		if got := firm.submit(dat, "--cap", "100%", "--only-new"); got.Known != 20 || got.Documents != 30 {
+			t.Errorf("%+v: %d were known, and %d sent", c, got.Known, got.Documents)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (in *Input) Guesses(ctx context.Context, only func(row uint32) bool, name s
 	if err != nil {
 		return nil, err
 	}
-	rows, savedBytes := in.rowsOf(only), in.savedBytesReader(ctx, name)
+	rows, savedOf := in.rowsOf(only), in.savedReader(ctx, name)
 	left, share := float64(budget), budget/float64(len(rows))
 	for _, err := range in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
 		row, cost := rows[0], float64(max(len(content), leastCost))
@@ -34,9 +34,9 @@ func (in *Input) Guesses(ctx context.Context, only func(row uint32) bool, name s
 			return nil, nil
 		}
 		left -= cost
-		saved, err := savedBytes(r, row, offset, content)
+		saved, err := savedOf(r, row, offset, content)
 		for i, right := range legacyCharsets {
-			for _, form := range recodings(content, saved, then, right) {
+			for _, form := range saved.recodings(then, right) {
 				if !bytes.Equal(form, content) {
 					guesses = append(guesses, Guess{DigestOf(Document{Bytes: form}).Text, Charset(i)})
 				}
@@ -54,15 +54,15 @@ func (in *Input) Guesses(ctx context.Context, only func(row uint32) bool, name s
 // RecodedAs is like Recoded, but tries just some charsets, and on every row. It yields no zero.
 func (in *Input) RecodedAs(ctx context.Context, only func(row uint32) bool, name string, charsets []Charset, had func(text uint64) bool) iter.Seq2[Texts, error] {
 	then, unknown := encodingOf(nil, name)
-	rows, seen, savedBytes := in.rowsOf(only), 0, in.savedBytesReader(ctx, name)
+	rows, seen, savedOf := in.rowsOf(only), 0, in.savedReader(ctx, name)
 	return in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
 		row := rows[seen%len(rows)]
 		if seen++; unknown != nil || isASCII(content) {
 			return nil, unknown
 		}
-		saved, err := savedBytes(r, row, offset, content)
+		saved, err := savedOf(r, row, offset, content)
 		for _, right := range charsets {
-			for _, form := range recodings(content, saved, then, legacyCharsets[right]) {
+			for _, form := range saved.recodings(then, legacyCharsets[right]) {
 				if text := DigestOf(Document{Bytes: form}).Text; had(text) {
 					return Texts{text}, err
 				}

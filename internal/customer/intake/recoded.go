@@ -23,29 +23,25 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 	then, unknown := encodingOf(nil, name)
 	asked := in.rowsOf(only)
 	var fitted []encoding.Encoding
-	left, seen, savedBytes := float64(budget), 0, in.savedBytesReader(ctx, name)
+	left, seen, savedOf := float64(budget), 0, in.savedReader(ctx, name)
 	return in.reread(ctx, only, func(r *reader, offset int64, content []byte) (Texts, error) {
 		row := asked[seen%len(asked)]
 		seen, left = seen+1, left+budget/float64(len(asked))
 		if unknown != nil || isASCII(content) {
 			return nil, unknown
 		}
-		var none Texts
-		if in.hasLostBytes(content, name) {
-			none = Texts{0}
-		}
 		charsets := fitted
 		if left > 0 {
 			charsets = slices.Concat(fitted, legacyCharsets)
-		} else if len(fitted) == 0 {
-			return none, nil
+		} else if len(fitted) == 0 && !bytes.ContainsRune(content, utf8.RuneError) {
+			return nil, nil
 		}
-		saved, err := savedBytes(r, row, offset, content)
+		saved, err := savedOf(r, row, offset, content)
 		if err != nil {
 			return nil, err
 		}
 		for i, right := range charsets {
-			for _, form := range recodings(content, saved, then, right) {
+			for _, form := range saved.recodings(then, right) {
 				if text := DigestOf(Document{Bytes: form}).Text; had(text) {
 					if i >= len(fitted) {
 						fitted = append(fitted, right)
@@ -57,7 +53,10 @@ func (in *Input) Recoded(ctx context.Context, only func(row uint32) bool, name s
 		if left > 0 {
 			left -= float64(min(max(len(content), leastCost), mostCost))
 		}
-		return none, nil
+		if saved.hasLost {
+			return Texts{0}, nil
+		}
+		return nil, nil
 	})
 }
 
@@ -68,23 +67,6 @@ func (in *Input) rowsOf(only func(row uint32) bool) (rows []uint32) {
 		}
 	}
 	return rows
-}
-
-// hasLostBytes reports whether this reading has replaced bytes that one under another Encoding may have kept.
-func (in *Input) hasLostBytes(content []byte, name string) bool {
-	return in.source.rowCharset() != encoding.Nop && name != in.Encoding() && bytes.ContainsRune(content, utf8.RuneError)
-}
-
-// savedBytesReader returns a savedBytes that also looks for those.
-func (in *Input) savedBytesReader(ctx context.Context, name string) func(r *reader, row uint32, offset int64, content []byte) ([]byte, error) {
-	lostBytes := in.lostBytesReader(ctx)
-	return func(r *reader, row uint32, offset int64, content []byte) ([]byte, error) {
-		saved, err := r.savedBytes(offset, content)
-		if err == nil && in.hasLostBytes(content, name) && bytes.Equal(saved, content) {
-			return lostBytes(row, content)
-		}
-		return saved, err
-	}
 }
 
 // lostBytesReader returns a savedBytes for rows whose conversion has lost some. Their file is read once more, unconverted, where that can be done.
@@ -110,7 +92,7 @@ func (in *Input) lostBytesReader(ctx context.Context) func(row uint32, content [
 		if err != nil {
 			return nil, err
 		}
-		if converted, _ := s.rowCharset().NewDecoder().Bytes(docs[0].Bytes); !bytes.Equal(converted, content) {
+		if converted, _ := s.rowCharset().NewDecoder().Bytes(docs[0].Bytes); !bytes.Equal(converted, content) && !bytes.Equal(docs[0].Bytes, content) {
 			s.isGarbled.Store(true)
 		}
 		return docs[0].Bytes, nil
@@ -134,15 +116,4 @@ func guessSaved(content []byte, charset *charmap.Charmap) (saved []byte) {
 		saved = append(saved, b)
 	}
 	return saved
-}
-
-// recodings has what a text was if it is misread now, and if it was misread then.
-func recodings(content, saved []byte, then, right encoding.Encoding) [][]byte {
-	mended, _ := right.NewDecoder().Bytes(saved) // It replaces what it cannot read.
-	narrow, unfit := right.NewEncoder().Bytes(content)
-	if unfit != nil {
-		return [][]byte{mended}
-	}
-	garbled, _ := then.NewDecoder().Bytes(narrow)
-	return [][]byte{mended, garbled}
 }
