@@ -36,8 +36,9 @@ func awaitsReceipt(local *client.Job) bool {
 }
 
 // claim comes before a submit changes anything by which it found the job unfinished.
+// One of an earlier release that awaits its command anyway is left to answerRepeat.
 func (s *submission) claim(local *client.Job) error {
-	if !s.flags.freshBudget {
+	if !s.flags.freshBudget || local.FreshBudget() && mayHaveSucceeded(local) {
 		return nil
 	}
 	return writeReceipt(local.Dir(), awaited)
@@ -91,10 +92,10 @@ func mayHaveSucceeded(local *client.Job) bool {
 
 // mayHaveMade reports whether this can be the very command that made a job of an earlier release, though no reading gives that job.
 func (s *submission) mayHaveMade(job earlierJob) bool {
-	if job.Request != s.request || job.local.Name() != s.options.Name || job.local.Terms().Weight != s.options.Weight {
+	if job.Request != s.request || job.local.Name() != s.options.Name || job.local.Terms().Weight != s.options.Weight || 2*job.Known <= job.Documents {
 		return false
 	} else if job.Known == s.scanned.Documents { // That release made false rows, and sent Capline's own files, which may since have changed.
-		return 2*job.Known > job.Documents
+		return true
 	}
 	// It also lost rows of a file. An export that has grown looks the same, but was written after the job was made.
 	input, err := os.Stat(s.path)
@@ -114,9 +115,11 @@ func (s *submission) answerRepeat(ctx context.Context, job earlierJob, past *his
 		return err
 	}
 	if s.report, err = s.returnExisting(ctx, job, past); exitCode(err) == exitHeld {
+		// This command can never succeed, so if it claimed an earlier release's job, that would hold back all others for ever.
 		return exitErrorf(exitHeld, "%w\nThis command made that job. With another --name, or once the job is deleted, it sends them on a further budget", err)
 	} else if err == nil {
 		s.notef("This command made that job. Once it has succeeded, giving it again sends them on a further budget.")
+		return writeReceipt(job.local.Dir(), awaited)
 	}
 	return err
 }

@@ -3,14 +3,17 @@ package cli
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/knownbugs"
 )
 
 func (c idleCustomer) countJobs() int { return len(course{idleCustomer: c}.jobs()) }
@@ -125,6 +128,7 @@ func TestAJobThatTheLastReleaseUploadedHoldsBackOnlyItsOwnCommand(t *testing.T) 
 		{"a sample", []string{written(0, 40, before)}, exitOK},
 		{"an export that has grown", []string{written(0, 110, after)}, exitOK},
 		{"an export that has moved on", []string{written(10, 110, after)}, exitOK},
+		{"another export of that day", []string{written(99, 200, before)}, exitOK},
 		{"rows that may have been lost", []string{written(0, 110, before)}, exitHeld},
 		{"rows that may have been false", []string{written(0, 98, after)}, exitHeld},
 	} {
@@ -136,4 +140,45 @@ func TestAJobThatTheLastReleaseUploadedHoldsBackOnlyItsOwnCommand(t *testing.T) 
 			t.Errorf("after %s there are %d jobs", next.why, jobs)
 		}
 	}
+}
+
+// The repeat of a job that was read and cancelled gets no further than its claim.
+func TestAClaimAloneOnAJobOfTheLastReleaseHoldsBackNoOtherCommand(t *testing.T) {
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	flags, input, grown := []string{"--cap", "40%", "--fresh-budget"}, batchOf(t, 0, 100, "", 0), writtenLater(t, batchOf(t, 0, 150, "", 0))
+	id := firm.submitWith(release, append(flags, input)...)
+	var repeat submission
+	repeat.flags.freshBudget = true
+	noError(t, repeat.claim(must.Get(client.OpenJob(filepath.Join(firm.home, "jobs", id)))))
+	if got := firm.submit(append(flags, grown)...); got.Documents != 150 {
+		t.Errorf("%d were sent", got.Documents)
+	}
+	// A repeat that can still succeed does hold them back.
+	firm = firm.another(1)
+	firm.submitWith(release, append(flags, input)...)
+	firm.submitUnanswered(slices.Concat([]string{"submit", input, "--wait=1ms"}, flags))
+	firm.run(exitHeld, slices.Concat([]string{"submit", grown}, flags)...)
+}
+
+func writtenLater(t *testing.T, path string) string {
+	noError(t, os.Chtimes(path, time.Time{}, time.Now().Add(24*time.Hour)))
+	return path
+}
+
+func TestKnownAFailedCommandOfTheLastReleaseThatLostRowsGetsAFurtherBudget(t *testing.T) {
+	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
+	rows := []byte("DocID,Type,Text\n")
+	for i := range 100 {
+		rows = fmt.Appendf(rows, "D%d,text,note %[1]d\n", i)
+	}
+	// That release takes the row for Idaho for a header.
+	input := savedAs(t, append(rows, "ID,text,the state signed it\n"...))
+	args := []string{"submit", input, "--cap", "40%", "--fresh-budget"}
+	said, err := exec.CommandContext(t.Context(), release, append(args, "--wait=1ms", "--home", firm.home)...).CombinedOutput()
+	if err == nil || firm.countJobs() != 1 {
+		t.Fatalf("it was to fail once it had made its job: %s", said)
+	}
+	writtenLater(t, input)
+	code, _ := firm.runUntil(0, append(args, "--irregular-rows")...)
+	knownbugs.Expect(t, "fresh-budget-repeat-with-lost-rows", firm.countJobs() > 1, fmt.Sprintf("its repeat made a second job, and exited with %d", code))
 }

@@ -65,7 +65,7 @@ func sendsAfterKeep(t *testing.T, steps ...string) int {
 }
 
 func TestWhatAProgramKeptIsOnRecord(t *testing.T) {
-	for _, steps := range [][]string{{"keep", "run", "submit"}, {"keep", "submit", "run"}, {"keep", "submit"}} {
+	for _, steps := range [][]string{{"keep", "run", "submit"}, {"keep", "submit", "run"}, {"keep", "submit", "run", "submit"}, {"keep", "submit"}} {
 		if sends := sendsAfterKeep(t, steps...); sends != 10 {
 			t.Errorf("after %v, %d were sent", steps, sends)
 		}
