@@ -9,7 +9,7 @@ One that this reading has garbled past telling counts as a copy, and so stays on
 
 **Wrong at first.** A model that tried to break this found that garbled rows alone made another matter known (`other-matter-refused-for-one-odd-byte`), and that a search of 256 texts took 3 s for each matter that is numbered alike (`each-earlier-matter-slows-submit`).
 
-**Limits.** A file that was both misread and saved in another encoding is known only under its IDs. Every encoding is tried for the first 4 to 256 texts, by their size, that are simply other ones, and for as many spread over the rest. Lists of earlier releases name no encoding, and keep their own search. Lost bytes are [read again](bug-edited-rows-use-up-the-search-for-a-charset.md), and [count against sending](bug-piped-japanese-export-sent-again.md) where that fails.
+**Limits.** A file that was both misread and saved in another encoding is known under other IDs only by [a further sample](bug-misread-export-under-new-ids.md). Under its own, every encoding is tried for the first 4 to 256 texts, by their size, that are simply other ones, and for as many spread over the rest. Lists of earlier releases name no encoding, and keep their own search. Lost bytes are [read again](bug-edited-rows-use-up-the-search-for-a-charset.md), and [count against sending](bug-piped-japanese-export-sent-again.md) where that fails.
 
 **Cost.** Where a legacy encoding was named, a load file is read once more for each other one, and so are the rows that have a job's IDs with other texts.
 
