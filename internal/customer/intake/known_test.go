@@ -45,8 +45,13 @@ func TestKnownJoinedExportsShareTheirFamiliesNumbers(t *testing.T) {
 	knownbugs.Expect(t, "joined-exports-merge-families", found == 1, fmt.Sprint("two families are read as ", found))
 }
 
-func TestKnownAnExportJoinedToTheLastLineOfOneInUTF16IsLost(t *testing.T) {
-	found, _ := counted(t, encode(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "id,text\nA1,a")+"id,text\nB1,bb\n")
+func TestKnownARowWithNoHeaderJoinedToTheLastLineOfOneInUTF16IsLost(t *testing.T) {
+	content := encode(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "A1,a") + "B1,bb\n"
+	found := -1
+	if in, err := Scan(t.Context(), loadFile(t, content), Options{NoHeader: true, IDColumn: "1", TextColumn: "2"}); err == nil {
+		found = in.Documents
+		_ = in.Close()
+	}
 	knownbugs.Expect(t, "export-joined-to-an-open-line-of-utf16", found == 1, fmt.Sprint("two documents are read as ", found))
 }
 

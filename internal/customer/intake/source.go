@@ -102,6 +102,9 @@ func (s *source) openFile(piped io.Reader, options Options) (err error) {
 		return fmt.Errorf("%s: %w", s.path, err)
 	}
 	defer func() { err = errors.Join(err, text.Close()) }()
+	if err := checkOpenLine(s.file, charset, options); err != nil {
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
 	s.isOneByteDAT = s.documentCharset == encoding.Nop && charset == charmap.Windows1252
 	if changed {
 		if s.wasPiped {
