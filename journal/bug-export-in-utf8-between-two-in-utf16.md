@@ -8,6 +8,6 @@
 
 **Test.** `TestAnExportInUTF8BetweenTwoInUTF16IsRefused`.
 
-**Left,** as the known issue `export-joined-to-an-open-line-of-utf16`. If the export in UTF-16 does not end its last line, the other joins that line's last cell. Two bytes of ASCII are also a letter of Chinese or Japanese, so refusing those would refuse such texts. Searching each text's bytes for a header was not tried.
+If the export in UTF-16 does not end its last line, the other joins that line's last cell. That [has a fix of its own](bug-export-joined-to-an-open-line-of-utf16.md).
 
 **What that test lacks.** It writes only tables with a header, with codes for IDs and a family on every row, in UTF-8, Windows-1252 or UTF-16LE with a mark. It has no JSON Lines, folders, paths, packed or piped input, numbers for IDs, lists of attachments, or input large enough to be sampled.
