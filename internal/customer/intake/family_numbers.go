@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"unicode"
 )
 
 // Where IDs are bare numbers, one in a cell of attachments may be a document's, or part of a file's name.
 
 // listSeparators are those that files' names lack.
 const listSeparators = ";|\n®"
+
+func isListSeparator(r rune) bool { return strings.ContainsRune(listSeparators, r) }
 
 // numbersStandAlone tells a list's numbers from those in a file's name, which often has spaces around them, and seldom commas.
 func numbersStandAlone(cell []byte, names [][]byte) bool {
@@ -26,7 +30,7 @@ func numbersStandAlone(cell []byte, names [][]byte) bool {
 }
 
 // plainlyNoList matches a file's name with one number within it, and a count of files.
-var plainlyNoList = regexp.MustCompile(`(?i)^(` + notANumber + `\s+)+\d+,?\s+(` + notANumber + `\s+)*[^\s.]+\.\pL[\pL\d]{1,4}$|^\d+ (file|attachment|item)s?$`)
+var plainlyNoList = regexp.MustCompile(`(?i)^(` + notANumber + `\s+)+\d+,?\s+(` + notANumber + `\s+)*[^\s.]+\.\pL[\pL\d]{1,4}$|^\d+ ((file|attachment|item)s?|child(ren)?)$|^(yes|y|true) \(\d+\)$`)
 
 // notANumber matches a word, unless it may be a file's whole name.
 const notANumber = `[^\s.]*[\pL&-][^\s.]*\.?`
@@ -34,7 +38,7 @@ const notANumber = `[^\s.]*[\pL&-][^\s.]*\.?`
 // mayListAmongWords reports whether all a cell's numbers count, though they could be part of a file's name. They do not
 // beside a column that gives the families, and says otherwise.
 func (v *survey) mayListAmongWords(c *unusedColumn, record record, cell []byte) bool {
-	return !v.hasFamiliesBeside(c, record) && !c.holdsNames && !plainlyNoList.Match(cell)
+	return !v.hasFamiliesBeside(c, record) && !c.holdsNames && !c.measures && !plainlyNoList.Match(cell)
 }
 
 // hasFamiliesBeside reports whether a row's export has a family column that ties rows, and is not just the list c.
@@ -42,9 +46,15 @@ func (v *survey) hasFamiliesBeside(c *unusedColumn, record record) bool {
 	return record.hasFamilyColumn && v.kinds.hasFamilies(record) && (c.name != record.columns[familyRole] || !c.listsFiles)
 }
 
-// mayBeOneName matches a cell with a word, and no separator but those that names have too, as "Budget, 2020".
-func mayBeOneName(cell []byte, names [][]byte) bool {
-	return !bytes.ContainsAny(cell, listSeparators) && slices.ContainsFunc(names, func(name []byte) bool { return !isNumber(bare(name)) })
+// mayBeNames matches a cell with a word in each item, as "Budget, 2020; a.pdf". Names have commas and spaces too.
+func mayBeNames(cell []byte) bool {
+	for item := range bytes.FieldsFuncSeq(cell, isListSeparator) {
+		parts := bytes.FieldsFunc(item, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+		if len(parts) > 0 && !slices.ContainsFunc(parts, func(part []byte) bool { return !isNumber(bare(part)) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // noteDisputed holds a number from such a cell against the family column. That is believed if a flag names it, or if it

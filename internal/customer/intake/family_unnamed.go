@@ -118,21 +118,13 @@ func (v *survey) column(key columnKey, row uint32) *unusedColumn {
 
 // noteNamed keeps the names that a cell gives, be it one, a list or a range.
 func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []byte) {
-	names := [][]byte{cell}
-	mayList := c.isOfAttachments && !c.holdsNames && (c.name != record.columns[familyRole] || c.listsFiles)
+	names, list, isList := [][]byte{cell}, cell, false
 	if _, isID := v.rowOf(v.byID, nameHash(cell)); !isID && len(cell) < hugeBytes {
-		names = bytes.FieldsFunc(cell, func(r rune) bool { return r == ';' || r == ',' || r == '|' || r == '\n' || r == '®' })
-		if len(names) == 1 && c.isOfAttachments {
-			names = bytes.Fields(names[0])
-		}
-		if mayList {
-			names = v.withEndsOfRanges(names, !v.hasFamiliesBeside(c, record))
-		}
+		list, names, isList = v.divideList(c, record, cell)
 	}
-	isList := len(names) > 1 || len(names) == 1 && mayList && listOfOne.Match(cell)
 	// Any small number is some document's, so a lone one counts only as a tie.
-	listsNumbers := c.isOfAttachments && isList && (numbersStandAlone(cell, names) || v.mayListAmongWords(c, record, cell))
-	isDisputed := listsNumbers && v.hasFamiliesBeside(c, record) && c.name != record.columns[familyRole] && mayBeOneName(cell, names)
+	listsNumbers := c.isOfAttachments && isList && (numbersStandAlone(list, names) || v.mayListAmongWords(c, record, list))
+	isDisputed := listsNumbers && v.hasFamiliesBeside(c, record) && c.name != record.columns[familyRole] && (c.measures || mayBeNames(list))
 	for _, name := range names {
 		if name = v.asID(c, bare(name)); isNumber(name) && isDisputed {
 			v.noteDisputed(c, record, row, name)
@@ -160,36 +152,33 @@ func (v *survey) noteNamed(c *unusedColumn, record record, row uint32, cell []by
 	}
 }
 
+// divideList returns the names in a cell, and the cell without what is part of none.
+func (v *survey) divideList(c *unusedColumn, record record, cell []byte) (list []byte, names [][]byte, isList bool) {
+	if list = cell; c.isOfAttachments {
+		list = bytes.TrimSpace(sizeOfAFile.ReplaceAll(cell, nil))
+	}
+	hadSize := len(list) < len(cell)
+	mayList := c.isOfAttachments && !c.holdsNames && (c.name != record.columns[familyRole] || c.listsFiles)
+	names = bytes.FieldsFunc(list, func(r rune) bool { return r == ',' || isListSeparator(r) })
+	if len(names) == 1 {
+		list = bytes.TrimSpace(bytes.TrimFunc(list, isListSeparator))
+	}
+	if mayList {
+		names = v.withEndsOfRanges(c, record, names)
+	}
+	if len(names) == 1 && c.isOfAttachments {
+		if names = bytes.Fields(names[0]); mayList && len(names) > 1 {
+			names = v.withEndsOfRanges(c, record, names)
+		}
+	}
+	return list, names, len(names) > 1 || len(names) == 1 && mayList && !c.measures && (hadSize || listOfOne.Match(cell))
+}
+
+// sizeOfAFile matches what mail programs show after an attachment's name.
+var sizeOfAFile = regexp.MustCompile(`(?i)[(\[]\d[\d.,]* ?([kmg]i?b?|b|bytes)[)\]]| \d+(\.\d+)? ([kmg]i?b|bytes)\b`)
+
 // listOfOne matches a name that is written as a list.
 var listOfOne = regexp.MustCompile(`^\[[^ ]+\]$|^[^ ]+[;|]$`)
-
-// withinRange matches what may stand between a range's ends.
-var withinRange = regexp.MustCompile(`[-–—~:]|\.\.+`)
-
-// withEndsOfRanges puts its two ends for each range that starts at a document. A range of bare numbers may be one of years.
-func (v *survey) withEndsOfRanges(names [][]byte, takesNumbers bool) (all [][]byte) {
-	isID := func(name []byte) bool {
-		_, found := v.rowOf(v.byID, nameHash(name))
-		return found
-	}
-	for _, name := range names {
-		ends := [][]byte{name}
-		if name = bare(name); len(name) <= 2*MaxIDBytes && !isID(name) {
-			for _, at := range withinRange.FindAllIndex(name, -1) {
-				first, last := bare(name[:at[0]]), bare(name[at[1]:])
-				switch {
-				case len(last) == 0 || !isID(first):
-				case isNumber(first) && takesNumbers && isNumber(last) && isID(last), !isNumber(first) && areAkin(first, last):
-					ends = [][]byte{first, last}
-				case !isNumber(first) && isNumber(last): // It has only the digits that differ.
-					ends = [][]byte{first, name}
-				}
-			}
-		}
-		all = append(all, ends...)
-	}
-	return all
-}
 
 func bare(name []byte) []byte { return bytes.Trim(name, " \r[]{}()'\"") }
 
