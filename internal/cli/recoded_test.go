@@ -80,6 +80,26 @@ func TestAMisreadExportIsKnownInAnotherEncodingUnderNewIDs(t *testing.T) {
 	}
 }
 
+func TestALoneSignMakesNoOtherMatterKnown(t *testing.T) {
+	cluster := newIdleCustomer(t)
+	export := func(id, text, charset string) []string {
+		path := filepath.Join(t.TempDir(), "export.csv")
+		rows := fmt.Sprintf("id,text\n%[1]s1,letter %[1]s\n%[1]s2,%[2]s\n", id, text)
+		noError(t, os.WriteFile(path, must.Get(must.Get(htmlindex.Get(charset)).NewEncoder().Bytes([]byte(rows))), 0o600))
+		return []string{path, "--cap", "100%", "--encoding", charset}
+	}
+	for i, pair := range [][2][]string{
+		{export("A", "\ufffd", "utf-8"), export("B", "•", "windows-1252")},
+		{export("A", "é", "windows-1252"), export("B", "й", "utf-8")},
+	} {
+		firm := cluster.another(i)
+		firm.submit(pair[0]...)
+		if got := firm.submit(pair[1]...); got.Documents != 2 {
+			t.Errorf("pair %d: %d of 2 were sent", i, got.Documents)
+		}
+	}
+}
+
 func TestKnownAnExportThatIsMisreadInTwoEncodingsIsNew(t *testing.T) {
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{"Договор", "windows-1251", "windows-1252"}.args(t, 20)...)

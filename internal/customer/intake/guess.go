@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"unicode/utf8"
 )
 
 // Under new IDs nothing tells which rows a job may have had. A sample of them is recoded in every way, once for all jobs,
@@ -37,7 +38,7 @@ func (in *Input) Guesses(ctx context.Context, only func(row uint32) bool, name s
 		saved, err := savedOf(r, row, offset, content)
 		for i, right := range legacyCharsets {
 			for _, form := range saved.recodings(then, right) {
-				if !bytes.Equal(form, content) {
+				if !bytes.Equal(form, content) && tellsItsCharset(form) {
 					guesses = append(guesses, Guess{DigestOf(Document{Bytes: form}).Text, Charset(i)})
 				}
 			}
@@ -49,6 +50,12 @@ func (in *Input) Guesses(ctx context.Context, only func(row uint32) bool, name s
 		}
 	}
 	return guesses, nil
+}
+
+// tellsItsCharset rules out a text so short that some charset makes it of an unrelated one. Many bytes give U+FFFD.
+func tellsItsCharset(text []byte) bool {
+	const leastLetters = 4
+	return utf8.RuneCount(text)-bytes.Count(text, []byte(string(utf8.RuneError))) >= leastLetters
 }
 
 // RecodedAs is like Recoded, but tries just some charsets, and on every row. It yields no zero.
