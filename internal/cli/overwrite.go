@@ -254,8 +254,8 @@ func (w writing) hasDocument(row []intake.Cell) bool {
 	if at, isText := rows[label.Text]; isText && at == 0 {
 		return true
 	}
-	// The IDs of true results may be headed as paths are, and may be the texts themselves.
-	if _, isText := rows[id.Text]; (isText || id.NamesText() && !intake.IsSameName(id.Heading, w.idHeading)) && !w.isID(id.Text) {
+	// The IDs of true results may be headed as paths are, and may be the texts themselves, or another job's by chance.
+	if _, isText := rows[id.Text]; (isText && !id.NamesID() || id.NamesText() && !intake.IsSameName(id.Heading, w.idHeading)) && !w.isID(id.Text) {
 		return true
 	}
 	if len(suspects) > 0 && w.fields != nil {

@@ -246,6 +246,14 @@ func TestResultsWhoseIDsLookLikeDocumentsAreReplaced(t *testing.T) {
 	}
 }
 
+func TestResultsAreReplacedThoughTheirFirstIDIsAnotherJobsText(t *testing.T) {
+	t.Parallel()
+	firm, labels := newIdleCustomer(t), filepath.Join(t.TempDir(), "labels.csv")
+	id, _ := firm.movedExport("answers.csv", "id,text,note\n", "B%[1]d,%[1]d,%[2]s")
+	noError(t, os.WriteFile(labels, []byte("id,label,problem\n1,spam,\n"), 0o600))
+	firm.run(exitOK, "results", id, "--partial", "-o", labels)
+}
+
 func TestAShardOfTheJobsFolderIsNotReplacedThoughResultsBesideItAre(t *testing.T) {
 	t.Parallel()
 	firm, data := newIdleCustomer(t), t.TempDir()

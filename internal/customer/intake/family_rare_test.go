@@ -112,6 +112,15 @@ func TestAFewFamiliesInAFullColumnAreFound(t *testing.T) {
 	knownbugs.Expect(t, "few-families-under-an-unknown-name", isSplitInSilence(t, input), "families are split with no error")
 }
 
+func TestKnownAFileThatIsNamedByANumberIsTakenForADocument(t *testing.T) {
+	input := "id,Family,Attachments,text\n1,F,3 (3 KB),a\n2,F,,b\n3,G,,c\n"
+	in, err := Scan(t.Context(), loadFile(t, input), Options{})
+	if err == nil {
+		_ = in.Close()
+	}
+	knownbugs.Expect(t, "file-named-by-a-number-is-refused", err != nil, fmt.Sprint(err))
+}
+
 func TestAttachmentsNumbersAmongWordsAreFound(t *testing.T) {
 	input := "id,Attachments,text\n1,Doc 2 image001.png,a\n2,,b\n"
 	knownbugs.Expect(t, "attachments-numbers-among-words", isSplitInSilence(t, input), "families are split with no error")
