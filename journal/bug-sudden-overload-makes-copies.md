@@ -6,5 +6,6 @@
 - **A second way,** which passed no bound: As the overload ends, a machine's word that it has no work counts although a deal seems to be on its way, since its own placer tells of under 1.5 s. That made up to 3 more copies for 300 groups in seed 76.
 - **Tried and not kept:** Taking no attempt for abandoned by time alone until it is 6 s old. Seed 2030 then passed 74 runs of 74. But that only moves the race, since a worse overload delays the word for longer. And each round of copies among hoarders of short tasks would wait up to 2.5 s more, which was not measured on real processes.
 - **Open:** A fix needs evidence that does not wait in the queue. A ledger could measure how late a placer's pings come, and abandon nothing by time until it has one that was sent after the attempt fell due.
+- **Seed 7166** fails in 4 of 48 runs, with 66 or 67 groups where 60 would do. By its history the copies were asked for about 4 s into the overload, which fits that cause.
 - **In CI:** Seeds 1 to 32 have no overload. Seeds 51 and 76 do, and passed 223 and 203 runs, with at most 7 copies of groups where 32 are allowed.
 - **Test:** `TestKnownASuddenOverloadIsTakenForAbandonment`, which is expected to fail.

@@ -39,9 +39,28 @@ Three new models tested the whole program, and found 17 bugs, most of them old. 
 - **A lead can tempt a feature:** [an operator's deletion](bug-revoked-customers-jobs-stay-for-ever.md) was built, and taken back.
 - **Under a load of 900 on 32 cores** `small-beside-large` missed its 10 s by 20. It passed at a load of 80.
 
+## A fourth pass
+Three new models tested the whole program, and found 10 bugs. Six more tried to break that day's fixes, and found 18.
+
+- **CI refused the third pass** for a change to `submit` whose author had run the client's tests, but not the one that opens each release's data. Failing safe had blocked programs of the last release.
+- **A fault test that failed once had an old cause,** and none of the six commits that were suspected: [a reason that waited for attempts to be late](bug-broken-upload-is-not-named-after-an-election.md).
+- **Turning a rule round drops what the old one knew.** Once only Capline's own output could be replaced, [a shard that its place had protected was lost](bug-shard-in-the-jobs-folder-is-overwritten.md), and so were scripts' placeholders.
+- **The finds grew milder with each turn.** The last fixes of the client caused three false refusals, and no loss. They did not grow fewer, so expect more, above all in the rules for lists of attachments.
+- **10,000 seeds showed what 600 had not:** [copies in a sudden overload](bug-sudden-overload-makes-copies.md), in two seeds.
+- **Placement and wrong clocks were checked on real processes** for the first time. Owners who timed the window got 1.30 to 1.36 times their share, where the bound is 2. One slow clock [could shut every placer out](bug-cut-off-ledger-with-slow-clock-shuts-placers-out.md).
+
+## Leads
 ### Leads that nobody has followed
 | where | suspicion |
 |---|---|
+| lists of attachments | Paths, `ABC4 (lease.pdf)`, `ABC4/ABC7` and `#13, #14` each split families once, with no message, before the last fixes. With numeric IDs and no family column, `Exhibits 1 to 5` and `10:30` are refused |
+| `rerun --wait --json` | It once lacked `ended_ms` |
+| batches | 3 of 70 random workflows had rows in two batches that `7781b03` had sent. The cause was not traced |
+| `owners suspend` | It prints "Now suspended" for a merged name that is revoked, and stays so |
+| placers' tokens | By the code, a damaged first ruling keeps a late ledger from reading later ones. An edit that only removes a later token was once ignored beside a damaged note |
+| a salvage | By the code, a read error in a snapshot still drops that whole copy |
+| call backs | `calledUntil` is never reset, so a machine that answers one and later dies may cost a spare read. After a missing key, one modelled job with very slow machines took 1,123 s where it had taken 226 |
+| a worker | A suspension of 25 s during a slow download of a module doubled a job's time. The old transfer may never be cancelled |
 | the policy | `isKeptAway` can put off the hour by a day for one suspended machine, and a new leader may miss an idle one |
 | `login --share` | With `CAPLINE_TOKEN` in a fresh profile, it once left out an added placer |
 | `cluster status` | It says that a ledger of `d5ed10f` cannot work with newer ones, though it does |
