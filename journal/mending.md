@@ -40,7 +40,7 @@ Three new models tested the whole program, and found 17 bugs, most of them old. 
 - **Under a load of 900 on 32 cores** `small-beside-large` missed its 10 s by 20. It passed at a load of 80.
 
 ## A fourth pass
-Three new models tested the whole program, and found 10 bugs. Six more tried to break that day's fixes, and found 18.
+Three new models tested the whole program, and found 10 bugs. Six more tried to break that day's fixes, and found 17.
 
 - **CI refused the third pass** for a change to `submit` whose author had run the client's tests, but not the one that opens each release's data. Failing safe had blocked programs of the last release.
 - **A fault test that failed once had an old cause,** and none of the six commits that were suspected: [a reason that waited for attempts to be late](bug-broken-upload-is-not-named-after-an-election.md).
@@ -64,8 +64,8 @@ Three new models tested the whole program, and found 10 bugs. Six more tried to 
 | the policy | `isKeptAway` can put off the hour by a day for one suspended machine, and a new leader may miss an idle one |
 | `login --share` | With `CAPLINE_TOKEN` in a fresh profile, it once left out an added placer |
 | `cluster status` | It says that a ledger of `d5ed10f` cannot work with newer ones, though it does |
-| recoded input | Lost bytes are guessed for piped input. A damaged list of a released job is ignored |
-| the check of clients' records | Nothing has checked placement or wrong clocks on real processes |
+| recoded input | A damaged list of a released job is ignored |
+| the check of clients' records | Nothing has checked the placement of retries, reruns or owners in league on real processes, nor the rules of the hour and the day |
 
 ### Leads that were followed, and changed no code
 | where | what came of it |
