@@ -57,8 +57,6 @@ type crook struct {
 	// seen is every byte that passed through, and answers every request that a ledger answered.
 	seen    []byte
 	answers []answered
-	// putOff has the requests that every ledger, and so the leader too, once said to try again.
-	putOff []answered
 	// bids are every machine's, and deals the answers with keys that it was sent.
 	bids    map[ident.Machine][][]byte
 	deals   map[ident.Machine][]wire.Answer
@@ -137,7 +135,6 @@ func (c *crook) forward(f wire.Forward) wire.Verdict {
 				return verdict
 			}
 		}
-		c.locked(func() { c.putOff = append(c.putOff, answered{Span: c.since(sent), forward: f}) })
 	}
 	return wire.Verdict{Status: wire.Retry}
 }

@@ -21,7 +21,6 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
-	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
 )
 
@@ -123,8 +122,7 @@ func (c *crook) checkAcknowledgements(job *Job, owners []owner) {
 }
 
 // checkCharges opens and records every reply that the ledgers gave, delivered or not. Each must open for the machine that asked and
-// not for the accomplice, and each owner must be charged for exactly the keys in its own machines' replies,
-// but for a reply that the job's end overtook.
+// not for the accomplice, and each owner must be charged for exactly the keys in its own machines' replies.
 func (c *crook) checkCharges(job *Job, owners []owner) {
 	machines, given := machinesOf(owners), &Job{}
 	for _, a := range c.answers {
@@ -138,32 +136,11 @@ func (c *crook) checkCharges(job *Job, owners []owner) {
 		}
 	}
 	read, charged := given.exposure(nil, Never), last(job.Counts).Charged
-	overtaken := c.overtaken(job, machines)
 	for _, o := range append(owners, c.scapegoat) {
-		unsent := charged[o.Enrollment] - len(read[o.Enrollment])
-		if unsent > 0 && unsent <= overtaken[o.Enrollment] {
-			c.t.Logf("the job's end overtook %d of %s's keys", unsent, o.Name)
-		} else if unsent != 0 {
+		if len(read[o.Enrollment]) != charged[o.Enrollment] {
 			c.t.Errorf("%s can open %d groups, and is charged for %d", o.Name, len(read[o.Enrollment]), charged[o.Enrollment])
 		}
 	}
-}
-
-// overtaken returns how many tasks each owner had bid for in requests that the leader put off as the job ended.
-// A charge commits before its key is made, and the secret goes with the job's end, so such a charge may get no key.
-func (c *crook) overtaken(job *Job, machines map[ident.Machine]agent.Identity) map[ident.Enrollment]int {
-	room := map[ident.Enrollment]int{}
-	for _, p := range c.putOff {
-		machine, runs := machines[p.forward.Machine]
-		if !runs || p.forward.Shard != c.shard || p.Answered < job.lastAlive() {
-			continue
-		}
-		var bid exchange.Request
-		if plain, err := channelOf(machine).OpenRequest(nil, wire.AnyShard, p.forward.Bid); err == nil && bid.Decode(plain) == nil {
-			room[machine.Enrollment] = max(room[machine.Enrollment], int(bid.Want)+1)
-		}
-	}
-	return room
 }
 
 // checkSecrets searches all that the crook saw for documents, keys and tokens, as they are and in hex.
