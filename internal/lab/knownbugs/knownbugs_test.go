@@ -48,16 +48,15 @@ func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(root, "README.md")))), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n#")
+	issues := string(must.Get(os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))))
 	for _, match := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(issues, -1) {
 		if !tested[match[1]] {
-			t.Errorf("the README's known issue %s has no test", match[1])
+			t.Errorf("the known issue %s has no test", match[1])
 		}
 		delete(tested, match[1])
 	}
 	for name := range tested {
-		t.Errorf("the README's known issues lack %s", name)
+		t.Errorf("docs/known-issues.md lacks %s", name)
 	}
 }
 
