@@ -234,7 +234,7 @@ func (k keepsake) checkOneBudget() {
 	must(t, err)
 	colleague := loggedIn(t, strings.TrimSpace(string(token)))
 	reason := "earlier capline"
-	if k.release == "7781b03.zip" { // the first whose cluster has the lists
+	if k.release == "7781b03.zip" || k.release == "73d01d6.zip" { // their clusters have the lists
 		reason = "lacks the key"
 	}
 	refusal := colleague.exits(6, reason, "submit", folderOf(t, texts), "--cap", "50%").stderr
