@@ -68,6 +68,10 @@ func (builtIn) Records(result []byte) ([]Record, error) {
 
 func (builtIn) Fields() []string { return nil }
 
+func (builtIn) Each() bool { return true }
+
+func (builtIn) TakesBytes() bool { return false }
+
 func (b builtIn) CheckPartial(partial []byte) error {
 	_, err := b.Fold(context.Background(), [][]byte{partial})
 	return err

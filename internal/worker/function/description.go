@@ -21,6 +21,8 @@ var (
 // A description is what a module says of itself.
 type description struct {
 	ABI          int      `json:"abi"`
+	Each         bool     `json:"each"`
+	Bytes        bool     `json:"bytes"`
 	Combine      bool     `json:"combine"`
 	Summarize    bool     `json:"summarize"`
 	Fields       []string `json:"fields"`

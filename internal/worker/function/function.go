@@ -34,6 +34,10 @@ type Program interface {
 	Records(result []byte) ([]Record, error)
 	// Fields names the values that records have besides their label, in order.
 	Fields() []string
+	// Each reports whether the function is called on one document at a time, so that no record depends on the grouping.
+	Each() bool
+	// TakesBytes reports whether the function reads any bytes, such as a PDF's. Otherwise it reads text.
+	TakesBytes() bool
 	// CheckPartial reports whether Fold can use a partial, without running a module. It fails with ErrNoPartial
 	// if the combine left its groups to the customer.
 	CheckPartial(partial []byte) error

@@ -45,6 +45,10 @@ func timeFor(s spec.Spec, docs [][]byte) time.Duration {
 
 func (p moduleProgram) HasOwnCombine() bool { return p.description.Combine }
 
+func (p moduleProgram) Each() bool { return p.description.Each }
+
+func (p moduleProgram) TakesBytes() bool { return p.description.Bytes }
+
 func (p moduleProgram) Fields() []string {
 	if p.spec.Format == 0 {
 		return nil
