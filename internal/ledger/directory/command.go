@@ -147,7 +147,7 @@ func (s *State) Do(c Command) Outcome {
 }
 
 // newestVersion is the version of the log entries and snapshots that this program writes.
-const newestVersion = 5
+const newestVersion = 6
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {

@@ -1,7 +1,6 @@
 package register
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -20,18 +19,21 @@ func (r *Register) Annex(ctx context.Context, accounts []directory.Fact) error {
 	for _, fact := range accounts {
 		all.Write(fact.Account.First[:])
 	}
-	return r.put(ctx, fmt.Sprintf("%s%s-%.16x", r.annexes, r.vault.Incarnation(), all.Sum(nil)), piece{format, accounts})
+	return r.put(ctx, fmt.Sprintf("%s%s-%.16x", r.annexes[0], r.vault.Incarnation(), all.Sum(nil)), piece{format, accounts})
 }
 
 // annexed yields the facts of each annex, and stops after an error.
 func (r *Register) annexed(ctx context.Context, spare map[string]bool, yield func([]directory.Fact, error) bool) {
-	keys, err := r.list(ctx, r.annexes)
-	earlier, earlierErr := r.list(ctx, r.earlierAnnexes)
-	if err := cmp.Or(err, earlierErr); err != nil {
-		yield(nil, err)
-		return
+	var keys []string
+	for _, prefix := range r.annexes {
+		listed, err := r.list(ctx, prefix)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		keys = append(keys, listed...)
 	}
-	for _, key := range append(keys, earlier...) {
+	for _, key := range keys {
 		incarnation, _, _ := strings.Cut(path.Base(key), "-")
 		if facts, err := r.load(ctx, key, spare[incarnation]); !yield(facts, err) || err != nil {
 			return

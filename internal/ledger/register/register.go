@@ -1,11 +1,11 @@
 // Package register keeps the directory's accounts, decisions and jobs in the blob store, where they outlast the ledgers.
 // A cluster that is restored from a backup learns from it what was decided after the backup.
 //
-// Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/v3-f4-LIFE-TO-FROM. A piece has
+// Each incarnation of a cluster writes pieces of its own, named register/CLUSTER/INCARNATION/v3-f5-LIFE-TO-FROM. A piece has
 // the facts of the versions after FROM up to TO, and one from zero is whole. Facts are committed before they are written,
 // so a deposed leader's piece is as true as any.
 //
-// Release 7781b03 named its own v3-LIFE-TO-FROM, and those before TO-FROM. Each passes over later names.
+// Release 73d01d6 named its own v3-f4-LIFE-TO-FROM, 7781b03 v3-LIFE-TO-FROM, and those before TO-FROM. Each passes over later names.
 // Those pieces are never touched, so an operator can go back.
 package register
 
@@ -19,6 +19,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"capline/internal/base/blob"
@@ -28,7 +29,9 @@ import (
 )
 
 const (
-	format = "capline-register/4"
+	format = "capline-register/5"
+	// fourthFormat has no accounts of placers.
+	fourthFormat = "capline-register/4"
 	// thirdFormat's versions are not ordered across lives, and it has no placers or counts of results.
 	// secondFormat has no lists or owners' numbers either, and firstFormat no jobs or quotas.
 	thirdFormat  = "capline-register/3"
@@ -48,9 +51,9 @@ type Register struct {
 	vault *custody.Vault
 	// all is the prefix of every incarnation's pieces, and own that of this one's.
 	all, own string
-	// annexes is the prefix of this release's, and earlierAnnexes that of 7781b03's, which refuses later ones.
-	annexes, earlierAnnexes string
-	life                    uint32
+	// annexes are the prefixes of this release's and then of earlier releases', each of which refuses later ones.
+	annexes []string
+	life    uint32
 }
 
 type piece struct {
@@ -62,7 +65,8 @@ type piece struct {
 func New(store blob.Store, vault *custody.Vault) *Register {
 	cluster := ident.Hash(vault.Root()).String() + "/"
 	all := "register/" + cluster
-	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: "archives/owners/f4/" + cluster, earlierAnnexes: "archives/owners/" + cluster}
+	annexes := []string{"archives/owners/f5/" + cluster, "archives/owners/f4/" + cluster, "archives/owners/" + cluster}
+	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: annexes}
 }
 
 // Begin returns the register to write to, for a directory that is in that life.
@@ -84,7 +88,7 @@ func (r *Register) key(from, to uint64) string {
 	return fmt.Sprintf("%s%d-%020d-%020d", r.own+pieceName, r.life, to, from)
 }
 
-const thirdName, pieceName = "v3-", "v3-f4-"
+const thirdName, fourthName, pieceName = "v3-", "v3-f4-", "v3-f5-"
 
 // Save stores the facts of the versions after from, up to to.
 func (r *Register) Save(ctx context.Context, from, to uint64, facts []directory.Fact) error {
@@ -111,7 +115,7 @@ func (r *Register) Prune(ctx context.Context, whole uint64) error {
 	spans, err := r.spans(ctx, r.own)
 	kept, _ := spanOf(r.key(0, whole))
 	for _, s := range spans {
-		if err == nil && s.lived && s.compare(kept) < 0 {
+		if err == nil && strings.HasPrefix(s.key, r.own+pieceName) && s.compare(kept) < 0 {
 			err = r.store.Delete(ctx, s.key)
 		}
 	}
@@ -188,7 +192,7 @@ func (r *Register) load(ctx context.Context, key string, spare bool) ([]director
 		return nil, nil
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged (%w): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, err)
-	case !slices.Contains([]string{format, thirdFormat, secondFormat, firstFormat}, p.Format):
+	case !slices.Contains([]string{format, fourthFormat, thirdFormat, secondFormat, firstFormat}, p.Format):
 		return nil, fmt.Errorf("%s has the format %.40q, and this release reads %q: upgrade the ledgers", key, p.Format, format)
 	}
 	return p.Facts, nil

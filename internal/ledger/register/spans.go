@@ -25,6 +25,9 @@ type span struct {
 func spanOf(key string) (s span, ok bool) {
 	s = span{key: key, incarnation: path.Dir(key)}
 	_, err := fmt.Sscanf(path.Base(key), pieceName+"%d-%d-%d", &s.life, &s.to, &s.from)
+	if err != nil {
+		_, err = fmt.Sscanf(path.Base(key), fourthName+"%d-%d-%d", &s.life, &s.to, &s.from)
+	}
 	if s.lived = err == nil; err != nil {
 		_, err = fmt.Sscanf(path.Base(key), thirdName+"%d-%d-%d", &s.life, &s.to, &s.from)
 	}
