@@ -59,6 +59,7 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 	if err != nil {
 		return err
 	}
+	defer a.noteUnclaimed(accounts)
 	return a.emit(map[string]any{string(role) + "s": accounts}, func(p *page) {
 		switch {
 		case len(accounts) == 0:
@@ -80,6 +81,19 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 			}
 		}
 	})
+}
+
+func (a *app) noteUnclaimed(accounts []api.Account) {
+	var names []string
+	for _, account := range accounts {
+		if account.Unclaimed {
+			names = append(names, strconv.Quote(account.Name))
+		}
+	}
+	if len(names) > 0 {
+		a.notef("These customers lost their tokens with the register: %s. Give each a new one with `capline customers reissue NAME`. "+
+			"Under a token for another name, its documents would get a second budget.", strings.Join(names, ", "))
+	}
 }
 
 func (a *app) machinesCommand() *cobra.Command {

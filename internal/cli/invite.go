@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -58,15 +59,24 @@ they have. If two invitations turn out to be one owner, use "capline owners merg
 }
 
 func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) error {
-	caller, err := a.caller(profile.Operator)
+	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(checkAddrs(addrs), checkDistinct(names)); err != nil {
 		return err
 	}
+	if role == api.Customer {
+		customers, err := c.Accounts(ctx, role)
+		if err != nil {
+			return err
+		}
+		defer a.noteUnclaimed(slices.DeleteFunc(customers, func(customer api.Account) bool {
+			return !customer.Unclaimed || slices.ContainsFunc(names, func(name string) bool { return words.Fold(name) == words.Fold(customer.Name) })
+		}))
+	}
 	// Accounts made before an error are printed too, since their tokens exist nowhere else.
-	made, err := caller.Invite(ctx, role, names...)
+	made, err := c.Invite(ctx, role, names...)
 	if code := api.CodeOf(err); err != nil && len(made) > 0 && (code == "" || code == api.Unavailable) {
 		a.notef("These accounts may have been made. Keep the tokens, and see with `capline %ss list` which were.", role)
 	}

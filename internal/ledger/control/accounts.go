@@ -82,6 +82,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 				return
 			}
 			account := api.Account{ID: uint32(i + 1), Name: all[i].Name, Standing: apiStandings[all[i].Standing]}
+			account.Unclaimed = role == directory.Customer && all[i].Standing != directory.Revoked && all[i].Unclaimed()
 			if role == directory.Owner {
 				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
 				account.Results = state.ResultsOf(ident.Enrollment(account.ID))

@@ -42,6 +42,11 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 			return err
 		}
 	}
+	if expected.Waived {
+		if err := h.remakeCustomers(ctx); err != nil {
+			return err
+		}
+	}
 	if err := h.takeResults(ctx); err != nil {
 		return err
 	}

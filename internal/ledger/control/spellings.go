@@ -1,9 +1,10 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
+	"io"
 	"path"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,10 @@ import (
 // A customer's lists are filed under its exact name. So that one whom a restore has lost finds them however it is
 // spelt the next time, the blob store keeps the first spelling of each name, under the folded one.
 
-const spellingFormat = "capline-spelling/1 "
+const (
+	spellingFormat   = "capline-spelling/1 "
+	maxSpellingBytes = 64 << 10
+)
 
 func (s *Server) spellings() string {
 	return "archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/spellings"
@@ -39,15 +43,44 @@ func (s *Server) firstSpelling(ctx context.Context, name string) (first string, 
 	if !errors.Is(err, blob.ErrExists) {
 		return name, err
 	}
+	return s.readSpelling(ctx, key)
+}
+
+func (s *Server) readSpelling(ctx context.Context, key string) (name string, _ error) {
 	stored, err := s.Blobs.Get(ctx, key)
 	if err != nil {
 		return "", err
 	}
 	defer func() { _ = stored.Close() }()
-	if err := s.Vault.OpenJSON(stored, spellingFormat+key, &first); err != nil {
-		return "", fmt.Errorf("cannot read %s (%w): if it is damaged, remove it", key, err)
+	sealed, err := io.ReadAll(io.LimitReader(stored, maxSpellingBytes))
+	if err != nil {
+		return "", err
 	}
-	return first, nil
+	if err := s.Vault.OpenJSON(bytes.NewReader(sealed), spellingFormat+key, &name); err != nil {
+		return "", api.Errorf(api.Damaged, "cannot read %s (%v): if it is damaged, remove it", key, err)
+	}
+	return name, nil
+}
+
+// remakeCustomers makes an account for each customer of whom only the blob store still has the name.
+func (h *heir) remakeCustomers(ctx context.Context) error {
+	var names []string
+	for info, err := range h.Blobs.List(ctx, h.spellings()) {
+		if err != nil {
+			return err
+		}
+		switch name, err := h.readSpelling(ctx, info.Key); {
+		case api.CodeOf(err) == api.Damaged:
+			h.Logger.Warn("the restored cluster passes over a customer's name", "error", err)
+		case err != nil:
+			return err
+		default:
+			names = append(names, name)
+		}
+	}
+	var facts []directory.Fact
+	h.directory.inspect(func(state *directory.State) { facts = state.RemadeCustomers(names) })
+	return h.takeFacts(ctx, facts)
 }
 
 // respell finds the first spelling of each new customer's name.

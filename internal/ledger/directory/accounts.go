@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"capline/internal/base/words"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 )
@@ -137,8 +138,11 @@ func (s *State) invite(c *Invite) Outcome {
 	if err := s.checkInvite(c); err != nil {
 		return Outcome{Err: err}
 	}
-	ids := make([]uint32, len(c.Invitees))
+	ids, claimable := make([]uint32, len(c.Invitees)), s.claimable(c.Role)
 	for i, invitee := range c.Invitees {
+		if id := claimable[words.Fold(invitee.Name)]; id != 0 {
+			s.claim(id, invitee)
+		}
 		if ids[i] = s.byName[c.Role][invitee.Name]; ids[i] == 0 {
 			s.skipNumbers(c.after())
 			account := Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion(), Invited: c.FiledAs[invitee.Name]}
@@ -166,12 +170,15 @@ func (s *State) checkInvite(c *Invite) error {
 		return errorf(ErrInvalid, "there is no such role")
 	}
 	names, hashes := map[string]bool{}, map[ident.Hash]bool{}
-	total := max(len(s.accounts[c.Role]), int(c.after()))
+	total, claimable := max(len(s.accounts[c.Role]), int(c.after())), s.claimable(c.Role)
 	for _, invitee := range c.Invitees {
 		if err := CheckName(invitee.Name); err != nil {
 			return err
 		}
 		id := s.byName[c.Role][invitee.Name]
+		if claimable[words.Fold(invitee.Name)] != 0 {
+			id = 0
+		}
 		holder, taken := s.byHash[invitee.Hash]
 		switch {
 		case names[invitee.Name]:

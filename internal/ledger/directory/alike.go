@@ -4,12 +4,12 @@ import "capline/internal/base/words"
 
 // checkUnlike refuses a new name that looks like another, since one person would then get two accounts and two caps.
 func (s *State) checkUnlike(c *Invite) error {
-	fresh := map[string]string{}
+	fresh, claimable := map[string]string{}, s.claimable(c.Role)
 	for _, invitee := range c.Invitees {
-		if s.byName[c.Role][invitee.Name] != 0 {
+		folded := words.Fold(invitee.Name)
+		if s.byName[c.Role][invitee.Name] != 0 && claimable[folded] == 0 {
 			continue
 		}
-		folded := words.Fold(invitee.Name)
 		if other, found := fresh[folded]; found {
 			return errorf(ErrInvalid, "the names %q and %q differ only in case or spacing: give one of them, or tell them apart", other, invitee.Name)
 		}
@@ -17,7 +17,7 @@ func (s *State) checkUnlike(c *Invite) error {
 	}
 	for i := range s.accounts[c.Role] {
 		taken := s.accounts[c.Role][i].Name
-		if name, found := fresh[words.Fold(taken)]; found {
+		if name, found := fresh[words.Fold(taken)]; found && claimable[words.Fold(taken)] == 0 {
 			return errorf(ErrConflict, "the name %q differs only in case or spacing from the %s %q: if it is someone else, choose a name that tells them apart", name, c.Role, taken)
 		}
 	}

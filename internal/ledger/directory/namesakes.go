@@ -68,6 +68,9 @@ func (s *State) yieldName(ref accountRef, holder uint32) {
 	if !a.marked() {
 		a.Name, a.Invited, a.Named = markedName(a.Name, a.first()), a.invitedAs(), s.nextVersion()
 	}
+	if a.Unclaimed() { // It stood in for the holder, so what was decided about it goes to the holder.
+		a, held, ref.id, holder = held, a, holder, ref.id
+	}
 	s.adopt(Ruling{held.Standing, held.Changed}, &a.Standing, &a.Changed)
 	if held.Reissued > a.Reissued && !a.used() {
 		s.setToken(ref, nobodysToken(a.first()), held.Reissued)

@@ -54,7 +54,7 @@ func (s *State) UnsavedOwners(upTo ident.Enrollment) (facts []Fact) {
 func (s *State) AccountFacts(role Role, ids []uint32) (facts []Fact, made uint64) {
 	for _, id := range ids {
 		a := s.account(role, id)
-		facts, made = append(facts, a.fact(role, id)), max(made, a.Made)
+		facts, made = append(facts, a.fact(role, id)), max(made, a.Made, a.Reissued)
 	}
 	return facts, made
 }

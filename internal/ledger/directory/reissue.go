@@ -41,6 +41,8 @@ func (s *State) reissue(c *Reissue) Outcome {
 		return refuse(ErrConflict, "the token of %s %q was reissued after this call was made: repeat it if need be", c.Role, c.Name)
 	case taken:
 		return refuse(ErrConflict, "the new token for %q has been used before", c.Name)
+	case c.Role == Customer && account.Unclaimed():
+		s.claim(ids[0], Invitee{Name: c.Name, Hash: c.Hash})
 	default:
 		s.setToken(accountRef{c.Role, ids[0]}, c.Hash, s.nextVersion())
 	}

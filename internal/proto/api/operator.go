@@ -164,6 +164,8 @@ type Account struct {
 	Presence string `json:"presence,omitempty"`
 	// MergedInto names the first enrollment of this one's owner, if that is another.
 	MergedInto string `json:"merged_into,omitempty"`
+	// Unclaimed tells that a restore which lost the register has made the customer's account again, and that it has no token yet.
+	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Memory is what the customer's running jobs reserve in the ledgers, and Stored what its jobs take in the blob store.
 	Memory *Usage `json:"memory,omitempty"`
 	Stored *Usage `json:"stored,omitempty"`
