@@ -21,6 +21,7 @@ func (n *node) health() layout.NodeHealth {
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
 		Protocol: replica.Protocol, Outdated: n.control.Outdated(), Troubles: n.troubles(), UnprovedPlacers: n.unprovedPlacers(),
 	}
+	health.RolledBack = n.control.RolledBack()
 	if wait := n.host.DiskHung(); wait > 0 {
 		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
 	}
@@ -54,6 +55,9 @@ func (n *node) ready() error {
 	}
 	if n.host.DiskHung() > 0 {
 		problems = append(problems, errors.New("its disk does not answer"))
+	}
+	if n.control.RolledBack() {
+		problems = append(problems, errors.New(control.RolledBackWords))
 	}
 	if n.control.Closed() {
 		problems = append(problems, errors.New(control.ClosedWords))

@@ -44,6 +44,9 @@ func (s *Server) Troubles() (troubles []string) {
 	if err != nil {
 		return troubles
 	}
+	if s.RolledBack() {
+		troubles = append(troubles, RolledBackWords)
+	}
 	if s.Closed() {
 		troubles = append(troubles, ClosedWords)
 	} else if !d.saving() {

@@ -27,6 +27,7 @@ type Command struct {
 	Saved    *Saved         `json:"saved,omitempty"`
 	Begin    *Begin         `json:"begin,omitempty"`
 	Rebuff   *struct{}      `json:"rebuff,omitempty"`
+	Rollback *struct{}      `json:"rollback,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
 	Quota    *SetQuota      `json:"quota,omitempty"`
@@ -123,6 +124,8 @@ func (s *State) Do(c Command) Outcome {
 	case c.Rebuff != nil:
 		s.Rebuffed = !s.Begun
 		return Outcome{}
+	case c.Rollback != nil:
+		return s.noteRollback()
 	case c.Inherit != nil:
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:

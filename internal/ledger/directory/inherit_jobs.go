@@ -44,6 +44,7 @@ func (s *State) inheritJob(fact *JobFact) {
 	}
 	j.Unheard = j.Unheard && fact.Customer == (ident.Hash{}) // An archive that was found says nothing of later runs.
 	j.RunsForgotten, j.EndUnconfirmed = j.RunsForgotten || fact.RunsForgotten, j.EndUnconfirmed || fact.EndUnconfirmed
+	j.ReadsForgotten = j.ReadsForgotten || fact.ReadsForgotten
 	j.Owners = min(cmp.Or(j.Owners, fact.Owners), cmp.Or(fact.Owners, j.Owners))
 	switch {
 	case j.Place.Gone():

@@ -135,6 +135,9 @@ func (j *Job) Repeats(customer uint32, manifest ident.Hash) error {
 }
 
 func (s *State) bind(c *Bind) Outcome {
+	if s.IsRolledBack() {
+		return refuse(ErrRefused, "the cluster has stopped, since it was rolled back")
+	}
 	if err := s.Admit(Customer, c.Customer); err != nil {
 		return Outcome{Err: err}
 	}

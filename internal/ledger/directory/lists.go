@@ -155,11 +155,12 @@ func (s *State) dropUnsavedReleases() {
 	}
 }
 
-// voidOutrunReleases takes back the release of each upload that another life ran again.
+// voidOutrunReleases takes back the release of each upload that another life ran again, or that a rollback has put in doubt.
 func (s *State) voidOutrunReleases() {
 	for i := range s.Lists {
 		l := &s.Lists[i]
-		l.Released = l.Released && len(s.Runs(l.Job)) <= max(1, l.Runs)
+		runs := s.Runs(l.Job)
+		l.Released = l.Released && len(runs) <= max(1, l.Runs) && !slices.ContainsFunc(runs, func(j Job) bool { return j.ReadsForgotten })
 	}
 }
 

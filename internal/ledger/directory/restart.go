@@ -21,6 +21,7 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.Unproved = l.AddedPlacers
 	s.extendListed()
+	s.RolledBack = 0
 	s.dropUnsavedReleases()
 	for i := range s.Bindings {
 		s.Bindings[i].Provenance, s.Bindings[i].Unheard = s.provenance(&s.Bindings[i]), true

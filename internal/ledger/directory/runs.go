@@ -46,11 +46,13 @@ type Provenance struct {
 	EndUnconfirmed bool `json:"end_unconfirmed,omitempty"`
 	// Owners, unless it is zero, is the highest number in the job's record that surely still means the same owner.
 	Owners uint32 `json:"owners,omitempty"`
+	// ReadsForgotten is set if a rollback may have lost reads of the job, so that it never counts as unread.
+	ReadsForgotten bool `json:"reads_forgotten,omitempty"`
 }
 
 // provenance adds what the last restore implies to what a job has from those before.
 func (s *State) provenance(j *Job) Provenance {
-	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j)}
+	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j), j.ReadsForgotten}
 }
 
 func (s *State) indexJob(at int) {

@@ -55,6 +55,8 @@ type header struct {
 	Waived bool `json:"waived,omitempty"`
 	// LastWaived is the version at which the last such restore opened. A job from before it may have had runs that are forgotten.
 	LastWaived uint64 `json:"last_waived,omitempty"`
+	// RolledBack is the version at which the cluster stopped for a rollback, until it is restored.
+	RolledBack uint64 `json:"rolled_back,omitempty"`
 	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
 	Life  uint32 `json:"life,omitempty"`
 	Begun bool   `json:"begun,omitempty"`

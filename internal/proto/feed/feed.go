@@ -25,6 +25,8 @@ type Update struct {
 	Drop []ident.Job `json:"drop,omitempty"`
 
 	// The rest, and the enrollments' presence, is for the shard's leader and stays out of the log.
+	// RolledBack tells that a machine has proved that the cluster lost what it had confirmed.
+	RolledBack bool `json:"rolled_back,omitempty"`
 	// Ending is the last version at which a token may have stopped working.
 	Ending uint64 `json:"ending,omitempty"`
 	// Revoked and Suspended have all of the shard's jobs whose customers are so. They are nil unless they may have changed.

@@ -21,6 +21,8 @@ type Progress struct {
 
 	// These each keep it from dealing.
 	NoStore, NoDirectory, NoKey, NoInput, NoMemory bool
+	// Mustering tells that the shard waits for machines' stamps, after a cold start.
+	Mustering bool
 	// Suspended tells that the job's customer is.
 	Suspended bool
 	// Busy tells that the fleet works for other jobs, and Missed that the draws of those who ask find no card in a large deck.

@@ -25,6 +25,8 @@ type NodeHealth struct {
 	Outdated int `json:"outdated_machines,omitempty"`
 	// Protocol is the version of replication that it speaks. Release 7781b03 and earlier do not say.
 	Protocol int `json:"protocol,omitempty"`
+	// RolledBack tells that a machine has proved that ledgers and blob store went back together. Only the directory's members know.
+	RolledBack bool `json:"rolled_back,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
 	// Disk says how its disk hangs.
@@ -52,7 +54,7 @@ func (n NodeHealth) State() string {
 		return "no answer"
 	case n.Leaving:
 		return "leaving"
-	case slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt == RolledBack || r.Halt == MarkLost }):
+	case n.RolledBack, slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt == RolledBack || r.Halt == MarkLost }):
 		return "halted"
 	case n.Disk != "":
 		return "disk hangs"
