@@ -2,11 +2,12 @@ package main
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"capline/internal/lab/childtest"
 )
 
 func TestTheReadmesFirstCommandRunsAJobWithinItsCap(t *testing.T) {
@@ -18,7 +19,7 @@ func TestTheReadmesFirstCommandRunsAJobWithinItsCap(t *testing.T) {
 		t.Fatal("the README has no commands")
 	}
 	words := strings.Fields(string(line[1]))
-	cmd := exec.CommandContext(t.Context(), words[0], words[1:]...)
+	cmd := childtest.Command(t.Context(), words[0], words[1:]...)
 	cmd.Dir = "../.."
 	output, err := cmd.CombinedOutput()
 	if err != nil {

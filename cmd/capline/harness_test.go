@@ -18,6 +18,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/lab/childtest"
 	"capline/internal/worker/volunteer"
 )
 
@@ -61,7 +62,7 @@ func (p person) newCustomer(name string, flags ...string) person {
 }
 
 func (p person) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, cmp.Or(p.program, os.Args[0]), args...)
+	cmd := childtest.Command(ctx, cmp.Or(p.program, os.Args[0]), args...)
 	cmd.Env = append(os.Environ(), asCapline+"=1", "CAPLINE_HOME="+p.home, "CAPLINE_TOKEN=", "CAPLINE_INVITATION=", "GOMAXPROCS=4")
 	cmd.Env = append(cmd.Env, p.env...)
 	return cmd

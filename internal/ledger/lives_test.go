@@ -11,7 +11,6 @@ import (
 	"maps"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,6 +22,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/childtest"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -53,7 +53,7 @@ func (r *rig) serve(role, config string) (log func() string) {
 
 func (r *rig) serveUntil(ctx context.Context, role, config string) (log func() string) {
 	file := must.Get(os.Create(filepath.Join(r.t.TempDir(), "log")))
-	cmd := exec.CommandContext(ctx, r.binary, role, "--config", config, "--metrics", "", "--supervised")
+	cmd := childtest.Command(ctx, r.binary, role, "--config", config, "--metrics", "", "--supervised")
 	lifeline := must.Get(cmd.StdinPipe())
 	cmd.Stderr = file
 	check(r.t, cmd.Start())

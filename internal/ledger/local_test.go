@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"capline/client"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/blobtest"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/porttest"
 	"capline/internal/ledger/setup"
 )
@@ -40,7 +40,7 @@ func TestUpCarriesOnFromItsFolderAndItsServersEndWithIt(t *testing.T) {
 	}
 	r.Stop()
 
-	up := exec.CommandContext(t.Context(), r.binary, "up", "--dir", dir, "--home", t.TempDir(), "--json")
+	up := childtest.Command(t.Context(), r.binary, "up", "--dir", dir, "--home", t.TempDir(), "--json")
 	out, err := up.StdoutPipe()
 	check(t, err)
 	check(t, up.Start())

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -97,7 +97,7 @@ func TestAJobWithNoRoomIsRefusedAndGetsInWhenAnotherEnds(t *testing.T) {
 	login, err := r.customer.SharedLogin(t.Context(), t.TempDir())
 	check(t, err)
 	submit := func() (string, int) {
-		cmd := exec.Command(r.binary, "submit", input, "--docs-per-group", "1", "--checks", "4", "--token", login, "--home", home)
+		cmd := childtest.Command(context.Background(), r.binary, "submit", input, "--docs-per-group", "1", "--checks", "4", "--token", login, "--home", home)
 		out, _ := cmd.CombinedOutput() // The code says how it went.
 		return string(out), cmd.ProcessState.ExitCode()
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
@@ -256,7 +256,7 @@ func (r *rig) await(what string, holds func() bool) {
 // try runs the capline command, and returns its output and exit code.
 func (r *rig) try(args ...string) (string, int) {
 	var out bytes.Buffer
-	cmd := exec.Command(r.binary, append(args, "--home", r.t.TempDir())...)
+	cmd := childtest.Command(context.Background(), r.binary, append(args, "--home", r.t.TempDir())...)
 	cmd.Stdout, cmd.Stderr = &out, &out
 	_ = cmd.Run()
 	return out.String(), cmd.ProcessState.ExitCode()

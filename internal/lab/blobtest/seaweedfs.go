@@ -2,6 +2,7 @@
 package blobtest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"capline/internal/base/blob"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/porttest"
 )
 
@@ -73,7 +75,7 @@ func start(t testing.TB, dir string) (endpoint string) {
 		args = append(args, fmt.Sprintf("-%s=%d", flag, first+i))
 	}
 	log, err := os.Create(filepath.Join(dir, "log"))
-	server := exec.Command("weed", args...)
+	server := childtest.Command(context.Background(), "weed", args...)
 	server.Dir, server.Stdout, server.Stderr = dir, log, log
 	if err = errors.Join(err, server.Start(), log.Close()); err != nil {
 		t.Fatal(err)

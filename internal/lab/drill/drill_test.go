@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/clustertest"
 	"capline/internal/lab/drill"
 	"capline/internal/lab/drill/fleet"
@@ -32,7 +33,7 @@ type user struct {
 }
 
 func (u user) command(args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(u.Context(), u.binary, args...)
+	cmd := childtest.Command(u.Context(), u.binary, args...)
 	cmd.Env = append(append(os.Environ(), "CAPLINE_HOME="+u.TempDir()), u.env...)
 	return cmd
 }

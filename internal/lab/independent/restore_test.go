@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/ident"
@@ -86,7 +86,7 @@ func (d *disaster) play() {
 }
 
 func (d *disaster) command(args ...string) {
-	if out, err := exec.CommandContext(d.ctx, d.binary, append(args, "--config", d.cluster.Ledgers[0].Config)...).CombinedOutput(); err != nil {
+	if out, err := childtest.Command(d.ctx, d.binary, append(args, "--config", d.cluster.Ledgers[0].Config)...).CombinedOutput(); err != nil {
 		d.t.Fatalf("capline %v: %v\n%s", args, err, out)
 	}
 }

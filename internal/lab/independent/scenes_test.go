@@ -89,8 +89,11 @@ func TestAnUploadThatBreaksOffIsDealtAsFarAsItCameAndThenResumed(t *testing.T) {
 		must(s.t, err)
 		defer thin.Close()
 		// Nothing is dealt until a window's worth has arrived, which is 1,024 groups.
-		if _, err := thin.Submit(s.ctx, o.Job, o.input, func(p client.Progress) { cut.Store(p.Groups > 1500) }); err == nil {
-			s.t.Fatal("the upload did not break off")
+		// On a busy machine the client's patience can run out before the cut. It then carries on, as its user would.
+		for !cut.Load() {
+			if _, err := thin.Submit(s.ctx, o.Job, o.input, func(p client.Progress) { cut.Store(p.Groups > 1500) }); client.CodeOf(err) != client.Unavailable {
+				s.t.Fatalf("the upload did not break off as planned: %v", err)
+			}
 		}
 		s.awaitStatus(o, "it has results", func(status client.JobStatus) bool { return status.Accepted > 0 })
 		s.crashLedgers()

@@ -16,6 +16,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
@@ -132,7 +133,7 @@ func (u *upgrade) checkDecisions(before, after Count) {
 }
 
 func (u *upgrade) capline(binary string, args ...string) *exec.Cmd {
-	return exec.CommandContext(u.ctx, binary, append(args, "--home", u.home)...)
+	return childtest.Command(u.ctx, binary, append(args, "--home", u.home)...)
 }
 
 // spawn runs a command until stop is called, or the test ends.

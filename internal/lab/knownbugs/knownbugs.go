@@ -1,7 +1,7 @@
-// Package knownbugs has the tests that are expected to fail: one for each of the README's known issues.
+// Package knownbugs has the tests that are expected to fail: one for each row of docs/known-issues.md.
 //
 // Most are scripts in testdata/AREA/NAME, which show a bug on real processes. They run only with -scripts, since they
-// need Python, and some need root. A test in Go calls Expect.
+// need Python, and some need root. One that gives no verdict fails. A test in Go calls Expect.
 package knownbugs
 
 import "testing"
@@ -12,5 +12,5 @@ func Expect(t testing.TB, name string, shown bool, evidence string) {
 	if shown {
 		t.Skipf("fails as expected, for the known issue %s: %s", name, evidence)
 	}
-	t.Logf("the known issue %s did not show: %s. If it is fixed, make this an ordinary test, and take it out of the README", name, evidence)
+	t.Logf("the known issue %s did not show: %s. If it is fixed, make this an ordinary test, and take it out of docs/known-issues.md", name, evidence)
 }

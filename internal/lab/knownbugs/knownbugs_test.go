@@ -80,14 +80,40 @@ func TestTheScriptsOfKnownIssues(t *testing.T) {
 			}
 			ctx, stop := context.WithTimeout(t.Context(), longestScript)
 			defer stop()
-			python := exec.CommandContext(ctx, "python3", script)
+			python := exec.CommandContext(ctx, "python3", script) // If it were killed, its servers would stay. It ends by itself.
 			python.Env, python.WaitDelay = slices.Concat(env, own), time.Minute
 			python.Cancel = func() error { return python.Process.Signal(syscall.SIGTERM) } // It then ends its own servers.
 			said, err := python.CombinedOutput()
-			if python.ProcessState == nil {
-				t.Fatal(err)
+			shown, ok := verdictOf(python.ProcessState.ExitCode(), string(said))
+			if !ok {
+				t.Fatalf("the script gave no verdict (%v):\n%s", err, said)
 			}
-			Expect(t, nameOf(script), python.ProcessState.ExitCode() == 1, strings.TrimSpace(string(said[max(0, len(said)-500):])))
+			Expect(t, nameOf(script), shown, strings.TrimSpace(string(said[max(0, len(said)-500):])))
 		})
+	}
+}
+
+// verdictOf demands the words as well as the exit code, since Python also exits with 1 if it cannot load a script.
+func verdictOf(code int, said string) (shown, ok bool) {
+	word, known := map[int]string{0: "right", 1: "BUG"}[code]
+	return code == 1, known && strings.Contains("\n"+said, "\n"+word+": ")
+}
+
+func TestAScriptThatCrashesGivesNoVerdict(t *testing.T) {
+	for _, test := range []struct {
+		code int
+		said string
+		ok   bool
+	}{
+		{0, "right: nothing was lost", true},
+		{1, "started\nBUG: 141 groups", true},
+		{1, "ModuleNotFoundError: No module named 'rig'", false},
+		{2, "BUG: 141 groups", false},
+		{0, "", false},
+		{-1, "", false},
+	} {
+		if _, ok := verdictOf(test.code, test.said); ok != test.ok {
+			t.Errorf("%+v gives %t", test, ok)
+		}
 	}
 }

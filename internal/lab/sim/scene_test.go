@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
@@ -35,7 +35,7 @@ func playWithin(t *testing.T, limit time.Duration, ledgers int, script func(*wor
 func perform(t *testing.T, limit time.Duration, ledgers int, script func(*world)) (failure string) {
 	if os.Getenv(sceneVariable) == "" {
 		t.Parallel()
-		command := exec.CommandContext(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+limit.String())
+		command := childtest.Command(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+limit.String())
 		command.Dir, command.Env = t.TempDir(), append(os.Environ(), sceneVariable+"=1", "GOMAXPROCS=1")
 		if history, err := command.CombinedOutput(); err != nil {
 			return fmt.Sprintf("%v, after:\n%s", err, history[max(0, len(history)-8000):])

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"regexp"
 	"runtime"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"capline/internal/base/must"
+	"capline/internal/lab/childtest"
 )
 
 var (
@@ -62,7 +62,7 @@ func simulate(ctx context.Context, binary string, seed uint64, environment ...st
 	dir := must.Get(os.MkdirTemp("", "capline-sim"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, binary, "-test.run=^TestOneSeed$", "-test.timeout="+hangAfter.String())
+	command := childtest.Command(ctx, binary, "-test.run=^TestOneSeed$", "-test.timeout="+hangAfter.String())
 	command.Dir, command.Stderr = dir, &stderr
 	command.Env = slices.Concat(os.Environ(), environment, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=400"})
 	stdout, err := command.Output()

@@ -51,9 +51,10 @@ func showGrants(hook func(time.Time, ident.Job, []exchange.Grant), asked time.Ti
 
 // A bidLog has the times of a connection's last bids, for the hooks.
 type bidLog struct {
-	// since is no later than any other.
-	since time.Time
-	last  [3]struct {
+	// born is when the machine started, since when the connection did, and earlier the last number of the bids before that.
+	born, since time.Time
+	earlier     uint64
+	last        [3]struct {
 		receipt keys.Receipt
 		at      time.Time
 	}
@@ -65,7 +66,7 @@ func (b *bidLog) note(sealed []byte, at time.Time) {
 }
 
 // askedAt is when the machine sent what an answer is to, given when it sent that shard's open letter.
-func (b *bidLog) askedAt(answer *wire.Answer, letter time.Time) time.Time {
+func (b *bidLog) askedAt(answer *wire.Answer, reply *exchange.Reply, letter time.Time) time.Time {
 	if answer.Letter {
 		return letter
 	}
@@ -74,6 +75,9 @@ func (b *bidLog) askedAt(answer *wire.Answer, letter time.Time) time.Time {
 		if bid.receipt == receipt {
 			return bid.at
 		}
+	}
+	if reply.Seq <= b.earlier { // A placer can replay a deal of an earlier connection.
+		return b.born
 	}
 	return b.since
 }

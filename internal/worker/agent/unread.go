@@ -51,6 +51,6 @@ func (a *Agent) showUnread(answer *wire.Answer, open *questions) {
 	defer a.mu.Unlock()
 	letter := open.letters[answer.Shard]
 	if reply, err := a.openReply(letter.sealed, answer); err == nil {
-		showGrants(a.config.Hooks.Unread, open.bids.askedAt(answer, letter.asked), &reply)
+		showGrants(a.config.Hooks.Unread, open.bids.askedAt(answer, &reply, letter.asked), &reply)
 	}
 }

@@ -1,0 +1,21 @@
+# Tests that failed by chance, or could not fail
+
+**The dishonest placer's test** demands that each owner be charged for exactly the keys in its replies. It was wrong twice.
+
+- The entry that ends a job can also deal a copy, whose reply is sealed after the secret has gone: 3 runs of 52.
+
+  | option | why, or why not |
+  |---|---|
+  | keep the secret until those replies are sealed | hands out a key that nobody needs, to please a test |
+  | excuse what owners had bid for at the end | [tried before](bug-charge-with-no-key-in-the-dishonest-placers-test.md), and looser |
+  | excuse the transcript's last draws that have no key | would also excuse a ledger that withheld them |
+  | **the gate logs what it drops, and the test excuses only that** | chosen. The test also demands that no later request got a key. An operator gains the reason for such a charge |
+
+- The agent's hook dated a deal with an unknown receipt from the start of its connection, though a placer can replay one of an earlier connection: 1 run of 60.
+  Dating all such deals from the machine's start would weaken every check of "no key after". The deal's number tells which connection's bid it answers, so that decides.
+
+**The broken upload's test** gave its client 2 s of patience, and took any error for the planned cut. It now demands the code `unavailable`, and carries on until the cut has come.
+
+**A time-out left servers running,** since it runs no cleanup. Tests now start processes through `lab/childtest`, which has Linux kill them with their parent.
+
+**A known issue's script that crashed passed** as "did not show", and one that Python could not load passed as "shows". A script must now print its verdict, and exit with the matching code.
