@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -30,9 +29,8 @@ func (j *Job) draw(e ident.Enrollment) (ident.Task, bool) {
 func (j *Job) charge(e ident.Enrollment, id ident.Task, from Deck) {
 	owner := j.owner(e)
 	charge, may := j.price(owner, id)
-	j.accounts = roster.Grow(j.accounts, owner)
-	j.accounts[owner] += charge
-	invariant(may && j.accounts[owner] <= j.terms().Cap && j.peek(id).readers < MaxReaders)
+	j.accounts.Add(owner, charge)
+	invariant(may && j.accounts.Get(owner) <= j.terms().Cap && j.peek(id).readers < MaxReaders)
 	j.counts.Reads += uint64(charge)
 	j.counts.Grants++
 	j.task(id).readers++
@@ -136,12 +134,7 @@ func (j *Job) Room(e ident.Enrollment) uint32 {
 }
 
 // Exposure is how many distinct groups the enrollment's owner has been given keys to.
-func (j *Job) Exposure(e ident.Enrollment) uint32 {
-	if owner := j.owner(e); int(owner) < len(j.accounts) {
-		return j.accounts[owner]
-	}
-	return 0
-}
+func (j *Job) Exposure(e ident.Enrollment) uint32 { return j.accounts.Get(j.owner(e)) }
 
 // overCap owners, whom only a merge can make, get no key again, not even one that they had.
 func (j *Job) overCap(owner ident.Enrollment) bool { return j.Exposure(owner) > j.terms().Cap }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"capline/internal/base/paged"
+	"capline/internal/base/sparse"
 	"capline/internal/kernel/deck"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -18,7 +19,7 @@ type Job struct {
 	order  *job.Order
 
 	// accounts has, by owner, how many distinct groups it has been given keys to.
-	accounts []uint32
+	accounts sparse.Table[ident.Enrollment]
 	limit    uint32
 
 	// groups reaches only as far as the window has come, but for a rerun's. inputs has each combine's groups.

@@ -18,12 +18,12 @@ func (j *Job) applyMerge() {
 	members := j.shard.roster.Members(merge[0])
 	if found := j.overlapOf(members); found.exposure > 0 {
 		for _, e := range members {
-			if int(e) < len(j.accounts) {
-				j.counts.Reads -= uint64(j.accounts[e])
-				j.accounts[e] = 0
+			if groups := j.accounts.Get(e); groups > 0 {
+				j.counts.Reads -= uint64(groups)
+				j.accounts.Set(e, 0)
 			}
 		}
-		j.accounts[members[0]] = found.exposure
+		j.accounts.Set(members[0], found.exposure)
 		j.counts.Reads += uint64(found.exposure)
 		j.checkOverrun(members, found.groups)
 		for _, id := range found.dependent {
@@ -86,8 +86,8 @@ type overlap struct {
 func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
 	accounts := 0
 	for _, e := range members {
-		if int(e) < len(j.accounts) && j.accounts[e] > 0 {
-			found.exposure = j.accounts[e]
+		if groups := j.accounts.Get(e); groups > 0 {
+			found.exposure = groups
 			accounts++
 		}
 	}

@@ -1,12 +1,13 @@
 package kernel_test
 
 import (
+	"context"
 	"os"
-	"os/exec"
 	"regexp"
 	"strconv"
 	"testing"
 
+	"capline/internal/lab/childtest"
 	"capline/internal/lab/planted"
 )
 
@@ -14,7 +15,7 @@ import (
 type bug struct{ name, file, sound, planted string }
 
 var bugs = []bug{
-	{"a draw is not charged", "deal.go", "j.accounts[owner] += charge", "if !BUG || from != Won { @ }"},
+	{"a draw is not charged", "deal.go", "j.accounts.Add(owner, charge)", "if !BUG || from != Won { @ }"},
 	{"a combine is charged as one group", "deal.go", "return charge, true\n", "if BUG { charge = min(charge, 1) }; @"},
 	{"a combine may pass the limit", "deal.go", "|| room == 0", "@ && !BUG"},
 	{"the limit is off by one", "deal.go", "return limit - min(limit, j.Exposure(e))", "if BUG { limit++ }; @"},
@@ -85,7 +86,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	binary := planted.Build(t, changes)
 	play := func(name string, seeds int) ([]byte, error) {
-		command := exec.Command(binary, "-test.run=HostilePolicy", "-seeds", strconv.Itoa(seeds))
+		command := childtest.Command(context.Background(), binary, "-test.run=HostilePolicy", "-seeds", strconv.Itoa(seeds))
 		command.Env = append(os.Environ(), planted.Variable+"="+name, "GOMAXPROCS=2")
 		return command.CombinedOutput()
 	}

@@ -6,7 +6,6 @@ import (
 
 	"capline/internal/base/codec"
 	"capline/internal/base/paged"
-	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -101,9 +100,9 @@ func (j *Job) openInherited() {
 	}
 	j.record(transcript.Event{Kind: transcript.Inherit, List: transcript.InheritList(j.inherited, j.order.Rerun.After)})
 	j.countAccounts()
-	for owner, groups := range j.accounts {
+	for owner, groups := range j.accounts.All() {
 		if groups > j.terms().Cap {
-			members := j.shard.roster.Members(ident.Enrollment(owner))
+			members := j.shard.roster.Members(owner)
 			j.checkOverrun(members, j.overlapOf(members).groups)
 		}
 	}
@@ -119,8 +118,7 @@ func (j *Job) countAccounts() {
 		owners = j.appendReaders(owners[:0], group)
 		for i, e := range owners {
 			if owners[i] = j.owner(e); !slices.Contains(owners[:i], owners[i]) {
-				j.accounts = roster.Grow(j.accounts, owners[i])
-				j.accounts[owners[i]]++
+				j.accounts.Add(owners[i], 1)
 				j.counts.Reads++
 			}
 		}

@@ -24,7 +24,7 @@ func sources() []string {
 // The list names what is allowed, so it bans time, os, fmt, errors, math/rand, crypto/rand, sync, unsafe and the policy, among all else.
 func TestTheKernelHasNoClockChanceLockTextOrPolicy(t *testing.T) {
 	allowed := strings.Fields(`bytes crypto/aes crypto/cipher crypto/sha256 encoding/binary encoding/json io iter maps math/bits slices
-		base/codec base/image base/must base/paged kernel/deck kernel/roster proto/exchange proto/feed proto/ident proto/job proto/transcript`)
+		base/codec base/image base/must base/paged base/sparse kernel/deck kernel/roster proto/exchange proto/feed proto/ident proto/job proto/transcript`)
 	for _, path := range sources() {
 		ast.Inspect(must.Get(parser.ParseFile(token.NewFileSet(), path, nil, 0)), func(node ast.Node) bool {
 			switch node := node.(type) {

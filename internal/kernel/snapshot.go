@@ -96,7 +96,7 @@ func (j *Job) visit(im *image.Image) {
 	image.JSON(im, &j.counts)
 	image.JSON(im, &j.overruns)
 	image.Table(im, &j.doubted, image.Int)
-	image.Table(im, &j.accounts, image.Int)
+	j.accounts.Visit(im)
 	j.groups.Visit(im, visitTask)
 	j.combines.Visit(im, visitTask)
 	image.Growing(im, &j.inputs, func(im *image.Image, groups *[]uint32) { image.Slice(im, groups, image.Int) })

@@ -82,13 +82,16 @@ func (j *Job) Doubted(as Verdict) (tasks []ident.Task) {
 // Exposures yields every owner that has read anything, and how many groups.
 func (j *Job) Exposures() iter.Seq[job.Exposure] {
 	return func(yield func(job.Exposure) bool) {
-		for owner, groups := range j.accounts {
-			if groups > 0 && !yield(job.Exposure{Owner: ident.Enrollment(owner), Groups: groups}) {
+		for owner, groups := range j.accounts.All() {
+			if !yield(job.Exposure{Owner: owner, Groups: groups}) {
 				return
 			}
 		}
 	}
 }
+
+// Overgrowth is the memory that the job takes beyond its reservation.
+func (j *Job) Overgrowth() int64 { return j.order.Overgrowth(j.counts.Grants, j.accounts.Span()) }
 
 // Attempts is how many attempts the job has, of every kind.
 func (j *Job) Attempts() int { return j.attempts.Len() }

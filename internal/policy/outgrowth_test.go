@@ -34,7 +34,7 @@ func TestManyRetriesStayWithinAJobsShareOfMemory(t *testing.T) {
 	}
 	// A job takes more in memory than in a snapshot. Reservations are 70% of a ledger's.
 	taken, reserved := int64(state.Len()), asked.Reservation()-job.Terms{}.Reservation()
-	if counted := reserved + asked.Overgrowth(j.Counts().Grants); counted < taken {
+	if counted := reserved + j.Overgrowth(); counted < taken {
 		t.Errorf("groups that take %d bytes are counted as %d", taken, counted)
 	}
 	knownbugs.Expect(t, "k31-retries-outgrow-memory", taken*70 > reserved*100, fmt.Sprintf("groups that reserve %d bytes take %d, with %+v", reserved, taken, j.Counts()))

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/sparse"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -209,5 +210,5 @@ func (s *stall) raiseLimit() {
 	}
 	s.budget.setLimit(limit)
 	s.retries.waivedAt = s.fleet.now
-	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, nil
+	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, sparse.Table[ident.Enrollment]{}
 }

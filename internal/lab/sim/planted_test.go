@@ -80,7 +80,7 @@ var bugs = []bug{
 		{"ledger/control/uploads.go", "givenUp = min(age, calendar.Since(note.all...)) > abandonAfter", "@; if BUG { givenUp = age > abandonAfter }"},
 	}},
 	{"retries are not charged", "cap:|audit:", []change{
-		{"kernel/deal.go", "j.accounts[owner] += charge", "if !BUG || from != Won { @ }"}, unguarded,
+		{"kernel/deal.go", "j.accounts.Add(owner, charge)", "if !BUG || from != Won { @ }"}, unguarded,
 	}},
 	{"a result is accepted unchecked", "independence:", []change{
 		{"kernel/judge.go", "lacking := j.terms().Quorum()", "@; if BUG { lacking-- }"}, unguarded,

@@ -9,11 +9,12 @@ import (
 	"capline/internal/proto/keys"
 )
 
-// admit binds a new job of the caller's, if there is room for it. It fills in the order's customer and wrapped secret.
+// admit binds a new job of the caller's, if there is room for it. It fills in the order's customer, owners and wrapped secret.
 // The job exists only once the register has it, so no restore can miss a job that has given out a key.
 func (c *caller) admit(ctx context.Context, bind directory.Bind, secret keys.JobSecret, input ...keys.JobSecret) error {
 	order := &bind.Order
 	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
+	c.directory.inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
 	var outcome directory.Outcome
 	err := c.room.admit(ctx, c.directory, order, func(ctx context.Context) (err error) {
 		checkTenure, done := c.directory.noteKeying(ctx, order.ID)

@@ -14,7 +14,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// A job with many retries outgrows its reservation. That counts toward its ledgers' room, and where it crowds one, such
+// A job with many retries, or in a fleet that has grown since, outgrows its reservation. That counts toward its ledgers' room, and where it crowds one, such
 // jobs go on one at a time. Stopping them all would free nothing.
 
 // crowdedPercent of a ledger's memory is the most that its jobs take before that.
@@ -32,7 +32,7 @@ type overgrowth struct {
 func overgrownOf(k *kernel.Kernel, p *policy.Policy) map[ident.Job]overgrowth {
 	all := map[ident.Job]overgrowth{}
 	for _, j := range k.Jobs() {
-		if bytes := j.Order().Terms.Overgrowth(j.Counts().Grants); bytes > 0 {
+		if bytes := j.Overgrowth(); bytes > 0 {
 			status := jobstatus.Live(p, j)
 			progress, _ := p.Progress(j.View())
 			all[j.Order().ID] = overgrowth{Bytes: bytes, Able: status.State == job.Running && (!status.Stalled || progress.NoMemory)}

@@ -18,7 +18,7 @@ func TestOvergrownJobsGoOnOneAtATimeOnlyWhileTheyCrowdALedger(t *testing.T) {
 		var got []int
 		for round := range 2 {
 			for i, j := range jobs {
-				told := map[ident.Job]overgrowth{j.Order.ID: {Bytes: j.Order.Terms.Overgrowth(readers * 600_000), Able: i != unable}}
+				told := map[ident.Job]overgrowth{j.Order.ID: {Bytes: j.Order.Overgrowth(readers*600_000, 0), Able: i != unable}}
 				if slices.Contains(m.crowding(m.state, j.Shard, told, m.now), j.Order.ID) && round == 1 {
 					got = append(got, i)
 				}

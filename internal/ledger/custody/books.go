@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"capline/internal/base/paged"
+	"capline/internal/base/sparse"
 	"capline/internal/kernel"
-	"capline/internal/kernel/roster"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/ident"
 )
@@ -34,7 +34,7 @@ type book struct {
 	// readers is indexed by group, and counts by owner. overflow has the further readers of groups that have many.
 	readers  paged.List[readers]
 	overflow paged.List[readers]
-	counts   []uint32
+	counts   sparse.Table[ident.Enrollment]
 	// The attempts from next up to end have yet to be taken in.
 	next, end int
 }
@@ -104,7 +104,7 @@ func (b *Books) enter(k *kernel.Kernel, reply *kernel.Reply) (within bool) {
 			}
 		}
 		owner := k.Owner(enrollment)
-		if bk.add(owner, grant.Held().Task); bk.counts[owner] > bk.cap {
+		if bk.add(owner, grant.Held().Task); bk.counts.Get(owner) > bk.cap {
 			return false
 		}
 	}
@@ -121,7 +121,6 @@ func (b *Books) bookOf(k *kernel.Kernel, grant *kernel.Grant) *book {
 
 // add enters the groups under a task, and returns how many they are.
 func (bk *book) add(owner ident.Enrollment, task ident.Task) int {
-	bk.counts = roster.Grow(bk.counts, owner)
 	if !task.IsCombine() {
 		bk.addGroup(owner, task.Index())
 		return 1
@@ -140,7 +139,7 @@ func (bk *book) addGroup(owner ident.Enrollment, group uint32) {
 	for r := bk.readers.At(int(group)); !slices.Contains(r.owners[:], owner); r = bk.overflow.At(int(r.more) - 1) {
 		if free := slices.Index(r.owners[:], 0); free >= 0 {
 			r.owners[free] = owner
-			bk.counts[owner]++
+			bk.counts.Add(owner, 1)
 			return
 		}
 		if r.more == 0 {

@@ -1,11 +1,16 @@
 package job
 
-import "capline/internal/proto/exchange"
+import (
+	"capline/internal/base/sparse"
+	"capline/internal/proto/exchange"
+)
 
 // What the kernel takes, in bytes.
 const (
-	// bytesForJob covers its tables' first pages, and an account for each of 200,000 owners.
-	bytesForJob = 1 << 20
+	// bytesForJob covers its tables' first pages, its deck and tickets, and bytesForFewOwners of its tables by owner.
+	bytesForJob, bytesForFewOwners = 1 << 20, 512 << 10
+	// A job has tables by owner in the kernel, the policy and the second count, and a bit for each owner in its two drums.
+	ownerTables, ownersInByte = 3, 3
 	// bytesForTask is a group's or a combine's own record, its place in a combine, and what the leader keeps of it.
 	bytesForTask = 52
 	// bytesForReader is an attempt, and its events in the transcript.
@@ -41,16 +46,32 @@ func (t Terms) Reservation() int64 {
 	return total + int64(t.MaxCombines())*(perTask+bytesForCombine)
 }
 
-// Overgrowth is what a job takes beyond its reservation after so many grants. A retry's reader comes with a result in dispute.
-func (t Terms) Overgrowth(grants uint64) int64 {
-	tasks := int64(t.Groups) + int64(t.MaxCombines())
-	return max(0, int64(grants)-tasks*int64(t.Quorum())-tasks/retryEvery) * 2 * bytesForReader
+// Reservation is that of the job's terms, of the charges that a rerun inherits, and of its tables by owner.
+func (o *Order) Reservation() int64 {
+	return o.Terms.Reservation() + o.inheritedReaders()*bytesForReader + o.bytesForOwners(o.Terms.reservedGrants(), int64(o.Owners)+1)
 }
 
-// Reservation is that of the job's terms, and of the charges that a rerun inherits.
-func (o *Order) Reservation() int64 {
+// Overgrowth is what a job takes beyond its reservation after so many grants, to owners whose numbers are below span.
+// A retry's reader comes with a result in dispute.
+func (o *Order) Overgrowth(grants uint64, span int) int64 {
+	reserved := o.Terms.reservedGrants()
+	forOwners := o.bytesForOwners(int64(grants), int64(span)) - o.bytesForOwners(reserved, int64(o.Owners)+1)
+	return max(0, int64(grants)-reserved)*2*bytesForReader + max(0, forOwners)
+}
+
+func (t Terms) reservedGrants() int64 {
+	tasks := int64(t.Groups) + int64(t.MaxCombines())
+	return tasks*int64(t.Quorum()) + tasks/retryEvery
+}
+
+// bytesForOwners is what the tables by owner take beyond bytesForJob. Each grant or inherited reader adds one owner at most.
+func (o *Order) bytesForOwners(grants, span int64) int64 {
+	return max(0, ownerTables*sparse.MostBytes(grants+o.inheritedReaders(), span)+span/ownersInByte-bytesForFewOwners)
+}
+
+func (o *Order) inheritedReaders() int64 {
 	if o.Rerun == nil {
-		return o.Terms.Reservation()
+		return 0
 	}
-	return o.Terms.Reservation() + int64(o.Rerun.Readers)*bytesForReader
+	return int64(o.Rerun.Readers)
 }
