@@ -14,6 +14,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [kernel.md](kernel.md) | A small replicated kernel keeps the promises, whatever the scheduler does. [Lots](lots.md) have replaced its further decks. |
 | [policy-view.md](policy-view.md) | The policy gets a view that it cannot change, and writes neither news nor reports. The last release's kernel is frozen for its logs. |
 | [lots.md](lots.md) | The kernel draws by the seed who may take a retry or a combine, and the audit counts the passes. |
+| [tables-by-owner.md](tables-by-owner.md) | A job's tables by owner are maps until they are dense, and are reserved. |
 | [policy.md](policy.md) | Five rules on the leader, outside the log, in place of benching. The next two have changed most of them. |
 | [policy-rules.md](policy-rules.md) | Each rule has its own type, no claim of a machine decides who else draws, and an owner who is needed is waited for. |
 | [copies.md](copies.md) | The servers' delay makes no task late, and copies have small budgets by the kind of evidence. |
@@ -110,6 +111,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [drills.md](drills.md) | A cluster is judged from what machines and customers saw. |
 | [drill-links.md](drill-links.md) | Drills have cores, links and a slow store, and their machines were compared with real workers. |
 | [simulator.md](simulator.md) | The real servers, agent and client on a simulated network, clock, disk and store. |
+| [tests-that-failed-by-chance.md](tests-that-failed-by-chance.md) | The gate names the keys that it drops, and a test's processes die with it. |
 | [released-data.md](released-data.md) | Each release keeps logs and a stopped cluster, and planted changes show how much replaying them notices. |
 | [independent-check.md](independent-check.md) | A second check of clients' histories, written from the manuals alone, and what it found. |
 | [baseline.md](baseline.md) | The first complete version and its figures. |
