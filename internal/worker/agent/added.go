@@ -77,12 +77,3 @@ func (a *Agent) asksAgain(reply *exchange.BeatReply, now moment) bool {
 
 // namedPlacers is the list whose digest the next heartbeat has.
 func (a *Agent) namedPlacers() exchange.Placers { return *cmp.Or(a.link.staying, &a.identity.Placers) }
-
-func (a *Agent) saveIdentity() {
-	a.mu.Lock()
-	identity := a.identity
-	a.mu.Unlock()
-	if err := a.config.Save(identity); err != nil {
-		a.log.Warn("cannot save the identity, so the next start will have to learn it again", "error", err)
-	}
-}

@@ -147,6 +147,7 @@ type Agent struct {
 	instance uint64
 	ran      atomic.Bool
 	workers  sync.WaitGroup
+	saving   sync.Mutex
 	// garbage is the bytes of large buffers that have been dropped since Config.Collect.
 	garbage atomic.Int64
 
