@@ -161,6 +161,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	})
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
+	tasks.Go(func() { n.seekWarmth(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.settlePlacerTokens(serving) })
 	tasks.Go(func() { n.provePlacers(serving, around.Dial) })

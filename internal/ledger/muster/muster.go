@@ -1,0 +1,104 @@
+// Package muster holds a shard back after a cold start, until enough owners' machines have shown their stamps.
+//
+// Ledgers that went back in time together with their store are just as they once rightly were. Only machines remember more,
+// and a cheat forgets on purpose. So whoever comes first must get nothing until others have had their say.
+package muster
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/proto/ident"
+)
+
+const (
+	// Patience is how long a shard waits for owners who could answer and do not.
+	Patience = time.Minute
+	// enoughOwners ends the wait in a fleet of any size.
+	enoughOwners = 256
+)
+
+// A Census is the owners whom the directory has seen in the last day.
+type Census interface {
+	KnownOwners() int
+	// KnownOwner returns an enrollment's owner after merges, and whether that is one of them.
+	KnownOwner(ident.Enrollment) (owner ident.Enrollment, known bool)
+}
+
+// A Muster is one replica's of one shard. It is safe for concurrent use.
+type Muster struct {
+	call atomic.Uint64
+
+	mu      sync.Mutex
+	present map[ident.Enrollment]bool
+	waited  time.Duration
+}
+
+// Begin holds the shard back, under a new call.
+func (m *Muster) Begin() {
+	var call [8]byte
+	rand.Read(call[:])
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.present, m.waited = map[ident.Enrollment]bool{}, 0
+	m.call.Store(binary.BigEndian.Uint64(call[:]) | 1)
+}
+
+// Call is the number that machines must repeat, so that no placer can end the wait with what they once said.
+// It is zero once the wait is over.
+func (m *Muster) Call() uint64 { return m.call.Load() }
+
+// Hear notes that a machine has answered a call. Its stamp must have been judged.
+func (m *Muster) Hear(call uint64, from ident.Enrollment) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if call != 0 && call == m.Call() {
+		m.present[from] = true
+	}
+}
+
+// Excuse ends the wait under one call, and no later one, because the shard's start was not cold after all.
+func (m *Muster) Excuse(call uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.call.CompareAndSwap(call, 0) {
+		m.present = nil
+	}
+}
+
+// A Count is how far a muster has come.
+type Count struct {
+	Present, Needed int
+	Waited          time.Duration
+}
+
+// Over reports whether the shard has waited enough.
+func (c Count) Over() bool { return c.Present >= c.Needed || c.Waited >= Patience }
+
+// Advance adds time in which machines could have answered, and ends the wait if the count that it returns is Over.
+func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// One owner's word is never enough while there is another.
+	known := census.KnownOwners()
+	needed := min(max((known+1)/2, 2), known, enoughOwners)
+	owners := map[ident.Enrollment]bool{}
+	for e := range m.present {
+		if owner, counts := census.KnownOwner(e); counts {
+			owners[owner] = true
+		}
+		if len(owners) >= needed {
+			break
+		}
+	}
+	m.waited += elapsed
+	count := Count{len(owners), needed, m.waited}
+	if count.Over() {
+		m.call.Store(0)
+		m.present = nil
+	}
+	return count
+}
