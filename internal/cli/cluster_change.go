@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
@@ -15,7 +16,9 @@ import (
 
 const (
 	quorumPatience = 15 * time.Second
-	followChange   = "`capline cluster status --wait 30m` returns when the move is finished."
+	// electionPatience is how long a change waits for a shard's leader before it is refused.
+	electionPatience = 8 * time.Second
+	followChange     = "`capline cluster status --wait 30m` returns when the move is finished."
 )
 
 func (a *app) clusterAddCommand() *cobra.Command {
@@ -46,7 +49,8 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 		Use:   "replace LEDGER ADDRESS FOLDER",
 		Short: "Give a ledger's place, dead or alive, to a new one",
 		Long: "Give the replicas of the ledger numbered LEDGER to a new one at ADDRESS, and write the new one's config into FOLDER.\n" +
-			"A new machine at the same address needs no command: start it with the old config and an empty data folder.",
+			"A new machine at the same address needs no command: start it with the old config and an empty data folder.\n" +
+			"To undo a replacement that has not finished, replace the new ledger, and give the old one's address.",
 		Example: "  capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -148,7 +152,7 @@ func (a *app) changeLayout(ctx context.Context, path string, change func(layout.
 	defer ledgers.Close()
 	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
 	defer cancel()
-	for {
+	for began := time.Now(); ; {
 		var next layout.Layout
 		current, err := ledgers.ReadLayout(ctx)
 		if err == nil {
@@ -162,11 +166,14 @@ func (a *app) changeLayout(ctx context.Context, path string, change func(layout.
 		if err == nil {
 			return config, next, nil
 		}
-		if errors.Is(err, mesh.ErrNoRoom) {
+		if errors.Is(err, mesh.ErrNoQuorum) && time.Since(began) < electionPatience && sleep.For(ctx, 250*time.Millisecond) {
+			continue
+		}
+		if errors.Is(err, mesh.ErrNoRoom) || errors.Is(err, mesh.ErrNoQuorum) {
 			return config, next, exitErrorf(exitHeld, "%w", err)
 		}
 		if !errors.Is(err, mesh.ErrConflict) {
-			return config, next, exitErrorf(exitUnreachable, "%w; `capline cluster status` says why, and it is safe to run this again", err)
+			return config, next, exitErrorf(exitUnreachable, "%w; `capline cluster status` says why, and it is safe to run this again. If the directory has lost most of its ledgers, %s", err, layout.Revive)
 		}
 	}
 }

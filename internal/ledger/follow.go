@@ -32,7 +32,7 @@ func (n *node) followLayout(ctx context.Context) error {
 	if err := n.reopen(ctx); err != nil {
 		return err
 	}
-	for remembered := uint64(0); ctx.Err() == nil; {
+	for remembered, recalled := uint64(0), false; ctx.Err() == nil; {
 		// Any layout is good enough to find peers by. Only one just read may create a group or change its members.
 		current, err := n.readLayout(ctx)
 		if err != nil {
@@ -41,6 +41,9 @@ func (n *node) followLayout(ctx context.Context) error {
 			err = n.openAssigned(ctx, n.mesh.Layout(), false)
 		} else {
 			err = n.follow(ctx, current)
+		}
+		if err == nil && !recalled {
+			recalled, err = n.recall(ctx)
 		}
 		known := n.mesh.Layout()
 		for _, h := range n.replicas() {

@@ -131,22 +131,35 @@ func (r *room) checkLayout(state *directory.State, next layout.Layout) error {
 	return nil
 }
 
-// CheckLayout refuses, at the directory's leader, a layout that gives a ledger more jobs than it has memory for.
+// checkLeavers refuses a layout whose moves could not be made.
+func (s *Server) checkLeavers(ctx context.Context, current, next layout.Layout) error {
+	for _, node := range next.Nodes {
+		if before, _ := current.Node(node.ID); !node.Leaving || before.Leaving {
+			continue
+		}
+		if err := s.Mesh.Survey(ctx).CheckLeave(node.ID); err != nil {
+			return fmt.Errorf("%w: %w", mesh.ErrNoQuorum, err)
+		}
+	}
+	return nil
+}
+
+// CheckLayout refuses, at the directory's leader, a layout that cannot be reached, or that gives a ledger more jobs than it has memory for.
 // One that has not started cannot be asked, so each move asks CheckRoom too.
 func (s *Server) CheckLayout(ctx context.Context, next layout.Layout) error {
 	d, err := s.leadingDirectory()
+	var current layout.Layout
 	if err == nil {
-		err = d.barrier(ctx, func(*directory.State) {})
+		err = d.barrier(ctx, func(state *directory.State) { current = state.Layout() })
 	}
-	if err != nil {
+	if err != nil || next.Version != current.Version+1 { // The directory refuses any other version.
+		return err
+	}
+	if err := s.checkLeavers(ctx, current, next); err != nil {
 		return err
 	}
 	var gainers []layout.Node
-	s.room.weigh(d, func(state *directory.State) {
-		if next.Version == state.Layout().Version+1 { // any other is refused for that
-			gainers, _ = s.room.gainers(state, next)
-		}
-	})
+	s.room.weigh(d, func(state *directory.State) { gainers, _ = s.room.gainers(state, next) })
 	if len(gainers) > 0 {
 		s.askAllMemory(ctx, gainers)
 		s.room.weigh(d, func(state *directory.State) { err = s.room.checkLayout(state, next) })

@@ -27,6 +27,9 @@ var ErrConflict = errors.New("the cluster's layout changed meanwhile: see `capli
 // ErrNoRoom begins the refusal of a layout that would overfill a ledger.
 var ErrNoRoom = errors.New("the ledgers lack the memory for this change")
 
+// ErrNoQuorum begins the refusal of a layout that takes a ledger out of a group which cannot change its members.
+var ErrNoQuorum = errors.New("nothing was changed, since the ledger's replicas could not move")
+
 // ReadLayout returns the directory's layout, with every change that was committed before the call.
 func (m *Mesh) ReadLayout(ctx context.Context) (layout.Layout, error) {
 	return m.exchangeLayout(ctx, nil)
@@ -42,8 +45,10 @@ func (m *Mesh) WriteLayout(ctx context.Context, next layout.Layout) error {
 	}
 	current, err := m.exchangeLayout(ctx, body)
 	if refusal, remote := errors.AsType[RemoteError](err); remote {
-		if numbers, full := strings.CutPrefix(string(refusal), ErrNoRoom.Error()); full {
-			return fmt.Errorf("%w%s", ErrNoRoom, numbers)
+		for _, kind := range []error{ErrNoRoom, ErrNoQuorum} {
+			if details, is := strings.CutPrefix(string(refusal), kind.Error()); is {
+				return fmt.Errorf("%w%s", kind, details)
+			}
 		}
 	}
 	if err == nil && !reflect.DeepEqual(current, next) {

@@ -23,14 +23,15 @@ func (l Layout) next() Layout {
 // Add returns the layout with one more node, which gets new shards to lead and its share of the replicas.
 func (l Layout) Add(addr string) (Layout, error) {
 	l = l.next()
-	if err := l.appendNode(addr); err != nil {
+	added, err := l.bringIn(addr)
+	if err != nil {
 		return Layout{}, err
 	}
 	for l.shardCount() < ShardsPerNode*len(l.staying()) && len(l.Groups) < maxGroups {
-		l.Groups = append(l.Groups, Group{ID: ident.Shard(len(l.Groups)), Members: []NodeID{l.LastNode}, Creating: true})
+		l.Groups = append(l.Groups, Group{ID: ident.Shard(len(l.Groups)), Members: []NodeID{added}, Creating: true})
 		l.fill(&l.Groups[len(l.Groups)-1])
 	}
-	for l.takeOverOne(l.LastNode) {
+	for l.takeOverOne(added) {
 	}
 	l.spreadLeaders()
 	return l, nil
@@ -61,12 +62,16 @@ func (l Layout) Replace(id NodeID, addr string) (Layout, error) {
 	if err := l.retire(id); err != nil {
 		return Layout{}, err
 	}
-	if err := l.appendNode(addr); err != nil {
+	if node, _ := l.NodeAt(addr); node.ID == id {
+		return Layout{}, fmt.Errorf("ledger %d already has the address %s, where a new machine needs no command: start it with that ledger's config and an empty data folder", id, addr)
+	}
+	successor, err := l.bringIn(addr)
+	if err != nil {
 		return Layout{}, err
 	}
 	for _, group := range l.Groups {
 		if i := slices.Index(group.Members, id); i >= 0 {
-			group.Members[i] = l.LastNode
+			group.Members[i] = successor
 		}
 	}
 	return l, nil
@@ -96,6 +101,16 @@ func (h Health) Advance() (Layout, bool) {
 // Changing reports whether a shard is being made or a node is leaving.
 func (l Layout) Changing() bool {
 	return len(l.staying()) < len(l.Nodes) || l.shardCount() > len(l.ReadyShards())
+}
+
+// bringIn adds a node, or takes back the one that is leaving that address. So a change that cannot finish can be undone.
+func (l *Layout) bringIn(addr string) (NodeID, error) {
+	if i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Addr == addr && n.Leaving }); i >= 0 {
+		l.Nodes[i].Leaving = false
+		return l.Nodes[i].ID, nil
+	}
+	err := l.appendNode(addr)
+	return l.LastNode, err
 }
 
 func (l *Layout) retire(id NodeID) error {

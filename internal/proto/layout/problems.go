@@ -68,6 +68,11 @@ func (h Health) findings(group Group) []finding {
 	case !h.Settled(group):
 		found = append(found, finding{"replicas of ", " are moving"})
 	}
+	for _, node := range h.missing(group.ID) {
+		if !slices.Contains(group.Members, node.ID) && !h.canChange(group.ID) {
+			found = append(found, finding{fmt.Sprintf("ledger %d is still needed by ", node.ID), ": start it at " + node.Addr + ", with an empty data folder if its disk is lost"})
+		}
+	}
 	for _, node := range h.Nodes {
 		switch r, held := h.Replica(node.ID, group.ID); {
 		case held && !slices.Contains(group.Members, node.ID):
