@@ -56,6 +56,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [clocks.md](clocks.md) | What ages by the date goes by the middle of the ledgers' clocks. |
 | [late-writes.md](late-writes.md) | A deletion waits out the packs and archives that are on their way. |
 | [remade-customers.md](remade-customers.md) | A restore that lost the register makes customers' accounts again from the store's sealed names. |
+| [leaving-ledgers.md](leaving-ledgers.md) | A ledger opens every replica that its group still counts on, whatever the layout says. |
 | [signpost.md](signpost.md) | The blob store lists the ledgers, for servers whose configs are out of date. |
 
 ## Through untrusted placers
