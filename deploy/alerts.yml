@@ -136,3 +136,9 @@ groups:
         annotations:
           summary: "Machines that are turned away for the worker of an earlier release: {{ $value }}"
           action: Ask the owners that `capline machines list` shows to upgrade.
+      - alert: CaplineLogLinesLost
+        expr: sum by (instance) (increase(capline_log_lines_lost_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is losing lines of its log, and otherwise works"
+          action: Mend whatever reads its standard error. If that is a pipe whose reader has gone, restart the server.

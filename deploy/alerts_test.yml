@@ -128,3 +128,10 @@ tests:
     promql_expr_test:
       - {eval_time: 30m, expr: &CaplineWorkersOutdated 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineWorkersOutdated",alertstate="firing"})'}
       - {eval_time: 61m, expr: *CaplineWorkersOutdated, exp_samples: [{labels: '{severity="warning"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'capline_log_lines_lost_total{instance="l1"}', values: 0x9 5x30}
+    promql_expr_test:
+      - {eval_time: 9m, expr: &CaplineLogLinesLost 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineLogLinesLost",alertstate="firing"})'}
+      - {eval_time: 11m, expr: *CaplineLogLinesLost, exp_samples: [{labels: '{instance="l1",severity="warning"}', value: 1}]}
+      - {eval_time: 30m, expr: *CaplineLogLinesLost}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,7 @@ func (f *serverFlags) apply(cmd *cobra.Command, server *setup.Server) (context.C
 	if cmd.Flags().Changed("metrics") {
 		server.Metrics = f.metrics
 	}
+	outlive(syscall.SIGHUP) // Tools that rotate logs send it, and so does a terminal that closes.
 	ctx, cancel := context.WithCancel(cmd.Context())
 	if f.supervised {
 		go func() {

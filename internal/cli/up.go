@@ -27,6 +27,7 @@ func (a *app) upCommand() *cobra.Command {
   capline up --dir /tmp/trial --blobs 's3://capline?endpoint=http://127.0.0.1:8333'`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			a.outliveReaders()
 			home, err := a.profile()
 			if err != nil {
 				return err

@@ -117,6 +117,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.vault.UseStore(&n.writes)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
+	n.mesh.Caller = config.Node
 	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: &n.writes, Mesh: n.mesh, Clock: n.clock, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
@@ -196,7 +197,7 @@ func (n *node) server() *pki.Server {
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
 	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
-	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: mux, Logger: n.log, Protocols: map[string]pki.Protocol{
+	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: n.logConfigCalls(mux), Logger: n.log, Protocols: map[string]pki.Protocol{
 		replicaProtocol:     {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
 		wire.LinkProtocol:   {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},
 		wire.DetourProtocol: {Role: pki.Placer, Serve: n.serveDetour},

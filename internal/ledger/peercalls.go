@@ -99,6 +99,9 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 	if err := h.directory.do(ctx, func(s *directory.State) { current = s.Layout() }, commands...); err != nil {
 		return nil, err
 	}
+	if len(commands) > 0 {
+		n.log.Info("layout offered", "offered", commands[0].Layout.Version, "version", current.Version, "ledgers", current.Nodes, "added_placers", current.AddedPlacers)
+	}
 	n.mesh.Learn(current) // before the answer, so that a survey made after a change shows it
 	if placing {
 		if err := n.control.AwaitPlacersSaved(ctx); err != nil {

@@ -13,12 +13,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"capline/internal/base/logqueue"
 )
 
 // NewRegistry returns a registry that already reports on the process and the Go runtime.
 func NewRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "capline_log_lines_lost_total", Help: "Lines that were dropped because the log's reader had stalled or gone.",
+	}, func() float64 { return float64(logqueue.Lost()) }))
 	return registry
 }
 

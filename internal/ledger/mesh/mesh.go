@@ -25,6 +25,7 @@ const MaxMessage = 256 << 20
 
 const (
 	leaderHeader = "Capline-Leader"
+	callerHeader = "Capline-Caller"
 	firstPause   = 2 * time.Millisecond
 	longestPause = 100 * time.Millisecond
 )
@@ -39,6 +40,8 @@ func (e RemoteError) Error() string { return string(e) }
 
 // A Mesh is one process's view of the ledgers.
 type Mesh struct {
+	// Caller is the number of the ledger that makes the calls, or zero in a command.
+	Caller layout.NodeID
 	client *http.Client
 
 	mu     sync.Mutex
@@ -199,11 +202,17 @@ func (m *Mesh) PostTo(ctx context.Context, addr, path string, body []byte) ([]by
 	return io.ReadAll(http.MaxBytesReader(nil, stream, MaxMessage))
 }
 
+// FromLedger reports whether a call says that a running ledger makes it, and not a command.
+func FromLedger(r *http.Request) bool { return r.Header.Get(callerHeader) != "" }
+
 // Stream is PostTo for a reply of any size. The caller closes it.
 func (m *Mesh) Stream(ctx context.Context, addr, path string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if m.Caller != 0 {
+		request.Header.Set(callerHeader, fmt.Sprint(m.Caller))
 	}
 	response, err := m.client.Do(request)
 	if err != nil {
