@@ -62,19 +62,17 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 	if err := j.checkRerunnable(); err != nil {
 		return rerun, err
 	}
-	revises := options.Function != nil || len(options.Module) > 0 || !options.Data.IsZero()
 	record, err := j.rerunRecord(ctx, &options)
 	if err != nil {
 		return rerun, err
 	}
-	wasAsked := func(terms Terms) bool { return revises && earlierReleaseGave(ctx, terms, record.Terms, options) }
 	// Of two calls at once, the second finds the run that the first made.
 	lock := flock.New(j.Input().path(rerunLockFile))
 	if _, err := lock.TryLockContext(ctx, lockLook); err != nil {
 		return rerun, fmt.Errorf("locking the job's folder: %w", err)
 	}
 	defer func() { _ = lock.Close() }()
-	if rerun, err = c.findRerun(ctx, j, record, wasAsked); err != nil || rerun.Existing {
+	if rerun, err = c.findRerun(ctx, j, record); err != nil || rerun.Existing {
 		return rerun, err
 	}
 	manifest, err := c.rerunManifest(ctx, j, record, options)
@@ -111,17 +109,13 @@ func (j *Job) rerunRecord(ctx context.Context, options *RerunOptions) (record jo
 }
 
 // findRerun returns the run that was made for this record, or just its folder if it has yet to open, or nothing.
-// wasAsked knows the other terms that an earlier release made of the same request.
-func (c *Client) findRerun(ctx context.Context, of *Job, record jobRecord, wasAsked func(Terms) bool) (found Rerun, _ error) {
-	atHand := map[JobID]bool{}
+func (c *Client) findRerun(ctx context.Context, of *Job, record jobRecord) (found Rerun, _ error) {
 	for j, err := range jobsUnder(filepath.Dir(of.dir)) {
 		if err != nil {
 			return Rerun{}, err
 		}
 		r := &j.record
-		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name {
-			continue
-		} else if atHand[j.id] = true; r.Terms != record.Terms && (r.Version > uncheckedVersion || !wasAsked(r.Terms)) {
+		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || r.Terms != record.Terms {
 			continue
 		}
 		switch status, err := c.Status(ctx, j.id); {
@@ -129,15 +123,15 @@ func (c *Client) findRerun(ctx context.Context, of *Job, record jobRecord, wasAs
 			return Rerun{j, status, true}, nil
 		case err != nil && CodeOf(err) != NotFound:
 			return Rerun{}, err
-		case err != nil && !j.Settled() && r.Terms == record.Terms:
+		case err != nil && !j.Settled():
 			found.Job = j
 		}
 	}
-	return found, c.checkNotRunElsewhere(ctx, record, func(j JobStatus) bool { return j.Terms == record.Terms || !atHand[j.ID] && wasAsked(j.Terms) })
+	return found, c.checkNotRunElsewhere(ctx, record)
 }
 
 // checkNotRunElsewhere refuses a rerun that exists, and whose folder is not at hand.
-func (c *Client) checkNotRunElsewhere(ctx context.Context, record jobRecord, hasItsTerms func(JobStatus) bool) error {
+func (c *Client) checkNotRunElsewhere(ctx context.Context, record jobRecord) error {
 	jobs, err := c.Jobs(ctx)
 	for _, j := range jobs {
 		if j.Rerun == nil || j.Rerun.Input != record.Input || j.Rerun.Completes != record.Completes || j.Name != record.Name {
@@ -146,7 +140,7 @@ func (c *Client) checkNotRunElsewhere(ctx context.Context, record jobRecord, has
 		switch j.Terms.Documents = record.Terms.Documents; {
 		case j.Problem != "":
 			return api.Errorf(Unavailable, "job %s may be this very run, and cannot be read just now: %s", j.ID, j.Problem)
-		case j.State != Cancelled && hasItsTerms(j):
+		case j.State != Cancelled && j.Terms == record.Terms:
 			return api.Errorf(Refused, "nothing was run: this is job %s already, which was started from another profile or copy of the folder. "+
 				"Ask whoever started it for its results, or for its folder, jobs/%[1]s. Documents have one run at a time, and one under another name would cost further reads", j.ID)
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"capline/internal/proto/api"
-	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -57,24 +56,6 @@ func (j *Job) revise(ctx context.Context, given *Function, module []byte, data D
 	}
 	f.ResultBytes, f.SummaryBytes = cmp.Or(asked.ResultBytes, f.ResultBytes), cmp.Or(asked.SummaryBytes, f.SummaryBytes)
 	return r, nil
-}
-
-// earlierReleaseGave reports whether release 7781b03 could have made some terms of options that now give others. Where it was
-// not told, it gave a revised function the sizes that its module declares, and in a Go program the usual limits.
-func earlierReleaseGave(ctx context.Context, terms, now Terms, options RerunOptions) bool {
-	then, asked := terms.Function, *cmp.Or(options.Function, &Function{})
-	f := &terms.Function
-	f.MemoryMiB, f.Seconds, f.ResultBytes, f.SummaryBytes = now.Function.MemoryMiB, now.Function.Seconds, now.Function.ResultBytes, now.Function.SummaryBytes
-	if terms != now || f.IsBuiltIn() {
-		return false
-	}
-	own, err := declared(ctx, *f, options.Module, options.Data)
-	fits := func(then, now, asked, untold uint32) bool { return then == now || asked == 0 && then == untold }
-	if err != nil { // It loaded a moment ago. A doubt must not cost a further run.
-		own = then
-	}
-	return fits(then.MemoryMiB, f.MemoryMiB, asked.MemoryMiB, spec.DefaultMemoryMiB) && fits(then.Seconds, f.Seconds, asked.Seconds, spec.DefaultSeconds) &&
-		fits(then.ResultBytes, f.ResultBytes, asked.ResultBytes, own.ResultBytes) && fits(then.SummaryBytes, f.SummaryBytes, asked.SummaryBytes, own.SummaryBytes)
 }
 
 // declared starts a module under some limits, and returns those with the sizes that it declares for this data.

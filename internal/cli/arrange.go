@@ -128,28 +128,24 @@ func tryHere(in *intake.Input) string {
 }
 
 // arrange groups an input so that the cap, which counts groups, also means something in documents.
-// It takes over fates, which has one for each row. asEarlier gives the groups that release 7781b03 made, to carry on one of its jobs.
-func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, asEarlier bool) (*arrangement, error) {
+// It takes over fates, which has one for each row.
+func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
 	r := &arrangement{whole: in, fates: fates}
 	asked := slices.Clone(fates)
 	r.smallestCap = func(terms client.Terms, owners int) float64 {
 		return a.smallestCap(in, asked, flags, options, terms, owners)
 	}
-	var beside map[uint32]bool
-	if !asEarlier {
-		sending := r.count(sent.Send)
-		if beside = keepFamiliesWhole(in, fates, flags.large); r.count(sent.Send) < sending {
-			a.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(sending-r.count(sent.Send), "new document"))
-		}
+	sending := r.count(sent.Send)
+	beside := keepFamiliesWhole(in, fates, flags.large)
+	if r.count(sent.Send) < sending {
+		a.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(sending-r.count(sent.Send), "new document"))
 	}
 	grouping := intake.Grouping{DocsPerGroup: flags.input.options.DocsPerGroup, Only: r.isSent}
 	if err := a.treatLargeFamilies(in, r, &grouping, flags.large, options.Cap); err != nil {
 		return nil, err
 	}
 	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
-	if grouping.Copies = grouping.DocsPerGroup; asEarlier {
-		grouping.Copies = 0
-	} else if !flags.groupSizeGiven() { // As with a family, one group has at most the cap's share of the documents.
+	if grouping.Copies = grouping.DocsPerGroup; !flags.groupSizeGiven() { // As with a family, one group has at most the cap's share of the documents.
 		grouping.Copies = max(grouping.Copies, min(mostCopies(options.Function), int(options.Cap.Fraction()*float64(r.count(sent.Send)))))
 	}
 	if r.sent = in.Regroup(grouping); r.sent.Documents == 0 {
@@ -208,7 +204,7 @@ func (a *app) smallestCap(in *intake.Input, fates []sent.Fate, flags jobFlags, o
 		// It always rises, so that the search ends.
 		least = min(1, max(next, math.Round(least*1e4+1)/1e4))
 		options.Cap = client.Percent(100 * least)
-		r, err := quiet.arrange(in, slices.Clone(fates), flags, options, false)
+		r, err := quiet.arrange(in, slices.Clone(fates), flags, options)
 		if err == nil {
 			terms, err = options.Terms(r.sent.Groups)
 		}

@@ -36,9 +36,8 @@ func awaitsReceipt(local *client.Job) bool {
 }
 
 // claim comes before a submit changes anything by which it found the job unfinished.
-// One of an earlier release that awaits its command anyway is left to answerRepeat.
 func (s *submission) claim(local *client.Job) error {
-	if !s.flags.freshBudget || local.FreshBudget() && mayHaveSucceeded(local) {
+	if !s.flags.freshBudget {
 		return nil
 	}
 	return writeReceipt(local.Dir(), awaited)
@@ -71,36 +70,14 @@ func (s *submission) awaiting(ctx context.Context, past *history) (jobs []earlie
 // refuseBeside stops a command that was not recognised as a job's repeat. It may be one all the same, since inputs
 // change and releases read them differently, and a budget that was spent cannot be taken back.
 func (s *submission) refuseBeside(awaiting []earlierJob) error {
-	for _, job := range awaiting {
-		if mayHaveSucceeded(job.local) && !s.mayHaveMade(job) {
-			continue
-		}
-		return exitErrorf(exitHeld, "nothing was sent: job %s has %s of these documents, and the submit --fresh-budget that made it is not known to have succeeded. "+
-			"This may be its repeat, although the input or the flags differ. %s.\n"+
-			"To go on with that job, give its command as it was, or see `capline status %[1]s`. For a further budget, give this one a new --name, or delete that job",
-			words.ShortID(job.Job), words.Number(job.Known), whyNotTwice)
+	if len(awaiting) == 0 {
+		return nil
 	}
-	return nil
-}
-
-// mayHaveSucceeded matches a job that an earlier release uploaded in full. That release kept no other sign of success,
-// and from then on gave a further budget to any command, so scripts count on one. Only the job's very command is held back.
-func mayHaveSucceeded(local *client.Job) bool {
-	_, err := os.Stat(filepath.Join(local.Dir(), receiptFile))
-	return errors.Is(err, fs.ErrNotExist) && local.Settled()
-}
-
-// mayHaveMade reports whether this can be the very command that made a job of an earlier release, though no reading gives that job.
-func (s *submission) mayHaveMade(job earlierJob) bool {
-	if job.Request != s.request || job.local.Name() != s.options.Name || job.local.Terms().Weight != s.options.Weight || 2*job.Known <= job.Documents {
-		return false
-	} else if job.Known == s.scanned.Documents { // That release made false rows, and sent Capline's own files, which may since have changed.
-		return true
-	}
-	// It also lost rows of a file. An export that has grown looks the same, but was written after the job was made.
-	input, err := os.Stat(s.path)
-	made, unknown := os.Stat(filepath.Join(job.local.Dir(), originFile))
-	return err != nil || input.Mode().IsRegular() && (unknown != nil || !input.ModTime().After(made.ModTime()))
+	job := awaiting[0]
+	return exitErrorf(exitHeld, "nothing was sent: job %s has %s of these documents, and the submit --fresh-budget that made it is not known to have succeeded. "+
+		"This may be its repeat, although the input or the flags differ. %s.\n"+
+		"To go on with that job, give its command as it was, or see `capline status %[1]s`. For a further budget, give this one a new --name, or delete that job",
+		words.ShortID(job.Job), words.Number(job.Known), whyNotTwice)
 }
 
 // asksJustAs does not go by the job's groups, which another order of the input, or another release, does not give back.
@@ -115,11 +92,9 @@ func (s *submission) answerRepeat(ctx context.Context, job earlierJob, past *his
 		return err
 	}
 	if s.report, err = s.returnExisting(ctx, job, past); exitCode(err) == exitHeld {
-		// This command can never succeed, so if it claimed an earlier release's job, that would hold back all others for ever.
 		return exitErrorf(exitHeld, "%w\nThis command made that job. With another --name, or once the job is deleted, it sends them on a further budget", err)
 	} else if err == nil {
 		s.notef("This command made that job. Once it has succeeded, giving it again sends them on a further budget.")
-		return writeReceipt(job.local.Dir(), awaited)
 	}
 	return err
 }

@@ -10,10 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/clustertest"
-	"capline/internal/lab/knownbugs"
 )
 
 func (c idleCustomer) countJobs() int { return len(course{idleCustomer: c}.jobs()) }
@@ -110,62 +108,12 @@ func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
 	}
 }
 
-func TestAJobThatTheLastReleaseUploadedHoldsBackOnlyItsOwnCommand(t *testing.T) {
-	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
-	written := func(from, to int, ago time.Duration) string {
-		path := batchOf(t, from, to, "", 0)
-		noError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-ago)))
-		return path
-	}
-	const before, after = 24 * time.Hour, -24 * time.Hour
-	for i, next := range []struct {
-		why  string
-		args []string
-		code int
-	}{
-		{"another cap", []string{written(0, 100, before), "--cap", "50%"}, exitOK},
-		{"another weight", []string{written(0, 100, before), "--weight", "2"}, exitOK},
-		{"a sample", []string{written(0, 40, before)}, exitOK},
-		{"an export that has grown", []string{written(0, 110, after)}, exitOK},
-		{"an export that has moved on", []string{written(10, 110, after)}, exitOK},
-		{"another export of that day", []string{written(99, 200, before)}, exitOK},
-		{"rows that may have been lost", []string{written(0, 110, before)}, exitHeld},
-		{"rows that may have been false", []string{written(0, 98, after)}, exitHeld},
-	} {
-		t.Log(next.why)
-		c, flags := firm.another(i), []string{"--cap", "40%", "--fresh-budget"}
-		c.submitWith(release, append(flags, written(0, 100, before))...)
-		c.run(next.code, slices.Concat([]string{"submit"}, flags, next.args)...)
-		if jobs := c.countJobs(); (jobs == 2) != (next.code == exitOK) {
-			t.Errorf("after %s there are %d jobs", next.why, jobs)
-		}
-	}
-}
-
-// The repeat of a job that was read and cancelled gets no further than its claim.
-func TestAClaimAloneOnAJobOfTheLastReleaseHoldsBackNoOtherCommand(t *testing.T) {
-	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
-	flags, input, grown := []string{"--cap", "40%", "--fresh-budget"}, batchOf(t, 0, 100, "", 0), writtenLater(t, batchOf(t, 0, 150, "", 0))
-	id := firm.submitWith(release, append(flags, input)...)
-	var repeat submission
-	repeat.flags.freshBudget = true
-	noError(t, repeat.claim(must.Get(client.OpenJob(filepath.Join(firm.home, "jobs", id)))))
-	if got := firm.submit(append(flags, grown)...); got.Documents != 150 {
-		t.Errorf("%d were sent", got.Documents)
-	}
-	// A repeat that can still succeed does hold them back.
-	firm = firm.another(1)
-	firm.submitWith(release, append(flags, input)...)
-	firm.submitUnanswered(slices.Concat([]string{"submit", input, "--wait=1ms"}, flags))
-	firm.run(exitHeld, slices.Concat([]string{"submit", grown}, flags)...)
-}
-
 func writtenLater(t *testing.T, path string) string {
 	noError(t, os.Chtimes(path, time.Time{}, time.Now().Add(24*time.Hour)))
 	return path
 }
 
-func TestKnownAFailedCommandOfTheLastReleaseThatLostRowsGetsAFurtherBudget(t *testing.T) {
+func TestAFailedCommandOfAnEarlierReleaseThatLostRowsGetsNoFurtherBudget(t *testing.T) {
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	rows := []byte("DocID,Type,Text\n")
 	for i := range 100 {
@@ -179,6 +127,7 @@ func TestKnownAFailedCommandOfTheLastReleaseThatLostRowsGetsAFurtherBudget(t *te
 		t.Fatalf("it was to fail once it had made its job: %s", said)
 	}
 	writtenLater(t, input)
-	code, _ := firm.runUntil(0, append(args, "--irregular-rows")...)
-	knownbugs.Expect(t, "fresh-budget-repeat-with-lost-rows", firm.countJobs() > 1, fmt.Sprintf("its repeat made a second job, and exited with %d", code))
+	if said := firm.run(exitHeld, append(args, "--irregular-rows")...); firm.countJobs() != 1 {
+		t.Errorf("its repeat made a second job: %s", said)
+	}
 }

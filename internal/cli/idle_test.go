@@ -119,7 +119,7 @@ func TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted(t *testing.T) {
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	args := append(keepingLarge, batchOf(t, 0, 100, "F", 50))
 	firm.submitWith(release, args...)
-	firm.run(exitOK, "delete", firm.submit(args...).ID.String(), "--yes")
+	firm.run(exitOK, "delete", firm.submitWith(clustertest.Release(t, "73d01d6"), args...), "--yes")
 	if next := firm.submit(append(keepingLarge, batchOf(t, 0, 400, "F", 50))...); next.Local != 50 {
 		t.Errorf("%d were kept and %d sent", next.Local, next.Documents)
 	}
@@ -141,9 +141,9 @@ func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
 		firm, args := cluster.another(i), append(keepingLarge, batchOf(t, 10, 100, "F", 50))
 		firm.submitWith(release, args...)
 		colleague := firm.colleague()
-		colleague.submit(append(keepingLarge, batchOf(t, 1000, 100, "", 0))...) // It has the job's own list from here on.
-		if job := firm.submit(args...); c.deleted {
-			firm.run(exitOK, "delete", job.ID.String(), "--yes")
+		colleague.submit(append(keepingLarge, batchOf(t, 1000, 100, "", 0))...)            // It has the job's own list from here on.
+		if job := firm.submitWith(clustertest.Release(t, "73d01d6"), args...); c.deleted { // That is the changelog's upgrade step.
+			firm.run(exitOK, "delete", job, "--yes")
 		}
 		if next := colleague.submit(append(keepingLarge, batchOf(t, c.from, 400, "", 0))...); next.Local != c.local || next.Documents != c.sent {
 			t.Errorf("%+v: %d were kept and %d sent", c, next.Local, next.Documents)
@@ -210,7 +210,7 @@ func TestAFolderThatDoesNotTellWhatWasKeptStopsANewJob(t *testing.T) {
 		if said := firm.run(exitHeld, append([]string{"submit"}, next...)...); !strings.Contains(said, "its folder does not tell") {
 			t.Errorf("%+v: %s", c, said)
 		}
-		if c.file == "job.json" {
+		if c.file == "job.json" || c.old {
 			noError(t, os.WriteFile(path, whole, 0o600))
 		} else {
 			firm.submit(args...)

@@ -10,7 +10,6 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
-	"capline/internal/lab/clustertest"
 )
 
 func matterOf(t *testing.T, letters int) string {
@@ -48,20 +47,6 @@ func TestWhatCaplineWroteInAFolderIsLeftOutAndNamed(t *testing.T) {
 	}
 	noError(t, os.WriteFile(filepath.Join(matter, "sent", "reply.txt"), []byte("a reply"), 0o600))
 	if rows := firm.run(exitOK, "try", matter, "--is-document", "a.csv"); strings.Count(rows, "\n") != 1+42 || !strings.Contains(rows, "\na.csv,") || !strings.Contains(rows, "\nsent/reply.txt,") {
-		t.Error(rows)
-	}
-}
-
-func TestAJobThatHasResultsAsADocumentIsFoundAgainAndFinished(t *testing.T) {
-	release, firm, matter := clustertest.Release(t, "7781b03"), newIdleCustomer(t), matterOf(t, 40)
-	firm.run(exitOK, "try", matter, "-o", filepath.Join(matter, "trial.csv"))
-	args := []string{matter, "--cap", "100%"}
-	id := firm.submitWith(release, args...)
-	firm.run(exitOK, "results", id, "--partial", "-o", filepath.Join(matter, "later.csv"))
-	if again := firm.submit(args...); again.ID.String() != id || !again.Existing {
-		t.Errorf("the repeat gave %+v", again)
-	}
-	if rows := firm.run(exitOK, "finish", id, matter); strings.Count(rows, "\n") != 1+41 {
 		t.Error(rows)
 	}
 }

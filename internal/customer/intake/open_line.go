@@ -20,7 +20,7 @@ var errJoinedToOpenLine = errors.New("the last line has no end, and seems to run
 
 // checkOpenLine refuses a file in UTF-16 or UTF-32 whose last line holds another export.
 func checkOpenLine(file io.ReaderAt, charset encoding.Encoding, options Options) error {
-	if charset == encoding.Nop || options.misreads {
+	if charset == encoding.Nop {
 		return nil
 	}
 	line, wide, err := lastWideLine(file, charset)

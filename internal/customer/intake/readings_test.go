@@ -232,11 +232,6 @@ func TestAPipedInputHasNoFolder(t *testing.T) {
 	expectError(t, open(t, redirected, err), Options{}, "no folder", "--root")
 	expectError(t, piped("id,path\n1,a.txt\n"), Options{}, "no folder", "--root")
 	expectGroups(t, scan(t, piped("id,path\n1,a.txt\n"), Options{Root: filepath.Dir(secret)}), "1=private")
-	misread, err := scan(t, piped("id,text\n1,é\n"), Options{Encoding: "windows-1252"}).Misread(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	expectGroups(t, misread, "1=Ã©")
 	if info, err := os.Stat(secret); err != nil || folderOf("/dev/stdin", info) != "" {
 		t.Errorf("standard input has a folder: %v", err)
 	}
