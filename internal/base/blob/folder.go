@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
+
+	"capline/internal/base/headway"
 )
 
 // folder keeps each blob in a file named by its key.
@@ -132,7 +134,7 @@ func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file, nil
+	return headway.Reader(ctx, file), nil
 }
 
 func (f folder) open(ctx context.Context, key string) (*os.File, error) {
@@ -163,6 +165,7 @@ func (f folder) Stat(ctx context.Context, key string) (Info, error) {
 		return Info{}, err
 	}
 	info, err := f.stat(key)
+	headway.Note(ctx)
 	if err != nil {
 		return Info{}, fileError(key, err)
 	}

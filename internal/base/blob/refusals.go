@@ -34,7 +34,7 @@ func (b bucket) explain(key string, err error) error {
 	case minio.NotImplemented:
 		code = fmt.Errorf("%s, an %w", refusal.Code, errors.ErrUnsupported)
 	case "RequestTimeTooSkewed":
-		advice = "; correct this host's clock"
+		advice = "; correct this host's clock, which must be within 15 minutes of the store's"
 	}
 	return blobError(key, fmt.Errorf("the store answered %w (%w)%s", code, err, advice))
 }

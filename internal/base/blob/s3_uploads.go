@@ -48,16 +48,21 @@ func (b bucket) putInParts(ctx context.Context, key string, source io.Reader) er
 	return err
 }
 
+// partSize doubles with each thousand parts that have been sent. So S3's 10,000 parts, of at most 5 GiB, hold more than its
+// largest object, and a part that has grown takes at most a five-hundredth of the blob's size in memory.
+func partSize(sent int) int64 { return partBytes << min(sent/1000, 8) }
+
 func (b bucket) sendParts(ctx context.Context, key, id string, source io.Reader) error {
 	var parts []minio.CompletePart
 	var part bytes.Buffer
 	for ended := false; !ended; {
 		part.Reset()
-		size, err := part.ReadFrom(io.LimitReader(source, partBytes))
+		full := partSize(len(parts))
+		size, err := part.ReadFrom(io.LimitReader(source, full))
 		if err != nil {
 			return err
 		}
-		if ended = size < partBytes; size == 0 && len(parts) > 0 {
+		if ended = size < full; size == 0 && len(parts) > 0 {
 			break
 		}
 		sum := md5.Sum(part.Bytes())

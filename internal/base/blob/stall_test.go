@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 )
 
@@ -51,7 +53,7 @@ func TestOnlyARequestThatMakesNoProgressIsGivenUp(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			request, _ := http.NewRequest(http.MethodPut, "/", strings.NewReader("ab"))
-			answer, err := stallWatch{&dawdler{pauses: c.pauses}, stallAfter}.RoundTrip(request)
+			answer, err := (&stallWatch{next: &dawdler{pauses: c.pauses}}).RoundTrip(request)
 			if err == nil {
 				time.Sleep(never) // A reader may take its time.
 				_, err = io.ReadAll(answer.Body)
@@ -60,5 +62,55 @@ func TestOnlyARequestThatMakesNoProgressIsGivenUp(t *testing.T) {
 				t.Errorf("after the pauses %v: %v", c.pauses, err)
 			}
 		})
+	}
+}
+
+// A swallower takes a whole request at once, as a local proxy does, and then needs so long to answer.
+type swallower time.Duration
+
+func (s swallower) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	sleep.For(r.Context(), time.Duration(s))
+	return &http.Response{Body: http.NoBody}, r.Context().Err()
+}
+
+func TestAStoreThatWorksUnseenGetsItsTimeInTheEnd(t *testing.T) {
+	for _, c := range []struct {
+		method, url string
+		bytes       int
+		takes       time.Duration
+		tries       int
+	}{
+		{http.MethodPost, "/?uploadId=1", 100, 100 * time.Second, 1},
+		{http.MethodPost, "/?uploadId=1", 100, 15 * time.Minute, 4},
+		{http.MethodPut, "/", partBytes, 20 * time.Second, 1},
+		{http.MethodPut, "/", partBytes, 5 * time.Minute, 6},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			watch, tries := &stallWatch{next: swallower(c.takes)}, 0
+			for err := errStalled; errors.Is(err, errStalled) && tries < 10; tries++ {
+				ctx, cancel := headway.Within(t.Context(), 2*stallAfter)
+				request, _ := http.NewRequestWithContext(ctx, c.method, c.url, bytes.NewReader(make([]byte, c.bytes)))
+				if _, err = watch.RoundTrip(request); ctx.Err() != nil {
+					t.Errorf("%+v: the caller heard of no headway", c)
+				}
+				cancel()
+			}
+			if tries != c.tries {
+				t.Errorf("%+v took %d tries", c, tries)
+			}
+		})
+	}
+}
+
+func TestTheLargestObjectFitsInThePartsThatS3Allows(t *testing.T) {
+	var sum int64
+	for sent := range 10_000 {
+		if sum += partSize(sent); partSize(sent) > 5<<30 {
+			t.Fatalf("part %d has %d bytes", sent+1, partSize(sent))
+		}
+	}
+	if sum < 5<<40 {
+		t.Errorf("they hold %d GiB", sum>>30)
 	}
 }

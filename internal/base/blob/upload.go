@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+
+	"capline/internal/base/headway"
 )
 
 // upload guards the reader given to Put. It fails rather than deliver the last
@@ -33,6 +35,9 @@ func (u *upload) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := u.next(p)
+	if n > 0 {
+		headway.Note(u.ctx)
+	}
 	if err != nil && err != io.EOF { //nolint:errorlint // only a bare io.EOF is a clean end
 		// Wrapped, because minio-go takes a bare io.ErrUnexpectedEOF, which is
 		// what a dropped connection gives, for the end of the data.

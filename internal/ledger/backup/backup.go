@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/safefile"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/mesh"
@@ -31,7 +32,8 @@ const (
 	labelName = "backup.json"
 
 	quorumTimeout = 10 * time.Second
-	groupTimeout  = 10 * time.Minute
+	// groupPatience is how long the download of a group may make no headway.
+	groupPatience = 10 * time.Minute
 )
 
 // A Label describes a backup. Each file is sealed to the whole label, so files cannot be mixed between backups or left out.
@@ -78,7 +80,7 @@ func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mes
 		return Label{}, err
 	}
 	return write(dir, vault, l.ReadyShards(), func(f folder, group ident.Shard) error {
-		ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+		ctx, cancel := headway.Within(ctx, groupPatience)
 		defer cancel()
 		return download(ctx, ledgers, f, group)
 	})
@@ -99,7 +101,7 @@ func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Sha
 		search.Stop()
 		defer search.Reset(quorumTimeout)
 		err = f.save(group, func(w io.Writer) error {
-			_, err := io.Copy(w, state)
+			_, err := io.Copy(w, headway.Reader(ctx, state))
 			return err
 		})
 		if _, local := errors.AsType[*os.PathError](err); local {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
@@ -28,7 +29,8 @@ import (
 )
 
 const (
-	// archiveTimeout bounds the writing or the loading of one archive.
+	// storePatience is how long a transfer to or from the blob store may make no headway.
+	storePatience  = time.Minute
 	archiveTimeout = 10 * time.Minute
 	archiveRetry   = 5 * time.Second
 )
@@ -133,8 +135,6 @@ func (done chore) doEach(ctx context.Context, ended []ident.Job, do func(context
 
 // archive writes a job, has it read back here and elsewhere, and only then has the directory tell the shard to drop it.
 func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
 	defer s.noteArchiving(id)()
 	// Each attempt has its own key, so a deposed leader's write can never replace one that was verified.
 	archive := &directory.Archive{Job: id, Key: archivePrefix(id) + "/" + rand.Text()}
@@ -207,6 +207,8 @@ func (s *Server) discard(ctx context.Context, archive *directory.Archive) {
 }
 
 func (s *Server) writeArchive(ctx context.Context, archive *directory.Archive, write func(io.Writer) error) error {
+	ctx, cancel := headway.Within(ctx, storePatience)
+	defer cancel()
 	from, to := io.Pipe()
 	go func() {
 		sealed, err := s.Vault.SealArchive(to, archive.Key)
@@ -280,6 +282,8 @@ func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (l
 
 // streamArchive gives read an archive's plaintext, and then checks that the whole of it is sound.
 func (s *Server) streamArchive(ctx context.Context, archive *directory.Archive, read func(io.Reader) error) error {
+	ctx, cancel := headway.Within(ctx, storePatience)
+	defer cancel()
 	stored, err := s.Blobs.Get(ctx, archive.Key)
 	if errors.Is(err, blob.ErrNotFound) {
 		return damagedArchive(archive, err)

@@ -29,6 +29,8 @@ const (
 	// archiveBusy protects an archive between two pages of one download. With more downloads than fit,
 	// the later ones wait their turn, where taking turns page by page would load a whole job for each page.
 	archiveBusy = 2 * time.Second
+	// roomWithin bounds a load's wait for its turn, after which its readers have long left.
+	roomWithin  = 10 * time.Minute
 	maxStatuses = 10_000
 )
 
@@ -152,10 +154,10 @@ func (c *archiveCache) release(entry *cachedArchive) {
 
 // fill loads an entry. It counts as a reader meanwhile, so that nothing evicts the entry.
 func (c *archiveCache) fill(entry *cachedArchive, archive *directory.Archive) {
-	ctx, cancel := context.WithTimeout(context.Background(), archiveTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), roomWithin)
 	defer cancel()
 	if entry.err = c.reserve(ctx, entry, loadedSize(archive)); entry.err == nil {
-		entry.job, entry.err = c.load(ctx, archive)
+		entry.job, entry.err = c.load(context.Background(), archive)
 	}
 	if entry.err != nil {
 		c.mu.Lock()

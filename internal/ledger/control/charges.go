@@ -74,8 +74,7 @@ var saveChargesRPC = rpc[directory.Archive, bool]("/v1/control/save-charges")
 
 func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive) (known bool, err error) {
 	// It goes on if the caller hangs up, so that a retry finds it done.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveTimeout)
-	defer cancel()
+	ctx = context.WithoutCancel(ctx)
 	var found *charges
 	if err = s.readArchive(ctx, &archive, archive.Merges, func(j *kernel.Job) { found = chargesIn(j) }); err != nil || found == nil {
 		return false, err

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
@@ -18,9 +19,8 @@ import (
 )
 
 const (
-	sweepEvery   = 30 * time.Second
-	purgeRetry   = 2 * time.Second
-	purgeTimeout = 10 * time.Minute
+	sweepEvery = 30 * time.Second
+	purgeRetry = 2 * time.Second
 	// shardPatience outlasts an election and a short stall. A caller gives up as soon as a deletion has a problem.
 	shardPatience = 15 * time.Second
 	// maxPurges is how many jobs have their blobs removed at once.
@@ -190,7 +190,7 @@ func (s *Server) awaitDropped(ctx context.Context, d *localDirectory, j *directo
 
 // removeBlobs tries each kind of a job's blobs, and returns those that may be left, with the first error.
 func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remnant, failure error) {
-	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
+	ctx, cancel := headway.Within(ctx, storePatience)
 	defer cancel()
 	note := func(remnant api.Remnant, err error) {
 		if err != nil {

@@ -9,22 +9,22 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 )
 
-const (
-	// A ledger has readBackWithin to read an archive, and a second more for each slowestReadBack bytes.
-	readBackWithin  = 5 * time.Second
-	slowestReadBack = 4 << 20
-)
+// readBackPatience is short, since another ledger can be asked. The mesh itself notices a ledger that has frozen.
+const readBackPatience = 10 * time.Second
 
 // readBackRPC has a ledger read an archive to its end, through its own view of the blob store.
 var readBackRPC = rpc[directory.Archive, api.None]("/v1/control/readback")
 
 func (s *Server) serveReadBack(ctx context.Context, archive directory.Archive) (api.None, error) {
-	return api.None{}, s.streamArchive(ctx, &archive, func(io.Reader) error { return nil })
+	return api.None{}, headway.Await(ctx, readBackPatience, func(ctx context.Context) error {
+		return s.streamArchive(ctx, &archive, func(io.Reader) error { return nil })
+	})
 }
 
 // readBackElsewhere succeeds once another ledger has read the archive. The writer's own reading proves little:
@@ -33,9 +33,8 @@ func (s *Server) readBackElsewhere(ctx context.Context, archive *directory.Archi
 	others := slices.DeleteFunc(slices.Clone(s.Mesh.Layout().Nodes), func(n layout.Node) bool { return n.ID == s.Node })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, node := range others {
-		reading, cancel := context.WithTimeout(ctx, readBackWithin+time.Duration(archive.Bytes/slowestReadBack)*time.Second)
-		_, err := readBackRPC.callAt(reading, s.Mesh, node.Addr, *archive)
-		if cancel(); err == nil {
+		_, err := readBackRPC.callAt(ctx, s.Mesh, node.Addr, *archive)
+		if err == nil {
 			return nil
 		}
 		failures = errors.Join(failures, fmt.Errorf("ledger %d cannot read the archive: %w", node.ID, err))

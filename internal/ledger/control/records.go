@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/kernel"
 	"capline/internal/policy"
@@ -11,7 +12,7 @@ import (
 	"capline/internal/proto/pack"
 )
 
-// sizeTimeout bounds the finding of one job's usual record.
+// sizeTimeout is how long the finding of a job's usual record may make no headway.
 const sizeTimeout = 20 * time.Second
 
 // recordBytes is the usual size of a job's groups as they are stored, going by one pack.
@@ -25,7 +26,7 @@ func (s *Server) sizeRecords(ctx context.Context, sh Shard, order *job.Order) er
 	if order.Terms.Function.IsBuiltIn() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, sizeTimeout)
+	ctx, cancel := headway.Within(ctx, sizeTimeout)
 	defer cancel()
 	manifest, err := pack.LoadManifest(ctx, s.Blobs, order.ID, order.Manifest)
 	if err == nil && manifest.Rerun != nil {
@@ -44,7 +45,7 @@ func (s *Server) sizeRecords(ctx context.Context, sh Shard, order *job.Order) er
 
 // sizeEarlierRecords does that for the jobs that a new leader finds without it, as an earlier release left them all.
 func (s *Server) sizeEarlierRecords(ctx context.Context, sh Shard) {
-	for pause := archiveRetry; ; pause = min(2*pause, archiveTimeout) {
+	for pause := archiveRetry; ; pause = min(2*pause, longestPause) {
 		var orders []*job.Order
 		err := sh.Do(ctx, nil, func(k *kernel.Kernel, _ *policy.Policy) {
 			for _, j := range k.Jobs() {

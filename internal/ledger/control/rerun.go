@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
@@ -141,11 +142,11 @@ func (s *Server) feedCharges(ctx context.Context, sh Shard, waiting <-chan struc
 	}
 }
 
-// feedTimeout bounds one try, which may leave the next less to do: the kernel passes over the parts that it has.
+// feedTimeout is how long a try may make no headway. One that fails may leave the next less to do: the kernel passes over the parts that it has.
 const feedTimeout = 2 * time.Minute
 
 func (s *Server) feed(ctx context.Context, sh Shard, id ident.Job) error {
-	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
+	ctx, cancel := headway.Within(ctx, feedTimeout)
 	defer cancel()
 	var order *job.Order // nil once the job needs no more
 	look := func(k *kernel.Kernel, _ *policy.Policy) {

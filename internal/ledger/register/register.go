@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
@@ -38,11 +39,9 @@ const (
 	secondFormat = "capline-register/2"
 	firstFormat  = "capline-register/1"
 
-	// A piece may take writeTimeout to store, and a second more for each slowestRate bytes.
+	// A write may make no headway for writeTimeout, and a listing, a pruning or a reading for bulkTimeout.
 	writeTimeout = 10 * time.Second
-	slowestRate  = 256 << 10
-	// bulkTimeout bounds a listing, a pruning, or the reading of one piece.
-	bulkTimeout = 5 * time.Minute
+	bulkTimeout  = time.Minute
 )
 
 // A Register is one cluster's, as one of its incarnations writes it.
@@ -103,14 +102,14 @@ func (r *Register) put(ctx context.Context, key string, p piece) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(len(sealed)/slowestRate)*time.Second)
+	ctx, cancel := headway.Within(ctx, writeTimeout)
 	defer cancel()
 	return r.store.Put(ctx, key, bytes.NewReader(sealed), int64(len(sealed)))
 }
 
 // Prune removes this incarnation's pieces that come before a whole one, which has been saved at a version.
 func (r *Register) Prune(ctx context.Context, whole uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	ctx, cancel := headway.Within(ctx, bulkTimeout)
 	defer cancel()
 	spans, err := r.spans(ctx, r.own)
 	kept, _ := spanOf(r.key(0, whole))
@@ -161,7 +160,7 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 }
 
 func (r *Register) list(ctx context.Context, prefix string) (keys []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	ctx, cancel := headway.Within(ctx, bulkTimeout)
 	defer cancel()
 	for info, err := range r.store.List(ctx, prefix) {
 		if err != nil {
@@ -175,7 +174,7 @@ func (r *Register) list(ctx context.Context, prefix string) (keys []string, err 
 
 // load gives no facts, and no error, for a spare piece that is damaged.
 func (r *Register) load(ctx context.Context, key string, spare bool) ([]directory.Fact, error) {
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	ctx, cancel := headway.Within(ctx, bulkTimeout)
 	defer cancel()
 	stored, err := r.store.Get(ctx, key)
 	if err != nil {

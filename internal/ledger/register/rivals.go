@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"capline/internal/base/headway"
 	"capline/internal/ledger/directory"
 )
 
@@ -21,7 +22,7 @@ type Lives struct {
 
 // Lives lists nothing once a life is claimed, unless it is asked for all.
 func (r *Register) Lives(ctx context.Context, all bool) (lives Lives, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	ctx, cancel := headway.Within(ctx, bulkTimeout)
 	defer cancel()
 	last, _, err := r.head().load(ctx)
 	if lives.Claimed = last != (head{}); err != nil || lives.Claimed && !all {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"capline/internal/base/headway"
 	"capline/internal/ledger/directory"
 )
 
@@ -111,7 +112,7 @@ func (r *Register) Check(ctx context.Context, expected directory.Expected) error
 
 func (r *Register) checked(ctx context.Context, expected directory.Expected) ([]span, error) {
 	const remedy = "put it back, or restore again with --register-lost"
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	ctx, cancel := headway.Within(ctx, bulkTimeout)
 	defer cancel()
 	last, _, err := r.head().load(ctx) // first, since a piece is stored before the head tells of it
 	if err != nil {

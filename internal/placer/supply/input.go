@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"capline/internal/base/headway"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -60,7 +61,7 @@ func (s *Supply) known(job Job) *input {
 
 // readInput is shared among callers, so it must not end with the context of whichever came first.
 func (s *Supply) readInput(job Job) (*input, error) {
-	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	ctx, cancel := headway.Within(s.ctx, storeTimeout)
 	defer cancel()
 	manifest, err := pack.LoadManifest(ctx, s.store, job.ID, job.Manifest)
 	if err != nil {

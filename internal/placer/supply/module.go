@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -51,7 +52,7 @@ func (s *Supply) readModule(job ident.Job, hash ident.Hash) ([]byte, error) {
 	if wasm := s.modules.get(key); wasm != nil {
 		return wasm, nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, storeTimeout)
+	ctx, cancel := headway.Within(s.ctx, storeTimeout)
 	defer cancel()
 	wasm, err := pack.Modules.Read(ctx, s.store, job, hash)
 	if errors.Is(err, blob.ErrNotFound) && !s.needsModule(job, hash) {

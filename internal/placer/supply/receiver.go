@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -30,9 +29,6 @@ const (
 	spoolBytes = 1 << 30
 	// uploadPatience is how long an upload may wait for memory, or go without delivering a chunk.
 	uploadPatience = 30 * time.Second
-	uploadChunk    = 128 << 10
-	// headwayEvery is well within the time after which a sender takes silence for a dead placer.
-	headwayEvery = time.Second
 )
 
 var errUploadsBusy = errors.New("this placer is busy with other uploads: try again shortly")
@@ -118,43 +114,4 @@ func (r *receiver) allocate(ctx context.Context, size int64) (data []byte, relea
 	}
 	pooled := r.buffers.Get().(*[pooledUpload]byte)
 	return pooled[:size], func() { r.buffers.Put(pooled); r.memory.Release(weight) }, nil
-}
-
-// A patientBody bears with a slow link, but not with one that has stopped.
-// Setting a deadline fails only on a connection that is gone, which the read then reports.
-type patientBody struct {
-	body    io.Reader
-	control *http.ResponseController
-	// left is what the body has yet to deliver, and due what it must before its deadline moves.
-	left, due int64
-	// sender is nil unless it asked to hear of headway, and told is when it last did.
-	sender http.ResponseWriter
-	told   time.Time
-}
-
-func newPatientBody(w http.ResponseWriter, r *http.Request) *patientBody {
-	b := &patientBody{body: r.Body, control: http.NewResponseController(w), left: r.ContentLength, told: time.Now()}
-	if r.Header.Get(pack.HeadwayHeader) != "" {
-		b.sender = w
-	}
-	return b
-}
-
-func (b *patientBody) Read(p []byte) (int, error) {
-	if b.due <= 0 {
-		b.due = uploadChunk
-		_ = b.control.SetReadDeadline(time.Now().Add(uploadPatience))
-	}
-	n, err := b.body.Read(p)
-	if n > 0 && b.sender != nil && time.Since(b.told) >= headwayEvery {
-		b.told = time.Now()
-		_ = b.control.SetWriteDeadline(b.told.Add(2 * uploadPatience))
-		b.sender.WriteHeader(http.StatusProcessing)
-	}
-	b.due -= int64(n)
-	if b.left -= int64(n); b.left == 0 {
-		_ = b.control.SetReadDeadline(time.Time{})
-		_ = b.control.SetWriteDeadline(time.Now().Add(uploadPatience + 3*storeTimeout))
-	}
-	return n, err
 }

@@ -30,6 +30,7 @@ const (
 	// MaxAttached is the most bytes of records in one batch. A machine fetches the rest one at a time.
 	MaxAttached = 16 << 20
 
+	// storeTimeout is how long a request to the store may make no headway.
 	storeTimeout = 30 * time.Second
 	// These bound the requests to the store: for batches' records, for modules and records that are fetched alone, and for whole packs.
 	rangesAtOnce, singlesAtOnce, loadsAtOnce = 256, 16, 16

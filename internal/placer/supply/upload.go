@@ -1,6 +1,7 @@
 package supply
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
 	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -100,9 +103,9 @@ func (u *uploads) find(w http.ResponseWriter, r *http.Request, t target) (int, e
 	if _, err := fmt.Sscanf(r.PathValue("name"), "from-%d", &l.First); err != nil || t.kind != pack.Packs {
 		return http.StatusBadRequest, errors.New("only a pack can be asked for, by its first group")
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), storeTimeout)
-	defer cancel()
+	ctx, done := NewPatient(w, r).atStore()
 	stored, err := u.hashOf(ctx, l.Key())
+	done()
 	if errors.Is(err, blob.ErrNotFound) {
 		return http.StatusNotFound, blob.ErrNotFound
 	} else if err != nil {
@@ -123,7 +126,8 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	if size > t.kind.MaxSize() {
 		return http.StatusRequestEntityTooLarge, fmt.Errorf("the upload has %d bytes, and the limit for %s is %d", size, t.kind, t.kind.MaxSize())
 	}
-	data, release, err := u.receiver.receive(r.Context(), newPatientBody(w, r), size)
+	sender := NewPatient(w, r)
+	data, release, err := u.receiver.receive(r.Context(), sender, size)
 	if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
@@ -132,8 +136,8 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	if err != nil {
 		return http.StatusUnprocessableEntity, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), 2*storeTimeout)
-	defer cancel()
+	ctx, done := sender.atStore()
+	defer done()
 	if status, err := u.seekLeave(ctx, t, size); err != nil {
 		return status, err
 	}
@@ -150,6 +154,7 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	} else if err != nil {
 		return u.storeFailed(t, err)
 	}
+	done()
 	u.lastUpload.Store(&rollcall.Upload{At: time.Now()})
 	_, _ = io.WriteString(w, stored.String()) // A customer who has left will send it again.
 	return http.StatusOK, nil
@@ -188,14 +193,42 @@ func (u *uploads) putPack(ctx context.Context, t target, l pack.Layout, data []b
 	if !o.allows(l) {
 		return stored, errNotInManifest
 	}
-	ctx, cancel := context.WithTimeout(ctx, pack.StoreWithin)
-	defer cancel()
-	if _, err := u.store.Stat(ctx, pack.Manifests.Key(t.job, t.manifest)); errors.Is(err, blob.ErrNotFound) {
-		return stored, errDeleted
-	} else if err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if err := u.watchManifest(ctx, t, cancel); err != nil {
 		return stored, err
 	}
-	return u.create(ctx, l.Key(), t.hash, data)
+	if stored, err = u.create(ctx, l.Key(), t.hash, data); err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return stored, err
+}
+
+var errManifestUnseen = errors.New("it has stopped showing the job's manifest")
+
+// watchManifest looks for a job's manifest now, and again and again until ctx ends. It calls stop once the
+// manifest is gone, or has not been seen for pack.StoreWithin.
+func (u *uploads) watchManifest(ctx context.Context, t target, stop context.CancelCauseFunc) error {
+	lapse := time.AfterFunc(pack.StoreWithin, func() { stop(errManifestUnseen) })
+	context.AfterFunc(ctx, func() { lapse.Stop() })
+	look := func() error {
+		asked := time.Now()
+		_, err := u.store.Stat(headway.Apart(ctx), pack.Manifests.Key(t.job, t.manifest))
+		if errors.Is(err, blob.ErrNotFound) {
+			return errDeleted
+		} else if err == nil {
+			lapse.Reset(pack.StoreWithin - time.Since(asked))
+		}
+		return err
+	}
+	go func() {
+		for sleep.For(ctx, pack.StoreWithin/4) {
+			if err := look(); errors.Is(err, errDeleted) {
+				stop(err)
+			}
+		}
+	}()
+	return look()
 }
 
 // create is a placer's only way to write, so its credentials need no right to replace. It returns the hash of what is stored.

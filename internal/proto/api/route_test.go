@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -73,4 +75,20 @@ func TestALongCallHasTimeToBeSent(t *testing.T) {
 	if _, err := caller.post(t.Context(), caller.route.next(), make([]byte, 1<<20), true, timeout); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestACallGoesOnWhileItsPlacerSaysThatItArrivesButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytes = 1 << 20
+		ctx, watch := watchHeadway(t.Context(), timeToSend(make([]byte, bytes)), firstTimeout)
+		defer watch.stop()
+		seconds := 0
+		for ; ctx.Err() == nil && seconds < 1000; seconds++ {
+			_ = httptrace.ContextClientTrace(ctx).Got1xxResponse(http.StatusProcessing, nil)
+			time.Sleep(time.Second)
+		}
+		if seconds < bytes/slowestUplink || seconds > bytes/slowestUplink+10 {
+			t.Errorf("it was given up after %d s", seconds)
+		}
+	})
 }

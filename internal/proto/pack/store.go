@@ -43,7 +43,7 @@ func (k Kind) MaxSize() int64 {
 	return 0
 }
 
-// StoreWithin is how long a placer may take to store a pack, from when it saw the job's manifest in the store.
+// StoreWithin is how long a placer may go on storing a pack, from when it last saw the job's manifest in the store.
 // A deletion removes the manifest, and so can wait out the packs that are on their way.
 const StoreWithin = 40 * time.Second
 
@@ -58,7 +58,7 @@ func (k Kind) Key(job ident.Job, hash ident.Hash) string {
 // UploadRoot starts the path of every upload to a placer. The blob's key follows it.
 const UploadRoot = "/v1/blobs/"
 
-// HeadwayHeader asks a placer for an interim answer about every second in which some of an upload arrives.
+// HeadwayHeader asks a placer for an interim answer about every second in which some of a request arrives, or goes on to the store.
 // The sender cannot tell that by itself, since its system and any proxy take megabytes at once.
 const HeadwayHeader = "Capline-Headway"
 
