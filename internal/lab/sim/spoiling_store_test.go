@@ -61,7 +61,7 @@ type spoilingStore struct {
 func (s *spoilingStore) ways() map[string]blobtest.Rule {
 	ways := maps.Clone(blobtest.Spoilers)
 	ways[noFault] = func(w http.ResponseWriter, r *http.Request, store http.Handler) { store.ServeHTTP(w, r) }
-	ways["a stalled request"] = func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { s.stall(r) }
+	ways["a stalled request"] = func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { s.stall(r, longestSilence(r)) }
 	ways["a stalled body"] = func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 		answer := httptest.NewRecorder()
 		if store.ServeHTTP(answer, r); answer.Body.Len() > 0 && r.Method != http.MethodHead { // Where there is no body, the answer stalls.
@@ -70,20 +70,28 @@ func (s *spoilingStore) ways() map[string]blobtest.Rule {
 			_, _ = w.Write(answer.Body.Bytes()[:answer.Body.Len()/2])
 			_ = http.NewResponseController(w).Flush()
 		}
-		s.stall(r)
+		s.stall(r, longestStall)
 	}
 	ways[lateRequest] = func(_ http.ResponseWriter, r *http.Request, store http.Handler) {
-		s.stall(r)
+		s.stall(r, longestSilence(r))
 		time.Sleep(lateBy)
 		store.ServeHTTP(httptest.NewRecorder(), r.WithContext(s.world.ctx))
 	}
 	return ways
 }
 
+// longestSilence is how long a request may be awaited whose answer has not begun. A sound store may join an upload's parts in silence.
+func longestSilence(r *http.Request) time.Duration {
+	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+		return 2*time.Minute + longestStall
+	}
+	return longestStall
+}
+
 // stall returns once the caller has hung up.
-func (s *spoilingStore) stall(r *http.Request) {
-	if sleep.For(r.Context(), longestStall) {
-		s.world.failf("%s has made no progress for %v, and is still awaited", kindOf(r), longestStall)
+func (s *spoilingStore) stall(r *http.Request, longest time.Duration) {
+	if sleep.For(r.Context(), longest) {
+		s.world.failf("%s has made no progress for %v, and is still awaited", kindOf(r), longest)
 	}
 }
 
