@@ -65,8 +65,12 @@ func TestALogThatNobodyTakesCostsOnlyItsLines(t *testing.T) {
 				role, _, _ := strings.Cut(s.Name, "-")
 				running = append(running, p.startUnread(stalled, role, "--config", s.Config))
 			}
+			lost := "[1-9]"
+			if stalled {
+				lost = "0" // So few lines all fit in the queue.
+			}
 			for i, s := range servers {
-				awaitMetric(t, s.Metrics, `capline_log_lines_lost_total [1-9]`)
+				awaitMetric(t, s.Metrics, "capline_log_lines_lost_total "+lost)
 				must(t, running[i].Process.Signal(syscall.SIGHUP))
 			}
 			for _, owner := range []string{"ann", "bob"} {
@@ -112,9 +116,9 @@ func TestLedgersLogEachCallThatIsMadeWithAConfig(t *testing.T) {
 		args []string
 	}{
 		{"report", []string{"cluster", "status"}},
+		{"layout", []string{"cluster", "add", servers[0].Addr, filepath.Join(t.TempDir(), "again")}},
 		{"snapshot/0", []string{"backup", filepath.Join(t.TempDir(), "backup")}},
 		{"reissue", []string{"operators", "reissue", "admin", "--addr", servers[len(servers)-1].Addr}},
-		{"layout", []string{"cluster", "add", servers[0].Addr, filepath.Join(t.TempDir(), "again")}},
 	} {
 		before := logged(c.call)
 		if before > 0 && c.call != "report" {
