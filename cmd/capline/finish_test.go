@@ -23,7 +23,7 @@ func TestAFailedDocumentIsNamedAndFinishedHere(t *testing.T) {
 		t.Errorf("the results are\n%s", table)
 	}
 	lines := strings.Split(p.exits(7, "", "results", id, "--json").stdout, "\n")
-	if want := fmt.Sprintf(`{"id":"exhibit-0000.txt","label":"read","length":%d,"note":"=1+1"}`, len(texts[0])); lines[0] != want || !strings.HasSuffix(lines[7], `"length":null,"note":null}`) {
+	if want := fmt.Sprintf(`{"id":"exhibit-0000.txt","label":"read","problem":"","length":%d,"note":"=1+1"}`, len(texts[0])); lines[0] != want || !strings.HasSuffix(lines[7], `"length":null,"note":null}`) {
 		t.Errorf("the lines are %q", lines[:8])
 	}
 	reads := ask[jobStatus](p, "status", id).Reads

@@ -210,7 +210,8 @@ func TestHostileIDsStayTextInSpreadsheetsAndTerminals(t *testing.T) {
 	p.addWorkers("owner", 4)
 	input := fileOf(t, "a.jsonl", `{"id":"=cmd|' /C calc'!A0","text":"x"}`+"\n"+`{"id":"b\u202etxt.exe","text":"y"}`+"\n")
 	id := p.ok("submit", input, "--cap", "100%", "--wait")
-	if table := p.ok("results", id); !strings.Contains(table, "\n'=cmd|") {
+	p.exits(2, "--guard-ids", "results", id)
+	if table := p.ok("results", id, "--guard-ids"); !strings.Contains(table, "\n'=cmd|") {
 		t.Errorf("the formula is not disarmed:\n%s", table)
 	}
 	lines := strings.Split(p.ok("results", id, "--json"), "\n")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
@@ -65,7 +64,7 @@ type arrangement struct {
 	fates             []sent.Fate
 	repeats           repeats
 	// smallestCap is as in app, for this input and these flags.
-	smallestCap func(terms client.Terms, owners int) float64
+	smallestCap func(terms client.Terms, plan client.Plan) jobtext.Cap
 }
 
 func (r *arrangement) isSent(row uint32) bool { return r.fates[row] == sent.Send }
@@ -132,8 +131,8 @@ func tryHere(in *intake.Input) string {
 func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
 	r := &arrangement{whole: in, fates: fates}
 	asked := slices.Clone(fates)
-	r.smallestCap = func(terms client.Terms, owners int) float64 {
-		return a.smallestCap(in, asked, flags, options, terms, owners)
+	r.smallestCap = func(terms client.Terms, plan client.Plan) jobtext.Cap {
+		return a.smallestCap(in, asked, flags, options, terms, plan)
 	}
 	sending := r.count(sent.Send)
 	beside := keepFamiliesWhole(in, fates, flags.large)
@@ -187,31 +186,6 @@ func mostCopies(f client.Function) (most int) {
 		most++
 	}
 	return most
-}
-
-// smallestCap is the least cap with which so many owners can run the input as it is arranged under that cap. Otherwise it is zero.
-// fates are as they were before any arranging.
-func (a *app) smallestCap(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, terms client.Terms, owners int) float64 {
-	quiet, least := a.quiet(), 0.0
-	for {
-		next := jobtext.SmallestCap(terms, terms.Plan(owners))
-		if next == 0 {
-			if plan := terms.Plan(owners); plan.Refusal != "" || plan.OwnersMissing > 0 {
-				return 0
-			}
-			return least
-		}
-		// It always rises, so that the search ends.
-		least = min(1, max(next, math.Round(least*1e4+1)/1e4))
-		options.Cap = client.Percent(100 * least)
-		r, err := quiet.arrange(in, slices.Clone(fates), flags, options)
-		if err == nil {
-			terms, err = options.Terms(r.sent.Groups)
-		}
-		if err != nil {
-			return 0
-		}
-	}
 }
 
 func (a *app) quiet() *app {

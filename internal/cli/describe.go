@@ -75,7 +75,7 @@ func (r statusReport) print(p *page) {
 	if r.LatestRun != (client.JobID{}) {
 		p.row("Run again", "last as job "+words.ShortID(r.LatestRun))
 	}
-	p.row("Function", fmt.Sprintf("%s; %s must agree", t.Function, words.Count(t.Quorum(), "owner")))
+	p.row("Function", fmt.Sprintf("%s; %s must agree", jobtext.Function(t.Function), words.Count(t.Quorum(), "owner")))
 	if r.EndedMs != 0 {
 		p.row("Submitted", fmt.Sprintf("%s; it ran for %s", words.Ago(r.OpenedMs), words.Span(time.Duration(r.EndedMs-r.OpenedMs)*time.Millisecond)))
 	} else {
@@ -109,7 +109,7 @@ func (r statusReport) runText() string {
 }
 
 func (r statusReport) progressText() string {
-	text := fmt.Sprintf("%s of %s accepted (%s)", words.Number(r.Accepted), words.Count(groupsToRun(r.JobStatus), "group"), words.Percent(r.Accepted, groupsToRun(r.JobStatus)))
+	text := fmt.Sprintf("%s done: %s of %s accepted", jobtext.Done(r.Status), words.Number(r.Accepted), words.Count(groupsToRun(r.JobStatus), "group"))
 	if r.Failed > 0 {
 		text += ", " + words.Number(r.Failed) + " failed"
 	}

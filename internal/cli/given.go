@@ -23,6 +23,7 @@ type givenReport struct {
 }
 
 func (a *app) givenCommand() *cobra.Command {
+	var ids idFlags
 	cmd := &cobra.Command{
 		Use:   "given JOB... OWNER",
 		Short: "List the documents that one owner was given, over all their runs",
@@ -34,14 +35,15 @@ Where owners have digits for names, write a number as number:412.
 		Example: "  capline given mail alice > alice.csv\n  capline given batch-1 batch-2 412 --json",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.given(cmd.Context(), args[:len(args)-1], args[len(args)-1])
+			return a.given(cmd.Context(), args[:len(args)-1], args[len(args)-1], ids)
 		},
 	}
+	ids.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) given(ctx context.Context, names []string, owner string) error {
+func (a *app) given(ctx context.Context, names []string, owner string, ids idFlags) error {
 	c, jobs, err := a.connectToUploads(ctx, names)
 	if err != nil {
 		return err
@@ -69,7 +71,7 @@ func (a *app) given(ctx context.Context, names []string, owner string) error {
 	case a.json:
 		err = writeJSON(a.stdout, reports[0])
 	default:
-		err = writeIDs(a.stdout, reports, several)
+		err = writeIDs(a.stdout, reports, several, ids)
 		capIs := "The cap is"
 		if len(reports) > 1 {
 			capIs = "The caps add up to"
@@ -121,17 +123,20 @@ func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, ow
 	return report, err
 }
 
-func writeIDs(w io.Writer, reports []givenReport, withJob bool) error {
+func writeIDs(w io.Writer, reports []givenReport, withJob bool, ids idFlags) error {
 	columns := 1
 	if withJob {
 		columns++
 	}
-	table := csvTable{out: csv.NewWriter(w), onTerminal: isTerminal(w)}
+	cells := sheet{ids: ids, onTerminal: isTerminal(w)}
 	rows := [][]string{[]string{"id", "job"}[:columns]}
 	for _, report := range reports {
 		for _, id := range report.Documents {
-			rows = append(rows, []string{table.cell(id), report.Job.String()}[:columns])
+			if err := ids.check(id); err != nil {
+				return err
+			}
+			rows = append(rows, []string{cells.idCell(id), report.Job.String()}[:columns])
 		}
 	}
-	return table.out.WriteAll(rows)
+	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -58,18 +58,6 @@ func TestHostileNamesCannotSteerTheStatusOrAnError(t *testing.T) {
 	}
 }
 
-func TestOnlyFormulasAreChangedForSpreadsheets(t *testing.T) {
-	for cell, want := range map[string]string{
-		"=1+1": "'=1+1", "+x": "'+x", "-1+cmd": "'-1+cmd", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "\t'=1", "＝1": "'＝1",
-		"'=1+1": "''=1+1", "-1": "-1", "-0.5": "-0.5", "ABC-001": "ABC-001", "'quoted'": "'quoted'", "": "",
-		"x;=2+2;": "x;'=2+2;", "x\t=3": "x\t'=3", "a,\"=1": "a,'\"=1", "a\n @b|+c": "a\n' @b|'+c", "-1,2+x": "'-1,2+x", "a; b-c, -5": "a; b-c, -5",
-	} {
-		if got := spreadsheetText(cell); got != want {
-			t.Errorf("%q became %q, want %q", cell, got, want)
-		}
-	}
-}
-
 func TestCSVKeepsEveryRowOfALargeJob(t *testing.T) {
 	const rows, awkward = 20_000, `a "b", c`
 	var out bytes.Buffer

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
@@ -91,6 +92,7 @@ func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs
 		source.fields, idColumns = fields, append(idColumns, origins[i].idColumn)
 	}
 	source.idColumn = strings.Join(idColumns, idColumnSeparator)
+	source.ids = idsOfJobs(jobs)
 	current := 0
 	source.familyOf = func(label client.Label) string { return origins[current].familyOf(label.ID) }
 	source.functionOf = func(label client.Label) string { return functionOf(label, jobs[current].Terms().Function) }
@@ -114,6 +116,7 @@ func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs
 				report.unsound = local.ID()
 			}
 			texts, report.SummaryProblem = append(texts, summary.Text), cmp.Or(report.SummaryProblem, summary.TextProblem)
+			report.StandIn = report.StandIn || local.Terms().Function.IsBuiltIn()
 			report.CombinesDiffer = report.CombinesDiffer || summary.CombinesDiffer
 		}
 		if report.SummaryProblem == "" {
@@ -138,5 +141,31 @@ func onceEach(write func(client.Label) error, jobs []*client.Job, current *int) 
 		}
 		seen[digest] = int32(*current)
 		return write(label)
+	}
+}
+
+func idsOfJobs(jobs []*client.Job) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, local := range jobs {
+			for id, err := range local.IDs() {
+				if err != nil || !yield(id) {
+					return
+				}
+			}
+			kept, _ := local.KeptIDs() // Reading the rows reports it.
+			if slices.ContainsFunc(slices.Concat(kept...), func(id string) bool { return !yield(id) }) {
+				return
+			}
+		}
+	}
+}
+
+func idsOfInput(ctx context.Context, in *intake.Input) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for docs, err := range in.All(ctx) {
+			if err != nil || slices.ContainsFunc(docs, func(doc intake.Document) bool { return !yield(doc.ID) }) {
+				return
+			}
+		}
 	}
 }

@@ -26,7 +26,7 @@ func TestARowThatWouldNotReadBackIsRefusedByItsID(t *testing.T) {
 		{jsonFormat, "a", "K\xf6ln", true},
 	} {
 		l := rowLayout{idName: "id", extras: []extra{{withFamily, func(client.Label) string { return test.family }}}}
-		write, err := l.start(bufio.NewWriter(io.Discard), test.f, false)
+		write, err := l.start(bufio.NewWriter(io.Discard), test.f, &sheet{})
 		if err == nil {
 			err = write(client.Label{ID: test.id, Label: "x"})
 		}

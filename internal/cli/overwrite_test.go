@@ -5,75 +5,50 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
-	"capline/internal/customer/intake"
-	"capline/internal/lab/clustertest"
-	"capline/internal/lab/functiontest"
-	"capline/internal/lab/knownbugs"
-	"capline/internal/proto/exchange"
 )
 
-func TestNoOutputReplacesAnInputOrAFileOfTheProfile(t *testing.T) {
-	firm, mail := newIdleCustomer(t), t.TempDir()
-	home, run := firm.home, firm.run
-	write := func(path, text string) string {
-		if err := safefile.Write(path, []byte(text)); err != nil {
-			t.Fatal(err)
-		}
-		return path
+func TestNotEvenOverwriteReplacesWhatTheCommandReadsOrAFileOfTheProfile(t *testing.T) {
+	firm, mail, shards, texts := newIdleCustomer(t), t.TempDir(), t.TempDir(), t.TempDir()
+	write := func(text string, path ...string) string {
+		noError(t, safefile.Write(filepath.Join(path...), []byte(text)))
+		return filepath.Join(path...)
 	}
 	export := exportOf(t, 50, func(row int) (string, string) { return "", fmt.Sprint("note ", row) })
-	for i := range 50 {
-		write(filepath.Join(mail, "inbox", fmt.Sprint(i, ".txt")), fmt.Sprint("letter ", i))
-	}
-	id := firm.submit(export, "--cap", "100%", "--name", "export").ID.String()
-	run(exitOK, "submit", mail, "--cap", "100%", "--name", "mail")
-	folder, data := filepath.Join(home, "jobs", id), write(filepath.Join(t.TempDir(), "model.dat"), "weights")
-	link := filepath.Join(t.TempDir(), "link.jsonl")
+	folder := filepath.Join(firm.home, "jobs", firm.submit(export, "--cap", "100%", "--name", "export").ID.String())
+	firm.run(exitOK, "cancel", "export")
+	data, bundle, link := write("weights", t.TempDir(), "model.dat"), filepath.Join(t.TempDir(), "old.bundle"), filepath.Join(t.TempDir(), "link.jsonl")
 	if err := os.Symlink(export, link); err != nil {
 		link = export
 	}
+	labels := filepath.Join(t.TempDir(), "labels.jsonl")
+	firm.run(exitOK, "audit", "export", "--save", bundle)
+	firm.run(exitOK, "try", export, "-o", labels)
 	for _, line := range [][]string{
-		{"results", "export", "--partial", "-o", export},
-		{"results", "mail", "export", "--partial", "-o", link},
-		{"results", "mail", "--partial", "-o", filepath.Join(mail, "inbox", "7.txt")},
-		{"results", "mail", "--partial", "-o", filepath.Join(folder, "job.json")},
-		{"finish", "export", export, "-o", filepath.Join(folder, "roll")},
-		{"audit", "export", "--save", export},
-		{"audit", "export", "--save", filepath.Join(home, "customer.token")},
-		{"try", export, "-o", filepath.Join(folder, "job.json")},
+		{"try", export, "-o", export},
+		{"try", labels, "--text-column", "label", "-o", labels},
+		{"finish", "export", export, "-o", link},
+		{"demo", export, "--results", link},
+		{"try", mail, "-o", write("letter", mail, "inbox", "7.txt")},
+		{"try", shards, "-o", write(`{"id":"A","text":"letter"}`+"\n", shards, "train.jsonl")},
+		{"try", write("id,TextPath\nA,7.txt\n", texts, "export.csv"), "-o", write("letter", texts, "7.txt")},
 		{"try", export, "--data", data, "-o", data},
 		{"demo", export, "--data", data, "--results", data},
+		{"audit", "export", "--against", bundle, "--save", bundle},
+		{"results", "export", "--partial", "-o", filepath.Join(folder, "job.json")},
+		{"finish", "export", export, "-o", filepath.Join(folder, "roll")},
+		{"audit", "export", "--save", filepath.Join(firm.home, "customer.token")},
 	} {
-		before := must.Get(os.ReadFile(line[len(line)-1]))
-		said := run(exitUsage, line...)
-		if after := must.Get(os.ReadFile(line[len(line)-1])); !bytes.Equal(before, after) || !strings.Contains(said, "overwritten") {
-			t.Fatalf("%v: %s", line, said)
+		if firm.replaces(slices.Insert(line, 1, "--overwrite")...) {
+			t.Fatalf("%v replaced its file", line)
 		}
 	}
-	for _, dir := range []string{filepath.Dir(export), mail, home, folder} {
-		labels, later := filepath.Join(dir, "labels.csv"), time.Now().Add(time.Minute)
-		if err := os.Chtimes(write(labels, "id,label,problem\nA,earlier,\n"), later, later); err != nil {
-			t.Fatal(err)
-		}
-		run(exitOK, "results", "mail", "export", "--partial", "-o", labels)
-	}
-	moved := filepath.Join(t.TempDir(), filepath.Base(export))
-	if err := os.Rename(export, moved); err != nil {
-		t.Fatal(err)
-	}
-	write(export, "another export")
-	run(exitOK, "submit", moved, "--cap", "100%", "--name", "export")
-	run(exitUsage, "results", "export", "--partial", "-o", moved)
 }
 
 func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
@@ -82,11 +57,12 @@ func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
 	firm.run(exitOK, "cancel", "mail")
 	link, target := filepath.Join(dir, "latest"), filepath.Join(dir, "share", "mail.bundle")
 	firm.run(exitOK, "audit", "mail", "--save", target)
-	noError(t, os.WriteFile(target, []byte("capline audit bundle\nof last week"), 0o600))
 	if err := os.Symlink(target, link); err != nil {
 		t.Skip(err)
 	}
 	firm.run(exitOK, "audit", "mail", "--save", link)
+	noError(t, os.WriteFile(target, []byte("of last week"), 0o600))
+	firm.run(exitOK, "audit", "mail", "--save", link, "--overwrite")
 	firm.run(exitOK, "audit", "--bundle", target)
 }
 
@@ -100,6 +76,8 @@ func TestAnAuditThatIsSavedToStandardOutputHasThatToItself(t *testing.T) {
 	if code := Run(t.Context(), args, nil, stream, stream); code != exitUsage {
 		t.Errorf("with standard error there too, the code is %d", code)
 	}
+	noError(t, stream.Close())
+	stream = must.Get(os.Create(path)) // A shell empties it for each command.
 	var errs strings.Builder
 	if code := Run(t.Context(), args, nil, stream, &errs); code != exitOK || !strings.Contains(errs.String(), "Cluster fingerprint") {
 		t.Errorf("code %d, %s", code, errs.String())
@@ -111,211 +89,87 @@ func TestAnAuditThatIsSavedToStandardOutputHasThatToItself(t *testing.T) {
 func (c idleCustomer) replaces(args ...string) bool {
 	path := args[len(args)-1]
 	before := must.Get(os.ReadFile(path))
-	code := Run(c.t.Context(), append(args, "--home", c.home), strings.NewReader(""), io.Discard, io.Discard)
+	var said strings.Builder
+	code := Run(c.t.Context(), append(args, "--home", c.home), strings.NewReader(""), io.Discard, &said)
 	changed := !bytes.Equal(before, must.Get(os.ReadFile(path)))
-	if !changed && code != exitUsage {
-		c.t.Errorf("%v exits with %d", args, code)
+	if !changed && (code != exitUsage || !strings.Contains(said.String(), "would overwrite")) {
+		c.t.Errorf("%v exits with %d: %s", args, code, &said)
 	}
 	return changed
 }
 
-// movedExport submits rows of some form, and moves their file.
-func (c idleCustomer) movedExport(name, header, row string, flags ...string) (id, moved string) {
-	path, rows := filepath.Join(c.t.TempDir(), name), []byte(header)
-	for i := range 20 {
-		rows = fmt.Appendf(rows, row+"\n", i, name)
-	}
-	noError(c.t, os.WriteFile(path, rows, 0o600))
-	id, moved = c.submit(append(flags, path, "--cap", "100%")...).ID.String(), filepath.Join(c.t.TempDir(), name)
-	noError(c.t, os.Rename(path, moved))
-	return id, moved
-}
-
-func TestNoOutputReplacesAnInputWhereverItLies(t *testing.T) {
-	firm, dir := newIdleCustomer(t), t.TempDir()
-	export, moved, rows := filepath.Join(dir, "export.csv"), filepath.Join(dir, "moved.csv"), []byte("id,TextPath\n")
-	for i := range 50 {
-		rows = fmt.Appendf(rows, "D%d,%d.txt\n", i, i)
-		noError(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i, ".txt")), fmt.Append(nil, "letter ", i), 0o600))
-	}
-	noError(t, os.WriteFile(export, rows, 0o600))
-	firm.submit(export, "--cap", "100%", "--name", "export")
-	firm.run(exitOK, "cancel", "export")
-	noError(t, os.Rename(export, moved))
-	other := batchOf(t, 0, 20, "", 0)
-	_, labelled := firm.movedExport("labelled.jsonl", "", `{"id":"A%d","label":"spam","text":"%[2]s %[1]d"}`)
-	_, joined := firm.movedExport("joined.csv", "id,label,problem,text\n", "B%d,spam,,%[2]s %[1]d")
-	_, tickets := firm.movedExport("tickets.csv", "id,label,problem\n", "C%d,hardware,%[2]s %[1]d", "--text-column", "problem")
-	for _, input := range []string{moved, filepath.Join(dir, "7.txt"), labelled, joined, tickets} {
-		for _, line := range [][]string{
-			{"results", "export", "--partial", "-o"}, {"finish", "export", moved, "-o"}, {"audit", "export", "--save"}, {"try", other, "-o"}, {"demo", other, "--cap", "100%", "--results"},
-		} {
-			if firm.replaces(append(line, input)...) {
-				t.Fatalf("%v replaced %s", line, input)
-			}
-		}
-	}
-	for name, form := range map[string][2]string{
-		"tweets.jsonl": {"", `{"id":"E%d","label":"spam","tweet":"%[2]s %[1]d"}`},
-		"tweets.csv":   {"id,label,problem,tweet\n", `F%d,spam,,"%[2]s, %[1]d"`},
-		"tweets.dat":   {"þidþ\x14þlabelþ\x14þproblemþ\x14þtweetþ\r\n", "þG%dþ\x14þspamþ\x14þþ\x14þ\"%[2]s\"®%[1]dþ\r"},
-	} {
-		if id, input := firm.movedExport(name, form[0], form[1], "--text-column", "tweet"); firm.replaces("results", id, "--partial", "-o", input) {
-			t.Errorf("its own job's results replaced %s", name)
-		}
-	}
-}
-
-func TestOutputReplacesAnEmptyFileAndEarlierOutput(t *testing.T) {
-	t.Parallel()
-	release, firm, dir := clustertest.Release(t, "7781b03"), newIdleCustomer(t), t.TempDir()
-	module, path := filepath.Join(dir, "topics.wasm"), filepath.Join(dir, "rows")
-	noError(t, os.WriteFile(module, functiontest.Example(t), 0o600))
-	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "mail")
+func TestAFileThatTheProfileDidNotWriteNeedsOverwriteWhateverItLooksLike(t *testing.T) {
+	firm, input, path := newIdleCustomer(t), batchOf(t, 0, 20, "", 0), filepath.Join(t.TempDir(), "rows.csv")
+	firm.submit(input, "--cap", "100%", "--name", "mail")
 	firm.run(exitOK, "cancel", "mail")
-	other, results := batchOf(t, 100, 10, "F", 3), []string{"results", "mail", "--partial", "-o", path}
-	for _, format := range []string{"csv", "tsv", "dat", "jsonl"} {
-		for _, flags := range [][]string{nil, {"--with", "family,run,function", "--id-heading", `Path, "old"`}, {"--function", module}} {
-			line := append([]string{"try", other, "--format", format, "-o", path, "--home", firm.home}, flags...)
-			if said, err := exec.CommandContext(t.Context(), release, line...).CombinedOutput(); err != nil {
-				t.Fatalf("%v: %s", err, said)
+	for _, content := range []string{
+		"id,text\nA,my only copy\n", `{"id":"A","label":"spam","tweet":"my only copy"}`, "id,label,problem\nA,spam,\n", "pending", "\n", "capline audit bundle\nof last week",
+	} {
+		for _, line := range [][]string{
+			{"results", "mail", "--partial", "-o", path}, {"finish", "mail", input, "-o", path}, {"audit", "mail", "--save", path}, {"try", input, "-o", path}, {"demo", input, "--results", path},
+		} {
+			noError(t, os.WriteFile(path, []byte(content), 0o600))
+			if firm.replaces(line...) {
+				t.Errorf("%v replaced %q", line, content)
 			}
-			firm.run(exitOK, results...)
-			firm.run(exitOK, line...)
-			firm.run(exitOK, results...)
-		}
-		firm.run(exitOK, append(results, "--format", format)...)
-	}
-	firm.run(exitOK, "audit", "mail", "--save", path)
-	firm.run(exitOK, results...)
-	for _, earlier := range []string{"", firm.run(exitOK, "results", "mail", "--partial", "--summary", "--json"), "id,label,problem\n", "id,label,problem\nA,spam,unchecked: a merge\nB,sp"} {
-		noError(t, os.WriteFile(path, []byte(earlier), 0o600))
-		firm.run(exitOK, results...)
-	}
-}
-
-func TestResultsThatLieAmongTheDocumentsAreReplacedUnlessTheyAreOne(t *testing.T) {
-	firm, mail := newIdleCustomer(t), t.TempDir()
-	for i := range 20 {
-		noError(t, os.WriteFile(filepath.Join(mail, fmt.Sprint(i, ".txt")), fmt.Append(nil, "letter ", i), 0o600))
-	}
-	labels, exhibit := filepath.Join(mail, "labels.csv"), filepath.Join(mail, "exhibit.csv")
-	firm.run(exitOK, "try", mail, "-o", labels)
-	noError(t, os.WriteFile(exhibit, []byte("id,label,problem\nA,spam,\n"), 0o600))
-	for range 2 {
-		firm.submit(mail, "--cap", "100%", "--name", "mail", "--is-document", "exhibit.csv")
-		firm.run(exitOK, "results", "mail", "--partial", "-o", labels)
-		firm.run(exitUsage, "results", "mail", "--partial", "-o", exhibit)
-	}
-}
-
-func TestNoOutputReplacesAnInputWhateverTheOrderOfItsColumns(t *testing.T) {
-	t.Parallel()
-	firm := newIdleCustomer(t)
-	other := batchOf(t, 0, 20, "", 0)
-	for i, form := range []struct{ kind, header, row, flags string }{
-		{"jsonl", "", `{"text":"%[2]s %[1]d","label":"spam","id":"%[2]s-%[1]d"}`, ""},
-		{"jsonl", "", `{"text":"%[2]s %[1]d","label":"spam","key":"%[2]s-%[1]d"}`, "--id-column key"},
-		{"csv", "text,label,problem,id\n", `%[2]s %[1]d,spam,,%[2]s-%[1]d`, ""},
-		{"jsonl", "", `{"code":"%[2]s %[1]d","label":"spam","function":"%[2]s-%[1]d"}`, "--text-column code --id-column function"},
-		{"jsonl", "", `{"id":"%[2]s-%[1]d","label":"spam","function":"%[2]s %[1]d"}`, "--text-column function"},
-		{"jsonl", "", `{"id":"%[2]s-%[1]d","label":"%[2]s %[1]d"}`, "--text-column label"},
-		{"csv", "id,label,problem\n", `%[2]s-%[1]d,,%[2]s %[1]d`, "--text-column problem"},
-	} {
-		id, input := firm.movedExport(fmt.Sprint(i, ".", form.kind), form.header, form.row, strings.Fields(form.flags)...)
-		if firm.replaces("results", id, "--partial", "-o", input) || form.flags != "--text-column label" && firm.replaces("try", other, "-o", input) {
-			t.Errorf("%s%s was replaced", form.header, form.row)
-		}
-	}
-	paths := filepath.Join(t.TempDir(), "paths.jsonl")
-	noError(t, os.WriteFile(paths, []byte(`{"path":"1.txt","label":"spam","id":"A"}`), 0o600))
-	firm.run(exitUsage, "try", other, "-o", paths)
-}
-
-func TestResultsWhoseIDsLookLikeDocumentsAreReplaced(t *testing.T) {
-	t.Parallel()
-	firm := newIdleCustomer(t)
-	flags := []string{"--id-column", "text", "--text-column", "text"}
-	id, input := firm.movedExport("words.csv", "text,note\n", "%[2]s %[1]d,none", flags...)
-	for _, line := range [][]string{{"results", id, "--partial"}, append([]string{"try", input}, flags...)} {
-		for _, form := range [][]string{{"--format", "csv"}, {"--format", "tsv"}, {"--format", "jsonl", "--id-heading", "path"}, {"--format", "jsonl", "--id-heading", "body"}} {
-			again := slices.Concat(line, form, []string{"-o", filepath.Join(t.TempDir(), "rows")})
-			firm.run(exitOK, again...)
-			firm.run(exitOK, again...)
+			if line[0] != "demo" && !firm.replaces(slices.Insert(line, 1, "--overwrite")...) {
+				t.Errorf("%v kept %q in spite of --overwrite", line, content)
+			}
 		}
 	}
 }
 
-func TestResultsAreReplacedThoughTheirFirstIDIsAnotherJobsText(t *testing.T) {
-	t.Parallel()
-	firm, labels := newIdleCustomer(t), filepath.Join(t.TempDir(), "labels.csv")
-	id, _ := firm.movedExport("answers.csv", "id,text,note\n", "B%[1]d,%[1]d,%[2]s")
-	noError(t, os.WriteFile(labels, []byte("id,label,problem\n1,spam,\n"), 0o600))
-	firm.run(exitOK, "results", id, "--partial", "-o", labels)
-}
-
-func TestAShardOfTheJobsFolderIsNotReplacedThoughResultsBesideItAre(t *testing.T) {
-	t.Parallel()
-	firm, data := newIdleCustomer(t), t.TempDir()
-	// Nothing in its first row tells it from results.
-	shard, rows := filepath.Join(data, "train.jsonl"), []byte(`{"id":"A","label":"spam","tweet":""}`+"\n")
-	for i := range 20 {
-		rows = fmt.Appendf(rows, `{"id":"A%d","label":"spam","tweet":"review %[1]d"}`+"\n", i)
+func TestOutputIsReplacedOnlyAsAndWhereThisProfileWroteIt(t *testing.T) {
+	firm, colleague, dir := newIdleCustomer(t), newIdleCustomer(t), t.TempDir()
+	first, second, path, copied := batchOf(t, 0, 20, "", 0), batchOf(t, 20, 20, "", 0), filepath.Join(dir, "labels.csv"), filepath.Join(dir, "copy.csv")
+	firm.run(exitOK, "try", first, "-o", path)
+	rows := must.Get(os.ReadFile(path))
+	noError(t, os.WriteFile(copied, rows, 0o600))
+	if colleague.replaces("try", second, "-o", path) || firm.replaces("try", second, "-o", copied) {
+		t.Error("another profile's file, or a copy, was replaced")
 	}
-	noError(t, os.WriteFile(shard, rows, 0o600))
-	noError(t, os.Mkdir(filepath.Join(data, ".out"), 0o700))
-	for range 2 {
-		firm.submit(data, "--cap", "100%", "--name", "set", "--text-column", "tweet")
-		firm.run(exitUsage, "results", "set", "--partial", "-o", shard)
-		firm.run(exitOK, "results", "set", "--partial", "-o", filepath.Join(data, "labels.jsonl"))
-		firm.run(exitOK, "results", "set", "--partial", "-o", filepath.Join(data, ".out", "labels.jsonl"))
+	t.Chdir(dir)
+	if !firm.replaces("try", second, "-o", "labels.csv") {
+		t.Error("the profile's own file was kept, under another spelling of its name")
+	}
+	rows, written := must.Get(os.ReadFile(path)), must.Get(os.Stat(path)).ModTime()
+	rows[len(rows)-3]++
+	noError(t, os.WriteFile(path, rows, 0o600))
+	noError(t, os.Chtimes(path, written, written))
+	if firm.replaces("try", first, "-o", path) {
+		t.Error("a corrected label was lost")
 	}
 }
 
-func TestAPlaceholderIsReplacedUnlessItIsADocument(t *testing.T) {
-	t.Parallel()
-	firm, dir := newIdleCustomer(t), t.TempDir()
-	id, input := firm.movedExport("notes.csv", "id,text\n", "A%d,%[2]s %[1]d")
-	path := filepath.Join(dir, "labels.csv")
-	for content, want := range map[string]bool{
-		"pending": true, "old\r\n": true, "\n": true, "capline: no placer answered, try again\n": true,
-		"notes.csv 7": false, "id,text\rA,one\r": false, "id,text\nA,one": false, `{"id":"A","text":"one"}`: false, "\x1f\x8b": false, strings.Repeat("long ", 300): false,
-	} {
-		noError(t, os.WriteFile(path, []byte(content), 0o600))
-		if firm.replaces("results", id, "--partial", "-o", path) != want {
-			t.Errorf("%.30q: replaced is not %v", content, want)
+func TestAFileThatAppearsOrChangesWhileTheOutputIsMadeStays(t *testing.T) {
+	a, dir := &app{home: t.TempDir()}, t.TempDir()
+	to := destination{path: filepath.Join(dir, "labels.csv")}
+	rows := func(w io.Writer) error {
+		_, err := io.WriteString(w, "rows")
+		return err
+	}
+	for _, wasWritten := range []bool{false, true} {
+		if wasWritten {
+			noError(t, os.Remove(to.path))
+			noError(t, a.writeOutput(to, rows))
 		}
-	}
-	noError(t, os.WriteFile(path, []byte("pending"), 0o600))
-	firm.run(exitUsage, "try", dir, "-o", path)
-	firm.run(exitOK, "try", input, "-o", path)
-}
-
-func TestNoProblemIsTakenForADocument(t *testing.T) {
-	labels := []client.Label{{State: client.Pending}, {State: client.Disputed}, {State: client.Unchecked}}
-	for failure := range exchange.FailureKinds + 1 {
-		labels = append(labels, client.Label{State: client.Failed, Failure: failure})
-	}
-	for _, label := range labels {
-		if (writing{}).hasDocument([]intake.Cell{{Heading: "id"}, {Heading: "label"}, {Heading: "problem", Text: problemOf(label)}}) {
-			t.Error(problemOf(label))
+		noError(t, a.checkOutput(to))
+		err := a.writeOutput(to, func(w io.Writer) error {
+			noError(t, os.WriteFile(to.path, []byte("my only copy"), 0o600))
+			return rows(w)
+		})
+		if kept := must.Get(os.ReadFile(to.path)); exitCode(err) != exitUsage || string(kept) != "my only copy" || len(must.Get(os.ReadDir(dir))) != 1 {
+			t.Errorf("the file has %q: %v", kept, err)
 		}
 	}
 }
 
-func TestAFunctionsOwnFieldIsNoDocument(t *testing.T) {
-	w, row := writing{}, []intake.Cell{{Heading: "id"}, {Heading: "label"}, {Heading: "text", Text: "translated"}}
-	if !w.hasDocument(row) {
-		t.Error("a text was taken for a field")
+func TestOutputThatNamesStandardOutputKeepsWhatItsFileHad(t *testing.T) {
+	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log.csv")))
+	defer func() { noError(t, log.Close()) }()
+	must.Get(log.WriteString("earlier\n"))
+	code := Run(t.Context(), []string{"try", batchOf(t, 0, 20, "", 0), "-o", log.Name(), "--home", t.TempDir()}, nil, log, io.Discard)
+	if got := string(must.Get(os.ReadFile(log.Name()))); code != exitOK || !strings.HasPrefix(got, "earlier\nid,label,problem\n") {
+		t.Errorf("code %d, and the file has %q", code, got)
 	}
-	if w.fields = func() []string { return []string{"text"} }; w.hasDocument(row) {
-		t.Error("a field was taken for a text")
-	}
-}
-
-func TestKnownResultsReplaceAnInputThatHasTheirForm(t *testing.T) {
-	firm := newIdleCustomer(t)
-	_, input := firm.movedExport("tweets.jsonl", "", `{"id":"A%d","label":"spam","tweet":"%[2]s %[1]d"}`, "--text-column", "tweet")
-	other := firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%").ID.String()
-	knownbugs.Expect(t, "output-replaces-an-input-like-results", firm.replaces("results", other, "--partial", "-o", input), "they replaced another job's input")
 }

@@ -17,8 +17,11 @@ import (
 type planReport struct {
 	Terms client.Terms `json:"terms"`
 	client.Plan
-	// SmallestCap is the least share with which these owners could run the job, if the one asked for is too small.
+	// SmallestCap is the least share with which the owners who are online could run the job, if the one asked for is too small.
 	SmallestCap share `json:"smallest_cap,omitempty"`
+	// SmallestCapMargin is the --merge-margin that must go with it, if any.
+	SmallestCapMargin int `json:"smallest_cap_merge_margin,omitempty"`
+	advised           jobtext.Cap
 	// Exposure is the most that the cap lets one owner read, if there is an input.
 	Exposure *exposure `json:"exposure,omitempty"`
 	Repeats  repeats   `json:"repeats,omitzero"`
@@ -115,10 +118,14 @@ func (r *arrangement) bytes() int64 {
 
 // newPlanReport takes nil for a plan that has no input.
 func newPlanReport(terms client.Terms, plan client.Plan, arranged *arrangement) planReport {
-	r := planReport{Terms: terms, Plan: plan, SmallestCap: share(jobtext.SmallestCap(terms, plan))}
+	r := planReport{Terms: terms, Plan: plan, advised: jobtext.SmallestCapOfGroups(terms, plan)}
 	if arranged != nil {
 		r.Exposure, r.Repeats = worstExposure(client.SizesOf(arranged.sent), terms.Cap), arranged.repeats
-		r.SmallestCap = share(arranged.smallestCap(terms, plan.Owners))
+		r.advised = arranged.smallestCap(terms, plan)
+	}
+	r.SmallestCap = share(r.advised.Share)
+	if r.advised.NoMargin {
+		r.SmallestCapMargin = 1
 	}
 	return r
 }
@@ -144,6 +151,9 @@ func (r planReport) printVerdict(p *page) {
 		p.linef("No fleet could run this job: %s.", r.Refusal)
 	case r.OwnersMissing > 0:
 		p.linef("The fleet is %s short. The job is held, with nothing dealt, until they join.", words.Count(r.OwnersMissing, "owner"))
+	case !r.Terms.RunsNow(r.Owners, r.OwnersOffline):
+		p.linef("The fleet is enough only with owners who are offline now, %s of its %s. An owner is dealt up to %s, and the job then waits for those.",
+			words.Number(r.OwnersOffline), words.Number(r.Owners), words.Count(r.Limit, "group"))
 	case r.Limit > r.Terms.FirstLimit():
 		p.linef("The fleet is enough if an owner is dealt up to %s. That is more than half the cap, so a later merge could show one to be over it.", words.Count(r.Limit, "group"))
 		if r.OwnersForMargin > 0 {
@@ -156,8 +166,11 @@ func (r planReport) printVerdict(p *page) {
 		p.linef("That leaves out %s whose workers are of an earlier release, and are turned away until they upgrade.", words.Count(r.OwnersOutdated, "owner"))
 	}
 	printLending(p, r.Lending)
-	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan, float64(r.SmallestCap)) {
+	for _, advice := range jobtext.OtherTerms(r.Terms, r.Plan, r.advised) {
 		p.linef("%s", advice)
+	}
+	if r.Exposure != nil && r.Terms.Function.IsBuiltIn() {
+		printStandIn(p)
 	}
 }
 

@@ -43,7 +43,7 @@ func TestTheCapThatIsAdvisedForAnInputWorksAtEverySize(t *testing.T) {
 			held, _ := planOf(t, args...)
 			advised := []float64{float64(held.SmallestCap)}
 			if held.Terms.Documents = uint64(documents); held.Refusal == "" { // The job would open, and the console show it.
-				advised = append(advised, jobtext.SmallestCapRegrouped(held.Terms, held.Plan, intake.DefaultDocsPerGroup))
+				advised = append(advised, jobtext.SmallestCapRegrouped(held.Terms, held.Plan, intake.DefaultDocsPerGroup).Share)
 			}
 			for _, least := range advised {
 				if _, code := planOf(t, append(args, "--cap", words.Share(least))...); code != exitOK {
@@ -54,6 +54,36 @@ func TestTheCapThatIsAdvisedForAnInputWorksAtEverySize(t *testing.T) {
 	}
 	if _, said, _ := runHere(t, "plan", "--groups", "100", "--owners", "6", "--cap", "50%", "--merge-margin", "2"); !strings.Contains(said, "fewer than 11 owners") {
 		t.Errorf("with a margin it says:\n%s", said)
+	}
+}
+
+func TestNoSmallerCapWorksThanTheOneThatIsAdvised(t *testing.T) {
+	for _, documents := range []int{640, 1300, 2111} {
+		input := exportOf(t, documents, func(row int) (string, string) { return "", fmt.Sprint("note ", row) })
+		for _, owners := range []int{700, 1100, 1500, 2700} {
+			args := []string{input, "--owners", fmt.Sprint(owners), "--cap"}
+			steps := jobtext.CapSteps*4/owners - 2 // Four shares of each group take more.
+			for code := exitHeld; code != exitOK; {
+				steps++
+				_, code = planOf(t, append(args, words.Share(float64(steps)/jobtext.CapSteps))...)
+			}
+			held, _ := planOf(t, append(args, "0.1%")...)
+			held.Terms.Documents = uint64(documents)
+			inConsole, want := jobtext.SmallestCapRegrouped(held.Terms, held.Plan, intake.DefaultDocsPerGroup), float64(steps)/jobtext.CapSteps
+			if float64(held.SmallestCap) != want || inConsole.Share != want && !inConsole.Rough {
+				t.Errorf("%d documents and %d owners run at %v, but plan advises %v and the console %v", documents, owners, want, held.SmallestCap, inConsole)
+			}
+		}
+	}
+}
+
+func TestTheBuiltInClassifierIsCalledAStandIn(t *testing.T) {
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 20, "", 0)
+	for _, line := range [][]string{{"try", input}, {"submit", input, "--cap", "100%", "--name", "mail"}, {"status", "mail"}, {"finish", "mail", input}, {"results", "mail"}} {
+		var said strings.Builder
+		if code := Run(t.Context(), append(line, "--home", firm.home), nil, &said, &said); code != exitOK || !strings.Contains(said.String(), "a stand-in") {
+			t.Errorf("%v exits with %d: %s", line, code, &said)
+		}
 	}
 }
 

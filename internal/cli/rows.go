@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -23,6 +22,9 @@ const (
 	datFormat  format = "dat"
 	jsonFormat format = "jsonl"
 )
+
+// isForSheets reports whether a spreadsheet may open the rows.
+func (f format) isForSheets() bool { return f == csvFormat || f == tsvFormat }
 
 // formatOfExtension includes the names that promise no format.
 var formatOfExtension = map[string]format{
@@ -47,8 +49,8 @@ type extra struct {
 type rowWriter func(label client.Label, extras []string) error
 
 // start writes any header, and returns what writes a row.
-func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (func(client.Label) error, error) {
-	write, err := l.writer(out, f, onTerminal)
+func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(client.Label) error, error) {
+	write, err := l.writer(out, f, s)
 	extras := make([]string, len(l.extras))
 	return func(label client.Label) error {
 		for i, e := range l.extras {
@@ -56,6 +58,11 @@ func (l rowLayout) start(out *bufio.Writer, f format, onTerminal bool) (func(cli
 		}
 		if err := checkRow(f, label, extras); err != nil {
 			return usageErrorf("the row of document %q %w", label.ID, err)
+		}
+		if f.isForSheets() {
+			if err := s.ids.check(label.ID); err != nil {
+				return err
+			}
 		}
 		return write(label, extras)
 	}, err
@@ -89,25 +96,23 @@ func checkReadsBack(f format, text string) error {
 	return nil
 }
 
-func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (rowWriter, error) {
+func (l rowLayout) writer(out *bufio.Writer, f format, s *sheet) (rowWriter, error) {
 	if err := checkReadsBack(f, l.idName); err != nil {
 		return nil, usageErrorf("the ID's heading %w, or name another with --id-heading", err)
 	}
 	if f == jsonFormat {
 		return func(label client.Label, extras []string) error { return writeJSON(out, jsonRow{l, label, extras}) }, nil
 	}
-	table := csvTable{csv.NewWriter(out), onTerminal} // It adopts the buffer, and has none of its own.
-	cell, writeRow := table.cell, table.out.Write
+	table := csv.NewWriter(out) // It adopts the buffer, and has none of its own.
+	idCell, cell, writeRow := s.idCell, s.cell, table.Write
 	switch f {
 	case tsvFormat:
-		table.out.Comma = '\t'
+		table.Comma = '\t'
 	case datFormat:
-		cell, writeRow = datCell, func(cells []string) error {
+		cell = func(text string) string { return s.shown(datCell(text)) }
+		idCell, writeRow = cell, func(cells []string) error {
 			_, err := out.WriteString("þ" + strings.Join(cells, "þ\x14þ") + "þ\r\n")
 			return err
-		}
-		if onTerminal {
-			cell = func(text string) string { return printable(datCell(text)) }
 		}
 		_, _ = out.WriteString("\ufeff") // Review platforms take a DAT file without it for Windows-1252. An error recurs.
 	}
@@ -118,7 +123,7 @@ func (l rowLayout) writer(out *bufio.Writer, f format, onTerminal bool) (rowWrit
 	}
 	return func(label client.Label, extras []string) error {
 		clear(cells)
-		cells[0], cells[1], cells[2] = cell(label.ID), cell(label.Label), problemOf(label)
+		cells[0], cells[1], cells[2] = idCell(label.ID), cell(label.Label), problemOf(label)
 		for i, field := range label.Fields {
 			if cells[3+i] = field.Text(); field.Value[0] == '"' { // A number or a boolean is no formula.
 				cells[3+i] = cell(cells[3+i])
@@ -149,9 +154,7 @@ func (r jsonRow) MarshalJSON() ([]byte, error) {
 	}
 	add(r.idName, jsonText(r.label.ID))
 	add("label", jsonText(r.label.Label))
-	if problem := problemOf(r.label); problem != "" {
-		add("problem", jsonText(problem))
-	}
+	add("problem", jsonText(problemOf(r.label))) // A dataframe takes its columns, and their types, from the first rows.
 	for i, name := range r.fields {
 		if i < len(r.label.Fields) {
 			add(name, r.label.Fields[i].Value)
@@ -168,49 +171,4 @@ func (r jsonRow) MarshalJSON() ([]byte, error) {
 func jsonText(text string) []byte {
 	encoded, _ := json.Marshal(text) // Any string can be written.
 	return encoded
-}
-
-// A csvTable is one that a spreadsheet may open.
-type csvTable struct {
-	out        *csv.Writer
-	onTerminal bool
-}
-
-func (t csvTable) cell(text string) string {
-	if t.onTerminal {
-		return printable(spreadsheetText(text))
-	}
-	return spreadsheetText(text)
-}
-
-// A spreadsheet divides a file at the separator of its user's country or choice, and then sees no quotes around the
-// cell. So a formula may start after any separator or line break.
-const cellBreaks = ",;\t|\r\n"
-
-var (
-	// Apostrophes are skipped, so that adding one never makes two different cells equal.
-	formulaStart   = regexp.MustCompile(`^['" ]*[-=+@＝＋－＠]`)
-	negativeNumber = regexp.MustCompile(`^ *-[0-9]+(\.[0-9]+)?$`)
-)
-
-// spreadsheetText puts an apostrophe before each part of a cell that a spreadsheet could run as a formula.
-func spreadsheetText(cell string) string {
-	if !strings.ContainsAny(cell, "-=+@＝＋－＠") {
-		return cell
-	}
-	var safe strings.Builder
-	for rest := cell; rest != ""; {
-		end := strings.IndexAny(rest, cellBreaks)
-		if end < 0 {
-			end = len(rest)
-		}
-		// A number is safe only at the end: with the text after it, it may start a formula where that is not divided.
-		if formulaStart.MatchString(rest[:end]) && !negativeNumber.MatchString(rest) {
-			safe.WriteByte('\'')
-		}
-		end = min(end+1, len(rest))
-		safe.WriteString(rest[:end])
-		rest = rest[end:]
-	}
-	return safe.String()
 }

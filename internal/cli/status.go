@@ -199,6 +199,6 @@ func printJobs(p *page, jobs []client.JobStatus) {
 		if len(j.Overruns) > 0 {
 			exposure += " OVER"
 		}
-		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(groupsToRun(j)), words.Percent(j.Accepted, groupsToRun(j)), exposure, words.Ago(j.OpenedMs), j.Name)
+		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(groupsToRun(j)), jobtext.Done(j.Status), exposure, words.Ago(j.OpenedMs), j.Name)
 	}
 }

@@ -23,6 +23,10 @@ func finding(s *job.Status) (job.Hold, string) {
 	return job.HoldDisputed, fmt.Sprintf("after a merge, independent owners did not confirm %d accepted results; cancel the job, or resume it with those marked as disputed", len(s.Disputed))
 }
 
+var remedies = map[job.Need]string{
+	job.NeedsTime: "a higher --function-time", job.NeedsMemory: "a higher --function-memory", job.NeedsMending: "a mended function", "": "the cause removed",
+}
+
 func whyHeld(j *kernel.Job, p *job.Progress) (reason string, ownersMissing int) {
 	counts, cause := j.Counts(), "their readers failed, disagreed or never answered"
 	if p.Cause != exchange.NoFailure {
@@ -34,20 +38,22 @@ func whyHeld(j *kernel.Job, p *job.Progress) (reason string, ownersMissing int) 
 			cause = "the function crashed on a document, ran past its memory limit, or gave bad output"
 		}
 		failed := fmt.Sprintf("%d of the first %d groups failed: %s", p.Parked+int(counts.Faulty), p.Parked+int(counts.Accepted), cause)
-		return cmp.Or(p.Note.Failing, failed) + "; cancel the job and fix the function, or resume it to go on regardless", 0
+		return cmp.Or(p.Note.Failing, failed) + "; cancel the job, and then rerun it with " + remedies[needOf(j, p)] + ", or resume it to go on regardless", 0
 	case job.HoldParked:
-		// A parked task that still has cards ran out of owners, not of readers, so the fault may be the machines'.
+		next := "resume the job to let further owners try them"
 		if p.ParkedLack > 0 {
-			cause += fmt.Sprintf("; no other reachable owner may take them, and %d more owners would give them another try", p.ParkedLack)
+			next = fmt.Sprintf("no other reachable owner may take them, and %d more owners would give them another try", p.ParkedLack)
 		}
-		return fmt.Sprintf("only %d parked tasks are left: %s; resume the job to try them again, or resume it with --give-up to finish without them",
-			counts.Unsettled, cause), p.ParkedLack
+		if need := needOf(j, p); need != "" {
+			next = "they need " + remedies[need] + "; " + next
+		}
+		return fmt.Sprintf("only %d parked tasks are left: %s; %s; a resume with --give-up ends the job without them", counts.Unsettled, cause, next), p.ParkedLack
 	}
 	reason = shortage(j, &p.Shortage)
 	if p.Recalled > 0 && !p.Shortage.Hopeless {
 		reason = fmt.Sprintf("%d tasks wait for owners who have read them and are away; without those ", p.Recalled) + reason
 	}
-	return reason, p.Shortage.Missing
+	return reason, max(p.Shortage.Missing, p.Shortage.MissingAtThatRate)
 }
 
 func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
@@ -71,7 +77,10 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 	if j.Order().Rerun != nil {
 		reason += ", counting what they read in earlier runs"
 	}
-	reason += fmt.Sprintf("; %d more owners would be enough", s.Missing)
+	reason += fmt.Sprintf("; %d more owners would be enough", max(s.Missing, s.MissingAtThatRate))
+	if s.MissingAtThatRate > s.Missing {
+		reason += fmt.Sprintf(" if attempts go on being lost as they have, which has cost %d reads, and %d if no more are", s.Wasted, s.Missing)
+	}
 	if s.Unfit > 0 {
 		reason += fmt.Sprintf(" (the machines of %d others keep failing, take no work, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
 	}
@@ -124,6 +133,8 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the owners who ask for work have read nearly all of the groups that are on offer, and the draw finds them the rest only once another owner has drawn"
 	case p.Awaited+p.Recalled == 0 && p.Busy:
 		return "the owners who may take the job's tasks are busy with other jobs"
+	case p.Late >= p.Awaited && hasOnlyTroubled(j, p):
+		return fmt.Sprintf("only %d tasks are left, which went wrong and wait for another try: %s", p.Troubled, p.Cause)
 	case p.Awaited+p.Recalled == 0:
 		return "no machine that may take the job's tasks has asked for work"
 	case p.Late >= p.Awaited:

@@ -33,11 +33,12 @@ func Of(j *kernel.Job) job.Status {
 		givenUp += n
 	}
 	if causes := counts.Failures[:]; givenUp > 0 {
-		s.Reason = fmt.Sprintf("%d tasks were given up: %v", givenUp, exchange.Failure(slices.Index(causes, slices.Max(causes))))
+		cause := exchange.Failure(slices.Index(causes, slices.Max(causes)))
+		s.Reason, s.Needs = fmt.Sprintf("%d tasks were given up: %v", givenUp, cause), needAfter[cause]
 	}
 	switch cancelled, reason := j.Cancelled(); {
 	case cancelled:
-		s.State, s.Reason = job.Cancelled, reason
+		s.State, s.Reason, s.Needs = job.Cancelled, reason, cmp.Or(s.Needs, needAfter[note.Cause])
 	case j.Ended():
 		s.State = job.Finished
 	case !j.Dealing():
@@ -60,10 +61,33 @@ func Live(p *policy.Policy, j *kernel.Job) job.Status {
 	case progress.Hold != "":
 		s.State, s.Hold, s.Liftable = job.Held, progress.Hold, progress.Shortage.Liftable
 		s.Reason, s.OwnersMissing = whyHeld(j, &progress)
+		s.Needs = needOf(j, &progress)
 	default:
 		why := whyStill(j, &progress)
 		s.Reason, s.Stalled = cmp.Or(why, whyNoCards(j, &progress), s.Reason), why != ""
-		s.Rate, s.SecondsLeft = forecast(j, &progress.Flow)
+		if !s.Stalled && !hasOnlyTroubled(j, &progress) { // The times of tasks that went well say nothing of those.
+			s.Rate, s.SecondsLeft = forecast(j, &progress.Flow)
+		}
 	}
 	return s
+}
+
+// needAfter has the failures that would recur on any machine.
+var needAfter = map[exchange.Failure]job.Need{
+	exchange.TimeLimit: job.NeedsTime, exchange.MemoryLimit: job.NeedsMemory,
+	exchange.Crashed: job.NeedsMending, exchange.BadOutput: job.NeedsMending, exchange.ResultTooLarge: job.NeedsMending,
+}
+
+func needOf(j *kernel.Job, p *job.Progress) job.Need {
+	switch {
+	case p.Hold == job.HoldOwners:
+		return ""
+	case p.Hold == job.HoldFailing && p.Parked <= int(j.Counts().Faulty): // Why a document failed is sealed in its result.
+		return job.NeedsMending
+	}
+	return needAfter[p.Cause]
+}
+
+func hasOnlyTroubled(j *kernel.Job, p *job.Progress) bool {
+	return p.Troubled > 0 && p.Troubled >= int(j.Counts().Unsettled)
 }

@@ -36,7 +36,8 @@ func (r *run) inheritHold() {
 // inheritTries keeps a task parked that an earlier leader had parked, which is all that are left of a job held for that.
 func (r *run) inheritTries(id ident.Task) {
 	if s := r.tasks.state(id); r.holds.inherited == job.HoldParked {
-		s.troubled, s.failures = true, uint8(min(r.retries.mostTries()+1, math.MaxUint8))
+		r.tasks.markTroubled(id)
+		s.failures = uint8(min(r.retries.mostTries()+1, math.MaxUint8))
 	}
 }
 

@@ -45,8 +45,9 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	if g.Hold == job.HoldOwners {
 		g.Shortage = r.stall.describe(&r.dataWait)
 	}
-	for id := range r.retries.parked {
-		g.ParkedLack = max(g.ParkedLack, r.Standing(id).Extra)
+	if g.Hold == job.HoldParked {
+		g.ParkedLack = r.retries.parkedLack()
 	}
+	g.Troubled = len(r.tasks.troubled)
 	return g, true
 }

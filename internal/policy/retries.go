@@ -312,6 +312,7 @@ func (r *retries) settle(id ident.Task, verdict kernel.Verdict) {
 	delete(r.retrying, id)
 	delete(r.parked, id)
 	delete(r.tasks.laterVotes, id)
+	delete(r.tasks.troubled, id)
 	delete(r.job.large, id)
 	if verdict == kernel.Retired && id.IsCombine() {
 		r.combiner.regroup(id)

@@ -33,8 +33,35 @@ func (s *stall) describe(data *dataWait) job.Shortage {
 	if !short.Hopeless && !s.budget.unproven && !data.lasts && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
 		short.Missing = int(max(1, min(int64(short.Missing), short.Reads)))
 	}
+	if short.Wasted = s.wasted(); short.Wasted > 0 {
+		// The last tasks lack different readers rather than room, and lose those at the same rate.
+		short.MissingAtThatRate = outlook.Missing(there, s.withWaste(short.Reads, short.Wasted), int(s.withWaste(int64(short.Missing), short.Wasted)))
+	}
 	short.Liftable = short.Limit < j.terms.HighestLimit() && !s.isPastHelp()
 	return short
+}
+
+// wasted counts the reads that the job has made beyond those of a clean run that had come as far.
+func (s *stall) wasted() int64 {
+	j := s.job
+	clean := int64(j.terms.ReadsPerGroup()) * int64(j.terms.Groups-j.Counts().Skipped)
+	return max(0, s.ownReads()+s.budget.needs()+s.budget.wanted-clean)
+}
+
+// withWaste is what so many useful reads take if the job goes on wasting as it has. The rate is taken as if the job's slack
+// had been read to good use too, or a loss at the very start would set it.
+func (s *stall) withWaste(reads, wasted int64) int64 {
+	useful := max(0, s.ownReads()-wasted) + max(1, s.job.terms.Slack())
+	return reads + (reads*wasted+useful-1)/useful
+}
+
+// ownReads leaves out those of earlier runs.
+func (s *stall) ownReads() int64 {
+	reads := int64(s.job.Counts().Reads)
+	if rerun := s.job.order.Rerun; rerun != nil {
+		reads -= int64(rerun.Readers)
+	}
+	return reads
 }
 
 // countLeft says why the owners who could help do not.
@@ -79,4 +106,23 @@ func (s *stall) leastNewcomers(there int) int {
 		weigh(id)
 	}
 	return least
+}
+
+// parkedLack is how many more owners it takes to give the parked tasks new readers. It is zero if a resume could find one of them any.
+func (r *retries) parkedLack() (lack int) {
+	j, effort := r.job, mostEffort
+	mayGetRoom := func(e ident.Enrollment) bool { return !r.hasRoom(e) && j.Limit() < j.terms.HighestLimit() }
+	for id := range r.parked {
+		standing := j.Standing(id)
+		lack = max(lack, standing.Lacking)
+		if standing.Extra > 0 { // It has cards already, and nobody takes them.
+			continue
+		}
+		for _, e := range r.fleet.reachable {
+			if effort--; effort < 0 || r.couldTake(e, id) || mayGetRoom(e) {
+				return 0
+			}
+		}
+	}
+	return lack
 }

@@ -13,6 +13,8 @@ type tasks struct {
 	groups, combines paged.List[taskState]
 	// laterVotes has those after the first, on tasks that have no verdict yet.
 	laterVotes map[ident.Task][]vote
+	// troubled has the tasks of that state, until they are settled.
+	troubled map[ident.Task]bool
 	// causes counts the attempts that went wrong.
 	causes [exchange.FailureKinds]uint64
 }
@@ -60,9 +62,12 @@ func (t *tasks) stopAwaiting(id ident.Task) {
 	t.job.awaited--
 }
 
+func (t *tasks) markTroubled(id ident.Task) { t.state(id).troubled, t.troubled[id] = true, true }
+
 func (t *tasks) keepFailure(id ident.Task, cause exchange.Failure) {
 	s := t.state(id)
-	s.troubled, s.failures = true, max(s.failures, s.failures+1)
+	s.failures = max(s.failures, s.failures+1)
+	t.markTroubled(id)
 	t.causes[cause]++
 }
 
@@ -73,7 +78,7 @@ func (t *tasks) keepVote(id ident.Task, v vote) {
 		return
 	}
 	if t.laterVotes[id] = append(t.laterVotes[id], v); v.answer != s.firstVote.answer {
-		s.troubled = true
+		t.markTroubled(id)
 		t.causes[exchange.Disagreed]++
 	}
 }

@@ -87,8 +87,10 @@ func findJob(ctx context.Context, caller *api.Caller, text string) (view, error)
 }
 
 func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
-	least := jobtext.SmallestCapRegrouped(status.Terms, plan, intake.DefaultDocsPerGroup)
-	page, end := jobPage{JobStatus: status, OtherTerms: jobtext.OtherTerms(status.Terms, plan, least)}, time.Now()
+	page, end := jobPage{JobStatus: status}, time.Now()
+	if plan != (job.Plan{}) {
+		page.OtherTerms = jobtext.OtherTerms(status.Terms, plan, jobtext.SmallestCapRegrouped(status.Terms, plan, intake.DefaultDocsPerGroup))
+	}
 	// Customers are told only the names of owners who are over the cap.
 	name := func(e ident.Enrollment) string {
 		return cmp.Or(status.Names[e], list.Names[e], "Owner "+strconv.Itoa(int(e)))

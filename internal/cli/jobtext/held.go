@@ -6,6 +6,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 // A Choice is a command that a held job's customer can give, and what it would do.
@@ -16,6 +17,13 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	id := words.ShortID(s.ID)
 	offer := func(effect, command string) { choices = append(choices, Choice{"capline " + command, effect}) }
 	resume, finish, cancel := fmt.Sprintf("resume %s --notice %d", id, s.Notice), "finish "+id+" PATH", "cancel "+id
+	offerAnotherRun := func() {
+		here, there := changesFor(s.Status)
+		offer("runs what the job lacks on the customer's own machine"+here.effect, finish+here.flags)
+		if CanRerun(s) && s.Needs != "" {
+			offer("has volunteers run what it lacks under the same cap"+there.effect, cancel+" && capline rerun "+id+" --failed"+there.flags)
+		}
+	}
 	switch s.Hold {
 	case "":
 		return nil
@@ -30,12 +38,17 @@ func Choices(s api.JobStatus) (choices []Choice) {
 			return choices
 		}
 	case job.HoldParked:
-		offer("tries the parked tasks again", resume)
-		offer("runs them on the customer's own machine", finish)
-		offer("ends the job without them", resume+" --give-up")
+		offerAnotherRun()
+		if s.OwnersMissing == 0 {
+			offer("lets further owners try the parked tasks as they are", resume)
+		}
+		offer("ends the job without the parked tasks", resume+" --give-up")
 	case job.HoldFailing:
+		if s.Faulty > 0 {
+			offer("names the documents that failed, and why", "results "+id+" --partial --summary")
+		}
+		offerAnotherRun()
 		offer("goes on regardless", resume)
-		offer("runs what the job lacks on the customer's own machine, with a mended function", finish+" --function FILE")
 	case job.HoldOverrun:
 		offer("lists the documents that the owner could read", "status "+id+" --exposed")
 		offer("goes on without that owner", resume)
@@ -45,4 +58,24 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	}
 	offer("stops the job, and keeps the results so far", cancel)
 	return choices
+}
+
+// A change gives a function what it needs. Its flags and its effect each go at the end of others.
+type change struct{ flags, effect string }
+
+// changesFor returns the changes for the customer's own machine, where the highest limits cost nothing, and for volunteers'.
+// There a high limit on memory leaves machines out, and one on time lets a function that never ends spend that of every reader.
+func changesFor(s job.Status) (here, there change) {
+	seconds := func(n uint32) change { return change{fmt.Sprintf(" --function-time %ds", n), ", with more time"} }
+	memory := func(n uint32) change { return change{fmt.Sprintf(" --function-memory %d", n), ", with more memory"} }
+	switch f := s.Terms.Function.WithDefaults(); {
+	case s.Needs == "" || f.IsBuiltIn():
+		return change{}, change{}
+	case s.Needs == job.NeedsTime && f.Seconds < spec.MaxSeconds:
+		return seconds(spec.MaxSeconds), seconds(min(max(10*f.Seconds, spec.DefaultSeconds), spec.MaxSeconds))
+	case s.Needs == job.NeedsMemory && f.MemoryMiB < spec.MaxMemoryMiB:
+		return memory(spec.MaxMemoryMiB), memory(min(2*f.MemoryMiB, spec.MaxMemoryMiB))
+	}
+	mended := change{" --function FILE", ", with a mended function; add --function-memory if it ran out of that"}
+	return mended, mended
 }

@@ -4,13 +4,13 @@ package jobtext
 import (
 	"fmt"
 	"math"
-	"sort"
 	"strings"
 	"time"
 
 	"capline/internal/base/words"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 // MinPrefix is the fewest digits of an ID that name a job. It keeps a slip of the finger from naming some job.
@@ -23,6 +23,31 @@ func Names(text string, j api.JobStatus) bool {
 
 // GroupsToRun leaves out those that a rerun has from an earlier job.
 func GroupsToRun(s job.Status) uint32 { return s.Terms.Groups - s.Skipped }
+
+// Labelled counts the groups whose every document has a label.
+func Labelled(s job.Status) uint32 { return s.Accepted - s.Faulty }
+
+// Done is a job's progress in a word. It is "100%" only of a job that lacks nothing.
+func Done(s job.Status) string {
+	switch {
+	case Labelled(s) < GroupsToRun(s) || s.State.Ended():
+		return words.Percent(Labelled(s), GroupsToRun(s))
+	case s.Terms.Combine:
+		return "all but combines"
+	}
+	return "all but checks"
+}
+
+// Function names a job's function.
+func Function(f spec.Spec) string {
+	if f.IsBuiltIn() {
+		return f.String() + ", " + StandIn
+	}
+	return f.String()
+}
+
+// StandIn says what the built-in classifier is, so that nobody relies on its labels.
+const StandIn = "a stand-in that only counts keywords"
 
 // InDoubt reports whether a merge has left any of a job's results without independent agreement.
 func InDoubt(s job.Status) bool { return len(s.Dependent)+len(s.Disputed) > 0 }
@@ -55,56 +80,4 @@ func Pace(s job.Status) string {
 		rate = words.Count(int(math.Ceil(60*s.Rate)), "group") + " a minute"
 	}
 	return fmt.Sprintf("about %s left, at %s", words.Span(left), rate)
-}
-
-// SmallestCap is the least share with which a plan's owners could run a job whose cap is too small. Otherwise it is zero.
-func SmallestCap(terms job.Terms, plan job.Plan) float64 {
-	runs := func(p job.Plan) bool { return p.Refusal == "" && p.OwnersMissing == 0 }
-	if runs(plan) {
-		return 0
-	}
-	least := sort.Search(int(terms.Groups)+1, func(cap int) bool {
-		terms.Cap = uint32(cap)
-		return runs(terms.Plan(plan.Owners))
-	})
-	if least > int(terms.Groups) {
-		return 0
-	}
-	// Rounded up to a hundredth of a percent, so that it can be typed and still gives as many groups.
-	return math.Ceil(float64(least)*1e4/float64(terms.Groups)) / 1e4
-}
-
-// SmallestCapRegrouped is SmallestCap for a job whose input is not at hand. Its groups may have been shrunk to fit its cap,
-// and would be larger under another, so the share must do for any count of them.
-func SmallestCapRegrouped(terms job.Terms, plan job.Plan, docsPerGroup int) float64 {
-	const (
-		// Groups shrink only until the first limit allows one, and the last step halves them.
-		shrunkLimit = 2
-		// With more groups than the fewest and so many, rounding costs too little to matter.
-		counts = 2000
-	)
-	least := SmallestCap(terms, plan)
-	if least == 0 || terms.FirstLimit() > shrunkLimit || terms.Documents == 0 {
-		return least
-	}
-	fewest := uint32((terms.Documents-1)/uint64(docsPerGroup)) + 1
-	for groups := fewest; groups < min(terms.Groups, fewest+counts); groups++ {
-		fewer := terms
-		fewer.Groups, fewer.Cap = groups, 0
-		least = max(least, SmallestCap(fewer, fewer.Plan(plan.Owners)))
-	}
-	return least
-}
-
-// OtherTerms says, a sentence each, what would let a job run that a plan holds or refuses. least is the smallest cap that works, if any does.
-func OtherTerms(terms job.Terms, plan job.Plan, least float64) (advice []string) {
-	if least > 0 {
-		advice = append(advice, fmt.Sprintf("The smallest cap that works with %s is --cap %s.", words.Count(plan.Owners, "owner"), words.Share(least)))
-	} else if terms.Cap = terms.Groups; plan.OwnersMissing > 0 {
-		advice = append(advice, fmt.Sprintf("On these terms no cap works with fewer than %s.", words.Count(terms.Plan(0).OwnersNeeded, "owner")))
-	}
-	if plan.OwnersMissing > 0 && terms.Combine {
-		advice = append(advice, "--no-combine halves the reads, and about halves the owners needed.")
-	}
-	return advice
 }

@@ -17,12 +17,14 @@ func Remedy(s api.JobStatus) string {
 	if !CanRerun(s) || !s.State.Ended() {
 		return RemedyHere(s)
 	}
-	return fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", RemedyHere(s), words.ShortID(s.ID))
+	_, there := changesFor(s.Status)
+	return fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", RemedyHere(s), words.ShortID(s.ID)+there.flags)
 }
 
 // RemedyHere is the only one for documents that were never sent.
 func RemedyHere(s api.JobStatus) string {
-	return fmt.Sprintf("`capline finish %s PATH` runs what it lacks on this machine", words.ShortID(s.ID))
+	here, _ := changesFor(s.Status)
+	return fmt.Sprintf("`capline finish %s PATH%s` runs what it lacks on this machine", words.ShortID(s.ID), here.flags)
 }
 
 // OverRuns ends a sentence on exposure with what it counts, unless that is all of a single run.

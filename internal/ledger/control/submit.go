@@ -24,13 +24,14 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 	if err := terms.Validate(); err != nil {
 		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
 	}
-	var seen, suspended int
+	var seen, reachable, suspended int
 	c.directory.inspect(func(state *directory.State) {
-		_, seen, _ = state.Census()
+		_, seen, reachable = state.Census()
 		suspended = state.SeenSuspended()
 	})
 	left := c.directory.unfitFor(terms, request.InputBytes)
 	plan := terms.Plan(left.leftOf(seen))
+	plan.OwnersOffline = min(seen-reachable, plan.Owners)                                                                                          // Some of those may be left out already, so it errs toward fewer online.
 	if plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.outdated), len(left.small), left.untried; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + suspended).Limit
 	}

@@ -12,6 +12,8 @@ type Plan struct {
 	// Reads is how many groups all owners read together in a clean run.
 	Reads  uint64 `json:"reads"`
 	Owners int    `json:"owners"`
+	// OwnersOffline are among the Owners, and cannot be reached now.
+	OwnersOffline int `json:"owners_offline,omitempty"`
 	// OwnersOutdated are not among the Owners, since their machines are turned away until they upgrade.
 	OwnersOutdated int `json:"owners_outdated,omitempty"`
 	Lending
@@ -91,4 +93,10 @@ func OwnersFor(reads int64, limit uint32) int {
 func (p Plan) Shortfall() string {
 	return fmt.Sprintf("the job needs %d reads at no more than %d groups an owner, which takes %d owners; %d were seen in the last day, so %d more must enroll",
 		p.Reads, p.Limit, p.OwnersNeeded, p.Owners, p.OwnersMissing)
+}
+
+// RunsNow reports whether the owners who are online are enough. The limit follows all the owners, so they must be enough under that.
+func (t Terms) RunsNow(owners, offline int) bool {
+	plan := t.Plan(owners)
+	return plan.Refusal == "" && t.EnoughOwners(plan.Limit) <= owners-offline
 }

@@ -14,8 +14,10 @@ type Progress struct {
 	Hold Hold
 	// Shortage is set with HoldOwners.
 	Shortage Shortage
-	// Parked counts those tasks, and ParkedLack the most owners that one of them has cards for.
+	// Parked counts those tasks. If no reachable owner is left to read any of them, it takes ParkedLack more.
 	Parked, ParkedLack int
+	// Troubled counts the tasks that have gone wrong, and are parked or wait for another try.
+	Troubled int
 	// Cause is what has most often gone wrong under this leader.
 	Cause exchange.Failure
 
@@ -69,4 +71,7 @@ type Shortage struct {
 	// Missing is how many more owners would be enough, and Liftable tells that a resume would raise the limit.
 	Missing  int
 	Liftable bool
+	// Wasted counts the reads that lost attempts and retries have cost. If that goes on, it takes MissingAtThatRate.
+	Wasted            int64
+	MissingAtThatRate int
 }

@@ -39,6 +39,16 @@ const (
 	HoldParked Hold = "parked"
 )
 
+// A Need is what a job's function must get before the tasks that went wrong can succeed.
+type Need string
+
+// The needs. There is none if the fault may be the machines'.
+const (
+	NeedsTime    Need = "time"
+	NeedsMemory  Need = "memory"
+	NeedsMending Need = "mending"
+)
+
 // A Status is a job's progress and exposure, as its customer sees them.
 type Status struct {
 	State State `json:"state"`
@@ -50,6 +60,8 @@ type Status struct {
 	OwnersMissing int  `json:"owners_missing,omitempty"`
 	// Liftable tells that a resume would raise the limit of a job that is held for owners.
 	Liftable bool `json:"liftable,omitempty"`
+	// Needs is set for a job that is held for its tasks, or has ended without them.
+	Needs Need `json:"function_needs,omitempty"`
 	// Notice counts the job's holds so far. A resume quotes it, so it cannot answer a later one.
 	Notice uint32 `json:"notice,omitempty"`
 

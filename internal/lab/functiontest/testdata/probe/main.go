@@ -51,6 +51,11 @@ func obey(doc []byte) {
 		for {
 			runs++
 		}
+	case "count":
+		for n, _ := strconv.Atoi(string(rest)); n > 0; n-- {
+			runs++
+		}
+		say("counted")
 	case "hoard":
 		for {
 			held = append(held, make([]byte, 1<<20))
