@@ -14,7 +14,7 @@ import (
 
 // Revive says how a group that has lost most of its ledgers gets a leader again.
 const Revive = "start the missing ledgers at their old addresses, with their configs, and with empty data folders if their disks are lost. " +
-	"If those addresses are gone for good, use `capline restore --salvage`"
+	"If those addresses are gone for good, restore the cluster from what `capline backup --salvage` saves"
 
 // lead returns the replica of a group's leader, if it has one that has its quorum.
 func (h Health) lead(group ident.Shard) (Replica, bool) {
