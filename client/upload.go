@@ -168,9 +168,6 @@ func (u *uploader) renewTicket(ctx context.Context) error {
 
 func (u *uploader) try(ctx context.Context, placer int, key, ticket string, data []byte, stall time.Duration, mayMove bool) (status int, stored ident.Hash, err error) {
 	addr, began := u.addrs[placer], time.Now()
-	if err := u.client.caller.CheckPlacer(ctx, addr); err != nil {
-		return 0, stored, err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	body := watch(data, stall, func() { cancel(errStalled) })

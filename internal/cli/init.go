@@ -46,10 +46,13 @@ func (a *app) initCommand() *cobra.Command {
 	return cmd
 }
 
-func ledgerFolders(dir string, nodes []layout.Node) []serverFolder {
+func serverFolders(dir string, nodes []layout.Node, placers []string) []serverFolder {
 	var folders []serverFolder
 	for _, node := range nodes {
 		folders = append(folders, serverFolder{"ledger", node.Addr, filepath.Join(dir, setup.LedgerName(node.ID))})
+	}
+	for i, addr := range placers {
+		folders = append(folders, serverFolder{"placer", addr, filepath.Join(dir, setup.PlacerName(i+1))})
 	}
 	return folders
 }
@@ -66,10 +69,7 @@ func (a *app) showFounded(dir string, plan setup.Plan) error {
 	if err != nil {
 		return err
 	}
-	folders := ledgerFolders(dir, first.Layout.Nodes)
-	for i, addr := range plan.Placers {
-		folders = append(folders, serverFolder{"placer", addr, filepath.Join(dir, setup.PlacerName(i+1))})
-	}
+	folders := serverFolders(dir, first.Layout.Nodes, plan.Placers)
 	operator, customer := filepath.Join(dir, setup.OperatorTokenName), filepath.Join(dir, setup.CustomerTokenName)
 	result := map[string]any{"replicas": first.Layout.Replicas, "servers": folders, "operator_token_file": operator, "customer_token_file": customer}
 	return a.emit(result, func(p *page) {

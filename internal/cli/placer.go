@@ -104,21 +104,10 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 		return fmt.Errorf("cannot serve: %w", err)
 	}
 	log.Info("started", "listen", config.Listen, "metrics", config.Metrics)
-	ledgers := credential.Client().HTTP(pki.Ledger)
-	checkShared := func(ctx context.Context, addr string) error {
-		defer ledgers.CloseIdleConnections()
-		err := store.CheckShared(ctx, ledgers, addr)
-		if errors.Is(err, setup.ErrOtherStore) {
-			return fmt.Errorf("%w, so %w", err, placer.ErrOtherStore)
-		} else if errors.Is(err, setup.ErrUnwritten) {
-			return fmt.Errorf("%w; %w", err, placer.ErrUnwritten)
-		}
-		return err
-	}
 	return placer.Run(ctx, placer.Config{
 		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store.Store,
 		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
-		FindLedgers: findLedgers, CheckShared: checkShared, Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
+		FindLedgers: findLedgers, PostedLife: store.PostedLife, Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
 	})
 }
 

@@ -19,7 +19,7 @@ func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.writes.problem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
-		Protocol: replica.Protocol, Outdated: n.control.Outdated(), Troubles: n.troubles(), UnprovedPlacers: n.unprovedPlacers(),
+		Protocol: replica.Protocol, Outdated: n.control.Outdated(), Troubles: n.troubles(),
 	}
 	health.RolledBack = n.control.RolledBack()
 	if wait := n.host.DiskHung(); wait > 0 {

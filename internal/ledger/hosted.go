@@ -17,7 +17,7 @@ import (
 	"capline/internal/proto/wire"
 )
 
-const handOverTimeout, claimEvery = time.Second, 50 * time.Millisecond
+const handOverTimeout = time.Second
 
 // A group is what the directory's replica and a shard's have in common.
 type group interface {
@@ -135,7 +135,7 @@ func (n *node) spreadNews(ctx context.Context, h *hosted) {
 		if leader.Node != 0 {
 			n.mesh.NoteLeader(h.id, leader.Addr)
 		}
-		announce := h.directory != nil && h.IsLeader() && h.directory.awaitClaim(ctx, changed)
+		announce := h.directory != nil && h.IsLeader()
 		if announce {
 			term = h.Status().Term
 			n.gate.Announce(wire.Bulletin{Shard: h.id, Term: term, Leading: true})
@@ -146,26 +146,6 @@ func (n *node) spreadNews(ctx context.Context, h *hosted) {
 		}
 		if announce {
 			n.gate.Announce(wire.Bulletin{Shard: h.id, Term: term})
-		}
-	}
-}
-
-// awaitClaim returns true once the directory has a claim to the placers, or false if its leader changes first.
-// A placer stays with an incarnation that has a leader, so a restored one announces none until it has ended the others.
-// One that never does can still tell callers why, through a placer that reaches no other.
-func (d *hostedDirectory) awaitClaim(ctx context.Context, changed <-chan struct{}) bool {
-	for {
-		var pretender bool
-		d.group.Inspect(func() { pretender = d.state.AwaitsRegister() && !d.state.HasBegun() })
-		if !pretender {
-			return true
-		}
-		select {
-		case <-time.After(claimEvery):
-		case <-changed:
-			return false
-		case <-ctx.Done():
-			return false
 		}
 	}
 }

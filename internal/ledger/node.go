@@ -165,7 +165,6 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.seekWarmth(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.settlePlacerTokens(serving) })
-	tasks.Go(func() { n.provePlacers(serving, around.Dial) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })

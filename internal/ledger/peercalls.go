@@ -43,7 +43,6 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+reachPath, mesh.Handle(n.serveReach))
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
-	mux.Handle("POST "+mesh.ProvedPath, mesh.Handle(n.serveProved))
 	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
 }
 

@@ -2,16 +2,13 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"time"
 
 	"capline/internal/base/sleep"
-	"capline/internal/ledger/control"
-	"capline/internal/ledger/replica"
-	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
 )
 
 const placerTokensPath = "/v1/node/placer-tokens"
@@ -20,21 +17,10 @@ func (n *node) askPeersTokens(ctx context.Context, within time.Duration, hear fu
 	n.askPeers(ctx, within, placerTokensPath, hear)
 }
 
-// mountAdmission serves what a placer asks before it links: a certificate, and proof that the two share a blob store.
+// mountAdmission serves what a placer asks before it links: a certificate, and the life of this incarnation.
 func (n *node) mountAdmission(mux *http.ServeMux) {
 	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.placerTokens.Accepted, n.timeIsAgreed))
-	witness, marks := setup.NewWitness(n.store, n.config.Node), control.Marks(n.store, n.vault)
-	mux.Handle("POST "+setup.WitnessPath, pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		setup.NameLedgers(w, n.mesh.Layout())
-		switch err := marks.CheckUnretired(r.Context(), replica.GroupID(layout.Directory)); {
-		case errors.Is(err, replica.ErrRetired):
-			http.Error(w, err.Error(), http.StatusGone)
-		case err != nil:
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		default:
-			witness.ServeHTTP(w, r)
-		}
-	}), pki.Placer))
+	mux.Handle("POST "+rollcall.LifePath, pki.Require(rollcall.LifeHandler(n.store.PostedLife), pki.Placer))
 }
 
 // settlePlacerTokens has the blob store record an edit of the config, which no placer may ask about for an hour.

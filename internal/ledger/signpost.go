@@ -6,23 +6,31 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/proto/layout"
+	"capline/internal/proto/rollcall"
 )
 
 // postLedgers keeps the blob store's list of ledgers current whenever this node leads the directory, until ctx ends.
 func (n *node) postLedgers(ctx context.Context) {
 	for posted := []layout.Node(nil); sleep.For(ctx, layoutEvery); {
-		h, ledgers := n.replica(layout.Directory), n.mesh.Layout().Nodes
-		if h == nil || !h.IsLeader() || !h.directory.hasBegun() {
+		life, ledgers := n.lifeLed(), n.mesh.Layout().Nodes
+		if life.Number == 0 {
 			posted = nil
-		} else if !slices.Equal(ledgers, posted) && n.store.PostLedgers(ctx, ledgers) == nil { // The probe reports a store that fails.
+		} else if !slices.Equal(ledgers, posted) && n.store.PostLedgers(ctx, ledgers, life) == nil { // The probe reports a store that fails.
 			posted = ledgers
 		}
 	}
 }
 
-func (d *hostedDirectory) hasBegun() (begun bool) {
-	d.group.Inspect(func() { begun = d.state.HasBegun() })
-	return begun
+// lifeLed is zero unless this node leads a directory that has begun its life.
+func (n *node) lifeLed() (life rollcall.Life) {
+	if h := n.replica(layout.Directory); h != nil && h.IsLeader() {
+		h.directory.group.Inspect(func() {
+			if state := h.directory.state; state.HasBegun() {
+				life = rollcall.Life{Incarnation: n.config.Incarnation.String(), Number: state.CurrentLife()}
+			}
+		})
+	}
+	return life
 }
 
 // findPeers learns the newest layout that it can. It returns false if it could ask neither another ledger nor the blob store.

@@ -7,72 +7,75 @@ import (
 	"testing/synctest"
 	"time"
 
-	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/rollcall"
 )
 
-func TestAProofOnASlowStoreGoesOnUntilItsVerdictIsHeard(t *testing.T) {
-	for _, verdict := range []error{nil, ErrOtherStore} {
-		synctest.Test(t, func(t *testing.T) {
-			links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: Config{CheckShared: func(ctx context.Context, _ string) error {
-				select {
-				case <-time.After(20 * time.Second):
-					return verdict
-				case <-ctx.Done():
-					return ctx.Err()
-				}
-			}}})
-			err := links.prove("ledger", "restored")
-			for tries := 0; errors.Is(err, errUnproved) && tries < 10; tries++ {
-				time.Sleep(5 * time.Second)
-				err = links.prove("ledger", "restored")
-			}
-			if !errors.Is(err, verdict) {
-				t.Errorf("the verdict is %v, and not %v", err, verdict)
-			}
-		})
+// A follower is a placer whose ledgers give the lives in a table, by incarnation.
+type follower struct {
+	*linkSet
+	t     *testing.T
+	lives map[string]uint32
+	// posted is the life in the placer's own store.
+	posted uint32
+}
+
+func newFollower(t *testing.T, lives map[string]uint32) *follower {
+	f := &follower{t: t, lives: lives}
+	p := &placer{ctx: t.Context(), started: time.Now()}
+	p.config.PostedLife = func(context.Context) rollcall.Life { return rollcall.Life{Number: f.posted} }
+	p.board, f.linkSet = newSwitchboard(p), newLinkSet(p)
+	f.allegiance.askLife = func(_ context.Context, _, incarnation string) (uint32, error) { return f.lives[incarnation], nil }
+	return f
+}
+
+func (f *follower) takes(incarnation string) context.Context {
+	f.t.Helper()
+	ctx, err := f.admit("ledger", incarnation)
+	if err != nil {
+		f.t.Fatalf("%s is refused: %v", incarnation, err)
+	}
+	heard := new(link)
+	heard.occupied.Store(true)
+	f.setOpen("ledger", heard)
+	time.Sleep(settleFor)
+	return ctx
+}
+
+func (f *follower) refuses(incarnation string) {
+	f.t.Helper()
+	if _, err := f.admit("ledger", incarnation); !errors.Is(err, errOtherIncarnation) {
+		f.t.Errorf("%s gives %v", incarnation, err)
 	}
 }
 
-func TestUnprovedLedgersGetCallsOnlyIfTheirOwnStoreRefusedTheProof(t *testing.T) {
-	for verdict, relayed := range map[error]bool{nil: true, ErrUnwritten: true, errors.New("access denied"): false} {
-		synctest.Test(t, func(t *testing.T) {
-			config := Config{Ledgers: []string{"ledger"}, CheckShared: func(context.Context, string) error { return verdict }}
-			links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: config})
-			if _, err := links.admit("ledger", "real"); err != nil || (links.allegiance.doubt.Load() == nil) != relayed {
-				t.Errorf("after the proof gave %v, the link gives %v, and the doubt is %v", verdict, err, links.allegiance.doubt.Load())
-			}
-		})
-	}
-}
-
-func TestAProofThatHangsAtOneLedgerIsAskedOfAnother(t *testing.T) {
+func TestAPlacerFollowsTheHighestLifeThatItHasSeen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := Config{Ledgers: []string{"cut off"}, CheckShared: func(ctx context.Context, address string) error {
-			if address == "cut off" {
-				<-ctx.Done()
-			}
-			return ctx.Err()
-		}}
-		links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: config})
-		err := links.prove("cut off", "real")
-		for _, address := range []string{"cut off", "well", "cut off"} {
-			if synctest.Wait(); errors.Is(err, errUnproved) {
-				err = links.prove(address, "real")
-			}
+		f := newFollower(t, map[string]uint32{"old": 5, "restored": 6})
+		old := f.takes("old")
+		f.refuses("closed")
+		if f.takes("restored"); old.Err() == nil {
+			t.Error("the links to the old ledgers last")
 		}
-		if err != nil {
-			t.Errorf("the proof gives %v", err)
+		f.setOpen("ledger", nil)
+		f.refuses("old")
+		closed := f.takes("closed")
+		if f.takes("restored"); closed.Err() == nil {
+			t.Error("a restore that never opened keeps the placer")
 		}
 	})
 }
 
-func TestKnownLedgersWhoseStoreRefusesTheProofGetARehearsalsCalls(t *testing.T) {
-	var relayed bool
+func TestAPlacerLeavesLedgersThatOpenOnAnotherCopyOfItsStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := Config{Ledgers: []string{"ledger"}, CheckShared: func(context.Context, string) error { return ErrUnwritten }}
-		links := newLinkSet(&placer{ctx: t.Context(), started: time.Now(), config: config})
-		_, err := links.admit("ledger", "real")
-		relayed = err == nil && links.allegiance.doubt.Load() == nil
+		f := newFollower(t, map[string]uint32{})
+		f.posted = 5
+		links := f.takes("restored")
+		f.lives["restored"] = 6
+		if f.confirm(); links.Err() == nil {
+			t.Error("the links last")
+		}
+		f.refuses("restored")
+		f.posted = 6
+		f.takes("restored")
 	})
-	knownbugs.Expect(t, "rehearsal-while-real-store-refuses-writes", relayed, "ledgers that have shown no shared store get calls")
 }

@@ -62,7 +62,7 @@ const forgetAfter = time.Minute
 
 func newLinkSet(p *placer) *linkSet {
 	return &linkSet{
-		placer: p, allegiance: allegiance{turn: semaphore.NewWeighted(1), proofs: map[string]*proof{}},
+		placer: p, allegiance: allegiance{turn: semaphore.NewWeighted(1), askLife: p.relay.askLife},
 		named: map[string]bids.Moment{}, open: map[string]*link{},
 	}
 }
@@ -150,12 +150,15 @@ func (ls *linkSet) maintain(address string) {
 			gap, worthLogging = shortestRedial, true
 		}
 		if wasRefused := refused; !linked {
-			refused = errors.Is(err, ErrOtherStore) || errors.Is(err, errOtherIncarnation)
+			refused = errors.Is(err, errOtherIncarnation)
 			worthLogging = worthLogging || refused && !wasRefused
 		}
 		if worthLogging && p.ctx.Err() == nil {
 			p.log.Warn("no link to a ledger; still trying", "ledger", address, "reason", err)
 			worthLogging = false
+		}
+		if errors.Is(err, errOtherIncarnation) {
+			gap = settleFor
 		}
 		if !sleep.For(p.ctx, gap) {
 			return

@@ -94,7 +94,9 @@ type Local interface {
 //
 // The first write creates a folder; a bucket must exist. Opening makes no
 // request, so a server can start while its store is down.
-func Open(location string) (Store, error) {
+func Open(location string) (Store, error) { return open(location, openFolder) }
+
+func open(location string, openFolder func(path string) (Store, error)) (Store, error) {
 	if location == "" {
 		return nil, errors.New("no blob store given: name a folder or s3://bucket/prefix")
 	}

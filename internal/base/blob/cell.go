@@ -42,6 +42,9 @@ func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
 	list := func() ([]fs.DirEntry, error) { return f.readDir(key) }
 	entries, err := valuesIn(list)
 	if isAbsent(err) || err == nil && len(entries) == 0 {
+		if f.readOnly {
+			return f.readUnconverted(key)
+		}
 		if err = f.convertCell(key); err == nil {
 			entries, err = valuesIn(list)
 		}

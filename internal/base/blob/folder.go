@@ -24,17 +24,23 @@ type folder struct {
 	// found is set once the root is known to have been there. It is then never made again: a write that was under way
 	// when the store was moved would leave a folder in its place.
 	found *atomic.Bool
+	// readOnly keeps reads from mending what they find.
+	readOnly bool
 }
 
-func openFolder(path string) (Store, error) {
+func openFolder(path string) (Store, error) { return newFolder(path, false) }
+
+func newFolder(path string, readOnly bool) (Store, error) {
 	root, err := filepath.Abs(path)
 	if err != nil {
 		return nil, fmt.Errorf("opening the blob folder: %w", err)
 	}
-	f := folder{root, new(atomic.Bool)}
+	f := folder{root, new(atomic.Bool), readOnly}
 	_, err = os.Stat(root)
 	f.found.Store(err == nil)
-	f.sweepStaging()
+	if !readOnly {
+		f.sweepStaging()
+	}
 	return f, nil
 }
 

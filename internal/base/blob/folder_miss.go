@@ -25,7 +25,7 @@ func (f folder) look(path string, operation func() error) error {
 			return err
 		}
 		// Opening the folder has made NFS look again. Other mounts do when asked to make the name.
-		if err = operation(); errors.Is(err, fs.ErrNotExist) && os.Mkdir(path, 0o700) == nil {
+		if err = operation(); errors.Is(err, fs.ErrNotExist) && !f.readOnly && os.Mkdir(path, 0o700) == nil {
 			_ = os.Remove(path) // It had been deleted meanwhile.
 		}
 	}

@@ -38,6 +38,12 @@ func (f folder) convertCell(key string) error {
 	return syncFolder(filepath.Dir(cell))
 }
 
+// readUnconverted is Load for a cell that may still be a file, and must stay one.
+func (f folder) readUnconverted(key string) ([]byte, Version, error) {
+	value, err := os.ReadFile(f.file(key))
+	return value, Version(hex.EncodeToString(value)), fileError(key, err)
+}
+
 func (f folder) setAside(cell string, size int64) error {
 	if size == 0 || size > MaxCell {
 		return fmt.Errorf("a file of %d bytes is in the place of the cell's folder", size)

@@ -115,7 +115,7 @@ func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Sha
 func write(dir string, vault *custody.Vault, shards []ident.Shard, save func(folder, ident.Shard) error) (Label, error) {
 	label := Label{
 		Format: format, ID: rand.Text(), Taken: time.Now().UTC().Truncate(time.Second),
-		Cluster: vault.Root(), Groups: append(slices.Clone(shards), layout.Directory),
+		Cluster: vault.Authority().Root(), Groups: append(slices.Clone(shards), layout.Directory),
 	}
 	return label, setup.WriteFolder(dir, func(dir string) error {
 		for _, group := range label.Groups {
@@ -143,7 +143,7 @@ func open(dir string, vault *custody.Vault) (folder, error) {
 	case f.Format != format:
 		return f, fmt.Errorf("the backup's format is %.40q, and this release reads %q", f.Format, format)
 	case f.Cluster != vault.Root():
-		return f, errors.New("the backup is of another cluster: give the config of one of that cluster's ledgers")
+		return f, errors.New("the backup is of a rehearsal, which cannot be restored, or of another cluster: give the config of one of that cluster's ledgers")
 	}
 	return f, nil
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // One incarnation of a cluster serves from a store. Before it saves anything, or opens after a restore, it ends all the
-// others and claims a life that is later than theirs. It ends none that is running, since it may be only a rehearsal.
+// others and claims a life that is later than theirs. It ends none that is running, since that restore is most likely a mistake.
 
 const (
 	// Each asking costs a running cluster an election, so the pause before the next doubles between these.
@@ -58,9 +58,9 @@ func (s *Server) claimLife(ctx context.Context, d *localDirectory) {
 	})
 }
 
-// Asking again would end a cluster that runs, at its first outage, for a rehearsal that was left on its store.
+// Asking again would end a cluster that runs, at its first outage, for a restore that was started by mistake.
 var errRebuffed = errors.New("the earlier ledgers are still running on this blob store, or were when these started, so these never open: " +
-	"stop the earlier ones and run `capline restore` again, or if this is a rehearsal, give the next one a copy of the store")
+	"stop the earlier ones and run `capline restore` again, or leave them and pass --rehearsal if you only mean to try the backup")
 
 // Lives says what the store knows of the order of the cluster's incarnations, as far as a ledger that starts needs it.
 func (s *Server) Lives(ctx context.Context) (register.Lives, error) {

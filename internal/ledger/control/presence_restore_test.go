@@ -39,7 +39,7 @@ func TestNoHeartbeatIsAnsweredWithTheBackupsPlacers(t *testing.T) {
 	}
 }
 
-func TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved(t *testing.T) {
+func TestARestoredClusterGivesEveryMachineAllItsPlacers(t *testing.T) {
 	w := newWatch()
 	w.state.Restart(layout.Layout{Groups: make([]layout.Group, 1), AddedPlacers: []string{"a:1"}}, nil)
 	expect := func(has, want exchange.Placers) {
@@ -49,19 +49,9 @@ func TestARestoredClusterGivesAMachineOnlyThePlacersThatAreProved(t *testing.T) 
 			t.Errorf("a machine that has %q is told %+v, and should have %q", has, reply, want)
 		}
 	}
-	expect("", "")
+	expect("", "a:1")
 	w.state.Do(directory.Command{Inherit: &directory.Inherit{Facts: []directory.Fact{{Placers: &directory.PlacersFact{Added: []string{"a:1", "b:1"}, Changed: w.state.Version() + 1}}}}})
-	expect("", "")
-	expect("a:1 b:1", "a:1 b:1")
-	expect("a:1", "a:1")
-	w.state.Do(directory.Command{Proved: "b:1"})
-	expect("", "b:1")
-	expect("b:1", "b:1")
-	expect("a:1 b:1", "a:1 b:1")
-	w.state.Placement.AddedPlacers = []string{"a:1", "b:1", "c:1"}
-	expect("b:1", "b:1 c:1")
-	expect("a:1 b:1", "a:1 b:1 c:1")
-	expect("a:1 gone:1", "a:1 b:1 c:1") // A list from before the backup, which its digest does not give away.
-	w.state.Do(directory.Command{Proved: "a:1"})
-	expect("a:1 gone:1", "a:1 b:1 c:1")
+	for _, has := range []exchange.Placers{"", "a:1", "moved:1", "a:1 b:1"} {
+		expect(has, "a:1 b:1")
+	}
 }

@@ -211,7 +211,7 @@ func TestHintsCountTheMachinesThatANewLeaderHasNotHeardFrom(t *testing.T) {
 func TestTheAddedPlacersAreSentOnlyToAMachineThatLacksThem(t *testing.T) {
 	p, added := newPresence(time.Now()), exchange.Placers("c.example:443 d.example:443")
 	for _, now := range []exchange.Placers{"", added} {
-		p.placers.set(now.Addrs(), nil, nil)
+		p.placers, p.placersDigest = now, now.Digest()
 		for _, has := range []exchange.Placers{"", "c.example:443", added} {
 			reply := p.beat(1, 1, exchange.Beat{Placers: has.Digest()}, netip.Addr{}, time.Now())
 			if want := map[bool]exchange.Placers{true: now}[has != now]; reply.Relisted != (has != now) || reply.Placers != want {

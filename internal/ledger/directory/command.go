@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,8 +37,6 @@ type Command struct {
 	Memory   *SetMemory     `json:"memory,omitempty"`
 	Hour     *SeeHour       `json:"hour,omitempty"`
 	ListKey  *SetListKey    `json:"list_key,omitempty"`
-	// Proved is an added placer that has shown that it serves this incarnation.
-	Proved string `json:"proved,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
 	// The cluster's own commands lack it, and so do earlier releases'.
@@ -88,7 +87,7 @@ func refuse(kind error, format string, args ...any) Outcome {
 // Do applies one command.
 func (s *State) Do(c Command) Outcome {
 	if c.Token != (ident.Hash{}) {
-		if err := s.AdmitToken(c.Token); err != nil {
+		if err := cmp.Or(s.AdmitToken(c.Token), s.spareRealJobs(c)); err != nil {
 			return Outcome{Err: err}
 		}
 	}
@@ -142,9 +141,6 @@ func (s *State) Do(c Command) Outcome {
 		return s.seeHour(c.Hour)
 	case c.ListKey != nil:
 		return s.setListKey(c.ListKey)
-	case c.Proved != "":
-		s.dropUnproved(func(addr string) bool { return addr == c.Proved })
-		return Outcome{}
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }

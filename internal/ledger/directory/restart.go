@@ -19,8 +19,6 @@ type Copy struct {
 // What was decided after the backup comes later, by Inherit.
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
-	s.Unproved = l.AddedPlacers
-	s.extendListed()
 	s.RolledBack = 0
 	s.dropUnsavedReleases()
 	for i := range s.Bindings {

@@ -67,9 +67,8 @@ type header struct {
 	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.
 	PlacersChanged uint64 `json:"placers_changed,omitempty"`
 	Tallied        uint64 `json:"tallied,omitempty"`
-	// Unproved and Listed are never changed in place: see placers.go.
-	Unproved []string `json:"unproved,omitempty"`
-	Listed   []string `json:"listed,omitempty"`
+	// Rehearsal tells that this cluster only rehearses another's restore: see rehearsal.go.
+	Rehearsal bool `json:"rehearsal,omitempty"`
 	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.
 	Retold    []roster.Merge `json:"retold,omitempty"`
 	RetoldFor int            `json:"retold_for,omitempty"`
@@ -143,6 +142,5 @@ func (s *State) setLayout(l layout.Layout) Outcome {
 		s.notePlacers()
 	}
 	s.Placement = l
-	s.dropUnproved(func(addr string) bool { return !slices.Contains(l.AddedPlacers, addr) })
 	return Outcome{}
 }

@@ -15,9 +15,6 @@ const ReportPath = "/v1/node/report"
 // ForgetPath is where a ledger takes the address of a placer that it should stop expecting.
 const ForgetPath = "/v1/node/forget-placer"
 
-// ProvedPath is where the directory's leader takes the address of an added placer that serves its incarnation.
-const ProvedPath = "/v1/node/proved-placer"
-
 const surveyTimeout = 1500 * time.Millisecond
 
 // A Report is what one ledger knows without asking any other.

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +15,6 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/layout"
 )
 
 func provedLedgers(t *testing.T) []LedgerConfig {
@@ -27,49 +23,6 @@ func provedLedgers(t *testing.T) []LedgerConfig {
 	prove(t, ledgers[0], ErrStrangeStore)
 	prove(t, ledgers[1], nil)
 	return ledgers
-}
-
-func TestOnlyALedgerThatWritesToThePlacersStorePasses(t *testing.T) {
-	config := provedLedgers(t)[0]
-	ledger := httptest.NewTLSServer(NewWitness(storeOf(t, config), config.Node))
-	defer ledger.Close()
-	check := func(c LedgerConfig, want error) {
-		t.Helper()
-		if err := storeOf(t, c).CheckShared(t.Context(), ledger.Client(), ledger.Listener.Addr().String()); !errors.Is(err, want) {
-			t.Errorf("the check gave %v, and not %v", err, want)
-		}
-	}
-	for range 2 { // The second copy has a trace of this very boot.
-		copied := elsewhere(t, config)
-		if err := os.CopyFS(copied.Blobs, os.DirFS(config.Blobs)); err != nil {
-			t.Fatal(err)
-		}
-		check(copied, ErrOtherStore)
-		check(config, nil)
-	}
-}
-
-func TestALedgerThatCannotWriteIsNotTrustedByAStoreThatListsOnlyOthers(t *testing.T) {
-	config := provedLedgers(t)[0]
-	store, own := storeOf(t, config), config.Layout.Nodes
-	ledger := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		NameLedgers(w, config.Layout)
-		http.Error(w, "the store is full", http.StatusServiceUnavailable)
-	}))
-	defer ledger.Close()
-	other := layout.Node{ID: own[0].ID, Addr: "rehearsal:1"}
-	for _, c := range []struct {
-		posted  []layout.Node
-		trusted bool
-	}{{nil, true}, {own, true}, {[]layout.Node{other, own[1]}, true}, {[]layout.Node{other}, false}} {
-		if err := store.PostLedgers(t.Context(), c.posted); err != nil {
-			t.Fatal(err)
-		}
-		err := store.CheckShared(t.Context(), ledger.Client(), ledger.Listener.Addr().String())
-		if err == nil || errors.Is(err, ErrUnwritten) != c.trusted || errors.Is(err, ErrOtherStore) || !strings.Contains(err.Error(), "the store is full") {
-			t.Errorf("with %v posted, the check gives %v", c.posted, err)
-		}
-	}
 }
 
 // start is a ledger's, with a config that has these tokens, and returns those that it accepts.

@@ -12,10 +12,14 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/ledger/mesh"
 	"capline/internal/proto/layout"
+	"capline/internal/proto/rollcall"
 )
 
 const (
-	signpostFormat  = "capline-ledgers/1"
+	// firstSignpostFormat names no life.
+	signpostFormat, firstSignpostFormat = "capline-ledgers/2", "capline-ledgers/1"
+
+	lifeWithin      = time.Second
 	signpostTimeout = 3 * time.Second
 	maxSignpost     = 1 << 20
 )
@@ -25,25 +29,44 @@ const (
 type signpost struct {
 	Format  string        `json:"format"`
 	Ledgers []layout.Node `json:"ledgers"`
+	rollcall.Life
 }
 
 // PostedLedgers returns the ledgers that were last posted, if any were.
 func (s *Store) PostedLedgers(ctx context.Context) ([]layout.Node, error) {
+	posted, err := s.signpost(ctx)
+	return posted.Ledgers, err
+}
+
+// PostedLife returns the life of those ledgers. It is zero if the store does not say so soon, since no placer must wait for a hung mount.
+func (s *Store) PostedLife(ctx context.Context) rollcall.Life {
+	ctx, cancel := context.WithTimeout(ctx, lifeWithin)
+	defer cancel()
+	select {
+	case read := <-s.reading.DoChan("", func() (any, error) { return s.signpost(context.WithoutCancel(ctx)) }):
+		return read.Val.(signpost).Life
+	case <-ctx.Done():
+		return rollcall.Life{}
+	}
+}
+
+// signpost returns an empty one in place of one that is damaged, which is then written again.
+func (s *Store) signpost(ctx context.Context) (signpost, error) {
 	ctx, cancel := context.WithTimeout(ctx, signpostTimeout)
 	defer cancel()
 	stored, err := s.Get(ctx, s.key("ledgers"))
 	if errors.Is(err, blob.ErrNotFound) {
-		return nil, nil
+		return signpost{}, nil
 	} else if err != nil {
-		return nil, err
+		return signpost{}, err
 	}
 	defer func() { _ = stored.Close() }()
 	var posted signpost
 	text, err := io.ReadAll(io.LimitReader(stored, maxSignpost))
-	if err != nil || decode(text, signpostFormat, &posted) != nil { // A damaged one is as good as none, and is written again.
-		return nil, err
+	if err != nil || decode(text, signpostFormat, &posted) != nil && decode(text, firstSignpostFormat, &posted) != nil {
+		return signpost{}, err
 	}
-	return posted.Ledgers, nil
+	return posted, nil
 }
 
 // FindLedgers has a mesh learn the layout from the ledgers that the store lists, unless its survey found the directory's leader.
@@ -78,13 +101,13 @@ func (c LedgerConfig) Reach(ctx context.Context) (*mesh.Mesh, error) {
 	return ledgers, nil
 }
 
-// PostLedgers makes the store list these ledgers. It writes nothing if the store does already.
-func (s *Store) PostLedgers(ctx context.Context, ledgers []layout.Node) error {
-	posted, err := s.PostedLedgers(ctx)
-	if err != nil || slices.Equal(posted, ledgers) {
+// PostLedgers makes the store list these ledgers, and their life. It writes nothing if the store does already.
+func (s *Store) PostLedgers(ctx context.Context, ledgers []layout.Node, life rollcall.Life) error {
+	posted, err := s.signpost(ctx)
+	if err != nil || slices.Equal(posted.Ledgers, ledgers) && posted.Life == life {
 		return err
 	}
-	text, err := json.Marshal(signpost{signpostFormat, ledgers})
+	text, err := json.Marshal(signpost{signpostFormat, ledgers, life})
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,6 @@ type route struct {
 	addrs   []string
 	known   Added
 	changed func(Added)
-	// checked has, for an added placer, the AddedAsOf that it has passed.
-	checked map[string]Moment
 	// turn counts the addresses given up on.
 	turn    int
 	ackWait time.Duration

@@ -21,12 +21,6 @@ func (l Layout) AddPlacer(addr string) (Layout, error) {
 	return l, nil
 }
 
-// PlacersFor returns what a machine or a caller is to have of the added placers: each that is proved, and each other that it has.
-// An unproved one may be the real cluster's, if this is a rehearsal, or else the only one that its holder can reach.
-func PlacersFor(has, added, unproved []string) []string {
-	return slices.DeleteFunc(slices.Clone(added), func(addr string) bool { return slices.Contains(unproved, addr) && !slices.Contains(has, addr) })
-}
-
 // RemovePlacer undoes AddPlacer.
 func (l Layout) RemovePlacer(addr string) (Layout, error) {
 	i := slices.Index(l.AddedPlacers, addr)

@@ -33,8 +33,6 @@ type NodeHealth struct {
 	Disk string `json:"disk,omitempty"`
 	// Troubles are what it knows to be wrong with the cluster because it leads the directory, each in a sentence.
 	Troubles []string `json:"troubles,omitempty"`
-	// UnprovedPlacers are the added placers that have not shown since a restore that they serve it. Only the directory's leader says.
-	UnprovedPlacers []string `json:"unproved_placers,omitempty"`
 	// Clock says how its clock is wrong.
 	Clock string `json:"clock,omitempty"`
 	// BlobError says why it cannot reach the blob store.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +32,7 @@ func (a *Agent) orderPlacers() {
 // learnPlacers follows the directory's answer to a heartbeat. During a move it waits for the next, since a move holds a rank.
 func (a *Agent) learnPlacers(reply *exchange.BeatReply, now moment) {
 	l, id := a.link, &a.identity
-	if l.scouting || l.move != nil || a.asksAgain(reply, now) || !reply.Relisted && (id.LastResort == "" || id.LastResort == l.address) {
+	if l.scouting || l.move != nil || !reply.Relisted && (id.LastResort == "" || id.LastResort == l.address) {
 		return
 	}
 	if reply.Relisted {
@@ -54,26 +53,3 @@ func (a *Agent) learnPlacers(reply *exchange.BeatReply, now moment) {
 		a.workers.Go(a.saveIdentity)
 	}
 }
-
-// asksAgain puts off an answer that both takes and gives placers, until the next heartbeat has named only those that stay.
-// The directory may not have known the list, and then answers with every placer: in a rehearsal, the real cluster's too.
-// The machine's list changes only once, so it never has fewer placers meanwhile.
-func (a *Agent) asksAgain(reply *exchange.BeatReply, now moment) bool {
-	l, had := a.link, a.identity.Placers.Addrs()
-	if l.staying != nil {
-		if !reply.Relisted {
-			reply.Placers, reply.Relisted = *l.staying, true
-		}
-		l.staying = nil
-		return false
-	}
-	staying := exchange.PlacersOf(slices.DeleteFunc(reply.Placers.Addrs(), func(addr string) bool { return !slices.Contains(had, addr) }))
-	if staying == a.identity.Placers || staying == reply.Placers {
-		return false
-	}
-	l.staying, l.beatAt = &staying, now
-	return true
-}
-
-// namedPlacers is the list whose digest the next heartbeat has.
-func (a *Agent) namedPlacers() exchange.Placers { return *cmp.Or(a.link.staying, &a.identity.Placers) }

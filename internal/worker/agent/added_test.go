@@ -2,16 +2,13 @@ package agent
 
 import (
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
 	"testing"
 
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/layout"
 )
 
 func TestAnAddedPlacerBecomesHomeToItsShareAndNoOtherMachineMoves(t *testing.T) {
@@ -60,42 +57,13 @@ func TestAPlacerThatIsWithdrawnInUseIsTheLastResortUntilAnotherAnswers(t *testin
 	}
 }
 
-// afterRestore has a machine follow a restored directory, which knows only the lists that are part of its own.
-func afterRestore(t *testing.T, had exchange.Placers, added, unproved []string) *Agent {
+func TestAMachineThatMissedAPlacersMoveLearnsOfItInOneHeartbeat(t *testing.T) {
 	idle, _ := net.Pipe()
-	a := &Agent{token: api.Token{Addrs: []string{"a:1"}}, identity: Identity{Placers: had}, log: slog.New(slog.DiscardHandler)}
+	a := &Agent{token: api.Token{Addrs: []string{"a:1"}}, identity: Identity{Placers: "old:1"}, log: slog.New(slog.DiscardHandler)}
 	a.orderPlacers()
 	a.link = &link{conn: tls.Client(idle, nil), address: "a:1", online: true}
-	want := exchange.PlacersOf(layout.PlacersFor(had.Addrs(), added, unproved))
-	for beats := 0; a.link.beatAt == 0 && beats < 3; beats++ {
-		named, answer := a.namedPlacers(), exchange.PlacersOf(added)
-		if named == exchange.PlacersOf(layout.PlacersFor(named.Addrs(), added, added)) {
-			answer = exchange.PlacersOf(layout.PlacersFor(named.Addrs(), added, unproved))
-		}
-		var reply exchange.BeatReply
-		if answer != named {
-			reply = exchange.BeatReply{Relisted: true, Placers: answer}
-		}
-		a.link.beatAt = never
-		if a.learnPlacers(&reply, 0); a.identity.Placers != had && a.identity.Placers != want {
-			t.Errorf("a machine that had %q has %q after %d heartbeats", had, a.identity.Placers, beats+1)
-		}
+	a.learnPlacers(&exchange.BeatReply{Relisted: true, Placers: "new:1"}, 0)
+	if !slices.Equal(slices.Sorted(slices.Values(a.placers)), []string{"a:1", "new:1"}) {
+		t.Errorf("the machine would try %v", a.placers)
 	}
-	return a
-}
-
-func TestAMachineWithAStrangeListLearnsOnlyTheProvedPlacers(t *testing.T) {
-	added, unproved := []string{"real:1", "spare:1", "own:1"}, []string{"real:1", "spare:1"}
-	for _, had := range []exchange.Placers{"gone:1", "gone:1 own:1", "spare:1 gone:1", "own:1 spare:1", "real:1 spare:1 own:1 gone:1", "spare:1", ""} {
-		a, want := afterRestore(t, had, added, unproved), exchange.PlacersOf(layout.PlacersFor(had.Addrs(), added, unproved))
-		if a.identity.Placers != want || a.link.beatAt == 0 || a.namedPlacers() != want {
-			t.Errorf("a machine that had %q has %q and names %q, and should have %q", had, a.identity.Placers, a.namedPlacers(), want)
-		}
-	}
-}
-
-func TestKnownAMachineThatMissedAPlacersMoveHasNoneUntilItIsProved(t *testing.T) {
-	moved := []string{"new:1"}
-	a := afterRestore(t, "old:1", moved, moved)
-	knownbugs.Expect(t, "worker-with-a-moved-placer-gets-none", !slices.Contains(a.placers, moved[0]), fmt.Sprintf("the machine would try %v", a.placers))
 }

@@ -93,7 +93,7 @@ func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 
 // beats is false for a machine that is paused or unfit, so that jobs do not count on it.
 func (a *Agent) beats() bool {
-	return a.wish != Paused && !a.unfit || !a.link.online || a.link.staying != nil
+	return a.wish != Paused && !a.unfit || !a.link.online
 }
 
 // beatsBy reports whether a heartbeat is due by some time. The first beside a bid is due at once, since plans go by that.
@@ -146,7 +146,7 @@ func (a *Agent) owedSince() moment {
 
 func (a *Agent) sealBeat(now moment) wire.Letter {
 	l := a.link
-	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.namedPlacers().Digest(), Version: build.Version()}
+	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version()}
 	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, beat.Append(nil)), now
 	return wire.Letter{Sealed: l.beat}
 }
