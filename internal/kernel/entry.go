@@ -18,7 +18,7 @@ const (
 	opTurn uint8 = iota + 1
 	opFollow
 	opCancelAll
-	// Each of the rest starts with a job's ID.
+	// Each of these starts with a job's ID.
 	opStore
 	opInherit
 	opSetLimit
@@ -34,6 +34,9 @@ const (
 	opSetTickets
 	opList
 	opDrawLot
+	// These name no job.
+	opConfront
+	opStop
 )
 
 const anyLength = 1 << 30
@@ -108,6 +111,12 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 			for _, j := range k.jobs {
 				j.cancel(reason)
 			}
+			k.rolledBack = false
+		case opConfront:
+			lost := k.Lacks(codec.Uint[ident.Machine](&r), codec.Uint[ident.Enrollment](&r), codec.Uint[uint64](&r))
+			k.rolledBack = k.rolledBack || lost
+		case opStop:
+			k.rolledBack = true
 		default:
 			k.command(op, &r)
 		}

@@ -16,6 +16,7 @@
 // can read. A charge that would pass the limit is refused, and the limit never passes the cap. The only other change to an
 // account is a recount from the attempts, as after a merge; an owner who is then over the cap gets no Grant again.
 // [Kernel.follow] skips no merge. A Grant exists only in the outcome of a committed entry, so its charge is durable.
+// Should the log go back in time even so, a machine that remembers more stops the shard by [Entry.Confront].
 //
 // One result. Only [Job.accept]* stores a result, and only for a task that is open. [Job.setVerdict]* never leads back to open.
 //
@@ -52,6 +53,8 @@ type Kernel struct {
 	// barred is indexed by enrollment, and machines by machine.
 	barred   []bool
 	machines []machine
+	// rolledBack: see rollback.go.
+	rolledBack bool
 
 	// jobs is in the order of opening, and so of number. opened counts every job that there has been.
 	jobs   []*Job

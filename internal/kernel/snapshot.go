@@ -12,9 +12,12 @@ import (
 
 // The first bytes of a shard's snapshot, and of an ended job's archive.
 const (
-	SnapshotHeader = "capline kernel 2\n"
+	SnapshotHeader = "capline kernel "
 	ArchiveHeader  = "capline job 3\n"
 )
+
+// snapshotVersion ends the SnapshotHeader. Version 2 lacks the verdict on a rollback.
+const snapshotVersion uint8 = 3
 
 // Snapshot captures the shard, and returns the function that writes it while later entries apply.
 func (k *Kernel) Snapshot() func(io.Writer) error { return image.Capture(SnapshotHeader, k.visit) }
@@ -47,6 +50,11 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 }
 
 func (k *Kernel) visit(im *image.Image) {
+	format := snapshotVersion
+	image.Version(im, &format, snapshotVersion)
+	if im.Check(format >= 2) && format >= 3 {
+		image.Bools(im, &k.rolledBack)
+	}
 	image.Int(im, &k.version)
 	image.Int(im, &k.opened)
 	k.roster.Visit(im)

@@ -122,7 +122,7 @@ func (k *Kernel) turn(t *Turn) {
 	id, enrollment, seq := t.Machine, t.Enrollment, t.Seq
 	// The directory gives out no higher numbers. An attempt has no room for one, and would stand for an owner who was not charged.
 	m := &machine{barred: true}
-	if id <= ident.MaxMachine && enrollment <= ident.MaxEnrollment {
+	if id <= ident.MaxMachine && enrollment <= ident.MaxEnrollment && !k.rolledBack {
 		m = k.machine(id)
 	}
 	if m.enrollment != enrollment {

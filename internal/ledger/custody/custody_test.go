@@ -17,7 +17,7 @@ var (
 	receipt = keys.ReceiptOf(vault.MachineSecret(4, 2).Channel().SealRequest(nil, 1, nil))
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -25,7 +25,7 @@ func check(t *testing.T, err error) {
 }
 
 // order wraps the secret under a key in a new store, and admits the job.
-func order(t *testing.T) *job.Order {
+func order(t testing.TB) *job.Order {
 	vault.UseStore(must.Get(blob.Open(t.TempDir())))
 	o := &job.Order{ID: secret.ID(), Terms: job.Terms{Groups: 100, Cap: 5}, WrappedSecret: must.Get(vault.Wrap(t.Context(), secret))}
 	check(t, vault.Admit(t.Context(), o))

@@ -19,15 +19,16 @@ var (
 
 // A Releaser turns committed outcomes into sealed replies. It keeps scratch space, so each goroutine needs its own.
 type Releaser struct {
-	vault  *Vault
-	parts  []exchange.Part
-	grants []exchange.Grant
-	inputs []exchange.Input
-	plain  []byte
+	vault   *Vault
+	stamper *Stamper
+	parts   []exchange.Part
+	grants  []exchange.Grant
+	inputs  []exchange.Input
+	plain   []byte
 }
 
 // Releaser returns a new Releaser.
-func (v *Vault) Releaser() *Releaser { return &Releaser{vault: v} }
+func (v *Vault) Releaser() *Releaser { return &Releaser{vault: v, stamper: v.Stamper()} }
 
 // Release appends to dst the reply to one turn of a committed entry, with the keys of its grants.
 // The reply is sealed to the machine and enrollment that the entry charged, whoever sent the request.
@@ -50,6 +51,7 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 		}
 	}
 	head.Seq, head.Again, head.Parts = outcome.Seq, outcome.Again, r.parts
+	head.Proof = r.stamper.prove(head.Shard, outcome.Machine, outcome.Enrollment, outcome.Seq)
 	r.plain = head.Append(r.plain[:0])
 	return r.vault.Channel(outcome.Machine, outcome.Enrollment).SealReply(dst, request, r.plain), nil
 }

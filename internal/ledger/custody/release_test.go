@@ -28,7 +28,7 @@ type shard struct {
 	books custody.Books
 }
 
-func newShard(t *testing.T) *shard {
+func newShard(t testing.TB) *shard {
 	dir, members := t.TempDir(), []replica.Member{{Node: 1, Addr: "alone:1"}}
 	check(t, replica.Create(dir, 1, members, nil))
 	host, err := replica.NewHost(replica.Config{Node: 1, Dir: dir, Logger: slog.New(slog.DiscardHandler),

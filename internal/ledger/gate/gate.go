@@ -66,6 +66,7 @@ type Gate struct {
 	mu     sync.Mutex
 	links  map[*link]struct{}
 	claims map[ident.Shard][]byte // the last bulletin of each group that this node leads
+	pulses int64
 	closed bool
 }
 
@@ -112,9 +113,18 @@ func (g *Gate) Announce(bulletin wire.Bulletin) {
 	}
 }
 
+func (g *Gate) eachShard(visit func(*Shard)) {
+	for i := range g.shards {
+		if s := g.shards[i].Load(); s != nil {
+			visit(s)
+		}
+	}
+}
+
 func (g *Gate) pulse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.pulses++
 	var alive int32
 	for l := range g.links {
 		switch silence := l.silentPulses.Add(1); {
@@ -142,8 +152,9 @@ func (g *Gate) attach(l *link) bool {
 	if g.closed || len(g.links) >= maxLinks {
 		return false
 	}
-	g.links[l] = struct{}{}
+	g.links[l], l.attachedAt = struct{}{}, g.pulses
 	g.placers.Add(1)
+	g.eachShard((*Shard).nudge) // A muster may wait for nothing else.
 	var greeting []byte
 	for _, claim := range g.claims {
 		greeting = append(greeting, claim...)
@@ -156,6 +167,7 @@ func (g *Gate) detach(l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.links, l)
+	g.loseLink(l)
 }
 
 func (g *Gate) closeLinks() {

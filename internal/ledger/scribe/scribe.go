@@ -18,6 +18,9 @@ const sealOverhead = 16
 // News returns the commands that tell the kernel what concerns it of an update, or nil if nothing does.
 // A revoked customer's job ends in the entry that brings the revocation, or that opens the job, so no key can leave between the two.
 func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
+	if update.RolledBack && !k.RolledBack() {
+		news = news.Stop()
+	}
 	var bars []feed.Enrollment
 	for _, e := range update.Enrollments {
 		if e.Barred != k.Barred(e.ID) {

@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// The frames of a link. A placer sends Forwards, Gones and Pings, and a ledger node sends the rest.
+// The frames of a link. A placer sends Forwards, Gones, Presents and Pings, and a ledger node sends the rest.
 const (
 	KindForward Kind = iota + 32
 	KindVerdict
@@ -242,6 +242,8 @@ type Bulletin struct {
 	Shard   ident.Shard
 	Term    uint64
 	Leading bool
+	// Call, unless it is zero, is that of a muster. The shard takes no request until that is over.
+	Call uint64
 	// Offer should have no Cards while the shard deals nothing, as when the blob store is down.
 	Offer Offer
 }
@@ -250,7 +252,7 @@ type Bulletin struct {
 func (b *Bulletin) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindBulletin)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, b.Shard), b.Term), b.Leading)
-	dst = codec.AppendUint(codec.AppendUint(dst, b.Offer.Cards), b.Offer.Epoch)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, b.Call), b.Offer.Cards), b.Offer.Epoch)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(b.Offer.Weight*weightUnits)), uint8(b.Offer.Round.Milliseconds()))
 	dst = b.Offer.Needs.append(dst)
 	dst = codec.AppendList(dst, b.Offer.Called[:min(len(b.Offer.Called), MaxCalled)])
@@ -263,7 +265,7 @@ const weightUnits = 1 << 20
 // Decode reads a frame's body.
 func (b *Bulletin) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	*b = Bulletin{Shard: readShard(&r), Term: codec.Uint[uint64](&r), Leading: r.Bool()}
+	*b = Bulletin{Shard: readShard(&r), Term: codec.Uint[uint64](&r), Leading: r.Bool(), Call: codec.Uint[uint64](&r)}
 	b.Offer.Cards, b.Offer.Epoch = codec.Uint[uint64](&r), codec.Uint[uint64](&r)
 	b.Offer.Weight = float64(codec.Uint[uint64](&r)) / weightUnits
 	b.Offer.Round = time.Duration(codec.Uint[uint8](&r)) * time.Millisecond

@@ -1,7 +1,7 @@
 // Package agent is the volunteer's side of Capline. It keeps a queue of tasks from all shards and jobs, decrypts and
 // computes each in memory as soon as a core is free, and reports results in the same message that tops the queue up.
 //
-// It writes nothing to disk but functions' data. After a restart the ledger gives it the tasks that it held again, at no new charge.
+// It writes nothing to disk but its identity and functions' data. After a restart the ledger gives it the tasks that it held again, at no new charge.
 // It reads only the monotonic clock. An idle agent is one goroutine, whose read deadline is its only timer,
 // so that one process can hold thousands.
 package agent
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -51,7 +52,7 @@ type Config struct {
 	DownloadRate int64
 	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
 	Data DataStore
-	// Save keeps an identity that has changed, as it does when the cluster is restored from a backup or gains a placer.
+	// Save keeps an identity that has changed, as it does with new stamps, and when the cluster is restored or gains a placer.
 	Save func(Identity) error
 	// Loader may be shared by many agents, which then compile each module once.
 	Loader *function.Loader
@@ -154,6 +155,7 @@ type Agent struct {
 	mu       sync.Mutex
 	identity Identity
 	channel  keys.Channel
+	stamps   stampBook
 	// wish is "", or the Paused, Draining or Leaving that the volunteer asked for.
 	wish      State
 	suspended bool
@@ -245,6 +247,8 @@ func New(identity Identity, config Config) (*Agent, error) {
 		config.Loader = new(function.Loader)
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), born: time.Now(), instance: rand.Uint64()}
+	a.stamps.latest = Stamps{}
+	maps.Copy(a.stamps.latest, identity.Stamps)
 	a.adopt(identity)
 	a.orderPlacers()
 	if config.Fresh {

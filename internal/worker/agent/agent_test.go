@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -358,9 +359,10 @@ func TestHooksSeeEveryReportOnce(t *testing.T) {
 func TestAnIdentitySurvivesJSONAndKeepsItsSecretsOutOfText(t *testing.T) {
 	c, _ := startJob(t, 1)
 	identity := c.Identity(7)
+	identity.Stamps = agent.Stamps{3: {Seq: 1<<63 + 1, Proof: exchange.Proof{1, 15: 2}}}
 	saved, _ := json.Marshal(identity)
 	var loaded agent.Identity
-	if err := json.Unmarshal(saved, &loaded); err != nil || loaded != identity {
+	if err := json.Unmarshal(saved, &loaded); err != nil || !reflect.DeepEqual(loaded, identity) {
 		t.Fatalf("it came back changed: %v", err)
 	}
 	if text := fmt.Sprintf("%v %+v", identity, identity); strings.Contains(text, identity.Invitation) {

@@ -49,7 +49,8 @@ func FuzzARecordThatIsReadCanBeSavedUnchanged(f *testing.F) {
 			return
 		}
 		saved, _ := json.Marshal(first)
-		if second, err := parseRecord(saved); err != nil || second != first {
+		second, err := parseRecord(saved)
+		if again, _ := json.Marshal(second); err != nil || string(again) != string(saved) || second.Settings != first.Settings || second.Totals != first.Totals {
 			t.Errorf("%q came back as %q: %v", data, saved, err)
 		}
 	})

@@ -1,0 +1,40 @@
+package custody
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// A Stamper makes and checks the stamps of replies. It keeps scratch space, so each goroutine needs its own.
+//
+// Only Release makes one, and so only of a number that is committed. The key is the incarnation's, since a restored shard
+// rightly lacks the numbers that were spent after its backup. An incarnation that lets jobs go on must keep the key with them.
+type Stamper struct {
+	mac     hash.Hash
+	scratch [sha256.Size]byte
+}
+
+// Stamper returns a new Stamper.
+func (v *Vault) Stamper() *Stamper {
+	key := v.Derive("stamps of replies " + v.incarnation.String())
+	return &Stamper{mac: hmac.New(sha256.New, key[:])}
+}
+
+func (s *Stamper) prove(shard ident.Shard, machine ident.Machine, enrollment ident.Enrollment, seq uint64) exchange.Proof {
+	said := binary.BigEndian.AppendUint32(s.scratch[:0], uint32(shard))
+	said = binary.BigEndian.AppendUint64(said, uint64(machine)<<32|uint64(enrollment))
+	s.mac.Reset()
+	s.mac.Write(binary.BigEndian.AppendUint64(said, seq))
+	return exchange.Proof(s.mac.Sum(s.scratch[:0]))
+}
+
+// Genuine reports whether a shard gave a machine this stamp.
+func (s *Stamper) Genuine(shard ident.Shard, machine ident.Machine, enrollment ident.Enrollment, stamp exchange.Stamp) bool {
+	proof := s.prove(shard, machine, enrollment, stamp.Seq)
+	return hmac.Equal(proof[:], stamp.Proof[:])
+}

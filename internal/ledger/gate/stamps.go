@@ -1,0 +1,105 @@
+package gate
+
+import (
+	"time"
+
+	"capline/internal/policy"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// An attendee is a machine that has answered a muster.
+type attendee struct {
+	wire.Hello
+	exchange.Present
+}
+
+// notePresent queues a machine's answer to a muster. A late one still has a stamp to judge.
+func (l *link) notePresent(frame *wire.Present) {
+	s, a := l.gate.shards[frame.Shard].Load(), attendee{Hello: frame.Hello}
+	if s == nil || !s.open.Load() {
+		return // The next leader calls again.
+	}
+	plaintext, err := l.gate.config.Vault.OpenRequest(l.plaintext[:0], a.Machine, a.Enrollment, wire.MusterShard, frame.Sealed)
+	if err != nil || a.Present.Decode(plaintext) != nil {
+		l.gate.metrics.refusals.Inc()
+		return
+	}
+	l.plaintext = plaintext
+	s.enqueue(func() bool {
+		if len(s.queue.attendees) < queueEntries*fullTurns {
+			s.queue.attendees = append(s.queue.attendees, a)
+		}
+		return true
+	})
+}
+
+// judgeStamps begins the entry with the first stamp that the shard seems to have forgotten, so that no turn comes before the verdict.
+// One is enough: if the log acquits it, this leader was out of date, and the rest are not heard.
+func (s *Shard) judgeStamps(f *flight) (sound bool) {
+	for _, a := range f.asks {
+		if s.confront(a.Machine, a.Enrollment, a.Request.Stamp) {
+			return false
+		}
+	}
+	for _, a := range f.attendees {
+		if s.confront(a.Machine, a.Enrollment, a.Stamp) {
+			return false
+		}
+		s.muster.Hear(a.Call, a.Enrollment)
+	}
+	return true
+}
+
+func (s *Shard) confront(machine ident.Machine, enrollment ident.Enrollment, stamp exchange.Stamp) bool {
+	forgotten := s.kernel.Lacks(machine, enrollment, stamp.Seq) && s.stamper.Genuine(s.id, machine, enrollment, stamp)
+	if forgotten {
+		spent, _ := s.kernel.Seq(machine)
+		s.gate.config.Logger.Warn("a machine shows a stamp that this replica lacks", "shard", s.id, "machine", machine, "stamped", stamp.Seq, "recorded", spent)
+		s.entry = s.entry.Confront(machine, enrollment, stamp.Seq)
+	}
+	return forgotten
+}
+
+// advanceMuster counts only the time in which machines could hear the call, and only once the directory has said who they are.
+func (s *Shard) advanceMuster(p *policy.Policy, conditions policy.Conditions) {
+	if call := s.muster.Call(); call == 0 || call != s.tenure.call || conditions.Placers == 0 || !p.Informed() {
+		return
+	}
+	count := s.muster.Advance(conditions.Elapsed, p)
+	log := s.gate.config.Logger.Info
+	if count.Present < count.Needed {
+		log = s.gate.config.Logger.Warn
+	}
+	if count.Over() && count.Needed > 0 {
+		log("the wait after a cold start is over, and no machine has shown a rollback",
+			"shard", s.id, "owners_heard", count.Present, "owners_wanted", count.Needed, "waited", count.Waited.Round(time.Millisecond))
+	}
+}
+
+// takesTurns reports whether machines' requests may go into the log.
+func (s *Shard) takesTurns() bool {
+	return s.open.Load() && s.muster.Call() == 0 && !s.rolledBack.Load()
+}
+
+// noteVerdict has the placers keep their requests, as they do for a shard with no leader. The caller holds the tenure's lock.
+func (s *Shard) noteVerdict() {
+	if !s.rolledBack.Load() {
+		s.rolledBack.Store(true)
+		s.gate.Announce(wire.Bulletin{Shard: s.id, Term: s.tenure.term})
+		s.gate.config.Logger.Error("the shard has stopped, since a machine has proved that the cluster was rolled back: see `capline cluster status`", "shard", s.id)
+	}
+}
+
+// loseLink begins a muster on every shard if the links that are left are all new: none was there when this one was last heard.
+// No connection outlasts a rollback of its host, so until then this ledger has had one unbroken history. The caller holds the lock.
+func (g *Gate) loseLink(lost *link) {
+	heardAt := g.pulses - int64(lost.silentPulses.Load())
+	for l := range g.links {
+		if l.attachedAt < heardAt {
+			return
+		}
+	}
+	g.eachShard(func(s *Shard) { s.muster.Begin() })
+}

@@ -1,0 +1,70 @@
+package gate
+
+import (
+	"testing"
+
+	"capline/internal/kernel"
+	"capline/internal/policy"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// answerCall has the machines of some owners, from the first on, answer a call. It returns once the shard has counted them.
+func (r *rig) answerCall(call uint64, owners ident.Machine) {
+	for machine := ident.Machine(1); machine <= owners; machine++ {
+		hello := wire.Hello{Machine: machine, Enrollment: ident.Enrollment(machine)}
+		sealed := r.gate.config.Vault.Channel(hello.Machine, hello.Enrollment).SealRequest(nil, wire.MusterShard, exchange.Present{Call: call}.Append(nil))
+		r.out.Send((&wire.Present{Shard: 1, Hello: hello, Sealed: sealed}).Append(nil))
+	}
+	r.send(&wire.Forward{Shard: 2})
+	r.reads()
+}
+
+func TestAColdShardHearsNoRequestUntilHalfOfTheOwnersHaveAnsweredItsCall(t *testing.T) {
+	r := newRig(t)
+	r.gate.eachShard(func(s *Shard) { s.muster.Begin() })
+	r.reads()
+	call := r.shard.muster.Call()
+	r.answerCall(call+2, 50)
+	r.answerCall(call, 24)
+	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Retry {
+		t.Errorf("with 24 of 50 owners, the verdict is %+v", verdict)
+	}
+	r.answerCall(call, 25)
+	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Answered {
+		t.Errorf("with 25, the verdict is %+v", verdict)
+	}
+}
+
+func TestAForgedStampStopsNothing(t *testing.T) {
+	r := newRig(t)
+	_, reply := r.send(r.forward(1, firstAsk))
+	forged := firstAsk
+	forged.Stamp = exchange.Stamp{Seq: 1 << 40, Proof: reply.Proof}
+	if _, reply = r.send(r.forward(2, forged)); len(reply.Parts) != 1 {
+		t.Errorf("the reply is %+v", reply)
+	}
+	check(t, r.shard.Do(t.Context(), nil, func(k *kernel.Kernel, _ *policy.Policy) {
+		if k.RolledBack() {
+			t.Error("the shard has stopped")
+		}
+	}))
+}
+
+func TestAMusterBeginsOnceEveryLinkIsNewerThanTheLastWordOfOneThatIsLost(t *testing.T) {
+	r := newRig(t)
+	g := &Gate{links: map[*link]struct{}{}, pulses: 100}
+	g.shards[1].Store(r.shard)
+	first, second, late := &link{attachedAt: 1}, &link{attachedAt: 2}, &link{attachedAt: 95}
+	for _, l := range []*link{first, second, late} {
+		g.links[l] = struct{}{}
+	}
+	if g.detach(first); r.shard.muster.Call() != 0 {
+		t.Error("one placer's loss began a muster")
+	}
+	second.silentPulses.Store(10)
+	if g.detach(second); r.shard.muster.Call() == 0 {
+		t.Error("a link that opened beside a dead one passed for an old one")
+	}
+}

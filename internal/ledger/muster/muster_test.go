@@ -1,0 +1,56 @@
+package muster_test
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/ledger/muster"
+	"capline/internal/proto/ident"
+)
+
+// A census has owners from 1 up. Enrollments above a million are merged into the first.
+type census int
+
+func (c census) KnownOwners() int { return int(c) }
+
+func (c census) KnownOwner(e ident.Enrollment) (ident.Enrollment, bool) {
+	if e > 1e6 {
+		return 1, true
+	}
+	return e, int(e) <= int(c)
+}
+
+func TestItWaitsForHalfOfTheOwnersOrAFewHundred(t *testing.T) {
+	for owners, needed := range map[census]ident.Enrollment{0: 0, 1: 1, 2: 2, 3: 2, 5: 3, 40: 20, 500_000: 256} {
+		var m muster.Muster
+		m.Begin()
+		var heard ident.Enrollment
+		for !m.Advance(0, owners).Over() {
+			heard++
+			m.Hear(m.Call(), heard)
+		}
+		if heard != needed || m.Call() != 0 {
+			t.Errorf("of %d owners it waited for %d", owners, heard)
+		}
+	}
+}
+
+func TestNoCheatOrPlacerCutsTheMinuteShort(t *testing.T) {
+	var m muster.Muster
+	m.Begin()
+	earlier := m.Call()
+	m.Hear(earlier, 2)
+	m.Advance(muster.Patience-time.Second, census(4))
+	m.Begin()
+	m.Hear(earlier, 3)
+	m.Excuse(earlier)
+	for _, cheat := range []ident.Enrollment{1, 1, 1e6 + 1, 1e6 + 2, 77} {
+		m.Hear(m.Call(), cheat)
+	}
+	if count := m.Advance(muster.Patience-time.Second, census(4)); m.Call() == 0 {
+		t.Fatalf("it is over at %+v", count)
+	}
+	if count := m.Advance(time.Second, census(4)); m.Call() != 0 {
+		t.Errorf("it goes on at %+v", count)
+	}
+}

@@ -1,0 +1,92 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// saveStampsEvery spares the volunteer's disk. Any stamp from after the moment to which a cluster went back proves that it did,
+// so a crash costs only the proof of so short a loss.
+const saveStampsEvery = time.Second
+
+// Stamps has each shard's latest word on the machine's numbers, by which the machine can prove that the cluster was rolled back.
+type Stamps map[ident.Shard]exchange.Stamp
+
+// EarlierStamps are an incarnation's that a restore has ended. A rollback to before that restore would bring it back.
+type EarlierStamps struct {
+	Incarnation ident.Hash `json:"incarnation"`
+	Stamps      Stamps     `json:"stamps"`
+}
+
+// earlierKept bounds the incarnations whose stamps a machine keeps.
+const earlierKept = 4
+
+// A stampBook is the stamps as they are now. Those in the Identity are a copy for saving, which is never changed in place.
+type stampBook struct {
+	latest          Stamps
+	unsaved, saving bool
+}
+
+// changeIncarnation follows a new enrollment. Unless the machine has that incarnation's own stamps it goes on showing
+// those that it has, since it is for the shards to say whether they still count.
+func (b *stampBook) changeIncarnation(from ident.Hash, to *Identity) {
+	if to.Incarnation != from {
+		earlier := append(slices.Clone(to.EarlierStamps), EarlierStamps{from, maps.Clone(b.latest)})
+		if i := slices.IndexFunc(earlier, func(e EarlierStamps) bool { return e.Incarnation == to.Incarnation }); i >= 0 {
+			maps.Copy(b.latest, earlier[i].Stamps)
+			earlier = slices.Delete(earlier, i, i+1)
+		}
+		to.EarlierStamps = earlier[max(0, len(earlier)-earlierKept):]
+	}
+	to.Stamps = maps.Clone(b.latest)
+}
+
+// keepStamp takes a reply's stamp if it is higher. It gives one up for a lower only if the shard has judged it, as the stamp
+// of the letter that the reply closes. The shard would have stopped if that had proved anything, so it was another incarnation's.
+func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
+	book, stamp := &a.stamps, exchange.Stamp{Seq: reply.Seq, Proof: reply.Proof}
+	kept := book.latest[l.shard]
+	if judged := closes && kept == l.shown; stamp == kept || stamp.Seq <= kept.Seq && (!judged || kept.Seq == 0) {
+		return
+	}
+	book.latest[l.shard], book.unsaved = stamp, true
+	if a.config.Save != nil && !book.saving {
+		book.saving = true
+		a.workers.Go(a.saveStamps)
+	}
+}
+
+// saveStamps saves at once, and then after each pause for as long as there is news. Run's end cuts a pause short.
+func (a *Agent) saveStamps() {
+	for a.copyStamps() {
+		a.saveIdentity()
+		sleep.For(a.ctx, saveStampsEvery)
+	}
+}
+
+func (a *Agent) copyStamps() (changed bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	book := &a.stamps
+	book.saving, book.unsaved = book.unsaved, false
+	a.identity.Stamps = maps.Clone(book.latest)
+	return book.saving
+}
+
+// handleMuster shows a shard its stamp, whatever else the machine is doing.
+func (a *Agent) handleMuster(body []byte) error {
+	var muster wire.Muster
+	if err := muster.Decode(body); err != nil {
+		return err
+	}
+	answer := exchange.Present{Call: muster.Call, Stamp: a.stamps.latest[muster.Shard]}
+	frame := wire.Present{Shard: muster.Shard, Hello: *a.hello(), Sealed: a.channel.SealRequest(nil, wire.MusterShard, answer.Append(nil))}
+	a.link.out = frame.Append(a.link.out)
+	return nil
+}
