@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -114,8 +115,13 @@ type Transcript struct {
 }
 
 // Transcript fetches all that an audit of a job needs. It checks only that the keys are those that the token pins.
+// A reissued token needs the customer's key too, which is in a [Client.SharedLogin] and in [Options.SentDir].
 func (c *Client) Transcript(ctx context.Context, id JobID) (Transcript, error) {
-	head, err := api.Transcript.Call(ctx, c.caller, api.JobRef{Job: id})
+	return withPass(ctx, c, func(pass ident.Hash) (Transcript, error) { return c.transcript(ctx, id, pass) })
+}
+
+func (c *Client) transcript(ctx context.Context, id JobID, pass ident.Hash) (Transcript, error) {
+	head, err := api.Transcript.Call(ctx, c.caller, api.TranscriptRequest{Job: id, Pass: pass})
 	if err != nil {
 		return Transcript{}, err
 	}
@@ -126,7 +132,7 @@ func (c *Client) Transcript(ctx context.Context, id JobID) (Transcript, error) {
 	streams, ctx := errgroup.WithContext(ctx)
 	for i := range shares {
 		streams.Go(func() (err error) {
-			shares[i], err = c.records(ctx, id, head.Records*i/recordStreams, head.Records*(i+1)/recordStreams)
+			shares[i], err = c.records(ctx, id, pass, head.Records*i/recordStreams, head.Records*(i+1)/recordStreams)
 			return err
 		})
 	}
@@ -136,9 +142,9 @@ func (c *Client) Transcript(ctx context.Context, id JobID) (Transcript, error) {
 	return Transcript{Head: head, Records: slices.Concat(shares[:]...)}, nil
 }
 
-func (c *Client) records(ctx context.Context, id JobID, from, to int) (records [][]byte, err error) {
+func (c *Client) records(ctx context.Context, id JobID, pass ident.Hash, from, to int) (records [][]byte, err error) {
 	for from < to {
-		page, err := api.Records.Call(ctx, c.caller, api.RecordsRequest{Job: id, From: from, To: to})
+		page, err := api.Records.Call(ctx, c.caller, api.RecordsRequest{Job: id, From: from, To: to, Pass: pass})
 		if err != nil {
 			return nil, err
 		}

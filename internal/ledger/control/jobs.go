@@ -161,7 +161,10 @@ func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.R
 	return api.ResultsPage{Page: found.Attached, Next: found.Next, More: found.More}, err
 }
 
-func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
+func (c *caller) transcript(ctx context.Context, ref api.TranscriptRequest) (api.TranscriptHead, error) {
+	if err := c.checkPass(ctx, ref.Pass); err != nil {
+		return api.TranscriptHead{}, err
+	}
 	bound, found, err := c.ask(ctx, ref.Job, query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true})
 	if err == nil && bound.Archive != nil {
 		err = c.directory.awaitMergesSaved(ctx)
@@ -186,6 +189,9 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 }
 
 func (c *caller) records(ctx context.Context, request api.RecordsRequest) (page api.RecordsPage, err error) {
+	if err := c.checkPass(ctx, request.Pass); err != nil {
+		return page, err
+	}
 	_, found, err := c.ask(ctx, request.Job, query{Records: &request})
 	if err == nil {
 		err = page.UnmarshalBinary(found.Attached)

@@ -75,6 +75,7 @@ func routes() map[string]handler {
 	handle(h, api.Resume, quick, (*caller).resume)
 	handle(h, api.Delete, slow, (*caller).delete)
 	handle(h, api.DeleteRuns, slow, (*caller).deleteRuns)
+	handle(h, api.GetPass, quick, (*caller).sealPass)
 	handle(h, api.Transcript, slowPaged, (*caller).transcript)
 	handle(h, api.Records, paged, (*caller).records)
 	handle(h, api.Lists, slowPaged, (*caller).lists)

@@ -39,7 +39,7 @@ var (
 	// Delete ends the job if need be, and removes its input, results and transcript. Its ID is never free again.
 	// It may answer while some of that is pending. Repeat it to see how far it has got.
 	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: customers, Dated: true}
-	Transcript = Method[JobRef, TranscriptHead]{Name: "transcript", Roles: customers}
+	Transcript = Method[TranscriptRequest, TranscriptHead]{Name: "transcript", Roles: customers}
 	Records    = Method[RecordsRequest, RecordsPage]{Name: "records", Roles: customers}
 )
 
@@ -180,8 +180,9 @@ const OwnerNumber = "number:"
 
 // A GivenRequest names an owner by the name or the number of any of its enrollments.
 type GivenRequest struct {
-	Job   ident.Job `json:"job"`
-	Owner string    `json:"owner"`
+	Pass  ident.Hash `json:"pass,omitzero"`
+	Job   ident.Job  `json:"job"`
+	Owner string     `json:"owner"`
 }
 
 // A Given is the groups that an owner got keys to, in all Runs of some documents. It has no names, which are the operator's to give.

@@ -40,9 +40,10 @@ func (p *ResultsPage) UnmarshalBinary(data []byte) error {
 
 // A RecordsRequest asks for a transcript's records from number From up to, but not including, To.
 type RecordsRequest struct {
-	Job  ident.Job `json:"job"`
-	From int       `json:"from"`
-	To   int       `json:"to"`
+	Job  ident.Job  `json:"job"`
+	From int        `json:"from"`
+	To   int        `json:"to"`
+	Pass ident.Hash `json:"pass,omitzero"`
 }
 
 // A RecordsPage has the first of the records asked for, and at least one if any was.
