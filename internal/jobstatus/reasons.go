@@ -79,7 +79,7 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 	}
 	reason += fmt.Sprintf("; %d more owners would be enough", max(s.Missing, s.MissingAtThatRate))
 	if s.MissingAtThatRate > s.Missing {
-		reason += fmt.Sprintf(" if attempts go on being lost as they have, which has cost %d reads, and %d if no more are", s.Wasted, s.Missing)
+		reason += fmt.Sprintf(" if owners go on leaving or losing attempts as they have, which has cost room for %d reads, and %d if none do", s.Lost, s.Missing)
 	}
 	if s.Unfit > 0 {
 		reason += fmt.Sprintf(" (the machines of %d others keep failing, take no work, or lack the memory or disk: see --function-memory and --data)", s.Unfit)

@@ -51,7 +51,7 @@ func TestTheCapThatIsAdvisedNeedsNoOwnerWhoIsOffline(t *testing.T) {
 	}
 }
 
-// Every owner's sessions end with some tasks in hand, which it never takes up again.
+// Every owner gives back a share of its tasks, and never does those.
 func TestTheOwnersThatAreMissingAllowForAttemptsThatGoOnBeingLost(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(30) {
@@ -74,6 +74,36 @@ func TestTheOwnersThatAreMissingAllowForAttemptsThatGoOnBeingLost(t *testing.T) 
 		s := f.held(j, job.HoldOwners, time.Hour)
 		if enroll(s.OwnersMissing); !f.runUntil(time.Hour, j.Ended) {
 			t.Errorf("seed %d loses %.2f: it was held because %s, and then because %s", seed, share, s.Reason, f.status(j).Reason)
+		}
+	}
+}
+
+// Each owner, old or new, stays for about 24 tasks' time and leaves for good.
+func TestTheOwnersThatAreMissingAllowForShortSessions(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		f, ends := newFleet(t, seed), map[*machine]time.Duration{}
+		f.step = 500 * time.Millisecond
+		f.takes(20*time.Second, 20*time.Second)
+		enroll := func(owners int) {
+			for _, m := range f.enroll(owners, 1) {
+				m.cores, ends[m] = 2, f.now+time.Duration(f.random.ExpFloat64()*float64(8*time.Minute))
+			}
+		}
+		f.eachStep = func() {
+			for _, m := range f.machines {
+				if f.now >= ends[m] && m.awayUntil == 0 {
+					f.drop(m, 1000*time.Hour)
+					f.setPresence([]*machine{m}, roster.Seen)
+				}
+			}
+		}
+		asked := terms(400, 40)
+		enroll(asked.Plan(0).OwnersNeeded + 2)
+		j := f.submit(asked)
+		s := f.held(j, job.HoldOwners, time.Hour)
+		if enroll(s.OwnersMissing); !f.runUntil(30*time.Minute, j.Ended) {
+			t.Errorf("seed %d: it was held because %s, and then because %s", seed, s.Reason, f.status(j).Reason)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"math"
+
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -33,9 +35,9 @@ func (s *stall) describe(data *dataWait) job.Shortage {
 	if !short.Hopeless && !s.budget.unproven && !data.lasts && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
 		short.Missing = int(max(1, min(int64(short.Missing), short.Reads)))
 	}
-	if short.Wasted = s.wasted(); short.Wasted > 0 {
+	if short.Lost = s.lost(); short.Lost > 0 {
 		// The last tasks lack different readers rather than room, and lose those at the same rate.
-		short.MissingAtThatRate = outlook.Missing(there, s.withWaste(short.Reads, short.Wasted), int(s.withWaste(int64(short.Missing), short.Wasted)))
+		short.MissingAtThatRate = outlook.Missing(there, s.withLoss(short.Reads, short.Lost), int(s.withLoss(int64(short.Missing), short.Lost)))
 	}
 	short.Liftable = short.Limit < j.terms.HighestLimit() && !s.isPastHelp()
 	return short
@@ -48,11 +50,17 @@ func (s *stall) wasted() int64 {
 	return max(0, s.ownReads()+s.budget.needs()+s.budget.wanted-clean)
 }
 
-// withWaste is what so many useful reads take if the job goes on wasting as it has. The rate is taken as if the job's slack
-// had been read to good use too, or a loss at the very start would set it.
-func (s *stall) withWaste(reads, wasted int64) int64 {
-	useful := max(0, s.ownReads()-wasted) + max(1, s.job.terms.Slack())
-	return reads + (reads*wasted+useful-1)/useful
+// lost adds to those the attempts whose owners have yet to come back, and the room that owners had left when they went away.
+func (s *stall) lost() int64 {
+	hasLeft := func(e ident.Enrollment) bool { return s.hasDrawn(e) && !s.fleet.isThere(e) }
+	return s.wasted() + s.budget.recalled + s.budget.headroomOf(s.fleet.known, hasLeft).Under(s.job.Limit())
+}
+
+// withLoss is how much it takes to put so much to use, if the job goes on losing as it has. The rate is taken as if the job's
+// slack had been read to good use too, or a loss at the very start would set it.
+func (s *stall) withLoss(needed, lost int64) int64 {
+	useful := max(0, s.ownReads()-s.wasted()-s.budget.recalled) + max(1, s.job.terms.Slack())
+	return needed + int64(math.Ceil(float64(needed)*float64(lost)/float64(useful)))
 }
 
 // ownReads leaves out those of earlier runs.

@@ -71,7 +71,7 @@ type Shortage struct {
 	// Missing is how many more owners would be enough, and Liftable tells that a resume would raise the limit.
 	Missing  int
 	Liftable bool
-	// Wasted counts the reads that lost attempts and retries have cost. If that goes on, it takes MissingAtThatRate.
-	Wasted            int64
+	// Lost counts the reads that lost attempts and retries have cost, and that owners had room for when they left. If that goes on, it takes MissingAtThatRate.
+	Lost              int64
 	MissingAtThatRate int
 }
