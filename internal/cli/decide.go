@@ -56,7 +56,7 @@ func (a *app) resumeCommand() *cobra.Command {
   overrun   the job goes on without that owner, and the overrun stays on the record
   disputed  the job goes on, with those rows marked
   failing   the job goes on, although most tasks have failed so far
-  parked    the parked tasks get further readers; with --give-up the job ends without them
+  parked    the parked tasks get further readers, or else their old ones try again; with --give-up the job ends without them
   owners    the limit rises, up to the cap, to what the owners who are reachable need
 
 ` + jobHelp,

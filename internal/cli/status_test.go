@@ -20,7 +20,7 @@ func TestStatusAndTheBarSayWhereAJobStands(t *testing.T) {
 		{job.Status{Stored: 250}, "250 of 1,000 groups so far", "25% uploaded"},
 		{job.Status{Stored: 1000, Parked: 2}, "2 tasks parked", "2 parked"},
 		{job.Status{Stored: 1000, Reason: "the store is away"}, "the store is away", "the store is away"},
-		{job.Status{Stored: 1000, Skipped: 990, Accepted: 5}, "5 of 10 groups accepted (50%)", "50%  5 of 10 groups"},
+		{job.Status{Stored: 1000, Skipped: 990, Accepted: 5}, "50% done: 5 of 10 groups accepted", "50%  5 of 10 groups"},
 	} {
 		var out, bar bytes.Buffer
 		c.status.State, c.status.Terms = job.Running, terms
