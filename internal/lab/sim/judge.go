@@ -1,47 +1,11 @@
 package sim
 
 import (
-	"time"
-
 	"capline/client"
 	"capline/internal/customer/audit"
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/scenario"
 )
-
-// rolledBackFor is how long machines and customers try a cluster that was rolled back.
-const rolledBackFor = 6 * time.Second
-
-func (w *world) copyAllDisks() {
-	for _, p := range w.ledgers {
-		w.copies = append(w.copies, w.copyVolume(p.volume))
-	}
-	w.disksCopied.Store(time.Now().UnixNano())
-	w.say("every ledger's disk is copied")
-}
-
-// rollBackAll puts every ledger back on its copy, which the cluster must find out.
-func (w *world) rollBackAll() {
-	_, err := w.operator.Invite(w.ctx, client.Owner, "latecomer") // so that the directory has surely moved on
-	w.demand(err, "inviting")
-	for _, j := range w.jobs {
-		w.demand(j.Refresh(w.ctx), j.Name) // the last chance to hear of an overrun
-	}
-	w.note("all rolled back", namesOf(w.ledgers))
-	w.rolledBack.Store(true)
-	var restarts []func()
-	for i, p := range w.ledgers {
-		restarts = append(restarts, w.swapVolume(p, w.copies[i]))
-	}
-	w.rolledBackAt = time.Now()
-	inTurn(restarts...)()
-	for time.Since(w.rolledBackAt) < rolledBackFor {
-		for _, j := range w.jobs {
-			time.Sleep(lookEvery)
-			w.demand(j.Sample(w.ctx), j.Name)
-		}
-	}
-}
 
 // judge holds what the job's machines and customer saw against the promises, with the drills' checker and the audit.
 func (w *world) judge(j *job) {

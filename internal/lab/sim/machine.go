@@ -34,6 +34,21 @@ type machine struct {
 	identity agent.Identity
 	// barred is set before the operator first asks to suspend or revoke the machine's owner.
 	barred atomic.Bool
+	// forgets is set for a cheat, which starts with no stamps.
+	forgets atomic.Bool
+}
+
+func (m *machine) saved() agent.Identity {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.identity
+}
+
+func (m *machine) save(identity agent.Identity) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.identity = identity
+	return nil
 }
 
 func (w *world) addMachines() {
@@ -55,9 +70,14 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	if w.rolledBack.Load() && client.CodeOf(err) == client.RolledBack { // it came too late to enroll
 		return nil
 	}
+	if m.forgets.Load() {
+		identity.Stamps = nil
+	} else if m.class.Lie+m.class.Fail > 0 && !w.calm.Load() {
+		identity.Stamps = m.forgeStamps(identity.Stamps)
+	}
 	if err == nil {
 		var running *agent.Agent
-		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Hooks: agent.Hooks{
+		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Save: m.save, Hooks: agent.Hooks{
 			WrapConn: link.New(link.Shape{}).Carry, Granted: m.takeKeys, Unread: m.missKeys, Reporting: m.recordReports, Attempt: m.attempt,
 			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },
 		}}))
@@ -73,18 +93,14 @@ func (m *machine) run(ctx context.Context, h *host) error {
 }
 
 func (m *machine) enroll(ctx context.Context, line *process) (identity agent.Identity, err error) {
-	m.mu.Lock()
-	identity = m.identity
-	m.mu.Unlock()
+	identity = m.saved()
 	for identity.Machine == 0 && ctx.Err() == nil && (err == nil || client.CodeOf(err) == client.Unavailable) {
 		tooLate := m.world.rolledBack.Load()
 		if identity, err = agent.EnrollVia(ctx, line.dial, identity); err == nil {
 			if tooLate {
 				m.world.failf("rollback: the cluster still enrolled %s", m.name)
 			}
-			m.mu.Lock()
-			m.identity = identity
-			m.mu.Unlock()
+			err = m.save(identity)
 		}
 	}
 	return identity, errors.Join(err, ctx.Err())

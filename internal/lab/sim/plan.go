@@ -15,7 +15,7 @@ const (
 	allReturn ending = "all return"
 	// A minority of the ledgers goes for good, at a moment when all lose power.
 	someGone ending = "some ledgers are gone"
-	// Every ledger is put back on a disk of one moment of the storm.
+	// Every ledger is put back on a disk of one moment of the storm, and then the store too.
 	allRolledBack ending = "all are rolled back"
 	// The cluster is restored from a backup, and perhaps again from another.
 	allRestored ending = "all are restored"
@@ -57,6 +57,7 @@ const (
 	streamNetwork
 	streamRestores
 	streamOverload
+	streamRollback
 )
 
 var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}

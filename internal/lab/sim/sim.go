@@ -80,7 +80,7 @@ type world struct {
 	noting sync.WaitGroup
 
 	calm, rolledBack atomic.Bool
-	copies           []*volume
+	image            image
 	disksCopied      atomic.Int64
 	rolledBackAt     time.Time
 	// quiet is set once the last fault and the operator's last act have had time to show.
@@ -159,6 +159,7 @@ func (w *world) run() {
 		w.awaitWhole()
 	}
 	if w.plan.ending != allRolledBack {
+		w.expectNoAlarm()
 		w.judgeDawdlers()
 	}
 	time.Sleep(time.Second) // for keys that are on their way
@@ -189,6 +190,9 @@ func (w *world) reform() {
 }
 
 func (w *world) failProgress() {
+	if !w.rolledBack.Load() {
+		w.expectNoAlarm()
+	}
 	var states []string
 	for _, j := range w.jobs {
 		view := j.View()
