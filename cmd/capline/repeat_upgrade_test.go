@@ -51,7 +51,7 @@ func TestWhatTheLastReleaseKeptIsOnRecordAfterTwoRestores(t *testing.T) {
 	old.ok(batch(100)...)
 	backup := e.backup()
 	e.restoreAndWait(backup)
-	e.exits(6, "already sent", batch(100)...)
+	e.exits(6, "was cancelled", batch(100)...)
 	login := e.ok("login", "--share")
 	e.restoreAndWait(backup)
 	if next := ask[submitted](loggedIn(t, login), batch(400)...); next.Documents != 300 {
