@@ -8,9 +8,12 @@ import (
 )
 
 // Total is what the machine or the process's cgroup has, whichever is less.
-func Total() int64 {
+func Total() int64 { return total("/proc") }
+
+func total(procRoot string) int64 {
+	high := func() (uint64, error) { return leastHigh(procRoot) }
 	least := uint64(math.MaxInt64)
-	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+	for _, limit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup, high} {
 		if bytes, err := limit(); err == nil {
 			least = min(least, bytes)
 		}
