@@ -6,7 +6,6 @@ import (
 
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
-	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -82,14 +81,14 @@ func (h *heir) take(ctx context.Context, c directory.Inherit) error {
 
 func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	facts = slices.DeleteFunc(facts, func(fact directory.Fact) bool {
-		for e, count := range fact.Results.All {
-			h.results = roster.Grow(h.results, e)
-			h.results[e] = max(h.results[e], count)
-		}
+		h.results = fact.Results.Raise(h.results)
 		return fact.Results != nil
 	})
 	for _, fact := range facts {
 		if err := h.checkArchive(ctx, fact.Job); err != nil {
+			return err
+		}
+		if err := h.creditArchive(ctx, fact.Job); err != nil {
 			return err
 		}
 	}
@@ -125,7 +124,7 @@ func (h *heir) checkArchive(ctx context.Context, fact *directory.JobFact) error 
 		return err
 	}
 	h.Logger.Warn("the restored cluster keeps an earlier copy of a job; unless that was deleted, put its archive back and restore again", "error", err)
-	fact.Archive = nil
+	fact.Archive, fact.Credited = nil, &directory.Credit{Whole: true}
 	return nil
 }
 

@@ -1,8 +1,12 @@
 package control
 
 import (
+	"context"
+
+	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
 	"capline/internal/proto/transcript"
 )
 
@@ -20,4 +24,26 @@ func tallyResults(records [][]byte) directory.Tally {
 		})
 	}
 	return directory.TallyOf(counts)
+}
+
+// creditArchive tells the directory what an earlier life counted of a job whose fuller copy, from the backup, is yet to be archived.
+func (h *heir) creditArchive(ctx context.Context, fact *directory.JobFact) error {
+	var outdone bool
+	if fact != nil && fact.Archive != nil {
+		h.directory.inspect(func(state *directory.State) {
+			j, known := state.Job(fact.Order.ID)
+			outdone = known && j.Place == directory.Live && !state.WouldDisplace(fact.Archive)
+		})
+	}
+	if !outdone {
+		return nil
+	}
+	credited := *fact
+	err := h.inspectArchive(ctx, fact.Archive, func(j *kernel.Job) { credited.Credited = &directory.Credit{Tally: tallyResults(j.Transcript())} })
+	if api.CodeOf(err) == api.Damaged {
+		credited.Credited = &directory.Credit{Whole: true} // Owners may then lack the rest, but nothing counts twice.
+	} else if err != nil {
+		return err
+	}
+	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Job: &credited}}})
 }

@@ -46,6 +46,9 @@ func (s *State) inheritJob(fact *JobFact) {
 	j.RunsForgotten, j.EndUnconfirmed = j.RunsForgotten || fact.RunsForgotten, j.EndUnconfirmed || fact.EndUnconfirmed
 	j.ReadsForgotten = j.ReadsForgotten || fact.ReadsForgotten
 	j.Owners = min(cmp.Or(j.Owners, fact.Owners), cmp.Or(fact.Owners, j.Owners))
+	if j.Archive == nil && !j.Place.Gone() {
+		j.Credited = j.Credited.join(fact.Credited)
+	}
 	switch {
 	case j.Place.Gone():
 	case fact.Place.Gone():
@@ -54,7 +57,7 @@ func (s *State) inheritJob(fact *JobFact) {
 	case !s.Begun && fact.Archive.Merges > len(s.MergeLog): // as earlier releases' logs ran
 	default:
 		if j.Archive == nil {
-			s.addResults(fact.Archive.Tally) // Only one that the register lacks has it.
+			s.addResults(j, fact.Archive.Tally) // Only one that the register lacks has it.
 		}
 		s.move(j, Archived)
 		j.Archive, j.EndInDoubt = new(*fact.Archive), false

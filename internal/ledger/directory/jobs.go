@@ -246,7 +246,7 @@ func (s *State) archive(c *Archive) Outcome {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	case j.Place == Live:
 		s.move(j, Archived)
-		if s.addResults(c.Tally); s.Begun {
+		if s.addResults(j, c.Tally); s.Begun {
 			s.Tallied = j.Dropped
 		}
 		j.Archive = new(*c)
@@ -290,7 +290,7 @@ func (s *State) delete(c *Delete) Outcome {
 
 func (s *State) forget(j *Job) {
 	s.move(j, Deleting)
-	j.Order, j.Name, j.Archive = job.Order{ID: j.Order.ID, Rerun: j.Order.Rerun}, "", nil
+	j.Order, j.Name, j.Archive, j.Credited = job.Order{ID: j.Order.ID, Rerun: j.Order.Rerun}, "", nil, nil
 }
 
 // Abandon deletes a job that was uploaded and never submitted. Taking its ID for good means that no

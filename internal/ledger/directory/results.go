@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"cmp"
+	"slices"
+
 	"capline/internal/base/codec"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
@@ -30,8 +33,48 @@ func (t Tally) All(yield func(e uint32, count uint64) bool) {
 	}
 }
 
-func (s *State) addResults(tally Tally) {
-	s.countResults(tally, func(had, more uint64) uint64 { return had + more })
+// A Credit is the part of a job's work that an earlier life has counted. A job deals nothing after a restore, so its
+// copies are all beginnings of one history, and each owner's true count is its greatest in any of them.
+type Credit struct {
+	Tally Tally `json:"tally,omitempty"`
+	// Whole tells that the copy which was counted is lost, so that no other may add to it.
+	Whole bool `json:"whole,omitempty"`
+}
+
+// join returns the credit for both copies. Either may be nil.
+func (c *Credit) join(other *Credit) *Credit {
+	switch {
+	case c == nil || other == nil:
+		return cmp.Or(c, other)
+	case c.Whole || other.Whole:
+		return &Credit{Whole: true}
+	}
+	return &Credit{Tally: TallyOf(other.Tally.Raise(c.Tally.Raise(nil)))}
+}
+
+// Raise returns counts, which are by enrollment, with each at least the tally's.
+func (t Tally) Raise(counts []uint64) []uint64 {
+	for e, count := range t.All {
+		counts = roster.Grow(counts, e)
+		counts[e] = max(counts[e], count)
+	}
+	return counts
+}
+
+// addResults counts what a copy of a job has beyond the job's credit.
+func (s *State) addResults(j *Job, tally Tally) {
+	var credited []uint64
+	if j.Credited != nil {
+		if j.Credited.Whole {
+			return // That credit stays, since no archive could show it to a later restore.
+		}
+		credited, j.Credited = j.Credited.Tally.Raise(nil), nil
+	}
+	counts := tally.Raise(slices.Clone(credited))
+	for e, count := range credited {
+		counts[e] -= count
+	}
+	s.countResults(TallyOf(counts), func(had, more uint64) uint64 { return had + more })
 }
 
 // inheritResults takes the greater counts, since each life began with all that those before it had saved.

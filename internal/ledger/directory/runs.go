@@ -48,11 +48,13 @@ type Provenance struct {
 	Owners uint32 `json:"owners,omitempty"`
 	// ReadsForgotten is set if a rollback may have lost reads of the job, so that it never counts as unread.
 	ReadsForgotten bool `json:"reads_forgotten,omitempty"`
+	// Credited is what the owners' results have of the job already, from another copy. It is never changed in place.
+	Credited *Credit `json:"credited,omitempty"`
 }
 
 // provenance adds what the last restore implies to what a job has from those before.
 func (s *State) provenance(j *Job) Provenance {
-	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j), j.ReadsForgotten}
+	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j), j.ReadsForgotten, j.Credited}
 }
 
 func (s *State) indexJob(at int) {
