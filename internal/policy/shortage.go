@@ -37,7 +37,9 @@ func (s *stall) describe(data *dataWait) job.Shortage {
 	}
 	if short.Lost = s.lost(); short.Lost > 0 {
 		// The last tasks lack different readers rather than room, and lose those at the same rate.
-		short.MissingAtThatRate = outlook.Missing(there, s.withLoss(short.Reads, short.Lost), int(s.withLoss(int64(short.Missing), short.Lost)))
+		mean := outlook.Missing(there, s.withLoss(short.Reads, short.Lost), int(s.withLoss(int64(short.Missing), short.Lost)))
+		// How many of them are lost varies as a count of chance events does, so it allows for three standard deviations.
+		short.MissingAtThatRate = mean + int(3*math.Sqrt(float64(mean-short.Missing)))
 	}
 	short.Liftable = short.Limit < j.terms.HighestLimit() && !s.isPastHelp()
 	return short
