@@ -28,6 +28,8 @@ type FinishOptions struct {
 	Function *Function
 	Module   []byte
 	Data     Data
+	// NoFamilies is as in RerunOptions.
+	NoFamilies bool
 	// Progress, if set, is told how many groups have been run. It is never called concurrently.
 	Progress func(groups int)
 }
@@ -101,6 +103,9 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows
 	if err != nil {
 		return 0, err
 	}
+	if err := c.checkReading(ctx, j, revised, options.NoFamilies); err != nil {
+		return 0, err
+	}
 	f := &finisher{job: j, options: options, function: revised.function, rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
 	if f.program, err = c.fittingProgram(ctx, j, revised); err != nil {
 		return 0, err
@@ -132,9 +137,9 @@ func (c *Client) fittingProgram(ctx context.Context, j *Job, r revision) (functi
 	if err != nil {
 		return nil, err
 	}
-	other, err := c.loader.LoadWithData(ctx, r.function, func(context.Context) ([]byte, error) { return r.module, nil }, r.data.Path)
+	other, err := c.revisedProgram(ctx, r)
 	if err != nil {
-		return nil, api.Errorf(Invalid, "%v", err)
+		return nil, err
 	}
 	if !slices.Equal(other.Fields(), own.Fields()) {
 		return nil, api.Errorf(Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q", own.Fields())

@@ -36,6 +36,9 @@ type RerunOptions struct {
 	// Failed runs only the groups that have a document whose label is missing or in doubt. The rerun's labels and summary
 	// then include the job's for the rest, so its function must have the same fields.
 	Failed bool
+	// NoFamilies says that no unread column of the input holds families. A function that sees a group's documents together
+	// needs it if `capline submit` did not ask, because its own function saw each alone.
+	NoFamilies bool
 	// These are as in JobOptions.
 	MergeMargin, Checks uint32
 	NoCombine           *bool
@@ -74,6 +77,9 @@ func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (rerun
 	defer func() { _ = lock.Close() }()
 	if rerun, err = c.findRerun(ctx, j, record); err != nil || rerun.Existing {
 		return rerun, err
+	}
+	if err := c.checkReading(ctx, j, revision{record.Terms.Function, options.Module, options.Data}, options.NoFamilies); err != nil {
+		return Rerun{}, err
 	}
 	manifest, err := c.rerunManifest(ctx, j, record, options)
 	if err != nil {

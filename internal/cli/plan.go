@@ -47,7 +47,7 @@ func (a *app) planCommand() *cobra.Command {
 			if (len(args) == 1) == cmd.Flags().Changed("groups") {
 				return usageErrorf("give either a PATH or --groups")
 			}
-			options, err := flags.terms.jobOptions(cmd.Context())
+			options, err := flags.terms.jobOptions(cmd.Context(), &flags.input)
 			if err != nil {
 				return err
 			}

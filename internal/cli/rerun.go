@@ -57,6 +57,7 @@ label are run, and the rerun's results include JOB's for the rest.
 	set, o := cmd.Flags(), &flags.options
 	set.StringVar(&o.Name, "name", "", "a name for the rerun, which the operator can see")
 	set.BoolVar(&o.Failed, "failed", false, "run only the groups with a document whose label is missing or in doubt")
+	set.BoolVar(&o.NoFamilies, "no-families", false, "no unread column of the input holds families, so a function that sees a whole group may run on the job's groups")
 	set.BoolVar(&flags.builtIn, "built-in", false, "run the built-in classifier")
 	set.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
 	set.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly")

@@ -74,8 +74,8 @@ func (f *termsFlags) addTo(cmd *cobra.Command) {
 	f.run.addTo(cmd)
 }
 
-// jobOptions checks the flags, and that the function loads, before any document is read.
-func (f termsFlags) jobOptions(ctx context.Context) (client.JobOptions, error) {
+// jobOptions checks the flags, and that the function loads, before any document is read. It fits input to that function.
+func (f termsFlags) jobOptions(ctx context.Context, input *inputFlags) (client.JobOptions, error) {
 	options := f.options
 	options.Cap = client.Percent(100 * float64(f.cap))
 	if options.Weight == 0 {
@@ -85,6 +85,7 @@ func (f termsFlags) jobOptions(ctx context.Context) (client.JobOptions, error) {
 	if err != nil {
 		return options, err
 	}
+	input.readFor(chosen.program)
 	options.Function, options.Module, options.Data = chosen.spec, chosen.module, chosen.data
 	_, err = options.Terms(1)
 	return options, err

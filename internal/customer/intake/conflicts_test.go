@@ -22,12 +22,12 @@ func TestAnExportInDoubtIsRefusedAndThenReadWithTheFlagThatWasNamed(t *testing.T
 		name, refusal string
 		options       Options
 	}{
-		{"natives-read-for-text/export.dat", `--path-column "Text Precedence"`, Options{PathColumn: "Text Precedence"}},
+		{"natives-read-for-text/export.dat", `--path-column "Text Precedence"`, Options{PathColumn: "Text Precedence", NoFamilies: true}},
 		{"stray-quote-swallows-rows/docs.tsv", "line 2: a quote in this row runs over", Options{Quote: "none"}},
 		{"family-points-at-other-column/export.dat", `--family-key "BegBates"`, Options{FamilyKey: "BegBates"}},
 		{"utf16-no-mark/in", "--encoding utf-16le", Options{Encoding: "utf-16le"}},
 		{name: "links-read-as-text/export.dat"},
-		{name: "second-header-other-order/joined.dat"},
+		{name: "second-header-other-order/joined.dat", options: Options{NoFamilies: true}},
 	} {
 		if test.refusal != "" {
 			expectError(t, filepath.Join("testdata", test.name), Options{}, test.refusal)
@@ -79,13 +79,6 @@ func TestConflictingEvidenceIsRefused(t *testing.T) {
 		"numbered parents":   {files{"load": `{"id": "a", "n": 7, "text": "a"}` + "\n" + `{"id": "b", "n": 8, "parent": 7, "text": "b"}`}, `--family-key "n"`},
 		"padded parents":     {files{"load": "id,parent,text\n17,,a\n18,00017,b\n"}, "no parent in column"},
 
-		"parents by another name":  {files{"load": "id,Haupt,text\nA1,,a\nA2,A1,b\nA3,,c\n"}, `--family-column "Haupt"`},
-		"a parent's own number":    {files{"load": "id,Lead,text\nA1,A1,a\nA2,A1,b\nA3,A3,c\n"}, `--family-column "Lead"`},
-		"unnamed parents by Bates": {files{"load": "id,Bates,Lead,text\n1,N1,,a\n2,N2,N1,b\n"}, `--family-column "Lead"`},
-		"unnamed bare numbers":     {files{"load": "id,of,text\n1,,a\n2,1,a\n3,,a\n4,3,a\n5,,a\n6,5,a\n7,5,a\n"}, `--family-column "of"`},
-		"unnamed codes":            {files{"load": "id,Sippe,text\n1,F1,a\n2,F1,a\n3,F2,a\n4,F3,a\n5,F3,a\n6,F4,a\n7,F4,a\n"}, `--family-column "Sippe"`},
-		"beside a blank column":    {files{"load": `{"id": "a", "family": null, "text": "a"}` + "\n" + `{"id": "b", "attached_to": "a", "text": "b"}`}, `--family-column "attached_to"`},
-
 		"wrapped JSON":  {files{"a.json": `{"name": "x", "data": {"items": [{"m": "` + sentence + `"}, {"m": "` + sentence + `"}]}}`}, "in JSON"},
 		"JSON texts":    {files{"a.json": `["` + sentence + `", "` + sentence + `"]`}, "in JSON"},
 		"a JSON log":    {files{"chat.log": `{"m": "a"}` + "\n" + `{"m": "b"}`}, "in JSON"},
@@ -124,7 +117,7 @@ func TestOrdinaryExportsAreNotInDoubt(t *testing.T) {
 		"mail in Latin-1":      {files{"a.eml": "caf\xe9"}, "a.eml=caf\xe9"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			in := scan(t, inputOf(t, test.files), Options{})
+			in := scan(t, inputOf(t, test.files), eachAlone)
 			var docs []string
 			for _, group := range groupsOf(t, in) {
 				for _, doc := range group {
@@ -164,18 +157,5 @@ func TestParentsByAnotherNumberAreFoundInALargeExportAndFollowed(t *testing.T) {
 	}
 	if in.Families != 3*sampledParents/4 {
 		t.Errorf("%d families", in.Families)
-	}
-}
-
-func TestEitherFlagSettlesAColumnThatLooksLikeFamilies(t *testing.T) {
-	var csv strings.Builder
-	csv.WriteString("id,Volume,Lead,text\n")
-	for i := range 300 {
-		fmt.Fprintf(&csv, "C%d,VOL%d,C%d,x\n", i, i/50, i-i%3)
-	}
-	path := loadFile(t, csv.String())
-	expectError(t, path, Options{}, `--family-column "Lead", or --no-families`)
-	if with, without := scan(t, path, Options{FamilyColumn: "Lead"}), scan(t, path, Options{NoFamilies: true}); with.Families != 100 || without.Families != 0 {
-		t.Errorf("%d families with the column, and %d without", with.Families, without.Families)
 	}
 }

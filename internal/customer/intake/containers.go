@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"path"
 	"regexp"
@@ -19,7 +20,7 @@ type container struct {
 var containers = []container{
 	{"a mailbox", "export each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), isMailbox},
 	{"an archive", "unpack it", strings.Fields(".zip .7z .rar .tar .tgz .gz .bz2 .xz .zst .lz4 .warc"), hasMagic("\x1f\x8b\x08", "7z\xbc\xaf", "Rar!\x1a")},
-	{"a table of data", "save it as JSON Lines or CSV, and pass that", strings.Fields(".parquet .avro .orc .arrow .feather .sqlite"), hasMagic("PAR1\x15", "SQLite format 3\x00")},
+	{"a table of data", "save it as JSON Lines or CSV, and pass that", strings.Fields(".parquet .avro .orc .arrow .feather .sqlite"), func(_ string, content []byte) bool { return dataFormatOf(content) != "" }},
 	{"a load file for images", "pass the load file that names the texts, with --root for this folder", strings.Fields(".opt .lfp .dii"), nil},
 	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isLoadFile},
 	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList},
@@ -31,7 +32,7 @@ func checkIsOneDocument(name string, content []byte) error {
 	extension := strings.ToLower(path.Ext(name))
 	for _, c := range containers {
 		if slices.Contains(c.extensions, extension) || c.holds != nil && c.holds(extension, content) {
-			return fmt.Errorf("%q is %s, and would get one label for all that is in it: %s, or take every file as one document with --whole-files", name, c.kind, c.advice)
+			return fmt.Errorf("%q is %s, and would get one label for all that is in it: %s, or take every file as one document with --whole-files", name, cmp.Or(dataFormatOf(content), c.kind), c.advice)
 		}
 	}
 	return nil

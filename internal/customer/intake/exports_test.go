@@ -36,17 +36,17 @@ func TestExportsReadLikeTheirCleanTwins(t *testing.T) {
 		{"paths-read-as-text/DATA/spaced-folder.csv", six, Options{Root: "testdata/paths-read-as-text"}},
 		{"caret-quotes-bare-header/silent.dat", "folder-of-containers/plain-shards/part-0.jsonl", Options{}},
 		{"dat-newline-mark/mark.dat", "dat-newline-mark/plain.jsonl", Options{}},
-		{"path-case/export.dat", "text-path-column-name/export.dat", Options{}},
+		{"path-case/export.dat", "text-path-column-name/export.dat", Options{NoFamilies: true}},
 		{"no-header-row/export.dat", "path-case/export.dat", Options{NoHeader: true, IDColumn: "1", TextColumn: "2"}},
-		{"custom-delimiters/export.dat", "path-case/export.dat", Options{Separator: "þ", Quote: `\u00ff`}},
+		{"custom-delimiters/export.dat", "path-case/export.dat", Options{Separator: "þ", Quote: `\u00ff`, NoFamilies: true}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			if got, want := groupsOf(t, export(t, test.name, test.options)), groupsOf(t, export(t, test.twin, Options{})); !reflect.DeepEqual(got, want) {
+			if got, want := groupsOf(t, export(t, test.name, test.options)), groupsOf(t, export(t, test.twin, Options{NoFamilies: test.options.NoFamilies})); !reflect.DeepEqual(got, want) {
 				t.Errorf("got  %q\nwant %q", got, want)
 			}
 		})
 	}
-	expectGroups(t, export(t, "caret-quotes-bare-header/refused.dat", Options{}), "ACME0001=The invoice is late.")
+	expectGroups(t, export(t, "caret-quotes-bare-header/refused.dat", Options{NoFamilies: true}), "ACME0001=The invoice is late.")
 	if in := export(t, "jsonl-nan/docs.jsonl", Options{}); in.Documents != 2 || in.Families != 0 {
 		t.Errorf("NaN gave %d documents and %d families", in.Documents, in.Families)
 	}
@@ -85,12 +85,12 @@ func TestUTF32IsNotTakenForUTF16(t *testing.T) {
 func TestFamiliesAreFoundUnderAnyUsualWordsAndBehindBlankColumns(t *testing.T) {
 	for _, name := range []string{"Production Begin Attachment", "BEG_ATT", "Parent Control Number", "FamID", "Family Range", "AttachmentGroup"} {
 		in := scan(t, loadFile(t, "ID,Family,Family Count,"+name+",Text\n1,,2,,a\n2,N/A,2,,b\n3,,2,1.0,c\n"), Options{})
-		if expectGroups(t, in, "1=a 3=c", "2=b"); !reflect.DeepEqual(in.Columns, Columns{ID: []string{"ID"}, Text: []string{"Text"}, Family: []string{name}}) {
+		if expectGroups(t, in, "1=a 3=c", "2=b"); !reflect.DeepEqual(in.Columns, Columns{ID: []string{"ID"}, Text: []string{"Text"}, Family: []string{name}, Unread: []string{"Family Count"}}) {
 			t.Errorf("the columns are named as %+v", in.Columns)
 		}
 	}
 	for _, name := range []string{"Family Name", "Parent Date", "Attachment Count", "Attachment IDs", "Is Parent"} {
-		expectGroups(t, scan(t, loadFile(t, "ID,"+name+",Text\n1,x,a\n2,,b\n3,x,c\n"), Options{}), "1=a 2=b 3=c")
+		expectGroups(t, scan(t, loadFile(t, "ID,"+name+",Text\n1,x,a\n2,,b\n3,x,c\n"), eachAlone), "1=a 2=b 3=c")
 	}
 	expectGroups(t, scan(t, loadFile(t, "ID,Bates,Text,Body\n,A,,a\n,B,,b\n"), Options{}), "A=a B=b")
 }
@@ -138,8 +138,8 @@ func TestShardsAreReadInEveryPacking(t *testing.T) {
 		"0.json": line("a"), "1.json.gz": zipped.String(), "d/2.NDJSON.zst": string(encoder.EncodeAll([]byte(line("c")), nil)),
 		"_SUCCESS": "", "note.json": "{}",
 	}
-	expectGroups(t, scan(t, write(t, ".", shards), Options{}), `note.json={} a=NaN" b=NaN" c=NaN"`)
-	if in := scan(t, write(t, ".", shards), Options{WholeFiles: true}); in.Files != 4 || in.Shards != 0 {
+	expectGroups(t, scan(t, write(t, ".", shards), eachAlone), `note.json={} a=NaN" b=NaN" c=NaN"`)
+	if in := scan(t, write(t, ".", shards), Options{WholeFiles: true, TakesBytes: true}); in.Files != 4 || in.Shards != 0 {
 		t.Errorf("--whole-files took %d files and %d shards", in.Files, in.Shards)
 	}
 	shards["e.jsonl"] = "\n" + line("b")
@@ -152,7 +152,7 @@ func TestContainersAreKnownByContentAndDocumentsAreLeftAlone(t *testing.T) {
 	for name, content := range (files{"Inbox": message + message, "a.csv": "DocID,Body\n1,x", "part-0": `{"id":1,"text":""}` + "\n{}", "a.json": `[{"id":1,"text":""},{}]`}) {
 		expectError(t, write(t, ".", files{name: content}), Options{}, name, "--whole-files")
 	}
-	if in := scan(t, write(t, ".", files{"1.eml": message, "budget.csv": "year,sum\n1,2", "memo.docx": "PK\x03\x04", "blank": " \n"}), Options{}); in.Documents != 4 || in.Empty != 1 {
+	if in := scan(t, write(t, ".", files{"1.eml": message, "budget.csv": "year,sum\n1,2", "memo.docx": "PK\x03\x04", "blank": " \n"}), Options{TakesBytes: true}); in.Documents != 4 || in.Empty != 1 {
 		t.Errorf("%d documents, %d of them empty", in.Documents, in.Empty)
 	}
 }

@@ -20,107 +20,49 @@ func TestFamiliesAreWholeOrRefused(t *testing.T) {
 		}
 		return csv
 	}
-	sets := func(size, rows, loose int) string {
-		csv := "id,Bundle,text\n"
-		for i := range rows {
-			csv += fmt.Sprintf("A%d,B%d,x\n", i, i/size)
-		}
-		return csv + rowsOf("L%d,C%d,x", 0, loose)
-	}
-	listing := func(heading, cell string) files {
-		return load(fmt.Sprintf("id,%s,text\n1,%q,a\n2,,b\n3,,c\n", heading, cell))
-	}
-	beside := func(cell, family string) files {
-		return load(fmt.Sprintf("id,Family,Attachments,text\n1,F,%q,a\n2,F,,b\n3,%s,,c\n", cell, family))
-	}
-	const pivot = "id,BegAttach,Child Of,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"
+	const parted = "would be parted"
+	const pivot = "id,BegAttach,Parent ID,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"
 	const ranges = "BegDoc,BegAttach,EndAttach,Text\nN001,N001,N005,a\nN002,%s,b\nN006,,,c\n"
-	expectReadings(t, map[string]reading{
-		"a parent of 0":             {files: load("id,ParentID,text\n1,0,a\n2,1,b\n3,0,c\n"), want: "1=a 2=b / 3=c"},
-		"or of -1":                  {files: load("id,Family,text\n1,-1,a\n2,-1,b\n"), want: "1=a / 2=b"},
-		"a document that's 0":       {files: load("id,ParentID,text\n0,,a\n1,0,b\n2,,c\n"), want: "0=a 1=b / 2=c"},
-		"a family of 0":             {files: load("id,Family,text\na,0,a\nb,0,b\nc,1,c\n"), want: "a=a b=b / c=c"},
-		"most in family 0":          {files: load("id,Family,text\n" + rowsOf("A%d,0,x", 0, 20) + "B1,1,x\n"), refusal: "20 documents have 0 for their family"},
-		"a parent of 000":           {files: load("id,ParentID,text\n" + rowsOf("A%d,000,x", 0, 20) + "B1,A1,x\n"), refusal: "20 documents have 000 for their family"},
-		"or of a word":              {files: load("id,ParentID,text\n" + rowsOf("A%d,ROOT,x", 0, 20) + "B1,A1,x\n"), refusal: "20 documents have ROOT"},
-		"a family of (none)":        {files: load("id,Family,text\n" + rowsOf("A%d,(none),x", 0, 20) + "B1,F1,x\n"), refusal: "20 documents have (none)"},
-		"a parent that is absent":   {files: load("id,ParentID,text\n" + rowsOf("A%d,ZIP1,x", 0, 10) + "B1,,x\nB2,B1,x\n"), want: "A0=x A1=x A2=x A3=x A4=x A5=x A6=x A7=x A8=x A9=x / B1=x B2=x"},
-		"a range on attachments":    {files: load("id,AttachRange,text\nA1,,a\nA2,A1-A3,b\nA3,A1-A3,c\n"), refusal: "would be parted"},
-		"a parent in another case":  {files: load("id,BegAttach,text\nA1,,a\nA2,a1,b\n"), refusal: "would be parted"},
-		"a list in braces":          {files: load("id,Attachments,text\nA1,\"{A2,A3}\",a\nA2,,b\nA3,,c\n"), refusal: "gives a document's attachments"},
-		"a list of files":           {files: load("id,Attachments,text\nA1,A2.pdf;A3.xlsx,a\nA2,,b\nA3,,c\n"), refusal: "gives a document's attachments"},
-		"a file named as its row":   {files: load("id,Attachments,text\nA1,A1.pdf;lease.pdf,a\nA2,2.pdf,b\n"), want: "A1=a / A2=b"},
-		"numbers in files' names":   {files: load("id,Family,Attachments,text\n1,F,Exhibit 3 signed.pdf,a\n2,F,\"Annex 1, 3, 4.pdf\",b\n3,,1 2 minutes.doc,c\n"), want: "1=a 2=b / 3=c"},
-		"or in a folder's":          {files: load("id,Family,Parent Folder,text\n1,F,Project 3,a\n2,F,,b\n3,,,c\n"), want: "1=a 2=b / 3=c"},
-		"a list of numbers":         {files: load("id,Attachments,text\n1,a.pdf,a\n2,3 4,b\n3,,c\n"), refusal: `line 3: column "Attachments" gives`},
-		"a range of them":           {files: load("id,Attachments,text\n1,2 to 3,a\n2,,b\n3,,c\n"), refusal: "gives a document's attachments"},
-		"numbers beside a file":     {files: load("id,Attachments,text\n1,2;lease.pdf,a\n2,,b\n"), refusal: "gives a document's attachments"},
-		"or before one":             {files: load("id,Attachments,text\n1,\"2, image001.png\",a\n2,,b\n"), refusal: "gives a document's attachments"},
-		"or between two":            {files: load("id,Attachments,text\n1,\"a.png, 2, 3, b.png\",a\n2,,b\n3,,c\n"), refusal: "gives a document's attachments"},
-		"numbers after a word":      {files: load("id,Attachments,text\n1,\"Docs 2, 3\",a\n2,,b\n3,,c\n"), refusal: "gives a document's attachments"},
-		"numbers with an and":       {files: load("id,Attachments,text\n1,\"2, 3 and 4\",a\n2,,b\n3,,c\n4,,d\n"), refusal: "gives a document's attachments"},
-		"numbers before a file":     {files: listing("Attachments", "2 3 image001.png"), refusal: "gives a document's attachments"},
-		"or just one":               {files: listing("Attachments", "2 image001.png"), refusal: "gives a document's attachments"},
-		"one between files":         {files: listing("Attachments", "a.png, 2, b.png"), refusal: "gives a document's attachments"},
-		"or between spaces":         {files: listing("Email Attachments", "a.png 2 b.png"), refusal: "gives a document's attachments"},
-		"two among words":           {files: listing("Children", "Docs 2 3 image001.png"), refusal: "gives a document's attachments"},
-		"one after a word":          {files: listing("Attachments", "Doc 2"), refusal: "gives a document's attachments"},
-		"such a list, named":        {files: listing("Attachments", "2 3 a.png"), options: Options{FamilyColumn: "Attachments"}, refusal: "gives a document's attachments"},
-		"one in a file's name":      {files: listing("Attachments", "Exhibit 3 signed.pdf"), want: "1=a / 2=b / 3=c"},
-		"a count of files":          {files: listing("Attachments", "2 files"), want: "1=a / 2=b / 3=c"},
-		"a heading of names":        {files: listing("Attached File Names", "2 3 minutes.doc"), want: "1=a / 2=b / 3=c"},
-		"or of folders":             {files: listing("Parent Folder", "Project 3"), want: "1=a / 2=b / 3=c"},
-		"a family with a number":    {files: load("id,Family,text\n1,Set 3,a\n2,Set 3,b\n3,,c\n"), want: "1=a 2=b / 3=c"},
-		"a date beside families":    {files: beside("Minutes of May 1, 3", "G"), want: "1=a 2=b / 3=c"},
-		"or beside a loose row":     {files: beside("Minutes of May 1, 3", ""), refusal: `line 2: column "Attachments" may give a document's attachments, which column "Family" would part from it: pass --family-column "Family"`},
-		"which the flag believes":   {files: beside("Budget, 3", ""), options: Options{FamilyColumn: "Family"}, want: "1=a 2=b / 3=c"},
-		"but not over a plain list": {files: beside("2, 3", "G"), options: Options{FamilyColumn: "Family"}, refusal: "gives a document's attachments"},
-		"a range under any heading": {files: load("id,Attachments,text\nA1,A2-A3,a\nA2,,b\nA3,,c\n"), refusal: "gives a document's attachments"},
-		"of IDs with dashes":        {files: load("id,Children,text\nA-1,x.pdf;A-2–A-9,a\nA-2,,b\n"), refusal: "gives a document's attachments"},
-		"with a short end":          {files: load("id,Attachments,text\nA01,A02..3,a\nA02,,b\nA03,,c\n"), refusal: "gives a document's attachments"},
-		"or of numbers":             {files: listing("Attachments", "2-3"), refusal: "gives a document's attachments"},
-		"a range that agrees":       {files: load("id,Family,Attachments,text\nA1,F,A2-A3,a\nA2,F,,b\nA3,F,,c\nA4,,,d\n"), want: "A1=a A2=b A3=c / A4=d"},
-		"years in a name":           {files: beside("1-3", ""), want: "1=a 2=b / 3=c"},
-		"a list of one":             {files: load("id,Attachments,text\nA1,A2;,a\nA2,,b\n"), refusal: "gives a document's attachments"},
-		"of one number":             {files: listing("Attachments", "[2]"), refusal: "gives a document's attachments"},
-		"a parent of Y or N":        {files: load("id,Parent,text\n1,Y,a\n2,N,b\n3,N,c\n"), refusal: "has only [N Y], which does not say"},
-		"or of P or A":              {files: load("id,Parent,text\n1,P,a\n2,A,b\n3,A,c\n"), refusal: "does not say of which family"},
-		"families with letters":     {files: load("id,Family,text\n1,P,a\n2,A,b\n3,A,c\n"), want: "2=b 3=c / 1=a"},
-		"parents with letters":      {files: load("id,Parent,text\nP,,a\nA,P,b\nC,A,c\n"), want: "P=a A=b C=c"},
-		"copies of a family":        {files: load("id,Family,Duplicate Family IDs,text\nA1,F,A2,a\nA2,G,A1,b\n"), want: "A1=a / A2=b"},
-		"the kind of member":        {files: load("id,Parent/Attachment,text\n1,Parent,a\n2,Attachment,b\n"), refusal: "does not say of which family"},
+	expectReadingsInGroups(t, map[string]reading{
+		"a parent of 0":            {files: load("id,ParentID,text\n1,0,a\n2,1,b\n3,0,c\n"), want: "1=a 2=b / 3=c"},
+		"or of -1":                 {files: load("id,Family,text\n1,-1,a\n2,-1,b\n"), want: "1=a / 2=b"},
+		"a document that's 0":      {files: load("id,ParentID,text\n0,,a\n1,0,b\n2,,c\n"), want: "0=a 1=b / 2=c"},
+		"a family of 0":            {files: load("id,Family,text\na,0,a\nb,0,b\nc,1,c\n"), want: "a=a b=b / c=c"},
+		"most in family 0":         {files: load("id,Family,text\n" + rowsOf("A%d,0,x", 0, 20) + "B1,1,x\n"), refusal: "20 documents have 0 for their family"},
+		"a parent of 000":          {files: load("id,ParentID,text\n" + rowsOf("A%d,000,x", 0, 20) + "B1,A1,x\n"), refusal: "20 documents have 000 for their family"},
+		"or of a word":             {files: load("id,ParentID,text\n" + rowsOf("A%d,ROOT,x", 0, 20) + "B1,A1,x\n"), refusal: "20 documents have ROOT"},
+		"a family of (none)":       {files: load("id,Family,text\n" + rowsOf("A%d,(none),x", 0, 20) + "B1,F1,x\n"), refusal: "20 documents have (none)"},
+		"a parent that is absent":  {files: load("id,ParentID,text\n" + rowsOf("A%d,ZIP1,x", 0, 10) + "B1,,x\nB2,B1,x\n"), want: "A0=x A1=x A2=x A3=x A4=x A5=x A6=x A7=x A8=x A9=x / B1=x B2=x"},
+		"a range on attachments":   {files: load("id,AttachRange,text\nA1,,a\nA2,A1-A3,b\nA3,A1-A3,c\n"), refusal: parted},
+		"of bare numbers":          {files: load("id,AttachRange,text\n9,,a\n10,9 - 11,b\n11,9 - 11,c\n"), refusal: parted},
+		"of IDs with dashes":       {files: load("id,Family,text\nA-1,,a\nA-1.1,A-1–A-1.2,b\nA-1.2,A-1–A-1.2,c\n"), refusal: parted},
+		"a parent in another case": {files: load("id,BegAttach,text\nA1,,a\nA2,a1,b\n"), refusal: parted},
+		"a name that has an ID":    {files: load("id,Family,text\nA1,,a\nA2,Box A1,b\nA3,Box A1,c\n"), options: Options{FamilyKey: "id"}, want: "A2=b A3=c / A1=a"},
+		"an ID within a parent's":  {files: load("id,Parent,text\nA1,,a\nA1-2,,b\nA3,A1-2,c\n"), want: "A1-2=b A3=c / A1=a"},
+		"a file named by a number": {files: load("id,Family,Attachments,text\n1,F,3 (3 KB),a\n2,F,,b\n3,G,,c\n"), want: "1=a 2=b / 3=c"},
+		"a family with a number":   {files: load("id,Family,text\n1,Set 3,a\n2,Set 3,b\n3,,c\n"), want: "1=a 2=b / 3=c"},
+		"a parent of Y or N":       {files: load("id,Parent,text\n1,Y,a\n2,N,b\n3,N,c\n"), refusal: "has only [N Y], which does not say"},
+		"or of P or A":             {files: load("id,Parent,text\n1,P,a\n2,A,b\n3,A,c\n"), refusal: "does not say of which family"},
+		"families with letters":    {files: load("id,Family,text\n1,P,a\n2,A,b\n3,A,c\n"), want: "2=b 3=c / 1=a"},
+		"parents with letters":     {files: load("id,Parent,text\nP,,a\nA,P,b\nC,A,c\n"), want: "P=a A=b C=c"},
+		"the kind of member":       {files: load("id,Parent/Attachment,text\n1,Parent,a\n2,Attachment,b\n"), refusal: "does not say of which family"},
 
 		"a later export":        {files: load(threes("A", "FamilyID", 3, 3000) + threes("B", "Lead Document", 3, 6)), refusal: `--family-column "Lead Document"`},
-		"each by its own name":  {files: load(threes("A", "FamilyID", 2, 2) + threes("B", "Lead", 2, 2)), options: Options{FamilyColumn: "Lead"}, want: "A0000=x A0001=x / B0000=x B0001=x"},
-		"two unknown names":     {files: load(threes("A", "Lead", 3, 9) + threes("B", "Haupt", 3, 9)), options: Options{FamilyColumn: "Lead"}, refusal: `"Haupt" looks like further families`},
-		"families of twelve":    {files: load(sets(12, 1200, 0)), refusal: `--family-column "Bundle"`},
-		"families of fifty":     {files: load(sets(50, 12_000, 0)), refusal: `--family-column "Bundle"`},
-		"families of a few":     {files: load(sets(3, 15, 900)), refusal: `--family-column "Bundle"`},
-		"a range on the parent": {files: load(fmt.Sprintf(ranges, ",")), refusal: `"EndAttach" gives a document's attachments`},
-		"whatever the flag":     {files: load(fmt.Sprintf(ranges, ",")), options: Options{FamilyColumn: "EndAttach"}, refusal: "gives a document's attachments"},
-		"a range in one cell":   {files: load("id,AttachRange,text\nA1,A1-A3,a\nA2,,b\nA3,,c\n"), refusal: "gives a document's attachments"},
+		"each by its own name":  {files: load(threes("A", "FamilyID", 2, 2) + threes("B", "Lead", 2, 2)), options: Options{FamilyColumn: "Lead", Joined: "yes"}, want: "A0000=x A0001=x / B0000=x B0001=x"},
+		"two unknown names":     {files: load(threes("A", "Lead", 3, 9) + threes("B", "Haupt", 3, 9)), options: Options{FamilyColumn: "Lead"}, refusal: `any of ["Haupt"] may hold its families`},
+		"a range on the parent": {files: load(fmt.Sprintf(ranges, ",")), refusal: parted},
+		"whatever the flag":     {files: load(fmt.Sprintf(ranges, ",")), options: Options{FamilyColumn: "BegAttach"}, refusal: parted},
+		"a range in one cell":   {files: load("id,AttachRange,text\nA1,A1-A3,a\nA2,,b\nA3,,c\n"), refusal: parted},
 		"a range on every row":  {files: load(fmt.Sprintf(ranges, "N001,N005")), want: "N001=a N002=b / N006=c"},
-		"a list":                {files: load("id,Anlagen,text\nA1,A2;A3,a\nA2,,b\nA3,,c\n"), refusal: `"Anlagen" gives a document's attachments`},
-		"a list that is named":  {files: load("id,Anlagen,text\nA1,A2; A3,a\nA2,,b\nA3,,c\n"), options: Options{FamilyColumn: "Anlagen"}, refusal: "gives a document's attachments"},
+		"a list that is named":  {files: load("id,Anlagen,text\nA1,A2; A3,a\nA2,,b\nA3,,c\n"), options: Options{FamilyColumn: "Anlagen"}, refusal: parted},
 		"a list that agrees":    {files: load("id,Family,AttachmentIDs,text\nA1,F,A2;A3,a\nA2,F,,b\nA3,F,,c\n"), want: "A1=a A2=b A3=c"},
-		"an array":              {files: load(`{"id": 1, "attachments": [2, 3], "text": "a"}` + "\n" + `{"id": 2, "text": "b"}`), refusal: "gives a document's attachments"},
-		"a nested key":          {files: load(rowsOf(`{"id": "a%d", "meta": {"set": "F%d"}, "text": "x"}`+"\n"+`{"id": "b%d", "meta": {"set": "F%d"}, "text": "x"}`, 0, 3)), refusal: `--family-column "meta.set"`},
-		"which the flag reads":  {files: load(rowsOf(`{"id": %d, "meta": {"set": 7}, "text": "x"}`, 1, 3)), options: Options{FamilyColumn: "meta.set"}, want: "1=x 2=x"},
+		"a nested key":          {files: load(rowsOf(`{"id": %d, "meta": {"set": 7}, "text": "x"}`, 1, 3)), options: Options{FamilyColumn: "meta.set"}, want: "1=x 2=x"},
 		"a code on some rows":   {files: load("id,Family,Parent ID,text\nA1,,,a\nA2,F1,A1,b\n"), refusal: `--family-column "Parent ID"`},
 
-		"a thread's parent":       {files: load("id,BegAttach,ThreadParentID,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"), want: "A1=a A2=b / A3=c"},
-		"two that differ":         {files: load(pivot), refusal: `pass --family-column "BegAttach", or --family-column "Child Of"`},
-		"which a flag settles":    {files: load(pivot), options: Options{FamilyColumn: "BegAttach"}, want: "A1=a A2=b / A3=c"},
-		"a date in its name":      {files: load("id,Consolidated Family,text\nA1,A1,a\nA2,A1,b\n"), refusal: `--family-column "Consolidated Family"`},
-		"a source of attachments": {files: load(strings.Replace(sets(3, 9, 0), "Bundle", "Attachment Source", 1)), refusal: `--family-column "Attachment Source"`},
-		"a few with spaces":       {files: load(strings.NewReplacer(",B", ",B ", ",C", ",C ").Replace(sets(3, 15, 900))), refusal: "looks like families"},
-		"volumes by another name": {files: load(strings.NewReplacer("Bundle", "Band", ",B", ",VOL").Replace(sets(50, 12_000, 0))), refusal: "looks like families"},
-
-		"sizes with units": {files: load("id,FileSize,text\n" + rowsOf("A%d,%d KB,a\nB%d,%d KB,b", 1, 4)), want: "A1=a / B1=b / A2=a / B2=b / A3=a / B3=b"},
-
-		"the size of attachments": {files: load("id,Attachment Size,text\n" + rowsOf("A%d,%d KB,a\nB%d,%d KB,b", 1, 4)), want: "A1=a / B1=b / A2=a / B2=b / A3=a / B3=b"},
-		"a date within a word":    {files: load(strings.Replace(sets(3, 9, 0), "Bundle", "Consolidated Group", 1)), refusal: "looks like families"},
-		"or at its end":           {files: load(strings.Replace(sets(3, 9, 0), "Bundle", "CandidateSet", 1)), refusal: "looks like families"},
+		"a thread's parent":    {files: load("id,BegAttach,ThreadParentID,text\nA1,A1,,a\nA2,A1,,b\nA3,A3,A1,c\n"), want: "A1=a A2=b / A3=c"},
+		"two that differ":      {files: load(pivot), refusal: `pass --family-column "BegAttach", or --family-column "Parent ID"`},
+		"which a flag settles": {files: load(pivot), options: Options{FamilyColumn: "BegAttach"}, want: "A1=a A2=b / A3=c"},
+		"a date in its name":   {files: load("id,Consolidated Family,text\nA1,A1,a\nA2,A1,b\n"), refusal: `--family-column "Consolidated Family"`},
 
 		"nested by Bates":   {files: load("id,Bates,Parent Bates,text\n1,N1,N1,a\n2,N2,N1,b\n3,N3,N2,c\n"), refusal: `--family-key "Bates"`},
 		"under their boxes": {files: load("id,Bates,Parent Bates,text\n1,N1,Inbox,a\n2,N2,N1,b\n"), refusal: `--family-key "Bates"`},
@@ -162,7 +104,7 @@ func TestMemoryFollowsNeitherFamiliesNamesNorUnusedCells(t *testing.T) {
 	if kept := heapOf(func() any { return scan(t, named, Options{}) }); kept > 200*rows {
 		t.Errorf("it keeps %d bytes for each row", kept/rows)
 	}
-	in := scan(t, loadFile(t, "id,text,html\nA1,"+strings.Repeat("a", hugeBytes)+",\""+strings.Repeat("b\n", 3*hugeBytes)+"\"\n"), Options{})
+	in := scan(t, loadFile(t, "id,text,html\nA1,"+strings.Repeat("a", hugeBytes)+",\""+strings.Repeat("b\n", 3*hugeBytes)+"\"\n"), eachAlone)
 	if kept := heapOf(func() any { return groupsOf(t, in) }); kept > 3*hugeBytes {
 		t.Errorf("a document of %d bytes keeps %d", hugeBytes, kept)
 	}

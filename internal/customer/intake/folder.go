@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -155,9 +156,16 @@ func countLeftOut(path string) (files int, _ error) {
 	return files, nil
 }
 
-// isSystemFile matches what file managers and tools leave among documents.
+// marker matches the notes that Spark, Hadoop and Databricks leave beside a job's output.
+var marker = regexp.MustCompile(`^_(SUCCESS|(started|committed)_(vacuum)?-?\d+|spark_metadata|temporary|(common_)?metadata)$`)
+
+var systemNames = []string{"__MACOSX", "Icon\r", "Thumbs.db", "ehthumbs.db", "desktop.ini", "$RECYCLE.BIN", "System Volume Information", "@eaDir"}
+
+// isSystemFile matches what file managers and tools leave among documents. Office locks an open file with one that starts with ~$.
 func isSystemFile(name string) bool {
-	return name[0] == '.' || name == "__MACOSX" || name == "_SUCCESS" || strings.EqualFold(name, "Thumbs.db") || strings.EqualFold(name, "desktop.ini")
+	return name[0] == '.' || name[0] == '_' && marker.MatchString(name) || strings.HasPrefix(name, "~$") ||
+		strings.HasSuffix(name, "Zone.Identifier") || strings.HasSuffix(name, "_$folder$") ||
+		slices.ContainsFunc(systemNames, func(system string) bool { return strings.EqualFold(name, system) })
 }
 
 type folderParser struct {

@@ -65,7 +65,7 @@ func TestEverySavedFormReadsLikeTheCleanOne(t *testing.T) {
 	clean := scan(t, loadFile(t, cleanCSV), Options{})
 	for name, content := range savedForms() {
 		t.Run(name, func(t *testing.T) {
-			in := scan(t, loadFile(t, content), Options{})
+			in := scan(t, loadFile(t, content), Options{Each: true, JoinedFamilies: "shared"})
 			if expectGroups(t, in, cleanGroups...); in.Fingerprint != clean.Fingerprint {
 				t.Error("the fingerprint differs")
 			}
@@ -106,7 +106,7 @@ func TestPathsAsWindowsWritesThem(t *testing.T) {
 		path := write(t, "load", files{"load": "id," + column + "\na,TEXT\\1.txt\nb,.\\TEXT\\1.txt\nc,\\TEXT\\1.txt\nd,TEXT/1.txt\ne,\n", "TEXT/1.txt": "x\r\n"})
 		expectGroups(t, scan(t, path, Options{}), "a=x\r\n b=x\r\n c=x\r\n d=x\r\n e=")
 	}
-	expectGroups(t, scan(t, loadFile(t, "id,File Name,text\na,mail.msg,see notes.txt\n"), Options{}), "a=see notes.txt")
+	expectGroups(t, scan(t, loadFile(t, "id,File Name,text\na,mail.msg,see notes.txt\n"), eachAlone), "a=see notes.txt")
 }
 
 func TestPathsLeaveTheLoadFilesFolderOnlyByOption(t *testing.T) {

@@ -85,7 +85,7 @@ func expectGroups(t *testing.T, in *Input, want ...string) {
 func TestFolderIsReadInPathOrderWithoutSystemFiles(t *testing.T) {
 	in := scan(t, write(t, ".", files{
 		"b.bin": "\xff\x00\r\n", "a/é.txt": "", "a/deep/c": "c", ".DS_Store": "x", "a/Thumbs.db": "x", ".git/config": "x",
-	}), Options{DocsPerGroup: 2})
+	}), Options{DocsPerGroup: 2, TakesBytes: true})
 	expectGroups(t, in, "a/deep/c=c a/é.txt=", "b.bin=\xff\x00\r\n")
 	if in.Skipped != 3 {
 		t.Errorf("skipped %d, want 3", in.Skipped)

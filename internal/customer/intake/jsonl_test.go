@@ -19,7 +19,7 @@ func FuzzALineReadsAsWithTheStandardDecoder(f *testing.F) {
 			want, isString = object["text"].(string)
 		}
 		got, err := new(jsonParser).parse(line)
-		if isString && (err != nil || string(got.text) != want) || err == nil && !json.Valid(withNulls(line)) {
+		if isString && (err != nil || string(got.text) != want) || err == nil && !json.Valid(blankNaNs(line)) {
 			t.Errorf("%s reads as %q, %v; want %q", line, got.text, err, want)
 		}
 	})

@@ -1,7 +1,5 @@
 package intake
 
-import "bytes"
-
 // An input may join exports, each with its own columns. Evidence is weighed for each kind of row apart, or the first export would hide the others.
 
 // maxKinds bounds the weighing, since JSON Lines may spell a key differently on every line.
@@ -11,8 +9,6 @@ const maxKinds = 64
 type kind struct {
 	// first are its first rows, and empty its first documents that have no text. Huge ones are left out, since they are no pointers or excerpts.
 	first, empty []uint32
-	// hasFamilies is set once a row names a family other than itself.
-	hasFamilies bool
 }
 
 type kindKey struct {
@@ -32,22 +28,6 @@ func kindOf(r record) kindKey {
 	return kindKey{id: r.columns[idRole], content: r.columns[textRole] + r.columns[pathRole]}
 }
 
-func (k *kinds) hasFamilies(r record) bool {
-	own := k.byKey[kindOf(r)]
-	return own == nil || own.hasFamilies
-}
-
-// laterFirstRows has those of every kind but the first, which may be too few to be in a sample of all.
-func (k *kinds) laterFirstRows() map[uint32]bool {
-	rows := map[uint32]bool{}
-	for _, later := range k.all[min(1, len(k.all)):] {
-		for _, row := range later.first {
-			rows[row] = true
-		}
-	}
-	return rows
-}
-
 func (k *kinds) add(row uint32, r record, size int, isEmpty bool) {
 	if r.isListed || size >= hugeBytes {
 		return
@@ -63,7 +43,6 @@ func (k *kinds) add(row uint32, r record, size int, isEmpty bool) {
 		own = new(kind)
 		k.all, k.byKey[key] = append(k.all, own), own
 	}
-	own.hasFamilies = own.hasFamilies || len(r.family) > 0 && !bytes.Equal(r.family, keyOf(r))
 	if isEmpty && len(own.empty) < sampledRows {
 		own.empty = append(own.empty, row)
 	} else if !isEmpty && len(own.first) < sampledRows {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -20,7 +21,7 @@ func isJSONList(_ string, content []byte) bool {
 		return false
 	}
 	if bytes.Contains(content, []byte("NaN")) || bytes.Contains(content, []byte("Infinity")) {
-		content = withNulls(content)
+		content = blankNaNs(bytes.Clone(content))
 	}
 	values := jsontext.NewDecoder(bytes.NewBuffer(content), lenient)
 	if values.SkipValue() != nil {
@@ -98,8 +99,11 @@ func isProse(text []byte) bool {
 	words := countRunes(headOf(text), func(r rune) bool {
 		return r > unicode.MaxLatin1 && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
 	}) / 2
-	for range bytes.FieldsSeq(text) {
-		if words++; words >= 4 {
+	hasLetters := false // A list of numbers has spaces too.
+	for word := range bytes.FieldsSeq(text) {
+		first, _ := utf8.DecodeRune(word)
+		words, hasLetters = words+1, hasLetters || unicode.IsLetter(first)
+		if words >= 4 && hasLetters {
 			return true
 		}
 	}

@@ -31,23 +31,33 @@ func TestAnExportJoinedToAnOpenLineIsRefused(t *testing.T) {
 			}
 		}
 		expectError(t, loadFile(t, encode(wide, "\ufeffA1,a")+rowsOf("B%d,the lease is at an end", 0, 2)), byNumbers, refusal)
+		for _, row := range []string{"B1,bb\n", "B1,b", "2,\xba\xcf\xcd\xac"} {
+			expectError(t, loadFile(t, encode(wide, "\ufeffA1,a")+row), byNumbers, refusal)
+		}
 		expectError(t, loadFile(t, encode(wide, "\ufeffno,msg\nA1,a")+"no,msg\n1,b"), Options{IDColumn: "no", TextColumn: "msg"}, refusal)
 	}
 	expectError(t, loadFile(t, encode(wideCharsets[1], "id,text\nA1,a")+"id,text\nB1,b"), Options{Encoding: "utf-16be"}, refusal)
 }
 
-func TestAnOpenLineIsReadInAnyScript(t *testing.T) {
+func TestAnOpenLineIsReadInAnyScriptIfNeedBeWithTheFlagThatIsNamed(t *testing.T) {
 	var everyLetter strings.Builder
 	for r := rune(0x4e00); r < 0xa000; r++ {
 		everyLetter.WriteRune(r)
 	}
-	for _, text := range []string{
-		"《合同》以上各类摩托车不得上路，图纸在桌上", "ぼくはその上にいたのでしたぼくはその上にいた", "ਬਹੁਤ……ਬਹੁਤ……", "ગુજરાતી", "बहुत अच्छा",
-		"മലയാളം", "ชาวไทย", "계약서ㅋㅋ", "Њујорк", "عقد", "fine 👍", everyLetter.String(),
+	// Those in doubt end in the bytes of a separator and of text.
+	for text, inDoubt := range map[string]bool{
+		"《合同》以上各类摩托车不得上路，图纸在桌上": true, "ชาวไทย": false, "ぼくはその上にいたのでしたぼくはその上にいた": true, "ਬਹੁਤ……ਬਹੁਤ……": true,
+		"合同五月到期": false, "契約は五月に終了します。": false, "ગુજરાતી": false, "बहुत अच्छा": false,
+		"മലയാളം": false, "계약서ㅋㅋ": false, "Њујорк": false, "عقد": false, "fine 👍": false, everyLetter.String(): true,
 	} {
 		for _, wide := range wideCharsets {
 			for header, options := range map[string]Options{"id,text\n": {}, "": byNumbers} {
-				in := scan(t, loadFile(t, encode(wide, "\ufeff"+header+"A1,"+text)), options)
+				path := loadFile(t, encode(wide, "\ufeff"+header+"A1,"+text))
+				if inDoubt {
+					expectError(t, path, options, "--joined no")
+					options.Joined = "no"
+				}
+				in := scan(t, path, options)
 				if got := groupsOf(t, in); len(got) != 1 || string(got[0][0].Bytes) != text {
 					t.Errorf("%.40q is misread", text)
 				}
@@ -59,7 +69,7 @@ func TestAnOpenLineIsReadInAnyScript(t *testing.T) {
 // A text that was garbled before it was exported has the bytes of an export.
 func TestAGarbledTextIsReadIfItsLineEnds(t *testing.T) {
 	wide := wideCharsets[0]
-	garbled := string(unspelled(wide, []byte("id,text\nB1,bb\n")))
+	garbled, _ := wide.NewDecoder().String("id,text\nB1,bb\n")
 	for _, row := range []string{garbled + "\r\n", `"` + garbled + `"`} {
 		if in := scan(t, loadFile(t, encode(wide, "\ufeffid,text\nA1,"+row)), Options{}); in.Documents != 1 {
 			t.Errorf("%q is %d documents", row, in.Documents)

@@ -43,7 +43,7 @@ func TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem(t *testing.T) {
 		{files{"x/keys/house": "under the mat", "x/lock": "is broken"}, ""},
 	} {
 		c.files["letter"] = "Dear all"
-		in := scan(t, write(t, "", c.files), Options{})
+		in := scan(t, write(t, "", c.files), eachAlone)
 		documents := map[bool]int{true: len(c.files), false: 1}[c.own == ""]
 		if !slices.Equal(in.Own, strings.Fields(c.own)) || len(slices.Concat(groupsOf(t, in)...)) != documents {
 			t.Errorf("%.60q: %d documents were read, and %q left out", c.files, in.Documents, in.Own)
@@ -54,7 +54,7 @@ func TestCaplinesOwnFilesAreToldFromDocumentsThatResembleThem(t *testing.T) {
 func TestAShardIsReadWhateverKeyItsTextIsNamedUnder(t *testing.T) {
 	for _, key := range []string{"problem", "function", "run"} {
 		shards := files{"closed.jsonl": `{"id":"1","label":"hardware","` + key + `":"it jams"}`, "open.jsonl": `{"id":"2","` + key + `":"it smokes"}`, "rows.jsonl": `{"id":"2","label":"a"}`}
-		if in := scan(t, write(t, "", shards), Options{TextColumn: key}); in.Documents != 2 || !slices.Equal(in.Own, []string{"rows.jsonl"}) {
+		if in := scan(t, write(t, "", shards), Options{TextColumn: key, Each: true}); in.Documents != 2 || !slices.Equal(in.Own, []string{"rows.jsonl"}) {
 			t.Errorf("under %s, %d documents were read, and %q left out", key, in.Documents, in.Own)
 		}
 	}

@@ -94,7 +94,7 @@ func TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead(t *testing.T) {
 	refused := 0
 	for seed := range uint64(500) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		s, isSound, options := randomSaving(r), true, Options{DocsPerGroup: 1}
+		s, isSound, options := randomSaving(r), true, Options{DocsPerGroup: 1, Joined: "yes"}
 		content, want := "", map[string]made{}
 		for _, volume := range []string{"A", "Köln-", "C"}[:1+r.IntN(3)] {
 			hidden := false

@@ -12,8 +12,6 @@ import (
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/unicode/utf32"
-
-	"capline/internal/lab/knownbugs"
 )
 
 // A reading is an input, and either the documents that it gives or a part of its refusal.
@@ -21,7 +19,12 @@ type reading struct {
 	files         files
 	options       Options
 	want, refusal string
+	// seesGroups is for a function that does not declare each.
+	seesGroups bool
 }
+
+// eachAlone is how the built-in function has an input read.
+var eachAlone = Options{Each: true}
 
 func load(content string) files { return files{"load": content} }
 
@@ -29,6 +32,7 @@ func expectReadings(t *testing.T, all map[string]reading) {
 	for name, test := range all {
 		t.Run(name, func(t *testing.T) {
 			path := inputOf(t, test.files)
+			test.options.Each = !test.seesGroups
 			if test.refusal != "" {
 				expectError(t, path, test.options, test.refusal)
 				return
@@ -95,9 +99,9 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 	expectReadings(t, map[string]reading{
 		"a break in a heading":      {files: load("Who,\"Date\nSent\",DocID,Text,Notes\nLegal,May,A1,a,\n"), want: "A1=a"},
 		"and in a later one":        {files: load("DocID,\"Date\nSent\",Text\nA1,May,a\n"), want: "A1=a"},
-		"a digit in a heading":      {files: load(three + "MD5 Hash,Control Number,Extracted Text\nff1,B1,b\n"), want: "A1=a / A2=a / B1=b"},
-		"a heading like a code":     {files: load(three + "SHA1,id,text\nff1,B1,b\n"), want: "A1=a / A2=a / B1=b"},
-		"a long heading":            {files: load(three + strings.Repeat("x", 200) + ",DocID,Body\nx,B1,b\n"), want: "A1=a / A2=a / B1=b"},
+		"a digit in a heading":      {files: load(three + "MD5 Hash,Control Number,Extracted Text\nff1,B1,b\n"), options: Options{Joined: "yes"}, want: "A1=a / A2=a / B1=b"},
+		"a heading like a code":     {files: load(three + "SHA1,id,text\nff1,B1,b\n"), options: Options{Joined: "yes"}, want: "A1=a / A2=a / B1=b"},
+		"a long heading":            {files: load(three + strings.Repeat("x", 200) + ",DocID,Body\nx,B1,b\n"), options: Options{Joined: "yes"}, want: "A1=a / A2=a / B1=b"},
 		"dropped last cells":        {files: load(three + "A3,b\nA4,c\nA5,d,Legal\n"), want: "A1=a / A2=a / A3=b / A4=c / A5=d"},
 		"a separator after each":    {files: load("id,text\nA1,a,\nA2,b,\n"), want: "A1=a / A2=b"},
 		"empty attachments":         {files: load(three + "A2_0001,,\nA2.2,,\n"), want: "A1=a / A2=a / A2_0001= / A2.2="},
@@ -106,24 +110,24 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"a face":                    {files: load("id|text\n1|^_^\n2|\"a\"\n3|b\n"), want: "1=^_^ / 2=a / 3=b"},
 		"a thorn in a text":         {files: load("id,text\n1,þetta\n2,b\n"), want: "1=þetta / 2=b"},
 		"a GUID with no header":     {files: load("{1-2},a\n"), options: Options{NoHeader: true, IDColumn: "1", TextColumn: "2"}, want: "{1-2}=a"},
-		"cells that name columns":   {files: load(chat + "k3j2h4x9ab,id,text,ok\nabcdefgh,id,text,ya\n"), want: "A1=a / k3j2h4x9ab=ok / abcdefgh=ya", options: Options{IrregularRows: true}},
-		"and with no flag":          {files: load(chat + "BB-0001,id,text,ok\nk3j2h4x9ab,en,text,no\nqwertzuiop,id,text,ya\n"), want: "A1=a / BB-0001=ok / k3j2h4x9ab=no / qwertzuiop=ya"},
-		"a header as wide":          {files: load(chat + "SHA256,DocID,Body,Custodian\nff,B1,b,Ann\n"), want: "A1=a / B1=b"},
+		"cells that name columns":   {files: load(chat + "k3j2h4x9ab,id,text,ok\nabcdefgh,id,text,ya\n"), want: "A1=a / k3j2h4x9ab=ok / abcdefgh=ya", options: Options{Joined: "no"}},
+		"and with no flag":          {files: load(chat + "BB-0001,id,text,ok\nk3j2h4x9ab,en,text,no\nqw3rt2uiop,id,text,ya\n"), want: "A1=a / BB-0001=ok / k3j2h4x9ab=no / qw3rt2uiop=ya"},
+		"a header as wide":          {files: load(chat + "SHA256,DocID,Body,Custodian\nff,B1,b,Ann\n"), options: Options{Joined: "yes"}, want: "A1=a / B1=b"},
 		"dropped at a new prefix":   {files: load("id,text,who\nABC001,a\nDEFG0001,b\n9f86d081884c,c\nabcdefabcdef,d\n"), want: "ABC001=a / DEFG0001=b / 9f86d081884c=c / abcdefabcdef=d"},
-		"a heading as long as IDs":  {files: load("id,who,date,text\nemail_29,Bob,May,a\nfilename,DocID,Body,Subject\nf.msg,B1,b,Re\n"), want: "email_29=a / B1=b"},
+		"a heading as long as IDs":  {files: load("id,who,date,text\nemail_29,Bob,May,a\nfilename,DocID,Body,Subject\nf.msg,B1,b,Re\n"), options: Options{Joined: "yes"}, want: "email_29=a / B1=b"},
 		"a greeting in quotes":      {files: load("id,text\nA1,\"Hi,\nsee this.\nThanks,\"\n"), want: "A1=Hi,\nsee this.\nThanks,"},
 		"ID among words":            {files: load("id,text\nID," + sentence + "\nIL,b\n"), want: "ID=" + sentence + " / IL=b"},
 		"ID after words":            {files: load("id,text\nHI,a\nID," + sentence), want: "HI=a / ID=" + sentence},
-		"ID by the flag":            {files: load("id,type,text\nHI,text,a\nID,text,b\nIL,text,c\nid,,d\n"), options: Options{IrregularRows: true}, want: "HI=a / ID=b / IL=c / id=d"},
+		"ID by the flag":            {files: load("id,type,text\nHI,text,a\nID,text,b\nIL,text,c\nid,,d\n"), options: Options{Joined: "no"}, want: "HI=a / ID=b / IL=c / id=d"},
 		"names in a short row":      {files: load("id,lang,type,text,who\nA1,id,text,a\nA2,id,text,b\n"), want: "A1=a / A2=b"},
 		"names in most cells":       {files: load("id,lang,text\nA1,en,a\nA2,id,text\n"), want: "A1=a / A2=text"},
-		"a question for a heading":  {files: load(three + "id," + sentence + ",text\nB1,x," + sentence), want: "A1=a / A2=a / B1=" + sentence},
-		"joined with words for IDs": {files: load("id,who,date,text\nann,x,y,a\nCustodian,DocID,Body,Subject\nx,bob,b,y\n"), want: "ann=a / bob=b"},
+		"a question for a heading":  {files: load(three + "id," + sentence + ",text\nB1,x," + sentence), options: Options{Joined: "yes"}, want: "A1=a / A2=a / B1=" + sentence},
+		"joined with words for IDs": {files: load("id,who,date,text\nann,x,y,a\nCustodian,DocID,Body,Subject\nx,bob,b,y\n"), options: Options{Joined: "yes"}, want: "ann=a / bob=b"},
 		"the same names, turned":    {files: load("id,text,Field001\n1,a,x\nField001,id,text\nx,2,b\n"), want: "1=a / 2=b"},
 		"a greeting before a cell":  {files: load("id,text,who\nA1,\"Hi,\nsee this.\nThanks,\",Ann\n"), want: "A1=Hi,\nsee this.\nThanks,"},
-		"an empty export":           {files: load(three + "DocID,Body\n"), want: "A1=a / A2=a"},
-		"with other columns":        {files: load(three + "Custodian,DocID,Body\n"), want: "A1=a / A2=a"},
-		"and between two":           {files: load(three + "DocID,Subject,Body\nAuthor,Body,DocID\nid,text,who\nB1,b,x\n"), want: "A1=a / A2=a / B1=b"},
+		"an empty export":           {files: load(three + "DocID,Body\n"), options: Options{Joined: "yes"}, want: "A1=a / A2=a"},
+		"with other columns":        {files: load(three + "Custodian,DocID,Body\n"), options: Options{Joined: "yes"}, want: "A1=a / A2=a"},
+		"and between two":           {files: load(three + "DocID,Subject,Body\nAuthor,Body,DocID\nid,text,who\nB1,b,x\n"), options: Options{Joined: "yes"}, want: "A1=a / A2=a / B1=b"},
 		"a greeting under a word":   {files: load("id,text\nann,\"Hi,\nsee this.\nThanks,\"\n"), want: "ann=Hi,\nsee this.\nThanks,"},
 		"a greeting at the end":     {files: load("id,text\nA1,\"See this.\nThanks,\"\n"), want: "A1=See this.\nThanks,"},
 		"the flag settles it":       {files: load(three + "See above,,\n"), options: Options{IrregularRows: true}, want: "A1=a / A2=a / See above="},
@@ -143,12 +147,12 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"a rule":                   {files: load("id,text\n--,----\nA1,a\n"), refusal: "line 2: the row reads as a title"},
 		"a comment above JSON":     {files: load("# mail\n" + `{"id": 1, "text": "a"}`), refusal: `starts with "# mail"`},
 		"JSON with bare returns":   {files: load(`{"id": 1, "text": "a"}` + "\r" + `{"id": 2, "text": "b"}`), refusal: "bare carriage return"},
-		"a header or a document":   {files: load(chat + "Key,id,text," + sentence + "\n"), refusal: "line 3: the row could be document"},
-		"ID of the type text":      {files: load("id,type,text\nHI,text,a\nID,text," + sentence), refusal: "line 3: the row could be document"},
-		"with a word for its text": {files: load("id,type,text\nHI,text,a\nID,text,Summary\n"), refusal: "line 3: the row could be document"},
-		"as the first row":         {files: load("id,type,text\nID,text,a\nA1,text,b\n"), refusal: "line 2: the row could be document"},
-		"a word for an ID":         {files: load(chat + "foo,id,text,ok\n"), refusal: "line 3: the row could be document"},
-		"and then another":         {files: load("id,lang,type,text\nfoo,id,text,ok\nbar,en,image,b\n"), refusal: "line 2: the row could be document"},
+		"a header or a document":   {files: load(chat + "Key,id,text," + sentence + "\n"), refusal: "line 3: the row could be a document"},
+		"ID of the type text":      {files: load("id,type,text\nHI,text,a\nID,text," + sentence), refusal: "line 3: the row could be a document"},
+		"with a word for its text": {files: load("id,type,text\nHI,text,a\nID,text,Summary\n"), refusal: "line 3: the row could be a document"},
+		"as the first row":         {files: load("id,type,text\nID,text,a\nA1,text,b\n"), refusal: "line 2: the row could be a document"},
+		"a word for an ID":         {files: load(chat + "foo,id,text,ok\n"), refusal: "line 3: the row could be a document"},
+		"and then another":         {files: load("id,lang,type,text\nfoo,id,text,ok\nbar,en,image,b\n"), refusal: "line 2: the row could be a document"},
 		"a survey's questions":     {files: load("Date,ResponseId,Q1\nDate,Response ID,Why did you leave us?\nMay,R_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
 		"a survey's settings":      {files: load("ResponseId,Q1\n" + `"{""ImportId"":""_recordId""}","{""ImportId"":""QID1""}"` + "\nR_1,a\n"), options: survey, refusal: "line 2: the row reads as a further row of the header"},
 		"unknown names later":      {files: load(three + "Nr,Von,Inhalt\n7,Recht,b\n"), refusal: "line 4: the row reads as the header"},
@@ -167,17 +171,6 @@ func TestARowThatContradictsTheHeaderIsRefusedByLine(t *testing.T) {
 		"a signature":             {files: load("id,text,who\nA1,\"Hi\nBob\",x\n"), want: "A1=Hi\nBob"},
 		"mail's headers":          {files: load("id\ttext\nA1\t\"From:\tAnn\nTo:\tBob\"\n"), want: "A1=From:\tAnn\nTo:\tBob"},
 	})
-}
-
-func TestARowOfNothingButColumnsNamesIsADocument(t *testing.T) {
-	lost := 0
-	for _, csv := range []string{"id,text\nHI,a\nID,content\nIL,c\n", "id,lang,text\nal,de,a\nann,id,text\nbob,en,c\n"} {
-		if in, err := Scan(t.Context(), loadFile(t, csv), Options{}); err == nil {
-			lost += 3 - in.Documents
-			_ = in.Close()
-		}
-	}
-	knownbugs.Expect(t, "row-of-names-taken-for-a-header", lost > 0, fmt.Sprintf("%d rows are lost with no error", lost))
 }
 
 func TestOnlyTheTextIsLabelled(t *testing.T) {

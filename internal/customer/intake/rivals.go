@@ -39,22 +39,19 @@ func (s *scanner) checkRivals() error {
 func (s *scanner) weigh(rows []uint32, enough int) error {
 	claims, pointers := map[rival]int{}, 0
 	for _, row := range rows {
-		if len(s.problems) > 0 {
-			break
-		}
 		record, rivals, err := s.rivalsAt(s.in.places.at(row).offset)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrChanged, err)
 		}
 		if isPointer(record.text) {
 			if pointers++; pointers == enough {
-				s.complain(record.offset, fmt.Errorf("column %q holds links such as %#.100q, and not the texts: give the texts' files in a column of paths, with --path-column, or label the links with --text-column %[1]q",
-					record.columns[textRole], bytes.TrimSpace(record.text)))
+				s.ask(record.offset, "column %q holds links such as %#.100q, and not the texts: give the texts' files in a column of paths, with --path-column, or label the links with --text-column %[1]q",
+					record.columns[textRole], bytes.TrimSpace(record.text))
 			}
 		}
 		for _, r := range rivals {
 			if claims[r]++; claims[r] == enough {
-				s.complain(record.offset, r.conflictWith(record))
+				s.ask(record.offset, "%v", r.conflictWith(record))
 			}
 		}
 	}
@@ -96,11 +93,25 @@ func (s *scanner) rivalsAt(offset int64) (r record, rivals []rival, err error) {
 			if err != nil && len(r.path) > 0 && !isTextFileName(r.path) && bytes.ContainsAny(path, `/\`) || err == nil && s.differs(r, content) {
 				rivals = append(rivals, rival{column, "--path-column"})
 			}
-		} else if len(r.text) > 0 && len(cell) > 2*len(r.text) && (textNames.has(name) || isProse(cell) && !metadata.MatchString(name) && !holdsInMarkup(cell, r.text)) {
+		} else if len(r.text) > 0 && len(cell) > 2*len(r.text) && mayBeTheText(name, cell, r) {
 			rivals = append(rivals, rival{column, "--text-column"})
 		}
 	}
 	return r, rivals, nil
+}
+
+// ofText is in the plain names that speak of a document's words.
+var ofText = regexp.MustCompile(`text|body|content|message`)
+
+// mayBeTheText takes a cell that is much longer than a record's text. Beside a column that is named for text and has some,
+// a long answer or comment is an ordinary further column.
+func mayBeTheText(name string, cell []byte, r record) bool {
+	if textNames.has(name) {
+		return true
+	}
+	text := bytes.TrimRight(r.text, " .…")
+	isSure := strings.Contains(plainName(r.columns[textRole]), "text") && (bytes.Contains(text, []byte(" ")) || isProse(text)) && !bytes.HasPrefix(cell, text)
+	return (!isSure || ofText.MatchString(strings.ReplaceAll(name, "context", ""))) && isProse(cell) && !metadata.MatchString(name) && !holdsInMarkup(cell, r.text)
 }
 
 // holdsInMarkup matches the HTML that an export gives beside a text.

@@ -47,8 +47,15 @@ type neighbours struct {
 	below func() [][]byte
 }
 
+// The values of Options.Joined.
+const (
+	isJoined  = "yes"
+	notJoined = "no"
+)
+
 // next returns the header that a row is, or nil if it is a document. A header that cannot be read is an error.
-func (h *header) next(fields [][]byte, around neighbours, options Options) (*header, error) {
+// One that would also do as a document is in doubt.
+func (h *header) next(fields [][]byte, around neighbours, options Options) (_ *header, inDoubt bool, _ error) {
 	repeated, namesAnID := 0, false
 	for _, field := range fields {
 		if field = bytes.TrimSpace(field); len(field) <= maxNameBytes {
@@ -58,63 +65,35 @@ func (h *header) next(fields [][]byte, around neighbours, options Options) (*hea
 		}
 	}
 	if !namesAnID && repeated < 2 {
-		return nil, nil
+		return nil, false, nil
 	}
 	names, id := trimmed(fields), h.columns[idRole][0]
 	if names = names[:filled(fields)]; slices.Equal(names, h.names) && len(fields) == h.width {
-		return h, nil
+		return h, false, nil
 	}
 	// Cells such as "id" and "text" occur in documents' rows too, but their IDs go on from those above.
 	own, above := cellAt(fields, id), around.above
 	mayBeDocument := repeated < len(names) && len(names) <= len(h.names) && h.isReachedBy(len(fields)) && len(own) > 0
 	if mayBeDocument && (areAkin(own, above) || above == nil && bytes.ContainsFunc(own, unicode.IsDigit) && repeated <= len(names)/2 && len(fields) == h.width) {
-		return nil, nil
+		return nil, false, nil
 	}
 	switch next, err := readTableHeader(fields, options); {
 	// Read as UTF-16, a whole export in UTF-8 has no line's end, and runs into the next one's mark and first heading.
 	case err == nil && bytes.LastIndex(fields[0], byteOrderMark) > len(byteOrderMark):
-		return nil, errors.New("something stands before the byte-order mark of the export that starts here, which may be an export in another encoding: pass each export by itself")
-	case err == nil && mayBeDocument:
-		return h.settle(&next, fields, around, options)
+		return nil, false, errors.New("something stands before the byte-order mark of the export that starts here, which may be an export in another encoding: pass each export by itself")
+	case err == nil && mayBeDocument && !h.isKnownName(h.contentOf(fields), options) && (isCode(own, nil) || areAkin(own, cellAt(around.below(), id))):
+		return nil, false, nil
 	case err == nil:
-		return &next, nil
+		return &next, mayBeDocument && options.Joined == "", nil
 	case areAkin(own, above) || above == nil || repeated < 2 && !IsSameName(string(own), h.names[id]):
-		return nil, nil
+		return nil, false, nil
 	case !mayBeDocument:
-		return nil, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, or pass each export by itself", err)
+		return nil, false, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, pass each export by itself, or pass --joined no if it is a document", err)
 	case options.IrregularRows || !coded.Match(above) && isProse(h.contentOf(fields)): // Where IDs are words, "ID" is one.
-		return nil, nil
+		return nil, false, nil
 	default:
-		return nil, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, pass each export by itself%s", err, orIrregular)
+		return nil, false, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, pass each export by itself%s", err, orIrregular)
 	}
-}
-
-// settle is next for a row that could be a document under h, and also the header other. A header gets no label, so it
-// needs evidence of its own.
-func (h *header) settle(other *header, fields [][]byte, around neighbours, options Options) (*header, error) {
-	own, content := cellAt(fields, h.columns[idRole][0]), h.contentOf(fields)
-	column, below, isName := other.columns[idRole][0], around.below(), h.isKnownName(content, options)
-	isHeading := func(cell []byte) bool {
-		return h.isKnownName(cell, options) || columnName.Match(cell) && !isProse(cell) && senseOf(string(cell)) != 0
-	}
-	// Under a heading stands an ID, which a word can be only below names. Under a document's type "text" often stands the same word.
-	headsARow := (coded.Match(cellAt(below, column)) || len(cellAt(below, column)) > 0 && (isName || isHeading(own) && isHeading(content))) &&
-		!bytes.Equal(other.contentOf(below), other.contentOf(fields))
-	cell := placedCell{column, string(cellAt(fields, column))}
-	_, wasInADocument := h.idCells.Load(cell)
-	isDocument := wasInADocument || isCode(own, around.above) || !headsARow && areAkin(own, cellAt(below, h.columns[idRole][0]))
-	// An empty export has no ID to show, so its names must stand out from the IDs above.
-	headsNothing := isHeading(own) && isHeading(content) && (len(around.above) == 0 || coded.Match(around.above)) &&
-		(filled(below) == 0 || slices.ContainsFunc(below, func(cell []byte) bool { return isIDName(cell, options) }) && !slices.ContainsFunc(below, isProse))
-	switch {
-	case isName && (isIDName(own, options) || headsARow), (headsARow || headsNothing) && !isDocument:
-		return other, nil
-	case headsARow == isDocument && !options.IrregularRows:
-		return nil, fmt.Errorf("the row could be document %.40q or the header of another export: pass each export by itself%s", own, orIrregular)
-	case !isIDName(own, options):
-		h.idCells.Store(cell, true)
-	}
-	return nil, nil
 }
 
 func (h *header) isKnownName(cell []byte, options Options) bool {
@@ -124,11 +103,6 @@ func (h *header) isKnownName(cell []byte, options Options) bool {
 
 func (h *header) contentOf(fields [][]byte) []byte {
 	return cellAt(fields, slices.Concat(h.columns[textRole], h.columns[pathRole])[0])
-}
-
-type placedCell struct {
-	column int
-	text   string
 }
 
 // isIDName is quick to rule out a cell, since it is asked of all.

@@ -2,8 +2,8 @@ package intake
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
+	"strconv"
 )
 
 // An export that never quotes may have a text that starts with a quote, and a later one that ends in one. That is sound
@@ -18,34 +18,49 @@ const (
 	severalLines
 	// severalRows do too, but most lines would do as a row.
 	severalRows
+	// ownRows are such lines, of which one also goes on with the file's numbering.
+	ownRows
 )
 
-// spanOf judges the row that was just read from lines.
-func (p *tableParser) spanOf(lines, again *lineReader, r record) span {
+// spanOf judges the row that was just read from lines. If isSettled, one line of text is enough to clear it.
+func (p *tableParser) spanOf(lines, again *lineReader, r record, isSettled bool) span {
 	if !p.row.hasBreak {
 		return oneLine
 	}
-	lead := 0
+	lead, found := 0, severalRows
 	for again.seek(r.offset); again.offset < lines.offset; {
 		line, _, err := again.nextRecord()
-		if err != nil {
+		fields := bytes.SplitN(line, p.dialect.separator, p.current.width+1)
+		evidence := p.evidenceOf(fields, r.id, again.offset >= lines.offset)
+		if err != nil || isSettled && evidence < 0 {
 			return severalLines
 		}
-		lead += p.evidenceOf(line, r.id, again.offset >= lines.offset)
+		lead += evidence
+		if len(fields) == p.current.width && goesOnFrom(r.id, cellAt(fields, p.current.columns[idRole][0])) {
+			found = ownRows
+		}
 	}
 	if lead > 0 {
-		return severalRows
+		return found
 	}
 	return severalLines
+}
+
+// goesOnFrom reports whether other is a further ID of one numbering. Any table has numbers, so of those only the next counts.
+func goesOnFrom(id, other []byte) bool {
+	if number, err := strconv.Atoi(string(id)); err == nil {
+		next, err := strconv.Atoi(string(other))
+		return err == nil && (next == number+1 || next == number-1)
+	}
+	return areAkin(id, other) && !bytes.Equal(id, other) && !isNumber(other)
 }
 
 // evidenceOf is 1 for a line that has the header's fields and an ID, or lacks only its last cells and goes on from id.
 // It is -1 for a line of text, and 0 for one that is as good a row as a text.
 // The last line of a sound row is short too, and may have a parent's ID in that place.
-func (p *tableParser) evidenceOf(line, id []byte, isLast bool) int {
+func (p *tableParser) evidenceOf(fields [][]byte, id []byte, isLast bool) int {
 	const ofRow, ofEither, ofText = 1, 0, -1
 	h := p.current
-	fields := bytes.SplitN(line, p.dialect.separator, h.width+1)
 	if filled(fields) > len(h.names) || len(fields) < 2 || !h.isReachedBy(len(fields)) {
 		return ofText
 	}
@@ -69,24 +84,20 @@ func (p *tableParser) evidenceOf(line, id []byte, isLast bool) int {
 }
 
 // spans weighs a whole file's evidence, since some text in any large export has a line that looks like a row.
-type spans struct {
-	count [severalRows + 1]int
-	first int64
-}
+type spans [ownRows + 1]sighting
 
-func (s *spans) add(found span, offset int64) {
-	if s.count[found]++; found == severalRows && s.count[found] == 1 {
-		s.first = offset
-	}
-}
+func (s *spans) add(found span, offset int64) { s[found].note(true, offset) }
 
-// isSettled saves reading rows twice once a file has shown that it quotes its line breaks.
-func (s *spans) isSettled() bool { return s.count[severalLines] > s.count[severalRows]+sampledRows }
+// isSettled saves reading whole rows twice once a file has shown that it quotes its line breaks.
+func (s *spans) isSettled() bool { return s[severalLines].rows > s[severalRows].rows+sampledRows }
 
 func (s *scanner) checkQuotes() {
-	if s.options.Quote == "" && s.spans.count[severalRows] > s.spans.count[severalLines] {
-		quote := s.reader.parser.(*tableParser).dialect.quote
-		s.complain(s.spans.first, fmt.Errorf("a quote in this row runs over later lines that read as rows, which would be lost in its text: "+
-			"pass --quote none if the file's quotes are only text, or --quote '%s' if those lines belong to this document", quote))
+	doubtful := s.spans[ownRows]
+	if doubtful.rows == 0 && s.spans[severalRows].rows > s.spans[severalLines].rows {
+		doubtful = s.spans[severalRows]
+	}
+	if s.options.Quote == "" && doubtful.rows > 0 {
+		s.ask(doubtful.first, "a quote in this row runs over later lines that read as rows, which would be lost in its text: "+
+			"pass --quote none if the file's quotes are only text, or --quote '%s' if those lines belong to this document", s.in.source.table.dialect.quote)
 	}
 }

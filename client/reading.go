@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
+	"capline/internal/worker/function"
+)
+
+// readingFile is in the folder of the job that uploaded the documents. A job that has none suits any function.
+const readingFile = "reading"
+
+// A reading is what was let pass when an input was read, because it made no difference to the job's function.
+type reading struct {
+	// Unasked are columns that may hold families, about which the customer was not asked.
+	Unasked []string `json:"unasked,omitempty"`
+	// Natives counts the documents that are not text.
+	Natives int `json:"natives,omitempty"`
+}
+
+// NoteReading records how a job's input was read, so that a later function is held to it. It is for Capline's own tools.
+func (j *Job) NoteReading(in *intake.Input) error {
+	return j.saveValue(reading{in.Unasked, in.Natives}, readingFile)
+}
+
+// checkReading refuses a function for which the input would not have been taken as it was. What the job's own function
+// shares with it was settled when that first ran.
+func (c *Client) checkReading(ctx context.Context, j *Job, r revision, noFamilies bool) error {
+	var read reading
+	if err := j.Input().loadValue(&read, readingFile); err != nil || len(read.Unasked)+read.Natives == 0 {
+		return err
+	}
+	next, err := c.revisedProgram(ctx, r)
+	switch {
+	case err != nil:
+		return err
+	case read.Natives > 0 && !next.TakesBytes():
+		return api.Errorf(Invalid, `%d of the documents of %s are not text, as PDFs and Word files are not, and this function reads text: use a module that declares "bytes"`, read.Natives, j)
+	case len(read.Unasked) == 0, noFamilies, next.Each():
+		return nil
+	}
+	if own, err := c.program(ctx, j); err != nil || !own.Each() {
+		return err
+	}
+	return api.Errorf(Invalid, "this function sees a group's documents together, and %s was grouped without asking whether any of the columns %.40q holds families: "+
+		"pass --no-families if none does. Otherwise they are split, and `capline try PATH --family-column NAME` runs them whole, on this machine", j, read.Unasked)
+}
+
+func (c *Client) revisedProgram(ctx context.Context, r revision) (function.Program, error) {
+	program, err := c.loader.LoadWithData(ctx, r.function, func(context.Context) ([]byte, error) { return r.module, nil }, r.data.Path)
+	if err != nil {
+		return nil, api.Errorf(Invalid, "%v", err)
+	}
+	return program, nil
+}

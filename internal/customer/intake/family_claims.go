@@ -1,0 +1,117 @@
+package intake
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+)
+
+// A family column is read in one way: rows with the same value belong together. Its cells may say more than that, as a list
+// or a range on just some of a family's rows does, or a second such column. Whatever they say must come out true.
+
+// A claim is a row's word that the document with some ID, if there is one, is of its family.
+type claim struct {
+	id  uint64
+	row uint32
+}
+
+// namesDocuments matches the plain headings under which a bare number is a document's, and no part of a name such as FAM-3.
+var namesDocuments = regexp.MustCompile(`att|range|child|parent`)
+
+// A pageRange runs from a family's first page to its last.
+type pageRange struct {
+	first, last []byte
+	row         uint32
+}
+
+// noteClaims takes each row in turn, once it has its names.
+func (s *scanner) noteClaims(row uint32, r record) {
+	if !r.hasFamilyColumn {
+		return
+	}
+	key := keyOf(r)
+	note := func(id []byte) {
+		if hash := nameHash(id); hash != s.family(row) && !bytes.Equal(id, key) {
+			s.claims.add(claim{hash, row})
+		}
+	}
+	if len(r.secondFamily) > 0 {
+		note(r.secondFamily)
+	}
+	if !isNumber(key) || r.familyNamesDocuments || bytes.ContainsAny(r.family, ",;|") {
+		eachIDLike(key, bytes.TrimSuffix(r.family, []byte(".0")), note)
+	}
+	s.noteRange(row, r)
+}
+
+// noteRange claims the rows below one that has a range, as far as it reaches. It ends at a page, which need be no document's number.
+func (s *scanner) noteRange(row uint32, r record) {
+	key, above := keyOf(r), &s.rangeAbove
+	if len(key) == len(above.last) && bytes.Compare(above.first, key) < 0 && bytes.Compare(key, above.last) <= 0 && s.family(above.row) != s.family(row) {
+		s.claims.add(claim{nameHash(key), above.row})
+	}
+	first, last := familyOf(r), r.familyEnd
+	if r.familyNamesDocuments && len(first) > 2*len(key) && !isInWord(first[len(key)]) {
+		first, last = first[:len(key)], first[len(first)-len(key):]
+	}
+	// Bare numbers may be those of another numbering.
+	if len(last) == len(key) && (!isNumber(key) || bytes.Equal(first, key)) && areAkin(key, first) && areAkin(key, last) {
+		*above = pageRange{append(above.first[:0], first...), append(above.last[:0], last...), row}
+	}
+}
+
+func isInWord(b byte) bool { return '0' <= b && b <= '9' || 'a' <= b|' ' && b|' ' <= 'z' }
+
+// eachIDLike shows each run of whole words in a cell that could be of one numbering with an ID, in that ID's case.
+func eachIDLike(id, cell []byte, show func([]byte)) {
+	const suffixBytes = 8 // as in ABC001_0002, an attachment of ABC001
+	if len(cell) == 0 {
+		return
+	}
+	stem, slack := []byte(stemOf(id)), suffixBytes
+	if isNumber(id) {
+		slack = 1
+	}
+	for start := 0; start+len(stem) <= len(cell); start++ {
+		if start > 0 && isInWord(cell[start-1]) || !bytes.EqualFold(cell[start:start+len(stem)], stem) {
+			continue
+		}
+		for end := start + max(1, len(stem), len(id)-slack); end <= min(len(cell), start+len(id)+slack); end++ {
+			switch found := cell[start:end]; {
+			case end < len(cell) && isInWord(cell[end]), slack == 1 && !isNumber(found):
+			case bytes.HasPrefix(found, stem):
+				show(found)
+			default:
+				show(slices.Concat(stem, found[len(stem):]))
+			}
+		}
+	}
+}
+
+// checkClaims comes once every row has its family. Naming the ID as the family key says that the cells are only names.
+func (s *scanner) checkClaims(byID []uint32) {
+	if slices.ContainsFunc(s.in.Columns.ID, func(id string) bool { return IsSameName(id, s.options.FamilyKey) }) {
+		return
+	}
+	for i := range s.claims.length {
+		c := s.claims.at(i)
+		other, found := s.rowOf(byID, c.id)
+		if !found || s.family(other) == s.family(c.row) {
+			continue
+		}
+		r, err := s.reader.recordAt(s.in.places.at(c.row).offset)
+		_, isOneID := s.rowOf(byID, nameHash(r.family))
+		switch {
+		case err != nil:
+			s.complain(r.offset, err)
+		case nameHash(r.secondFamily) == c.id:
+			s.ask(r.offset, "the families could be those of column %q or of column %q, and they differ: pass --family-column %[1]q, or --family-column %[2]q", r.columns[familyRole], r.secondFamilyColumn)
+		case isOneID && len(r.familyEnd) == 0: // One ID may be a part of another.
+			continue
+		default:
+			s.ask(r.offset, "this row's list or range takes in the document at %s, which would be parted from it: export a column that has the family on every row, "+
+				"pass --no-families, or pass --family-key %q if such cells are only names", s.in.source.locate(s.in.places.at(other).offset), r.columns[idRole])
+		}
+		return
+	}
+}

@@ -1,0 +1,57 @@
+package intake
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"golang.org/x/text/encoding"
+
+	"capline/internal/base/words"
+)
+
+// Format says in words how the input was read.
+func (in *Input) Format() string {
+	s, parts := in.source, []string{"JSON Lines"}
+	charset := s.fileCharset
+	switch {
+	case s.table != nil:
+		parts = s.table.format()
+	case in.Shards > 0:
+		parts[0] = fmt.Sprintf("a folder with %s of JSON Lines, and %s taken as one document each", words.Count(in.Shards, "shard"), words.Count(in.Files, "other file"))
+	case s.isFolder:
+		parts[0] = "a folder with one document in each file"
+	}
+	switch {
+	case s.options.Encoding == RawEncoding:
+		parts = append(parts, "with its bytes as they are")
+	case charset == encoding.Nop:
+		parts = append(parts, "in utf-8")
+	case charset != nil:
+		parts = append(parts, "in "+cmp.Or(nameOf(charset), "the encoding of its byte-order mark"))
+	}
+	if name := nameOf(s.documentCharset); name != "" && (s.isFolder || len(in.Columns.Path) > 0) {
+		parts = append(parts, "with "+name+" for files that are not utf-8")
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (t *table) format() []string {
+	d := t.dialect
+	parts := []string{fmt.Sprintf("a table with %q between fields", d.separator), "no quotes"}
+	if len(d.quote) > 0 {
+		parts[1] = fmt.Sprintf("%s for quotes", d.quote)
+	}
+	if d.hasEscapes() {
+		parts = append(parts, fmt.Sprintf("backslashes as escapes (%s)", d.escapes))
+	}
+	if len(t.newlineMark) > 0 {
+		parts = append(parts, fmt.Sprintf("%s for line breaks", t.newlineMark))
+	}
+	if t.isNumbered {
+		parts = append(parts, "no header")
+	} else if later := len(t.later.starts); later > 0 {
+		parts = append(parts, words.Count(later+1, "header"))
+	}
+	return parts
+}

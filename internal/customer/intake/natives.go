@@ -1,0 +1,57 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+)
+
+// A native is a file in a program's own format. Its bytes are not its words, so a function that reads text would give it a
+// label that means nothing.
+
+// A signature is how one kind of file starts.
+type signature struct{ magic, kind string }
+
+// dataFormats hold whole tables.
+var dataFormats = []signature{
+	{"PAR1\x15", "a Parquet file"}, {"Obj\x01", "an Avro file"}, {"ARROW1\x00", "an Arrow file"}, {"SQLite format 3\x00", "an SQLite database"},
+}
+
+var natives = []signature{
+	{"%PDF-", "a PDF"},
+	{"PK\x03\x04", "a Word file, a workbook or another archive"},
+	{"\xd0\xcf\x11\xe0", "a Word, Excel or Outlook file"},
+	{`{\rtf`, "a Word file in RTF"},
+	{"\xff\xd8\xff", "an image"}, {"\x89PNG", "an image"}, {"GIF87a", "an image"}, {"GIF89a", "an image"}, {"II*\x00", "an image"}, {"MM\x00*", "an image"},
+}
+
+const otherNative = "a binary file"
+
+func nativeKind(content []byte) string   { return kindAmong(natives, content) }
+func dataFormatOf(content []byte) string { return kindAmong(dataFormats, content) }
+
+// kindAmong is empty for a file that has none of some signatures.
+func kindAmong(signatures []signature, content []byte) string {
+	for _, s := range signatures {
+		if bytes.HasPrefix(content, []byte(s.magic)) {
+			return s.kind
+		}
+	}
+	return ""
+}
+
+var errNative = errors.New("is a native file or an image, and not its text: name the column of texts with --path-column or --text-column")
+
+// checkNative takes the record whose content was just read.
+func (s *scanner) checkNative(r record) error {
+	switch kind := s.reader.native; {
+	case kind == "":
+		return nil
+	case !r.isListed && s.options.PathColumn == "":
+		return fmt.Errorf(`%q %w. For a module that declares "bytes", name this one`, r.path, errNative)
+	case !s.options.TakesBytes:
+		return fmt.Errorf(`%q is %s, not text, and the function reads text: extract its text first, or use a module that declares "bytes"`, r.path, kind)
+	}
+	s.in.Natives++
+	return nil
+}
