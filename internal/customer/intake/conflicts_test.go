@@ -40,7 +40,7 @@ func TestAnExportInDoubtIsRefusedAndThenReadWithTheFlagThatWasNamed(t *testing.T
 	}
 	expectError(t, "testdata/container-with-unknown-names/in", Options{}, "a list of documents in JSON", "--whole-files")
 	expectError(t, "testdata/one-document-a-file", Options{}, "--whole-files", "--text-column")
-	expectGroups(t, export(t, "one-document-a-file", Options{TextColumn: "body"}), "X0=lunch X1=lunch X2=lunch")
+	expectGroups(t, export(t, "one-document-a-file", Options{TextColumn: "body", Each: true}), "X0=lunch X1=lunch X2=lunch")
 }
 
 // inputOf takes the file "load" if there is one, and otherwise the folder.
