@@ -100,6 +100,9 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [transformer.md](transformer.md) | The example transformer multiplies 16-bit integers, in twice its native time. |
 | [holding-ahead.md](holding-ahead.md) | How much work a machine holds beyond one task a core. |
 | [slow-links.md](slow-links.md) | A machine allows its placer a second of input at a time. |
+| [output-files.md](output-files.md) | A file is replaced only if the profile recorded writing those bytes there. This ends the judging of contents that several `bug-` files describe. |
+| [formulas.md](formulas.md) | The guard against formulas changes no number, and no ID unasked. |
+| [advice.md](advice.md) | A test runs each command that a hold shows. Advice counts on no absent owner, and allows for short sessions. |
 | [command-line.md](command-line.md) | Partial results cannot pass for whole, `--cap 0.5` is refused, and a worker is steered over loopback. |
 | [console.md](console.md) | The console is only a client. |
 | [console-updates.md](console-updates.md) | Its pages update in place, where they had no scripts and reloaded. |
