@@ -215,13 +215,16 @@ func TestAPlacerThatHadNoLedgerTellsOfThatWaitThoughNoRequestOutlastedIt(t *test
 
 func TestAWorkerOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
 	c := edgetest.Start(t)
-	conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), c.AddPlacer().Address, pki.Placer, "capline-machine/2")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = conn.Close() }()
-	write(t, conn, hello(1))
-	if got, _ := io.ReadAll(conn); !bytes.Equal(got, []byte{0, 0, 0, 1, 21}) {
-		t.Errorf("it was sent %x", got)
+	address := c.AddPlacer().Address
+	for _, protocol := range []string{"capline-machine/2", "capline-machine/3"} {
+		conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), address, pki.Placer, protocol)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		write(t, conn, hello(1))
+		if got, _ := io.ReadAll(conn); !bytes.Equal(got, []byte{0, 0, 0, 1, 21}) {
+			t.Errorf("one of %s was sent %x", protocol, got)
+		}
 	}
 }

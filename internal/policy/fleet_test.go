@@ -426,7 +426,7 @@ func (f *fleet) runTasks(m *machine) {
 		if t.ends > f.now {
 			continue
 		}
-		report := exchange.Report{Job: t.job, Task: t.id, Sealed: answer(t.id), WorkedMicros: uint32(t.work.Microseconds())}
+		report := exchange.Report{Job: t.job, Task: t.id, Sealed: answer(t.id), WorkedMicros: uint64(t.work.Microseconds())}
 		if m.taskTime += (t.work - m.taskTime) / 4; m.behave == nil || m.behave(&report) {
 			if m.reports = append(m.reports, report); len(m.reports) == 1 {
 				m.finishedAt = f.now

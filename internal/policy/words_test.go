@@ -17,7 +17,7 @@ func TestOneMachinesWordOnItsTimesHoldsUpNoJob(t *testing.T) {
 		odd := f.enroll(1, 1)[0]
 		odd.cores, odd.speed = 8, speed
 		odd.behave = func(r *exchange.Report) bool {
-			r.WorkedMicros = math.MaxUint32
+			r.WorkedMicros = math.MaxUint64
 			return true
 		}
 		f.finish(f.submit(terms(4000, 2000)), 90*time.Second)

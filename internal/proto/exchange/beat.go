@@ -34,7 +34,7 @@ func (b Beat) Append(dst []byte) []byte {
 func (b *Beat) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*b = Beat{Token: codec.Uint[uint64](&r), Instance: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r), Version: string(r.Bytes(maxVersion))}
-	return r.Done()
+	return Finish(&r)
 }
 
 // A Bar is what keeps a machine from getting keys.
@@ -85,5 +85,5 @@ func (p *BeatReply) Decode(data []byte) error {
 	if p.Bar > Revoked {
 		r.Fail()
 	}
-	return r.Done()
+	return Finish(&r)
 }

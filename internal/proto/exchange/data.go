@@ -13,15 +13,18 @@ func AppendData(dst []byte, d spec.Data) []byte {
 	return append(append(dst, d.SHA256[:]...), d.Index[:]...)
 }
 
-// ReadData reads what AppendData wrote.
-func ReadData(r *codec.Reader) (d spec.Data) {
-	if d.Bytes = codec.Uint[uint32](r); d.Bytes > spec.MaxDataBytes {
-		r.Fail()
-	} else if d.Bytes > 0 {
+// ReadData reads what AppendData wrote, and reports whether this release can use data of that size. A later one may name more.
+func ReadData(r *codec.Reader) (d spec.Data, usable bool) {
+	size := codec.Uint[uint64](r)
+	if size > 0 {
 		r.Fill(d.SHA256[:])
 		r.Fill(d.Index[:])
 	}
-	return d
+	if size > spec.MaxDataBytes {
+		return spec.Data{}, false
+	}
+	d.Bytes = uint32(size)
+	return d, true
 }
 
 // readDataIDs makes a new list, which the policy may keep.

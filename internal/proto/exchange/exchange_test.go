@@ -21,8 +21,8 @@ type message[T any] interface {
 
 func sampleRequest() *exchange.Request {
 	first, second := ident.Job{1}, ident.Job{2}
-	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, NoModules: true, Reports: []exchange.Report{
-		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e6, Witness: [32]byte{1}},
+	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, NoModules: true, Stamp: exchange.Stamp{Seq: 299, Proof: exchange.Proof{9}}, Shunned: []ident.Job{first}, Reports: []exchange.Report{
+		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e12, Witness: [32]byte{1}},
 		{Job: first, Task: ident.GroupTask(8), Failure: exchange.Crashed, Witness: [32]byte{2}},
 		{Job: second, Task: ident.GroupTask(9), Failure: exchange.Disowned},
 		{Job: second, Task: ident.GroupTask(10), Failure: exchange.NoRoom},
@@ -31,7 +31,7 @@ func sampleRequest() *exchange.Request {
 }
 
 func sampleReply() *exchange.Reply {
-	return &exchange.Reply{Seq: 300, Advice: exchange.Advice{Prompt: true, Pace: exchange.Pace{Time: 900, Tasks: 7}}, Parts: []exchange.Part{
+	return &exchange.Reply{Seq: 300, Proof: exchange.Proof{9}, Advice: exchange.Advice{Prompt: true, Pace: exchange.Pace{Time: 900, Tasks: 7}}, Parts: []exchange.Part{
 		{Job: ident.Job{1}, Input: ident.Job{1}, Function: spec.Spec{Module: [32]byte{5}, MemoryMiB: 64, Seconds: 9, Format: spec.Current, ResultBytes: 300, SummaryBytes: 20}, Grants: []exchange.Grant{
 			{Task: ident.GroupTask(7), Key: [32]byte{1}},
 			{Task: ident.CombineTask(1), Key: [32]byte{2}, Inputs: []exchange.Input{{Group: 3, Key: [32]byte{3}, Sealed: []byte("result")}}},
@@ -54,6 +54,13 @@ func checkWhole[T any, M message[T]](t *testing.T, sent M) {
 	if read.Decode(append(data, 0)) == nil {
 		t.Errorf("a byte after %+v is accepted", sent)
 	}
+	later := M(new(T))
+	if err := later.Decode(append(data, 7, 2, 'h', 'i', 9, 0)); err != nil || !reflect.DeepEqual(later, sent) {
+		t.Errorf("with a later release's fields, %+v reads as %+v, %v", sent, later, err)
+	}
+	if read.Decode(append(data, 7, 2, 'h')) == nil {
+		t.Errorf("a field that is cut short after %+v is accepted", sent)
+	}
 }
 
 func TestMessagesReadBackOnlyWhenWhole(t *testing.T) {
@@ -61,8 +68,19 @@ func TestMessagesReadBackOnlyWhenWhole(t *testing.T) {
 	checkWhole(t, &exchange.Request{Seq: 1, Want: 1})
 	checkWhole(t, sampleReply())
 	checkWhole(t, &exchange.Reply{Seq: 1})
+	checkWhole(t, &exchange.Present{Call: 3, Stamp: exchange.Stamp{Seq: 1, Proof: exchange.Proof{2}}})
 	checkWhole(t, &exchange.Beat{Token: 1 << 60, Instance: 2})
 	checkWhole(t, &exchange.BeatReply{Token: 1, Again: true, Bar: exchange.Revoked})
+}
+
+func TestAbilitiesThatAShardDoesNotKnowAreSkipped(t *testing.T) {
+	for names, noModules := range map[string]bool{"\x02\x06avx512\x04wasi": false, "\x01\x06avx512": true} {
+		var read exchange.Request
+		data := bytes.Replace((&exchange.Request{Seq: 1}).Append(nil), []byte("\x01\x04wasi"), []byte(names), 1)
+		if err := read.Decode(data); err != nil || read.NoModules != noModules {
+			t.Errorf("%q reads as %+v, %v", names, read, err)
+		}
+	}
 }
 
 func TestARequestsLengthShowsNeitherFaultsNorTimes(t *testing.T) {

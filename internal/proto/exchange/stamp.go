@@ -56,5 +56,5 @@ func (p Present) Append(dst []byte) []byte { return p.Stamp.append(codec.AppendU
 func (p *Present) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*p = Present{codec.Uint[uint64](&r), readStamp(&r)}
-	return r.Done()
+	return Finish(&r)
 }

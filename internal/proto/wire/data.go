@@ -110,14 +110,19 @@ func (n Needs) readRanks(r *codec.Reader) {
 func (n *Needs) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	*n = readNeeds(&r)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 func readNeeds(r *codec.Reader) (n Needs) {
 	for range r.Len(exchange.MaxData) {
 		var need Need
 		r.Fill(need.Job[:])
-		if need.Data, need.MemoryMiB = exchange.ReadData(r), codec.Uint[uint32](r); need.Data.IsZero() {
+		data, usable := exchange.ReadData(r)
+		need.Data, need.MemoryMiB = data, codec.Uint[uint32](r)
+		if !usable {
+			continue
+		}
+		if data.IsZero() {
 			r.Fail()
 		}
 		n = append(n, need)
@@ -148,7 +153,7 @@ func (w *WantSpan) Decode(body []byte) error {
 	w.Index = r.Bool()
 	r.Fill(w.Hash[:])
 	w.Offset, w.Size = readAtMost[uint32](&r, spec.DataPartBytes), readAtMost[uint32](&r, MaxSpan)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // A Span answers a WantSpan. It has no Data if the placer could not get any.

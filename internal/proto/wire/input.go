@@ -63,7 +63,7 @@ func (c *Credit) Append(dst []byte) []byte {
 func (c *Credit) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	c.Bytes = readAtMost[uint64](&r, 1<<62)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // A Fetch follows a shard's list of what the machine holds, and asks for records among those that its verdict named. They come in Pieces.
@@ -98,7 +98,7 @@ func (f *Fetch) Decode(body []byte) error {
 		r.Fill(rest.Job[:])
 		rest.Group, rest.Offset = codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput)
 	}
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // A WantModule asks for a job's WASI module from an offset on. It comes in Pieces.
@@ -120,5 +120,5 @@ func (w *WantModule) Decode(body []byte) error {
 	r.Fill(w.Job[:])
 	r.Fill(w.Module[:])
 	w.Offset = readAtMost[uint32](&r, MaxInput)
-	return r.Done()
+	return exchange.Finish(&r)
 }

@@ -40,6 +40,9 @@ const KindUpgrade Kind = 21
 // KindSpan is one more that a placer sends.
 const KindSpan = KindUpgrade + 1
 
+// Optional reports whether a machine or a placer that does not know a kind skips its frames. Later releases add only such kinds.
+func (k Kind) Optional() bool { return 128 <= k && k < 192 }
+
 // Limits on frames.
 const (
 	// MaxRequestFrame bounds what a placer reads from a machine, and a ledger node from a placer.
@@ -73,7 +76,7 @@ func (h *Hello) Append(dst []byte) []byte {
 func (h *Hello) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	h.Machine, h.Enrollment = readMachine(&r)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // A Notice answers a Hello and a ping. It comes at once when the placer loses or regains the ledgers or hears of a new shard,
@@ -107,7 +110,7 @@ func (n *Notice) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	n.Serving, n.Crowded, n.Shards = r.Bool(), r.Bool(), readShard(&r)
 	n.Quiet = min(max(time.Duration(codec.Uint[uint8](&r))*time.Second, LeastQuiet), MostQuiet)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // A Request is all that a machine has to say at one time: letters to shards, and a bid that replaces its last.
@@ -137,8 +140,8 @@ type Bid struct {
 	Sealed []byte
 }
 
-// maxBid bounds a sealed bid.
-const maxBid = 2 << 10
+// maxBid bounds a sealed bid. Half of it is left for later abilities and fields.
+const maxBid = 4 << 10
 
 // Append implements Message.
 func (q *Request) Append(dst []byte) []byte {
@@ -160,7 +163,7 @@ func (q *Request) Decode(body []byte) error {
 	}
 	q.Bid = Bid{Want: readAtMost[uint8](&r, exchange.MaxGrants)}
 	q.Bid.Idle, q.Bid.Seen, q.Bid.Sealed = readAtMost(&r, q.Bid.Want), codec.Uint[uint32](&r), r.Bytes(maxBid)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // An Answer is a shard's reply to a letter, to a bid, or to both. The records of the groups that it grants follow as Pieces.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"capline/internal/base/codec"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -33,7 +34,7 @@ func (m *Muster) Append(dst []byte) []byte {
 func (m *Muster) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	m.Shard, m.Call = readShard(&r), codec.Uint[uint64](&r)
-	return r.Done()
+	return exchange.Finish(&r)
 }
 
 // A Present is a sealed exchange.Present, on its way to a shard's leader. It has no answer.
@@ -57,5 +58,5 @@ func (p *Present) Decode(body []byte) error {
 	p.Shard = readShard(&r)
 	p.Machine, p.Enrollment = readMachine(&r)
 	p.Sealed = r.Bytes(maxPresent)
-	return r.Done()
+	return exchange.Finish(&r)
 }

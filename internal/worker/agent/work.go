@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -162,7 +161,7 @@ func (r *run) attempt(space *scratch) error {
 		r.report.Sealed, r.report.Faulty = key.Seal(t.job, t.Task, result), function.Faulty(t.function, result)
 	}
 	r.took = time.Since(began)
-	r.report.WorkedMicros = uint32(min(r.took.Microseconds(), math.MaxUint32))
+	r.report.WorkedMicros = uint64(r.took.Microseconds())
 	return nil
 }
 
