@@ -32,6 +32,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up since it started"
           action: Start the ledgers that `capline cluster status` says it waits for. Restart no other meanwhile.
+      - alert: CaplineRolledBack
+        expr: max(capline_ledger_rolled_back) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A machine has proved that the ledgers and the blob store were rolled back, so the cluster has stopped
+          action: Run `capline cluster status`, which says how to restore it.
       - alert: CaplineBlobStoreDown
         expr: capline_ledger_blob_store_up == 0
         for: 1m

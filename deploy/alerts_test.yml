@@ -34,6 +34,12 @@ tests:
       - {eval_time: 11m, expr: *CaplineLedgerNotRecovered, exp_samples: [{labels: '{instance="l1",severity="warning"}', value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'capline_ledger_rolled_back{instance="l1"}', values: 0x4 1x4}
+    promql_expr_test:
+      - {eval_time: 4m, expr: &CaplineRolledBack 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineRolledBack",alertstate="firing"})'}
+      - {eval_time: 6m, expr: *CaplineRolledBack, exp_samples: [{labels: '{severity="critical"}', value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'capline_ledger_blob_store_up{instance="l1"}', values: 1x4 0x9}
     promql_expr_test:
       - {eval_time: 4m, expr: &CaplineBlobStoreDown 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineBlobStoreDown",alertstate="firing"})'}

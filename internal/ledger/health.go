@@ -77,6 +77,8 @@ func (n *node) ready() error {
 
 var blobsUp = prometheus.NewDesc("capline_ledger_blob_store_up", "Whether the last probe of the blob store succeeded.", nil, nil)
 
+var rolledBack = prometheus.NewDesc("capline_ledger_rolled_back", "Whether a machine has proved that ledgers and blob store were rolled back.", nil, nil)
+
 var slow = prometheus.NewDesc("capline_ledger_slow", "Whether the node keeps falling behind, and so gives way.", nil, nil)
 
 var replicaGauges = []struct {
@@ -107,6 +109,7 @@ type healthCollector struct{ node *node }
 func (healthCollector) Describe(descs chan<- *prometheus.Desc) {
 	descs <- blobsUp
 	descs <- slow
+	descs <- rolledBack
 	for _, gauge := range replicaGauges {
 		descs <- gauge.desc
 	}
@@ -116,6 +119,7 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	health := c.node.health()
 	metrics <- prometheus.MustNewConstMetric(blobsUp, prometheus.GaugeValue, indicator(health.BlobError == ""))
 	metrics <- prometheus.MustNewConstMetric(slow, prometheus.GaugeValue, indicator(health.Slow != ""))
+	metrics <- prometheus.MustNewConstMetric(rolledBack, prometheus.GaugeValue, indicator(health.RolledBack))
 	for _, r := range health.Replicas {
 		for _, gauge := range replicaGauges {
 			metrics <- prometheus.MustNewConstMetric(gauge.desc, prometheus.GaugeValue, gauge.value(r), strconv.Itoa(int(r.Group)))
