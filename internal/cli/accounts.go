@@ -33,6 +33,12 @@ func (a *app) operatorsCommand() *cobra.Command {
 	return cmd
 }
 
+func (a *app) placersCommand() *cobra.Command {
+	cmd := a.accountsCommand(api.Placer, "placer-2", "List, suspend and revoke placers, and reissue their tokens")
+	cmd.AddCommand(a.reissueCommand(api.Placer, "placer-2"))
+	return cmd
+}
+
 func (a *app) accountsCommand(role api.Role, example, short string) *cobra.Command {
 	plural := string(role) + "s"
 	cmd := &cobra.Command{
@@ -202,6 +208,9 @@ func (a *app) setStanding(ctx context.Context, request api.StandingRequest, name
 		p.linef("Now %s: %s. Every shard has acknowledged it.", request.Standing, strings.Join(names, ", "))
 		if len(reply.Merged) > 0 {
 			p.linef("Also %s, as the same owner since a merge: %s.", request.Standing, strings.Join(reply.Merged, ", "))
+		}
+		if request.Standing == api.Revoked && request.Role == api.Placer {
+			p.linef("Also replace its credentials for the blob store, and point its address at another placer.")
 		}
 		if request.Standing == api.Revoked && len(request.Machines) > 0 {
 			p.linef("The owner's invitation can still add machines. To stop that, use `capline owners revoke`.")

@@ -17,7 +17,7 @@ func (a *app) sections() []section {
 			a.resultsCommand(), a.finishCommand(), a.auditCommand(), a.givenCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
 		}},
 		{"Volunteers", []*cobra.Command{a.workerCommand()}},
-		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand(), a.consoleCommand()}},
+		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand(), a.placersCommand(), a.consoleCommand()}},
 		{"Servers", []*cobra.Command{
 			a.initCommand(), a.ledgerCommand(), a.placerCommand(), a.clusterCommand(), a.backupCommand(), a.restoreCommand(),
 		}},

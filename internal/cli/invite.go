@@ -31,7 +31,7 @@ func (a *app) inviteCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "invite NAME...",
-		Short: "Make an invitation for an owner, or a token for a customer or operator",
+		Short: "Make an invitation for an owner, or a token for a customer, operator or placer",
 		Long: `Make an account for each name, and print its token. The cluster keeps only a hash, so a token is shown once.
 
 The cap binds owners as you know them. Give each person or organisation one invitation, however many machines
@@ -42,7 +42,7 @@ they have. If two invitations turn out to be one owner, use "capline owners merg
   capline invite --names-from signups.csv --names-column Email`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !api.Role(role).Valid() {
-				return usageErrorf("--role must be owner, customer or operator, not %q", role)
+				return usageErrorf("--role must be owner, customer, operator or placer, not %q", role)
 			}
 			all, err := names.read(args)
 			if err != nil {
@@ -51,7 +51,7 @@ they have. If two invitations turn out to be one owner, use "capline owners merg
 			return a.invite(cmd.Context(), api.Role(role), all, addrs)
 		},
 	}
-	cmd.Flags().StringVar(&role, "role", string(api.Owner), "owner, customer or operator")
+	cmd.Flags().StringVar(&role, "role", string(api.Owner), "owner, customer, operator or placer")
 	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the token, if not those in your own (repeatable)")
 	names.addTo(cmd)
 	a.addTokenFlag(cmd)
@@ -110,9 +110,19 @@ func (a *app) showInvitations(role api.Role, made []api.Invitation, asked int, a
 		}
 		return fmt.Errorf("the tokens of %s were made, and could not be written: %w. `capline %ss reissue` with %s replaces them", words.Count(len(made), string(role)), err, role, names)
 	}
-	next := map[api.Role]string{api.Owner: "worker", api.Customer: "login", api.Operator: "login"}
-	a.notef("A token is a secret and cannot be shown again. Its holder gives it to `capline %s`.", next[role])
+	a.notef("A token is a secret and cannot be shown again. %s", useOfToken(role))
 	return nil
+}
+
+func useOfToken(role api.Role) string {
+	switch role {
+	case api.Owner:
+		return "Its holder gives it to `capline worker`."
+	case api.Placer:
+		return `Put it under "token" in the placer's config, and start the placer.`
+	default:
+		return "Its holder gives it to `capline login`."
+	}
 }
 
 func checkAddrs(addrs []string) error {

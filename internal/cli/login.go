@@ -72,6 +72,8 @@ func (a *app) tokenToSave(args []string) (token api.Token, err error) {
 	switch token, err = api.ParseToken(text); {
 	case err != nil:
 		return token, exitError{exitDenied, err}
+	case token.Role == api.Placer:
+		return token, usageErrorf("this is a placer's token, which belongs in its config")
 	case token.Role == api.Owner:
 		return token, usageErrorf("this is a volunteer's invitation: give it to `capline worker`")
 	}

@@ -30,7 +30,7 @@ func (a *app) placerCommand() *cobra.Command {
 		Use:   "placer --config PATH",
 		Short: "Run a placer, which holds machines' connections and sees no key",
 		Long: "Run a placer from a config that `capline init` wrote.\n\n" +
-			"A placer keeps nothing on disk. To add one, copy a placer's config to another machine and run this there.",
+			"A placer keeps nothing on disk. To add one, copy a placer's config to another machine, give it a token from\n`capline invite --role placer NAME`, and run this there.",
 		Example: "  capline placer --config cluster/placer-1",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

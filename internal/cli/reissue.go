@@ -27,7 +27,7 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 			if err := checkAddrs(addrs); err != nil {
 				return err
 			}
-			if path != "" && len(addrs) == 0 {
+			if path != "" && len(addrs) == 0 && role != api.Placer {
 				return usageErrorf("a ledger's config does not name the placers: give their addresses for the token with --addr")
 			}
 			token, err := a.reissue(cmd.Context(), role, args[0], path)
@@ -38,7 +38,7 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 				token.Addrs = addrs
 			}
 			if err == nil {
-				a.notef("The old token no longer works. This one cannot be shown again. Its holder gives it to `capline login`.")
+				a.notef("The old token no longer works. This one cannot be shown again. %s", useOfToken(role))
 			} else {
 				a.notef("This token may have replaced the old one. Keep it until this command has been repeated with success.")
 			}

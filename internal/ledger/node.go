@@ -19,6 +19,7 @@ import (
 
 	"capline/internal/base/codec"
 	"capline/internal/base/monitor"
+	"capline/internal/ledger/admission"
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/custody"
@@ -51,7 +52,7 @@ type node struct {
 	control    *control.Server
 	attendance *rollcall.Attendance
 
-	placerTokens *setup.PlacerTokens
+	admission *admission.Keeper
 	// yielding says why the node opens no replica, if it does not.
 	yielding atomic.Pointer[string]
 	// unreached is set while placers reach other ledgers and not this one.
@@ -109,16 +110,13 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	if n.credential, err = n.authority().Credential(pki.Ledger); err != nil {
 		return nil, err
 	}
-	if n.placerTokens, err = config.OpenPlacerTokens(store); err != nil {
-		return nil, err
-	}
-	n.placerTokens.AskPeers = n.askPeersTokens
 	n.credential.DialVia(around.Dial)
 	n.vault.UseStore(&n.writes)
 	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
 	n.mesh.Caller = config.Node
-	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: &n.writes, Mesh: n.mesh, Clock: n.clock, Logger: log, Memory: usableMemory()})
+	n.admission = n.newAdmission()
+	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: &n.writes, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
@@ -164,7 +162,8 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.seekWarmth(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
-	tasks.Go(func() { n.settlePlacerTokens(serving) })
+	tasks.Go(func() { n.adoptPlacers(serving) })
+	tasks.Go(func() { n.admission.Run(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })
@@ -196,7 +195,7 @@ func (n *node) server() *pki.Server {
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
 	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
-	return &pki.Server{Credential: n.credential, AskCertificates: true, HTTP: n.logConfigCalls(mux), Logger: n.log, Protocols: map[string]pki.Protocol{
+	return &pki.Server{Credential: n.credential, AskCertificates: true, Doorman: &n.admission.Doorman, HTTP: n.logConfigCalls(mux), Logger: n.log, Protocols: map[string]pki.Protocol{
 		replicaProtocol:     {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
 		wire.LinkProtocol:   {Role: pki.Placer, Serve: func(conn *tls.Conn) { n.gate.ServeLink(conn) }},
 		wire.DetourProtocol: {Role: pki.Placer, Serve: n.serveDetour},

@@ -39,7 +39,6 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 		return nil, n.config.RememberBackup(time.Now().Unix())
 	}))
 	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
-	mux.Handle("POST "+placerTokensPath, mesh.Handle(n.placerTokens.LastRuling))
 	mux.Handle("POST "+reachPath, mesh.Handle(n.serveReach))
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))

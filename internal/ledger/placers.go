@@ -6,32 +6,64 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/ledger/admission"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/mesh"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/rollcall"
 )
 
-const placerTokensPath = "/v1/node/placer-tokens"
+const adoptWithin = time.Minute
 
-func (n *node) askPeersTokens(ctx context.Context, within time.Duration, hear func(layout.NodeID, []byte)) {
-	n.askPeers(ctx, within, placerTokensPath, hear)
+func (n *node) newAdmission() *admission.Keeper {
+	return admission.New(admission.Config{
+		Node: n.config.Node, Layout: n.mesh.Layout, Post: n.mesh.PostTo, Replica: n.placerTokens, Derive: n.vault.Derive,
+		Saved: n.config.AllowedPlacers(), Save: n.config.RememberAllowed,
+	})
 }
 
-// mountAdmission serves what a placer asks before it links: a certificate, and the life of this incarnation.
+func (n *node) placerTokens() (version uint64, tokens []ident.Hash) {
+	if h := n.replica(layout.Directory); h != nil {
+		h.directory.group.Inspect(func() { version, tokens = h.directory.state.PlacerTokens() })
+	}
+	return version, tokens
+}
+
+// mountAdmission serves what decides who links to whom: placers' certificates, the list of those allowed, and this incarnation's life.
 func (n *node) mountAdmission(mux *http.ServeMux) {
-	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.placerTokens.Accepted, n.timeIsAgreed))
+	mux.Handle("POST "+pki.CertificatePath, n.authority().PlacerHandler(n.admission.PassFor, n.timeIsAgreed))
+	mux.Handle("POST "+admission.Path, mesh.Handle(n.admission.Serve))
+	mux.Handle("POST "+rollcall.AllowedPath, pki.Require(rollcall.AllowedHandler(&n.admission.Doorman), pki.Placer))
 	mux.Handle("POST "+rollcall.LifePath, pki.Require(rollcall.LifeHandler(n.store.PostedLife), pki.Placer))
 }
 
-// settlePlacerTokens has the blob store record an edit of the config, which no placer may ask about for an hour.
-func (n *node) settlePlacerTokens(ctx context.Context) {
-	for {
-		agrees, err := n.placerTokens.Settle(ctx) // The probe reports a store that fails.
-		if err == nil && !agrees {
-			n.log.Warn("placer_token_hashes in this config differs from what the blob store has, and has not just been edited; if a rightful placer is refused, give the placers a new token, and the ledgers its hash")
+// adoptPlacers makes accounts of an earlier release's placers, if this node comes to lead a directory that has none.
+func (n *node) adoptPlacers(ctx context.Context) {
+	for warned := false; n.admission.List().Version == 0 && sleep.For(ctx, layoutEvery); {
+		h := n.replica(layout.Directory)
+		if h == nil || !h.IsLeader() {
+			continue
 		}
-		if err == nil || !sleep.For(ctx, probeEvery) {
-			return
+		if err := n.tryAdopting(ctx, h.directory); err != nil && !warned && ctx.Err() == nil {
+			n.log.Warn("no placer can start until the earlier release's tokens have become accounts; still trying", "error", err)
+			warned = true
 		}
 	}
+}
+
+func (n *node) tryAdopting(ctx context.Context, d *hostedDirectory) error {
+	var due bool
+	d.group.Inspect(func() { due = !d.state.KnowsPlacers() && !d.state.Closed() })
+	if !due {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, adoptWithin)
+	defer cancel()
+	tokens, err := n.config.EarlierPlacers(ctx, n.store)
+	if err != nil {
+		return err
+	}
+	return d.do(ctx, func(*directory.State) {}, directory.Command{Adopt: &tokens})
 }

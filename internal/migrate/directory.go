@@ -1,12 +1,14 @@
 package migrate
 
 import (
+	"math"
+
 	"capline/internal/base/must"
 	"capline/internal/ledger/directory"
 )
 
-// lastEarlierDirectoryEntry is the version of release 59ac79b's entries.
-const lastEarlierDirectoryEntry = 3
+// The versions of the entries of releases 59ac79b and 73d01d6.
+const lastKeepingTies, lastWithoutPlacers = 3, 5
 
 // A Directory is the directory's replicated state, whichever release began its log. Every log must be replayed through it.
 type Directory struct{ *directory.State }
@@ -16,18 +18,31 @@ func NewDirectory() Directory { return Directory{directory.New()} }
 
 // Apply runs one committed entry. An earlier release's commands are first put so that they do what they did then.
 func (d Directory) Apply(entry []byte, wanted bool) []directory.Outcome {
-	if entry[0] > lastEarlierDirectoryEntry {
+	if entry[0] > lastWithoutPlacers {
 		return d.State.Apply(entry, wanted)
 	}
 	commands := must.Get(directory.Decode(entry))
 	outcomes := make([]directory.Outcome, len(commands))
 	for i, c := range commands {
-		if c.Inherit != nil {
+		switch {
+		case c.Inherit != nil && entry[0] <= lastKeepingTies:
 			d.dropTiedArchives(c.Inherit.Facts)
+		case c.Invite != nil:
+			c.Invite.Role = earlierRole(c.Invite.Role)
+		case c.Standing != nil:
+			c.Standing.Role = earlierRole(c.Standing.Role)
 		}
 		outcomes[i] = d.Do(c)
 	}
 	return outcomes
+}
+
+// earlierRole keeps a number that was no role from becoming one.
+func earlierRole(role directory.Role) directory.Role {
+	if role >= directory.Placer {
+		return math.MaxUint8
+	}
+	return role
 }
 
 // dropTiedArchives leaves out each archive that has got just as far as the backup's copy of its job, since those releases

@@ -58,6 +58,7 @@ func (c *caller) invite(ctx context.Context, request api.InviteRequest) (api.Inv
 	outcome, err := c.commitInvite(ctx, invite)
 	if err == nil {
 		c.Logger.Info("accounts invited", "by", c.name, "role", role, "count", len(names), "first", names[0])
+		err = c.enforce(ctx, role)
 	}
 	return api.InviteReply{IDs: outcome.IDs}, err
 }
@@ -178,6 +179,8 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 	c.directory.inspect(func(state *directory.State) { reply.Merged = state.AlsoSet(command) })
 	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
 	switch {
+	case behind == nil && err == nil:
+		err = c.enforce(ctx, command.Role)
 	case behind == nil:
 	case behind.unsaved && len(behind.shards) == 0:
 		err = c.directory.errUnsaved()

@@ -61,5 +61,8 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 			err = api.Errorf(api.Unavailable, "the token is replaced, but a call that had begun with the old one may still change a job: %v", err)
 		}
 	}
+	if err == nil {
+		err = c.enforce(ctx, role)
+	}
 	return api.None{}, err
 }

@@ -20,10 +20,11 @@ const (
 	Owner Role = iota
 	Customer
 	Operator
+	Placer
 	roleCount
 )
 
-func (r Role) String() string { return [roleCount]string{"owner", "customer", "operator"}[r] }
+func (r Role) String() string { return [roleCount]string{"owner", "customer", "operator", "placer"}[r] }
 
 // MaxName is the most bytes in the name of an account or a job.
 const MaxName = 200

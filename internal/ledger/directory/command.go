@@ -27,6 +27,7 @@ type Command struct {
 	Layout   *layout.Layout `json:"layout,omitempty"`
 	Saved    *Saved         `json:"saved,omitempty"`
 	Begin    *Begin         `json:"begin,omitempty"`
+	Adopt    *AdoptPlacers  `json:"adopt,omitempty"`
 	Rebuff   *struct{}      `json:"rebuff,omitempty"`
 	Rollback *struct{}      `json:"rollback,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
@@ -120,6 +121,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.saved(c.Saved)
 	case c.Begin != nil:
 		return s.begin(c.Begin)
+	case c.Adopt != nil:
+		return s.adoptPlacers(c.Adopt)
 	case c.Rebuff != nil:
 		s.Rebuffed = !s.Begun
 		return Outcome{}

@@ -127,6 +127,9 @@ func (f Fact) wellFormed() bool {
 }
 
 func (s *State) inheritAccount(fact *AccountFact) {
+	if s.Rehearsal && fact.Role == Placer {
+		return
+	}
 	ref, known := s.byHash[fact.First]
 	if !known {
 		ref = s.addInherited(fact)

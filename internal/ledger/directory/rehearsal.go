@@ -6,7 +6,7 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// Rehearse makes a restarted directory a rehearsal's, with one more operator. It never learns the real placers' addresses.
+// Rehearse makes a restarted directory a rehearsal's, with one more operator. It never learns the real placers' addresses or accounts.
 func (s *State) Rehearse(operator ident.Hash) {
 	s.Rehearsal, s.Placement.AddedPlacers = true, nil
 	s.addAccount(Operator, Account{Name: fmt.Sprintf("rehearsal-%.8s", operator), Hash: operator, Made: s.nextVersion()})

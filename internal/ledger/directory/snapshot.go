@@ -79,6 +79,9 @@ func (s *State) Restore(from io.Reader) error {
 		return errSnapshot
 	}
 	for role := range roleCount {
+		if role == Placer && version < 6 {
+			continue
+		}
 		read.accounts[role] = readTable(&r, func(r *codec.Reader) Account { return readAccount(r, version) })
 	}
 	read.machines = readTable(&r, readMachine)

@@ -58,6 +58,9 @@ func (s *State) setStanding(c *SetStanding) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
+	if err := s.checkAPlacerStays(c); err != nil {
+		return Outcome{Err: err}
+	}
 	var changing []subject
 	var version uint64
 	for _, sub := range subjects {

@@ -67,6 +67,8 @@ type header struct {
 	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.
 	PlacersChanged uint64 `json:"placers_changed,omitempty"`
 	Tallied        uint64 `json:"tallied,omitempty"`
+	// PlacersKnown tells that every placer has an account: see placer_accounts.go.
+	PlacersKnown bool `json:"placers_known,omitempty"`
 	// Rehearsal tells that this cluster only rehearses another's restore: see rehearsal.go.
 	Rehearsal bool `json:"rehearsal,omitempty"`
 	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.

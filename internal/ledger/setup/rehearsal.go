@@ -3,7 +3,6 @@ package setup
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -31,7 +30,7 @@ func (r *Rehearsal) under(own blob.Store) (*Store, error) {
 		return nil, err
 	}
 	names := Store{cluster: ident.Hash(r.Of).String()}
-	return GuardStore(blob.Overlay(own, base, "keys", "marks", names.key("ledgers"), names.key("placer-tokens")), r.Reads, r.Of), nil
+	return GuardStore(blob.Overlay(own, base, "keys", "marks", names.key("ledgers")), r.Reads, r.Of), nil
 }
 
 // RehearsalStoreName is the folder that takes a rehearsal's writes, beside its servers' folders, unless its plan names another store.
@@ -46,9 +45,9 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 		return api.Errorf(api.Invalid, "%v", err)
 	}
 	config.Server = Server{Blobs: blobs, Rehearsal: &Rehearsal{Of: config.Vault().Root(), Reads: config.Blobs}}
-	operator, placerToken := api.NewSecret(), rand.Text()
+	operator, placers := api.NewSecret(), foundPlacers(state, plan)
 	state.Rehearse(operator.Hash())
-	config.Incarnation, config.Layout, config.PlacerTokens = newIncarnation(), state.Layout(), []ident.Hash{pki.HashToken(placerToken)}
+	config.Incarnation, config.Layout = newIncarnation(), state.Layout()
 	var first bytes.Buffer
 	if err := state.Snapshot()(&first); err != nil {
 		return err
@@ -57,7 +56,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 	return WriteFolder(dir, func(dir string) error {
 		return errors.Join(
 			writeLedgers(dir, config, states, newStore),
-			writePlacers(dir, config, plan, placerToken),
+			writePlacers(dir, config, plan, placers),
 			config.writeToken(filepath.Join(dir, OperatorTokenName), api.Operator, operator, plan.Placers),
 		)
 	})

@@ -27,10 +27,12 @@ const (
 	Owner    Role = "owner"
 	Customer Role = "customer"
 	Operator Role = "operator"
+	// A placer's token gets a certificate, and makes no call.
+	Placer Role = "placer"
 )
 
 // Valid reports whether r is one of the roles.
-func (r Role) Valid() bool { return slices.Contains([]Role{Owner, Customer, Operator}, r) }
+func (r Role) Valid() bool { return slices.Contains([]Role{Owner, Customer, Operator, Placer}, r) }
 
 // A Secret is 32 bytes that must stay out of logs. In JSON it is hex.
 type Secret [32]byte
@@ -138,6 +140,14 @@ func ParseToken(text string) (Token, error) {
 		return Token{}, damaged
 	}
 	return token, nil
+}
+
+// HashPlacerToken returns what the directory keeps of the token in a placer's config. Up to release 73d01d6 that was any text.
+func HashPlacerToken(text string) ident.Hash {
+	if token, err := ParseToken(text); err == nil {
+		return token.Secret.Hash()
+	}
+	return sha256.Sum256([]byte(text))
 }
 
 // AttestPin returns the digest by which a token pins the JSON form of the cluster's attest.Public.

@@ -19,7 +19,7 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// Lifetime is how long a certificate is good. A placer whose token is withdrawn is shut out within this time.
+// Lifetime is how long a certificate is good.
 const Lifetime = 24 * time.Hour
 
 // A Role is what a certificate lets its holder do.
@@ -117,19 +117,19 @@ func (a *Authority) Root() Root { return Root(a.key.Public().(ed25519.PublicKey)
 // Credential returns a credential that the authority renews in this process.
 func (a *Authority) Credential(role Role) (*Credential, error) {
 	c := &Credential{root: a.Root(), now: a.now, issue: func(_ context.Context, key ed25519.PublicKey) ([]byte, error) {
-		return a.issueNow(role, key)
+		return a.issueNow(role, key, ownPass)
 	}}
 	return c, c.renew(context.Background())
 }
 
-func (a *Authority) issueNow(role Role, key ed25519.PublicKey) ([]byte, error) {
+func (a *Authority) issueNow(role Role, key ed25519.PublicKey, pass Pass) ([]byte, error) {
 	_, now := a.now()
-	return a.issue(role, key, now)
+	return a.issue(role, key, pass, now)
 }
 
-func (a *Authority) issue(role Role, key ed25519.PublicKey, now time.Time) ([]byte, error) {
+func (a *Authority) issue(role Role, key ed25519.PublicKey, pass Pass, now time.Time) ([]byte, error) {
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: string(role), SerialNumber: a.incarnation},
+		Subject:     pkix.Name{CommonName: string(role), SerialNumber: a.incarnation, OrganizationalUnit: []string{pass.String()}},
 		NotBefore:   now,
 		NotAfter:    now.Add(Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,

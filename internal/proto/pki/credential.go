@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -12,12 +11,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"capline/internal/proto/ident"
 )
 
 // CertificatePath is where a ledger serves Authority.PlacerHandler.
@@ -35,7 +31,7 @@ const (
 )
 
 // ErrTokenRefused reports a placer token that the ledgers do not accept.
-var ErrTokenRefused = errors.New("the ledger refused this placer's token: use the placer config that `capline init` wrote for this cluster")
+var ErrTokenRefused = errors.New("the ledger refused this placer's token, which is unknown, replaced, suspended or revoked: put one from `capline invite --role placer` under \"token\" in its config")
 
 type issuer func(ctx context.Context, key ed25519.PublicKey) (der []byte, err error)
 
@@ -162,23 +158,20 @@ func requestCertificate(ctx context.Context, client *http.Client, addr, token st
 	case http.StatusUnauthorized:
 		return nil, false, ErrTokenRefused
 	}
-	return nil, false, fmt.Errorf("ledger %s answered %s", addr, response.Status)
+	why, _ := io.ReadAll(io.LimitReader(response.Body, maxCertificate))
+	return nil, false, fmt.Errorf("ledger %s answered %s: %s", addr, response.Status, bytes.TrimSpace(why))
 }
 
-// HashToken returns what a ledger keeps of a placer token.
-func HashToken(token string) ident.Hash { return sha256.Sum256([]byte(token)) }
-
-// PlacerHandler gives a placer's certificate to whoever shows a token whose hash is among those in force.
+// PlacerHandler gives a placer's certificate to whoever shows a token that gets a pass, and not ErrTokenRefused.
 // agreed tells whether the authority's clock has been compared with another's.
-func (a *Authority) PlacerHandler(inForce func(context.Context) ([]ident.Hash, error), agreed func() bool) http.Handler {
+func (a *Authority) PlacerHandler(passFor func(ctx context.Context, token string) (Pass, error), agreed func() bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		accepted, err := inForce(r.Context())
-		if err != nil {
-			http.Error(w, "the ledger cannot use its blob store yet", http.StatusServiceUnavailable)
+		pass, err := passFor(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		if errors.Is(err, ErrTokenRefused) {
+			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
-		}
-		if !slices.Contains(accepted, HashToken(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))) {
-			http.Error(w, ErrTokenRefused.Error(), http.StatusUnauthorized)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		key, err := io.ReadAll(io.LimitReader(r.Body, ed25519.PublicKeySize+1))
@@ -189,7 +182,7 @@ func (a *Authority) PlacerHandler(inForce func(context.Context) ([]ident.Hash, e
 		if !agreed() {
 			w.Header().Set(ownClockHeader, "1")
 		}
-		der, err := a.issueNow(Placer, key)
+		der, err := a.issueNow(Placer, key, pass)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return

@@ -33,7 +33,7 @@ func must[T any](v T, err error) T {
 
 func expired(role Role) *Credential {
 	return must(newCredential(context.Background(), ours.Root(), func(_ context.Context, key ed25519.PublicKey) ([]byte, error) {
-		return ours.issue(role, key, time.Now().Add(-2*Lifetime))
+		return ours.issue(role, key, ownPass, time.Now().Add(-2*Lifetime))
 	}))
 }
 
@@ -50,8 +50,13 @@ func serveAs(t *testing.T, credential *Credential, authority *Authority, agreed 
 		_ = conn.Close()
 	}
 	mux := http.NewServeMux()
-	inForce := func(context.Context) ([]ident.Hash, error) { return []ident.Hash{HashToken(testToken)}, nil }
-	mux.Handle(CertificatePath, authority.PlacerHandler(inForce, func() bool { return agreed }))
+	passFor := func(_ context.Context, token string) (Pass, error) {
+		if token != testToken {
+			return Pass{}, ErrTokenRefused
+		}
+		return Pass{Version: 1}, nil
+	}
+	mux.Handle(CertificatePath, authority.PlacerHandler(passFor, func() bool { return agreed }))
 	mux.Handle("/inner", Require(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), Ledger))
 	server := Server{Credential: credential, AskCertificates: true, HTTP: mux, Logger: slog.New(slog.DiscardHandler),
 		Protocols: map[string]Protocol{"raft": {Ledger, greet}, "link": {Placer, greet}, "open": {Anyone, greet}}}
@@ -132,7 +137,7 @@ func TestAPlacersLinkEndsByTheTimeItsCertificateDoes(t *testing.T) {
 	}}}}
 	go func() { _ = server.Serve(t.Context(), listener) }()
 	expiring := must(newCredential(t.Context(), ours.Root(), func(_ context.Context, key ed25519.PublicKey) ([]byte, error) {
-		return ours.issue(Placer, key, time.Now().Add(4*time.Second-Lifetime))
+		return ours.issue(Placer, key, ownPass, time.Now().Add(4*time.Second-Lifetime))
 	}))
 	conn := must(expiring.Client().Dial(t.Context(), listener.Addr().String(), Ledger, "link"))
 	defer func() { _ = conn.Close() }()

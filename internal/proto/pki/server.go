@@ -41,6 +41,8 @@ type Server struct {
 	HTTP http.Handler
 	// AskCertificates makes the server ask its peers for certificates. Without it they are all Anyone.
 	AskCertificates bool
+	// Doorman, if set, admits placers and may close their connections at any time.
+	Doorman *Doorman
 	// Screen, if set, may refuse a peer by its first message, before the handshake has cost anything.
 	Screen func(*tls.ClientHelloInfo) error
 	Logger *slog.Logger
@@ -108,8 +110,13 @@ func (s *Server) admit(ctx context.Context, conn *tls.Conn, protocols map[string
 	if !known || protocol.Role != Anyone && protocol.Role != PeerRole(&state) {
 		return errors.New("the peer's role may not use this protocol")
 	}
+	if s.Doorman != nil && PeerRole(&state) == Placer {
+		if err := s.Doorman.admit(conn, passIn(state.PeerCertificates[0])); err != nil {
+			return err
+		}
+	}
 	if protocol.Role == Placer {
-		// A link must not outlive its certificate, or a placer could never be shut out. The moment is
+		// A link must not outlive its certificate. The moment is
 		// random so that an honest placer, which comes back with a newer one, does not lose all its links at once.
 		now, _ := s.Credential.now()
 		half := max(1, min(Lifetime, state.PeerCertificates[0].NotAfter.Sub(now))/2)
