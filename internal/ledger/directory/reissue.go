@@ -19,7 +19,7 @@ type Reissue struct {
 }
 
 func (s *State) reissue(c *Reissue) Outcome {
-	if c.Role != Customer && c.Role != Operator && (c.Role != Owner || !c.Unused) {
+	if c.Role >= roleCount || c.Role == Owner && !c.Unused {
 		return refuse(ErrInvalid, "only a customer's or an operator's token can be reissued: for an owner, invite a new name and merge the two")
 	}
 	if err := s.Admit(Operator, c.By); c.By != 0 && err != nil {
