@@ -99,13 +99,12 @@ func TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood(t *testing.T) {
 	stop := rehearsal.start()
 	rehearsal.awaitStatus("are still running")
 	r.numberOf("xena")
-	call := rehearsal.callVia()
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
 	time.Sleep(25 * time.Second) // in which it could ask again, and get no answer
 	rehearsal.awaitStatus("are still running")
-	rehearsal.awaitRefusal(call, "never open")
+	rehearsal.awaitRefusal("never open")
 	stop()
 
 	r.restoreBeside(backup).start()

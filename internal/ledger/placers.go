@@ -24,9 +24,16 @@ func (n *node) newAdmission() *admission.Keeper {
 	})
 }
 
+// placerTokens keeps placers waiting while a restored directory reads the register. One that cannot read it goes by the backup,
+// so that callers can be told why. It serves nothing meanwhile, and its list is replaced as it opens.
 func (n *node) placerTokens() (version uint64, tokens []ident.Hash) {
 	if h := n.replica(layout.Directory); h != nil {
-		h.directory.group.Inspect(func() { version, tokens = h.directory.state.PlacerTokens() })
+		stuck := n.control.RegisterProblem() != ""
+		h.directory.group.Inspect(func() {
+			if state := h.directory.state; stuck || !state.Closed() {
+				version, tokens = state.PlacerTokens()
+			}
+		})
 	}
 	return version, tokens
 }

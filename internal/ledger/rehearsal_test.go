@@ -23,8 +23,8 @@ func (b beside) startPlacer() api.Token {
 	return token
 }
 
-// callVia starts a placer while the first cluster serves, and returns a call through it.
-func (b beside) callVia() (call func() error) {
+// awaitRefusal starts a placer on the real store, and waits until a call through it learns why the restore is closed.
+func (b beside) awaitRefusal(words string) (call func() error) {
 	caller := api.NewCaller(b.startPlacer())
 	b.t.Cleanup(caller.Close)
 	caller.Patience = 1
@@ -32,16 +32,11 @@ func (b beside) callVia() (call func() error) {
 		_, err := api.WhoAmI.Call(b.t.Context(), caller, api.None{})
 		return err
 	}
-	b.await("the placer to serve", func() bool { return call() == nil })
-	return call
-}
-
-// awaitRefusal waits until a call learns why the restore is closed.
-func (b beside) awaitRefusal(call func() error, words string) {
 	b.await("a caller to be told "+words, func() bool {
 		said := fmt.Sprint(call())
 		return strings.Contains(said, "restored from a backup") && strings.Contains(said, words)
 	})
+	return call
 }
 
 func TestARestoreTellsOfAnAddedPlacerThatIsDown(t *testing.T) {
@@ -62,7 +57,9 @@ func TestAClosedRestoreKeepsNoPlacerFromTheRealCluster(t *testing.T) {
 	r.block("register") // so that it stays closed, however slowly the real ledgers answer
 	trial.start()
 	trial.awaitStatus("takes no call")
-	answer := trial.callVia()
-	r.whileDown(func() { trial.awaitRefusal(answer, "register") })
+	var answer func() error
+	r.whileDown(func() {
+		answer = trial.awaitRefusal("register")
+	})
 	r.await("the placer to serve the real cluster", func() bool { return answer() == nil })
 }

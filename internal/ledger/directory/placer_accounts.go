@@ -46,9 +46,9 @@ func (s *State) adoptPlacers(c *AdoptPlacers) Outcome {
 }
 
 // PlacerTokens returns the hashes of the active placers' tokens, and a version that rises with each change to them and each restore.
-// That is zero while the directory cannot tell.
+// That is zero until it KnowsPlacers. A directory that is Closed may have only the backup's.
 func (s *State) PlacerTokens() (version uint64, tokens []ident.Hash) {
-	if !s.PlacersKnown || s.Closed() {
+	if !s.PlacersKnown {
 		return 0, nil
 	}
 	version = s.Inherited
