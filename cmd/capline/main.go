@@ -8,4 +8,6 @@ import (
 	"capline/internal/cli"
 )
 
+func init() { cli.PrepareProcess() }
+
 func main() { os.Exit(cli.Main()) }

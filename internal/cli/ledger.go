@@ -1,11 +1,30 @@
 package cli
 
 import (
+	"fmt"
+	"os"
+	"slices"
+
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/erase"
 	"capline/internal/ledger"
 	"capline/internal/ledger/setup"
 )
+
+// PrepareProcess is for the program's init function. It has a ledger overwrite the memory that it frees.
+func PrepareProcess() {
+	if !slices.Contains(os.Args, "ledger") {
+		return
+	}
+	if cmd, _, err := new(app).rootCommand().Find(os.Args[1:]); err != nil || cmd.CommandPath() != "capline ledger" {
+		return
+	}
+	if err := erase.FreedMemory(); err != nil {
+		fmt.Fprintf(os.Stderr, "capline: a ledger cannot start itself again (%v): start it with GODEBUG=clobberfree=1\n", err)
+		os.Exit(exitFailed)
+	}
+}
 
 func (a *app) ledgerCommand() *cobra.Command {
 	var flags serverFlags
@@ -25,6 +44,7 @@ func (a *app) ledgerCommand() *cobra.Command {
 			ctx, cancel := flags.apply(cmd, &config.Server)
 			defer cancel()
 			go ledger.PaceCollector(ctx)
+			go erase.Collect(ctx)
 			return ledger.Run(ctx, config, a.logger())
 		},
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"capline/internal/base/erase"
 	"capline/internal/proto/api"
 )
 
@@ -38,10 +39,7 @@ type handler struct {
 }
 
 func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost, serve func(*caller, context.Context, Q) (R, error)) {
-	handlers[m.Name] = handler{m.Roles, m.Dated, cost, func(c *caller, ctx context.Context, call api.Call) (any, error) {
-		if m.Confidential() && call.Inner == nil {
-			return nil, api.Errorf(api.Invalid, "this program sends a job's secret in a way that a recording could reveal: upgrade it")
-		}
+	answer := func(c *caller, ctx context.Context, call api.Call) (any, error) {
 		body, err := call.Request()
 		if err != nil {
 			return nil, err
@@ -51,6 +49,16 @@ func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost
 			return nil, api.Errorf(api.Invalid, "the %s call is malformed: %.200s", m.Name, err)
 		}
 		return serve(c, ctx, request)
+	}
+	handlers[m.Name] = handler{m.Roles, m.Dated, cost, func(c *caller, ctx context.Context, call api.Call) (reply any, err error) {
+		switch {
+		case !m.Confidential():
+			return answer(c, ctx, call)
+		case call.Inner == nil:
+			return nil, api.Errorf(api.Invalid, "this program sends a job's secret in a way that a recording could reveal: upgrade it")
+		}
+		erase.After(func() { reply, err = answer(c, ctx, call) })
+		return reply, err
 	}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"capline/internal/base/erase"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
@@ -30,15 +31,28 @@ func (c *jobCache) get(id ident.Job) *admitted {
 }
 
 // Admit unwraps a running job's secret with its key from the blob store, and keeps it until Forget.
-func (v *Vault) Admit(ctx context.Context, order *job.Order) error {
+func (v *Vault) Admit(ctx context.Context, order *job.Order) (err error) {
+	erase.After(func() { err = v.admit(ctx, order) })
+	return err
+}
+
+func (v *Vault) admit(ctx context.Context, order *job.Order) error {
 	secrets, err := v.unwrap(ctx, order)
 	if err != nil {
 		return err
 	}
-	own, input := secrets[0], secrets[len(secrets)-1]
-	v.jobs.schedules.Store(order.ID, &admitted{sync.Pool{New: func() any { return own.RerunKeys(input) }}, order.Terms.Function})
+	schedule := func() (made any) {
+		erase.After(func() { made = secrets[0].RerunKeys(secrets[len(secrets)-1]) })
+		return made
+	}
+	v.jobs.schedules.Store(order.ID, &admitted{sync.Pool{New: schedule}, order.Terms.Function})
 	return nil
 }
 
 // Forget drops the secret of a job that has ended, or that this node no longer leads.
-func (v *Vault) Forget(id ident.Job) { v.jobs.schedules.Delete(id) }
+func (v *Vault) Forget(id ident.Job) {
+	_, held := v.jobs.schedules.LoadAndDelete(id)
+	if held {
+		erase.Dropped()
+	}
+}

@@ -41,7 +41,7 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 		return nil, ErrOverCap
 	}
 	outcome := &cleared.replies[turn]
-	r.parts, r.grants, r.inputs = r.parts[:0], r.grants[:0], r.inputs[:0]
+	defer r.wipe()
 	for grants := range kernel.ByJob(outcome.Grants) {
 		if machine, enrollment := grants[0].To(); machine != outcome.Machine || enrollment != outcome.Enrollment {
 			return nil, ErrNotCommitted
@@ -54,6 +54,15 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 	head.Proof = r.stamper.prove(head.Shard, outcome.Machine, outcome.Enrollment, outcome.Seq)
 	r.plain = head.Append(r.plain[:0])
 	return r.vault.Channel(outcome.Machine, outcome.Enrollment).SealReply(dst, request, r.plain), nil
+}
+
+// wipe empties the buffers, which outlive the jobs whose keys they have held.
+func (r *Releaser) wipe() {
+	clear(r.grants)
+	clear(r.inputs)
+	clear(r.plain)
+	clear(r.parts) // They may point to earlier, smaller buffers.
+	r.parts, r.grants, r.inputs, r.plain = r.parts[:0], r.grants[:0], r.inputs[:0], r.plain[:0]
 }
 
 // addPart copies one job's grants with their keys, so that no key touches the kernel's memory.
