@@ -253,7 +253,9 @@ type Given = api.Given
 // Digits that are one owner's name and another's number are Invalid, and "number:17" is always a number.
 // [Job.DocumentIDs] names their documents.
 func (c *Client) GivenTo(ctx context.Context, id JobID, owner string) (Given, error) {
-	return api.GivenTo.Call(ctx, c.caller, api.GivenRequest{Job: id, Owner: owner})
+	return withPass(ctx, c, func(pass ident.Hash) (Given, error) {
+		return api.GivenTo.Call(ctx, c.caller, api.GivenRequest{Job: id, Owner: owner, Pass: pass})
+	})
 }
 
 // Reruns returns the jobs that need one, since they run its documents again or complete its results, latest first.

@@ -58,6 +58,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [remade-customers.md](remade-customers.md) | A restore that lost the register makes customers' accounts again from the store's sealed names. |
 | [leaving-ledgers.md](leaving-ledgers.md) | A ledger opens every replica that its group still counts on, whatever the layout says. |
 | [log-readers.md](log-readers.md) | Logs go through a bounded queue, so their reader can cost only lines. |
+| [freed-memory.md](freed-memory.md) | Ledgers overwrite what they free, and zero the stack under a job's secret. |
+| [reissued-tokens.md](reissued-tokens.md) | A reissued token reads transcripts only with the customer's key. |
 | [signpost.md](signpost.md) | The blob store lists the ledgers, for servers whose configs are out of date. |
 
 ## Through untrusted placers

@@ -8,4 +8,4 @@
 
 **Test.** `TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts` and `TestTheSweepSparesTheKeyOfASubmitThatIsUnderWay`.
 
-**Not fixed.** [Freed memory is not zeroed](bug-k15-secret-stays-in-freed-memory.md).
+[Freed memory](freed-memory.md) was mended later.

@@ -23,7 +23,7 @@ func TestAReissuedTokenShowsWhoWasGivenWhatOnlyWithTheCustomersKey(t *testing.T)
 	}
 	firm.ok("login", token)
 	shared := firm.ok("login", "--share")
-	for _, command := range [][]string{{"audit", job.String()}} {
+	for _, command := range [][]string{{"audit", job.String()}, {"given", job.String(), "w0"}} {
 		taker.exits(6, "the customer's key", command...)
 		firm.ok(command...)
 	}

@@ -18,6 +18,9 @@ import (
 
 // given lists what one owner was given of a job's documents, from the latest of their runs that has a record.
 func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api.Given, err error) {
+	if err := c.checkPass(ctx, request.Pass); err != nil {
+		return given, err
+	}
 	bound, own, err := c.ask(ctx, request.Job, query{})
 	if err != nil {
 		return given, err
