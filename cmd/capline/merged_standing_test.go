@@ -16,6 +16,9 @@ func TestAChangeOfStandingNamesTheMergedOwnersThatItReaches(t *testing.T) {
 			t.Errorf("%s says %q", verb, said)
 		}
 	}
+	if said := p.ok("owners", "suspend", "lost", "stranger"); !strings.Contains(said, "Now suspended: stranger.") || !strings.Contains(said, "Still revoked, which is final: lost.") {
+		t.Errorf("of a revoked name, suspend says %q", said)
+	}
 	if said := p.ok("owners", "revoke", "stranger"); strings.Contains(said, "merge") {
 		t.Errorf("of an owner with one name, revoke says %q", said)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -185,14 +187,14 @@ func (a *app) standingCommands(plural, argument, example string, parse func([]st
 					return err
 				}
 				request.Standing = change.to
-				return a.setStanding(cmd.Context(), request, args)
+				return a.setStanding(cmd.Context(), request)
 			},
 		})
 	}
 	return commands
 }
 
-func (a *app) setStanding(ctx context.Context, request api.StandingRequest, names []string) error {
+func (a *app) setStanding(ctx context.Context, request api.StandingRequest) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
@@ -205,7 +207,16 @@ func (a *app) setStanding(ctx context.Context, request api.StandingRequest, name
 		api.StandingRequest
 		api.StandingReply
 	}{request, reply}, func(p *page) {
-		p.linef("Now %s: %s. Every shard has acknowledged it.", request.Standing, strings.Join(names, ", "))
+		names := slices.Clone(request.Names)
+		for _, machine := range request.Machines {
+			names = append(names, fmt.Sprint(machine))
+		}
+		if names = slices.DeleteFunc(names, func(name string) bool { return reply.Unmoved[name] != "" }); len(names) > 0 {
+			p.linef("Now %s: %s. Every shard has acknowledged it.", request.Standing, strings.Join(names, ", "))
+		}
+		for _, name := range slices.Sorted(maps.Keys(reply.Unmoved)) {
+			p.linef("Still %s, which is final: %s.", reply.Unmoved[name], name)
+		}
 		if len(reply.Merged) > 0 {
 			p.linef("Also %s, as the same owner since a merge: %s.", request.Standing, strings.Join(reply.Merged, ", "))
 		}

@@ -176,7 +176,12 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 		return reply, err
 	}
 	c.Logger.Info("standing set", "by", c.name, "standing", command.Standing, "role", command.Role, "names", command.Names, "machines", command.Machines)
-	c.directory.inspect(func(state *directory.State) { reply.Merged = state.AlsoSet(command) })
+	c.directory.inspect(func(state *directory.State) {
+		reply.Merged, reply.Unmoved = state.AlsoSet(command), map[string]api.Standing{}
+		for name, standing := range state.Unmoved(command) {
+			reply.Unmoved[name] = apiStandings[standing]
+		}
+	})
 	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
 	switch {
 	case behind == nil && err == nil:

@@ -141,6 +141,22 @@ func (s *State) AlsoSet(c *SetStanding) []string {
 	})))
 }
 
+// Unmoved is for a command that has been carried out. It returns the named accounts and machines that keep another standing.
+func (s *State) Unmoved(c *SetStanding) map[string]Standing {
+	standings := map[string]Standing{}
+	for _, name := range c.Names {
+		if a := s.account(c.Role, s.byName[c.Role][name]); a != nil && a.Standing != c.Standing && a.Standing.final() {
+			standings[name] = a.Standing
+		}
+	}
+	for _, id := range c.Machines {
+		if standing := s.machines[id-1].Standing; standing != c.Standing && standing.final() {
+			standings[fmt.Sprint(id)] = standing
+		}
+	}
+	return standings
+}
+
 // LastBarring returns the last version that changed a standing.
 func (s *State) LastBarring() uint64 { return s.Barring }
 

@@ -221,6 +221,8 @@ type StandingRequest struct {
 // A StandingReply has the owners who were not named, and have that standing too because they are merged with one who was.
 type StandingReply struct {
 	Merged []string `json:"merged,omitempty"`
+	// Unmoved has, by name or number, those that were named and keep another standing, because that is final.
+	Unmoved map[string]Standing `json:"unmoved,omitempty"`
 }
 
 // A MergeRequest declares enrollments to be one owner, for good. A dry run changes nothing.
