@@ -79,7 +79,9 @@ func rehearse(p person, blobs string, watch func() (check func()), flags ...stri
 
 	trial := newSite(newPerson(t))
 	trial.env = p.env
-	must(t, os.CopyFS(filepath.Join(trial.home, "jobs"), os.DirFS(filepath.Join(p.home, "jobs"))))
+	for _, folder := range []string{"jobs", "sent"} {
+		must(t, os.CopyFS(filepath.Join(trial.home, folder), os.DirFS(filepath.Join(p.home, folder))))
+	}
 	check := watch()
 	restore := []string{"restore", backup, trial.dir, "--config", home.config(), "--rehearsal", "--placers", trial.placer, "--ledgers"}
 	p.exits(2, "is a server of the real cluster", append(restore, home.ledgers)...)
@@ -106,8 +108,10 @@ func rehearse(p person, blobs string, watch func() (check func()), flags ...stri
 	check()
 
 	home.serve()
-	p.exits(5, "another cluster", "owners", "list", "--patience", "1s", "--token", pointedAt(t, trial.token("operator"), home.placer))
-	trial.exits(5, "another cluster", "owners", "list", "--patience", "1s", "--token", pointedAt(t, home.token("operator"), trial.placer))
+	p.exits(3, "a profile of its own", "login", trial.token("operator"))
+	p.exits(3, "a profile of its own", "results", ended, "--token", customer)
+	newPerson(t).exits(5, "another cluster", "owners", "list", "--patience", "1s", "--token", pointedAt(t, trial.token("operator"), home.placer))
+	newPerson(t).exits(5, "another cluster", "owners", "list", "--patience", "1s", "--token", pointedAt(t, home.token("operator"), trial.placer))
 	p.exits(5, "another cluster", "cluster", "add-placer", trial.placer, "--config", home.config())
 	p.exits(5, "another cluster", "cluster", "add-placer", home.placer, "--config", trial.config())
 	rehearsed := filepath.Join(t.TempDir(), "backup")

@@ -77,5 +77,5 @@ func (a *app) tokenToSave(args []string) (token api.Token, err error) {
 	case token.Role == api.Owner:
 		return token, usageErrorf("this is a volunteer's invitation: give it to `capline worker`")
 	}
-	return token, nil
+	return token, a.checkProfileIsFor(token)
 }

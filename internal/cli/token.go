@@ -44,7 +44,19 @@ func (a *app) findToken(roles ...profile.Role) (api.Token, error) {
 		return token, exitErrorf(exitDenied, "this command needs the token of %s, and was given that of %s: check --token and CAPLINE_TOKEN",
 			article(string(roles[0])), article(string(token.Role)))
 	}
-	return token, nil
+	return token, a.checkProfileIsFor(token)
+}
+
+// checkProfileIsFor keeps a rehearsal and its real cluster out of each other's profiles, where the same jobs would get two histories.
+// Only those two have the same attestation keys under different authorities.
+func (a *app) checkProfileIsFor(token api.Token) error {
+	for _, role := range []profile.Role{profile.Operator, profile.Customer} {
+		text, _ := a.savedToken([]profile.Role{role}) // A profile with no login is nobody's.
+		if saved, err := api.ParseToken(text); err == nil && saved.Cluster.Attest == token.Cluster.Attest && saved.Cluster.CA != token.Cluster.CA {
+			return exitErrorf(exitDenied, "a rehearsal needs a profile of its own, and either this token or this profile's login is one's: choose another folder with --home")
+		}
+	}
+	return nil
 }
 
 func (a *app) savedToken(roles []profile.Role) (string, error) {
