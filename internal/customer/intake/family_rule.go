@@ -94,7 +94,7 @@ func (s *scanner) askForFamilies() {
 // settleJoinedFamilies treats the names that occur in several exports. Volumes of one export share their families, and
 // exports that each count from 1 do not, and both are the same bytes.
 func (s *scanner) settleJoinedFamilies(byID []uint32) error {
-	if len(s.exports) < 2 || s.options.JoinedFamilies == sharedFamilies {
+	if len(s.exports) < 2 || s.options.JoinedFamilies == sharedFamilies || s.options.JoinedFamilies == "" && s.in.source.isTableInParts() {
 		return nil
 	}
 	rows := slices.Clone(byID)

@@ -20,7 +20,7 @@ import (
 // A listed file's ID is its path within the folder.
 func (s *source) openFolder(ctx context.Context) error {
 	s.newParser = func() parser { return folderParser{s, &jsonParser{options: s.options}} }
-	return s.useScratch(func(w io.Writer) error {
+	err := s.useScratch(func(w io.Writer) error {
 		if err := s.list(ctx, w, ""); err != nil {
 			return err
 		}
@@ -44,6 +44,10 @@ func (s *source) openFolder(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err == nil && s.isTableInParts() {
+		return s.chooseParser(s.options)
+	}
+	return err
 }
 
 func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
@@ -53,6 +57,9 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 	}
 	slices.SortFunc(entries.starts, func(a, b int) int { return bytes.Compare(entries.name(a), entries.name(b)) })
 	if s.isOwnFolder(prefix, entries) && s.leavesOut(prefix) {
+		return nil
+	}
+	if prefix == "" && s.takeAsTable(entries) {
 		return nil
 	}
 	for _, start := range entries.starts {

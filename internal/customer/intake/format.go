@@ -17,6 +17,9 @@ func (in *Input) Format() string {
 	switch {
 	case s.table != nil:
 		parts = s.table.format()
+		if s.isTableInParts() {
+			parts = append(parts, "in "+words.Count(in.Shards, "part"))
+		}
 	case in.Shards > 0:
 		parts[0] = fmt.Sprintf("a folder with %s of JSON Lines, and %s taken as one document each", words.Count(in.Shards, "shard"), words.Count(in.Files, "other file"))
 	case s.isFolder:

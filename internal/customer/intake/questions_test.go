@@ -106,6 +106,8 @@ func TestOrdinaryFilesRaiseNoQuestion(t *testing.T) {
 	expectReadings(t, map[string]reading{
 		"a path in a TSV":     {files: load("id\ttext\n1\tsee C:\\new\\Users now\n"), want: `1=see C:\new\Users now`},
 		"code in a CSV":       {files: load("id,text\n1,print a \\n here\n"), want: `1=print a \n here`},
+		"Spark's parts":       {files: files{"_SUCCESS": "", "part-00000-c000.csv": "id,family,text\n1,F,a", "part-00001-c000.csv": "", "part-00002-c000.csv": "id,family,text\n" + `2,F,"\"b\" c"`}, want: `1=a 2="b" c`},
+		"and a fault in one":  {files: files{"part-0.csv": "id,text\n1,a\n", "part-1.csv": "id,text\n1,b\n"}, refusal: "part-1.csv line 2: duplicate ID"},
 		"a long answer":       {files: load("id,text,answer\n1,why so," + long + "\n"), want: "1=why so"},
 		"but not an excerpt":  {files: load("id,text,whole\n1,the lease…," + long + "\n"), refusal: `--text-column "whole"`},
 		"a space before each": {files: load("id,text\n1, a b\n2, c d\n"), want: "1= a b / 2= c d"},
