@@ -46,7 +46,7 @@ func TestAJobThatWasNotAskedAboutFamiliesIsAskedBeforeAFunctionSeesItsGroups(t *
 	firm.run(exitOK, "cancel", "unasked")
 	expectWords(t, firm.run(exitUsage, "rerun", "unasked", "--function", whole), `"Bundle"`, "--no-families")
 	expectWords(t, firm.run(exitUsage, "finish", "unasked", input, "--function", whole), `"Bundle"`, "--no-families")
-	firm.run(exitIncomplete, "finish", "unasked", input, "--function", whole, "--no-families") // The module labels nothing.
+	firm.run(exitOK, "finish", "unasked", input, "--function", whole, "--no-families")
 
 	firm.run(exitOK, "rerun", "unasked", "--function", each, "--name", "second")
 	firm.run(exitOK, "cancel", "second")
