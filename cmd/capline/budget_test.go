@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"capline/client"
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 )
 
@@ -214,10 +216,12 @@ func TestListsThatTheStoreHasLostStopSubmitsUntilTheyArePutBack(t *testing.T) {
 	large := fileOf(t, "mail.jsonl", strings.Join(linesOf(numbered(0, 90_000)), "\n"))
 	p.ok("submit", large)
 	colleague := loggedIn(t, p.ok("login", "--share"))
+	clustertest.DropCopies(t, localcluster.Home(filepath.Join(p.home, "cluster")))
 	must(t, os.RemoveAll(filepath.Join(p.home, "cluster", "blobs", "archives", "sent")))
 	p.ok(advised(t, colleague.exits(6, "has lost its list", "submit", large).stderr, "login")...)
 	colleague.exits(6, "already has all", "submit", large)
 
+	clustertest.DropCopies(t, localcluster.Home(filepath.Join(p.home, "cluster")))
 	must(t, filepath.WalkDir(filepath.Join(p.home, "cluster", "blobs", "archives", "sent"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "1" {
 			err = os.WriteFile(path, []byte("damaged"), 0o600)

@@ -158,7 +158,7 @@ func (n *node) follow(ctx context.Context, l layout.Layout) error {
 		}
 	}
 	if !listed && len(n.replicas()) == 0 {
-		return errRemoved
+		return n.leave(ctx)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/replica"
@@ -46,6 +47,7 @@ type node struct {
 	clock      *clock.Clock
 	blobs      *blobProbe
 	writes     writeWatch
+	escrow     *escrow.Store
 	mesh       *mesh.Mesh
 	host       *replica.Host
 	gate       *gate.Gate
@@ -116,7 +118,10 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
 	n.mesh.Caller = config.Node
 	n.admission = n.newAdmission()
-	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: &n.writes, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
+	if err = n.openEscrow(); err != nil {
+		return nil, err
+	}
+	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: n.escrow, Escrow: n.escrow, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
@@ -164,6 +169,8 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.adoptPlacers(serving) })
 	tasks.Go(func() { n.admission.Run(serving) })
+	tasks.Go(func() { n.escrow.Run(serving) })
+	tasks.Go(func() { n.control.RecheckArchives(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })
@@ -191,6 +198,7 @@ func (n *node) server() *pki.Server {
 	mux := http.NewServeMux()
 	n.control.Mount(mux)
 	n.mountPeerCalls(mux)
+	mux.Handle(escrow.Root, pki.Require(n.escrow.Handler(), pki.Ledger))
 	n.mountAdmission(mux)
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
 	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))

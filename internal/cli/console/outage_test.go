@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"capline/client"
+	"capline/internal/lab/clustertest"
 	"capline/internal/proto/layout"
 )
 
@@ -51,6 +52,7 @@ func whatCannotBeReadIsUnknown(t *testing.T, s *scene) {
 	// What a merge does to an archived job is known only from the archive.
 	ok(s.operator.Merge(t.Context(), "north", "Household-0001"))(t)
 	s.killLedgers()
+	clustertest.DropCopies(t, filepath.Join(s.cluster.Ledgers[0].DataDir, "..", ".."))
 	defer takeAway(t, filepath.Join(s.blobs, "archives"))()
 	s.startAll(t)
 

@@ -2,6 +2,7 @@
 package clustertest
 
 import (
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -78,6 +79,20 @@ func Leader(t testing.TB, cluster *localcluster.Cluster, group ident.Shard) *loc
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("group %d has no leader: %q", group, health.Problems())
+		}
+	}
+}
+
+// DropCopies removes the copies of recent blobs from the ledgers of the cluster in a folder, so that what its store then loses stays lost.
+func DropCopies(t testing.TB, dir string) {
+	t.Helper()
+	folders, _ := filepath.Glob(filepath.Join(dir, "ledger-*", "data", "copies"))
+	if len(folders) == 0 {
+		t.Fatalf("no ledger in %s has copies", dir)
+	}
+	for _, folder := range folders {
+		if err := os.Rename(folder, folder+"-"+rand.Text()); err != nil { // A removal could meet a write.
+			t.Fatal(err)
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
@@ -30,8 +32,9 @@ import (
 
 const (
 	// storePatience is how long a transfer to or from the blob store may make no headway.
-	storePatience  = time.Minute
-	archiveTimeout = 10 * time.Minute
+	storePatience = time.Minute
+	// archivesAtOnce is for each shard.
+	archivesAtOnce = 8
 	archiveRetry   = 5 * time.Second
 )
 
@@ -67,17 +70,8 @@ func archivePrefix(id ident.Job) string { return "archives/" + id.String() }
 // archiveEnded destroys the keys of a shard's ended jobs and moves the jobs to the blob store, while this node leads it.
 // The two go side by side, so that neither waits for the other.
 func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct{}) {
-	toArchive := make(chan []ident.Job, 1)
-	var archiving sync.WaitGroup
-	defer archiving.Wait()
-	defer close(toArchive)
-	archiving.Go(func() {
-		archived := chore{}
-		for ids := range toArchive {
-			archived.doEach(ctx, ids, func(ctx context.Context, id ident.Job) error { return s.archive(ctx, sh, id) },
-				s.Logger, "cannot archive a job, which stays in its shard meanwhile")
-		}
-	})
+	archiver := &archiver{Server: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce), begun: chore{}}
+	defer archiver.tasks.Wait()
 	for destroyed := (chore{}); ; {
 		select {
 		case <-ctx.Done():
@@ -88,12 +82,43 @@ func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct
 		if err != nil {
 			continue
 		}
-		select {
-		case <-toArchive: // it is out of date
-		default:
-		}
-		toArchive <- ids
+		archiver.begin(ctx, ids)
 		destroyed.doEach(ctx, ids, s.destroyKey, s.Logger, "cannot destroy the key of an ended job, and will keep trying")
+	}
+}
+
+// An archiver writes a shard's archives side by side, so that one that is slow or fails holds up no other.
+type archiver struct {
+	*Server
+	shard Shard
+	slots *semaphore.Weighted
+	begun chore
+	tasks sync.WaitGroup
+}
+
+func (a *archiver) begin(ctx context.Context, ended []ident.Job) {
+	begun := chore{}
+	for _, id := range ended {
+		if begun[id] = true; !a.begun[id] {
+			a.tasks.Go(func() { a.persist(ctx, id) })
+		}
+	}
+	a.begun = begun
+}
+
+// persist returns once a job is archived or has left its shard, or ctx has ended.
+func (a *archiver) persist(ctx context.Context, id ident.Job) {
+	defer a.unreadable.awaited.Delete(id)
+	since := time.Now()
+	a.unreadable.awaited.Store(id, awaitedArchive{since: since})
+	for a.slots.Acquire(ctx, 1) == nil {
+		err := a.archive(ctx, a.shard, id)
+		if a.slots.Release(1); err == nil || ctx.Err() != nil {
+			return
+		}
+		a.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
+		a.unreadable.awaited.Store(id, awaitedArchive{since, err})
+		sleep.For(ctx, archiveRetry)
 	}
 }
 
@@ -135,7 +160,8 @@ func (done chore) doEach(ctx context.Context, ended []ident.Job, do func(context
 
 // archive writes a job, has it read back here and elsewhere, and only then has the directory tell the shard to drop it.
 func (s *Server) archive(ctx context.Context, sh Shard, id ident.Job) error {
-	defer s.noteArchiving(id)()
+	ctx, done := s.noteArchiving(ctx, id)
+	defer done()
 	// Each attempt has its own key, so a deposed leader's write can never replace one that was verified.
 	archive := &directory.Archive{Job: id, Key: archivePrefix(id) + "/" + rand.Text()}
 	var write func(io.Writer) error
@@ -257,7 +283,7 @@ func (s *Server) inspectArchive(ctx context.Context, archive *directory.Archive,
 		return err
 	}
 	defer done()
-	loaded, err := s.loadArchive(ctx, archive)
+	loaded, err := s.loadFrom(ctx, s.Escrow.Nearest, archive) // Others wait for this, and so should not for the store.
 	if err != nil {
 		return err
 	}
@@ -268,11 +294,23 @@ func (s *Server) inspectArchive(ctx context.Context, archive *directory.Archive,
 	return nil
 }
 
-// loadArchive reads an archive, and applies those of the directory's merges that this node knows and the job does not.
-func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (loaded *kernel.Job, err error) {
+// loadArchive is loadFrom for an archive that the directory has.
+func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (*kernel.Job, error) {
+	loaded, err := s.loadFrom(ctx, s.Blobs.Get, archive)
+	if ctx.Err() == nil {
+		s.unreadable.noteReading(archive, err)
+	}
+	return loaded, err
+}
+
+// A source streams blobs.
+type source func(ctx context.Context, key string) (io.ReadCloser, error)
+
+// loadFrom reads an archive, and applies those of the directory's merges that this node knows and the job does not.
+func (s *Server) loadFrom(ctx context.Context, get source, archive *directory.Archive) (loaded *kernel.Job, err error) {
 	merges, err := s.mergesUpTo(ctx, archive.Merges)
 	if err == nil {
-		err = s.streamArchive(ctx, archive, func(plain io.Reader) (err error) {
+		err = s.streamFrom(ctx, get, archive, func(plain io.Reader) (err error) {
 			loaded, err = migrate.LoadArchive(plain, merges)
 			return err
 		})
@@ -282,22 +320,26 @@ func (s *Server) loadArchive(ctx context.Context, archive *directory.Archive) (l
 
 // streamArchive gives read an archive's plaintext, and then checks that the whole of it is sound.
 func (s *Server) streamArchive(ctx context.Context, archive *directory.Archive, read func(io.Reader) error) error {
+	return s.streamFrom(ctx, s.Blobs.Get, archive, read)
+}
+
+func (s *Server) streamFrom(ctx context.Context, get source, archive *directory.Archive, read func(io.Reader) error) error {
 	ctx, cancel := headway.Within(ctx, storePatience)
 	defer cancel()
-	stored, err := s.Blobs.Get(ctx, archive.Key)
+	stored, err := get(ctx, archive.Key)
 	if errors.Is(err, blob.ErrNotFound) {
 		return damagedArchive(archive, err)
 	} else if err != nil {
 		return err
 	}
 	defer func() { _ = stored.Close() }()
-	source := &watchedReader{r: stored}
-	err = s.decodeArchive(source, archive.Key, read)
+	watched := &watchedReader{r: stored}
+	err = s.decodeArchive(watched, archive.Key, read)
 	switch {
-	case source.err != nil:
-		return fmt.Errorf("the blob store failed while reading the archive of job %s: %w", archive.Job, source.err)
+	case watched.err != nil:
+		return fmt.Errorf("the blob store failed while reading the archive of job %s: %w", archive.Job, watched.err)
 	case err != nil:
-		return damagedArchive(archive, err)
+		return s.damagedUnlessCopied(ctx, archive, err)
 	}
 	return nil
 }
@@ -313,6 +355,14 @@ func (s *Server) decodeArchive(sealed io.Reader, key string, read func(io.Reader
 		_, err = io.Copy(io.Discard, buffered)
 	}
 	return err
+}
+
+// damagedUnlessCopied has a ledger that still holds a copy write it back, and then tells the reader to try again.
+func (s *Server) damagedUnlessCopied(ctx context.Context, archive *directory.Archive, cause error) error {
+	if s.Escrow.Doubt(ctx, archive.Key) {
+		return api.Errorf(api.Unavailable, "the blob store has damaged %s (%v), and a ledger is writing it again from its copy", archive.Key, cause)
+	}
+	return damagedArchive(archive, cause)
 }
 
 func damagedArchive(archive *directory.Archive, cause error) error {

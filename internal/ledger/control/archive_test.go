@@ -120,6 +120,7 @@ func aDamagedArchiveIsAClearError(s *site) {
 	whole := must(os.ReadFile(archives[0]))
 	flipped := slices.Clone(whole)
 	flipped[len(flipped)/2] ^= 1
+	clustertest.DropCopies(s.t, filepath.Join(s.Ledgers[0].DataDir, "..", ".."))
 	for _, damaged := range [][]byte{flipped, whole[:len(whole)-1], nil} {
 		s.check(os.WriteFile(archives[0], damaged, 0o600))
 		s.expect(api.Damaged, "reading a damaged archive", errOf(s.results(job)))
@@ -129,6 +130,17 @@ func aDamagedArchiveIsAClearError(s *site) {
 	s.check(os.WriteFile(archives[0], whole, 0o600))
 	if results, err := s.results(job); err != nil || len(results) != 20 {
 		s.t.Errorf("the mended archive gave %d results, %v", len(results), err)
+	}
+}
+
+func aRecentArchiveThatIsDamagedIsWrittenAgain(s *site) {
+	s.startFleet(4, 0)
+	job := s.submit(20, 1)
+	s.await(job, archived)
+	_, archives := s.blobsOf(job)
+	s.check(os.WriteFile(archives[0], make([]byte, len(must(os.ReadFile(archives[0])))), 0o600))
+	if results, err := s.results(job); err != nil || len(results) != 20 {
+		s.t.Errorf("it gave %d results, %v", len(results), err)
 	}
 }
 

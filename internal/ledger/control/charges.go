@@ -79,7 +79,8 @@ func (s *Server) serveSaveCharges(ctx context.Context, archive directory.Archive
 	if err = s.readArchive(ctx, &archive, archive.Merges, func(j *kernel.Job) { found = chargesIn(j) }); err != nil || found == nil {
 		return false, err
 	}
-	defer s.noteArchiving(archive.Job)()
+	ctx, done := s.noteArchiving(ctx, archive.Job)
+	defer done()
 	if err = s.checkUndeleted(ctx, archive); err == nil {
 		err = s.saveCharges(ctx, found)
 	}

@@ -163,6 +163,7 @@ func TestCluster(t *testing.T) {
 		"AReplayedCallChangesNothing":                 aReplayedCallChangesNothing,
 		"ResultsNeverFlickerWhileJobsMoveAndNodesDie": resultsNeverFlicker,
 		"AnArchivedJobReportsLaterMerges":             anArchivedJobReportsLaterMerges,
+		"ARecentArchiveThatIsDamagedIsWrittenAgain":   aRecentArchiveThatIsDamagedIsWrittenAgain,
 		"ADamagedArchiveIsAClearError":                aDamagedArchiveIsAClearError,
 		"DeletingRemovesEveryBlobAndKeepsTheID":       deletingRemovesEveryBlob,
 		"AJobDeletedDuringItsUploadLeavesNoPack":      aJobDeletedDuringItsUploadLeavesNoPack,

@@ -117,8 +117,6 @@ func (h *heir) checkArchive(ctx context.Context, fact *directory.JobFact) error 
 	if !displaces {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
 	_, err := h.serveReadBack(ctx, *fact.Archive)
 	if api.CodeOf(err) != api.Damaged {
 		return err

@@ -50,10 +50,13 @@ func (s *Server) serveArchived(ctx context.Context, q query) (api.None, error) {
 		return api.None{}, err
 	}
 	giveUp := time.After(purgeRetry)
-	for ended, id := range s.archiving.Range {
-		if id == q.Job {
+	for key, id := range s.archiving.Range {
+		if w := key.(*writing); id == q.Job {
+			if time.Since(w.began) >= storePatience { // A write that is cut off may land later, so only a long one is.
+				w.cut()
+			}
 			select {
-			case <-ended.(chan struct{}):
+			case <-w.ended:
 			case <-giveUp:
 				return api.None{}, api.Errorf(api.Unavailable, "job %s is still being written", id)
 			case <-ctx.Done():
@@ -64,13 +67,22 @@ func (s *Server) serveArchived(ctx context.Context, q query) (api.None, error) {
 	return api.None{}, nil
 }
 
-// noteArchiving makes archivedRPC wait until done is called.
-func (s *Server) noteArchiving(id ident.Job) (done func()) {
-	ended := make(chan struct{})
-	s.archiving.Store(ended, id)
-	return func() {
-		s.archiving.Delete(ended)
-		close(ended)
+// A writing is that of a job's archive or charges.
+type writing struct {
+	began time.Time
+	cut   context.CancelFunc
+	ended chan struct{}
+}
+
+// noteArchiving makes archivedRPC wait until done is called. That call may end the context, since a write may otherwise take hours.
+func (s *Server) noteArchiving(ctx context.Context, id ident.Job) (_ context.Context, done func()) {
+	ctx, cut := context.WithCancel(ctx)
+	w := &writing{time.Now(), cut, make(chan struct{})}
+	s.archiving.Store(w, id)
+	return ctx, func() {
+		cut()
+		s.archiving.Delete(w)
+		close(w.ended)
 	}
 }
 

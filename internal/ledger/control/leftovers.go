@@ -23,16 +23,25 @@ const (
 
 // sweepLeftovers removes the blobs of deleted jobs, for as long as this node leads.
 func (s *Server) sweepLeftovers(ctx context.Context, d *localDirectory) {
+	s.sweep(ctx, "cannot look for what is left of deleted jobs, and will keep trying", func() error { return s.sweepLeftoversOnce(ctx, d) })
+}
+
+// sweep repeats a pass over the store until ctx ends, and logs the first of each run of failures.
+func (s *Server) sweep(ctx context.Context, failure string, pass func() error) {
 	for pause, failing := sweepKeysEvery, false; sleep.For(ctx, pause); {
 		began := time.Now()
-		err := s.sweepLeftoversOnce(ctx, d)
+		err := pass()
 		if pause = shortestPause; err == nil {
-			pause = min(max(sweepDuty*time.Since(began), shortestPause), longestPause)
+			pause = pauseAfter(time.Since(began), shortestPause)
 		} else if !failing && ctx.Err() == nil {
-			s.Logger.Warn("cannot look for what is left of deleted jobs, and will keep trying", "error", err)
+			s.Logger.Warn(failure, "error", err)
 		}
 		failing = err != nil
 	}
+}
+
+func pauseAfter(pass, least time.Duration) time.Duration {
+	return min(max(sweepDuty*pass, least), longestPause)
 }
 
 func (s *Server) sweepLeftoversOnce(ctx context.Context, d *localDirectory) (failures error) {

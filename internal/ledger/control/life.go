@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/blob"
-	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/register"
@@ -149,21 +148,6 @@ func (s *Server) retireDirectories(ctx context.Context) (unended []string, err e
 		return err
 	})
 	return unended, err
-}
-
-// retireShards makes the ledgers that have no replica of a retired directory stop too, and say why.
-func (s *Server) retireShards(ctx context.Context) {
-	retire := func(ctx context.Context, other replica.Marks, groups []replica.GroupID) (failures error) {
-		if err := other.CheckUnretired(ctx, directoryGroup); !errors.Is(err, replica.ErrRetired) {
-			return err
-		}
-		for _, group := range groups {
-			failures = errors.Join(failures, other.Retire(ctx, group))
-		}
-		return failures
-	}
-	for s.eachOther(ctx, retire) != nil && sleep.For(ctx, sweepKeysEvery) { // The probe and the marks report a store that fails.
-	}
 }
 
 // saving reports whether the register has a piece of this incarnation's own life.

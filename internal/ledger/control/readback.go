@@ -18,12 +18,12 @@ import (
 // readBackPatience is short, since another ledger can be asked. The mesh itself notices a ledger that has frozen.
 const readBackPatience = 10 * time.Second
 
-// readBackRPC has a ledger read an archive to its end, through its own view of the blob store.
+// readBackRPC has a ledger read an archive to its end, through its own view of the blob store, and never from a copy.
 var readBackRPC = rpc[directory.Archive, api.None]("/v1/control/readback")
 
 func (s *Server) serveReadBack(ctx context.Context, archive directory.Archive) (api.None, error) {
 	return api.None{}, headway.Await(ctx, readBackPatience, func(ctx context.Context) error {
-		return s.streamArchive(ctx, &archive, func(io.Reader) error { return nil })
+		return s.streamFrom(ctx, s.Escrow.Store.Get, &archive, func(io.Reader) error { return nil })
 	})
 }
 

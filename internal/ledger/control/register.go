@@ -23,12 +23,12 @@ const (
 // so a blob store that is down delays only its acknowledgement.
 func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 	s.claimLife(ctx, d)
-	s.persist(ctx, d, func() error { return s.inherit(ctx, d) })
-	d.nudgePurges()
 	var pruning sync.WaitGroup
 	defer pruning.Wait()
+	pruning.Go(func() { s.keepOthersEnded(ctx, d) })
+	s.persist(ctx, d, func() error { return s.inherit(ctx, d) })
+	d.nudgePurges()
 	pruning.Go(func() { s.destroySuperseded(ctx, d) })
-	pruning.Go(func() { s.retireShards(ctx) })
 	if !d.saving() {
 		pruning.Go(func() { s.keepSpellings(ctx, d) })
 	}
@@ -38,6 +38,7 @@ func (s *Server) keepRegister(ctx context.Context, d *localDirectory) {
 	d.inspect(func(state *directory.State) { life, acknowledged = state.CurrentLife(), state.LastSaved() })
 	s.persist(ctx, d, func() (err error) { own, err = s.register.Begin(ctx, life); return err })
 	s.persist(ctx, d, func() error { return s.register.NoteOutlived(ctx, acknowledged) })
+	pruning.Go(func() { s.keepCells(ctx, d, own) })
 	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
 	for saved, pieces := uint64(0), 0; ctx.Err() == nil; pieces++ {
 		from := saved

@@ -16,9 +16,13 @@ type reservation struct {
 	directory.Numbers
 }
 
+func (r *Register) reservation() cell[reservation] {
+	return cellOf[reservation](r, "owners", "owners' numbers")
+}
+
 // Reserve sets aside, for this incarnation alone, numbers for so many more owners in a directory that has used so many.
 func (r *Register) Reserve(ctx context.Context, used, more uint32) (directory.Numbers, error) {
-	reserved, err := cellOf[reservation](r, "owners", "owners' numbers").update(ctx, func(last reservation) (reservation, error) {
+	reserved, err := r.reservation().update(ctx, func(last reservation) (reservation, error) {
 		next := reservation{r.vault.Incarnation(), last.Numbers}
 		if last.Incarnation != next.Incarnation {
 			next.After = last.UpTo

@@ -20,6 +20,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/blob"
@@ -53,6 +54,8 @@ type Register struct {
 	// annexes are the prefixes of this release's and then of earlier releases', each of which refuses later ones.
 	annexes []string
 	life    uint32
+	// whole is the last piece before which this ledger has pruned.
+	whole *atomic.Pointer[span]
 }
 
 type piece struct {
@@ -65,7 +68,7 @@ func New(store blob.Store, vault *custody.Vault) *Register {
 	cluster := ident.Hash(vault.Root()).String() + "/"
 	all := "register/" + cluster
 	annexes := []string{"archives/owners/f5/" + cluster, "archives/owners/f4/" + cluster, "archives/owners/" + cluster}
-	return &Register{store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: annexes}
+	return &Register{whole: new(atomic.Pointer[span]), store: store, vault: vault, all: all, own: all + vault.Incarnation().String() + "/", annexes: annexes}
 }
 
 // Begin returns the register to write to, for a directory that is in that life.
@@ -113,12 +116,23 @@ func (r *Register) Prune(ctx context.Context, whole uint64) error {
 	defer cancel()
 	spans, err := r.spans(ctx, r.own)
 	kept, _ := spanOf(r.key(0, whole))
+	r.whole.Store(&kept)
 	for _, s := range spans {
-		if err == nil && strings.HasPrefix(s.key, r.own+pieceName) && s.compare(kept) < 0 {
+		if err == nil && r.Pruned(s.key) {
 			err = r.store.Delete(ctx, s.key)
 		}
 	}
 	return err
+}
+
+// Pruned reports whether a key is that of a piece which this ledger's last Prune was to remove.
+func (r *Register) Pruned(key string) bool {
+	kept := r.whole.Load()
+	if kept == nil || !strings.HasPrefix(key, r.own+pieceName) {
+		return false
+	}
+	s, ok := spanOf(key)
+	return ok && s.compare(*kept) < 0
 }
 
 // Earlier yields the facts of the other incarnations, the latest first and a piece at a time, and stops after an error.

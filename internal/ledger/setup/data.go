@@ -26,6 +26,9 @@ type note struct {
 // GroupsDir is the part of the data folder that package replica owns.
 func (c LedgerConfig) GroupsDir() string { return filepath.Join(c.Data, "groups") }
 
+// CopiesDir is where the ledger keeps its copies of recent blobs.
+func (c LedgerConfig) CopiesDir() string { return filepath.Join(c.Data, "copies") }
+
 func (c LedgerConfig) notePath() string { return filepath.Join(c.Data, "node.json") }
 
 func (c LedgerConfig) readNote() (n note, ok bool) {

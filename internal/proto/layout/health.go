@@ -33,6 +33,8 @@ type NodeHealth struct {
 	Disk string `json:"disk,omitempty"`
 	// Troubles are what it knows to be wrong with the cluster because it leads the directory, each in a sentence.
 	Troubles []string `json:"troubles,omitempty"`
+	// Unreadable says, each in a sentence, which ended jobs it knows that their customers cannot read.
+	Unreadable []string `json:"unreadable,omitempty"`
 	// Clock says how its clock is wrong.
 	Clock string `json:"clock,omitempty"`
 	// BlobError says why it cannot reach the blob store.

@@ -33,6 +33,11 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d is slow, and gives way if most others keep up: %s", node.ID, node.Slow))
 		}
 		problems = append(problems, node.Troubles...)
+		for _, job := range node.Unreadable {
+			if !slices.Contains(problems, job) {
+				problems = append(problems, job)
+			}
+		}
 	}
 	if i := slices.IndexFunc(h.Nodes, func(n NodeHealth) bool { return n.UploadError != "" }); i >= 0 {
 		problems = append(problems, "the blob store did not take the last upload: "+h.Nodes[i].UploadError)

@@ -1,0 +1,55 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// Irreplaceable lists the folders whose last writes the ledgers keep copies of. It must never cover keys/, whose
+// blobs are destroyed by deleting their one copy. The customer has what is under jobs/, and the logs have the marks.
+var Irreplaceable = []string{"archives/", "register/", "clusters/claims/"}
+
+// unwantedRPC returns those of some keys whose blobs the cluster has done with.
+var unwantedRPC = rpc[[]string, []string]("/v1/control/unwanted")
+
+// Unwanted is for escrow.Config. Its barrier reads the directory's mark, so it fails in an incarnation that has been ended.
+func (s *Server) Unwanted(ctx context.Context, keys []string) ([]string, error) {
+	return unwantedRPC.call(ctx, s.Mesh, layout.Directory, keys)
+}
+
+func (s *Server) serveUnwanted(ctx context.Context, keys []string) (unwanted []string, err error) {
+	d, err := s.leadingDirectory()
+	if err != nil {
+		return nil, err
+	}
+	err = d.barrier(ctx, func(state *directory.State) {
+		for _, key := range keys {
+			if s.register.Pruned(key) || isUnwanted(state, key) {
+				unwanted = append(unwanted, key)
+			}
+		}
+	})
+	return unwanted, err
+}
+
+// isUnwanted goes only by what can never change again, and wants every key that it does not know.
+func isUnwanted(state *directory.State, key string) bool {
+	names := strings.Split(key, "/")
+	var id ident.Job
+	at := slices.IndexFunc(names, func(name string) bool { return id.UnmarshalText([]byte(name)) == nil })
+	j, known := state.Job(id)
+	switch {
+	case at < 0 || !known:
+		return false
+	case strings.HasPrefix(key, archivePrefix(id)):
+		return j.Place.Gone() || j.Place == directory.Archived && j.Archive != nil && j.Archive.Key != key
+	case strings.HasPrefix(key, chargesPrefix(id)):
+		return j.Place.Gone()
+	}
+	return false
+}

@@ -1,0 +1,153 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// archiveOverdue is how long an ended job may wait for its archive before the status says so.
+	archiveOverdue = 10 * time.Second
+	// mostNamed is how many jobs the status names.
+	mostNamed = 5
+)
+
+// unreadable is what a ledger knows of ended jobs whose results cannot be read.
+type unreadable struct {
+	// awaited has an awaitedArchive for each ended job of the shards that the ledger leads, until that is archived.
+	awaited sync.Map
+	// faulty has a faultyArchive under each key that could not be read, until it has been, or its job is deleted.
+	faulty sync.Map
+}
+
+type awaitedArchive struct {
+	since   time.Time
+	failure error
+}
+
+type faultyArchive struct {
+	*directory.Archive
+	fault error
+}
+
+// noteReading takes the outcome of a reading of an archive that the directory has.
+func (u *unreadable) noteReading(archive *directory.Archive, err error) {
+	if err == nil {
+		u.faulty.Delete(archive.Key)
+	} else if !errors.Is(err, context.Canceled) {
+		u.faulty.Store(archive.Key, faultyArchive{archive, err})
+	}
+}
+
+// Unreadable says which ended jobs this ledger knows that their customers cannot read, and why.
+func (s *Server) Unreadable() (sentences []string) {
+	say := func(id ident.Job, why any) {
+		sentences = append(sentences, fmt.Sprintf("the results of job %s cannot be read: %v", id, why))
+	}
+	for id, value := range s.unreadable.awaited.Range {
+		if a := value.(awaitedArchive); a.failure != nil {
+			say(id.(ident.Job), "its archive has yet to be stored: "+a.failure.Error())
+		} else if waited := time.Since(a.since); waited >= archiveOverdue {
+			say(id.(ident.Job), fmt.Sprintf("its archive has been on its way to the blob store for %.0f s", waited.Seconds()))
+		}
+	}
+	for _, value := range s.unreadable.faulty.Range {
+		say(value.(faultyArchive).Job, value.(faultyArchive).fault)
+	}
+	if slices.Sort(sentences); len(sentences) > mostNamed+1 {
+		return append(sentences[:mostNamed], fmt.Sprintf("the results of %d more jobs cannot be read", len(sentences)-mostNamed))
+	}
+	return sentences
+}
+
+// RecheckArchives notices when an archive that could not be read is mended or deleted, until ctx ends.
+func (s *Server) RecheckArchives(ctx context.Context) {
+	for pause := archiveRetry; sleep.For(ctx, sleep.ToBeat(pause)); {
+		began := time.Now()
+		s.forgetUnwantedFaults(ctx)
+		for _, value := range s.unreadable.faulty.Range {
+			archive := value.(faultyArchive).Archive
+			err := s.checkStored(ctx, archive)
+			if err == nil {
+				err = s.streamArchive(ctx, archive, func(io.Reader) error { return nil })
+			}
+			s.unreadable.noteReading(archive, err)
+		}
+		pause = pauseAfter(time.Since(began), archiveRetry)
+	}
+}
+
+func (s *Server) forgetUnwantedFaults(ctx context.Context) {
+	var keys []string
+	for key := range s.unreadable.faulty.Range {
+		keys = append(keys, key.(string))
+	}
+	if len(keys) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	unwanted, _ := s.Unwanted(ctx, keys) // Otherwise they stand until the next round.
+	for _, key := range unwanted {
+		s.unreadable.faulty.Delete(key)
+	}
+}
+
+// checkStored finds an archive that is missing or has the wrong size, without reading it.
+func (s *Server) checkStored(ctx context.Context, archive *directory.Archive) error {
+	ctx, cancel := headway.Within(ctx, storePatience)
+	defer cancel()
+	info, err := s.Blobs.Stat(ctx, archive.Key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return damagedArchive(archive, err)
+	} else if err == nil && info.Size != archive.Bytes {
+		return s.damagedUnlessCopied(ctx, archive, fmt.Errorf("it has %d bytes, and should have %d", info.Size, archive.Bytes))
+	}
+	return err
+}
+
+// seekLostArchives finds those that nobody has tried to read, for as long as this node leads the directory.
+func (s *Server) seekLostArchives(ctx context.Context, d *localDirectory) {
+	s.sweep(ctx, "cannot look for lost archives, and will keep trying", func() error {
+		unseen := map[string]*directory.Archive{}
+		d.inspect(func(state *directory.State) {
+			for j := range state.AllJobs() {
+				if j.Place == directory.Archived && j.Archive != nil && !state.Closed() {
+					unseen[j.Archive.Key] = j.Archive
+				}
+			}
+		})
+		if len(unseen) == 0 {
+			return nil
+		}
+		for info, err := range s.Escrow.Store.List(ctx, "archives") {
+			if err != nil {
+				return err
+			} else if archive := unseen[info.Key]; archive != nil && archive.Bytes == info.Size {
+				delete(unseen, info.Key)
+			}
+		}
+		for _, archive := range unseen {
+			if err := s.checkStored(ctx, archive); api.CodeOf(err) == api.Damaged {
+				d.inspect(func(state *directory.State) {
+					if !isUnwanted(state, archive.Key) { // It may have been deleted during the listing.
+						s.unreadable.noteReading(archive, err)
+					}
+				})
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,433 @@
+package escrow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/proto/layout"
+)
+
+const key, text = "kept/job/archive", "the only results"
+
+// A site is some ledgers, and a store that the test can change behind their backs.
+type site struct {
+	testing.TB
+	store   blob.Store
+	ledgers []*ledger
+	nodes   atomic.Pointer[[]layout.Node]
+	deleted sync.Map
+	ended   atomic.Bool
+	// requests counts the ledgers' requests to the store, and puts their writes. beforePut sees each of those.
+	requests, puts atomic.Int64
+	beforePut      atomic.Pointer[func() error]
+}
+
+type ledger struct {
+	site    *site
+	node    layout.Node
+	dir     string
+	running atomic.Pointer[Store]
+	frozen  atomic.Bool
+	stop    func()
+}
+
+type counted struct {
+	blob.Store
+	site *site
+}
+
+func (c counted) Put(ctx context.Context, key string, r io.Reader, size int64) error {
+	c.site.requests.Add(1)
+	c.site.puts.Add(1)
+	if before := c.site.beforePut.Load(); before != nil {
+		if err := (*before)(); err != nil {
+			return err
+		}
+	}
+	return c.Store.Put(ctx, key, r, size)
+}
+
+func (c counted) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	c.site.requests.Add(1)
+	return c.Store.Get(ctx, key)
+}
+
+func (c counted) Stat(ctx context.Context, key string) (blob.Info, error) {
+	c.site.requests.Add(1)
+	return c.Store.Stat(ctx, key)
+}
+
+func newSite(t testing.TB, ledgers int) *site {
+	s := &site{TB: t, store: must.Get(blob.Open(t.TempDir()))}
+	var nodes []layout.Node
+	for i := range ledgers {
+		nodes = append(nodes, layout.Node{ID: layout.NodeID(i + 1), Addr: strconv.Itoa(i)})
+		s.ledgers = append(s.ledgers, &ledger{site: s, node: nodes[i], dir: t.TempDir()})
+	}
+	s.nodes.Store(&nodes)
+	for _, l := range s.ledgers {
+		l.start()
+		t.Cleanup(func() { l.stop() })
+	}
+	return s
+}
+
+// play has the first ledger put the blob before the story begins.
+func play(t *testing.T, ledgers int, story func(s *site, writer *Store)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, ledgers)
+		writer := s.ledgers[0].running.Load()
+		s.put(writer, key, text)
+		story(s, writer)
+	})
+}
+
+func (l *ledger) start() {
+	s := l.site
+	store := must.Get(Open(Config{
+		Store: counted{s.store, s}, Folders: []string{"kept/"}, Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
+		Ledgers: func() []layout.Node { return *s.nodes.Load() }, Unwanted: s.unwanted, Logger: slog.New(slog.DiscardHandler),
+	}))
+	ctx, cancel := context.WithCancel(s.Context())
+	var running sync.WaitGroup
+	l.running.Store(store)
+	running.Go(func() { store.Run(ctx) })
+	l.stop = func() {
+		l.running.Store(nil)
+		cancel()
+		running.Wait()
+	}
+}
+
+func (s *site) unwanted(_ context.Context, keys []string) (unwanted []string, _ error) {
+	if s.ended.Load() {
+		return nil, errors.New("the directory has a tombstone")
+	}
+	for _, key := range keys {
+		if _, deleted := s.deleted.Load(key); deleted {
+			unwanted = append(unwanted, key)
+		}
+	}
+	return unwanted, nil
+}
+
+func (s *site) RoundTrip(r *http.Request) (_ *http.Response, err error) {
+	if r.Body != nil {
+		defer func() { _ = r.Body.Close() }()
+	}
+	l := s.ledgers[must.Get(strconv.Atoi(r.URL.Host))]
+	if l.frozen.Load() {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	store, answer := l.running.Load(), httptest.NewRecorder()
+	if store == nil {
+		return nil, errors.New("connection refused")
+	}
+	store.Handler().ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+func (s *site) check(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *site) put(store blob.Store, key, text string) {
+	s.Helper()
+	s.check(store.Put(s.Context(), key, strings.NewReader(text), blob.UnknownSize))
+}
+
+func (s *site) lose() { s.check(s.store.DeletePrefix(s.Context(), "kept")) }
+
+// expect takes a blob that is missing for an empty one.
+func (s *site) expect(store blob.Store, want string) {
+	s.Helper()
+	var got []byte
+	body, err := store.Get(s.Context(), key)
+	if err == nil {
+		got, err = io.ReadAll(body)
+		s.check(errors.Join(err, body.Close()))
+	} else if !errors.Is(err, blob.ErrNotFound) {
+		s.Fatal(err)
+	}
+	if string(got) != want {
+		s.Fatalf("the blob is %q, and should be %q", got, want)
+	}
+}
+
+// holders returns the ledgers whose disks have any file.
+func (s *site) holders(want int) (holders []*ledger) {
+	s.Helper()
+	synctest.Wait()
+	for _, l := range s.ledgers {
+		if files, _ := os.ReadDir(l.dir); len(files) > 0 {
+			holders = append(holders, l)
+		}
+	}
+	if len(holders) != want {
+		s.Fatalf("%d ledgers have a copy, and %d should", len(holders), want)
+	}
+	return holders
+}
+
+func TestCopiesStayUntilALaterReadFindsTheBlob(t *testing.T) {
+	for ledgers, copies := range map[int]int{1: 1, 3: 2, 7: 2} {
+		play(t, ledgers, func(s *site, _ *Store) {
+			time.Sleep(Hold - time.Second)
+			s.holders(copies)
+			time.Sleep(time.Minute)
+			s.holders(0)
+			if s.expect(s.store, text); s.puts.Load() != 1 {
+				s.Errorf("it was written %d times", s.puts.Load())
+			}
+		})
+	}
+}
+
+func TestOtherFoldersAreNeverCopied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		s.put(s.ledgers[0].running.Load(), "keys/a", text)
+		s.check(s.ledgers[0].running.Load().Create(t.Context(), "kept-not/b", []byte(text)))
+		s.holders(0)
+	})
+}
+
+func TestEveryLedgerReadsALostBlobWhileTheStoreWillNotTakeItAgain(t *testing.T) {
+	play(t, 4, func(s *site, writer *Store) {
+		s.beforePut.Store(new(func() error { return errors.New("full") }))
+		s.lose()
+		for _, l := range s.ledgers {
+			store, part := l.running.Load(), make([]byte, 4)
+			s.expect(store, text)
+			s.check(store.ReadAt(s.Context(), key, part, 4))
+			var listed []blob.Info
+			for info, err := range store.List(s.Context(), "kept/job") {
+				s.check(err)
+				listed = append(listed, info)
+			}
+			if want := (blob.Info{Key: key, Size: int64(len(text))}); string(part) != "only" || must.Get(store.Stat(s.Context(), key)) != want || !slices.Equal(listed, []blob.Info{want}) {
+				s.Errorf("it reads %q and lists %v", part, listed)
+			}
+			if err := store.Create(s.Context(), key, []byte("another")); !errors.Is(err, blob.ErrExists) {
+				s.Errorf("creating it again: %v", err)
+			}
+		}
+		time.Sleep(3 * Hold)
+		if s.holders(2); !strings.Contains(writer.Problem(), "full") {
+			s.Errorf("the problem is %q", writer.Problem())
+		}
+		s.beforePut.Store(nil)
+		time.Sleep(time.Minute)
+		if s.expect(s.store, text); writer.Problem() != "" {
+			s.Errorf("the problem is still %q", writer.Problem())
+		}
+	})
+}
+
+func TestABlobThatIsWrittenAgainIsHeldAgain(t *testing.T) {
+	for _, left := range []string{"", text[:5], strings.Repeat("\x00", len(text))} {
+		play(t, 3, func(s *site, _ *Store) {
+			for range 3 {
+				time.Sleep(Hold - 2*time.Minute)
+				synctest.Wait()
+				if s.lose(); left != "" {
+					s.put(s.store, key, left)
+				}
+				for before, waited := s.puts.Load(), 0; s.puts.Load() == before && waited < 200; waited++ {
+					time.Sleep(time.Second)
+				}
+				s.holders(2)
+				s.expect(s.store, text)
+			}
+		})
+	}
+}
+
+func TestCopiesOutlastAPowerCutThatTakesTheBlob(t *testing.T) {
+	play(t, 3, func(s *site, _ *Store) {
+		for _, l := range s.ledgers {
+			l.stop()
+		}
+		s.put(s.store, key, strings.ToUpper(text))
+		time.Sleep(10 * Hold)
+		for _, l := range s.ledgers[1:] {
+			l.start()
+		}
+		time.Sleep(time.Minute)
+		s.expect(s.store, text)
+	})
+}
+
+func TestCopiesOutlastTheirHoldersOneAfterAnother(t *testing.T) {
+	for name, end := range map[string]func(*site, *ledger){
+		"a lost disk": func(s *site, l *ledger) {
+			l.stop()
+			s.check(os.RemoveAll(l.dir))
+			time.Sleep(2 * settleEvery)
+		},
+		"a removal": func(s *site, l *ledger) {
+			s.nodes.Store(new(slices.DeleteFunc(slices.Clone(*s.nodes.Load()), func(n layout.Node) bool { return n == l.node })))
+			s.check(l.running.Load().HandOver(s.Context()))
+			l.stop()
+			s.check(os.RemoveAll(l.dir))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 5, func(s *site, _ *Store) {
+				for _, l := range s.holders(2) {
+					end(s, l)
+				}
+				s.holders(2)
+				s.lose()
+				time.Sleep(time.Minute)
+				s.expect(s.store, text)
+			})
+		})
+	}
+}
+
+func TestADamagedCopyNeverReachesTheStore(t *testing.T) {
+	play(t, 3, func(s *site, writer *Store) {
+		other := s.holders(2)[1]
+		other.stop()
+		path := writer.shelf.path(key)
+		s.check(os.WriteFile(path, []byte(strings.Replace(string(must.Get(os.ReadFile(path))), "only", "ONLY", 1)), 0o600))
+		s.lose()
+		time.Sleep(time.Minute)
+		s.expect(s.store, "")
+		other.start()
+		time.Sleep(2 * time.Minute)
+		s.expect(s.store, text)
+		s.holders(2)
+	})
+}
+
+func TestADeletionReachesEveryCopy(t *testing.T) {
+	play(t, 3, func(s *site, _ *Store) {
+		away := s.holders(2)[0]
+		away.stop()
+		s.deleted.Store(key, true)
+		s.check(s.ledgers[1].running.Load().DeletePrefix(s.Context(), "kept/job"))
+		s.holders(1)
+		time.Sleep(100 * Hold)
+		away.start()
+		time.Sleep(time.Second)
+		if s.holders(0); s.puts.Load() != 1 {
+			s.Error("the ledger that was away wrote it again")
+		}
+	})
+}
+
+func TestADeletionThatPassesTheWritingBackStands(t *testing.T) {
+	play(t, 3, func(s *site, _ *Store) {
+		s.beforePut.Store(new(func() error {
+			s.deleted.Store(key, true)
+			return nil
+		}))
+		s.lose()
+		time.Sleep(time.Minute)
+		s.holders(0)
+		s.expect(s.store, "")
+	})
+}
+
+func TestAnEndedIncarnationWritesNothingBack(t *testing.T) {
+	play(t, 3, func(s *site, _ *Store) {
+		s.ended.Store(true)
+		s.lose()
+		time.Sleep(2 * Hold)
+		s.expect(s.store, "")
+	})
+}
+
+func TestHoldersOfAKeyThatWasPutTwiceComeToRest(t *testing.T) {
+	play(t, 5, func(s *site, _ *Store) {
+		first := s.holders(2)
+		for _, l := range first {
+			l.stop()
+		}
+		s.put(s.ledgers[slices.IndexFunc(s.ledgers, func(l *ledger) bool { return !slices.Contains(first, l) })].running.Load(), key, text+" again")
+		for _, l := range first {
+			l.start()
+		}
+		time.Sleep(3 * Hold)
+		s.holders(0)
+	})
+}
+
+func TestAWriteSucceedsOnlyOnceASecondLedgerHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		create := func() error { return s.ledgers[0].running.Load().Create(t.Context(), key, []byte(text)) }
+		s.ledgers[1].stop()
+		s.ledgers[2].stop()
+		for range 2 {
+			if err := create(); err == nil || errors.Is(err, blob.ErrExists) {
+				t.Fatalf("alone: %v", err)
+			}
+		}
+		s.ledgers[1].frozen.Store(true)
+		s.ledgers[2].start()
+		began := time.Now()
+		if err := create(); !errors.Is(err, blob.ErrExists) || time.Since(began) > time.Second {
+			t.Fatalf("beside a frozen ledger, after %v: %v", time.Since(began), err)
+		}
+		s.holders(2)
+	})
+}
+
+func TestAWriteWhoseAnswerWasLostIsCopiedWhenItIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		s.put(s.store, key, text)
+		if err := s.ledgers[0].running.Load().Create(t.Context(), key, []byte(text)); !errors.Is(err, blob.ErrExists) {
+			t.Fatal(err)
+		}
+		s.holders(2)
+	})
+}
+
+func TestEachBlobCostsTheStoreAtMostTwoMoreRequests(t *testing.T) {
+	const blobs, samples = 200, 3 * 2 * int64((Hold+time.Minute)/sampleEvery)
+	play(t, 3, func(s *site, writer *Store) {
+		for i := range blobs - 1 {
+			s.put(writer, fmt.Sprint("kept/", i), text)
+		}
+		time.Sleep(5 * Hold)
+		if s.holders(0); s.requests.Load() > 3*blobs+samples {
+			s.Errorf("they took %d requests", s.requests.Load())
+		}
+	})
+}
+
+func BenchmarkPut(b *testing.B) {
+	for _, folder := range []string{"bare", "kept"} {
+		for _, size := range []int{4 << 10, 64 << 20} {
+			b.Run(fmt.Sprint(folder, "/", size), func(b *testing.B) {
+				s, data := newSite(b, 3), strings.Repeat("x", size)
+				for b.Loop() {
+					s.put(s.ledgers[0].running.Load(), folder+"/blob", data)
+				}
+			})
+		}
+	}
+}

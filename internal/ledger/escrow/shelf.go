@@ -1,0 +1,231 @@
+package escrow
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"capline/internal/base/headway"
+	"capline/internal/base/safefile"
+	"capline/internal/proto/ident"
+)
+
+// A copy is a file, named by the hash of its key: one line, and then the blob.
+const (
+	format      = 1
+	lineFormat  = "capline-copy %d %s %020d %x\n"
+	draftPrefix = "draft-"
+)
+
+var errDamagedCopy = errors.New("a ledger's copy of the blob is damaged")
+
+// A label describes a copy.
+type label struct {
+	Key    string     `json:"key"`
+	Size   int64      `json:"size"`
+	Digest ident.Hash `json:"digest"`
+}
+
+// line has the same length whatever the size and the digest.
+func (l label) line() []byte { return fmt.Appendf(nil, lineFormat, format, l.Key, l.Size, l.Digest[:]) }
+
+// An item is what a ledger knows of its copy of a blob.
+type item struct {
+	label
+	// written is no earlier than the blob's last write to the store. It is never saved, so a restart only makes the wait longer.
+	written time.Time
+	due     check
+	// stop is set while the copy is being tended, and ends that.
+	stop context.CancelFunc
+	// failure is why the store, which lacks the blob, has not taken it again.
+	failure error
+}
+
+// A shelf is one ledger's copies.
+type shelf struct {
+	dir string
+
+	// mu also covers renames and removals, so that the files and the items agree.
+	mu    sync.Mutex
+	items map[string]*item
+}
+
+func openShelf(dir string, log *slog.Logger) (*shelf, error) {
+	s := &shelf{dir: dir, items: map[string]*item{}}
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		switch l, err := readLabel(path); {
+		case strings.HasPrefix(file.Name(), draftPrefix):
+		case err == nil && path == s.path(l.Key):
+			// The store may have lost its power together with this ledger.
+			s.items[l.Key] = &item{label: l, written: time.Now(), due: bySize}
+			continue
+		case err == nil || errors.Is(err, errDamagedCopy):
+			log.Warn("removing a damaged copy of a recent blob", "file", path)
+		default:
+			return nil, err
+		}
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func readLabel(path string) (l label, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return l, err
+	}
+	defer func() { _ = file.Close() }()
+	var version int
+	var digest []byte
+	line, _ := bufio.NewReader(file).ReadSlice('\n') // One that is cut short does not scan.
+	fields, err := fmt.Sscanf(string(line), lineFormat, &version, &l.Key, &l.Size, &digest)
+	if fields > 0 && version > format {
+		return l, fmt.Errorf("%s has the format %d, and this release reads %d: upgrade the ledger", path, version, format)
+	} else if err != nil || len(digest) != len(l.Digest) {
+		return l, errDamagedCopy
+	}
+	l.Digest = ident.Hash(digest)
+	return l, nil
+}
+
+func (s *shelf) path(key string) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%x", sha256.Sum256([]byte(key))))
+}
+
+// each visits the items in a scope, under the lock.
+func (s *shelf) each(within scope, visit func(*item)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if it := s.items[string(within)]; it != nil {
+		visit(it)
+	} else if within.isFolder() {
+		for key, it := range s.items {
+			if within.has(key) {
+				visit(it)
+			}
+		}
+	}
+}
+
+// remove needs the lock. It syncs nothing, since a copy that a crash brings back is judged again.
+// One whose file stays is judged again too.
+func (s *shelf) remove(it *item) {
+	if it.stop != nil {
+		it.stop()
+	}
+	if err := os.Remove(s.path(it.Key)); err == nil || errors.Is(err, os.ErrNotExist) {
+		delete(s.items, it.Key)
+	}
+}
+
+// open streams a copy. A damaged one fails in place of its end, and is removed, so that the other holder sends its own.
+func (s *shelf) open(ctx context.Context, key string) (body io.ReadCloser, err error) {
+	err = fmt.Errorf("a ledger has just given up its copy of %s", key)
+	s.each(scope(key), func(it *item) {
+		var file *os.File
+		if file, err = os.Open(s.path(key)); err == nil {
+			body = headway.Reader(ctx, &checkedReader{file, it.label.in(file), sha256.New(), it.label, s})
+		} else if errors.Is(err, os.ErrNotExist) {
+			s.remove(it)
+		}
+	})
+	return body, err
+}
+
+func (l label) in(file *os.File) io.Reader {
+	return io.NewSectionReader(file, int64(len(l.line())), l.Size)
+}
+
+type checkedReader struct {
+	io.Closer
+	blob  io.Reader
+	sum   hash.Hash
+	label label
+	shelf *shelf
+}
+
+func (c *checkedReader) Read(p []byte) (int, error) {
+	n, err := c.blob.Read(p)
+	c.sum.Write(p[:n])
+	if !errors.Is(err, io.EOF) || ident.Hash(c.sum.Sum(nil)) == c.label.Digest {
+		return n, err
+	}
+	c.shelf.each(scope(c.label.Key), func(it *item) {
+		if it.label == c.label {
+			c.shelf.remove(it)
+		}
+	})
+	return 0, errDamagedCopy
+}
+
+// A draft is a copy that counts for nothing until it is committed.
+type draft struct {
+	label
+	shelf *shelf
+	file  *os.File
+}
+
+func (s *shelf) draft(ctx context.Context, key string, r io.Reader) (*draft, error) {
+	if err := safefile.MkdirAll(s.dir); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(s.dir, draftPrefix)
+	if err != nil {
+		return nil, err
+	}
+	d, sum := &draft{label{Key: key}, s, file}, sha256.New()
+	d.Size, err = io.Copy(io.MultiWriter(io.NewOffsetWriter(file, int64(len(d.line()))), sum), headway.Reader(ctx, io.NopCloser(r)))
+	if d.Digest = ident.Hash(sum.Sum(nil)); err == nil {
+		_, err = file.WriteAt(d.line(), 0)
+	}
+	if err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *draft) reader() io.Reader { return d.in(d.file) }
+
+func (d *draft) commit() error {
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	s := d.shelf
+	s.mu.Lock()
+	err := os.Rename(d.file.Name(), s.path(d.Key))
+	if err == nil {
+		if s.items[d.Key] == nil {
+			s.items[d.Key] = new(item)
+		}
+		s.items[d.Key].label, s.items[d.Key].written = d.label, time.Now()
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return safefile.SyncDir(s.dir)
+}
+
+// close removes the draft unless it was committed. One that stays goes at the next start.
+func (d *draft) close() {
+	_ = d.file.Close()
+	_ = os.Remove(d.file.Name())
+}

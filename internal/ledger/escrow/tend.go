@@ -1,0 +1,349 @@
+package escrow
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+const (
+	// Each sampleEvery the store is asked for the newest copy's blob and one other, whatever their number.
+	sampleEvery = 5 * time.Second
+	// Each settleEvery the ledgers compare their copies.
+	settleEvery = 30 * time.Second
+	// askWithin bounds a call of Config.Unwanted, and a sample.
+	askWithin = 10 * time.Second
+	// So many copies are tended at once, and as many again that are large, which thus keep no small one waiting.
+	atOnce, large = 4, 16 << 20
+	// A small blob costs little more to read than to ask for, so a check bySize reads it too.
+	small = 2 << 20
+)
+
+// A check is how a copy is to be compared with the store.
+type check uint8
+
+const (
+	notAtAll check = iota
+	bySize
+	byDigest
+)
+
+// A tender is the state of Run.
+type tender struct {
+	*Store
+	tasks sync.WaitGroup
+	// lanes are for small copies and for large ones.
+	lanes map[bool]*semaphore.Weighted
+}
+
+// Run tends this ledger's copies until ctx ends, after which the Store asks no other ledger anything.
+func (s *Store) Run(ctx context.Context) {
+	t := &tender{Store: s, lanes: map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(atOnce), true: semaphore.NewWeighted(atOnce)}}
+	defer s.config.Client.CloseIdleConnections()
+	defer s.close()
+	defer t.tasks.Wait()
+	var settled time.Time
+	var among []layout.Node
+	for ctx.Err() == nil {
+		if ledgers := s.config.Ledgers(); time.Since(settled) >= settleEvery || !slices.Equal(ledgers, among) {
+			if err := t.settle(ctx); err == nil { // The status tells of a directory that does not answer.
+				settled, among = time.Now(), ledgers
+			}
+		}
+		t.checkDue(ctx)
+		select {
+		case <-ctx.Done():
+		case <-s.wake:
+		case <-time.After(sleep.ToBeat(sampleEvery)):
+			s.sample(ctx)
+		}
+	}
+}
+
+func (s *Store) nudge() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) own() (held []holding) {
+	s.shelf.each(everything, func(it *item) { held = append(held, it.holding()) })
+	return held
+}
+
+// sample finds a loss early. What a store loses is its last writes, so the newest copy is the likeliest to show it.
+func (s *Store) sample(ctx context.Context) {
+	own := s.own()
+	if len(own) == 0 {
+		return
+	}
+	newest := slices.MinFunc(own, func(a, b holding) int { return cmp.Compare(a.Age, b.Age) })
+	for _, h := range []holding{newest, own[rand.N(len(own))]} {
+		if errors.Is(s.checkSize(ctx, h.label), errLost) {
+			s.shelf.each(everything, func(it *item) { it.due = max(it.due, bySize) })
+			return
+		}
+	}
+}
+
+// start runs work on a copy, unless other work is running on it. A removal of the copy ends the work.
+func (t *tender) start(ctx context.Context, it *item, work func(context.Context, label)) {
+	if it.stop != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(ctx)
+	it.stop = stop
+	l, lane := it.label, t.lanes[it.Size > large]
+	t.tasks.Go(func() {
+		defer stop()
+		if lane.Acquire(ctx, 1) == nil {
+			work(ctx, l)
+			lane.Release(1)
+		}
+		t.shelf.mu.Lock()
+		defer t.shelf.mu.Unlock()
+		it.stop = nil
+	})
+}
+
+func (t *tender) checkDue(ctx context.Context) {
+	t.shelf.each(everything, func(it *item) {
+		if how := it.due; how != notAtAll && it.stop == nil {
+			it.due = notAtAll
+			t.start(ctx, it, func(ctx context.Context, l label) { t.mend(ctx, l, how) })
+		}
+	})
+}
+
+// settle removes the copies that are unwanted, gives those whose time is up their last check, and passes on those that no other ledger has.
+func (t *tender) settle(ctx context.Context) error {
+	own, err := t.removeUnwanted(ctx)
+	if err != nil || len(own) == 0 {
+		return err
+	}
+	elsewhere := t.survey(ctx)
+	for _, h := range own {
+		others := elsewhere[h.Key]
+		t.shelf.each(scope(h.Key), func(it *item) {
+			switch {
+			case h.Age >= Hold && !slices.ContainsFunc(others, func(other holding) bool { return other.Age < Hold }):
+				t.start(ctx, it, t.finish)
+			case t.isShort(others):
+				t.start(ctx, it, func(ctx context.Context, l label) { _ = t.passOn(ctx, l, others) }) // The next round tries again.
+			}
+		})
+	}
+	return nil
+}
+
+// removeUnwanted returns the copies that it has asked about, and that stay.
+func (s *Store) removeUnwanted(ctx context.Context) ([]holding, error) {
+	own := s.own()
+	keys := make([]string, len(own))
+	for i, h := range own {
+		keys[i] = h.Key
+	}
+	unwanted, err := s.unwanted(ctx, keys...)
+	for key := range unwanted {
+		s.answer(question{drop, scope(key)})
+	}
+	return slices.DeleteFunc(own, func(h holding) bool { return unwanted[h.Key] }), err
+}
+
+func (s *Store) unwanted(ctx context.Context, keys ...string) (map[string]bool, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	keys, err := s.config.Unwanted(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	unwanted := map[string]bool{}
+	for _, key := range keys {
+		unwanted[key] = true
+	}
+	return unwanted, nil
+}
+
+// survey returns the other ledgers' copies, by key.
+func (s *Store) survey(ctx context.Context) map[string][]holding {
+	elsewhere := map[string][]holding{}
+	for _, h := range s.ask(ctx, census, everything) {
+		if h.holder.ID != s.config.Node {
+			elsewhere[h.Key] = append(elsewhere[h.Key], h)
+		}
+	}
+	return elsewhere
+}
+
+// isShort reports whether fewer than two ledgers that stay have a copy, counting this one and the others.
+func (s *Store) isShort(others []holding) bool {
+	self, _ := s.ledgers()
+	staying := 0
+	for _, h := range append(others, holding{holder: self}) {
+		if !h.holder.Leaving {
+			staying++
+		}
+	}
+	return staying < 2
+}
+
+// passOn gives a copy to one more ledger that stays.
+func (s *Store) passOn(ctx context.Context, l label, others []holding) error {
+	return s.place(ctx, l, func() (io.ReadCloser, error) { return s.shelf.open(ctx, l.Key) }, func(node layout.Node) bool {
+		return !node.Leaving && !slices.ContainsFunc(others, func(h holding) bool { return h.holder.ID == node.ID })
+	})
+}
+
+// HandOver is for a ledger that has been removed. It returns nil once two ledgers that stay have each of its copies.
+func (s *Store) HandOver(ctx context.Context) error {
+	for range 2 {
+		own, elsewhere := s.own(), s.survey(ctx)
+		for _, h := range own {
+			if others := elsewhere[h.Key]; s.isShort(others) {
+				if err := s.passOn(ctx, h.label, others); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// finish lets every ledger remove a copy whose time is up, if the store has the blob.
+func (s *Store) finish(ctx context.Context, l label) {
+	if s.mend(ctx, l, byDigest) {
+		s.ask(context.WithoutCancel(ctx), release, scope(l.Key))
+	}
+}
+
+// mend reports whether the store has a blob. If not, it writes the copy back, or leaves that for the next round.
+func (s *Store) mend(ctx context.Context, l label, how check) (found bool) {
+	err := errLost
+	if how == bySize {
+		err = s.checkSize(ctx, l)
+	}
+	if errors.Is(err, errLost) || err == nil && l.Size <= small {
+		err = s.checkDigest(ctx, l)
+	}
+	found = err == nil
+	var failure error
+	if errors.Is(err, errLost) {
+		failure = s.writeBack(ctx, l)
+		err = failure
+	}
+	s.shelf.each(scope(l.Key), func(it *item) {
+		if it.failure = failure; err != nil {
+			it.due = max(it.due, how)
+		}
+	})
+	return found
+}
+
+var errLost = errors.New("the blob store does not give the blob whole")
+
+func (s *Store) checkSize(ctx context.Context, l label) error {
+	return headway.Await(ctx, askWithin, func(ctx context.Context) error {
+		info, err := s.Store.Stat(ctx, l.Key)
+		if errors.Is(err, blob.ErrNotFound) || err == nil && info.Size != l.Size {
+			return errLost
+		}
+		return err
+	})
+}
+
+// checkDigest takes a read that fails for a loss, since a store that has kept a blob's name and not its bytes fails it for ever.
+func (s *Store) checkDigest(ctx context.Context, l label) error {
+	err := headway.Await(ctx, patience, func(ctx context.Context) error {
+		stored, err := s.storedDigest(ctx, l.Key)
+		if err != nil || stored == l.Digest {
+			return err
+		}
+		// The key may have been put twice. Its holders must not take turns to write their own.
+		if slices.ContainsFunc(s.ask(ctx, census, scope(l.Key)), func(h holding) bool { return h.Digest == stored }) {
+			return nil
+		}
+		return errLost
+	})
+	if err != nil {
+		return cmp.Or(ctx.Err(), errLost)
+	}
+	return nil
+}
+
+func (s *Store) storedDigest(ctx context.Context, key string) (ident.Hash, error) {
+	body, err := s.Store.Get(ctx, key)
+	if err != nil {
+		return ident.Hash{}, err
+	}
+	defer func() { _ = body.Close() }()
+	sum := sha256.New()
+	_, err = io.Copy(sum, body)
+	return ident.Hash(sum.Sum(nil)), err
+}
+
+// writeBack asks whether the blob is wanted both before and after, since a deletion may pass the write.
+func (s *Store) writeBack(ctx context.Context, l label) error {
+	if unwanted, err := s.unwanted(ctx, l.Key); err != nil || unwanted[l.Key] {
+		return err
+	}
+	renewAll := func() { s.ask(context.WithoutCancel(ctx), renew, scope(l.Key)) }
+	renewAll() // So that no other holder takes this write for one that has lasted.
+	err := headway.Await(ctx, patience, func(ctx context.Context) error {
+		body, err := s.shelf.open(headway.Listen(ctx, throttled(renewAll)), l.Key)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = body.Close() }()
+		return s.Store.Put(ctx, l.Key, body, l.Size)
+	})
+	if renewAll(); err != nil {
+		return err
+	}
+	s.config.Logger.Warn("the blob store had lost a blob that it confirmed, which has been written again from a ledger's copy", "blob", l.Key)
+	unwanted, err := s.unwanted(ctx, l.Key)
+	if unwanted[l.Key] {
+		return s.Store.Delete(ctx, l.Key)
+	}
+	return err
+}
+
+// throttled returns a function that calls f if settleEvery has passed since it last did.
+func throttled(f func()) func() {
+	due := time.NewTicker(settleEvery)
+	return func() {
+		select {
+		case <-due.C:
+			f()
+		default:
+		}
+	}
+}
+
+// Problem names a blob that the store has lost and does not take again. It is empty while there is none.
+func (s *Store) Problem() (problem string) {
+	s.shelf.each(everything, func(it *item) {
+		if it.failure != nil {
+			problem = max(problem, fmt.Sprintf("it has lost %s, and a ledger's copy cannot be written back yet: %v", it.Key, it.failure))
+		}
+	})
+	return problem
+}

@@ -1,0 +1,164 @@
+package escrow
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"capline/internal/base/headway"
+	"capline/internal/proto/layout"
+)
+
+// Root starts the path of every request to a Handler.
+const Root = "/v1/escrow/"
+
+const (
+	questionPath, copyPath = Root + "question", Root + "copy"
+
+	// The next ledger is offered a copy too, once those before it have taken none of it for offerNextAfter.
+	offerNextAfter = 500 * time.Millisecond
+	// patience is how long a transfer may make no headway. It covers the sync of a large copy.
+	patience = 2 * time.Minute
+)
+
+// Handler serves the other ledgers' Stores. The caller admits only ledgers to it.
+func (s *Store) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+questionPath, s.serveQuestion)
+	mux.HandleFunc("GET "+copyPath, s.serveCopy)
+	mux.HandleFunc("PUT "+copyPath, func(w http.ResponseWriter, r *http.Request) {
+		if err := s.takeCopy(r); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
+	})
+	return mux
+}
+
+func (s *Store) serveCopy(w http.ResponseWriter, r *http.Request) {
+	body, err := s.shelf.open(r.Context(), r.URL.Query().Get("key"))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	}
+	defer func() { _ = body.Close() }()
+	if _, err := io.Copy(w, body); err != nil {
+		panic(http.ErrAbortHandler) // so that the caller cannot take it for whole
+	}
+}
+
+func (s *Store) takeCopy(r *http.Request) error {
+	d, err := s.shelf.draft(r.Context(), r.URL.Query().Get("key"), r.Body)
+	if err != nil {
+		return err
+	}
+	defer d.close()
+	if d.Digest.String() != r.URL.Query().Get("digest") {
+		return errDamagedCopy
+	}
+	return d.commit()
+}
+
+func (l label) path() string {
+	return copyPath + "?" + url.Values{"key": {l.Key}, "digest": {l.Digest.String()}}.Encode()
+}
+
+func (s *Store) request(ctx context.Context, method string, node layout.Node, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+node.Addr+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.config.Client.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("ledger %d: %w", node.ID, errors.Unwrap(err)) // without the URL
+	}
+	if response.StatusCode == http.StatusOK {
+		return headway.Reader(ctx, response.Body), nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	words, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
+	return nil, fmt.Errorf("ledger %d: %s", node.ID, bytes.TrimSpace(words))
+}
+
+// openAny streams the first of some copies that can be had.
+func (s *Store) openAny(ctx context.Context, held []holding) (body io.ReadCloser, err error) {
+	for _, h := range held {
+		if h.holder.ID == s.config.Node {
+			body, err = s.shelf.open(ctx, h.Key)
+		} else {
+			body, err = s.request(ctx, http.MethodGet, h.holder, h.path(), nil)
+		}
+		if err == nil {
+			break
+		}
+	}
+	return body, err
+}
+
+func anyLedger(layout.Node) bool { return true }
+
+// partners lists the other ledgers that suit, the best first: those that answer, and among them those that stay.
+func (s *Store) partners(suits func(layout.Node) bool) []layout.Node {
+	_, others := s.ledgers()
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	var staying, leaving, silent []layout.Node
+	for _, node := range others {
+		switch {
+		case !suits(node):
+		case !s.answers(node):
+			silent = append(silent, node)
+		case node.Leaving:
+			leaving = append(leaving, node)
+		default:
+			staying = append(staying, node)
+		}
+	}
+	return slices.Concat(staying, leaving, silent)
+}
+
+// place returns nil once another ledger that suits has synced a copy, or at once if the cluster has none.
+func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, error), suits func(layout.Node) bool) error {
+	untried := s.partners(suits)
+	if len(untried) == 0 {
+		return nil
+	}
+	offerNext := time.NewTimer(0)
+	ctx, cancel := headway.Within(headway.Listen(ctx, func() { offerNext.Reset(offerNextAfter) }), patience)
+	defer cancel()
+	results := make(chan error, len(untried))
+	var failure error
+	for failed := 0; failed < cap(results); {
+		select {
+		case <-offerNext.C:
+			if len(untried) > 0 {
+				go func(node layout.Node) { results <- s.send(ctx, node, l, open) }(untried[0])
+				untried = untried[1:]
+				offerNext.Reset(offerNextAfter)
+			}
+		case failure = <-results:
+			if failure == nil {
+				return nil
+			}
+			failed++
+			offerNext.Reset(0)
+		}
+	}
+	return fmt.Errorf("no other ledger takes a copy of %s: %w", l.Key, failure)
+}
+
+func (s *Store) send(ctx context.Context, node layout.Node, l label, open func() (io.ReadCloser, error)) error {
+	body, err := open()
+	if err == nil {
+		body, err = s.request(ctx, http.MethodPut, node, l.path(), headway.Reader(ctx, body)) // The request closes its body.
+	}
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
