@@ -22,7 +22,7 @@ func TestAnyFilledColumnIsAskedAboutUnlessTheFunctionSeesEachDocumentAlone(t *te
 		"large families": func(i int) any { return fmt.Sprint("F", i/250) },
 		"addresses":      func(i int) any { return fmt.Sprintf("a%d@corp.com", i/3) },
 		"one pair":       func(i int) any { return fmt.Sprint("G", min(i, rows-2)) },
-		"one cell":       func(i int) any { return map[int]string{rows - 1: "x"}[i] },
+		"one cell":       func(i int) any { return map[int]string{rows - 1: "0"}[i] },
 		"lengths":        func(i int) any { return 100 + i*7919%150 },
 		"embeddings":     func(i int) any { return strings.Repeat("-0.5 1e-05 ", 9) },
 	} {

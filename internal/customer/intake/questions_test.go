@@ -33,6 +33,10 @@ func TestAFileWithTwoReadingsIsRefusedAndEachFlagGivesOne(t *testing.T) {
 			{"--escapes quotes", Options{Escapes: "quotes", Quote: `"`}, "1=a \"\n2,b"},
 			{"--escapes none", Options{Escapes: "none"}, `1=a \ / 2=b"`},
 		},
+		"id,text\n" + `1,"see C:\\a, now"`: {
+			{"--escapes quotes", Options{Escapes: "quotes"}, `1=see C:\a, now`},
+			{"--escapes none", Options{Escapes: "none"}, `1=see C:\\a, now`},
+		},
 		dat + "þ1þ\x14þZorbex®\nlaunchþ\n": {
 			{"--newline-mark none", Options{NewlineMark: "none"}, "1=Zorbex®\nlaunch"},
 			{"--newline-mark ®", Options{NewlineMark: "®"}, "1=Zorbex\n\nlaunch"},

@@ -89,14 +89,14 @@ type spans [ownRows + 1]sighting
 func (s *spans) add(found span, offset int64) { s[found].note(true, offset) }
 
 // isSettled saves reading whole rows twice once a file has shown that it quotes its line breaks.
-func (s *spans) isSettled() bool { return s[severalLines].rows > s[severalRows].rows+sampledRows }
+func (s *spans) isSettled() bool { return s[severalLines].count > s[severalRows].count+sampledRows }
 
 func (s *scanner) checkQuotes() {
 	doubtful := s.spans[ownRows]
-	if doubtful.rows == 0 && s.spans[severalRows].rows > s.spans[severalLines].rows {
+	if doubtful.count == 0 && s.spans[severalRows].count > s.spans[severalLines].count {
 		doubtful = s.spans[severalRows]
 	}
-	if s.options.Quote == "" && doubtful.rows > 0 {
+	if s.options.Quote == "" && doubtful.count > 0 {
 		s.ask(doubtful.first, "a quote in this row runs over later lines that read as rows, which would be lost in its text: "+
 			"pass --quote none if the file's quotes are only text, or --quote '%s' if those lines belong to this document", s.in.source.table.dialect.quote)
 	}
