@@ -60,10 +60,14 @@ func (s *scanner) weigh(rows []uint32, enough int) error {
 
 // explainNative names the column that points to a native file's text, if there is one.
 func (s *scanner) explainNative(offset int64, problem error) error {
-	if record, rivals, _ := s.rivalsAt(offset); len(rivals) > 0 {
+	switch record, rivals, _ := s.rivalsAt(offset); {
+	case len(rivals) == 0:
+		return problem
+	case s.options.TakesBytes:
 		return rivals[0].conflictWith(record)
+	default:
+		return fmt.Errorf("column %q points to a native file, and the function reads text: pass %s %q", record.columns[pathRole], rivals[0].flag, rivals[0].column)
 	}
-	return problem
 }
 
 func (r rival) conflictWith(record record) error {

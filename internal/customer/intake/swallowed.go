@@ -27,6 +27,9 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record, isSettled bool)
 	if !p.row.hasBreak {
 		return oneLine
 	}
+	if isSettled && hasLineOfProse(p.written, p.dialect.separator) {
+		return severalLines
+	}
 	lead, found := 0, severalRows
 	for again.seek(r.offset); again.offset < lines.offset; {
 		line, _, err := again.nextRecord()
@@ -44,6 +47,17 @@ func (p *tableParser) spanOf(lines, again *lineReader, r record, isSettled bool)
 		return found
 	}
 	return severalLines
+}
+
+// hasLineOfProse reports whether a text has a line with no separator, besides its first and its last, which other cells share.
+func hasLineOfProse(text, separator []byte) bool {
+	_, inner, _ := bytes.Cut(text[:bytes.LastIndexByte(text, '\n')+1], []byte("\n"))
+	for line := range bytes.Lines(inner) {
+		if !isBlank(line) && !bytes.Contains(line, separator) {
+			return true
+		}
+	}
+	return false
 }
 
 // goesOnFrom reports whether other is a further ID of one numbering. Any table has numbers, so of those only the next counts.
