@@ -96,11 +96,16 @@ func (a *app) surveyor(ctx context.Context, path string) (func(context.Context) 
 			if err != nil {
 				err = fmt.Errorf("%w\nWith --config and any ledger's config, this asks the ledgers directly", err)
 			}
+			health.Visits = visitPlacers(ctx, health, caller.Token().Cluster.CA, caller.Token().Addrs)
 			return health, err
 		}, err
 	}
-	_, ledgers, err := a.dialLedgers(ctx, path)
-	return func(ctx context.Context) (layout.Health, error) { return ledgers.Survey(ctx), nil }, err
+	config, ledgers, err := a.dialLedgers(ctx, path)
+	return func(ctx context.Context) (layout.Health, error) {
+		health := ledgers.Survey(ctx)
+		health.Visits = visitPlacers(ctx, health, config.Vault().Authority().Root(), a.publicPlacers(config))
+		return health, nil
+	}, err
 }
 
 func (a *app) dialLedgers(ctx context.Context, path string) (setup.LedgerConfig, *mesh.Mesh, error) {
@@ -129,6 +134,11 @@ func (a *app) showHealth(health layout.Health) error {
 		p.linef("")
 		if n := health.Outdated(); n > 0 {
 			p.linef("Turned away, for the worker of an earlier release: %s. `capline machines list` shows whose to upgrade.", words.Count(n, "machine"))
+		}
+		for _, node := range health.Nodes {
+			if node.LogLinesLost > 0 {
+				p.linef("Ledger %d has lost %s of its log since it started, because nothing took them.", node.ID, words.Count(node.LogLinesLost, "line"))
+			}
 		}
 		for _, problem := range problems {
 			p.linef("- %s", problem)

@@ -47,7 +47,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 	config.Server = Server{Blobs: blobs, Rehearsal: &Rehearsal{Of: config.Vault().Root(), Reads: config.Blobs}}
 	operator, placers := api.NewSecret(), foundPlacers(state, plan)
 	state.Rehearse(operator.Hash())
-	config.Incarnation, config.Layout = newIncarnation(), state.Layout()
+	config.Incarnation, config.Layout, config.PublicPlacers = newIncarnation(), state.Layout(), plan.Placers
 	var first bytes.Buffer
 	if err := state.Snapshot()(&first); err != nil {
 		return err

@@ -56,5 +56,5 @@ func (h Health) placerProblems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("ledger %d is reached by only %d of %d placers: let every placer connect to %s", node.ID, len(node.Reach), len(running), node.Addr))
 		}
 	}
-	return problems
+	return append(problems, h.visitProblems()...)
 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -34,14 +35,16 @@ type Attendance struct {
 	// due is when each placer counts as missing.
 	due map[netip.AddrPort]time.Time
 	// reach is the same by the names that placers draw as they start. Unlike an address, a name is the same at every ledger.
-	reach    map[string]time.Time
-	upload   Upload
-	uploader netip.AddrPort
+	reach map[string]time.Time
+	// unvisited tells, of each in reach, whether it has yet to see a customer or a machine.
+	unvisited map[string]bool
+	upload    Upload
+	uploader  netip.AddrPort
 }
 
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
-	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}}
+	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{}}
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -56,7 +59,7 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	due, name := time.Now().Add(MissedWithin), r.URL.Query().Get("name")
 	a.mu.Lock()
 	if _, known := a.reach[name]; len(name) <= maxName && (known || len(a.reach) < mostPlacers) {
-		a.reach[name] = due
+		a.reach[name], a.unvisited[name] = due, r.URL.Query().Has("unvisited")
 	}
 	a.noteUpload(placer, r.URL.Query())
 	_, known := a.due[placer]
@@ -78,6 +81,7 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if a.reach[name].Equal(due) {
 		delete(a.reach, name)
+		delete(a.unvisited, name)
 	}
 }
 
@@ -86,7 +90,16 @@ func (a *Attendance) Reach() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.reach, func(_ string, due time.Time) bool { return time.Now().After(due) })
+	maps.DeleteFunc(a.unvisited, func(name string, _ bool) bool { return a.reach[name].IsZero() })
 	return slices.Sorted(maps.Keys(a.reach))
+}
+
+// Unvisited names those of the placers that are here which no customer or machine has reached.
+func (a *Attendance) Unvisited() []string {
+	here := a.Reach()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.DeleteFunc(here, func(name string) bool { return !a.unvisited[name] })
 }
 
 // Present tells, for each placer on the list, whether it is here.
@@ -115,11 +128,14 @@ func (a *Attendance) saveList() {
 }
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
-// hearDate is told what the ledger's clock says.
-func Attend(ctx context.Context, client *http.Client, ledger, name string, port uint16, lastUpload func() *Upload, hearDate func(time.Time)) {
+// hearDate is told what the ledger's clock says. visited tells whether a customer or a machine has reached the placer.
+func Attend(ctx context.Context, client *http.Client, ledger, name string, port uint16, visited *atomic.Bool, lastUpload func() *Upload, hearDate func(time.Time)) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		query := url.Values{"name": {name}}
+		if !visited.Load() {
+			query.Set("unvisited", "")
+		}
 		maps.Copy(query, lastUpload().query())
 		if reply, err := post(ctx, client, ledger, AttendPath, port, query); err == nil {
 			_ = reply.Body.Close()

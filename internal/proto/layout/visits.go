@@ -1,0 +1,37 @@
+package layout
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A Visit is a call to one of the addresses that volunteers and customers have for the placers.
+type Visit struct {
+	Addr string `json:"addr"`
+	// Placer names the one that answered, as Reach does, unless there is an Error.
+	Placer string `json:"placer,omitempty"`
+	Error  string `json:"error,omitempty"`
+}
+
+// Unvisited names the linked placers that nobody is known to have reached since they started.
+func (h Health) Unvisited() (placers []string) {
+	for _, node := range h.Nodes {
+		placers = append(placers, node.Unvisited...)
+	}
+	slices.Sort(placers)
+	return slices.DeleteFunc(slices.Compact(placers), func(placer string) bool {
+		return slices.ContainsFunc(h.Visits, func(v Visit) bool { return v.Placer == placer })
+	})
+}
+
+// visitProblems needs both a silent address and a placer that nobody has reached. An address alone may be a retired placer's,
+// or lie behind a gateway that only outsiders can pass. A placer alone may be one of many behind one name.
+func (h Health) visitProblems() (problems []string) {
+	for _, visit := range h.Visits {
+		if visit.Error != "" && len(h.Unvisited()) > 0 {
+			problems = append(problems, fmt.Sprintf("no placer answers at %s (%s), and one that is running has had no customer or machine since it started: "+
+				"make it answer at its address, or, if only outsiders can reach that, run `capline login` outside", visit.Addr, visit.Error))
+		}
+	}
+	return problems
+}
