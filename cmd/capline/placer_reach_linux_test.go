@@ -34,5 +34,6 @@ func TestAPlacerThatNobodyCanReachKeepsTheClusterFromBeingWhole(t *testing.T) {
 	defer outsider.Close()
 	_, err = outsider.WhoAmI(t.Context())
 	must(t, err)
+	p.ok(append([]string{"cluster", "forget", astray.Addr}, withConfig...)...)
 	p.wholeStatus(withConfig...)
 }

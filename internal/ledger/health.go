@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"capline/internal/base/logqueue"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/layout"
@@ -22,6 +23,7 @@ func (n *node) health() layout.NodeHealth {
 		Protocol: replica.Protocol, Outdated: n.control.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Unreadable(),
 	}
 	health.RolledBack = n.control.RolledBack()
+	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
 	if wait := n.host.DiskHung(); wait > 0 {
 		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
 	}

@@ -12,6 +12,8 @@ type Health struct {
 	// Layout is the newest that any of them knows.
 	Layout Layout       `json:"layout"`
 	Nodes  []NodeHealth `json:"nodes"`
+	// Visits are added by whoever asked.
+	Visits []Visit `json:"visits,omitempty"`
 }
 
 // NodeHealth is one node's account of itself.
@@ -27,6 +29,8 @@ type NodeHealth struct {
 	Protocol int `json:"protocol,omitempty"`
 	// RolledBack tells that a machine has proved that ledgers and blob store went back together. Only the directory's members know.
 	RolledBack bool `json:"rolled_back,omitempty"`
+	// LogLinesLost counts the lines that its log's reader has not taken since it started.
+	LogLinesLost uint64 `json:"log_lines_lost,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
 	// Disk says how its disk hangs.
@@ -45,6 +49,8 @@ type NodeHealth struct {
 	Attendance map[netip.AddrPort]bool `json:"attendance,omitempty"`
 	// Reach has those that are linked now, by names that they draw as they start, which no NAT changes.
 	Reach []string `json:"reach,omitempty"`
+	// Unvisited has those of them that no customer or machine has reached since they started.
+	Unvisited []string `json:"unvisited,omitempty"`
 }
 
 // State sums a node up in a word or two.
