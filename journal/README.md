@@ -60,6 +60,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [log-readers.md](log-readers.md) | Logs go through a bounded queue, so their reader can cost only lines. |
 | [freed-memory.md](freed-memory.md) | Ledgers overwrite what they free, and zero the stack under a job's secret. |
 | [reissued-tokens.md](reissued-tokens.md) | A reissued token reads transcripts only with the customer's key. |
+| [reachable-placers.md](reachable-placers.md) | The status dials the placers' public addresses until each placer has had a visitor. |
 | [signpost.md](signpost.md) | The blob store lists the ledgers, for servers whose configs are out of date. |
 
 ## Through untrusted placers
