@@ -47,7 +47,7 @@ values accuse it: a name that the list lacks costs a flag, where a gap in the li
 
 The first 2,000 rows of a million shuffled ones hold about four pairs from families of three. A sample of 40 times the root of the rows holds 1,600 at any size, and the IDs pick it, so that sorting changes nothing.
 It added about 0.7 s to the 4.9 s of `try` on a million rows with three unused columns, on four cores. All 123 re-saved variants of two ordinary samples were read as before.
-Bare numbers with a long tail, or few ties, pass for sizes, and [the manual](../docs/inputs.md#a-family-column-with-an-unknown-name) says so. Evenly spread measures under an unknown name are refused.
+Bare numbers with a long tail, or few ties, pass for sizes, and the manual said so. Evenly spread measures under an unknown name are refused.
 
 `--family-key` is a flag of its own because `--id-column BegBates` would mend the families and change the IDs that the overlay is loaded by.
 
