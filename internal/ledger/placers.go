@@ -48,6 +48,9 @@ func (n *node) mountAdmission(mux *http.ServeMux) {
 
 // adoptPlacers makes accounts of an earlier release's placers, if this node comes to lead a directory that has none.
 func (n *node) adoptPlacers(ctx context.Context) {
+	if len(n.config.PlacerTokens) > 0 && n.admission.List().Version > 0 {
+		n.log.Warn("placer_token_hashes in this config no longer has any effect: `capline placers` lists and revokes placers")
+	}
 	for warned := false; n.admission.List().Version == 0 && sleep.For(ctx, layoutEvery); {
 		h := n.replica(layout.Directory)
 		if h == nil || !h.IsLeader() {
