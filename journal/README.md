@@ -61,6 +61,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [freed-memory.md](freed-memory.md) | Ledgers overwrite what they free, and zero the stack under a job's secret. |
 | [reissued-tokens.md](reissued-tokens.md) | A reissued token reads transcripts only with the customer's key. |
 | [reachable-placers.md](reachable-placers.md) | The status dials the placers' public addresses until each placer has had a visitor. |
+| [rehearsals.md](rehearsals.md) | A rehearsal has salted keys and an overlay on the real store, so the proofs of placers are gone. |
+| [placer-accounts.md](placer-accounts.md) | Placers are accounts, and most ledgers keep the list, so that a placer can start with no leader. |
 | [signpost.md](signpost.md) | The blob store lists the ledgers, for servers whose configs are out of date. |
 
 ## Through untrusted placers
