@@ -148,21 +148,34 @@ func open(dir string, vault *custody.Vault) (folder, error) {
 	return f, nil
 }
 
-func (f folder) path(group ident.Shard) string {
-	return filepath.Join(f.dir, fmt.Sprintf("group-%d.sealed", group))
+func (f folder) stateOf(group ident.Shard) sealedFile {
+	return sealedFile{
+		f.vault, filepath.Join(f.dir, fmt.Sprintf("group-%d.sealed", group)),
+		fmt.Sprintf("backup %s at %d, group %d of %v", f.ID, f.Taken.Unix(), group, f.Groups),
+	}
 }
 
-func (f folder) binding(group ident.Shard) string {
-	return fmt.Sprintf("backup %s at %d, group %d of %v", f.ID, f.Taken.Unix(), group, f.Groups)
+func (f folder) save(group ident.Shard, state func(io.Writer) error) error {
+	return f.stateOf(group).save(state)
 }
 
-func (f folder) save(group ident.Shard, state func(io.Writer) error) (err error) {
-	file, err := os.OpenFile(f.path(group), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+func (f folder) load(group ident.Shard, restore func(io.Reader) error) error {
+	return f.stateOf(group).load(restore)
+}
+
+// A sealedFile opens only under its binding.
+type sealedFile struct {
+	vault         *custody.Vault
+	path, binding string
+}
+
+func (f sealedFile) save(state func(io.Writer) error) (err error) {
+	file, err := os.OpenFile(f.path, os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	sealed, err := f.vault.SealArchive(file, f.binding(group))
+	sealed, err := f.vault.SealArchive(file, f.binding)
 	if err != nil {
 		return err
 	}
@@ -172,18 +185,18 @@ func (f folder) save(group ident.Shard, state func(io.Writer) error) (err error)
 	return errors.Join(sealed.Close(), file.Sync())
 }
 
-func (f folder) load(group ident.Shard, restore func(io.Reader) error) error {
-	file, err := os.Open(f.path(group))
+func (f sealedFile) load(restore func(io.Reader) error) error {
+	file, err := os.Open(f.path)
 	if err != nil {
 		return fmt.Errorf("the backup is incomplete: %w", err)
 	}
 	defer func() { _ = file.Close() }()
-	state, err := f.vault.OpenArchive(file, f.binding(group))
+	state, err := f.vault.OpenArchive(file, f.binding)
 	if err == nil {
 		err = restore(state)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is damaged, or is from another backup: %w", f.path(group), err)
+		return fmt.Errorf("%s is damaged, or is from another backup: %w", f.path, err)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	var leftOut []ident.Shard
 	label, err := write(dir, survivors[0].Vault(), found.Layout().ReadyShards(), func(f folder, group ident.Shard) error {
 		if group == layout.Directory {
-			return f.save(group, found.Snapshot())
+			return errors.Join(f.save(group, found.Snapshot()), f.saveCopies(survivors))
 		}
 		state, disk, err := furthest(disks, group, newShardCopy, func(s shardCopy) bool {
 			s.Convert()

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/register"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
@@ -27,13 +28,19 @@ func (s *Server) serveUnwanted(ctx context.Context, keys []string) (unwanted []s
 	if err != nil {
 		return nil, err
 	}
+	var closed bool
 	err = d.barrier(ctx, func(state *directory.State) {
+		closed = state.Closed()
 		for _, key := range keys {
 			if s.register.Pruned(key) || isUnwanted(state, key) {
 				unwanted = append(unwanted, key)
 			}
 		}
 	})
+	// A restored directory learns of deletions from the register, so until then it can speak for nothing else.
+	if closed && slices.ContainsFunc(keys, func(key string) bool { return !register.Holds(key) }) {
+		return nil, d.errClosed()
+	}
 	return unwanted, err
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"capline/internal/jobstatus"
@@ -117,7 +118,7 @@ func (h *heir) checkArchive(ctx context.Context, fact *directory.JobFact) error 
 	if !displaces {
 		return nil
 	}
-	_, err := h.serveReadBack(ctx, *fact.Archive)
+	err := h.streamFrom(ctx, h.Escrow.Nearest, fact.Archive, func(io.Reader) error { return nil })
 	if api.CodeOf(err) != api.Damaged {
 		return err
 	}

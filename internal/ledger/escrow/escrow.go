@@ -151,8 +151,24 @@ func (s *Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	body, err := s.Store.Get(ctx, key)
 	if held := s.ifLost(ctx, key, err); len(held) > 0 {
 		return s.openAny(ctx, held)
+	} else if err != nil {
+		return nil, err
 	}
-	return body, err
+	return doubtingReader{body, func(err error) { s.ifLost(ctx, key, err) }}, nil
+}
+
+// A doubtingReader reports a blob that breaks off, so that a later read finds it mended.
+type doubtingReader struct {
+	io.ReadCloser
+	broke func(error)
+}
+
+func (d doubtingReader) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		d.broke(err)
+	}
+	return n, err
 }
 
 // Nearest is Get, but spares the store if this ledger has a copy.
@@ -195,9 +211,9 @@ func (s *Store) ReadAt(ctx context.Context, key string, p []byte, off int64) err
 	return err
 }
 
-// ifLost returns a blob's copies, if a read has shown that the store lacks some or all of it.
+// ifLost returns a blob's copies, if a read of it has failed. A store that has kept a blob's name and lost its bytes may fail in any way.
 func (s *Store) ifLost(ctx context.Context, key string, read error) []holding {
-	if !errors.Is(read, blob.ErrNotFound) && !errors.Is(read, blob.ErrRange) {
+	if read == nil || ctx.Err() != nil {
 		return nil
 	}
 	return s.ask(ctx, doubt, scope(key))
@@ -216,6 +232,9 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, er
 			unlisted[h.Key] = h.Size
 		}
 		for info, err := range s.Store.List(ctx, prefix) {
+			if size, held := unlisted[info.Key]; held {
+				info.Size = size
+			}
 			if !yield(info, err) || err != nil {
 				return
 			}

@@ -105,6 +105,37 @@ func readLabel(path string) (l label, err error) {
 	return l, nil
 }
 
+// SoundFiles lists the copies in a stopped ledger's Config.Dir that can be read whole. Each may be put, under its name, in another's.
+func SoundFiles(dir string) (paths []string) {
+	files, _ := os.ReadDir(dir) // It gives those that it could read.
+	for _, file := range files {
+		if path := filepath.Join(dir, file.Name()); !strings.HasPrefix(file.Name(), draftPrefix) && isSound(path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func isSound(path string) bool {
+	l, err := readLabel(path)
+	if err != nil {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	digest, err := digestOf(l.in(file))
+	return err == nil && digest == l.Digest
+}
+
+func digestOf(r io.Reader) (ident.Hash, error) {
+	sum := sha256.New()
+	_, err := io.Copy(sum, r)
+	return ident.Hash(sum.Sum(nil)), err
+}
+
 func (s *shelf) path(key string) string {
 	return filepath.Join(s.dir, fmt.Sprintf("%x", sha256.Sum256([]byte(key))))
 }
@@ -141,7 +172,7 @@ func (s *shelf) open(ctx context.Context, key string) (body io.ReadCloser, err e
 	s.each(scope(key), func(it *item) {
 		var file *os.File
 		if file, err = os.Open(s.path(key)); err == nil {
-			body = headway.Reader(ctx, &checkedReader{file, it.label.in(file), sha256.New(), it.label, s})
+			body = headway.Reader(ctx, &checkedReader{file, it.in(file), sha256.New(), it.label, s})
 		} else if errors.Is(err, os.ErrNotExist) {
 			s.remove(it)
 		}

@@ -3,7 +3,6 @@ package escrow
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -295,9 +294,7 @@ func (s *Store) storedDigest(ctx context.Context, key string) (ident.Hash, error
 		return ident.Hash{}, err
 	}
 	defer func() { _ = body.Close() }()
-	sum := sha256.New()
-	_, err = io.Copy(sum, body)
-	return ident.Hash(sum.Sum(nil)), err
+	return digestOf(body)
 }
 
 // writeBack asks whether the blob is wanted both before and after, since a deletion may pass the write.

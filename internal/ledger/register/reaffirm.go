@@ -1,6 +1,9 @@
 package register
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
 // Reaffirm raises the cells, if the store has taken them back, to a version that was saved and to so many owners' numbers.
 // Otherwise it writes nothing.
@@ -15,4 +18,9 @@ func (r *Register) Reaffirm(ctx context.Context, saved uint64, owners uint32) er
 		_, err = r.Reserve(ctx, owners, 0)
 	}
 	return err
+}
+
+// Holds reports whether a key is that of a piece or an annex.
+func Holds(key string) bool {
+	return strings.HasPrefix(key, "register/") || strings.HasPrefix(key, "archives/owners/")
 }
