@@ -49,6 +49,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [quotas.md](quotas.md) | Customers' quotas have defaults that need no setting. |
 | [job-secrets.md](job-secrets.md) | A job's secret is wrapped under a key in the blob store, which is destroyed when the job ends. |
 | [archives.md](archives.md) | Ended jobs move to the blob store once a second ledger has read them there. |
+| [escrow.md](escrow.md) | What cannot be replaced stays on two ledgers' disks until a later read finds it in the store. |
+| [headway.md](headway.md) | A transfer is judged by its progress, and never by a total time or rate. |
 | [cluster-operations.md](cluster-operations.md) | A change of membership is a stored goal, and a restore starts a new incarnation. |
 | [unwatched.md](unwatched.md) | How outdated workers are counted, where the alerts' metrics come from, and how an owner's work is summed. |
 | [register.md](register.md) | Decisions and jobs are also saved in the blob store, and a restored cluster reads them when it starts. |

@@ -1,0 +1,55 @@
+# The store's word is checked later
+
+## The problem
+
+SeaweedFS confirms writes that it has not synced. With the store taken back by one job, `73d01d6` lost results that it had shown, refused a colleague's
+next submit since the list was gone too, and called the cluster whole. No client can see a sync, so no trial can refuse such a store.
+
+## Options
+
+Only the last was built. The others fell to argument.
+
+| option | why not |
+|---|---|
+| keep an ended job in its shard for ten more minutes | It holds the job's memory on every replica, and does nothing for lists, charges or the register. |
+| put the copies through a Raft log | An archive of gigabytes would be written three or five times, and again in each snapshot. |
+| copies on two disks, and a record of each deletion beside them | A record must last until every ledger has seen it, must be ordered against later writes with no shared clock, and is missing on a disk from an old snapshot. |
+| **copies on two disks, and the directory is asked before one is written back** | Chosen. The directory already knows every deletion for good, and its barrier fails in an incarnation that has ended. So one question does all three jobs. |
+
+`internal/ledger/escrow` is a `blob.Store` around another, so the code that writes archives, lists, charges, claims and the register did not change. It copies folders by name, and `keys/` is not among them.
+
+- **A write** goes to a draft on the ledger's disk, then to the store, and only then is synced here and on a second ledger. A copy that came first would look like a loss, and be written beside the original.
+- **A read that fails, and a listing,** ask every ledger. Two have each copy, so all answers but one are enough, and a frozen ledger costs 100 ms.
+- **Ages are kept in memory.** A restart makes the wait longer, and no clock can make it shorter.
+- **A loss is sought by sample:** the newest blob and one other every 5 s, and all of them after a miss or a start. Asking for each as often would be 120 requests a blob.
+- **Deletions** needed nothing new. The sweeps for deleted jobs' blobs and ended jobs' keys go by the store alone, and never stop.
+- **Cells** cannot be copied, since they change. The directory's leader raises the register's two again every 30 s, and puts back tombstones. A note under `archives/ended/` says which incarnations had one, so that a later one is never taken for an earlier.
+
+## Costs
+
+`go test ./internal/ledger/escrow -bench Put`, once, on a busy machine, with the store and all ledgers on one disk and no network:
+
+| blob | bare | with copies |
+|---|---|---|
+| 4 KiB | 2.0 ms | 7.2 ms |
+| 64 MiB | 75 ms | 378 ms |
+
+Each blob is read from the store once or twice more. An archive is read once less, since its writer now checks it from its own copy.
+Nothing on the path of a task changed. Each ledger is asked about each list that is created, so that cost grows with their number.
+
+A small archive still goes to S3 in parts, which takes six requests. Its size is now known beforehand, so one would do.
+
+## What went wrong
+
+- **Two holders can keep a copy alive for ever.** One releases it, the other sees that it is alone and hands it back. So a check waits for the youngest copy, and releases all.
+- **Two holders of different bytes take turns to write them,** since a piece of the register is sealed afresh by each leader. A blob that matches any holder's copy now counts as found.
+- **The guess that a loss looks like a missing blob was wrong.** With SeaweedFS's whole folder taken back, the cluster mended the store by itself. With only its volumes taken back it kept the names, and
+  reads ended in `unexpected EOF`, the marks' too. So any failed read puts a blob in doubt. A cluster without its marks must be restored, which would have left the copies behind, so a salvage now takes them along.
+
+## What is left
+
+- Input and job keys are not copied. A job that loses them stands still, and names the store.
+- A store that loses a mark altogether, as in the first minutes of a cluster or a restore, stops the cluster. Until it is restored nothing puts back a tombstone that was lost with it.
+- A restore from an ordinary backup has no copies, so it loses what the store lost just before.
+- A ledger that was away can write back a superseded record of charges, or the list of an upload that was abandoned. Neither changes an answer, unless a restore follows and counts that list as sent.
+- A part of a list has no copy if the store's answer was lost and the customer then sent other bytes for it. Copying what the store has would also copy damage, and undo its repair.
