@@ -79,24 +79,28 @@ func (d *decoder) valueType() byte {
 const (
 	externref = 0x6f
 	funcref   = 0x70
+	v128      = 0x7b
 	// Types from f64 up are the four kinds of number.
 	f64 = 0x7c
+	f32 = 0x7d
+	i64 = 0x7e
 	i32 = 0x7f
 
 	opEnd      = 0x0b
 	opI32Const = 0x41
+	opI64Const = 0x42
 )
 
 // instruction reads one instruction of WebAssembly 2. It reports whether that changes a table or drops a segment.
 func (d *decoder) instruction() (opcode byte, lasting bool) {
 	switch op := d.byte(); op {
-	case opBlock, opLoop, opIf, opI32Const, 0x42: // Blocks and whole numbers.
+	case opBlock, opLoop, opIf, opI32Const, opI64Const:
 		d.signed()
 		return op, false
 	case 0x26: // table.set
 		d.number()
 		return op, true
-	case 0xfc:
+	case bulkPrefix:
 		return op, d.bulkInstruction()
 	default:
 		d.operands(op)
@@ -123,7 +127,7 @@ func (d *decoder) operands(op byte) {
 		d.take(8)
 	case op == 0xd0: // ref.null
 		d.valueType()
-	case op == 0xfd:
+	case op == vectorPrefix:
 		d.vectorOperands()
 	default:
 		d.fail()

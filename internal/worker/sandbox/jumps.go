@@ -59,6 +59,13 @@ type step struct {
 	outer  bool
 }
 
+func withShortcut(_ *declarations, f function) function {
+	if code, ok := addShortcut(f.code, uint64(len(f.locals))); ok {
+		return function{append(f.locals, i32), code}
+	}
+	return f
+}
+
 // addShortcut returns a function's code with the copy, which needs an i32 variable of the given index.
 func addShortcut(code []byte, variable uint64) ([]byte, bool) {
 	d := &decoder{rest: code}
@@ -214,12 +221,15 @@ func (w *shortcutWriter) write(op byte, operand uint64) {
 	w.code = binary.AppendUvarint(append(w.code, op), operand)
 }
 
-func (w *shortcutWriter) writeConstant(value int) {
-	w.code = append(w.code, opI32Const)
+func (w *shortcutWriter) writeConstant(value int) { w.code = appendConstant(w.code, value) }
+
+// appendConstant appends an i32.const, whose value is not negative.
+func appendConstant(code []byte, value int) []byte {
+	code = append(code, opI32Const)
 	for ; value >= 0x40; value >>= 7 {
-		w.code = append(w.code, byte(value)|0x80)
+		code = append(code, byte(value)|0x80)
 	}
-	w.code = append(w.code, byte(value))
+	return append(code, byte(value))
 }
 
 // branch goes to the block at a depth of the copy, from inside so many blocks of a piece's own.

@@ -56,7 +56,7 @@ func TestAShortcutTakesTheSamePathAsTheSwitch(t *testing.T) {
 	for i := range 500 {
 		code := randomSwitch(random)
 		wasm := functiontest.Tiny{Locals: "\x01\x02\x7f", Code: code}.Assemble()
-		rewritten := must(rewrite(wasm)).wasm
+		rewritten := must(rewrite(wasm, withShortcut)).wasm
 		if len(rewritten) < len(wasm)+len(code)/3 {
 			t.Fatalf("function %d got no shortcut", i)
 		}

@@ -14,6 +14,7 @@ const (
 
 	customSection    = 0
 	typeSection      = 1
+	importSection    = 2
 	functionSection  = 3
 	tableSection     = 4
 	globalSection    = 6
@@ -22,9 +23,10 @@ const (
 	dataSection      = 11
 	dataCountSection = 12
 
-	functionType = 0x60
-	hasMaximum   = 1
-	globalExport = 3
+	functionType   = 0x60
+	functionImport = 0
+	hasMaximum     = 1
+	globalExport   = 3
 )
 
 const (
@@ -49,8 +51,9 @@ type rewritten struct {
 	reactor bool
 	globals []string
 
-	// parameters counts those of each type, and types has the type of each of the module's own functions.
-	parameters, types []uint64
+	declarations
+	// imported counts the functions that come before the module's own.
+	imported int
 	// mutable lists the mutable globals by index.
 	mutable []int
 	// lasting is set if the module may change what a machine cannot rewind.
@@ -64,14 +67,28 @@ type segment struct {
 	bytes  []byte
 }
 
-// rewrite takes a module's data out, exports a reactor's globals, shortens jumps, and gives each table a maximum size,
-// since tables live outside the memory limit. wazero validates the result, so this need only find its way through.
-func rewrite(wasm []byte) (rewritten, error) {
+// A function is one of a module's own.
+type function struct {
+	// locals has the type of each variable, with the parameters first.
+	locals []byte
+	code   []byte
+}
+
+// A pass returns a function that does exactly what the given one does. It may add variables.
+type pass func(module *declarations, f function) function
+
+// forCompiler is what is done to code that will be compiled. The workarounds come last, to cover the shortcuts too.
+var forCompiler = []pass{withShortcut, avoiding(workarounds)}
+
+// rewrite takes a module's data out, exports a reactor's globals, puts each function through the passes, and gives each table a
+// maximum size, since tables live outside the memory limit. wazero validates the result, so this need only find its way through.
+func rewrite(wasm []byte, passes ...pass) (rewritten, error) {
 	rest, ok := bytes.CutPrefix(wasm, []byte(wasmHeader))
 	if !ok {
 		return rewritten{}, errMalformedModule
 	}
 	r, file := rewritten{wasm: []byte(wasmHeader)}, decoder{rest: rest}
+	var sections []wholeSection
 	for file.more() {
 		id, section := file.byte(), file.field()
 		d := &decoder{rest: section}
@@ -81,8 +98,10 @@ func rewrite(wasm []byte) (rewritten, error) {
 			continue
 		case typeSection:
 			r.readTypes(d)
+		case importSection:
+			err = r.readImports(d)
 		case functionSection:
-			d.each(func() { r.types = append(r.types, d.number()) })
+			d.each(func() { r.readFunction(d) })
 		case tableSection:
 			section, err = boundTables(d)
 		case globalSection:
@@ -90,7 +109,7 @@ func rewrite(wasm []byte) (rewritten, error) {
 		case exportSection:
 			section = r.exportGlobals(d)
 		case codeSection:
-			section, err = r.rewriteCode(d)
+			section, err = r.rewriteCode(d, passes)
 		case dataSection:
 			section = r.takeData(d)
 		default:
@@ -101,7 +120,7 @@ func rewrite(wasm []byte) (rewritten, error) {
 		} else if !d.isDone() {
 			return rewritten{}, errMalformedModule
 		}
-		r.wasm = appendField(append(r.wasm, id), section)
+		sections = append(sections, wholeSection{id, section})
 	}
 	switch {
 	case file.failed:
@@ -109,7 +128,45 @@ func rewrite(wasm []byte) (rewritten, error) {
 	case r.reactor && r.lasting:
 		return rewritten{}, errLastingState
 	}
+	for _, s := range sections {
+		r.wasm = appendField(append(r.wasm, s.id), extend(s.content, r.addedTo(s.id)))
+	}
 	return r, nil
+}
+
+type wholeSection struct {
+	id      byte
+	content []byte
+}
+
+// addedTo returns what a section needs for the functions that have one instruction.
+func (r *rewritten) addedTo(section byte) (entries [][]byte) {
+	for i, instruction := range r.apart {
+		d := decoder{rest: []byte(instruction)}
+		switch s := signatures[d.opcode()]; section {
+		case typeSection:
+			entries = append(entries, appendField(appendField([]byte{functionType}, []byte(s.takes)), []byte(s.gives)))
+		case functionSection:
+			entries = append(entries, binary.AppendUvarint(nil, uint64(len(r.types)+i)))
+		case codeSection:
+			body := declareLocals(nil)
+			for parameter := range len(s.takes) {
+				body = append(body, opLocalGet, byte(parameter))
+			}
+			entries = append(entries, appendField(nil, append(append(body, instruction...), opEnd)))
+		}
+	}
+	return entries
+}
+
+// extend adds entries to a section that is a vector.
+func extend(section []byte, entries [][]byte) []byte {
+	if len(entries) == 0 {
+		return section
+	}
+	d := decoder{rest: section}
+	count := binary.AppendUvarint(nil, d.number()+uint64(len(entries)))
+	return slices.Concat(count, d.rest, bytes.Join(entries, nil))
 }
 
 func appendField(dst, field []byte) []byte {
@@ -162,61 +219,98 @@ func (r *rewritten) exportGlobals(d *decoder) []byte {
 	if r.reactor = slices.Contains(names, operationNames[Run]) && !slices.Contains(names, "_start"); !r.reactor {
 		return whole.rest
 	}
-	count := whole.number()
-	section := append(binary.AppendUvarint(nil, count+uint64(len(r.mutable))), whole.rest...)
+	var exports [][]byte
 	for _, index := range r.mutable {
 		name := fmt.Sprint("capline global ", index)
 		r.globals = append(r.globals, name)
-		section = binary.AppendUvarint(append(appendField(section, []byte(name)), globalExport), uint64(index))
+		exports = append(exports, binary.AppendUvarint(append(appendField(nil, []byte(name)), globalExport), uint64(index)))
 	}
-	return section
+	return extend(whole.rest, exports)
 }
 
 func (r *rewritten) readTypes(d *decoder) {
+	list := func() string {
+		var kinds []byte
+		d.each(func() { kinds = append(kinds, d.valueType()) })
+		return string(kinds)
+	}
 	d.each(func() {
 		if d.byte() != functionType {
 			d.fail()
 		}
-		var count uint64
-		d.each(func() { d.valueType(); count++ })
-		d.each(func() { d.valueType() })
-		r.parameters = append(r.parameters, count)
+		r.types = append(r.types, signature{list(), list()})
 	})
 }
 
-// rewriteCode relies on the order of sections, in which types and exports come first. wazero refuses any other.
-func (r *rewritten) rewriteCode(d *decoder) ([]byte, error) {
-	count := d.number()
-	if count != uint64(len(r.types)) || slices.ContainsFunc(r.types, func(t uint64) bool { return t >= uint64(len(r.parameters)) }) {
+func (r *rewritten) readImports(d *decoder) error {
+	for count := d.number(); count > 0 && !d.failed; count-- {
+		d.field()
+		d.field()
+		if d.byte() != functionImport {
+			return errors.New("it imports something other than a function")
+		}
+		r.readFunction(d)
+		r.imported++
+	}
+	return nil
+}
+
+func (r *rewritten) readFunction(d *decoder) {
+	r.functions = append(r.functions, at(r.types, d.number()))
+}
+
+// rewriteCode relies on the order of sections, in which declarations and exports come first. wazero refuses any other.
+func (r *rewritten) rewriteCode(d *decoder, passes []pass) ([]byte, error) {
+	count, own := d.number(), r.functions[r.imported:]
+	if count != uint64(len(own)) {
 		return nil, errMalformedModule
 	}
-	section := binary.AppendUvarint(nil, count)
-	var allLocals uint64
-	for _, kind := range r.types {
-		whole := d.field()
-		body := decoder{rest: whole}
-		runs, locals := body.number(), uint64(0)
-		declared := body.rest
-		for i := uint64(0); i < runs && !body.failed; i++ {
-			locals += min(body.number(), maxLocals+1)
-			body.valueType()
+	section, localsLeft := binary.AppendUvarint(nil, count), maxLocals
+	for _, declared := range own {
+		f, err := r.readBody(&decoder{rest: d.field()}, declared.takes, localsLeft)
+		if err != nil {
+			return nil, err
 		}
-		declared, code := declared[:len(declared)-len(body.rest)], body.rest
-		for r.reactor && body.more() {
-			_, lasting := body.instruction()
-			r.lasting = r.lasting || lasting
+		localsLeft -= len(f.locals)
+		for _, pass := range passes {
+			f = pass(&r.declarations, f)
 		}
-		if allLocals += locals; allLocals > maxLocals {
-			return nil, fmt.Errorf("it has more than %d local variables", maxLocals)
-		} else if body.failed {
-			return nil, errMalformedModule
-		}
-		if code, ok := addShortcut(code, r.parameters[kind]+locals); ok {
-			whole = slices.Concat(binary.AppendUvarint(nil, runs+1), declared, []byte{1, i32}, code)
-		}
-		section = appendField(section, whole)
+		section = appendField(section, append(declareLocals(f.locals[len(declared.takes):]), f.code...))
 	}
 	return section, nil
+}
+
+// readBody returns a function only if every instruction of it is whole and known, which passes rely on.
+func (r *rewritten) readBody(body *decoder, parameters string, mostLocals int) (function, error) {
+	f := function{locals: []byte(parameters)}
+	for runs := body.number(); runs > 0 && !body.failed && len(f.locals) <= mostLocals; runs-- {
+		count := int(min(body.number(), maxLocals+1))
+		f.locals = append(f.locals, bytes.Repeat([]byte{body.valueType()}, count)...)
+	}
+	if len(f.locals) > mostLocals {
+		return f, fmt.Errorf("it has more than %d local variables", maxLocals)
+	}
+	for f.code = body.rest; body.more(); {
+		_, lasting := body.instruction()
+		r.lasting = r.lasting || lasting
+	}
+	if body.failed {
+		return f, errMalformedModule
+	}
+	return f, nil
+}
+
+// declareLocals writes each run of variables of one type as its length and that type.
+func declareLocals(kinds []byte) []byte {
+	var runs []byte
+	var count uint64
+	for start, end := 0, 1; start < len(kinds); end++ {
+		if end == len(kinds) || kinds[end] != kinds[start] {
+			runs = append(binary.AppendUvarint(runs, uint64(end-start)), kinds[start])
+			start, count = end, count+1
+		}
+	}
+	return append(binary.AppendUvarint(nil, count), runs...)
 }
 
 // takeData returns the section without its active segments. If instructions may name segments, each leaves an empty one.
