@@ -39,6 +39,9 @@ type Options struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// SentDir keeps the customer's key, and a copy of its record of sent documents. The default is "sent" beside the jobs' folders.
 	SentDir string
+	// Tried, if set, is told on how many documents a module's compiled code agreed with an interpreter, before its job opens.
+	// That is none if the interpreter is too slow for it. A job for which they differ is Invalid.
+	Tried func(documents int)
 }
 
 // A Client makes calls under one customer's or operator's token. It is safe for concurrent use.
@@ -46,6 +49,7 @@ type Client struct {
 	caller  *api.Caller
 	loader  *function.Loader
 	sentDir string
+	tried   func(documents int)
 	keys    *sent.Keyring
 	// beingOpened has the sent.List of each job that is being opened, by its ID.
 	beingOpened sync.Map
@@ -68,7 +72,7 @@ func New(token string, options Options) (*Client, error) {
 		caller.FollowPlacers(api.Added{}, func(api.Added) {})
 	}
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
-	return &Client{caller: caller, loader: modules, sentDir: options.SentDir, keys: sent.NewKeyring(parsed.Key)}, nil
+	return &Client{caller: caller, loader: modules, sentDir: options.SentDir, tried: options.Tried, keys: sent.NewKeyring(parsed.Key)}, nil
 }
 
 // Close closes idle connections.

@@ -85,18 +85,11 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 	}
 	terms := Terms{
 		Groups: uint32(groups), MergeMargin: o.MergeMargin, Checks: cmp.Or(o.Checks, 1),
-		Combine: !o.NoCombine, Weight: cmp.Or(o.Weight, 1), Function: o.Function,
-	}
-	if len(o.Module) > 0 {
-		terms.Function.Module = function.ModuleSpec(o.Module).Module
-	} else if !o.Function.IsBuiltIn() {
-		return Terms{}, api.Errorf(Invalid, "the function names a module, but the options do not hold it")
+		Combine: !o.NoCombine, Weight: cmp.Or(o.Weight, 1),
 	}
 	var err error
-	if terms.Function, _, err = modules.LoadNew(context.Background(), terms.Function, o.Module, o.Data); errors.Is(err, function.ErrSandbox) {
+	if terms.Function, _, err = o.load(); err != nil {
 		return Terms{}, err
-	} else if err != nil {
-		return Terms{}, api.Errorf(Invalid, "%v", err)
 	}
 	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
 		err = terms.Validate()
@@ -105,4 +98,17 @@ func (o JobOptions) Terms(groups int) (Terms, error) {
 		return Terms{}, api.Errorf(Invalid, "%v", err)
 	}
 	return terms, nil
+}
+
+func (o JobOptions) load() (Function, function.Program, error) {
+	if len(o.Module) > 0 {
+		o.Function.Module = function.ModuleSpec(o.Module).Module
+	} else if !o.Function.IsBuiltIn() {
+		return Function{}, nil, api.Errorf(Invalid, "the function names a module, but the options do not hold it")
+	}
+	f, program, err := modules.LoadNew(context.Background(), o.Function, o.Module, o.Data)
+	if err != nil && !errors.Is(err, function.ErrSandbox) {
+		err = api.Errorf(Invalid, "%v", err)
+	}
+	return f, program, err
 }

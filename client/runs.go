@@ -34,7 +34,7 @@ func (c *Client) PlanRerun(ctx context.Context, j *Job, options RerunOptions) (R
 }
 
 func (j *Job) checkRerunnable() error {
-	if j.record.Terms.Function.Format != spec.Current {
+	if j.record.Terms.Function.Format < spec.Current {
 		return api.Errorf(Refused, "%s was sealed by an earlier capline, in a form that cannot be run again: `capline finish` runs what it lacks on this machine, and `capline try` all of it", j)
 	}
 	return nil

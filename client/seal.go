@@ -114,9 +114,14 @@ func (k *packing) seal(ctx context.Context, buffer []byte, number int, l pack.La
 		return nil, nil, api.Errorf(Incomplete, "sealed pack %d in %s is missing or damaged: submit the job again with its input", number, k.job.dir)
 	}
 	p, seal := &part{number: number, first: l.First}, k.source.sealer(ctx)
+	sample := sampler{job: k.job}
 	data = pack.Build(buffer, l.Job, l.First, l.Groups, func(dst []byte, group uint32) []byte {
+		start := len(dst)
 		if err == nil {
 			dst, err = seal(dst, group, p)
+		}
+		if err == nil && number == 0 {
+			err = sample.add(group, dst[start:])
 		}
 		return dst
 	})
@@ -125,6 +130,11 @@ func (k *packing) seal(ctx context.Context, buffer []byte, number int, l pack.La
 	}
 	if earlier != nil && earlier.digest != p.digest {
 		return nil, nil, ErrInputChanged
+	}
+	if number == 0 {
+		if err := k.job.saveValue(sample.sealed, sampleFile); err != nil {
+			return nil, nil, err
+		}
 	}
 	p.Ref = pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: l.Groups}
 	return p, data, k.job.savePart(p)

@@ -143,6 +143,9 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 		u.resuming = true
 		err = j.noteOffer(prepared.Incarnation, hash)
 	case ident.Hash{}:
+		if err := k.sampleEarly(ctx); err != nil {
+			return status, err
+		}
 		var digests iter.Seq[Digest]
 		if digests, err = k.digests(ctx, in); err == nil {
 			status, err = c.openUpload(ctx, j, digests, in.Scanned, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
@@ -182,15 +185,19 @@ func (j *Job) noteOffer(incarnation, manifest ident.Hash) error {
 	return j.save(course)
 }
 
-// uploadModule sends its data too. It first makes sure that the module loads, so that no budget is spent on one that cannot.
+// uploadModule sends its data too. It first loads and tries the module, so that no budget is spent on one that cannot give rows.
 func (c *Client) uploadModule(ctx context.Context, j *Job, u *uploader) error {
 	wasm, err := j.module(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := c.program(ctx, j); errors.Is(err, function.ErrBadModule) {
+	program, err := c.program(ctx, j)
+	if errors.Is(err, function.ErrBadModule) {
 		return api.Errorf(Invalid, "%v", err)
 	} else if err != nil {
+		return err
+	}
+	if err := c.tryFunction(ctx, j, program); err != nil {
 		return err
 	}
 	if err := u.uploadData(ctx); err != nil {

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -15,8 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-
-	"capline/internal/lab/knownbugs"
 )
 
 // The model and PyTorch's labels are from examples/transformer/reference.py: `make --tiny`, and then `run`. planes.txt
@@ -67,20 +64,18 @@ func TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped(t *testing.T)
 	}
 	t.Run("of mail it reads the subject and all that may be the body", func(t *testing.T) {
 		for mail, text := range map[string]string{
-			"From: Desk\nSubject: Update\nPlease pay the invoice.\n\nThanks":          "Update Please pay the invoice. Thanks",
-			"From: Desk\r\nSubject: Update\r\nNote: pay the invoice.":                 "Update Note: pay the invoice.",
-			"From desk Monday\nSubject: the\n\tinvoice\nTo: a,\n b\n\nPlease pay it.": "the invoice Please pay it.",
-			"\uFEFFSubject: Update\nTo: Team\n\nPlease pay.":                          "Update Please pay.",
-			"Please pay the invoice.\nSubject: Update\n\nThanks":                      "Please pay the invoice. Subject: Update Thanks",
+			"From: Desk\nSubject: Update\nPlease pay the invoice.\n\nThanks":           "Update Please pay the invoice. Thanks",
+			"From: Desk\r\nSubject: Update\r\nNote: pay the invoice.":                  "Update Note: pay the invoice.",
+			"From desk Monday\nSubject: the\n\tinvoice\nTo: a,\n b\n\nPlease pay it.":  "the invoice Please pay it.",
+			"\uFEFFSubject: Update\nTo: Team\n\nPlease pay.":                           "Update Please pay.",
+			"Subject: Update\nNote: pay the invoice.\n\nThanks":                        "Update Note: pay the invoice. Thanks",
+			"Subject: Update\nX-Mailer: a\nFollow-up: pay\n it\nCC: b\nPS: now\n\nBye": "Update Follow-up: pay it PS: now Bye",
+			"Please pay the invoice.\nSubject: Update\n\nThanks":                       "Please pay the invoice. Subject: Update Thanks",
 		} {
 			if a, b := verdicts(t, mail, text); !slices.Equal(a, b) {
 				t.Errorf("%q gave %q, and what it should read %q", mail, a, b)
 			}
 		}
-	})
-	t.Run("a first paragraph that looks like fields", func(t *testing.T) {
-		a, b := verdicts(t, "Subject: Update\nNote: pay the invoice.\n\nThanks", "Update Thanks")
-		knownbugs.Expect(t, "transformer-skips-a-paragraph-like-headers", slices.Equal(a, b), fmt.Sprint("it gave ", a, " with the paragraph, and ", b, " without"))
 	})
 	t.Run("a model that the module would run wrongly is refused", func(t *testing.T) {
 		for _, change := range []struct{ file, old, new, refusal string }{

@@ -21,8 +21,9 @@ var topics = [...]struct{ name, words string }{
 }
 
 // description is the module's, but for its interface. A record is at most result_bytes long, and the summary
-// summary_bytes. Every result is padded to that size, so declare no more than is needed.
-const description = `"combine": true, "summarize": true, "fields": ["score", "words", "subject"], "result_bytes": 112, "summary_bytes": 320`
+// summary_bytes. Every result is padded to that size, so declare no more than is needed. Leave out "each"
+// if a record depends on the other documents of its family.
+const description = `"each": true, "combine": true, "summarize": true, "fields": ["score", "words", "subject"], "result_bytes": 112, "summary_bytes": 320`
 
 // longestSubject leaves 40 of the 112 bytes for the rest of a record, even if JSON escapes every character.
 const longestSubject = 36

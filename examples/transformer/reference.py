@@ -13,6 +13,11 @@ from transformers import BertConfig, BertForSequenceClassification
 
 DOCUMENT_START = 256 << 10
 VALUE = rb".*\n?(?:[ \t].*\n?)*"
+HEADER = (
+    rb"(?im)^(?:(?:from|to|cc|bcc|date|sent|sender|reply-to|in-reply-to|references|message-id|received|received-spf|return-path"
+    rb"|delivered-to|errors-to|mime-version|precedence|importance|user-agent|dkim-signature|authentication-results):"
+    rb"|(?:arc|content|list|resent|thread|x)-)"
+)
 
 
 def text_of(document: Path) -> str:
@@ -20,7 +25,8 @@ def text_of(document: Path) -> str:
     text = document.read_bytes()[:DOCUMENT_START]
     head = re.match(rb"(?i)(?:\xef\xbb\xbf)?(?:from .*\n?)?((?:[!-9;-~]+:%b)*)(\r?\n)?" % VALUE, text)
     if head and (subject := re.search(rb"(?im)^subject:(%b)" % VALUE, head[1])):
-        text = subject[1] + text[head.end() if head[2] else head.start(1) + subject.end() :]
+        below = head[1][subject.end() :]
+        text = subject[1] + (re.sub(HEADER + VALUE, b"", below) if head[2] else below) + text[head.end() :]
     return text.decode(errors="ignore")
 
 

@@ -139,8 +139,16 @@ func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, optio
 	if r.count(sent.Send) < sending {
 		a.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(sending-r.count(sent.Send), "new document"))
 	}
+	room, err := options.MostDocuments()
+	if err != nil {
+		return nil, err
+	}
 	grouping := intake.Grouping{DocsPerGroup: flags.input.options.DocsPerGroup, Only: r.isSent}
-	if err := a.treatLargeFamilies(in, r, &grouping, flags.large, options.Cap); err != nil {
+	if room < grouping.DocsPerGroup && !flags.groupSizeGiven() {
+		a.notef("A group's result has room for %s of this function, so groups are that small.", words.Count(room, "record"))
+		grouping.DocsPerGroup = room
+	}
+	if err := a.treatLargeFamilies(in, r, &grouping, flags.large, options.Cap, room); err != nil {
 		return nil, err
 	}
 	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
@@ -194,11 +202,16 @@ func (a *app) quiet() *app {
 	return &quiet
 }
 
-func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *intake.Grouping, chosen treatment, limit client.Share) error {
+// treatLargeFamilies deals with those that are over the cap's share, or have more documents than a result has room for.
+func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *intake.Grouping, chosen treatment, limit client.Share, room int) error {
 	for {
 		documents := r.count(sent.Send)
 		// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
 		allowed := max(int(limit.Fraction()*float64(documents)), intake.DefaultDocsPerGroup, grouping.DocsPerGroup)
+		lacksRoom := room < min(allowed, spec.MaxGroupDocs)
+		if lacksRoom {
+			allowed = room
+		}
 		large := in.LargeFamilies(allowed, r.isSent)
 		if chosen == acceptLarge {
 			large = slices.DeleteFunc(large, func(f intake.Family) bool { return f.FitsAGroup })
@@ -215,7 +228,7 @@ func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *int
 			grouping.SplitOver = allowed
 			return nil
 		case chosen != keepLarge:
-			return refusalOf(large, list, limit)
+			return refusalOf(large, list, limit, lacksRoom)
 		}
 		// The cap's share of what is left is smaller, so another family may now be over it.
 		a.notef("Keeping on this machine:\n%s", list)
@@ -244,11 +257,14 @@ func listFamilies(in *intake.Input, large []intake.Family, documents int) (strin
 	return strings.Join(lines, "\n"), nil
 }
 
-func refusalOf(large []intake.Family, list string, limit client.Share) error {
+func refusalOf(large []intake.Family, list string, limit client.Share, lacksRoom bool) error {
 	problem := fmt.Sprintf("whoever draws one of these families reads more than the cap of %s of the documents", limit)
 	accept := "\n  --large-families accept  sends each whole, and accepts that exposure"
 	if slices.ContainsFunc(large, func(f intake.Family) bool { return !f.FitsAGroup }) {
 		problem, accept = "these families are too large to send whole", ""
+	} else if lacksRoom {
+		problem = "a result has no room for the records that the function declares for one of these families"
+		accept = "\n  --large-families accept  sends each whole, however large, and leaves what does not fit to `capline finish`"
 	}
 	return exitErrorf(exitHeld, `the job is refused: %s:
 %s

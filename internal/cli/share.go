@@ -15,7 +15,7 @@ import (
 // clientFor returns a client that keeps its record of sent documents in the profile.
 func (a *app) clientFor(token api.Token) (*client.Client, error) {
 	dir, _ := a.sentDir() // Commands that need a profile say so themselves.
-	c, err := client.New(token.Encode(), client.Options{Patience: max(a.patience, 1), SentDir: dir})
+	c, err := client.New(token.Encode(), client.Options{Patience: max(a.patience, 1), SentDir: dir, Tried: a.noteTrial})
 	if err == nil {
 		a.followPlacers(c.Caller())
 	}

@@ -63,19 +63,54 @@ static bool starts_with_field(Bytes text) {
   return name > 0 && name < text.size && text.at[name] == ':';
 }
 
-// take_subject finds a subject among the header fields that a document starts with. Such a document is mail, and text is left
-// with its body. Only an empty line shows where that begins: without one, it is all that follows the subject.
+static Bytes after_field(Bytes text) {
+  do text = after_line(text);
+  while (starts_with(text, " ") || starts_with(text, "\t"));
+  return text;
+}
+
+// How the fields start that mail programs write, and people do not. reference.py has the same list.
+static const char *const HEADERS[] = {
+    "from:", "to:", "cc:", "bcc:", "date:", "sent:", "sender:", "reply-to:", "in-reply-to:", "references:", "message-id:",
+    "received:", "received-spf:", "return-path:", "delivered-to:", "errors-to:", "mime-version:", "precedence:", "importance:",
+    "user-agent:", "dkim-signature:", "authentication-results:", "arc-", "content-", "list-", "resent-", "thread-", "x-",
+};
+
+static bool starts_with_header(Bytes text) {
+  for (uint32_t i = 0; i < sizeof HEADERS / sizeof *HEADERS; i++)
+    if (starts_with(text, HEADERS[i])) return true;
+  return false;
+}
+
+// drop_headers moves the fields that are no headers to the front, and returns their length. "Note: pay" may well be the body.
+static uint32_t drop_headers(Bytes fields) {
+  uint8_t *front = (uint8_t *)fields.at;
+  uint32_t kept = 0;
+  while (fields.size > 0) {
+    Bytes rest = after_field(fields);
+    if (!starts_with_header(fields))
+      for (const uint8_t *at = fields.at; at < rest.at; at++) front[kept++] = *at;
+    fields = rest;
+  }
+  return kept;
+}
+
+// take_subject finds a subject among the fields that a document starts with. Such a document is mail, and text is left with its
+// body. Only an empty line shows where that begins: without one, it is all that follows the subject. With one, the subject
+// takes in the fields below it that are not known as headers.
 static Bytes take_subject(Bytes *text) {
   Bytes subject = {0}, rest = *text;
   if (rest.size >= 3 && rest.at[0] == 0xEF && rest.at[1] == 0xBB && rest.at[2] == 0xBF) rest = after(rest, 3);
   if (starts_with(rest, "from ")) rest = after_line(rest); // A mailbox's own line.
   while (starts_with_field(rest)) {
     Bytes field = rest;
-    do rest = after_line(rest);
-    while (starts_with(rest, " ") || starts_with(rest, "\t"));
+    rest = after_field(rest);
     if (!subject.at && starts_with(field, "subject:")) subject = (Bytes){field.at + 8, field.size - rest.size - 8}, *text = rest;
   }
-  if (subject.at && (starts_with(rest, "\n") || starts_with(rest, "\r\n"))) *text = after_line(rest);
+  if (subject.at && (starts_with(rest, "\n") || starts_with(rest, "\r\n"))) {
+    subject.size += drop_headers((Bytes){text->at, text->size - rest.size});
+    *text = after_line(rest);
+  }
   return subject;
 }
 

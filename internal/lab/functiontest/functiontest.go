@@ -12,6 +12,9 @@ import (
 // Probe is the package of a module that does what each document says, such as "panic" or "spin".
 const Probe = "capline/internal/lab/functiontest/testdata/probe"
 
+// Alone is the package of a reactor that declares each, and records of 5,200 bytes.
+const Alone = "capline/internal/lab/functiontest/testdata/alone"
+
 // Model is the package of a reactor that holds 235 MB, and Reader of one that reads data. A document tells either what to write over.
 const (
 	Model  = "capline/internal/lab/functiontest/testdata/model"

@@ -142,7 +142,7 @@ func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash)
 	if manifest.Incarnation != c.Vault.Incarnation() {
 		return nil, api.Errorf(api.Conflict, "the job was sealed before the cluster was restored from a backup, and may already have been read up to its cap")
 	}
-	if manifest.ListsHashes() || manifest.Terms.Function.Format != spec.Current {
+	if manifest.ListsHashes() || manifest.Terms.Function.Format < spec.Current {
 		return nil, api.Errorf(api.Invalid, "the job was sealed by an earlier version of capline: upgrade it, and submit the documents again")
 	}
 	if reason := manifest.Terms.Refusal(); reason != "" {

@@ -10,6 +10,10 @@ type Format uint8
 // nothing of the result, and the ledgers can reserve memory exactly.
 const Current Format = 1
 
+// OneByOne is Current for a module that declares "each", which is then called on one document at a time. It is a format
+// so that a job which an earlier release opened, and ran in groups whatever its module said, goes on as it began.
+const OneByOne Format = 2
+
 // Sizes that a module's job may declare.
 const (
 	// MaxLabelBytes is the longest label, and the ResultBytes of a module that has only labels and declares nothing.
@@ -36,6 +40,11 @@ const partialRoom = 128
 func (s Spec) ResultSize(docs int) int {
 	fixed, each := s.resultTerms()
 	return min(fixed+docs*each, MaxResult)
+}
+
+// RoomForRecords is how many records of ResultBytes, which must be set, fit in a result beside its summary.
+func (s Spec) RoomForRecords() int {
+	return min((MaxResult-resultHeader-int(s.SummaryBytes))/(recordHeader+int(s.ResultBytes)), MaxGroupDocs)
 }
 
 func (s Spec) resultTerms() (fixed, each int) {

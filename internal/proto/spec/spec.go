@@ -77,8 +77,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a function's memory limit is at most %d MiB, not %d", MaxMemoryMiB, s.MemoryMiB)
 	case s.Seconds > MaxSeconds:
 		return fmt.Errorf("a function's time limit is at most %d seconds, not %d", MaxSeconds, s.Seconds)
-	case s.Format > Current:
-		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, Current)
+	case s.Format > OneByOne:
+		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, OneByOne)
 	case s.ResultBytes > MaxResultBytes:
 		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
 	case s.SummaryBytes > MaxSummaryBytes:

@@ -91,17 +91,20 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 		}
 		l.count(slot)
 	}
-	return moduleProgram{job, s, slot.description, slot.module, l.Stderr}, nil
+	return moduleProgram{job, s, slot.description, slot.module, slot.module.Call, l.Stderr}, nil
 }
 
 // LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the
-// current format, with this data, and the sizes that it leaves open as the module declares them.
+// format that suits it, with this data, and the sizes that it leaves open as the module declares them.
 func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data DataFile) (spec.Spec, Program, error) {
 	s = s.WithDefaults()
 	s.Format, s.Data = spec.Current, data.Data
 	program, err := l.LoadWithData(ctx, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path)
 	if module, ok := program.(moduleProgram); ok {
 		module.spec = module.description.size(s)
+		if module.description.Each {
+			module.spec.Format = spec.OneByOne
+		}
 		return module.spec, module, nil
 	}
 	return s, program, err

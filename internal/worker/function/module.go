@@ -20,6 +20,8 @@ type moduleProgram struct {
 	spec        spec.Spec
 	description description
 	module      *sandbox.Module
+	// call is the module's, except in a trial.
+	call func(context.Context, ident.Job, time.Duration, sandbox.Operation, [][]byte) ([]byte, error)
 	// stderr, if set, is told why a document failed, of which its result has only the kind.
 	stderr io.Writer
 }
@@ -45,7 +47,7 @@ func timeFor(s spec.Spec, docs [][]byte) time.Duration {
 
 func (p moduleProgram) HasOwnCombine() bool { return p.description.Combine }
 
-func (p moduleProgram) Each() bool { return p.description.Each }
+func (p moduleProgram) Each() bool { return p.spec.Format == spec.OneByOne }
 
 func (p moduleProgram) TakesBytes() bool { return p.description.Bytes }
 
@@ -59,6 +61,9 @@ func (p moduleProgram) Fields() []string {
 func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	if err := checkGroup(docs); err != nil {
 		return nil, err
+	}
+	if p.Each() {
+		return p.runEach(ctx, docs)
 	}
 	result, err := p.runTogether(ctx, docs)
 	if p.spec.Format == 0 {
@@ -78,13 +83,9 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	case !isOwnFault(err):
 		return nil, err
 	case len(docs) == 1:
-		result = moduleResult{entries: []entry{p.failed(err)}}
-	default:
-		if result, err = p.runOneByOne(ctx, docs, size); err != nil {
-			return nil, err
-		}
+		return p.assemble(ctx, []piece{{entry: p.failed(err)}})
 	}
-	return pad(result.encode(), size), nil
+	return p.runOneByOne(ctx, docs, timeFor(p.spec, docs)) // That finds the documents which made the group fail.
 }
 
 func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(err)) }
@@ -92,7 +93,7 @@ func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(er
 // runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
 func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
 	var result moduleResult
-	output, err := p.module.Call(ctx, p.job, timeFor(p.spec, docs), sandbox.Run, docs)
+	output, err := p.call(ctx, p.job, timeFor(p.spec, docs), sandbox.Run, docs)
 	if err != nil {
 		return result, err
 	}
@@ -118,47 +119,6 @@ func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleRe
 	}
 	result.summary = output
 	return result, nil
-}
-
-// runOneByOne finds the documents that made a group fail, and returns a result that fits in size. All of its calls
-// share one time limit, so that a module cannot hold a core for that long for each document.
-func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, size int) (moduleResult, error) {
-	limit := timeFor(p.spec, docs)
-	ctx, stop := context.WithTimeoutCause(ctx, limit, sandbox.TimeError(limit))
-	defer stop()
-	result := moduleResult{entries: make([]entry, len(docs))}
-	// Every document has room to be marked as failed, and each record takes what more it needs.
-	spare := size - len(failAll(len(docs), exchange.ResultTooLarge).encode()) - int(p.spec.SummaryBytes)
-	numbers := lineNumbers{}
-	var summaries [][]byte
-	for i := range docs {
-		alone, err := p.runTogether(ctx, docs[i:i+1])
-		if err == nil {
-			_, repeated := numbers[alone.entries[0].line]
-			if more := len(numbers.appendEntry(nil, alone.entries[0])) - 1; more <= spare {
-				result.entries[i], summaries, spare = alone.entries[0], append(summaries, alone.summary), spare-more
-				continue
-			}
-			if err = errOverfull; !repeated {
-				delete(numbers, alone.entries[0].line)
-			}
-		}
-		if !isOwnFault(err) {
-			return result, err
-		}
-		result.entries[i] = p.failed(err)
-	}
-	var err error
-	if p.HasOwnCombine() {
-		result.summary, err = p.merge(ctx, summaries)
-	}
-	if err == nil && len(result.encode()) > size {
-		err = errOverfull
-	}
-	if isOwnFault(err) { // A summary must cover every record, so without one there are none.
-		return failAll(len(docs), p.failed(err).failure), nil
-	}
-	return result, err
 }
 
 func (p moduleProgram) failed(reason error) entry {

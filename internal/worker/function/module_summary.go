@@ -121,7 +121,7 @@ func (p moduleProgram) merge(ctx context.Context, summaries [][]byte) ([]byte, e
 	for len(summaries) > 0 {
 		var merged [][]byte
 		for batch := range slices.Chunk(slices.SortedFunc(slices.Values(summaries), bytes.Compare), foldFanIn) {
-			summary, err := p.module.Call(ctx, p.job, timeLimit(p.spec), sandbox.Combine, batch)
+			summary, err := p.call(ctx, p.job, timeLimit(p.spec), sandbox.Combine, batch)
 			if err != nil {
 				return nil, err
 			}

@@ -1,6 +1,37 @@
 package function
 
-import "capline/internal/proto/exchange"
+import (
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+)
+
+// longestLine is what a job allows a document, or zero if its lines share their room.
+func longestLine(program Program) uint32 {
+	module, _ := program.(moduleProgram)
+	if len(module.Fields()) == 0 {
+		return min(module.spec.ResultBytes, spec.MaxLabelBytes)
+	}
+	return module.spec.ResultBytes
+}
+
+// MostDocuments is the size of the largest group that should be sent. A result stores equal lines once, so a group past
+// RoomFor often fits. But lines that may be longer than any label seldom repeat.
+func MostDocuments(program Program) int {
+	if longestLine(program) <= spec.MaxLabelBytes {
+		return spec.MaxGroupDocs
+	}
+	return RoomFor(program)
+}
+
+// RoomFor returns how many documents a group can have before its declared records may not fit in a result. It is at least one.
+func RoomFor(program Program) int {
+	module, _ := program.(moduleProgram)
+	s := module.spec
+	if s.ResultBytes = longestLine(program); s.ResultBytes == 0 {
+		return spec.MaxGroupDocs
+	}
+	return s.RoomForRecords()
+}
 
 // MakeRoom replaces each of a group's records that found no room in its result by what its document gives alone. That room guards
 // the ledgers' memory, which a run on the customer's machine never reaches. Such a group's documents have run one by one already.

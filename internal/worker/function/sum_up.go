@@ -30,7 +30,7 @@ func (p moduleProgram) SumUp(ctx context.Context, records []Record) (Summary, er
 		}
 	}
 	for batch := range slices.Chunk(lines, recordsAtOnce) {
-		summary, err := p.module.Call(ctx, p.job, timeLimit(p.spec), sandbox.Summarize, batch)
+		summary, err := p.call(ctx, p.job, timeLimit(p.spec), sandbox.Summarize, batch)
 		if err != nil {
 			return Summary{}, err
 		}

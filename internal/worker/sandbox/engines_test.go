@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tetratelabs/wazero"
@@ -39,7 +38,7 @@ func (b bench) run(config wazero.RuntimeConfig, wasm []byte, base uint32) (outco
 	if err != nil {
 		return nil, err
 	}
-	random, flag := rand.New(rand.NewPCG(1, 2)), instance.ExportedGlobal("nan").(api.MutableGlobal)
+	random, flag := seeded(1), instance.ExportedGlobal("nan").(api.MutableGlobal)
 	low, own := b.memory.space[:scratchBytes], b.memory.space[base:][:scratchBytes]
 	for range 8 {
 		clear(low)
@@ -72,11 +71,7 @@ func (b bench) shrink(m generated, passes ...pass) {
 		for _, smaller := range n.replacements() {
 			before := n.parts
 			n.parts = smaller
-			differs := false //TMP
-			for i := 0; i < 4 && !differs; i++ {
-				differs, _ = b.differs(m, passes...)
-			} //TMP
-			if differs { // One that is no longer valid does not differ.
+			if differs, _ := b.differs(m, passes...); differs { // One that is no longer valid does not differ.
 				shrunk = true
 				break
 			}

@@ -140,10 +140,12 @@ const (
 	spares = "\x7f" + allKinds
 )
 
+func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
+
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 func generate(seed uint64) generated {
-	g := generator{Rand: rand.New(rand.NewPCG(seed, 0)), kinds: allKinds, byResult: map[string][]opcode{}}
+	g := generator{Rand: seeded(seed), kinds: allKinds, byResult: map[string][]opcode{}}
 	g.kinds, g.tamesNaNs = "\x7f"+g.someKinds(1+g.IntN(4)), g.IntN(2) == 0
 	if g.IntN(8) == 0 {
 		g.base = 1 << 31
@@ -216,6 +218,9 @@ func (g *generator) addFunction() {
 func (g *generator) addMain() {
 	g.locals = allKinds
 	body := code(0)
+	for i, kind := range []byte(allKinds) { // No NaN may stay from the last call.
+		body.parts = append(body.parts, constant(kind, 0, 0)+ins(opGlobalSet, ownGlobals+i))
+	}
 	for i, f := range g.functions {
 		call := code(0, number(12), ins(opGlobalSet, fuel))
 		for _, kind := range []byte(f.takes) {

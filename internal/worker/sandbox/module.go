@@ -28,6 +28,7 @@ type Options struct {
 	// Stderr, if set, receives what the module prints there.
 	Stderr io.Writer
 
+	mustInterpret bool
 	// compileTime stands in for the constant, in tests.
 	compileTime time.Duration
 }
@@ -106,7 +107,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	o := m.options
 	p, err := startProcess(ctx, settings{
 		MemoryLimit: o.MemoryLimit, DataPath: o.DataPath, DataBytes: o.DataBytes, MachineMemory: uint64(m.pool.Memory),
-		CodeDir: dir, MayInterpret: o.MayInterpret, OneCall: oneCall,
+		CodeDir: dir, MayInterpret: o.MayInterpret, MustInterpret: o.mustInterpret, OneCall: oneCall,
 	}, o.Stderr)
 	if err != nil {
 		return nil, err

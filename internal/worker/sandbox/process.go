@@ -51,9 +51,10 @@ func checkProcessor() error {
 // startProcess returns a process that has accepted its settings.
 func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, error) {
 	unfit := checkProcessor()
-	if s.MustInterpret = unfit != nil; s.MustInterpret && !s.MayInterpret {
+	if unfit != nil && !s.MayInterpret {
 		return nil, unfit
 	}
+	s.MustInterpret = s.MustInterpret || unfit != nil
 	p, err := spawn(stderr)
 	if err != nil {
 		return nil, fmt.Errorf("%w: it cannot start: %w", ErrBroken, err)

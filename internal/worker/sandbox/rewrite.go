@@ -196,15 +196,15 @@ func boundTables(d *decoder) ([]byte, error) {
 	return bounded, nil
 }
 
-// readGlobals numbers them from zero, since a module that imports one never starts.
+// readGlobals numbers them from zero, since a module imports none.
 func (r *rewritten) readGlobals(d *decoder) {
-	index := 0
 	d.each(func() {
-		if kind := d.valueType(); d.byte() != 0 {
-			r.mutable, r.lasting = append(r.mutable, index), r.lasting || kind < f64
+		kind := d.valueType()
+		if d.byte() != 0 {
+			r.mutable, r.lasting = append(r.mutable, len(r.globalTypes)), r.lasting || kind < f64
 		}
 		d.expression()
-		index++
+		r.globalTypes = append(r.globalTypes, kind)
 	})
 }
 

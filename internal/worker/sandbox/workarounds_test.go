@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/tetratelabs/wazero"
 )
 
 var (
@@ -20,7 +22,7 @@ func without(name string) pass {
 	return avoiding(slices.DeleteFunc(slices.Clone(workarounds), func(w workaround) bool { return w.name == name || name == "all" }))
 }
 
-func TestTheCompilerAgreesWithTheInterpreter(t *testing.T) {
+func TestGeneratedModulesRunAlikeCompiledAndInterpreted(t *testing.T) {
 	t.Parallel()
 	b, passes := newBench(), forCompiler
 	if *leaveOut != "" {
@@ -28,8 +30,8 @@ func TestTheCompilerAgreesWithTheInterpreter(t *testing.T) {
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		m := generate(seed)
-		if os.Getenv("SEEDLOG") != "" {
-			fmt.Println("at", seed)
+		if *keepIn != "" { // Wrong code can end the process.
+			t.Log("at", seed)
 		}
 		differs, err := b.differs(m, passes...)
 		if err != nil {
@@ -38,11 +40,53 @@ func TestTheCompilerAgreesWithTheInterpreter(t *testing.T) {
 			continue
 		}
 		t.Errorf("seed %d differs", seed)
-		if *keepIn != "" {
+		if *keepIn != "" && *leaveOut == "" {
 			b.shrink(m, passes...)
 			if err := os.WriteFile(filepath.Join(*keepIn, fmt.Sprint(seed, ".wasm")), m.assemble(false), 0o600); err != nil {
 				t.Fatal(err)
 			}
 		}
+	}
+}
+
+// After a change to the generator, find new seeds with -without NAME -seeds 100000. With a new wazero, a failure
+// here may mean that a workaround can go.
+func TestGeneratedModulesFindTheKnownBugsWithoutTheirWorkarounds(t *testing.T) {
+	t.Parallel()
+	seeds := map[string]uint64{"bit test": 1262, "select": 11393, "copysign": 128163, "splat": 153608, "long sequence": 52266}
+	if arm64 {
+		seeds = map[string]uint64{"bit test": 76, "popcnt": 1257, "remainder": 2962, "long sequence": 3605}
+	}
+	b := newBench()
+	for name, seed := range seeds {
+		if m := generate(seed); must(b.differs(m, forCompiler...)) || !must(b.differs(m, without(name))) {
+			t.Errorf("seed %d differs with the workaround for %q, or does not without it", seed, name)
+		}
+	}
+}
+
+// A wrong kind would leave a select of floats as it is, which is seldom miscompiled and so would go unseen.
+// Here every operand passes through a variable of the kind that the stack gives it, so wazero's validation checks each.
+func TestGeneratedModulesHaveTheKindsOfOperandThatAreFollowed(t *testing.T) {
+	t.Parallel()
+	var checked, unknown int
+	claim := workaround{on: true, opcodes: opcodes(0, opcode(len(signatures)-1)), replace: func(w *codeWriter, op opcode, instruction []byte) {
+		if kind := w.peek(0).kind; kind != 0 {
+			w.load(w.save(kind))
+			checked++
+		}
+		if op == opSelect && w.peek(1).kind == 0 {
+			unknown++
+		}
+		w.write(instruction...)
+	}}
+	runtime := wazero.NewRuntimeWithConfig(t.Context(), wazero.NewRuntimeConfigInterpreter())
+	for seed := range uint64(300) {
+		if _, err := runtime.CompileModule(t.Context(), must(rewrite(generate(seed).assemble(false), avoiding([]workaround{claim}))).wasm); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+	if unknown > 0 || checked == 0 {
+		t.Errorf("%d operands were checked, and %d selects had one of no kind", checked, unknown)
 	}
 }

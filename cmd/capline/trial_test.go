@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/internal/lab/functiontest"
+)
+
+func TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing(t *testing.T) {
+	t.Parallel()
+	p, input, module := newCluster(t), folderOf(t, documents(20)), fileOf(t, "f.wasm", string(functiontest.TwoFaced()))
+	p.addWorkers("o", 2)
+	const refusal = "another when it is interpreted"
+	p.exits(2, refusal, "try", input, "--function", module)
+	p.exits(2, refusal, "submit", input, "--cap", "100%", "--no-combine", "--function", module)
+	id := p.ok("submit", input, "--cap", "100%", "--no-combine", "--wait")
+	must(t, os.RemoveAll(input))
+	p.exits(2, refusal, "rerun", id, "--function", module)
+
+	sound := fileOf(t, "sound.wasm", string(functiontest.Example(t)))
+	p.exits(0, "agrees with an interpreter", "rerun", id, "--function", sound, "--wait")
+	must(t, os.Remove(filepath.Join(p.home, "jobs", id, "sample"))) // As in a folder of an earlier release.
+	p.exits(0, "not checked on any document", "rerun", id, "--function", sound, "--name", "again")
+}
+
+func TestGroupsHaveRoomForTheirRecordsOrAreNotSent(t *testing.T) {
+	t.Parallel()
+	p, module := newCluster(t), fileOf(t, "f.wasm", string(functiontest.Reactor(t, functiontest.Alone)))
+	p.addWorkers("o", 2)
+	submit := func(name string, familySize int, flags ...string) []string {
+		rows := "id,family,text\n"
+		for i := range 24 {
+			rows += fmt.Sprintf("%s%d,f%d,%[1]s %[2]d %[4]s\n", name, i, i/familySize, strings.Repeat("y", 5000))
+		}
+		return append([]string{"submit", fileOf(t, "in.csv", rows), "--cap", "100%", "--no-combine", "--wait"}, flags...)
+	}
+	p.exits(2, "room for 3 records", submit("a", 1, "--function", module, "--docs-per-group", "4")...)
+	p.exits(6, "no room for the records", submit("a", 4, "--function", module)...)
+	for _, command := range [][]string{submit("a", 1, "--function", module), submit("b", 4, "--function", module, "--large-families", "split")} {
+		if rows := p.ok("results", p.ok(command...)); strings.Count(rows, strings.Repeat("y", 5000)) != 24 {
+			t.Errorf("%q left documents without records", command[2:])
+		}
+	}
+	p.exits(2, "room for 3 records", "rerun", p.ok(submit("c", 1)...), "--function", module)
+	p.ok("try", submit("d", 1)[1], "--function", module)
+}

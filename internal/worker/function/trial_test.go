@@ -1,0 +1,36 @@
+package function
+
+import (
+	"errors"
+	"testing"
+
+	"capline/internal/lab/functiontest"
+)
+
+func TestATrialFailsIfTheEnginesDiffer(t *testing.T) {
+	t.Parallel()
+	if _, err := Try(t.Context(), load(t, functiontest.TwoFaced()), Sample{group("a")}); !errors.Is(err, ErrEnginesDiffer) {
+		t.Error(err)
+	}
+}
+
+func TestATrialPassesWhatIsNoDifference(t *testing.T) {
+	t.Parallel()
+	const recurseOnce = "\x23\x00\x41\x01\x6a\x24\x00" + "\x23\x00\x41\x88\x27\x49\x04\x40\x10\x01\x0f\x0b" // 5,000 calls deep.
+	hasty := probe(t)
+	hasty.spec.Seconds = 1
+	for name, c := range map[string]struct {
+		program  Program
+		sample   Sample
+		compared int
+	}{
+		"the built-in":            {BuiltIn(1), Sample{group("a")}, 0},
+		"the same faults in both": {probe(t, smallMemory), Sample{group("panic", "flood", "chance", "print \x01")}, 4},
+		"a call with no end":      {hasty, Sample{group("spin")}, 0},
+		"the interpreter's stack": {load(t, functiontest.Tiny{Text: `{"abi": 1}`, Code: recurseOnce}.Assemble()), Sample{group("a")}, 0},
+	} {
+		if trial, err := Try(t.Context(), c.program, c.sample); err != nil || trial != (Trial{Documents: c.compared}) {
+			t.Errorf("%s: %+v, %v", name, trial, err)
+		}
+	}
+}
