@@ -35,7 +35,7 @@ var workarounds = []workaround{
 
 	// The rest have one cause. The compiler turns these instructions into several, which change a register in place.
 	// If its allocator takes that register away between two of them, it later brings back the value from before the change.
-	{name: "select", on: amd64, opcodes: []opcode{opSelect, opTypedSelect}, replace: selectOnlyIntegers},
+	{name: "select", on: amd64, opcodes: []opcode{opSelect, opTypedSelect}, replace: selectByBranch},
 	{name: "copysign", on: amd64 || arm64, opcodes: []opcode{opF32Copysign, opF64Copysign}, replace: copySignByBits},
 	{name: "br_table", on: amd64, opcodes: []opcode{opBrTable}, replace: boundIndexFirst},
 	{name: "remainder", on: arm64, opcodes: []opcode{opI32RemS, opI32RemS + 1, opI64RemS, opI64RemS + 1}, replace: subtractQuotient},
@@ -149,22 +149,20 @@ func countOnlyLowBits(w *codeWriter, _ opcode, instruction []byte) {
 	w.write(instruction...)
 }
 
-func selectOnlyIntegers(w *codeWriter, _ opcode, instruction []byte) {
-	switch kind := w.peek(1).kind; kind {
-	case f32, f64:
-		n, condition, second := widthOf(kind), w.save(i32), w.save(kind)
-		w.write(n.fromFloat)
-		w.load(second)
-		w.write(n.fromFloat)
-		w.load(condition)
-		w.write(opSelect, n.toFloat)
-	case v128:
-		w.write(opI32Eqz, narrow.constant, 1, narrow.sub) // All ones, if the condition holds.
-		w.writeVector(opI32x4Splat)
-		selectByXor(w, opBitselect, nil)
-	default:
+// selectByBranch costs nothing, since the compiler's own select of floats or vectors is a branch too.
+func selectByBranch(w *codeWriter, _ opcode, instruction []byte) {
+	kind := w.peek(1).kind
+	if kind != f32 && kind != f64 && kind != v128 {
 		w.write(instruction...)
+		return
 	}
+	condition, second, first := w.save(i32), w.save(kind), w.save(kind)
+	w.load(condition)
+	w.write(opIf, kind)
+	w.load(first)
+	w.write(opElse)
+	w.load(second)
+	w.write(opEnd)
 }
 
 func copySignByBits(w *codeWriter, op opcode, _ []byte) {

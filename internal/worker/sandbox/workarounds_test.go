@@ -53,7 +53,7 @@ func TestGeneratedModulesRunAlikeCompiledAndInterpreted(t *testing.T) {
 // here may mean that a workaround can go.
 func TestGeneratedModulesFindTheKnownBugsWithoutTheirWorkarounds(t *testing.T) {
 	t.Parallel()
-	seeds := map[string]uint64{"bit test": 1262, "select": 11393, "copysign": 128163, "splat": 153608, "long sequence": 52266}
+	seeds := map[string]uint64{"bit test": 1262, "select": 11393, "copysign": 128163, "long sequence": 52266}
 	if arm64 {
 		seeds = map[string]uint64{"bit test": 76, "popcnt": 1257, "remainder": 2962, "long sequence": 3605}
 	}
