@@ -11,17 +11,25 @@ import (
 // readingFile is in the folder of the job that uploaded the documents. A job that has none suits any function.
 const readingFile = "reading"
 
-// A reading is what was let pass when an input was read, because it made no difference to the job's function.
+// A reading is what later commands must know of how an input was read.
 type reading struct {
 	// Unasked are columns that may hold families, about which the customer was not asked.
 	Unasked []string `json:"unasked,omitempty"`
 	// Natives counts the documents that are not text.
 	Natives int `json:"natives,omitempty"`
+	// NoFamilyColumn tells that the input was read with none.
+	NoFamilyColumn bool `json:"no_family_column,omitempty"`
 }
 
 // NoteReading records how a job's input was read, so that a later function is held to it. It is for Capline's own tools.
 func (j *Job) NoteReading(in *intake.Input) error {
-	return j.saveValue(reading{in.Unasked, in.Natives}, readingFile)
+	return j.saveValue(reading{in.Unasked, in.Natives, !in.HasFamilyColumn}, readingFile)
+}
+
+// LacksFamilyColumn reports whether a job's input is known to have been read with none. It is for Capline's own tools.
+func (j *Job) LacksFamilyColumn() bool {
+	var read reading
+	return j.Input().loadValue(&read, readingFile) == nil && read.NoFamilyColumn
 }
 
 // checkReading refuses a function for which the input would not have been taken as it was. What the job's own function

@@ -34,7 +34,7 @@ The scan goes on past a question, so one refusal has them all. A row that cannot
 | one family's name in two exports | compare only each export's first family, which merged the rest | `--joined-families`, for any name that is no document's ID |
 | Spark's `\"` | always ask | read, if only that gives rows of the header's width. Otherwise `--escapes` |
 | a database's `\n` | take it for a line break, which spoils `C:\new` | `--escapes`, with tabs or pipes, if every backslash could be an escape |
-| an open last line of UTF-16 | seek a header in its bytes (169 lines), which missed short exports; refuse every one, as Notepad saves them | ask if its last bytes could be text with a separator (56 lines) |
+| an open last line of UTF-16 | seek a header in its bytes (169 lines), which missed short exports; refuse every one, as Notepad saves them | ask if its last bytes could be text with a separator (54 lines) |
 
 ## Measurements
 

@@ -74,6 +74,9 @@ func functionOf(label client.Label, own client.Function) string {
 
 // clusterLabels reads the labels of one job or of a matter's batches, and the summary of just those.
 func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs ...*client.Job) (source labelSource, err error) {
+	if flags.wants(withFamily) && !slices.ContainsFunc(jobs, func(j *client.Job) bool { return !j.LacksFamilyColumn() }) {
+		return source, usageErrorf("job %s was read with no family column: leave %s out of --with", words.ShortID(jobs[0].ID()), withFamily)
+	}
 	origins, idColumns := make([]origin, len(jobs)), []string{}
 	for i, local := range jobs {
 		fields, err := c.Fields(ctx, local)
