@@ -121,7 +121,7 @@ func (c *Client) Transcript(ctx context.Context, id JobID) (Transcript, error) {
 }
 
 func (c *Client) transcript(ctx context.Context, id JobID, pass ident.Hash) (Transcript, error) {
-	head, err := api.Transcript.Call(ctx, c.caller, api.TranscriptRequest{Job: id, Pass: pass})
+	head, err := api.Transcript.Call(ctx, c.caller, api.JobRef{Job: id, Pass: pass})
 	if err != nil {
 		return Transcript{}, err
 	}

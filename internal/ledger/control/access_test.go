@@ -20,7 +20,7 @@ func (s *site) jobCalls(c *api.Caller, id ident.Job) map[string]error {
 		"status":     errOf(api.Status.Call(s.ctx, c, ref)),
 		"exposures":  errOf(api.Exposures.Call(s.ctx, c, api.ExposuresRequest{Job: id})),
 		"results":    errOf(api.Results.Call(s.ctx, c, api.ResultsRequest{Job: id})),
-		"transcript": errOf(api.Transcript.Call(s.ctx, c, api.TranscriptRequest{Job: ref.Job})),
+		"transcript": errOf(api.Transcript.Call(s.ctx, c, ref)),
 		"records":    errOf(api.Records.Call(s.ctx, c, api.RecordsRequest{Job: id})),
 		"resume":     errOf(api.Resume.Call(s.ctx, c, api.ResumeRequest{Job: id})),
 		"cancel":     errOf(api.Cancel.Call(s.ctx, c, ref)),

@@ -161,7 +161,7 @@ func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.R
 	return api.ResultsPage{Page: found.Attached, Next: found.Next, More: found.More}, err
 }
 
-func (c *caller) transcript(ctx context.Context, ref api.TranscriptRequest) (api.TranscriptHead, error) {
+func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
 	if err := c.checkPass(ctx, ref.Pass); err != nil {
 		return api.TranscriptHead{}, err
 	}

@@ -39,7 +39,7 @@ var (
 	// Delete ends the job if need be, and removes its input, results and transcript. Its ID is never free again.
 	// It may answer while some of that is pending. Repeat it to see how far it has got.
 	Delete     = Method[JobRef, Deletion]{Name: "delete", Roles: customers, Dated: true}
-	Transcript = Method[TranscriptRequest, TranscriptHead]{Name: "transcript", Roles: customers}
+	Transcript = Method[JobRef, TranscriptHead]{Name: "transcript", Roles: customers}
 	Records    = Method[RecordsRequest, RecordsPage]{Name: "records", Roles: customers}
 )
 
@@ -115,6 +115,8 @@ type StoredPack struct {
 // A JobRef names a job.
 type JobRef struct {
 	Job ident.Job `json:"job"`
+	// Pass is for a call that was refused with NeedsPass.
+	Pass ident.Hash `json:"pass,omitzero"`
 }
 
 // A JobStatus is where a job stands, counting every merge acknowledged before the call, even if the job had ended.

@@ -23,12 +23,6 @@ type SealedPass struct {
 	Sealed  []byte     `json:"sealed"`
 }
 
-// A TranscriptRequest asks for the head of a job's transcript.
-type TranscriptRequest struct {
-	Job  ident.Job  `json:"job"`
-	Pass ident.Hash `json:"pass,omitzero"`
-}
-
 // SealPass seals a pass to the public half of a customer's key.
 func SealPass(to, pass ident.Hash) ([]byte, error) {
 	key, err := kem.NewPublicKey(to[:])
