@@ -153,8 +153,7 @@ func generate(seed uint64) generated {
 	g.globals = "\x7f\x7f" + allKinds
 	rarity := pick(g.Rand, 1, 3, 10, 30)
 	for op, s := range signatures {
-		isPlain := s != signature{} && op != 0x40 && (opcode(op) < bulk+8 || opcode(op) >= vector) && s.takes != ""
-		if isPlain && strings.Trim(s.takes+s.gives, g.kinds) == "" && g.IntN(rarity) == 0 {
+		if isPlain(opcode(op)) && strings.Trim(s.takes+s.gives, g.kinds) == "" && g.IntN(rarity) == 0 {
 			g.byResult[s.gives] = append(g.byResult[s.gives], opcode(op))
 		}
 	}
@@ -173,6 +172,12 @@ func generate(seed uint64) generated {
 	}
 	g.addMain()
 	return g.generated
+}
+
+// isPlain is true of each instruction that computes, loads or stores.
+func isPlain(op opcode) bool {
+	s := signatures[op]
+	return s.takes != "" && strings.Trim(s.takes+s.gives, allKinds) == "" && !within(op, 0x40, 0x40, bulk+8, vector-1)
 }
 
 func (g *generator) kind() byte { return g.kinds[g.IntN(len(g.kinds))] }

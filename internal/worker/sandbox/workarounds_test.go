@@ -15,11 +15,11 @@ var (
 	firstSeed = flag.Uint64("seed", 0, "the first seed of generated modules")
 	seedCount = flag.Uint64("seeds", 1000, "how many modules to generate")
 	keepIn    = flag.String("keep", "", "a folder for each generated module that differs, cut down")
-	leaveOut  = flag.String("without", "", "a workaround to leave out, or all")
+	leaveOut  = flag.String("without", "", "a workaround to leave out, or all for those that replace instructions")
 )
 
 func without(name string) pass {
-	return avoiding(slices.DeleteFunc(slices.Clone(workarounds), func(w workaround) bool { return w.name == name || name == "all" }))
+	return avoiding(slices.DeleteFunc(slices.Clone(workarounds), func(w workaround) bool { return w.name == name || name == "all" && w.replace != nil }))
 }
 
 func TestGeneratedModulesRunAlikeCompiledAndInterpreted(t *testing.T) {
@@ -49,13 +49,30 @@ func TestGeneratedModulesRunAlikeCompiledAndInterpreted(t *testing.T) {
 	}
 }
 
+func TestGeneratedModulesOfOneInstructionRunAlike(t *testing.T) {
+	t.Parallel()
+	b, workarounds := newBench(), without(*leaveOut)
+	for op, s := range signatures {
+		for seed := uint64(0); seed <= *seedCount/500 && isPlain(opcode(op)); seed++ {
+			g := generator{Rand: seeded(seed), generated: generated{globals: "\x7f\x7f" + allKinds}, locals: allKinds + allKinds + spares}
+			g.tamesNaNs = *leaveOut == "" // That takes a select, which would be blamed on the instruction.
+			g.functions = []generatedFunction{{signature{allKinds + allKinds, s.gives}, g.locals, g.operation(glued, opcode(op), 0)}}
+			g.addMain()
+			if must(b.differs(g.generated, workarounds)) {
+				t.Errorf("%#x differs", op)
+				break
+			}
+		}
+	}
+}
+
 // After a change to the generator, find new seeds with -without NAME -seeds 100000. With a new wazero, a failure
 // here may mean that a workaround can go.
 func TestGeneratedModulesFindTheKnownBugsWithoutTheirWorkarounds(t *testing.T) {
 	t.Parallel()
 	seeds := map[string]uint64{"bit test": 1262, "select": 11393, "copysign": 128163, "long sequence": 52266}
 	if arm64 {
-		seeds = map[string]uint64{"bit test": 76, "popcnt": 1257, "remainder": 2962, "long sequence": 3605}
+		seeds = map[string]uint64{"bit test": 1262, "popcnt": 1257, "remainder": 2962, "long sequence": 3605}
 	}
 	b := newBench()
 	for name, seed := range seeds {
