@@ -104,6 +104,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [result-sizes.md](result-sizes.md) | Results have a known size, and a function's failure is a result for one document. |
 | [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
 | [sandbox-memory.md](sandbox-memory.md) | Sandboxes are measured against the worker's memory, and confined by seccomp. |
+| [miscompilations.md](miscompilations.md) | Modules are rewritten around the compiler's bugs, and compared with an interpreter before a job opens. |
+| [each.md](each.md) | A function that declares `each` is called on one document at a time, and groups have room for their records. |
 | [function-data.md](function-data.md) | A model's weights are fetched before any charge, with what input leaves over, and mapped once for all cores. |
 | [transformer.md](transformer.md) | The example transformer multiplies 16-bit integers, in twice its native time. |
 | [holding-ahead.md](holding-ahead.md) | How much work a machine holds beyond one task a core. |

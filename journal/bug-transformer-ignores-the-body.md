@@ -11,5 +11,6 @@ A folded subject is read whole, also by `examples/topics`. `convert.py` refuses 
 
 **Test.** `TestTheTransformerAgreesWithPyTorchHoweverDocumentsAreGrouped`, `TestASubjectIsReadOverAllItsLines`.
 
-What is left falls under the known issue `transformer-skips-a-paragraph-like-headers`.
-It cannot be fixed: by RFC 5322 such a line is a header, and the bytes are the same. A list of known names would have the model read real mail's many other headers, such as signatures, in place of its body.
+**Later.** A first paragraph such as `Note: pay` was still skipped, since by RFC 5322 it is a header. A list of known names had been rejected, because the model would read real mail's rarer headers.
+But that errs by reading too much, and the old rule by leaving text out in silence. So below the subject only listed names and prefixes, such as `X-`, are now left out.
+An unlisted header there uses some of the model's tokens, and a first line of the body that starts with a listed name, such as `Date:`, is still skipped.
