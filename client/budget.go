@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,9 +55,6 @@ func (c *Client) SharedLogin(ctx context.Context, root string) (string, error) {
 		err = book.BringIn(ctx)
 	}
 	if err == nil {
-		err = ListKept(ctx, root, book)
-	}
-	if err == nil {
 		err = book.ShareKept(ctx)
 	}
 	if err != nil {
@@ -92,7 +87,7 @@ func (c *Client) OpenBook(ctx context.Context, root string) (*sent.Book, error) 
 			}
 		}
 	}
-	return book, nil
+	return book, ListKept(ctx, root, book)
 }
 
 // ListKept is for Capline's own tools. It enters in the book what jobs of earlier releases kept, which only their folders under root tell.
@@ -160,10 +155,10 @@ func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, cont
 // An opening is one job's bid for the budget of its documents.
 type opening struct {
 	*Client
-	job     *Job
-	book    *sent.Book
-	digests iter.Seq[Digest]
-	index   *sent.Index
+	job       *Job
+	book      *sent.Book
+	documents sent.Source
+	index     *sent.Index
 	// clear has the jobs that share no document with it, or that nobody can ever read.
 	clear map[JobID]bool
 }
@@ -172,8 +167,8 @@ type opening struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest], scanned *Scanned, manifest Hash, offer func() error) (JobStatus, error) {
-	k := &opening{Client: c, job: j, digests: digests, index: indexOf(digests, scanned), clear: map[JobID]bool{j.id: true}}
+func (c *Client) openUpload(ctx context.Context, j *Job, documents sent.Source, manifest Hash, offer func() error) (JobStatus, error) {
+	k := &opening{Client: c, job: j, documents: documents, index: sent.NewIndex(documents), clear: map[JobID]bool{j.id: true}}
 	j.mu.Lock()
 	for _, id := range j.clear {
 		k.clear[id] = true
@@ -193,7 +188,7 @@ func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest
 		if err != nil {
 			return JobStatus{}, err
 		}
-		status, err := c.open(ctx, j, manifest, k.besideOthers(compared))
+		status, err := c.open(ctx, j, manifest, k.besideOthers(ctx, compared))
 		if err == nil {
 			err = k.book.Add(list)
 		}
@@ -203,7 +198,7 @@ func (c *Client) openUpload(ctx context.Context, j *Job, digests iter.Seq[Digest
 	}
 }
 
-// check compares the job's documents with all lists that there are now, unless it has a fresh budget.
+// check compares the job's documents with all lists that there are now.
 func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Compared, err error) {
 	if k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.dir)); err != nil {
 		return list, nil, err
@@ -212,11 +207,10 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	if k.book.IsGone(k.job.id) {
 		return list, nil, errors.Join(errOfferedBefore, k.job.settle())
 	}
-	if k.job.record.FreshBudget {
-		err = k.book.EnsureKey(ctx)
-	} else {
-		compared, err = &api.Compared{Version: k.book.Version()}, k.compare(ctx)
+	if !k.job.record.FreshBudget {
+		compared = &api.Compared{Version: k.book.Version()}
 	}
+	err = k.compare(ctx)
 	if err == nil {
 		list, err = k.list(ctx)
 	}
@@ -227,40 +221,37 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 }
 
 func (k *opening) compare(ctx context.Context) error {
-	isClear := func(id JobID) bool { return k.clear[id] }
-	if err := k.book.CatchUp(ctx, isClear); err != nil {
-		return err
+	allowed := sent.Allowance{FreshBudget: k.job.record.FreshBudget, SendKept: k.job.record.SendKept}
+	isClear := func(id JobID) bool {
+		l, found, _ := k.book.Find(id) // Review reports the damage.
+		return k.clear[id] || allowed.FreshBudget && found && l.KnowsKept() && l.Kept == 0
 	}
 	known := map[JobID]int{}
-	err := k.book.Compare(ctx, k.index, isClear, func(m sent.Match) error {
-		if k.clear[m.Job] = m.Known == 0; m.Known > 0 {
+	var withheld error
+	err := k.book.Review(ctx, k.index, allowed, isClear, func(m sent.Match) error {
+		if m.Known > 0 && !allowed.FreshBudget {
 			known[m.Job] = m.Known
+		} else if len(m.Withheld) > 0 {
+			withheld = api.Errorf(Refused, "these documents were not sent, since job %s kept some of them from volunteers: JobOptions.SendKept sends them", m.Job)
 		}
+		k.clear[m.Job] = true // Otherwise the opening ends here.
 		return nil
 	})
-	for _, id := range slices.Collect(maps.Keys(known)) {
-		if err == nil {
-			k.clear[id], err = k.book.Release(ctx, id)
-		}
-		if k.clear[id] {
-			delete(known, id)
-		}
-	}
 	if err == nil && len(known) > 0 {
-		err = &AlreadySent{known}
+		return &AlreadySent{known}
 	}
-	return err
+	return cmp.Or(err, withheld)
 }
 
 // besideOthers compares the job with the others that its client is opening, so that they need not open one at a time.
-func (k *opening) besideOthers(compared *api.Compared) *api.Compared {
+func (k *opening) besideOthers(ctx context.Context, compared *api.Compared) *api.Compared {
 	if compared == nil {
 		return nil
 	}
 	for _, other := range k.beingOpened.Range {
 		if list := other.(sent.List); !k.clear[list.Job] {
 			// If that fails, the other has just opened, and the cluster will have this one compared again.
-			m, err := k.index.Compare(list)
+			m, err := k.index.Compare(ctx, list)
 			k.clear[list.Job] = err == nil && m.Known == 0
 		}
 	}

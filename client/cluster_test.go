@@ -267,13 +267,6 @@ func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Documen
 	}
 }
 
-func contentsOf(docs []Document) (contents [][]byte) {
-	for _, doc := range docs {
-		contents = append(contents, doc.Bytes)
-	}
-	return contents
-}
-
 // corpus returns groups of one to three documents, each of about docBytes.
 func corpus(groups, docBytes int) [][]Document {
 	phrases := []string{"attorney privileged counsel ", "invoice payment due ", "lunch on friday ", "contract agreement clause "}

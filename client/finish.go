@@ -174,8 +174,10 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	}
 	result.Group, result.IDs = before.group, checksumOfIDs(before.ids)
 	result.Module, result.Data = Hash(f.function.Module), Hash(f.function.Data.SHA256)
-	if before.kept && !f.job.HasRoll() && !f.job.Offered() {
-		result.Digests = appendDigests(nil, docs)
+	if before.kept && !f.job.HasRoll() && !f.job.Input().isListed() {
+		if err := f.job.saveValue(keptGroup{before.ids, contentsOf(docs)}, spoolDir, keptGroupFile(before.group)); err != nil {
+			return err
+		}
 	}
 	better := false
 	for i, r := range result.rows(f.job.id) {
@@ -201,11 +203,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 }
 
 func (f *finisher) compute(ctx context.Context, docs []Document) (result localResult, err error) {
-	contents := make([][]byte, len(docs))
-	for i, doc := range docs {
-		contents[i] = doc.Bytes
-	}
-	plain, err := f.program.Run(ctx, contents)
+	plain, err := f.program.Run(ctx, contentsOf(docs))
 	if failure := function.FailureOf(err); err != nil && failure != exchange.Disowned && !errors.Is(err, function.ErrNoRoom) {
 		return localResult{Records: slices.Repeat([]function.Record{{Failure: failure}}, len(docs))}, nil
 	} else if err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 
 	"capline/internal/base/safefile"
@@ -23,9 +22,6 @@ type Scanned struct {
 	Sent, Kept *intake.Input
 	// Fates has each row's. A document of Kept that is left out is only read beside its family.
 	Fates []sent.Fate
-	// Earlier and Files go with the input's Digests.
-	Earlier iter.Seq2[intake.Texts, error]
-	Files   sent.Files
 }
 
 // IsFor reports whether the job was made for this input, on these terms. An input with no Fingerprint fits none.

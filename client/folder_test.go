@@ -69,7 +69,7 @@ func TestNoFlippedBitInTheRecordGoesUnseen(t *testing.T) {
 		data := slices.Clone(sound)
 		data[bit/8] ^= 1 << (bit % 8)
 		must(0, os.WriteFile(j.path(recordFile), data, 0o600))
-		if opened, err := OpenJob(j.dir); err == nil && opened.record != j.record {
+		if opened, err := OpenJob(j.dir); err == nil && !reflect.DeepEqual(opened.record, j.record) {
 			t.Fatalf("this opens: %s", data)
 		}
 	}
@@ -84,7 +84,7 @@ func TestFinishRefusesAChangedDocument(t *testing.T) {
 }
 
 func TestLocalResultsNeverReplaceEachOther(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap)
+	s := submit(t, corpus(4, 60), halfCap, Document{ID: "kept", Bytes: []byte("never sent")})
 	options := FinishOptions{Documents: documentsOf(append(slices.Clone(s.groups), []Document{{Bytes: []byte("never sent")}}))}
 	must(0, s.j.Keep([][]string{{"kept"}}))
 	must(s.c.FinishKept(t.Context(), s.j, options))
@@ -95,7 +95,7 @@ func TestLocalResultsNeverReplaceEachOther(t *testing.T) {
 		t.Errorf("got %v, want %v", s.labels(s.j), want)
 	}
 
-	must(0, s.j.Keep([][]string{{"another"}}))
+	must(0, s.j.saveValue(keptIDs{Groups: [][]string{{"another"}}}, keptFile))
 	if all := s.labels(s.j); all[len(all)-1].State != Pending {
 		t.Errorf("a document that took another's place has %+v", all[len(all)-1])
 	}

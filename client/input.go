@@ -19,14 +19,12 @@ type Input struct {
 	Groups int
 	// All yields the groups in the same order each time. It may reuse its buffers from one group to the next.
 	All iter.Seq2[[]Document, error]
-	// Index, if set, lets the upload begin at once. It needs a Fingerprint. Without it the groups, which are uploaded
+	// Index, if set, is read in place, for the record of sent documents and then for the upload. It needs a Fingerprint.
+	// Without it the groups, which are uploaded
 	// in a secret order, are first sealed into a scratch file in the job's folder.
 	Index Index
 	// Fingerprint, if set, identifies the documents, their IDs and their grouping, for FindUnsubmitted.
 	Fingerprint [32]byte
-	// Digests, if set, yields the DigestOf each document, in any order and as often as asked. Without it an Index
-	// is read once more, before the job opens, to be compared with what was sent before.
-	Digests iter.Seq[Digest]
 	// Scanned is for Capline's own tools.
 	Scanned *Scanned
 }
@@ -67,6 +65,8 @@ type JobOptions struct {
 	DiscardIDs bool
 	// FreshBudget sends documents even if they were sent before. Every owner may then read a further share of those.
 	FreshBudget bool
+	// SendKept are earlier jobs whose kept documents may be sent.
+	SendKept []JobID
 }
 
 // Terms returns what the options ask of the cluster for a job of so many groups. It loads the module, if there

@@ -75,6 +75,7 @@ type jobRecord struct {
 	Fingerprint ident.Hash `json:"input_fingerprint,omitzero"`
 	DiscardIDs  bool       `json:"discard_ids,omitempty"`
 	FreshBudget bool       `json:"fresh_budget,omitempty"`
+	SendKept    []JobID    `json:"send_kept,omitempty"`
 	// Listed is unset for a job that an earlier release made.
 	Listed bool `json:"listed,omitempty"`
 	// A rerun has its documents from Input, and the results that it leaves out from the job that it Completes.
@@ -126,7 +127,7 @@ func NewJob(root string, in Input, options JobOptions) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	record := jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, Listed: true}
+	record := jobRecord{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, SendKept: options.SendKept, Listed: true}
 	var course jobCourse
 	if in.Scanned != nil {
 		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true
@@ -198,8 +199,8 @@ func FindUnsubmitted(root string, in Input, options JobOptions) (found *Job, _ e
 		case j.course.Settled || r.Fingerprint != in.Fingerprint || r.Terms != terms || r.Name != options.Name || r.DiscardIDs != options.DiscardIDs:
 		case j.course.Opened:
 			return j, nil
-		// One that has yet to open goes by its own word on the budget. Earlier releases did not note the opening.
-		case r.FreshBudget == options.FreshBudget || r.Version <= uncheckedVersion && j.Offered():
+		// One that has yet to open goes by its own word on the budget.
+		case r.FreshBudget == options.FreshBudget && slices.Equal(r.SendKept, options.SendKept):
 			if found == nil || j.Offered() {
 				found = j
 			}

@@ -2,53 +2,80 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"slices"
 
 	"capline/internal/customer/sent"
+	"capline/internal/proto/api"
 )
+
+// A keptGroup has the documents of a group that a program keeps. It lies in the spool from when it is run until the job is uploaded.
+type keptGroup struct {
+	IDs   []string `json:"ids"`
+	Texts [][]byte `json:"texts"`
+}
+
+func keptGroupFile(group uint32) string { return fmt.Sprint("kept-", group) }
+
+// isListed reports whether the record's word on the job is fixed.
+func (j *Job) isListed() bool {
+	_, err := os.Stat(j.path(listFile))
+	return err == nil || j.Offered()
+}
 
 // list has what the job sends, and what a program has kept of it. The command has made its job's list already.
 func (k *opening) list(ctx context.Context) (sent.List, error) {
-	kept, err := k.job.keptDigests()
+	j := k.job
+	if _, err := os.Stat(j.path(listFile)); err == nil || j.HasRoll() || j.courseSoFar().Kept == 0 {
+		return j.List(ctx, k.book, k.index, sent.Contents{}, nil)
+	}
+	groups, err := j.keptGroups(nil)
 	if err != nil {
 		return sent.List{}, err
-	} else if len(kept) == 0 {
-		return k.job.List(ctx, k.book, k.index, sent.Contents{}, nil)
 	}
-	fates := slices.Repeat([]sent.Fate{sent.Keep}, len(kept)/digestBytes)
-	for range k.digests {
-		fates = append(fates, sent.Send)
-	}
-	all := func(yield func(Digest) bool) {
-		for d := range unpackDigests(kept, digestBytes) {
-			if !yield(d) {
-				return
+	kept, all := j.keptDocuments(groups), k.documents
+	all.Rows, all.Reader = kept.Rows+all.Rows, func(ctx context.Context) func(uint32) (sent.Document, error) {
+		readKept, readSent := kept.Reader(ctx), k.documents.Reader(ctx)
+		return func(row uint32) (sent.Document, error) {
+			if int(row) < kept.Rows {
+				return readKept(row)
 			}
+			return readSent(row - uint32(kept.Rows))
 		}
-		k.digests(yield)
 	}
-	return k.job.List(ctx, k.book, indexOf(all, nil), sent.Contents{Fates: fates}, nil)
+	texts, err := all.Texts(ctx)
+	if err != nil {
+		return sent.List{}, err
+	}
+	idOf := map[uint64]string{}
+	for _, g := range groups {
+		for _, id := range g.ids {
+			idOf[texts[0]], texts = id, texts[1:]
+		}
+	}
+	for _, text := range texts {
+		if id, isKept := idOf[text]; isKept && text != 0 {
+			return sent.List{}, api.Errorf(Refused, "the job keeps document %q, and would send a copy of it: keep the copy too, or send both", id)
+		}
+	}
+	fates := append(slices.Repeat([]sent.Fate{sent.Keep}, kept.Rows), make([]sent.Fate, k.documents.Rows)...)
+	return j.List(ctx, k.book, sent.NewIndex(all), sent.Contents{Fates: fates}, nil)
 }
 
-// keptDigests has those of the groups of Keep. One that has yet to be run has only its IDs, since its texts were never seen.
-func (j *Job) keptDigests() (packed []byte, _ error) {
-	if j.HasRoll() || j.courseSoFar().Kept == 0 {
-		return nil, nil
-	}
-	local, err := j.localResults()
-	if err != nil {
-		return nil, err
-	}
-	groups, err := j.keptGroups(local)
-	for _, g := range groups {
-		results := local[g.group]
-		if i := slices.IndexFunc(results, func(r localResult) bool { return r.Digests != nil && r.IDs == checksumOfIDs(g.ids) }); i >= 0 {
-			packed = append(packed, results[i].Digests...)
-			continue
+func (j *Job) keptDocuments(groups []groupIDs) sent.Source {
+	return sourceOfGroups(len(groups), func(i int) (int, int64) { return len(groups[i].ids), 0 }, func(context.Context) groupReader {
+		return func(i int) ([][]byte, []byte, error) {
+			var saved keptGroup
+			err := j.loadValue(&saved, spoolDir, keptGroupFile(groups[i].group))
+			if err == nil && !slices.Equal(saved.IDs, groups[i].ids) {
+				err = api.Errorf(Invalid, "%s keeps document %q, which cannot go on record before it is seen: call FinishKept before Submit", j, groups[i].ids[0])
+			}
+			docs := make([]Document, len(saved.IDs))
+			for i, id := range saved.IDs {
+				docs[i].ID = id
+			}
+			return saved.Texts, digestIDs(docs), err
 		}
-		for _, id := range g.ids {
-			packed = appendDigests(packed, []Document{{ID: id}})
-		}
-	}
-	return packed, err
+	})
 }

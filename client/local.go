@@ -55,7 +55,7 @@ func (j *Job) loadValue(value any, names ...string) error {
 
 // Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
 // They are Pending until [Client.FinishKept] or [Client.Finish] has run them. It replaces those of an earlier call.
-// Run them before [Client.Submit], which then puts them on record, so that no later job sends them.
+// [Client.Submit] puts them on record, so that no later job sends them. They must be run before that, and cannot change afterwards.
 func (j *Job) Keep(groups [][]string) error {
 	if j.input != nil {
 		return api.Errorf(Invalid, "%s is a rerun, and has the groups that %s keeps: call Keep on that", j, j.input)
@@ -63,6 +63,13 @@ func (j *Job) Keep(groups [][]string) error {
 		return api.Errorf(Invalid, "a group that is kept needs a document")
 	}
 	return j.locked(func() error {
+		if j.isListed() {
+			listed, err := j.KeptIDs()
+			if err == nil && !slices.EqualFunc(listed, groups, slices.Equal) {
+				err = api.Errorf(Invalid, "what %s keeps is on record already, so a later job could send these: call Keep before Submit", j)
+			}
+			return err
+		}
 		if err := j.saveValue(keptIDs{Groups: append([][]string{}, groups...)}, keptFile); err != nil {
 			return err
 		}
@@ -163,8 +170,6 @@ type localResult struct {
 	Data   Hash `json:"data,omitzero"`
 	// Behind is as in a maker.
 	Behind []JobID `json:"behind,omitempty"`
-	// Digests are those of a group that a program keeps, for the list of a job that has yet to open.
-	Digests []byte `json:"digests,omitempty"`
 }
 
 func checksumOfIDs(ids []string) uint32 { return crc32.ChecksumIEEE([]byte(strings.Join(ids, "\x00"))) }

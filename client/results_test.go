@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -25,9 +26,14 @@ type submitted struct {
 	right   [][]byte
 }
 
-func submit(t *testing.T, groups [][]Document, options JobOptions) submitted {
+func submit(t *testing.T, groups [][]Document, options JobOptions, kept ...Document) submitted {
 	s := submitted{mockCluster: newCluster(t, 1), groups: groups, j: must(NewJob(t.TempDir(), InputOf(groups), options))}
 	s.c = s.client(Options{})
+	for _, doc := range kept {
+		must(0, s.j.Keep([][]string{{doc.ID}}))
+		must(s.c.FinishKept(t.Context(), s.j, FinishOptions{Documents: func(uint32, []string) ([]Document, error) { return kept, nil }}))
+		must(0, os.RemoveAll(s.j.path(localDir))) // It is Pending again.
+	}
 	must(s.c.Submit(t.Context(), s.j, InputOf(groups), nil))
 	s.program = must(s.c.loader.Load(t.Context(), s.j.Terms().Function, s.j.module))
 	for _, docs := range groups {
@@ -195,11 +201,8 @@ func TestAForgedCombineNeverReachesTheSummary(t *testing.T) {
 }
 
 func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing.T) {
-	s := submit(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: functiontest.Example(t)})
+	s := submit(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: functiontest.Example(t)}, Document{ID: "kept", Bytes: []byte("never sent")})
 	all := append(slices.Clone(s.groups), []Document{{ID: "kept", Bytes: []byte("never sent")}})
-	if err := s.j.Keep([][]string{{"kept"}}); err != nil {
-		t.Fatal(err)
-	}
 	s.accept(s.j, GroupTask(0), s.right[0])
 	s.settle(s.j, job.Result{Task: GroupTask(1), Failure: exchange.TimeLimit})
 	options := FinishOptions{Documents: func(group uint32, _ []string) ([]Document, error) { return all[group], nil }}

@@ -41,7 +41,7 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 		return err
 	}
 	defer k.close()
-	if err := k.saveDigests(ctx, in); err != nil {
+	if err := k.saveIDs(ctx, in); err != nil {
 		return err
 	}
 	var mu sync.Mutex
@@ -111,7 +111,7 @@ func (k *packing) eachPack(ctx context.Context, isWanted wanting, use func(ctx c
 // seal builds a pack over buffer and saves its part. earlier is the part of a run that sealed it before, or nil.
 func (k *packing) seal(ctx context.Context, buffer []byte, number int, l pack.Layout, earlier *part) (p *part, data []byte, err error) {
 	if k.source == nil {
-		return nil, nil, api.Errorf(Incomplete, "sealed pack %d in %s is missing or damaged: submit the job again with its input", number, k.job.dir)
+		return nil, nil, k.errNoPack(number)
 	}
 	p, seal := &part{number: number, first: l.First}, k.source.sealer(ctx)
 	sample := sampler{job: k.job}
@@ -138,6 +138,10 @@ func (k *packing) seal(ctx context.Context, buffer []byte, number int, l pack.La
 	}
 	p.Ref = pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: l.Groups}
 	return p, data, k.job.savePart(p)
+}
+
+func (k *packing) errNoPack(number int) error {
+	return api.Errorf(Incomplete, "sealed pack %d in %s is missing or damaged: submit the job again with its input", number, k.job.dir)
 }
 
 // readSpool reads a part's pack over buffer, or returns nil if the spool has no sound copy.

@@ -31,8 +31,8 @@ type source struct {
 	// sealer returns a function for one goroutine, which appends a group's record to dst and tells the part of it.
 	sealer func(context.Context) func(dst []byte, group uint32, p *part) ([]byte, error)
 	close  func()
-	// digests are those of a staged input that brought none. They come from the read that was sealed, since it may allow no other.
-	digests []byte
+	// ids are those of a staged input.
+	ids idDigests
 }
 
 // mayBeOf compares what can be compared without reading an input.
@@ -107,11 +107,9 @@ func (j *Job) stage(ctx context.Context, in Input) (*source, error) {
 	}
 	documents, sizes := make([]uint16, in.Groups), make([]uint32, in.Groups)
 	numbers, whole := j.clusterGroups(), sha256.New()
-	var digests []byte
+	ids := make(idDigests, in.Groups)
 	batches := j.batches(in, func(place int, docs []Document, d *draft) {
-		if in.Digests == nil {
-			digests = appendDigests(digests, docs)
-		}
+		ids[place] = digestIDs(docs)
 		documents[place], sizes[place] = uint16(d.documents), uint32(d.bytes)
 		whole.Write(d.digest[:])
 	})
@@ -134,7 +132,7 @@ func (j *Job) stage(ctx context.Context, in Input) (*source, error) {
 		staged.discard()
 		return nil, err
 	}
-	s := &source{digest: in.Fingerprint, sealer: staged.unstager, close: staged.discard, digests: digests}
+	s := &source{digest: in.Fingerprint, sealer: staged.unstager, close: staged.discard, ids: ids}
 	s.measure = func(place int) (int, int64) { return int(documents[place]), int64(sizes[place]) }
 	if s.digest == [32]byte{} {
 		whole.Sum(s.digest[:0])

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"os"
 	"slices"
 
+	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -120,7 +120,7 @@ func (c *Client) prepare(ctx context.Context, j *Job) (api.Prepared, error) {
 // settle records that there is nothing left to resume, and frees the spool.
 func (j *Job) settle() error {
 	err := j.update(func(course *jobCourse) { course.Settled = true })
-	for _, name := range []string{spoolDir, listFile, digestsFile, exactDigestsFile} {
+	for _, name := range []string{spoolDir, listFile} {
 		err = errors.Join(err, os.RemoveAll(j.path(name)))
 	}
 	return err
@@ -146,9 +146,9 @@ func (c *Client) upload(ctx context.Context, j *Job, in Input, prepared api.Prep
 		if err := k.sampleEarly(ctx); err != nil {
 			return status, err
 		}
-		var digests iter.Seq[Digest]
-		if digests, err = k.digests(ctx, in); err == nil {
-			status, err = c.openUpload(ctx, j, digests, in.Scanned, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+		var documents sent.Source
+		if documents, err = k.documents(in); err == nil {
+			status, err = c.openUpload(ctx, j, documents, hash, func() error { return c.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.renewTicket(ctx)

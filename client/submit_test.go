@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -117,13 +118,14 @@ func submitsEveryGroup(t *testing.T, inputOf func([][]Document) Input) {
 	}
 }
 
-func TestAJobWithDigestsOpensFromItsHeaderBeforeAnyGroupIsRead(t *testing.T) {
+func TestAJobOpensFromItsHeaderBeforeAnyGroupIsSealed(t *testing.T) {
 	m, in := newCluster(t, 1), indexed(fourPacks())
-	in.Digests = slices.Values([]Digest{{Text: 1}})
 	j, first := must(NewJob(t.TempDir(), in, halfCap)), true
 	status := must(m.client(Options{}).Submit(t.Context(), j, in, func(p Progress) {
-		if reads := in.Index.(*index).reads.Load(); first && (reads > 0 || p.Groups > 0 || len(m.opened) == 0) {
-			t.Errorf("at %+v, %d groups were read and %d jobs open", p, reads, len(m.opened))
+		if first {
+			if in.Index.(*index).reads.Store(0); must(j.loadPart(0)) != nil || p.Groups > 0 || len(m.opened) == 0 {
+				t.Errorf("at %+v, a pack was sealed or %d jobs were open", p, len(m.opened))
+			}
 		}
 		first = false
 	}))
@@ -192,7 +194,7 @@ func TestAJobThatEndedDuringItsUploadGivesItsLabelsAndThenAllItsIDs(t *testing.T
 func TestTheFolderIsPrivateAndHoldsNoDocumentText(t *testing.T) {
 	in := InputOf(corpus(10, 100))
 	j := must(NewJob(t.TempDir(), in, halfCap))
-	if reopened := must(OpenJob(j.Dir())); reopened.record != j.record {
+	if reopened := must(OpenJob(j.Dir())); !reflect.DeepEqual(reopened.record, j.record) {
 		t.Error("the secret was not saved before anything else happened")
 	}
 	if err := j.Seal(t.Context(), in, nil); err != nil {

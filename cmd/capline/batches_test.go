@@ -96,15 +96,18 @@ func TestDocumentsThatWereSentTwiceCountOnceInAMatter(t *testing.T) {
 func TestAFamilyThatWasKeptStaysKeptAfterItsJobEndsUnread(t *testing.T) {
 	t.Parallel()
 	p, texts := newCluster(t), numbered(0, 200)
-	p.ok("cancel", p.ok("submit", exportOf(t, texts[:40], firstAreKin(30)), "--cap", "50%", "--large-families", "local"))
+	first := p.ok("submit", exportOf(t, texts[:40], firstAreKin(30)), "--cap", "50%", "--large-families", "local")
+	p.ok("cancel", first)
+	keepers := []string{"--send-kept", first}
 	submit := []string{"submit", exportOf(t, texts, firstAreKin(30)), "--cap", "50%", "--only-new"}
 	for _, who := range []person{p, p, loggedIn(t, p.ok("login", "--share"))} {
 		got := ask[submitted](who, submit...)
+		keepers = append(keepers, "--send-kept", got.ID.String())
 		if who.ok("cancel", got.ID.String()); got.Local != 30 || got.Documents != 170 {
 			t.Errorf("it sent %d and kept %d", got.Documents, got.Local)
 		}
 	}
-	if got := ask[submitted](p, append(submit, "--large-families", "accept")...); got.Documents != 200 {
-		t.Errorf("told to accept the family, it sent %d", got.Documents)
+	if got := ask[submitted](p, append(submit, keepers...)...); got.Documents != 200 {
+		t.Errorf("told to send the family, it sent %d", got.Documents)
 	}
 }

@@ -249,9 +249,11 @@ func (w worker) awaitState(state string) {
 const marker = "zebrafish-marmalade"
 
 // documents returns seeded texts, which the built-in classifier and the example give several labels.
-func documents(n int) []string {
+func documents(n int) []string { return documentsFrom(0, n) }
+
+func documentsFrom(seed, n int) []string {
 	vocabulary := strings.Fields("attorney privileged invoice payment contract confidential birthday dinner meeting merger the a of report")
-	random, texts := rand.New(rand.NewPCG(5, 17)), make([]string, n)
+	random, texts := rand.New(rand.NewPCG(5+uint64(seed), 17)), make([]string, n)
 	for i := range texts {
 		words := []string{marker}
 		for range 1 + random.IntN(12) {

@@ -25,7 +25,7 @@ type exposure struct{ Most, Of client.Size }
 
 // numbered returns different texts, whose numbers start at first.
 func numbered(first, n int) []string {
-	texts := documents(n)
+	texts := documentsFrom(first, n) // Under the same ID, another number alone makes no new document.
 	for i := range texts {
 		texts[i] += fmt.Sprint(" number ", first+i)
 	}

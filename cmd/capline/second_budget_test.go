@@ -50,14 +50,6 @@ func TestAnInputThatCanBeReadOnlyOnceIsStillKnown(t *testing.T) {
 			t.Errorf("a stream was sent twice (sealed first: %v)", sealFirst)
 		}
 	}
-
-	in := groupsOf([]string{"a new text"})
-	in.Digests = cursorOver([]client.Digest{client.DigestOf(client.Document{Bytes: []byte("a new text")})})
-	for range 2 {
-		if err := submit(in, false); client.CodeOf(err) != client.Invalid {
-			t.Errorf("digests that run dry gave %v", err)
-		}
-	}
 }
 
 // loseRegister stops the cluster, and restores it without the register.

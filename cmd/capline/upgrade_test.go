@@ -132,6 +132,11 @@ func (k keepsake) checkRestart() {
 	if status := ask[jobStatus](customer, "status", "halfway"); len(status.Overruns) != 1 {
 		t.Errorf("a merge does not see what was read before the upgrade: %+v", status)
 	}
+	if k.release == "7781b03.zip" { // Its fresh budgets have no receipts. This is the changelog's upgrade step.
+		customer.exits(6, "not known to have succeeded", "submit", folderOf(t, documents(20)), "--cap", "100%", "--fresh-budget")
+		customer.ok("delete", "ended", "--yes", "--with-reruns")
+		customer.ok("delete", "halfway", "--yes")
+	}
 	checkLikeLocalRun(customer, 20, folderOf(t, documents(20)))
 }
 

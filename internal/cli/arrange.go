@@ -46,6 +46,8 @@ type jobFlags struct {
 	input inputFlags
 	terms termsFlags
 	large treatment
+	// sendCopiesOf has the IDs of kept documents whose texts are no secret.
+	sendCopiesOf []string
 	// groupSizeGiven reports whether the user chose the size of groups.
 	groupSizeGiven func() bool
 }
@@ -54,6 +56,7 @@ func (f *jobFlags) addTo(cmd *cobra.Command) {
 	f.input.addTo(cmd)
 	f.terms.addTo(cmd)
 	cmd.Flags().Var(&f.large, "large-families", "for a family that alone is over the cap's share of the documents: split, local (run it on this machine) or accept")
+	cmd.Flags().StringArrayVar(&f.sendCopiesOf, "send-copies-of", nil, "send the copies of the kept document with this `ID`, such as a placeholder; may be repeated")
 	f.input.options.SplitOversized = true // arrange refuses such a family with the other large ones.
 	f.groupSizeGiven = func() bool { return cmd.Flags().Changed("docs-per-group") }
 }
@@ -74,13 +77,7 @@ func (r *arrangement) input(ctx context.Context) client.Input {
 	return client.Input{
 		Groups: r.sent.Groups, Index: r.sent, All: r.sent.All(ctx),
 		Fingerprint: sha256.Sum256(slices.Concat(r.sent.Fingerprint[:], r.kept.Fingerprint[:])),
-		Digests: func(yield func(client.Digest) bool) {
-			digestsOf(r.whole, r.isSent)(func(d intake.Digest) bool { return yield(client.Digest{Text: d.Text, ID: d.ID}) })
-		},
-		Scanned: &client.Scanned{
-			Sent: r.sent, Kept: r.kept, Fates: r.fates,
-			Earlier: r.whole.EarlierTexts(ctx, r.isSent), Files: sent.FilesOf(ctx, r.whole, r.isSent),
-		},
+		Scanned:     &client.Scanned{Sent: r.sent, Kept: r.kept, Fates: r.fates},
 	}
 }
 
@@ -128,11 +125,11 @@ func tryHere(in *intake.Input) string {
 
 // arrange groups an input so that the cap, which counts groups, also means something in documents.
 // It takes over fates, which has one for each row.
-func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
+func (a *app) arrange(ctx context.Context, in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
 	r := &arrangement{whole: in, fates: fates}
 	asked := slices.Clone(fates)
 	r.smallestCap = func(terms client.Terms, plan client.Plan) jobtext.Cap {
-		return a.smallestCap(in, asked, flags, options, terms, plan)
+		return a.smallestCap(ctx, in, asked, flags, options, terms, plan)
 	}
 	sending := r.count(sent.Send)
 	beside := keepFamiliesWhole(in, fates, flags.large)
@@ -148,7 +145,7 @@ func (a *app) arrange(in *intake.Input, fates []sent.Fate, flags jobFlags, optio
 		a.notef("A group's result has room for %s of this function, so groups are that small.", words.Count(room, "record"))
 		grouping.DocsPerGroup = room
 	}
-	if err := a.treatLargeFamilies(in, r, &grouping, flags.large, options.Cap, room); err != nil {
+	if err := a.treatLargeFamilies(ctx, in, r, &grouping, flags, options.Cap, room); err != nil {
 		return nil, err
 	}
 	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
@@ -203,7 +200,8 @@ func (a *app) quiet() *app {
 }
 
 // treatLargeFamilies deals with those that are over the cap's share, or have more documents than a result has room for.
-func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *intake.Grouping, chosen treatment, limit client.Share, room int) error {
+func (a *app) treatLargeFamilies(ctx context.Context, in *intake.Input, r *arrangement, grouping *intake.Grouping, flags jobFlags, limit client.Share, room int) error {
+	chosen := flags.large
 	for {
 		documents := r.count(sent.Send)
 		// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
@@ -236,7 +234,11 @@ func (a *app) treatLargeFamilies(in *intake.Input, r *arrangement, grouping *int
 		for _, family := range large {
 			rows = append(rows, family.Rows...)
 		}
-		a.keepWithCopies(in, r.fates, rows)
+		texts, err := secretTexts(ctx, in, flags.sendCopiesOf)
+		if err != nil {
+			return err
+		}
+		a.keepWithCopies(in, texts, r.fates, rows)
 	}
 }
 

@@ -1,8 +1,9 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"capline/internal/base/words"
@@ -10,61 +11,34 @@ import (
 	"capline/internal/customer/sent"
 )
 
-// mostFamilies is how many may have a text that is still a kept family's own. A placeholder or a logo is in far more,
-// and would keep much of the input.
-const mostFamilies = 10
-
-// commonTexts returns those texts of some rows that more than mostFamilies families have, and how many do.
-func commonTexts(in *intake.Input, rows []uint32) map[uint64]int {
-	if len(rows) == 0 {
-		return nil
+// secretTexts returns each row's text as a number. That is zero for a blank one, and for those whose copies the customer lets go.
+func secretTexts(ctx context.Context, in *intake.Input, sendCopiesOf []string) ([]uint64, error) {
+	texts, err := sent.SourceOf(in).Texts(ctx)
+	if err != nil {
+		return nil, err
 	}
-	families, last := map[uint64]int{}, map[uint64]int{}
-	for _, row := range rows {
-		last[in.Digest(row).Text] = -1
+	isLetGo := map[uint64]bool{}
+	for _, id := range sendCopiesOf {
+		row, wanted := uint32(0), intake.DigestOfID([]byte(id))
+		for row < in.Rows() && in.Digest(row).ID != wanted {
+			row++
+		}
+		if row == in.Rows() {
+			return nil, usageErrorf("the input has no document %q for --send-copies-of", id)
+		}
+		isLetGo[texts[row]] = true
 	}
-	delete(last, 0)
-	for i, family := range in.LargeFamilies(1, nil) {
-		for _, row := range family.Rows {
-			text := in.Digest(row).Text
-			if seen, isWanted := last[text]; isWanted && seen != i {
-				families[text], last[text] = families[text]+1, i
-			}
+	for row, text := range texts {
+		if isLetGo[text] {
+			texts[row] = 0
 		}
 	}
-	maps.DeleteFunc(families, func(_ uint64, count int) bool { return count <= mostFamilies })
-	return families
-}
-
-// withoutCommon returns the rows whose texts are not common.
-func withoutCommon(in *intake.Input, rows []uint32) []uint32 {
-	common := commonTexts(in, rows)
-	return slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return common[in.Digest(row).Text] > 0 })
-}
-
-// noteCommon names each common text by the first of rows that has it.
-func (a *app) noteCommon(in *intake.Input, rows []uint32) {
-	const shown = 10
-	common, lines := commonTexts(in, rows), ""
-	texts := len(common)
-	for _, row := range rows {
-		if text := in.Digest(row).Text; common[text] > 0 && texts-len(common) < shown {
-			id, _, _ := in.Names(row) // An input that has changed is reported when it is sent.
-			lines += fmt.Sprintf("\n  that of document %q, in %s families", id, words.Number(common[text]))
-			delete(common, text)
-		}
-	}
-	if texts > 0 {
-		a.notef("Not keeping the copies of %s that a kept family shares with many others, as it would a placeholder:%s", words.Count(texts, "text"), lines)
-	}
+	return texts, nil
 }
 
 // keepWithCopies keeps on this machine the rows of families that no owner may read, and so also every other
-// document that has one of their texts, with its own family. Common texts keep nothing else.
-func (a *app) keepWithCopies(in *intake.Input, fates []sent.Fate, rows []uint32) {
-	if len(rows) == 0 {
-		return
-	}
+// document that has one of their secretTexts, with its own family.
+func (a *app) keepWithCopies(in *intake.Input, texts []uint64, fates []sent.Fate, rows []uint32) {
 	keep := func(row uint32) (changed int) {
 		if fates[row] != sent.Send {
 			return 0
@@ -72,19 +46,19 @@ func (a *app) keepWithCopies(in *intake.Input, fates []sent.Fate, rows []uint32)
 		fates[row] = sent.Keep
 		return 1
 	}
-	texts := map[uint64]bool{}
+	var originals []uint32
+	copies := map[uint64]int{}
 	for _, row := range rows {
 		keep(row)
+		if _, isSeen := copies[texts[row]]; !isSeen && texts[row] != 0 {
+			copies[texts[row]], originals = 0, append(originals, row)
+		}
 	}
-	a.noteCommon(in, rows)
-	for _, row := range withoutCommon(in, rows) {
-		texts[in.Digest(row).Text] = true
-	}
-	delete(texts, 0) // A blank document has nothing to expose.
 	others, isCopy := 0, map[uint32]bool{}
 	for row := range in.Rows() {
-		if texts[in.Digest(row).Text] && keep(row) > 0 {
-			others, isCopy[row] = others+1, true
+		if _, isKept := copies[texts[row]]; isKept && fates[row] == sent.Send {
+			others, isCopy[row] = others+keep(row), true
+			copies[texts[row]]++
 		}
 	}
 	if others == 0 {
@@ -97,5 +71,14 @@ func (a *app) keepWithCopies(in *intake.Input, fates []sent.Fate, rows []uint32)
 			}
 		}
 	}
-	a.notef("Keeping on this machine %s as well, for a text that they or their families share with a kept family.", words.Count(others, "document"))
+	const shown = 10
+	slices.SortStableFunc(originals, func(a, b uint32) int { return cmp.Compare(copies[texts[b]], copies[texts[a]]) })
+	lines := ""
+	for _, row := range originals[:min(len(originals), shown)] {
+		if id, _, _ := in.Names(row); copies[texts[row]] > 0 { // An input that has changed is reported when it is sent.
+			lines += fmt.Sprintf("\n  that of document %q, in %s more", id, words.Number(copies[texts[row]]))
+		}
+	}
+	a.notef("Keeping on this machine %s as well, for a text that they or their families share with a kept family:%s\n"+
+		"If one is no secret, such as a placeholder, --send-copies-of with that document's ID sends its copies.", words.Count(others, "document"), lines)
 }

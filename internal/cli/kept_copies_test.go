@@ -2,12 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
 	"capline/client"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 )
 
 func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
@@ -37,44 +37,73 @@ func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
 	}
 }
 
-// sendsAfterKeep counts what a batch of 40 sends, after a program has sent 20 of them and kept 10.
-func sendsAfterKeep(t *testing.T, steps ...string) int {
-	firm, matter := newIdleCustomer(t), matterOf(t, 40)
+func TestWhatAProgramKeepsIsOnRecordByItsTextsBeforeItsJobOpens(t *testing.T) {
+	firm, root := newIdleCustomer(t), t.TempDir()
 	c := must.Get(client.New(strings.TrimSpace(firm.run(exitOK, "login", "--share")), client.Options{}))
 	defer c.Close()
 	var groups [][]client.Document
 	var kept [][]string
 	for i := range 30 {
-		if groups = append(groups, []client.Document{{ID: fmt.Sprint(i, ".txt"), Bytes: fmt.Append(nil, "letter ", i)}}); i >= 20 {
+		if groups = append(groups, []client.Document{{ID: fmt.Sprint("row ", i), Bytes: fmt.Append(nil, "letter ", i)}}); i >= 20 {
 			kept = append(kept, []string{groups[i][0].ID})
 		}
 	}
-	in := client.InputOf(groups[:20])
-	job := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100)}))
-	for _, step := range steps {
-		switch step {
-		case "keep":
-			noError(t, job.Keep(kept))
-		case "run":
-			must.Get(c.FinishKept(t.Context(), job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }}))
-		case "submit":
-			must.Get(c.Submit(t.Context(), job, in, nil))
+	jobOf := func(sent int, options client.JobOptions) (*client.Job, func() error) {
+		in := client.InputOf(groups[:sent])
+		options.Cap = client.Percent(100)
+		job := must.Get(client.NewJob(root, in, options))
+		return job, func() error { _, err := c.Submit(t.Context(), job, in, nil); return err }
+	}
+	run := func(job *client.Job) {
+		must.Get(c.FinishKept(t.Context(), job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) {
+			return groups[20+group-job.Terms().Groups], nil
+		}}))
+	}
+	expect := func(err error, words string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), words) {
+			t.Fatalf("got %v, want %q", err, words)
 		}
 	}
-	return firm.submit(matter, "--cap", "100%", "--only-new").Documents
-}
+	withCopy, submit := jobOf(21, client.JobOptions{})
+	noError(t, withCopy.Keep(kept))
+	run(withCopy)
+	expect(submit(), `keeps document "row 20", and would send a copy`)
 
-func TestWhatAProgramKeptIsOnRecord(t *testing.T) {
-	for _, steps := range [][]string{{"keep", "run", "submit"}, {"keep", "submit", "run"}, {"keep", "submit", "run", "submit"}, {"keep", "submit"}} {
-		if sends := sendsAfterKeep(t, steps...); sends != 10 {
-			t.Errorf("after %v, %d were sent", steps, sends)
-		}
+	job, submit := jobOf(20, client.JobOptions{})
+	noError(t, job.Keep(kept))
+	expect(submit(), "call FinishKept before Submit")
+	run(job)
+	noError(t, submit())
+	noError(t, job.Keep(kept))
+	expect(job.Keep(append(kept, []string{"late"})), "call Keep before Submit")
+	if batch := firm.submit(matterOf(t, 40), "--cap", "100%", "--only-new"); batch.Documents != 10 {
+		t.Errorf("under other IDs, %d were sent", batch.Documents)
 	}
+
+	must.Get(c.Cancel(t.Context(), job.ID()))
+	_, submit = jobOf(30, client.JobOptions{FreshBudget: true})
+	expect(submit(), "JobOptions.SendKept")
+	var all []client.JobID
+	for _, status := range must.Get(c.Jobs(t.Context())) {
+		all = append(all, status.ID)
+	}
+	_, submit = jobOf(30, client.JobOptions{FreshBudget: true, SendKept: all})
+	noError(t, submit())
 }
 
-func TestWhatAProgramKeptOnlyAfterItsSubmitIsOnRecord(t *testing.T) {
-	sends := sendsAfterKeep(t, "submit", "keep", "run")
-	knownbugs.Expect(t, "kept-by-a-program-after-submit", sends > 10, fmt.Sprintf("%d were sent", sends))
+func TestOnlyTheFlagThatNamesItsJobSendsAKeptFamily(t *testing.T) {
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "BOARD", 50)
+	keeper := firm.submit(append(keepingLarge, input)...).ID.String()
+	firm.run(exitOK, "cancel", keeper)
+	var advised []string
+	for _, flags := range []string{"--large-families accept", "--large-families split", "--fresh-budget"} {
+		said := firm.run(exitHeld, append(strings.Fields("submit "+flags), input, "--cap", "100%")...)
+		advised = strings.Fields(regexp.MustCompile(`--send-kept \w+`).FindString(said))
+	}
+	if job := firm.submit(append(advised, input, "--cap", "100%")...); job.Documents != 100 {
+		t.Errorf("with %v, %d were sent", advised, job.Documents)
+	}
 }
 
 // sharingAText has a large family and 100 of two documents each, of which so many have one of its texts.
@@ -84,16 +113,19 @@ func sharingAText(t *testing.T, families int) []string {
 			family = fmt.Sprint("F", row/2)
 		}
 		if row == 5 || row >= 400 && row < 400+2*families && row%2 == 1 {
-			text = "Document produced in native format."
+			text = "Document produced in" + strings.Repeat(" ", 1+row%3) + "native format."
 		}
 		return family, text
 	})}, keepingLarge...)
 }
 
-func TestAPlaceholderInAKeptFamilyKeepsNoOtherFamily(t *testing.T) {
+func TestACommonTextOfAKeptFamilyIsSentOnlyIfAFlagNamesIt(t *testing.T) {
 	cluster := newIdleCustomer(t)
-	for families, kept := range map[int]int{mostFamilies - 1: 400 + 2*(mostFamilies-1), mostFamilies: 400, 100: 400} {
+	for families, kept := range map[int]int{9: 418, 20: 440, 21: 400, 100: 400} {
 		firm, args := cluster.another(families), sharingAText(t, families)
+		if kept == 400 {
+			args = append(args, "--send-copies-of", "D5")
+		}
 		first := firm.submit(args...)
 		if first.Local != kept || firm.submit(args...).ID != first.ID {
 			t.Errorf("in %d families: %d were kept, or the repeat gave another job", families, first.Local)
@@ -103,9 +135,4 @@ func TestAPlaceholderInAKeptFamilyKeepsNoOtherFamily(t *testing.T) {
 			t.Errorf("in %d families: once the job was cancelled, %d were kept", families, again.Local)
 		}
 	}
-}
-
-func TestACommonTextOfAKeptFamilyIsNotSent(t *testing.T) {
-	job := newIdleCustomer(t).submit(sharingAText(t, 20)...)
-	knownbugs.Expect(t, "common-text-of-a-kept-family", job.Local == 400, "20 copies were sent")
 }

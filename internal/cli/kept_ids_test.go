@@ -28,7 +28,7 @@ func TestWhatTheLastReleaseKeptIsKeptByABatchWithNothingElseOfItsJob(t *testing.
 		deleted        bool
 		family         string
 		members, local int
-	}{{false, "F", 50, 50}, {true, "F", 50, 50}, {false, "", 50, 50}, {false, "F", 20, 20}, {false, "", 20, 0}} {
+	}{{false, "F", 50, 50}, {true, "F", 50, 50}, {false, "", 50, 50}, {false, "F", 20, 20}, {false, "", 20, 20}} {
 		firm := cluster.another(i)
 		job := firm.submitWith(release, batch("F", 50, "A", 50)...)
 		if c.deleted {

@@ -58,7 +58,7 @@ func (a *app) planCommand() *cobra.Command {
 					return err
 				}
 				defer func() { _ = in.Close() }() // It was only read.
-				if arranged, err = a.arrange(in, make([]sent.Fate, in.Documents), flags, options); err != nil {
+				if arranged, err = a.arrange(cmd.Context(), in, make([]sent.Fate, in.Documents), flags, options); err != nil {
 					return err
 				}
 				groups = arranged.sent.Groups

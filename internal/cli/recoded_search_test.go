@@ -2,13 +2,11 @@ package cli
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 )
 
 // resavedExport sends a misread export, and returns the arguments for it as UTF-8, with its first rows edited.
@@ -26,26 +24,20 @@ func resavedExport(t *testing.T, submit func(args []string), words, rows, edited
 
 func TestRecodedRowsAreKnownAfterManyEditedOnes(t *testing.T) {
 	cluster := newIdleCustomer(t)
-	for i, c := range []struct{ words, rows, edited int }{{1, 400, 300}, {1000, 20, 10}} {
+	for i, c := range []struct{ words, rows, edited int }{{1, 400, 300}, {1000, 20, 10}, {1000, 40, 39}} {
 		firm := cluster.another(i)
 		args := resavedExport(t, func(args []string) { firm.submit(args...) }, c.words, c.rows, c.edited)
-		if got := firm.submit(args...); got.Known != c.rows-c.edited {
-			t.Errorf("%+v: %d were known", c, got.Known)
+		if got := firm.submit(args...); got.Local != c.rows-c.edited {
+			t.Errorf("%+v: %d were known", c, got.Local)
 		}
 	}
-}
-
-func TestKnownARecodedRowIsNewAmongEditedOnes(t *testing.T) {
-	firm := newIdleCustomer(t)
-	known := firm.submit(resavedExport(t, func(args []string) { firm.submit(args...) }, 1000, 40, 39)...).Known
-	knownbugs.Expect(t, "misread-export-under-new-ids", known == 0, fmt.Sprint(known, " of 40 rows were known, where one was unchanged"))
 }
 
 func TestARowIsKnownWhicheverBytesItsReadingLost(t *testing.T) {
 	const text = "商品の製造は行いません。" // Shift-JIS has 81, 8D, 8F and 90 in it, which Windows-1252 lacks.
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{text, "utf-8", ""}.args(t, 20)...)
-	if got := firm.submit(encodedExport{text, "shift_jis", "windows-1252"}.args(t, 50)...); got.Known != 20 {
-		t.Errorf("%d were known, and %d sent", got.Known, got.Documents)
+	if got := firm.submit(encodedExport{text, "shift_jis", "windows-1252"}.args(t, 50)...); got.Local != 20 {
+		t.Errorf("%d were known, and %d sent", got.Local, got.Documents)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 )
 
 // An encodedExport has a text, which it is saved in one charset with, and read under another.
@@ -31,20 +30,20 @@ func TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder(t *testing.T) {
 	cluster := newIdleCustomer(t)
 	for i, c := range []struct {
 		first, second encodedExport
-		known, local  int
+		known         int
 	}{
-		{encodedExport{japanese, "shift_jis", "shift_jis"}, encodedExport{japanese, "shift_jis", advised}, 20, 0},
-		{encodedExport{japanese, "shift_jis", advised}, encodedExport{japanese, "utf-8", ""}, 20, 0},
-		{encodedExport{japanese, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 20, 0},
-		{encodedExport{russian, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 0, 0},
-		{encodedExport{russian, "windows-1251", advised}, encodedExport{russian, "utf-8", advised}, 20, 0},
-		{encodedExport{russian, "koi8-r", "raw"}, encodedExport{russian, "utf-8", ""}, 20, 0},
-		{encodedExport{russian, "utf-8", ""}, encodedExport{russian, "windows-1251", advised}, 20, 0},
-		{encodedExport{"Müller", advised, advised}, encodedExport{russian, "utf-8", ""}, 0, 0},
+		{encodedExport{japanese, "shift_jis", "shift_jis"}, encodedExport{japanese, "shift_jis", advised}, 20},
+		{encodedExport{japanese, "shift_jis", advised}, encodedExport{japanese, "utf-8", ""}, 20},
+		{encodedExport{japanese, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 20},
+		{encodedExport{russian, "utf-8", ""}, encodedExport{japanese, "shift_jis", advised}, 0},
+		{encodedExport{russian, "windows-1251", advised}, encodedExport{russian, "utf-8", advised}, 20},
+		{encodedExport{russian, "koi8-r", "raw"}, encodedExport{russian, "utf-8", ""}, 20},
+		{encodedExport{russian, "utf-8", ""}, encodedExport{russian, "windows-1251", advised}, 20},
+		{encodedExport{"Müller", advised, advised}, encodedExport{russian, "utf-8", ""}, 0},
 	} {
 		firm := cluster.another(i)
 		firm.submit(c.first.args(t, 20)...)
-		if got := firm.submit(c.second.args(t, 50)...); got.Known != c.known || got.Local != c.local {
+		if got := firm.submit(c.second.args(t, 50)...); got.Documents != 50-c.known {
 			t.Errorf("%+v: %d were known, and %d kept", c, got.Known, got.Local)
 		}
 	}
@@ -100,9 +99,11 @@ func TestALoneSignMakesNoOtherMatterKnown(t *testing.T) {
 	}
 }
 
-func TestKnownAnExportThatIsMisreadInTwoEncodingsIsNew(t *testing.T) {
+func TestAnExportThatIsMisreadInTwoEncodingsIsKnown(t *testing.T) {
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{"Договор", "windows-1251", "windows-1252"}.args(t, 20)...)
 	sent := firm.submit(encodedExport{"Договор", "koi8-r", "windows-1252"}.args(t, 30)...).Documents
-	knownbugs.Expect(t, "misread-export-under-new-ids", sent > 10, fmt.Sprint(sent, " texts were sent, of which 10 were new"))
+	if sent != 10 {
+		t.Errorf("%d texts were sent, of which 10 were new", sent)
+	}
 }

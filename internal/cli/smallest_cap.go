@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"slices"
 
 	"capline/client"
@@ -10,7 +11,7 @@ import (
 )
 
 // smallestCap judges each cap by the input as it is arranged under that cap. fates are as they were before any arranging.
-func (a *app) smallestCap(in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, terms client.Terms, plan client.Plan) jobtext.Cap {
+func (a *app) smallestCap(ctx context.Context, in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions, terms client.Terms, plan client.Plan) jobtext.Cap {
 	quiet, last, asked, hasLargeFamily := a.quiet(), terms, options.Cap.Fraction(), false
 	return jobtext.SmallestCap(terms, plan, func(t client.Terms, steps int) bool {
 		options.Cap, options.MergeMargin = client.Percent(100*float64(steps)/jobtext.CapSteps), t.MergeMargin
@@ -20,7 +21,7 @@ func (a *app) smallestCap(in *intake.Input, fates []sent.Fate, flags jobFlags, o
 		if !mayShrink && !t.RunsNow(plan.Owners, plan.OwnersOffline) || hasLargeFamily && options.Cap.Fraction() < asked {
 			return false
 		}
-		r, err := quiet.arrange(in, slices.Clone(fates), flags, options)
+		r, err := quiet.arrange(ctx, in, slices.Clone(fates), flags, options)
 		if err != nil {
 			hasLargeFamily = true
 			return false

@@ -137,7 +137,7 @@ func TestNoKeyLeavesBeforeTheRegisterHasTheJob(t *testing.T) {
 	mend := r.block("register")
 	impatient := connect(t, r.CustomerToken)
 	impatient.Caller().Patience = time.Second
-	waiting, err := client.NewJob(t.TempDir(), documents(rigGroups), client.JobOptions{Cap: client.Percent(25)})
+	waiting, err := client.NewJob(t.TempDir(), documents(rigGroups), client.JobOptions{FreshBudget: true, Cap: client.Percent(25)})
 	check(t, err)
 	if _, err := impatient.Submit(t.Context(), waiting, documents(rigGroups), nil); api.CodeOf(err) != api.Unavailable || r.keysSeen(waiting.ID()) > 0 {
 		t.Fatalf("%d keys left, and the submit gave %v", r.keysSeen(waiting.ID()), err)

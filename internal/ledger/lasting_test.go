@@ -130,7 +130,7 @@ func TestAJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBud
 	r := newRig(t, localcluster.Options{})
 	r.startMachines(invite(t, r.operator, 3))
 	backup := r.backUp()
-	job, err := client.NewJob(t.TempDir(), documents(rigGroups/10), client.JobOptions{Cap: client.Percent(100)})
+	job, err := client.NewJob(t.TempDir(), documents(rigGroups/10), client.JobOptions{FreshBudget: true, Cap: client.Percent(100)})
 	check(t, err)
 	_, err = r.customer.Submit(t.Context(), job, documents(rigGroups/10), nil)
 	check(t, err)

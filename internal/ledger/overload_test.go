@@ -117,7 +117,7 @@ func TestOfManySubmitsAtOnceExactlyThoseThatFitGetIn(t *testing.T) {
 	const groups, submits, fit = 120_000, 12, 6
 	var customers sync.WaitGroup
 	for range submits {
-		job, err := client.NewJob(t.TempDir(), documents(groups), client.JobOptions{Cap: client.Percent(0.5), Checks: 4})
+		job, err := client.NewJob(t.TempDir(), documents(groups), client.JobOptions{FreshBudget: true, Cap: client.Percent(0.5), Checks: 4})
 		check(t, err)
 		customers.Go(func() {
 			if _, err := r.customer.Submit(t.Context(), job, documents(groups), nil); err != nil && client.CodeOf(err) != client.Refused {
@@ -135,7 +135,7 @@ func TestAJobWhoseResultsWouldFillTheLedgersIsRefusedAndAnAdmittedOneFinishes(t 
 	r := newRig(t, smallLedgers)
 	modest := r.open(20_000, client.JobOptions{Cap: client.Percent(100), NoCombine: true})
 	undeclared := functiontest.Tiny{Text: `{"abi": 1, "combine": true}`}.Assemble()
-	hog, err := client.NewJob(t.TempDir(), documents(200_000), client.JobOptions{Cap: client.Percent(100), NoCombine: true, Module: undeclared})
+	hog, err := client.NewJob(t.TempDir(), documents(200_000), client.JobOptions{FreshBudget: true, Cap: client.Percent(100), NoCombine: true, Module: undeclared})
 	check(t, err)
 	if _, err := r.customer.Submit(t.Context(), hog, documents(200_000), nil); client.CodeOf(err) != client.Refused || !strings.Contains(err.Error(), "--result-bytes") {
 		t.Errorf("a job with results too large gave %v", err)

@@ -16,7 +16,6 @@ import (
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/clustertest"
-	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -163,10 +162,9 @@ func (r *rig) grantedSince(job ident.Job, moment time.Time) bool {
 	return r.lastAsked[job].After(moment)
 }
 
-// documents are on record as other ones each time, so that one customer may run many jobs of them.
+// documents are the same each time, so that a customer needs a fresh budget for each job of them.
 func documents(groups int) client.Input {
-	unique := api.NewSecret()
-	return client.Input{Groups: groups, Digests: slices.Values([]client.Digest{client.DigestOf(client.Document{Bytes: unique[:]})}), All: func(yield func([]client.Document, error) bool) {
+	return client.Input{Groups: groups, All: func(yield func([]client.Document, error) bool) {
 		for i := range groups {
 			if id := strconv.Itoa(i); !yield([]client.Document{{ID: id, Bytes: []byte(id)}}, nil) {
 				return
@@ -176,7 +174,7 @@ func documents(groups int) client.Input {
 }
 
 func (r *rig) submit(ctx context.Context) (*client.Job, error) {
-	job, err := client.NewJob(r.t.TempDir(), documents(rigGroups), client.JobOptions{Cap: client.Percent(100 * rigCap)})
+	job, err := client.NewJob(r.t.TempDir(), documents(rigGroups), client.JobOptions{FreshBudget: true, Cap: client.Percent(100 * rigCap)})
 	if err == nil {
 		_, err = r.customer.Submit(ctx, job, documents(rigGroups), nil)
 	}

@@ -130,7 +130,7 @@ func TestLiarsCannotStoreAResultOfAnotherSize(t *testing.T) {
 			return result, failure, true
 		}}
 	})
-	job := r.runToEnd(documents(rigGroups), client.JobOptions{Cap: client.Percent(100)})
+	job := r.runToEnd(documents(rigGroups), client.JobOptions{FreshBudget: true, Cap: client.Percent(100)})
 	function, seen := job.Terms().Function, 0
 	for _, from := range []client.Task{client.GroupTask(0), client.CombineTask(0)} {
 		for result, err := range r.customer.SealedResults(t.Context(), job.ID(), from) {
@@ -162,7 +162,7 @@ func TestJustTheLabelsThatOneOwnerMadeAndCheckedAreUncheckedAfterAMerge(t *testi
 			return r.attempt(ctx, job, task, run)
 		}}
 	})
-	job := r.runToEnd(documents(rigGroups), client.JobOptions{Cap: client.Percent(100 * rigCap), NoCombine: true})
+	job := r.runToEnd(documents(rigGroups), client.JobOptions{FreshBudget: true, Cap: client.Percent(100 * rigCap), NoCombine: true})
 	var names []string
 	for owner := range merged {
 		names = append(names, fmt.Sprint("owner-", owner))
@@ -262,7 +262,7 @@ func TestAModuleCountsInItsCustomersQuota(t *testing.T) {
 	check(t, r.operator.SetQuota(t.Context(), client.QuotaRequest{Stored: new(int64(4 << 20))}))
 	module := functiontest.Reactor(t, functiontest.Probe)
 	padding := append(binary.AppendUvarint([]byte{0}, 4<<20), make([]byte, 4<<20)...) // a custom section
-	job, err := client.NewJob(t.TempDir(), documents(10), client.JobOptions{Cap: client.Percent(100), Module: slices.Concat(module, padding)})
+	job, err := client.NewJob(t.TempDir(), documents(10), client.JobOptions{FreshBudget: true, Cap: client.Percent(100), Module: slices.Concat(module, padding)})
 	check(t, err)
 	if _, err := r.customer.Submit(t.Context(), job, documents(10), nil); api.CodeOf(err) != api.Refused || !strings.Contains(err.Error(), "quota of 4.0 MiB") {
 		t.Errorf("a module larger than the quota gave %v", err)

@@ -13,7 +13,7 @@ import (
 )
 
 // A Digest stands for a document wherever it lies and whatever format it came in. Profiles keep keyed forms of
-// them, so any change in how they are made must keep the old way in EarlierTexts.
+// them, so any change in how they are made must keep the old way for their lists.
 type Digest struct {
 	// Text is the start of the content's SHA-256, with every line break as LF and no byte-order mark, or zero if the document is blank.
 	Text uint64

@@ -6,12 +6,12 @@
 package sent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -148,12 +148,17 @@ func (b *Book) Add(l List) error {
 	return b.save(l.Job, data)
 }
 
+func (b *Book) listPath(job ident.Job) string { return filepath.Join(b.dir, listsDir, job.String()) }
+
 func (b *Book) save(job ident.Job, data []byte) error {
-	path := filepath.Join(b.dir, listsDir, job.String())
-	if err := safefile.Write(path, data); err != nil {
+	if err := safefile.Write(b.listPath(job), data); err != nil {
 		return err
 	}
-	l, err := ReadList(path, job)
+	return b.load(job)
+}
+
+func (b *Book) load(job ident.Job) error {
+	l, err := ReadList(b.listPath(job), job)
 	if err == nil {
 		b.lists[job] = l
 		delete(b.unreadable, job)
@@ -163,34 +168,26 @@ func (b *Book) save(job ident.Job, data []byte) error {
 
 // AddIDs enters a job of which at most the documents' IDs are known.
 func (b *Book) AddIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) error {
-	data, err := b.listOfIDs(ctx, job, ids, Send)
+	if err := b.writeIDs(ctx, b.listPath(job), job, ids, Send); err != nil {
+		return err
+	}
+	return b.load(job)
+}
+
+func (b *Book) writeIDs(ctx context.Context, path string, job ident.Job, ids iter.Seq[string], fate Fate) error {
+	key, err := b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret())
 	if err != nil {
 		return err
 	}
-	return b.save(job, data)
-}
-
-func (b *Book) listOfIDs(ctx context.Context, job ident.Job, ids iter.Seq[string], fate Fate) ([]byte, error) {
-	key, err := b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret())
-	if err != nil {
-		return nil, err
+	entry, t := Entry{Version: unsketchedVersion, Job: job, Key: key, ByID: true}, new(table)
+	keyed := entry.kind().keyer()
+	for id := range ids {
+		digest := keyed('i', intake.DigestOfID([]byte(id)))
+		t.fingerprints = append(t.fingerprints, fingerprint{text: digest, id: uint32(digest)})
 	}
-	x := NewIndex(func(yield func(intake.Digest) bool) {
-		for id := range ids {
-			if !yield(intake.Digest{ID: intake.DigestOfID([]byte(id))}) {
-				return
-			}
-		}
-	}, nil)
-	entry := Entry{Version: version, Job: job, Key: key, ByID: true}
-	if err := x.sortFor(entry.kind()); err != nil {
-		return nil, err
-	}
-	return entry.encode(x.fingerprints, func(uint32) Fate { return fate }), nil
+	slices.SortFunc(t.fingerprints, fingerprint.compare)
+	return entry.write(path, t, func(uint32) Fate { return fate })
 }
-
-// All takes every row.
-func All(uint32) bool { return true }
 
 // Contents are what a job's list says of it, besides its input's documents.
 type Contents struct {
@@ -210,72 +207,18 @@ func (c Contents) fateOf(row uint32) Fate {
 
 // WriteList writes a job's list to a file outside the book.
 func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Index, c Contents) (err error) {
-	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, Encoding: x.files.Encoding, Key: b.fingerprintKey()}
+	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, Key: b.fingerprintKey()}
 	if b.key == (api.Secret{}) {
 		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
 			return err
 		}
 	}
-	if err := x.sortFor(entry.kind()); err != nil {
+	t, err := x.tableFor(ctx, entry.kind())
+	if err != nil {
 		return err
 	}
-	entry.Set = x.set
-	return safefile.Write(path, entry.encode(x.fingerprints, c.fateOf))
-}
-
-// Compare shows visit how an input relates to each list that counts and that skip does not take. A list counts
-// unless the cluster has released it, so those of other accounts and clusters do too.
-func (b *Book) Compare(ctx context.Context, x *Index, skip func(ident.Job) bool, visit func(Match) error) error {
-	uploads := b.uploads()
-	for id, err := range b.unreadable {
-		if !uploads[id].Released && !skip(id) {
-			return err
-		}
-	}
-	var lists []List
-	for id, l := range b.lists {
-		if upload, known := uploads[id]; !upload.Released && !skip(id) {
-			l.Gone = upload.Gone || !known
-			lists = append(lists, l)
-		}
-	}
-	b.sortByKind(lists)
-	for _, l := range lists {
-		m, err := x.Compare(l)
-		if upload := uploads[l.Job]; api.CodeOf(err) == api.Damaged && b.canFetch(upload) {
-			if err = b.fetch(ctx, upload); err == nil {
-				fresh := b.lists[l.Job]
-				fresh.Gone = l.Gone
-				m, err = x.Compare(fresh)
-			}
-		}
-		if err == nil {
-			err = cmp.Or(ctx.Err(), visit(m))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sortByKind puts the account's own kind last, since a new list will be of that.
-func (b *Book) sortByKind(lists []List) {
-	own := b.fingerprintKey()
-	rank := func(l List) int {
-		switch {
-		case l.Key == own && !l.kind().exact:
-			return 3
-		case l.Key == own:
-			return 2
-		case l.ByID:
-			return 1
-		}
-		return 0
-	}
-	slices.SortFunc(lists, func(l, m List) int {
-		return cmp.Or(cmp.Compare(rank(l), rank(m)), bytes.Compare(l.Key[:], m.Key[:]), cmp.Compare(l.Encoding, m.Encoding), bytes.Compare(l.Job[:], m.Job[:]))
-	})
+	entry.Set = t.set
+	return entry.write(path, t, c.fateOf)
 }
 
 // Age orders jobs from the oldest. Those that the cluster does not know come first.
@@ -294,13 +237,14 @@ func (b *Book) uploads() map[ident.Job]api.Upload {
 // IsGone reports whether a job was opened once, and the cluster has it no more.
 func (b *Book) IsGone(job ident.Job) bool { return b.uploads()[job].Gone }
 
-// Released returns the folder's lists of jobs that nobody read, which Compare leaves out.
-func (b *Book) Released() (lists []List) {
-	for _, upload := range b.index.Uploads {
-		if l, found := b.lists[upload.Job]; found && upload.Released {
-			lists = append(lists, l)
-		}
+// Jobs returns every job that the cluster or the folder has a list for, or had one.
+func (b *Book) Jobs() []ident.Job {
+	all := b.Listed()
+	for id := range b.lists {
+		all[id] = true
 	}
-	b.sortByKind(lists)
-	return lists
+	for id := range b.unreadable {
+		all[id] = true
+	}
+	return slices.Collect(maps.Keys(all))
 }

@@ -2,6 +2,7 @@ package sent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"crypto/hpke"
@@ -90,7 +91,7 @@ func (b *Book) publishAt(ctx context.Context, l List, at place) error {
 // It does nothing while the account has no key.
 func (b *Book) BringIn(ctx context.Context) error {
 	for i, upload := range b.index.Uploads {
-		if l, found := b.lists[upload.Job]; found && upload.StoredBy == (ident.Hash{}) && !upload.Released && b.index.Key != (ident.Hash{}) {
+		if l, found := b.lists[upload.Job]; found && upload.StoredBy == (ident.Hash{}) && b.index.Key != (ident.Hash{}) {
 			if err := b.Publish(ctx, l); err != nil {
 				return err
 			}
@@ -101,7 +102,7 @@ func (b *Book) BringIn(ctx context.Context) error {
 }
 
 // CatchUp makes the folder whole, but for the lists that skip takes, or says why documents cannot be told from those sent before.
-func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
+func (b *Book) CatchUp(ctx context.Context, allowed Allowance, skip func(ident.Job) bool) error {
 	// A colleague may be waiting for these, whether or not this machine can go on.
 	if err := b.BringIn(ctx); err != nil {
 		return err
@@ -113,12 +114,9 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 		case found && (b.vouchesFor(l) || upload.StoredBy == ident.Hash{}) || skip(upload.Job):
 		case upload.StoredBy != (ident.Hash{}):
 			lacking = append(lacking, upload)
-		case upload.Released:
 		case upload.Listed || !upload.Gone: // One that an earlier release deleted cannot be told from one that never opened.
-			if released, err := b.Release(ctx, upload.Job); err != nil {
+			if err := b.doWithout(ctx, upload, allowed, errNoList(upload)); err != nil {
 				return err
-			} else if !released {
-				return errNoList(upload)
 			}
 		}
 	}
@@ -130,12 +128,29 @@ func (b *Book) CatchUp(ctx context.Context, skip func(ident.Job) bool) error {
 		return err
 	}
 	for _, upload := range lacking {
-		// A list of a job that nobody read tells only what was kept, and guards no budget.
-		if err := b.fetch(ctx, upload); err != nil && (!upload.Released || api.CodeOf(err) != api.Damaged) {
+		err := b.fetch(ctx, upload)
+		if api.CodeOf(err) == api.Damaged {
+			err = b.doWithout(ctx, upload, allowed, err)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return b.BringIn(ctx)
+}
+
+// doWithout returns the reason why an upload's list cannot be had, unless the submit does not need it.
+// A job that nobody read has spent no budget, but its list still tells what it kept.
+func (b *Book) doWithout(ctx context.Context, upload api.Upload, allowed Allowance, reason error) (err error) {
+	if !upload.Released && !allowed.FreshBudget {
+		if upload.Released, err = b.Release(ctx, upload.Job); err != nil || !upload.Released {
+			return cmp.Or(err, reason)
+		}
+	}
+	if !upload.Listed || allowed.waives(upload) { // A release that made no lists put nothing on record as kept.
+		return nil
+	}
+	return fmt.Errorf("%w. That job may have kept documents from volunteers: --send-kept %s goes on regardless", reason, words.ShortID(upload.Job))
 }
 
 // vouchesFor is false if damage to a list's key would go unseen. Under another key nothing matches.

@@ -18,7 +18,7 @@ import (
 type keptForm int
 
 const (
-	// keptTexts takes the job's input, and keptIDs only its folder.
+	// Release 73d01d6 made keptTexts of the job's input. keptIDs takes only its folder.
 	keptTexts keptForm = iota
 	keptIDs
 	keptForms
@@ -32,24 +32,9 @@ func (b *Book) keptPath(form keptForm, job ident.Job) string {
 	return filepath.Join(b.keptDir(form), job.String())
 }
 
-// AddKept notes which documents a job of an earlier release kept, so that this outlasts the job's folder.
-func (b *Book) AddKept(ctx context.Context, job ident.Job, x *Index, fates []Fate) error {
-	only := slices.Clone(fates)
-	for row, fate := range only {
-		if fate != Keep {
-			only[row] = Leave
-		}
-	}
-	return b.WriteList(ctx, b.keptPath(keptTexts, job), job, x, Contents{Fates: only})
-}
-
-// AddKeptIDs is AddKept for one who lacks the job's input.
+// AddKeptIDs notes which documents a job of an earlier release kept, so that this outlasts the job's folder.
 func (b *Book) AddKeptIDs(ctx context.Context, job ident.Job, ids iter.Seq[string]) error {
-	data, err := b.listOfIDs(ctx, job, ids, Keep)
-	if err != nil {
-		return err
-	}
-	return safefile.Write(b.keptPath(keptIDs, job), data)
+	return b.writeIDs(ctx, b.keptPath(keptIDs, job), job, ids, Keep)
 }
 
 // MayHaveKept returns the jobs of earlier releases for which AddKeptIDs has not been called.
@@ -63,11 +48,14 @@ func (b *Book) MayHaveKept() (jobs []ident.Job, _ error) {
 	return jobs, err
 }
 
-// Kept returns the lists that AddKept and AddKeptIDs made, here or in another profile. The latter are ByID.
+// Kept returns the lists of either form, from this profile or another.
 func (b *Book) Kept() (lists []List, problems error) {
 	for form := range keptForms {
 		kept, err := b.readKept(form)
-		lists = slices.AppendSeq(lists, maps.Values(kept.lists))
+		for _, l := range kept.lists {
+			l.isOfKept = true
+			lists = append(lists, l)
+		}
 		problems = errors.Join(problems, err, errors.Join(slices.Collect(maps.Values(kept.unreadable))...))
 	}
 	return lists, problems
@@ -94,10 +82,13 @@ func (b *Book) ShareKept(ctx context.Context) error {
 	})
 }
 
-// FetchKept gives the folder those that it lacks.
-func (b *Book) FetchKept(ctx context.Context) error {
+// exchangeKept is ShareKept, and then gives the folder those that it lacks.
+func (b *Book) exchangeKept(ctx context.Context, allowed Allowance) error {
+	if err := b.ShareKept(ctx); err != nil {
+		return err
+	}
 	return b.eachKept(func(upload api.Upload, at place, l List, here bool) error {
-		if here {
+		if here || slices.Contains(allowed.SendKept, upload.Job) {
 			return nil
 		}
 		data, err := b.downloadKept(ctx, upload, at)

@@ -1,9 +1,10 @@
 package sent
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"bytes"
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,6 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/customer/intake"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -21,32 +21,23 @@ var testJob = ident.Job{1}
 
 func document(id, text string) intake.Document { return intake.Document{ID: id, Bytes: []byte(text)} }
 
-func indexOf(digestOf func(intake.Document) intake.Digest, docs ...intake.Document) *Index {
-	var digests []intake.Digest
-	for _, doc := range docs {
-		digests = append(digests, digestOf(doc))
-	}
-	return NewIndex(slices.Values(digests), func(yield func(intake.Texts, error) bool) {
-		slices.Values(docs)(func(doc intake.Document) bool { return yield(intake.EarlierTexts(doc.Bytes), nil) })
-	})
+func indexOf(docs ...intake.Document) *Index {
+	return NewIndex(Source{Rows: len(docs), Reader: func(context.Context) func(uint32) (Document, error) {
+		return func(row uint32) (Document, error) {
+			return Document{ID: intake.DigestOfID([]byte(docs[row].ID)), Text: docs[row].Bytes}, nil
+		}
+	}})
 }
 
-// exactDigest is how release 7781b03 made one.
-func exactDigest(doc intake.Document) intake.Digest {
-	if len(doc.Bytes) == 0 {
-		return intake.DigestOf(doc)
+func encoded(t *testing.T, listVersion int, key api.Secret, fates []Fate, docs ...intake.Document) []byte {
+	e := Entry{Version: listVersion, Job: testJob, Key: key, Request: ident.Hash{1}, Kinship: uint64(listVersion - exactVersion)}
+	table, path := must.Get(indexOf(docs...).tableFor(t.Context(), e.kind())), filepath.Join(t.TempDir(), "list")
+	if e.Set = table.set; listVersion < version {
+		table.forms = nil
 	}
-	sum := sha256.Sum256(doc.Bytes)
-	return intake.Digest{Text: binary.BigEndian.Uint64(sum[:]), ID: intake.DigestOfID([]byte(doc.ID))}
-}
-
-func encoded(listVersion int, key api.Secret, fates []Fate, docs ...intake.Document) []byte {
-	x := indexOf(intake.DigestOf, docs...)
-	if listVersion == exactVersion {
-		x = indexOf(exactDigest, docs...)
-	}
-	_ = x.sortFor(kind{key: key}) // It reads nothing that can fail.
-	return Entry{Version: listVersion, Job: testJob, Key: key, Set: x.set, Kinship: uint64(listVersion - exactVersion)}.encode(x.fingerprints, Contents{Fates: fates}.fateOf)
+	must.Get(0, e.write(path, table, Contents{Fates: fates}.fateOf))
+	data := must.Get(os.ReadFile(path))
+	return e.withChecksum(data[:len(data)-4], bytes.IndexByte(data, '\n')+1)
 }
 
 func saved(t *testing.T, data []byte) (List, error) {
@@ -58,7 +49,7 @@ func saved(t *testing.T, data []byte) (List, error) {
 }
 
 func compare(t *testing.T, list []byte, docs ...intake.Document) Match {
-	return must.Get(indexOf(intake.DigestOf, docs...).Compare(must.Get(saved(t, list))))
+	return must.Get(indexOf(docs...).Compare(t.Context(), must.Get(saved(t, list))))
 }
 
 func TestATextIsKnownWhateverItsLineEnds(t *testing.T) {
@@ -66,9 +57,9 @@ func TestATextIsKnownWhateverItsLineEnds(t *testing.T) {
 	all := append([]string{"\ufeffAcme®\rsaid\r\rso\r", "Acme®\r\r\nsaid\n\r\nso\r", "Acme\n\nsaid\n\nso\n"}, usual...)
 	for listVersion, forms := range map[int][2][]string{version: {all, all}, exactVersion: {all[2:], usual}} {
 		for _, sent := range forms[0] {
-			list := encoded(listVersion, api.Secret{1}, nil, document("a", sent))
+			list := encoded(t, listVersion, api.Secret{1}, nil, document("a", sent))
 			for _, again := range forms[1] {
-				m := compare(t, list, document("a", again), document("b", again), document("c", "Acme® said so"))
+				m := compare(t, list, document("a", again), document("b", again), document("c", "Acme® said no"))
 				if !slices.Equal(m.Likeness, []Likeness{Same, Copy, New}) || m.Known != 2 {
 					t.Errorf("in version %d, %q after %q is %v", listVersion, again, sent, m.Likeness)
 				}
@@ -82,14 +73,14 @@ func TestATextIsKnownWhateverItsLineEnds(t *testing.T) {
 
 func TestDocumentsThatWereKeptAreOnTheList(t *testing.T) {
 	docs := []intake.Document{document("a", "sent"), document("b", "kept"), document("c", "left")}
-	m := compare(t, encoded(version, api.Secret{1}, []Fate{Send, Keep, Leave}, docs...), append(docs, document("d", "kept"))...)
+	m := compare(t, encoded(t, version, api.Secret{1}, []Fate{Send, Keep, Leave}, docs...), append(docs, document("d", "kept"))...)
 	if !slices.Equal(m.Likeness, []Likeness{Same, Kept, New, Copy}) || !slices.Equal(slices.Sorted(slices.Values(m.Withheld)), []uint32{1, 3}) {
 		t.Errorf("got %v, and %v withheld", m.Likeness, m.Withheld)
 	}
 }
 
 func TestABlankDocumentIsKnownOnlyInItsOwnMatter(t *testing.T) {
-	list := encoded(version, api.Secret{1}, nil, document("1", "one"), document("2", ""), document("3", "three"))
+	list := encoded(t, version, api.Secret{1}, nil, document("1", "one"), document("2", ""), document("3", "three"))
 	if m := compare(t, list, document("1", "another matter"), document("2", "")); m.Known != 0 {
 		t.Errorf("another matter has %v", m.Likeness)
 	}
@@ -102,8 +93,11 @@ func TestNoFlippedBitHidesADocument(t *testing.T) {
 	book, doc := &Book{key: api.Secret{7}, dir: t.TempDir()}, document("a", "text")
 	path := filepath.Join(book.dir, "list")
 	for _, listVersion := range []int{exactVersion, version} {
-		sound := encoded(listVersion, book.fingerprintKey(), nil, doc)
+		sound := encoded(t, listVersion, book.fingerprintKey(), nil, doc)
 		for bit := range 8 * len(sound) {
+			if at := bit / 8; at%64 > 0 && bytes.HasPrefix(sound[at:], make([]byte, 32)) { // Some of the padding stands for all.
+				continue
+			}
 			data := slices.Clone(sound)
 			data[bit/8] ^= 1 << (bit % 8)
 			if err := os.WriteFile(path, data, 0o600); err != nil {
@@ -113,7 +107,7 @@ func TestNoFlippedBitHidesADocument(t *testing.T) {
 			if err != nil || !book.vouchesFor(l) {
 				continue
 			}
-			if m, err := indexOf(intake.DigestOf, doc).Compare(l); err == nil && (m.Known == 0 || listVersion == version) {
+			if m, err := indexOf(doc).Compare(t.Context(), l); err == nil && (m.Known == 0 || listVersion == version) {
 				t.Errorf("in version %d, this passes with %d known: %q", listVersion, m.Known, data)
 			}
 		}
@@ -123,70 +117,84 @@ func TestNoFlippedBitHidesADocument(t *testing.T) {
 func TestATextOfAnEarlierReleaseIsKnownByItsIDAmongOthersOfItsJob(t *testing.T) {
 	sent := []intake.Document{document("a", "one\r\ntwo\nthree"), document("b", "plain"), document("c", "")}
 	again := []intake.Document{document("a", "one\ntwo\nthree"), document("b", "plain"), document("c", "scanned since"), document("d", "new")}
-	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, sent...), again...); !slices.Equal(m.Likeness, []Likeness{Copy, Same, New, New}) || m.Known != 2 {
+	if m := compare(t, encoded(t, exactVersion, api.Secret{1}, nil, sent...), again...); !slices.Equal(m.Likeness, []Likeness{Copy, Same, New, New}) || m.Known != 2 {
 		t.Errorf("got %v", m.Likeness)
 	}
-	// Another matter is numbered alike, and has one short message in the same place.
-	sent, again = sent[1:2], again[1:2]
-	for i := range 30 {
-		sent, again = append(sent, document(fmt.Sprint(i), fmt.Sprint("lease ", i))), append(again, document(fmt.Sprint(i), fmt.Sprint("patent ", i)))
-	}
-	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, sent...), again...); m.Known != 1 {
-		t.Errorf("another matter has %v", m.Likeness)
-	}
-	blanks := []intake.Document{document("x", ""), document("y", ""), document("z", "")}
-	if m := compare(t, encoded(exactVersion, api.Secret{1}, nil, append(sent, blanks...)...), append(again, blanks...)...); slices.Contains(m.Likeness, Copy) {
-		t.Errorf("with blank documents it has %v", m.Likeness)
+}
+
+func TestAnExactListCountsAKnownID(t *testing.T) {
+	list := encoded(t, exactVersion, api.Secret{1}, nil, document("a", strings.Repeat("one\r\ntwo\n", 10)))
+	m := compare(t, list, document("a", strings.Repeat("one\ntwo\n", 10)), document("b", "new"))
+	if !slices.Equal(m.Likeness, []Likeness{Namesake, New}) {
+		t.Errorf("got %v", m.Likeness)
 	}
 }
 
-// compareFile compares a load file, which has LF for every line break, with a job of the last release that had the same texts.
-func compareFile(t *testing.T, sent []intake.Document, read func(sent string) string) Match {
-	var file strings.Builder
-	file.WriteString("þidþ\x14þtextþ\n")
-	for _, doc := range sent {
-		fmt.Fprintf(&file, "þ%sþ\x14þ%sþ\n", doc.ID, read(string(doc.Bytes)))
+// lettersOf has so many texts of random words, each of which wrap gets.
+func lettersOf(seed uint64, rows int, wrap func(row int, text string) string) (docs []intake.Document) {
+	dice := rand.New(rand.NewPCG(seed, 0))
+	for row := range rows {
+		text := make([]byte, 1000)
+		for i := range text {
+			text[i] = "abcdefghijklmnop   "[dice.IntN(19)]
+		}
+		docs = append(docs, document(fmt.Sprint(row), wrap(row, string(text))))
 	}
-	path := filepath.Join(t.TempDir(), "load.dat")
-	must.Get(0, os.WriteFile(path, []byte(file.String()), 0o600))
-	in := must.Get(intake.Scan(t.Context(), path, intake.Options{}))
-	defer func() { must.Get(0, in.Close()) }()
-	var digests []intake.Digest
-	for row := range in.Rows() {
-		digests = append(digests, in.Digest(row))
-	}
-	list := must.Get(saved(t, encoded(exactVersion, api.Secret{1}, nil, sent...)))
-	return must.Get(NewIndex(slices.Values(digests), in.EarlierTexts(t.Context(), All)).Compare(list))
+	return docs
 }
 
-var asDAT = strings.NewReplacer("\r\n", "®", "\r", "®", "\n", "®", "Г©", "é").Replace
+func TestAnEditedTextIsKnownUnderItsIDAlone(t *testing.T) {
+	list := encoded(t, version, api.Secret{1}, nil, lettersOf(1, 100, func(_ int, text string) string { return text })...)
+	edited := lettersOf(1, 100, func(_ int, text string) string { return text[:500] + "[REDACTED]" + text[505:] })
+	if m := compare(t, list, edited...); m.Known != 100 || slices.Contains(m.Likeness, Same) {
+		t.Errorf("got %v", m.Likeness)
+	}
+	for i := range edited {
+		edited[i].ID += "b"
+	}
+	if m := compare(t, list, edited...); m.Known != 0 {
+		t.Errorf("under other IDs %d are known", m.Known)
+	}
+}
 
-func TestAnExportThatAnEarlierReleaseSentIsKnownInAFormThatLosesEveryTextsBytes(t *testing.T) {
-	body := strings.Repeat("line\n", 30)
-	for name, text := range map[string]string{
-		"mixed line ends":    "one\r\ntwo\nthree\r\nfour",
-		"a mail's headers":   "From: a\r\nTo: b\r\n\r\n" + body,
-		"one stray line end": body + "\r\n" + body,
-		"CR alone":           "one\rtwo",
-		"a trade mark":       body + "Acme® sells\n",
-		"Windows-1251":       "cafГ©",
-	} {
-		for _, rows := range []int{1, 4000} {
-			var sent []intake.Document
-			for i := range rows {
-				sent = append(sent, document(fmt.Sprint("D", i), fmt.Sprint(i, " ", text)))
-			}
-			if m := compareFile(t, sent, asDAT); m.Known != rows {
-				t.Errorf("with %s, %d of %d are known", name, m.Known, rows)
-			}
-			if m := compareFile(t, sent, func(text string) string { return "patent " + asDAT(text) }); m.Known != 0 {
-				t.Errorf("with %s, %d of another matter are known", name, m.Known)
-			}
+func TestBoilerplateMakesNoOtherMatterKnownHoweverFewDocumentsHaveIt(t *testing.T) {
+	const rows = 5000
+	footers := lettersOf(3, rows, func(_ int, text string) string { return text[:300] })
+	for _, sharers := range []int{rows, 100, 20} {
+		wrap := func(row int, text string) string { return text[:200] + string(footers[row/sharers].Bytes) }
+		if m := compare(t, encoded(t, version, api.Secret{1}, nil, lettersOf(1, rows, wrap)...), lettersOf(2, rows, wrap)...); m.Known != 0 {
+			t.Errorf("with a footer for every %d, %d are known", sharers, m.Known)
 		}
 	}
 }
 
-func TestATextWithManyMixedLineEndsThatAnEarlierReleaseSentIsKnownWithOthers(t *testing.T) {
-	m := compareFile(t, []intake.Document{document("a", strings.Repeat("one\r\ntwo\n", 10))}, asDAT)
-	knownbugs.Expect(t, "mixed-line-ends-sent-by-earlier-release", m.Known == 0, "with LF throughout it is new")
+func TestAShortTextIsNotFoundWithinAWordOrANumber(t *testing.T) {
+	list := encoded(t, version, api.Secret{1}, nil, document("a", "page 1"), document("b", "no"))
+	if m := compare(t, list, document("a", "page 12"), document("b", "a note")); m.Known != 0 {
+		t.Errorf("within others: %v", m.Likeness)
+	}
+	if m := compare(t, list, document("a", "see page 1 2027"), document("b", "Label:no")); m.Known != 2 {
+		t.Errorf("beside others: %v", m.Likeness)
+	}
+}
+
+func TestAListsLengthDoesNotShowOneDocumentsForms(t *testing.T) {
+	length := func(text string) int {
+		return len(encoded(t, version, api.Secret{1}, nil, document("a", "plain"), document("b", text)))
+	}
+	if plain := length("other"); length("") != plain || length("le café est servi dans le salon") != plain {
+		t.Error("a list's length follows its texts")
+	}
+}
+
+func TestTheLostListOfAJobThatNobodyReadStopsASubmit(t *testing.T) {
+	key := api.Secret{7}
+	book := &Book{key: key, index: api.ListIndex{Key: publicOf(key), Uploads: []api.Upload{{Job: testJob, Listed: true, Released: true}}}}
+	none := func(ident.Job) bool { return false }
+	if err := book.CatchUp(t.Context(), Allowance{FreshBudget: true}, none); api.CodeOf(err) != api.Refused {
+		t.Errorf("got %v", err)
+	}
+	if err := book.CatchUp(t.Context(), Allowance{SendKept: []ident.Job{testJob}}, none); err != nil {
+		t.Errorf("with the job named, got %v", err)
+	}
 }

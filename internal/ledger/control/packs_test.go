@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"capline/client"
@@ -24,16 +22,15 @@ type gatedInput struct {
 // gatedGroups fill two packs, and leave a few for a third.
 const gatedGroups = 2*16384 + 10
 
-// input has digests, since Submit would otherwise read every group before it opens the job, and wait at the gate for good.
 func (g *gatedInput) input() client.Input {
-	return client.Input{Groups: gatedGroups, Index: g, Fingerprint: [32]byte{1}, Digests: slices.Values([]client.Digest{{Text: rand.Uint64()}})}
+	return client.Input{Groups: gatedGroups, Index: g, Fingerprint: [32]byte{1}}
 }
 
 func (g *gatedInput) Measure(int) (int, int64) { return 1, 6 }
 
 func (g *gatedInput) Reader(ctx context.Context) func(int) ([]client.Document, error) {
 	return func(group int) ([]client.Document, error) {
-		if g.job.InputGroup(gatedGroups-1) == uint32(group) {
+		if g.job.Offered() && g.job.InputGroup(gatedGroups-1) == uint32(group) { // Before that, Submit reads every group for the record.
 			select {
 			case <-g.open:
 			case <-ctx.Done():

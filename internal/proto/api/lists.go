@@ -21,7 +21,7 @@ const (
 	// ListPartBytes is the size of each part but the last, before it is sealed.
 	ListPartBytes = 1 << 20
 	// MaxListParts has room for the most documents that an input may have.
-	MaxListParts = 1200
+	MaxListParts = 4800
 )
 
 // Overtaken answers a submit whose documents have yet to be compared with a list that is new.

@@ -3,7 +3,6 @@ package customer
 import (
 	"context"
 	"crypto/sha256"
-	"slices"
 
 	"capline/client"
 	"capline/internal/lab/drill/scenario"
@@ -31,10 +30,8 @@ func newDocuments(corpus *scenario.Corpus, plan *scenario.Job) *documents {
 	return d
 }
 
-// input is on record as one document, since generated texts may repeat from job to job without being the same documents.
 func (d *documents) input() client.Input {
-	digests := []client.Digest{client.DigestOf(client.Document{Bytes: []byte(d.plan.Name)})}
-	return client.Input{Groups: int(d.plan.Terms.Groups), Index: d, Fingerprint: sha256.Sum256([]byte(d.plan.Name)), Digests: slices.Values(digests)}
+	return client.Input{Groups: int(d.plan.Terms.Groups), Index: d, Fingerprint: sha256.Sum256([]byte(d.plan.Name))}
 }
 
 // arrangeFor must come before the input is read.

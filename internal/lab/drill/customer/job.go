@@ -80,6 +80,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	terms := client.JobOptions{
 		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight,
 		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true,
+		FreshBudget: true, // Generated texts may repeat from job to job without being the same documents.
 	}
 	var program function.Function = classifier
 	if class.DataMB > 0 {

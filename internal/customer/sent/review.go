@@ -1,0 +1,107 @@
+package sent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+// An Allowance is what the customer has allowed one submit.
+type Allowance struct {
+	// FreshBudget lets it send what was sent before.
+	FreshBudget bool
+	// SendKept are the jobs whose kept documents it may send.
+	SendKept []ident.Job
+}
+
+// waives reports whether nothing in an upload's list could stop the submit, so that it can do without the list.
+func (a Allowance) waives(upload api.Upload) bool {
+	return (a.FreshBudget || upload.Released) && slices.Contains(a.SendKept, upload.Job)
+}
+
+// Review fetches the lists that the folder lacks, and shows visit how an input relates to each that skip does not take.
+// Those of other accounts and clusters count too. A job that nobody read, or ever can, has spent no budget: in its Match
+// nothing is Known, and only Withheld counts. A list that cannot be read stops the review, unless it is waived.
+//
+// A fresh budget needs no key, and then goes by the lists that the folder has.
+func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip func(ident.Job) bool, visit func(Match) error) error {
+	err := b.CatchUp(ctx, allowed, skip)
+	if err == nil {
+		err = b.exchangeKept(ctx, allowed)
+	}
+	if err != nil && (!allowed.FreshBudget || !errors.Is(err, ErrNoKey)) {
+		return err
+	}
+	uploads := b.uploads()
+	lists, err := b.listsToReview(uploads, allowed, skip)
+	if err != nil {
+		return err
+	}
+	for _, l := range lists {
+		upload := uploads[l.Job]
+		m, err := b.compareOrFetch(ctx, x, l, upload)
+		if upload.Job = l.Job; api.CodeOf(err) == api.Damaged && allowed.waives(upload) {
+			continue
+		}
+		if l.isOfKept {
+			m.Known = 0
+		}
+		isUnread := upload.Released
+		if err == nil && m.Known > 0 && !isUnread {
+			isUnread, err = b.Release(ctx, l.Job)
+		}
+		if isUnread {
+			m.Known, m.Unread = 0, m.Known
+		}
+		if slices.Contains(allowed.SendKept, l.Job) {
+			m.Withheld = nil
+		}
+		if err == nil {
+			err = cmp.Or(ctx.Err(), visit(m))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listsToReview puts the account's own kind last, since a new list will be of that.
+func (b *Book) listsToReview(uploads map[ident.Job]api.Upload, allowed Allowance, skip func(ident.Job) bool) ([]List, error) {
+	for id, err := range b.unreadable {
+		if !skip(id) && !allowed.waives(api.Upload{Job: id, Released: uploads[id].Released}) {
+			return nil, err
+		}
+	}
+	lists, err := b.Kept()
+	for id, l := range b.lists {
+		upload, known := uploads[id]
+		l.Gone = upload.Gone || !known
+		lists = append(lists, l)
+	}
+	lists = slices.DeleteFunc(lists, func(l List) bool { return skip(l.Job) })
+	rank := map[api.Secret]int{b.fingerprintKey(): 1}
+	slices.SortFunc(lists, func(l, m List) int {
+		return cmp.Or(cmp.Compare(l.Version, m.Version), cmp.Compare(rank[l.Key], rank[m.Key]), bytes.Compare(l.Key[:], m.Key[:]), bytes.Compare(l.Job[:], m.Job[:]))
+	})
+	return lists, err
+}
+
+// compareOrFetch replaces a damaged copy with the cluster's.
+func (b *Book) compareOrFetch(ctx context.Context, x *Index, l List, upload api.Upload) (Match, error) {
+	m, err := x.Compare(ctx, l)
+	if api.CodeOf(err) != api.Damaged || l.isOfKept || !b.canFetch(upload) {
+		return m, err
+	}
+	if err := b.fetch(ctx, upload); err != nil {
+		return m, err
+	}
+	fresh := b.lists[l.Job]
+	fresh.Gone = l.Gone
+	return x.Compare(ctx, fresh)
+}

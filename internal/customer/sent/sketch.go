@@ -1,0 +1,286 @@
+package sent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"unicode/utf8"
+)
+
+// A sketch has some pieces of a document's letters. Under the document's ID, any text that has one of them is that document.
+//
+// The first piece is the core: all but what many documents of the input start or end with. It outlasts any prompt or stamp that is
+// added, changed or taken away, however short the text. The others are the runs with the least hashes, which outlast edits.
+// No run is common in the input, since another matter may have the same boilerplate under the same ID.
+type sketch [3]piece
+
+// A piece is 48 bits of a stretch's hash above 16 of its width, or zero for none.
+type piece uint64
+
+const (
+	// runBytes are about nine words. Runs are counted in bytes, since many scripts have no spaces.
+	runBytes = 48
+	// phraseBytes is the least that is boilerplate if two documents have it.
+	phraseBytes = runBytes / 2
+	// leastCore is how many letters a core needs, besides digits. What is left of "memo 17" is no sign of a document.
+	leastCore = 8
+	widthMask = math.MaxUint16
+)
+
+// A roller is the odd base of a polynomial hash, which moves along a text at two multiplications a byte.
+// A collision can only make a document known.
+type roller uint64
+
+// windows yields the place and the piece of each stretch of some width.
+func (base roller) windows(text []byte, width int) iter.Seq2[int, piece] {
+	return func(yield func(int, piece) bool) {
+		if width == 0 || width > len(text) {
+			return
+		}
+		hash, power := uint64(0), uint64(base)
+		for _, b := range text[:width] {
+			hash, power = (hash+uint64(b))*uint64(base), power*uint64(base)
+		}
+		for at := 0; yield(at, piece(hash&^widthMask|uint64(width))) && at+width < len(text); at++ {
+			hash = hash*uint64(base) + (uint64(text[at+width])*uint64(base) - uint64(text[at])*power)
+		}
+	}
+}
+
+func (base roller) pieceOf(text []byte) piece {
+	for _, p := range base.windows(text, min(len(text), widthMask)) {
+		return p
+	}
+	return 0
+}
+
+// finds reports whether any piece of a sketch is in a text.
+func (base roller) finds(s sketch, in *letters) bool {
+	width := int(s[0] & widthMask)
+	for at, p := range base.windows(in.text, width) {
+		if p == s[0] && !in.splits(at, width) && (width == widthMask || !in.splits(at+width, width)) {
+			return true
+		}
+	}
+	return base.findsRun(s, in.text) || !in.isASCII && base.findsRun(s, appendASCII(nil, in.text))
+}
+
+func (base roller) findsRun(s sketch, text []byte) bool {
+	for _, run := range s[1:] {
+		for _, p := range base.windows(text, int(run&widthMask)) {
+			if p == run {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// boilerplate is what a sample shows an input's documents to share. Whatever the sample misses makes more documents known, not fewer.
+type boilerplate struct {
+	base roller
+	// models are a few different texts, against which a core is trimmed.
+	models [][]byte
+	// phrases are sorted. Their digits count as zeros, since boilerplate often has the document's number in it.
+	phrases []piece
+}
+
+func sampleBoilerplate(ctx context.Context, s Source, base roller) (*boilerplate, error) {
+	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 16 << 10, 8
+	b, read, seen := &boilerplate{base: base}, s.Reader(ctx), map[piece]bool{}
+	var l letters
+	var all []piece
+	// Rows rise, so each takes a stride that spreads what is left of the sample over what is left of the input.
+	for row, taken := 0, 1; row < s.Rows; taken++ {
+		doc, err := read(uint32(row))
+		if err != nil {
+			return nil, err
+		}
+		if len(doc.Text) > 2*endBytes {
+			doc.Text = slices.Concat(doc.Text[:endBytes], doc.Text[len(doc.Text)-endBytes:])
+		}
+		l.set(doc.Text)
+		if whole := base.pieceOf(l.text); whole != 0 && doc.ID != noID && !seen[whole] {
+			seen[whole], b.models = true, append(b.models, bytes.Clone(l.text))
+			for _, phrase := range base.windows(zeroDigits(l.text), phraseBytes) {
+				all = append(all, phrase&^widthMask|piece(len(seen)))
+			}
+		}
+		room := min(mostDocuments-taken, (mostBytes-len(all))/(len(all)/taken+1))
+		row += max(1, (s.Rows-row)/max(1, room))
+	}
+	b.phrases = sharedBy(2, all)
+	if n := len(b.models); n > models {
+		for i := range models {
+			b.models[i] = b.models[i*n/models]
+		}
+		b.models = slices.Clone(b.models[:models])
+	}
+	return b, nil
+}
+
+// sharedBy takes hashes that have a document's tag in place of a width, and returns in order those that have so many tags.
+func sharedBy(documents int, tagged []piece) (shared []piece) {
+	slices.Sort(tagged)
+	tagged = slices.Compact(tagged)
+	for i := documents - 1; i < len(tagged); i++ {
+		if hash := tagged[i] &^ widthMask; hash == tagged[i-documents+1]&^widthMask && (len(shared) == 0 || shared[len(shared)-1] != hash) {
+			shared = append(shared, hash)
+		}
+	}
+	return shared
+}
+
+func (p piece) isAmong(shared []piece) bool {
+	_, found := slices.BinarySearch(shared, p&^widthMask)
+	return found
+}
+
+// zeroDigits writes over text.
+func zeroDigits(text []byte) []byte {
+	for i, b := range text {
+		if isDigit(b) {
+			text[i] = '0'
+		}
+	}
+	return text
+}
+
+// core returns a text without the start and the end that it shares with three of the models, of which it may be one.
+func (b *boilerplate) core(l *letters) []byte {
+	const sharers = 3
+	text := l.text
+	if len(b.models) < 2 {
+		return text
+	}
+	heads, tails := make([]int, 0, 8), make([]int, 0, 8)
+	for _, model := range b.models {
+		head, tail, most := 0, 0, min(len(text), len(model))
+		for head < most && text[head] == model[head] {
+			head++
+		}
+		for tail < most && text[len(text)-1-tail] == model[len(model)-1-tail] {
+			tail++
+		}
+		heads, tails = append(heads, head), append(tails, tail)
+	}
+	slices.Sort(heads)
+	slices.Sort(tails)
+	rank := max(0, len(heads)-sharers)
+	start, end := heads[rank], len(text)-tails[rank]
+	if start >= end {
+		return text
+	}
+	width := end - start
+	for start > 0 && (l.splits(start, width) || !utf8.RuneStart(text[start])) {
+		start--
+	}
+	for end < len(text) && (l.splits(end, width) || !utf8.RuneStart(text[end])) {
+		end++
+	}
+	own := 0
+	for _, b := range text[start:end] {
+		if !isDigit(b) {
+			if own++; own == leastCore {
+				return text[start:end]
+			}
+		}
+	}
+	return text
+}
+
+// touches reports whether a run starts, ends or has in its middle a common phrase.
+func (b *boilerplate) touches(run []byte) bool {
+	last := len(run) - phraseBytes
+	for _, at := range [...]int{0, last / 2, last} {
+		if phrase := [phraseBytes]byte(run[at:]); b.base.pieceOf(zeroDigits(phrase[:])).isAmong(b.phrases) {
+			return true
+		}
+	}
+	return false
+}
+
+// A sketcher makes sketches for one goroutine.
+type sketcher struct {
+	*boilerplate
+	candidates []candidate
+}
+
+// A candidate is the run with the least hash of those that start near each other.
+type candidate struct {
+	piece piece
+	at    int
+}
+
+func (k *sketcher) of(l *letters) (s sketch) {
+	core := k.core(l)
+	if s[0] = k.base.pieceOf(core); len(core) < phraseBytes {
+		return s
+	}
+	width, all := min(runBytes, len(core)), k.candidates[:0]
+	least, blockEnd := candidate{piece: math.MaxUint64}, runBytes
+	for at, p := range k.base.windows(core, width) {
+		if at == blockEnd {
+			all, least, blockEnd = append(all, least), candidate{p, at}, at+runBytes
+		} else if p < least.piece {
+			least = candidate{p, at}
+		}
+	}
+	k.candidates = append(all, least)
+	slices.SortFunc(k.candidates, func(a, b candidate) int { return cmp.Compare(a.piece, b.piece) })
+	next, taken := 1, -2*runBytes
+	for _, c := range k.candidates {
+		run := core[c.at : c.at+width]
+		// Runs lie apart, so that one edit spoils at most one.
+		if next == len(s) || max(c.at-taken, taken-c.at) < 2*runBytes || k.touches(run) {
+			continue
+		}
+		// Without its few accents, a run outlasts a wrong encoding too.
+		if ascii := appendASCII(make([]byte, 0, runBytes), run); len(ascii) >= max(phraseBytes, 2*width/3) {
+			run = ascii
+		}
+		s[next], next, taken = k.base.pieceOf(run), next+1, c.at
+	}
+	return s
+}
+
+// A sketched is a row's sketch under its keyed ID.
+type sketched struct {
+	id, row uint32
+	sketch  sketch
+}
+
+// settle sorts an input's sketches by ID. It takes out the runs that several texts chose, which the sample was too small to show,
+// and the sketches under an ID that a program has given to so many documents that it names none.
+func settle(all []sketched) []sketched {
+	const mostSharers, mostNamesakes = 2, 8
+	all = slices.DeleteFunc(all, func(s sketched) bool { return s.sketch == sketch{} })
+	runs := make([]piece, 0, len(all)*(len(sketch{})-1))
+	for _, s := range all {
+		for _, run := range s.sketch[1:] {
+			runs = append(runs, run&^widthMask|s.sketch[0]>>48)
+		}
+	}
+	common := sharedBy(mostSharers+1, runs)
+	slices.SortFunc(all, func(a, b sketched) int { return cmp.Compare(a.id, b.id) })
+	settled := all[:0]
+	for n := 0; len(all) > 0; all = all[n:] {
+		for n = 1; n < len(all) && all[n].id == all[0].id; {
+			n++
+		}
+		if n <= mostNamesakes {
+			settled = append(settled, all[:n]...)
+		}
+	}
+	for i := range settled {
+		for j, run := range settled[i].sketch[1:] {
+			if run.isAmong(common) {
+				settled[i].sketch[1+j] = 0
+			}
+		}
+	}
+	return settled
+}
