@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,20 +62,26 @@ func (l slowLink) dial(context.Context, string, string) (net.Conn, error) {
 	return sender, nil
 }
 
-// tryOverSlowLink makes one attempt, for which the link needs over half a minute.
-func tryOverSlowLink(t *testing.T, placer http.Handler) error {
+func uploaderOverSlowLink(t *testing.T, placer http.Handler) *uploader {
 	link, server := slowLink{conns: make(chan net.Conn)}, &http.Server{Handler: placer}
 	go func() { _ = server.Serve(link) }()
 	c := must(New(api.Token{Role: Customer, Addrs: []string{"placer:1"}}.Encode(), Options{}))
 	c.caller.HTTP().Transport = &http.Transport{DialTLSContext: link.dial}
+	t.Cleanup(func() {
+		c.Close()
+		must(0, server.Close())
+		time.Sleep(time.Hour) // The link drains.
+	})
+	return c.newUploader(nil, "")
+}
+
+// tryOverSlowLink makes one attempt, for which the link needs over half a minute.
+func tryOverSlowLink(t *testing.T, placer http.Handler) error {
 	data := make([]byte, 1<<20)
-	_, stored, err := c.newUploader(nil, "").try(t.Context(), 0, pack.Modules.Key(ident.Job{1}, sha256.Sum256(data)), "", data, firstStall, true)
+	_, stored, err := uploaderOverSlowLink(t, placer).try(t.Context(), 0, pack.Modules.Key(ident.Job{1}, sha256.Sum256(data)), "", data, firstStall, true)
 	if err == nil && stored != sha256.Sum256(data) {
 		t.Errorf("the placer stored %s", stored)
 	}
-	c.Close()
-	must(0, server.Close())
-	time.Sleep(time.Hour) // The link drains.
 	return err
 }
 
@@ -98,6 +105,25 @@ func TestAPlacerCannotHoldAnUploadByClaimingHeadway(t *testing.T) {
 		}))
 		if !errors.Is(err, errStalled) {
 			t.Errorf("the attempt ended with %v", err)
+		}
+	})
+}
+
+func TestHeadwayBeforeAStallTakesNoPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var attempts atomic.Int32
+		u := uploaderOverSlowLink(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			for range 100 {
+				time.Sleep(time.Second)
+				w.WriteHeader(http.StatusProcessing)
+			}
+			if attempts.Add(1) < 3 {
+				time.Sleep(maxStall)
+			}
+			_, _ = io.WriteString(w, ident.Hash{1}.String())
+		}))
+		if _, err := u.send(t.Context(), pack.Modules.Key(ident.Job{1}, ident.Hash{1}), make([]byte, 1<<20)); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -93,6 +93,7 @@ func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 	var failingSince time.Time
 	for backoff, rejections, mayMove := 20*time.Millisecond, 0, true; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
+		began := time.Now()
 		status, stored, err := u.try(ctx, placer, key, ticket, data, stall, mayMove)
 		// It moves only once, since the whole link may have become slow.
 		if outpaced := (outpacedError{}); errors.As(err, &outpaced) {
@@ -105,6 +106,8 @@ func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 		}
 		if failingSince.IsZero() {
 			failingSince = time.Now()
+		} else if errors.Is(err, errStalled) { // Until its stall the attempt made headway, which takes no patience.
+			failingSince = failingSince.Add(max(0, time.Since(began)-stall))
 		}
 		u.shun(placer, errors.Is(err, errStalled), stall)
 		switch {

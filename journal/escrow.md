@@ -44,7 +44,7 @@ A small archive still goes to S3 in parts, which takes six requests. Its size is
 - **Two holders can keep a copy alive for ever.** One releases it, the other sees that it is alone and hands it back. So a check waits for the youngest copy, and releases all.
 - **Two holders of different bytes take turns to write them,** since a piece of the register is sealed afresh by each leader. A blob that matches any holder's copy now counts as found.
 - **The guess that a loss looks like a missing blob was wrong.** With SeaweedFS's whole folder taken back, the cluster mended the store by itself. With only its volumes taken back it kept the names, and
-  reads ended in `unexpected EOF`, the marks' too. So any failed read puts a blob in doubt. A cluster without its marks must be restored, which would have left the copies behind, so a salvage now takes them along.
+  reads ended in `unexpected EOF`, the marks' too. So any failed read puts a blob in doubt. A cluster without its marks must be restored, which would have left the copies behind, so a salvage now takes them along. After that the results were the same, and the documents known.
 
 ## What is left
 

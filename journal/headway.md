@@ -25,6 +25,8 @@ Reading found more of the kind: 40 s to store a pack, 30 s to read a module, a m
 A socket or a proxy takes megabytes at once, and a store may join parts in silence. From outside, those are stalls. So progress is presumed for a time: 16 s for 4 MiB, and two minutes for the joining.
 Any fixed time is again a least rate, so it doubles whenever a request outlasts it, up to six times. A part that needs five silent minutes gets through at the sixth try, and later ones at the first.
 
+The first try end to end still failed, with a pack behind a proxy that swallowed it and needed 49 s. The client's patience counted the whole of each failed attempt, and ran out one doubling early. It now counts only the stall.
+
 ## Costs
 
 - A joining that really hangs holds its job's results, and its deletion, for two minutes, where it was 10 s. The simulator's bound for that one request was raised to match.
@@ -34,5 +36,6 @@ Any fixed time is again a least rate, so it doubles whenever a request outlasts 
 ## What is left
 
 - Strangers must still move 4 KiB a second, or a placer's memory could be held by letting bytes drip.
+- A pack that moves unseen for over a minute or so can still interrupt a submit. The placer keeps what it has learnt, for the repeat.
 - A call has two minutes at the ledger, in which a submit reads its manifest, and a part of a list, of 1 MiB, is stored.
 - The S3 library signs with the host's clock and offers no other, so a host must be within 15 minutes of the store. The refusal says so.

@@ -204,29 +204,31 @@ func TestTheStatusNamesAJobWhoseArchiveIsLostUntilThatIsPutBackOrDeleted(t *test
 func TestASlowArchiveIsNamedAndHoldsUpNoOther(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
-		slow, err := w.submit(w.ctx, w.customer)
-		w.demand(err, "submitting")
+		var jobs []*client.Job
+		for range 3 * len(w.health().Layout.Groups) { // Several go to each shard.
+			j, err := w.submit(w.ctx, w.customer)
+			w.demand(err, "submitting")
+			jobs = append(jobs, j)
+		}
+		var slow atomic.Pointer[client.Job] // the first to be archived
 		var arrived atomic.Bool
 		w.bucket.approached = func(_ *host, a access) {
-			for a.writes && strings.HasPrefix(a.key, "archives/"+slow.ID().String()) && !arrived.Load() {
-				time.Sleep(time.Second)
+			if i := slices.IndexFunc(jobs, func(j *client.Job) bool { return strings.HasPrefix(a.key, "archives/"+j.ID().String()) }); i >= 0 {
+				for slow.CompareAndSwap(nil, jobs[i]); slow.Load() == jobs[i] && !arrived.Load(); {
+					time.Sleep(time.Second)
+				}
 			}
 		}
 		w.volunteer(2)
 		time.Sleep(time.Minute)
-		w.expectProblem("the results of job " + slow.ID().String() + " cannot be read")
-		var others []*client.Job
-		for range 3 * len(w.health().Layout.Groups) { // Some go to each shard.
-			j, err := w.submit(w.ctx, w.customer)
-			w.demand(err, "submitting")
-			others = append(others, j)
-		}
-		for _, j := range others {
-			must.Get(w.customer.Wait(w.ctx, j.ID()))
-			w.resultsOf(j)
+		w.expectProblem("the results of job " + slow.Load().ID().String() + " cannot be read")
+		for _, j := range jobs {
+			if status := must.Get(w.customer.Status(w.ctx, j.ID())); status.Archived == (j == slow.Load()) {
+				w.failf("a job that is %s is archived: %t", status.State, status.Archived)
+			}
 		}
 		arrived.Store(true)
-		w.resultsOf(slow)
+		w.resultsOf(slow.Load())
 		w.awaitWhole()
 	})
 }
