@@ -41,7 +41,7 @@ Time with the workarounds over time without, as the median of alternating calls 
 | `examples/transformer`, MiniLM's shape; the tests' tiny model | 1.06; 1.10 |
 | a loop of one `copysign`; `shuffle`; `f32x4.max` | 1.47; 1.05; 1.03 |
 | a running maximum, by a `select` that becomes a branch | 0.92 |
-| the same, by a `select` of the floats' bits ([the loser](../experiments/miscompilations/select-as-integers.patch)) | 2.0 to 2.8 |
+| the same, by a `select` of the floats' bits, as it is past a function's first 8 KiB | 2.0 to 2.8 |
 
 ## The trial before a job opens
 
@@ -50,11 +50,12 @@ For bugs that nobody has found, the client runs a sample through both engines. T
 - **A rerun has no documents.** Fetching them back would let a folder and a token read a whole upload, which they cannot today. Asking for the input would undo the point of a rerun.
   So the folder keeps a few sealed groups. Whoever has the folder can now read those.
 - **What shows nothing must not refuse.** The interpreter's stack is smaller, and it may be too slow for even one document. Refusing then would bar every large model, so the command says that it compared none.
+  The example transformer at MiniLM's size was such a case, on a busy machine. A trial therefore starts with the first 32 bytes of one document.
 - It sees one processor and a few documents. It catches a bug that spoils many labels, and not one that spoils a few, or one of arm64 when the customer has amd64.
 
 ## Wrong guesses
 
-- A `select` with no branch was expected to be faster.
+- A `select` with no branch was expected to be faster. Branches everywhere were wrong too: a function with 20,000 then took over 100 s to load, against 5 s.
 - The first rewriting forgot the types of globals, and so missed a `select` of one. The real allocator hid that, and the evicting one showed it at once. A test now has wazero validate every type that the rewriting infers.
 - Five of the generator's findings were its own faults: memory, and NaNs in globals, that stayed from the run before.
 

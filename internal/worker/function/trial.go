@@ -27,6 +27,7 @@ const (
 	// A trial waits up to trialPatience for the module to start, and again for its first group. It goes on for trialTime after that.
 	trialPatience = 15 * time.Second
 	trialTime     = 2 * time.Second
+	fewWords      = 32
 )
 
 // Add copies a group, unless it is too large. It reports whether the sample has room for more.
@@ -82,7 +83,13 @@ func (p moduleProgram) try(ctx context.Context, sample Sample) (trial Trial, _ e
 	deadline := time.AfterFunc(trialPatience, stop)
 	defer deadline.Stop()
 	p.call, p.stderr = twins.Call, nil
-	for _, docs := range smallestFirst(sample) {
+	if sample = smallestFirst(sample); len(sample) > 0 && len(sample[0][0]) > fewWords {
+		// The interpreter may finish no whole document for a large model, and a few words still use all of its layers.
+		if _, err := p.Run(ctx, [][]byte{sample[0][0][:fewWords]}); errors.Is(err, ErrEnginesDiffer) {
+			return trial, err
+		}
+	}
+	for _, docs := range sample {
 		records, err := p.runAndSum(ctx, docs)
 		if errors.Is(err, ErrEnginesDiffer) {
 			return trial, err

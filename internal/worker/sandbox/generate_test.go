@@ -170,6 +170,11 @@ func generate(seed uint64) generated {
 	for range 2 + g.IntN(5) {
 		g.addFunction()
 	}
+	if seed%4 == 0 { // Long functions are rewritten in other ways.
+		for _, f := range g.functions {
+			f.body.parts = slices.Insert(f.body.parts, 0, any(code(0, strings.Repeat("\x01", longFunction))))
+		}
+	}
 	g.addMain()
 	return g.generated
 }

@@ -35,7 +35,7 @@ var workarounds = []workaround{
 
 	// The rest have one cause. The compiler turns these instructions into several, which change a register in place.
 	// If its allocator takes that register away between two of them, it later brings back the value from before the change.
-	{name: "select", on: amd64, opcodes: []opcode{opSelect, opTypedSelect}, replace: selectByBranch},
+	{name: "select", on: amd64, opcodes: []opcode{opSelect, opTypedSelect}, replace: selectOnlyIntegers},
 	{name: "copysign", on: amd64 || arm64, opcodes: []opcode{opF32Copysign, opF64Copysign}, replace: copySignByBits},
 	{name: "br_table", on: amd64, opcodes: []opcode{opBrTable}, replace: boundIndexFirst},
 	{name: "remainder", on: arm64, opcodes: []opcode{opI32RemS, opI32RemS + 1, opI64RemS, opI64RemS + 1}, replace: subtractQuotient},
@@ -149,13 +149,31 @@ func countOnlyLowBits(w *codeWriter, _ opcode, instruction []byte) {
 	w.write(instruction...)
 }
 
-// selectByBranch costs nothing, since the compiler's own select of floats or vectors is a branch too.
-func selectByBranch(w *codeWriter, _ opcode, instruction []byte) {
-	kind := w.peek(1).kind
-	if kind != f32 && kind != f64 && kind != v128 {
+// longFunction is the size of code from which no branches are added, since compiling thousands of them takes minutes.
+const longFunction = 8 << 10
+
+func selectOnlyIntegers(w *codeWriter, _ opcode, instruction []byte) {
+	switch kind := w.peek(1).kind; {
+	case kind != f32 && kind != f64 && kind != v128:
 		w.write(instruction...)
-		return
+	case len(w.code) < longFunction:
+		selectByBranch(w, kind)
+	case kind == v128:
+		w.write(opI32Eqz, narrow.constant, 1, narrow.sub) // All ones, if the condition holds.
+		w.writeVector(opI32x4Splat)
+		selectByXor(w, opBitselect, nil)
+	default:
+		n, condition, second := widthOf(kind), w.save(i32), w.save(kind)
+		w.write(n.fromFloat)
+		w.load(second)
+		w.write(n.fromFloat)
+		w.load(condition)
+		w.write(opSelect, n.toFloat)
 	}
+}
+
+// selectByBranch is as quick as the compiler's own select of floats or vectors, which is a branch too.
+func selectByBranch(w *codeWriter, kind byte) {
 	condition, second, first := w.save(i32), w.save(kind), w.save(kind)
 	w.load(condition)
 	w.write(opIf, kind)
