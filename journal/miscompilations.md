@@ -31,6 +31,9 @@ and under it every fragile instruction fails within a few tries. Most of the las
 
 Each is replaced by a few sound instructions, or else moved to a function of its own, where nothing is evicted. Machine code is cached only in a process's memory, so none of the old rewriting survives an upgrade.
 
+With the workarounds, no generated module has differed: over 400,000 on amd64 and 30,000 on arm64 under QEMU, and with the evicting allocator 60,000 and 6,000.
+They are small. Functions of megabytes, tables that change and calls to the host are not generated.
+
 ## What it costs
 
 Time with the workarounds over time without, as the median of alternating calls on a busy amd64 machine (`go test -run '^$' -bench Workarounds ./internal/worker/sandbox`). arm64 was only emulated, so has no figures.
