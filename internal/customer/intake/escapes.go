@@ -29,6 +29,10 @@ func (d dialect) hasEscapes() bool { return d.escapes == quoteEscapes || d.escap
 // escapesNext reports whether text ends in a backslash that is not itself escaped.
 func escapesNext(text []byte) bool { return (len(text)-len(bytes.TrimRight(text, `\`)))%2 == 1 }
 
+func escapesABreak(text []byte) bool {
+	return bytes.Contains(text, []byte(`\n`)) && bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), []byte(`\n`))
+}
+
 // unescaped rewrites a piece of a field in place. A backslash at its end is for the delimiter that follows, and is dropped.
 func (d dialect) unescaped(piece []byte) []byte {
 	if !d.hasEscapes() {

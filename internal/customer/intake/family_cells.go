@@ -17,9 +17,9 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 		if i < 0 {
 			continue
 		}
-		record, err := reader.recordAt(in.places.at(rows[i]).offset)
+		record, err := in.recordOf(reader, rows[i])
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrChanged, err)
+			return err
 		}
 		if err := each(record.family[:min(len(record.family), MaxIDBytes)], rows); err != nil {
 			return err
@@ -106,8 +106,7 @@ func (s *scanner) isOutsized(family uint64, size int) bool {
 	if size < fewest {
 		return false
 	}
-	rows := s.rowsByID()
-	sortBy(rows, s.family)
+	rows := s.rowsBy(s.family)
 	for other := range runs(rows, s.family) {
 		if s.family(other[0]) != family && times*len(other) > size {
 			return false

@@ -18,14 +18,9 @@ type claim struct {
 // namesDocuments matches the plain headings under which a bare number is a document's, and no part of a name such as FAM-3.
 var namesDocuments = regexp.MustCompile(`att|range|child|parent`)
 
-// A pageRange runs from a family's first page to its last.
-type pageRange struct {
-	first, last []byte
-	row         uint32
-}
-
 // noteClaims takes each row in turn, once it has its names.
 func (s *scanner) noteClaims(row uint32, r record) {
+	s.noteRange(row, r)
 	if !r.hasFamilyColumn {
 		return
 	}
@@ -40,23 +35,6 @@ func (s *scanner) noteClaims(row uint32, r record) {
 	}
 	if !isNumber(key) || r.familyNamesDocuments || bytes.ContainsAny(r.family, ",;|") {
 		eachIDLike(key, bytes.TrimSuffix(r.family, []byte(".0")), note)
-	}
-	s.noteRange(row, r)
-}
-
-// noteRange claims the rows below one that has a range, as far as it reaches. It ends at a page, which need be no document's number.
-func (s *scanner) noteRange(row uint32, r record) {
-	key, above := keyOf(r), &s.rangeAbove
-	if len(key) == len(above.last) && bytes.Compare(above.first, key) < 0 && bytes.Compare(key, above.last) <= 0 && s.family(above.row) != s.family(row) {
-		s.claims.add(claim{nameHash(key), above.row})
-	}
-	first, last := familyOf(r), r.familyEnd
-	if r.familyNamesDocuments && len(first) > 2*len(key) && !isInWord(first[len(key)]) {
-		first, last = first[:len(key)], first[len(first)-len(key):]
-	}
-	// Bare numbers may be those of another numbering.
-	if len(last) == len(key) && (!isNumber(key) || bytes.Equal(first, key)) && areAkin(key, first) && areAkin(key, last) {
-		*above = pageRange{append(above.first[:0], first...), append(above.last[:0], last...), row}
 	}
 }
 
@@ -89,9 +67,9 @@ func eachIDLike(id, cell []byte, show func([]byte)) {
 }
 
 // checkClaims comes once every row has its family. Naming the ID as the family key says that the cells are only names.
-func (s *scanner) checkClaims(byID []uint32) {
+func (s *scanner) checkClaims(byID []uint32) error {
 	if slices.ContainsFunc(s.in.Columns.ID, func(id string) bool { return IsSameName(id, s.options.FamilyKey) }) {
-		return
+		return nil
 	}
 	for i := range s.claims.length {
 		c := s.claims.at(i)
@@ -99,19 +77,24 @@ func (s *scanner) checkClaims(byID []uint32) {
 		if !found || s.family(other) == s.family(c.row) {
 			continue
 		}
-		r, err := s.reader.recordAt(s.in.places.at(c.row).offset)
+		r, err := s.in.recordOf(s.reader, c.row)
 		_, isOneID := s.rowOf(byID, nameHash(r.family))
 		switch {
 		case err != nil:
-			s.complain(r.offset, err)
+			return err
 		case nameHash(r.secondFamily) == c.id:
 			s.ask(r.offset, "the families could be those of column %q or of column %q, and they differ: pass --family-column %[1]q, or --family-column %[2]q", r.columns[familyRole], r.secondFamilyColumn)
-		case isOneID && len(r.familyEnd) == 0: // One ID may be a part of another.
+		case isOneID: // One ID may be a part of another.
 			continue
 		default:
-			s.ask(r.offset, "this row's list or range takes in the document at %s, which would be parted from it: export a column that has the family on every row, "+
-				"pass --no-families, or pass --family-key %q if such cells are only names", s.in.source.locate(s.in.places.at(other).offset), r.columns[idRole])
+			s.askAboutParted(c.row, other)
 		}
-		return
+		return nil
 	}
+	return s.checkRanges()
+}
+
+func (s *scanner) askAboutParted(row, other uint32) {
+	s.ask(s.in.places.at(row).offset, "this row's list or range takes in the document at %s, which would be parted from it: export a column that has the family on every row, "+
+		"pass --no-families, or pass --family-key %q if such cells are only names", s.in.source.locate(s.in.places.at(other).offset), s.in.Columns.ID[0])
 }

@@ -79,9 +79,9 @@ func (s *scanner) columnHolding(families []uint64) (string, error) {
 		if !s.byParent && s.family(row) != s.id(row) {
 			continue
 		}
-		record, err := s.reader.recordAt(s.in.places.at(row).offset)
+		record, err := s.in.recordOf(s.reader, row)
 		if err != nil {
-			return "", fmt.Errorf("%w: %w", ErrChanged, err)
+			return "", err
 		}
 		sampled++
 		for column, cell := range s.reader.parser.cells() {

@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"fmt"
 	"slices"
 	"sort"
 )
@@ -18,9 +17,10 @@ const (
 	apartFamilies  = "apart"
 )
 
-// exportRows are those from one header to the next. JSON Lines is one export, however many shards it has.
+// exportRows are those from one header to the next, or those of one file of JSON Lines.
 type exportRows struct {
 	firstRow uint32
+	shard    *shard
 	*exportColumns
 }
 
@@ -35,10 +35,11 @@ type exportColumns struct {
 
 // noteColumns takes each record in turn, before it is admitted.
 func (s *scanner) noteColumns(r record, followsHeader bool) {
+	shard := s.in.source.shardAt(r.offset)
 	if last := len(s.exports) - 1; last < 0 || s.exports[last].header != r.section {
-		s.exports = append(s.exports, exportRows{s.in.Rows(), &exportColumns{header: r.section}})
-	} else if followsHeader {
-		s.exports = append(s.exports, exportRows{s.in.Rows(), s.exports[last].exportColumns})
+		s.exports = append(s.exports, exportRows{s.in.Rows(), shard, &exportColumns{header: r.section}})
+	} else if followsHeader || shard != s.exports[last].shard && shard.rows == manyRows {
+		s.exports = append(s.exports, exportRows{s.in.Rows(), shard, s.exports[last].exportColumns})
 	}
 	e := s.exports[len(s.exports)-1]
 	e.unread, e.hasFamilyColumn = withNames(e.unread, r.unread), e.hasFamilyColumn || r.hasFamilyColumn
@@ -94,26 +95,26 @@ func (s *scanner) askForFamilies() {
 // settleJoinedFamilies treats the names that occur in several exports. Volumes of one export share their families, and
 // exports that each count from 1 do not, and both are the same bytes.
 func (s *scanner) settleJoinedFamilies(byID []uint32) error {
-	if len(s.exports) < 2 || s.options.JoinedFamilies == sharedFamilies || s.options.JoinedFamilies == "" && s.in.source.isTableInParts() {
+	// A folder's shards are nearly always one export, so they are asked about only if a row can depend on the answer.
+	isOneExport := s.in.source.isInParts() || s.in.source.isFolder && s.options.Each
+	if len(s.exports) < 2 || !s.in.HasFamilyColumn || s.options.JoinedFamilies == sharedFamilies || s.options.JoinedFamilies == "" && isOneExport {
 		return nil
 	}
-	rows := slices.Clone(byID)
-	sortBy(rows, s.family)
-	for family := range runs(rows, s.family) {
+	for family := range runs(s.rowsBy(s.family), s.family) {
 		last := family[len(family)-1]
 		if s.exportOf(family[0]) == s.exportOf(last) {
 			continue
 		}
-		r, err := s.reader.recordAt(s.in.places.at(last).offset)
+		r, err := s.in.recordOf(s.reader, last)
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrChanged, err)
+			return err
 		}
 		// A document's ID means the same in every export, but any small number is some document's.
 		if _, isID := s.rowOf(byID, s.family(last)); isID && (s.byParent || !isNumber(familyOf(r))) {
 			continue
 		}
 		if s.options.JoinedFamilies != apartFamilies {
-			s.ask(r.offset, "an earlier export in this file has family %.40q too: pass --joined-families shared if a name means one family throughout, or --joined-families apart if each export has its own", familyOf(r))
+			s.ask(r.offset, "an earlier export has family %.40q too: pass --joined-families shared if a name means one family throughout, or --joined-families apart if each export has its own", familyOf(r))
 			return nil
 		}
 		for _, row := range family {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -97,5 +98,69 @@ func TestJoinedExportsThatShareAFamilysNameAreAskedAbout(t *testing.T) {
 		"a document's ID":      {files: joined("A1,A1,a\nA2,A2,b\n", "B1,A1,c\n"), want: "A1=a B1=c / A2=b"},
 		"a parent's number":    {files: load("id,Parent,text\n1,,a\n2,1,b\nid,Parent,text\n5,1,e\n"), want: "1=a 2=b 5=e"},
 		"no family":            {files: joined("A1,-1,a\nA2,1,b\n", "B1,-1,c\n"), want: "A1=a / A2=b / B1=c"},
+	})
+}
+
+func TestARangeTakesInItsDocumentsWhereverTheirRowsAreAndHoweverTheyAreNumbered(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		numbering, first := oneOf(r, "N%d", "N%05d", "%d", "VOL1-%03d", "m%d.eml"), oneOf(r, 7, 9, 20, 98)
+		page := func(n int) string { return fmt.Sprintf(numbering, first+n) }
+		// The parent has pages 0 and 1, and its attachment 2 and 3.
+		attachment, last := page(2), page(3)
+		if r.IntN(4) == 0 {
+			attachment, last = page(0)+"_0001", page(0)+"_0002"
+		}
+		cells := fmt.Sprintf(oneOf(r, `,"BegAttach":"%s","EndAttach":"%s"`, `,"AttachRange":"%s-%s"`, `,"AttachRange":"%s - %s"`), page(0), last)
+		saved := func(onAttachment string) string {
+			row := func(id, cells string) string { return fmt.Sprintf(`{"id":%q,"text":"a"%s}`+"\n", id, cells) }
+			rows := []string{row(page(-1), ""), row(page(0), cells), row(attachment, onAttachment), row(page(4), "")}
+			r.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+			return loadFile(t, strings.Join(rows, ""))
+		}
+		t.Run(fmt.Sprint(seed, cells), func(t *testing.T) {
+			expectError(t, saved(""), Options{}, "would be parted")
+			if in := scan(t, saved(cells), Options{DocsPerGroup: 1}); in.Groups != 3 {
+				t.Errorf("with the range on both rows there are %d groups", in.Groups)
+			}
+		})
+	}
+	const ranges = "id,BegAttach,EndAttach,text\n"
+	expectReadingsInGroups(t, map[string]reading{
+		"a range of numbered attachments": {files: load(ranges + "1,2,3,a\n2,,,b\n3,,,c\n"), refusal: "would be parted"},
+		"a range within another":          {files: load(ranges + "N2,N2,N3,b\nN1,N1,N4,a\nN4,N1,N4,d\n"), refusal: "would be parted"},
+		"pages of another numbering":      {files: load(ranges + "1,0001,0009,a\n2,0001,0009,b\n3,,,c\n"), want: "1=a 2=b / 3=c"},
+		"a list is no range":              {files: load("id,AttachRange,text\nN1,N1;N3,a\nN2,,b\nN3,N1;N3,c\n"), want: "N1=a N3=c / N2=b"},
+	})
+}
+
+func TestFilesOfJSONLinesThatShareAFamilysNameAreAskedAboutWhereItMatters(t *testing.T) {
+	lines := func(prefix string) string { return rowsOf(`{"id":"`+prefix+`%d","family":1,"text":"a"}`, 1, 3) }
+	two := files{"a.jsonl": lines("A"), "b.jsonl": lines("B")}
+	const together = "A1=a A2=a B1=a B2=a"
+	expectReadings(t, map[string]reading{
+		"with no flag":    {files: two, seesGroups: true, refusal: "--joined-families shared"},
+		"shared":          {files: two, seesGroups: true, options: Options{JoinedFamilies: "shared"}, want: together},
+		"apart":           {files: two, options: Options{JoinedFamilies: "apart"}, want: "A1=a A2=a / B1=a B2=a"},
+		"each alone":      {files: two, want: together},
+		"one job's parts": {files: files{"part-0.json": lines("A"), "part-1.json": lines("B")}, seesGroups: true, want: together},
+	})
+}
+
+func TestAttachmentsWithinALineAreNotLeftOutInSilence(t *testing.T) {
+	const nested, refusal = `{"id":1,"family":"F","text":"a","attachments":[{"id":3,"text":"` + sentence + `"}]}` + "\n", "a line of its own"
+	plain := rowsOf(`{"id":"A%d","family":"F","text":"b"}`, 0, 2*sampledRows)
+	expectReadings(t, map[string]reading{
+		"each alone":         {files: load(nested), refusal: refusal},
+		"beside families":    {files: load(plain + nested), seesGroups: true, refusal: refusal},
+		"as children":        {files: load(`{"id":1,"text":"a","Children":[{"name":"b"},{"Body":"ok"}]}`), refusal: refusal},
+		"further down":       {files: load(`{"id":1,"msg":"a","mail":{"children":[{"msg":"b"}]}}`), options: Options{TextColumn: "msg"}, refusal: refusal},
+		"by path":            {files: load(`{"id":1,"text":"a","attachment":{"text_path":"1.txt"}}`), refusal: refusal},
+		"under their names":  {files: load(`{"id":1,"text":"a","attachments":{"lease.pdf":{"text":"b"}}}`), refusal: refusal},
+		"with a line too":    {files: load(`{"id":"M1","text":"a","attachments":[{"id":"A1","text":"b"}]}` + "\n" + `{"id":"A1","family":"M1","text":"b"}`), want: "M1=a A1=b"},
+		"only their bytes":   {files: load(`{"id":1,"text":"a","attachments":[{"id":2,"content":"JVBERi0x"},[],7]}`), want: "1=a"},
+		"by the flag":        {files: load(nested), options: Options{NoFamilies: true}, want: "1=a"},
+		"only their names":   {files: load(`{"id":1,"text":"a","attachments":[{"name":"b.pdf","type":"text","text":null}]}`), want: "1=a"},
+		"another kind's too": {files: load(`{"id":1,"text":"a","spans":[{"id":1,"text":"a"}]}`), want: "1=a"},
 	})
 }

@@ -47,12 +47,12 @@ func (l *layout) writeTo(digest hash.Hash) {
 func (s *scanner) id(row uint32) uint64     { return s.names.at(row).id }
 func (s *scanner) family(row uint32) uint64 { return s.names.at(row).family }
 
-func (s *scanner) rowsByID() []uint32 {
+func (s *scanner) rowsBy(key func(uint32) uint64) []uint32 {
 	rows := make([]uint32, s.in.Documents)
 	for i := range rows {
 		rows[i] = uint32(i)
 	}
-	sortBy(rows, s.id)
+	sortBy(rows, key)
 	return rows
 }
 

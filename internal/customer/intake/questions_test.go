@@ -37,6 +37,14 @@ func TestAFileWithTwoReadingsIsRefusedAndEachFlagGivesOne(t *testing.T) {
 			{"--escapes quotes", Options{Escapes: "quotes"}, `1=see C:\a, now`},
 			{"--escapes none", Options{Escapes: "none"}, `1=see C:\\a, now`},
 		},
+		"id\tbody\n" + `VOL1\\A1` + "\ta\n": {
+			{"--escapes all", Options{Escapes: "all"}, `VOL1\A1=a`},
+			{"--escapes none", Options{Escapes: "none"}, `VOL1\\A1=a`},
+		},
+		"id,text\n" + `1,"say \"hi\"\nnow"`: {
+			{`--escapes all --quote '"'`, Options{Escapes: "all", Quote: `"`}, "1=say \"hi\"\nnow"},
+			{"--escapes quotes", Options{Escapes: "quotes"}, `1=say "hi"\nnow`},
+		},
 		dat + "þ1þ\x14þZorbex®\nlaunchþ\n": {
 			{"--newline-mark none", Options{NewlineMark: "none"}, "1=Zorbex®\nlaunch"},
 			{"--newline-mark ®", Options{NewlineMark: "®"}, "1=Zorbex\n\nlaunch"},
@@ -109,6 +117,10 @@ func TestOrdinaryFilesRaiseNoQuestion(t *testing.T) {
 	long := strings.Repeat(sentence+" ", 3)
 	expectReadings(t, map[string]reading{
 		"a path in a TSV":     {files: load("id\ttext\n1\tsee C:\\new\\Users now\n"), want: `1=see C:\new\Users now`},
+		"a path for an ID":    {files: load("id\ttext\nmail\\0001\ta\n"), want: `mail\0001=a`},
+		"a database's spaces": {files: load("id,text\n1,a\n2, b\n"), options: Options{Escapes: "all"}, want: "1=a / 2= b"},
+		"a long reply":        {files: load("id,body,reply\n1,why so," + long + "\n"), want: "1=why so"},
+		"but not a stand-in":  {files: load("id,text,OCR\n1,no text," + long + "\n"), refusal: `--text-column "OCR"`},
 		"code in a CSV":       {files: load("id,text\n1,print a \\n here\n"), want: `1=print a \n here`},
 		"Spark's parts":       {files: files{"_SUCCESS": "", "part-00000-c000.csv": "id,family,text\n1,F,a", "part-00001-c000.csv": "", "part-00002-c000.csv": "id,family,text\n" + `2,F,"\"b\" c"`}, want: `1=a 2="b" c`},
 		"and a fault in one":  {files: files{"part-0.csv": "id,text\n1,a\n", "part-1.csv": "id,text\n1,b\n"}, refusal: "part-1.csv line 2: duplicate ID"},

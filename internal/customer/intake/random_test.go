@@ -94,7 +94,7 @@ func TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead(t *testing.T) {
 	refused := 0
 	for seed := range uint64(500) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		s, isSound, options := randomSaving(r), true, Options{DocsPerGroup: 1, Joined: "yes"}
+		s, isSound, options := randomSaving(r), true, Options{DocsPerGroup: 1}
 		content, want := "", map[string]made{}
 		for _, volume := range []string{"A", "Köln-", "C"}[:1+r.IntN(3)] {
 			hidden := false
@@ -114,7 +114,12 @@ func TestRandomExportsAreReadExactlyOrRefusedAndSoundOnesAreRead(t *testing.T) {
 				want[docs[0].id] = docs[0]
 			}
 		}
-		in, err := Scan(t.Context(), loadFile(t, content), options)
+		path := loadFile(t, content)
+		in, err := Scan(t.Context(), path, options)
+		if _, isJoined := want["Köln-0000"]; isJoined && err != nil && strings.Contains(err.Error(), "--joined yes") {
+			options.Joined = "yes"
+			in, err = Scan(t.Context(), path, options)
+		}
 		if err != nil {
 			if refused++; isSound {
 				t.Errorf("seed %d: a sound export is refused: %v", seed, err)

@@ -37,6 +37,10 @@ func expectReadings(t *testing.T, all map[string]reading) {
 				expectError(t, path, test.options, test.refusal)
 				return
 			}
+			if unanswered := test.options; unanswered.Joined != "" {
+				unanswered.Joined = ""
+				expectError(t, path, unanswered, "--joined "+test.options.Joined)
+			}
 			test.options.DocsPerGroup = 1
 			expectGroups(t, scan(t, path, test.options), strings.Split(test.want, " / ")...)
 		})

@@ -105,7 +105,7 @@ func (s *scanner) rivalsAt(offset int64) (r record, rivals []rival, err error) {
 }
 
 // ofText is in the plain names that speak of a document's words.
-var ofText = regexp.MustCompile(`text|body|content|message`)
+var ofText = regexp.MustCompile(`text|body|content|message|^ocr`)
 
 // mayBeTheText takes a cell that is much longer than a record's text. Beside a column that is named for text and has some,
 // a long answer or comment is an ordinary further column.
@@ -114,7 +114,8 @@ func mayBeTheText(name string, cell []byte, r record) bool {
 		return true
 	}
 	text := bytes.TrimRight(r.text, " .…")
-	isSure := strings.Contains(plainName(r.columns[textRole]), "text") && (bytes.Contains(text, []byte(" ")) || isProse(text)) && !bytes.HasPrefix(cell, text)
+	// "Content" also heads a document's type.
+	isSure := !strings.HasPrefix(plainName(r.columns[textRole]), "content") && (bytes.Contains(text, []byte(" ")) || isProse(text)) && !bytes.HasPrefix(cell, text)
 	return (!isSure || ofText.MatchString(strings.ReplaceAll(name, "context", ""))) && isProse(cell) && !metadata.MatchString(name) && !holdsInMarkup(cell, r.text)
 }
 

@@ -34,6 +34,8 @@ type textDoubts struct {
 	// escapedQuote rows have a backslash before a quote. In quotes, doubled texts have backslashes just in pairs, as Spark
 	// writes them, and undoubled ones have what it does not write.
 	escapedQuote, doubled, undoubled sighting
+	// escapedBreak rows have \n in quotes, which Spark would write with two backslashes.
+	escapedBreak sighting
 	// marked texts have a DAT's ®, and markedBreak ones have it where no trademark's sign stands.
 	marked, markedBreak sighting
 	// runOn texts go on with the sentence that the one above left open.
@@ -46,6 +48,8 @@ func (d *textDoubts) add(p *tableParser, offset int64) {
 	d.quoted.note(p.row.hasQuote, offset)
 	d.broken.note(p.row.hasBreak, offset)
 	d.escapedQuote.note(p.row.hasEscapedQuote, offset)
+	d.escapedBreak.note(p.row.hasEscapedBreak, offset)
+	d.escaped.note(bytes.Contains(p.id, []byte(`\\`)) && bytes.Count(p.id, backslash) == 2*bytes.Count(p.id, []byte(`\\`)), offset)
 	d.addBackslashes(text, p.dialect.separator, offset)
 	d.addMarks(text, p.newlineMark, offset)
 	word, isSpaced := bytes.CutPrefix(text, []byte(" "))
@@ -97,10 +101,13 @@ func (s *scanner) askAboutTexts() {
 	// RFC 4180 has no backslashes, and prose has a space after just these separators.
 	isCSV := bytes.ContainsAny(t.dialect.separator, ",;")
 	if o.Escapes == "" && !isCSV && !t.isDAT() && !s.in.source.textIsPaths && d.escaped.count > 0 && d.unescaped.count+d.broken.count == 0 {
-		s.ask(d.escaped.first, `the text has a backslash, as in the \n that a database writes for a line break: pass --escapes all if this is a database's export, or --escapes none if backslashes are only text`)
+		s.ask(d.escaped.first, `the row has a backslash, as in the \n that a database writes for a line break: pass --escapes all if this is a database's export, or --escapes none if backslashes are only text`)
 	}
 	if t.escapesBothWays && d.escapedQuote.count > 0 {
 		s.ask(d.escapedQuote.first, "a backslash stands before a quote: pass --escapes quotes if it escapes that, as in Spark's CSV, or --escapes none if it is only text")
+	}
+	if o.Escapes == "" && d.escapedBreak.count > 0 && d.broken.count == 0 {
+		s.ask(d.escapedBreak.first, `backslashes escape the file's quotes, and this row has \n too: pass --escapes all --quote '"' if that is a line break, or --escapes quotes if it is only text`)
 	}
 	if t.dialect.escapes == "" && isCSV && d.doubled.count > 0 && d.undoubled.count == 0 {
 		s.ask(d.doubled.first, "every backslash in quotes is doubled: pass --escapes quotes if two stand for one, as in Spark's CSV, or --escapes none if both are text")
@@ -108,7 +115,7 @@ func (s *scanner) askAboutTexts() {
 	if o.NewlineMark == "" && d.marked.count > 0 && (d.broken.count > 0 || d.markedBreak.count == 0) {
 		s.ask(d.marked.first, "the text has a ®, which could be that sign or a DAT file's mark for a line break: pass --newline-mark none for the sign, or --newline-mark ® for a line break")
 	}
-	if !o.IrregularRows && isCSV && d.runOn.count > 0 && d.quoted.count == 0 {
+	if !o.IrregularRows && isCSV && t.dialect.escapes != allEscapes && d.runOn.count > 0 && d.quoted.count == 0 {
 		s.ask(d.runOn.first, "the row reads as the rest of the sentence above, in a file that has no quotes: text with a line break must be in quotes. Mend it"+orIrregular)
 	}
 }
