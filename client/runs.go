@@ -20,6 +20,9 @@ func (c *Client) PlanRerun(ctx context.Context, j *Job, options RerunOptions) (R
 	if err != nil {
 		return RerunPlan{}, err
 	}
+	if err := c.checkReading(ctx, j, revision{record.Terms.Function, options.Module, options.Data}, options.NoFamilies); err != nil {
+		return RerunPlan{}, err
+	}
 	manifest, err := c.rerunManifest(ctx, j, record, options)
 	if err != nil {
 		return RerunPlan{}, err

@@ -337,4 +337,7 @@ func TestAdviceCountsOnlyOnOwnersWhoAreOnline(t *testing.T) {
 	h.was = h.awaitJob(func(s client.JobStatus) bool { return s.Liftable })
 	h.obey(h.shown()["resume"])
 	finishesWith(exitOK, "400 of 400")(h)
+	var said strings.Builder
+	Run(t.Context(), []string{"rerun", h.was.ID.String(), "--dry-run", "--home", h.home}, nil, &said, &said)
+	expectWords(t, said.String(), "enough only with owners who are offline now, 9 of its 21")
 }

@@ -46,6 +46,7 @@ func TestAJobThatWasNotAskedAboutFamiliesIsAskedBeforeAFunctionSeesItsGroups(t *
 	firm.run(exitOK, "cancel", "unasked")
 	expectWords(t, firm.run(exitUsage, "results", "unasked", "--partial", "--with", "family"), "no family column")
 	expectWords(t, firm.run(exitUsage, "rerun", "unasked", "--function", whole), `"Bundle"`, "--no-families")
+	expectWords(t, firm.run(exitUsage, "rerun", "unasked", "--function", whole, "--dry-run"), "--no-families")
 	expectWords(t, firm.run(exitUsage, "finish", "unasked", input, "--function", whole), `"Bundle"`, "--no-families")
 	firm.run(exitOK, "finish", "unasked", input, "--function", whole, "--no-families")
 

@@ -48,9 +48,12 @@ func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, 
 	err = a.emit(plan, func(p *page) {
 		p.row("Reads", words.Number(plan.Reads)+", for "+words.Count(plan.Groups, "group"))
 		p.row("Owners", words.Number(plan.Owners)+", who may make "+words.Count(plan.Room, "more read")+" under the cap")
-		if plan.OwnersMissing > 0 {
+		switch {
+		case plan.OwnersMissing > 0:
 			p.linef("The fleet is %s short. The rerun would be held, with nothing dealt, until they join.", words.Count(plan.OwnersMissing, "owner"))
-		} else {
+		case plan.NeedsOffline:
+			p.linef("The fleet is enough only with owners who are offline now, %s of its %s. The rerun would wait for those.", words.Number(plan.OwnersOffline), words.Number(plan.Owners))
+		default:
 			p.linef("The fleet is enough. It has room for %s like this one.", roomText(plan.RoomFor))
 		}
 		printLending(p, plan.Lending)

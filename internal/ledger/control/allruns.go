@@ -204,13 +204,17 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
-	var seen int
+	var seen, reachable int
+	var online []job.Exposure
 	left := c.directory.unfitFor(request.Terms, bound.Order.InputBytes)
 	c.directory.inspect(func(state *directory.State) {
-		_, seen, _ = state.Census()
+		_, seen, reachable = state.Census()
 		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || left.has(e.Owner) })
+		online = slices.DeleteFunc(slices.Clone(exposures), func(e job.Exposure) bool { return !state.Reachable(e.Owner) })
 	})
 	plan := request.Terms.PlanRerun(request.Groups, left.leftOf(seen), exposures)
+	plan.OwnersOffline = min(seen-reachable, plan.Owners) // As in plan, it errs toward fewer online.
+	plan.NeedsOffline = plan.OwnersMissing == 0 && request.Terms.PlanRerun(request.Groups, plan.Owners-plan.OwnersOffline, online).OwnersMissing > 0
 	plan.OwnersTooSmall, plan.OwnersUntried = len(left.small), left.untried
 	return plan, nil
 }

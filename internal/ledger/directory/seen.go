@@ -8,10 +8,15 @@ import (
 )
 
 // Seen reports whether an enrollment's owner is among those that Census counts as seen.
-func (s *State) Seen(e ident.Enrollment) bool {
+func (s *State) Seen(e ident.Enrollment) bool { return s.isAtLeast(e, roster.Seen) }
+
+// Reachable reports whether Census counts an owner as that.
+func (s *State) Reachable(e ident.Enrollment) bool { return s.isAtLeast(e, roster.Reachable) }
+
+func (s *State) isAtLeast(e ident.Enrollment, presence roster.Presence) bool {
 	return slices.ContainsFunc(s.owners.Members(e), func(member ident.Enrollment) bool {
 		account := s.account(Owner, uint32(member))
-		return account != nil && account.Standing == Active && account.Presence >= roster.Seen
+		return account != nil && account.Standing == Active && account.Presence >= presence
 	})
 }
 

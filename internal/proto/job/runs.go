@@ -35,6 +35,9 @@ type RerunPlan struct {
 	Room          int64  `json:"room"`
 	Owners        int    `json:"owners"`
 	OwnersMissing int    `json:"owners_missing"`
+	// OwnersOffline are among the Owners. NeedsOffline tells that the fleet is enough only with some of them.
+	OwnersOffline int  `json:"owners_offline,omitempty"`
+	NeedsOffline  bool `json:"needs_offline,omitempty"`
 	Lending
 	// RoomFor is how many such runs the fleet is enough for, or Unlimited.
 	RoomFor int `json:"room_for_runs"`
