@@ -12,6 +12,7 @@ Refusing such a resume would strand a job whose fault has passed. So it works as
 **The advised cap** counts the owners who are online. Dividing the reads among those is not enough, since the limit follows all who were seen in the last day: the advice is the least cap whose *limit* those online can finish under.
 That is up to twice as large, for the same reads and with the merge margin kept. Only if no cap does is `--merge-margin 1` added. A larger cap can give larger groups and do worse, so caps are tried in turn, and not by bisection.
 The console had taken the worst of all groupings, also those that `submit` would never choose: 0.39% where 0.16% works.
+`rerun --dry-run` at first still called such a fleet enough. It now weighs the rerun a second time, against the room of those who are online.
 
 **Owners missing.** In the policy's model, 45 owners run 400 groups of 20 s under a cap of 40. Each stays for 8 minutes on average, and leaves for good. At the hold, as many such owners join as it asks for.
 

@@ -39,7 +39,7 @@ The scan goes on past a question, so one refusal has them all. A row that cannot
 ## Measurements
 
 Paragraphs of real Markdown, with quotes, backslashes and tables, were saved with three further columns by pandas, DuckDB, SQLite and Spark 3.5: 11 forms, of 40 and 3,000 rows, with two kinds of ID.
-`73d01d6` refused 40 of the 44 files. All 44 now give the labels of clean JSON Lines, with no flag. The escapes of MySQL and PostgreSQL were tested only with writers made for the test.
+`73d01d6` refused 40 of the 44 files. All 44 now give the labels of clean JSON Lines, with no flag. PostgreSQL's own `COPY` gave five awkward tables, as text and as CSV, and found the faults in escapes that are listed below. MySQL's escapes were tested only with a writer made for the test.
 
 Processor seconds to scan 200,000 rows, the best of three on a busy machine, where runs differ by up to a fifth:
 
@@ -55,9 +55,9 @@ Processor seconds to scan 200,000 rows, the best of three on a busy machine, whe
 
 - A DAT file with no families, and a table under a module without `each`, need `--no-families`. Joined exports with other headings need `--joined yes`.
 - An open last line of UTF-16 needs `--joined no` for 4 of the test's 14 texts, in Chinese, Japanese and Punjabi.
-- Under `each`, attachments within a line of JSON get no row. Their key is named as not read.
-- Exports that are joined with no header between them, or as JSON Lines, share their families' names. Nothing marks the seam.
-- A bare line break is noticed only if the rest of the text reads as one. `A3,And sign it` is a sound row.
+- A family column that ties rows is believed, even where a column of attachments says otherwise. That is the same bytes as a file named by a number.
+- Exports that are joined with no header between them, or as one file of JSON Lines, share their families' names. Nothing marks the seam.
+- A bare line break is noticed only if the rest of the text reads as one. `A3,And sign it` is a sound row. A sound `2, works well` in a file with no quote needs `--irregular-rows`.
 - The code shrank by only about 200 lines. Over 1,100 of detectors went, and the questions, escapes, natives and the job's record took most of that. The guesses that only refuse were kept.
 
 ## What went wrong
@@ -66,3 +66,14 @@ Processor seconds to scan 200,000 rows, the best of three on a busy machine, whe
 - The question about a header was first asked at the next document, so a last row that read as one vanished. The old tests caught it.
 - A cell of `0` first counted as empty, as it had for the detectors. That was an excuse: it can name a family.
 - Spark also doubles backslashes within quotes, so a file of its own with no quote in any text was still misread. It is now asked about.
+
+A second model then tried to break the rule, and found these:
+
+| fault | cause | now |
+|---|---|---|
+| a range on the parent alone split its family in silence, if rows were sorted otherwise, or ran from `N9` to `N11` | it was compared as bytes, with the rows just below | each ID is a number on one line, from the hash of its stem, and every range is swept over all rows. That takes 8 bytes a row and a sort, once a row has a range |
+| attachments within a line of JSON got no row, with exit 0 | their refusal went with the detectors, though it is about missing rows, which `each` does not excuse | one with a text needs a line of its own. Keys decide, in every line. Refusing any inner text would refuse spans and comments |
+| two files of JSON Lines merged their families, even with `--joined-families apart` | a folder was one export | a file's start is a seam |
+| `COPY` doubled an ID's backslashes, and `"a \"b\"\nc"` kept its `\n` | only texts were weighed, and escaped quotes were taken to mean Spark | both are asked about |
+
+What has the very bytes of a sound file is in the known issues again.
