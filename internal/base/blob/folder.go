@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"capline/internal/base/headway"
+	"capline/internal/base/safefile"
 )
 
 // folder keeps each blob in a file named by its key.
@@ -105,7 +106,7 @@ func (f folder) write(ctx context.Context, key string, r io.Reader, size int64, 
 	if err != nil {
 		return blobError(key, err)
 	}
-	if _, err = io.Copy(staged, source); err == nil {
+	if _, err = safefile.CopySteadily(staged, staged.Sync, source); err == nil {
 		err = staged.Sync()
 	}
 	if err = errors.Join(err, staged.Close()); err == nil {

@@ -222,7 +222,7 @@ func (s *shelf) draft(ctx context.Context, key string, r io.Reader) (*draft, err
 		return nil, err
 	}
 	d, sum := &draft{label{Key: key}, s, file}, sha256.New()
-	d.Size, err = io.Copy(io.MultiWriter(io.NewOffsetWriter(file, int64(len(d.line()))), sum), headway.Reader(ctx, io.NopCloser(r)))
+	d.Size, err = safefile.CopySteadily(io.MultiWriter(io.NewOffsetWriter(file, int64(len(d.line()))), sum), file.Sync, headway.Reader(ctx, io.NopCloser(r)))
 	if d.Digest = ident.Hash(sum.Sum(nil)); err == nil {
 		_, err = file.WriteAt(d.line(), 0)
 	}
