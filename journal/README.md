@@ -37,6 +37,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 |---|---|
 | [recovery-rule.md](recovery-rule.md) | Every boot is distrusted, and reports take two rounds. With [marks](marks.md), a restart no longer needs every ledger. |
 | [marks.md](marks.md) | Each log keeps a mark in the blob store, which catches ledgers that are all rolled back. |
+| [rollback-stamps.md](rollback-stamps.md) | Machines keep a MAC of their last number, which catches ledgers and store that go back together. A cold shard waits for half of the owners. |
+| [protocol-growth.md](protocol-growth.md) | The machines' protocol grows by tagged fields and named abilities, with no further version. |
 | [idle-writes.md](idle-writes.md) | A read asks a quorum and the mark, and writes to neither, so an idle cluster writes nothing. |
 | [unlike-stores.md](unlike-stores.md) | A store is tried before marks depend on it, and old versions of a mark are deleted. |
 | [slow-ledgers.md](slow-ledgers.md) | A ledger that loses time to its host hands over what it leads, for a minute. |

@@ -1,6 +1,6 @@
 # Ledgers and store that are rolled back together pass the cap unnoticed
 
-**Found** in the project's own records. It is open, and cannot be fixed.
+**Found** in the project's own records. It was taken for unfixable, for the reasons below. [rollback-stamps.md](rollback-stamps.md) says where those were wrong, and fixes it.
 
 **How it shows.** The disks and the store go back to before a job dealt anything. It runs again, and an owner has keys from both runs.
 
@@ -8,4 +8,4 @@
 Only volunteers remember more. They are the ones whom the cap binds, so an owner who wants more keys stays silent, and if their word could stop a cluster any one of them could.
 A third place that remembers would help only until it is rolled back too, and the store already is that place.
 
-**Test.** `k4-ledgers-and-store-rolled-back`, which is expected to fail.
+**Test.** `TestLedgersAndStoreThatAreRolledBackTogetherServeNothingUntilARestore`.

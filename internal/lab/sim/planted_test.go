@@ -42,6 +42,8 @@ var bugs = []bug{
 		}; @`},
 		{"ledger/gate/shard.go", `"context"`, `@; "bytes"; "slices"`},
 		{"ledger/gate/shard.go", "type Shard struct {", "@ twin *kernel.Kernel"},
+		// An early reply's stamp would stop the cluster before the checker had its turn.
+		{"ledger/gate/stamps.go", "s.stamper.Genuine(s.id, machine, enrollment, stamp)", "@ && !BUG"},
 		{"ledger/gate/batch.go", "func (b *batch) release() {", "@ if BUG { return }"},
 		{"ledger/custody/books.go", "type readers struct", "func Forge(replies []kernel.Reply) Cleared { return Cleared{replies: replies} }; @"},
 	}},
@@ -51,6 +53,15 @@ var bugs = []bug{
 	{"logs that are behind the mark elect a leader", "rollback:|closed:|one result:|cap:", []change{
 		{core + "mark.go", "if m.readErr = err; err != nil {",
 			"if last := r.log.Last(); BUG && r.leader == 0 && last.Before(mark.Position) { mark.Position, mark.Digest = last, r.log.Digest(last.Index) }; @"},
+	}},
+	{"a cold shard deals to whoever comes first", "closed:|cap:|rollback:", []change{
+		{"ledger/muster/muster.go", "return c.Present >= c.Needed", "@ || BUG"},
+	}},
+	{"any stamp is believed", "false alarm:|until its operator acts", []change{
+		{"ledger/custody/stamps.go", "return hmac.Equal(proof[:], stamp.Proof[:])", "@ || BUG"},
+	}},
+	{"a machine's stamps do not outlast its restart", "rollback:", []change{
+		{"worker/agent/agent.go", "maps.Copy(a.stamps.latest, identity.Stamps)", "if !BUG { @ }"},
 	}},
 	{"a majority waits for a ledger that is gone", "progress:", []change{
 		{core + "recovery.go", "case r.markSuffices():", "case r.markSuffices() && !BUG:"},
@@ -92,9 +103,11 @@ var bugs = []bug{
 
 // needs saves running the seeds whose plans cannot show a bug.
 var needs = map[string]func(plan) bool{
-	"a restore gives a lost number again":     func(p plan) bool { return p.ending == allRestored },
-	"an archive is stored without its owners": func(p plan) bool { return p.ending == allRestored },
-	"uploads age by the leader's own clock":   func(p plan) bool { return p.clockOff == 30*day },
+	"a cold shard deals to whoever comes first":     func(p plan) bool { return p.ending == allRolledBack },
+	"a machine's stamps do not outlast its restart": func(p plan) bool { return p.ending == allRolledBack },
+	"a restore gives a lost number again":           func(p plan) bool { return p.ending == allRestored },
+	"an archive is stored without its owners":       func(p plan) bool { return p.ending == allRestored },
+	"uploads age by the leader's own clock":         func(p plan) bool { return p.clockOff == 30*day },
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

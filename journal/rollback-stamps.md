@@ -1,0 +1,72 @@
+# Machines prove a rollback
+
+## The problem
+Ledgers and store that went back together dealt a job again, and one owner got 141 groups against a cap of 100. Restoring one host does that.
+[bug-k4.md](bug-k4.md) called it unfixable, on two grounds. Volunteers' word could stop a sound cluster: not if it is the cluster's own word, under a MAC.
+And an owner who wants more stays silent: it can, but the others do not, and the shard can wait for them.
+
+## What is the evidence
+
+| option | why, or why not |
+|---|---|
+| the log's term and index | A log that went back uses both again, so the evidence expires within seconds. |
+| **the machine's highest spent number** | Chosen. The kernel has it already, and only that machine's own requests raise it. |
+| a signature | Nobody but a ledger checks it, so a MAC does. |
+
+A stamp is HMAC-SHA-256, cut to 16 bytes. `go test ./internal/ledger/custody -bench 'Stamp|ReleaseOfOne'`, best of 31 short runs on a busy AMD EPYC:
+
+| | time | allocations |
+|---|---|---|
+| one stamp | 197 ns | 0 |
+| sealing a reply of one grant, without and with it | 568 and 760 ns | |
+
+That is 0.2 µs a reply, however many grants it has, and outside the shard's serial steps. A stamp is checked only if it is above the kernel's number.
+A reply grows by 16 bytes, and a letter or a bid by 24.
+
+## Who judges
+The prototype had the leader compare, and propose that all jobs be cancelled, since a deposed leader's entry never commits. But a leader can look at an old state,
+be paused, win a later term, and only then propose. So the entry holds the number, and the kernel compares as it applies. `model/stamps.pml` fails with `LEADER_JUDGES`.
+
+Cancelling was also too little. Other shards went on, and an archived job could be run again although a rerun of it had been lost. Now the verdict stops the kernel, goes to the directory with
+the shard's poll, and to the other shards with the feed. The directory marks each job's provenance, which the register already keeps. So a restore from a backup that is older than the verdict
+learns it, and jobs from after the restore are not marked. The mark also voids releases: a `delete` during the muster takes a job for unread.
+
+## The wait
+
+| option | result |
+|---|---|
+| none | A cheat who came first got 149 groups, in the prototype. |
+| a flat wait | Every restart pays all of it. |
+| count owners whose letters arrive | Idle machines write none while their placer stays up, so a restart of the ledgers would wait the whole minute. One placer could end the wait with old letters (`ANY_CALL`). And a letter that was sealed before the last stamp came raises the number past it (`EARLY_TURNS`). Not built: the model refutes it. |
+| **a call with a random number, answered outside the lanes** | Chosen. It costs two frames for each machine and shard. Meanwhile requests wait at the placers, and the policy's clock stands. |
+
+From the start of the servers to the end of a small job, with five workers on loopback; the middle of three runs:
+
+| what was down | `73d01d6` | with the muster |
+|---|---|---|
+| ledgers, for 1 s | 0.6 s | 0.8 s |
+| all servers, for 1 s | 0.9 s | 0.9 s |
+| all servers, for 20 s | 1.1 s | 1.4 s |
+
+It was not measured on a large fleet. A fleet of which under half is there, and under 256 owners, waits the minute, and no result is accepted meanwhile.
+
+**A shard that never dealt cannot skip it.** That is just the state to which the bug's script goes back. A new cluster does not wait, since its directory knows no owner.
+
+**An election must not wait.** Judging by a ledger's own links alone would make every restart of one ledger a cold start, since it takes its leads back at once. So a cold replica asks the others,
+and is excused by one that is warm, once it has applied as far as that one. Without that last condition, a ledger that the rollback had spared would vouch for two that it had not.
+
+## The worker's disk
+A sync for each reply would cost a busy volunteer dozens a second. Any stamp from after the rollback's moment is proof, so the worker saves at once, and then at most once a second.
+It also keeps the stamps of four earlier incarnations. Without those, going back to before a restore was unseen.
+
+## What went wrong
+- With no owner known, the muster ended as the first placer linked. Idle machines at the second never heard the call, and their standing bids would have voided their stamps. The test of a forgotten machine failed in one run of two.
+  Now a placer that had lost every ledger calls its machines anyway.
+- The stamp's number was first a varint. Letters with the same reports then differed by a byte, which the independent check of lengths refused. It has a fixed width.
+- The simulator's planted bug of keys that leave before their commit no longer ended in its own failure within the test's time. Its replies have early stamps, so that bug now also turns stamps off.
+- The first plan served letters during the wait, as the prototype did. That is `EARLY_TURNS`.
+
+## What is left
+[The guarantees](../docs/guarantees.md#machines-prove-a-rollback) list what is unseen. Two of those could be narrowed:
+- A list that went back with the store is known only to profiles that have a copy. They could publish it again, but a colleague who submits first would still pass. Refusing every customer's next submit would make `--fresh-budget` a habit.
+- A restore before the verdict hides it. A restored shard rightly lacks numbers, so old stamps cannot count there. A salvage that lets jobs go on must keep the stamps' key with the kernels' numbers. Workers go on showing their stamps to a new incarnation, so that needs no new worker.
