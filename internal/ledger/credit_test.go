@@ -17,6 +17,8 @@ func TestAJobsWorkCountsOnceWhicheverCopiesAreRestored(t *testing.T) {
 	blobs := filepath.Join(t.TempDir(), "blobs")
 	r := newRig(t, localcluster.Options{Blobs: blobs})
 	r.startFleet()
+	_, err := r.operator.Merge(t.Context(), "owner-0", "owner-1") // The archives then refer to a merge.
+	check(t, err)
 	job, seen := r.halfRun()
 	monday, tuesday := filepath.Join(t.TempDir(), "monday"), filepath.Join(t.TempDir(), "tuesday")
 	func() {

@@ -38,8 +38,9 @@ func (h *heir) creditArchive(ctx context.Context, fact *directory.JobFact) error
 	if !outdone {
 		return nil
 	}
-	credited := *fact
-	err := h.inspectArchive(ctx, fact.Archive, func(j *kernel.Job) { credited.Credited = &directory.Credit{Tally: tallyResults(j.Transcript())} })
+	credited, unmerged := *fact, *fact.Archive
+	unmerged.Merges = 0 // A closed directory gives out no merges, and a tally goes by enrollment.
+	err := h.inspectArchive(ctx, &unmerged, func(j *kernel.Job) { credited.Credited = &directory.Credit{Tally: tallyResults(j.Transcript())} })
 	if api.CodeOf(err) == api.Damaged {
 		credited.Credited = &directory.Credit{Whole: true} // Owners may then lack the rest, but nothing counts twice.
 	} else if err != nil {
