@@ -49,6 +49,14 @@ func zeroStack() {
 	use(frame[:])
 }
 
+// ShallowStack zeroes the 4 KiB of stack below its caller. It is for a hot path, to call before and after work that needs no more.
+//
+//go:noinline
+func ShallowStack() {
+	var frame [4 << 10]byte
+	use(frame[:])
+}
+
 //go:noinline
 func use([]byte) {}
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"capline/internal/base/erase"
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -41,6 +42,8 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 		return nil, ErrOverCap
 	}
 	outcome := &cleared.replies[turn]
+	erase.ShallowStack() // If the stack must grow, it does so while it has no key.
+	defer erase.ShallowStack()
 	defer r.wipe()
 	for grants := range kernel.ByJob(outcome.Grants) {
 		if machine, enrollment := grants[0].To(); machine != outcome.Machine || enrollment != outcome.Enrollment {
