@@ -13,7 +13,7 @@ import (
 )
 
 // The tests run these releases' real programs, on the same folders as today's.
-const lastRelease, releaseBefore = "7781b03", "59ac79b"
+const lastRelease, fifthRelease, fourthRelease = "73d01d6", "7781b03", "59ac79b"
 
 func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	t.Parallel()
@@ -62,10 +62,10 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	e.ok("audit", fresh)
 }
 
-func TestLedgersThatTheLastReleaseRestoredOverDoNotServeAfterTheUpgrade(t *testing.T) {
+func TestLedgersThatTheFifthReleaseRestoredOverDoNotServeAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	operator := newPerson(t)
-	operator.program = clustertest.Release(t, lastRelease)
+	operator.program = clustertest.Release(t, fifthRelease)
 	e := operator.foundEstate()
 	e.ok("invite", "alice")
 	e.restoreAndWait(e.backup())
@@ -93,9 +93,9 @@ func keepCopy(t *testing.T, folder string) (putBack func()) {
 	}
 }
 
-func TestWithTheReleaseBefore(t *testing.T) {
+func TestWithTheFourthRelease(t *testing.T) {
 	t.Parallel()
-	old := clustertest.Release(t, releaseBefore)
+	old := clustertest.Release(t, fourthRelease)
 	for name, claim := range map[string]func(*estate){
 		"TheChangelogsWayBackWorks":                 theWayBackWorks,
 		"WhatWasDecidedAfterTheWayBackStands":       whatWasDecidedAfterTheWayBackStands,

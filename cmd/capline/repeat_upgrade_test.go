@@ -14,7 +14,7 @@ func TestRepeatingACancelledFreshBudgetSendsNothing(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)
 	old := p
-	old.program = clustertest.Release(t, lastRelease)
+	old.program = clustertest.Release(t, fifthRelease)
 	p.addWorkers("owner", 2)[0].interrupt() // The other can read, and cannot finish.
 	submit := []string{"submit", folderOf(t, documents(20)), "--cap", "100%", "--no-combine", "--merge-margin", "1", "--fresh-budget"}
 	id := old.ok(submit...)
@@ -34,7 +34,7 @@ func TestRepeatingACancelledFreshBudgetSendsNothing(t *testing.T) {
 	}
 }
 
-func TestWhatTheLastReleaseKeptIsOnRecordAfterTwoRestores(t *testing.T) {
+func TestWhatTheFifthReleaseKeptIsOnRecordAfterTwoRestores(t *testing.T) {
 	t.Parallel()
 	e := newEstate(t)
 	batch := func(documents int) []string {
@@ -47,7 +47,7 @@ func TestWhatTheLastReleaseKeptIsOnRecordAfterTwoRestores(t *testing.T) {
 		return []string{"submit", path, "--cap", "40%", "--large-families", "local", "--only-new"}
 	}
 	old := e.person
-	old.program = clustertest.Release(t, lastRelease)
+	old.program = clustertest.Release(t, fifthRelease)
 	old.ok(batch(100)...)
 	backup := e.backup()
 	e.restoreAndWait(backup)

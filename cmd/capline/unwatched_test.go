@@ -116,7 +116,7 @@ func TestMetricsShowWhatTheAlertsAskAbout(t *testing.T) {
 func TestWorkersOfTheLastReleaseAreCountedAndNotCountedOn(t *testing.T) {
 	t.Parallel()
 	operator := newPerson(t)
-	operator.program = clustertest.Release(t, releaseBefore)
+	operator.program = clustertest.Release(t, fourthRelease)
 	e := operator.foundEstate()
 	workers := e.addWorkers("w", 4)
 	plan := []string{"plan", "--groups", "20", "--cap", "100%"}

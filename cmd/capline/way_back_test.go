@@ -40,7 +40,7 @@ func (a *amazon) serve(ledgers, placers string) (stop func()) {
 
 // theWayBackWorksOnABucket takes the changelog's six steps, on a bucket that enforces each release's own policies.
 func theWayBackWorksOnABucket(t *testing.T, old string) {
-	oldPolicies, err := exec.Command("git", "show", releaseBefore+":docs/blob-stores.md").Output()
+	oldPolicies, err := exec.Command("git", "show", fourthRelease+":docs/blob-stores.md").Output()
 	must(t, err)
 	a, founded, port := newBucket(t), filepath.Join(t.TempDir(), "servers"), porttest.Clusters.Reserve(t, 0, 4)
 	a.program, a.env = old, a.credentialsOf("ledger")
